@@ -28,7 +28,8 @@ include(cmake/Components.cmake)
 include(cmake/Application.cmake)
 
 # In the order of the data's way: each folder uses only those before it.
-foreach(folder model summary codec format recorder net store tree query analysis view simulate launch cli)
+foreach(folder model entropy summary codec format recorder net store tree agent
+               query analysis view import simulate launch cli)
   add_subdirectory(src/${folder})
 endforeach()
 foreach(folder bindings examples packaging)

@@ -8,7 +8,9 @@ function(laggard_component name)
   file(GLOB tests CONFIGURE_DEPENDS *_test.cc)
   file(GLOB protos CONFIGURE_DEPENDS *.proto)
   list(FILTER sources EXCLUDE REGEX "_test\\.cc$")
-  add_library(laggard_${name} STATIC ${sources})
+  file(GLOB headers CONFIGURE_DEPENDS *.h)
+  add_library(laggard_${name} STATIC ${sources} ${headers})
+  set_target_properties(laggard_${name} PROPERTIES LINKER_LANGUAGE CXX)
 
   foreach(proto ${protos})
     cmake_path(GET proto STEM stem)
@@ -16,7 +18,7 @@ function(laggard_component name)
     add_custom_command(
       OUTPUT ${generated}
       COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${PROJECT_BINARY_DIR}/src ${proto}
-      DEPENDS ${proto})
+      DEPENDS ${protos})
     add_custom_target(${stem}_messages DEPENDS ${generated})
     add_dependencies(messages ${stem}_messages)
     add_dependencies(laggard_${name} ${stem}_messages)
@@ -28,7 +30,7 @@ function(laggard_component name)
   target_link_libraries(laggard_${name} PUBLIC ${ARGN})
 
   if(LAGGARD_TESTS AND tests)
-    laggard_test(${name}_test SOURCES ${tests} LIBRARIES laggard_${name})
+    laggard_test(${name}_test SOURCES ${tests} LIBRARIES laggard_${name} laggard_support)
   endif()
 endfunction()
 

@@ -2,17 +2,17 @@
 // checks every value, and prints sizes and speeds beside those of ZFP and zstd.
 #include <CLI/CLI.hpp>
 
-#include "codec/whole_block.h"
+#include "import/replay.h"
 #include "model/error.h"
 #include "peers.h"
-#include "simulate/replay.h"
+#include "support/whole_block.h"
 
 namespace laggard::bench {
 namespace {
 
 struct Options {
   std::string path;
-  simulate::ReplayOptions replay;
+  importer::ReplayOptions replay;
   uint32_t tile_ranks = Tiling{}.tile_ranks;
   uint32_t block_steps = kBlockSteps;
   ErrorBounds bounds;
@@ -54,7 +54,7 @@ Tallies run_ours(const Block& block, Ours& ours) {
 }
 
 void run(const Options& options) {
-  const auto source = simulate::open_timings(options.path, options.replay);
+  const auto source = importer::open_timings(options.path, options.replay);
   Block block;
   block.shape.tiling = {source->ranks(), options.tile_ranks};
   block.shape.bounds = options.bounds;

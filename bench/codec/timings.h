@@ -5,8 +5,8 @@
 #include <ctime>
 #include <vector>
 
+#include "import/source.h"
 #include "model/block_shape.h"
-#include "simulate/source.h"
 
 namespace laggard::bench {
 
@@ -15,7 +15,7 @@ struct Block {
   std::vector<Grid> tiles;
 
   // Keeps the shape's tiling and bounds.
-  void read(const simulate::Source& source, uint64_t first_step, uint64_t most_steps) {
+  void read(const Source& source, uint64_t first_step, uint64_t most_steps) {
     shape.regions = source.regions();
     shape.windows.clear();
     for (uint64_t step = first_step; step < std::min(first_step + most_steps, source.steps());
@@ -27,7 +27,7 @@ struct Block {
   }
 
  private:
-  void read_tile(const simulate::Source& source, uint32_t tile) {
+  void read_tile(const Source& source, uint32_t tile) {
     const RankRange ranks = shape.tiling.ranks_of({0, tile});
     const size_t regions = shape.regions.size();
     std::vector<int64_t> rows(ranks.count * regions);

@@ -1,2 +1,2 @@
 add_executable(store_bench store_bench.cc)
-target_link_libraries(store_bench PRIVATE laggard_store CLI11::CLI11)
+target_link_libraries(store_bench PRIVATE laggard_store laggard_support CLI11::CLI11)

@@ -10,7 +10,7 @@
 #include <random>
 
 #include "store/client.h"
-#include "store/testing.h"
+#include "support/local_stores.h"
 
 namespace laggard::store {
 namespace {
@@ -69,7 +69,7 @@ void time_saves_under_load(const net::Cluster& cluster, BlockingWriter& writer, 
 }
 
 void await_serving(const net::Cluster& cluster) {
-  while (survey_stores(cluster).stores[0].state != StoreHealth::State::kServing) {
+  while (check_health(cluster).stores[0].state != StoreHealth::State::kServing) {
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
   }
 }

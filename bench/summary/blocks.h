@@ -8,8 +8,8 @@
 #include <string>
 #include <vector>
 
+#include "import/replay.h"
 #include "simulate/pattern.h"
-#include "simulate/replay.h"
 #include "summary/summary.h"
 
 namespace laggard::bench {
@@ -28,20 +28,19 @@ struct Blocks {
 };
 
 // `input` is a pattern's name, for 32,768 ranks and 128 steps, or FILE or FILE:WAIT_REGIONS.
-inline std::unique_ptr<simulate::Source> open_source(const std::string& input) {
+inline std::unique_ptr<Source> open_source(const std::string& input) {
   const size_t colon = input.find(':');
   if (!std::filesystem::exists(input.substr(0, colon))) {
     return simulate::make_pattern(input, simulate::Hosts(32'768, 1'024, false), 128, 1);
   }
-  simulate::ReplayOptions options;
+  importer::ReplayOptions options;
   const auto is_comma = [](char c) { return c == ','; };
   if (colon != std::string::npos)
     boost::split(options.wait_regions, input.substr(colon + 1), is_comma);
-  return simulate::open_timings(input.substr(0, colon), options);
+  return importer::open_timings(input.substr(0, colon), options);
 }
 
-inline void read_tile(const simulate::Source& source, const BlockShape& shape, uint32_t tile,
-                      Grid& grid) {
+inline void read_tile(const Source& source, const BlockShape& shape, uint32_t tile, Grid& grid) {
   grid.reshape(shape.windows.size(), shape.regions.size(), shape.tiling.ranks_of({0, tile}));
   std::vector<int64_t> rows(grid.regions() * grid.ranks().count);
   for (size_t row = 0; row < grid.windows(); ++row) {
@@ -52,7 +51,7 @@ inline void read_tile(const simulate::Source& source, const BlockShape& shape, u
 }
 
 inline Blocks summarize_blocks(const std::string& input) {
-  const std::unique_ptr<simulate::Source> source = open_source(input);
+  const std::unique_ptr<Source> source = open_source(input);
   Blocks result = {.blocks = {}, .steps = static_cast<double>(source->steps())};
   Grid grid;
   double seconds = 0;

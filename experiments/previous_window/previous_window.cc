@@ -5,8 +5,8 @@
 #include "../../bench/codec/timings.h"
 #include "codec/history.h"
 #include "codec/lattice.h"
-#include "codec/whole_block.h"
-#include "simulate/replay.h"
+#include "import/replay.h"
+#include "support/whole_block.h"
 
 namespace laggard::codec {
 namespace {
@@ -51,7 +51,7 @@ size_t code_tile(const Frame& frame, const Grid& tile, float follow) {
 
 int main(int, char** argv) {
   using namespace laggard;
-  const auto source = simulate::open_timings(argv[1], {});
+  const auto source = importer::open_timings(argv[1], {});
   bench::Block block;
   block.shape.tiling.ranks = source->ranks();
   constexpr float kFollows[] = {1, 0.5F, 0.25F};

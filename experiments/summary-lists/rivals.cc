@@ -4,7 +4,7 @@
 #include <zstd.h>
 
 #include "blocks.h"
-#include "summary/number_coder.h"
+#include "entropy/number_coder.h"
 
 namespace laggard::bench {
 namespace {

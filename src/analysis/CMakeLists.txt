@@ -1,1 +1,1 @@
-laggard_component(analysis laggard_query laggard_tree nlohmann_json::nlohmann_json)
+laggard_component(analysis laggard_query nlohmann_json::nlohmann_json)

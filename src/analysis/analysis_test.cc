@@ -5,8 +5,8 @@
 #include "analysis/figures.h"
 #include "analysis/report.h"
 #include "model/error.h"
-#include "query/trace_builder.h"
-#include "summary/testing.h"
+#include "support/summaries.h"
+#include "support/trace_builder.h"
 
 namespace laggard::analysis {
 namespace {

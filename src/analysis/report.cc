@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "analysis/sacrifices.h"
+#include "analysis/lost_detail.h"
 #include "model/text.h"
 #include "query/parallel.h"
 
@@ -56,7 +56,7 @@ Json with_blame(Json json, const Culprit& culprit) {
 }
 
 Json budget_json(const query::Trace& trace) {
-  const Sacrifices found = find_sacrifices(trace);
+  const LostDetail found = find_lost_detail(trace);
   return {{"budget_bytes", trace.header().budget_bytes()},
           {"stored_bytes", trace.stored_bytes()},
           {"loosened_steps", found.steps.loosened},
@@ -65,7 +65,7 @@ Json budget_json(const query::Trace& trace) {
           {"gap_steps", found.budget_gap_steps},
           {"needed_budget_bytes",
            found.needed_budget_bytes != 0 ? Json(found.needed_budget_bytes) : Json()},
-          {"text", describe_sacrifices(trace)}};
+          {"text", describe_lost_detail(trace)}};
 }
 
 }  // namespace

@@ -6,8 +6,8 @@
 #include <unordered_map>
 
 #include "analysis/figures.h"
+#include "analysis/lost_detail.h"
 #include "analysis/report.h"
-#include "analysis/sacrifices.h"
 
 namespace laggard::analysis {
 namespace {
@@ -215,7 +215,7 @@ Section culprits(const Report& report, size_t rows) {
 
 Section coverage(const Report& report) {
   Section section = {"What the trace holds", describe_gaps(report.trace, report.survey)};
-  if (std::string given_up = describe_sacrifices(report.trace); !given_up.empty())
+  if (std::string given_up = describe_lost_detail(report.trace); !given_up.empty())
     section.lines.push_back(std::move(given_up));
   if (section.lines.empty()) section.lines.emplace_back("Every step, at full detail.");
   if (std::ranges::any_of(report.survey.rows, [](const Row& row) { return row.steps.count > 1; })) {

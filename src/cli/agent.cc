@@ -1,4 +1,4 @@
-#include "tree/agent.h"
+#include "agent/agent.h"
 
 #include <malloc.h>
 #include <spdlog/spdlog.h>
@@ -18,7 +18,7 @@ struct Flags {
   ClusterFlags cluster;
   std::filesystem::path rings;
   std::string host;
-  uint64_t sip_ms = 100;
+  uint64_t poll_ms = 100;
 };
 
 // An agent that missed the run's end finds no aggregator left to tell it, so it asks the stores:
@@ -40,7 +40,7 @@ class EndAwareAgent final : public tree::Agent {
     io_.offload(
         [cluster = cluster_, ended = ended_] {
           try {
-            for (const store::RunListing& run : store::survey_stores(cluster).runs) {
+            for (const store::RunListing& run : store::check_health(cluster).runs) {
               if (run.name == cluster.run && run.ended) *ended = true;
             }
           } catch (const std::exception& error) {
@@ -70,7 +70,7 @@ int run_agent(const Flags& flags) {
   const net::Cluster cluster = flags.cluster.cluster_with_run();
   net::EventLoop loop({.secret = net::read_secret_file(cluster.secret_file),
                        .listen = {},
-                       .tick = std::chrono::milliseconds(flags.sip_ms)});
+                       .tick = std::chrono::milliseconds(flags.poll_ms)});
   EndAwareAgent agent(loop, cluster, flags);
   loop.serve(agent);
   return 0;
@@ -82,7 +82,7 @@ Action define(CLI::App& app) {
       ->type_name("DIR")
       ->required();
   app.add_option("--host", flags->host, "This host's name in the trace")->type_name("NAME");
-  app.add_option("--sip-ms", flags->sip_ms, "How often to look at the rings [100]")
+  app.add_option("--poll-ms,--sip-ms", flags->poll_ms, "How often to look at the rings [100]")
       ->type_name("N")
       ->transform(whole_number(1, 1000));
   flags->cluster.add_to(app);

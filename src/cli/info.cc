@@ -101,7 +101,7 @@ Action define(CLI::App& app) {
                            {"regions", selection.columns.size()}};
     }
     if (flags->live()) {
-      for (const store::RunListing& run : store::survey_stores(flags->cluster().cluster()).runs) {
+      for (const store::RunListing& run : store::check_health(flags->cluster().cluster()).runs) {
         if (run.name == flags->name()) facts["bytes_on_all_stores"] = run.bytes_on_all_stores;
       }
     }

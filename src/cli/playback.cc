@@ -56,9 +56,10 @@ void print_verified(const simulate::Verified& verified, const query::Trace& trac
   fmt::print("{}\n", line.dump());
 }
 
-void check_trace(const simulate::Source& source, const query::Trace& trace, bool json) {
+void check_trace(const Source& source, const query::Trace& trace, bool json) {
   std::optional<launch::Progress> shown(std::in_place, "verified", trace.steps());
-  const auto verified = verify(source, trace, [&](uint64_t step) { shown->update(step); });
+  const auto verified =
+      simulate::verify(source, trace, [&](uint64_t step) { shown->update(step); });
   shown.reset();
   print_verified(verified, trace, json);
 }
@@ -105,7 +106,7 @@ bool Playback::wanted() const {
   return !check_.empty() || !options.out.empty() || options.cluster || !options_.rings.empty();
 }
 
-launch::SimulationOptions Playback::options_for(const simulate::Source& source) {
+launch::SimulationOptions Playback::options_for(const Source& source) {
   tree::RunSettings& settings = recording_.run().settings;
   if (!recording_.has_expected_length()) {
     settings.expected_steps = source.steps();
@@ -148,7 +149,7 @@ query::Trace Playback::open_checked() const {
   return query::Trace(store::open_live_log(*cluster, check_));
 }
 
-int Playback::perform(const simulate::Source& source) {
+int Playback::perform(const Source& source) {
   if (!wanted()) throw Error("give --out, the trace file to write");
   if (!check_.empty()) {
     check_trace(source, open_checked(), json_);

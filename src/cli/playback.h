@@ -8,9 +8,9 @@
 #include <string>
 
 #include "cli/recording_flags.h"
+#include "import/source.h"
 #include "launch/simulation.h"
 #include "simulate/hosts.h"
-#include "simulate/source.h"
 
 namespace laggard::cli {
 
@@ -23,11 +23,11 @@ class Playback {
   // Whether the flags ask for anything to be played or checked.
   bool wanted() const;
   // Returns the exit status.
-  int perform(const simulate::Source& source);
+  int perform(const Source& source);
 
  private:
   void add_playing_flags(CLI::App& app);
-  launch::SimulationOptions options_for(const simulate::Source& source);
+  launch::SimulationOptions options_for(const Source& source);
   query::Trace open_checked() const;
 
   RecordingFlags recording_;

@@ -1,5 +1,5 @@
 // laggard replay: traces a run whose timings are in a file.
-#include "simulate/replay.h"
+#include "import/replay.h"
 
 #include "cli/command.h"
 #include "cli/playback.h"
@@ -9,7 +9,7 @@ namespace {
 
 struct Flags {
   std::filesystem::path input;
-  simulate::ReplayOptions options;
+  importer::ReplayOptions options;
   Playback playback;
 };
 
@@ -41,7 +41,7 @@ Action define(CLI::App& app) {
       "  laggard replay timings.csv --time-unit ms --wait-regions halo --out t.lag\n"
       "  laggard replay timings.npy --wait-regions 7,32-36 --check t.lag");
   return [flags] {
-    return flags->playback.perform(*simulate::open_timings(flags->input, flags->options));
+    return flags->playback.perform(*importer::open_timings(flags->input, flags->options));
   };
 }
 

@@ -21,7 +21,7 @@ const char* state_of(const store::RunListing& run) {
   return run.has_root ? "recording" : "unfinished";
 }
 
-void print_json(const store::Survey& survey) {
+void print_json(const store::Health& survey) {
   const auto print = [](const nlohmann::ordered_json& line) { fmt::print("{}\n", line.dump()); };
   for (size_t index = 0; index < survey.stores.size(); ++index) {
     const store::StoreHealth& health = survey.stores[index];
@@ -43,7 +43,7 @@ void print_json(const store::Survey& survey) {
   }
 }
 
-void print_tables(const store::Survey& survey) {
+void print_tables(const store::Health& survey) {
   size_t width = 7;
   for (const auto& health : survey.stores) width = std::max(width, health.address.size());
   constexpr auto kStoreRow = "{:<5}  {:<{}}  {:<11}  {:>13}  {:>6}  {:>7}  {:>8}{}\n";
@@ -68,7 +68,7 @@ void print_tables(const store::Survey& survey) {
 }
 
 int list(const Flags& flags) {
-  const store::Survey survey = store::survey_stores(flags.cluster.cluster());
+  const store::Health survey = store::check_health(flags.cluster.cluster());
   flags.json ? print_json(survey) : print_tables(survey);
   if (std::ranges::count(survey.stores, State::kServing, &store::StoreHealth::state) < 2) {
     std::fflush(stdout);

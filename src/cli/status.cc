@@ -2,7 +2,7 @@
 #include <future>
 #include <nlohmann/json.hpp>
 
-#include "analysis/sacrifices.h"
+#include "analysis/lost_detail.h"
 #include "cli/cluster_flags.h"
 #include "cli/command.h"
 #include "model/error.h"
@@ -34,7 +34,7 @@ struct Status {
   }
 };
 
-void add_stores(Status& status, const store::Survey& survey) {
+void add_stores(Status& status, const store::Health& survey) {
   size_t serving = 0;
   for (const store::StoreHealth& health : survey.stores) {
     serving += health.state == store::StoreHealth::State::kServing;
@@ -131,14 +131,14 @@ void add_run(Status& status, const net::Cluster& cluster, const store::RunListin
     status.json["bytes_on_all_stores"] = listed->bytes_on_all_stores;
     status.say("stored", "{:.1f} MB on all stores together", listed->bytes_on_all_stores / 1e6);
     const std::string given_up =
-        analysis::describe_sacrifices(query::Trace(store::open_live_log(cluster, cluster.run)));
+        analysis::describe_lost_detail(query::Trace(store::open_live_log(cluster, cluster.run)));
     status.json["given_up"] = given_up;
     status.say("detail", "{}", given_up.empty() ? "nothing was given up for the budget" : given_up);
   }
   status.can_save &= ended || root || unasked_root;
 }
 
-void add_open_runs(Status& status, const store::Survey& survey) {
+void add_open_runs(Status& status, const store::Health& survey) {
   for (const store::RunListing& run : survey.runs) {
     if (run.ended) continue;
     status.say("run", "{0} is {1}; --run {0} says more", run.name,
@@ -152,7 +152,7 @@ int show(const Flags& flags) {
     if (cluster.aggregators.empty() || cluster.run.empty()) return std::nullopt;
     return tree::ask_root(cluster);
   });
-  const store::Survey survey = store::survey_stores(cluster);
+  const store::Health survey = store::check_health(cluster);
 
   Status status;
   add_stores(status, survey);

@@ -24,7 +24,7 @@ int serve(const Flags& flags) {
   std::function<bool()> has_root;
   if (flags.trace.live()) {
     has_root = [&name, cluster = flags.trace.cluster().cluster()] {
-      return std::ranges::any_of(store::survey_stores(cluster).runs,
+      return std::ranges::any_of(store::check_health(cluster).runs,
                                  [&](const auto& run) { return run.name == name && run.has_root; });
     };
   }

@@ -11,8 +11,8 @@
 #include <string>
 #include <string_view>
 
+#include "entropy/range_coder.h"
 #include "model/error.h"
-#include "summary/range_coder.h"
 
 namespace laggard::codec {
 

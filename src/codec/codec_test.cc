@@ -4,8 +4,8 @@
 
 #include <numeric>
 
-#include "codec/test_blocks.h"
 #include "model/error.h"
+#include "support/codec_blocks.h"
 
 namespace laggard::codec {
 namespace {

@@ -5,7 +5,7 @@
 #include <fstream>
 
 #include "codec/lanes.h"
-#include "codec/test_blocks.h"
+#include "support/codec_blocks.h"
 
 namespace laggard::codec {
 namespace {

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "codec/frame.h"
-#include "codec/test_blocks.h"
+#include "support/codec_blocks.h"
 
 namespace laggard::codec {
 namespace {

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "codec/test_blocks.h"
+#include "support/codec_blocks.h"
 
 namespace laggard::codec {
 namespace {

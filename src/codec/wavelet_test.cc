@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "codec/test_blocks.h"
+#include "support/codec_blocks.h"
 
 namespace laggard::codec {
 namespace {

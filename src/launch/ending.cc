@@ -17,7 +17,7 @@ constexpr auto kFirstQuestion = 300ms;
 constexpr auto kBetweenQuestions = 2s;
 
 bool stores_hold_the_end(const net::Cluster& cluster) {
-  return std::ranges::any_of(store::survey_stores(cluster).runs, [&](const store::RunListing& run) {
+  return std::ranges::any_of(store::check_health(cluster).runs, [&](const store::RunListing& run) {
     return run.name == cluster.run && run.ended;
   });
 }

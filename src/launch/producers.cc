@@ -35,8 +35,7 @@ struct Producers::Shared {
   std::atomic<int64_t> lateness_ns = 0;
 };
 
-Producers::Producers(const simulate::Source& source, RankRange ranks,
-                     const simulate::Production& production,
+Producers::Producers(const Source& source, RankRange ranks, const simulate::Production& production,
                      std::optional<simulate::StartTime> start)
     : memory_(boost::interprocess::anonymous_shared_memory(sizeof(Shared))) {
   const uint64_t count = processes_for(ranks.count, production);

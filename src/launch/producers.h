@@ -17,7 +17,7 @@ class Producers {
   enum class State { kPlaying, kFinished, kFailed };
 
   // Without a `start`, a paced run starts once all their rings exist.
-  Producers(const simulate::Source& source, RankRange ranks, const simulate::Production& production,
+  Producers(const Source& source, RankRange ranks, const simulate::Production& production,
             std::optional<simulate::StartTime> start);
 
   State poll();

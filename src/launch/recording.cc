@@ -50,7 +50,7 @@ void describe(const RecordingOptions& options) {
 }  // namespace
 
 bool run_exists(const net::Cluster& cluster, const std::string& run) {
-  return std::ranges::count(store::survey_stores(cluster).runs, run, &store::RunListing::name) > 0;
+  return std::ranges::count(store::check_health(cluster).runs, run, &store::RunListing::name) > 0;
 }
 
 Recording::Recording(RecordingOptions options, Upkeep upkeep)

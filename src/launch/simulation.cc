@@ -28,11 +28,11 @@ constexpr uint64_t kRingOverheadBytes = 8192;
 
 constexpr auto kPatienceWithFailure = 15s;
 constexpr auto kShortPatience = 3s;
-constexpr uint64_t kMostSipsPerSecond = 20'000;
+constexpr uint64_t kMostPollsPerSecond = 20'000;
 constexpr auto kPoll = 10ms;
 constexpr auto kNoticeableLateness = 100ms;
 
-uint64_t choose_ring_bytes(const simulate::Source& source, const SimulationOptions& options) {
+uint64_t choose_ring_bytes(const Source& source, const SimulationOptions& options) {
   const auto bytes_for = [&](uint64_t rows) {
     return laggard_ring_bytes(rows, source.regions().size(), source.largest_ns());
   };
@@ -56,7 +56,7 @@ void check_shared_memory(uint64_t ring_bytes, uint32_t ranks) {
 
 class Simulation {
  public:
-  Simulation(const simulate::Source& source, const SimulationOptions& options)
+  Simulation(const Source& source, const SimulationOptions& options)
       : source_(source), options_(options), ring_bytes_(choose_ring_bytes(source, options)) {
     if (options.rings.empty()) {
       check_shared_memory(ring_bytes_, options.ranks.count);
@@ -99,16 +99,16 @@ class Simulation {
   }
 
   // Often enough for the pace, but so that thousands of agents do not spend the cores on waking up.
-  std::chrono::milliseconds sip() const {
+  std::chrono::milliseconds poll_interval() const {
     const bool hurried = patient() || options_.steps_per_second > 10;
     const uint64_t hosts = options_.hosts ? options_.hosts->count() : 1;
     const uint64_t hosts_here = hosts * options_.ranks.count / source_.ranks();
-    return std::clamp<std::chrono::milliseconds>(hosts_here * 1000ms / kMostSipsPerSecond,
+    return std::clamp<std::chrono::milliseconds>(hosts_here * 1000ms / kMostPollsPerSecond,
                                                  hurried ? 5ms : 100ms, 1s);
   }
 
   void start_agents() {
-    const Arguments flags = {"--sip-ms", std::to_string(sip().count())};
+    const Arguments flags = {"--poll-ms", std::to_string(poll_interval().count())};
     const auto start = [&](const std::string& host, uint32_t rank) {
       recording_->start_agent(recording_->folder().agent(host, ring_folder(rank), flags));
     };
@@ -199,7 +199,7 @@ class Simulation {
     say("the simulated processes fell behind their pace by up to {:.1f} s", Seconds(late).count());
   }
 
-  const simulate::Source& source_;
+  const Source& source_;
   const SimulationOptions& options_;
   uint64_t ring_bytes_;
   SignalCatcher signals_;
@@ -212,7 +212,7 @@ class Simulation {
 
 }  // namespace
 
-Simulated run_simulation(const simulate::Source& source, const SimulationOptions& options) {
+Simulated run_simulation(const Source& source, const SimulationOptions& options) {
   return Simulation(source, options).run();
 }
 

@@ -7,10 +7,10 @@
 #include <optional>
 #include <string>
 
+#include "import/source.h"
 #include "launch/recording.h"
 #include "query/trace.h"
 #include "simulate/hosts.h"
-#include "simulate/source.h"
 
 namespace laggard::launch {
 
@@ -34,6 +34,6 @@ struct Simulated {
   net::Cluster cluster;
 };
 
-Simulated run_simulation(const simulate::Source& source, const SimulationOptions& options);
+Simulated run_simulation(const Source& source, const SimulationOptions& options);
 
 }  // namespace laggard::launch

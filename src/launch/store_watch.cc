@@ -19,7 +19,7 @@ constexpr auto kBetweenTurns = 3s;
 
 // A replacement needs both of its peers, and a host that hears neither may itself be cut off.
 std::optional<uint32_t> only_silent_store(const net::Cluster& cluster) {
-  const std::vector<store::StoreHealth> stores = store::survey_stores(cluster).stores;
+  const std::vector<store::StoreHealth> stores = store::check_health(cluster).stores;
   const auto silent = [](const store::StoreHealth& health) {
     return health.state == store::StoreHealth::State::kUnreachable;
   };

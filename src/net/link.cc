@@ -138,7 +138,7 @@ void Link::send(Channel channel, Bytes message) {
 }
 
 void Link::write_next() {
-  const Frame& frame = queue_.front();
+  const Outgoing& frame = queue_.front();
   const std::array<asio::const_buffer, 2> parts = {asio::buffer(&frame.header, sizeof frame.header),
                                                    asio::buffer(*frame.message)};
   asio::async_write(stream_, parts, then([this] {

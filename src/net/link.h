@@ -45,7 +45,7 @@ class Link : public std::enable_shared_from_this<Link> {
   };
 #pragma pack(pop)
 
-  struct Frame {
+  struct Outgoing {
     FrameHeader header;
     Bytes message;
   };
@@ -73,7 +73,7 @@ class Link : public std::enable_shared_from_this<Link> {
 
   FrameHeader incoming_header_{};
   std::unique_ptr<char[]> incoming_;
-  std::deque<Frame> queue_;
+  std::deque<Outgoing> queue_;
   size_t queued_bytes_ = 0;
 };
 

@@ -6,9 +6,9 @@
 #include "format/file_log.h"
 #include "model/error.h"
 #include "query/block_reader.h"
-#include "query/testing.h"
-#include "query/trace_builder.h"
 #include "query/verify.h"
+#include "support/grids.h"
+#include "support/trace_builder.h"
 
 namespace laggard::query {
 namespace {

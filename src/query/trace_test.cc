@@ -6,8 +6,8 @@
 #include "model/text.h"
 #include "query/describe.h"
 #include "query/lists.h"
-#include "query/testing.h"
-#include "query/trace_builder.h"
+#include "support/grids.h"
+#include "support/trace_builder.h"
 
 namespace laggard::query {
 namespace {

@@ -4,8 +4,8 @@
 
 #include <cmath>
 
-#include "query/testing.h"
-#include "query/trace_builder.h"
+#include "support/grids.h"
+#include "support/trace_builder.h"
 
 namespace laggard::query {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "model/limits.h"
 #include "recorder/library/clock.h"
-#include "recorder/testing.h"
+#include "support/rings.h"
 
 namespace laggard {
 namespace {

@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "laggard/laggard.hpp"
-#include "recorder/testing.h"
+#include "support/rings.h"
 
 namespace laggard {
 namespace {

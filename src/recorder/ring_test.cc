@@ -9,7 +9,7 @@
 #include <utility>
 
 #include "recorder/library/layout.h"
-#include "recorder/testing.h"
+#include "support/rings.h"
 
 namespace laggard {
 namespace {

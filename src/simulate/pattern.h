@@ -10,9 +10,9 @@
 #include <string_view>
 #include <vector>
 
+#include "import/source.h"
 #include "simulate/hosts.h"
 #include "simulate/ocean_model.h"
-#include "simulate/source.h"
 
 namespace laggard::simulate {
 

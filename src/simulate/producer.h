@@ -6,7 +6,7 @@
 #include <filesystem>
 #include <functional>
 
-#include "simulate/source.h"
+#include "import/source.h"
 
 namespace laggard::simulate {
 

@@ -5,8 +5,8 @@
 #include <cstdint>
 #include <functional>
 
+#include "import/source.h"
 #include "query/trace.h"
-#include "simulate/source.h"
 
 namespace laggard::simulate {
 

@@ -7,8 +7,8 @@
 
 #include "model/error.h"
 #include "query/block_reader.h"
-#include "query/trace_builder.h"
 #include "simulate/pattern.h"
+#include "support/trace_builder.h"
 
 namespace laggard::simulate {
 namespace {

@@ -49,12 +49,12 @@ struct RunListing {
   bool has_root = false;  // A root has been heard from just now.
 };
 
-struct Survey {
+struct Health {
   std::vector<StoreHealth> stores;  // In the cluster's order.
   std::vector<RunListing> runs;     // By name, as far as the stores that answered know.
 };
 
 // Waits up to a second for each store, and does not throw for those that stay silent.
-Survey survey_stores(const net::Cluster& cluster);
+Health check_health(const net::Cluster& cluster);
 
 }  // namespace laggard::store

@@ -10,7 +10,7 @@
 
 #include "format/trace.pb.h"
 #include "model/error.h"
-#include "store/testing.h"
+#include "support/local_stores.h"
 
 namespace laggard::store {
 namespace {
@@ -48,14 +48,14 @@ class Stores : public testing::Test {
 
   template <typename Holds>
   void await(Holds holds) {
-    for (int tries = 0; !holds(survey_stores(stores_.cluster())); ++tries) {
+    for (int tries = 0; !holds(check_health(stores_.cluster())); ++tries) {
       ASSERT_LT(tries, 3000);
       std::this_thread::sleep_for(std::chrono::milliseconds(20));
     }
   }
 
   void await_three_copies() {
-    await([](const Survey& survey) {
+    await([](const Health& survey) {
       return std::ranges::all_of(survey.stores, [](const StoreHealth& health) {
         return health.state == StoreHealth::State::kServing && health.records_behind == 0;
       });
@@ -174,7 +174,7 @@ TEST_F(Stores, DamageIsReadAroundAndRepaired) {
   flip(1, 5000);
   flip(2, 5000);
   EXPECT_EQ(saved_trace(), log_);
-  await([&](const Survey&) {
+  await([&](const Health&) {
     return contents(log_of(0)) == log_ && contents(log_of(1)) == log_ &&
            contents(log_of(2)) == log_;
   });
@@ -188,7 +188,7 @@ TEST_F(Stores, DamageToEveryCopyIsNamed) {
   for (uint32_t index = 0; index < kStores; ++index) stores_.start(index);
   EXPECT_THAT([&] { saved_trace(); },
               ThrowsMessage<Error>(HasSubstr("record 1 of run tide is damaged")));
-  await([](const Survey& survey) { return survey.stores[0].damaged_records == 1; });
+  await([](const Health& survey) { return survey.stores[0].damaged_records == 1; });
 }
 
 TEST_F(Stores, CloseEndsARunOnceItsRootIsGone) {

@@ -26,36 +26,36 @@ std::optional<Roster> read_roster(Disk& disk) {
   return load(file);
 }
 
-Membership::Membership(Site& site, std::function<void(Gossip&)> add_runs,
+Membership::Membership(Context& context, std::function<void(Gossip&)> add_runs,
                        std::function<void()> on_joined)
-    : site_(site),
-      self_(site.options.index),
+    : context_(context),
+      self_(context.options.index),
       others_{(self_ + 1) % kStores, (self_ + 2) % kStores},
       add_runs_(std::move(add_runs)),
       on_joined_(std::move(on_joined)),
-      file_(roster_file(site.disk)) {
+      file_(roster_file(context.disk)) {
   if (const std::optional<Roster> roster = load(file_)) {
     if (roster->index() != self_) {
       throw Error("this data folder belongs to store {}, not to store {}", roster->index(), self_);
     }
-    site_.disk.sync(file_.path());
-    site_.disk.sync(".");
+    context_.disk.sync(file_.path());
+    context_.disk.sync(".");
     synced_ = *roster;
-    site_.directory.learn(synced_.members());
+    context_.directory.learn(synced_.members());
   }
   while (synced_.members_size() < int{kStores}) synced_.add_members();
   synced_.set_index(self_);
-  replacing_ = site_.options.replace && synced_.replaced_at() != own_address();
+  replacing_ = context_.options.replace && synced_.replaced_at() != own_address();
   // A replacement first has to learn which generation it follows.
   if (!replacing_) claim();
 }
 
 const net::Address& Membership::own_address() const {
-  return site_.directory.configured_address(self_);
+  return context_.directory.configured_address(self_);
 }
 
 void Membership::claim() {
-  const Member& latest = site_.directory.member(self_);
+  const Member& latest = context_.directory.member(self_);
   const bool elsewhere = latest.address() != own_address();
   if (elsewhere && !replacing_ && (latest.generation() > 0 || joined_)) {
     retirement_ = fmt::format("store {} has been replaced by the one at {:?}", self_,
@@ -65,9 +65,9 @@ void Membership::claim() {
   }
   Member member;
   member.set_generation(latest.generation() + (replacing_ && elsewhere ? 1 : 0));
-  member.set_incarnation(number_after(latest.incarnation(), site_.io.random()));
+  member.set_incarnation(number_after(latest.incarnation(), context_.io.random()));
   member.set_address(own_address());
-  site_.directory.learn(self_, member);
+  context_.directory.learn(self_, member);
   claim_ = member;
   joined_ = false;
   for (Peer& peer : peers_) peer.confirmed_by.reset();
@@ -76,7 +76,7 @@ void Membership::claim() {
 // A peer that was replaced or restarted meanwhile has to confirm again.
 bool Membership::confirmed(uint32_t peer) const {
   const std::optional<Member>& by = peers_[peer].confirmed_by;
-  return joined_ || (by && is_same(*by, site_.directory.member(peer)));
+  return joined_ || (by && is_same(*by, context_.directory.member(peer)));
 }
 
 Membership::Holdings Membership::on_gossip(const net::Address& from, const Gossip& gossip) {
@@ -84,13 +84,13 @@ Membership::Holdings Membership::on_gossip(const net::Address& from, const Gossi
   if (retirement_ || !is_well_formed(sender, gossip.members()) || sender == self_) {
     return Holdings::kStale;
   }
-  site_.directory.learn(gossip.members());
+  context_.directory.learn(gossip.members());
   Peer& peer = peers_[sender];
   peer.heard = true;
   const bool heard_both = peers_[others_[0]].heard && peers_[others_[1]].heard;
-  if (claim_ ? is_later(site_.directory.member(self_), *claim_) : heard_both) claim();
+  if (claim_ ? is_later(context_.directory.member(self_), *claim_) : heard_both) claim();
 
-  const bool current = is_same(gossip.members(sender), site_.directory.member(sender));
+  const bool current = is_same(gossip.members(sender), context_.directory.member(sender));
   if (gossip.wants_reply() || !current) {
     peer.reply_to = from;
     peer.reply_may_ask = current;
@@ -104,7 +104,7 @@ Membership::Holdings Membership::on_gossip(const net::Address& from, const Gossi
 Roster Membership::wanted() const {
   Roster roster = synced_;
   for (uint32_t index = 0; index < kStores; ++index) {
-    *roster.mutable_members(index) = site_.directory.member(index);
+    *roster.mutable_members(index) = context_.directory.member(index);
   }
   if (replacing_ && claim_) roster.set_replaced_at(own_address());
   if (joined_) roster.set_recovered(recovered_);
@@ -113,26 +113,26 @@ Roster Membership::wanted() const {
 
 bool Membership::is_synced() const {
   for (uint32_t index = 0; index < kStores; ++index) {
-    if (!is_same(synced_.members(index), site_.directory.member(index))) return false;
+    if (!is_same(synced_.members(index), context_.directory.member(index))) return false;
   }
   return !joined_ || synced_.recovered() == recovered_;
 }
 
 void Membership::save(const Roster& roster) {
-  if (saving_ || site_.io.now() < save_after_) return;
+  if (saving_ || context_.io.now() < save_after_) return;
   saving_ = true;
-  site_.write([this, roster] { file_.save(roster); },
-              [this, roster](bool saved) {
-                saving_ = false;
-                if (!saved) {
-                  save_after_ = site_.io.now() + kDiskRetry;
-                  return;
-                }
-                const bool claimed = !is_same(roster.members(self_), synced_.members(self_));
-                synced_ = roster;
-                if (claimed) announce();
-                advance();
-              });
+  context_.write([this, roster] { file_.save(roster); },
+                 [this, roster](bool saved) {
+                   saving_ = false;
+                   if (!saved) {
+                     save_after_ = context_.io.now() + kDiskRetry;
+                     return;
+                   }
+                   const bool claimed = !is_same(roster.members(self_), synced_.members(self_));
+                   synced_ = roster;
+                   if (claimed) announce();
+                   advance();
+                 });
 }
 
 void Membership::advance() {
@@ -159,12 +159,12 @@ void Membership::on_recovered() {
 void Membership::on_tick() {
   advance();
   const bool claim_is_synced = !claim_ || is_same(*claim_, synced_.members(self_));
-  if (!retirement_ && claim_is_synced && site_.io.now() >= announce_at_) announce();
+  if (!retirement_ && claim_is_synced && context_.io.now() >= announce_at_) announce();
 }
 
 void Membership::announce() {
-  announce_at_ = site_.io.now() + (joined_ ? kGossipInterval : kJoiningInterval);
-  const Directory& directory = site_.directory;
+  announce_at_ = context_.io.now() + (joined_ ? kGossipInterval : kJoiningInterval);
+  const Directory& directory = context_.directory;
   for (const uint32_t peer : others_) {
     send_gossip(directory.address(peer), !confirmed(peer));
     // The address on this disk may be older than the one in the cluster file.
@@ -186,14 +186,14 @@ void Membership::send_gossip(const net::Address& to, bool wants_reply) {
   Message message;
   *message.mutable_gossip() = gossip();
   message.mutable_gossip()->set_wants_reply(wants_reply);
-  send(site_.io, to, message);
+  send(context_.io, to, message);
 }
 
 std::string Membership::awaited() const {
   std::vector<std::string> names;
   for (const uint32_t peer : others_) {
     if (confirmed(peer)) continue;
-    names.push_back(fmt::format("store {} at {}", peer, site_.directory.address(peer)));
+    names.push_back(fmt::format("store {} at {}", peer, context_.directory.address(peer)));
   }
   return fmt::format("{}", fmt::join(names, " and "));
 }

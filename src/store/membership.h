@@ -11,7 +11,7 @@
 #include <optional>
 #include <string>
 
-#include "store/site.h"
+#include "store/context.h"
 #include "store/slot_file.h"
 
 namespace laggard::store {
@@ -29,7 +29,8 @@ class Membership {
   };
 
   // `add_runs` completes outgoing gossip. Throws Error if the folder is another store's.
-  Membership(Site& site, std::function<void(Gossip&)> add_runs, std::function<void()> on_joined);
+  Membership(Context& context, std::function<void(Gossip&)> add_runs,
+             std::function<void()> on_joined);
 
   Holdings on_gossip(const net::Address& from, const Gossip& gossip);
   // Call once the holdings have been taken, and on every tick.
@@ -65,7 +66,7 @@ class Membership {
   void announce();
   void send_gossip(const net::Address& to, bool wants_reply);
 
-  Site& site_;
+  Context& context_;
   const uint32_t self_;
   const std::array<uint32_t, 2> others_;
   std::function<void(Gossip&)> add_runs_;

@@ -19,12 +19,12 @@ bool covers(const RunState& ours, const RunState& theirs) {
 
 }  // namespace
 
-Replica::Replica(Site& site, std::string run, std::function<void()> on_change)
-    : site_(site),
+Replica::Replica(Context& context, std::string run, std::function<void()> on_change)
+    : context_(context),
       run_(std::move(run)),
       on_change_(std::move(on_change)),
-      files_(site.disk, run_),
-      fetcher_(site.io, site.directory, site.options.index) {}
+      files_(context.disk, run_),
+      fetcher_(context.io, context.directory, context.options.index) {}
 
 void Replica::load() {
   files_.sync();
@@ -41,7 +41,7 @@ void Replica::on_ask(Ask& ask) {
   if (ask.intent() == Ask::RESIGN && ask.epoch() == promise_) led_until_ = {};
   if (ask.intent() != Ask::LEAD) return;
   promise_ = ask.epoch();
-  led_until_ = site_.io.now() + kLease;
+  led_until_ = context_.io.now() + kLease;
   if (ask.has_piece()) receive(ask.epoch(), *ask.mutable_piece());
 }
 
@@ -74,35 +74,37 @@ void Replica::learn_chosen(const Mark& mark) {
 
 void Replica::owe(uint32_t peer, const RunState& state) {
   promise_ = std::max(promise_, state.promised());
-  debts_.at(peer) = state;
+  must_match_.at(peer) = state;
 }
 
 void Replica::renegotiate(uint32_t peer, const RunState& state) {
-  const std::optional<RunState>& debt = debts_.at(peer);
-  if (debt && state.committed().records() <= debt->committed().records()) owe(peer, state);
+  const std::optional<RunState>& peer_state = must_match_.at(peer);
+  if (peer_state && state.committed().records() <= peer_state->committed().records())
+    owe(peer, state);
 }
 
 bool Replica::recovered() const {
-  return std::ranges::none_of(debts_, &std::optional<RunState>::has_value);
+  return std::ranges::none_of(must_match_, &std::optional<RunState>::has_value);
 }
 
 const Vote* Replica::vote_owed() const {
-  for (const std::optional<RunState>& debt : debts_) {
-    if (debt && debt->committed() == state_.committed() &&
-        debt->vote().epoch() > state_.vote().epoch()) {
-      return &debt->vote();
+  for (const std::optional<RunState>& peer_state : must_match_) {
+    if (peer_state && peer_state->committed() == state_.committed() &&
+        peer_state->vote().epoch() > state_.vote().epoch()) {
+      return &peer_state->vote();
     }
   }
   return nullptr;
 }
 
 bool Replica::wants_copy() const {
-  if (writing_ || copying() || site_.io.now() < std::max(copy_after_, write_after_)) return false;
+  if (writing_ || copying() || context_.io.now() < std::max(copy_after_, write_after_))
+    return false;
   return chosen_.records() > state_.committed().records() || vote_owed() != nullptr;
 }
 
 void Replica::start_copy() {
-  copy_after_ = site_.io.now() + kCopyRetry;
+  copy_after_ = context_.io.now() + kCopyRetry;
   const Mark& from = state_.committed();
   if (chosen_.records() > from.records()) {
     Read read = read_request(run_, Read::RECORDS, from.bytes(), chosen_.bytes());
@@ -136,8 +138,8 @@ void Replica::on_tick() {
 }
 
 void Replica::drop_what_is_overtaken() {
-  for (std::optional<RunState>& debt : debts_) {
-    if (debt && covers(state_, *debt)) debt.reset();
+  for (std::optional<RunState>& peer_state : must_match_) {
+    if (peer_state && covers(state_, *peer_state)) peer_state.reset();
   }
   if (copied_ && copied_->from != state_.committed()) copied_.reset();
   if (!incoming_) return;
@@ -155,7 +157,7 @@ bool Replica::can_vote() const {
 void Replica::advance() {
   if (writing_) return;
   drop_what_is_overtaken();
-  if (site_.io.now() < write_after_) return;
+  if (context_.io.now() < write_after_) return;
   const bool commit = state_.has_vote() && state_.vote().mark() == chosen_;
   if (!commit && !copied_ && !can_vote() && promise_ == state_.promised() && !rewrite_) return;
 
@@ -189,14 +191,14 @@ void Replica::write(const RunState& next, const net::Bytes& records) {
   const uint64_t offset = state_.committed().bytes() + kept_bytes;
   writing_ = true;
   rewrite_ = false;
-  site_.write(
+  context_.write(
       [this, next, records, kept_bytes, offset] {
         files_.save(next, offset, records ? std::string_view(*records).substr(kept_bytes) : "");
       },
       [this, next, records](bool saved) {
         writing_ = false;
         if (!saved) {
-          write_after_ = site_.io.now() + kDiskRetry;
+          write_after_ = context_.io.now() + kDiskRetry;
           copied_.reset();
           return;
         }

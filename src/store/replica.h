@@ -10,15 +10,15 @@
 #include <optional>
 #include <string>
 
+#include "store/context.h"
 #include "store/fetcher.h"
 #include "store/run_files.h"
-#include "store/site.h"
 
 namespace laggard::store {
 
 class Replica {
  public:
-  Replica(Site& site, std::string run, std::function<void()> on_change);
+  Replica(Context& context, std::string run, std::function<void()> on_change);
 
   // Reads the run's files. Throws Error if it cannot.
   void load();
@@ -34,7 +34,7 @@ class Replica {
   void owe(uint32_t peer, const RunState& state);
   // What a peer says later is as good as what it said first, and may be easier to reach.
   void renegotiate(uint32_t peer, const RunState& state);
-  void forgive(uint32_t peer) { debts_.at(peer).reset(); }
+  void stop_awaiting(uint32_t peer) { must_match_.at(peer).reset(); }
   bool recovered() const;
 
   // Copying from peers. The store decides when, so that only a few runs copy at once.
@@ -44,7 +44,7 @@ class Replica {
 
   void rewrite_state() { rewrite_ = true; }
   void describe(Status& status) const;
-  bool led() const { return site_.io.now() < led_until_; }
+  bool led() const { return context_.io.now() < led_until_; }
   const RunState& state() const { return state_; }
   const std::string& vote_record() const { return *vote_record_; }
   const RunFiles& files() const { return files_; }
@@ -70,7 +70,7 @@ class Replica {
   const Vote* vote_owed() const;
   void write(const RunState& next, const net::Bytes& records);
 
-  Site& site_;
+  Context& context_;
   const std::string run_;
   std::function<void()> on_change_;
   RunFiles files_;
@@ -87,7 +87,7 @@ class Replica {
   std::optional<Incoming> incoming_;
   std::optional<Copied> copied_;
   bool rewrite_ = false;
-  std::array<std::optional<RunState>, kStores> debts_;
+  std::array<std::optional<RunState>, kStores> must_match_;
 
   net::Time led_until_{};
 };

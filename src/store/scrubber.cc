@@ -19,8 +19,10 @@ struct Checked {
 
 }  // namespace
 
-Scrubber::Scrubber(Site& site, Replicas& replicas)
-    : site_(site), replicas_(replicas), fetcher_(site.io, site.directory, site.options.index) {}
+Scrubber::Scrubber(Context& context, Replicas& replicas)
+    : context_(context),
+      replicas_(replicas),
+      fetcher_(context.io, context.directory, context.options.index) {}
 
 void Scrubber::on_tick() {
   fetcher_.on_tick();
@@ -33,7 +35,7 @@ bool Scrubber::on_data(const net::Address& from, Data& data) {
 
 void Scrubber::advance() {
   if (step_ == Step::kFetching && !fetcher_.busy()) skip_damage();
-  if (step_ != Step::kWaiting || site_.io.now() < resume_at_) return;
+  if (step_ != Step::kWaiting || context_.io.now() < resume_at_) return;
   if (cursor_.bytes() >= end_) next_run();
   if (cursor_.bytes() < end_) check(replicas_.at(run_));
 }
@@ -44,7 +46,7 @@ void Scrubber::next_run() {
   run_ = pass_is_over ? "" : next->first;
   cursor_.Clear();
   end_ = pass_is_over ? 0 : next->second.state().committed().bytes();
-  if (pass_is_over) resume_at_ = site_.io.now() + site_.options.scrub_pause;
+  if (pass_is_over) resume_at_ = context_.io.now() + context_.options.scrub_pause;
 }
 
 void Scrubber::move_to(const Mark& mark) {
@@ -56,8 +58,8 @@ void Scrubber::move_to(const Mark& mark) {
 void Scrubber::check(Replica& replica) {
   step_ = Step::kOnDisk;
   auto checked = std::make_shared<Checked>(Checked{cursor_});
-  site_.read(
-      [&files = replica.files(), checked, end = end_, most_bytes = site_.options.piece_bytes] {
+  context_.read(
+      [&files = replica.files(), checked, end = end_, most_bytes = context_.options.piece_bytes] {
         const uint64_t offset = checked->intact.bytes();
         if (offset == 0) checked->state_is_whole = files.state_is_whole();
         files.evict(offset, most_bytes);
@@ -67,8 +69,8 @@ void Scrubber::check(Replica& replica) {
         if (!checked->state_is_whole) replica.rewrite_state();
         if (checked->intact == cursor_) return fetch_repair();
         const uint64_t bytes = checked->intact.bytes() - cursor_.bytes();
-        resume_at_ = std::max(resume_at_, site_.io.now() - kMostCredit) +
-                     net::Time(bytes * 1'000'000'000 / site_.options.scrub_bytes_per_second);
+        resume_at_ = std::max(resume_at_, context_.io.now() - kMostCredit) +
+                     net::Time(bytes * 1'000'000'000 / context_.options.scrub_bytes_per_second);
         move_to(checked->intact);
         step_ = Step::kWaiting;
         advance();
@@ -77,8 +79,8 @@ void Scrubber::check(Replica& replica) {
 
 void Scrubber::fetch_repair() {
   if (damaged_.size() < kMostListed && damaged_.emplace(run_, cursor_.records()).second) {
-    spdlog::warn("store {}: record {} of run {} is damaged", site_.options.index, cursor_.records(),
-                 run_);
+    spdlog::warn("store {}: record {} of run {} is damaged", context_.options.index,
+                 cursor_.records(), run_);
   }
   step_ = Step::kFetching;
   const Read read = read_request(run_, Read::RECORDS, cursor_.bytes(), cursor_.bytes() + 1);
@@ -94,35 +96,35 @@ void Scrubber::fetch_repair() {
 
 void Scrubber::repair(std::string record, const Mark& after) {
   step_ = Step::kOnDisk;
-  site_.write([&files = replicas_.at(run_).files(), offset = cursor_.bytes(),
-               record = std::move(record)] { files.repair(offset, record); },
-              [this, after](bool saved) {
-                if (saved) {
-                  spdlog::info("store {}: repaired record {} of run {}", site_.options.index,
-                               cursor_.records(), run_);
-                  ++repaired_;
-                  move_to(after);
-                }
-                cursor_ = after;
-                step_ = Step::kWaiting;
-                if (saved) advance();
-              });
+  context_.write([&files = replicas_.at(run_).files(), offset = cursor_.bytes(),
+                  record = std::move(record)] { files.repair(offset, record); },
+                 [this, after](bool saved) {
+                   if (saved) {
+                     spdlog::info("store {}: repaired record {} of run {}", context_.options.index,
+                                  cursor_.records(), run_);
+                     ++repaired_;
+                     move_to(after);
+                   }
+                   cursor_ = after;
+                   step_ = Step::kWaiting;
+                   if (saved) advance();
+                 });
 }
 
 // No peer has the record just now. The next pass tries again.
 void Scrubber::skip_damage() {
   step_ = Step::kOnDisk;
   auto header = std::make_shared<std::optional<format::RecordHeader>>();
-  site_.read([&files = replicas_.at(run_).files(), offset = cursor_.bytes(),
-              header] { *header = files.header_at(offset); },
-             [this, header](bool) {
-               if (*header && follows(cursor_, **header)) {
-                 cursor_ = mark_after(cursor_, **header);
-               } else {
-                 end_ = 0;
-               }
-               step_ = Step::kWaiting;
-             });
+  context_.read([&files = replicas_.at(run_).files(), offset = cursor_.bytes(),
+                 header] { *header = files.header_at(offset); },
+                [this, header](bool) {
+                  if (*header && follows(cursor_, **header)) {
+                    cursor_ = mark_after(cursor_, **header);
+                  } else {
+                    end_ = 0;
+                  }
+                  step_ = Step::kWaiting;
+                });
 }
 
 }  // namespace laggard::store

@@ -16,7 +16,7 @@ using Replicas = std::map<std::string, Replica, std::less<>>;
 
 class Scrubber {
  public:
-  Scrubber(Site& site, Replicas& replicas);
+  Scrubber(Context& context, Replicas& replicas);
 
   void on_tick();
   bool on_data(const net::Address& from, Data& data);
@@ -35,7 +35,7 @@ class Scrubber {
   void skip_damage();
   void move_to(const Mark& mark);
 
-  Site& site_;
+  Context& context_;
   Replicas& replicas_;
   Fetcher fetcher_;
 

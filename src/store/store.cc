@@ -17,10 +17,10 @@ constexpr size_t kMostIdleRunsCopying = 3;
 }  // namespace
 
 Store::Store(net::Io& io, Disk& disk, StoreOptions options)
-    : site_(io, disk, std::move(options)),
+    : context_(io, disk, std::move(options)),
       membership_(
-          site_, [this](Gossip& gossip) { add_runs(gossip); }, [this] { on_joined(); }),
-      scrubber_(site_, replicas_) {
+          context_, [this](Gossip& gossip) { add_runs(gossip); }, [this] { on_joined(); }),
+      scrubber_(context_, replicas_) {
   for (const std::string& run : list_runs(disk)) find_or_add(run)->load();
   if (!replicas_.empty()) disk.sync(kRunsFolder);
 }
@@ -37,7 +37,7 @@ Replica* Store::find_or_add(const std::string& run) {
     note_recovery();
     start_copy(run, replicas_.at(run));
   };
-  return &replicas_.try_emplace(run, site_, run, on_change).first->second;
+  return &replicas_.try_emplace(run, context_, run, on_change).first->second;
 }
 
 bool Store::ready(const Replica* replica) const {
@@ -57,23 +57,24 @@ void Store::on_message(const net::Address& from, net::Channel channel, std::stri
   if (message->has_read()) on_read(from, message->read());
   if (message->has_data()) on_data(from, *message->mutable_data());
   if (message->has_gossip()) on_gossip(from, message->gossip());
-  if (message->has_survey()) on_survey(from);
+  if (message->has_report_request()) on_report_request(from);
 }
 
 void Store::on_tick() {
-  if (retirement()) return site_.stop();
+  if (retirement()) return context_.stop();
   membership_.on_tick();
   for (auto& [run, replica] : replicas_) replica.on_tick();
   start_copies();
   scrubber_.on_tick();
-  std::erase_if(watches_, [&](const auto& entry) { return entry.second.until < site_.io.now(); });
+  std::erase_if(watches_,
+                [&](const auto& entry) { return entry.second.until < context_.io.now(); });
   note_recovery();
 }
 
 void Store::note_recovery() {
   if (was_serving_ || !serving()) return;
   was_serving_ = true;
-  spdlog::info("store {} is serving", site_.options.index);
+  spdlog::info("store {} is serving", context_.options.index);
   membership_.on_recovered();
 }
 
@@ -90,7 +91,7 @@ void Store::on_ask(const net::Address& from, Ask& ask) {
     start_copy(run, *replica);
   }
   if (watches_.size() < kMostWatches || watches_.contains({run, from})) {
-    watches_[{run, from}] = {ask.serial(), site_.io.now() + kWatchTime};
+    watches_[{run, from}] = {ask.serial(), context_.io.now() + kWatchTime};
   }
   send_status(from, run, ask.serial());
 }
@@ -100,13 +101,13 @@ void Store::send_status(const net::Address& to, const std::string& run, uint64_t
   Status& status = *message.mutable_status();
   status.set_serial(serial);
   status.set_sequence(++status_sequence_);
-  status.set_index(site_.options.index);
+  status.set_index(context_.options.index);
   *status.mutable_members() = membership_.synced();
-  status.set_piece_bytes(site_.options.piece_bytes);
+  status.set_piece_bytes(context_.options.piece_bytes);
   const Replica* replica = find(run);
   status.set_ready(ready(replica));
   if (replica) replica->describe(status);
-  send(site_.io, to, message);
+  send(context_.io, to, message);
 }
 
 void Store::notify(const std::string& run) {
@@ -141,8 +142,8 @@ void Store::on_read(const net::Address& from, Read read) {
   if (state.has_vote() && read.vote_chain() == voted.chain() && read.end() == voted.bytes() &&
       read.offset() >= committed_bytes) {
     data.set_total(read.end() - read.offset());
-    data.set_data(
-        replica->vote_record().substr(read.offset() - committed_bytes, site_.options.piece_bytes));
+    data.set_data(replica->vote_record().substr(read.offset() - committed_bytes,
+                                                context_.options.piece_bytes));
   }
   send_data(from, read.id(), std::move(data));
 }
@@ -152,13 +153,14 @@ void Store::start_reads() {
     ++running_reads_;
     const auto& [from, read] = reads_.front();
     auto data = std::make_shared<Data>();
-    site_.read([&files = replicas_.at(read.run()).files(), read = read, data,
-                most_bytes = site_.options.piece_bytes] { *data = files.read(read, most_bytes); },
-               [this, from = from, id = read.id(), data](bool) {
-                 --running_reads_;
-                 send_data(from, id, std::move(*data));
-                 start_reads();
-               });
+    context_.read(
+        [&files = replicas_.at(read.run()).files(), read = read, data,
+         most_bytes = context_.options.piece_bytes] { *data = files.read(read, most_bytes); },
+        [this, from = from, id = read.id(), data](bool) {
+          --running_reads_;
+          send_data(from, id, std::move(*data));
+          start_reads();
+        });
   }
 }
 
@@ -166,7 +168,7 @@ void Store::send_data(const net::Address& to, uint64_t id, Data data) {
   Message message;
   *message.mutable_data() = std::move(data);
   message.mutable_data()->set_id(id);
-  send(site_.io, to, message);
+  send(context_.io, to, message);
 }
 
 void Store::on_data(const net::Address& from, Data& data) {
@@ -199,7 +201,7 @@ void Store::on_gossip(const net::Address& from, const Gossip& gossip) {
   using Holdings = Membership::Holdings;
   const Holdings holdings = membership_.on_gossip(from, gossip);
   if (holdings == Holdings::kConfirming) {
-    for (auto& [run, replica] : replicas_) replica.forgive(gossip.index());
+    for (auto& [run, replica] : replicas_) replica.stop_awaiting(gossip.index());
   }
   for (const RunEntry& entry : gossip.runs()) {
     if (holdings == Holdings::kStale || !is_run_name(entry.name())) continue;
@@ -222,12 +224,12 @@ void Store::add_runs(Gossip& gossip) const {
   }
 }
 
-void Store::on_survey(const net::Address& from) {
+void Store::on_report_request(const net::Address& from) {
   Message message;
   Report& report = *message.mutable_report();
   *report.mutable_holdings() = membership_.gossip();
   report.set_serving(serving());
-  report.set_problem(site_.disk_problem());
+  report.set_problem(context_.disk_problem());
   if (report.problem().empty() && !membership_.awaited().empty()) {
     report.set_problem("waiting for " + membership_.awaited());
   }
@@ -236,7 +238,7 @@ void Store::on_survey(const net::Address& from) {
   }
   report.set_damaged_records(scrubber_.damaged_records());
   report.set_repaired_records(scrubber_.repaired_records());
-  send(site_.io, from, message);
+  send(context_.io, from, message);
 }
 
 }  // namespace laggard::store

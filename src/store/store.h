@@ -24,8 +24,8 @@ class Store : public net::Node {
 
   void on_message(const net::Address& from, net::Channel channel, std::string_view bytes) override;
   void on_tick() override;
-  void on_stop_request() override { site_.stop(); }
-  bool done() const override { return site_.stopped(); }
+  void on_stop_request() override { context_.stop(); }
+  bool done() const override { return context_.stopped(); }
 
   // It has merged all that its peers held when it started.
   bool serving() const;
@@ -51,7 +51,7 @@ class Store : public net::Node {
   void on_read(const net::Address& from, Read read);
   void on_data(const net::Address& from, Data& data);
   void on_gossip(const net::Address& from, const Gossip& gossip);
-  void on_survey(const net::Address& from);
+  void on_report_request(const net::Address& from);
 
   void send_status(const net::Address& to, const std::string& run, uint64_t serial);
   void send_data(const net::Address& to, uint64_t id, Data data);
@@ -63,7 +63,7 @@ class Store : public net::Node {
   void start_copies();
   void add_runs(Gossip& gossip) const;
 
-  Site site_;
+  Context context_;
   Replicas replicas_;
   Membership membership_;
   Scrubber scrubber_;

@@ -1,1 +1,1 @@
-laggard_component(summary laggard_model)
+laggard_component(summary laggard_entropy)

@@ -8,7 +8,7 @@
 #include <cstdint>
 #include <span>
 
-#include "summary/number_coder.h"
+#include "entropy/number_coder.h"
 #include "summary/rank_coder.h"
 #include "summary/summary.h"
 

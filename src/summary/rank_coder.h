@@ -6,7 +6,7 @@
 #include <array>
 #include <cstdint>
 
-#include "summary/number_coder.h"
+#include "entropy/number_coder.h"
 
 namespace laggard {
 

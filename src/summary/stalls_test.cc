@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "summary/testing.h"
+#include "support/summaries.h"
 
 namespace laggard {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "model/error.h"
 #include "summary/stalls.h"
-#include "summary/testing.h"
+#include "support/summaries.h"
 
 namespace laggard {
 namespace {

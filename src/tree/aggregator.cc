@@ -20,7 +20,7 @@ Aggregator::Aggregator(net::Io& io, net::Cluster cluster, uint32_t index,
       index_(index),
       settings_(settings),
       plan_(cluster_.aggregators.size()),
-      stations_(io, *this, plan_, index),
+      nodes_(io, *this, plan_, index),
       log_(io, cluster_.stores, cluster_.run),
       awake_at_(io.now()),
       campaign_at_(io.now() + (index == 0 ? net::Time::zero() : campaign_delay())) {}
@@ -41,7 +41,7 @@ void Aggregator::on_tick() {
   log_.on_tick();
   follow_election();
   consider_leadership();
-  stations_.on_tick();
+  nodes_.on_tick();
   if (root_ && io_.now() >= heartbeat_at_) send_heartbeats();
   settle();
 }
@@ -51,13 +51,13 @@ void Aggregator::notice_pause() {
   const net::Time pause = io_.now() - std::exchange(awake_at_, io_.now());
   if (pause < kPause) return;
   campaign_at_ += pause;
-  stations_.forgive_silence();
-  if (root_) root_->forgive_silence(pause);
+  nodes_.discount_pause();
+  if (root_) root_->discount_pause(pause);
 }
 
 void Aggregator::on_stop_request() {
   stopping_ = true;
-  flush_through_ = stations_.recorded_steps();
+  flush_through_ = nodes_.recorded_steps();
   if (!leave_at_) leave_at_ = io_.now() + kStopPatience;
   reply_to_root();
   settle();
@@ -82,13 +82,13 @@ void Aggregator::dispatch(const net::Address& from, wire::Message message) {
       return take_hello(from, message.hello());
     case wire::Message::kRows:
       agents_[from] = io_.now();
-      *reply.mutable_credit() = stations_.take_rows(std::move(*message.mutable_rows()));
+      *reply.mutable_credit() = nodes_.take_rows(std::move(*message.mutable_rows()));
       reply.mutable_credit()->set_lost_root(io_.now() - root_heard_at_ > kPause);
       return to_peer(from, std::move(reply));
     case wire::Message::kHeartbeat:
       return take_heartbeat(message.plan());
     case wire::Message::kHeartbeatReply:
-      if (!same_owners || !unrest_.is_calm(io_.now()))
+      if (!same_owners || !failure_timeout_.is_calm(io_.now()))
         message.mutable_heartbeat_reply()->clear_suspects();
       if (root_) root_->take_reply(message.heartbeat_reply());
       return;
@@ -98,14 +98,14 @@ void Aggregator::dispatch(const net::Address& from, wire::Message message) {
     case wire::Message::kProgress:
       if (!same_owners) return;
       if (root_ && is_top(message.progress().node())) root_->take_progress(message.progress());
-      return stations_.take_progress(message.progress());
+      return nodes_.take_progress(message.progress());
     case wire::Message::kTask:
-      if (same_owners) stations_.take_task(std::move(*message.mutable_task()));
+      if (same_owners) nodes_.take_task(std::move(*message.mutable_task()));
       return;
     case wire::Message::kResult:
       if (!same_owners) return;
       if (!is_top(message.result().node()))
-        return stations_.take_result(std::move(*message.mutable_result()));
+        return nodes_.take_result(std::move(*message.mutable_result()));
       if (root_) root_->take_result(std::move(*message.mutable_result()));
       return;
     default:
@@ -143,7 +143,7 @@ void Aggregator::reply_to_root() {
   reply.set_flush_through(flush_through_);
   if (const auto suspect = std::exchange(suspect_, {})) reply.add_suspects(*suspect);
   // Either end may be at fault, and finding out which would take as long again.
-  if (const auto child = stations_.missed_child(); child && !root_) {
+  if (const auto child = nodes_.missed_child(); child && !root_) {
     reply.add_suspects(*child);
     reply.add_suspects(index_);
   }
@@ -157,12 +157,12 @@ void Aggregator::learn(const wire::Plan& plan) {
     follow_election();
   }
   if (!change.owners && !change.settled) return;
-  unrest_.note(change, io_.now());
+  failure_timeout_.note(change, io_.now());
   if (root_) send_heartbeats();
   tell_agents();
   if (change.owners) suspect_.reset();
   if (change.settled && plan_.ended()) leave_at_ = io_.now() + kLinger;
-  stations_.follow_plan(change);
+  nodes_.follow_plan(change);
 }
 
 void Aggregator::tell_agents() {
@@ -175,7 +175,7 @@ void Aggregator::settle() {
   for (;;) {
     follow_election();
     if (root_) {
-      root_->advance(unrest_.failure_timeout(io_.now()));
+      root_->advance(failure_timeout_.at(io_.now()));
       learn(wire::Plan(root_->plan()));
     }
     if (to_self_.empty()) return;
@@ -188,7 +188,7 @@ void Aggregator::settle() {
 // Aggregators campaign in groups that double in size. A failover is then no stampede, and losing
 // a whole rack of them delays it only a little.
 net::Time Aggregator::campaign_delay() const {
-  return unrest_.failure_timeout(io_.now()) + std::bit_width(index_) * kCampaignStagger;
+  return failure_timeout_.at(io_.now()) + std::bit_width(index_) * kCampaignStagger;
 }
 
 void Aggregator::follow_election() {
@@ -200,7 +200,7 @@ void Aggregator::follow_election() {
   }
   if (leads && !root_) {
     spdlog::info("now the root, in epoch {}", log_.epoch());
-    root_ = std::make_shared<Root>(io_, static_cast<Courier&>(*this), log_, cluster_, settings_,
+    root_ = std::make_shared<Root>(io_, static_cast<Outbox&>(*this), log_, cluster_, settings_,
                                    index_, plan_.wire());
     concede_at_.reset();
     isolated_since_ = io_.now() + kFailure;  // Agents need that long to find a new root.
@@ -224,7 +224,7 @@ void Aggregator::consider_leadership() {
   }
   if (!isolated_since_) isolated_since_ = now;
   // If nobody took over the last time, the others are dead, and a poor root is better than none.
-  if (now - *isolated_since_ < kPause + unrest_.failure_timeout(now) - kFailure ||
+  if (now - *isolated_since_ < kPause + failure_timeout_.at(now) - kFailure ||
       stepped_down_in_vain_ || plan_.ended())
     return;
   stepped_down_in_vain_ = true;

@@ -1,4 +1,4 @@
-// One aggregator process: the stations that the plan gives it, and the root if it wins the stores'
+// One aggregator process: the nodes that the plan gives it, and the root if it wins the stores'
 // vote. All of a run's aggregators are alike.
 #pragma once
 
@@ -8,14 +8,14 @@
 #include <optional>
 
 #include "store/proposer.h"
+#include "tree/failure_timeout.h"
+#include "tree/owned_nodes.h"
 #include "tree/root.h"
 #include "tree/run_settings.h"
-#include "tree/stations.h"
-#include "tree/unrest.h"
 
 namespace laggard::tree {
 
-class Aggregator final : public net::Node, private Courier {
+class Aggregator final : public net::Node, private Outbox {
  public:
   // `index` is its place in `cluster.aggregators`.
   Aggregator(net::Io& io, net::Cluster cluster, uint32_t index, const RunSettings& settings);
@@ -50,8 +50,8 @@ class Aggregator final : public net::Node, private Courier {
   const uint32_t index_;
   const RunSettings settings_;
   Plan plan_;
-  Unrest unrest_;
-  Stations stations_;
+  FailureTimeout failure_timeout_;
+  OwnedNodes nodes_;
   store::Proposer log_;
   std::shared_ptr<Root> root_;
   std::deque<wire::Message> to_self_;

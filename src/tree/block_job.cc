@@ -89,13 +89,14 @@ BlockJob::Next BlockJob::take_census(wire::Census census, uint64_t launch) {
   if (ledger.start_unix_ms() == 0) ledger.set_start_unix_ms(block.end_unix_ms(0));
   int64_t end_unix_ms = 0;
   for (const int64_t step_ms : block.end_unix_ms()) end_unix_ms += step_ms;
-  allowance_ = allowance_for(header_, ledger, end_unix_ms - ledger.start_unix_ms(), order_.is_last);
+  allowance_ =
+      format::allowance_for(header_, ledger, end_unix_ms - ledger.start_unix_ms(), order_.is_last);
 
   *block.mutable_regions() = census_.regions();
   if (!ledger.placement_saved())
     block.set_placement(format::compress_placement(census_.placement()));
   ledger.set_placement_saved(true);
-  ladder_ = ladder_for(header_, order_.steps.count);
+  ladder_ = format::ladder_for(header_, order_.steps.count);
   return attempt(0);
 }
 
@@ -132,9 +133,9 @@ BlockJob::Next BlockJob::attempt(size_t rung) {
   block.set_window_steps(ladder_[rung].window_steps);
   block.set_step_lists(ladder_[rung].step_lists);
   if (same_windows) return encoding();
-  wire::Task survey = task();
-  survey.mutable_survey();
-  return survey;
+  wire::Task request = task();
+  request.mutable_summarize();
+  return request;
 }
 
 BlockJob::Next BlockJob::take_summary(const std::string& packed) {
@@ -194,7 +195,7 @@ BlockJob::Next BlockJob::try_coarser(uint64_t bytes) {
   format::Block& block = *manifest_.mutable_block();
   if (rung_ == 0) block.set_full_detail_bytes(bytes);
   if (rung_ + 1 < ladder_.size()) {
-    return attempt(next_rung(ladder_, rung_, bytes, allowance_.paced_bytes));
+    return attempt(format::next_rung(ladder_, rung_, bytes, allowance_.paced_bytes));
   }
   const uint64_t full_detail_bytes = block.full_detail_bytes();
   describe_steps(Gap::BUDGET);

@@ -1,4 +1,4 @@
-// The root's way from some steps to one record: a census, then a survey and an encoding for each
+// The root's way from some steps to one record: a census, then a summary and an encoding for each
 // rung of the budget's ladder until one fits. It only turns results into tasks. One thread at a
 // time.
 #pragma once
@@ -6,8 +6,8 @@
 #include <string>
 #include <variant>
 
+#include "format/budget.h"
 #include "model/range.h"
-#include "tree/budget.h"
 #include "tree/tree.pb.h"
 
 namespace laggard::tree {
@@ -54,8 +54,8 @@ class BlockJob {
 
   wire::Census census_;
   format::Manifest manifest_;
-  Allowance allowance_;
-  std::vector<Rung> ladder_;
+  format::Allowance allowance_;
+  std::vector<format::Rung> ladder_;
   size_t rung_ = 0;
   std::string stored_summary_;
   std::string packed_summary_;

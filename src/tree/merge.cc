@@ -162,7 +162,7 @@ wire::Result join_results(const wire::Task& task, std::span<wire::Result> childr
     return result;
   }
   const BlockShape shape = format::shape_of(task.header(), task.block(), task.end_step());
-  if (task.has_survey()) result.set_summary(join_summaries(shape, children));
+  if (task.has_summarize()) result.set_summary(join_summaries(shape, children));
   if (task.has_encode()) *result.mutable_coded() = join_codings(shape, task, children);
   return result;
 }

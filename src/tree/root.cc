@@ -10,14 +10,14 @@
 
 namespace laggard::tree {
 
-Root::Root(net::Io& io, Courier& courier, store::Proposer& log, const net::Cluster& cluster,
+Root::Root(net::Io& io, Outbox& outbox, store::Proposer& log, const net::Cluster& cluster,
            const RunSettings& settings, uint32_t self, const wire::Plan& inherited)
     : io_(io),
-      courier_(courier),
+      outbox_(outbox),
       log_(log),
       run_(cluster.run),
       settings_(settings),
-      roster_(cluster.aggregators.size(), self, inherited, io.now()),
+      liveness_(cluster.aggregators.size(), self, inherited, io.now()),
       clock_(settings, io.now()) {
   plan_.set_epoch(log.epoch());
   plan_.set_root(self);
@@ -48,7 +48,7 @@ void Root::read_log() {
 }
 
 void Root::advance(net::Time failure_timeout) {
-  roster_.set_timeout(failure_timeout);
+  liveness_.set_timeout(failure_timeout);
   if (appending_ && !log_.appending()) {
     appending_ = false;
     const uint64_t first = ledger_.next_step(), bytes = ledger_.bytes_before();
@@ -67,7 +67,7 @@ void Root::advance(net::Time failure_timeout) {
 
 void Root::update_owners() {
   const Tiling tiling = header_ ? format::tiling_of(*header_) : Tiling{};
-  const std::vector<uint32_t> absent = roster_.review(
+  const std::vector<uint32_t> absent = liveness_.review(
       {plan_.absent().begin(), plan_.absent().end()}, tiling.tiles(), !job_, io_.now());
   if (std::ranges::equal(absent, plan_.absent()) && tiling.ranks == plan_.ranks()) return;
   if (!std::ranges::equal(absent, plan_.absent()))
@@ -99,7 +99,7 @@ void Root::take_result(wire::Result result) {
   if (!job_ || result.job() != last_task_) return;
   ++last_task_;  // A job takes one result at a time, even if this one comes twice.
   const auto next = std::make_shared<BlockJob::Next>(BlockJob::Failure{});
-  courier_.offload(
+  outbox_.offload(
       [next, job = job_, result = std::move(result)]() mutable {
         try {
           *next = job->take(std::move(result));
@@ -119,13 +119,14 @@ void Root::follow(BlockJob::Next next) {
     *task->mutable_node() = to_wire(format::tiling_of(*header_).top());
     wire::Message message;
     *message.mutable_task() = std::move(*task);
-    return courier_.to_aggregator(plan_.root(), std::move(message));
+    return outbox_.to_aggregator(plan_.root(), std::move(message));
   }
   job_.reset();
   const auto* record = std::get_if<BlockJob::Record>(&next);
   if (!record) {
     next_job_at_ = io_.now() + kHeartbeat;
-  } else if (ledger_.bytes_before() + record->bytes() + kReservedBytes <= header_->budget_bytes()) {
+  } else if (ledger_.bytes_before() + record->bytes() + format::kReservedBytes <=
+             header_->budget_bytes()) {
     append(record->manifest, record->body);
   } else {
     spdlog::warn("the budget is spent: every step from {} on is a gap", ledger_.next_step());
@@ -174,8 +175,8 @@ void Root::append(const format::Manifest& manifest, std::string_view body) {
 }
 
 void Root::take_reply(const wire::HeartbeatReply& reply) {
-  roster_.heard_from(reply.aggregator(), io_.now());
-  for (const uint32_t suspect : reply.suspects()) roster_.suspect(suspect, io_.now());
+  liveness_.heard_from(reply.aggregator(), io_.now());
+  for (const uint32_t suspect : reply.suspects()) liveness_.suspect(suspect, io_.now());
   if (ranks_heard_ == 0 && reply.ranks() <= kMaxRanks) ranks_heard_ = reply.ranks();
   clock_.flush_through(reply.flush_through());
 }
@@ -203,14 +204,14 @@ wire::Status Root::take_request(const wire::Ask& ask) {
   status.set_settled_steps(ledger_.next_step());
   if (header_) {
     *status.mutable_header() = *header_;
-    status.set_paced_bytes(
-        paced_bytes(*header_, ledger_.next_step(), last_step_unix_ms_ - ledger_.start_unix_ms()));
+    status.set_paced_bytes(format::paced_bytes(*header_, ledger_.next_step(),
+                                               last_step_unix_ms_ - ledger_.start_unix_ms()));
   }
   return status;
 }
 
-void Root::forgive_silence(net::Time pause) {
-  roster_.forgive_silence(pause);
+void Root::discount_pause(net::Time pause) {
+  liveness_.discount_pause(pause);
   clock_.restart_patience(io_.now());
 }
 

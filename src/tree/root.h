@@ -9,14 +9,14 @@
 #include "store/proposer.h"
 #include "tree/block_clock.h"
 #include "tree/block_job.h"
-#include "tree/roster.h"
-#include "tree/stations.h"
+#include "tree/liveness.h"
+#include "tree/owned_nodes.h"
 
 namespace laggard::tree {
 
 class Root : public std::enable_shared_from_this<Root> {
  public:
-  Root(net::Io& io, Courier& courier, store::Proposer& log, const net::Cluster& cluster,
+  Root(net::Io& io, Outbox& outbox, store::Proposer& log, const net::Cluster& cluster,
        const RunSettings& settings, uint32_t self, const wire::Plan& inherited);
 
   // Does whatever has become due. Call it after every event, and then follow plan().
@@ -27,11 +27,11 @@ class Root : public std::enable_shared_from_this<Root> {
   void take_progress(const wire::Progress& progress);
   void take_result(wire::Result result);
   wire::Status take_request(const wire::Ask& ask);
-  void forgive_silence(net::Time pause);
+  void discount_pause(net::Time pause);
 
   // Whether it hears neither most aggregators nor all agents, so that another root may do better.
   bool is_isolated() const;
-  bool hears_most() const { return roster_.hears_most(io_.now()); }
+  bool hears_most() const { return liveness_.hears_most(io_.now()); }
 
  private:
   void read_log();
@@ -44,12 +44,12 @@ class Root : public std::enable_shared_from_this<Root> {
   format::Manifest manifest_at(uint64_t next_step) const;
 
   net::Io& io_;
-  Courier& courier_;
+  Outbox& outbox_;
   store::Proposer& log_;
   const std::string run_;
   const RunSettings settings_;
   wire::Plan plan_;
-  Roster roster_;
+  Liveness liveness_;
   BlockClock clock_;
   uint32_t ranks_heard_ = 0;
 

@@ -66,12 +66,12 @@ class TileBufferTest : public testing::Test {
     return do_tile_task(census, *tile_.view({0, steps})).census();
   }
 
-  Summary survey(uint64_t steps) const {
-    wire::Task survey = task(steps);
-    survey.mutable_survey();
-    *survey.mutable_block()->mutable_regions() = census(steps).regions();
-    return unpack_summary(format::shape_of(survey.header(), survey.block(), steps),
-                          do_tile_task(survey, *tile_.view({0, steps})).summary());
+  Summary summary_of(uint64_t steps) const {
+    wire::Task request = task(steps);
+    request.mutable_summarize();
+    *request.mutable_block()->mutable_regions() = census(steps).regions();
+    return unpack_summary(format::shape_of(request.header(), request.block(), steps),
+                          do_tile_task(request, *tile_.view({0, steps})).summary());
   }
 
   TileBuffer tile_{{0, 2}, 0};
@@ -81,7 +81,7 @@ TEST_F(TileBufferTest, MatchesRegionsByNameAndCountsAResentRowOnce) {
   offer({.rank = 0, .steps = {0, 1}, .rows = {{0, {1, 20}}}});
   offer({.rank = 0, .steps = {0, 1}, .rows = {{0, {1, 20}}}});
   offer({.rank = 1, .steps = {0, 1}, .rows = {{0, {300, 4000}}}, .regions = "cb"});
-  const Summary summary = survey(1);
+  const Summary summary = summary_of(1);
   ASSERT_EQ(summary.windows.regions(), 3);
   EXPECT_TRUE(summary.windows.at(0, 0).sum_ns == 1);
   EXPECT_TRUE(summary.windows.at(0, 1).sum_ns == 4020);
@@ -107,7 +107,7 @@ TEST_F(TileBufferTest, TellsDroppedFromLateFromDead) {
   EXPECT_THAT(causes,
               testing::ElementsAre(Gap::UNKNOWN, Gap::RING_FULL, Gap::MISSING, Gap::PROCESS_DIED));
   EXPECT_EQ(tile_.progress({}).complete(), 2);
-  EXPECT_THROW(survey(2), Error);
+  EXPECT_THROW(summary_of(2), Error);
 }
 
 TEST_F(TileBufferTest, AnOlderRingTakesItsRankBackWithNoneOfTheOthersRows) {
@@ -116,14 +116,14 @@ TEST_F(TileBufferTest, AnOlderRingTakesItsRankBackWithNoneOfTheOthersRows) {
   offer({.rank = 1, .steps = {0, 2}, .rows = {{0, {0, 0}}, {1, {0, 0}}}, .opened_unix_ns = 0});
   EXPECT_EQ(offer({.steps = {0, 1}, .rows = {{0, {1, 2}}}}), 1);
   EXPECT_NE(tile_.progress({}).launch(), intruded);
-  EXPECT_EQ(survey(1).windows.at(0, 0).max_ns(), 1);
+  EXPECT_EQ(summary_of(1).windows.at(0, 0).max_ns(), 1);
   EXPECT_EQ(census(2).steps(1).lack(), Gap::MISSING);
 }
 
 TEST_F(TileBufferTest, AFinishedProcessIsZero) {
   offer({.rank = 0, .steps = {0, 0}, .rows = {}, .state = wire::Rows::FINISHED});
   offer({.rank = 1, .steps = {0, 1}, .rows = {{0, {7, 8}}}});
-  EXPECT_THAT(survey(1).windows.at(0, 1).slowest(),
+  EXPECT_THAT(summary_of(1).windows.at(0, 1).slowest(),
               testing::ElementsAre(RankValue{1, 8}, RankValue{0, 0}));
 }
 

@@ -164,7 +164,7 @@ wire::Result do_tile_task(const wire::Task& task, const TileView& tile) {
   if (shape.widened()) sum_into_windows(steps, shape, widened);
   const Grid& windows = shape.widened() ? widened : steps;
 
-  if (task.has_survey()) result.set_summary(pack_summary(summarize_tile(shape, steps, windows)));
+  if (task.has_summarize()) result.set_summary(pack_summary(summarize_tile(shape, steps, windows)));
   if (task.has_encode()) {
     const Summary summary = unpack_summary(shape, task.encode().summary());
     add_coding(*result.mutable_coded(), task, codec::encode_tile(shape, summary.windows, windows));

@@ -1,4 +1,4 @@
-// A leaf's part of a task: the census, the survey or the encoding of one tile. Any thread.
+// A leaf's part of a task: the census, the summary or the encoding of one tile. Any thread.
 #pragma once
 
 #include "tree/tile_buffer.h"

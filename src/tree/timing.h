@@ -32,7 +32,7 @@ inline constexpr net::Time kSuspicion = 2500ms;
 // How long connections may take to come back after a cut has healed.
 inline constexpr net::Time kReconnection = 8s;
 // How long a suspected aggregator goes without nodes.
-inline constexpr net::Time kBench = 30s;
+inline constexpr net::Time kExclusion = 30s;
 
 // A rank counts as silent.
 inline constexpr net::Time kSilence = 3s;

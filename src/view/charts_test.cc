@@ -7,7 +7,7 @@
 #include <numeric>
 #include <random>
 
-#include "query/trace_builder.h"
+#include "support/trace_builder.h"
 #include "view/picture.h"
 #include "view/timeline.h"
 

@@ -45,7 +45,7 @@ bool names_loopback(std::string_view host) {
 
 std::string_view as_text(beast::string_view text) { return {text.data(), text.size()}; }
 
-struct Site {
+struct Routes {
   // The token is in the path, not in a cookie: browsers show cookies to every port of a host.
   std::string prefix = "/" + random_token() + "/";
   Handler handler;
@@ -77,8 +77,8 @@ struct Site {
 // Reads a request, has a worker answer it, writes the answer, and starts over.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
-  Connection(tcp::socket socket, std::shared_ptr<const Site> site, asio::thread_pool& workers)
-      : stream_(std::move(socket)), site_(std::move(site)), workers_(workers) {}
+  Connection(tcp::socket socket, std::shared_ptr<const Routes> routes, asio::thread_pool& workers)
+      : stream_(std::move(socket)), routes_(std::move(routes)), workers_(workers) {}
 
   void read() {
     parser_.emplace().header_limit(kMaxHeaderBytes);
@@ -91,7 +91,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
  private:
   void answer() {
-    Response answer = site_->answer(parser_->get());
+    Response answer = routes_->answer(parser_->get());
     response_ = {};
     response_.result(answer.status);
     response_.keep_alive(parser_->keep_alive());
@@ -114,7 +114,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   beast::tcp_stream stream_;
-  std::shared_ptr<const Site> site_;
+  std::shared_ptr<const Routes> routes_;
   asio::thread_pool& workers_;
   beast::flat_buffer buffer_;
   std::optional<http::request_parser<http::empty_body>> parser_;
@@ -124,7 +124,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 }  // namespace
 
 struct Server::State {
-  std::shared_ptr<Site> site = std::make_shared<Site>();  // Each connection holds a reference.
+  std::shared_ptr<Routes> routes =
+      std::make_shared<Routes>();  // Each connection holds a reference.
   asio::io_context io;
   tcp::acceptor acceptor{io};
   asio::signal_set signals{io, SIGINT, SIGTERM};
@@ -132,9 +133,9 @@ struct Server::State {
 
   void accept() {
     acceptor.async_accept([this](beast::error_code error, tcp::socket socket) {
-      if (!error && site.use_count() <= kMaxConnections) {
+      if (!error && routes.use_count() <= kMaxConnections) {
         socket.set_option(tcp::no_delay(true), error);
-        std::make_shared<Connection>(std::move(socket), site, workers)->read();
+        std::make_shared<Connection>(std::move(socket), routes, workers)->read();
       }
       accept();
     });
@@ -142,7 +143,7 @@ struct Server::State {
 };
 
 Server::Server(uint16_t port, Handler handler) : state_(std::make_unique<State>()) {
-  state_->site->handler = std::move(handler);
+  state_->routes->handler = std::move(handler);
   try {
     state_->acceptor = tcp::acceptor(state_->io, {asio::ip::address_v4::loopback(), port});
   } catch (const boost::system::system_error& error) {
@@ -155,7 +156,7 @@ Server::~Server() = default;
 uint16_t Server::port() const { return state_->acceptor.local_endpoint().port(); }
 
 std::string Server::url() const {
-  return fmt::format("http://127.0.0.1:{}{}", port(), state_->site->prefix);
+  return fmt::format("http://127.0.0.1:{}{}", port(), state_->routes->prefix);
 }
 
 void Server::run() {

@@ -2,8 +2,8 @@
 // pattern would make. The first must throw Error or stay in range; the second must keep its bounds.
 #include <cstdlib>
 
-#include "codec/test_blocks.h"
 #include "model/error.h"
+#include "support/codec_blocks.h"
 
 namespace laggard::codec {
 namespace {

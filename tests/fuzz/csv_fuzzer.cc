@@ -1,15 +1,15 @@
 // Reads arbitrary text as the CSV input of `replay`.
 #include <cstdlib>
 
+#include "import/csv_table.h"
 #include "model/error.h"
 #include "model/limits.h"
-#include "simulate/csv_table.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace laggard;
   try {
-    const auto table = simulate::read_csv_table({reinterpret_cast<const char*>(data), size}, {});
-    for (const simulate::CsvTiming& timing : table.timings) {
+    const auto table = importer::read_csv_table({reinterpret_cast<const char*>(data), size}, {});
+    for (const importer::CsvTiming& timing : table.timings) {
       const bool usable = timing.ns >= 0 && timing.ns <= kMaxStepNs && timing.rank < kMaxRanks &&
                           timing.region < table.regions.size();
       if (!usable) std::abort();

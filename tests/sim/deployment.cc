@@ -1,8 +1,8 @@
 #include "sim/deployment.h"
 
+#include "agent/agent.h"
 #include "sim/clients.h"
 #include "sim/violation.h"
-#include "tree/agent.h"
 #include "tree/aggregator.h"
 
 namespace laggard::sim {

@@ -1,2 +1,2 @@
 add_executable(sample_traces sample_traces.cc)
-target_link_libraries(sample_traces PRIVATE laggard_query)
+target_link_libraries(sample_traces PRIVATE laggard_support)

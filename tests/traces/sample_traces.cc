@@ -5,8 +5,8 @@
 #include <filesystem>
 #include <fstream>
 
-#include "query/testing.h"
-#include "query/trace_builder.h"
+#include "support/grids.h"
+#include "support/trace_builder.h"
 
 namespace laggard::query {
 namespace {

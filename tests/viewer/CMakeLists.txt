@@ -1,2 +1,2 @@
 add_executable(viewer_traces viewer_traces.cc)
-target_link_libraries(viewer_traces PRIVATE laggard_query)
+target_link_libraries(viewer_traces PRIVATE laggard_support)

@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <random>
 
-#include "query/trace_builder.h"
+#include "support/trace_builder.h"
 
 namespace laggard {
 namespace {

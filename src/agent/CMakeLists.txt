@@ -1,0 +1,1 @@
+laggard_component(agent laggard_recorder laggard_tree)

@@ -1,0 +1,243 @@
+#include "agent/agent.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "tree/merge.h"
+
+namespace laggard::tree {
+namespace {
+
+// Under a megabyte at 40 regions, so that no message holds up a leaf or a link for long.
+constexpr uint64_t kRowsPerMessage = 4096;
+constexpr uint32_t kContacts = 4;
+
+}  // namespace
+
+Agent::Agent(net::Io& io, net::Cluster cluster, std::string host,
+             std::unique_ptr<RingFinder> finder)
+    : io_(io),
+      cluster_(std::move(cluster)),
+      host_(std::move(host)),
+      finder_(std::move(finder)),
+      plan_(cluster_.aggregators.size()),
+      last_serial_(io.random() >> 1),
+      first_contact_(io.random() % cluster_.aggregators.size()),
+      hello_sent_at_(io.now() - kHeartbeat),
+      heard_at_(io.now() - kSuspicion),
+      in_touch_since_(io.now()) {}
+
+void Agent::on_message(const net::Address&, net::Channel channel, std::string_view bytes) {
+  const auto message = open_message(channel, bytes, cluster_.run);
+  if (!message) return;
+  if (io_.now() - heard_at_ >= kSuspicion) in_touch_since_ = io_.now();
+  heard_at_ = io_.now();
+  if (!message->has_credit()) unanswered_hellos_ = 0;
+  follow_plan(plan_.learn(message->plan()));
+  if (message->has_credit()) take_credit(message->credit());
+}
+
+void Agent::on_tick() {
+  for (auto& ring : finder_->find_new()) {
+    if (newcomers_.empty()) hello_pause_ = kFirstHelloPause;
+    newcomers_.push_back(std::move(ring));
+  }
+  adopt_rings();
+  for (auto& [tile, stream] : streams_) poll(tile, stream);
+  look_for_plan();
+}
+
+void Agent::on_stop_request() {
+  stop_deadline_ = io_.now() + kStopPatience;
+  on_tick();
+  for (auto& ring : newcomers_) flush_through_ = std::max(flush_through_, ring->status().steps);
+  for (auto& [tile, stream] : streams_) {
+    for (Source& source : stream.sources) {
+      flush_through_ = std::max(flush_through_, source.ring->status().steps);
+    }
+    stream.sent_at -= kAgentHeartbeat;
+  }
+}
+
+bool Agent::done() const {
+  if (plan_.ended()) return true;
+  if (!stop_deadline_) return false;
+  // Once its processes have gone, it stays to see the run end: only it can say that they have.
+  const bool processes_go_on = std::ranges::all_of(streams_, [](const auto& entry) {
+    return std::ranges::all_of(entry.second.sources, [](const Source& source) {
+      return source.told_state == ProcessState::kRunning;
+    });
+  });
+  const net::Time left = *stop_deadline_ - io_.now();
+  return left <= net::Time::zero() || (plan_.released() >= flush_through_ && processes_go_on &&
+                                       left <= kStopPatience - kTimeToNoticeDeath);
+}
+
+void Agent::adopt_rings() {
+  if (!plan_.has_tree()) return;
+  for (auto& ring : std::exchange(newcomers_, {})) {
+    const RingStatus status = ring->status();
+    const bool starts_over =
+        status.state == ProcessState::kRunning && status.steps < plan_.wire().saved_through();
+    if (status.ranks != plan_.tiling().ranks || status.rank >= status.ranks || starts_over) {
+      spdlog::error("rank {} of {} belongs to another run than '{}', and is not traced",
+                    status.rank, status.ranks, cluster_.run);
+      continue;
+    }
+    ring->release(plan_.released());
+    Stream& stream = streams_[plan_.tiling().tile_of(status.rank)];
+    stream.sources.push_back({std::move(ring)});
+    stream.leaf.reset();
+  }
+}
+
+void Agent::follow_plan(Plan::Change change) {
+  if (change.owners) adopt_rings();
+  if (!change.owners && !change.settled) return;
+  for (auto& [tile, stream] : streams_) {
+    for (Source& source : stream.sources) source.ring->release(plan_.released());
+    poll(tile, stream);
+  }
+}
+
+void Agent::poll(uint32_t tile, Stream& stream) {
+  if (!plan_.has_tree() || plan_.ended()) return;
+  const net::Time now = io_.now();
+  const uint32_t leaf = plan_.owner({0, tile});
+  if (stream.leaf != leaf) {
+    stream.leaf = leaf;
+    stream.in_step = false;
+    stream.waiting_since.reset();
+    stream.sent_at = now - kAgentHeartbeat;
+  }
+  const bool due = now - stream.sent_at >= kAgentHeartbeat;
+  if (stream.waiting_since) stream.in_step = false;
+  const auto has_credit = [&](const Source& source) { return source.next_step < credit_end(); };
+  if (!due && !(stream.in_step && std::ranges::any_of(stream.sources, has_credit))) return;
+
+  std::vector<RingStatus> statuses;
+  statuses.reserve(stream.sources.size());
+  bool news = false;
+  for (Source& source : stream.sources) {
+    const RingStatus& status = statuses.emplace_back(source.ring->status());
+    source.next_step = std::max(source.next_step, source.ring->released());
+    news |= steps_to_send(source, status) > 0 || status.state != source.told_state;
+  }
+  if (!due && !news) return;
+
+  // A repeat keeps its serial, so that a slow answer still counts.
+  if (!stream.waiting_since) {
+    stream.serial = ++last_serial_;
+    stream.waiting_since = now;
+  }
+  stream.sent_at = now;
+  wire::Message message;
+  *message.mutable_rows() = gather_rows(stream, statuses);
+  message.mutable_rows()->set_tile(tile);
+  post(io_, cluster_.aggregators[leaf], cluster_.run, plan_, std::move(message));
+}
+
+uint64_t Agent::steps_to_send(const Source& source, const RingStatus& status) const {
+  const uint64_t end = std::min(status.steps, credit_end());
+  return end - std::min(end, source.next_step);
+}
+
+wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> statuses) const {
+  wire::Rows rows;
+  rows.set_serial(stream.serial);
+  rows.set_host(host_);
+  rows.set_flush_through(flush_through_);
+  std::string& data = *rows.mutable_data();
+  const uint64_t share =
+      stream.in_step ? std::max<uint64_t>(1, kRowsPerMessage / statuses.size()) : 0;
+
+  for (size_t i = 0; i < statuses.size(); ++i) {
+    Source& source = stream.sources[i];
+    const RingStatus& status = statuses[i];
+    source.told_steps = status.steps;
+    source.told_state = status.state;
+    rows.set_ring_rows(smaller_ring(rows.ring_rows(), status.capacity_rows));
+    if (!status.patient) rows.set_may_drop(true);
+
+    wire::Rows::Batch& batch = *rows.add_batches();
+    batch.set_rank(status.rank);
+    batch.set_opened_unix_ns(status.opened_unix_ns);
+    batch.set_recorded(status.steps);
+    batch.set_state(static_cast<wire::Rows::State>(status.state));
+    batch.set_first_step(source.next_step);
+    batch.set_steps(std::min(share, steps_to_send(source, status)));
+    if (batch.steps() == 0) continue;
+
+    const size_t before = data.size();
+    source.ring->read(source.next_step, source.next_step + batch.steps(), data);
+    batch.set_bytes(data.size() - before);
+    if (before == 0) data.reserve(data.size() * statuses.size());
+    if (rows.tables().empty() || *rows.tables().rbegin() != status.regions) {
+      rows.add_tables(std::string(status.regions));
+    }
+    batch.set_table(rows.tables_size() - 1);
+  }
+  return rows;
+}
+
+void Agent::take_credit(const wire::Credit& credit) {
+  const auto found = streams_.find(credit.tile());
+  if (found == streams_.end()) return;
+  Stream& stream = found->second;
+  if (!stream.waiting_since || credit.serial() != stream.serial) return;
+  stream.waiting_since.reset();
+  stream.leaf_lost_root = credit.lost_root();
+  stream.in_step = credit.next_steps_size() == std::ssize(stream.sources);
+  if (!stream.in_step) return;
+  for (size_t i = 0; i < stream.sources.size(); ++i) {
+    Source& source = stream.sources[i];
+    if (credit.next_steps(i) == kNever && source.next_step != kNever &&
+        plan_.released() != kNever) {
+      spdlog::error("rank {} of '{}' is taken by an earlier launch", source.ring->status().rank,
+                    cluster_.run);
+    }
+    source.next_step = credit.next_steps(i);
+  }
+  // Only a backlog goes at once. Fresh rows wait for the next poll, which keeps the load even.
+  const bool backlog = std::ranges::any_of(
+      stream.sources, [](const Source& source) { return source.next_step < source.told_steps; });
+  if (backlog) poll(credit.tile(), stream);
+}
+
+// Leaves keep an agent's plan fresh. If one is silent or has lost the root, any aggregator can.
+void Agent::look_for_plan() {
+  const net::Time now = io_.now();
+  if (now - hello_sent_at_ < hello_pause_) return;
+
+  wire::Message message;
+  wire::Hello& hello = *message.mutable_hello();
+  bool lost = streams_.empty();
+  for (const auto& [tile, stream] : streams_) {
+    lost |= stream.leaf_lost_root || now - stream.waiting_since.value_or(now) >= kLeafPatience;
+    if (stream.leaf && is_unreachable(stream)) hello.set_unreachable(*stream.leaf);
+  }
+  if (!lost) return;
+  if (!newcomers_.empty()) hello.set_ranks(newcomers_.front()->status().ranks);
+
+  // It keeps to a few aggregators while one of them answers, so as not to connect to every one.
+  if (++unanswered_hellos_ > kContacts) {
+    first_contact_ += kContacts;
+    unanswered_hellos_ = 1;
+  }
+  const uint32_t contact = first_contact_ + hellos_++ % kContacts;
+  hello_sent_at_ = now;
+  hello_pause_ = std::min(kHeartbeat, 2 * hello_pause_);
+  post(io_, cluster_.aggregators[contact % cluster_.aggregators.size()], cluster_.run, plan_,
+       std::move(message));
+}
+
+// An agent that was itself cut off blames nobody until all its connections could have come back.
+bool Agent::is_unreachable(const Stream& stream) const {
+  const net::Time now = io_.now();
+  if (!stream.waiting_since || now - *stream.waiting_since < kSuspicion) return false;
+  return now - heard_at_ < kLeafPatience &&
+         (in_touch_since_ <= *stream.waiting_since || now - in_touch_since_ >= kReconnection);
+}
+
+}  // namespace laggard::tree

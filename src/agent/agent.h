@@ -1,0 +1,82 @@
+// The one process on each host that moves rows from the rings to the leaves. It compresses nothing
+// and remembers nothing that matters: each leaf's credit says what to send next.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "net/cluster.h"
+#include "recorder/ring.h"
+#include "tree/plan.h"
+#include "tree/timing.h"
+
+namespace laggard::tree {
+
+// Each tick is one poll of the rings.
+class Agent : public net::Node {
+ public:
+  Agent(net::Io& io, net::Cluster cluster, std::string host, std::unique_ptr<RingFinder> finder);
+
+  void on_message(const net::Address& from, net::Channel channel, std::string_view bytes) override;
+  void on_tick() override;
+  void on_stop_request() override;
+  bool done() const override;
+
+  // How long no aggregator has answered.
+  net::Time unanswered_for() const { return io_.now() - heard_at_; }
+
+ private:
+  struct Source {
+    std::unique_ptr<Ring> ring;
+    uint64_t next_step = 0;  // The first one that the leaf lacks.
+    // What the leaf was last told.
+    uint64_t told_steps = 0;
+    ProcessState told_state = ProcessState::kRunning;
+  };
+
+  // The rings of one tile, and the exchange with its leaf.
+  struct Stream {
+    std::vector<Source> sources;
+    std::optional<uint32_t> leaf;
+    uint64_t serial = 0;
+    bool in_step = false;  // The leaf has answered, so rows are worth sending.
+    bool leaf_lost_root = false;
+    net::Time sent_at{};
+    std::optional<net::Time> waiting_since;
+  };
+
+  void adopt_rings();
+  void follow_plan(Plan::Change change);
+  void poll(uint32_t tile, Stream& stream);
+  wire::Rows gather_rows(Stream& stream, std::span<const RingStatus> statuses) const;
+  uint64_t credit_end() const { return plan_.released() + kCreditSteps; }
+  uint64_t steps_to_send(const Source& source, const RingStatus& status) const;
+  void take_credit(const wire::Credit& credit);
+  void look_for_plan();
+  bool is_unreachable(const Stream& stream) const;
+
+  net::Io& io_;
+  const net::Cluster cluster_;
+  const std::string host_;
+  const std::unique_ptr<RingFinder> finder_;
+  Plan plan_;
+  std::vector<std::unique_ptr<Ring>> newcomers_;  // Found before the tiles were known.
+  std::map<uint32_t, Stream> streams_;
+  uint64_t last_serial_;
+
+  uint32_t first_contact_;
+  uint32_t hellos_ = 0;
+  uint32_t unanswered_hellos_ = 0;
+  net::Time hello_sent_at_;
+  net::Time hello_pause_ = kHeartbeat;
+  net::Time heard_at_;
+  net::Time in_touch_since_;
+
+  std::optional<net::Time> stop_deadline_;
+  uint64_t flush_through_ = 0;
+};
+
+}  // namespace laggard::tree

@@ -1,0 +1,1 @@
+laggard_component(entropy laggard_model)

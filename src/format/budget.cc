@@ -1,0 +1,75 @@
+#include "format/budget.h"
+
+#include <algorithm>
+
+#include "model/block_shape.h"
+
+namespace laggard::format {
+namespace {
+
+constexpr double kPlannedShare = 0.9;
+// A job's time limit says little about its length, so a short run should not be paced at all.
+constexpr double kHeadStartOfTimedPlan = 0.05;
+constexpr uint32_t kLooseRegionErrorPpm = 250'000;
+// Doubling a window has been seen to save 2.3 times. See journal/budget-ladder.md.
+constexpr double kBestGainOfARung = 4;
+
+double plan_elapsed(const Header& header, uint64_t steps, int64_t elapsed_ms) {
+  if (header.expected_steps() != 0) return static_cast<double>(steps) / header.expected_steps();
+  const double seconds = std::max<int64_t>(elapsed_ms, 0) / 1e3;
+  return kHeadStartOfTimedPlan +
+         (1 - kHeadStartOfTimedPlan) * seconds / std::max<uint64_t>(header.expected_seconds(), 1);
+}
+
+uint64_t left_of(uint64_t limit, uint64_t used) { return limit - std::min(limit, used); }
+
+}  // namespace
+
+uint64_t paced_bytes(const Header& header, uint64_t steps, int64_t elapsed_ms) {
+  const double elapsed = plan_elapsed(header, steps, elapsed_ms);
+  // Past the plan, each doubling of the run's length gets half of what is left.
+  const double share = elapsed <= 1 ? kPlannedShare * elapsed : 1 - (1 - kPlannedShare) / elapsed;
+  return share * header.budget_bytes();
+}
+
+Allowance allowance_for(const Header& header, const Ledger& ledger, int64_t elapsed_ms,
+                        bool is_last_block) {
+  uint64_t paced = paced_bytes(header, ledger.next_step(), elapsed_ms);
+  if (is_last_block) {
+    const double share = std::min(1.0, plan_elapsed(header, ledger.next_step(), elapsed_ms));
+    paced = std::max(paced, left_of(share * header.budget_bytes(), kReservedBytes));
+  }
+  Allowance allowance;
+  allowance.cap_bytes = left_of(header.budget_bytes(), ledger.bytes_before() + kReservedBytes);
+  allowance.paced_bytes = std::min(allowance.cap_bytes, left_of(paced, ledger.bytes_before()));
+  // Pacing saves room for later, which is no reason to start or to end with a gap.
+  const bool unpaced = is_last_block || !ledger.placement_saved();
+  allowance.last_resort_bytes = unpaced ? allowance.cap_bytes : allowance.paced_bytes;
+  return allowance;
+}
+
+std::vector<Rung> ladder_for(const Header& header, uint32_t steps) {
+  std::vector<Rung> ladder = {{header.region_error_ppm()}};
+  for (const uint32_t looser : {*ErrorBounds{}.region_ppm, kLooseRegionErrorPpm}) {
+    if (looser > header.region_error_ppm()) ladder.push_back({looser});
+  }
+  ladder.push_back({0});
+  uint32_t width = 1;
+  while (width < steps) ladder.push_back({0, width *= 2});
+  if (width > 1) ladder.push_back({0, width, false});
+  return ladder;
+}
+
+size_t next_rung(const std::vector<Rung>& ladder, size_t rung, uint64_t bytes, uint64_t allowed) {
+  double hoped_bytes = bytes;
+  while (++rung + 1 < ladder.size()) {
+    hoped_bytes /= kBestGainOfARung;
+    // There is no limit to what this rung may save, if the noise is in small regions.
+    const bool drops_region_bound =
+        ladder[rung].region_error_ppm == 0 && ladder[rung].window_steps == 1;
+    if (hoped_bytes <= allowed || drops_region_bound) break;
+  }
+  return rung;
+}
+
+}  // namespace laggard::format

@@ -1,0 +1,59 @@
+#include "format/budget.h"
+
+#include <gtest/gtest.h>
+
+namespace laggard::format {
+namespace {
+
+Header header_of_plan(uint64_t steps, uint64_t seconds = 0) {
+  Header header;
+  header.set_budget_bytes(1'000'000'000);
+  header.set_expected_steps(steps);
+  header.set_expected_seconds(seconds);
+  header.set_region_error_ppm(100'000);
+  return header;
+}
+
+TEST(Budget, SpendsNineTenthsOverThePlanAndHalfTheRestOnEachDoubling) {
+  const Header header = header_of_plan(1000);
+  EXPECT_NEAR(paced_bytes(header, 500, 0), 450e6, 1);
+  EXPECT_NEAR(paced_bytes(header, 1000, 0), 900e6, 1);
+  EXPECT_NEAR(paced_bytes(header, 2000, 0), 950e6, 1);
+  EXPECT_NEAR(paced_bytes(header, 4000, 0), 975e6, 1);
+  EXPECT_LE(paced_bytes(header, uint64_t{1} << 60, 0), header.budget_bytes());
+}
+
+TEST(Budget, ATimedPlanGivesAShortRunRoomEvenIfTheClockJumpsBack) {
+  const Header header = header_of_plan(0, 43'200);
+  EXPECT_NEAR(paced_bytes(header, 5000, -3'600'000), 45e6, 1);
+  EXPECT_NEAR(paced_bytes(header, 5000, 43'200'000), 900e6, 1);
+}
+
+TEST(Budget, NoAllowanceReachesIntoTheReserve) {
+  const Header header = header_of_plan(1000);
+  Ledger ledger;
+  ledger.set_next_step(1'000'000'000'000);
+  ledger.set_bytes_before(header.budget_bytes() - kReservedBytes - 10);
+  const Allowance allowance = allowance_for(header, ledger, 0, true);
+  EXPECT_EQ(allowance.paced_bytes, 10);
+  EXPECT_EQ(allowance.last_resort_bytes, 10);
+}
+
+TEST(Budget, TheLadderLoosensThenWidensThenDropsLists) {
+  const std::vector<Rung> ladder = ladder_for(header_of_plan(1000), 5);
+  std::vector<std::tuple<uint32_t, uint32_t, bool>> rungs;
+  rungs.reserve(ladder.size());
+  for (const Rung& rung : ladder) {
+    rungs.emplace_back(rung.region_error_ppm, rung.window_steps, rung.step_lists);
+  }
+  const decltype(rungs) expected = {{100'000, 1, true}, {250'000, 1, true}, {0, 1, true},
+                                    {0, 2, true},       {0, 4, true},       {0, 8, true},
+                                    {0, 8, false}};
+  EXPECT_EQ(rungs, expected);
+  EXPECT_EQ(next_rung(ladder, 0, 110, 100), 1);
+  EXPECT_EQ(next_rung(ladder, 0, 1'000'000'000, 100), 2);
+  EXPECT_EQ(next_rung(ladder, 2, 1'000'000'000, 100), ladder.size() - 1);
+}
+
+}  // namespace
+}  // namespace laggard::format

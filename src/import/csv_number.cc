@@ -1,0 +1,108 @@
+#include "import/csv_number.h"
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <string>
+#include <utility>
+
+namespace laggard::importer {
+namespace {
+
+bool is_digit(char c) { return c >= '0' && c <= '9'; }
+
+size_t count_digits(std::string_view text) {
+  return std::ranges::find_if_not(text, is_digit) - text.begin();
+}
+
+bool skip(std::string_view& text, std::string_view prefix) {
+  if (!text.starts_with(prefix)) return false;
+  text.remove_prefix(prefix.size());
+  return true;
+}
+
+bool skip_space(std::string_view& text) {
+  return skip(text, " ") || skip(text, "\u00a0") || skip(text, "\u202f");
+}
+
+size_t move_digits(std::string_view& text, std::string& plain) {
+  const size_t digits = count_digits(text);
+  plain += text.substr(0, digits);
+  text.remove_prefix(digits);
+  return digits;
+}
+
+void move_whole_part(std::string_view& text, char decimal_mark, std::string& plain) {
+  const bool leading_zero = text.starts_with('0');
+  const size_t digits = move_digits(text, plain);
+  if (leading_zero || digits == 0 || digits > 3) return;
+  for (std::string_view rest = text; !rest.empty(); text = rest) {
+    const bool grouped = skip(rest, decimal_mark == '.' ? "," : ".") || skip_space(rest) ||
+                         skip(rest, "'") || skip(rest, "\u2019");
+    if (!grouped || count_digits(rest) != 3) return;
+    move_digits(rest, plain);
+  }
+}
+
+// Fortran writes a D where others write an E.
+bool move_exponent(std::string_view& text, std::string& plain) {
+  if (text.empty() || std::string_view("eEdD").find(text[0]) == std::string_view::npos)
+    return false;
+  std::string_view rest = text.substr(1);
+  const bool negative = skip(rest, "-");
+  if (!negative) skip(rest, "+");
+  if (count_digits(rest) == 0) return false;
+  plain += negative ? "e-" : "e";
+  move_digits(rest, plain);
+  text = rest;
+  return true;
+}
+
+}  // namespace
+
+std::optional<CsvNumber> parse_csv_number(std::string_view cell, char decimal_mark) {
+  std::string plain = skip(cell, "-") || skip(cell, "\u2212") ? "-" : "";
+  if (plain.empty()) skip(cell, "+");
+  move_whole_part(cell, decimal_mark, plain);
+  const bool has_mark = skip(cell, {&decimal_mark, 1});
+  if (has_mark) move_digits(cell, plain += '.');
+  const bool has_exponent = move_exponent(cell, plain);
+  skip_space(cell);
+
+  CsvNumber number = {.spelled_whole = !has_mark && !has_exponent, .unit = cell};
+  const char* end = plain.data() + plain.size();
+  const auto [stop, error] = std::from_chars(plain.data(), end, number.value);
+  if (error != std::errc{} || stop != end) return std::nullopt;
+  if (!number.unit.empty() && !ns_per_unit(number.unit)) return std::nullopt;
+  return number;
+}
+
+std::optional<double> ns_per_unit(std::string_view unit) {
+  constexpr std::array<std::pair<std::string_view, double>, 19> kUnits = {{{"ns", 1},
+                                                                           {"nsec", 1},
+                                                                           {"nanosecond", 1},
+                                                                           {"nano", 1},
+                                                                           {"us", 1e3},
+                                                                           {"usec", 1e3},
+                                                                           {"microsecond", 1e3},
+                                                                           {"\u00b5s", 1e3},
+                                                                           {"\u03bcs", 1e3},
+                                                                           {"ms", 1e6},
+                                                                           {"msec", 1e6},
+                                                                           {"millisecond", 1e6},
+                                                                           {"s", 1e9},
+                                                                           {"sec", 1e9},
+                                                                           {"second", 1e9},
+                                                                           {"min", 60e9},
+                                                                           {"minute", 60e9},
+                                                                           {"h", 3600e9},
+                                                                           {"hour", 3600e9}}};
+  for (const auto& [name, ns] : kUnits) {
+    const bool plural =
+        name.size() > 2 && unit.ends_with('s') && unit.substr(0, unit.size() - 1) == name;
+    if (unit == name || plural) return ns;
+  }
+  return std::nullopt;
+}
+
+}  // namespace laggard::importer

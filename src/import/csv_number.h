@@ -1,0 +1,21 @@
+// Reads numbers and units of time as programs and spreadsheets spell them. Pure functions.
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+namespace laggard::importer {
+
+struct CsvNumber {
+  double value = 0;
+  bool spelled_whole = false;  // It has no decimal mark and no exponent.
+  std::string_view unit;       // Whatever follows it, such as "ms".
+};
+
+// `decimal_mark` is '.' or ','. The other one, a space or an apostrophe may group thousands.
+std::optional<CsvNumber> parse_csv_number(std::string_view cell, char decimal_mark);
+
+// How many nanoseconds there are in a unit such as "ms" or "seconds", given in lower case.
+std::optional<double> ns_per_unit(std::string_view unit);
+
+}  // namespace laggard::importer

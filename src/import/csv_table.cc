@@ -1,0 +1,202 @@
+#include "import/csv_table.h"
+
+#include <boost/algorithm/string.hpp>
+
+#include <algorithm>
+#include <cmath>
+#include <unordered_map>
+
+#include "import/csv_header.h"
+#include "import/csv_number.h"
+#include "import/csv_rows.h"
+#include "model/error.h"
+#include "model/limits.h"
+#include "model/text.h"
+
+namespace laggard::importer {
+namespace {
+
+constexpr double kLargestLabel = 1e15;
+// Whole times that are all below this are no more likely to be nanoseconds than anything else.
+constexpr double kLeastPlainNs = 1000;
+
+// One reading of the whole file, with a given decimal mark.
+class Reading {
+ public:
+  Reading(std::string_view text, const CsvHeader& header, const ReplayOptions& options, char mark)
+      : header_(header), mark_(mark), file_unit_ns_(header.ns_per_unit) {
+    if (!options.time_unit.empty()) file_unit_ns_ = ns_per_unit(options.time_unit);
+    try {
+      for_each_csv_row(text, header.delimiter, [&](const CsvRow& row) {
+        line_ = row.line;
+        if (row.line > header.line) take(row.cells);
+        return true;
+      });
+    } catch (const Error& error) {
+      failure_ = error.what();
+    }
+  }
+
+  bool failed() const { return !failure_.empty(); }
+  uint64_t line_reached() const { return line_; }
+  // The first cell, such as 1.234, that the other decimal mark would read as another number.
+  const std::string& first_ambiguity() const { return first_ambiguity_; }
+
+  CsvTable finish() {
+    if (failed()) throw Error("{}", failure_);
+    if (table_.timings.empty())
+      throw Error("there are no rows after the header on line {}", header_.line);
+    const double scale = bare_line_ == 0 ? 1 : assume_unit();
+    for (CsvTiming& timing : table_.timings) {
+      timing.ns = std::nearbyint(timing.ns * scale);
+      if (timing.ns <= kMaxStepNs) continue;
+      throw Error(
+          "line {}: {:g} seconds passes the limit of 39 hours; give the unit with --time-unit",
+          timing.line, timing.ns / 1e9);
+    }
+    return std::move(table_);
+  }
+
+ private:
+  using Cells = std::span<const std::string>;
+
+  template <typename... Args>
+  [[noreturn]] void fail(fmt::format_string<Args...> text, Args&&... args) const {
+    throw Error("line {}: {}", line_, fmt::format(text, std::forward<Args>(args)...));
+  }
+
+  static std::string_view cell(Cells cells, std::optional<size_t> place) {
+    return place && *place < cells.size() ? cells[*place] : std::string_view();
+  }
+
+  // A row that starts with a spreadsheet's "#DIV/0!" is not one.
+  bool is_comment(Cells cells) const {
+    return cells[0].starts_with('#') && !parse_csv_number(cell(cells, header_.step), mark_) &&
+           !parse_csv_number(cell(cells, header_.rank), mark_);
+  }
+
+  void take(Cells cells) {
+    const bool exported_gap =
+        !cell(cells, header_.gap).empty() && cell(cells, header_.time).empty();
+    if (is_comment(cells) || exported_gap || std::ranges::equal(cells, header_.cells)) return;
+    const Cells extra = cells.subspan(std::min(cells.size(), header_.cells.size()));
+    if (!std::ranges::all_of(extra, &std::string::empty)) {
+      fail("the row has {} cells, but the header has {}; a cell with a '{}' in it needs quotes",
+           cells.size(), header_.cells.size(), header_.delimiter);
+    }
+    table_.timings.push_back(
+        {.label = whole(cell(cells, header_.step), "step", -kLargestLabel, kLargestLabel),
+         .rank = static_cast<uint32_t>(whole(cell(cells, header_.rank), "rank", 0, kMaxRanks - 1)),
+         .region = region(cell(cells, header_.region), cell(cells, header_.kind)),
+         .ns = time(cell(cells, header_.time), cell(cells, header_.unit)),
+         .line = line_});
+  }
+
+  CsvNumber number(std::string_view text, std::string_view role) {
+    if (text.empty()) fail("the {} is missing", role);
+    const std::optional<CsvNumber> read = parse_csv_number(text, mark_);
+    if (!read) fail("the {} '{}' is not a number", role, printable(text.substr(0, 60)));
+    if (first_ambiguity_.empty() && text.find_first_of(".,") != std::string_view::npos &&
+        parse_csv_number(text, mark_ == '.' ? ',' : '.')) {
+      first_ambiguity_ = fmt::format("line {}: '{}'", line_, printable(text));
+    }
+    return *read;
+  }
+
+  int64_t whole(std::string_view text, std::string_view role, double least, double most) {
+    const CsvNumber read = number(text, role);
+    if (!read.unit.empty() || read.value != std::floor(read.value) || read.value < least ||
+        read.value > most) {
+      fail("the {} '{}' is not a whole number from {:.0f} to {:.0f}", role, printable(text), least,
+           most);
+    }
+    return static_cast<int64_t>(read.value);
+  }
+
+  // In nanoseconds if the unit is known, and else as it stands.
+  double time(std::string_view text, std::string_view unit_cell) {
+    const CsvNumber read = number(text, "time");
+    if (read.value < 0) fail("the time '{}' is negative", printable(text));
+    const std::string_view unit = read.unit.empty() ? unit_cell : read.unit;
+    const std::optional<double> unit_ns = unit.empty() ? file_unit_ns_ : ns_per_unit(unit);
+    if (!unit.empty() && !unit_ns) fail("the unit '{}' is not ns, us, ms or s", printable(unit));
+    if (read.value == 0) return 0;
+    (unit_ns ? unit_line_ : bare_line_) = line_;
+    if (unit_line_ != 0 && bare_line_ != 0) {
+      fail("the time on line {} has a unit, but that on line {} has none", unit_line_, bare_line_);
+    }
+    all_spelled_whole_ &= read.spelled_whole;
+    any_fraction_ |= read.value != std::floor(read.value);
+    largest_ = std::max(largest_, read.value);
+    return read.value * unit_ns.value_or(1);
+  }
+
+  uint32_t region(std::string_view name, std::string_view kind) {
+    const auto [found, added] = columns_.try_emplace(std::string(name), table_.regions.size());
+    if (added) {
+      if (name.empty()) fail("the region is missing");
+      if (valid_utf8(name) != name)
+        fail("the region '{}' is not UTF-8; save the file as UTF-8", printable(name));
+      if (table_.regions.size() == kMaxRegions) fail("there are more than {} regions", kMaxRegions);
+      table_.regions.push_back({found->first});
+    }
+    if (boost::iequals(kind, "wait", std::locale::classic()))
+      table_.regions[found->second].kind = RegionKind::kWait;
+    return found->second;
+  }
+
+  // As in a .npy file: integers are nanoseconds, and fractions are seconds.
+  double assume_unit() {
+    if (!any_fraction_ && !(all_spelled_whole_ && largest_ >= kLeastPlainNs)) {
+      throw Error(
+          "line {}: the times could be in any unit; name the column time_ns, time_us, time_ms or "
+          "time_s, or give --time-unit",
+          header_.line);
+    }
+    table_.assumed_unit = any_fraction_ ? "seconds" : "nanoseconds";
+    return any_fraction_ ? 1e9 : 1;
+  }
+
+  const CsvHeader& header_;
+  const char mark_;
+  std::optional<double> file_unit_ns_;
+  CsvTable table_;
+  std::unordered_map<std::string, uint32_t> columns_;
+  uint64_t line_ = 0;
+  std::string failure_;
+  std::string first_ambiguity_;
+  uint64_t unit_line_ = 0;  // The last line whose time has a unit,
+  uint64_t bare_line_ = 0;  // and the last whose time has none.
+  bool all_spelled_whole_ = true;
+  bool any_fraction_ = false;
+  double largest_ = 0;
+};
+
+}  // namespace
+
+CsvTable read_csv_table(std::string_view text, const ReplayOptions& options) {
+  if (text.substr(0, 4096).find('\0') != std::string_view::npos) {
+    throw Error("this is neither a .npy array nor UTF-8 text; save a table as \"CSV UTF-8\"");
+  }
+  const CsvHeader header = find_csv_header(text);
+  if (!options.decimal_mark.empty()) {
+    return Reading(text, header, options, options.decimal_mark == "comma" ? ',' : '.').finish();
+  }
+
+  // One cell such as 0.5 or 12,25 settles the decimal mark for the whole file. If none does, 1.234
+  // is still plain in a file whose commas separate cells.
+  Reading point(text, header, options, '.');
+  const std::string& doubt = point.first_ambiguity();
+  const bool plain =
+      doubt.empty() || (header.delimiter == ',' && doubt.find(',') == std::string::npos);
+  if (!point.failed() && plain) return point.finish();
+  Reading comma(text, header, options, ',');
+  if (!point.failed() && !comma.failed()) {
+    throw Error("{} could have a fraction or thousands; give --decimal-mark point or comma", doubt);
+  }
+  const bool by_comma =
+      point.failed() && (!comma.failed() || comma.line_reached() > point.line_reached());
+  return (by_comma ? comma : point).finish();
+}
+
+}  // namespace laggard::importer

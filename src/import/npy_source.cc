@@ -1,0 +1,204 @@
+#include "import/npy_source.h"
+
+#include <boost/endian/conversion.hpp>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cmath>
+#include <cstring>
+#include <regex>
+#include <string_view>
+
+#include "model/error.h"
+
+namespace laggard::importer {
+namespace {
+
+namespace ipc = boost::interprocess;
+
+constexpr std::string_view kMagic = "\x93NUMPY";
+constexpr size_t kMaxHeaderBytes = 8192;
+
+struct Array {
+  std::string type;  // Such as "u4", without the byte order.
+  bool big_endian = false;
+  bool fortran_order = false;
+  uint64_t steps = 0;
+  uint64_t ranks = 0;
+  uint64_t regions = 0;
+  std::string_view data;
+};
+
+// Splits off the text of the header, leaving the data in `file`.
+std::string take_header(std::string_view& file) {
+  if (!file.starts_with(kMagic)) throw Error("this is not a .npy file");
+  if (file.size() < 12) throw Error("the file is cut off inside its header");
+  const auto* const bytes = reinterpret_cast<const unsigned char*>(file.data());
+  const int version = bytes[6];
+  if (version < 1 || version > 3) throw Error(".npy version {} is unknown", version);
+  const size_t start = version == 1 ? 10 : 12;
+  const size_t length = version == 1 ? boost::endian::load_little_u16(bytes + 8)
+                                     : boost::endian::load_little_u32(bytes + 8);
+  if (length > kMaxHeaderBytes) throw Error("the header is not that of a plain array of numbers");
+  if (file.size() < start + length) throw Error("the file is cut off inside its header");
+  std::string header(file.substr(start, length));
+  file.remove_prefix(start + length);
+  return header;
+}
+
+void read_shape(const std::string& header, Array& array) {
+  static const std::regex any(R"(['"]shape['"] *: *(\([\d, L]*\)))");
+  static const std::regex three(R"(\( *(\d{1,18})L?, *(\d{1,18})L?, *(\d{1,18})L?,? *\))");
+  std::smatch parts;
+  if (!std::regex_search(header, parts, any)) throw Error("the header gives no shape");
+  const std::string shape = parts[1];
+  if (!std::regex_match(shape, parts, three)) {
+    throw Error("the array has shape {}, but it must be (steps, ranks, regions)", shape);
+  }
+  array.steps = std::stoull(parts[1]);
+  array.ranks = std::stoull(parts[2]);
+  array.regions = std::stoull(parts[3]);
+  if (array.steps == 0 || array.ranks == 0 || array.regions == 0) {
+    throw Error("the array has shape {}, so it holds no values", shape);
+  }
+  if (array.ranks > kMaxRanks || array.regions > kMaxRegions) {
+    throw Error("the array has shape {}, but the limits are {} ranks and {} regions", shape,
+                kMaxRanks, kMaxRegions);
+  }
+}
+
+Array parse(std::string_view file) {
+  static const std::regex type(R"(['"]descr['"] *: *['"]([<>|=]?)([\w\[\]]{1,16})['"])");
+  static const std::regex order(R"(['"]fortran_order['"] *: *(True|False))");
+  const std::string header = take_header(file);
+  Array array;
+  std::smatch parts;
+  if (!std::regex_search(header, parts, order)) throw Error("the header gives no memory order");
+  array.fortran_order = parts[1] == "True";
+  if (!std::regex_search(header, parts, type)) throw Error("the array holds no plain numbers");
+  array.big_endian = parts[1] == ">";
+  array.type = parts[2];
+  read_shape(header, array);
+  array.data = file;
+  return array;
+}
+
+template <typename Value>
+class NpySource : public Source {
+ public:
+  NpySource(ipc::mapped_region file, Array array, std::vector<Region> regions)
+      : file_(std::move(file)), array_(std::move(array)), regions_(std::move(regions)) {
+    check_length();
+    if (std::is_unsigned_v<Value> && sizeof(Value) <= 4) return;  // Every value is in range.
+    largest_ns_ = 0;
+    for (size_t index = 0; index < array_.data.size() / sizeof(Value); ++index) {
+      largest_ns_ = std::max(largest_ns_, to_ns(checked(index)));
+    }
+  }
+
+  uint64_t steps() const override { return array_.steps; }
+  uint32_t ranks() const override { return array_.ranks; }
+  const std::vector<Region>& regions() const override { return regions_; }
+  int64_t largest_ns() const override { return largest_ns_; }
+
+  void read(uint64_t step, RankRange ranks, std::span<int64_t> rows) const override {
+    const auto [step_stride, rank_stride, region_stride] = strides();
+    const size_t regions = regions_.size();
+    int64_t* ns = rows.data();
+    for (size_t rank = ranks.first; rank < ranks.end(); ++rank) {
+      for (size_t region = 0; region < regions; ++region) {
+        *ns++ = to_ns(at(step * step_stride + rank * rank_stride + region * region_stride));
+      }
+    }
+  }
+
+ private:
+  static constexpr bool kInSeconds = std::is_floating_point_v<Value>;
+
+  static int64_t to_ns(Value value) {
+    if constexpr (kInSeconds) return std::llrint(double{value} * 1e9);
+    return static_cast<int64_t>(value);
+  }
+
+  std::array<size_t, 3> strides() const {
+    if (array_.fortran_order) return {1, array_.steps, array_.steps * array_.ranks};
+    return {array_.ranks * array_.regions, array_.regions, 1};
+  }
+
+  Value at(size_t index) const {
+    std::array<char, sizeof(Value)> bytes;
+    std::memcpy(bytes.data(), array_.data.data() + index * sizeof(Value), sizeof(Value));
+    if (array_.big_endian) std::ranges::reverse(bytes);
+    return std::bit_cast<Value>(bytes);
+  }
+
+  std::string place_of(size_t index) const {
+    const auto [step_stride, rank_stride, region_stride] = strides();
+    return fmt::format("step {}, rank {}, region {}", index / step_stride % array_.steps,
+                       index / rank_stride % array_.ranks, index / region_stride % array_.regions);
+  }
+
+  void check_length() const {
+    const auto wanted = __uint128_t{array_.steps} * array_.ranks * array_.regions * sizeof(Value);
+    if (array_.data.size() > wanted) {
+      throw Error("{} bytes follow the end of the array", array_.data.size() - wanted);
+    }
+    if (array_.data.size() < wanted) {
+      throw Error("the file is cut off at {}: it has {} of {} bytes of values",
+                  place_of(array_.data.size() / sizeof(Value)), array_.data.size(), wanted);
+    }
+  }
+
+  Value checked(size_t index) const {
+    const Value value = at(index);
+    const double ns = static_cast<double>(value) * (kInSeconds ? 1e9 : 1);
+    if (ns >= 0 && ns <= kMaxStepNs) return value;
+    const char* const flaw = !std::isfinite(ns) ? "is not finite"
+                             : ns < 0           ? "is negative"
+                             : kInSeconds
+                                 ? "passes the limit of 39 hours (floats are seconds)"
+                                 : "passes the limit of 39 hours (integers are nanoseconds)";
+    throw Error("the value at {} {}: {}", place_of(index), flaw, +value);
+  }
+
+  ipc::mapped_region file_;
+  Array array_;
+  std::vector<Region> regions_;
+  int64_t largest_ns_ = UINT32_MAX;
+};
+
+std::vector<std::string> column_names(const Array& array, std::vector<std::string> given) {
+  if (!given.empty() && given.size() != array.regions) {
+    throw Error("the array has {} regions, but --region-names has {}", array.regions, given.size());
+  }
+  while (given.size() < array.regions) given.push_back(fmt::format("region_{}", given.size()));
+  return given;
+}
+
+}  // namespace
+
+bool is_npy(std::string_view file) { return file.starts_with(kMagic); }
+
+std::unique_ptr<Source> open_npy(ipc::mapped_region file, const ReplayOptions& options) {
+  const Array array = parse({static_cast<const char*>(file.get_address()), file.get_size()});
+  const auto open_as = [&](auto value) -> std::unique_ptr<Source> {
+    return std::make_unique<NpySource<decltype(value)>>(
+        std::move(file), array,
+        regions_called(column_names(array, options.region_names), options.wait_regions));
+  };
+  if (array.type == "u1") return open_as(uint8_t{});
+  if (array.type == "u2") return open_as(uint16_t{});
+  if (array.type == "u4") return open_as(uint32_t{});
+  if (array.type == "u8") return open_as(uint64_t{});
+  if (array.type == "i1") return open_as(int8_t{});
+  if (array.type == "i2") return open_as(int16_t{});
+  if (array.type == "i4") return open_as(int32_t{});
+  if (array.type == "i8" || array.type == "m8[ns]") return open_as(int64_t{});
+  if (array.type == "f4") return open_as(float{});
+  if (array.type == "f8") return open_as(double{});
+  throw Error("the values have type {}, not integer nanoseconds or float32 or float64 seconds",
+              array.type);
+}
+
+}  // namespace laggard::importer

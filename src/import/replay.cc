@@ -1,0 +1,67 @@
+#include "import/replay.h"
+
+#include <boost/interprocess/file_mapping.hpp>
+
+#include <algorithm>
+#include <regex>
+
+#include "import/csv_source.h"
+#include "import/npy_source.h"
+#include "model/error.h"
+
+namespace laggard::importer {
+namespace {
+
+Range<size_t> find_columns(const std::vector<std::string>& names, const std::string& choice) {
+  if (const auto named = std::ranges::find(names, choice); named != names.end()) {
+    return {static_cast<size_t>(named - names.begin()), 1};
+  }
+  static const std::regex numbers(R"((\d{1,9})(?:-(\d{1,9}))?)");
+  if (std::smatch ends; choice.size() < 20 && std::regex_match(choice, ends, numbers)) {
+    const size_t first = std::stoul(ends[1]);
+    const size_t last = ends[2].matched ? std::stoul(ends[2]) : first;
+    if (first <= last && last < names.size()) return {first, last - first + 1};
+  }
+  throw Error("--wait-regions: {:?} is not a region's name, nor a column or range within 0-{}",
+              choice, names.size() - 1);
+}
+
+}  // namespace
+
+std::vector<Region> regions_called(const std::vector<std::string>& names,
+                                   const std::vector<std::string>& wait_regions) {
+  std::vector<Region> regions;
+  for (const std::string& name : names) {
+    if (name.empty() || name.size() > kMaxRegionNameBytes) {
+      throw Error("the region name {:?} must have 1 to {} bytes", name, kMaxRegionNameBytes);
+    }
+    if (std::ranges::count(names, name) > 1) throw Error("two regions are called {:?}", name);
+    regions.push_back({name});
+  }
+  for (const std::string& choice : wait_regions) {
+    const Range<size_t> columns = find_columns(names, choice);
+    for (size_t column = columns.first; column < columns.end(); ++column) {
+      regions[column].kind = RegionKind::kWait;
+    }
+  }
+  return regions;
+}
+
+std::unique_ptr<Source> open_timings(const std::filesystem::path& path,
+                                     const ReplayOptions& options) {
+  namespace ipc = boost::interprocess;
+  try {
+    const ipc::file_mapping file(path.c_str(), ipc::read_only);
+    if (!std::filesystem::is_regular_file(path)) throw Error("this is not a regular file");
+    if (std::filesystem::is_empty(path)) throw Error("the file is empty");
+    ipc::mapped_region mapped(file, ipc::read_only);
+    const std::string_view bytes(static_cast<const char*>(mapped.get_address()), mapped.get_size());
+    if (!is_npy(bytes) && path.extension() != ".npy") return open_csv(bytes, options);
+    if (!options.time_unit.empty()) throw Error("--time-unit is only for CSV files");
+    return open_npy(std::move(mapped), options);
+  } catch (const std::exception& error) {
+    throw Error("{}: {}", path.string(), error.what());
+  }
+}
+
+}  // namespace laggard::importer

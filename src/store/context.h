@@ -1,0 +1,57 @@
+// What the parts of one store share: its settings, its disk, its peers' addresses, and the way to
+// do disk work without holding up messages. For the store's own thread.
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "store/directory.h"
+#include "store/disk.h"
+
+namespace laggard::store {
+
+struct StoreOptions {
+  uint32_t index = 0;
+  std::vector<net::Address> stores;
+  // Takes the place of the store that had this index, unless this folder has done so already.
+  bool replace = false;
+  // Records travel in pieces of this size, so that heartbeats never wait long behind one.
+  uint64_t piece_bytes = uint64_t{2} << 20;
+  uint64_t scrub_bytes_per_second = 8'000'000;
+  net::Time scrub_pause = std::chrono::seconds(10);  // Between passes over everything.
+};
+
+// How long a failed write waits before it is tried again.
+inline constexpr net::Time kDiskRetry = std::chrono::milliseconds(500);
+
+class Context {
+ public:
+  Context(net::Io& io, Disk& disk, StoreOptions options);
+
+  // Run `work` on another thread, and tell `done` whether it finished without throwing. After
+  // stop() neither is called.
+  void read(std::function<void()> work, std::function<void(bool)> done);
+  void write(std::function<void()> work, std::function<void(bool)> done);
+  // Why writes have been failing just now. Empty if they have not.
+  std::string disk_problem() const;
+
+  void stop() { stopping_ = true; }
+  bool stopped() const { return stopping_ && jobs_ == 0; }
+
+  net::Io& io;
+  Disk& disk;
+  const StoreOptions options;
+  Directory directory;
+
+ private:
+  void offload(std::function<void()> work, std::function<void(const std::string& failure)> done);
+
+  uint32_t jobs_ = 0;
+  bool stopping_ = false;
+  std::string write_failure_;
+  net::Time write_failed_at_{};
+};
+
+}  // namespace laggard::store

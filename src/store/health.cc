@@ -1,0 +1,111 @@
+#include <algorithm>
+#include <array>
+#include <map>
+
+#include "model/text.h"
+#include "store/client.h"
+#include "store/session.h"
+
+namespace laggard::store {
+namespace {
+
+constexpr net::Time kPatience = std::chrono::seconds(1);
+constexpr net::Time kAskInterval = std::chrono::milliseconds(200);
+
+class HealthCheck : public net::Node {
+ public:
+  HealthCheck(net::Io& io, const std::vector<net::Address>& stores) : io_(io), directory_(stores) {}
+
+  void on_message(const net::Address&, net::Channel, std::string_view bytes) override {
+    const std::optional<Message> message = parse(bytes);
+    if (!message || !message->has_report()) return;
+    const Gossip& holdings = message->report().holdings();
+    if (!is_well_formed(holdings.index(), holdings.members())) return;
+    directory_.learn(holdings.members());
+    reports_[holdings.index()] = message->report();
+  }
+
+  void on_tick() override {
+    if (io_.now() < ask_at_) return;
+    ask_at_ = io_.now() + kAskInterval;
+    Message message;
+    message.mutable_report_request();
+    for (uint32_t store = 0; store < kStores; ++store) {
+      if (!report(store)) send(io_, directory_.address(store), message);
+    }
+  }
+
+  bool done() const override { return report(0) && report(1) && report(2); }
+
+  // Null if the store has not answered, or only one that has been replaced since.
+  const Report* report(uint32_t store) const {
+    const std::optional<Report>& report = reports_[store];
+    const bool current = report && report->holdings().members(store).generation() ==
+                                       directory_.member(store).generation();
+    return current ? &*report : nullptr;
+  }
+
+  const Directory& directory() const { return directory_; }
+
+ private:
+  net::Io& io_;
+  Directory directory_;
+  net::Time ask_at_{};
+  std::array<std::optional<Report>, kStores> reports_;
+};
+
+// Adds the report's runs to `runs`, and returns how many records it holds.
+uint64_t tally(const Report& report, StoreHealth& health, std::map<std::string, RunListing>& runs) {
+  health.state = report.serving() ? StoreHealth::State::kServing : StoreHealth::State::kRecovering;
+  health.problem = printable(report.problem());
+  health.damaged_records = report.damaged_records();
+  health.repaired_records = report.repaired_records();
+  uint64_t records = 0;
+  for (const RunEntry& entry : report.holdings().runs()) {
+    const Mark& mark = entry.state().committed();
+    if (!is_run_name(entry.name()) || mark.records() == 0) continue;
+    RunListing& run = runs[entry.name()];
+    run.name = entry.name();
+    run.records = std::max(run.records, mark.records());
+    run.bytes = std::max(run.bytes, mark.bytes());
+    run.bytes_on_all_stores += mark.bytes();
+    run.ended |= mark.ended();
+    run.has_root |= entry.led();
+    health.bytes += mark.bytes();
+    records += mark.records();
+  }
+  return records;
+}
+
+}  // namespace
+
+Health check_health(const net::Cluster& cluster) {
+  net::EventLoop loop(client_options(cluster));
+  HealthCheck check(loop, cluster.stores);
+  loop.run_until(
+      check, [&] { return check.done(); }, kPatience);
+
+  Health survey;
+  std::map<std::string, RunListing> runs;
+  std::array<uint64_t, kStores> records{};
+  for (uint32_t store = 0; store < kStores; ++store) {
+    StoreHealth& health = survey.stores.emplace_back();
+    health.address = printable(check.directory().address(store));
+    if (const Report* report = check.report(store)) {
+      records[store] = tally(*report, health, runs);
+    } else {
+      health.problem = loop.last_failure(check.directory().address(store));
+    }
+  }
+  uint64_t all_records = 0;
+  for (auto& [name, run] : runs) {
+    all_records += run.records;
+    survey.runs.push_back(std::move(run));
+  }
+  for (uint32_t store = 0; store < kStores; ++store) {
+    if (check.report(store)) survey.stores[store].records_behind = all_records - records[store];
+  }
+  return survey;
+}
+
+}  // namespace laggard::store

@@ -1,0 +1,49 @@
+// The root's view of which aggregators can be given work. One thread.
+#pragma once
+
+#include <vector>
+
+#include "net/node.h"
+#include "tree/timing.h"
+#include "tree/tree.pb.h"
+
+namespace laggard::tree {
+
+class Liveness {
+ public:
+  // Starts from the plan of the root before, so that a failover does not find its failures anew.
+  Liveness(uint32_t aggregators, uint32_t self, const wire::Plan& inherited, net::Time now);
+
+  void set_timeout(net::Time timeout) { timeout_ = timeout; }
+  void heard_from(uint32_t aggregator, net::Time now);
+  // Leaves it without nodes for a while, because it and some other cannot reach each other.
+  void suspect(uint32_t aggregator, net::Time now);
+  // After a pause of this process, in which it could hear nobody.
+  void discount_pause(net::Time pause);
+
+  // Who should be absent from the plan, given who is. A change costs resends and the block in
+  // progress, so aggregators come back only `between_blocks`, and together.
+  std::vector<uint32_t> review(std::vector<uint32_t> absent, uint32_t tiles, bool between_blocks,
+                               net::Time now);
+  bool hears_most(net::Time now) const;
+
+ private:
+  struct Returns {
+    int count = 0;
+    net::Time last_at{};
+  };
+
+  void bench(uint32_t aggregator, net::Time until);
+  bool hears(uint32_t aggregator, net::Time now) const;
+  std::vector<uint32_t> unfit(net::Time now, bool with_benched) const;
+  bool can_spare(size_t aggregators, uint32_t tiles) const;
+
+  uint32_t self_;
+  net::Time timeout_ = kFailure;
+  std::vector<net::Time> heard_at_;
+  std::vector<net::Time> benched_until_;
+  std::vector<Returns> returns_;
+  net::Time changed_at_;
+};
+
+}  // namespace laggard::tree

@@ -1,0 +1,83 @@
+// The tree nodes that one aggregator works for. A node holds nothing that cannot be sent again,
+// so moving one to another aggregator only takes a new plan. One thread.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "tree/plan.h"
+#include "tree/tile_buffer.h"
+
+namespace laggard::tree {
+
+// What nodes need from their aggregator.
+class Outbox {
+ public:
+  virtual void to_aggregator(uint32_t index, wire::Message message) = 0;
+  // Io::offload, after which messages to the aggregator itself are delivered.
+  virtual void offload(std::function<void()> work, std::function<void()> done) = 0;
+
+ protected:
+  ~Outbox() = default;
+};
+
+class OwnedNodes {
+ public:
+  OwnedNodes(net::Io& io, Outbox& outbox, const Plan& plan, uint32_t self)
+      : io_(io), outbox_(outbox), plan_(plan), self_(self) {}
+
+  void follow_plan(Plan::Change change);
+  void on_tick();
+  wire::Credit take_rows(wire::Rows rows);
+  // The next three must come from a sender with the same owners in its plan.
+  void take_progress(const wire::Progress& progress);
+  void take_task(wire::Task task);
+  void take_result(wire::Result result);
+
+  // The aggregator of a child that a node here has not heard from for a long time.
+  std::optional<uint32_t> missed_child() const;
+  // After a pause of this process, in which it could hear nobody.
+  void discount_pause();
+  // By the rank that is furthest on, of those under the nodes here.
+  uint64_t recorded_steps() const;
+
+ private:
+  struct Child {
+    TreeNode node;
+    wire::Progress progress;
+    net::Time heard_at{};
+    std::optional<wire::Result> result;
+  };
+
+  struct OwnedNode {
+    std::optional<TileBuffer> tile;      // Of a leaf.
+    std::vector<Child> children;         // Of an inner node.
+    std::pair<uint64_t, bool> reported;  // `complete`, and whether all ranks had ended.
+    net::Time reported_at{};
+
+    // The latest task. `gathering` holds it until the children have answered.
+    uint64_t job = 0;
+    std::optional<wire::Task> gathering;
+    net::Time asked_at{};
+    std::optional<wire::Result> result;
+  };
+
+  void reassign();
+  Child* find_child(TreeNode node);
+  void report(TreeNode node, OwnedNode& owned, bool even_if_unchanged);
+  void ask_children(OwnedNode& owned);
+  void compute(TreeNode node, std::function<wire::Result()> work);
+  void answer(TreeNode node, OwnedNode& owned, wire::Result result);
+  void to_parent(TreeNode node, wire::Message message);
+
+  net::Io& io_;
+  Outbox& outbox_;
+  const Plan& plan_;
+  const uint32_t self_;
+  Tiling tiling_;
+  std::map<TreeNode, OwnedNode> nodes_;
+};
+
+}  // namespace laggard::tree

@@ -1,0 +1,188 @@
+#include "support/trace_builder.h"
+
+#include <algorithm>
+#include <fstream>
+
+#include "format/file_log.h"
+#include "format/manifest.h"
+#include "summary/summary.h"
+#include "support/whole_block.h"
+
+namespace laggard::query {
+namespace {
+
+// One tile's part of the planes listed.
+Grid tile_of(const Grid& steps, const std::vector<size_t>& planes, RankRange ranks) {
+  Grid tile(planes.size(), steps.regions(), ranks);
+  for (size_t row = 0; row < planes.size(); ++row) {
+    for (size_t region = 0; region < steps.regions(); ++region) {
+      std::ranges::copy(steps.line(planes[row], region).subspan(ranks.first, ranks.count),
+                        tile.line(row, region).begin());
+    }
+  }
+  return tile;
+}
+
+std::vector<std::string> encode_sections(const BlockShape& shape, const Grid& steps,
+                                         const std::vector<size_t>& planes) {
+  const Tiling& tiling = shape.tiling;
+  std::vector<Grid> windows(tiling.tiles());
+  Summary summary;
+  for (uint32_t tile = 0; tile < tiling.tiles(); ++tile) {
+    const Grid own = tile_of(steps, planes, tiling.ranks_of({0, tile}));
+    sum_into_windows(own, shape, windows[tile]);
+    Summary part = summarize_tile(shape, own, windows[tile]);
+    if (tile == 0) {
+      summary = std::move(part);
+    } else {
+      merge_summary(summary, part);
+    }
+  }
+
+  const codec::Sections coded = codec::encode_block(shape, summary.windows, windows);
+  std::vector<std::string> sections = {encode_summary(shape, summary)};
+  sections.insert(sections.end(), coded.tiles.begin(), coded.tiles.end());
+  sections.insert(sections.end(), coded.inner.begin(), coded.inner.end());
+  return sections;
+}
+
+void describe_gap(format::Gap& gap, StepRange steps, format::Gap::Cause cause) {
+  gap.set_first_step(steps.first);
+  gap.set_steps(steps.count);
+  gap.set_cause(cause);
+}
+
+}  // namespace
+
+TraceBuilder::TraceBuilder(Tiling tiling, uint32_t ranks_per_host)
+    : ranks_per_host_(ranks_per_host) {
+  const ErrorBounds bounds;
+  header_.set_run("built");
+  header_.set_ranks(tiling.ranks);
+  header_.set_tile_ranks(tiling.tile_ranks);
+  header_.set_fan_in(tiling.fan_in);
+  header_.set_budget_bytes(1'000'000'000);
+  header_.set_expected_steps(43'200);
+  header_.set_window_error_ppm(bounds.window_ppm);
+  header_.set_region_error_ppm(bounds.region_ppm.value_or(0));
+  format::Manifest manifest;
+  *manifest.mutable_header() = header_;
+  append(manifest);
+}
+
+TraceBuilder& TraceBuilder::add_steps(const std::vector<Region>& regions, const Grid& steps,
+                                      const BlockOptions& options) {
+  for (size_t first = 0; first < steps.windows(); first += kBlockSteps) {
+    const size_t count = std::min<size_t>(kBlockSteps, steps.windows() - first);
+    add_block(regions, steps, {first, count}, options);
+  }
+  return *this;
+}
+
+void TraceBuilder::add_block(const std::vector<Region>& regions, const Grid& steps,
+                             Range<size_t> planes, const BlockOptions& options) {
+  const StepRange span = {ledger_.next_step(), planes.count};
+  ledger_.set_next_step(span.end());
+  format::Manifest manifest;
+  format::Block& block = *manifest.mutable_block();
+  block.set_first_step(span.first);
+  block.set_window_steps(options.window_steps);
+  block.set_region_error_ppm(options.region_error_ppm);
+  block.set_step_lists(options.step_lists);
+  for (const StepRange& gap : options.gaps) {
+    if (gap.overlaps(span)) describe_gap(*block.add_gaps(), gap.within(span), format::Gap::MISSING);
+  }
+  for (const Region& region : regions) {
+    format::Region& named = *block.add_regions();
+    named.set_name(region.name);
+    named.set_wait(region.kind == RegionKind::kWait);
+  }
+
+  const BlockShape shape = format::shape_of(header_, block, span.end());
+  if (shape.windows.empty()) return append(manifest);
+  std::vector<size_t> saved_planes;
+  StepTime before;
+  for (const StepRange& window : shape.windows) {
+    for (uint64_t step = window.first; step < window.end(); ++step) {
+      const auto n = static_cast<int64_t>(step);
+      const StepTime time = {step, kFirstLabel + n, kStartUnixMs + 1000 * n};
+      block.add_labels(time.label - before.label);
+      block.add_end_unix_ms(time.end_unix_ms - before.end_unix_ms);
+      saved_planes.push_back(planes.first + (step - span.first));
+      before = time;
+    }
+  }
+  if (!ledger_.placement_saved()) {
+    block.set_placement(format::compress_placement(placement()));
+    ledger_.set_placement_saved(true);
+    ledger_.set_start_unix_ms(block.end_unix_ms(0));
+  }
+  std::string body;
+  for (const std::string& section : encode_sections(shape, steps, saved_planes)) {
+    block.add_section_bytes(section.size());
+    block.add_section_checksums(format::checksum(section));
+    body += section;
+  }
+  append(manifest, body);
+}
+
+format::Placement TraceBuilder::placement() const {
+  format::Placement placement;
+  for (uint32_t rank = 0; rank < header_.ranks(); rank += ranks_per_host_) {
+    placement.add_hosts(placement.names_size());
+    placement.add_names("host" + std::to_string(rank / ranks_per_host_));
+    placement.add_counts(std::min(ranks_per_host_, header_.ranks() - rank));
+  }
+  return placement;
+}
+
+TraceBuilder& TraceBuilder::add_gap(uint64_t steps, format::Gap::Cause cause, RankRange missing) {
+  format::Manifest manifest;
+  manifest.mutable_block()->set_first_step(ledger_.next_step());
+  format::Gap& gap = *manifest.mutable_block()->add_gaps();
+  describe_gap(gap, {ledger_.next_step(), steps}, cause);
+  if (missing.count > 0) {
+    format::RankRange& ranks = *gap.add_missing();
+    ranks.set_first(missing.first);
+    ranks.set_count(missing.count);
+  }
+  ledger_.set_next_step(ledger_.next_step() + steps);
+  append(manifest);
+  return *this;
+}
+
+TraceBuilder& TraceBuilder::exhaust(uint64_t steps) {
+  format::Manifest manifest;
+  manifest.mutable_exhausted();
+  append(manifest);
+  ledger_.set_next_step(ledger_.next_step() + steps);
+  return *this;
+}
+
+TraceBuilder& TraceBuilder::end(format::End::How how) {
+  format::Manifest manifest;
+  manifest.mutable_end()->set_how(how);
+  append(manifest);
+  return *this;
+}
+
+void TraceBuilder::append(format::Manifest& manifest, std::string_view body) {
+  ledger_.set_bytes_before(bytes_->size());
+  *manifest.mutable_ledger() = ledger_;
+  const std::string record =
+      format::make_record(previous_, manifest.SerializeAsString(), body, manifest.has_end());
+  previous_ = format::read_header(record);
+  bytes_->append(record);
+}
+
+void TraceBuilder::write(const std::filesystem::path& path) const {
+  std::ofstream file;
+  file.exceptions(std::ios::failbit | std::ios::badbit);
+  file.open(path, std::ios::binary);
+  file << *bytes_;
+  file.close();
+}
+
+Trace TraceBuilder::open() const { return Trace(format::open_memory_log(bytes_)); }
+
+}  // namespace laggard::query
