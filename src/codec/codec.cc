@@ -91,6 +91,22 @@ void BlockDecoder::decode_tile(uint32_t tile, std::string_view stored, Grid& win
   read_tile({state.shape, state.tallies, state.frame, ranks, means_ns}, stored, windows);
 }
 
+void BlockDecoder::decode_levels(uint32_t tile, std::string_view stored, Grid& levels) const {
+  thread_local Grid windows;
+  decode_tile(tile, stored, windows);
+  levels.reshape(1, windows.regions(), windows.ranks());
+  const auto steps = static_cast<int64_t>(std::max<size_t>(state_->shape.saved_steps(), 1));
+  for (size_t region = 0; region < windows.regions(); ++region) {
+    const std::span level = levels.line(0, region);
+    std::ranges::fill(level, 0);
+    for (size_t window = 0; window < windows.windows(); ++window) {
+      for_lanes(level.size(),
+                [=, line = windows.line(window, region)](size_t i) { level[i] += line[i]; });
+    }
+    for (int64_t& ns : level) ns /= steps;
+  }
+}
+
 Overview BlockDecoder::overview(size_t region) const {
   if (region >= state_->frame.regions()) throw Error("the block has no region {}", region);
   return state_->overview(region);

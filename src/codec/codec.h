@@ -49,6 +49,8 @@ class BlockDecoder {
 
   // Every value within its tolerance, and the ten slowest exact.
   void decode_tile(uint32_t tile, std::string_view stored, Grid& windows) const;
+  // One plane: each rank's mean for a saved step of the block, in each region.
+  void decode_levels(uint32_t tile, std::string_view stored, Grid& levels) const;
 
   // These need no tile. A region has a group for each tile, and its means are good to about a sixth
   // of its tolerance. Total work has a group for each 64 ranks of a tile, good to about 1.4% of the

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "model/block_shape.h"
+#include "model/quantile.h"
 #include "summary/summary.h"
 
 namespace laggard::codec {
@@ -55,13 +56,5 @@ class Frame {
   std::vector<LineFacts> lines_;
   std::vector<RegionFacts> regions_;
 };
-
-// The value that `share` of the others lie below. Not for an empty vector.
-template <typename Value>
-Value quantile(std::vector<Value> values, double share) {
-  const auto at = values.begin() + static_cast<ptrdiff_t>(share * (values.size() - 1));
-  std::nth_element(values.begin(), at, values.end());
-  return *at;
-}
 
 }  // namespace laggard::codec

@@ -89,12 +89,20 @@ codec::Overview BlockReader::overview(size_t column) const {
 codec::Overview BlockReader::total_work_overview() const { return decoder().total_work_overview(); }
 
 void BlockReader::decode_tile(uint32_t tile, Grid& windows) const {
+  decode_columns(&codec::BlockDecoder::decode_tile, tile, windows);
+}
+
+void BlockReader::decode_levels(uint32_t tile, Grid& levels) const {
+  decode_columns(&codec::BlockDecoder::decode_levels, tile, levels);
+}
+
+void BlockReader::decode_columns(Decode decode, uint32_t tile, Grid& windows) const {
   const size_t section = format::section_of(block_.shape.tiling, {0, tile});
   const std::string stored = read_section(trace_, block_, section);
   const codec::BlockDecoder& tiles = decoder();
   const size_t columns = trace_.regions().size();
   const auto decode_into = [&](Grid& grid) {
-    naming_the_place(block_, section, [&] { tiles.decode_tile(tile, stored, grid); });
+    naming_the_place(block_, section, [&] { (tiles.*decode)(tile, stored, grid); });
   };
   if (has_every_column_in_order(block_, columns)) return decode_into(windows);
 

@@ -35,12 +35,18 @@ class BlockReader {
 
   // Fills `windows` with a plane for each of the block's windows, in the trace's columns.
   void decode_tile(uint32_t tile, Grid& windows) const;
+  // Fills one plane with each rank's mean for a saved step of the block, in the trace's columns.
+  // It is far quicker than decode_tile, except in format 1.
+  void decode_levels(uint32_t tile, Grid& levels) const;
   // Means of groups of ranks, which need no tile.
   codec::Overview overview(size_t column) const;
   codec::Overview total_work_overview() const;
 
  private:
+  using Decode = void (codec::BlockDecoder::*)(uint32_t, std::string_view, Grid&) const;
+
   const codec::BlockDecoder& decoder() const;
+  void decode_columns(Decode decode, uint32_t tile, Grid& windows) const;
 
   const Trace& trace_;
   const Block& block_;
