@@ -45,6 +45,9 @@ Table episode_table(const query::Trace& trace, std::span<const Episode> episodes
 // A sentence for each thing that the survey's steps lack.
 std::vector<std::string> describe_gaps(const query::Trace& trace, const Survey& survey);
 
+// A few whole lines for a terminal: where the time went, and the first findings.
+std::string short_answer(const query::Trace& trace);
+
 // `name` is what the user called the trace, and `rows` the length of its tables.
 Document to_document(const Report& report, std::string_view name, size_t rows);
 nlohmann::ordered_json to_json(const Report& report);

@@ -154,16 +154,6 @@ std::vector<Period> make_periods(const query::Trace& trace, StepRange steps) {
 
 }  // namespace
 
-Load Load::of(const Tally& tally, uint32_t ranks) {
-  return {static_cast<double>(tally.max_ns()), static_cast<double>(tally.sum_ns) / ranks};
-}
-
-Load& Load::operator+=(const Load& other) {
-  max_ns += other.max_ns;
-  mean_ns += other.mean_ns;
-  return *this;
-}
-
 Row::Listed Row::steady_slowest() const {
   return std::ranges::max(slowest(), {}, &Listed::over_mean);
 }

@@ -10,25 +10,13 @@
 #include <unordered_map>
 #include <vector>
 
+#include "analysis/coverage.h"
+#include "analysis/load.h"
 #include "query/selection.h"
 #include "query/trace.h"
 #include "summary/summary.h"
 
 namespace laggard::analysis {
-
-// The slowest rank's time and the mean, each summed step by step, because totals over a run would
-// hide a straggler that moves.
-struct Load {
-  double max_ns = 0;
-  double mean_ns = 0;
-
-  static Load of(const Tally& tally, uint32_t ranks);
-  double imbalance_ns() const { return max_ns - mean_ns; }
-  double balance() const { return max_ns > 0 ? mean_ns / max_ns : 1; }
-  // Percent imbalance, as a fraction.
-  double over_mean() const { return mean_ns > 0 ? max_ns / mean_ns - 1 : 0; }
-  Load& operator+=(const Load& other);
-};
 
 // A step, or a widened window that kept no lists for its steps.
 struct Row {
@@ -74,11 +62,6 @@ struct Period {
   Load work;
   double worst_over_mean = 0;  // Of any one row.
   std::vector<Load> regions;   // By column.
-};
-
-struct Unreadable {
-  StepRange steps;
-  std::string complaint;
 };
 
 struct Survey {

@@ -272,36 +272,14 @@ Table episode_table(const query::Trace& trace, std::span<const Episode> episodes
 }
 
 std::vector<std::string> describe_gaps(const query::Trace& trace, const Survey& survey) {
-  constexpr size_t kShown = 3;
-  std::map<std::string_view, std::vector<StepRange>> by_cause;
-  for (const query::Window& window : trace.windows(survey.steps)) {
-    if (!window.saved()) by_cause[window.gap->explanation()].push_back(window.steps);
-  }
-  for (const Unreadable& part : survey.unreadable)
-    by_cause["their block is damaged or out of reach"].push_back(part.steps);
+  return describe_gaps(trace, survey.steps, survey.unreadable);
+}
 
-  std::vector<std::string> sentences;
-  for (const auto& [cause, gaps] : by_cause) {
-    uint64_t steps = 0;
-    std::vector<std::string> places;
-    for (const StepRange& gap : gaps) {
-      steps += gap.count;
-      if (places.size() <= kShown) places.push_back(places.size() < kShown ? to_text(gap) : "...");
-    }
-    sentences.push_back(fmt::format("Gap of {} ({}), left out of every figure: {}.",
-                                    count_text(steps, "step"), fmt::join(places, ", "), cause));
-  }
-  if (!trace.ended()) {
-    sentences.emplace_back(
-        "The run is unfinished: it is still going, or was killed and not closed.");
-  } else if (trace.end()->may_lack_windows()) {
-    sentences.emplace_back(
-        "The run was closed from one store alone, so later steps may be missing.");
-  } else if (trace.end()->how() != format::End::FINISHED) {
-    sentences.push_back(
-        fmt::format("The run was {} before its processes finished.", trace.state()));
-  }
-  return sentences;
+std::string short_answer(const query::Trace& trace) {
+  const Report report(trace, query::Selection::all(trace));
+  Document document = {"", {headline(report)}};
+  if (!report.findings.empty()) document.sections.push_back(causes(report, 2));
+  return to_terminal(document, nullptr).substr(1);
 }
 
 Document to_document(const Report& report, std::string_view name, size_t rows) {

@@ -50,7 +50,7 @@ int run(const Flags& flags) {
     file.finish();
     fmt::print(stderr, "Wrote {}.\n", printable(out));
   }
-  return analysis::complain_of_unreadable(report.survey) ? 1 : 0;
+  return analysis::complain_of_damage(trace, report.survey.unreadable) ? 1 : 0;
 }
 
 Action define(CLI::App& app) {

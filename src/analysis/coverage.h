@@ -1,0 +1,24 @@
+// What a reading of a trace lacks: gaps, damaged blocks and a missing end. Pure functions.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "query/trace.h"
+
+namespace laggard::analysis {
+
+struct Unreadable {
+  StepRange steps;
+  std::string complaint;
+};
+
+// A sentence for each thing that `steps` lack.
+std::vector<std::string> describe_gaps(const query::Trace& trace, StepRange steps,
+                                       std::span<const Unreadable> unreadable);
+
+// Says on stderr what is damaged, and returns whether anything is.
+bool complain_of_damage(const query::Trace& trace, std::span<const Unreadable> unreadable);
+
+}  // namespace laggard::analysis
