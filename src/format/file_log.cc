@@ -128,8 +128,8 @@ class FileLog final : public LogSource {
       std::optional<RecordHeader> header = header_here();
       if (!header && previous_) header = skip_to_next_header(size);
       if (!header) return;
-      if (header->version != kFormatVersion) {
-        throw Error("{} has format version {}, and this Laggard reads only version {}", name_,
+      if (!is_known_version(header->version)) {
+        throw Error("{} has format version {}, and this Laggard reads only up to {}", name_,
                     header->version, kFormatVersion);
       }
       if (header->record_bytes() > size - offset_) return;

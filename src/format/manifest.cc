@@ -3,14 +3,63 @@
 #include <zstd.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "model/error.h"
 #include "model/limits.h"
 
 namespace laggard::format {
+namespace {
+
+using Numbers = google::protobuf::RepeatedField<uint32_t>;
+
+constexpr int kZstdLevel = 9;
+// A rank's own host name or profile, uncompressed.
+constexpr uint64_t kMostBytesPerRank = 1000;
+
+std::string compress(const google::protobuf::MessageLite& message) {
+  const std::string plain = message.SerializeAsString();
+  std::string packed(ZSTD_compressBound(plain.size()), '\0');
+  packed.resize(
+      ZSTD_compress(packed.data(), packed.size(), plain.data(), plain.size(), kZstdLevel));
+  return packed;
+}
+
+bool decompress(std::string_view bytes, uint64_t most_bytes,
+                google::protobuf::MessageLite& message) {
+  const uint64_t size = ZSTD_getFrameContentSize(bytes.data(), bytes.size());
+  if (size > most_bytes) return false;
+  std::string plain(size, '\0');
+  return ZSTD_decompress(plain.data(), size, bytes.data(), bytes.size()) == size &&
+         message.ParseFromString(plain);
+}
+
+// Whether runs of `counts` ranks, each with one of `places` in a list, make up the whole run.
+bool covers_ranks(const Numbers& places, const Numbers& counts, uint32_t listed, uint32_t ranks) {
+  return places.size() == counts.size() &&
+         std::ranges::all_of(places, [&](uint32_t place) { return place < listed; }) &&
+         std::accumulate(counts.begin(), counts.end(), uint64_t{0}) == ranks;
+}
+
+}  // namespace
 
 Tiling tiling_of(const Header& header) {
   return {header.ranks(), header.tile_ranks(), header.fan_in()};
+}
+
+Region to_message(const laggard::Region& region) {
+  Region message;
+  message.set_name(region.name);
+  message.set_wait(region.kind == RegionKind::kWait);
+  message.set_parent(region.parent);
+  message.set_source(region.source);
+  message.set_kind_disputed(region.kind_disputed);
+  return message;
+}
+
+laggard::Region from_message(const Region& message) {
+  return {message.name(), message.wait() ? RegionKind::kWait : RegionKind::kWork, message.parent(),
+          message.source(), message.kind_disputed()};
 }
 
 BlockShape shape_of(const Header& header, const Block& block, uint64_t next_step) {
@@ -24,14 +73,15 @@ BlockShape shape_of(const Header& header, const Block& block, uint64_t next_step
   shape.bounds = {header.window_error_ppm(), std::nullopt};
   if (block.region_error_ppm() != 0) shape.bounds.region_ppm = block.region_error_ppm();
   shape.step_lists = block.step_lists();
-  for (const Region& region : block.regions()) {
-    shape.regions.push_back({region.name(), region.wait() ? RegionKind::kWait : RegionKind::kWork});
-  }
+  shape.codec_version = std::max(block.codec_version(), 1U);
+  require(shape.codec_version <= kCodecVersion);
+  for (const Region& region : block.regions()) shape.regions.push_back(from_message(region));
+  const uint64_t most_steps = shape.step_lists ? kBlockSteps : kMaxWideBlockSteps;
 
   uint64_t step = block.first_step();
   const auto save_until = [&](uint64_t end) {
     require(step <= end && end <= next_step);
-    require(step == end || (block.window_steps() > 0 && end - block.first_step() <= kBlockSteps));
+    require(step == end || (block.window_steps() > 0 && end - block.first_step() <= most_steps));
     while (step < end) {
       shape.windows.push_back({step, std::min<uint64_t>(block.window_steps(), end - step)});
       step = shape.windows.back().end();
@@ -43,6 +93,7 @@ BlockShape shape_of(const Header& header, const Block& block, uint64_t next_step
     step += gap.steps();
   }
   save_until(next_step);
+  require(shape.windows.size() <= kBlockSteps);
   return shape;
 }
 
@@ -52,32 +103,26 @@ size_t section_of(const Tiling& tiling, TreeNode node) {
   return section;
 }
 
-std::string compress_placement(const Placement& placement) {
-  const std::string plain = placement.SerializeAsString();
-  std::string packed(ZSTD_compressBound(plain.size()), '\0');
-  packed.resize(ZSTD_compress(packed.data(), packed.size(), plain.data(), plain.size(), 9));
-  return packed;
-}
+std::string compress_placement(const Placement& placement) { return compress(placement); }
 
 Placement decompress_placement(std::string_view bytes, uint32_t ranks) {
-  const auto require = [](bool holds) {
-    if (!holds) throw Error("the list of hosts is invalid");
-  };
-  constexpr uint64_t kMostBytesPerRank = 300;
-  const uint64_t size = ZSTD_getFrameContentSize(bytes.data(), bytes.size());
-  require(size <= kMostBytesPerRank * ranks);
-  std::string plain(size, '\0');
-  require(ZSTD_decompress(plain.data(), size, bytes.data(), bytes.size()) == size);
-
   Placement placement;
-  require(placement.ParseFromString(plain) && placement.hosts_size() == placement.counts_size());
-  uint64_t placed = 0;
-  for (int i = 0; i < placement.hosts_size(); ++i) {
-    require(placement.hosts(i) < static_cast<uint32_t>(placement.names_size()));
-    placed += placement.counts(i);
+  if (!decompress(bytes, kMostBytesPerRank * ranks, placement) ||
+      !covers_ranks(placement.hosts(), placement.counts(), placement.names_size(), ranks)) {
+    throw Error("the list of hosts is invalid");
   }
-  require(placed == ranks);
   return placement;
+}
+
+std::string compress_profiles(const Profiles& profiles) { return compress(profiles); }
+
+Profiles decompress_profiles(std::string_view bytes, uint32_t ranks) {
+  Profiles profiles;
+  if (!decompress(bytes, kMostBytesPerRank * ranks, profiles) ||
+      !covers_ranks(profiles.places(), profiles.counts(), profiles.profiles_size(), ranks)) {
+    throw Error("the list of processes is invalid");
+  }
+  return profiles;
 }
 
 }  // namespace laggard::format

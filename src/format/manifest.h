@@ -12,6 +12,9 @@ namespace laggard::format {
 
 Tiling tiling_of(const Header& header);
 
+Region to_message(const laggard::Region& region);
+laggard::Region from_message(const Region& message);
+
 // The shape of a block that ends before `next_step`. Throws Error if the manifest is inconsistent.
 BlockShape shape_of(const Header& header, const Block& block, uint64_t next_step);
 
@@ -21,5 +24,8 @@ size_t section_of(const Tiling& tiling, TreeNode node);
 std::string compress_placement(const Placement& placement);
 // Throws Error unless it places exactly `ranks` ranks.
 Placement decompress_placement(std::string_view bytes, uint32_t ranks);
+std::string compress_profiles(const Profiles& profiles);
+// Throws Error unless it describes exactly `ranks` ranks.
+Profiles decompress_profiles(std::string_view bytes, uint32_t ranks);
 
 }  // namespace laggard::format

@@ -10,7 +10,10 @@
 namespace laggard::format {
 
 inline constexpr std::string_view kRecordMagic = "LAGREC";
-inline constexpr uint8_t kFormatVersion = 1;
+// The version that is written. Every earlier one is read.
+inline constexpr uint8_t kFormatVersion = 2;
+
+inline bool is_known_version(uint8_t version) { return version >= 1 && version <= kFormatVersion; }
 
 uint64_t checksum(std::string_view bytes);
 

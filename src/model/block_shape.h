@@ -5,18 +5,30 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "model/grid.h"
+#include "model/limits.h"
 #include "model/range.h"
 #include "model/row.h"
 #include "model/tiling.h"
 
 namespace laggard {
 
+// How the summary and the tiles of new blocks are coded. Version 1 is that of format 1.
+inline constexpr uint32_t kCodecVersion = 2;
+
+// Past kMaxRegions, the smallest regions of each kind are summed under these names.
+inline constexpr std::string_view kOtherWork = "other work";
+inline constexpr std::string_view kOtherWaits = "other waits";
+
 struct Region {
   std::string name;
   RegionKind kind = RegionKind::kWork;
+  std::string parent{};        // The name of the region that it lies in. Empty at the top.
+  std::string source{};        // Such as "solver.c:120". Empty if unknown.
+  bool kind_disputed = false;  // Some ranks marked it as a wait and others did not, so it is work.
 
   bool operator==(const Region&) const = default;
 };
@@ -37,9 +49,12 @@ struct BlockShape {
   std::vector<StepRange> windows;  // The saved ones, in order. Gaps may lie between them.
   ErrorBounds bounds;
   bool step_lists = true;  // Whether the steps inside widened windows keep their own tallies.
+  uint32_t codec_version = kCodecVersion;
 
   size_t saved_steps() const;
   bool widened() const { return saved_steps() > windows.size(); }
+  // Then nothing is kept of single steps: no tallies, stalls or times.
+  bool wide() const { return saved_steps() > kBlockSteps; }
 };
 
 // Sums a grid with one plane for each saved step into one with a plane for each window.

@@ -13,6 +13,8 @@ inline constexpr uint32_t kMaxRegionNameBytes = 255;
 inline constexpr int64_t kMaxStepNs = (int64_t{1} << 47) - 1;
 
 inline constexpr uint32_t kBlockSteps = 64;
+// A wide block has more steps than that, in at most kBlockSteps windows.
+inline constexpr uint32_t kMaxWideBlockSteps = 1U << 14;
 inline constexpr uint32_t kSlowest = 10;
 inline constexpr size_t kMaxBlockBytes = size_t{96} << 20;
 

@@ -35,6 +35,14 @@ std::vector<Range<Number>> merged(std::vector<Range<Number>> ranges) {
   return fewest;
 }
 
+// How many numbers the ranges hold. They must not overlap.
+template <typename Number>
+Number count_of(const std::vector<Range<Number>>& ranges) {
+  Number count = 0;
+  for (const Range<Number>& range : ranges) count += range.count;
+  return count;
+}
+
 using StepRange = Range<uint64_t>;
 using RankRange = Range<uint32_t>;
 

@@ -76,7 +76,7 @@ Json describe_trace(const Trace& trace) {
       {"unbalanced_calls", unbalanced_calls},
       {"may_lack_windows", trace.ended() && trace.end()->may_lack_windows()},
       {"damage", trace.damage()},
-      {"format_version", format::kFormatVersion},
+      {"format_version", trace.format_version()},
   };
 }
 

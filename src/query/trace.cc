@@ -5,6 +5,7 @@
 
 #include "format/file_log.h"
 #include "format/manifest.h"
+#include "format/process_facts.h"
 #include "model/error.h"
 #include "model/limits.h"
 
@@ -20,25 +21,16 @@ void require(bool holds, const format::RecordHead& head) {
   if (!holds) throw Error("the manifest of record {} is invalid", head.header.index);
 }
 
-int64_t wrapping_sum(int64_t a, int64_t b) {
-  return static_cast<int64_t>(static_cast<uint64_t>(a) + static_cast<uint64_t>(b));
-}
-
-std::vector<StepTime> times_of(const format::RecordHead& head, const format::Block& manifest,
-                               const BlockShape& shape) {
-  const auto steps = static_cast<int>(shape.saved_steps());
-  require(manifest.labels_size() == steps && manifest.end_unix_ms_size() == steps, head);
-  std::vector<StepTime> times;
-  StepTime time;
-  for (const StepRange& window : shape.windows) {
-    for (time.step = window.first; time.step < window.end(); ++time.step) {
-      const auto row = static_cast<int>(times.size());
-      time.label = wrapping_sum(time.label, manifest.labels(row));
-      time.end_unix_ms = wrapping_sum(time.end_unix_ms, manifest.end_unix_ms(row));
-      times.push_back(time);
-    }
+std::vector<Calls> calls_of(const format::RecordHead& head, const format::Block& manifest) {
+  const int known = manifest.fewest_calls_size();
+  require(known == manifest.shortest_call_ns_size(), head);
+  require(known == 0 || known == manifest.regions_size(), head);
+  std::vector<Calls> calls(known);
+  for (int i = 0; i < known; ++i) {
+    calls[i] = {manifest.fewest_calls(i),
+                static_cast<int64_t>(std::min<uint64_t>(manifest.shortest_call_ns(i), kMaxStepNs))};
   }
-  return times;
+  return calls;
 }
 
 std::vector<Block::Section> sections_of(const format::RecordHead& head,
@@ -154,8 +146,8 @@ bool Trace::refresh() {
 }
 
 void Trace::take(const format::RecordHead& head) {
-  if (head.header.version != format::kFormatVersion) {
-    throw Error("the trace has format version {}, and this Laggard reads only version {}",
+  if (!format::is_known_version(head.header.version)) {
+    throw Error("the trace has format version {}, and this Laggard reads only up to {}",
                 head.header.version, format::kFormatVersion);
   }
   format::Manifest manifest;
@@ -174,23 +166,27 @@ void Trace::take(const format::RecordHead& head) {
     if (manifest.header().ranks() == 0) throw Error("no process recorded anything in this run");
     require(format::tiling_of(manifest.header()).valid() && next_step == 0, head);
     header_ = manifest.header();
+    groups_ = std::make_shared<Groups>(ranks());
   } else if (manifest.has_block()) {
     require(!exhausted_, head);
-    take_block(head, manifest.block(), next_step, records_lost);
+    take_block(head, manifest, records_lost);
   } else {
     require(manifest.has_end() || manifest.has_exhausted(), head);
     require(exhausted_ || records_lost || next_step == steps(), head);
     add_gap(next_step,
             exhausted_ ? Gap{.cause = format::Gap::BUDGET, .missing = {}} : damaged_gap());
-    if (manifest.has_end()) end_ = manifest.end();
+    if (manifest.has_end()) take_end(manifest.end());
     exhausted_ |= manifest.has_exhausted();
   }
+  format_version_ = head.header.version;
   next_record_ = head.header.index + 1;
   stored_bytes_ += head.header.record_bytes();
 }
 
-void Trace::take_block(const format::RecordHead& head, const format::Block& manifest,
-                       uint64_t next_step, bool records_lost) {
+void Trace::take_block(const format::RecordHead& head, const format::Manifest& record,
+                       bool records_lost) {
+  const format::Block& manifest = record.block();
+  const uint64_t next_step = record.ledger().next_step();
   require(records_lost ? manifest.first_step() >= steps() : manifest.first_step() == steps(), head);
   auto block = std::make_shared<Block>();
   block->shape = format::shape_of(header_, manifest, next_step);
@@ -198,17 +194,23 @@ void Trace::take_block(const format::RecordHead& head, const format::Block& mani
   require(!saved.empty() || head.header.body_bytes == 0, head);
   if (!saved.empty()) {
     block->record = head.header.index;
-    block->times = times_of(head, manifest, block->shape);
+    block->times = read_times(record, block->shape);
     block->sections = sections_of(head, manifest, block->shape.tiling);
     block->columns = add_columns(block->shape.regions);
     block->unbalanced_calls = manifest.unbalanced_calls();
     block->stored_bytes = head.header.record_bytes();
     block->full_detail_bytes = manifest.full_detail_bytes();
+    block->tick_ns =
+        static_cast<int64_t>(std::min<uint64_t>(manifest.tick_us(), kMaxStepNs)) * 1000;
+    block->calls = calls_of(head, manifest);
+    block->scheduler_read = manifest.scheduler_read();
+    for (const format::Interference& spell : manifest.interference()) {
+      block->interference.push_back(format::from_message(spell, manifest.first_step(), ranks()));
+      require(spell.steps() > 0 && block->interference.back().steps.end() <= next_step, head);
+    }
+    block->more_interference = manifest.more_interference();
   }
-  if (!manifest.placement().empty() && hosts_->names.empty()) {
-    hosts_ = std::make_shared<Hosts>(
-        hosts_of(format::decompress_placement(manifest.placement(), ranks())));
-  }
+  take_processes(manifest, block->shape.regions);
 
   add_gap(manifest.first_step(), damaged_gap());
   Window window{.steps = {}, .gap = nullptr, .block = static_cast<uint32_t>(blocks_.size())};
@@ -225,6 +227,40 @@ void Trace::take_block(const format::RecordHead& head, const format::Block& mani
     add_gap(gap.first_step() + gap.steps(), gap_of(head, gap, ranks()));
   }
   save_until(next_step);
+}
+
+std::vector<StepTime> Trace::read_times(const format::Manifest& manifest,
+                                        const BlockShape& shape) const {
+  const format::Block& block = manifest.block();
+  std::vector<StepTime> times =
+      block.end_unix_ms().empty()
+          ? format::read_times(block, shape, manifest.ledger().start_unix_ms())
+          : format::read_times_v1(block, shape,
+                                  blocks_.empty() ? nullptr : &blocks_.back()->times.back());
+  if (has_clock()) return times;
+  for (StepTime& time : times) time = {time.step, time.label};
+  return times;
+}
+
+void Trace::take_processes(const format::Block& manifest, const std::vector<Region>& regions) {
+  if (!manifest.placement().empty() && hosts_->names.empty() && !header_.no_hosts()) {
+    hosts_ = std::make_shared<Hosts>(
+        hosts_of(format::decompress_placement(manifest.placement(), ranks())));
+  }
+  if (!manifest.profiles().empty()) {
+    groups_ = std::make_shared<Groups>(format::decompress_profiles(manifest.profiles(), ranks()),
+                                       regions);
+  }
+  for (const format::Departure& departure : manifest.departures()) {
+    departures_.push_back(format::from_message(departure, ranks()));
+  }
+}
+
+void Trace::take_end(const format::End& end) {
+  end_ = end;
+  for (const format::Whereabouts& whereabouts : end.whereabouts()) {
+    whereabouts_.push_back(format::from_message(whereabouts, ranks()));
+  }
 }
 
 void Trace::add_gap(uint64_t end_step, Gap gap) {
@@ -251,6 +287,10 @@ std::vector<uint32_t> Trace::add_columns(const std::vector<Region>& regions) {
       throw Error("the block at step {} names a region twice", steps());
     }
     if (column == regions_.size()) regions_.push_back(region);
+    if (region.kind_disputed) {
+      regions_[column].kind = RegionKind::kWork;
+      regions_[column].kind_disputed = true;
+    }
     columns.push_back(column);
   }
   return columns;
@@ -270,6 +310,19 @@ std::optional<size_t> Trace::column_of(std::string_view name) const {
   const auto found = std::ranges::find(regions_, name, &Region::name);
   if (found == regions_.end()) return std::nullopt;
   return found - regions_.begin();
+}
+
+std::optional<size_t> Trace::parent_of(size_t column) const {
+  const auto named_parent = [&](size_t child) {
+    const std::string& name = regions_[child].parent;
+    return name.empty() ? std::nullopt : column_of(name);
+  };
+  // Ranks may have nested regions in opposite orders. A cycle is cut at its first column.
+  std::optional<size_t> above = named_parent(column);
+  for (size_t hops = 0; above && *above > column && hops < regions_.size(); ++hops) {
+    above = named_parent(*above);
+  }
+  return above == column ? std::nullopt : named_parent(column);
 }
 
 std::span<const Window> Trace::windows(StepRange steps) const {

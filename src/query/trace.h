@@ -13,8 +13,11 @@
 #include <vector>
 
 #include "format/log_source.h"
+#include "format/step_times.h"
 #include "format/trace.pb.h"
 #include "model/block_shape.h"
+#include "model/process_facts.h"
+#include "query/groups.h"
 
 namespace laggard::query {
 
@@ -39,10 +42,15 @@ struct Window {
   bool saved() const { return gap == nullptr; }
 };
 
-struct StepTime {
-  uint64_t step = 0;
-  int64_t label = 0;  // The application's own number for it.
-  int64_t end_unix_ms = 0;
+using format::StepTime;
+
+// What ends a step: the application, or the clock. Where the clock does, a step is one tick.
+enum class Cut { kSteps, kClock };
+
+// The least among the ranks that entered a region, in all of a block's saved steps.
+struct Calls {
+  uint64_t fewest = 0;  // Zero if unknown.
+  int64_t shortest_ns = 0;
 };
 
 // A block that saves at least one window.
@@ -61,14 +69,20 @@ struct Block {
   uint64_t stored_bytes = 0;
   uint64_t full_detail_bytes = 0;  // Zero if nothing was given up.
   std::vector<Section> sections;
+  int64_t tick_ns = 0;          // Zero unless the clock cut the steps.
+  std::vector<Calls> calls;     // For each of shape.regions. Empty if unknown.
+  bool scheduler_read = false;  // Unless so, nothing is known of interference.
+  std::vector<Interference> interference;
+  bool more_interference = false;  // Milder spells were left out.
 
+  Cut cut() const { return tick_ns == 0 ? Cut::kSteps : Cut::kClock; }
   // From its first saved step to its last.
   StepRange steps() const;
   // The place in shape.regions of one of the trace's columns. Empty if that is all zero here.
   std::optional<size_t> region_of(size_t column) const;
 };
 
-// Which host each rank ran on. Empty until a window is saved.
+// Which host each rank ran on. Empty until a window is saved, and if the run knew no hosts.
 struct Hosts {
   std::vector<std::string> names;
   std::vector<uint32_t> of_rank;  // Places in `names`.
@@ -88,6 +102,12 @@ class Trace {
   bool refresh();
 
   const format::Header& header() const { return header_; }
+  // That of its newest record.
+  uint32_t format_version() const { return format_version_; }
+  // Whether its steps' times are real. If not, they are zero.
+  bool has_clock() const { return !header_.no_clock(); }
+  // From the run's start to the end of its last saved step.
+  int64_t elapsed_ns() const { return blocks_.empty() ? 0 : blocks_.back()->times.back().end_ns; }
   uint32_t ranks() const { return header_.ranks(); }
   Tiling tiling() const;
   uint64_t steps() const { return windows_.empty() ? 0 : windows_.back().steps.end(); }
@@ -106,6 +126,18 @@ class Trace {
   const std::vector<Region>& regions() const { return regions_; }
   std::optional<size_t> column_of(std::string_view name) const;
   const Hosts& hosts() const { return *hosts_; }
+  // The column of that region's parent. Following parents always ends.
+  std::optional<size_t> parent_of(size_t column) const;
+
+  // In order of their lowest ranks. Each rank is in exactly one; an ordinary run has a single one.
+  const std::vector<Group>& groups() const { return groups_->all(); }
+  // A place in groups().
+  size_t group_of(uint32_t rank) const { return groups_->place_of(rank); }
+  uint32_t threads_of(uint32_t rank) const { return groups_->threads_of(rank); }
+  // The ranks that finished or died before the run's last step, in order of step.
+  const std::vector<Departure>& departures() const { return departures_; }
+  // Where the processes were at the end of a run that did not finish.
+  const std::vector<Whereabouts>& whereabouts() const { return whereabouts_; }
 
   std::span<const Window> windows() const { return windows_; }
   // Those that overlap `steps`, whole.
@@ -127,19 +159,26 @@ class Trace {
 
  private:
   void take(const format::RecordHead& head);
-  void take_block(const format::RecordHead& head, const format::Block& manifest, uint64_t next_step,
+  void take_block(const format::RecordHead& head, const format::Manifest& manifest,
                   bool records_lost);
+  std::vector<StepTime> read_times(const format::Manifest& manifest, const BlockShape& shape) const;
+  void take_processes(const format::Block& manifest, const std::vector<Region>& regions);
+  void take_end(const format::End& end);
   void add_gap(uint64_t end_step, Gap gap);
   std::vector<uint32_t> add_columns(const std::vector<Region>& regions);
 
   std::shared_ptr<format::LogSource> source_;
   uint64_t next_record_ = 0;
   format::Header header_;
+  uint32_t format_version_ = 0;
   uint64_t stored_bytes_ = 0;
   std::optional<format::End> end_;
   bool exhausted_ = false;
   std::vector<Region> regions_;
   std::shared_ptr<const Hosts> hosts_ = std::make_shared<Hosts>();
+  std::shared_ptr<const Groups> groups_;
+  std::vector<Departure> departures_;
+  std::vector<Whereabouts> whereabouts_;
   std::vector<Window> windows_;
   std::vector<std::shared_ptr<const Block>> blocks_;
 };

@@ -92,6 +92,7 @@ BlockJob::Next BlockJob::take_census(wire::Census census, uint64_t launch) {
   allowance_ =
       format::allowance_for(header_, ledger, end_unix_ms - ledger.start_unix_ms(), order_.is_last);
 
+  block.set_codec_version(kCodecVersion);
   *block.mutable_regions() = census_.regions();
   if (!ledger.placement_saved())
     block.set_placement(format::compress_placement(census_.placement()));

@@ -2,14 +2,19 @@
 
 #include <algorithm>
 #include <fstream>
+#include <map>
+#include <utility>
 
 #include "format/file_log.h"
 #include "format/manifest.h"
+#include "format/process_facts.h"
 #include "summary/summary.h"
 #include "support/whole_block.h"
 
 namespace laggard::query {
 namespace {
+
+constexpr int64_t kSecondNs = 1'000'000'000;
 
 // One tile's part of the planes listed.
 Grid tile_of(const Grid& steps, const std::vector<size_t>& planes, RankRange ranks) {
@@ -52,9 +57,30 @@ void describe_gap(format::Gap& gap, StepRange steps, format::Gap::Cause cause) {
   gap.set_cause(cause);
 }
 
+void describe_block(format::Block& block, StepRange span, const BlockOptions& options) {
+  block.set_first_step(span.first);
+  block.set_codec_version(kCodecVersion);
+  block.set_window_steps(options.window_steps);
+  block.set_region_error_ppm(options.region_error_ppm);
+  block.set_step_lists(options.step_lists);
+  block.set_tick_us(options.tick_ns / 1000);
+  for (const StepRange& gap : options.gaps) {
+    if (gap.overlaps(span)) describe_gap(*block.add_gaps(), gap.within(span), format::Gap::MISSING);
+  }
+  for (const Calls& calls : options.calls) {
+    block.add_fewest_calls(calls.fewest);
+    block.add_shortest_call_ns(calls.shortest_ns);
+  }
+  block.set_scheduler_read(options.scheduler_read || !options.interference.empty());
+  for (const Interference& spell : options.interference) {
+    if (!span.contains(spell.steps.first)) continue;
+    *block.add_interference() = format::to_message(spell, span.first);
+  }
+}
+
 }  // namespace
 
-TraceBuilder::TraceBuilder(Tiling tiling, uint32_t ranks_per_host)
+TraceBuilder::TraceBuilder(Tiling tiling, uint32_t ranks_per_host, RunOptions options)
     : ranks_per_host_(ranks_per_host) {
   const ErrorBounds bounds;
   header_.set_run("built");
@@ -65,9 +91,35 @@ TraceBuilder::TraceBuilder(Tiling tiling, uint32_t ranks_per_host)
   header_.set_expected_steps(43'200);
   header_.set_window_error_ppm(bounds.window_ppm);
   header_.set_region_error_ppm(bounds.region_ppm.value_or(0));
+  header_.set_no_clock(!options.has_clock);
+  header_.set_no_hosts(!options.has_hosts);
   format::Manifest manifest;
   *manifest.mutable_header() = header_;
   append(manifest);
+}
+
+TraceBuilder& TraceBuilder::set_groups(const std::vector<Group>& groups, uint32_t threads) {
+  format::Profiles profiles;
+  std::map<uint32_t, std::pair<uint32_t, uint32_t>> runs;
+  for (const Group& group : groups) {
+    for (const RankRange ranks : group.ranks) {
+      runs[ranks.first] = {profiles.profiles_size(), ranks.count};
+    }
+    format::Profiles::Profile& profile = *profiles.add_profiles();
+    profile.set_group(group.name);
+    profile.set_threads(threads);
+  }
+  for (const auto& [first, run] : runs) {
+    profiles.add_places(run.first);
+    profiles.add_counts(run.second);
+  }
+  next_block_.set_profiles(format::compress_profiles(profiles));
+  return *this;
+}
+
+TraceBuilder& TraceBuilder::depart(const Departure& departure) {
+  *next_block_.add_departures() = format::to_message(departure);
+  return *this;
 }
 
 TraceBuilder& TraceBuilder::add_steps(const std::vector<Region>& regions, const Grid& steps,
@@ -85,37 +137,30 @@ void TraceBuilder::add_block(const std::vector<Region>& regions, const Grid& ste
   ledger_.set_next_step(span.end());
   format::Manifest manifest;
   format::Block& block = *manifest.mutable_block();
-  block.set_first_step(span.first);
-  block.set_window_steps(options.window_steps);
-  block.set_region_error_ppm(options.region_error_ppm);
-  block.set_step_lists(options.step_lists);
-  for (const StepRange& gap : options.gaps) {
-    if (gap.overlaps(span)) describe_gap(*block.add_gaps(), gap.within(span), format::Gap::MISSING);
-  }
-  for (const Region& region : regions) {
-    format::Region& named = *block.add_regions();
-    named.set_name(region.name);
-    named.set_wait(region.kind == RegionKind::kWait);
-  }
+  block = std::exchange(next_block_, {});
+  describe_block(block, span, options);
+  for (const Region& region : regions) *block.add_regions() = format::to_message(region);
 
   const BlockShape shape = format::shape_of(header_, block, span.end());
-  if (shape.windows.empty()) return append(manifest);
   std::vector<size_t> saved_planes;
-  StepTime before;
-  for (const StepRange& window : shape.windows) {
-    for (uint64_t step = window.first; step < window.end(); ++step) {
-      const auto n = static_cast<int64_t>(step);
-      const StepTime time = {step, kFirstLabel + n, kStartUnixMs + 1000 * n};
-      block.add_labels(time.label - before.label);
-      block.add_end_unix_ms(time.end_unix_ms - before.end_unix_ms);
-      saved_planes.push_back(planes.first + (step - span.first));
-      before = time;
+  std::vector<StepTime> times;
+  for (uint64_t step = span.first; step < span.end(); ++step) {
+    const size_t plane = planes.first + (step - span.first);
+    const int64_t usual_ns = options.tick_ns != 0 ? options.tick_ns : kSecondNs;
+    const int64_t wall_ns = options.wall_ns.empty() ? usual_ns : options.wall_ns[plane];
+    elapsed_ns_ += wall_ns;
+    if (std::ranges::any_of(options.gaps, [&](StepRange gap) { return gap.contains(step); })) {
+      continue;
     }
+    saved_planes.push_back(plane);
+    times.push_back({step, kFirstLabel + static_cast<int64_t>(step), 0, elapsed_ns_, wall_ns});
   }
+  if (shape.windows.empty()) return append(manifest);
+  format::write_times(times, shape, block);
   if (!ledger_.placement_saved()) {
     block.set_placement(format::compress_placement(placement()));
     ledger_.set_placement_saved(true);
-    ledger_.set_start_unix_ms(block.end_unix_ms(0));
+    ledger_.set_start_unix_ms(kStartUnixMs - 1000);
   }
   std::string body;
   for (const std::string& section : encode_sections(shape, steps, saved_planes)) {
@@ -147,6 +192,7 @@ TraceBuilder& TraceBuilder::add_gap(uint64_t steps, format::Gap::Cause cause, Ra
     ranks.set_count(missing.count);
   }
   ledger_.set_next_step(ledger_.next_step() + steps);
+  elapsed_ns_ += kSecondNs * static_cast<int64_t>(std::min<uint64_t>(steps, 1U << 30));
   append(manifest);
   return *this;
 }
@@ -159,9 +205,12 @@ TraceBuilder& TraceBuilder::exhaust(uint64_t steps) {
   return *this;
 }
 
-TraceBuilder& TraceBuilder::end(format::End::How how) {
+TraceBuilder& TraceBuilder::end(format::End::How how, const std::vector<Whereabouts>& whereabouts) {
   format::Manifest manifest;
   manifest.mutable_end()->set_how(how);
+  for (const Whereabouts& some : whereabouts) {
+    *manifest.mutable_end()->add_whereabouts() = format::to_message(some);
+  }
   append(manifest);
   return *this;
 }

@@ -21,16 +21,31 @@ struct BlockOptions {
   uint32_t region_error_ppm = 100'000;  // Zero for none.
   bool step_lists = true;
   std::vector<StepRange> gaps{};  // In the run's step numbers. The grid's planes there are ignored.
+  int64_t tick_ns = 0;            // Unless zero, the clock cut these steps.
+  // For each plane. If empty, each step takes one tick, or else one second.
+  std::vector<int64_t> wall_ns{};
+  std::vector<Calls> calls{};                // For each region, the same in every block.
+  bool scheduler_read = false;               // Implied by `interference`.
+  std::vector<Interference> interference{};  // In the run's step numbers, each inside one block.
 };
 
-// Step n ends at kStartUnixMs + 1000 n and has the label kFirstLabel + n. Rank r runs on the host
-// "host" followed by r / ranks_per_host.
+struct RunOptions {
+  bool has_clock = true;
+  bool has_hosts = true;
+};
+
+// Unless their lengths are given, step n ends at kStartUnixMs + 1000 n and has the label
+// kFirstLabel + n. Rank r runs on the host "host" followed by r / ranks_per_host.
 class TraceBuilder {
  public:
   static constexpr int64_t kStartUnixMs = 1'800'000'000'000;
   static constexpr int64_t kFirstLabel = 1000;
 
-  explicit TraceBuilder(Tiling tiling, uint32_t ranks_per_host = 32);
+  explicit TraceBuilder(Tiling tiling, uint32_t ranks_per_host = 32, RunOptions options = {});
+
+  // These two are stored with the next block. The groups must cover all ranks.
+  TraceBuilder& set_groups(const std::vector<Group>& groups, uint32_t threads = 1);
+  TraceBuilder& depart(const Departure& departure);
 
   // `steps` has a plane for each step, all ranks, and `regions`. It is cut into blocks of 64.
   TraceBuilder& add_steps(const std::vector<Region>& regions, const Grid& steps,
@@ -39,7 +54,8 @@ class TraceBuilder {
                         RankRange missing = {});
   // Spends the budget: the run's remaining `steps` are a gap once it ends.
   TraceBuilder& exhaust(uint64_t steps);
-  TraceBuilder& end(format::End::How how = format::End::FINISHED);
+  TraceBuilder& end(format::End::How how = format::End::FINISHED,
+                    const std::vector<Whereabouts>& whereabouts = {});
 
   // The contents of a .lag file.
   const std::string& bytes() const { return *bytes_; }
@@ -56,6 +72,8 @@ class TraceBuilder {
   format::Header header_;
   uint32_t ranks_per_host_;
   format::Ledger ledger_;
+  format::Block next_block_;  // What the next block is to say about processes.
+  int64_t elapsed_ns_ = 0;
   std::optional<format::RecordHeader> previous_;
   std::shared_ptr<std::string> bytes_ = std::make_shared<std::string>();
 };

@@ -1,0 +1,93 @@
+#include "format/process_facts.h"
+
+#include <algorithm>
+
+#include "model/error.h"
+
+namespace laggard::format {
+namespace {
+
+// Over a century, and low enough to be multiplied into nanoseconds.
+constexpr uint64_t kLongestUs = uint64_t{1} << 52;
+
+int64_t clamped(uint64_t time) { return static_cast<int64_t>(std::min(time, kLongestUs)); }
+
+}  // namespace
+
+RankRuns to_runs(const std::vector<laggard::RankRange>& ranges) {
+  RankRuns runs;
+  uint32_t next = 0;
+  for (const laggard::RankRange range : ranges) {
+    runs.Add(range.first - next);
+    runs.Add(range.count);
+    next = range.end();
+  }
+  return runs;
+}
+
+std::vector<laggard::RankRange> from_runs(const RankRuns& runs, uint32_t ranks) {
+  std::vector<laggard::RankRange> ranges;
+  uint64_t next = 0;
+  for (int i = 0; i + 1 < runs.size(); i += 2) {
+    const uint64_t first = next + runs[i];
+    next = first + runs[i + 1];
+    if (next == first || next > ranks) throw Error("a list of ranks is invalid");
+    ranges.push_back({static_cast<uint32_t>(first), runs[i + 1]});
+  }
+  return ranges;
+}
+
+Departure to_message(const laggard::Departure& departure) {
+  Departure message;
+  *message.mutable_ranks() = to_runs(departure.ranks);
+  message.set_step(departure.step);
+  message.set_died(departure.died);
+  return message;
+}
+
+laggard::Departure from_message(const Departure& message, uint32_t ranks) {
+  return {from_runs(message.ranks(), ranks), message.step(), message.died()};
+}
+
+Interference to_message(const laggard::Interference& spell, uint64_t block_first_step) {
+  Interference message;
+  *message.mutable_ranks() = to_runs(spell.ranks);
+  message.set_steps_before(spell.steps.first - block_first_step);
+  message.set_steps(spell.steps.count);
+  message.set_off_core_us(spell.off_core_ns / 1000);
+  message.set_stopped_us(spell.stopped_ns / 1000);
+  return message;
+}
+
+laggard::Interference from_message(const Interference& message, uint64_t block_first_step,
+                                   uint32_t ranks) {
+  return {.ranks = from_runs(message.ranks(), ranks),
+          .steps = {block_first_step + message.steps_before(), message.steps()},
+          .off_core_ns = clamped(message.off_core_us()) * 1000,
+          .stopped_ns = clamped(message.stopped_us()) * 1000};
+}
+
+Whereabouts to_message(const laggard::Whereabouts& whereabouts) {
+  Whereabouts message;
+  *message.mutable_ranks() = to_runs(whereabouts.ranks);
+  message.set_count(whereabouts.count);
+  message.set_state(static_cast<Whereabouts::State>(whereabouts.state));
+  message.set_region(whereabouts.region);
+  message.set_wait(whereabouts.wait);
+  message.set_shortest_ms(whereabouts.shortest_ms);
+  message.set_longest_ms(whereabouts.longest_ms);
+  return message;
+}
+
+laggard::Whereabouts from_message(const Whereabouts& message, uint32_t ranks) {
+  if (!Whereabouts::State_IsValid(message.state())) throw Error("a process's state is invalid");
+  return {.ranks = from_runs(message.ranks(), ranks),
+          .count = message.count(),
+          .state = static_cast<laggard::Whereabouts::State>(message.state()),
+          .region = message.region(),
+          .wait = message.wait(),
+          .shortest_ms = clamped(message.shortest_ms()),
+          .longest_ms = clamped(message.longest_ms())};
+}
+
+}  // namespace laggard::format

@@ -1,0 +1,28 @@
+// Conversions between the model's facts about processes and their messages. Those that read throw
+// Error if a message does not fit a run of `ranks` ranks. Pure functions.
+#pragma once
+
+#include <vector>
+
+#include "format/trace.pb.h"
+#include "model/process_facts.h"
+
+namespace laggard::format {
+
+// Alternating numbers of ranks to skip and to take.
+using RankRuns = google::protobuf::RepeatedField<uint32_t>;
+
+RankRuns to_runs(const std::vector<laggard::RankRange>& ranges);
+std::vector<laggard::RankRange> from_runs(const RankRuns& runs, uint32_t ranks);
+
+Departure to_message(const laggard::Departure& departure);
+laggard::Departure from_message(const Departure& message, uint32_t ranks);
+
+Interference to_message(const laggard::Interference& spell, uint64_t block_first_step);
+laggard::Interference from_message(const Interference& message, uint64_t block_first_step,
+                                   uint32_t ranks);
+
+Whereabouts to_message(const laggard::Whereabouts& whereabouts);
+laggard::Whereabouts from_message(const Whereabouts& message, uint32_t ranks);
+
+}  // namespace laggard::format

@@ -1,0 +1,54 @@
+// What a trace knows of its processes besides their values. Plain data; lists of ranks rise.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "model/range.h"
+
+namespace laggard {
+
+// Ranks that do the same job, and so can be compared with each other.
+struct Group {
+  std::string name;
+  std::vector<RankRange> ranks;
+
+  bool operator==(const Group&) const = default;
+};
+
+// Ranks that recorded nothing from `step` on. If they finished, their values there are zero.
+struct Departure {
+  std::vector<RankRange> ranks;
+  uint64_t step = 0;
+  bool died = false;
+
+  bool operator==(const Departure&) const = default;
+};
+
+// A spell in which ranks could not run. The times are each rank's, on average, over all the steps.
+struct Interference {
+  std::vector<RankRange> ranks;
+  StepRange steps;
+  int64_t off_core_ns = 0;  // Ready to run, but without a core: the most of any of its threads.
+  int64_t stopped_ns = 0;   // Stopped by a signal or a debugger.
+
+  bool operator==(const Interference&) const = default;
+};
+
+// Ranks that were in one region, and in one state, at some moment.
+struct Whereabouts {
+  enum class State : uint8_t { kRunning, kStopped, kDead, kFinished };
+
+  std::vector<RankRange> ranks;  // Only the lowest, if they are widely scattered.
+  uint32_t count = 0;
+  State state = State::kRunning;
+  std::string region{};  // The innermost that was open. Empty if none was.
+  bool wait = false;
+  int64_t shortest_ms = 0;  // How long they had been there.
+  int64_t longest_ms = 0;
+
+  bool operator==(const Whereabouts&) const = default;
+};
+
+}  // namespace laggard

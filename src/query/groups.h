@@ -1,0 +1,40 @@
+// Sorts a run's ranks into groups that do the same job, from what the trace says of each process.
+// Immutable once built, so any thread may read it.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "format/trace.pb.h"
+#include "model/block_shape.h"
+#include "model/process_facts.h"
+
+namespace laggard::query {
+
+class Groups {
+ public:
+  // One group of all ranks, whose threads are unknown.
+  explicit Groups(uint32_t ranks);
+  // `regions` are those of the block that `profiles` came with.
+  Groups(const format::Profiles& profiles, const std::vector<Region>& regions);
+
+  // In order of their lowest ranks. Each rank is in exactly one, and their names differ.
+  const std::vector<Group>& all() const { return groups_; }
+  size_t place_of(uint32_t rank) const { return run_of(rank).group; }
+  // One if unknown.
+  uint32_t threads_of(uint32_t rank) const { return run_of(rank).threads; }
+
+ private:
+  struct Run {
+    uint32_t end_rank = 0;
+    uint32_t group = 0;
+    uint32_t threads = 1;
+  };
+
+  const Run& run_of(uint32_t rank) const;
+
+  std::vector<Group> groups_;
+  std::vector<Run> runs_;
+};
+
+}  // namespace laggard::query
