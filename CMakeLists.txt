@@ -1,5 +1,15 @@
 cmake_minimum_required(VERSION 3.25)
-project(Laggard VERSION 1.0.0 LANGUAGES C CXX
+set(LAGGARD_VERSION 1.0.0)
+string(REGEX MATCH "^[0-9]+" LAGGARD_MAJOR_VERSION ${LAGGARD_VERSION})
+include(cmake/Application.cmake)
+
+# Inside another project only the recorder is built, and that project's settings stay as they are.
+if(NOT CMAKE_SOURCE_DIR STREQUAL CMAKE_CURRENT_SOURCE_DIR AND NOT LAGGARD_PROGRAM)
+  include(cmake/Subproject.cmake)
+  return()
+endif()
+
+project(Laggard VERSION ${LAGGARD_VERSION} LANGUAGES C CXX
         DESCRIPTION "Shows which processes of a parallel run fall behind, where and when")
 
 option(LAGGARD_TESTS "Build the tests and benchmarks" ON)
@@ -10,6 +20,7 @@ if(NOT CMAKE_BUILD_TYPE)
 endif()
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_SCAN_FOR_MODULES OFF)
 set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
@@ -25,7 +36,15 @@ endif()
 include(GNUInstallDirs)
 include(cmake/Dependencies.cmake)
 include(cmake/Components.cmake)
-include(cmake/Application.cmake)
+
+include(CheckLanguage)
+include(CMakeDependentOption)
+check_language(Fortran)
+cmake_dependent_option(LAGGARD_FORTRAN "Build the Fortran module" ON
+                       "CMAKE_Fortran_COMPILER;NOT LAGGARD_SANITIZE" OFF)
+if(LAGGARD_FORTRAN)
+  enable_language(Fortran)
+endif()
 
 # In the order of the data's way: each folder uses only those before it.
 foreach(folder model entropy summary codec format recorder net store tree agent

@@ -1,13 +1,26 @@
+# Each version is the oldest that Laggard is known to build with.
+if(CMAKE_CXX_COMPILER_ID STREQUAL GNU AND CMAKE_CXX_COMPILER_VERSION VERSION_LESS 11)
+  message(FATAL_ERROR "Laggard needs g++ 11 or newer, and this is ${CMAKE_CXX_COMPILER_VERSION}")
+endif()
+
+if(POLICY CMP0167)
+  cmake_policy(SET CMP0167 OLD) # Some packages of Boost's headers have no CMake files.
+endif()
 find_package(Boost 1.74 REQUIRED)
-find_package(CLI11 REQUIRED)
-find_package(fmt REQUIRED)
-find_package(nlohmann_json REQUIRED)
+find_package(CLI11 2.1 REQUIRED)
+find_package(fmt 8.1 REQUIRED)
+find_package(nlohmann_json 3.10 REQUIRED)
 find_package(OpenSSL 3 REQUIRED)
 find_package(PkgConfig REQUIRED)
-find_package(Protobuf REQUIRED)
-find_package(spdlog REQUIRED)
-find_package(TBB REQUIRED)
+# Only Protobuf's own CMake files know that it needs Abseil, and older packages leave them out.
+find_package(Protobuf CONFIG QUIET)
+if(NOT Protobuf_FOUND)
+  find_package(Protobuf 3.21 MODULE REQUIRED)
+endif()
+find_package(spdlog 1.10 REQUIRED)
+find_package(TBB 2021 REQUIRED)
 find_package(Threads REQUIRED)
+pkg_check_modules(libdw REQUIRED IMPORTED_TARGET libdw>=0.176)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 

@@ -1,9 +1,7 @@
 # Also a project of its own, to build against an installed Laggard:
 #   cmake -S examples -B build-examples -DCMAKE_PREFIX_PATH=PREFIX && cmake --build build-examples
 cmake_minimum_required(VERSION 3.25)
-if(TARGET laggard_shared)
-  add_library(Laggard::laggard ALIAS laggard_shared)
-else()
+if(NOT TARGET Laggard::laggard)
   project(LaggardExamples LANGUAGES C CXX Fortran)
   find_package(Laggard 1 REQUIRED)
   add_executable(minimal_fortran minimal.f90)

@@ -4,7 +4,8 @@
 locale. A silent misreading is worse than a refusal: `1.234` may be a thousand times off, and a bare
 `time` column a billion times.
 
-**Parser.** libcsv. The other C++ parser in Debian, fast-cpp-csv-parser, fixes the delimiter at
+**Parser.** A grammar of six lines in Boost.Spirit X3. It was libcsv at first, which neither Spack nor
+conda-forge packages. The other C++ parser in Debian, fast-cpp-csv-parser, fixes the delimiter at
 compile time and does not take line breaks in quoted cells.
 
 **Decimal marks** are settled for the whole file, never cell by cell. The file is read with points,

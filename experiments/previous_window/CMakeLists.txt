@@ -1,6 +1,7 @@
 cmake_minimum_required(VERSION 3.25)
 project(PreviousWindow CXX)
 set(CMAKE_CXX_STANDARD 20)
+set(LAGGARD_PROGRAM ON)
 set(LAGGARD_TESTS ON CACHE BOOL "")
 add_subdirectory(../.. laggard EXCLUDE_FROM_ALL)
 add_executable(previous_window previous_window.cc)

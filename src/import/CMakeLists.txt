@@ -1,2 +1,1 @@
-find_library(LIBCSV csv REQUIRED)
-laggard_component(import laggard_model Boost::boost ${LIBCSV})
+laggard_component(import laggard_model Boost::headers)

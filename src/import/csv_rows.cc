@@ -1,9 +1,8 @@
 #include "import/csv_rows.h"
 
-#include <csv.h>
-
 #include <algorithm>
-#include <utility>
+#include <boost/algorithm/string/trim.hpp>
+#include <boost/spirit/home/x3.hpp>
 #include <vector>
 
 #include "model/error.h"
@@ -11,77 +10,56 @@
 namespace laggard::importer {
 namespace {
 
+namespace x3 = boost::spirit::x3;
+
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 constexpr size_t kMostRowBytes = size_t{1} << 20;
 
-// Feeds libcsv a line at a time, so that no exception has to pass through it.
-class RowParser {
- public:
-  explicit RowParser(char delimiter) {
-    csv_init(&parser_, CSV_REPALL_NL);
-    csv_set_delim(&parser_, delimiter);
+bool is_blank(char c) { return c == ' ' || c == '\t'; }
+
+// RFC 4180, and as people write it: blanks may surround a cell, and a quote that neither opens nor
+// closes one is text. Returns the bytes of the first row with its line end, or zero if it has none.
+size_t parse_row(std::string_view text, char delimiter, std::vector<std::string>& cells) {
+  const auto blanks = x3::omit[*(x3::char_(" \t") - delimiter)];
+  const auto cell_end = x3::lit(delimiter) | x3::eol | x3::eoi;
+  const auto closing = '"' >> blanks >> &cell_end;
+  const auto quoted = '"' >> *(('"' >> x3::char_('"')) | (x3::char_ - closing)) >> closing;
+  const auto bare = !x3::lit('"') >> *(x3::char_ - cell_end);
+  const auto cell = x3::rule<class Cell, std::string>() = blanks >> (quoted | bare);
+
+  cells.clear();
+  const char* at = text.begin();
+  if (!x3::parse(at, text.end(), cell % delimiter >> (x3::eol | x3::eoi), cells)) return 0;
+  for (std::string& content : cells) boost::trim_if(content, is_blank);
+  return at - text.begin();
+}
+
+// A line ends with LF, CR or both.
+uint64_t count_lines(std::string_view row) {
+  uint64_t lines = 1;
+  for (size_t at = 0; at + 1 < row.size(); ++at) {
+    lines += row[at] == '\n' || (row[at] == '\r' && row[at + 1] != '\n');
   }
-  RowParser(const RowParser&) = delete;
-  RowParser& operator=(const RowParser&) = delete;
-  ~RowParser() { csv_free(&parser_); }
-
-  // Returns whether the line ends a row, which it does unless a quote is open.
-  bool take_line(std::string_view line) {
-    if (std::exchange(complete_, false)) cells_.clear();
-    for (const std::string_view part : {line, std::string_view("\n")}) {
-      if (csv_parse(&parser_, part.data(), part.size(), on_cell, on_row, this) != part.size()) {
-        throw std::bad_alloc();
-      }
-    }
-    return complete_;
-  }
-
-  std::span<const std::string> cells() const { return cells_; }
-
- private:
-  static void on_cell(void* bytes, size_t size, void* self) {
-    std::string_view cell(static_cast<const char*>(bytes), size);
-    while (!cell.empty() && cell.front() == ' ') cell.remove_prefix(1);
-    while (!cell.empty() && cell.back() == ' ') cell.remove_suffix(1);
-    static_cast<RowParser*>(self)->cells_.emplace_back(cell);
-  }
-  static void on_row(int /*terminator*/, void* self) {
-    static_cast<RowParser*>(self)->complete_ = true;
-  }
-
-  csv_parser parser_{};
-  std::vector<std::string> cells_;
-  bool complete_ = false;
-};
-
-std::string_view take_line(std::string_view& text) {
-  const auto ends_line = [](char c) { return c == '\n' || c == '\r'; };
-  std::string_view line(text.begin(), std::ranges::find_if(text, ends_line));
-  text.remove_prefix(line.size());
-  text.remove_prefix(text.starts_with("\r\n") ? 2 : std::min<size_t>(text.size(), 1));
-  // Joined files have a mark at the start of each.
-  if (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
-  return line;
+  return lines;
 }
 
 }  // namespace
 
 void for_each_csv_row(std::string_view text, char delimiter,
                       const std::function<bool(const CsvRow&)>& visit) {
-  RowParser parser(delimiter);
-  uint64_t first_line = 1;
-  size_t row_bytes = 0;
-  for (uint64_t number = 1; !text.empty(); ++number) {
-    const std::string_view line = take_line(text);
-    row_bytes += line.size() + 1;
-    if (row_bytes > kMostRowBytes || !parser.take_line(line)) {
-      if (row_bytes <= kMostRowBytes && !text.empty()) continue;
-      throw Error("line {}: a quote is never closed, or the row is too long", first_line);
+  std::vector<std::string> cells;
+  for (uint64_t line = 0;;) {
+    // Joined files have a mark at the start of each.
+    if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
+    if (text.empty()) return;
+    const size_t bytes = parse_row(text.substr(0, kMostRowBytes), delimiter, cells);
+    if (bytes == 0 || bytes == kMostRowBytes) {
+      throw Error("line {}: a quote is never closed, or the row is too long", line + 1);
     }
-    first_line = number + 1;
-    row_bytes = 0;
-    if (std::ranges::all_of(parser.cells(), &std::string::empty)) continue;
-    if (!visit({number, parser.cells()})) return;
+    line += count_lines(text.substr(0, bytes));
+    text.remove_prefix(bytes);
+    if (std::ranges::all_of(cells, &std::string::empty)) continue;
+    if (!visit({line, cells})) return;
   }
 }
 

@@ -8,6 +8,7 @@
 #include "import/csv_source.h"
 #include "import/npy_source.h"
 #include "model/error.h"
+#include "model/text.h"
 
 namespace laggard::importer {
 namespace {
@@ -22,8 +23,8 @@ Range<size_t> find_columns(const std::vector<std::string>& names, const std::str
     const size_t last = ends[2].matched ? std::stoul(ends[2]) : first;
     if (first <= last && last < names.size()) return {first, last - first + 1};
   }
-  throw Error("--wait-regions: {:?} is not a region's name, nor a column or range within 0-{}",
-              choice, names.size() - 1);
+  throw Error("--wait-regions: {} is not a region's name, nor a column or range within 0-{}",
+              in_quotes(choice), names.size() - 1);
 }
 
 }  // namespace
@@ -33,9 +34,11 @@ std::vector<Region> regions_called(const std::vector<std::string>& names,
   std::vector<Region> regions;
   for (const std::string& name : names) {
     if (name.empty() || name.size() > kMaxRegionNameBytes) {
-      throw Error("the region name {:?} must have 1 to {} bytes", name, kMaxRegionNameBytes);
+      throw Error("the region name {} must have 1 to {} bytes", in_quotes(name),
+                  kMaxRegionNameBytes);
     }
-    if (std::ranges::count(names, name) > 1) throw Error("two regions are called {:?}", name);
+    if (std::ranges::count(names, name) > 1)
+      throw Error("two regions are called {}", in_quotes(name));
     regions.push_back({name});
   }
   for (const std::string& choice : wait_regions) {

@@ -8,6 +8,7 @@
 #include <csignal>
 #include <cstring>
 
+#include "launch/descriptors.h"
 #include "launch/signals.h"
 #include "model/error.h"
 
@@ -18,7 +19,7 @@ namespace {
   block_all_signals();
   setsid();
   dup2(lifeline, STDIN_FILENO);
-  closefrom(STDIN_FILENO + 1);
+  close_descriptors_from(STDIN_FILENO + 1);
   char nothing = 0;
   try {
     if (read(STDIN_FILENO, &nothing, 1) == 0) act();

@@ -13,8 +13,10 @@
 #include <utility>
 
 #include "launch/console.h"
+#include "launch/descriptors.h"
 #include "launch/signals.h"
 #include "model/error.h"
+#include "model/text.h"
 
 namespace laggard::launch {
 namespace {
@@ -46,7 +48,7 @@ pid_t fork_dependent() {
   words.push_back(nullptr);
   execvp(words[0], words.data());
   const int cause = errno;
-  say("cannot run {:?}: {}", command[0], std::strerror(cause));
+  say("cannot run {}: {}", in_quotes(command[0]), std::strerror(cause));
   _exit(cause == ENOENT ? kNotFound : kCannotExecute);
 }
 
@@ -54,7 +56,7 @@ pid_t fork_dependent() {
   dup2(open("/dev/null", O_RDONLY), STDIN_FILENO);
   dup2(open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600), STDERR_FILENO);
   dup2(STDERR_FILENO, STDOUT_FILENO);
-  closefrom(STDERR_FILENO + 1);
+  close_descriptors_from(STDERR_FILENO + 1);
   execute(command);
 }
 

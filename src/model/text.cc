@@ -4,6 +4,7 @@
 
 #include <array>
 #include <boost/locale/utf.hpp>
+#include <ctime>
 
 namespace laggard {
 namespace {
@@ -46,8 +47,13 @@ std::string printable(std::string_view bytes) {
   });
 }
 
+std::string in_quotes(std::string_view bytes) { return '"' + printable(bytes) + '"'; }
+
 std::string local_time(int64_t unix_ms) {
-  return fmt::format("{:%F %T}", fmt::localtime(std::time_t{unix_ms / 1000}));
+  const std::time_t seconds = unix_ms / 1000;
+  std::tm parts{};
+  localtime_r(&seconds, &parts);
+  return fmt::format("{:%F %T}", parts);
 }
 
 std::string size_text(uint64_t bytes) { return scaled(bytes, {"bytes", "kB", "MB", "GB"}); }

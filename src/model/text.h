@@ -3,6 +3,7 @@
 #pragma once
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <cstdint>
 #include <string>
@@ -18,6 +19,8 @@ std::string valid_utf8(std::string_view bytes);
 
 // For terminals: the same, and likewise for control characters and those that reorder text.
 std::string printable(std::string_view bytes);
+// The same, between double quotes.
+std::string in_quotes(std::string_view bytes);
 
 // In local time: "2027-01-05 13:04:59".
 std::string local_time(int64_t unix_ms);

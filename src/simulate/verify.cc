@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "model/error.h"
+#include "model/text.h"
 #include "model/vectorised.h"
 #include "query/block_reader.h"
 #include "query/parallel.h"
@@ -187,7 +188,7 @@ class TileCheck {
   std::string where(size_t region) const {
     return fmt::format(
         "{} step(s) from {}, {}", steps_.count, steps_.first,
-        region < regions_ ? fmt::format("region {:?}", shape_.regions[region].name) : "total work");
+        region < regions_ ? "region " + in_quotes(shape_.regions[region].name) : "total work");
   }
 
   const Source& source_;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "model/error.h"
+#include "model/text.h"
 
 namespace laggard::store {
 namespace {
@@ -58,8 +59,8 @@ void Membership::claim() {
   const Member& latest = context_.directory.member(self_);
   const bool elsewhere = latest.address() != own_address();
   if (elsewhere && !replacing_ && (latest.generation() > 0 || joined_)) {
-    retirement_ = fmt::format("store {} has been replaced by the one at {:?}", self_,
-                              std::string_view(latest.address()));
+    retirement_ = fmt::format("store {} has been replaced by the one at {}", self_,
+                              in_quotes(latest.address()));
     joined_ = false;
     return;
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "model/error.h"
+#include "model/text.h"
 
 namespace laggard::store {
 
@@ -18,9 +19,9 @@ bool is_run_name(std::string_view name) {
 void require_run_name(std::string_view name) {
   if (is_run_name(name)) return;
   throw Error(
-      "{:?} cannot name a run: use 1 to {} letters, digits, '.', '_' and '-', and do not start "
+      "{} cannot name a run: use 1 to {} letters, digits, '.', '_' and '-', and do not start "
       "with '.' or '-'",
-      name, kMaxRunNameBytes);
+      in_quotes(name), kMaxRunNameBytes);
 }
 
 uint64_t number_after(uint64_t highest, uint64_t random) {

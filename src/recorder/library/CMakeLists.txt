@@ -3,7 +3,9 @@ file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_library(laggard_shared SHARED ${sources})
 add_library(laggard_static STATIC ${sources})
 laggard_in_application(laggard_shared EXPORTS exports.map)
-target_compile_options(laggard_static PRIVATE ${LAGGARD_IN_APPLICATION_FLAGS})
+laggard_compile_as_recorder(laggard_static)
+add_library(Laggard::laggard ALIAS laggard_shared)
+add_library(Laggard::static ALIAS laggard_static)
 
 foreach(library laggard_shared laggard_static)
   target_include_directories(${library} PRIVATE ${PROJECT_SOURCE_DIR}/src

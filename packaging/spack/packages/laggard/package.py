@@ -25,7 +25,6 @@ class Laggard(CMakePackage):
     depends_on("boost@1.74:")
     depends_on("cli11@2.1:")
     depends_on("fmt@9:")
-    depends_on("libcsv")
     depends_on("nlohmann-json")
     depends_on("openssl@3:")
     depends_on("protobuf@3.21")
