@@ -19,8 +19,12 @@ struct Launcher {
 };
 
 // Slurm's come last: mpirun inside a job inherits those of the step that started its daemon.
+// PALS and prterun do not say how many ranks there are, so `laggard run` does.
 constexpr Launcher kLaunchers[] = {{"OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE"},
                                    {"PMI_RANK", "PMI_SIZE"},
+                                   {"FLUX_TASK_RANK", "FLUX_JOB_SIZE"},
+                                   {"PALS_RANKID", "LAGGARD_RANKS"},
+                                   {"PMIX_RANK", "LAGGARD_RANKS"},
                                    {"SLURM_PROCID", "SLURM_STEP_NUM_TASKS"}};
 
 const char* variable(const char* name) {

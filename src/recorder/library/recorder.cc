@@ -1,5 +1,7 @@
 #include "recorder/library/recorder.h"
 
+#include <unistd.h>
+
 #include <pthread.h>
 #include <sys/mman.h>
 
