@@ -26,6 +26,7 @@ struct Ours {
   double summary_bytes = 0;
   double summary_seconds = 0;
   double overview_seconds = 0;
+  double levels_seconds = 0;
 };
 
 Tallies run_ours(const Block& block, Ours& ours) {
@@ -43,9 +44,11 @@ Tallies run_ours(const Block& block, Ours& ours) {
     decoder.emplace(block.shape, summary.windows, sections.inner).total_work_overview();
   });
   Grid decoded;
+  Grid levels;
   for (uint32_t tile = 0; tile < block.tiles.size(); ++tile) {
     timed(ours.tiles.decode_seconds,
           [&] { decoder->decode_tile(tile, sections.tiles[tile], decoded); });
+    timed(ours.levels_seconds, [&] { decoder->decode_levels(tile, sections.tiles[tile], levels); });
     const std::string broken =
         codec::find_broken_promise(block.shape, summary.windows, block.tiles[tile], decoded);
     if (!broken.empty()) throw Error("{}", broken);
@@ -88,8 +91,10 @@ void run(const Options& options) {
     print("ZFP", zfp);
     print(fmt::format("quantise + zstd -{}", options.zstd_level), zstd);
   }
-  fmt::print("Every value is within its bound. A block's overview takes {:.2f} ms.\n",
-             1e3 * ours.overview_seconds / blocks);
+  fmt::print(
+      "Every value is within its bound. A block's overview takes {:.2f} ms, "
+      "and its levels {:.2f} ms.\n",
+      1e3 * ours.overview_seconds / blocks, 1e3 * ours.levels_seconds / blocks);
 }
 
 }  // namespace

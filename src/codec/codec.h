@@ -1,9 +1,9 @@
 // The lossy part of a block: a wavelet transform that leaves start on their tiles and inner nodes
 // continue on the coarse band. Pure functions with no I/O, callable from any thread.
 //
-// docs/codec.md follows a block through the stages. A file named *_fit only makes the
-// encoder's choices and may change freely. The other stages run in both directions and are the
-// format.
+// docs/codec.md follows a block through the stages. Those in decode/ are the format: they run in
+// both directions, so the writer checks exactly what a reader will get. encode/ only makes the
+// writer's choices, and may change freely.
 #pragma once
 
 #include <memory>
@@ -49,7 +49,9 @@ class BlockDecoder {
 
   // Every value within its tolerance, and the ten slowest exact.
   void decode_tile(uint32_t tile, std::string_view stored, Grid& windows) const;
-  // One plane: each rank's mean for a saved step of the block, in each region.
+  // One plane: each rank's mean for a saved step of the block, in each region. It is within the
+  // mean of the windows' tolerances, or for a wait three times that, and takes about a tenth of the
+  // time of decode_tile. Version 1 has to decode the whole tile for it.
   void decode_levels(uint32_t tile, std::string_view stored, Grid& levels) const;
 
   // These need no tile. A region has a group for each tile, and its means are good to about a sixth

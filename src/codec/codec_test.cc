@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "codec/decode/v1/frame.h"
 #include "model/error.h"
 #include "support/codec_blocks.h"
 
@@ -30,6 +31,25 @@ void expect_overview(const TestBlock& block, const Overview& view,
   }
 }
 
+void expect_levels(const TestBlock& block, const BlockDecoder& decoder, uint32_t tile) {
+  const Frame frame(block.shape, block.tallies);
+  Grid levels;
+  decoder.decode_levels(tile, block.sections.tiles[tile], levels);
+  for (size_t region = 0; region < frame.regions(); ++region) {
+    const int tolerances = block.shape.regions[region].kind == RegionKind::kWait ? 3 : 1;
+    for (size_t i = 0; i < levels.ranks().count; ++i) {
+      double sum_ns = 0;
+      double bound_ns = 0;
+      for (size_t window = 0; window < frame.windows(); ++window) {
+        const LineFacts& line = frame.line(window, region);
+        sum_ns += block.tiles[tile].line(window, region)[i];
+        bound_ns += tolerances * line.tolerance_ns + line.max_ns / 4096.0 + 2;
+      }
+      ASSERT_NEAR(levels.line(0, region)[i], sum_ns / frame.windows(), bound_ns / frame.windows());
+    }
+  }
+}
+
 void expect_promises(const TestBlock& block) {
   const std::vector<Grid> decoded = block.decode();
   for (size_t i = 0; i < decoded.size(); ++i) {
@@ -37,6 +57,7 @@ void expect_promises(const TestBlock& block) {
     ASSERT_EQ(find_broken_promise(block.shape, block.tallies, block.tiles[i], decoded[i]), "");
   }
   const BlockDecoder decoder(block.shape, block.tallies, block.sections.inner);
+  for (uint32_t tile = 0; tile < decoded.size(); ++tile) expect_levels(block, decoder, tile);
   std::vector<size_t> work;
   for (size_t region = 0; region < block.shape.regions.size(); ++region) {
     expect_overview(block, decoder.overview(region), {&region, 1});
@@ -145,8 +166,10 @@ TEST(Codec, DamagedBytesThrowOrGiveValuesInRange) {
     bytes[draw(bytes.size(), seed)] ^= static_cast<char>(1 + draw(255, seed, 1));
     try {
       Grid out;
-      BlockDecoder(block.shape, block.tallies, sections.inner)
-          .decode_tile(0, sections.tiles[0], out);
+      const BlockDecoder decoder(block.shape, block.tallies, sections.inner);
+      decoder.decode_levels(0, sections.tiles[0], out);
+      EXPECT_GE(std::ranges::min(out.line(0, 7)), 0);
+      decoder.decode_tile(0, sections.tiles[0], out);
       const auto [low, high] = std::ranges::minmax(out.line(7, 7));
       EXPECT_GE(low, 0);
       EXPECT_LE(high, block.tallies.at(7, 7).max_ns());

@@ -1,5 +1,4 @@
 // Stored bytes must decode to the same values forever, with every compiler and instruction set.
-// To write the file for a new format, run this test with LAGGARD_WRITE_GOLDEN=1.
 #include <gtest/gtest.h>
 
 #include <fstream>
@@ -82,11 +81,7 @@ void with_each_instruction_set(Check check) {
 
 TEST(Golden, StoredBytesDecodeToTheSameValues) {
   std::vector<TestBlock> blocks = golden_blocks();
-  if (std::getenv("LAGGARD_WRITE_GOLDEN")) {
-    std::ofstream out(kPath, std::ios::binary);
-    for_each_section(blocks,
-                     [&](const std::string& bytes) { out << bytes.size() << ' ' << bytes; });
-  }
+  for (TestBlock& block : blocks) block.shape.codec_version = 1;
   std::ifstream in(kPath, std::ios::binary);
   for_each_section(blocks, [&](std::string& bytes) {
     size_t size = 0;

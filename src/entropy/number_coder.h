@@ -10,6 +10,7 @@
 #include <string>
 #include <string_view>
 
+#include "entropy/gamma_code.h"
 #include "entropy/range_coder.h"
 #include "model/error.h"
 
@@ -99,28 +100,7 @@ class Reader {
   size_t position_ = 0;  // In bits.
 };
 
-inline int width_of(uint64_t value) { return static_cast<int>(std::bit_width(value)); }
-
-struct NumberModel {
-  std::array<BitModel, 12> longer;
-  std::array<BitModel, 12> second_bit;
-};
-
-// Of the part above the lowest `shift` bits: its width in unary, then its second bit. All other
-// bits are plain.
-template <typename Coder>
-[[gnu::always_inline]] inline uint64_t code_number(Coder& coder, NumberModel& model, uint64_t value,
-                                                   int shift = 0) {
-  shift = std::min(shift, 62);
-  const int wanted = width_of(value >> shift);
-  int width = 0;
-  while (width + shift < 64 && coder.bit(model.longer[std::min(width, 11)], width < wanted))
-    ++width;
-  if (width < 2) return uint64_t(width) << shift | coder.bits(value, shift);
-  const int plain = width + shift - 2;
-  const bool second = coder.bit(model.second_bit[std::min(width, 11)], value >> plain & 1);
-  return (uint64_t{2} | second) << plain | coder.bits(value, plain);
-}
+using NumberModel = GammaModel<BitModel, 12, 0>;
 
 // The usual size of some numbers: a running mean of their widths, which no outlier can upset.
 class Scale {

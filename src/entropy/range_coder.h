@@ -8,30 +8,10 @@
 #include <string_view>
 #include <utility>
 
+#include "entropy/bit_models.h"
 #include "model/error.h"
 
 namespace laggard {
-
-// The chance that the next bit is zero, in 65,536ths. It learns quickly at first, then settles.
-class BitModel {
- public:
-  uint32_t chance() const { return chance_; }
-
-  void update(bool bit) {
-    const int shift = kShifts[seen_];
-    seen_ += seen_ < sizeof(kShifts) - 1;
-    const int target = bit ? kMargin : 65'535 - kMargin + (1 << shift);
-    chance_ += (target - chance_) >> shift;
-  }
-
- private:
-  static constexpr int kMargin = 64;  // Keeps both outcomes possible.
-  static constexpr uint8_t kShifts[] = {1, 2, 2, 3, 3, 3, 3, 4, 4, 4, 4, 4, 4, 4, 4, 4,
-                                        5, 5, 5, 5, 5, 5, 5, 5, 5, 5, 5, 5, 5, 5, 5, 5,
-                                        5, 5, 5, 5, 5, 5, 5, 5, 5, 5, 5, 5, 5, 5, 5, 6};
-  uint16_t chance_ = 32'768;
-  uint16_t seen_ = 0;
-};
 
 class RangeEncoder {
  public:

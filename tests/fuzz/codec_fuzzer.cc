@@ -28,6 +28,7 @@ void decode_damaged(std::string_view input) {
     const BlockDecoder decoder(block.shape, block.tallies, sections.inner);
     decoder.total_work_overview();
     Grid out;
+    decoder.decode_levels(0, sections.tiles[0], out);
     decoder.decode_tile(0, sections.tiles[0], out);
     for (const int64_t ns : out.line(1, 2)) {
       if (ns < 0 || ns > block.tallies.at(1, 2).max_ns()) std::abort();

@@ -1,0 +1,79 @@
+#include "codec/decode/v1/arrivals.h"
+
+namespace laggard::codec {
+
+namespace {
+
+constexpr int kMaxArrivalStep = 255;
+// A rank that waits is more likely to be refined upward, but never surely.
+constexpr float kMostLeanOfWaiting = 0.6F;
+
+}  // namespace
+
+void ArrivalCoder::code(size_t phase) {
+  if (phases_[phase].waits_for_all(pass_.ranks())) return;
+  const float unit_ns = pass_.tile.frame.region(phases_[phase].wait).unit_ns;
+  const auto code_step = [&](int sixteenths) {
+    return unit_ns / 16 * pass_.channel.number(step_, sixteenths, kMaxArrivalStep);
+  };
+  const float epoch_step_ns = code_step(pass_.choices.epoch_step());
+  const float window_step_ns = code_step(pass_.choices.window_step(phase));
+  window_coder_.loosen();
+  Symbols arrivals;
+  for (const WindowSet epoch : pass_.factors.epochs()) {
+    size_t window = first_of(epoch);
+    const Describe hints_for = [&](Hints& hints) { describe(phases_[phase], window, hints); };
+    history_.clear(pass_.ranks());
+    if (!std::has_single_bit(epoch)) {
+      arrivals.clear();
+      pass_.choices.epoch_arrivals(phase, epoch, epoch_step_ns, arrivals);
+      epoch_coder_.code(pass_.ranks(), arrivals, hints_for);
+      apply(arrivals, epoch_step_ns, epoch);
+    }
+    for (WindowSet rest = epoch; rest != 0 && window_step_ns > 0; rest &= rest - 1) {
+      window = first_of(rest);
+      arrivals.clear();
+      if (pass_.channel.writing()) {
+        const ConstLine surcharges = window_coder_.surcharges(pass_.ranks(), hints_for);
+        pass_.choices.window_arrivals(phase, window, window_step_ns, surcharges, arrivals);
+      }
+      window_coder_.code(pass_.ranks(), arrivals, hints_for);
+      apply(arrivals, window_step_ns, WindowSet{1} << window);
+      history_.note(arrivals);
+    }
+  }
+}
+
+// Refinements go to the ranks that others probably wait for.
+void ArrivalCoder::describe(const Phase& phase, size_t window, Hints& hints) const {
+  const ConstLine clock = pass_.planes.clocks[window];
+  const ConstLine corrected = pass_.planes.corrected[window];
+  const float slope = 2 / pass_.tile.frame.region(phase.wait).unit_ns;
+  const Line wait = hints.add();
+  const Line followers = hints.add();
+  predict_wait(clock, phase, 0, wait);
+  std::ranges::fill(followers, 0);
+  for_neighbours(phase, clock.size(), [=](size_t rank, size_t other) {
+    followers[rank] +=
+        0.25F * between(1 + slope * (clock[rank] - clock[other] - wait[other]), 0, 1);
+  });
+  fill(wait, [=](size_t i) { return between(wait[i] * slope, 0, 1); });
+  const float mean_ns = sum(clock) / clock.size();
+  hints.add([=](size_t i) { return std::sqrt(followers[i]); });
+  hints.add([=](size_t i) { return between((clock[i] - mean_ns) * slope * 0.25F, -2, 2); });
+  hints.add(history_.activity());
+  hints.add([=](size_t i) { return lesser(corrected[i], 1); });
+  hints.lean([=, leaning = history_.leaning()](size_t i) {
+    return leaning(i) + lesser(wait[i], kMostLeanOfWaiting);
+  });
+  hints.echoes = phase.distances;
+}
+
+void ArrivalCoder::apply(const Symbols& arrivals, float step_ns, WindowSet windows) const {
+  for (; windows != 0; windows &= windows - 1) {
+    const Line clock = pass_.planes.clocks[first_of(windows)];
+    for (const auto [at, steps] : arrivals) clock[at] += steps * step_ns;
+  }
+}
+
+}  // namespace laggard::codec

@@ -1,0 +1,30 @@
+// Codes a correction for every value that its prediction leaves out of bounds. This is what makes
+// the bound certain. One coder belongs to one thread.
+#pragma once
+
+#include "codec/decode/v1/history.h"
+#include "codec/decode/v1/pass.h"
+
+namespace laggard::codec {
+
+class CorrectionCoder {
+ public:
+  // A reader's finished values go to `out`.
+  CorrectionCoder(const Pass& pass, Grid* out) : pass_(pass), out_(out), coder_(pass.channel) {}
+
+  void code(const Place& place);
+
+ private:
+  void describe(size_t window, const Place& place, Hints& hints) const;
+  void mark_corrected(size_t window);
+  void advance_clock(size_t window, const Place& place);
+  void write_out(size_t window, const Place& place);
+
+  const Pass& pass_;
+  Grid* out_;
+  SymbolCoder coder_;
+  History history_;
+  Symbols corrections_;
+};
+
+}  // namespace laggard::codec

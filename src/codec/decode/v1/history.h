@@ -1,0 +1,47 @@
+// How often each rank has had a nonzero symbol in recent windows, and with which sign. One object
+// belongs to one thread.
+#pragma once
+
+#include <cmath>
+
+#include "codec/decode/v1/symbols.h"
+
+namespace laggard::codec {
+
+// Rather than fade all old marks in each window, it makes new ones heavier.
+class History {
+ public:
+  void clear(size_t ranks) {
+    lines_.reshape(2, ranks);
+    std::ranges::fill(lines_[0], 0);
+    std::ranges::fill(lines_[1], 0);
+    weight_ = 1;
+  }
+
+  // At most kMaxRegions times between clearings.
+  void note(const Symbols& symbols) {
+    weight_ *= 1 + kFading;
+    for (const auto [at, value] : symbols) {
+      lines_[0][at] += std::abs(value) > 1 ? 2 * weight_ : weight_;
+      lines_[1][at] += value < 0 ? -weight_ : weight_;
+    }
+  }
+
+  // These return functions of the position, for Hints.
+  auto activity() const {
+    return [line = lines_[0], scale = kFading / weight_](size_t i) {
+      return std::sqrt(line[i] * scale);
+    };
+  }
+  auto leaning() const {
+    return [line = lines_[1], scale = 0.5F / weight_](size_t i) { return line[i] * scale; };
+  }
+
+ private:
+  static constexpr float kFading = 0.125F;  // So a mark counts for about eight lines.
+
+  Lines lines_;
+  float weight_ = 1;
+};
+
+}  // namespace laggard::codec

@@ -1,0 +1,164 @@
+#include "codec/decode/v2/levels.h"
+
+#include <optional>
+
+#include "codec/decode/v1/history.h"
+#include "codec/decode/v1/regions.h"
+
+namespace laggard::codec {
+namespace {
+
+// A correction's step, in sums of the region's tolerances. A level is within half of that. A wait
+// that follows from the clocks is predicted less well before they are refined.
+constexpr float kStep = 2;
+constexpr float kStepOfPhaseWait = 6;
+constexpr float kLeastStep = 0x1p-12F;  // Of the sum of the ceilings: floats could do no better.
+
+// Sums over a region's live windows in some set.
+struct Totals {
+  float mean_ns = 0;
+  float scale_ns = 0;
+  float ceiling_ns = 0;
+  float tolerance_ns = 0;
+};
+
+Totals totals_of(const Tile& tile, size_t region, WindowSet windows) {
+  Totals totals;
+  for (const size_t window : tile.frame.region(region).live_windows) {
+    if ((windows >> window & 1) == 0) continue;
+    totals.mean_ns += tile.mean_ns(window, region);
+    totals.scale_ns += tile.frame.scale_ns(window, region);
+    totals.ceiling_ns += tile.frame.line(window, region).ceiling_ns;
+    totals.tolerance_ns += tile.frame.line(window, region).tolerance_ns;
+  }
+  return totals;
+}
+
+// Predicts each epoch as if it were one window, and adds the epochs up.
+class LevelPredictor {
+ public:
+  LevelPredictor(const Pass& pass, const Causes& causes) : pass_(pass), causes_(causes) {
+    const size_t regions = pass.tile.frame.regions();
+    levels_.reshape(regions, pass.ranks());
+    scratch_.reshape(kFactors + kMaxFactors, pass.ranks());
+    for (size_t region = 0; region < regions; ++region) std::ranges::fill(levels_[region], 0);
+    for (const WindowSet epoch : pass.factors.epochs()) add_epoch(epoch);
+  }
+
+  Line level(size_t region) const { return levels_[region]; }
+
+ private:
+  enum { kPattern, kClock, kFactors };
+
+  void add_epoch(WindowSet epoch) {
+    average_factors(epoch);
+    std::vector<bool> done(pass_.tile.frame.regions());
+    std::ranges::fill(scratch_[kClock], 0);
+    for (const Phase& phase : causes_.phases) {
+      for (const size_t region : phase.members) {
+        add_from_factors(region, epoch);
+        done[region] = true;
+      }
+      add_from_clock(phase, epoch);
+      done[phase.wait] = true;
+    }
+    for (size_t region = 0; region < done.size(); ++region) {
+      if (!done[region]) add_from_factors(region, epoch);
+    }
+  }
+
+  void average_factors(WindowSet epoch) {
+    const Factors& factors = pass_.factors;
+    std::array<float, kBlockSteps> windows_of_span{};
+    for (WindowSet rest = epoch; rest != 0; rest &= rest - 1) {
+      ++windows_of_span[factors.span_of(first_of(rest))];
+    }
+    for (size_t k = 0; k < factors.count(); ++k) {
+      const Line mean = scratch_[kFactors + k];
+      std::ranges::fill(mean, 0);
+      for (size_t span = 0; span < kBlockSteps; ++span) {
+        if (windows_of_span[span] == 0) continue;
+        add_scaled(mean, windows_of_span[span] / std::popcount(epoch), factors.line(span, k));
+      }
+    }
+  }
+
+  void add_from_factors(size_t region, WindowSet epoch) {
+    const Totals totals = totals_of(pass_.tile, region, epoch);
+    if (totals.ceiling_ns == 0) return;
+    mix_factors(
+        causes_.loadings[region], [](size_t k) { return scratch_[kFactors + k]; },
+        scratch_[kPattern]);
+    add_pattern(region, totals.mean_ns, totals.scale_ns, totals.ceiling_ns);
+  }
+
+  void add_from_clock(const Phase& phase, WindowSet epoch) {
+    const Totals totals = totals_of(pass_.tile, phase.wait, epoch);
+    const Line wait = scratch_[kPattern];
+    predict_wait(scratch_[kClock], phase, phase.softness_units() * totals.scale_ns, wait);
+    const float shift_ns = totals.mean_ns - phase.share() * (sum(wait) / wait.size());
+    add_pattern(phase.wait, shift_ns, phase.share(), totals.ceiling_ns);
+  }
+
+  void add_pattern(size_t region, float shift_ns, float scale, float ceiling_ns) const {
+    const ConstLine pattern = scratch_[kPattern];
+    const Line clock = scratch_[kClock];
+    for_lanes(clock.size(), [=, level = level(region)](size_t i) {
+      const float ns = between(shift_ns + scale * pattern[i], 0, ceiling_ns);
+      level[i] += ns;
+      clock[i] += ns;
+    });
+  }
+
+  const Pass& pass_;
+  const Causes& causes_;
+  static inline thread_local Lines levels_;
+  static inline thread_local Lines scratch_;
+};
+
+// The lists give back what the ceilings cut off.
+void write_out(const Tile& tile, size_t region, ConstLine capped, float ceiling_ns,
+               std::span<int64_t> out) {
+  for_lanes(out.size(),
+            [=](size_t i) { out[i] = static_cast<int64_t>(between(capped[i], 0, ceiling_ns)); });
+  for (size_t window = 0; window < tile.frame.windows(); ++window) {
+    const int64_t cut_at_ns = tile.frame.line(window, region).ceiling_ns;
+    for (const auto [rank, ns] : tile.tallies.at(window, region).slowest()) {
+      if (tile.ranks.contains(rank)) out[rank - tile.ranks.first] += ns - cut_at_ns;
+    }
+  }
+}
+
+}  // namespace
+
+void code_levels(const Pass& pass, const Causes& causes, LevelChoices& choices, Grid* out) {
+  const Tile& tile = pass.tile;
+  // The corrections' odds do not depend on the predictions, so a reader of values can skip those.
+  std::optional<LevelPredictor> predictor;
+  if (out != nullptr || pass.channel.writing()) predictor.emplace(pass, causes);
+  SymbolCoder coder(pass.channel);
+  History history;
+  history.clear(pass.ranks());
+  for (size_t region = 0; region < tile.frame.regions(); ++region) {
+    const Totals totals = totals_of(tile, region, all_windows(tile.frame.windows()));
+    const bool ends_phase = std::ranges::count(causes.phases, region, &Phase::wait) > 0;
+    const float step_ns = (ends_phase ? kStepOfPhaseWait : kStep) * totals.tolerance_ns +
+                          kLeastStep * totals.ceiling_ns;
+    Symbols corrections;
+    if (totals.ceiling_ns > 0) {
+      if (predictor)
+        choices.level_corrections(region, predictor->level(region), step_ns, corrections);
+      coder.code(pass.ranks(), corrections, [&](Hints& hints) {
+        hints.add(history.activity());
+        hints.lean(history.leaning());
+      });
+      history.note(corrections);
+    }
+    if (out == nullptr) continue;
+    const Line level = predictor->level(region);
+    for (const auto [at, steps] : corrections) level[at] += steps * step_ns;
+    write_out(tile, region, level, totals.ceiling_ns, out->line(0, region));
+  }
+}
+
+}  // namespace laggard::codec

@@ -1,0 +1,28 @@
+// A rank's level in a region is its sum over the block's windows: the lowest band of the transform
+// in time. The factors predict it for each epoch, and a few corrections bound its error. For the
+// thread of their pass.
+#pragma once
+
+#include <vector>
+
+#include "codec/decode/v1/pass.h"
+
+namespace laggard::codec {
+
+// What a tile's predictions start from, beside the factors in its pass.
+struct Causes {
+  std::vector<Phase> phases;
+  std::vector<std::vector<float>> loadings;  // By region. None for a phase's wait.
+};
+
+class LevelChoices : public Choices {
+ public:
+  // The whole steps that take each predicted level, of values capped at tenth place, to the truth.
+  virtual void level_corrections(size_t /*region*/, ConstLine /*predicted*/, float /*step_ns*/,
+                                 Symbols&) {}
+};
+
+// A reader's levels go to the one plane of `out`, if it wants them.
+void code_levels(const Pass& pass, const Causes& causes, LevelChoices& choices, Grid* out);
+
+}  // namespace laggard::codec

@@ -1,0 +1,81 @@
+// Writes today's version: the reader's own walk through a tile, with the fits as its choices.
+#include "codec/codec.h"
+#include "codec/decode/v2/tile.h"
+#include "codec/encode/arrival_fit.h"
+#include "codec/encode/basis_fit.h"
+#include "codec/encode/correction_fit.h"
+#include "codec/encode/factor_fit.h"
+#include "codec/encode/grain_fit.h"
+#include "codec/encode/lifting.h"
+#include "codec/encode/offset_fit.h"
+#include "codec/encode/wait_fit.h"
+
+namespace laggard::codec {
+namespace {
+
+class TileWriter final : LevelChoices {
+ public:
+  TileWriter(const Tile& tile, const TileSource& source) : tile_(tile), source_(source) {}
+
+  std::string write() && {
+    code_tile_v2(pass_, *this, nullptr);
+    return std::move(channel_).finish_writing();
+  }
+
+ private:
+  std::vector<Phase> phases() override {
+    phases_ = fit_phases(tile_, source_);
+    arrivals_.emplace(pass_, source_, phases_);
+    return phases_;
+  }
+  FactorPlan factors() override { return fit_factors(tile_, source_, phases_); }
+  void loadings(size_t region, std::vector<float>& loadings) override {
+    loadings = fit_loadings(tile_, source_, pass_.factors, region);
+  }
+  void level_corrections(size_t region, ConstLine predicted, float step_ns,
+                         Symbols& corrections) override {
+    find_level_corrections(source_.level(region), predicted, step_ns, corrections);
+  }
+  int64_t tick_ns(size_t region) override { return find_tick(pass_, source_, region); }
+  int guard(size_t region) override { return choose_guard(pass_, source_, region); }
+  Offsets offsets(const Place& place, std::span<const size_t> windows,
+                  ConstLine previous) override {
+    return fit_offsets(pass_, source_, place, windows, previous);
+  }
+  void corrections(const Place& place, size_t window, Symbols& corrections) override {
+    find_corrections(pass_, source_, place, window, corrections);
+  }
+  int epoch_step() override { return ArrivalFit::kEpochStep; }
+  int window_step(size_t phase) override { return arrivals_->window_step(phase); }
+  void epoch_arrivals(size_t phase, WindowSet epoch, float step_ns, Symbols& arrivals) override {
+    arrivals_->choose_for_epoch(phase, epoch, step_ns, arrivals);
+  }
+  void window_arrivals(size_t phase, size_t window, float step_ns, ConstLine surcharges,
+                       Symbols& arrivals) override {
+    arrivals_->choose_for_window(phase, window, step_ns, surcharges, arrivals);
+  }
+
+  const Tile& tile_;
+  const TileSource& source_;
+  Channel channel_;
+  const Pass pass_{tile_, channel_, *this};
+  std::vector<Phase> phases_;
+  std::optional<ArrivalFit> arrivals_;
+};
+
+}  // namespace
+
+Coded encode_tile(const BlockShape& shape, const Tallies& tallies, const Grid& windows) {
+  const Frame frame(shape, tallies);
+  thread_local TileSource source;
+  Bands bands = source.load(shape, frame, windows);
+  const Tile tile{shape, tallies, frame, windows.ranks(), tile_means(frame, bands, 0)};
+  return {TileWriter(tile, source).write(), pack_bands(frame, std::move(bands))};
+}
+
+Coded encode_inner(const BlockShape& shape, const Tallies& tallies, TreeNode node,
+                   std::span<const std::string> children_coarse) {
+  return lift_children(Frame(shape, tallies), shape.tiling, node, children_coarse);
+}
+
+}  // namespace laggard::codec

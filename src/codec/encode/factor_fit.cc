@@ -1,0 +1,205 @@
+#include "codec/encode/factor_fit.h"
+
+#include <cmath>
+
+#include "codec/decode/v1/algebra.h"
+#include "codec/encode/basis_fit.h"
+
+namespace laggard::codec {
+namespace {
+
+// With this step, a coefficient's error at a price of one costs as much as halving it would.
+constexpr float kStepAtUnitPrice = 2.9F;
+constexpr float kDeadZoneRounding = 0.36F;
+// Sets of windows that do not touch are dearer to describe.
+constexpr float kApartPenalty = 1.5F;
+// Two sets are different epochs if they differ by this much more than their windows do among
+// themselves, and by at least this many bits a rank.
+constexpr float kEpochContrast = 6;
+constexpr float kLeastEpochChange = 2;
+// Differences within an epoch are partly noise, which corrections hold more cheaply.
+constexpr Price kDiscountWithinEpoch{0.59F, 0.35F};
+constexpr float kRounding = 0.47F;  // Outside the dead zone.
+constexpr float kStepCodeRounding = 0.3F;
+constexpr float kBitsOfRarity = 1.4F;  // More for a symbol, with each halving of their number.
+constexpr float kHaarFindsLikeness = 0.97F;  // If it leaves under this share of the bits.
+
+thread_local Lines lines;  // The true factors, by window and then factor.
+thread_local Lines scratch;
+
+SquareMatrix distances_between(size_t windows, size_t count) {
+  SquareMatrix squares(windows);
+  for (size_t a = 0; a < windows; ++a) {
+    for (size_t b = 0; b < a; ++b) {
+      for (size_t k = 0; k < count; ++k) {
+        const ConstLine x = lines[a * count + k];
+        const ConstLine y = lines[b * count + k];
+        squares(a, b) +=
+            sum_lanes(x.size(), [=](size_t i) { return (x[i] - y[i]) * (x[i] - y[i]); });
+      }
+      squares(b, a) = squares(a, b);
+    }
+  }
+  return squares;
+}
+
+// Each set lies under its first window.
+std::pair<size_t, size_t> closest_sets(std::span<const WindowSet> sets, SquareMatrix& loss) {
+  std::pair<size_t, size_t> closest;
+  float least = 0;
+  for (size_t a = 0; a < sets.size(); ++a) {
+    for (size_t b = a + 1; b < sets.size() && sets[a] != 0; ++b) {
+      if (sets[b] == 0) continue;
+      const bool touch = ((sets[a] << 1 | sets[a] >> 1) & sets[b]) != 0;
+      const float cost = loss(a, b) * (touch ? 1 : kApartPenalty);
+      if (closest.second != 0 && cost >= least) continue;
+      closest = {a, b};
+      least = cost;
+    }
+  }
+  return closest;
+}
+
+// Ward's clustering: joins the two sets of windows whose common mean loses least, again and again.
+std::vector<Split> join_windows(SquareMatrix loss) {
+  const size_t windows = loss.size();
+  std::vector<WindowSet> sets(windows);
+  for (size_t window = 0; window < windows; ++window) sets[window] = WindowSet{1} << window;
+  std::vector<Split> joins;
+  while (joins.size() + 1 < windows) {
+    const auto [early, late] = closest_sets(sets, loss);
+    const float early_size = std::popcount(sets[early]);
+    const float late_size = std::popcount(sets[late]);
+    for (size_t other = 0; other < windows; ++other) {
+      if (other == early || other == late) continue;
+      const float size = std::popcount(sets[other]);
+      loss(other, early) = loss(early, other) =
+          ((early_size + size) * loss(early, other) + (late_size + size) * loss(late, other) -
+           size * loss(early, late)) /
+          (early_size + late_size + size);
+    }
+    joins.push_back({sets[early], sets[late], false, {}});
+    sets[early] |= std::exchange(sets[late], 0);
+  }
+  return joins;
+}
+
+// A rough count of the bits in a line quantised with this step. A float's bits are its logarithm.
+float rough_bits(ConstLine line, float step) {
+  const float scale = 1 / step;
+  return sum_lanes(line.size(), [=](size_t i) {
+    const float size = 1 + 4 * (line[i] * scale) * (line[i] * scale);
+    return static_cast<float>(std::bit_cast<int32_t>(size)) * 0x1p-24F - 63.5F;
+  });
+}
+
+// The rarer symbols are, the more bits each takes, and the larger it must be to pay for them.
+Symbols quantize_band(ConstLine band, float step, float price) {
+  const float scale = 1 / step;
+  const auto size_at = [=](size_t i) { return lesser(std::abs(band[i]) * scale, 0x1p30F); };
+  const float kept = sum_lanes(
+      band.size(), [=](size_t i) { return size_at(i) + kDeadZoneRounding >= 1 ? 1.0F : 0.0F; });
+  if (kept == 0) return {};
+  const float extra_bits = kBitsOfRarity * (std::log2(band.size() / kept) - 1);
+  const float least =
+      std::max(1 - kDeadZoneRounding, 0.5F + extra_bits / (2 * price * step * step));
+  Symbols symbols;
+  for_lanes_where(
+      band.size(), [=](size_t i) { return size_at(i) > least; },
+      [&](uint32_t at) {
+        const float size = size_at(at);
+        const auto value = std::max<int64_t>(size + (size < 2 ? kDeadZoneRounding : kRounding), 1);
+        symbols.push_back({at, band[at] < 0 ? -value : value});
+      });
+  return symbols;
+}
+
+QuantizedLine quantize(ConstLine line, float price) {
+  QuantizedLine coded;
+  const float octaves = std::log2(kStepAtUnitPrice / std::sqrt(price));
+  coded.step_code =
+      static_cast<int>(between(4 * octaves + kUnitStepCode + kStepCodeRounding, 0, kMaxStepCode));
+  const float step = coded.step();
+  ConstLine best = line;
+  float least = rough_bits(line, step);
+  coded.wavelet = Wavelet::kNone;
+  for (const Wavelet wavelet : {Wavelet::kHaar, Wavelet::kCdf97}) {
+    // Where Haar finds no likeness between neighbours, no other wavelet will.
+    if (wavelet == Wavelet::kCdf97 && least > kHaarFindsLikeness * rough_bits(line, step)) break;
+    const Line trial = scratch[static_cast<int>(wavelet)];
+    std::ranges::copy(line, trial.begin());
+    transform(wavelet, trial, scratch[2]);
+    const float bits = rough_bits(trial, step);
+    if (bits < least) std::tie(best, least, coded.wavelet) = std::tuple(trial, bits, wavelet);
+  }
+  for (const RankRange band : subbands(line.size())) {
+    coded.bands.push_back(quantize_band(best.subspan(band.first, band.count), step, price));
+  }
+  if (std::ranges::all_of(coded.bands, &Symbols::empty)) coded.bands.clear();
+  return coded;
+}
+
+// A set of windows that has been joined so far.
+struct Cluster {
+  float windows = 1;
+  float epochs = 1;
+  float scatter = 0;      // The energy of all the differences within it.
+  bool detailed = false;  // Whether any of those is stored.
+};
+
+// One lifting step in time: the early set's lines become the mean of both sets, and the late set's
+// lines their difference. Then it quantises the difference, and merges `late` into `early`.
+void lift(const Basis& basis, Split& join, Cluster& early, const Cluster& late) {
+  const size_t count = basis.weights.size();
+  const float windows = early.windows + late.windows;
+  const float late_share = late.windows / windows;
+  const auto difference = [&](size_t k) { return lines[first_of(join.late) * count + k]; };
+  float change = 0;
+  for (size_t k = 0; k < count; ++k) {
+    const Line mean = lines[first_of(join.early) * count + k];
+    add_scaled(difference(k), -1, mean);
+    add_scaled(mean, late_share, difference(k));
+    change += dot(difference(k), difference(k)) / mean.size();
+  }
+  const float energy = change * early.windows * late_share;
+  const float noise = (early.scatter + late.scatter) / std::max(1.0F, windows - 2);
+  join.parts_epochs =
+      early.epochs + late.epochs > 2 ||
+      (windows > 3 && energy > kEpochContrast * noise && change > kLeastEpochChange);
+  const Price discount = join.parts_epochs ? Price{1, 1} : kDiscountWithinEpoch;
+  for (size_t k = 0; k < count; ++k) {
+    const Price price{basis.prices[k].per_window * discount.per_window,
+                      basis.prices[k].per_epoch * discount.per_epoch};
+    const float both = price.of(early.windows, early.epochs) * late_share * late_share +
+                       price.of(late.windows, late.epochs) * (1 - late_share) * (1 - late_share);
+    join.differences.push_back(quantize(difference(k), both));
+    early.detailed |= !join.differences.back().bands.empty();
+  }
+  early.windows = windows;
+  early.epochs += join.parts_epochs ? late.epochs : 0;
+  early.scatter += late.scatter + energy;
+  early.detailed |= join.parts_epochs || late.detailed;
+}
+
+}  // namespace
+
+FactorPlan fit_factors(const Tile& tile, const TileSource& source, std::span<const Phase> phases) {
+  const Basis basis = fit_basis(tile, source, phases);
+  const size_t windows = tile.frame.windows();
+  scratch.reshape(3, tile.ranks.count);
+  project(tile, source, basis, lines);
+
+  FactorPlan plan;
+  std::vector<Cluster> clusters(windows);
+  for (Split& join : join_windows(distances_between(windows, basis.weights.size()))) {
+    Cluster& early = clusters[first_of(join.early)];
+    lift(basis, join, early, clusters[first_of(join.late)]);
+    if (early.detailed) plan.splits.push_back(std::move(join));
+  }
+  for (size_t k = 0; k < basis.weights.size(); ++k) {
+    plan.means.push_back(quantize(lines[k], basis.prices[k].of(windows, clusters[0].epochs)));
+  }
+  return plan;
+}
+
+}  // namespace laggard::codec

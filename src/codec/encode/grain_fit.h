@@ -1,0 +1,15 @@
+// The encoder's choice of a region's grain, once it has predicted the region. Callable from any
+// thread.
+#pragma once
+
+#include "codec/decode/v1/lattice.h"
+#include "codec/decode/v1/pass.h"
+#include "codec/encode/tile_source.h"
+
+namespace laggard::codec {
+
+// Zero unless the values lie on a grid that is coarse beside their tolerance.
+int64_t find_tick(const Pass& pass, const TileSource& source, size_t region);
+int choose_guard(const Pass& pass, const TileSource& source, size_t region);
+
+}  // namespace laggard::codec

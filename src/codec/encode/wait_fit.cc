@@ -1,0 +1,282 @@
+#include "codec/encode/wait_fit.h"
+
+#include <cmath>
+
+#include "codec/encode/member_fit.h"
+
+namespace laggard::codec {
+namespace {
+
+constexpr size_t kSamples = 3;  // Adjacent, so that a region of every third step is among them.
+constexpr uint32_t kFewestRanks = 32;
+constexpr uint32_t kFarthest = 512;
+constexpr size_t kMostCandidates = 96;
+constexpr int kMostFailures = 3;
+// The error that a phase leaves, as a share of its wait's spread. Under the first its members are
+// settled, and under the second its partners. Over the third the factors serve better, since they
+// can follow the wait's own runs of ranks.
+constexpr float kExactFit = 0.1F;
+constexpr float kGoodFit = 0.2F;
+constexpr float kUsableFit = 0.4F;
+constexpr float kLeastSpreadUnits = 0.2F;  // A wait that varies less needs no prediction.
+constexpr float kSoftnessForNoise = 5.7F;
+constexpr float kLeastGainOfADistance = 0.08F;  // Of what is still unexplained.
+constexpr float kHopelessFit = 0.9F;            // No further search for neighbours follows this.
+constexpr int kSearchRounds = 3;
+constexpr int kLeastWeight = kFullWeight / 2;
+
+void remove_mean(Line line) {
+  const float mean = sum(line) / line.size();
+  for_lanes(line.size(), [=](size_t i) { line[i] -= mean; });
+}
+
+class PhaseSearch {
+ public:
+  PhaseSearch(const Tile& tile, const TileSource& source)
+      : tile_(tile), source_(source), samples_(std::min(kSamples, tile.frame.windows())) {
+    const size_t regions = tile.frame.regions();
+    lines_.reshape((regions + 1) * samples_ + 2, tile.ranks.count);
+    const size_t first = (tile.frame.windows() - samples_) / 2;
+    for (size_t sample = 0; sample < samples_; ++sample) {
+      for (size_t region = 0; region < regions; ++region) {
+        const auto exact = source.exact(first + sample, region);
+        const Line line = values(sample, region);
+        for_lanes(line.size(), [=](size_t i) { line[i] = exact[i] * 1e-6F; });
+        remove_mean(line);
+      }
+      std::ranges::fill(clock(sample), 0);
+    }
+  }
+
+  std::vector<Phase> run() {
+    std::vector<size_t> waits;
+    for (size_t region = 0; region < tile_.frame.regions(); ++region) {
+      (tile_.shape.regions[region].kind == RegionKind::kWork ? unplaced_ : waits).push_back(region);
+    }
+    std::vector<Phase> phases;
+    int failures = 0;
+    for (const size_t wait : waits) {
+      if (phases.size() == kMaxPhases || failures == kMostFailures) break;
+      phase_.wait = wait;
+      phase_.team = {0, tile_.ranks.count};
+      if (spread_ms() * 1e6F < kLeastSpreadUnits * tile_.frame.region(wait).unit_ns) continue;
+      // A wait that was left out is missing from the clock, so a later one must fit all the better.
+      if (!fit(failures == 0 ? kUsableFit : kGoodFit)) {
+        keep_first(0);
+        ++failures;
+        continue;
+      }
+      phases.push_back(phase_);
+      advance(wait, 1);
+      phase_.members.clear();
+      if (!phase_.distances.empty()) known_distances_ = phase_.distances;
+    }
+    return phases;
+  }
+
+ private:
+  Line values(size_t sample, size_t region) { return lines_[2 + (region + 1) * samples_ + sample]; }
+  Line clock(size_t sample) { return lines_[2 + sample]; }
+
+  void advance(size_t region, float sign) {
+    for (size_t sample = 0; sample < samples_; ++sample) {
+      add_scaled(clock(sample), sign, values(sample, region));
+    }
+  }
+
+  // The phase's members and the unplaced regions form one list, cut after `count`.
+  void keep_first(size_t count) {
+    while (phase_.members.size() > count) {
+      advance(phase_.members.back(), -1);
+      unplaced_.insert(unplaced_.begin(), phase_.members.back());
+      phase_.members.pop_back();
+    }
+    while (phase_.members.size() < count && !unplaced_.empty()) {
+      advance(unplaced_.front(), 1);
+      phase_.members.push_back(unplaced_.front());
+      unplaced_.erase(unplaced_.begin());
+    }
+  }
+
+  float spread_ms() { return misfit(0); }
+
+  // The mean absolute error, which a few ranks with neighbours in other tiles do not sway.
+  float misfit(float weight = 1) {
+    float total = 0;
+    const Line predicted = lines_[0];
+    for (size_t sample = 0; sample < samples_; ++sample) {
+      predict_wait(clock(sample), phase_, 0, predicted);
+      const ConstLine wait = values(sample, phase_.wait);
+      const float mean = sum(predicted) / wait.size();
+      total += sum_lanes(wait.size(), [=](size_t i) {
+        return std::abs(wait[i] - weight * (predicted[i] - mean));
+      });
+    }
+    return total / (samples_ * tile_.ranks.count);
+  }
+
+  // Regions are mostly listed in the order in which they run, so this tries each cut first.
+  float choose_cut() {
+    keep_first(0);
+    float least = misfit();
+    size_t best = 0;
+    while (!unplaced_.empty()) {
+      keep_first(phase_.members.size() + 1);
+      const float error = misfit();
+      if (error < least) std::tie(least, best) = std::pair(error, phase_.members.size());
+    }
+    keep_first(best);
+    return least;
+  }
+
+  void move(size_t region, bool joining) {
+    advance(region, joining ? 1 : -1);
+    std::erase(joining ? unplaced_ : phase_.members, region);
+    auto& to = joining ? phase_.members : unplaced_;
+    to.insert(std::ranges::lower_bound(to, region), region);
+  }
+
+  // If the cut fits badly, least squares may pick the members from anywhere.
+  float choose_any_members(float least) {
+    std::vector<size_t> regions = phase_.members;
+    const size_t members = regions.size();
+    regions.insert(regions.end(), unplaced_.begin(), unplaced_.end());
+    if (regions.size() > kMostCandidates) return least;
+    std::vector<PhaseSample> samples;
+    for (size_t sample = 0; sample < samples_; ++sample) {
+      samples.push_back({clock(sample), values(sample, phase_.wait), {}});
+      for (const size_t region : regions) samples.back().regions.push_back(values(sample, region));
+    }
+    const std::vector<float> changes = fit_member_changes(phase_, samples);
+    const auto move_all = [&](bool forth) {
+      for (size_t i = 0; i < regions.size(); ++i) {
+        const bool joining = i >= members;
+        if (changes[i] * (joining ? 1 : -1) > 0.5F) move(regions[i], joining == forth);
+      }
+    };
+    move_all(true);
+    const float error = misfit();
+    if (error >= least) move_all(false);
+    return std::min(error, least);
+  }
+
+  // How much of the wait these latest arrivals explain at the best scale, so that neighbours can be
+  // found before the members are right.
+  float explained(ConstLine latest) {
+    const ConstLine own = clock(0);
+    const ConstLine wait = values(0, phase_.wait);
+    const size_t ranks = own.size();
+    const float mean = sum_lanes(ranks, [=](size_t i) { return latest[i] - own[i]; }) / ranks;
+    const float product =
+        sum_lanes(ranks, [=](size_t i) { return (latest[i] - own[i]) * wait[i]; });
+    const float squares = sum_lanes(
+        ranks, [=](size_t i) { return (latest[i] - own[i] - mean) * (latest[i] - own[i] - mean); });
+    return product > 0 ? product / squares * product : 0;
+  }
+
+  // Adds the distance that explains most, for as long as one explains a good part of what is left.
+  void choose_distances() {
+    const Line latest = lines_[0];
+    const Line trial = lines_[1];
+    const ConstLine own = clock(0);
+    const uint32_t ranks = tile_.ranks.count;
+    const float whole = dot(values(0, phase_.wait), values(0, phase_.wait));
+    std::ranges::copy(own, latest.begin());
+    phase_.distances.clear();
+    Phase probe;
+    for (float most = 0; phase_.distances.size() < kMaxDistances;) {
+      uint32_t best = 0;
+      most += kLeastGainOfADistance * (whole - most);
+      for (uint32_t distance = 1; distance <= std::min(kFarthest, ranks / 2); ++distance) {
+        probe.distances = {distance};
+        std::ranges::copy(latest, trial.begin());
+        for_neighbours(probe, ranks, [=](size_t rank, size_t other) {
+          trial[rank] = greater(trial[rank], own[other]);
+        });
+        const float score = explained(trial);
+        if (score > most) std::tie(most, best) = std::pair(score, distance);
+      }
+      if (best == 0) break;
+      phase_.distances.push_back(best);
+      find_latest(own, phase_, 0, latest);
+    }
+    std::ranges::sort(phase_.distances);
+  }
+
+  // Teams are runs of equally many ranks, counted from rank 0.
+  void choose_team() {
+    const uint32_t ranks = tile_.ranks.count;
+    const Line latest = lines_[0];
+    RankRange best{0, ranks};
+    float most = 0;
+    for (uint32_t size = 2; size <= std::min(kFarthest, ranks / 2); ++size) {
+      if (tile_.shape.tiling.ranks % size != 0) continue;
+      phase_.team = {(size - tile_.ranks.first % size) % size, size};
+      find_latest(clock(0), phase_, 0, latest);
+      const float score = explained(latest);
+      if (score > most) std::tie(most, best) = std::pair(score, phase_.team);
+    }
+    phase_.team = best;
+  }
+
+  // Tries the last wait's neighbours, all ranks, teams and new neighbours, until one fits well.
+  void choose_partners(float spread) {
+    const float good = kGoodFit * spread;
+    Phase best;
+    float least = INFINITY;
+    const auto consider = [&] {
+      const float error = choose_cut();
+      if (error < least) std::tie(least, best) = std::pair(error, phase_);
+      return error;
+    };
+    phase_.distances = known_distances_;
+    if (!known_distances_.empty()) consider();
+    phase_.distances.clear();
+    if (least > good) {  // A large team is much like all ranks, so both are always compared.
+      consider();
+      if (phase_.members.empty()) keep_first(1);
+      choose_team();
+      consider();
+    }
+    for (int round = 0; round < kSearchRounds && least > good; ++round) {
+      if (phase_.members.empty()) keep_first(1);
+      const auto before = phase_.distances;
+      choose_distances();
+      if (phase_.distances == before || consider() > kHopelessFit * spread) break;
+    }
+    phase_.distances = best.distances;
+    phase_.team = best.team;
+  }
+
+  bool fit(float usable) {
+    const float spread = spread_ms();
+    choose_partners(spread);
+    float least = choose_cut();
+    if (least > kExactFit * spread) least = choose_any_members(least);
+    for (phase_.weight = kFullWeight; phase_.weight > kLeastWeight; --phase_.weight) {
+      const float error = misfit((phase_.weight - 1.0F) / kFullWeight);
+      if (error >= least) break;
+      least = error;
+    }
+    phase_.softness = static_cast<int>(
+        lesser(kSoftnessForNoise * source_.noise(phase_.wait) + 0.5F, kMaxSoftness));
+    return least < usable * spread;
+  }
+
+  const Tile& tile_;
+  const TileSource& source_;
+  size_t samples_;
+  static inline thread_local Lines lines_;  // In milliseconds, so that squares stay in range.
+  std::vector<size_t> unplaced_;
+  std::vector<uint32_t> known_distances_;
+  Phase phase_;
+};
+
+}  // namespace
+
+std::vector<Phase> fit_phases(const Tile& tile, const TileSource& source) {
+  if (tile.ranks.count < kFewestRanks) return {};
+  return PhaseSearch(tile, source).run();
+}
+
+}  // namespace laggard::codec
