@@ -8,31 +8,6 @@
 
 namespace laggard::analysis {
 
-std::string count_text(uint64_t count) { return fmt::format("{}", fmt::group_digits(count)); }
-
-std::string count_text(uint64_t count, std::string_view noun) {
-  return fmt::format("{} {}{}", count_text(count), noun,
-                     count == 1            ? ""
-                     : noun.ends_with('s') ? "es"
-                                           : "s");
-}
-
-std::string number_text(double number) {
-  if (number <= 0) return "0";
-  if (number >= 99.95) return count_text(std::llround(std::min(number, 9e18)));
-  return fmt::format("{:.{}f}", number,
-                     2 - static_cast<int>(std::floor(std::log10(number * 1.0005))));
-}
-
-std::string duration_text(double ns) {
-  constexpr std::pair<double, std::string_view> kUnits[] = {
-      {3.6e12, "h"}, {1e9, "s"}, {1e6, "ms"}, {1e3, "us"}};
-  for (const auto& [unit_ns, name] : kUnits) {
-    if (ns >= 0.9995 * unit_ns) return fmt::format("{} {}", number_text(ns / unit_ns), name);
-  }
-  return fmt::format("{:.0f} ns", std::max(ns, 0.0));
-}
-
 std::string percent_text(double fraction) {
   return fmt::format("{:.{}f}%", 100 * fraction, std::abs(fraction) < 0.0995 ? 1 : 0);
 }

@@ -9,6 +9,7 @@
 #include <tuple>
 
 #include "cli/command.h"
+#include "cli/output.h"
 
 namespace laggard::cli {
 namespace {
@@ -47,7 +48,10 @@ int run(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kBadUsage;
   }
-  if (chosen) return chosen();
+  if (chosen) {
+    const int status = chosen();
+    return status == 0 && warned_of_damage() ? kFailure : status;
+  }
   fmt::print(stderr, "{}", app.help());
   return kBadUsage;
 }

@@ -4,6 +4,11 @@
 #include <system_error>
 
 namespace laggard::cli {
+namespace {
+
+bool warned = false;
+
+}  // namespace
 
 void write_stdout(std::string_view text) {
   if (text.empty()) return;
@@ -11,5 +16,12 @@ void write_stdout(std::string_view text) {
     throw std::system_error(errno, std::generic_category(), "cannot write the output");
   }
 }
+
+void warn_of_damage(std::string_view flaw) {
+  fmt::print(stderr, "laggard: warning: {}\n", flaw);
+  warned = true;
+}
+
+bool warned_of_damage() { return warned; }
 
 }  // namespace laggard::cli

@@ -33,10 +33,11 @@ void write_for_people(const query::List& list, std::string_view region, const En
                       uint32_t ranks, fmt::memory_buffer& text) {
   std::string slowest;
   for (const RankValue& entry : entries) {
-    slowest += fmt::format("{}{}: {}", slowest.empty() ? "" : ", ", entry.rank, ns_text(entry.ns));
+    slowest +=
+        fmt::format("{}{}: {}", slowest.empty() ? "" : ", ", entry.rank, duration_text(entry.ns));
   }
   fmt::format_to(fmt::appender(text), kColumns, to_text(list.steps), region,
-                 ns_text(static_cast<int64_t>(list.tally.sum_ns / ranks)), slowest);
+                 duration_text(static_cast<double>(list.tally.sum_ns / ranks)), slowest);
 }
 
 std::string lists_of(const Piece& piece, query::ListKind kind, bool json) {

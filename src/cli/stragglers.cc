@@ -44,11 +44,11 @@ void print_table(const query::Trace& trace, const analysis::Stragglers& found, c
   } else {
     text += fmt::format("{}{}. What each took is exact; what it usually takes is an estimate.\n",
                         rows < episodes.size() ? fmt::format("The worst {} of ", rows) : "",
-                        analysis::count_text(episodes.size(), "episode"));
+                        count_text(episodes.size(), "episode"));
   }
   if (!flags.periodic && !found.periodic.empty()) {
     text += fmt::format("Left out as periodic work: {}. --periodic lists them.\n",
-                        analysis::count_text(found.periodic.size(), "episode"));
+                        count_text(found.periodic.size(), "episode"));
   }
   write_stdout(text);
 }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cli/output.h"
 #include "format/file_log.h"
 #include "model/error.h"
 #include "store/client.h"
@@ -18,6 +19,8 @@ void TraceFlags::add_selection_to(CLI::App& app) {
                  "Only the windows with these steps: 7, 100-199 or 100-")
       ->type_name("RANGE");
   app.add_option("--ranks", selection_.ranks, "Only these ranks: 0-31,64")->type_name("LIST");
+  app.add_option("--group", selection_.group, "Only this group of ranks, with figures of it alone")
+      ->type_name("NAME");
   app.add_option("--regions", selection_.regions,
                  "Only these regions, by name or column: ice,halo or 0-3")
       ->type_name("LIST")
@@ -41,7 +44,7 @@ std::shared_ptr<format::LogSource> TraceFlags::source(const std::string& name) c
 
 query::Trace TraceFlags::open(std::shared_ptr<format::LogSource> source) const {
   query::Trace trace(std::move(source));
-  for (const std::string& flaw : trace.damage()) fmt::print(stderr, "laggard: warning: {}\n", flaw);
+  for (const std::string& flaw : trace.damage()) warn_of_damage(flaw);
   return trace;
 }
 

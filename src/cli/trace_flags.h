@@ -17,10 +17,10 @@ class TraceFlags {
   // Adds TRACE, which is a .lag file or with the cluster's flags a run's name, and those flags.
   // For a second trace, add an argument and pass it to open(name).
   void add_to(CLI::App& app);
-  // Adds --steps, --ranks and --regions.
+  // Adds --steps, --ranks, --group and --regions.
   void add_selection_to(CLI::App& app);
 
-  // Warns on stderr of any damage. Throws Error if there is no such trace.
+  // Warns of any damage, which also fails the command. Throws Error if there is no such trace.
   query::Trace open() const { return open(name()); }
   // Another file, or another run on the same stores.
   query::Trace open(const std::string& name) const { return open(source(name)); }
@@ -38,7 +38,8 @@ class TraceFlags {
   query::Selection selection(const query::Trace& trace) const;
   bool selects_regions() const { return !selection_.regions.empty(); }
   bool selects() const {
-    return selects_regions() || !selection_.steps.empty() || !selection_.ranks.empty();
+    return selects_regions() || !selection_.steps.empty() || !selection_.ranks.empty() ||
+           !selection_.group.empty();
   }
 
  private:

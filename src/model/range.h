@@ -35,6 +35,18 @@ std::vector<Range<Number>> merged(std::vector<Range<Number>> ranges) {
   return fewest;
 }
 
+// The numbers that are in both lists. Each list must rise.
+template <typename Number>
+std::vector<Range<Number>> overlap(const std::vector<Range<Number>>& some,
+                                   const std::vector<Range<Number>>& others) {
+  std::vector<Range<Number>> both;
+  for (auto a = some.begin(), b = others.begin(); a != some.end() && b != others.end();) {
+    if (a->overlaps(*b)) both.push_back(a->within(*b));
+    ++(a->end() < b->end() ? a : b);
+  }
+  return both;
+}
+
 // How many numbers the ranges hold. They must not overlap.
 template <typename Number>
 Number count_of(const std::vector<Range<Number>>& ranges) {

@@ -26,16 +26,8 @@ struct Dialect {
   std::string_view gap;  // First step, steps, reason.
 };
 
-// A spreadsheet runs a cell that starts like a formula, quoted or not, unless an apostrophe leads.
-// Some split at semicolons and ignore these quotes, so the same goes for what follows a semicolon.
 std::string csv_cell(std::string_view name) {
-  std::string cell;
-  bool at_start = true;
-  for (const char c : printable(name)) {
-    if (at_start && std::string_view("=+-@").find(c) != std::string_view::npos) cell += '\'';
-    at_start = c == ';' || (at_start && (c == ' ' || c == '"'));
-    cell += c;
-  }
+  std::string cell = csv_text(name);
   if (cell.find_first_of(",;\" ") == std::string::npos) return cell;
   return '"' + boost::replace_all_copy(cell, "\"", "\"\"") + '"';
 }

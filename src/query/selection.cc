@@ -37,13 +37,10 @@ std::optional<Range<uint64_t>> parse_range(std::string_view text, uint64_t end) 
   return Range<uint64_t>{*first, *last - *first + 1};
 }
 
-// By its bytes, or as the commands show it.
+// As the commands show it, or by its bytes.
 std::optional<size_t> column_called(std::string_view text, const Trace& trace) {
-  if (const auto exact = trace.column_of(text)) return exact;
-  const auto shown = [](const Region& region) { return printable(region.name); };
-  const auto found = std::ranges::find(trace.regions(), printable(text), shown);
-  if (found == trace.regions().end()) return std::nullopt;
-  return found - trace.regions().begin();
+  const auto shown = trace.column_of(unescaped(text));
+  return shown ? shown : trace.column_of(text);
 }
 
 Range<uint64_t> columns_named(std::string_view text, const Trace& trace) {
@@ -61,11 +58,11 @@ Selection Selection::all(const Trace& trace) {
   return all;
 }
 
-size_t Selection::rank_count() const {
-  size_t count = 0;
-  for (const RankRange& range : ranks) count += range.count;
-  return count;
+std::vector<RankRange> Selection::peers(const Trace& trace) const {
+  return group ? trace.groups().at(*group).ranks : std::vector<RankRange>{{0, trace.ranks()}};
 }
+
+size_t Selection::rank_count() const { return count_of(ranks); }
 
 std::vector<uint32_t> Selection::rank_list() const {
   std::vector<uint32_t> list;
@@ -135,10 +132,25 @@ std::vector<size_t> parse_regions(const std::vector<std::string>& texts, const T
   return columns;
 }
 
+size_t parse_group(std::string_view text, const Trace& trace) {
+  const std::vector<Group>& groups = trace.groups();
+  const auto found = std::ranges::find(groups, unescaped(text), &Group::name);
+  if (found != groups.end()) return found - groups.begin();
+  if (const auto number = parse_number(text); number && *number < groups.size()) return *number;
+  throw Error("the trace has no group '{}'; `laggard info` lists its groups", printable(text));
+}
+
 Selection select(const Trace& trace, const SelectionText& text) {
   Selection selection = Selection::all(trace);
   if (!text.steps.empty()) selection.steps = parse_steps(text.steps);
   if (!text.ranks.empty()) selection.ranks = parse_ranks(text.ranks, trace.ranks());
+  if (!text.group.empty()) {
+    selection.group = parse_group(text.group, trace);
+    selection.ranks = overlap(selection.ranks, selection.peers(trace));
+    if (selection.ranks.empty()) {
+      throw Error("none of the ranks {} is in the group '{}'", text.ranks, printable(text.group));
+    }
+  }
   if (!text.regions.empty()) selection.columns = parse_regions(text.regions, trace);
   if (trace.ended() && selection.steps.first > 0 && selection.steps.first >= trace.steps()) {
     throw Error("there is no step {}: the run has {} steps, numbered from 0", selection.steps.first,

@@ -19,9 +19,13 @@ struct Selection {
   StepRange steps = kEveryStep;  // Takes each window that it overlaps, whole.
   std::vector<RankRange> ranks;  // Rising, and apart from each other.
   std::vector<size_t> columns;   // Places in Trace::regions(), in the order wanted.
+  // A place in Trace::groups(). Then `ranks` lie in that group, and figures are of it alone.
+  std::optional<size_t> group{};
 
   static Selection all(const Trace& trace);
 
+  // The ranks that means, maxima and lists are over: the group's, or else all.
+  std::vector<RankRange> peers(const Trace& trace) const;
   size_t rank_count() const;
   std::vector<uint32_t> rank_list() const;
   bool has_rank(uint32_t rank) const;
@@ -40,10 +44,14 @@ std::vector<RankRange> parse_ranks(std::string_view text, uint32_t ranks);  // "
 // Each text is a region's name, or several names or column numbers with commas between.
 std::vector<size_t> parse_regions(const std::vector<std::string>& texts, const Trace& trace);
 
+// A group's name or number.
+size_t parse_group(std::string_view text, const Trace& trace);
+
 struct SelectionText {
   std::string steps;
   std::string ranks;
   std::vector<std::string> regions;
+  std::string group{};
 };
 
 // Whatever is left empty selects everything.

@@ -1,0 +1,48 @@
+// Estimates single steps inside a widened window. Listed values and stalls are exact; the rest of
+// each rank's time is shared out as the steps' exact sums say that unlisted ranks spent theirs.
+// Where a block keeps no step lists, the shares are even. Const methods may run on any thread.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <span>
+#include <vector>
+
+#include "query/block_reader.h"
+
+namespace laggard::query {
+
+// For one saved window of the reader's block, and one of the trace's columns.
+class StepShares {
+ public:
+  StepShares(const BlockReader& reader, const Window& window, size_t column);
+
+  // Turns the window's decoded values of `ranks` into those of `step`, which lies in the window.
+  void share_out(uint64_t step, RankRange ranks, std::span<const int64_t> window_ns,
+                 std::span<int64_t> step_ns) const;
+  bool is_exact(uint64_t step, uint32_t rank) const;
+
+ private:
+  struct Step {
+    double share = 0;     // Of the window, for a rank that is listed in no step.
+    int64_t most_ns = 0;  // No rank that it does not list took longer.
+  };
+  // A rank that has an exact value in some of the steps.
+  struct Listed {
+    std::map<uint64_t, int64_t> ns_of_step;
+    int64_t exact_ns = 0;
+    double exact_share = 0;
+  };
+
+  void add_exact(uint64_t step, uint32_t rank, int64_t ns);
+
+  uint64_t first_step_;
+  std::vector<Step> steps_;
+  std::map<uint32_t, Listed> listed_;
+};
+
+// Turns a tile from decode_tile() into a grid with a plane for each of the block's saved steps.
+void share_out_steps(const Trace& trace, const BlockReader& reader, const Grid& windows,
+                     Grid& steps);
+
+}  // namespace laggard::query

@@ -1,0 +1,102 @@
+#include "query/whereabouts.h"
+
+#include <nlohmann/json.hpp>
+
+#include <algorithm>
+#include <array>
+
+#include "model/text.h"
+
+namespace laggard::query {
+namespace {
+
+using Json = nlohmann::ordered_json;
+using State = Whereabouts::State;
+
+constexpr size_t kMostClauses = 6;
+constexpr size_t kMostRangesNamed = 4;
+// A shorter stay is ordinary, and says nothing.
+constexpr int64_t kNotableMs = 1000;
+
+std::string who(const std::vector<RankRange>& ranks, uint32_t count) {
+  if (count == 1) return "rank " + to_text(ranks);
+  const bool all_named = ranks.size() <= kMostRangesNamed && count_of(ranks) == count;
+  return all_named ? "ranks " + to_text(ranks) : count_text(count, "rank");
+}
+
+std::string clause(const Whereabouts& some) {
+  const auto verb = [&](const char* one, const char* many) { return some.count == 1 ? one : many; };
+  const std::string ranks = who(some.ranks, some.count);
+  const std::string place =
+      some.region.empty() ? "outside every region" : "in " + printable(some.region);
+  const bool notable = some.shortest_ms >= kNotableMs;
+  const std::string time = duration_text(static_cast<double>(some.shortest_ms) * 1e6);
+  const std::string after = notable ? ", after " + time + " there" : "";
+  switch (some.state) {
+    case State::kFinished:
+      return ranks + " finished";
+    case State::kDead:
+      return fmt::format("{} died {}{}", ranks, place, after);
+    case State::kStopped:
+      return fmt::format("{} {} stopped {}{}", ranks, verb("is", "are"), place, after);
+    case State::kRunning:
+      break;
+  }
+  if (!notable) {
+    return fmt::format("{} {} {}", ranks, some.wait ? verb("waits", "wait") : verb("is", "are"),
+                       place);
+  }
+  return fmt::format("{} {} {} {} for {}", ranks, verb("has", "have"),
+                     some.wait ? "waited" : "been", place, time);
+}
+
+}  // namespace
+
+std::string whereabouts_text(std::vector<Whereabouts> all) {
+  std::ranges::stable_sort(all, {}, [](const Whereabouts& some) {
+    return std::tuple(some.state == State::kFinished, some.count, some.wait);
+  });
+  std::vector<std::string> clauses;
+  uint32_t elsewhere = 0;
+  for (const Whereabouts& some : all) {
+    if (clauses.size() + 1 < kMostClauses || &some == &all.back()) {
+      clauses.push_back(clause(some));
+    } else {
+      elsewhere += some.count;
+    }
+  }
+  if (elsewhere > 0) clauses.push_back(count_text(elsewhere, "rank") + " elsewhere");
+  return fmt::format("{}", fmt::join(clauses, "; "));
+}
+
+Json describe_whereabouts(const std::vector<Whereabouts>& all) {
+  constexpr std::array kStates = {"running", "stopped", "dead", "finished"};
+  Json list = Json::array();
+  for (const Whereabouts& some : all) {
+    list.push_back({{"ranks", describe_ranks(some.ranks)},
+                    {"count", some.count},
+                    {"state", kStates.at(static_cast<size_t>(some.state))},
+                    {"region", some.region.empty() ? Json() : Json(valid_utf8(some.region))},
+                    {"wait", some.wait},
+                    {"shortest_ms", some.shortest_ms},
+                    {"longest_ms", some.longest_ms}});
+  }
+  return list;
+}
+
+std::string departure_text(const Departure& departure) {
+  return fmt::format(
+      "{} {} {}", who(departure.ranks, count_of(departure.ranks)),
+      departure.died ? "died" : "finished",
+      departure.step == 0 ? "before step 0" : fmt::format("after step {}", departure.step - 1));
+}
+
+Json describe_ranks(const std::vector<RankRange>& ranks) {
+  Json list = Json::array();
+  for (const RankRange& range : ranks) {
+    list.push_back({{"first", range.first}, {"count", range.count}});
+  }
+  return list;
+}
+
+}  // namespace laggard::query

@@ -1,0 +1,23 @@
+// Says where processes are or were, the same in every reader and in the live status. Pure
+// functions.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include <string>
+#include <vector>
+
+#include "model/process_facts.h"
+
+namespace laggard::query {
+
+// "rank 1 has been in solve for 90.0 s; 511 ranks wait in MPI_Allreduce". The fewest come first,
+// since the ranks that differ are the ones to look at.
+std::string whereabouts_text(std::vector<Whereabouts> all);
+nlohmann::ordered_json describe_whereabouts(const std::vector<Whereabouts>& all);
+
+// "rank 1 finished after step 99"
+std::string departure_text(const Departure& departure);
+nlohmann::ordered_json describe_ranks(const std::vector<RankRange>& ranks);
+
+}  // namespace laggard::query
