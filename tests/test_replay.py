@@ -1,5 +1,7 @@
 """replay: arrays go through the whole pipeline, and come back within the bounds."""
 
+import csv
+
 import numpy as np
 import pytest
 
@@ -64,6 +66,40 @@ def test_regions_keep_their_names_kinds_and_order(laggard, tmp_path):
         ("z", "work"), ("y", "wait"), ("x", "work"), ("w", "wait"), ("v", "wait")]
 
 
+def hosts_of(laggard, trace):
+    rows = csv.DictReader(laggard("export", trace, "--format", "csv", "--steps", "0").stdout.splitlines())
+    return [row["host"] for row in rows]
+
+
+def test_hosts_and_clock_are_never_invented(laggard, tmp_path):
+    np.save(tmp_path / "in.npy", timings(3, 4, 1))
+    (tmp_path / "hosts").write_text("# Dealt in turn\r\nb\r\na\r\nb\r\na\r\n")
+    for name, flags, hosts in [("none.lag", [], [""] * 4),
+                               ("count.lag", ["--hosts", 2], ["sim0", "sim0", "sim1", "sim1"]),
+                               ("file.lag", ["--host-file", "hosts"], ["b", "a", "b", "a"])]:
+        laggard("replay", "in.npy", "--out", name, *flags)
+        assert hosts_of(laggard, name) == hosts
+    assert not laggard.json("windows", "none.lag")[0].get("end_unix_ms")
+    laggard("export", "file.lag", "--format", "csv", "--out", "file.csv")
+    laggard("replay", "file.csv", "--out", "again.lag")
+    assert hosts_of(laggard, "again.lag") == ["b", "a", "b", "a"]
+
+
+def test_an_exported_array_is_read_as_nanoseconds(laggard, tmp_path):
+    original = timings(5, 6, 2) % 90_000
+    np.save(tmp_path / "in.npy", original)
+    laggard("replay", "in.npy", "--out", "first.lag")
+    laggard("export", "first.lag", "--format", "npy", "--out", "out.npy")
+    assert "as nanoseconds" in laggard("replay", "out.npy", "--out", "t.lag").stderr
+    require_faithful(laggard, "t.lag", original)
+
+
+def test_the_run_takes_the_given_name(laggard, tmp_path):
+    np.save(tmp_path / "in.npy", timings(1, 1, 1))
+    laggard("replay", "in.npy", "--out", "t.lag", "--run", "spring")
+    assert laggard.json("info", "t.lag")[0]["run"] == "spring"
+
+
 def with_value(value, dtype, order="C"):
     array = np.ones((3, 4, 5), dtype, order)
     array[2, 1, 3] = value
@@ -76,7 +112,7 @@ def with_value(value, dtype, order="C"):
     (with_value(np.nan, np.float64), "step 2, rank 1, region 3 is not finite"),
     (with_value(np.inf, np.float64), "step 2, rank 1, region 3 is not finite"),
     (with_value(2**47, np.uint64), "step 2, rank 1, region 3 passes the limit"),
-    (with_value(5e6, np.float64), "floats are seconds"),
+    (with_value(5e6 + 0.5, np.float64), "--time-unit"),
     (np.ones((3, 4)), "shape (3, 4)"),
     (np.ones((3, 0, 5)), "holds no values"),
     (np.ones((1, 1, 257)), "256 regions"),

@@ -16,6 +16,7 @@ class ClusterFlags {
   void add_to(CLI::App& app);
 
   bool given() const { return !file_.empty() || !flags_.stores.empty(); }
+  const std::string& run() const { return flags_.run; }
   // As when the command that started the cluster has cleaned up after it.
   bool file_is_gone() const { return !file_.empty() && !std::filesystem::exists(file_); }
   // Throws Error unless it has three stores and a secret file.

@@ -86,7 +86,10 @@ void Playback::add_playing_flags(CLI::App& app) {
   add("--start-at", options_.start_unix_seconds, "TIME", "When step 0 begins, in Unix seconds")
       ->check(number_between(1, 4e9))
       ->needs("--steps-per-second");
-  add("--hosts", host_count_, "N", "Simulated hosts, each with an agent [32 ranks each, up to 64]")
+  add("--hosts", host_count_, "N",
+      origin_ == Origin::kSimulated
+          ? "Simulated hosts, each with an agent [32 ranks each, up to 64]"
+          : "The run had N hosts, with its ranks in order [the file's hosts, or none]")
       ->transform(whole_number(1, kMaxHosts));
   app.add_flag("--uneven", uneven_, "Give hosts very different numbers of ranks")->group("Playing");
   add("--ring-rows", options_.ring_rows, "N", "Rows in each ring [192, or if paced up to 1024]")
@@ -111,6 +114,10 @@ launch::SimulationOptions Playback::options_for(const Source& source) {
   if (!recording_.has_expected_length()) {
     settings.expected_steps = source.steps();
   }
+  const bool replayed = origin_ == Origin::kReplayed;
+  settings.no_clock = replayed || options_.steps_per_second == 0;
+  settings.no_hosts =
+      replayed && source.hosts.names.empty() && host_count_ == 0 && options_.host.empty();
   tree::check_budget(settings, source.ranks());
 
   launch::SimulationOptions options = options_;
@@ -132,15 +139,26 @@ launch::SimulationOptions Playback::options_for(const Source& source) {
   if (!options.rings.empty() && !others_aggregate) {
     throw Error("--rings needs a running cluster, whose agents watch that folder");
   }
+  place_ranks(source, options);
+  return options;
+}
 
+void Playback::place_ranks(const Source& source, launch::SimulationOptions& options) const {
   const bool one_host = !rank_range_.empty() || !options.rings.empty() || !options.host.empty();
-  if (host_count_ != 0 || !one_host) options.hosts = hosts(source.ranks());
+  if (host_count_ == 0 && options.host.empty() && !source.hosts.names.empty()) {
+    options.hosts = source.hosts;
+  } else if (host_count_ != 0 || !one_host) {
+    options.hosts = hosts(source.ranks()).named();
+  }
   if (options.host.empty()) options.host = boost::asio::ip::host_name();
-  const uint32_t most_on_host = options.hosts ? options.hosts->most_ranks() : options.ranks.count;
+  if (options.hosts.names.size() > kMaxHosts)
+    throw Error("at most {} hosts can be played, not {}", kMaxHosts, options.hosts.names.size());
+  std::vector<uint32_t> sizes(options.hosts.names.size());
+  for (const uint32_t host : options.hosts.of_rank) ++sizes[host];
+  const uint32_t most_on_host = sizes.empty() ? options.ranks.count : std::ranges::max(sizes);
   if (most_on_host > kMaxHostRanks) {
     throw Error("a host can hold {} ranks, not {}; raise --hosts", kMaxHostRanks, most_on_host);
   }
-  return options;
 }
 
 query::Trace Playback::open_checked() const {

@@ -17,6 +17,12 @@ namespace laggard::cli {
 // It must outlive parsing.
 class Playback {
  public:
+  // A simulated run takes place here and now. A replayed one did not, so this machine's clock and
+  // the hosts that play it say nothing about it.
+  enum class Origin { kSimulated, kReplayed };
+
+  explicit Playback(Origin origin) : origin_(origin) {}
+
   void add_to(CLI::App& app);
 
   simulate::Hosts hosts(uint32_t ranks) const;
@@ -28,8 +34,10 @@ class Playback {
  private:
   void add_playing_flags(CLI::App& app);
   launch::SimulationOptions options_for(const Source& source);
+  void place_ranks(const Source& source, launch::SimulationOptions& options) const;
   query::Trace open_checked() const;
 
+  Origin origin_;
   RecordingFlags recording_;
   launch::SimulationOptions options_;
   std::string rank_range_;

@@ -27,6 +27,7 @@ bool RecordingFlags::has_expected_length() const {
 
 launch::RecordingOptions RecordingFlags::options() const {
   launch::RecordingOptions options = options_;
+  options.run = cluster_.run();
   if (cluster_.given()) {
     options.cluster = cluster_.cluster();
     if (!options.cluster->aggregators.empty()) options.cluster = cluster_.cluster_with_run();

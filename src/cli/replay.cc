@@ -1,6 +1,8 @@
 // laggard replay: traces a run whose timings are in a file.
 #include "import/replay.h"
 
+#include <fmt/format.h>
+
 #include "cli/command.h"
 #include "cli/playback.h"
 
@@ -10,7 +12,7 @@ namespace {
 struct Flags {
   std::filesystem::path input;
   importer::ReplayOptions options;
-  Playback playback;
+  Playback playback{Playback::Origin::kReplayed};
 };
 
 Action define(CLI::App& app) {
@@ -27,14 +29,23 @@ Action define(CLI::App& app) {
            "The regions that are waits, by column or name");
   add_list("--region-names", flags->options.region_names, "A,B",
            "A name for each column [region_0, region_1, ...]");
-  app.add_option("--time-unit", flags->options.time_unit, "The unit of a CSV file's times")
+  app.add_option("--time-unit", flags->options.time_unit, "The unit of the file's times")
       ->type_name("UNIT")
-      ->check(CLI::IsMember({"ns", "us", "ms", "s"}));
+      ->check(CLI::IsMember({"ns", "us", "ms", "s", "min", "h"}));
   app.add_option("--decimal-mark", flags->options.decimal_mark,
                  "For a CSV file that leaves it open")
       ->type_name("MARK")
       ->check(CLI::IsMember({"point", "comma"}));
+  app.add_option("--column", flags->options.columns,
+                 "The CSV column that holds the step, rank, region, time or host; repeatable")
+      ->type_name("ROLE=NAME")
+      ->allow_extra_args(false);
   flags->playback.add_to(app);
+  app.add_option("--host-file", flags->options.host_file, "Each rank's host, a line for each")
+      ->type_name("FILE")
+      ->excludes("--hosts")
+      ->excludes("--host");
+  flags->options.tell = [](const std::string& text) { fmt::print(stderr, "laggard: {}\n", text); };
   app.footer(
       "Examples:\n"
       "  laggard replay timings.npy --wait-regions 7,32-36 --out t.lag\n"

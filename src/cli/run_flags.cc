@@ -80,6 +80,9 @@ void RunFlags::add_to(CLI::App& app) {
       "Give up on missing rows after this long [900]");
   add("--tile-ranks", settings.tile_ranks, "N", whole_number(1, 8192), "Ranks in a tile [1024]");
   add("--fan-in", settings.fan_in, "N", whole_number(2, 4096), "Children of an inner node [16]");
+  // `replay` passes these to its aggregators.
+  app.add_flag("--no-clock", settings.no_clock)->group("");
+  app.add_flag("--no-hosts", settings.no_hosts)->group("");
 }
 
 std::vector<std::string> RunFlags::as_arguments() const {
@@ -92,6 +95,8 @@ std::vector<std::string> RunFlags::as_arguments() const {
           fmt::format("--block-steps={}", settings.block_steps),
           fmt::format("--block-seconds={}", settings.block_seconds),
           fmt::format("--deadline-seconds={}", settings.deadline_seconds),
+          fmt::format("--no-clock={}", settings.no_clock),
+          fmt::format("--no-hosts={}", settings.no_hosts),
           fmt::format("--tile-ranks={}", settings.tile_ranks),
           fmt::format("--fan-in={}", settings.fan_in)};
 }

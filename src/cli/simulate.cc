@@ -17,7 +17,7 @@ struct Flags {
   uint64_t steps = 300;
   uint64_t seed = 1;
   std::filesystem::path planted;
-  Playback playback;
+  Playback playback{Playback::Origin::kSimulated};
 };
 
 std::string footer() {

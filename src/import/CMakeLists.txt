@@ -1,1 +1,1 @@
-laggard_component(import laggard_model Boost::headers)
+laggard_component(import laggard_query Boost::headers)

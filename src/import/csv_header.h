@@ -7,6 +7,8 @@
 #include <string_view>
 #include <vector>
 
+#include "import/replay.h"
+
 namespace laggard::importer {
 
 struct CsvHeader {
@@ -21,12 +23,19 @@ struct CsvHeader {
   size_t time = 0;
   std::optional<size_t> kind;  // "work" or "wait".
   std::optional<size_t> unit;  // Of that row's time.
-  std::optional<size_t> gap;   // Marks the rows of an exported trace that hold no value.
+  std::optional<size_t> host;
+  std::optional<size_t> thread;  // Or trial: rows that differ in it must not be added up.
+  // Only in an exported trace: the steps that a row covers, and why it holds no value.
+  std::optional<size_t> steps;
+  std::optional<size_t> gap;
 
-  std::optional<double> ns_per_unit;  // If the time column's name has a unit.
+  std::optional<double> ns_per_unit;  // If the options or the time column's name give a unit.
+
+  bool exported() const { return steps.has_value(); }
 };
 
-// Titles and comments may come before it. Throws an Error that says which column is lacking.
-CsvHeader find_csv_header(std::string_view text);
+// Titles and comments may come before it. Throws an Error that says which column is lacking, or
+// which ones leave a choice.
+CsvHeader find_csv_header(std::string_view text, const ReplayOptions& options);
 
 }  // namespace laggard::importer

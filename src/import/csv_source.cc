@@ -1,6 +1,7 @@
 #include "import/csv_source.h"
 
 #include <algorithm>
+#include <map>
 #include <tuple>
 
 #include "import/csv_table.h"
@@ -9,6 +10,10 @@
 
 namespace laggard::importer {
 namespace {
+
+// Times that never fall over this many steps, on any rank, are hardly those of single steps.
+constexpr uint64_t kLeastRisingSteps = 8;
+constexpr size_t kRanksShown = 4;
 
 std::vector<Region> with_chosen_waits(const std::vector<Region>& in_file,
                                       const ReplayOptions& options) {
@@ -27,86 +32,177 @@ class CsvSource final : public Source {
  public:
   CsvSource(CsvTable table, const ReplayOptions& options)
       : regions_(with_chosen_waits(table.regions, options)), timings_(std::move(table.timings)) {
-    std::ranges::sort(timings_, {}, [](const CsvTiming& t) {
-      return std::tie(t.label, t.rank, t.region, t.line);
-    });
-    for (const CsvTiming& timing : timings_) {
-      if (labels_.empty() || labels_.back() != timing.label) labels_.push_back(timing.label);
-      ranks_ = std::max(ranks_, timing.rank + 1);
-      largest_ns_ = std::max(largest_ns_, static_cast<int64_t>(timing.ns));
-    }
-    refuse_repeats();
-    refuse_absent_ranks();
     if (!table.assumed_unit.empty()) {
-      fmt::print(stderr, "laggard: reading the times as {}; --time-unit says otherwise\n",
-                 table.assumed_unit);
+      options.tell(
+          fmt::format("reading the times as {}; --time-unit says otherwise", table.assumed_unit));
     }
-    tell_of_absent_rows();
+    add_up_calls(table.several_threads, options);
+    take_hosts(table, number_ranks(options), options);
+    lay_out_windows(table.windows, options);
+    tell_of_absent_rows(options);
+    tell_of_rising_times(options);
   }
 
-  uint64_t steps() const override { return labels_.size(); }
+  uint64_t steps() const override { return windows_.back().steps.end(); }
   uint32_t ranks() const override { return ranks_; }
   const std::vector<Region>& regions() const override { return regions_; }
-  int64_t label(uint64_t step) const override { return labels_[step]; }
   int64_t largest_ns() const override { return largest_ns_; }
+  bool has_step(uint64_t step) const override { return !window_of(step).timings.empty(); }
+
+  int64_t label(uint64_t step) const override {
+    const Window& window = window_of(step);
+    return window.label + static_cast<int64_t>(step - window.steps.first);
+  }
 
   void read(uint64_t step, RankRange ranks, std::span<int64_t> rows) const override {
     std::fill_n(rows.begin(), ranks.count * regions_.size(), 0);
-    for (const CsvTiming& timing : timings_of(step, ranks)) {
+    const Window& window = window_of(step);
+    const auto start_of = [&](uint32_t rank) {
+      return std::ranges::lower_bound(window.timings, rank, {}, &CsvTiming::rank);
+    };
+    // Even shares, which add up to the window's value exactly.
+    const uint64_t place = step - window.steps.first;
+    for (const CsvTiming& timing : std::span(start_of(ranks.first), start_of(ranks.end()))) {
       rows[(timing.rank - ranks.first) * regions_.size() + timing.region] =
-          static_cast<int64_t>(timing.ns);
+          static_cast<int64_t>((static_cast<uint64_t>(timing.ns) + place) / window.steps.count);
     }
   }
 
  private:
-  std::span<const CsvTiming> timings_of(uint64_t step, RankRange ranks) const {
-    const auto start_of = [&](uint32_t rank) {
-      return std::ranges::lower_bound(
-          timings_, std::pair(labels_[step], rank), {},
-          [](const CsvTiming& t) { return std::pair(t.label, t.rank); });
-    };
-    return {start_of(ranks.first), start_of(ranks.end())};
+  // One of the file's steps or, in an exported trace, a widened window or a gap.
+  struct Window {
+    StepRange steps;
+    int64_t label;
+    std::span<const CsvTiming> timings;  // By rank and region. None in a gap.
+  };
+
+  const Window& window_of(uint64_t step) const {
+    return *std::ranges::upper_bound(windows_, step, {},
+                                     [](const Window& of) { return of.steps.end(); });
   }
 
-  // They could be calls to add up, or the same row twice.
-  void refuse_repeats() const {
-    const auto repeat = std::ranges::adjacent_find(
-        timings_, {}, [](const CsvTiming& t) { return std::tie(t.label, t.rank, t.region); });
-    if (repeat == timings_.end()) return;
-    throw Error(
-        "lines {} and {} both give step {}, rank {}, region '{}'; add them up or remove one",
-        repeat[0].line, repeat[1].line, repeat->label, repeat->rank,
-        printable(regions_[repeat->region].name));
+  void add_up_calls(const std::string& several_threads, const ReplayOptions& options) {
+    const auto place = [](const CsvTiming& t) { return std::tie(t.label, t.rank, t.region); };
+    std::ranges::stable_sort(timings_, {}, place);
+    std::string example;
+    size_t kept = 0;
+    for (const CsvTiming& timing : timings_) {
+      if (kept == 0 || place(timing) != place(timings_[kept - 1])) {
+        timings_[kept++] = timing;
+        continue;
+      }
+      CsvTiming& sum = timings_[kept - 1];
+      if (example.empty()) example = fmt::format("lines {} and {}", sum.line, timing.line);
+      if ((sum.ns += timing.ns) <= kMaxStepNs) continue;
+      throw Error("line {}: that step's calls together pass the limit of 39 hours", timing.line);
+    }
+    if (!example.empty() && !several_threads.empty()) {
+      throw Error(
+          "{} have the same step, rank and region, and the column '{}' varies, so they may not be "
+          "calls; keep the rows of one, or add them all up with --column thread=",
+          example, printable(several_threads));
+    }
+    if (!example.empty()) {
+      options.tell(fmt::format(
+          "adding up rows with the same step, rank and region as calls, such as {}: {} rows give "
+          "{} times",
+          example, timings_.size(), kept));
+    }
+    timings_.resize(kept);
+    largest_ns_ = static_cast<int64_t>(std::ranges::max(timings_, {}, &CsvTiming::ns).ns);
   }
 
-  // An idle rank that never existed would lower every mean.
-  void refuse_absent_ranks() const {
-    std::vector<bool> seen(ranks_);
-    for (const CsvTiming& timing : timings_) seen[timing.rank] = true;
-    const auto absent = std::find(seen.begin(), seen.end(), false);
-    if (absent == seen.end()) return;
-    throw Error(
-        "rank {} has no rows, but rank {} has; ranks must be numbered from 0 with none left out",
-        absent - seen.begin(), ranks_ - 1);
+  // Closes the holes, since an idle rank that never existed would lower every mean. Returns the
+  // file's number for each rank.
+  std::vector<uint32_t> number_ranks(const ReplayOptions& options) {
+    std::vector<uint32_t> new_rank(std::ranges::max(timings_, {}, &CsvTiming::rank).rank + 1);
+    for (const CsvTiming& timing : timings_) new_rank[timing.rank] = 1;
+    std::vector<uint32_t> in_file;
+    for (uint32_t rank = 0; rank < new_rank.size(); ++rank) {
+      if (std::exchange(new_rank[rank], in_file.size()) != 0) in_file.push_back(rank);
+    }
+    ranks_ = in_file.size();
+    if (ranks_ == new_rank.size()) return in_file;
+    for (CsvTiming& timing : timings_) timing.rank = new_rank[timing.rank];
+    std::vector<std::string> changes;
+    for (uint32_t rank = 0; rank < ranks_; ++rank) {
+      if (in_file[rank] != rank && (changes.size() < kRanksShown || rank + 1 == ranks_))
+        changes.push_back(fmt::format("{} is {}", in_file[rank], rank));
+    }
+    options.tell(fmt::format(
+        "only {} of the ranks 0-{} have rows, so the trace numbers those in order from 0: rank {}",
+        ranks_, in_file.back(), fmt::join(changes, ", ")));
+    return in_file;
+  }
+
+  void take_hosts(const CsvTable& table, std::span<const uint32_t> ranks_in_file,
+                  const ReplayOptions& options) {
+    if (table.hosts.names().empty() && table.doubt_on_hosts.empty()) return;
+    std::string doubt = table.doubt_on_hosts;
+    query::Hosts named = {table.hosts.names(), {}};
+    for (const uint32_t rank : ranks_in_file) {
+      const auto found = table.host_of_rank.find(rank);
+      if (found == table.host_of_rank.end()) {
+        if (doubt.empty()) doubt = fmt::format("rank {} has no host", rank);
+        break;
+      }
+      named.of_rank.push_back(found->second);
+    }
+    if (!doubt.empty()) return options.tell(doubt + ", so no hosts are taken from this file");
+    hosts = std::move(named);
+  }
+
+  void lay_out_windows(std::map<int64_t, CsvWindow> windows, const ReplayOptions& options) {
+    for (const CsvTiming& timing : timings_) windows.try_emplace(windows.end(), timing.label);
+    uint64_t widened_steps = 0;
+    for (const auto& [label, window] : windows) {
+      if (!windows_.empty() && label <= this->label(steps() - 1))
+        throw Error("step {} lies inside the window that starts at {}", label,
+                    windows_.back().label);
+      const auto timings = std::ranges::equal_range(timings_, label, {}, &CsvTiming::label);
+      windows_.push_back({{windows_.empty() ? 0 : steps(), window.steps}, label, timings});
+      if (window.steps > 1 && !timings.empty()) widened_steps += window.steps;
+    }
+    if (widened_steps == 0) return;
+    options.tell(fmt::format(
+        "{} steps lie in widened windows; each gets an even share, so only the windows' sums are "
+        "the run's own",
+        widened_steps));
   }
 
   // That is normal, but it is also how a cut-off file or a misspelt region shows.
-  void tell_of_absent_rows() const {
-    const auto times = __uint128_t{steps()} * ranks_ * regions_.size();
+  void tell_of_absent_rows(const ReplayOptions& options) const {
+    const size_t saved =
+        std::ranges::count_if(windows_, [](const Window& of) { return !of.timings.empty(); });
+    const auto times = __uint128_t{saved} * ranks_ * regions_.size();
     if (timings_.size() == times) return;
     std::vector<size_t> rows(regions_.size());
     for (const CsvTiming& timing : timings_) ++rows[timing.region];
     const auto fewest = std::ranges::min_element(rows);
-    fmt::print(stderr,
-               "laggard: {} of {} times have no row and count as zero; the region with the fewest "
-               "rows is '{}', with {}\n",
-               times - timings_.size(), times, printable(regions_[fewest - rows.begin()].name),
-               *fewest);
+    options.tell(fmt::format(
+        "{} of {} times have no row and count as zero; the region with the fewest rows is '{}', "
+        "with {}",
+        times - timings_.size(), times, printable(regions_[fewest - rows.begin()].name), *fewest));
+  }
+
+  void tell_of_rising_times(const ReplayOptions& options) const {
+    if (windows_.size() < kLeastRisingSteps) return;
+    std::map<std::pair<uint32_t, uint32_t>, double> latest_ns;
+    size_t rises = 0;
+    for (const CsvTiming& timing : timings_) {
+      const double before = std::exchange(latest_ns[{timing.rank, timing.region}], timing.ns);
+      if (timing.ns < before) return;
+      rises += before > 0 && timing.ns > before ? 1 : 0;
+    }
+    if (2 * rises < timings_.size()) return;
+    options.tell(
+        "the times only ever rise from step to step; they are read as durations, which is wrong "
+        "if they are timestamps or running totals");
   }
 
   std::vector<Region> regions_;
   std::vector<CsvTiming> timings_;  // By step, rank and region.
-  std::vector<int64_t> labels_;
+  std::vector<Window> windows_;
   uint32_t ranks_ = 0;
   int64_t largest_ns_ = 0;
 };

@@ -9,8 +9,7 @@
 
 namespace laggard::importer {
 
-// `text` is the file's contents. Says on stderr what it had to assume, and throws an Error that
-// names the line of the first flaw.
+// `text` is the file's contents. Throws an Error that names the line of the first flaw.
 std::unique_ptr<Source> open_csv(std::string_view text, const ReplayOptions& options);
 
 }  // namespace laggard::importer

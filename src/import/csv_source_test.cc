@@ -7,6 +7,7 @@
 namespace laggard::importer {
 namespace {
 
+using ::testing::AllOf;
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using ::testing::ThrowsMessage;
@@ -46,8 +47,7 @@ TEST(Csv, FilesAsPeopleSaveThemGiveTheSameValues) {
            "1234500000000\n",
            "step|rank|region|time\n1000|0|a|250 ms\n# note\n1000|1|a|1234.5s\n",
            "step,rank,region,value,unit\n1000,0,a,250000,us\n1000,1,a,1234.5,s\n",
-           "first_step,rank,region,ns,error_ns,gap\n7,,,,,budget\n1000,0,a,25e7,5,\n1000,1,a,"
-           "12345e8,0,\n",
+           "first_step,rank,region,ns,error_ns,gap\n1000,0,a,25e7,5,\n1000,1,a,12345e8,0,\n",
        }) {
     SCOPED_TRACE(text);
     const auto source = open_csv(text, {});
@@ -59,9 +59,68 @@ TEST(Csv, FilesAsPeopleSaveThemGiveTheSameValues) {
 
 TEST(Csv, OptionsSettleWhatTheFileLeavesOpen) {
   const char* text = "step;rank;region;time\n0;0;a;1.234\n";
-  EXPECT_THAT(values_of(text, {{}, {}, "ms", "point"}), ElementsAre(1'234'000));
-  EXPECT_THAT(values_of(text, {{}, {}, "us", "comma"}), ElementsAre(1'234'000));
+  EXPECT_THAT(values_of(text, {.time_unit = "ms", .decimal_mark = "point"}),
+              ElementsAre(1'234'000));
+  EXPECT_THAT(values_of(text, {.time_unit = "us", .decimal_mark = "comma"}),
+              ElementsAre(1'234'000));
   EXPECT_THAT(values_of("step,rank,region,time\n0,0,a,1.234\n"), ElementsAre(1'234'000'000));
+}
+
+// The source, and all that was said about it.
+std::pair<std::unique_ptr<Source>, std::string> open_and_listen(std::string_view text,
+                                                                ReplayOptions options = {}) {
+  std::string said;
+  options.tell = [&](const std::string& sentence) { said += sentence + '\n'; };
+  auto source = open_csv(text, options);
+  return {std::move(source), said};
+}
+
+TEST(Csv, TheUserChoosesAmongColumns) {
+  const char* two = "step,rank,region,time,duration_ms\n0,0,a,1700.25,0.5\n";
+  EXPECT_THAT(values_of(two, {.columns = {"time=duration_ms"}}), ElementsAre(500'000));
+  EXPECT_THAT(values_of("it,task,what,Kernel [us]\n0,0,a,3\n",
+                        {.columns = {"step=it", "rank=task", "region=what", "time=Kernel [us]"}}),
+              ElementsAre(3'000));
+  EXPECT_THAT(values_of("step,rank,region,time_min\n0,0,a,2\n", {.time_unit = "min"}),
+              ElementsAre(120'000'000'000));
+  EXPECT_THAT(open_and_listen("step,iter,rank,region,ns,time_max\n0,5,0,a,1,9\n").second,
+              AllOf(HasSubstr("from 'step', not 'iter'"), HasSubstr("from 'ns', not 'time_max'")));
+  EXPECT_THROW(open_csv(two, {.columns = {"time=absent"}}), Error);
+}
+
+TEST(Csv, CallsAreAddedUpAndHolesInTheRanksClosed) {
+  const auto [source, said] =
+      open_and_listen("step,rank,region,ns\n0,8,a,5\n0,4,a,1\n0,8,a,6\n0,8,a,5\n");
+  EXPECT_THAT(all_values(*source), ElementsAre(1, 16));
+  EXPECT_THAT(said, AllOf(HasSubstr("lines 2 and 4"), HasSubstr("rank 4 is 0, 8 is 1")));
+}
+
+TEST(Csv, HostsComeFromAColumnThatIsTheSameForEachRank) {
+  const std::string rows = "step,rank,node,region,ns\n0,1,b,x,1\n0,2,a,x,1\n0,5,b,x,1\n";
+  const auto source = open_csv(rows, {});
+  EXPECT_THAT(source->hosts.names, ElementsAre("b", "a"));
+  EXPECT_THAT(source->hosts.of_rank, ElementsAre(0, 1, 0));
+  for (const char* more : {"1,1,a,x,1\n", "0,7,,x,1\n", "0,7,../a,x,1\n"}) {
+    const auto [doubtful, said] = open_and_listen(rows + more);
+    EXPECT_TRUE(doubtful->hosts.names.empty()) << more;
+    EXPECT_THAT(said, HasSubstr("no hosts are taken"));
+  }
+}
+
+TEST(Csv, ExportedWindowsAndGapsKeepTheirSteps) {
+  const auto [source, said] = open_and_listen(
+      "first_step,steps,rank,region,ns,gap\n10,3,0,a,10,\n13,2,,,,budget\n15,1,0,a,7,\n");
+  EXPECT_THAT(all_values(*source), ElementsAre(3, 3, 4, 0, 0, 7));
+  EXPECT_EQ(source->label(4), 14);
+  EXPECT_TRUE(source->has_step(2) && !source->has_step(3) && !source->has_step(4));
+  EXPECT_THAT(said, HasSubstr("even share"));
+}
+
+TEST(Csv, RunningTotalsAreRemarkedOn) {
+  std::string text = "step,rank,region,time_s\n";
+  for (int step = 0; step < 10; ++step) text += fmt::format("{0},0,a,{0}.5\n", step);
+  EXPECT_THAT(open_and_listen(text).second, HasSubstr("timestamps"));
+  EXPECT_EQ(open_and_listen(text + "10,0,a,1\n").second, "");
 }
 
 TEST(Csv, FlawsAndAmbiguitiesAreNamed) {
@@ -75,8 +134,12 @@ TEST(Csv, FlawsAndAmbiguitiesAreNamed) {
            {header + "0,0,a,0,5\n", "line 2: the row has 5 cells"},
            {header + "0,0,\"a,0.5\n0,1,a,0.5\n", "line 2: a quote is never closed"},
            {header + "0,0.5,a,0.5\n", "line 2: the rank '0.5' is not a whole number"},
-           {header + "0,0,a,0.5\n1,0,a,1\n0,0,a,0.5\n", "lines 2 and 4 both"},
-           {header + "0,1,a,0.5\n", "rank 0 has no rows"},
+           {"step,rank,thread,region,s\n0,0,0,a,1\n0,0,1,a,1\n", "the column 'thread' varies"},
+           {"step,rank,region,time,duration_ms\n", "both 'time' and 'duration_ms'"},
+           {"step,rank,region,time_min,time_max,time_avg\n", "--column time=NAME"},
+           {"step,rank,region,Time (min)\n0,0,a,1.5\n", "a minimum or minutes"},
+           {"first_step,steps,rank,region,ns\n0,4,0,a,1\n2,1,0,a,1\n", "inside the window"},
+           {"first_step,steps,rank,region,ns\n0,4,0,a,1\n0,2,1,a,1\n", "another length"},
            {header + "0,0,a,12\n", "any unit"},
            {header + "0,0,a,1200.0\n", "any unit"},
            {header + "0,0,a,12 ms\n0,1,a,0.5\n", "line 3 has none"},

@@ -17,15 +17,14 @@ namespace laggard::importer {
 namespace {
 
 constexpr double kLargestLabel = 1e15;
-// Whole times that are all below this are no more likely to be nanoseconds than anything else.
-constexpr double kLeastPlainNs = 1000;
+// No run is longer, so a gap that is must be a mistake, and would take days to play.
+constexpr double kLongestGapSteps = 1e9;
 
 // One reading of the whole file, with a given decimal mark.
 class Reading {
  public:
-  Reading(std::string_view text, const CsvHeader& header, const ReplayOptions& options, char mark)
-      : header_(header), mark_(mark), file_unit_ns_(header.ns_per_unit) {
-    if (!options.time_unit.empty()) file_unit_ns_ = ns_per_unit(options.time_unit);
+  Reading(std::string_view text, const CsvHeader& header, char mark)
+      : header_(header), mark_(mark) {
     try {
       for_each_csv_row(text, header.delimiter, [&](const CsvRow& row) {
         line_ = row.line;
@@ -76,20 +75,49 @@ class Reading {
   }
 
   void take(Cells cells) {
-    const bool exported_gap =
-        !cell(cells, header_.gap).empty() && cell(cells, header_.time).empty();
-    if (is_comment(cells) || exported_gap || std::ranges::equal(cells, header_.cells)) return;
+    if (is_comment(cells) || std::ranges::equal(cells, header_.cells)) return;
     const Cells extra = cells.subspan(std::min(cells.size(), header_.cells.size()));
     if (!std::ranges::all_of(extra, &std::string::empty)) {
       fail("the row has {} cells, but the header has {}; a cell with a '{}' in it needs quotes",
            cells.size(), header_.cells.size(), header_.delimiter);
     }
+    const int64_t label = whole(cell(cells, header_.step), "step", -kLargestLabel, kLargestLabel);
+    const bool gap = !cell(cells, header_.gap).empty() && cell(cells, header_.time).empty();
+    if (gap || header_.exported()) take_window(label, cell(cells, header_.steps), gap);
+    if (gap) return;
+    const auto rank =
+        static_cast<uint32_t>(whole(cell(cells, header_.rank), "rank", 0, kMaxRanks - 1));
     table_.timings.push_back(
-        {.label = whole(cell(cells, header_.step), "step", -kLargestLabel, kLargestLabel),
-         .rank = static_cast<uint32_t>(whole(cell(cells, header_.rank), "rank", 0, kMaxRanks - 1)),
+        {.label = label,
+         .rank = rank,
          .region = region(cell(cells, header_.region), cell(cells, header_.kind)),
          .ns = time(cell(cells, header_.time), cell(cells, header_.unit)),
          .line = line_});
+    if (header_.host) take_host(rank, cell(cells, header_.host));
+    if (!header_.thread) return;
+    if (table_.timings.size() == 1) first_thread_ = cell(cells, header_.thread);
+    if (first_thread_ != cell(cells, header_.thread))
+      table_.several_threads = header_.cells[*header_.thread];
+  }
+
+  void take_window(int64_t label, std::string_view steps, bool gap) {
+    CsvWindow window = {.gap = gap};
+    if (header_.exported()) window.steps = whole(steps, "number of steps", 1, kLongestGapSteps);
+    if (table_.windows.try_emplace(label, window).first->second != window)
+      fail("an earlier row gives another length or state for the window at step {}", label);
+  }
+
+  // A column called "node" may hold those of a mesh or a call tree, so a flaw only rules it out.
+  void take_host(uint32_t rank, std::string_view name) {
+    if (name.empty() || !table_.doubt_on_hosts.empty()) return;
+    try {
+      const uint32_t host = table_.hosts.place_of(name);
+      const uint32_t first = table_.host_of_rank.try_emplace(rank, host).first->second;
+      if (first != host)
+        throw Error("rank {} is on both '{}' and '{}'", rank, table_.hosts.names()[first], name);
+    } catch (const Error& error) {
+      table_.doubt_on_hosts = fmt::format("line {}: {}", line_, error.what());
+    }
   }
 
   CsvNumber number(std::string_view text, std::string_view role) {
@@ -118,7 +146,7 @@ class Reading {
     const CsvNumber read = number(text, "time");
     if (read.value < 0) fail("the time '{}' is negative", printable(text));
     const std::string_view unit = read.unit.empty() ? unit_cell : read.unit;
-    const std::optional<double> unit_ns = unit.empty() ? file_unit_ns_ : ns_per_unit(unit);
+    const std::optional<double> unit_ns = unit.empty() ? header_.ns_per_unit : ns_per_unit(unit);
     if (!unit.empty() && !unit_ns) fail("the unit '{}' is not ns, us, ms or s", printable(unit));
     if (read.value == 0) return 0;
     (unit_ns ? unit_line_ : bare_line_) = line_;
@@ -159,10 +187,10 @@ class Reading {
 
   const CsvHeader& header_;
   const char mark_;
-  std::optional<double> file_unit_ns_;
   CsvTable table_;
   std::unordered_map<std::string, uint32_t> columns_;
   uint64_t line_ = 0;
+  std::string first_thread_;
   std::string failure_;
   std::string first_ambiguity_;
   uint64_t unit_line_ = 0;  // The last line whose time has a unit,
@@ -178,19 +206,19 @@ CsvTable read_csv_table(std::string_view text, const ReplayOptions& options) {
   if (text.substr(0, 4096).find('\0') != std::string_view::npos) {
     throw Error("this is neither a .npy array nor UTF-8 text; save a table as \"CSV UTF-8\"");
   }
-  const CsvHeader header = find_csv_header(text);
+  const CsvHeader header = find_csv_header(text, options);
   if (!options.decimal_mark.empty()) {
-    return Reading(text, header, options, options.decimal_mark == "comma" ? ',' : '.').finish();
+    return Reading(text, header, options.decimal_mark == "comma" ? ',' : '.').finish();
   }
 
   // One cell such as 0.5 or 12,25 settles the decimal mark for the whole file. If none does, 1.234
   // is still plain in a file whose commas separate cells.
-  Reading point(text, header, options, '.');
+  Reading point(text, header, '.');
   const std::string& doubt = point.first_ambiguity();
   const bool plain =
       doubt.empty() || (header.delimiter == ',' && doubt.find(',') == std::string::npos);
   if (!point.failed() && plain) return point.finish();
-  Reading comma(text, header, options, ',');
+  Reading comma(text, header, ',');
   if (!point.failed() && !comma.failed()) {
     throw Error("{} could have a fraction or thousands; give --decimal-mark point or comma", doubt);
   }

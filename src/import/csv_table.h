@@ -1,11 +1,14 @@
-// Reads the timings in a CSV file: one row for each step, rank and region. Pure functions.
+// Reads the timings in a CSV file: a row for each time. Pure functions.
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <string_view>
+#include <unordered_map>
 #include <vector>
 
+#include "import/host_names.h"
 #include "import/replay.h"
 #include "model/block_shape.h"
 
@@ -19,10 +22,24 @@ struct CsvTiming {
   uint64_t line;
 };
 
+// What an exported trace says of a window or a gap.
+struct CsvWindow {
+  uint64_t steps = 1;
+  bool gap = false;
+
+  bool operator==(const CsvWindow&) const = default;
+};
+
 struct CsvTable {
   std::vector<Region> regions;     // In order of first appearance.
   std::vector<CsvTiming> timings;  // In the file's order, and never empty.
   std::string assumed_unit;        // If neither the file nor the options name one.
+  std::string several_threads;     // The name of the column of threads or trials, if it varies.
+  std::map<int64_t, CsvWindow> windows;  // By label.
+
+  HostNames hosts;
+  std::unordered_map<uint32_t, uint32_t> host_of_rank;
+  std::string doubt_on_hosts;  // Why the column cannot be that of the ranks' hosts.
 };
 
 // Throws an Error that names the line of the first flaw, or says how to settle an ambiguity.

@@ -10,6 +10,7 @@
 #include <regex>
 #include <string_view>
 
+#include "import/csv_number.h"
 #include "model/error.h"
 
 namespace laggard::importer {
@@ -87,20 +88,30 @@ Array parse(std::string_view file) {
 template <typename Value>
 class NpySource : public Source {
  public:
-  NpySource(ipc::mapped_region file, Array array, std::vector<Region> regions)
+  NpySource(ipc::mapped_region file, Array array, std::vector<Region> regions,
+            const ReplayOptions& options)
       : file_(std::move(file)), array_(std::move(array)), regions_(std::move(regions)) {
     check_length();
-    if (std::is_unsigned_v<Value> && sizeof(Value) <= 4) return;  // Every value is in range.
-    largest_ns_ = 0;
-    for (size_t index = 0; index < array_.data.size() / sizeof(Value); ++index) {
-      largest_ns_ = std::max(largest_ns_, to_ns(checked(index)));
+    if (!options.time_unit.empty()) unit_ns_ = *ns_per_unit(options.time_unit);
+    // Then every value is in range.
+    if (std::is_unsigned_v<Value> && sizeof(Value) <= 4 && unit_ns_ == 1) return;
+    const Extent extent = check_values();
+    if (kFloating && options.time_unit.empty()) assume_unit(extent, options);
+    if (extent.largest * unit_ns_ > kMaxStepNs) {
+      throw Error(
+          "the value at {} passes the limit of 39 hours: {} is {:g} seconds; give the unit with "
+          "--time-unit",
+          place_of(extent.largest_at), +at(extent.largest_at), extent.largest * unit_ns_ / 1e9);
     }
+    largest_ns_ = to_ns(at(extent.largest_at));
   }
 
   uint64_t steps() const override { return array_.steps; }
   uint32_t ranks() const override { return array_.ranks; }
   const std::vector<Region>& regions() const override { return regions_; }
   int64_t largest_ns() const override { return largest_ns_; }
+  // Our own exports have a plane of NaN for a gap.
+  bool has_step(uint64_t step) const override { return !std::isnan(at(step * strides()[0])); }
 
   void read(uint64_t step, RankRange ranks, std::span<int64_t> rows) const override {
     const auto [step_stride, rank_stride, region_stride] = strides();
@@ -114,12 +125,16 @@ class NpySource : public Source {
   }
 
  private:
-  static constexpr bool kInSeconds = std::is_floating_point_v<Value>;
+  static constexpr bool kFloating = std::is_floating_point_v<Value>;
 
-  static int64_t to_ns(Value value) {
-    if constexpr (kInSeconds) return std::llrint(double{value} * 1e9);
-    return static_cast<int64_t>(value);
-  }
+  struct Extent {
+    double largest = -1;
+    size_t largest_at = 0;
+    bool all_whole = true;
+  };
+
+  // A double holds every value up to the limit exactly.
+  int64_t to_ns(Value value) const { return std::llrint(static_cast<double>(value) * unit_ns_); }
 
   std::array<size_t, 3> strides() const {
     if (array_.fortran_order) return {1, array_.steps, array_.steps * array_.ranks};
@@ -150,21 +165,44 @@ class NpySource : public Source {
     }
   }
 
-  Value checked(size_t index) const {
-    const Value value = at(index);
-    const double ns = static_cast<double>(value) * (kInSeconds ? 1e9 : 1);
-    if (ns >= 0 && ns <= kMaxStepNs) return value;
-    const char* const flaw = !std::isfinite(ns) ? "is not finite"
-                             : ns < 0           ? "is negative"
-                             : kInSeconds
-                                 ? "passes the limit of 39 hours (floats are seconds)"
-                                 : "passes the limit of 39 hours (integers are nanoseconds)";
-    throw Error("the value at {} {}: {}", place_of(index), flaw, +value);
+  Extent check_values() const {
+    const size_t step_stride = strides()[0];
+    Extent extent;
+    for (size_t index = 0; index < array_.data.size() / sizeof(Value);) {
+      const size_t step = index / step_stride % array_.steps;
+      const bool in_gap = !has_step(step);
+      for (const size_t end = index + step_stride; index < end; ++index) {
+        const auto value = static_cast<double>(at(index));
+        if (in_gap && std::isnan(value)) continue;
+        if (in_gap || !std::isfinite(value)) {
+          throw Error("the value at {} is not finite; only a whole step of NaN is a gap",
+                      place_of(in_gap ? step * step_stride : index));
+        }
+        if (value < 0) throw Error("the value at {} is negative: {}", place_of(index), +at(index));
+        if (kFloating) extent.all_whole &= value == std::floor(value);
+        if (value <= extent.largest) continue;
+        extent.largest = value;
+        extent.largest_at = index;
+      }
+    }
+    if (extent.largest < 0) throw Error("every step is a gap");
+    return extent;
+  }
+
+  // Measured seconds have fractions. Our own exports, and integers that passed through pandas, are
+  // whole nanoseconds.
+  void assume_unit(const Extent& extent, const ReplayOptions& options) {
+    const bool nanoseconds = extent.all_whole && extent.largest >= kLeastPlainNs;
+    unit_ns_ = nanoseconds ? 1 : 1e9;
+    if (!extent.all_whole) return;
+    options.tell(fmt::format("reading the whole numbers as {}; --time-unit says otherwise",
+                             nanoseconds ? "nanoseconds" : "seconds"));
   }
 
   ipc::mapped_region file_;
   Array array_;
   std::vector<Region> regions_;
+  double unit_ns_ = 1;
   int64_t largest_ns_ = UINT32_MAX;
 };
 
@@ -185,7 +223,7 @@ std::unique_ptr<Source> open_npy(ipc::mapped_region file, const ReplayOptions& o
   const auto open_as = [&](auto value) -> std::unique_ptr<Source> {
     return std::make_unique<NpySource<decltype(value)>>(
         std::move(file), array,
-        regions_called(column_names(array, options.region_names), options.wait_regions));
+        regions_called(column_names(array, options.region_names), options.wait_regions), options);
   };
   if (array.type == "u1") return open_as(uint8_t{});
   if (array.type == "u2") return open_as(uint16_t{});
@@ -197,8 +235,7 @@ std::unique_ptr<Source> open_npy(ipc::mapped_region file, const ReplayOptions& o
   if (array.type == "i8" || array.type == "m8[ns]") return open_as(int64_t{});
   if (array.type == "f4") return open_as(float{});
   if (array.type == "f8") return open_as(double{});
-  throw Error("the values have type {}, not integer nanoseconds or float32 or float64 seconds",
-              array.type);
+  throw Error("the values have type {}, not integers, float32 or float64", array.type);
 }
 
 }  // namespace laggard::importer

@@ -1,5 +1,5 @@
-// A NumPy .npy array of shape (steps, ranks, regions) as a source: integer nanoseconds or
-// floating-point seconds, in either byte order and either memory order.
+// A NumPy .npy array of shape (steps, ranks, regions) as a source, in either byte order and either
+// memory order. docs/simulating.md has the rules. Callable from any thread.
 #pragma once
 
 #include <boost/interprocess/mapped_region.hpp>

@@ -6,6 +6,7 @@
 #include <regex>
 
 #include "import/csv_source.h"
+#include "import/host_names.h"
 #include "import/npy_source.h"
 #include "model/error.h"
 #include "model/text.h"
@@ -53,18 +54,22 @@ std::vector<Region> regions_called(const std::vector<std::string>& names,
 std::unique_ptr<Source> open_timings(const std::filesystem::path& path,
                                      const ReplayOptions& options) {
   namespace ipc = boost::interprocess;
+  std::unique_ptr<Source> source;
   try {
     const ipc::file_mapping file(path.c_str(), ipc::read_only);
     if (!std::filesystem::is_regular_file(path)) throw Error("this is not a regular file");
     if (std::filesystem::is_empty(path)) throw Error("the file is empty");
     ipc::mapped_region mapped(file, ipc::read_only);
     const std::string_view bytes(static_cast<const char*>(mapped.get_address()), mapped.get_size());
-    if (!is_npy(bytes) && path.extension() != ".npy") return open_csv(bytes, options);
-    if (!options.time_unit.empty()) throw Error("--time-unit is only for CSV files");
-    return open_npy(std::move(mapped), options);
+    const bool npy = is_npy(bytes) || path.extension() == ".npy";
+    if (npy && !options.columns.empty()) throw Error("--column is only for CSV files");
+    source = npy ? open_npy(std::move(mapped), options) : open_csv(bytes, options);
   } catch (const std::exception& error) {
     throw Error("{}: {}", path.string(), error.what());
   }
+  if (!options.host_file.empty())
+    source->hosts = read_host_file(options.host_file, source->ranks());
+  return source;
 }
 
 }  // namespace laggard::importer

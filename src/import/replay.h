@@ -1,7 +1,8 @@
-// Opens a file of timings as the source of a run.
+// Opens a file of timings as the source of a run. Callable from any thread.
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -11,11 +12,16 @@
 namespace laggard::importer {
 
 struct ReplayOptions {
-  std::vector<std::string> region_names;  // For a file that does not name its columns.
-  std::vector<std::string> wait_regions;  // Names, column numbers and ranges such as "32-36".
-  // For CSV. Empty to go by the file.
-  std::string time_unit = {};     // "ns", "us", "ms" or "s".
-  std::string decimal_mark = {};  // "point" or "comma".
+  std::vector<std::string> region_names = {};  // For a file that does not name its columns.
+  std::vector<std::string> wait_regions = {};  // Names, column numbers and ranges such as "32-36".
+  // These are empty to go by the file.
+  std::string time_unit = {};             // "ns", "us", "ms", "s", "min" or "h".
+  std::string decimal_mark = {};          // "point" or "comma".
+  std::vector<std::string> columns = {};  // Such as "time=duration_ms", or "host=" for none.
+  std::filesystem::path host_file = {};   // A line for each rank.
+
+  // Hears of everything that was assumed, added up or renumbered, a sentence at a time.
+  std::function<void(const std::string&)> tell = [](const std::string&) {};
 };
 
 // Checks the whole file, and throws an Error that names the place of the first flaw.

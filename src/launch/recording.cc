@@ -69,7 +69,7 @@ Recording::Recording(RecordingOptions options, Upkeep upkeep)
       throw Error("the stores have a run called {} already; give another --run", cluster_.run);
     }
   }
-  if (cluster_.run.empty()) cluster_.run = fresh_run_name();
+  if (cluster_.run.empty()) cluster_.run = options_.run.empty() ? fresh_run_name() : options_.run;
   store::require_run_name(cluster_.run);
   make_folder();
   if (options_.owns_stores()) {

@@ -17,6 +17,7 @@ namespace laggard::launch {
 struct RecordingOptions {
   std::filesystem::path out;          // May be empty if the stores are someone else's.
   std::filesystem::path work_folder;  // If given, it is kept.
+  std::string run;                    // Its name, unless the cluster has one. May be empty.
   // Stores, and perhaps aggregators, that someone else runs.
   std::optional<net::Cluster> cluster;
   uint32_t aggregator_count = 0;   // If zero, it follows from the run's size.

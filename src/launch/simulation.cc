@@ -1,6 +1,8 @@
 #include "launch/simulation.h"
 
 #include <algorithm>
+#include <optional>
+#include <set>
 #include <thread>
 
 #include "laggard/laggard.h"
@@ -95,13 +97,13 @@ class Simulation {
 
   fs::path ring_folder(uint32_t rank) const {
     const fs::path& top = own_rings_ ? own_rings_->path() : options_.rings;
-    return options_.hosts ? top / options_.hosts->name_of(options_.hosts->host_of(rank)) : top;
+    return options_.hosts.names.empty() ? top : top / options_.hosts.name_of(rank);
   }
 
   // Often enough for the pace, but so that thousands of agents do not spend the cores on waking up.
   std::chrono::milliseconds poll_interval() const {
     const bool hurried = patient() || options_.steps_per_second > 10;
-    const uint64_t hosts = options_.hosts ? options_.hosts->count() : 1;
+    const uint64_t hosts = std::max<size_t>(options_.hosts.names.size(), 1);
     const uint64_t hosts_here = hosts * options_.ranks.count / source_.ranks();
     return std::clamp<std::chrono::milliseconds>(hosts_here * 1000ms / kMostPollsPerSecond,
                                                  hurried ? 5ms : 100ms, 1s);
@@ -112,11 +114,12 @@ class Simulation {
     const auto start = [&](const std::string& host, uint32_t rank) {
       recording_->start_agent(recording_->folder().agent(host, ring_folder(rank), flags));
     };
-    if (!options_.hosts) return start(options_.host, options_.ranks.first);
-    const simulate::Hosts& hosts = *options_.hosts;
-    const uint32_t last = hosts.host_of(options_.ranks.end() - 1);
-    for (uint32_t host = hosts.host_of(options_.ranks.first); host <= last; ++host) {
-      start(hosts.name_of(host), hosts.ranks_of(host).first);
+    const query::Hosts& hosts = options_.hosts;
+    if (hosts.names.empty()) return start(options_.host, options_.ranks.first);
+    std::set<uint32_t> started;
+    for (uint32_t rank = options_.ranks.first; rank < options_.ranks.end(); ++rank) {
+      const uint32_t host = hosts.of_rank[rank];
+      if (started.insert(host).second) start(hosts.names[host], rank);
     }
   }
 

@@ -4,13 +4,11 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <optional>
 #include <string>
 
 #include "import/source.h"
 #include "launch/recording.h"
 #include "query/trace.h"
-#include "simulate/hosts.h"
 
 namespace laggard::launch {
 
@@ -20,7 +18,7 @@ struct SimulationOptions {
   uint32_t tile_ranks = 0;
   RankRange ranks;  // Those to play here.
   // If empty, they all belong to this machine, under the name `host`.
-  std::optional<simulate::Hosts> hosts;
+  query::Hosts hosts;
   std::string host;
   std::filesystem::path rings;  // If given, someone else runs the agents, which look here.
   uint32_t ring_rows = 0;       // If zero, chosen from the pace and the size.

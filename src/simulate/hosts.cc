@@ -29,18 +29,13 @@ RankRange Hosts::ranks_of(uint32_t host) const {
   return {starts_[host], starts_[host + 1] - starts_[host]};
 }
 
-uint32_t Hosts::most_ranks() const {
-  uint32_t most = 0;
-  for (uint32_t host = 0; host < count(); ++host) most = std::max(most, ranks_of(host).count);
-  return most;
-}
-
-uint32_t Hosts::host_of(uint32_t rank) const {
-  return static_cast<uint32_t>(std::ranges::upper_bound(starts_, rank) - starts_.begin() - 1);
-}
-
-std::string Hosts::name_of(uint32_t host) const {
-  return fmt::format("sim{:0{}}", host, fmt::formatted_size("{}", count() - 1));
+query::Hosts Hosts::named() const {
+  query::Hosts hosts;
+  for (uint32_t host = 0; host < count(); ++host) {
+    hosts.names.push_back(fmt::format("sim{:0{}}", host, fmt::formatted_size("{}", count() - 1)));
+    hosts.of_rank.resize(starts_[host + 1], host);
+  }
+  return hosts;
 }
 
 }  // namespace laggard::simulate

@@ -2,10 +2,10 @@
 #pragma once
 
 #include <cstdint>
-#include <string>
 #include <vector>
 
 #include "model/range.h"
+#include "query/trace.h"
 
 namespace laggard::simulate {
 
@@ -21,9 +21,8 @@ class Hosts {
   uint32_t count() const { return static_cast<uint32_t>(starts_.size() - 1); }
   uint32_t ranks() const { return starts_.back(); }
   RankRange ranks_of(uint32_t host) const;
-  uint32_t most_ranks() const;
-  uint32_t host_of(uint32_t rank) const;
-  std::string name_of(uint32_t host) const;
+  // They are called sim0, sim1, ..., with leading zeros to equal length.
+  query::Hosts named() const;
 
  private:
   std::vector<uint32_t> starts_;  // Each host's first rank, and then the rank count.

@@ -148,20 +148,27 @@ TEST(Hosts, EveryRankHasOneHostAndEveryHostARank) {
   for (const bool uneven : {false, true}) {
     for (const auto& [ranks, count] : {std::pair(1U, 1U), {7, 7}, {1000, 33}, {131072, 10000}}) {
       const Hosts hosts(ranks, count, uneven);
+      const query::Hosts named = hosts.named();
       uint32_t next = 0;
       for (uint32_t host = 0; host < count; ++host) {
         const RankRange own = hosts.ranks_of(host);
         ASSERT_EQ(own.first, next);
         ASSERT_GT(own.count, 0U);
-        ASSERT_EQ(hosts.host_of(own.first), host);
-        ASSERT_EQ(hosts.host_of(own.end() - 1), host);
+        ASSERT_EQ(named.of_rank[own.first], host);
+        ASSERT_EQ(named.of_rank[own.end() - 1], host);
         next = own.end();
       }
       EXPECT_EQ(next, ranks);
     }
   }
-  EXPECT_EQ(Hosts(1024, 32, false).most_ranks(), 32U);
-  EXPECT_GT(Hosts(1024, 32, true).most_ranks(), 48U);
+  const auto most_ranks = [](bool uneven) {
+    uint32_t most = 0;
+    for (uint32_t host = 0; host < 32; ++host)
+      most = std::max(most, Hosts(1024, 32, uneven).ranks_of(host).count);
+    return most;
+  };
+  EXPECT_EQ(most_ranks(false), 32U);
+  EXPECT_GT(most_ranks(true), 48U);
   EXPECT_THROW(Hosts(3, 4, false), Error);
 }
 

@@ -146,6 +146,8 @@ void Root::append_header() {
   while (ranks_heard_ != 0 && !format::tiling_of(header).valid()) {  // Too many tiles.
     header.set_tile_ranks(2 * header.tile_ranks());
   }
+  header.set_no_clock(settings_.no_clock);
+  header.set_no_hosts(settings_.no_hosts);
   header.set_budget_bytes(settings_.budget_bytes);
   header.set_expected_steps(settings_.expected_steps);
   header.set_expected_seconds(settings_.expected_steps == 0 ? settings_.expected_seconds : 0);

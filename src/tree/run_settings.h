@@ -16,6 +16,9 @@ struct RunSettings {
   uint32_t region_error_ppm = *ErrorBounds{}.region_ppm;
   uint32_t tile_ranks = Tiling{}.tile_ranks;
   uint32_t fan_in = Tiling{}.fan_in;
+  // For values that were measured elsewhere: nothing says when, or where.
+  bool no_clock = false;
+  bool no_hosts = false;
 
   uint32_t block_steps = 64;
   uint64_t block_seconds = 120;     // A block closes after this long, however few steps it has.
