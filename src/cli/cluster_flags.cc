@@ -23,7 +23,10 @@ void ClusterFlags::add_to(CLI::App& app) {
 
 net::Cluster ClusterFlags::cluster() const {
   net::Cluster cluster = file_.empty() ? net::Cluster{} : net::read_cluster_file(file_);
-  if (!flags_.stores.empty()) cluster.stores = flags_.stores;
+  if (!flags_.stores.empty()) {
+    cluster.stores = flags_.stores;
+    cluster.file.clear();
+  }
   if (!flags_.aggregators.empty()) cluster.aggregators = flags_.aggregators;
   if (!flags_.secret_file.empty()) cluster.secret_file = flags_.secret_file;
   if (!flags_.run.empty()) cluster.run = flags_.run;

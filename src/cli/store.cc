@@ -19,6 +19,7 @@ struct Flags {
   std::filesystem::path data;
   std::string listen;
   std::string replace_at;
+  bool replace_alone = false;
   uint64_t scrub_mb_per_second = store::StoreOptions{}.scrub_bytes_per_second / 1'000'000;
 };
 
@@ -32,6 +33,7 @@ int serve(const Flags& flags) {
     net::split_address(flags.replace_at);
     options.stores[flags.index] = flags.replace_at;
     options.replace = true;
+    options.replace_alone = flags.replace_alone;
   }
   std::signal(SIGXFSZ, SIG_IGN);  // A file size limit is then a full disk like any other.
 
@@ -63,6 +65,9 @@ Action define(CLI::App& app) {
   app.add_option("--replace-at", flags->replace_at,
                  "Take over this index at a new address, and retire the old store for good")
       ->type_name("HOST:PORT");
+  app.add_flag("--replace-alone", flags->replace_alone,
+               "Wait rather than be filled from another replacement that is still being filled")
+      ->needs("--replace-at");
   app.add_option("--scrub-mb-per-second", flags->scrub_mb_per_second,
                  "How fast to read the logs in search of damage")
       ->capture_default_str()

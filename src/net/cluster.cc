@@ -9,8 +9,10 @@
 #include <cstring>
 #include <fstream>
 #include <nlohmann/json.hpp>
+#include <random>
 
 #include "model/error.h"
+#include "model/text.h"
 
 namespace laggard::net {
 namespace {
@@ -43,7 +45,9 @@ Cluster read_cluster_file(const fs::path& path) {
     return {.secret_file = path.parent_path() / json.at("secret_file").get<std::string>(),
             .stores = json.at("stores").get<std::vector<Address>>(),
             .aggregators = json.value("aggregators", std::vector<Address>{}),
-            .run = json.value("run", "")};
+            .run = json.value("run", ""),
+            .trace_file = json.value("trace_file", ""),
+            .file = path};
   } catch (const nlohmann::json::exception& error) {
     throw Error("{} is not a cluster file: {}", path.string(), error.what());
   }
@@ -54,8 +58,9 @@ void write_cluster_file(const fs::path& path, const Cluster& cluster) {
                                  {"stores", cluster.stores}};
   if (!cluster.aggregators.empty()) json["aggregators"] = cluster.aggregators;
   if (!cluster.run.empty()) json["run"] = cluster.run;
+  if (!cluster.trace_file.empty()) json["trace_file"] = valid_utf8(cluster.trace_file.string());
 
-  const fs::path draft = fmt::format("{}.{}.tmp", path.string(), getpid());
+  const fs::path draft = fmt::format("{}.{:x}.tmp", path.string(), std::random_device()());
   std::ofstream file(draft);
   file << json.dump(2) << '\n';
   file.close();

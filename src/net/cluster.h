@@ -14,6 +14,10 @@ struct Cluster {
   std::vector<Address> stores;        // Three.
   std::vector<Address> aggregators;   // Those of `run`. Stores and readers need none.
   std::string run;
+  // Where a run with stores of its own will leave its trace. Readers turn to it once it is there.
+  std::filesystem::path trace_file = {};
+  // The cluster file that this was read from, if any. It is rewritten when a role moves.
+  std::filesystem::path file = {};
 };
 
 struct HostAndPort {

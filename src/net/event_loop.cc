@@ -5,13 +5,13 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
-#include <boost/asio/thread_pool.hpp>
 #include <random>
 #include <unordered_map>
 
 #include "model/error.h"
 #include "net/cluster.h"
 #include "net/link.h"
+#include "net/workers.h"
 
 namespace laggard::net {
 namespace {
@@ -38,7 +38,7 @@ void allow_many_connections() {
 class EventLoop::Impl final : public Link::Owner {
  public:
   explicit Impl(const LoopOptions& options)
-      : tls_(options.secret), tick_(options.tick), worker_threads_(options.worker_threads) {
+      : tls_(options.secret), tick_(options.tick), workers_(options.worker_threads) {
     if (options.listen) listen(*options.listen);
   }
 
@@ -91,9 +91,7 @@ class EventLoop::Impl final : public Link::Owner {
   }
 
   void offload(std::function<void()> work, std::function<void()> done) {
-    if (!workers_) workers_ = std::make_unique<asio::thread_pool>(worker_threads_);
-    asio::post(*workers_, [this, work = std::move(work), done = std::move(done)]() mutable {
-      work();
+    workers_.add(std::move(work), [this, done = std::move(done)]() mutable {
       asio::post(context_, std::move(done));
     });
   }
@@ -150,8 +148,7 @@ class EventLoop::Impl final : public Link::Owner {
   Node* node_ = nullptr;
   const Time tick_;
   std::mt19937_64 random_{uint64_t{std::random_device{}()} << 32 | std::random_device{}()};
-  const unsigned worker_threads_;
-  std::unique_ptr<asio::thread_pool> workers_;
+  Workers workers_;
 };
 
 EventLoop::EventLoop(const LoopOptions& options) : impl_(std::make_unique<Impl>(options)) {}

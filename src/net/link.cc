@@ -81,6 +81,13 @@ void Link::connect() {
     stream_.set_verify_mode(asio::ssl::verify_peer);
     handshake(asio::ssl::stream_base::client);
   };
+  // The resolver would start a thread even for an address that is a number.
+  error_code is_a_name;
+  const asio::ip::address number = asio::ip::make_address(place.host, is_a_name);
+  if (!is_a_name) {
+    return asio::async_connect(stream_.lowest_layer(),
+                               std::array{asio::ip::tcp::endpoint(number, place.port)}, connected);
+  }
   resolver_.async_resolve(place.host, std::to_string(place.port),
                           asio::ip::resolver_base::numeric_service,
                           [this, connected](const error_code& error, const auto& endpoints) {

@@ -17,7 +17,7 @@ using Time = std::chrono::nanoseconds;
 // "host:port" of a listening node, or an opaque name for a peer that has connected to this one.
 using Address = std::string;
 
-enum class Channel : uint8_t { kStore = 1, kTree = 2 };
+enum class Channel : uint8_t { kStore = 1, kTree = 2, kLaunch = 3 };
 
 inline constexpr size_t kMaxMessageBytes = size_t{128} << 20;
 

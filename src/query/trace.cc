@@ -92,6 +92,8 @@ std::string_view Gap::reason() const {
       return "budget";
     case format::Gap::TOO_MANY_REGIONS:
       return "too_many_regions";
+    case format::Gap::UNCODABLE:
+      return "uncodable";
     default:
       return "unknown";
   }
@@ -110,6 +112,8 @@ std::string_view Gap::explanation() const {
       return "the budget had no room";
     case format::Gap::TOO_MANY_REGIONS:
       return "the processes named too many regions";
+    case format::Gap::UNCODABLE:
+      return "the encoder failed on it";
     default:
       return "the cause is unknown";
   }

@@ -3,7 +3,10 @@
 #include <mutex>
 #include <utility>
 
+#include "format/file.h"
+#include "format/file_log.h"
 #include "format/new_file.h"
+#include "format/trace.pb.h"
 #include "model/error.h"
 #include "store/session.h"
 
@@ -13,7 +16,10 @@ namespace {
 class LiveLog : public format::LogSource {
  public:
   LiveLog(const net::Cluster& cluster, std::string run)
-      : options_(client_options(cluster)), run_(std::move(run)), directory_(cluster.stores) {
+      : options_(client_options(cluster)),
+        run_(std::move(run)),
+        cluster_file_(cluster.file),
+        directory_(cluster.stores) {
     require_run_name(run_);
   }
 
@@ -65,12 +71,25 @@ class LiveLog : public format::LogSource {
   std::unique_ptr<Session> borrow() {
     const std::lock_guard lock(mutex_);
     if (idle_.empty()) {
+      if (std::exchange(has_read_, true)) follow_cluster_file();
       idle_.push_back(std::make_unique<Session>(options_, directory_, run_));
       idle_.back()->reader().prefer(good_store_);
     }
     std::unique_ptr<Session> session = std::move(idle_.back());
     idle_.pop_back();
     return session;
+  }
+
+  // All three stores may have been replaced since this reader last heard from one.
+  void follow_cluster_file() {
+    std::error_code unreadable;
+    if (!std::filesystem::exists(cluster_file_, unreadable)) return;
+    const net::Cluster now = net::read_cluster_file(cluster_file_);
+    for (uint32_t store = 0; store < kStores && now.stores.size() == kStores; ++store) {
+      if (now.stores[store] == directory_.configured_address(store)) continue;
+      directory_ = Directory(now.stores);
+      return;
+    }
   }
 
   void give_back(std::unique_ptr<Session> session) {
@@ -115,17 +134,82 @@ class LiveLog : public format::LogSource {
 
   const net::LoopOptions options_;
   const std::string run_;
+  const std::filesystem::path cluster_file_;
   std::mutex mutex_;
+  bool has_read_ = false;
   Directory directory_;
   uint32_t good_store_ = 0;  // So that each new session need not wait for a dead one.
   std::vector<std::unique_ptr<Session>> idle_;
   std::vector<Place> places_;
 };
 
+// A run's own stores exit once its trace is written, and the trace has the same records.
+class LogThenFile : public format::LogSource {
+ public:
+  LogThenFile(const net::Cluster& cluster, const std::string& run)
+      : live_(cluster, run), path_(cluster.trace_file), run_(run) {}
+
+  std::vector<format::RecordHead> heads(uint64_t first) override {
+    look_for_file();
+    return read([&](LogSource& log) { return log.heads(first); });
+  }
+
+  std::string read_body(uint64_t index, uint64_t offset, uint64_t bytes,
+                        uint64_t expected) override {
+    return read([&](LogSource& log) { return log.read_body(index, offset, bytes, expected); });
+  }
+
+ private:
+  template <typename Read>
+  std::invoke_result_t<Read, LogSource&> read(Read from) {
+    if (!file()) {
+      try {
+        return from(live_);
+      } catch (const Error&) {
+        look_for_file();
+        if (!file()) throw;
+      }
+    }
+    return from(*file());
+  }
+
+  LogSource* file() {
+    const std::lock_guard lock(mutex_);
+    return file_.get();
+  }
+
+  void look_for_file() {
+    const std::lock_guard lock(mutex_);
+    if (file_ || !is_trace_of(path_, run_)) return;
+    file_ = format::open_file_log(path_);
+    file_->heads(0);
+  }
+
+  LiveLog live_;
+  const std::filesystem::path path_;
+  const std::string run_;
+  std::mutex mutex_;
+  std::unique_ptr<LogSource> file_;
+};
+
 }  // namespace
+
+bool is_trace_of(const std::filesystem::path& path, const std::string& run) {
+  std::error_code unreadable;
+  if (!std::filesystem::exists(path, unreadable)) return false;
+  try {
+    const std::vector<format::RecordHead> heads = format::open_file_log(path)->heads(0);
+    format::Manifest first;
+    return !heads.empty() && first.ParseFromString(heads.front().manifest) &&
+           first.header().run() == run;
+  } catch (const Error&) {
+    return false;
+  }
+}
 
 std::unique_ptr<format::LogSource> open_live_log(const net::Cluster& cluster,
                                                  const std::string& run) {
+  if (!cluster.trace_file.empty()) return std::make_unique<LogThenFile>(cluster, run);
   return std::make_unique<LiveLog>(cluster, run);
 }
 

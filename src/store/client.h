@@ -15,7 +15,8 @@
 namespace laggard::store {
 
 // The saved records of `run`. heads() refuses unless two stores answer, and never returns fewer
-// records than any reader was given before. A run that the stores do not know has none.
+// records than any reader was given before. A run that the stores do not know has none. It follows
+// a cluster file that is rewritten, and reads `cluster.trace_file` once that has appeared.
 std::unique_ptr<format::LogSource> open_live_log(const net::Cluster& cluster,
                                                  const std::string& run);
 
@@ -23,6 +24,15 @@ std::unique_ptr<format::LogSource> open_live_log(const net::Cluster& cluster,
 // whole or not at all, and never replaces another. The stores keep their copies.
 void save_trace_file(const net::Cluster& cluster, const std::string& run,
                      const std::filesystem::path& path);
+
+enum class Reservation { kReserved, kTaken, kUnanswered };
+
+// Takes the name `cluster.run` for a run that has yet to start. No other caller gets it, then or
+// later.
+Reservation reserve_run(const net::Cluster& cluster);
+
+// Whether `path` is the trace of `run`. False if it is absent or cannot be read.
+bool is_trace_of(const std::filesystem::path& path, const std::string& run);
 
 struct StoreHealth {
   enum class State { kUnreachable, kRecovering, kServing };

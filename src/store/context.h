@@ -17,6 +17,9 @@ struct StoreOptions {
   std::vector<net::Address> stores;
   // Takes the place of the store that had this index, unless this folder has done so already.
   bool replace = false;
+  // As a replacement, it waits rather than fill itself from another that is still being filled:
+  // what only the two old stores held would be lost.
+  bool replace_alone = false;
   // Records travel in pieces of this size, so that heartbeats never wait long behind one.
   uint64_t piece_bytes = uint64_t{2} << 20;
   uint64_t scrub_bytes_per_second = 8'000'000;

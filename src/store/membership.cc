@@ -47,6 +47,7 @@ Membership::Membership(Context& context, std::function<void(Gossip&)> add_runs,
   while (synced_.members_size() < int{kStores}) synced_.add_members();
   synced_.set_index(self_);
   replacing_ = context_.options.replace && synced_.replaced_at() != own_address();
+  if (replacing_) synced_.set_filling(true);
   // A replacement first has to learn which generation it follows.
   if (!replacing_) claim();
 }
@@ -97,6 +98,9 @@ Membership::Holdings Membership::on_gossip(const net::Address& from, const Gossi
     peer.reply_may_ask = current;
   }
   if (!current || !claim_ || !is_same(gossip.members(self_), *claim_)) return Holdings::kStale;
+  if (context_.options.replace_alone && synced_.filling() && gossip.filling()) {
+    return Holdings::kStale;
+  }
   if (confirmed(sender)) return Holdings::kLater;
   peer.confirmed_by = gossip.members(sender);
   return Holdings::kConfirming;
@@ -109,6 +113,7 @@ Roster Membership::wanted() const {
   }
   if (replacing_ && claim_) roster.set_replaced_at(own_address());
   if (joined_) roster.set_recovered(recovered_);
+  if (recovered_) roster.clear_filling();
   return roster;
 }
 
@@ -179,6 +184,7 @@ Gossip Membership::gossip() const {
   Gossip gossip;
   gossip.set_index(self_);
   *gossip.mutable_members() = synced_.members();
+  gossip.set_filling(synced_.filling());
   add_runs_(gossip);
   return gossip;
 }

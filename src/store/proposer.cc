@@ -6,6 +6,7 @@
 #include <array>
 #include <utility>
 
+#include "model/check.h"
 #include "model/error.h"
 #include "store/fetcher.h"
 #include "store/quorum.h"
@@ -178,6 +179,7 @@ struct Proposer::State {
       };
       for (uint32_t store = 0; store < kStores; ++store) feed(store);
       if (!quorum.two(voted) && !any_status(committed)) return false;
+      LAGGARD_CHECK(proposal->mark.records() == chosen.records() + 1);
       chosen = proposal->mark;
       proposal.reset();
       ask_all(Ask::LEAD);

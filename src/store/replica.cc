@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "model/check.h"
+
 namespace laggard::store {
 namespace {
 
@@ -38,6 +40,7 @@ void Replica::load() {
 void Replica::on_ask(Ask& ask) {
   if (ask.epoch() < promise_) return;
   if (ask.intent() == Ask::PREPARE && !led()) promise_ = ask.epoch();
+  if (ask.intent() == Ask::RESERVE && promise_ == 0) promise_ = ask.epoch();
   if (ask.intent() == Ask::RESIGN && ask.epoch() == promise_) led_until_ = {};
   if (ask.intent() != Ask::LEAD) return;
   promise_ = ask.epoch();
@@ -179,6 +182,9 @@ void Replica::advance() {
 }
 
 void Replica::write(const RunState& next, const net::Bytes& records) {
+  LAGGARD_CHECK(!writing_ && next.promised() >= state_.promised());
+  LAGGARD_CHECK(next.committed().records() >= state_.committed().records());
+  LAGGARD_CHECK(!next.has_vote() || next.vote().mark().records() == next.committed().records() + 1);
   // A vote that may have been counted is never written over with itself, lest that write be torn.
   // A different record proves that the vote was not chosen, so it can be given up at once.
   size_t kept_bytes = 0;

@@ -2,8 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include <bit>
-
+#include "model/check.h"
 #include "tree/timing.h"
 
 namespace laggard::tree {
@@ -22,8 +21,8 @@ Aggregator::Aggregator(net::Io& io, net::Cluster cluster, uint32_t index,
       plan_(cluster_.aggregators.size()),
       nodes_(io, *this, plan_, index),
       log_(io, cluster_.stores, cluster_.run),
-      awake_at_(io.now()),
-      campaign_at_(io.now() + (index == 0 ? net::Time::zero() : campaign_delay())) {}
+      election_(log_, failure_timeout_, index, io.now()),
+      awake_at_(io.now()) {}
 
 void Aggregator::on_message(const net::Address& from, net::Channel channel,
                             std::string_view bytes) {
@@ -50,7 +49,7 @@ void Aggregator::on_tick() {
 void Aggregator::notice_pause() {
   const net::Time pause = io_.now() - std::exchange(awake_at_, io_.now());
   if (pause < kPause) return;
-  campaign_at_ += pause;
+  election_.discount_pause(pause);
   nodes_.discount_pause();
   if (root_) root_->discount_pause(pause);
 }
@@ -126,11 +125,7 @@ void Aggregator::take_hello(const net::Address& from, const wire::Hello& hello) 
 void Aggregator::take_heartbeat(const wire::Plan& plan) {
   if (plan.epoch() != plan_.wire().epoch()) return;
   root_heard_at_ = io_.now();
-  if (!root_) {
-    campaign_at_ = io_.now() + campaign_delay();
-    stepped_down_in_vain_ = stepped_down_in_vain_ && plan.root() == index_;
-    if (log_.role() == Role::kCampaigning && !concede_at_) concede_at_ = io_.now() + kPause;
-  }
+  if (!root_) election_.heard_root(plan.root(), io_.now());
   reply_to_root();
 }
 
@@ -177,6 +172,7 @@ void Aggregator::settle() {
     if (root_) {
       root_->advance(failure_timeout_.at(io_.now()));
       learn(wire::Plan(root_->plan()));
+      LAGGARD_CHECK(!root_ || plan_.wire().epoch() == log_.epoch());
     }
     if (to_self_.empty()) return;
     wire::Message message = std::move(to_self_.front());
@@ -185,52 +181,25 @@ void Aggregator::settle() {
   }
 }
 
-// Aggregators campaign in groups that double in size. A failover is then no stampede, and losing
-// a whole rack of them delays it only a little.
-net::Time Aggregator::campaign_delay() const {
-  return failure_timeout_.at(io_.now()) + std::bit_width(index_) * kCampaignStagger;
-}
-
 void Aggregator::follow_election() {
   const bool leads = log_.role() == Role::kLeading;
   if (root_ && (!leads || root_->plan().epoch() != log_.epoch())) {
     spdlog::info("no longer the root");
     root_.reset();
-    campaign_at_ = io_.now() + campaign_delay();
+    election_.lost(io_.now());
   }
   if (leads && !root_) {
     spdlog::info("now the root, in epoch {}", log_.epoch());
     root_ = std::make_shared<Root>(io_, static_cast<Outbox&>(*this), log_, cluster_, settings_,
                                    index_, plan_.wire());
-    concede_at_.reset();
-    isolated_since_ = io_.now() + kFailure;  // Agents need that long to find a new root.
+    election_.won(io_.now());
   }
 }
 
 void Aggregator::consider_leadership() {
-  const net::Time now = io_.now();
-  if (!root_) {
-    // A campaign that may already have fenced the root gets the time to win, or neither would lead.
-    if (concede_at_ && now >= *concede_at_) log_.resign();
-    if (log_.role() != Role::kIdle) return;
-    concede_at_.reset();
-    if (now >= campaign_at_ && !plan_.ended()) log_.campaign();
-    return;
-  }
-  if (!root_->is_isolated()) {
-    stepped_down_in_vain_ = stepped_down_in_vain_ && !root_->hears_most();
-    isolated_since_.reset();
-    return;
-  }
-  if (!isolated_since_) isolated_since_ = now;
-  // If nobody took over the last time, the others are dead, and a poor root is better than none.
-  if (now - *isolated_since_ < kPause + failure_timeout_.at(now) - kFailure ||
-      stepped_down_in_vain_ || plan_.ended())
-    return;
-  stepped_down_in_vain_ = true;
-  log_.resign();
+  if (!root_) return election_.follow(plan_.ended(), io_.now());
+  election_.lead(root_->is_isolated(), root_->hears_most(), plan_.ended(), io_.now());
   follow_election();
-  campaign_at_ += kFailure;
 }
 
 void Aggregator::send_heartbeats() {

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "store/proposer.h"
+#include "tree/election.h"
 #include "tree/failure_timeout.h"
 #include "tree/owned_nodes.h"
 #include "tree/root.h"
@@ -40,7 +41,6 @@ class Aggregator final : public net::Node, private Outbox {
   void tell_agents();
   void notice_pause();
   void settle();
-  net::Time campaign_delay() const;
   void follow_election();
   void consider_leadership();
   void send_heartbeats();
@@ -53,17 +53,14 @@ class Aggregator final : public net::Node, private Outbox {
   FailureTimeout failure_timeout_;
   OwnedNodes nodes_;
   store::Proposer log_;
+  Election election_;
   std::shared_ptr<Root> root_;
   std::deque<wire::Message> to_self_;
   std::map<net::Address, net::Time> agents_;  // Those heard of late, which get news at once.
 
   net::Time awake_at_;
-  net::Time campaign_at_;
-  std::optional<net::Time> concede_at_;
   net::Time heartbeat_at_{};
   net::Time root_heard_at_{};
-  std::optional<net::Time> isolated_since_;
-  bool stepped_down_in_vain_ = false;
 
   // For the next reply to the root.
   uint32_t ranks_heard_ = 0;

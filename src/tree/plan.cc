@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "format/manifest.h"
+#include "model/check.h"
 
 namespace laggard::tree {
 
@@ -51,6 +52,7 @@ bool Plan::has_same_owners(const wire::Plan& other) const {
 // Each node has a home, and leaves it only while that aggregator is absent. Nodes are dealt out
 // from aggregator 1, because aggregator 0 starts as the root.
 uint32_t Plan::owner(TreeNode node) const {
+  LAGGARD_CHECK(has_tree() && !present_.empty());
   if (node == tiling().top()) return plan_.root();
   const size_t place = format::section_of(tiling(), node);
   const uint32_t home = place % aggregators_;

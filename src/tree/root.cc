@@ -5,10 +5,17 @@
 #include <numeric>
 
 #include "format/manifest.h"
+#include "model/check.h"
 #include "model/error.h"
 #include "tree/timing.h"
 
 namespace laggard::tree {
+namespace {
+
+// A task can fail once or twice by chance, as when an aggregator restarts in the middle of it.
+constexpr int kMostFailedTries = 3;
+
+}  // namespace
 
 Root::Root(net::Io& io, Outbox& outbox, store::Proposer& log, const net::Cluster& cluster,
            const RunSettings& settings, uint32_t self, const wire::Plan& inherited)
@@ -38,6 +45,7 @@ void Root::read_log() {
   clock_.settle(ledger_.next_step());
 
   const format::Block& block = last.block();
+  if (!block.gaps().empty()) last_gap_ = *block.gaps().rbegin();
   if (!block.end_unix_ms().empty()) {
     last_step_unix_ms_ = std::reduce(block.end_unix_ms().begin(), block.end_unix_ms().end());
     plan_.set_saved_through(
@@ -53,7 +61,9 @@ void Root::advance(net::Time failure_timeout) {
     appending_ = false;
     const uint64_t first = ledger_.next_step(), bytes = ledger_.bytes_before();
     read_log();
+    LAGGARD_CHECK(ledger_.next_step() >= first && ledger_.bytes_before() > bytes);
     if (ledger_.next_step() > first) {
+      failed_tries_ = 0;
       spdlog::info(
           "settled steps {}-{} in {} bytes, {} ms after they were due; the last saved step ended "
           "at {}",
@@ -88,20 +98,48 @@ void Root::start_next() {
   if (!header_) {
     if (ranks_heard_ != 0 || clock_.run_is_over(now)) append_header();
   } else if (const auto order = exhausted_ ? std::nullopt : clock_.due_block(now)) {
-    job_ = std::make_shared<BlockJob>(*header_, ledger_, *order);
-    follow(job_->start());
+    start_block(*order);
   } else if (clock_.run_is_over(now) || header_->ranks() == 0) {
     if (exhausted_ || ledger_.next_step() >= clock_.progress().recorded()) append_end();
   }
 }
 
+// A block that cannot be coded is tried again a step at a time, and a step that cannot be is a gap.
+void Root::start_block(BlockOrder order) {
+  LAGGARD_CHECK(order.steps.first == ledger_.next_step() && order.steps.count > 0);
+  if (failed_tries_ >= kMostFailedTries) {
+    if (order.steps.first < one_by_one_until_) return append_uncodable_step();
+    one_by_one_until_ = order.steps.end();
+    failed_tries_ = 0;
+  }
+  if (order.steps.first < one_by_one_until_ && order.steps.count > 1) {
+    order.steps.count = 1;
+    order.is_last = false;
+  }
+  job_ = std::make_shared<BlockJob>(*header_, ledger_, order);
+  follow(job_->start());
+}
+
+void Root::append_uncodable_step() {
+  const uint64_t step = ledger_.next_step();
+  spdlog::error("step {} cannot be coded, and is a gap", step);
+  format::Manifest manifest = manifest_at(step + 1);
+  manifest.mutable_block()->set_first_step(step);
+  format::Gap& gap = *manifest.mutable_block()->add_gaps();
+  gap.set_first_step(step);
+  gap.set_steps(1);
+  gap.set_cause(format::Gap::UNCODABLE);
+  follow(BlockJob::Record{manifest, {}});
+}
+
 void Root::take_result(wire::Result result) {
   if (!job_ || result.job() != last_task_) return;
   ++last_task_;  // A job takes one result at a time, even if this one comes twice.
-  const auto next = std::make_shared<BlockJob::Next>(BlockJob::Failure{});
+  const auto next = std::make_shared<std::optional<BlockJob::Next>>();  // Empty if coding failed.
   outbox_.offload(
       [next, job = job_, result = std::move(result)]() mutable {
         try {
+          if (result.outcome_case() == wire::Result::OUTCOME_NOT_SET) return;
           *next = job->take(std::move(result));
         } catch (const std::exception& error) {
           spdlog::warn("a block must start again: {}", error.what());
@@ -109,7 +147,9 @@ void Root::take_result(wire::Result result) {
       },
       [weak = weak_from_this(), next, job = job_] {
         const auto root = weak.lock();
-        if (root && root->job_ == job) root->follow(std::move(*next));
+        if (!root || root->job_ != job) return;
+        if (!*next) ++root->failed_tries_;
+        root->follow(std::move(*next).value_or(BlockJob::Failure{}));
       });
 }
 
@@ -172,6 +212,9 @@ format::Manifest Root::manifest_at(uint64_t next_step) const {
 }
 
 void Root::append(const format::Manifest& manifest, std::string_view body) {
+  LAGGARD_CHECK(!appending_ && !plan_.ended() && manifest.has_header() == !header_);
+  LAGGARD_CHECK(manifest.ledger().bytes_before() == ledger_.bytes_before());
+  appending_since_ = io_.now();
   appending_ = true;
   log_.append(manifest.SerializeAsString(), body, manifest.has_end());
 }
@@ -204,6 +247,8 @@ wire::Status Root::take_request(const wire::Ask& ask) {
   *status.mutable_progress() = clock_.progress();
   status.set_bytes(ledger_.bytes_before());
   status.set_settled_steps(ledger_.next_step());
+  if (appending_) status.set_saving_ms((io_.now() - appending_since_) / 1ms);
+  if (last_gap_) *status.mutable_last_gap() = *last_gap_;
   if (header_) {
     *status.mutable_header() = *header_;
     status.set_paced_bytes(format::paced_bytes(*header_, ledger_.next_step(),

@@ -37,6 +37,8 @@ class Root : public std::enable_shared_from_this<Root> {
   void read_log();
   void update_owners();
   void start_next();
+  void start_block(BlockOrder order);
+  void append_uncodable_step();
   void follow(BlockJob::Next next);
   void append_header();
   void append_end();
@@ -59,9 +61,13 @@ class Root : public std::enable_shared_from_this<Root> {
   bool appending_ = false;
   bool told_of_other_launch_ = false;
   int64_t last_step_unix_ms_ = 0;
+  net::Time appending_since_{};
+  std::optional<format::Gap> last_gap_;
 
   std::shared_ptr<BlockJob> job_;
   uint64_t last_task_ = 0;
+  int failed_tries_ = 0;  // At coding the steps that come next.
+  uint64_t one_by_one_until_ = 0;
   net::Time job_started_at_{};
   net::Time next_job_at_{};
 };

@@ -1,0 +1,58 @@
+// A name is reserved by a promise that a store gives only if it has never given one for that run.
+// Two sets of two stores share one, so at most one job gets two such promises.
+#include "store/client.h"
+#include "store/quorum.h"
+#include "store/session.h"
+
+namespace laggard::store {
+namespace {
+
+// The application waits for this.
+constexpr net::Time kPatience = std::chrono::seconds(3);
+
+class Reserver : public net::Node {
+ public:
+  Reserver(net::Io& io, const net::Cluster& cluster)
+      : directory_(cluster.stores),
+        quorum_(io, directory_, cluster.run),
+        epoch_(number_after(0, io.random())) {}
+
+  void on_message(const net::Address&, net::Channel, std::string_view bytes) override {
+    const std::optional<Message> message = parse(bytes);
+    if (!message || !message->has_status() || !quorum_.on_status(message->status())) return;
+    const RunState& state = message->status().state();
+    taken_ |=
+        state.committed().records() > 0 || (state.promised() != 0 && state.promised() != epoch_);
+  }
+
+  void on_tick() override {
+    Ask ask;
+    ask.set_intent(Ask::RESERVE);
+    ask.set_epoch(epoch_);
+    for (uint32_t store = 0; store < kStores; ++store) quorum_.ask(store, ask);
+  }
+
+  Reservation outcome() const {
+    if (taken_) return Reservation::kTaken;
+    const auto promised = [&](const Status& status) { return status.state().promised() == epoch_; };
+    return quorum_.two(promised) ? Reservation::kReserved : Reservation::kUnanswered;
+  }
+
+ private:
+  Directory directory_;
+  Quorum quorum_;
+  const uint64_t epoch_;
+  bool taken_ = false;
+};
+
+}  // namespace
+
+Reservation reserve_run(const net::Cluster& cluster) {
+  net::EventLoop loop(client_options(cluster));
+  Reserver reserver(loop, cluster);
+  loop.run_until(
+      reserver, [&] { return reserver.outcome() != Reservation::kUnanswered; }, kPatience);
+  return reserver.outcome();
+}
+
+}  // namespace laggard::store
