@@ -1,5 +1,6 @@
 #include "format/file.h"
 
+#include <dirent.h>
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
@@ -14,12 +15,27 @@
 
 namespace laggard::format {
 
-File::File(std::filesystem::path path, int flags)
-    : path_(std::move(path)), descriptor_(::open(path_.c_str(), flags | O_CLOEXEC, 0600)) {
+bool has_appeared(const std::filesystem::path& path) {
+  if (DIR* const folder = ::opendir(path.has_parent_path() ? path.parent_path().c_str() : ".")) {
+    ::closedir(folder);
+  }
+  return ::access(path.c_str(), F_OK) == 0;
+}
+
+File::File(std::filesystem::path path, int flags) : path_(std::move(path)) {
+  const auto open = [&] { return ::open(path_.c_str(), flags | O_CLOEXEC, 0600); };
+  descriptor_ = open();
+  if (descriptor_ < 0 && errno == ENOENT && has_appeared(path_)) descriptor_ = open();
   if (descriptor_ < 0) fail("open");
 }
 
-File::~File() { ::close(descriptor_); }
+File::~File() {
+  if (descriptor_ >= 0) ::close(descriptor_);
+}
+
+void File::close() {
+  if (::close(std::exchange(descriptor_, -1)) != 0) fail("write");
+}
 
 void File::fail(std::string_view action) const {
   const std::string cause = std::generic_category().message(errno);
@@ -62,17 +78,19 @@ void File::truncate(uint64_t bytes) const {
 }
 
 void File::sync() const {
-  if (::fdatasync(descriptor_) != 0) fail("sync");
+  if (::fdatasync(descriptor_) == 0) return;
+  // Some network file systems cannot sync a folder, because their server has done so already.
+  if (errno != EINVAL || !std::filesystem::is_directory(path_)) fail("sync");
 }
 
 void File::evict(uint64_t offset, uint64_t bytes) const {
   ::posix_fadvise(descriptor_, offset, bytes, POSIX_FADV_DONTNEED);
 }
 
-bool File::try_lock(int kind) const {
-  if (::flock(descriptor_, kind | LOCK_NB) == 0) return true;
-  if (errno != EWOULDBLOCK) fail("lock");
-  return false;
+File::Lock File::try_lock(int kind) const {
+  if (::flock(descriptor_, kind | LOCK_NB) == 0) return Lock::kHeld;
+  // Lustre's noflock says ENOSYS, NFS without its lock service ENOLCK, and Cray's DVS 524.
+  return errno == EWOULDBLOCK ? Lock::kBusy : Lock::kUnsupported;
 }
 
 }  // namespace laggard::format

@@ -8,6 +8,10 @@
 
 namespace laggard::format {
 
+// Whether `path` exists. Unlike stat, it sees what another host has just made: NFS remembers for up
+// to a minute that a name was missing, unless its folder is opened again.
+bool has_appeared(const std::filesystem::path& path);
+
 class File {
  public:
   // `flags` are those of open(2). A file that this creates is private to its owner.
@@ -23,14 +27,18 @@ class File {
   void truncate(uint64_t bytes) const;
   void sync() const;
   void evict(uint64_t offset, uint64_t bytes) const;
-  // `kind` is LOCK_SH or LOCK_EX. Returns false if another process holds the lock.
-  bool try_lock(int kind) const;
+  // For a file that was written: network file systems may report a failed write only here.
+  void close();
+
+  enum class Lock { kHeld, kBusy, kUnsupported };
+  // `kind` is LOCK_SH or LOCK_EX.
+  Lock try_lock(int kind) const;
 
  private:
   [[noreturn]] void fail(std::string_view action) const;
 
   std::filesystem::path path_;
-  int descriptor_;
+  int descriptor_ = -1;
 };
 
 }  // namespace laggard::format

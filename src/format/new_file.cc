@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <cstdio>
 #include <cstring>
 #include <utility>
 
@@ -47,7 +48,16 @@ void NewFile::sync() const {
 void NewFile::finish() {
   // Network file systems report a full disk only on close. Unlike rename, link never replaces.
   if (close(std::exchange(descriptor_, -1)) != 0) fail(errno);
-  if (link(draft_path_.c_str(), path_.c_str()) != 0) fail(errno);
+  if (link(draft_path_.c_str(), path_.c_str()) == 0) return;
+  if (errno == EEXIST) fail(errno);
+  // Without hard links, an empty file claims the name for a moment.
+  const int claim = open(path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
+  if (claim < 0) fail(errno);
+  close(claim);
+  if (rename(draft_path_.c_str(), path_.c_str()) == 0) return;
+  const int cause = errno;
+  unlink(path_.c_str());
+  fail(cause);
 }
 
 void NewFile::finish_durably() {

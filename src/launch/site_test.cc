@@ -6,6 +6,8 @@
 #include <iterator>
 #include <sstream>
 
+#include "launch/slurm.h"
+
 namespace laggard::launch {
 namespace {
 
@@ -45,6 +47,35 @@ TEST(Site, PassesVariablesToEveryProgramOfOpenMpi) {
   Arguments command = words("mpirun -n 2 ./ocean : ./ice");
   pass_to_ranks(Launcher::kOpenMpi, command, variables);
   EXPECT_EQ(shell_line(command), "mpirun -x LAGGARD_RINGS -n 2 ./ocean : -x LAGGARD_RINGS ./ice");
+}
+
+TEST(Site, NoticesHostsThatASettingNames) {
+  EXPECT_THAT(each_host(Launcher::kOpenMpi, "mpirun --prtemca prte_default_hostfile h ./app"),
+              testing::StartsWith("mpirun --prtemca prte_default_hostfile h --map-by"));
+}
+
+TEST(Site, CountsHostsAndRanksForPals) {
+  Arguments command = words("mpiexec --hosts b,a,b --envnone -n 2 ./ocean -n 9 : -n 3 ./ice");
+  EXPECT_THAT(shell_line(once_on_each_host(Launcher::kPals, command)),
+              testing::AllOf(testing::StartsWith("mpiexec -n 2 --hosts a,b --ppn 1"),
+                             testing::EndsWith("env LAGGARD_HOST_COUNT=2")));
+  Variables variables;
+  pass_to_ranks(Launcher::kPals, command, variables);
+  EXPECT_THAT(shell_line(command), testing::StartsWith("mpiexec --env LAGGARD_RANKS=5 --hosts"));
+}
+
+TEST(Site, AddsToWhatSrunExportsAndLeavesTheProgramsOptionsAlone) {
+  const auto passed = [](const std::string& line) {
+    Variables variables = {{"A", "1"}, {"B", "2"}};
+    Arguments command = words(line);
+    pass_through_srun(true, command, variables);
+    return shell_line(command);
+  };
+  EXPECT_EQ(passed("srun -N3 -l --export=NONE app"), "srun -N3 -l --export=A,B app");
+  EXPECT_EQ(passed("srun -n 2 --export X=1 app"), "srun -n 2 --export X=1,A,B app");
+  EXPECT_EQ(passed("srun --export=ALL,X=1 app"), "srun --export=ALL,X=1 app");
+  EXPECT_EQ(passed("srun -n2 app --export=csv"), "srun -n2 app --export=csv");
+  EXPECT_EQ(passed("srun --exact app --export=csv"), "srun --exact app --export=csv");
 }
 
 TEST(Site, ReadsSlurmsTimes) {

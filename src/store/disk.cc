@@ -1,14 +1,15 @@
 #include "store/disk.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <cerrno>
+#include <optional>
 #include <system_error>
 
 #include "format/file.h"
 #include "model/error.h"
+#include "store/folder_lock.h"
 
 namespace laggard::store {
 namespace {
@@ -16,16 +17,11 @@ namespace {
 namespace fs = std::filesystem;
 using format::File;
 
-constexpr const char* kLockFile = "lock";
-
 // Files are opened for each call, so descriptors do not grow with the number of runs.
 class Folder : public Disk {
  public:
-  Folder(const fs::path& root, bool writable)
-      : root_(root), lock_(root / kLockFile, writable ? O_RDWR | O_CREAT : O_RDONLY) {
-    if (!lock_.try_lock(writable ? LOCK_EX : LOCK_SH)) {
-      throw Error("{} is in use by a running store", root.string());
-    }
+  Folder(const fs::path& root, std::optional<FolderLock::Use> use) : root_(root) {
+    if (use) lock_.emplace(root, *use);
   }
 
   std::vector<std::string> list(const std::string& folder) override {
@@ -55,18 +51,26 @@ class Folder : public Disk {
   }
 
   void write(const std::string& path, uint64_t offset, std::string_view bytes) override {
-    File(root_ / path, O_WRONLY | O_CREAT | O_NOFOLLOW).write(offset, bytes);
+    File file(root_ / path, O_WRONLY | O_CREAT | O_NOFOLLOW);
+    file.write(offset, bytes);
+    file.close();
   }
 
   void truncate(const std::string& path, uint64_t bytes) override {
-    File(root_ / path, O_WRONLY | O_NOFOLLOW).truncate(bytes);
+    File file(root_ / path, O_WRONLY | O_NOFOLLOW);
+    file.truncate(bytes);
+    file.close();
   }
 
-  void sync(const std::string& path) override { File(root_ / path, O_RDONLY).sync(); }
+  void sync(const std::string& path) override {
+    File file(root_ / path, O_RDONLY);
+    file.sync();
+    file.close();
+  }
 
  private:
   fs::path root_;
-  File lock_;
+  std::optional<FolderLock> lock_;
 };
 
 // Returns whether the folder is new.
@@ -84,16 +88,18 @@ std::unique_ptr<Disk> open_data_folder(const fs::path& folder) {
   std::error_code reported_below;
   fs::create_directories(parent, reported_below);
   if (make_private_folder(folder)) File(parent, O_RDONLY).sync();
-  auto disk = std::make_unique<Folder>(folder, true);
+  auto disk = std::make_unique<Folder>(folder, FolderLock::Use::kWriting);
   make_private_folder(folder / kRunsFolder);
   return disk;
 }
 
-std::unique_ptr<Disk> open_data_folder_to_read(const fs::path& folder) {
-  if (!fs::exists(folder / kLockFile) || !fs::exists(folder / kRunsFolder)) {
+std::unique_ptr<Disk> open_data_folder_to_read(const fs::path& folder, InUse in_use) {
+  if (!format::has_appeared(folder) || !format::has_appeared(folder / kLockFile) ||
+      !fs::exists(folder / kRunsFolder)) {
     throw Error("{} is not a store's data folder", folder.string());
   }
-  return std::make_unique<Folder>(folder, false);
+  if (in_use == InUse::kRead) return std::make_unique<Folder>(folder, std::nullopt);
+  return std::make_unique<Folder>(folder, FolderLock::Use::kReading);
 }
 
 }  // namespace laggard::store

@@ -34,7 +34,11 @@ inline constexpr const char* kRunsFolder = "runs";
 
 // Creates the folder if need be, private to its owner, and locks it against any other use.
 std::unique_ptr<Disk> open_data_folder(const std::filesystem::path& folder);
-// Changes nothing, and throws Error while a store is using the folder.
-std::unique_ptr<Disk> open_data_folder_to_read(const std::filesystem::path& folder);
+// What to do if a store is using the folder. Reading is safe, since committed bytes never change,
+// but the run may go on past what was read.
+enum class InUse { kRefuse, kRead };
+// Changes nothing.
+std::unique_ptr<Disk> open_data_folder_to_read(const std::filesystem::path& folder,
+                                               InUse in_use = InUse::kRefuse);
 
 }  // namespace laggard::store

@@ -1,0 +1,76 @@
+#include "store/folder_lock.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/host_name.hpp>
+#include <boost/asio/local/datagram_protocol.hpp>
+#include <climits>
+
+#include "format/new_file.h"
+#include "format/record.h"
+#include "model/error.h"
+#include "model/text.h"
+
+namespace laggard::store {
+namespace {
+
+namespace fs = std::filesystem;
+using format::File;
+using Local = boost::asio::local::datagram_protocol;
+
+constexpr const char* kHostFile = "lock-host";
+
+[[noreturn]] void refuse(const fs::path& folder) {
+  throw Error("{} is in use by a running store", folder.string());
+}
+
+// Linux frees a name that starts with a zero byte when its process dies.
+Local::endpoint socket_name(const fs::path& folder) {
+  const uint64_t digest = format::checksum(fs::canonical(folder).string());
+  return fmt::format("{}laggard-store-{:016x}", '\0', digest);
+}
+
+void keep_out_other_hosts(const fs::path& host_file) {
+  const std::string own = boost::asio::ip::host_name();
+  if (!format::has_appeared(host_file)) {
+    format::NewFile file(host_file);
+    file.append(own);
+    return file.finish_durably();
+  }
+  const std::string holder = File(host_file, O_RDONLY).read(0, HOST_NAME_MAX);
+  if (holder == own) return;
+  throw Error("{} may be in use by a store on {}; if it is not, remove {}",
+              host_file.parent_path().string(), in_quotes(holder), host_file.string());
+}
+
+}  // namespace
+
+struct FolderLock::Claim {
+  boost::asio::io_context context;
+  Local::socket socket{context, Local()};
+  fs::path host_file;  // Empty for a reader.
+};
+
+FolderLock::FolderLock(const fs::path& folder, Use use)
+    : file_(folder / kLockFile, use == Use::kWriting ? O_RDWR | O_CREAT : O_RDONLY) {
+  const File::Lock lock = file_.try_lock(use == Use::kWriting ? LOCK_EX : LOCK_SH);
+  if (lock == File::Lock::kBusy) refuse(folder);
+  if (lock == File::Lock::kHeld) return;
+
+  claim_ = std::make_unique<Claim>();
+  boost::system::error_code taken;
+  if (claim_->socket.bind(socket_name(folder), taken); taken) refuse(folder);
+  // A reader cannot ask another host, and the folder of a lost host must stay readable.
+  if (use == Use::kReading) return;
+  claim_->host_file = folder / kHostFile;
+  keep_out_other_hosts(claim_->host_file);
+}
+
+FolderLock::~FolderLock() {
+  std::error_code stays_for_this_host;
+  if (claim_ && !claim_->host_file.empty()) fs::remove(claim_->host_file, stays_for_this_host);
+}
+
+}  // namespace laggard::store
