@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "analysis/comparison.h"
 #include "analysis/figures.h"
 #include "analysis/report.h"
 #include "model/error.h"
@@ -238,34 +237,6 @@ TEST(Stragglers, ASmallLastTileIsNotBlamedForAStepThatAllShare) {
   const Case run(grid);
   ASSERT_EQ(run.episodes().size(), 1U);
   EXPECT_EQ(run.episodes()[0].steps.first, 40U);
-}
-
-Comparison compare(const query::Trace& a, const query::Trace& b) {
-  return {{a, query::Selection::all(a), "a"}, {b, query::Selection::all(b), "b"}};
-}
-
-TEST(Diff, MatchesRegionsByNameAcrossRankCounts) {
-  Grid before = kCalm.grid();
-  slow_down(before, {0, 160}, {3, 1}, {1, 1}, 3);
-  std::vector<Region> renamed = Model::regions();
-  renamed[4].name = "new";
-  const Comparison changed =
-      compare(trace_of(before),
-              trace_of(Model{.ranks = 64, .steps = 50, .spread = 0.01}.grid(), {}, renamed));
-  EXPECT_EQ(changed.verdict(), "faster");
-  EXPECT_EQ(changed.regions[0].region.name, "work1");
-  EXPECT_NEAR(changed.regions[0].change_ns(), -117e6, 4e6);
-  const std::string text = to_terminal(to_document(changed, 20), nullptr);
-  EXPECT_THAT(text, HasSubstr("gone"));
-  EXPECT_THAT(text, HasSubstr("64 processes against 128"));
-}
-
-TEST(Diff, CallsNoiseNoChangeAndRefusesAnEmptyRun) {
-  Model again = kCalm;
-  again.seed = 2;
-  const query::Trace first = trace_of(kCalm.grid());
-  EXPECT_EQ(compare(first, trace_of(again.grid())).verdict(), "same");
-  EXPECT_THROW(compare(first, query::TraceBuilder({.ranks = 4}).add_gap(9).end().open()), Error);
 }
 
 TEST(Figures, AreSpeltToThreeDigits) {

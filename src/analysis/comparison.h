@@ -1,5 +1,5 @@
-// Did a change help? Compares two runs step for step and region by region, matched by name, so that
-// they may differ in length and in ranks. Callable from any thread.
+// Did a change help? Compares the time that two runs took, and splits the difference among their
+// regions, matched by name. docs/diff.md has the rules. Plain data; comparing uses all workers.
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>
@@ -10,45 +10,58 @@
 #include <vector>
 
 #include "analysis/document.h"
-#include "analysis/survey.h"
+#include "analysis/run_profile.h"
 
 namespace laggard::analysis {
 
-// What one of the runs took in an average saved step.
-struct RunProfile {
-  RunProfile(const query::Trace& trace, const query::Selection& selection, std::string name);
+// A time in run A and in run B.
+struct TimeChange {
+  std::array<double, 2> ns = {};
+  double noise_ns = 0;  // A difference up to this is no change.
 
-  std::string name;
-  uint32_t ranks = 0;
-  uint64_t saved_steps = 0;
-  uint64_t gap_steps = 0;  // Unreadable ones too.
-  Load work;
-  // The slowest process's work, or the mean of work and waits together if that is more.
-  double step_ns = 0;
-  double step_error_ns = 0;  // Its standard error, from the means of eight parts of the run.
-  std::vector<std::pair<Region, Load>> regions;
-  std::vector<std::string> gaps;  // In words.
+  double change_ns() const { return ns[1] - ns[0]; }
+  // Of B against A: "faster", "slower" or "same".
+  std::string_view verdict() const;
 };
 
 struct RegionChange {
   Region region;
-  std::array<std::optional<Load>, 2> loads;  // Empty for a run that has no such region.
+  // The mean process's time in the whole run. These add up to the total, with `outside`.
+  std::array<double, 2> total_ns = {};
+  // In an average saved step. Empty for a run that has no such region.
+  std::array<std::optional<Load>, 2> step_loads = {};
 
-  // In the slowest process's time for work, and in the mean for a wait.
-  double change_ns() const;
+  double change_ns() const { return total_ns[1] - total_ns[0]; }
+};
+
+struct ComparedRun {
+  const query::Trace& trace;
+  query::Selection selection;
+  std::string name;
 };
 
 struct Comparison {
   // Throws Error if either run has no saved step.
-  Comparison(RunProfile before, RunProfile after);
+  Comparison(const ComparedRun& a, const ComparedRun& b);
 
-  // "faster", "slower", or "same" if the steps of each run vary more than the runs differ.
-  std::string_view verdict() const;
+  // A run that was cut short has no total worth comparing, so then a step decides.
+  bool decided_by_step() const { return step && (runs[0].cut_short || runs[1].cut_short); }
+  std::string_view verdict() const { return (decided_by_step() ? *step : total).verdict(); }
+  // Whether the totals rest on no estimate for gaps or widened windows.
+  bool exact() const;
 
   std::array<RunProfile, 2> runs;
-  std::vector<RegionChange> regions;  // Work first, and the largest change first.
+  bool by_wall_clock = false;  // If not, the time is what the regions recorded.
+  TimeChange total;
+  std::array<double, 2> hidden_ns = {};  // The part of it that is estimated for widened windows.
+  // An average step. Empty unless a step means the same in both runs.
+  std::optional<TimeChange> step;
+  std::vector<RegionChange> regions;  // The largest change first.
+  TimeChange outside;                 // Time in no region, and waiting that none recorded.
 };
 
+// The verdict and its figures, in a sentence or two.
+std::string describe_verdict(const Comparison& comparison);
 Document to_document(const Comparison& comparison, size_t rows);
 nlohmann::ordered_json to_json(const Comparison& comparison);
 

@@ -16,15 +16,14 @@ struct Flags {
 };
 
 int run(const Flags& flags) {
-  const auto profile = [&](const std::string& name) {
-    const query::Trace trace = flags.trace.open(name);
-    return analysis::RunProfile(trace, flags.trace.selection(trace), name);
-  };
-  analysis::RunProfile before = profile(flags.trace.name());
-  const analysis::Comparison comparison(std::move(before), profile(flags.other));
+  const query::Trace a = flags.trace.open();
+  const query::Trace b = flags.trace.open(flags.other);
+  const analysis::Comparison comparison({a, flags.trace.selection(a), flags.trace.name()},
+                                        {b, flags.trace.selection(b), flags.other});
   write_stdout(flags.json ? to_json(comparison).dump() + "\n"
                           : to_terminal(to_document(comparison, flags.top), nullptr));
-  return 0;
+  const bool a_damaged = analysis::complain_of_damage(a, comparison.runs[0].unreadable);
+  return analysis::complain_of_damage(b, comparison.runs[1].unreadable) || a_damaged ? 1 : 0;
 }
 
 Action define(CLI::App& app) {
@@ -32,22 +31,22 @@ Action define(CLI::App& app) {
   flags->trace.add_to(app);
   app.add_option("OTHER", flags->other, "The trace after the change")->required();
   flags->trace.add_selection_to(app);
-  app.remove_option(app.get_option("--ranks"));  // The exact sums are over all ranks.
+  // The exact sums are over all ranks.
+  for (const char* flag : {"--ranks", "--group"}) app.remove_option(app.get_option(flag));
   app.add_flag("--json", flags->json, "Print one JSON object, with every region");
-  app.add_option("--top", flags->top, "Rows in each table of regions")
+  app.add_option("--top", flags->top, "Rows in the table of regions")
       ->transform(whole_number(1, UINT32_MAX))
       ->type_name("N");
   app.footer(
-      "Regions are matched by name, and figures are for an average step, so the runs may differ "
-      "in\n"
-      "length and in ranks.\n\n"
+      "Compares the runs' total time, and splits the difference among their regions, which are\n"
+      "matched by name. The runs may differ in steps and in ranks.\n\n"
       "Examples:\n"
       "  laggard diff before.lag after.lag\n"
       "  laggard diff before.lag after.lag --steps 100-");
   return [flags] { return run(*flags); };
 }
 
-const Command kDiff(Group::kRead, "diff", "Compare two runs, region by region", define);
+const Command kDiff(Group::kRead, "diff", "Compare two runs' time, in all and by region", define);
 
 }  // namespace
 }  // namespace laggard::cli

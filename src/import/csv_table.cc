@@ -68,6 +68,11 @@ class Reading {
     return place && *place < cells.size() ? cells[*place] : std::string_view();
   }
 
+  std::string name_in(Cells cells, std::optional<size_t> place) const {
+    const std::string_view text = cell(cells, place);
+    return header_.exported() ? bytes_of_csv_text(text) : std::string(text);
+  }
+
   // A row that starts with a spreadsheet's "#DIV/0!" is not one.
   bool is_comment(Cells cells) const {
     return cells[0].starts_with('#') && !parse_csv_number(cell(cells, header_.step), mark_) &&
@@ -90,10 +95,10 @@ class Reading {
     table_.timings.push_back(
         {.label = label,
          .rank = rank,
-         .region = region(cell(cells, header_.region), cell(cells, header_.kind)),
+         .region = region(name_in(cells, header_.region), cell(cells, header_.kind)),
          .ns = time(cell(cells, header_.time), cell(cells, header_.unit)),
          .line = line_});
-    if (header_.host) take_host(rank, cell(cells, header_.host));
+    if (header_.host) take_host(rank, name_in(cells, header_.host));
     if (!header_.thread) return;
     if (table_.timings.size() == 1) first_thread_ = cell(cells, header_.thread);
     if (first_thread_ != cell(cells, header_.thread))
@@ -163,7 +168,7 @@ class Reading {
     const auto [found, added] = columns_.try_emplace(std::string(name), table_.regions.size());
     if (added) {
       if (name.empty()) fail("the region is missing");
-      if (valid_utf8(name) != name)
+      if (!header_.exported() && !is_utf8(name))
         fail("the region '{}' is not UTF-8; save the file as UTF-8", printable(name));
       if (table_.regions.size() == kMaxRegions) fail("there are more than {} regions", kMaxRegions);
       table_.regions.push_back({found->first});
