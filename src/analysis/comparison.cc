@@ -80,7 +80,8 @@ double noise_share(const std::array<RunProfile, 2>& runs, bool by_wall_clock) {
   for (const double difference : differences) squares += std::pow(std::min(difference, largest), 2);
   const double error =
       std::sqrt(squares / 2 / static_cast<double>(parts - 1) * static_cast<double>(parts));
-  return std::clamp(kStandardErrors * std::max(error, error_of_long_steps(runs, by_wall_clock)), kLeastChange, kSureChange);
+  return std::clamp(kStandardErrors * std::max(error, error_of_long_steps(runs, by_wall_clock)),
+                    kLeastChange, kSureChange);
 }
 
 // Where a library guesses the steps, a change to the program can cut the same job differently.

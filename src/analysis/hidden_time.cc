@@ -25,8 +25,7 @@ struct Bundle {
 };
 
 // Where the runs have equally many steps, the bundles are the wide run's own windows.
-std::vector<Bundle> bundle_like(const RunProfile& wide, const RunProfile& narrow,
-                                double& wide_ns) {
+std::vector<Bundle> bundle_like(const RunProfile& wide, const RunProfile& narrow, double& wide_ns) {
   std::vector<Bundle> bundles;
   auto next = narrow.rows.begin();
   const double stretch = static_cast<double>(narrow.steps()) / static_cast<double>(wide.steps());
@@ -41,7 +40,8 @@ std::vector<Bundle> bundle_like(const RunProfile& wide, const RunProfile& narrow
     wide_ns += row.recorded_ns;
     if (next == narrow.rows.end()) continue;
     Bundle bundle = {{next->steps.first, 0}};
-    for (; next != narrow.rows.end() && next->steps.first < bundle.steps.first + row.steps.count; ++next) {
+    for (; next != narrow.rows.end() && next->steps.first < bundle.steps.first + row.steps.count;
+         ++next) {
       bundle.steps.count = next->steps.end() - bundle.steps.first;
       bundle.recorded_ns += next->recorded_ns;
     }

@@ -30,7 +30,6 @@ size_t parse_row(std::string_view text, char delimiter, std::vector<std::string>
   cells.clear();
   const char* at = text.begin();
   if (!x3::parse(at, text.end(), cell % delimiter >> (x3::eol | x3::eoi), cells)) return 0;
-  for (std::string& content : cells) boost::trim_if(content, is_blank);
   return at - text.begin();
 }
 
@@ -46,7 +45,7 @@ uint64_t count_lines(std::string_view row) {
 }  // namespace
 
 void for_each_csv_row(std::string_view text, char delimiter,
-                      const std::function<bool(const CsvRow&)>& visit) {
+                      const std::function<bool(const CsvRow&)>& visit, Blanks blanks) {
   std::vector<std::string> cells;
   for (uint64_t line = 0;;) {
     // Joined files have a mark at the start of each.
@@ -58,6 +57,9 @@ void for_each_csv_row(std::string_view text, char delimiter,
     }
     line += count_lines(text.substr(0, bytes));
     text.remove_prefix(bytes);
+    for (std::string& cell : cells) {
+      if (blanks == Blanks::kTrim) boost::trim_if(cell, is_blank);
+    }
     if (std::ranges::all_of(cells, &std::string::empty)) continue;
     if (!visit({line, cells})) return;
   }

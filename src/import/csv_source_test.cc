@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "model/error.h"
+#include "model/text.h"
 
 namespace laggard::importer {
 namespace {
@@ -114,6 +115,15 @@ TEST(Csv, ExportedWindowsAndGapsKeepTheirSteps) {
   EXPECT_EQ(source->label(4), 14);
   EXPECT_TRUE(source->has_step(2) && !source->has_step(3) && !source->has_step(4));
   EXPECT_THAT(said, HasSubstr("even share"));
+}
+
+TEST(Csv, ExportedNamesComeBack) {
+  const std::vector<Region> regions = {{"x"},   {"x "},   {" x"},    {"=1"},
+                                       {"'=1"}, {"\x1b"}, {"\\x1b"}, {"\xff"}};
+  std::string text = "first_step,steps,rank,region,ns\n";
+  for (const Region& region : regions)
+    text += fmt::format("0,1,0,\"{}\",1\n", csv_text(region.name));
+  EXPECT_EQ(open_csv(text, {})->regions(), regions);
 }
 
 TEST(Csv, RunningTotalsAreRemarkedOn) {

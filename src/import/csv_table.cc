@@ -20,17 +20,25 @@ constexpr double kLargestLabel = 1e15;
 // No run is longer, so a gap that is must be a mistake, and would take days to play.
 constexpr double kLongestGapSteps = 1e9;
 
+bool is_utf8(std::string_view text) {
+  const std::string plain = boost::erase_all_copy(std::string(text), "\\");
+  return valid_utf8(plain) == plain;
+}
+
 // One reading of the whole file, with a given decimal mark.
 class Reading {
  public:
   Reading(std::string_view text, const CsvHeader& header, char mark)
       : header_(header), mark_(mark) {
     try {
-      for_each_csv_row(text, header.delimiter, [&](const CsvRow& row) {
-        line_ = row.line;
-        if (row.line > header.line) take(row.cells);
-        return true;
-      });
+      for_each_csv_row(
+          text, header.delimiter,
+          [&](const CsvRow& row) {
+            line_ = row.line;
+            if (row.line > header.line) take(row.cells);
+            return true;
+          },
+          header.exported() ? Blanks::kKeep : Blanks::kTrim);
     } catch (const Error& error) {
       failure_ = error.what();
     }
