@@ -12,13 +12,25 @@ The lost steps read as a gap whose reason is `damaged`, so every consumer alread
 
 | Option | Costs | Covers |
 |---|---|---|
-| Repeat it in every block (not built) | About 60 bytes a block | Any damage |
-| Repeat it in the last record (not built) | 60 bytes | Only whole files |
-| Try each single-byte change against the checksum (chosen) | No bytes; about 30,000 hashes | One changed byte |
+| Try each single-byte change against the checksum (format 1's choice) | No bytes; about 30,000 hashes | One changed byte |
+| Repeat it in every block (not built) | About 60 bytes a block, 40 kB in twelve hours | Any damage |
+| Repeat it in the last record alone (not built) | 60 bytes | Only whole files |
+| Repeat it where the run's length doubles, and in the last record (chosen) | About 12 copies in twelve hours | Any damage that leaves one of those |
 
-The chance that a wrong guess fits a 64-bit checksum is about 10^-15. Worse damage to those first
-120 bytes loses the file, though not the stores' copies. The tests change every byte of a trace, drop and insert one at
-every later offset, and cut it at every length.
+The first choice was a wrong guess about damage: two changed bytes lost a file, and disks lose whole
+sectors. The rule goes by steps and not by record numbers, so that a block's job can count the copy
+against the budget without knowing its place in the log.
+
+Format 1 files have no copies, so the reader guesses and takes only what is proven: by the old
+header's checksum, or by the second record's link to that header, which covers the manifest too. It
+tries the bytes as they are, the default settings with the rank count from the placement, and every
+one or two changed bytes (1.2 x 10^8 hashes for 60 bytes). A damaged name defeats every checksum; then
+the numbers behind it count if they are exactly the defaults. With name and numbers both gone we
+refuse. Assuming the defaults would usually be right, but the codec's steps follow from the error
+bound, and a wrong bound could give wrong values that no checksum would catch.
+
+The tests change, drop and insert a byte at every offset of a trace, and cut it at every length from
+either end.
 
 **Fuzzing.** Random changes die at the first checksum, so the fuzzer's mutator changes one manifest
 or section and then puts all sizes and checksums right. In 60 s from the same seeds, which reach

@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "format/file.h"
+#include "format/first_record.h"
 #include "model/error.h"
 #include "model/text.h"
 
@@ -14,7 +15,8 @@ namespace laggard::format {
 namespace {
 
 constexpr size_t kSearchBytes = size_t{1} << 20;
-constexpr size_t kMostMendedBytes = 1024;
+// A file without an intact header in so many bytes is taken for something other than a trace.
+constexpr uint64_t kMostBytesBeforeAHeader = uint64_t{256} << 20;
 constexpr size_t kMostFlaws = 1000;
 
 class Bytes {
@@ -52,26 +54,13 @@ class MemoryBytes final : public Bytes {
   std::shared_ptr<const std::string> bytes_;
 };
 
-// Looks for the one changed byte that keeps `bytes` from being right, and puts it back. A 64-bit
-// checksum leaves no real chance of a wrong guess among so few.
-template <typename IsRight>
-std::optional<size_t> mend_one_byte(std::string& bytes, IsRight is_right) {
-  if (bytes.size() > kMostMendedBytes) return std::nullopt;
-  for (size_t at = 0; at < bytes.size(); ++at) {
-    for (int tries = 0; tries < 256; ++tries) {  // The last try restores the byte.
-      bytes[at] = static_cast<char>(bytes[at] + 1);
-      if (is_right(bytes)) return at;
-    }
-  }
-  return std::nullopt;
-}
-
 class FileLog final : public LogSource {
  public:
   FileLog(std::unique_ptr<Bytes> bytes, std::string name)
       : bytes_(std::move(bytes)), name_(std::move(name)) {
     scan();
     if (!previous_) throw Error("{} is not a Laggard trace, or is cut off at its start", name_);
+    if (!records_.contains(0)) restore_first_record();
   }
 
   std::vector<RecordHead> heads(uint64_t first) override {
@@ -126,7 +115,7 @@ class FileLog final : public LogSource {
     const uint64_t size = bytes_->size();
     while (!ended() && flaws_.size() < kMostFlaws) {
       std::optional<RecordHeader> header = header_here();
-      if (!header && previous_) header = skip_to_next_header(size);
+      if (!header) header = skip_to_next_header(size);
       if (!header) return;
       if (!is_known_version(header->version)) {
         throw Error("{} has format version {}, and this Laggard reads only up to {}", name_,
@@ -138,10 +127,8 @@ class FileLog final : public LogSource {
   }
 
   std::optional<RecordHeader> header_here() {
-    std::string bytes = bytes_->read(offset_, sizeof(RecordHeader));
-    if (const auto header = read_header(bytes)) return follows(*header) ? header : std::nullopt;
-    if (!previous_) mend(bytes, offset_, [](const auto& b) { return read_header(b).has_value(); });
-    return read_header(bytes);
+    const auto header = read_header(bytes_->read(offset_, sizeof(RecordHeader)));
+    return header && follows(*header) ? header : std::nullopt;
   }
 
   // Whether it is the next record of this run.
@@ -151,16 +138,16 @@ class FileLog final : public LogSource {
   }
 
   std::optional<RecordHeader> skip_to_next_header(uint64_t size) {
+    const uint64_t end = previous_ ? size : std::min(size, kMostBytesBeforeAHeader);
     // From the last record's start: if bytes were lost inside it, the next one begins early.
-    for (uint64_t start = previous_offset_ + 1; start < size; start += kSearchBytes) {
+    for (uint64_t start = previous_offset_ + 1; start < end; start += kSearchBytes) {
       const std::string bytes = bytes_->read(start, kSearchBytes + sizeof(RecordHeader));
       for (size_t at = bytes.find(kRecordMagic); at < kSearchBytes;
            at = bytes.find(kRecordMagic, at + 1)) {
         const auto header = read_header(std::string_view(bytes).substr(at));
-        if (!header || header->index <= previous_->index) continue;
-        if (header->index == previous_->index + 1 ? !follows(*header) : foreign_at_offset()) {
-          return std::nullopt;
-        }
+        if (!header || (previous_ && header->index <= previous_->index)) continue;
+        const bool is_next = !previous_ || header->index == previous_->index + 1;
+        if (is_next ? !follows(*header) : foreign_at_offset()) return std::nullopt;
         flaws_.push_back(fmt::format("{} is damaged between bytes {} and {}, before record {}",
                                      name_, start + at < offset_ ? previous_offset_ : offset_,
                                      start + at, header->index));
@@ -179,30 +166,28 @@ class FileLog final : public LogSource {
   void take(const RecordHeader& header) {
     const uint64_t manifest_offset = offset_ + sizeof header;
     std::string manifest = bytes_->read(manifest_offset, header.manifest_bytes);
-    const auto is_right = [&](const auto& b) { return checksum(b) == header.manifest_checksum; };
-    // Nothing can be read without the first record, so it is worth mending.
-    if (header.index == 0 && !is_right(manifest)) mend(manifest, manifest_offset, is_right);
-    if (is_right(manifest)) {
+    if (checksum(manifest) == header.manifest_checksum) {
       records_[header.index] = {{header, std::move(manifest)},
                                 manifest_offset + header.manifest_bytes};
-    } else if (header.index == 0) {
-      throw Error("{} is damaged in its first record, which describes the run", name_);
     } else {
       flaws_.push_back(
           fmt::format("{} is damaged in the {} bytes from byte {}: record {}'s manifest", name_,
                       header.manifest_bytes, manifest_offset, header.index));
     }
+    if (header.index > 0 && !second_offset_) second_offset_ = offset_;
     previous_ = header;
     previous_offset_ = offset_;
     offset_ += header.record_bytes();
   }
 
-  template <typename IsRight>
-  void mend(std::string& bytes, uint64_t offset, IsRight is_right) {
-    if (const auto at = mend_one_byte(bytes, is_right)) {
-      flaws_.push_back(fmt::format("{} is damaged at byte {}, whose checksum told what it was",
-                                   name_, offset + *at));
-    }
+  void restore_first_record() {
+    const std::vector<RecordHead> later = heads(1);
+    const uint64_t remains = std::min<uint64_t>(second_offset_.value_or(0), kSearchBytes);
+    const auto first =
+        later.empty() ? std::nullopt : rebuild_first_record(bytes_->read(0, remains), later);
+    if (!first) throw Error("{} is damaged in its first record, which describes the run", name_);
+    records_[0] = {*first, 0};
+    flaws_.push_back(fmt::format("{} has lost its first record, which was rebuilt", name_));
   }
 
   const std::unique_ptr<Bytes> bytes_;
@@ -213,6 +198,7 @@ class FileLog final : public LogSource {
   std::optional<RecordHeader> previous_;
   uint64_t previous_offset_ = 0;
   uint64_t offset_ = 0;
+  std::optional<uint64_t> second_offset_;  // Of the first intact header after record 0.
 };
 
 }  // namespace

@@ -114,6 +114,12 @@ Placement decompress_placement(std::string_view bytes, uint32_t ranks) {
   return placement;
 }
 
+uint32_t ranks_of_placement(std::string_view bytes) {
+  Placement placement;
+  if (!decompress(bytes, kMostBytesPerRank * kMaxRanks, placement)) return 0;
+  return std::accumulate(placement.counts().begin(), placement.counts().end(), 0U);
+}
+
 std::string compress_profiles(const Profiles& profiles) { return compress(profiles); }
 
 Profiles decompress_profiles(std::string_view bytes, uint32_t ranks) {

@@ -24,6 +24,8 @@ size_t section_of(const Tiling& tiling, TreeNode node);
 std::string compress_placement(const Placement& placement);
 // Throws Error unless it places exactly `ranks` ranks.
 Placement decompress_placement(std::string_view bytes, uint32_t ranks);
+// Zero if the bytes are no placement.
+uint32_t ranks_of_placement(std::string_view bytes);
 std::string compress_profiles(const Profiles& profiles);
 // Throws Error unless it describes exactly `ranks` ranks.
 Profiles decompress_profiles(std::string_view bytes, uint32_t ranks);

@@ -1,8 +1,10 @@
+#include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include <cstring>
 #include <map>
 
+#include "format/file.h"
 #include "format/file_log.h"
 #include "model/error.h"
 #include "query/block_reader.h"
@@ -84,11 +86,65 @@ TEST_F(Damage, AnyFlippedByteCostsAtMostItsOwnBlock) {
 }
 
 TEST_F(Damage, AnyLostOrAddedByteCostsAtMostItsOwnBlock) {
-  for (size_t at = starts_[1]; at < intact_.size() && !HasFailure(); ++at) {
+  for (size_t at = 0; at < intact_.size() && !HasFailure(); ++at) {
     SCOPED_TRACE(at);
     expect_named_and_right(std::string(intact_).erase(at, 1), 2);
     expect_named_and_right(std::string(intact_).insert(at, 1, '?'), 2);
   }
+}
+
+TEST_F(Damage, ALostStartCostsOnlyTheBlocksInIt) {
+  for (size_t lost = 1; lost <= starts_[3] && !HasFailure(); ++lost) {
+    SCOPED_TRACE(lost);
+    const size_t blocks = std::ranges::count_if(starts_, [&](size_t at) { return at >= lost; }) - 1;
+    expect_named_and_right(std::string(lost, '?') + intact_.substr(lost), blocks);
+    expect_named_and_right(intact_.substr(lost), blocks);
+  }
+}
+
+// Format 1 has no copies of its header.
+class DamagedFormat1 : public ::testing::Test {
+ protected:
+  // Returns the run's name as it is then read.
+  std::string expect_whole(const std::string& bytes) const {
+    const Trace trace = open(bytes);
+    EXPECT_FALSE(trace.damage().empty());
+    EXPECT_EQ(readable_blocks(trace), truth_);
+    return trace.header().run();
+  }
+
+  std::string overwritten(size_t at, size_t count) const {
+    return std::string(intact_).replace(at, count, count, '\xAA');
+  }
+
+  const format::File file_{LAGGARD_SOURCE_DIR "/tests/traces/golden/small.lag", O_RDONLY};
+  const std::string intact_ = file_.read(0, file_.size());
+  const std::map<uint64_t, std::vector<Grid>> truth_ = readable_blocks(open(intact_));
+  const std::string run_ = open(intact_).header().run();
+  const size_t name_at_ = intact_.find(run_);
+  const size_t second_at_ = intact_.find(format::kRecordMagic, 1);
+};
+
+TEST_F(DamagedFormat1, AnyDamageToTheFirstHeaderOrTheUsualSettingsIsUndone) {
+  EXPECT_EQ(expect_whole(overwritten(0, sizeof(format::RecordHeader))), run_);
+  EXPECT_EQ(expect_whole(intact_.substr(9)), run_);
+  const size_t settings_at = name_at_ + run_.size();
+  EXPECT_EQ(expect_whole(overwritten(settings_at, second_at_ - settings_at)), run_);
+}
+
+TEST_F(DamagedFormat1, TwoChangedBytesAreFound) {
+  std::string bytes = overwritten(sizeof(format::RecordHeader), 1);
+  bytes[name_at_ + 2] = '!';
+  EXPECT_EQ(expect_whole(bytes), run_);
+}
+
+TEST_F(DamagedFormat1, ALostNameCostsOnlyTheName) {
+  EXPECT_EQ(expect_whole(overwritten(0, name_at_ + run_.size())), "unknown");
+}
+
+TEST_F(DamagedFormat1, NothingIsGuessedWithoutProof) {
+  EXPECT_THAT([&] { open(overwritten(0, second_at_)); },
+              ThrowsMessage<Error>(HasSubstr("first record")));
 }
 
 TEST_F(Damage, ACutKeepsEveryBlockBeforeIt) {

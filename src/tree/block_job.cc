@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "format/first_record.h"
 #include "format/manifest.h"
 #include "format/record.h"
 #include "model/error.h"
@@ -108,6 +109,7 @@ void BlockJob::describe_steps(Gap::Cause cause_of_whole_steps) {
   format::Block& block = *manifest_.mutable_block();
   block.Clear();
   block.set_first_step(order_.steps.first);
+  format::copy_header_if_due(header_, manifest_);
 
   uint64_t step = order_.steps.first;
   int64_t last_ms = 0, last_label = 0;

@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "format/first_record.h"
 #include "format/manifest.h"
 #include "model/check.h"
 #include "model/error.h"
@@ -201,6 +202,7 @@ void Root::append_end() {
   format::Manifest manifest = manifest_at(std::max(ledger_.next_step(), progress.recorded()));
   const bool finished = progress.running() == 0 && !progress.died();
   manifest.mutable_end()->set_how(finished ? format::End::FINISHED : format::End::INTERRUPTED);
+  format::copy_header_if_due(*header_, manifest);
   append(manifest);
 }
 

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "format/file_log.h"
+#include "format/first_record.h"
 #include "format/manifest.h"
 #include "format/process_facts.h"
 #include "summary/summary.h"
@@ -218,6 +219,7 @@ TraceBuilder& TraceBuilder::end(format::End::How how, const std::vector<Whereabo
 void TraceBuilder::append(format::Manifest& manifest, std::string_view body) {
   ledger_.set_bytes_before(bytes_->size());
   *manifest.mutable_ledger() = ledger_;
+  format::copy_header_if_due(header_, manifest);
   const std::string record =
       format::make_record(previous_, manifest.SerializeAsString(), body, manifest.has_end());
   previous_ = format::read_header(record);
