@@ -32,6 +32,7 @@ class TraceFlags {
   bool named() const { return !name_.empty(); }
   // Whether that is a run on live stores.
   bool live() const { return live(name()); }
+  bool live(const std::string& name) const;
   const ClusterFlags& cluster() const { return cluster_; }
 
   // Everything, unless flags narrow it. Throws Error if they name what the trace cannot have.
@@ -43,8 +44,6 @@ class TraceFlags {
   }
 
  private:
-  bool live(const std::string& name) const;
-
   std::string name_;
   ClusterFlags cluster_;
   query::SelectionText selection_;

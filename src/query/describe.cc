@@ -23,18 +23,22 @@ Json describe_regions(const Trace& trace) {
 }  // namespace
 
 StepCounts count_steps(const Trace& trace) {
-  const uint32_t asked_ppm = trace.header().region_error_ppm();
   StepCounts counts;
   for (const Window& window : trace.windows()) {
     const uint64_t steps = window.steps.count;
     (window.saved() ? counts.saved : counts.gap) += steps;
     if (!window.saved()) continue;
-    const std::optional<uint32_t> kept_ppm = trace.block(window.block).shape.bounds.region_ppm;
     if (steps > 1) counts.widened += steps;
-    if (asked_ppm != 0 && (!kept_ppm || *kept_ppm > asked_ppm)) counts.loosened += steps;
+    if (is_loosened(trace, trace.block(window.block))) counts.loosened += steps;
     if (!has_step_lists(trace, window)) counts.unlisted += steps;
   }
   return counts;
+}
+
+bool is_loosened(const Trace& trace, const Block& block) {
+  const uint32_t asked_ppm = trace.header().region_error_ppm();
+  const std::optional<uint32_t> kept_ppm = block.shape.bounds.region_ppm;
+  return asked_ppm != 0 && (!kept_ppm || *kept_ppm > asked_ppm);
 }
 
 bool has_step_lists(const Trace& trace, const Window& window) {

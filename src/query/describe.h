@@ -21,6 +21,8 @@ struct StepCounts {
 };
 
 StepCounts count_steps(const Trace& trace);
+// Whether it has a looser bound for each region than was asked for.
+bool is_loosened(const Trace& trace, const Block& block);
 // Whether each step of a saved window has its own ten-slowest lists.
 bool has_step_lists(const Trace& trace, const Window& window);
 std::string_view kind_name(RegionKind kind);

@@ -1,30 +1,23 @@
 #include "view/api.h"
 
-#include <spdlog/spdlog.h>
 #include <nlohmann/json.hpp>
 
-#include <bit>
-#include <cmath>
 #include <utility>
 
+#include "analysis/report.h"
 #include "model/text.h"
 #include "view/details.h"
 #include "view/page.h"
-#include "view/picture.h"
-#include "view/timeline.h"
+#include "view/replies.h"
 
 namespace laggard::view {
 namespace {
 
 using nlohmann::json;
 
-constexpr uint64_t kMostCells = 2048;  // Along each axis.
+constexpr uint64_t kMostBins = 2048;  // Along each axis.
 constexpr uint64_t kMostStep = uint64_t{1} << 53;
-constexpr uint64_t kMostColumnSteps = UINT32_MAX;
-
-Response json_response(const json& value) {
-  return {.type = "application/json", .body = value.dump()};
-}
+constexpr uint64_t kMostBinSteps = UINT32_MAX;
 
 // For a step, a rank or a region, of which the trace has `count`.
 uint64_t index_of(const Request& request, const std::string& name, uint64_t count) {
@@ -32,31 +25,27 @@ uint64_t index_of(const Request& request, const std::string& name, uint64_t coun
   return request.number(name, 0, count - 1);
 }
 
+void require_hosts(const query::Trace& trace) {
+  if (trace.hosts().names.empty()) throw BadRequest("the trace names no hosts");
+}
+
 Series series_of(const Request& request, const query::Trace& trace) {
   if (!request.has("region")) return kTotalWork;
   return index_of(request, "region", trace.regions().size());
 }
 
-Columns columns_of(const Request& request) {
+StepBins step_bins_of(const Request& request) {
   return {.first_step = request.number("first_step", 0, kMostStep),
-          .count = static_cast<uint32_t>(request.number("columns", 1, kMostCells)),
-          .steps_each = request.number("column_steps", 1, kMostColumnSteps)};
+          .count = static_cast<uint32_t>(request.number("columns", 1, kMostBins)),
+          .steps_each = request.number("column_steps", 1, kMostBinSteps),
+          .in_view = request.range("steps", query::kEveryStep)};
 }
 
-Rows rows_of(const Request& request, const query::Trace& trace) {
-  const bool by_host = request.word("lanes", {"ranks", "hosts"}) == "hosts";
-  if (by_host && trace.hosts().names.empty()) throw BadRequest("the trace names no hosts");
-  return {trace,
-          {.by_host = by_host,
-           .first = static_cast<uint32_t>(request.number("first_lane", 0, kMaxRanks)),
-           .rows = static_cast<uint32_t>(request.number("rows", 1, kMostCells)),
-           .lanes_each = static_cast<uint32_t>(request.number("row_lanes", 1, kMaxRanks))}};
-}
-
-Source source_of(const Request& request) {
-  const std::string_view word = request.word("source", {"auto", "sketch", "tiles"});
+std::optional<Source> source_of(const Request& request) {
+  const std::string_view word = request.word("source", {"auto", "sketch", "levels", "tiles"});
+  if (word == "auto") return std::nullopt;
   if (word == "sketch") return Source::kSketch;
-  return word == "tiles" ? Source::kTiles : Source::kAuto;
+  return word == "levels" ? Source::kLevels : Source::kTiles;
 }
 
 Measure measure_of(const Request& request) {
@@ -65,130 +54,143 @@ Measure measure_of(const Request& request) {
   return word == "over-mean" ? Measure::kOverMean : Measure::kTime;
 }
 
-json to_json(const Timeline& timeline) {
-  json columns = json::array();
-  for (const TimelineColumn& column : timeline.columns) {
-    columns.push_back({{"saved_steps", column.saved_steps},
-                       {"gap_steps", column.gap_steps},
-                       {"widened_steps", column.widened_steps},
-                       {"first_ms", column.first_ms},
-                       {"last_ms", column.last_ms},
-                       {"mean_ns", std::llround(column.mean_ns)},
-                       {"slowest_ns", std::llround(column.slowest_ns)},
-                       {"imbalance_ns", std::llround(column.imbalance_ns)},
-                       {"worst_imbalance_ns", std::llround(column.worst_imbalance_ns)},
-                       {"worst_step", column.worst_step}});
-  }
-  return {{"columns", std::move(columns)},
-          {"imbalance_ns", timeline.imbalance_ns},
-          {"exact", timeline.exact},
-          {"load_balance", timeline.load_balance},
-          {"problem", valid_utf8(timeline.problem)}};
+Order order_of(const Request& request) {
+  const std::string_view word = request.word("order", {"rank", "host", "group", "slowness"});
+  if (word == "rank") return Order::kRank;
+  if (word == "host") return Order::kHost;
+  return word == "group" ? Order::kGroup : Order::kSlowness;
 }
 
-// The length of a JSON head, the head, and the cells.
-Response picture_response(const Picture& picture) {
-  static_assert(std::endian::native == std::endian::little);
-  json stalls = json::array();
-  for (const Stall& stall : picture.stalls) {
-    stalls.push_back({{"step", stall.step},
-                      {"rank", stall.rank},
-                      {"region", stall.region},
-                      {"ns", stall.ns},
-                      {"usual_ns", stall.usual_ns}});
+struct Who {
+  std::string name;
+  std::vector<RankRange> ranks;
+};
+
+// The selected rank, or its host or group.
+Who selected_in(const Request& request, const query::Trace& trace) {
+  const auto rank = static_cast<uint32_t>(index_of(request, "rank", trace.ranks()));
+  const std::string_view word = request.word("who", {"rank", "host", "group"});
+  if (word == "rank") return {fmt::format("Rank {}", rank), {{rank, 1}}};
+  if (word == "group") {
+    const Group& group = trace.groups()[trace.group_of(rank)];
+    return {"Group " + group.name, group.ranks};
   }
-  const std::string head = json{{"columns", picture.columns},
-                                {"undecoded", picture.undecoded},
-                                {"error_ns", picture.error_ns},
-                                {"stalls", std::move(stalls)},
-                                {"problem", valid_utf8(picture.problem)}}
-                               .dump();
-  const auto head_bytes = static_cast<uint32_t>(head.size());
-  std::string body(reinterpret_cast<const char*>(&head_bytes), sizeof(head_bytes));
-  body += head;
-  body.append(reinterpret_cast<const char*>(picture.cells.data()),
-              picture.cells.size() * sizeof(Cell));
-  return {.type = "application/octet-stream", .body = std::move(body)};
+  require_hosts(trace);
+  std::vector<uint32_t> ranks;
+  for (uint32_t other = 0; other < trace.ranks(); ++other) {
+    if (trace.hosts().of_rank[other] == trace.hosts().of_rank[rank]) ranks.push_back(other);
+  }
+  return {fmt::format("Host {}", trace.hosts().name_of(rank)), query::ranges_of(ranks)};
+}
+
+// A finding that names no ranks is about all of them.
+Who found_in(const json& finding, const query::Trace& trace) {
+  auto ranks = finding.at("ranks").get<std::vector<uint32_t>>();
+  if (ranks.empty()) return {"All ranks", {{0, trace.ranks()}}};
+  std::ranges::sort(ranks);
+  return {ranks.size() == 1 ? fmt::format("Rank {}", ranks[0])
+                            : fmt::format("The finding's {} ranks", ranks.size()),
+          query::ranges_of(ranks)};
+}
+
+std::string describe_peers(const query::Trace& trace, const Who& who) {
+  const uint32_t peers = count_of(peers_of(trace, who.ranks));
+  if (peers == 0) return "";
+  const bool all = peers + count_of(who.ranks) == trace.ranks();
+  return fmt::format("{}{}",
+                     peers == 1 ? "the other rank" : fmt::format("the other {} ranks", peers),
+                     all ? "" : " of the same group");
 }
 
 }  // namespace
 
-Api::Api(std::string name, query::Trace trace, std::function<bool()> has_root)
-    : name_(std::move(name)),
-      has_root_(std::move(has_root)),
-      library_(has_root_ ? Library::OnError::kThrow : Library::OnError::kSkipBlock),
-      trace_(std::make_shared<const query::Trace>(std::move(trace))),
-      warming_([this](const std::stop_token& stop) { warm_up(stop); }) {}
+Api::Api(std::string name, query::Trace trace, TakePulse take_pulse, size_t runs)
+    : name_(std::move(name)), watch_(std::move(trace), std::move(take_pulse)), library_(runs) {}
 
 Response Api::answer(const Request& request) {
   const std::string& path = request.path();
   if (std::optional<Response> file = page_file(path)) return *std::move(file);
-  if (path == "api/run") return run();
 
-  const Snapshot held = snapshot();
-  const query::Trace& trace = *held;
-  if (path == "api/hosts") return json_response(describe_hosts(trace));
-  if (path == "api/episodes") return episodes(trace);
+  const std::shared_ptr<const RunState> held = state();
+  const query::Trace& trace = held->trace;
+  if (path == "api/run") return json_reply(describe_run(*held, name_));
+  if (path == "api/hosts") return json_reply(describe_hosts(trace));
+  if (path == "api/gaps") return json_reply(describe_gaps(trace));
+  if (path == "api/report") return json_reply(*report(trace));
+  if (path == "api/order") return json_reply(ordering(trace, request)->lane_of_rank);
+  if (path == "api/process") return profile(trace, request);
+  if (path == "api/episodes") {
+    return json_reply(
+        *episodes_.get({trace.steps(), trace.ended()}, [&] { return describe_episodes(trace); }));
+  }
   if (path == "api/timeline") {
-    return json_response(
-        to_json(make_timeline(trace, library_, series_of(request, trace), columns_of(request))));
+    const Series series = series_of(request, trace);
+    return timeline_reply(make_timeline(trace, library_, series, step_bins_of(request)), series);
   }
   if (path == "api/picture") {
-    return picture_response(paint_picture(trace, library_, series_of(request, trace),
-                                          columns_of(request), rows_of(request, trace),
-                                          measure_of(request), source_of(request)));
+    return picture_reply(
+        paint_picture(trace, library_, {series_of(request, trace), measure_of(request)},
+                      step_bins_of(request), lane_bins(trace, request), source_of(request)));
   }
   if (path == "api/step") {
-    return json_response(
+    return json_reply(
         describe_step(trace, index_of(request, "step", trace.steps()), series_of(request, trace)));
   }
-  if (path == "api/process") {
-    return json_response(describe_process(trace, index_of(request, "step", trace.steps()),
-                                          index_of(request, "rank", trace.ranks())));
+  if (path == "api/locate") {
+    if (trace.block_count() == 0) throw BadRequest("the trace has no saved step yet");
+    const auto ms = static_cast<int64_t>(request.number("ms", 0, INT64_MAX / kNsPerMs));
+    return json_reply(step_at(trace, ms * kNsPerMs));
   }
   return {.status = 404, .body = "There is no such page."};
 }
 
-Api::Snapshot Api::snapshot() {
-  const std::scoped_lock lock(snapshot_mutex_);
-  return trace_;
+void Api::warm_up() {
+  const std::shared_ptr<const RunState> held = state();
+  Attempts attempts;  // A request that needs those blocks meets the same error, and shows it.
+  library_.for_each_sketch(held->trace, {0, held->trace.steps()}, kTotalWork, attempts,
+                           [](size_t, const Sketch&) {});
 }
 
-Api::Snapshot Api::refreshed() {
-  if (!has_root_) return snapshot();
-  const std::scoped_lock turn(refreshing_);
-  query::Trace trace = *snapshot();
-  if (!trace.refresh()) return snapshot();
-  const std::scoped_lock lock(snapshot_mutex_);
-  return trace_ = std::make_shared<const query::Trace>(std::move(trace));
+std::shared_ptr<const json> Api::report(const query::Trace& trace) {
+  return report_.get({trace.steps(), trace.ended()}, [&] {
+    return json(to_json(analysis::Report(trace, query::Selection::all(trace))));
+  });
 }
 
-Response Api::run() {
-  const Snapshot before = snapshot();
-  const Snapshot trace = refreshed();
-  const bool live = has_root_ && !trace->ended();
-  return json_response(describe_run(*trace, name_, live, live && (trace != before || has_root_())));
+std::shared_ptr<const Ordering> Api::ordering(const query::Trace& trace, const Request& request) {
+  const Order order = order_of(request);
+  if (order == Order::kHost) require_hosts(trace);
+  return orderings_.find(trace, order, series_of(request, trace),
+                         request.range("ordered", {0, trace.steps()}));
 }
 
-Response Api::episodes(const query::Trace& trace) {
-  const std::scoped_lock lock(episodes_mutex_);
-  if (episodes_steps_ != trace.steps()) {
-    episodes_ = json_response(describe_episodes(trace));
-    episodes_steps_ = trace.steps();
+LaneBins Api::lane_bins(const query::Trace& trace, const Request& request) {
+  const StepRange within = request.range("within", query::kEveryStep).within({0, kMaxRanks});
+  const LaneGrid grid{
+      .first_lane = static_cast<uint32_t>(request.number("first_lane", 0, kMaxRanks)),
+      .count = static_cast<uint32_t>(request.number("rows", 1, kMostBins)),
+      .lanes_each = static_cast<uint32_t>(request.number("row_lanes", 1, kMaxRanks)),
+      .in_view = {static_cast<uint32_t>(within.first), static_cast<uint32_t>(within.count)}};
+  if (request.word("lanes", {"ranks", "hosts"}) == "ranks") {
+    return {trace.tiling(), ordering(trace, request)->lane_of_rank, grid};
   }
-  return episodes_;
+  require_hosts(trace);
+  return {trace.tiling(), trace.hosts().of_rank, grid};
 }
 
-void Api::warm_up(const std::stop_token& stop) {
-  const Snapshot trace = snapshot();
-  try {
-    library_.for_each_sketch(*trace, {0, trace->steps()}, kTotalWork, [&](size_t, const Sketch&) {
-      if (stop.stop_requested()) throw Error("the viewer is stopping");
-    });
-  } catch (const std::exception& error) {
-    // A request that needs those blocks meets the same error, and shows it.
-    spdlog::debug("warming up ended early: {}", error.what());
-  }
+Response Api::profile(const query::Trace& trace, const Request& request) {
+  const StepRange steps = request.has("step")
+                              ? StepRange{index_of(request, "step", trace.steps()), 1}
+                              : request.range("steps", query::kEveryStep);
+  const auto chosen = [&] {
+    if (!request.has("finding")) return selected_in(request, trace);
+    const std::shared_ptr<const json> answer = report(trace);
+    const json& findings = answer->at("findings");
+    return found_in(findings[index_of(request, "finding", findings.size())], trace);
+  };
+  const Who who = chosen();
+  return profile_reply(profiles_.sum(trace, who.ranks, steps), who.name,
+                       describe_peers(trace, who));
 }
 
 }  // namespace laggard::view

@@ -1,50 +1,52 @@
-// Everything the server serves: the page's files, and the answers under api/ that docs/viewer.md
-// describes. Callable from several threads at once.
+// Everything that is served for one run: the page's files, and the answers under api/ that
+// docs/viewer-http.md describes. Callable from several threads at once.
 #pragma once
 
-#include <cstdint>
-#include <functional>
-#include <memory>
-#include <mutex>
-#include <optional>
-#include <string>
-#include <thread>
+#include <nlohmann/json_fwd.hpp>
 
-#include "query/trace.h"
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <utility>
+
+#include "view/bins.h"
 #include "view/http.h"
 #include "view/library.h"
+#include "view/memo.h"
+#include "view/order.h"
+#include "view/profile.h"
+#include "view/watch.h"
 
 namespace laggard::view {
 
 class Api {
  public:
-  // `has_root` is empty for a file. For a run on stores, which can grow until it has ended, it asks
-  // whether anything is still saving that run.
-  Api(std::string name, query::Trace trace, std::function<bool()> has_root);
+  // `runs` is how many the process serves, which divide the memory.
+  Api(std::string name, query::Trace trace, TakePulse take_pulse, size_t runs);
 
   Response answer(const Request& request);
+  // Prepares the first picture, for while the user is still reaching for a browser.
+  void warm_up();
+
+  const std::string& name() const { return name_; }
+  std::shared_ptr<const RunState> state() const { return watch_.state(); }
 
  private:
-  using Snapshot = std::shared_ptr<const query::Trace>;
+  // Kept until the run grows or ends.
+  using Analysis = Memo<std::pair<uint64_t, bool>, nlohmann::json>;
 
-  Snapshot snapshot();
-  // Takes in what the stores have saved since.
-  Snapshot refreshed();
-  Response run();
-  Response episodes(const query::Trace& trace);
-  // Prepares the first picture while the user is still reaching for a browser.
-  void warm_up(const std::stop_token& stop);
+  std::shared_ptr<const nlohmann::json> report(const query::Trace& trace);
+  std::shared_ptr<const Ordering> ordering(const query::Trace& trace, const Request& request);
+  LaneBins lane_bins(const query::Trace& trace, const Request& request);
+  Response profile(const query::Trace& trace, const Request& request);
 
   const std::string name_;
-  const std::function<bool()> has_root_;
+  Watch watch_;
   Library library_;
-  std::mutex refreshing_;
-  std::mutex snapshot_mutex_;
-  Snapshot trace_;
-  std::mutex episodes_mutex_;
-  std::optional<uint64_t> episodes_steps_;  // The run's length when `episodes_` was found.
-  Response episodes_;
-  std::jthread warming_;
+  Orderings orderings_{library_};
+  Profiles profiles_;
+  Analysis report_;
+  Analysis episodes_;
 };
 
 }  // namespace laggard::view

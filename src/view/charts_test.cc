@@ -8,7 +8,9 @@
 #include <random>
 
 #include "support/trace_builder.h"
+#include "view/order.h"
 #include "view/picture.h"
+#include "view/profile.h"
 #include "view/timeline.h"
 
 namespace laggard::view {
@@ -21,8 +23,8 @@ constexpr StepRange kGap{70, 9};
 constexpr size_t kIce = 1;
 constexpr uint64_t kStallStep = 101;
 constexpr uint32_t kStallRank = 128;
-constexpr Columns kEveryStep{0, kSteps, 1};
-constexpr Lanes kEveryRank{.rows = kTiling.ranks};
+constexpr StepBins kEveryStep{0, kSteps, 1};
+constexpr LaneGrid kEveryRank{.count = kTiling.ranks};
 constexpr double kRoundingNs = 100;  // Cells are floats.
 
 std::vector<Region> regions() { return {{"dynamics"}, {"ice"}, {"halo", RegionKind::kWait}}; }
@@ -59,42 +61,53 @@ class Charts : public testing::Test {
     return values_.line(step, 0)[rank] + values_.line(step, kIce)[rank];
   }
 
+  double sum(Series series, StepRange steps, uint32_t rank) const {
+    double ns = 0;
+    for (uint64_t step = steps.first; step < steps.end(); ++step) ns += value(series, step, rank);
+    return ns;
+  }
+
   // For each cell, or -1 if it holds no value.
-  std::vector<double> true_worst(Series series, Columns columns, Lanes lanes) const {
-    std::vector<double> worst(size_t{columns.count} * lanes.rows, -1);
+  std::vector<double> true_worst(Series series, StepBins columns, LaneGrid lanes) const {
+    std::vector<double> worst(size_t{columns.count} * lanes.count, -1);
     for (uint64_t step = 0; step < kSteps; ++step) {
       if (kGap.contains(step) || !columns.steps().contains(step)) continue;
       for (uint32_t rank = 0; rank < kTiling.ranks; ++rank) {
-        const uint32_t lane = lanes.by_host ? rank / kRanksPerHost : rank;
-        if (!RankRange{lanes.first, lanes.rows * lanes.lanes_each}.contains(lane)) continue;
-        double& cell = worst[(step - columns.first_step) / columns.steps_each * lanes.rows +
-                             (lane - lanes.first) / lanes.lanes_each];
+        const uint32_t lane = by_host_ ? rank / kRanksPerHost : rank;
+        if (!RankRange{lanes.first_lane, lanes.count * lanes.lanes_each}.contains(lane)) continue;
+        if (!lanes.in_view.contains(lane)) continue;
+        double& cell = worst[(step - columns.first_step) / columns.steps_each * lanes.count +
+                             (lane - lanes.first_lane) / lanes.lanes_each];
         cell = std::max(cell, value(series, step, rank));
       }
     }
     return worst;
   }
 
-  Picture paint(const query::Trace& trace, Series series, Columns columns, Lanes lanes,
-                Source source, Measure measure = Measure::kTime) {
-    return paint_picture(trace, library_, series, columns, Rows(trace, lanes), measure, source);
+  Picture paint(const query::Trace& trace, Series series, StepBins columns, LaneGrid lanes,
+                std::optional<Source> source, Measure measure = Measure::kTime) {
+    std::vector<uint32_t> lane_of_rank = trace.hosts().of_rank;
+    if (!by_host_) std::iota(lane_of_rank.begin(), lane_of_rank.end(), 0);
+    return paint_picture(trace, library_, {series, measure}, columns,
+                         LaneBins(kTiling, lane_of_rank, lanes), source);
   }
 
   // Strip by strip, as the page does.
-  Picture decode(const query::Trace& trace, Series series, Columns columns, Lanes lanes) {
+  Picture decode(const query::Trace& trace, Series series, StepBins columns, LaneGrid lanes) {
     Picture whole;
     while (columns.count > 0) {
       const Picture strip = paint(trace, series, columns, lanes, Source::kTiles);
       whole.cells.insert(whole.cells.end(), strip.cells.begin(), strip.cells.end());
       whole.error_ns = std::max(whole.error_ns, strip.error_ns);
       whole.problem += strip.problem;
-      columns.first_step += strip.columns * columns.steps_each;
-      columns.count -= strip.columns;
+      columns.first_step += strip.step_bins * columns.steps_each;
+      columns.count -= strip.step_bins;
     }
     return whole;
   }
 
-  void expect_worst_values(const query::Trace& trace, Series series, Columns columns, Lanes lanes) {
+  void expect_worst_values(const query::Trace& trace, Series series, StepBins columns,
+                           LaneGrid lanes) {
     const Picture picture = decode(trace, series, columns, lanes);
     const std::vector<double> worst = true_worst(series, columns, lanes);
     ASSERT_EQ(picture.cells.size(), worst.size());
@@ -103,34 +116,41 @@ class Charts : public testing::Test {
       ASSERT_EQ(cell.basis == Basis::kNone, worst[i] < 0) << "cell " << i;
       if (worst[i] < 0) continue;
       ASSERT_NEAR(cell.ns, worst[i], picture.error_ns + kRoundingNs) << "cell " << i;
-      const uint64_t step = columns.steps_of(i / lanes.rows).first + cell.step;
+      const uint64_t step = columns.start_of(i / lanes.count) + cell.step;
       const double error_ns = cell.basis == Basis::kExact ? 0 : picture.error_ns;
       ASSERT_NEAR(cell.ns, value(series, step, cell.rank), error_ns + kRoundingNs) << "cell " << i;
     }
   }
 
   const Grid values_ = make_values();
-  Library library_{Library::OnError::kSkipBlock};
+  Library library_;
+  bool by_host_ = false;
 };
 
 TEST_F(Charts, DecodedCellsHoldTheirWorstValueAndNameItsSource) {
   const query::Trace trace = build().open();
   for (const Series series : {kTotalWork, Series(kIce), Series(2)}) {
     expect_worst_values(trace, series, kEveryStep, kEveryRank);
-    expect_worst_values(trace, series, {3, 30, 7}, {.first = 100, .rows = 25, .lanes_each = 9});
-    expect_worst_values(trace, series, {60, 8, 4}, {.by_host = true, .first = 3, .rows = 8});
-    expect_worst_values(trace, series, {0, 1, 1000}, {.rows = 1, .lanes_each = 1000});
+    expect_worst_values(trace, series, {3, 30, 7},
+                        {.first_lane = 100, .count = 25, .lanes_each = 9});
+    expect_worst_values(trace, series, {0, 4, 40, {31, 93}},
+                        {.count = 6, .lanes_each = 50, .in_view = {43, 190}});
+    by_host_ = true;
+    expect_worst_values(trace, series, {60, 8, 4}, {.first_lane = 3, .count = 8});
+    by_host_ = false;
+    expect_worst_values(trace, series, {0, 1, 1000}, {.count = 1, .lanes_each = 1000});
   }
 }
 
-TEST_F(Charts, ASketchHasEachColumnsTrueMaximumAndNothingAboveIt) {
-  const Columns columns{0, 50, 3};
-  const Lanes lanes{.rows = 30, .lanes_each = 10};
+TEST_F(Charts, ASketchHasEachStepBinsTrueMaximumAndNothingAboveIt) {
+  const StepBins columns{0, 50, 3};
+  const LaneGrid lanes{.count = 30, .lanes_each = 10};
   const Picture sketch = paint(build().open(), kTotalWork, columns, lanes, Source::kSketch);
-  const std::vector<double> worst = true_worst(kTotalWork, columns, {.rows = 1, .lanes_each = 300});
+  const std::vector<double> worst =
+      true_worst(kTotalWork, columns, {.count = 1, .lanes_each = 300});
   EXPECT_EQ(sketch.undecoded, 3 * kTiling.tiles());
   for (size_t column = 0; column < columns.count; ++column) {
-    const auto cells = std::span(sketch.cells).subspan(column * lanes.rows, lanes.rows);
+    const auto cells = std::span(sketch.cells).subspan(column * lanes.count, lanes.count);
     for (const Cell& cell : cells) EXPECT_EQ(cell.basis == Basis::kNone, worst[column] < 0);
     if (worst[column] < 0) continue;
     EXPECT_NEAR(std::ranges::max(cells, {}, &Cell::ns).ns, worst[column], kRoundingNs);
@@ -139,8 +159,8 @@ TEST_F(Charts, ASketchHasEachColumnsTrueMaximumAndNothingAboveIt) {
 
 TEST_F(Charts, AStallOnALightRankShowsFromAfar) {
   const query::Trace trace = build().open();
-  const Columns all_steps{0, 1, kSteps};
-  const Lanes all_ranks{.rows = 1, .lanes_each = kTiling.ranks};
+  const StepBins all_steps{0, 1, kSteps};
+  const LaneGrid all_ranks{.count = 1, .lanes_each = kTiling.ranks};
   const Picture sketch = paint(trace, kTotalWork, all_steps, all_ranks, Source::kSketch);
   ASSERT_FALSE(sketch.stalls.empty());
   EXPECT_EQ(sketch.stalls[0].step, kStallStep);
@@ -148,14 +168,14 @@ TEST_F(Charts, AStallOnALightRankShowsFromAfar) {
   EXPECT_EQ(sketch.stalls[0].region, kIce);
 
   const Cell cell =
-      paint(trace, kIce, all_steps, all_ranks, Source::kAuto, Measure::kStalls).cells[0];
+      paint(trace, kIce, all_steps, all_ranks, std::nullopt, Measure::kStalls).cells[0];
   EXPECT_EQ(cell.step, kStallStep);
   EXPECT_EQ(cell.rank, kStallRank);
   EXPECT_NEAR(cell.ns, 7e7, 1e7);
 }
 
 TEST_F(Charts, OverTheMeanTakesEachStepsMeanOffEveryCell) {
-  const Columns columns{kStallStep - 1, 3, 1};
+  const StepBins columns{kStallStep - 1, 3, 1};
   const Picture picture =
       paint(build().open(), kIce, columns, kEveryRank, Source::kTiles, Measure::kOverMean);
   ASSERT_EQ(picture.cells.size(), columns.count * kTiling.ranks);
@@ -169,7 +189,7 @@ TEST_F(Charts, OverTheMeanTakesEachStepsMeanOffEveryCell) {
 }
 
 TEST_F(Charts, ACellWhollyUnderTheMeanIsNotBlank) {
-  const Lanes light_rank{.first = kStallRank, .rows = 1};
+  const LaneGrid light_rank{.first_lane = kStallRank, .count = 1};
   const Cell cell =
       paint(build().open(), kIce, {0, 1, 10}, light_rank, Source::kTiles, Measure::kOverMean)
           .cells[0];
@@ -177,30 +197,80 @@ TEST_F(Charts, ACellWhollyUnderTheMeanIsNotBlank) {
   EXPECT_LT(cell.ns, 0);
 }
 
-TEST_F(Charts, AWidenedWindowShowsItsMeanStepUnderTheExactSteps) {
+TEST_F(Charts, AWidenedWindowIsSharedOutUnderTheExactSteps) {
   const Picture picture = decode(build({.window_steps = 4}).open(), kIce, {0, 4, 1}, kEveryRank);
   size_t exact_steps = 0;
   for (size_t i = 0; i < picture.cells.size(); ++i) {
     const Cell& cell = picture.cells[i];
-    if (cell.averaged) {
-      double sum = 0;
-      for (uint64_t step = 0; step < 4; ++step) sum += value(kIce, step, cell.rank);
-      EXPECT_NEAR(cell.ns, sum / 4, picture.error_ns + kRoundingNs);
-    } else {
-      EXPECT_NEAR(cell.ns, value(kIce, i / kTiling.ranks, cell.rank), kRoundingNs);
-      ++exact_steps;
-    }
+    const double ns = value(kIce, i / kTiling.ranks, cell.rank);
+    EXPECT_NE(cell.shared != 0, cell.basis == Basis::kExact);
+    EXPECT_NEAR(cell.ns, ns, cell.shared ? 2 * picture.error_ns : kRoundingNs);
+    exact_steps += cell.basis == Basis::kExact ? 1 : 0;
   }
   EXPECT_GE(exact_steps, 4 * kSlowest);
 }
 
+TEST_F(Charts, LevelsShowEveryRankAndKeepTheStall) {
+  const Picture picture = paint(build().open(), kIce, {64, 1, 64}, kEveryRank, Source::kLevels);
+  for (uint32_t rank = 0; rank < kTiling.ranks; ++rank) {
+    const Cell& cell = picture.cells[rank];
+    EXPECT_EQ(cell.rank, rank);
+    EXPECT_NEAR(cell.ns, value(kIce, 64 + cell.step, rank),
+                cell.level ? 2 * picture.error_ns : kRoundingNs);
+  }
+  EXPECT_EQ(64 + picture.cells[kStallRank].step, kStallStep);
+}
+
+TEST_F(Charts, TotalsAreOfTheStepsInViewAndABinsMeanIsItsMean) {
+  constexpr StepRange kInView{3, 60};
+  const Timeline timeline = make_timeline(build().open(), library_, kIce, {0, 1, 100, kInView});
+  double mean_ns = 0;
+  for (uint32_t rank = 0; rank < kTiling.ranks; ++rank)
+    mean_ns += sum(kIce, kInView, rank) / kTiling.ranks;
+  EXPECT_EQ(timeline.steps, kInView);
+  EXPECT_NEAR(timeline.totals[1 + kIce].mean_ns, mean_ns, 1);
+  EXPECT_NEAR(timeline.bins[0].mean_ns, mean_ns / kInView.count, 1);
+}
+
+TEST_F(Charts, AWindowThatCannotBeSplitIsCountedWholeAndSaidSo) {
+  const query::Trace trace = build({.window_steps = 8, .step_lists = false}).open();
+  const Timeline timeline = make_timeline(trace, library_, kIce, {10, 10, 1});
+  EXPECT_EQ(timeline.steps, StepRange(8, 16));
+  EXPECT_FALSE(timeline.exact);
+}
+
+TEST_F(Charts, AProfileIsWithinItsBoundsAndItsPeersAreItsGroup) {
+  query::TraceBuilder builder(kTiling, kRanksPerHost);
+  builder.set_groups({{"ocean", {{0, 200}}}, {"ice", {{200, 100}}}}).add_steps(regions(), values_);
+  constexpr StepRange kInView{30, 100};
+  const Profile profile = Profiles().sum(builder.open(), {{250, 2}}, kInView);
+  ASSERT_EQ(profile.progress, 1);
+  EXPECT_FALSE(profile.estimated);
+  double peers_ns = 0;
+  for (uint32_t rank = 200; rank < 300; ++rank)
+    peers_ns += rank / 2 == 125 ? 0 : sum(kIce, kInView, rank) / 98;
+  const RegionShare& share = profile.regions[kIce];
+  EXPECT_NEAR(share.ns, (sum(kIce, kInView, 250) + sum(kIce, kInView, 251)) / 2, share.error_ns);
+  EXPECT_NEAR(share.peers_ns, peers_ns, 0.01 * peers_ns);
+}
+
+TEST_F(Charts, SlownessPutsTheSlowestFirst) {
+  constexpr StepRange kOver{0, kGap.first};
+  const auto ordering = Orderings(library_).find(build().open(), Order::kSlowness, kIce, kOver);
+  std::vector<double> by_lane(kTiling.ranks);
+  for (uint32_t rank = 0; rank < kTiling.ranks; ++rank)
+    by_lane[ordering->lane_of_rank[rank]] = sum(kIce, kOver, rank);
+  EXPECT_GT(std::ranges::min(std::span(by_lane).first(100)),
+            std::ranges::max(std::span(by_lane).last(100)));
+}
+
 TEST_F(Charts, TheTimelineIsExactAndCountsGaps) {
   const query::Trace trace = build({.window_steps = 2}).open();
-  const Columns columns{65, 20, 5};
+  const StepBins columns{65, 20, 5};
   const Timeline timeline = make_timeline(trace, library_, kIce, columns);
   double total_ns = 0;
   for (size_t i = 0; i < columns.count; ++i) {
-    TimelineColumn expected;
+    TimelineBin expected;
     columns.split({0, kSteps}, [&](size_t column, StepRange steps) {
       for (uint64_t step = steps.first; column == i && step < steps.end(); ++step) {
         ++(kGap.contains(step) ? expected.gap_steps : expected.saved_steps);
@@ -212,29 +282,29 @@ TEST_F(Charts, TheTimelineIsExactAndCountsGaps) {
         total_ns += imbalance;
       }
     });
-    EXPECT_EQ(timeline.columns[i].saved_steps, expected.saved_steps);
-    EXPECT_EQ(timeline.columns[i].gap_steps, expected.gap_steps);
-    EXPECT_NEAR(timeline.columns[i].worst_imbalance_ns, expected.worst_imbalance_ns, 1);
+    EXPECT_EQ(timeline.bins[i].saved_steps, expected.saved_steps);
+    EXPECT_EQ(timeline.bins[i].gap_steps, expected.gap_steps);
+    EXPECT_NEAR(timeline.bins[i].worst_imbalance_ns, expected.worst_imbalance_ns, 1);
   }
-  EXPECT_NEAR(timeline.imbalance_ns[1 + kIce], total_ns, total_ns * 1e-6);
-  EXPECT_EQ(timeline.columns[0].first_ms, 65'000);
-  EXPECT_EQ(timeline.columns[0].last_ms, 69'000);
-  EXPECT_EQ(timeline.columns[0].widened_steps, 5);
+  EXPECT_NEAR(timeline.totals[1 + kIce].imbalance_ns(), total_ns, total_ns * 1e-6);
+  EXPECT_EQ(timeline.bins[0].first_ns, 66'000'000'000);
+  EXPECT_EQ(timeline.bins[0].last_ns, 70'000'000'000);
+  EXPECT_EQ(timeline.bins[0].widened_steps, 5);
   EXPECT_TRUE(timeline.exact);
 }
 
 TEST_F(Charts, ALiveRunGrowsIntoTheSameLibrary) {
   query::TraceBuilder builder(kTiling, kRanksPerHost);
   query::Trace trace = builder.add_steps(regions(), values_).open();
-  const Columns columns{0, 2, kSteps};
-  EXPECT_EQ(make_timeline(trace, library_, kTotalWork, columns).columns[1].saved_steps, 0);
+  const StepBins columns{0, 2, kSteps};
+  EXPECT_EQ(make_timeline(trace, library_, kTotalWork, columns).bins[1].saved_steps, 0);
 
   builder.add_steps({{"late"}, {"ice"}, {"halo", RegionKind::kWait}}, values_);
   trace.refresh();
   const Timeline timeline = make_timeline(trace, library_, kTotalWork, columns);
-  EXPECT_EQ(timeline.columns[1].saved_steps, kSteps);
-  EXPECT_NEAR(timeline.imbalance_ns[4], timeline.imbalance_ns[1], 1);
-  const Picture late = paint(trace, 3, columns, {.rows = 1, .lanes_each = 300}, Source::kSketch);
+  EXPECT_EQ(timeline.bins[1].saved_steps, kSteps);
+  EXPECT_NEAR(timeline.totals[4].imbalance_ns(), timeline.totals[1].imbalance_ns(), 1);
+  const Picture late = paint(trace, 3, columns, {.count = 1, .lanes_each = 300}, Source::kSketch);
   EXPECT_EQ(late.cells[0].ns, 0);
   EXPECT_GT(late.cells[1].ns, 3e8);
 }
@@ -253,6 +323,8 @@ TEST_F(Charts, ADamagedTileIsNamedAndTheRestIsShown) {
 
   EXPECT_THAT(picture.problem, testing::HasSubstr("steps 0-63 of ranks 0-127"));
   EXPECT_EQ(picture.cells[kStallRank].basis, Basis::kBounded);
+  EXPECT_FALSE(picture.cells[kStallRank].damaged);
+  EXPECT_TRUE(picture.cells[kStallRank - 1].damaged);
   EXPECT_EQ(std::ranges::count(std::span(picture.cells).first(128), Basis::kBounded,
                                [](Cell cell) { return cell.basis; }),
             0);

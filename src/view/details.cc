@@ -7,8 +7,10 @@
 #include <vector>
 
 #include "analysis/stragglers.h"
+#include "model/error.h"
 #include "model/text.h"
-#include "query/borrowed_grid.h"
+#include "query/describe.h"
+#include "query/whereabouts.h"
 
 namespace laggard::view {
 namespace {
@@ -16,33 +18,134 @@ namespace {
 using nlohmann::json;
 
 constexpr size_t kListedEpisodes = 50;
+constexpr size_t kListedWhereabouts = 5;
+constexpr size_t kListedGaps = 200;
+
+json describe_gap(StepRange steps, std::string_view reason, std::span<const std::string> missing) {
+  return {{"state", "gap"},
+          {"first_step", steps.first},
+          {"steps", steps.count},
+          {"reason", reason},
+          {"missing", fmt::format("{}", fmt::join(missing, ", "))}};
+}
 
 json describe_gap(const query::Window& window) {
   std::vector<std::string> missing;
   for (const RankRange ranks : window.gap->missing) missing.push_back(to_text(ranks));
   if (window.gap->more_missing) missing.emplace_back("and more");
-  return {{"state", "gap"},
-          {"first_step", window.steps.first},
-          {"steps", window.steps.count},
-          {"reason", window.gap->explanation()},
-          {"missing", fmt::format("{}", fmt::join(missing, ", "))}};
+  return describe_gap(window.steps, window.gap->explanation(), missing);
+}
+
+json describe_regions(const query::Trace& trace) {
+  json regions = json::array();
+  for (size_t column = 0; column < trace.regions().size(); ++column) {
+    const Region& region = trace.regions()[column];
+    const std::optional<size_t> parent = trace.parent_of(column);
+    regions.push_back({{"name", valid_utf8(region.name)},
+                       {"kind", query::kind_name(region.kind)},
+                       {"parent", parent ? json(*parent) : json()},
+                       {"source", valid_utf8(region.source)}});
+  }
+  return regions;
+}
+
+json describe_groups(const query::Trace& trace) {
+  json groups = json::array();
+  for (const Group& group : trace.groups()) {
+    json ranks = json::array();
+    for (const RankRange range : group.ranks) ranks.push_back({range.first, range.count});
+    groups.push_back({{"name", valid_utf8(group.name)}, {"ranks", std::move(ranks)}});
+  }
+  return groups;
+}
+
+// Where the processes are, or were at the end. The fewest come first.
+json describe_processes(const RunState& state) {
+  json lines = json::array();
+  std::vector<Whereabouts> all =
+      state.may_grow ? state.pulse.whereabouts : state.trace.whereabouts();
+  std::ranges::stable_sort(all, {}, &Whereabouts::count);
+  for (const Whereabouts& some : all) {
+    if (some.ranks.empty() || lines.size() == kListedWhereabouts) continue;
+    lines.push_back({{"text", query::whereabouts_text({some})}, {"rank", some.ranks[0].first}});
+  }
+  return lines;
+}
+
+json elapsed_ms(const query::Trace& trace, int64_t ns) {
+  return trace.has_clock() ? json(static_cast<double>(ns) / kNsPerMs) : json();
+}
+
+json describe_saved(const query::Trace& trace, const query::Window& window, uint64_t step,
+                    Series series) {
+  const query::BlockReader reader(trace, window.block);
+  const Summary& summary = reader.summary();
+  const size_t offset = step - window.steps.first;
+  const bool own_list = summary.steps.rows() > 0;
+  const StepRange steps = own_list ? StepRange{step, 1} : window.steps;
+  const Tally& tally = own_list ? tally_of(reader, summary.steps, window.step_row + offset, series)
+                                : tally_of(reader, summary.windows, window.row, series);
+  std::vector<uint32_t> ranks;
+  std::vector<int64_t> ns;
+  for (const RankValue& entry : tally.slowest()) {
+    ranks.push_back(entry.rank);
+    ns.push_back(entry.ns);
+  }
+  const query::StepTime& time = trace.times(window)[offset];
+  return {{"state", "saved"},
+          {"first_step", steps.first},
+          {"steps", steps.count},
+          {"label", time.label},
+          {"end_unix_ms", time.end_unix_ms},
+          {"elapsed_ms", elapsed_ms(trace, time.end_ns)},
+          {"clock", reader.block().cut() == query::Cut::kClock},
+          {"mean_ns", analysis::Load::of(tally, trace.ranks()).mean_ns},
+          {"ranks", ranks},
+          {"ns", ns}};
 }
 
 }  // namespace
 
-json describe_run(const query::Trace& trace, std::string_view name, bool live, bool recording) {
-  json regions = json::array();
-  for (const Region& region : trace.regions()) {
-    regions.push_back({{"name", valid_utf8(region.name)},
-                       {"kind", region.kind == RegionKind::kWait ? "wait" : "work"}});
+json describe_run(const RunState& state, std::string_view name) {
+  const query::Trace& trace = state.trace;
+  uint64_t saved_steps = 0;
+  uint64_t clock_steps = 0;
+  for (size_t block = 0; block < trace.block_count(); ++block) {
+    saved_steps += trace.block(block).times.size();
+    if (trace.block(block).cut() == query::Cut::kClock)
+      clock_steps += trace.block(block).times.size();
   }
+  std::vector<std::string> damage = trace.damage();
+  for (std::string& flaw : damage) flaw = valid_utf8(flaw);
+  std::string_view standing = state.pulse.recording ? "live" : trace.state();
+  if (!damage.empty() && !trace.ended()) standing = "damaged";
   return {{"name", valid_utf8(name)},
           {"ranks", trace.ranks()},
           {"hosts", trace.hosts().names.size()},
           {"steps", trace.steps()},
-          {"regions", std::move(regions)},
-          {"live", live},
-          {"state", recording ? "live" : trace.state()}};
+          {"gap_steps", trace.steps() - saved_steps},
+          {"clock_steps", clock_steps},
+          {"elapsed_ms", elapsed_ms(trace, trace.elapsed_ns())},
+          {"ends_in_gap", trace.steps() > 0 && !trace.windows().back().saved()},
+          {"regions", describe_regions(trace)},
+          {"groups", describe_groups(trace)},
+          {"whereabouts", describe_processes(state)},
+          {"live", state.may_grow},
+          {"state", standing},
+          {"advice", valid_utf8(state.advice)},
+          {"damage", damage}};
+}
+
+json describe_gaps(const query::Trace& trace) {
+  std::vector<query::Window> gaps;
+  std::ranges::remove_copy_if(trace.windows(), std::back_inserter(gaps), &query::Window::saved);
+  const size_t count = gaps.size();
+  std::ranges::stable_sort(gaps, std::greater(), [](const auto& gap) { return gap.steps.count; });
+  gaps.resize(std::min(count, kListedGaps));
+  std::ranges::sort(gaps, {}, [](const auto& gap) { return gap.steps.first; });
+  json listed = json::array();
+  for (const query::Window& gap : gaps) listed.push_back(describe_gap(gap));
+  return {{"count", count}, {"gaps", std::move(listed)}};
 }
 
 json describe_hosts(const query::Trace& trace) {
@@ -80,50 +183,22 @@ json describe_episodes(const query::Trace& trace) {
 json describe_step(const query::Trace& trace, uint64_t step, Series series) {
   const query::Window& window = trace.windows({step, 1}).front();
   if (!window.saved()) return describe_gap(window);
-
-  const query::BlockReader reader(trace, window.block);
-  const Summary& summary = reader.summary();
-  const size_t offset = step - window.steps.first;
-  const bool own_list = summary.steps.rows() > 0;
-  const StepRange steps = own_list ? StepRange{step, 1} : window.steps;
-  const Tally& tally = own_list ? tally_of(reader, summary.steps, window.step_row + offset, series)
-                                : tally_of(reader, summary.windows, window.row, series);
-  std::vector<uint32_t> ranks;
-  std::vector<int64_t> ns;
-  for (const RankValue& entry : tally.slowest()) {
-    ranks.push_back(entry.rank);
-    ns.push_back(entry.ns);
+  try {
+    return describe_saved(trace, window, step, series);
+  } catch (const Error& error) {
+    return describe_gap(trace.block(window.block).steps(), valid_utf8(error.what()), {});
   }
-  const query::StepTime& time = trace.times(window)[offset];
-  return {{"state", "saved"},
-          {"first_step", steps.first},
-          {"steps", steps.count},
-          {"label", time.label},
-          {"end_unix_ms", time.end_unix_ms},
-          {"mean_ns", analysis::Load::of(tally, trace.ranks()).mean_ns},
-          {"ranks", ranks},
-          {"ns", ns}};
 }
 
-json describe_process(const query::Trace& trace, uint64_t step, uint32_t rank) {
-  const query::Window& window = trace.windows({step, 1}).front();
-  json regions = json::array();
-  if (window.saved()) {
-    const query::BlockReader reader(trace, window.block);
-    query::BorrowedGrid grid;
-    reader.decode_tile(trace.tiling().tile_of(rank), grid);
-    for (size_t column = 0; column < trace.regions().size(); ++column) {
-      const Tally& tally = reader.tally(reader.summary().windows, window.row, column);
-      const bool listed = std::ranges::count(tally.slowest(), rank, &RankValue::rank) > 0;
-      regions.push_back({{"region", column},
-                         {"ns", grid.line(window.row, column)[rank - grid.ranks().first]},
-                         {"mean_ns", analysis::Load::of(tally, trace.ranks()).mean_ns},
-                         {"error_ns", listed ? 0 : reader.tolerance_ns(window.row, column)}});
-    }
+uint64_t step_at(const query::Trace& trace, int64_t elapsed_ns) {
+  size_t block = 0;
+  while (block + 1 < trace.block_count() && trace.block(block).times.back().end_ns < elapsed_ns) {
+    ++block;
   }
-  return {{"first_step", window.steps.first},
-          {"steps", window.steps.count},
-          {"regions", std::move(regions)}};
+  const std::vector<query::StepTime>& times = trace.block(block).times;
+  return std::ranges::lower_bound(times.begin(), times.end() - 1, elapsed_ns, {},
+                                  &query::StepTime::end_ns)
+      ->step;
 }
 
 }  // namespace laggard::view

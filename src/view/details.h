@@ -1,5 +1,5 @@
-// The facts that the page shows as text, in the JSON that docs/viewer.md describes. Callable from
-// any thread. Steps and ranks must be in the trace.
+// The facts that the page shows as text, in the JSON that docs/viewer-http.md describes. Callable
+// from any thread. Steps must be in the trace.
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>
@@ -7,19 +7,22 @@
 #include <cstdint>
 #include <string_view>
 
-#include "query/trace.h"
 #include "view/layers.h"
+#include "view/watch.h"
 
 namespace laggard::view {
 
-nlohmann::json describe_run(const query::Trace& trace, std::string_view name, bool live,
-                            bool recording);
+inline constexpr int64_t kNsPerMs = 1'000'000;
+
+nlohmann::json describe_run(const RunState& state, std::string_view name);
 nlohmann::json describe_hosts(const query::Trace& trace);
+// The longest few hundred, in order of step.
+nlohmann::json describe_gaps(const query::Trace& trace);
 // The worst few dozen of the whole run, as `laggard stragglers` ranks them.
 nlohmann::json describe_episodes(const query::Trace& trace);
 // Its ten slowest, or those of its window if it has no list of its own; or its gap.
 nlohmann::json describe_step(const query::Trace& trace, uint64_t step, Series series);
-// One process's time in each region, in the window of that step.
-nlohmann::json describe_process(const query::Trace& trace, uint64_t step, uint32_t rank);
+// The first saved step that had not ended by then, or else the last. Some step must be saved.
+uint64_t step_at(const query::Trace& trace, int64_t elapsed_ns);
 
 }  // namespace laggard::view

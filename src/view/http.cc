@@ -4,6 +4,8 @@
 #include <charconv>
 #include <utility>
 
+#include "query/selection.h"
+
 namespace laggard::view {
 namespace {
 
@@ -36,6 +38,20 @@ uint64_t Request::number(const std::string& name, uint64_t least, uint64_t most)
     if (error == std::errc{} && stop == end && number >= least && number <= most) return number;
   }
   throw BadRequest("'{}' must be a whole number from {} to {}", name, least, most);
+}
+
+Request Request::inside(std::string_view folder) const {
+  Request inner = *this;
+  inner.path_.erase(0, folder.size());
+  return inner;
+}
+
+StepRange Request::range(const std::string& name, StepRange otherwise) const {
+  try {
+    return has(name) ? query::parse_steps(values_.at(name)) : otherwise;
+  } catch (const Error&) {
+    throw BadRequest("'{}' must be a range such as 10-19", name);
+  }
 }
 
 std::string_view Request::word(const std::string& name,

@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "model/error.h"
+#include "model/range.h"
 
 namespace laggard::view {
 
@@ -18,15 +19,19 @@ class BadRequest : public Error {
   using Error::Error;
 };
 
-// "path?name=value&...". Every value is a number or a plain word, so nothing is unescaped.
+// "path?name=value&...". Every value is a number, a range or a plain word, so nothing is unescaped.
 class Request {
  public:
   explicit Request(std::string_view target);
 
   const std::string& path() const { return path_; }
+  // The same request, as the folder that its path begins with sees it.
+  Request inside(std::string_view folder) const;
   bool has(const std::string& name) const { return values_.contains(name); }
   // Throws BadRequest unless it is there, and a whole number from `least` to `most`.
   uint64_t number(const std::string& name, uint64_t least, uint64_t most) const;
+  // "10-19" holds ten. It is `otherwise` if absent. Throws BadRequest if it is no such range.
+  StepRange range(const std::string& name, StepRange otherwise) const;
   // The first of `words` if it is absent. Throws BadRequest if it is none of them.
   std::string_view word(const std::string& name,
                         std::initializer_list<std::string_view> words) const;

@@ -2,107 +2,150 @@
 
 #include <algorithm>
 
-#include "query/borrowed_grid.h"
+#include "query/step_shares.h"
 
 namespace laggard::view {
 namespace {
 
-// The columns that add up to a series.
-std::vector<size_t> columns_of(const query::Trace& trace, Series series) {
-  if (series) return {*series};
-  std::vector<size_t> work;
+std::vector<size_t> columns_of_kind(const query::Trace& trace, RegionKind kind) {
+  std::vector<size_t> columns;
   for (size_t column = 0; column < trace.regions().size(); ++column) {
-    if (trace.regions()[column].kind == RegionKind::kWork) work.push_back(column);
+    if (trace.regions()[column].kind == kind) columns.push_back(column);
   }
-  return work;
+  return columns;
 }
 
-std::vector<float> imbalances_of(const query::Trace& trace, const query::BlockReader& reader,
-                                 const Tallies& tallies) {
-  std::vector<float> imbalances;
-  imbalances.reserve(tallies.rows() * (trace.regions().size() + 1));
-  const auto add = [&](const Tally& tally) {
-    imbalances.push_back(
-        static_cast<float>(analysis::Load::of(tally, trace.ranks()).imbalance_ns()));
-  };
-  for (size_t row = 0; row < tallies.rows(); ++row) {
-    add(tallies.total_work(row));
-    for (size_t column = 0; column < trace.regions().size(); ++column) {
-      add(reader.tally(tallies, row, column));
-    }
-  }
-  return imbalances;
+// The columns that add up to a series.
+std::vector<size_t> columns_of(const query::Trace& trace, Series series) {
+  return series ? std::vector{*series} : columns_of_kind(trace, RegionKind::kWork);
 }
 
 // Nobody outside the list can exceed its last entry, and ranks inside it are exact.
-float error_of(const query::Trace& trace, const query::BlockReader& reader, size_t row,
-               std::span<const size_t> columns, const Listing& window) {
-  if (trace.ranks() <= kSlowest) return 0;
+int64_t error_of(const query::BlockReader& reader, size_t window, std::span<const size_t> columns,
+                 const Tally& tally) {
   int64_t error_ns = 0;
-  for (const size_t column : columns) error_ns += reader.tolerance_ns(row, column);
-  return static_cast<float>(window.per_step(std::min(error_ns, window.tally.slowest().back().ns)));
+  for (const size_t column : columns) error_ns += reader.tolerance_ns(window, column);
+  return std::min(error_ns, tally.slowest().back().ns);
 }
 
 }  // namespace
 
-std::span<const float> Sketch::imbalances(size_t listing) const {
-  const size_t width = imbalance_ns.size() / finest().size();
-  return std::span(imbalance_ns).subspan(listing * width, width);
+void Listings::reserve(size_t count, size_t entries_each) {
+  entries_each_ = entries_each;
+  listings_.reserve(count);
+  entries_.reserve(count * entries_each);
+}
+
+void Listings::add(const Listing& listing, const Tally& tally) {
+  listings_.push_back(listing);
+  for (const RankValue& entry : tally.slowest()) {
+    entries_.push_back({entry.rank, static_cast<float>(entry.ns)});
+  }
+}
+
+Range<size_t> Listings::overlapping(StepRange steps) const {
+  const auto first = std::ranges::partition_point(
+      listings_, [&](const Listing& listing) { return listing.steps.end() <= steps.first; });
+  const auto end = std::partition_point(first, listings_.end(), [&](const Listing& listing) {
+    return listing.steps.first < steps.end();
+  });
+  return {static_cast<size_t>(first - listings_.begin()), static_cast<size_t>(end - first)};
+}
+
+size_t Listings::bytes() const {
+  return listings_.size() * sizeof(Listing) + entries_.size() * sizeof(Entry);
 }
 
 size_t Sketch::bytes() const {
-  return (windows.size() + steps.size()) * sizeof(Listing) + stalls.size() * sizeof(Stall) +
-         (imbalance_ns.size() + error_ns.size() + overview.mean_ns.size()) * sizeof(float) +
+  return sizeof(Sketch) + windows.bytes() + steps.bytes() + stalls.size() * sizeof(Stall) +
+         totals.size() * sizeof(analysis::Load) + overview.mean_ns.size() * sizeof(float) +
          overview.groups.size() * sizeof(RankRange);
 }
 
-const Tally& tally_of(const query::BlockReader& reader, const Tallies& tallies, size_t row,
+const Tally& tally_of(const query::BlockReader& reader, const Tallies& tallies, size_t place,
                       Series series) {
-  return series ? reader.tally(tallies, row, *series) : tallies.total_work(row);
+  return series ? reader.tally(tallies, place, *series) : tallies.total_work(place);
+}
+
+Totals sum_totals(const query::Trace& trace, const query::BlockReader& reader,
+                  Range<size_t> places) {
+  const Summary& summary = reader.summary();
+  const Tallies& finest = summary.steps.rows() > 0 ? summary.steps : summary.windows;
+  Totals totals(trace.regions().size() + 1);
+  for (size_t place = places.first; place < places.end(); ++place) {
+    totals[0] += analysis::Load::of(finest.total_work(place), trace.ranks());
+    for (size_t region = 0; region < finest.regions(); ++region) {
+      totals[1 + reader.block().columns[region]] +=
+          analysis::Load::of(finest.at(place, region), trace.ranks());
+    }
+  }
+  return totals;
 }
 
 Sketch make_sketch(const query::Trace& trace, size_t block, Series series) {
   const query::BlockReader reader(trace, block);
   const Summary& summary = reader.summary();
   const std::vector<size_t> columns = columns_of(trace, series);
-  const auto listing = [&](StepRange steps, const Tallies& tallies, size_t row) {
-    const Tally& tally = tally_of(reader, tallies, row, series);
-    return Listing{steps, tally, analysis::Load::of(tally, trace.ranks())};
+  const std::vector<size_t> waits = columns_of_kind(trace, RegionKind::kWait);
+  const auto list = [&](const Tallies& tallies, bool of_windows) {
+    Listings listings;
+    listings.reserve(tallies.rows(), std::min(kSlowest, trace.ranks()));
+    for (size_t place = 0; place < tallies.rows(); ++place) {
+      const Tally& tally = tally_of(reader, tallies, place, series);
+      Listing listing{of_windows ? reader.block().shape.windows[place]
+                                 : StepRange{reader.block().times[place].step, 1},
+                      analysis::Load::of(tally, trace.ranks())};
+      for (const size_t wait : waits) {
+        listing.waits_ns += static_cast<float>(
+            analysis::Load::of(reader.tally(tallies, place, wait), trace.ranks()).mean_ns);
+      }
+      if (of_windows && !lists_hold_every_rank(trace)) {
+        listing.error_ns =
+            static_cast<float>(listing.per_step(error_of(reader, place, columns, tally)));
+      }
+      listings.add(listing, tally);
+    }
+    return listings;
   };
+
   Sketch sketch;
-  for (size_t row = 0; row < summary.windows.rows(); ++row) {
-    sketch.windows.push_back(listing(reader.block().shape.windows[row], summary.windows, row));
-    sketch.error_ns.push_back(error_of(trace, reader, row, columns, sketch.windows.back()));
-  }
-  for (size_t row = 0; row < summary.steps.rows(); ++row) {
-    sketch.steps.push_back(listing({reader.block().times[row].step, 1}, summary.steps, row));
-  }
+  sketch.windows = list(summary.windows, true);
+  sketch.steps = list(summary.steps, false);
   for (Stall stall : summary.stalls) {
     stall.region = reader.block().columns[stall.region];
     if (series == kTotalWork || series == stall.region) sketch.stalls.push_back(stall);
   }
-  sketch.imbalance_ns =
-      imbalances_of(trace, reader, sketch.steps.empty() ? summary.windows : summary.steps);
-  sketch.overview = series ? reader.overview(*series) : reader.total_work_overview();
+  sketch.totals = sum_totals(trace, reader, {0, sketch.finest().all().size()});
+  if (!lists_hold_every_rank(trace)) {
+    sketch.overview = series ? reader.overview(*series) : reader.total_work_overview();
+  }
   return sketch;
 }
 
-Plane make_plane(const query::Trace& trace, const query::BlockReader& reader, uint32_t tile,
-                 Series series) {
-  query::BorrowedGrid grid;
-  reader.decode_tile(tile, grid);
-  const size_t ranks = grid.ranks().count;
-  const std::vector<size_t> columns = columns_of(trace, series);
-  Plane plane{grid.ranks(), std::vector<float>(grid.windows() * ranks)};
-  std::vector<int64_t> sums(ranks);
-  for (size_t row = 0; row < grid.windows(); ++row) {
-    std::ranges::fill(sums, 0);
-    for (const size_t column : columns) {
-      std::ranges::transform(sums, grid.line(row, column), sums.begin(), std::plus());
+Plane make_plane(const query::Trace& trace, const query::BlockReader& reader, const Grid& decoded,
+                 Series series, Depth depth) {
+  const RankRange ranks = decoded.ranks();
+  const bool share_out = depth == Depth::kValues && reader.summary().steps.rows() > 0;
+  const size_t lines = share_out ? reader.summary().steps.rows() : decoded.windows();
+  std::vector<int64_t> sums(lines * ranks.count);
+  const auto add = [&](size_t line, std::span<const int64_t> ns) {
+    int64_t* into = &sums[line * ranks.count];
+    std::transform(ns.begin(), ns.end(), into, into, std::plus());
+  };
+  std::vector<int64_t> step_ns(ranks.count);
+  for (const size_t column : columns_of(trace, series)) {
+    for (size_t line = 0; !share_out && line < lines; ++line) add(line, decoded.line(line, column));
+    if (!share_out) continue;
+    for (const query::Window& window : trace.windows(reader.block().steps())) {
+      if (!window.saved()) continue;
+      const query::StepShares shares(reader, window, column);
+      for (uint64_t i = 0; i < window.steps.count; ++i) {
+        shares.share_out(window.steps.first + i, ranks, decoded.line(window.row, column), step_ns);
+        add(window.step_row + i, step_ns);
+      }
     }
-    std::ranges::copy(sums, &plane.ns[row * ranks]);
   }
-  return plane;
+  return {{sums.begin(), sums.end()}};
 }
 
 }  // namespace laggard::view

@@ -1,5 +1,5 @@
-// The two layers from which pictures are painted. A sketch is what a block says without a tile
-// being decoded, and a plane is one decoded tile. Pure functions of a block.
+// The layers from which pictures are painted. A sketch is what a block says without a tile being
+// decoded, and a plane is one decoded tile. Pure functions of a block.
 #pragma once
 
 #include <cstddef>
@@ -8,7 +8,7 @@
 #include <span>
 #include <vector>
 
-#include "analysis/survey.h"
+#include "analysis/load.h"
 #include "codec/codec.h"
 #include "query/block_reader.h"
 
@@ -18,44 +18,83 @@ namespace laggard::view {
 using Series = std::optional<size_t>;
 inline constexpr Series kTotalWork = std::nullopt;
 
-// The exact figures of a window or of a single step.
+// The exact figures of a window or of a single step. Small, because a run may have millions.
 struct Listing {
   StepRange steps;
-  Tally tally;
   analysis::Load load;
+  float waits_ns = 0;  // The mean rank's, in all waits together.
+  float error_ns = 0;  // For a window: the most by which one step of it in a plane is off.
 
   // So that widened windows and single steps share one scale.
   double per_step(double ns) const { return ns / static_cast<double>(steps.count); }
 };
 
+// Listings in order of step, each with its slowest ranks.
+class Listings {
+ public:
+  struct Entry {
+    uint32_t rank = 0;
+    float ns = 0;
+  };
+
+  void reserve(size_t count, size_t entries_each);
+  void add(const Listing& listing, const Tally& tally);
+
+  std::span<const Listing> all() const { return listings_; }
+  std::span<const Entry> slowest(size_t place) const {
+    return std::span(entries_).subspan(place * entries_each_, entries_each_);
+  }
+  // The places of those that overlap `steps`.
+  Range<size_t> overlapping(StepRange steps) const;
+  size_t bytes() const;
+
+ private:
+  std::vector<Listing> listings_;
+  std::vector<Entry> entries_;
+  size_t entries_each_ = 0;
+};
+
+// The loads of total work and then of each column, summed over some listings.
+using Totals = std::vector<analysis::Load>;
+
 // One series in one block.
 struct Sketch {
-  std::vector<Listing> windows;
-  std::vector<Listing> steps;  // Empty unless the block is widened and keeps its step lists.
-  std::vector<Stall> stalls;   // In this series. Their regions are the trace's columns.
-  // For each of finest(): slowest minus mean of total work, then of each column known so far.
-  std::vector<float> imbalance_ns;
-  std::vector<float> error_ns;  // For each window: the most by which a step in a plane is off.
-  codec::Overview overview;
+  Listings windows;
+  Listings steps;             // Empty unless the block is widened and keeps its step lists.
+  std::vector<Stall> stalls;  // In this series. Their regions are the trace's columns.
+  Totals totals;              // Over all of finest(), for the columns that were known so far.
+  codec::Overview overview;   // Empty if the lists hold every rank.
 
-  std::span<const Listing> finest() const { return steps.empty() ? windows : steps; }
-  std::span<const float> imbalances(size_t listing) const;
+  const Listings& finest() const { return steps.all().empty() ? windows : steps; }
   size_t bytes() const;
 };
 
-// One series in one tile of one block: for each window, a value for each rank.
+// How much of a tile is decoded.
+enum class Depth {
+  kLevels,  // One line: each rank's mean step in the block.
+  kValues,  // A line for each of the finest listings. Steps in a widened window are estimates.
+};
+
+// One series in one tile of one block: lines with a value for each rank.
 struct Plane {
-  RankRange ranks;
   std::vector<float> ns;
 
   size_t bytes() const { return ns.size() * sizeof(float); }
 };
 
-const Tally& tally_of(const query::BlockReader& reader, const Tallies& tallies, size_t row,
+// Then no tile need be decoded.
+inline bool lists_hold_every_rank(const query::Trace& trace) { return trace.ranks() <= kSlowest; }
+
+// `place` is that of a window in the summary's windows, or of a step in its steps.
+const Tally& tally_of(const query::BlockReader& reader, const Tallies& tallies, size_t place,
                       Series series);
+// `places` are among the block's finest listings.
+Totals sum_totals(const query::Trace& trace, const query::BlockReader& reader,
+                  Range<size_t> places);
 
 Sketch make_sketch(const query::Trace& trace, size_t block, Series series);
-Plane make_plane(const query::Trace& trace, const query::BlockReader& reader, uint32_t tile,
-                 Series series);
+// `decoded` is a tile of the reader's block, in the trace's columns.
+Plane make_plane(const query::Trace& trace, const query::BlockReader& reader, const Grid& decoded,
+                 Series series, Depth depth);
 
 }  // namespace laggard::view

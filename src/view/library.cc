@@ -2,94 +2,90 @@
 
 #include <algorithm>
 #include <memory>
+#include <optional>
 #include <vector>
 
-#include "model/error.h"
 #include "query/parallel.h"
 
 namespace laggard::view {
 namespace {
 
-constexpr size_t kBatchBlocksPerWorker = 6;
-
-// Runs reads on any thread, and remembers one that failed.
-class Attempts {
- public:
-  explicit Attempts(Library::OnError on_error) : on_error_(on_error) {}
-
-  void run(const std::function<void()>& read) {
-    try {
-      read();
-    } catch (const Error& error) {
-      if (on_error_ == Library::OnError::kThrow) throw;
-      std::call_once(failed_, [&] { problem_ = error.what(); });
-    }
-  }
-  const std::string& problem() const { return problem_; }
-
- private:
-  Library::OnError on_error_;
-  std::once_flag failed_;
-  std::string problem_;
-};
+// Enough to keep the workers busy, and few enough that another request soon has its turn.
+constexpr size_t kBatchBlocksPerWorker = 16;
 
 }  // namespace
 
-std::string Library::for_each_sketch(const query::Trace& trace, StepRange steps, Series series,
-                                     const std::function<void(size_t, const Sketch&)>& visit) {
+void Library::for_each_sketch(const query::Trace& trace, StepRange steps, Series series,
+                              Attempts& attempts,
+                              const std::function<void(size_t, const Sketch&)>& visit) {
+  using Found = std::vector<std::pair<size_t, std::shared_ptr<const Sketch>>>;
+  const auto visit_all = [&](const Found& found) {
+    query::parallel_for(found.size(), [&](size_t i) {
+      if (found[i].second) visit(found[i].first, *found[i].second);
+    });
+  };
+  // Those at hand come first, before making the others can push them out.
+  Found at_hand;
+  std::vector<size_t> missing;
   const Range<size_t> blocks = trace.blocks(steps);
+  for (size_t block = blocks.first; block < blocks.end(); ++block) {
+    if (!at_hand.emplace_back(block, sketches_.find({block, series})).second) {
+      missing.push_back(block);
+    }
+  }
+  visit_all(std::exchange(at_hand, {}));
+
   const size_t batch_blocks = kBatchBlocksPerWorker * query::worker_count();
-  Attempts attempts(on_error_);
-  for (size_t first = blocks.first; first < blocks.end(); first += batch_blocks) {
-    std::vector<std::shared_ptr<const Sketch>> batch(std::min(batch_blocks, blocks.end() - first));
+  for (size_t first = 0; first < missing.size(); first += batch_blocks) {
+    Found batch(std::min(batch_blocks, missing.size() - first));
     {
       // The page asks for several charts of the same blocks at once. They take turns, so that each
       // sketch is made once.
       const std::scoped_lock lock(sketching_);
       query::parallel_for(batch.size(), [&](size_t i) {
-        const std::tuple key(first + i, series);
-        batch[i] = sketches_.find(key);
-        if (batch[i]) return;
-        attempts.run(
-            [&] { batch[i] = sketches_.insert(key, make_sketch(trace, first + i, series)); });
+        const size_t block = missing[first + i];
+        batch[i] = {block, sketches_.find({block, series})};
+        if (batch[i].second) return;
+        attempts.run([&] {
+          batch[i].second = sketches_.insert({block, series}, make_sketch(trace, block, series));
+        });
       });
     }
-    query::parallel_for(batch.size(), [&](size_t i) {
-      if (batch[i]) visit(first + i, *batch[i]);
-    });
+    visit_all(batch);
   }
-  return attempts.problem();
 }
 
-std::string Library::for_each_plane(const query::Trace& trace, size_t block,
-                                    std::span<const uint32_t> tiles, Series series,
-                                    const std::function<void(const Plane&)>& visit) {
+void Library::for_each_plane(const query::Trace& trace, size_t block,
+                             std::span<const uint32_t> tiles, Series series, Depth depth,
+                             Attempts& attempts,
+                             const std::function<void(uint32_t, const Plane*)>& visit) {
   std::vector<uint32_t> missing;
   for (const uint32_t tile : tiles) {
-    if (const auto plane = planes_.find({block, tile, series})) {
-      visit(*plane);
+    if (const auto plane = planes(depth).find({block, tile, series})) {
+      visit(tile, plane.get());
     } else {
       missing.push_back(tile);
     }
   }
-  if (missing.empty()) return {};
+  if (missing.empty()) return;
 
-  Attempts attempts(on_error_);
-  attempts.run([&] {
-    const query::BlockReader reader(trace, block);
-    query::parallel_for(missing.size(), [&](size_t i) {
-      const uint32_t tile = missing[i];
-      attempts.run([&] {
-        visit(*planes_.insert({block, tile, series}, make_plane(trace, reader, tile, series)));
-      });
-    });
+  std::optional<query::BlockReader> reader;
+  attempts.run([&] { reader.emplace(trace, block); });
+  query::parallel_for(missing.size(), [&](size_t i) {
+    std::shared_ptr<const Plane> plane;
+    const auto keep = [&](const Grid& decoded) {
+      plane = planes(depth).insert({block, missing[i], series},
+                                   make_plane(trace, *reader, decoded, series, depth));
+    };
+    if (reader) attempts.run([&] { decode(trace, *reader, missing[i], depth, keep); });
+    visit(missing[i], plane.get());
   });
-  return attempts.problem();
 }
 
-size_t Library::undecoded(size_t block, std::span<const uint32_t> tiles, Series series) {
+size_t Library::undecoded(size_t block, std::span<const uint32_t> tiles, Series series,
+                          Depth depth) {
   return std::ranges::count_if(tiles, [&](uint32_t tile) {
-    return !planes_.find({block, tile, series});
+    return !planes(depth).find({block, tile, series});
   });
 }
 

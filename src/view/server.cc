@@ -25,7 +25,7 @@ namespace beast = boost::beast;
 namespace http = beast::http;
 using asio::ip::tcp;
 
-constexpr size_t kHandlerThreads = 6;  // A browser opens this many connections.
+constexpr size_t kHandlerThreads = 12;  // Two browsers' connections.
 constexpr long kMaxConnections = 256;
 constexpr uint32_t kMaxHeaderBytes = 64 << 10;  // Other servers on localhost leave cookies.
 constexpr std::chrono::seconds kIdleLimit{60};
@@ -61,7 +61,11 @@ struct Routes {
       return {.status = 403, .body = "Reach the viewer as localhost or 127.0.0.1."};
     }
     if (!admits(target)) {
-      return {.status = 403, .body = "Open the whole address that `laggard view` printed."};
+      return {.status = 403,
+              .body =
+                  "This is not the address that `laggard view` printed, which is new each time it "
+                  "starts. Open that one. To get back to a view, keep what follows the # in this "
+                  "address, and put it after the new one."};
     }
     if (request.method() != http::verb::get) return {.status = 405, .body = "Only GET is served."};
     try {

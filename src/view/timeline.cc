@@ -4,98 +4,151 @@
 #include <mutex>
 #include <tuple>
 
+#include "query/describe.h"
+
 namespace laggard::view {
 namespace {
 
-// Adds blocks up in any order. One thread at a time.
+// The order does not matter. Until Accumulator::finish(), the averages are sums.
+void merge(TimelineBin& into, const TimelineBin& part) {
+  if (into.saved_steps == 0) {
+    into = part;
+    return;
+  }
+  if (std::tuple(part.worst_imbalance_ns, into.worst_step) >
+      std::tuple(into.worst_imbalance_ns, part.worst_step)) {
+    into.worst_imbalance_ns = part.worst_imbalance_ns;
+    into.worst_step = part.worst_step;
+  }
+  into.saved_steps += part.saved_steps;
+  into.widened_steps += part.widened_steps;
+  into.unlisted_steps += part.unlisted_steps;
+  into.loosened_steps += part.loosened_steps;
+  into.clock_steps += part.clock_steps;
+  into.first_ns = std::min(into.first_ns, part.first_ns);
+  into.last_ns = std::max(into.last_ns, part.last_ns);
+  into.mean_ns += part.mean_ns;
+  into.imbalance_ns += part.imbalance_ns;
+  into.waits_ns += part.waits_ns;
+  into.length_ns += part.length_ns;
+  into.slowest_ns = std::max(into.slowest_ns, part.slowest_ns);
+  into.longest_ns = std::max(into.longest_ns, part.longest_ns);
+}
+
+// Some of a listing's steps, which ran at these times.
+TimelineBin part_of(const Listing& listing, std::span<const query::StepTime> times) {
+  const auto steps = static_cast<double>(times.size());
+  const double share = listing.per_step(1);
+  const double traced_ns = share * (listing.load.mean_ns + listing.waits_ns);
+  TimelineBin part{.saved_steps = times.size(),
+                   .unlisted_steps = listing.steps.count > 1 ? times.size() : 0,
+                   .first_ns = times.front().end_ns,
+                   .last_ns = times.back().end_ns,
+                   .mean_ns = steps * share * listing.load.mean_ns,
+                   .imbalance_ns = steps * share * listing.load.imbalance_ns(),
+                   .waits_ns = steps * share * listing.waits_ns,
+                   .slowest_ns = share * listing.load.max_ns,
+                   .worst_imbalance_ns = share * listing.load.imbalance_ns(),
+                   .worst_step = times.front().step};
+  for (const query::StepTime& time : times) {
+    const double length_ns = std::max(static_cast<double>(time.wall_ns), traced_ns);
+    part.length_ns += length_ns;
+    part.longest_ns = std::max(part.longest_ns, length_ns);
+  }
+  return part;
+}
+
+// One block's share of a bin.
+TimelineBin part_of(const query::Trace& trace, const query::Block& block, const Sketch& sketch,
+                    StepRange steps) {
+  TimelineBin part;
+  auto time = std::ranges::lower_bound(block.times, steps.first, {}, &query::StepTime::step);
+  const Range<size_t> finest = sketch.finest().overlapping(steps);
+  for (const Listing& listing : sketch.finest().all().subspan(finest.first, finest.count)) {
+    const auto end = time + static_cast<ptrdiff_t>(listing.steps.within(steps).count);
+    merge(part, part_of(listing, {std::exchange(time, end), end}));
+  }
+  const Range<size_t> windows = sketch.windows.overlapping(steps);
+  for (const Listing& window : sketch.windows.all().subspan(windows.first, windows.count)) {
+    if (window.steps.count > 1) part.widened_steps += window.steps.within(steps).count;
+  }
+  if (query::is_loosened(trace, block)) part.loosened_steps = part.saved_steps;
+  if (block.cut() == query::Cut::kClock) part.clock_steps = part.saved_steps;
+  return part;
+}
+
+// Adds blocks up, from several threads at once.
 class Accumulator {
  public:
-  Accumulator(const query::Trace& trace, Columns columns) : trace_(trace), columns_(columns) {
-    timeline_.columns.resize(columns.count);
-    timeline_.imbalance_ns.resize(trace.regions().size() + 1);
+  Accumulator(const query::Trace& trace, StepBins across) : trace_(trace), across_(across) {
+    timeline_.bins.resize(across.count);
+    timeline_.steps = across.steps().within({0, trace.steps()});
+    timeline_.totals.resize(trace.regions().size() + 1);
   }
 
-  void add(const Sketch& sketch) {
-    for (size_t i = 0; i < sketch.finest().size(); ++i) {
-      const Listing& listing = sketch.finest()[i];
-      columns_.split(listing.steps, [&](size_t column, StepRange steps) {
-        add_steps(timeline_.columns[column], listing, steps);
-        const double share = listing.per_step(steps.count);
-        const std::span<const float> imbalances = sketch.imbalances(i);
-        // A sketch made from a later state of a live run may know more regions.
-        for (size_t k = 0; k < std::min(imbalances.size(), timeline_.imbalance_ns.size()); ++k) {
-          timeline_.imbalance_ns[k] += share * imbalances[k];
-        }
-      });
+  void add(size_t block, const Sketch& sketch) {
+    const Listings& finest = sketch.finest();
+    const Range<size_t> shown = finest.overlapping(across_.steps());
+    // A sketch has only the whole block's totals, so the view's two ends are summed afresh.
+    if (shown.count == finest.all().size()) {
+      add_totals(sketch.totals, finest.all());
+    } else {
+      add_totals(sum_totals(trace_, query::BlockReader(trace_, block), shown),
+                 finest.all().subspan(shown.first, shown.count));
     }
-    for (const Listing& window : sketch.windows) {
-      if (window.steps.count == 1) continue;
-      columns_.split(window.steps, [&](size_t column, StepRange steps) {
-        timeline_.columns[column].widened_steps += steps.count;
-      });
-    }
+    across_.split(trace_.block(block).steps(), [&](size_t bin, StepRange steps) {
+      const TimelineBin part = part_of(trace_, trace_.block(block), sketch, steps);
+      const std::scoped_lock lock(mutex_);
+      if (part.saved_steps > 0) merge(timeline_.bins[bin], part);
+    });
   }
 
   Timeline finish() {
-    columns_.split({0, trace_.steps()}, [&](size_t index, StepRange steps) {
-      TimelineColumn& column = timeline_.columns[index];
-      column.gap_steps = steps.count - column.saved_steps;
-      if (column.saved_steps == 0) return;
-      column.imbalance_ns /= static_cast<double>(column.saved_steps);
-      set_times(column, steps);
+    across_.split({0, trace_.steps()}, [&](size_t place, StepRange steps) {
+      TimelineBin& bin = timeline_.bins[place];
+      bin.first_step = steps.first;
+      bin.gap_steps = steps.count - bin.saved_steps;
+      timeline_.exact = timeline_.exact && bin.unlisted_steps == 0;
+      for (double* sum : {&bin.mean_ns, &bin.imbalance_ns, &bin.waits_ns, &bin.length_ns}) {
+        *sum /= static_cast<double>(std::max<uint64_t>(1, bin.saved_steps));
+      }
     });
-    if (load_.max_ns > 0) timeline_.load_balance = load_.balance();
     return std::move(timeline_);
   }
 
  private:
-  void add_steps(TimelineColumn& column, const Listing& listing, StepRange steps) {
-    const double mean = listing.per_step(listing.load.mean_ns);
-    const double slowest = listing.per_step(listing.load.max_ns);
-    const double imbalance = slowest - mean;
-    if (column.saved_steps == 0 || std::tuple(imbalance, column.worst_step) >
-                                       std::tuple(column.worst_imbalance_ns, steps.first)) {
-      column.worst_imbalance_ns = imbalance;
-      column.worst_step = steps.first;
+  void add_totals(const Totals& totals, std::span<const Listing> listings) {
+    if (listings.empty()) return;
+    uint64_t saved_steps = 0;
+    for (const Listing& listing : listings) saved_steps += listing.steps.count;
+    const std::scoped_lock lock(mutex_);
+    timeline_.saved_steps += saved_steps;
+    const uint64_t first = std::min(timeline_.steps.first, listings.front().steps.first);
+    timeline_.steps = {first, std::max(timeline_.steps.end(), listings.back().steps.end()) - first};
+    // A sketch made from a later state of a live run may know more regions.
+    for (size_t i = 0; i < std::min(totals.size(), timeline_.totals.size()); ++i) {
+      timeline_.totals[i] += totals[i];
     }
-    column.saved_steps += steps.count;
-    column.mean_ns = std::max(column.mean_ns, mean);
-    column.slowest_ns = std::max(column.slowest_ns, slowest);
-    column.imbalance_ns += imbalance * steps.count;
-    load_ += {.max_ns = slowest * steps.count, .mean_ns = mean * steps.count};
-    timeline_.exact = timeline_.exact && listing.steps.count == 1;
-  }
-
-  // Some of `steps` must be saved.
-  void set_times(TimelineColumn& column, StepRange steps) const {
-    const Range<size_t> blocks = trace_.blocks(steps);
-    const auto first_from = [&](size_t block, uint64_t step) {
-      return std::ranges::lower_bound(trace_.block(block).times, step, {}, &query::StepTime::step);
-    };
-    const int64_t start_ms = trace_.block(0).times.front().end_unix_ms;
-    column.first_ms = first_from(blocks.first, steps.first)->end_unix_ms - start_ms;
-    column.last_ms = std::prev(first_from(blocks.end() - 1, steps.end()))->end_unix_ms - start_ms;
   }
 
   const query::Trace& trace_;
-  Columns columns_;
+  StepBins across_;
+  std::mutex mutex_;
   Timeline timeline_;
-  analysis::Load load_;
 };
 
 }  // namespace
 
 Timeline make_timeline(const query::Trace& trace, Library& library, Series series,
-                       Columns columns) {
-  Accumulator accumulator(trace, columns);
-  std::mutex mutex;
-  std::string problem =
-      library.for_each_sketch(trace, columns.steps(), series, [&](size_t, const Sketch& sketch) {
-        const std::scoped_lock lock(mutex);
-        accumulator.add(sketch);
-      });
+                       StepBins across) {
+  Accumulator accumulator(trace, across);
+  Attempts attempts;
+  library.for_each_sketch(trace, across.steps(), series, attempts,
+                          [&](size_t block, const Sketch& sketch) {
+                            attempts.run([&] { accumulator.add(block, sketch); });
+                          });
   Timeline timeline = accumulator.finish();
-  timeline.problem = std::move(problem);
+  timeline.problem = attempts.problem();
   return timeline;
 }
 

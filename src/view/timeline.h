@@ -1,39 +1,51 @@
-// Imbalance over time, from the exact sums and lists. A widened window that kept no step lists
-// counts as that many equal steps. Callable from several threads at once.
+// Step length, waiting and imbalance over time, from the exact sums and lists. In the bins, a
+// widened window that kept no step lists counts as that many equal steps. Callable from several
+// threads at once.
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <string>
 #include <vector>
 
-#include "view/frame.h"
+#include "view/bins.h"
 #include "view/library.h"
 
 namespace laggard::view {
 
 // Imbalance is the slowest process's time minus the mean, in one step.
-struct TimelineColumn {
+struct TimelineBin {
+  uint64_t first_step = 0;
   uint64_t saved_steps = 0;
-  uint64_t gap_steps = 0;      // With those that cannot be read.
-  uint64_t widened_steps = 0;  // Among the saved.
-  int64_t first_ms = 0;     // From the end of the run's first saved step to that of this column's.
-  int64_t last_ms = 0;      // Likewise to that of its last.
-  double mean_ns = 0;       // The largest among its steps, as a cell of the heat map is.
-  double slowest_ns = 0;    // Likewise.
-  double imbalance_ns = 0;  // The average over its saved steps.
+  uint64_t gap_steps = 0;  // With those that cannot be read.
+  // These are among the saved.
+  uint64_t widened_steps = 0;
+  uint64_t unlisted_steps = 0;
+  uint64_t loosened_steps = 0;
+  uint64_t clock_steps = 0;
+  // From the run's start to the ends of the first and last saved steps.
+  int64_t first_ns = 0;
+  int64_t last_ns = 0;
+  // Averages over the saved steps.
+  double mean_ns = 0;
+  double imbalance_ns = 0;
+  double waits_ns = 0;
+  double length_ns = 0;  // By the wall clock, or the series and the waits if they are longer.
+  // The largest among them.
+  double slowest_ns = 0;
+  double longest_ns = 0;
   double worst_imbalance_ns = 0;
   uint64_t worst_step = 0;
 };
 
 struct Timeline {
-  std::vector<TimelineColumn> columns;
-  std::vector<double> imbalance_ns;  // Summed over all columns: total work, then each region.
-  double load_balance = 0;           // Summed means over summed maxima. Zero if no time was spent.
-  bool exact = true;                 // Else steps lack lists, and imbalance is a lower bound.
-  std::string problem;               // Why some steps cannot be read.
+  std::vector<TimelineBin> bins;
+  StepRange steps;  // Those in view, and the rest of any window that cannot be split.
+  uint64_t saved_steps = 0;
+  Totals totals;        // Over those.
+  bool exact = true;    // Else steps lack lists, and imbalance is a lower bound.
+  std::string problem;  // Why some steps cannot be read.
 };
 
-Timeline make_timeline(const query::Trace& trace, Library& library, Series series, Columns columns);
+Timeline make_timeline(const query::Trace& trace, Library& library, Series series, StepBins across);
 
 }  // namespace laggard::view

@@ -1,18 +1,22 @@
-"""Starts `laggard view` and drives its page in Chromium. bench/viewer.py uses this too."""
+"""Starts `laggard view` and drives its page in Chromium or Firefox. bench/viewer.py uses this too."""
 
 import os
 import shutil
 import signal
 import subprocess
 from contextlib import contextmanager
+from pathlib import Path
 
 from selenium import webdriver
 from selenium.webdriver import ActionChains
-from selenium.webdriver.chrome.service import Service
+from selenium.webdriver.chrome.service import Service as ChromiumService
 from selenium.webdriver.common.by import By
+from selenium.webdriver.firefox.service import Service as FirefoxService
 from selenium.webdriver.support.ui import WebDriverWait
 
-PATIENCE_S = 60
+PATIENCE_S = 120
+# Of eventful.lag: see viewer_traces.cc.
+STEPS, RANKS, STALL_STEP, STALL_RANK = 892, 2048, 300, 1500
 # Around the heat map's cells: see viewer/page/plot.js.
 LEFT, RIGHT, TOP, BOTTOM = 76, 2, 6, 32
 
@@ -40,7 +44,20 @@ def start_chromium():
         options.add_argument(f"--{flag}")
     if os.geteuid() == 0:
         options.add_argument("--no-sandbox")
-    return webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options)
+    return webdriver.Chrome(service=ChromiumService(shutil.which("chromedriver")), options=options)
+
+
+def start_firefox(geckodriver, log):
+    """What the console says goes to the file `log`."""
+    options = webdriver.FirefoxOptions()
+    options.binary_location = shutil.which("firefox-esr")
+    for flag in ("-headless", "--width=1500", "--height=1000"):
+        options.add_argument(flag)
+    options.set_preference("devtools.console.stdout.content", True)
+    options.set_preference("network.dns.disabled", True)
+    browser = webdriver.Firefox(service=FirefoxService(str(geckodriver), log_path=str(log)), options=options)
+    browser.log = Path(log)
+    return browser
 
 
 class Page:
@@ -56,7 +73,9 @@ class Page:
         return WebDriverWait(self.browser, PATIENCE_S, poll_frequency=0.02).until(lambda _: condition())
 
     def settle(self):
-        self.wait_for(lambda: self.browser.execute_script("return document.body.ariaBusy") == "false")
+        """Waits out a drawing first, since Firefox holds mouse moves back until then."""
+        script = "requestAnimationFrame(() => arguments[0](document.body.ariaBusy))"
+        self.wait_for(lambda: self.browser.execute_async_script(script) == "false")
         return self
 
     def find(self, selector):
@@ -64,6 +83,66 @@ class Page:
 
     def text(self, selector):
         return self.browser.execute_script("return document.querySelector(arguments[0]).innerText", selector)
+
+    def each(self, selector, expression):
+        return self.browser.execute_script(
+            f"return [...document.querySelectorAll(arguments[0])].map((node) => {expression})", selector)
+
+    def texts(self, selector):
+        return self.each(selector, "node.innerText")
+
+    def titles(self, selector):
+        return self.each(selector, "node.title")
+
+    def shown_text(self, selector):
+        return "".join(self.each(selector, "node.checkVisibility() ? node.innerText : ''"))
+
+    def is_stale(self, selector):
+        return "stale" in self.find(selector).get_attribute("class")
+
+    def is_whole(self, selector):
+        """Whether nothing cuts it off or covers it."""
+        return self.each(selector, """{
+            const {left, right, top, bottom} = node.getBoundingClientRect();
+            const on = (x, y) => node.contains(document.elementFromPoint(x, y));
+            const [x, y] = [(left + right) / 2, (top + bottom) / 2];
+            return node.scrollWidth <= node.clientWidth + 1 && on(right - 2, y) && on(x, top + 2) && on(x, bottom - 2);
+        }""") == [True]
+
+    def is_blank(self, canvas):
+        """Whether a chart has neither labels nor anything drawn down its middle."""
+        return not self.labels(canvas) and self.each(canvas, f"""new Set(new Uint32Array(node.getContext('2d')
+            .getImageData(node.width / 2, {TOP + 1}, 1, node.height - {2 * TOP + 2}).data.buffer)).size""") == [1]
+
+    def labels(self, canvas):
+        """The texts that a chart draws."""
+        return set(self.browser.execute_async_script("""
+            const [selector, answer] = arguments, pen = document.querySelector(selector).getContext("2d"), texts = [];
+            pen.fillText = (text) => texts.push(text);
+            pen.canvas.dispatchEvent(new Event("pointerleave"));
+            requestAnimationFrame(() => delete pen.fillText && answer(texts));""", canvas))
+
+    def texts_at_each_drawing(self, view, selectors):
+        """Goes to a view, and notes those parts' texts until it has settled. A dimmed part has none."""
+        return self.browser.execute_async_script("""
+            const [view, selectors, answer] = arguments, drawings = [];
+            const note = () => {
+              const parts = selectors.map((selector) => document.querySelector(selector));
+              drawings.push(parts.map((part) => part.matches(".stale") ? "" : part.innerText));
+              if (document.body.ariaBusy === "true") requestAnimationFrame(note);
+              else answer(drawings);
+            };
+            addEventListener("hashchange", () => requestAnimationFrame(note), {once: true});
+            location.hash = view;""", view, selectors)
+
+    @contextmanager
+    def sized(self, width, height):
+        before = self.browser.get_window_size()
+        self.browser.set_window_size(width, height)
+        try:
+            yield
+        finally:
+            self.browser.set_window_size(**before)
 
     def click(self, selector):
         self.find(selector).click()
@@ -75,24 +154,24 @@ class Page:
 
     def link(self):
         """The fields of the address, once it has caught up with the view."""
-        self.browser.execute_async_script("setTimeout(arguments[0], 500)")
+        self.browser.execute_async_script("setTimeout(arguments[0], 200)")
         fragment = self.browser.current_url.partition("#")[2]
         return dict(field.split("=") for field in fragment.split("&") if field)
 
-    def place(self, across, down):
-        """The page's coordinates of a point of the heat map, given as shares of its width and height."""
-        box = self.find("#heatmap").rect
+    def place(self, across, down, canvas="#heatmap"):
+        """The page's coordinates of a point of a chart, given as shares of its width and height."""
+        box = self.find(canvas).rect
         return (round(box["x"] + LEFT + across * (box["width"] - LEFT - RIGHT)),
                 round(box["y"] + TOP + down * (box["height"] - TOP - BOTTOM)))
 
-    def mouse_at(self, across, down, actions=None):
+    def mouse_at(self, across, down, actions=None, canvas="#heatmap"):
         actions = actions or ActionChains(self.browser, duration=0)
-        actions.w3c_actions.pointer_action.move_to_location(*self.place(across, down))
+        actions.w3c_actions.pointer_action.move_to_location(*self.place(across, down, canvas))
         actions.w3c_actions.key_action.pause()
         return actions
 
-    def hover(self, across, down):
-        self.mouse_at(across, down).perform()
+    def hover(self, across, down, canvas="#heatmap"):
+        self.mouse_at(across, down, canvas=canvas).perform()
         return self.settle().text("#tooltip")
 
     def brightness(self, across, down):
@@ -104,5 +183,9 @@ class Page:
             x - box["x"], y - box["y"])[:3])
 
     def errors(self):
-        """What the console has complained of since the last call."""
-        return [entry["message"] for entry in self.browser.get_log("browser")]
+        """The page's own errors since the last call. A request that failed is not one."""
+        if self.browser.name != "firefox":
+            return [entry["message"] for entry in self.browser.get_log("browser") if entry["source"] != "network"]
+        lines = self.browser.log.read_text(errors="replace").splitlines()
+        self.browser.log.write_text("")
+        return [line for line in lines if "JavaScript error: http://127.0.0.1" in line]

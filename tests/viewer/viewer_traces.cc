@@ -1,5 +1,7 @@
 // viewer_traces FOLDER: writes the traces that the viewer's browser tests open. Their numbers are
 // repeated in the tests.
+#include <algorithm>
+#include <array>
 #include <cstdio>
 #include <filesystem>
 #include <random>
@@ -43,20 +45,73 @@ void write_eventful(const std::filesystem::path& path) {
       .add_steps(regions(), first)
       .add_gap(60, format::Gap::RING_FULL, {32, 32})
       .add_steps(regions(), make_steps(128, tiling.ranks), {.window_steps = 4})
-      .add_steps(regions(), make_steps(64, tiling.ranks), {.window_steps = 8, .step_lists = false})
+      .add_steps(regions(), make_steps(64, tiling.ranks),
+                 {.window_steps = 8, .region_error_ppm = 0, .step_lists = false})
       .end()
+      .write(path);
+}
+
+// 1,000 steps in which every eighth rank of the ocean takes twice as long in a region with a long
+// name. The regions nest, and the last 64 ranks are another component. `slowdown` is that factor.
+query::TraceBuilder build_coupled(double slowdown) {
+  constexpr uint32_t kOceanRanks = 192;
+  const std::vector<Region> nested = {
+      {"step"},
+      {.name = "Halden::Mesh::Advection<double, 3>::compute_upwind_fluxes_on_refined_faces",
+       .parent = "step",
+       .source = "advect.cc:120"},
+      {.name = "mixing", .parent = "step"},
+      {"MPI_Allreduce", RegionKind::kWait, "step"},
+      {"sea_ice"}};
+  std::mt19937 random(2);
+  std::uniform_real_distribution<double> noise(0.97, 1.03);
+  Grid grid(1000, nested.size(), {0, 256});
+  std::vector<int64_t> wall_ns;
+  for (size_t step = 0; step < grid.windows(); ++step) {
+    std::vector<int64_t> work(grid.ranks().count);
+    for (uint32_t rank = 0; rank < work.size(); ++rank) {
+      const bool ocean = rank < kOceanRanks;
+      const std::array ms = {2.0, ocean ? 50 * (rank % 8 == 3 ? slowdown : 1) : 0, ocean ? 20.0 : 0,
+                             0.0, ocean ? 0 : 60.0};
+      for (size_t region = 0; region < ms.size(); ++region) {
+        work[rank] += grid.line(step, region)[rank] =
+            static_cast<int64_t>(1e6 * ms[region] * noise(random));
+      }
+    }
+    wall_ns.push_back(std::ranges::max(work) + 1'000'000);
+    for (uint32_t rank = 0; rank < work.size(); ++rank)
+      grid.line(step, 3)[rank] = wall_ns.back() - work[rank];
+  }
+  query::TraceBuilder builder({.ranks = 256, .tile_ranks = 128});
+  builder.set_groups({{"ocean", {{0, kOceanRanks}}}, {"ice", {{kOceanRanks, 64}}}})
+      .add_steps(nested, grid, {.wall_ns = wall_ns})
+      .end();
+  return builder;
+}
+
+// Cut by the clock. It ends in a gap, and with one rank dead.
+void write_crashed(const std::filesystem::path& path) {
+  query::TraceBuilder({.ranks = 16})
+      .add_steps(regions(), make_steps(20, 16), {.tick_ns = 1'000'000'000})
+      .add_gap(5, format::Gap::PROCESS_DIED, {2, 1})
+      .end(format::End::INTERRUPTED,
+           {{{{0, 2}, {3, 13}}, 15, Whereabouts::State::kRunning, "halo", true},
+            {{{2, 1}}, 1, Whereabouts::State::kDead, "dynamics"}})
       .write(path);
 }
 
 void write_samples(const std::filesystem::path& folder) {
   write_eventful(folder / "eventful.lag");
+  build_coupled(2).write(folder / "coupled.lag");
+  build_coupled(1).write(folder / "balanced.lag");
+  write_crashed(folder / "crashed.lag");
   const Tiling one_rank{.ranks = 1};
   query::TraceBuilder(one_rank)
       .add_steps(regions(), make_steps(1, 1))
       .end()
       .write(folder / "tiny.lag");
   query::TraceBuilder(one_rank).add_gap(10).end().write(folder / "all_gap.lag");
-  query::TraceBuilder(one_rank).write(folder / "empty.lag");
+  query::TraceBuilder(one_rank).end().write(folder / "empty.lag");
 }
 
 }  // namespace

@@ -1,50 +1,73 @@
-// The server's answers, and how to ask for them. docs/viewer.md describes each field.
+// The server's answers, and how to ask for them. docs/viewer-http.md describes each field.
 
 /**
- * @typedef {{name: string, kind: "work" | "wait"}} Region
- * @typedef {{name: string, ranks: number, steps: number, live: boolean, state: string,
- *            regions: Region[], hosts: number}} Run
+ * @typedef {[first: number, count: number][]} RankSet
+ * @typedef {{name: string, kind: "work" | "wait", parent: ?number, source: string}} Region
+ * @typedef {{name: string, ranks: RankSet}} Group
+ * @typedef {{text: string, rank: number}} Whereabouts
+ * @typedef {{name: string, ranks: number, steps: number, gap_steps: number, clock_steps: number,
+ *            elapsed_ms: ?number, ends_in_gap: boolean, live: boolean, state: string, advice: string, damage: string[],
+ *            regions: Region[], groups: Group[], hosts: number, whereabouts: Whereabouts[]}} Run
  * @typedef {{names: string[], hosts: number[], counts: number[]}} Placement
- * @typedef {{first_step: number, columns: number, column_steps: number}} Columns
- * @typedef {{first_lane: number, rows: number, row_lanes: number}} Rows
- * @typedef {{saved_steps: number, gap_steps: number, widened_steps: number, first_ms: number,
- *            last_ms: number, mean_ns: number, slowest_ns: number, imbalance_ns: number,
- *            worst_imbalance_ns: number, worst_step: number}} TimelineColumn
- * @typedef {{columns: TimelineColumn[], imbalance_ns: number[], load_balance: number,
- *            exact: boolean, problem: string}} Timeline
- * @typedef {{step: number, rank: number, region: number, ns: number, usual_ns: number}} Stall
- * @typedef {{columns: number, undecoded: number, error_ns: number, stalls: Stall[],
- *            problem: string}} PictureHead
+ * @typedef {{first_step: number, columns: number, column_steps: number, steps: string}} Columns
+ * @typedef {{first_lane: number, rows: number, row_lanes: number, within: string}} Rows
  * @typedef {{first_step: number, steps: number}} Steps
- * @typedef {Steps & {state: "gap", reason: string, missing: string}} GapStep
- * @typedef {Steps & {state: "saved", label: number, end_unix_ms: number,
+ * @typedef {{first_step: number, saved_steps: number, gap_steps: number, widened_steps: number,
+ *            unlisted_steps: number, loosened_steps: number, clock_steps: number,
+ *            first_ms: number, last_ms: number, mean_ns: number, slowest_ns: number,
+ *            imbalance_ns: number, worst_imbalance_ns: number, worst_step: number,
+ *            wait_ns: number, length_ns: number, longest_ns: number}} TimelineColumn
+ * @typedef {Steps & {columns: TimelineColumn[], saved_steps: number, imbalance_ns: number[],
+ *            mean_ns: number[], load_balance: number, exact: boolean, problem: string}} Timeline
+ * @typedef {{step: number, rank: number, region: number, ns: number, usual_ns: number}} Stall
+ * @typedef {{columns: number, source: string, next: string, undecoded: number, error_ns: number,
+ *            stalls: Stall[], problem: string}} PictureHead
+ * @typedef {Steps & {state: "gap", reason: string, missing: string}} Gap
+ * @typedef {Steps & {state: "saved", label: number, elapsed_ms: ?number, clock: boolean,
  *            mean_ns: number, ranks: number[], ns: number[]}} SavedStep
- * @typedef {{region: number, ns: number, mean_ns: number, error_ns: number}} Share
- * @typedef {Steps & {regions: Share[]}} Breakdown
+ * @typedef {{region: number, ns: number, peers_ns: number, error_ns: ?number}} Share
+ * @typedef {Steps & {progress: number, saved_steps: number, who: string, peers: string,
+ *            regions: Share[], problem: string}} Profile
  * @typedef {Steps & {rank: number, other_ranks: number, region: number, excess_ns: number}} Episode
- * @typedef {Record<string, string | number>} Query
+ * @typedef {{part: string, label: string, ns: number, least_ns: number, most_ns: number}} Part
+ * @typedef {Steps & {title: string, text: string, ranks: number[], region: ?string,
+ *            lost_ns: number}} Finding
+ * @typedef {Steps & {wall_ns: number, headline: string, account: Part[], findings: Finding[],
+ *            notes: string[]}} Report
+ * @typedef {{name: string, kind: string, total_ns: number[]}} RegionChange
+ * @typedef {{verdict: string, text: string, total_ns: number[], same_steps: boolean,
+ *            regions: RegionChange[]}} Diff
+ * @typedef {Record<string, string | number | null>} Query
  */
 
-/** Empty values are left out. @param {string} name @param {Query} query */
-async function get(name, query) {
+export const NO_ANSWER = "No answer from `laggard view`. Is it still running? Trying again…";
+
+/**
+ * @param {string} path @param {Query} query Empty values are left out.
+ * @param {AbortSignal} [signal]
+ */
+async function getBytes(path, query, signal) {
   const pairs = Object.entries(query)
-    .filter(([, value]) => value !== "")
+    .filter(([, value]) => value !== "" && value !== null)
     .map(([key, value]) => [key, String(value)]);
-  const response = await fetch(`api/${name}?${new URLSearchParams(pairs)}`).catch(() => {
-    throw new Error("No answer from `laggard view`. Is it still running?");
-  });
-  if (!response.ok) throw new Error(await response.text());
-  return response;
+  const fail = () => Promise.reject(new Error(NO_ANSWER));
+  const response = await fetch(`${path}?${new URLSearchParams(pairs)}`, { signal }).catch(fail);
+  const bytes = await response.arrayBuffer().catch(fail);
+  if (!response.ok) throw new Error(new TextDecoder().decode(bytes));
+  return bytes;
 }
 
-/** @param {string} name @param {Query} query */
-export async function getJson(name, query = {}) {
-  return (await get(name, query)).json();
+/** @param {string} path @param {Query} query @param {AbortSignal} [signal] */
+export async function getJson(path, query = {}, signal = undefined) {
+  return JSON.parse(new TextDecoder().decode(await getBytes(path, query, signal)));
 }
 
-/** @param {Query} query @returns {Promise<{head: PictureHead, words: Uint32Array}>} */
-export async function getPicture(query) {
-  const bytes = await (await get("picture", query)).arrayBuffer();
+/**
+ * @param {string} path @param {Query} query
+ * @returns {Promise<{head: PictureHead, words: Uint32Array}>}
+ */
+export async function getPicture(path, query) {
+  const bytes = await getBytes(path, query);
   const headBytes = new DataView(bytes).getUint32(0, true);
   const head = JSON.parse(new TextDecoder().decode(new Uint8Array(bytes, 4, headBytes)));
   return { head, words: new Uint32Array(bytes.slice(4 + headBytes)) };

@@ -1,32 +1,35 @@
 // The text and buttons around the charts. Above all it says how far the picture can be trusted.
 
-import { bound, byId, clock, counted, whole } from "./format.js";
-import { shownPicture } from "./heatmap.js";
-import { MEASURES } from "./view.js";
+import { bound, byId, clock, counted, element, percent, setTexts, whole } from "./format.js";
+import { MEASURES, possible } from "./link.js";
+import { fill } from "./lists.js";
+import { describeCell } from "./probe.js";
 
-/** @import {TimelineColumn} from "./api.js" */
+/** @import {Run, Timeline, TimelineColumn} from "./api.js" */
 /** @import {Model} from "./model.js" */
 /** @import {Picture} from "./picture.js" */
 
 /** For each of MEASURES. */
 const TITLES = ["Time in a step", "Time over the step's mean", "Time over its usual"];
+const LISTED = 10; // How many ranks a step's exact list holds.
 
-/** @param {TimelineColumn[]} columns @param {"gap_steps" | "widened_steps"} field */
-const total = (columns, field) => columns.reduce((sum, column) => sum + column[field], 0);
+/** @param {Timeline | undefined} timeline @param {keyof TimelineColumn} field */
+const total = (timeline, field) => timeline?.columns.reduce((sum, c) => sum + c[field], 0) ?? 0;
 
-/** @param {Model} model */
-function runFacts({ run, feeds, elapsedMs }) {
-  const columns = feeds.wholeRun.latest?.value.columns ?? [];
-
-  const gapSteps = total(columns, "gap_steps");
+/** @param {Run} run */
+export function runFacts(run) {
+  const over = run.ends_in_gap ? "more than " : ""; // Only saved steps have times.
+  const ticks = run.clock_steps ? ` (${whole(run.clock_steps)} cut by the clock)` : "";
   return [
     counted(run.ranks, "process", "processes") +
       (run.hosts ? ` on ${counted(run.hosts, "host")}` : ""),
+    ...(run.groups.length > 1 ? [counted(run.groups.length, "group")] : []),
     counted(run.regions.length, "region"),
-    counted(run.steps, "step") + (elapsedMs >= 1000 ? ` in ${clock(elapsedMs)}` : ""),
-    ...(gapSteps ? [`${whole(gapSteps)} in gaps`] : []),
-    run.state,
-  ].join("  ·  ");
+    counted(run.steps, "step") +
+      ticks +
+      (run.elapsed_ms ? ` in ${over}${clock(run.elapsed_ms)}` : ""),
+    ...(run.gap_steps ? [`${whole(run.gap_steps)} in gaps`] : []),
+  ].join(" · ");
 }
 
 /** @param {Picture} picture */
@@ -36,89 +39,143 @@ function cellSentence({ query }) {
   return `A cell is the worst known value of ${lanes} × ${counted(query.column_steps, "step")}.`;
 }
 
-/** @param {Picture} picture */
-function basisSentence({ query, head, decodedColumns, refining }) {
+/** @param {Model} model @param {Picture} picture @param {Timeline} timeline */
+function basisSentence({ run }, { query, head, refining, refinedColumns }, timeline) {
   if (query.show === "stalls") {
-    return "Only the largest stalls are indexed. Their times are exact; the usual is an estimate.";
+    return "Only the stalls that the trace indexed are drawn, which may be a small part of them.";
   }
-  if (refining) return `Decoding every value: ${whole((100 * decodedColumns) / query.columns)}%.`;
-  if (decodedColumns < query.columns) {
-    return "Each step's ten slowest and the stalls are exact, over means of neighbouring ranks. Zoom in for every value.";
+  if (refining) {
+    const what = refining === "tiles" ? "every value" : "every rank's level";
+    return `Decoding ${what}: ${percent(refinedColumns / query.columns)}.`;
   }
-  if (head.error_ns === 0) return "All values are exact.";
-  return `Each step's ten slowest are exact, and the rest within ${bound(head.error_ns)}.`;
+  const each = total(timeline, "unlisted_steps") ? "window" : "step";
+  if (run.ranks <= LISTED) return `Each ${each}'s values are exact.`;
+  const lists = `Each ${each}'s ten slowest are exact`;
+  if (head.source === "tiles") return `${lists}, and the rest within ${bound(head.error_ns)}.`;
+  return `${lists}, over each rank's mean in blocks of steps. Zoom in for every value.`;
 }
 
-/** @param {Model} model @param {Picture} picture */
-function fidelity(model, picture) {
-  const widened = total(model.feeds.timeline.latest?.value.columns ?? [], "widened_steps");
-  const sentences = [cellSentence(picture), basisSentence(picture)];
-  if (widened && model.view.show !== "stalls") {
-    sentences.push(
-      `The budget merged ${counted(widened, "step")} into wider windows, shown as means.`,
-    );
-  }
-  return sentences.join(" ");
+/** What the budget gave up in the steps in view. @param {Timeline} timeline */
+function budgetSentence(timeline) {
+  const [widened, unlisted, loosened] = /** @type {const} */ ([
+    "widened_steps",
+    "unlisted_steps",
+    "loosened_steps",
+  ]).map((field) => total(timeline, field));
+  const losses = [
+    widened &&
+      `merged ${counted(widened, "step")} into wider windows (where single steps are estimates)`,
+    unlisted && `dropped the lists of ${counted(unlisted, "step")}`,
+    loosened && `loosened the bound for ${counted(loosened, "step")}`,
+  ].filter(Boolean);
+  return losses.length ? `The budget ${losses.join(", ")}.` : "";
+}
+
+/** Only for a picture and a timeline that are both of this view. @param {Model} model */
+export function fidelity(model) {
+  const { heat, totalWork } = model.feeds;
+  const [picture, timeline] = [heat.value, totalWork.value];
+  if (!picture || !timeline || picture.query.steps !== totalWork.shown?.query.steps) return "";
+  if (timeline.saved_steps === 0) return "These steps have no values.";
+  return [
+    cellSentence(picture),
+    basisSentence(model, picture, timeline),
+    budgetSentence(timeline),
+    total(timeline, "clock_steps") ? "Where the clock cut the windows, a step is one tick." : "",
+    picture.problem && "Grey checks are damaged.",
+  ]
+    .filter(Boolean)
+    .join(" ");
 }
 
 /** @param {Model} model */
-function balanceNote(model) {
-  const timeline = model.feeds.timeline.latest?.value;
-  if (model.region(model.view.series)?.kind === "wait")
+function balanceNote({ timeline: { value, stale }, run, view }) {
+  if (run.regions[view.region ?? -1]?.kind === "wait")
     return "Those that arrive first wait longest";
-  if (!timeline?.load_balance) return "";
-  return `Load balance ${timeline.exact ? "" : "at most "}${timeline.load_balance.toFixed(2)} (mean / slowest)`;
+  if (stale || !value?.load_balance) return "";
+  const among = run.groups.length > 1 ? ", across all groups" : "";
+  return `Load balance ${value.exact ? "" : "at most "}${value.load_balance.toFixed(2)} (mean / slowest${among})`;
 }
 
-/** Shows the keys of only those marks that are on the heat map. @param {Model} model */
-function showKeys(model) {
-  const columns = model.feeds.timeline.latest?.value.columns ?? [];
-  byId("key-ring").hidden = !shownPicture(model)?.head.stalls.length;
-  byId("key-gap").hidden = total(columns, "gap_steps") === 0;
-  byId("key-widened").hidden = total(columns, "widened_steps") === 0;
+/** @param {Model} model */
+function processTitle({ view: { rank }, timeline }) {
+  if (rank === null) return "Click a cell to set its process against the mean";
+  const several = (timeline.shown?.query.column_steps ?? 1) > 1;
+  return `Rank ${whole(rank)}${several ? ", at its worst," : ""} against the mean`;
+}
+
+/** The selected cell's value, for those who have no pointer to hover with. @param {Model} model */
+function selectedValue(model) {
+  const picture = model.feeds.cell.value;
+  const cell = picture?.cellAt(picture.steps.first, picture.lanes.first);
+  if (!picture || !cell) return "";
+  return `Step ${whole(cell.step)}: ${describeCell(model, picture, cell)[0]}`;
 }
 
 /** @param {string} id @param {boolean} pressed */
-const press = (id, pressed) => byId(id).setAttribute("aria-pressed", String(pressed));
+export const press = (id, pressed) => byId(id).setAttribute("aria-pressed", String(pressed));
 
 /** @param {Model} model */
-function showButtons(model) {
-  const { run, view } = model;
-  const picture = shownPicture(model);
-  for (const measure of MEASURES) press(`show-${measure}`, view.show === measure);
-  press("by-rank", !view.byHost);
-  press("by-host", view.byHost);
+function showButtons({ run, view, feeds }) {
+  const picture = feeds.heat.value;
+  const order = /** @type {HTMLSelectElement} */ (byId("order"));
+  order.value = view.order;
+  for (const option of order.options) option.disabled = !possible(run, option.value);
+  for (const who of ["rank", "host", "group"]) {
+    press(`who-${who}`, view.who === who);
+    byId(`who-${who}`).hidden = !possible(run, who);
+  }
+  byId("who").hidden = view.rank === null || !(possible(run, "host") || possible(run, "group"));
   press("follow", view.follow);
-  byId("by-host").toggleAttribute("disabled", run.hosts === 0);
-  byId("decode").title =
-    `Decodes ${counted(picture?.head.undecoded ?? 0, "tile")}; any move stops it`;
   byId("follow").hidden = !run.live;
   byId("follow").toggleAttribute("disabled", view.steps === null);
-  byId("decode").hidden = !picture || picture.refining || picture.decodedColumns > 0;
+  byId("decode").hidden = picture?.head.source !== "levels" || picture.refining !== "";
+}
+
+/** The title, keys and switch of one or two heat maps. @param {Model[]} models */
+export function showHeatCaption(models) {
+  const { show } = models[0].view;
+  /** @param {keyof TimelineColumn} field */
+  const none = (field) => models.every(({ feeds }) => !total(feeds.totalWork.value, field));
+  setTexts({ "heat-title": TITLES[MEASURES.indexOf(show)] });
+  for (const measure of MEASURES) press(`show-${measure}`, show === measure);
+  byId("key-ring").hidden = models.every(
+    (m) => m.finding || !m.feeds.heat.value?.head.stalls.length,
+  );
+  byId("key-gap").hidden = none("gap_steps");
+  byId("key-widened").hidden = none("widened_steps");
+}
+
+/** @param {string[]} problems @param {string[]} notices */
+export function showBanners(problems, notices) {
+  for (const [id, lines] of Object.entries({ problem: problems, notice: notices })) {
+    byId(id).hidden = lines.length === 0;
+    fill(id, [lines.join()], () => lines.map((line) => element("p", "", line)));
+  }
 }
 
 /** @param {Model} model */
 export function showCaptions(model) {
-  const { run, view, feeds } = model;
-  const picture = shownPicture(model);
-  const worst = (feeds.timeline.latest?.query.column_steps ?? 1) > 1 ? ", at its worst," : "";
-  const texts = {
+  const { run, view, ignored } = model;
+  const unfit = ignored.length
+    ? `This trace has nothing to show for ${ignored.join(", ")} in the link.`
+    : "";
+  showBanners(model.problems, [run.advice, unfit].filter(Boolean));
+  setTexts({
     "run-name": run.name,
-    "run-facts": run.state && runFacts(model),
-    "series-name": model.seriesName(view.series),
-    "heat-title": `${TITLES[MEASURES.indexOf(view.show)]}, by ${view.byHost ? "host" : "rank"}`,
+    "run-state": run.state,
+    "run-facts": run.state && runFacts(run),
+    "series-name": model.regionName(view.region),
     balance: balanceNote(model),
-    "imbalance-tag": feeds.timeline.latest?.value.exact === false ? "at least" : "exact",
-    fidelity: picture ? fidelity(model, picture) : "",
-    "process-title":
-      view.rank === null
-        ? "Click a cell to set its process against the mean"
-        : `Rank ${whole(view.rank)}${worst} against the mean`,
-  };
-  for (const [id, text] of Object.entries(texts)) {
-    if (byId(id).textContent !== text) byId(id).textContent = text;
-  }
+    fidelity: fidelity(model),
+    "process-title": processTitle(model),
+    "key-marked": model.marked?.name ?? "",
+    selected: selectedValue(model),
+  });
+  byId("run-state").dataset.state = run.state;
+  for (const id of ["run-facts", "series-name"]) byId(id).title = byId(id).textContent ?? "";
+  byId("fidelity").classList.toggle("stale", model.feeds.heat.stale);
   document.title = run.name ? `${run.name} · Laggard` : "Laggard";
-  showKeys(model);
+  showHeatCaption([model]);
   showButtons(model);
 }

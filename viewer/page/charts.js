@@ -1,73 +1,102 @@
-// The charts around the heat map: imbalance, one process against the mean, and the whole run.
+// The charts around the heat map: step length and waiting, imbalance, one process against the mean,
+// and the whole run.
 
+import { Basis } from "./picture.js";
 import { colour } from "./plot.js";
 
-/** @import {TimelineColumn} from "./api.js" */
+/** @import {Timeline, TimelineColumn} from "./api.js" */
 /** @import {Model} from "./model.js" */
-/** @import {Plot, TimelineAnswer} from "./plot.js" */
+/** @import {Plot} from "./plot.js" */
+/**
+ * For each bar of a column, from the back to the front: its colour and its height.
+ * @typedef {[string, (column: TimelineColumn) => number][]} Bars
+ */
 
 const HEADROOM = 1.08;
+const SPACED_PIXELS = 8; // Wider bars have a pixel between them.
 
-/** @param {?TimelineAnswer} timeline */
-const savedColumns = (timeline) => timeline?.value.columns.filter((c) => c.saved_steps) ?? [];
+/** @type {Bars} */
+const IMBALANCE = [
+  ["peak", (column) => column.worst_imbalance_ns],
+  ["area", (column) => column.imbalance_ns],
+];
+/** @type {Bars} */
+const LENGTH = [
+  ["longest", (column) => column.longest_ns],
+  ["untimed", (column) => column.length_ns],
+  ["wait", (column) => column.mean_ns + column.wait_ns],
+  ["work", (column) => column.mean_ns],
+];
 
-/** @param {?TimelineAnswer} timeline */
-function imbalanceTop(timeline) {
-  return HEADROOM * Math.max(1, ...savedColumns(timeline).map((c) => c.worst_imbalance_ns));
+/** @param {Timeline | undefined} timeline */
+const savedColumns = (timeline) => timeline?.columns.filter((c) => c.saved_steps) ?? [];
+
+/** @param {(Timeline | undefined)[]} timelines @param {Bars} bars */
+function topOf(timelines, [[, tallest]]) {
+  return HEADROOM * Math.max(1, ...timelines.flatMap(savedColumns).map(tallest));
 }
 
-/** @param {Plot} plot @param {?TimelineAnswer} timeline */
-function imbalanceBars(plot, timeline) {
-  const { pen } = plot;
-  const [peak, area] = [colour("peak"), colour("area")];
-  plot.eachColumn(timeline, (column, left, right) => {
-    const width = right - left > 8 ? right - left - 1 : right - left;
-    pen.fillStyle = peak;
-    pen.fillRect(left, plot.y(0), width, plot.y(column.worst_imbalance_ns) - plot.y(0));
-    pen.fillStyle = area;
-    pen.fillRect(left, plot.y(0), width, plot.y(column.imbalance_ns) - plot.y(0));
-  });
+/** @param {Plot} plot @param {Timeline | undefined} timeline @param {Bars} bars */
+function drawBars(plot, timeline, bars) {
+  const floor = plot.y(0);
+  for (const [name, heightOf] of bars) {
+    plot.pen.fillStyle = colour(name);
+    plot.eachColumn(timeline, (column, left, right) => {
+      const width = right - left > SPACED_PIXELS ? right - left - 1 : right - left;
+      plot.pen.fillRect(left, floor, width, plot.y(heightOf(column)) - floor);
+    });
+  }
   plot.gaps(timeline);
 }
 
-/** @param {Plot} plot @param {Model} model */
-export function drawTimeline(plot, model) {
-  const timeline = model.feeds.timeline.latest;
-  plot.resetForDurations(model.steps, { first: 0, count: imbalanceTop(timeline) });
-  plot.clip();
-  imbalanceBars(plot, timeline);
-  plot.cursor(model.view.step);
-}
+/**
+ * A chart of bars. Several runs may share its scale.
+ * @param {Bars} bars @param {(model: Model) => Model["timeline"]} feedOf
+ * @returns {(plot: Plot, model: Model, alike?: Model[]) => void}
+ */
+const barChart =
+  (bars, feedOf) =>
+  (plot, model, alike = [model]) => {
+    const timelines = alike.map((each) => feedOf(each).value);
+    const { value, stale } = feedOf(model);
+    const ns = value ? { first: 0, count: topOf(timelines, bars) } : null;
+    plot.resetForDurations(model.steps, ns, stale);
+    plot.clip();
+    drawBars(plot, value, bars);
+    plot.cursor(model.view.step);
+  };
+
+export const drawLengths = barChart(LENGTH, (model) => model.feeds.totalWork);
+export const drawImbalance = barChart(IMBALANCE, (model) => model.timeline);
 
 /** @param {Plot} plot @param {Model} model */
 export function drawMinimap(plot, model) {
   const { pen } = plot;
-  const timeline = model.feeds.wholeRun.latest;
-  const top = imbalanceTop(timeline);
-  plot.reset({ first: 0, count: Math.max(1, model.run.steps) }, { first: top, count: -top });
+  const timeline = model.feeds.wholeRun.value;
+  const top = topOf([timeline], IMBALANCE);
+  plot.reset(model.allSteps, { first: top, count: -top }, false);
   plot.leftLabel("whole run", plot.top + plot.height / 2);
   plot.clip();
   pen.globalAlpha = 0.45;
-  imbalanceBars(plot, timeline);
+  drawBars(plot, timeline, IMBALANCE);
   pen.globalAlpha = 1;
-  const left = plot.x(model.steps.first);
-  const width = Math.max(2, plot.x(model.steps.first + model.steps.count) - left);
+  const [left, , width] = plot.rectangle(model.steps, plot.down);
   pen.strokeStyle = colour("select");
   pen.lineWidth = 2;
-  pen.strokeRect(left, plot.top, width, plot.height);
+  pen.strokeRect(left, plot.top, Math.max(2, width), plot.height);
 }
 
 /**
  * Draws a staircase, broken where there is no value.
- * @param {Plot} plot @param {TimelineAnswer} timeline @param {string} colourName
- * @param {(column: TimelineColumn, index: number) => number} valueOf
+ * @param {Plot} plot @param {Timeline} timeline @param {string} colourName
+ * @param {(column: TimelineColumn) => number} valueOf
  */
 function staircase(plot, timeline, colourName, valueOf) {
   const { pen } = plot;
   let joined = false;
   pen.beginPath();
-  plot.eachColumn(timeline, (column, left, right, index) => {
-    const y = column.saved_steps ? plot.y(valueOf(column, index)) : NaN;
+  plot.eachColumn(timeline, (column, left, right) => {
+    const y = column.saved_steps ? plot.y(valueOf(column)) : NaN;
     if (!joined) pen.moveTo(left, y);
     joined = !Number.isNaN(y);
     pen.lineTo(left, y);
@@ -78,36 +107,37 @@ function staircase(plot, timeline, colourName, valueOf) {
   pen.stroke();
 }
 
-/** The selected process's value in each column of the timeline, as far as it is decoded.
- * @param {Model} model */
-export function processValues(model) {
-  const timeline = model.feeds.timeline.latest;
-  const picture = model.feeds.process.latest?.value;
-  if (!timeline || !picture || picture.query.region !== timeline.query.region) return [];
-  const { first_step, column_steps, first_lane } = picture.query;
-  const decodedEnd = first_step + picture.decodedColumns * column_steps;
-  if (first_lane !== model.view.rank) return [];
-  return timeline.value.columns.map((_, index) => {
-    const step = timeline.query.first_step + index * timeline.query.column_steps;
-    return step < decodedEnd ? (picture.cellAt(step, first_lane)?.ns ?? NaN) : NaN;
-  });
+/** The selected process's cell in a column of the timeline, once it is decoded.
+ * @param {Model} model @param {TimelineColumn} column */
+export function processCell({ feeds, timeline }, column) {
+  const picture = feeds.process.value;
+  // Its bins must be the timeline's.
+  if (!picture || picture.query.steps !== timeline.shown?.query.steps) return null;
+  const cell = picture.cellAt(column.first_step, picture.query.first_lane);
+  return cell && (cell.basis >= Basis.BOUNDED || cell.shared) ? cell : null;
 }
 
 /** @param {Plot} plot @param {Model} model */
 export function drawProcess(plot, model) {
-  const timeline = model.feeds.timeline.latest;
-  const own = processValues(model);
-  const all = savedColumns(timeline).flatMap((column) => [column.mean_ns, column.slowest_ns]);
-  all.push(...own.filter((ns) => !Number.isNaN(ns)));
-  const [least, most] = all.length ? [Math.min(...all), Math.max(...all)] : [0, 0];
+  const { value: timeline, stale } = model.timeline;
+  /** @param {TimelineColumn} column */
+  const own = (column) => processCell(model, column)?.ns ?? NaN;
+  const all = savedColumns(timeline)
+    .flatMap((column) => [column.mean_ns, column.slowest_ns, own(column)])
+    .filter((ns) => !Number.isNaN(ns));
+  const [least, most] = [Math.min(...all), Math.max(...all)];
   const margin = Math.max(1, (most - least) * (HEADROOM - 1));
   const first = Math.max(least - margin, -margin / 4);
-  plot.resetForDurations(model.steps, { first, count: most + margin - first });
+  plot.resetForDurations(
+    model.steps,
+    all.length ? { first, count: most + margin - first } : null,
+    stale,
+  );
   plot.clip();
   if (!timeline) return;
   plot.gaps(timeline);
   staircase(plot, timeline, "area", (column) => column.slowest_ns);
   staircase(plot, timeline, "dim", (column) => column.mean_ns);
-  staircase(plot, timeline, "select", (_, index) => own[index]);
+  staircase(plot, timeline, "select", own);
   plot.cursor(model.view.step);
 }

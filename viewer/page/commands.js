@@ -1,14 +1,17 @@
 // What the keys and buttons do.
 
 import { byId, element } from "./format.js";
-import { isSelected, seriesInOrder } from "./panels.js";
-import { clamp, scale, shift } from "./span.js";
-import { link, MEASURES } from "./view.js";
+import { MEASURES, ORDERS, possible } from "./link.js";
+import { closeUp, reorder, selectNeighbour, showEpisode, showFinding } from "./moves.js";
+import { isSelected } from "./panels.js";
+import { regionsInOrder } from "./regions.js";
+import { clamp, holds, scale, shift } from "./span.js";
 
 /** @import {Model} from "./model.js" */
 /** @import {Span} from "./span.js" */
 
-const PAN_SHARE = 0.2;
+const PAN_SHARE = 0.2; // Of the view, for one press of an arrow.
+const COPIED_MS = 1500;
 
 /** @param {Span} span */
 const middle = (span) => span.first + span.count / 2;
@@ -16,8 +19,10 @@ const middle = (span) => span.first + span.count / 2;
 /** Zooms around the selection if it is in view. @param {Span} span @param {number} factor
  * @param {?number} selected */
 function zoomed(span, factor, selected) {
-  const shown = selected !== null && Math.abs(selected + 0.5 - middle(span)) <= span.count / 2;
-  return scale(span, factor, shown ? selected + 0.5 : middle(span));
+  if (selected === null || !holds(span, selected)) return scale(span, factor, middle(span));
+  const { first, count } = scale(span, factor, selected + 0.5);
+  // Rounding must not push the selection out.
+  return { first: clamp(Math.round(first), selected + 1 - Math.round(count), selected), count };
 }
 
 /** @param {Model} model @param {number} across @param {number} down */
@@ -25,7 +30,7 @@ function zoom(model, across, down) {
   const { step, rank } = model.view;
   model.change({
     steps: zoomed(model.steps, across, step),
-    lanes: zoomed(model.lanes, down, rank === null ? null : model.laneOf(rank)),
+    lanes: zoomed(model.lanes, down, model.feeds.lanes.value?.laneOfRank[rank ?? -1] ?? null),
   });
 }
 
@@ -41,68 +46,68 @@ function pan(model, across, down) {
 /** With nothing selected, it starts from the slowest process of the step that the panel shows.
  * @param {Model} model */
 function selection({ view, feeds, cursorStep }) {
-  const shown = feeds.step.latest?.value;
+  const shown = feeds.step.value;
   const slowest = shown?.state === "saved" ? shown.ranks[0] : 0;
   return { step: view.step ?? cursorStep ?? 0, rank: view.rank ?? slowest };
 }
 
 /** @param {Model} model @param {number} across @param {number} down */
 function moveSelection(model, across, down) {
-  const { step, rank } = selection(model);
-  model.select(step + across, rank + down);
+  selectNeighbour(model, selection(model), across, down);
 }
 
 /** @param {Model} model */
-function closeUp(model) {
+function zoomToSelection(model) {
   const { step, rank } = selection(model);
-  model.closeUp(step, rank);
+  closeUp(model, step, rank);
 }
 
+/** @template T @param {T[]} all @param {T} now @param {number} by */
+const cycled = (all, now, by) => all[(all.indexOf(now) + by + all.length) % all.length];
+
 /** @param {Model} model @param {number} by */
-function cycleSeries(model, by) {
-  const all = seriesInOrder(model).map(({ series }) => series);
-  model.change({ series: all.at((all.indexOf(model.view.series) + by) % all.length) });
+function cycleRegions(model, by) {
+  const all = [null, ...regionsInOrder(model).map(({ region }) => region)];
+  model.change({ region: cycled(all, model.view.region, by) });
 }
 
 /** @param {Model} model @param {number} by */
 function cycleEpisodes(model, by) {
-  const all = model.feeds.episodes.latest?.value ?? [];
+  const all = model.feeds.episodes.value ?? [];
   const at = all.findIndex((episode) => isSelected(model, episode));
-  if (all.length) model.jumpTo(all[clamp(at + by, 0, all.length - 1)]);
+  if (all.length) showEpisode(model, all[clamp(at + by, 0, all.length - 1)]);
 }
 
 /** @param {Model} model */
-function cycleMeasures(model) {
-  model.change({ show: MEASURES[(MEASURES.indexOf(model.view.show) + 1) % MEASURES.length] });
+function cycleFindings(model) {
+  const all = [...(model.feeds.report.value?.findings.keys() ?? [])];
+  showFinding(model, cycled(all, model.view.finding ?? -1, 1));
 }
 
-/** Keeps about the same processes in view. @param {Model} model @param {boolean} byHost */
-function group(model, byHost) {
-  const { view, hostOfRank } = model;
-  if (byHost === view.byHost) return;
-  const { first, count } = model.lanes;
-  let [least, most] = [Infinity, -Infinity];
-  hostOfRank.forEach((host, rank) => {
-    const [from, to] = byHost ? [rank, host] : [host, rank];
-    if (from + 1 > first && from < first + count) {
-      [least, most] = [Math.min(least, to), Math.max(most, to)];
-    }
-  });
-  if (most >= least) model.change({ byHost, lanes: { first: least, count: most - least + 1 } });
+/** @param {Model} model */
+function cycleOrders(model) {
+  const all = ORDERS.filter((order) => possible(model.run, order));
+  reorder(model, cycled(all, model.view.order, 1));
+}
+
+/** @param {Model} model */
+function toggleHosts(model) {
+  if (model.run.hosts) reorder(model, model.view.order === "hosts" ? "rank" : "hosts");
 }
 
 /** A view of the whole run always follows. @param {Model} model */
 function toggleFollow(model) {
   const { steps, follow } = model.view;
   if (!model.run.live || !steps) return;
-  model.change({ steps: follow ? steps : { ...steps, first: model.run.steps }, follow: !follow });
+  const first = follow ? model.steps.first : model.run.steps;
+  model.change({ steps: { ...model.steps, first }, follow: !follow });
 }
 
 /** @param {Model} model */
 async function copyLink(model) {
-  await navigator.clipboard.writeText(new URL(link(model.view), location.href).href);
+  await navigator.clipboard.writeText(new URL(model.link, location.href).href);
   byId("copy").textContent = "Copied";
-  setTimeout(() => (byId("copy").textContent = "Copy link"), 1500);
+  setTimeout(() => (byId("copy").textContent = "Copy link"), COPIED_MS);
 }
 
 /** @param {Model} model */
@@ -118,8 +123,9 @@ const BUTTONS = {
   showTime: (model) => model.change({ show: "time" }),
   showOverMean: (model) => model.change({ show: "over-mean" }),
   showStalls: (model) => model.change({ show: "stalls" }),
-  byRank: (model) => group(model, false),
-  byHost: (model) => group(model, true),
+  whoRank: (model) => model.change({ who: "rank" }),
+  whoHost: (model) => model.change({ who: "host" }),
+  whoGroup: (model) => model.change({ who: "group" }),
   zoomIn: (model) => zoom(model, 1 / 2, 1 / 2),
   zoomOut: (model) => zoom(model, 2, 2),
   wholeRun: (model) => model.change({ steps: null, lanes: null }),
@@ -146,20 +152,32 @@ const KEYS = [
   [">  <", "Zoom processes alone", { ">": (m) => zoom(m, 1, 1 / 2), "<": (m) => zoom(m, 1, 2) }],
   ["0", "The whole run", { 0: BUTTONS.wholeRun }],
   ["Shift  Arrows", "Move the selection", arrows("Shift+", moveSelection)],
-  ["z", "Zoom in on the selection", { z: closeUp }],
-  ["Esc", "Clear the selection", { Escape: (m) => m.change({ step: null, rank: null }) }],
+  ["z", "Zoom in on the selection", { z: zoomToSelection }],
+  [
+    "Esc",
+    "Clear the selection",
+    { Escape: (m) => m.change({ step: null, rank: null, finding: null }) },
+  ],
   [
     "]  [",
     "Next and previous region",
-    { "]": (m) => cycleSeries(m, 1), "[": (m) => cycleSeries(m, -1) },
+    { "]": (m) => cycleRegions(m, 1), "[": (m) => cycleRegions(m, -1) },
   ],
   [
     "n  p",
     "Next and previous episode",
     { n: (m) => cycleEpisodes(m, 1), p: (m) => cycleEpisodes(m, -1) },
   ],
-  ["s", "Time, over the mean, or stalls", { s: cycleMeasures }],
-  ["h", "Ranks or hosts", { h: (m) => group(m, !m.view.byHost) }],
+  ["a", "The next finding", { a: cycleFindings }],
+  ["g", "Go to a rank, host, step or time", { g: () => byId("goto").focus() }],
+  ["/", "Find a region", { "/": () => byId("find").focus() }],
+  [
+    "s",
+    "Time, over the mean, or stalls",
+    { s: (m) => m.change({ show: cycled(MEASURES, m.view.show, 1) }) },
+  ],
+  ["o", "The next order of rows", { o: cycleOrders }],
+  ["h", "Ranks or hosts", { h: toggleHosts }],
   ["d", "Decode every value in view", { d: BUTTONS.decode }],
   ["f", "Follow a live run", { f: BUTTONS.follow }],
   ["c", "Copy a link to this view", { c: BUTTONS.copy }],
@@ -173,6 +191,9 @@ export function listenToCommands(model) {
       .querySelector(`[data-command=${name}]`)
       ?.addEventListener("click", () => command(model));
   }
+  const order = /** @type {HTMLSelectElement} */ (byId("order"));
+  order.onchange = () => reorder(model, order.value);
+  byId("find").oninput = model.changed;
   for (const [keys, purpose] of KEYS) {
     const caps = keys.split("  ").map((key) => element("kbd", "", key));
     byId("keys").append(element("dt", "", ...caps), element("dd", "", purpose));
@@ -182,10 +203,10 @@ export function listenToCommands(model) {
     const shifted = event.shiftKey && event.key.startsWith("Arrow");
     const command = byKey.get(shifted ? `Shift+${event.key}` : event.key);
     const browsers = event.metaKey || event.ctrlKey !== event.altKey; // Both together are AltGr.
-    if (!command || browsers || byId("help").hasAttribute("open")) return;
+    const field = document.activeElement?.closest("input, select");
+    if (field instanceof HTMLElement && event.key === "Escape") field.blur();
+    if (!command || browsers || field || byId("help").hasAttribute("open")) return;
     event.preventDefault();
-    model.hoverStep = null;
-    byId("tooltip").hidden = true;
     command(model);
   };
 }

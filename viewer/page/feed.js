@@ -1,16 +1,21 @@
 // Keeps one piece of the page's data in step with the view. Only one request is under way at a
 // time, and the next is for the latest view, so a fast drag cannot queue work on the server.
+//
+// A query has a subject, such as a region, and an extent, such as some steps. An answer about
+// another subject is never handed out. One about another extent is, marked as stale: it is drawn
+// dimmed, at its own coordinates or under its own title, until the right one comes.
 
 /** @template Query, Value */
 export class Feed {
-  /** The latest answer and what it answers. It may lag behind the view.
-   * @type {?{query: Query, value: Value}} */
-  latest = null;
+  /** Why the latest query has no answer, or nothing. */
   problem = "";
   busy = false;
-  /** @type {?Query} */
-  #query = null;
-  #key = "";
+  /** @type {?{query: Query, subject: string, key: string}} */
+  #wanted = null;
+  /** @type {?{query: Query, value: Value, subject: string, key: string}} */
+  #answer = null;
+  /** The key of the last query that was sent. */
+  #asked = "";
   #load;
   #changed;
 
@@ -24,44 +29,62 @@ export class Feed {
     this.#changed = changed;
   }
 
-  /** @param {?Query} query Null for nothing. @param {unknown} version A change reloads. */
-  want(query, version = null) {
-    const key = JSON.stringify([query, version]);
-    if (key === this.#key) return;
-    this.#key = key;
-    this.#query = query;
-    if (query === null) [this.latest, this.problem] = [null, ""];
-    else if (!this.busy) this.#catchUp();
+  /** The latest answer about the wanted subject. @returns {?{query: Query, value: Value}} */
+  get shown() {
+    return this.#answer?.subject === this.#wanted?.subject ? this.#answer : null;
   }
 
-  /** Makes the next `want` ask again if the last one failed. */
+  get value() {
+    return this.shown?.value;
+  }
+
+  /** Whether what is shown answers another query than the wanted one. */
+  get stale() {
+    return JSON.stringify(this.shown?.query) !== JSON.stringify(this.#wanted?.query);
+  }
+
+  /**
+   * @param {?Partial<Query>} subject Null for nothing.
+   * @param {Partial<Query>} extent The rest of the query.
+   * @param {unknown} version A change reloads.
+   */
+  want(subject, extent = {}, version = null) {
+    const query = /** @type {Query} */ ({ ...subject, ...extent });
+    const key = JSON.stringify([query, version]);
+    if (key !== this.#wanted?.key) this.problem = "";
+    this.#wanted = subject && { query, subject: JSON.stringify(subject), key };
+    if (!subject) this.#asked = "";
+    else if (!this.busy && key !== this.#asked) this.#catchUp();
+  }
+
+  /** Makes the next `want` ask again. */
   retry() {
-    if (this.problem) this.#key = "";
+    if (!this.busy) this.#asked = "";
   }
 
   async #catchUp() {
     this.busy = true;
-    for (let key = ""; key !== this.#key && this.#query !== null;) {
-      key = this.#key;
+    while (this.#wanted && this.#wanted.key !== this.#asked) {
+      const asked = this.#wanted;
+      this.#asked = asked.key;
       try {
-        await this.#follow(this.#query, key);
+        await this.#follow(asked);
       } catch (error) {
-        this.problem = /** @type {Error} */ (error).message;
+        if (asked.key === this.#wanted?.key) this.problem = /** @type {Error} */ (error).message;
       }
     }
     this.busy = false;
     this.#changed();
   }
 
-  /** @param {Query} query @param {string} key */
-  async #follow(query, key) {
-    const answers = this.#load(query);
+  /** @param {{query: Query, subject: string, key: string}} asked */
+  async #follow(asked) {
+    const answers = this.#load(asked.query);
     for await (const value of answers instanceof Promise ? [answers] : answers) {
-      if (this.#query === null) return;
-      this.latest = { query, value };
+      this.#answer = { ...asked, value };
       this.problem = "";
       this.#changed();
-      if (key !== this.#key) return;
+      if (asked.key !== this.#wanted?.key) return;
     }
   }
 }

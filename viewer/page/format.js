@@ -44,9 +44,17 @@ export function bound(ns) {
   return `±${duration(Math.ceil(ns / lastDigit) * lastDigit)}`;
 }
 
-/** Hours, minutes and seconds. @param {number} ms */
+/** @param {number} share */
+export function percent(share) {
+  if (share > 0 && share < 0.001) return "<0.1%";
+  return `${(100 * share).toFixed(share < 0.0995 ? 1 : 0)}%`;
+}
+
+/** Time since the run began: seconds at first, and later hours, minutes and seconds.
+ * @param {number} ms */
 export function clock(ms) {
-  const seconds = Math.max(0, Math.round(ms / 1000));
+  if (ms < 60_000) return duration(Math.round(ms) * 1e6);
+  const seconds = Math.round(ms / 1000);
   const padded = [(seconds / 60) % 60, seconds % 60].map((n) => `0${Math.floor(n)}`.slice(-2));
   return [Math.floor(seconds / 3600), ...padded].join(":");
 }
@@ -60,4 +68,11 @@ export function element(tag, className, ...children) {
   node.className = className;
   node.append(...children);
   return node;
+}
+
+/** Leaves an unchanged text alone, so that it stays selected. @param {Record<string, string>} texts */
+export function setTexts(texts) {
+  for (const [id, text] of Object.entries(texts)) {
+    if (byId(id).textContent !== text) byId(id).textContent = text;
+  }
 }

@@ -1,206 +1,319 @@
-// The run, the view of it, and the data on screen. Controls change it; charts and panels read it.
+// One run, the view of it, and the data on screen. Controls change it; charts and panels read it.
 
-import { getJson } from "./api.js";
+import { getJson, NO_ANSWER } from "./api.js";
 import { Feed } from "./feed.js";
+import { Lanes, Places } from "./lanes.js";
+import { link, parseLink, WHOLE_RUN } from "./link.js";
 import { loadPicture } from "./picture.js";
-import { bins, centredOn, clamp, confine, reveal } from "./span.js";
-import { parseLink, TOTAL_WORK } from "./view.js";
+import { bins, clip, confine, spanText } from "./span.js";
 
-/** @import {Breakdown, Columns, Episode, GapStep, Placement, Query} from "./api.js" */
-/** @import {Run, SavedStep, Timeline} from "./api.js" */
+/** @import {Columns, Episode, Gap, Profile, Query, Report, Run} from "./api.js" */
+/** @import {SavedStep, Timeline} from "./api.js" */
+/** @import {View} from "./link.js" */
+/** @import {Picture, PictureQuery} from "./picture.js" */
 /** @import {Span} from "./span.js" */
-/** @import {View} from "./view.js" */
-/** @typedef {Columns & {region: string}} TimelineQuery */
+/** @typedef {Feed<Columns & {region?: ?number}, Timeline>} TimelineFeed */
 
 const CELL_PIXELS = 3; // Large enough for one cell to catch the eye.
 const MOST_CELLS = 1024; // Along each axis.
-const PATIENCE_TILES = 2048; // A few seconds' work. The user can ask for more.
-const CLOSE_UP = { steps: 96, lanes: 64 };
+const POLL_MS = 2000;
+const SILENCE_MS = 5000; // A server that takes longer to describe the run is taken to be gone.
+
+/** @type {Run} */
+const NO_RUN = {
+  ...{ name: "", ranks: 1, hosts: 0, steps: 0, gap_steps: 0, clock_steps: 0, elapsed_ms: null },
+  ...{
+    ends_in_gap: false,
+    live: false,
+    state: "",
+    advice: "",
+    damage: [],
+    regions: [],
+    groups: [],
+    whereabouts: [],
+  },
+};
 
 /** @param {Span} span @param {number} pixels @returns {Columns} */
 function columnsOf(span, pixels) {
   const { first, count, size } = bins(span, Math.min(MOST_CELLS, pixels / CELL_PIXELS));
-  return { first_step: first, columns: count, column_steps: size };
+  return { first_step: first, columns: count, column_steps: size, steps: spanText(span) };
 }
 
 /** @param {Span} span @param {number} pixels */
 function rowsOf(span, pixels) {
   const { first, count, size } = bins(span, Math.min(MOST_CELLS, pixels / CELL_PIXELS));
-  return { first_lane: first, rows: count, row_lanes: size };
+  return { first_lane: first, rows: count, row_lanes: size, within: spanText(span) };
+}
+
+/** Asks until the server has summed every block. @param {string} path @param {Query} query */
+async function* loadProfile(path, query) {
+  for (let progress = 0; progress < 1;) {
+    /** @type {Profile} */
+    const profile = await getJson(path, query);
+    yield profile;
+    progress = profile.progress;
+  }
 }
 
 export class Model {
-  /** @type {Run} */
-  run = { name: "", ranks: 1, steps: 0, live: false, state: "", regions: [], hosts: 0 };
-  /** @type {string[]} */
-  hostNames = [];
-  hostOfRank = new Uint32Array();
-  view = parseLink(location.hash);
+  run = NO_RUN;
+  places = new Places(NO_RUN, { names: [], hosts: [], counts: [] });
+  view = WHOLE_RUN;
   /** The step under the pointer. @type {?number} */
   hoverStep = null;
   /** Whether the user asked to decode this view, however long it takes. */
   decodeAll = false;
+  /** Whether the user made the last change, and not a live run's growth. */
+  changedByUser = false;
+  /** The fields of the link that did not fit the run. @type {string[]} */
+  ignored = [];
+  #pollProblem = "";
+  #api;
 
-  /** @param {() => void} changed Called whenever the page needs drawing again. */
-  constructor(changed) {
+  /**
+   * @param {string} folder Where the run is served, from the page.
+   * @param {() => void} changed Called whenever the page needs drawing again.
+   */
+  constructor(folder, changed) {
+    const api = (this.#api = `${folder}api/`);
     /** @param {string} name @returns {Feed<any, any>} */
-    const jsonFeed = (name) => new Feed((query) => getJson(name, query), changed);
+    const jsonFeed = (name) => new Feed((query) => getJson(api + name, query), changed);
+    /** @returns {Feed<PictureQuery, Picture>} */
+    const pictureFeed = () => new Feed((query) => loadPicture(`${api}picture`, query), changed);
     this.changed = changed;
     this.feeds = {
-      /** @type {Feed<TimelineQuery, Timeline>} */
-      timeline: jsonFeed("timeline"),
-      /** @type {Feed<TimelineQuery, Timeline>} */
+      /** @type {TimelineFeed} */
+      totalWork: jsonFeed("timeline"),
+      /** @type {TimelineFeed} */
+      region: jsonFeed("timeline"),
+      /** @type {TimelineFeed} */
       wholeRun: jsonFeed("timeline"),
-      heat: new Feed(loadPicture, changed),
-      process: new Feed(loadPicture, changed),
-      /** @type {Feed<{region: string, step: number}, GapStep | SavedStep>} */
+      /** @type {Feed<Query, Lanes>} */
+      lanes: new Feed((query) => this.#loadLanes(query), changed),
+      heat: pictureFeed(),
+      process: pictureFeed(),
+      cell: pictureFeed(),
+      /** @type {Feed<{region: ?number, step: number}, Gap | SavedStep>} */
       step: jsonFeed("step"),
-      /** @type {Feed<{rank: number, step: number}, Breakdown>} */
-      breakdown: jsonFeed("process"),
+      /** @type {Feed<Query, Profile>} */
+      profile: new Feed((query) => loadProfile(`${api}process`, query), changed),
+      /** @type {Feed<Query, Report>} */
+      report: jsonFeed("report"),
       /** @type {Feed<Query, Episode[]>} */
       episodes: jsonFeed("episodes"),
+      /** @type {Feed<Query, {count: number, gaps: Gap[]}>} */
+      gaps: jsonFeed("gaps"),
     };
   }
 
-  /** Learns of the steps that have been saved since the last call. */
-  async refresh() {
-    /** @type {Run} */
-    const run = await getJson("run");
-    if (run.hosts !== this.hostNames.length) this.#place(await getJson("hosts"), run.ranks);
-    const grew = this.run.live && run.steps > this.run.steps;
-    this.run = run;
-    const { steps, follow } = this.view;
-    const keepUp = steps && follow && (run.live || grew);
-    this.change(keepUp ? { steps: { ...steps, first: run.steps }, follow } : {});
-    for (const feed of Object.values(this.feeds)) feed.retry();
+  /** @param {Query} query */
+  async #loadLanes(query) {
+    if (query.lanes === "hosts") return new Lanes(this.places, "hosts");
+    const lanes = query.order === "rank" ? null : await getJson(`${this.#api}order`, query);
+    return new Lanes(this.places, String(query.order), lanes);
   }
 
-  /** @param {Placement} placement @param {number} ranks */
-  #place({ names, hosts, counts }, ranks) {
-    this.hostNames = names;
-    this.hostOfRank = new Uint32Array(ranks);
-    let rank = 0;
-    hosts.forEach((host, i) => this.hostOfRank.fill(host, rank, (rank += counts[i])));
+  /** The step that was running this long into the run. @param {number} ms */
+  async stepAtTime(ms) {
+    return Number(await getJson(`${this.#api}locate`, { ms: Math.round(ms) }));
   }
 
-  get laneCount() {
-    return this.view.byHost ? this.run.hosts : this.run.ranks;
-  }
-  get steps() {
-    return this.view.steps ?? { first: 0, count: Math.max(1, this.run.steps) };
-  }
-  get lanes() {
-    return this.view.lanes ?? { first: 0, count: Math.max(1, this.laneCount) };
-  }
-  /** @param {number} rank */
-  laneOf(rank) {
-    return this.view.byHost ? this.hostOfRank[rank] : rank;
-  }
-  /** @param {number} rank */
-  hostName(rank) {
-    return this.hostNames[this.hostOfRank[rank]] ?? "";
-  }
-  /** Undefined for total work. @param {string | number} series */
-  region(series) {
-    return series === TOTAL_WORK ? undefined : this.run.regions.at(Number(series));
-  }
-  /** @param {string | number} series */
-  seriesName(series) {
-    return this.region(series)?.name ?? "Total work";
-  }
-
-  get elapsedMs() {
-    const columns = this.feeds.wholeRun.latest?.value.columns ?? [];
-    return Math.max(0, ...columns.map((column) => column.last_ms));
-  }
-
-  /** Why something is missing from the page, or nothing. */
-  get problem() {
-    const { heat, timeline } = this.feeds;
-    const damage = [heat.latest?.value.head.problem, timeline.latest?.value.problem];
-    return (
-      [...Object.values(this.feeds).map((feed) => feed.problem), ...damage].find(Boolean) ?? ""
-    );
-  }
-
-  /** The step that the side panel describes: hovered, else selected, else the worst in view. */
-  get cursorStep() {
-    const columns = this.feeds.timeline.latest?.value.columns.filter((c) => c.saved_steps) ?? [];
-    columns.sort((a, b) => b.worst_imbalance_ns - a.worst_imbalance_ns);
-    return this.hoverStep ?? this.view.step ?? columns.at(0)?.worst_step ?? null;
-  }
-
-  /** Applies changes to the view, and keeps it inside the run. @param {Partial<View>} changes */
-  change(changes) {
-    const { run } = this;
-    const view = (this.view = { ...this.view, ...changes });
-    if ("steps" in changes || "lanes" in changes || "series" in changes) this.decodeAll = false;
-    if (run.steps > 0) {
-      /** @param {?Span} span @param {number} total */
-      const inside = (span, total) => (span && span.count < total ? confine(span, total) : null);
-      if (!this.region(view.series)) view.series = TOTAL_WORK;
-      view.byHost &&= run.hosts > 0;
-      view.steps = inside(view.steps, run.steps);
-      view.lanes = inside(view.lanes, this.laneCount);
-      view.step &&= clamp(view.step, 0, run.steps - 1);
-      view.rank &&= clamp(view.rank, 0, run.ranks - 1);
-      if ("steps" in changes) view.follow = changes.follow ?? view.steps === null;
+  /**
+   * Keeps asking after the run, to learn of new steps and to mend whatever failed.
+   * @param {() => void} begun Called once, when the run first has steps.
+   */
+  async watch(begun) {
+    for (;;) {
+      const hadSteps = this.run.steps > 0;
+      try {
+        await this.#refresh();
+        this.#pollProblem = "";
+        if (!hadSteps && this.run.steps > 0) begun();
+      } catch (error) {
+        this.#pollProblem = /** @type {Error} */ (error).message;
+        this.changed();
+      }
+      await new Promise((resolve) => setTimeout(resolve, POLL_MS));
     }
+  }
+
+  async #refresh() {
+    /** @type {Run} */
+    const run = await getJson(`${this.#api}run`, {}, AbortSignal.timeout(SILENCE_MS));
+    // Stores that could not give a block may give it now. A file's damage lasts.
+    const failed = Object.values(this.feeds).filter(
+      (feed) =>
+        feed.problem ||
+        (this.run.live && feed.value && "problem" in feed.value && feed.value.problem),
+    );
+    for (const feed of failed) feed.retry();
+    if (failed.length || this.#pollProblem) this.changed();
+    if (JSON.stringify(run) === JSON.stringify(this.run)) return;
+
+    /** @param {Run} of */
+    const placed = (of) => JSON.stringify([of.ranks, of.hosts, of.groups]);
+    if (placed(run) !== placed(this.run)) {
+      this.places = new Places(run, await getJson(`${this.#api}hosts`));
+    }
+    const keepUp = this.run.live && this.view.steps && this.view.follow;
+    const { count } = this.steps;
+    this.run = run;
+    if (keepUp) this.view = { ...this.view, steps: { first: run.steps - count, count } };
+    this.changedByUser &&= !keepUp;
     this.changed();
   }
 
-  /** Selects a process and step, and pans to them if need be.
-   * @param {number} step @param {number} rank */
-  select(step, rank) {
-    const steps = reveal(this.steps, step);
-    const lanes = reveal(this.lanes, this.laneOf(clamp(rank, 0, this.run.ranks - 1)));
-    const moved = steps.first !== this.steps.first || lanes.first !== this.lanes.first;
-    this.change(moved ? { step, rank, steps, lanes } : { step, rank });
+  get laneCount() {
+    return this.view.order === "hosts" ? this.run.hosts : this.run.ranks;
   }
-
-  /** Selects them, and zooms in until they can be told from their neighbours.
-   * @param {number} step @param {number} rank */
-  closeUp(step, rank) {
-    const steps = centredOn(step, Math.min(CLOSE_UP.steps, this.steps.count));
-    const lanes = centredOn(this.laneOf(rank), Math.min(CLOSE_UP.lanes, this.lanes.count));
-    this.change({ step, rank, steps, lanes });
+  get allSteps() {
+    return { first: 0, count: Math.max(1, this.run.steps) };
   }
-
-  /** @param {Episode} episode */
-  jumpTo({ first_step, steps, rank, region }) {
-    this.change({ series: String(region), steps: null, lanes: null });
-    this.closeUp(first_step, rank);
-    if (steps > CLOSE_UP.steps / 3) {
-      this.change({ steps: { first: first_step - steps, count: 3 * steps } });
+  /** Those in view. */
+  get steps() {
+    return (this.view.steps && clip(this.view.steps, this.run.steps)) ?? this.allSteps;
+  }
+  /** Those in view. */
+  get lanes() {
+    const all = { first: 0, count: this.laneCount };
+    return (this.view.lanes && clip(this.view.lanes, all.count)) ?? all;
+  }
+  /** That of the pictured region, or of total work. */
+  get timeline() {
+    return this.view.region === null ? this.feeds.totalWork : this.feeds.region;
+  }
+  get finding() {
+    return this.feeds.report.value?.findings[this.view.finding ?? -1];
+  }
+  /** What is marked on the heat map's edges: the selected host or group, else the chosen finding,
+   * else the first. @returns {?{name: string, ranks: number[], steps: ?Span}} */
+  get marked() {
+    const { rank, who } = this.view;
+    if (rank !== null && who !== "rank") {
+      return { name: `this ${who}`, ranks: this.places.fellows(rank, who), steps: null };
     }
+    const finding = this.finding ?? this.feeds.report.value?.findings[0];
+    if (!finding) return null;
+    const steps = { first: finding.first_step, count: finding.steps };
+    return { name: this.finding ? "this finding" : "first finding", ranks: finding.ranks, steps };
+  }
+  /** The step that the side panel describes: hovered, else selected, else the worst in view. */
+  get cursorStep() {
+    const columns = this.timeline.value?.columns.filter((column) => column.saved_steps) ?? [];
+    columns.sort((a, b) => b.worst_imbalance_ns - a.worst_imbalance_ns);
+    return this.hoverStep ?? this.view.step ?? columns.at(0)?.worst_step ?? null;
+  }
+  get busy() {
+    return !this.run.state || Object.values(this.feeds).some((feed) => feed.busy);
+  }
+  get link() {
+    const { steps, lanes } = this.view;
+    const open = steps?.count === Infinity;
+    return link({
+      ...this.view,
+      steps: open ? steps : steps && this.steps,
+      lanes: lanes && this.lanes,
+    });
   }
 
-  /** Asks for what the view needs. @param {{width: number, height: number}} heatPixels */
-  load({ width, height }) {
-    const { run, view, feeds } = this;
-    if (run.steps === 0) return;
-    const { series, step, rank } = view;
-    const across = { region: series, ...columnsOf(this.steps, width) };
-    // A live run's growth changes only the answers that reach its end.
-    const known = Math.min(run.steps, across.first_step + across.columns * across.column_steps);
-    const patience = this.decodeAll ? Number.MAX_VALUE : PATIENCE_TILES;
-    const down = { lanes: view.byHost ? "hosts" : "ranks", ...rowsOf(this.lanes, height) };
-    const oneRank = { lanes: "ranks", first_lane: rank ?? 0, rows: 1, row_lanes: 1 };
-    const cursor = this.cursorStep;
+  /** Why something is missing from the page. */
+  get problems() {
+    const { heat, totalWork, profile } = this.feeds;
+    const failures = [this.#pollProblem, ...Object.values(this.feeds).map((feed) => feed.problem)];
+    if (failures.includes(NO_ANSWER)) return [NO_ANSWER];
+    const unreadable = [heat, totalWork, profile].map((feed) => feed.value?.problem);
+    return [
+      failures.find(Boolean),
+      ...this.run.damage.slice(0, 2),
+      unreadable.find(Boolean),
+    ].flatMap((problem) => problem || []);
+  }
 
-    feeds.heat.want({ ...across, ...down, show: view.show, patience }, known);
-    feeds.timeline.want(across, known);
-    feeds.wholeRun.want(
-      { region: series, ...columnsOf({ first: 0, count: run.steps }, width) },
-      run.steps,
+  /** @param {?number} region */
+  regionName(region) {
+    return region === null ? "Total work" : (this.run.regions[region]?.name ?? "");
+  }
+
+  /** Null for total work, and for a name that the run lacks. @param {?string} name */
+  regionNamed(name) {
+    const region = this.run.regions.findIndex((each) => each.name === name);
+    return region < 0 ? null : region;
+  }
+
+  /** @param {string} hash */
+  open(hash) {
+    const { view, ignored } = parseLink(hash, this.run);
+    this.#set(view);
+    this.ignored = ignored;
+  }
+
+  /** Spans are moved back inside the run, so that a pan stops at its edge.
+   * @param {Partial<View>} changes */
+  change(changes) {
+    const view = { ...this.view, ...changes };
+    /** @param {?Span} span @param {number} total */
+    const inside = (span, total) => (span && span.count < total ? confine(span, total) : null);
+    if (changes.steps !== undefined) {
+      view.steps = inside(view.steps, this.run.steps);
+      view.follow = changes.follow ?? view.steps === null;
+    }
+    view.lanes = inside(view.lanes, view.order === "hosts" ? this.run.hosts : this.run.ranks);
+    this.#set(view);
+    this.changedByUser = true;
+    this.ignored = [];
+  }
+
+  /** @param {View} view */
+  #set(view) {
+    const { steps, lanes, region } = this.view;
+    this.decodeAll &&= view.steps === steps && view.lanes === lanes && view.region === region;
+    const ordered = view.ordered ?? this.allSteps;
+    this.view = { ...view, ordered: view.order === "slowness" ? ordered : null };
+    this.changed();
+  }
+
+  /** Asks for what the charts need. @param {{width: number, height: number}} heatPixels */
+  loadCharts({ width, height }) {
+    const { run, view, feeds, steps } = this;
+    if (run.steps === 0) return;
+    const { region, show, ordered } = view;
+    const across = columnsOf(steps, width);
+    const order = view.order === "hosts" ? { lanes: "hosts" } : { order: view.order };
+    const lanes = ordered ? { ...order, region, ordered: spanText(ordered) } : order;
+    const down = rowsOf(this.lanes, height);
+    const placed = [run.hosts, run.groups];
+    feeds.lanes.want(lanes, {}, placed);
+    feeds.heat.want(
+      { region, show, ...lanes },
+      { ...across, ...down, all: this.decodeAll },
+      placed,
     );
-    feeds.process.want(
-      rank === null ? null : { ...across, ...oneRank, show: "time", patience: Number.MAX_VALUE },
-      known,
-    );
-    feeds.step.want(cursor === null ? null : { region: series, step: cursor });
-    feeds.breakdown.want(step === null || rank === null ? null : { step, rank });
-    // The search would compete with the first picture for the processors.
-    if (feeds.heat.latest) feeds.episodes.want({}, run.steps);
+    feeds.totalWork.want({}, across, run.regions.length);
+    feeds.region.want(region === null ? null : { region }, across);
+  }
+
+  /** Asks for what the rest of the page needs. @param {{width: number}} heatPixels */
+  loadDetails({ width }) {
+    const { run, view, feeds, steps, cursorStep: step } = this;
+    if (run.steps === 0) return;
+    const { region, rank, who, finding } = view;
+    const oneRank = {
+      region,
+      show: "time",
+      all: true,
+      ...rowsOf({ first: rank ?? 0, count: 1 }, 1),
+    };
+    const oneStep = columnsOf({ first: view.step ?? 0, count: 1 }, 1);
+    feeds.wholeRun.want({}, columnsOf(this.allSteps, width));
+    feeds.process.want(rank === null ? null : oneRank, columnsOf(steps, width));
+    feeds.cell.want(rank === null || view.step === null ? null : { ...oneRank, ...oneStep });
+    feeds.step.want(step === null ? null : { region }, { step: step ?? 0 });
+    const chosen = rank !== null ? { rank, who } : this.finding ? { finding } : null;
+    feeds.profile.want(chosen, { steps: spanText(steps) }, this.finding?.text);
+    feeds.gaps.want({}, {}, run.gap_steps);
+    // These would compete with the first picture, and with each other, for the processors.
+    if (feeds.heat.shown) feeds.report.want({}, {}, [run.steps, run.state]);
+    if (feeds.report.shown || feeds.report.problem) feeds.episodes.want({}, {}, run.steps);
   }
 }

@@ -17,18 +17,37 @@ export const RAMP = Uint32Array.from({ length: 256 }, (_, level) => {
   return channel(16) | (channel(8) << 8) | (channel(0) << 16) | (255 << 24);
 });
 
+/** Cells whose values cannot be read take these in turn. Neither is on the scale. */
+export const DAMAGE_PIXELS = [0xff98877d, 0xff352822];
+
+const USUAL_QUANTILE = 0.99; // Cells beyond it are the extremes.
+const MOST_REACH = 2.5; // The scale is at most this many times as long as the usual cells need.
+
+/** @typedef {{low: number, high: number, clipped: boolean}} Scale */
+
 /**
  * The values at the two ends of the scale. A few extreme cells must not flatten all the others, so
  * the top is cut short when it lies far beyond them; those cells take the brightest colour.
  * @param {Float32Array} values NaN where there is none.
- * @returns {?{low: number, high: number, clipped: boolean}}
+ * @returns {?Scale}
  */
 export function scaleFor(values) {
   const sorted = values.filter((value) => !Number.isNaN(value)).sort();
   if (sorted.length === 0) return null;
   /** @param {number} share */
   const quantile = (share) => sorted[Math.round(share * (sorted.length - 1))];
-  const [low, usual, most] = [0.01, 0.99, 1].map(quantile);
-  const high = usual > low ? Math.min(most, low + 2.5 * (usual - low)) : most;
+  const [low, usual, most] = [1 - USUAL_QUANTILE, USUAL_QUANTILE, 1].map(quantile);
+  const high = usual > low ? Math.min(most, low + MOST_REACH * (usual - low)) : most;
   return { low, high, clipped: high < most };
+}
+
+/** One scale for several pictures. @param {(?Scale)[]} scales @returns {?Scale} */
+export function sharedScale(scales) {
+  const known = scales.flatMap((scale) => scale ?? []);
+  if (known.length === 0) return null;
+  return {
+    low: Math.min(...known.map(({ low }) => low)),
+    high: Math.max(...known.map(({ high }) => high)),
+    clipped: known.some(({ clipped }) => clipped),
+  };
 }

@@ -1,88 +1,105 @@
 // A grid of cells, each holding the worst known value among its steps and processes.
 
 import { getPicture } from "./api.js";
+import { holds, parseSpan } from "./span.js";
 
 /** @import {Columns, PictureHead, Rows} from "./api.js" */
+/** @import {Span} from "./span.js" */
 /**
- * @typedef {Columns & Rows & {region: string, lanes: string, show: string, source?: string}} PictureQuery
- * @typedef {{ns: number, step: number, rank: number, basis: number, averaged: boolean}} Cell
+ * `all` asks for every value, however long it takes.
+ * @typedef {Columns & Rows & {region: ?number, show: string, lanes?: string, order?: string,
+ *                             ordered?: string, all: boolean}} PictureQuery
+ * @typedef {{ns: number, step: number, rank: number, basis: number, averaged: boolean,
+ *            level: boolean, damaged: boolean, shared: boolean}} Cell
  */
 
 /** What a cell's value rests on. */
-export const Basis = { NONE: 0, GROUP_MEAN: 1, BOUNDED: 2, EXACT: 3 };
+export const Basis = { NONE: 0, MEAN: 1, BOUNDED: 2, EXACT: 3 };
+// A cell's words, and the fields of its last one.
 const CELL_WORDS = 3;
+const RANK_MASK = 0xffffff;
+const BASIS_SHIFT = 24;
+const [AVERAGED, LEVEL, DAMAGED, SHARED] = [1 << 26, 1 << 27, 1 << 28, 1 << 29];
 
 export class Picture {
   /** @param {PictureQuery} query @param {PictureHead} head @param {Uint32Array} words */
   constructor(query, head, words) {
     this.query = query;
     this.head = head;
+    this.problem = head.problem;
     this.words = words;
     this.floats = new Float32Array(words.buffer);
-    /** Columns before this one come from decoded tiles. */
-    this.decodedColumns = head.undecoded > 0 ? 0 : query.columns;
-    this.refining = false;
+    this.steps = /** @type {Span} */ (parseSpan(query.steps));
+    this.lanes = /** @type {Span} */ (parseSpan(query.within));
+    /** The source that it is being refined from, or nothing. */
+    this.refining = "";
+    /** Columns before this one are refined. */
+    this.refinedColumns = 0;
   }
 
   /** Every cell's value, column by column, with NaN where nothing is known. */
   values() {
     const values = new Float32Array(this.words.length / CELL_WORDS);
     for (let i = 0; i < values.length; i++) {
-      values[i] = this.words[i * CELL_WORDS + 2] === 0 ? NaN : this.floats[i * CELL_WORDS];
+      const known = (this.words[i * CELL_WORDS + 2] >>> BASIS_SHIFT) & 3;
+      values[i] = known ? this.floats[i * CELL_WORDS] : NaN;
     }
     return values;
   }
 
-  /** @param {number} column @param {number} row @returns {?Cell} */
-  cell(column, row) {
-    const { columns, rows, first_step, column_steps } = this.query;
-    if (column < 0 || column >= columns || row < 0 || row >= rows) return null;
-    const at = (column * rows + row) * CELL_WORDS;
+  /** Whether some of a cell's values cannot be read. @param {number} index As in values(). */
+  damaged(index) {
+    return (this.words[index * CELL_WORDS + 2] & DAMAGED) !== 0;
+  }
+
+  /** @param {number} step @param {number} lane @returns {?Cell} */
+  cellAt(step, lane) {
+    if (!holds(this.steps, step) || !holds(this.lanes, lane)) return null;
+    const { first_step, column_steps, first_lane, rows, row_lanes } = this.query;
+    const column = Math.floor((step - first_step) / column_steps);
+    const at = (column * rows + Math.floor((lane - first_lane) / row_lanes)) * CELL_WORDS;
     const source = this.words[at + 2];
     if (source === 0) return null;
     return {
       ns: this.floats[at],
       step: first_step + column * column_steps + this.words[at + 1],
-      rank: source & 0xffffff,
-      basis: (source >>> 24) & 3,
-      averaged: source >>> 26 !== 0,
+      rank: source & RANK_MASK,
+      basis: (source >>> BASIS_SHIFT) & 3,
+      averaged: (source & AVERAGED) !== 0,
+      level: (source & LEVEL) !== 0,
+      damaged: (source & DAMAGED) !== 0,
+      shared: (source & SHARED) !== 0,
     };
   }
 
-  /** @param {number} step @param {number} lane */
-  cellAt(step, lane) {
-    const { first_step, column_steps, first_lane, row_lanes } = this.query;
-    const column = Math.floor((step - first_step) / column_steps);
-    return this.cell(column, Math.floor((lane - first_lane) / row_lanes));
-  }
-
-  /** A copy in which as many more columns are decoded as the server does in one go. */
-  async refined() {
-    const { query, decodedColumns: done } = this;
-    const strip = await getPicture({
+  /** A copy in which as many more columns are refined as the server does in one go.
+   * @param {string} path */
+  async refined(path) {
+    const { query, refining: source, refinedColumns: done } = this;
+    const strip = await getPicture(path, {
       ...query,
-      source: "tiles",
+      all: null,
+      source,
       first_step: query.first_step + done * query.column_steps,
       columns: query.columns - done,
     });
-    const problem = this.head.problem || strip.head.problem;
-    const next = new Picture(query, { ...this.head, problem }, this.words.slice());
+    const finished = done + strip.head.columns === query.columns;
+    const problem = this.problem || strip.head.problem;
+    const head = { ...this.head, problem, ...(finished && { source }) };
+    const next = new Picture(query, head, this.words.slice());
     next.words.set(strip.words, done * query.rows * CELL_WORDS);
-    next.decodedColumns = done + strip.head.columns;
-    next.refining = next.decodedColumns < query.columns;
+    next.refinedColumns = done + strip.head.columns;
+    next.refining = finished ? "" : source;
     return next;
   }
 }
 
-/**
- * Yields the server's quick picture, then refines it from left to right.
- * @param {PictureQuery & {patience: number}} wanted
- *   `patience` is the most tiles that are worth decoding.
- */
-export async function* loadPicture({ patience, ...query }) {
-  const { head, words } = await getPicture(query);
+/** Yields the server's quick picture, then refines it from left to right.
+ * @param {string} path @param {PictureQuery} query */
+export async function* loadPicture(path, query) {
+  const { head, words } = await getPicture(path, { ...query, all: null });
   let picture = new Picture(query, head, words);
-  picture.refining = head.undecoded > 0 && head.undecoded <= patience;
+  picture.refining = query.all && head.undecoded > 0 ? "tiles" : head.next;
   yield picture;
-  while (picture.refining) yield (picture = await picture.refined());
+  while (picture.refining) yield (picture = await picture.refined(path));
 }

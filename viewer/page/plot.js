@@ -2,13 +2,16 @@
 
 import { byId, duration } from "./format.js";
 
-/** @import {Columns, Timeline, TimelineColumn} from "./api.js" */
+/** @import {Timeline, TimelineColumn} from "./api.js" */
 /** @import {Span} from "./span.js" */
-/** @typedef {{query: Columns, value: Timeline}} TimelineAnswer */
 
+// The margins around what is plotted, in pixels.
 const LEFT = 76;
 const RIGHT = 2;
 const TOP = 6;
+const STEP_LABELS = 32; // Under a heat map.
+const LABEL_LETTERS = 11; // What fits in the left margin.
+const DURATION_LABEL_PIXELS = 16; // The least distance between two labels.
 
 const style = getComputedStyle(document.documentElement);
 /** A colour of the style sheet. @param {string} name */
@@ -23,7 +26,7 @@ export function ticks({ first, count }, most) {
   const power = 10 ** Math.floor(Math.log10(least));
   const pitch = power * ([1, 2, 5].find((factor) => factor * power >= least) ?? 10);
   const start = Math.ceil(first / pitch) * pitch;
-  const length = Math.ceil((first + count - start) / pitch);
+  const length = Math.max(0, Math.ceil((first + count - start) / pitch));
   return Array.from({ length }, (_, i) => start + i * pitch);
 }
 
@@ -40,6 +43,8 @@ function hatching() {
 export class Plot {
   left = LEFT;
   top = TOP;
+  width = 1;
+  height = 1;
   /** @type {Span} */
   across = { first: 0, count: 1 };
   /** What runs from top to bottom: lanes, or a negative count of nanoseconds. @type {Span} */
@@ -47,20 +52,22 @@ export class Plot {
   /** The corners of a box that is being dragged, in pixels. @type {?number[]} */
   box = null;
 
-  /** @param {string} id @param {number} bottom Pixels kept for labels. */
-  constructor(id, bottom) {
+  /** @param {string} id @param {boolean} hasLanes Whether it is a heat map, with lanes down its side. */
+  constructor(id, hasLanes = false) {
     this.canvas = /** @type {HTMLCanvasElement} */ (byId(id));
     this.pen = penOf(this.canvas);
-    this.bottom = bottom;
+    this.hasLanes = hasLanes;
+    this.bottom = hasLanes ? STEP_LABELS : TOP;
     this.hatch = hatching();
   }
 
-  get width() {
-    return Math.max(1, this.canvas.clientWidth - LEFT - RIGHT);
+  /** Learns the size that the page's layout gives it. */
+  measure() {
+    this.width = Math.max(1, this.canvas.clientWidth - LEFT - RIGHT);
+    this.height = Math.max(1, this.canvas.clientHeight - TOP - this.bottom);
+    return this;
   }
-  get height() {
-    return Math.max(1, this.canvas.clientHeight - TOP - this.bottom);
-  }
+
   /** @param {number} step */
   x(step) {
     return LEFT + ((step - this.across.first) / this.across.count) * this.width;
@@ -78,9 +85,23 @@ export class Plot {
     return this.down.first + ((y - TOP) / this.height) * this.down.count;
   }
 
-  /** Starts a new drawing. @param {Span} across @param {Span} down */
-  reset(across, down) {
-    const { canvas, pen } = this;
+  /** Left, top, width and height. @param {Span} across @param {Span} down
+   * @returns {[number, number, number, number]} */
+  rectangle(across, down) {
+    const [left, top] = [this.x(across.first), this.y(down.first)];
+    return [
+      left,
+      top,
+      this.x(across.first + across.count) - left,
+      this.y(down.first + down.count) - top,
+    ];
+  }
+
+  /** Starts a new drawing, dimmed if it is of stale data.
+   * @param {Span} across @param {Span} down @param {boolean} stale */
+  reset(across, down, stale) {
+    const { canvas, pen } = this.measure();
+    canvas.classList.toggle("stale", stale);
     [this.across, this.down] = [across, down];
     canvas.width = Math.round(canvas.clientWidth * devicePixelRatio);
     canvas.height = Math.round(canvas.clientHeight * devicePixelRatio);
@@ -91,10 +112,11 @@ export class Plot {
     pen.fillRect(LEFT, TOP, this.width, this.height);
   }
 
-  /** Starts one with durations up the side. @param {Span} across @param {Span} ns */
-  resetForDurations(across, ns) {
-    this.reset(across, { first: ns.first + ns.count, count: -ns.count });
-    for (const tick of ticks(ns, this.height / 16)) {
+  /** Starts one with durations up the side, once they are known.
+   * @param {Span} across @param {?Span} ns @param {boolean} stale */
+  resetForDurations(across, ns, stale) {
+    this.reset(across, ns ? { first: ns.first + ns.count, count: -ns.count } : this.down, stale);
+    for (const tick of ns ? ticks(ns, this.height / DURATION_LABEL_PIXELS) : []) {
       this.leftLabel(duration(tick, 5), this.y(tick));
       this.pen.fillStyle = colour("line");
       this.pen.fillRect(LEFT, Math.round(this.y(tick)), this.width, 1);
@@ -117,7 +139,9 @@ export class Plot {
 
   /** Long names keep their ends, where hosts differ. @param {string} text @param {number} y */
   leftLabel(text, y) {
-    this.label(text.length > 11 ? `…${text.slice(-10)}` : text, LEFT - 7, y, "right");
+    const letters = [...text];
+    const end = `…${letters.slice(1 - LABEL_LETTERS).join("")}`;
+    this.label(letters.length > LABEL_LETTERS ? end : text, LEFT - 7, y, "right");
   }
 
   /** @param {string} text */
@@ -127,19 +151,18 @@ export class Plot {
 
   /**
    * Visits the columns, with their edges on whole pixels.
-   * @param {?TimelineAnswer} timeline
-   * @param {(column: TimelineColumn, left: number, right: number, index: number) => void} visit
+   * @param {Timeline | undefined} timeline
+   * @param {(column: TimelineColumn, left: number, right: number) => void} visit
    */
   eachColumn(timeline, visit) {
-    timeline?.value.columns.forEach((column, index) => {
-      const first = timeline.query.first_step + index * timeline.query.column_steps;
-      const end = first + column.saved_steps + column.gap_steps;
-      visit(column, Math.round(this.x(first)), Math.round(this.x(end)), index);
-    });
+    for (const column of timeline?.columns ?? []) {
+      const end = column.first_step + column.saved_steps + column.gap_steps;
+      visit(column, Math.round(this.x(column.first_step)), Math.round(this.x(end)));
+    }
   }
 
   /** A column that is only partly a gap gets a notch, so its values stay visible.
-   * @param {?TimelineAnswer} timeline */
+   * @param {Timeline | undefined} timeline */
   gaps(timeline) {
     this.eachColumn(timeline, (column, left, right) => {
       if (column.gap_steps === 0) return;

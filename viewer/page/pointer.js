@@ -1,68 +1,106 @@
 // Mouse and touch: hovering, selecting, panning and zooming.
 
 import { byId, element } from "./format.js";
-import { between, centredOn, clamp, scale, shift } from "./span.js";
+import { closeUp } from "./moves.js";
+import { centredOn, clamp, scale, shift, touching } from "./span.js";
 
 /** @import {Model} from "./model.js" */
 /** @import {Plot} from "./plot.js" */
-/** @import {Finding, Probe} from "./probe.js" */
+/** @import {Target, Probe} from "./probe.js" */
 /** @import {Span} from "./span.js" */
+/** @typedef {{offsetX: number, offsetY: number, clientX: number, clientY: number}} Point */
 
 const CLICK_PIXELS = 4; // A press that moves less is a click.
 const ZOOM_PER_WHEEL_PIXEL = 0.003;
+const MOST_WHEEL_PIXELS = 300; // Of one event. Some wheels spin freely.
+const DOUBLE_CLICK_ZOOM = 8; // On a chart, which has no cell to zoom to.
 
-/** @param {?Finding} finding @param {MouseEvent} event */
-function showTooltip(finding, { clientX, clientY }) {
+/** @param {?Target} target @param {Point} point */
+function showTooltip(target, { clientX, clientY }) {
   const tooltip = byId("tooltip");
-  tooltip.hidden = !finding;
-  tooltip.replaceChildren(...(finding?.lines ?? []).map((line) => element("div", "", line)));
+  tooltip.hidden = !target;
+  tooltip.replaceChildren(...(target?.lines ?? []).map((line) => element("div", "", line)));
   // It opens away from the right-hand panel, which follows the pointer.
   const left = clientX > innerWidth / 2 ? clientX - tooltip.offsetWidth - 14 : clientX + 14;
   tooltip.style.left = `${left}px`;
   tooltip.style.top = `${Math.min(clientY + 16, innerHeight - tooltip.offsetHeight - 4)}px`;
 }
 
+/** The view's span with its fractions, so that a touchpad's small moves add up.
+ * @param {?Span} kept @param {Span} shown */
+const unrounded = (kept, shown) => (kept && Math.abs(kept.count - shown.count) < 1 ? kept : shown);
+
 export class Pointer {
   /** Where a press began, and the view at that moment.
    * @type {?{x: number, y: number, steps: Span, lanes: Span, boxing: boolean, moved: boolean}} */
   #press = null;
+  /** Where the pointer rests. @type {?Point} */
+  #at = null;
 
-  /**
-   * @param {Plot} plot @param {Model} model @param {Probe} probe
-   * @param {boolean} hasLanes Whether the plot's vertical axis pans and zooms.
-   */
-  constructor(plot, model, probe, hasLanes) {
+  /** @param {Plot} plot @param {Model} model @param {Probe} probe */
+  constructor(plot, model, probe) {
     this.plot = plot;
     this.model = model;
     this.probe = probe;
-    this.hasLanes = hasLanes;
   }
 
   listen() {
     const { canvas } = this.plot;
     canvas.onpointerdown = (event) => this.#down(event);
-    canvas.onpointermove = (event) =>
-      this.#press ? this.#drag(event) : this.#hover(this.#find(event), event);
+    canvas.onpointermove = (event) => (this.#press ? this.#drag(event) : this.#hover(event));
     canvas.onpointerup = (event) => this.#up(event);
-    canvas.onpointercancel = () => (this.#press = this.plot.box = null);
-    canvas.onpointerleave = (event) => this.#hover(null, event);
+    canvas.onpointercancel = () => this.#cancel();
+    // Before the keys' commands, for which Esc would clear the selection too.
+    addEventListener("keydown", (event) => this.#escape(event), { capture: true });
+    canvas.onpointerleave = () => this.#hover(null);
+    addEventListener("keydown", () => this.#at && this.#hover(null), { capture: true });
     canvas.ondblclick = () => this.#closeUp();
     canvas.addEventListener("wheel", (event) => this.#wheel(event), { passive: false });
+    return this;
   }
 
-  /** @param {MouseEvent} event */
+  #cancel() {
+    this.#press = this.plot.box = null;
+    this.model.changed();
+  }
+
+  /** @param {KeyboardEvent} event */
+  #escape(event) {
+    if (event.key !== "Escape" || !this.#press?.boxing) return;
+    event.stopPropagation();
+    this.#cancel();
+  }
+
+  /** @param {number} x @param {number} y */
+  #nearestInside(x, y) {
+    const { left, top, width, height } = this.plot;
+    return [clamp(x, left, left + width - 0.01), clamp(y, top, top + height - 0.01)];
+  }
+
+  /** @param {Point} point */
   #find({ offsetX: x, offsetY: y }) {
     const { plot } = this;
-    const inside =
-      x >= plot.left && x < plot.left + plot.width && y >= plot.top && y < plot.top + plot.height;
+    const inside = [x, y].join() === this.#nearestInside(x, y).join();
     return inside ? this.probe(plot, this.model, x, y) : null;
   }
 
-  /** @param {?Finding} finding @param {MouseEvent} event */
-  #hover(finding, event) {
-    showTooltip(finding, event);
-    this.model.hoverStep = finding?.step ?? null;
+  /** @param {?MouseEvent} event */
+  #hover(event) {
+    // Firefox forgets an event's offsets once it is handled.
+    this.#at = event && {
+      offsetX: event.offsetX,
+      offsetY: event.offsetY,
+      clientX: event.clientX,
+      clientY: event.clientY,
+    };
+    this.model.hoverStep = (event && this.#find(event))?.step ?? null;
+    byId("tooltip").hidden = true;
     this.model.changed();
+  }
+
+  /** Called at each drawing, so that the tooltip is never older than the chart under it. */
+  showTooltip() {
+    if (this.#at) showTooltip(this.#find(this.#at), this.#at);
   }
 
   /** @param {PointerEvent} event */
@@ -75,18 +113,20 @@ export class Pointer {
 
   /** @param {PointerEvent} event */
   #drag(event) {
-    const { plot, model, hasLanes } = this;
+    const { plot, model } = this;
+    const { hasLanes } = plot;
     const press = this.#press;
     if (!press) return;
     const [dx, dy] = [event.offsetX - press.x, event.offsetY - press.y];
     press.moved ||= Math.hypot(dx, dy) >= CLICK_PIXELS;
     if (!press.moved) return;
-    this.#hover(null, event);
+    this.#hover(null);
     if (press.boxing) {
-      const [top, bottom] = hasLanes
-        ? [press.y, event.offsetY]
-        : [plot.top, plot.top + plot.height];
-      plot.box = [press.x, top, event.offsetX, bottom];
+      const [top, bottom] = hasLanes ? [press.y, event.offsetY] : [-Infinity, Infinity];
+      plot.box = [
+        ...this.#nearestInside(press.x, top),
+        ...this.#nearestInside(event.offsetX, bottom),
+      ];
       return;
     }
     model.change({
@@ -100,11 +140,11 @@ export class Pointer {
     const { plot, model } = this;
     if (plot.box) {
       const [x0, y0, x1, y1] = plot.box;
-      const lanes = this.hasLanes ? between(plot.laneAt(y0), plot.laneAt(y1)) : model.lanes;
-      model.change({ steps: between(plot.stepAt(x0), plot.stepAt(x1)), lanes });
+      const lanes = this.plot.hasLanes ? touching(plot.laneAt(y0), plot.laneAt(y1)) : model.lanes;
+      model.change({ steps: touching(plot.stepAt(x0), plot.stepAt(x1)), lanes });
     } else if (this.#press && !this.#press.moved) {
-      const finding = this.#find(event);
-      if (finding) model.change({ step: finding.step, rank: finding.rank ?? model.view.rank });
+      const target = this.#find(event);
+      if (target) model.change({ step: target.step, rank: target.rank ?? model.view.rank });
     }
     this.#press = plot.box = null;
   }
@@ -112,8 +152,8 @@ export class Pointer {
   #closeUp() {
     const { step, rank } = this.model.view;
     if (step === null) return;
-    if (rank !== null && this.hasLanes) this.model.closeUp(step, rank);
-    else this.model.change({ steps: centredOn(step, this.model.steps.count / 8) });
+    if (rank !== null && this.plot.hasLanes) closeUp(this.model, step, rank);
+    else this.model.change({ steps: centredOn(step, this.model.steps.count / DOUBLE_CLICK_ZOOM) });
   }
 
   /** @param {WheelEvent} event */
@@ -121,15 +161,19 @@ export class Pointer {
     const { plot, model } = this;
     const { offsetX: x, offsetY: y, deltaX, deltaY } = event;
     event.preventDefault();
-    this.#hover(null, event);
+    this.#hover(null);
+    const steps = unrounded(model.view.steps, model.steps);
+    const lanes = unrounded(model.view.lanes, model.lanes);
     if (Math.abs(deltaX) > Math.abs(deltaY)) {
-      model.change({ steps: shift(model.steps, (deltaX / plot.width) * model.steps.count) });
+      model.change({ steps: shift(steps, (deltaX / plot.width) * steps.count) });
       return;
     }
-    const factor = Math.exp(clamp(deltaY, -300, 300) * ZOOM_PER_WHEEL_PIXEL);
-    if (x >= plot.left) model.change({ steps: scale(model.steps, factor, plot.stepAt(x)) });
-    if (this.hasLanes && y < plot.top + plot.height) {
-      model.change({ lanes: scale(model.lanes, factor, plot.laneAt(y)) });
+    const factor = Math.exp(
+      clamp(deltaY, -MOST_WHEEL_PIXELS, MOST_WHEEL_PIXELS) * ZOOM_PER_WHEEL_PIXEL,
+    );
+    if (x >= plot.left) model.change({ steps: scale(steps, factor, plot.stepAt(x)) });
+    if (this.plot.hasLanes && y < plot.top + plot.height) {
+      model.change({ lanes: scale(lanes, factor, plot.laneAt(y)) });
     }
   }
 }

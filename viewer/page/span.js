@@ -1,4 +1,5 @@
-// A stretch of one axis, of steps or of lanes. It stays fractional so that zooming is smooth.
+// A stretch of one axis, of steps or of lanes. Gestures make fractional ones, so that small moves
+// add up. What is drawn and summed is always whole.
 
 /** @typedef {{first: number, count: number}} Span */
 
@@ -10,6 +11,27 @@ export function confine(span, total) {
   const count = clamp(span.count, 1, total);
   return { first: clamp(span.first, 0, Math.max(0, total - count)), count };
 }
+
+/** Its whole-numbered part within 0 to `total`, or null. @param {Span} span @param {number} total */
+export function clip(span, total) {
+  const first = Math.round(span.first);
+  const end = Math.min(total, first + Math.max(1, Math.round(span.count)));
+  return end > Math.max(0, first) ? between(Math.max(0, first), end) : null;
+}
+
+/** @param {Span} span @param {number} index */
+export const holds = (span, index) => index >= span.first && index < span.first + span.count;
+
+/** "10-19" holds ten, and "10-" all from 10 on. @param {string} text */
+export function parseSpan(text) {
+  const [, first, dash, last] = /^(\d{1,15})(-(\d{0,15}))?$/.exec(text) ?? [];
+  const count = !dash ? 1 : last ? Number(last) - Number(first) + 1 : Infinity;
+  return first && count > 0 ? { first: Number(first), count } : null;
+}
+
+/** The reverse, for a whole span. @param {Span} span */
+export const spanText = ({ first, count }) =>
+  `${first}-${count === Infinity ? "" : first + count - 1}`;
 
 /**
  * Scales it by `factor`, keeping the point `around` in its place.
@@ -26,22 +48,25 @@ export const shift = (span, by) => ({ first: span.first + by, count: span.count 
 /** @param {number} a @param {number} b */
 export const between = (a, b) => ({ first: Math.min(a, b), count: Math.abs(a - b) });
 
+/** The whole span that both points touch. @param {number} a @param {number} b */
+export const touching = (a, b) =>
+  between(Math.floor(Math.min(a, b)), Math.floor(Math.max(a, b)) + 1);
+
 /** @param {number} index @param {number} count */
 export const centredOn = (index, count) => ({ first: index - Math.floor(count / 2), count });
 
 /** Moves it, if need be, so that it shows `index`. @param {Span} span @param {number} index */
 export function reveal(span, index) {
-  const shown = index >= span.first && index + 1 <= span.first + span.count;
-  return shown ? span : centredOn(index, span.count);
+  return holds(span, index) ? span : centredOn(index, span.count);
 }
 
 /**
- * Covers it with about `most` equal bins or fewer. They start at multiples of their size, so the
+ * Covers a whole span with about `most` equal bins or fewer. They start at multiples of their size, so the
  * picture does not shimmer as it pans.
  * @param {Span} span @param {number} most
  */
 export function bins(span, most) {
   const size = Math.ceil(span.count / Math.max(1, most));
   const first = Math.floor(span.first / size) * size;
-  return { first, size, count: Math.ceil((span.first + span.count - first) / size - 1e-9) };
+  return { first, size, count: Math.ceil((span.first + span.count - first) / size) };
 }

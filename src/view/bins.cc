@@ -1,0 +1,36 @@
+#include "view/bins.h"
+
+namespace laggard::view {
+
+LaneBins::LaneBins(const Tiling& tiling, std::span<const uint32_t> lane_of_rank, LaneGrid grid)
+    : count_(grid.count), bin_of_rank_(tiling.ranks, grid.count), spots_of_tile_(tiling.tiles()) {
+  std::vector<bool> taken(count_);
+  for (uint32_t rank = 0; rank < tiling.ranks; ++rank) {
+    const uint32_t lane = lane_of_rank[rank];
+    if (lane < grid.first_lane || !grid.in_view.contains(lane)) continue;
+    const uint32_t bin = (lane - grid.first_lane) / grid.lanes_each;
+    if (bin >= count_) continue;
+    bin_of_rank_[rank] = bin;
+    one_rank_each_ = one_rank_each_ && !taken[bin];
+    taken[bin] = true;
+    const uint32_t tile = tiling.tile_of(rank);
+    if (tiles_.empty() || tiles_.back() != tile) tiles_.push_back(tile);
+    spots_of_tile_[tile].push_back({rank % tiling.tile_ranks, bin, rank});
+  }
+}
+
+std::vector<Spot> LaneBins::spots(std::span<const RankRange> neighbours) const {
+  std::vector<Spot> spots;
+  std::vector<size_t> last_value_in_bin(count_, neighbours.size());
+  for (uint32_t value = 0; value < neighbours.size(); ++value) {
+    for (uint32_t rank = neighbours[value].first; rank < neighbours[value].end(); ++rank) {
+      const uint32_t bin = bin_of_rank_[rank];
+      if (bin == count_ || last_value_in_bin[bin] == value) continue;
+      last_value_in_bin[bin] = value;
+      spots.push_back({value, bin, rank});
+    }
+  }
+  return spots;
+}
+
+}  // namespace laggard::view

@@ -1,0 +1,29 @@
+// The last result of a slow piece of work, which is done again only when its inputs change.
+// Callable from several threads at once; they take turns.
+#pragma once
+
+#include <memory>
+#include <mutex>
+
+namespace laggard::view {
+
+template <typename Inputs, typename Value>
+class Memo {
+ public:
+  template <typename Make>
+  std::shared_ptr<const Value> get(const Inputs& inputs, Make make) {
+    const std::scoped_lock lock(mutex_);
+    if (!value_ || inputs != inputs_) {
+      value_ = std::make_shared<const Value>(make());
+      inputs_ = inputs;
+    }
+    return value_;
+  }
+
+ private:
+  std::mutex mutex_;
+  Inputs inputs_{};
+  std::shared_ptr<const Value> value_;
+};
+
+}  // namespace laggard::view

@@ -1,0 +1,86 @@
+#include "view/order.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "query/parallel.h"
+
+namespace laggard::view {
+namespace {
+
+// A sample of blocks costs about this much: half a second on eight cores.
+constexpr double kSampleCost = 8e8;
+constexpr size_t kLeastSampleBlocks = 8;
+constexpr size_t kMostSampleBlocks = 256;
+
+template <typename Key>
+Ordering sorted_by(const query::Trace& trace, Key key) {
+  std::vector<uint32_t> ranks(trace.ranks());
+  std::iota(ranks.begin(), ranks.end(), 0);
+  std::ranges::stable_sort(ranks, {}, key);
+  Ordering ordering{std::vector<uint32_t>(ranks.size())};
+  for (uint32_t lane = 0; lane < ranks.size(); ++lane) ordering.lane_of_rank[ranks[lane]] = lane;
+  return ordering;
+}
+
+// Each rank's time. Whole nanoseconds, so that the order of adding cannot change the result.
+std::vector<int64_t> sum_ranks(const query::Trace& trace, Library& library, Series series,
+                               StepRange steps) {
+  const Tiling tiling = trace.tiling();
+  const Range<size_t> blocks = trace.blocks(steps);
+  std::vector<int64_t> sums(tiling.ranks);
+  if (blocks.count == 0) return sums;
+  std::vector<uint32_t> tiles(tiling.tiles());
+  std::iota(tiles.begin(), tiles.end(), 0);
+  const double affordable =
+      kSampleCost / (1 + decoding_cost(trace, blocks.first, tiles.size(), Depth::kLevels));
+  const size_t sample = std::min(blocks.count, std::clamp(static_cast<size_t>(affordable),
+                                                          kLeastSampleBlocks, kMostSampleBlocks));
+
+  Attempts attempts;  // The picture names what cannot be read.
+  std::mutex mutex;
+  query::parallel_for(sample, [&](size_t i) {
+    const size_t block = blocks.first + (2 * i + 1) * blocks.count / (2 * sample);
+    const BlockShape& shape = trace.block(block).shape;
+    const bool whole = trace.block(block).steps().within(steps) == trace.block(block).steps();
+    const auto add = [&](uint32_t tile, const Plane* plane) {
+      if (!plane) return;
+      const RankRange ranks = tiling.ranks_of({0, tile});
+      const std::scoped_lock lock(mutex);
+      const size_t lines = plane->ns.size() / ranks.count;
+      for (size_t line = 0; line < lines; ++line) {
+        const StepRange own = lines == shape.windows.size()
+                                  ? shape.windows[line]
+                                  : StepRange{trace.block(block).times[line].step, 1};
+        if (!whole && !own.overlaps(steps)) continue;
+        const auto times = static_cast<int64_t>(whole ? shape.saved_steps() : 1);
+        for (uint32_t rank = 0; rank < ranks.count; ++rank) {
+          sums[ranks.first + rank] += times * std::llround(plane->ns[line * ranks.count + rank]);
+        }
+      }
+    };
+    library.for_each_plane(trace, block, tiles, series, whole ? Depth::kLevels : Depth::kValues,
+                           attempts, add);
+  });
+  return sums;
+}
+
+}  // namespace
+
+std::shared_ptr<const Ordering> Orderings::find(const query::Trace& trace, Order order,
+                                                Series series, StepRange steps) {
+  if (order != Order::kSlowness) {
+    return std::make_shared<Ordering>(sorted_by(trace, [&](uint32_t rank) -> size_t {
+      if (order == Order::kHost) return trace.hosts().of_rank[rank];
+      return order == Order::kGroup ? trace.group_of(rank) : rank;
+    }));
+  }
+  const std::scoped_lock lock(making_);
+  const std::tuple key(series, steps.first, steps.count);
+  if (auto found = by_slowness_.find(key)) return found;
+  const std::vector<int64_t> sums = sum_ranks(trace, library_, series, steps);
+  return by_slowness_.insert(key, sorted_by(trace, [&](uint32_t rank) { return -sums[rank]; }));
+}
+
+}  // namespace laggard::view

@@ -1,0 +1,40 @@
+// The orders in which the heat map can lay ranks down. Callable from several threads at once.
+#pragma once
+
+#include <cstdint>
+#include <tuple>
+#include <vector>
+
+#include "view/cache.h"
+#include "view/library.h"
+
+namespace laggard::view {
+
+enum class Order { kRank, kHost, kGroup, kSlowness };
+
+// Ties keep the order of ranks.
+struct Ordering {
+  std::vector<uint32_t> lane_of_rank;
+
+  size_t bytes() const { return lane_of_rank.size() * sizeof(uint32_t); }
+};
+
+// Each is kept, because a picture and its labels must agree.
+class Orderings {
+ public:
+  explicit Orderings(Library& library) : library_(library) {}
+
+  // Slowness is the time in `series` over `steps`, or in an even sample of their blocks if reading
+  // all would take long. The trace must know its hosts if the order is theirs.
+  std::shared_ptr<const Ordering> find(const query::Trace& trace, Order order, Series series,
+                                       StepRange steps);
+
+ private:
+  static constexpr size_t kBytes = size_t{32} << 20;
+
+  Library& library_;
+  std::mutex making_;
+  Cache<std::tuple<Series, uint64_t, uint64_t>, Ordering> by_slowness_{kBytes};
+};
+
+}  // namespace laggard::view

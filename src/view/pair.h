@@ -1,0 +1,26 @@
+// Everything that is served for two runs: each as if alone under a/ and b/, and the page that sets
+// them side by side. Callable from several threads at once.
+#pragma once
+
+#include <cstdint>
+#include <utility>
+
+#include "view/api.h"
+
+namespace laggard::view {
+
+class Pair {
+ public:
+  Pair(Api& before, Api& after) : before_(before), after_(after) {}
+
+  Response answer(const Request& request);
+
+ private:
+  Response diff();
+
+  Api& before_;
+  Api& after_;
+  Memo<std::pair<uint64_t, uint64_t>, Response> diff_;  // By the runs' lengths.
+};
+
+}  // namespace laggard::view

@@ -1,0 +1,116 @@
+#include "view/replies.h"
+
+#include <nlohmann/json.hpp>
+
+#include <bit>
+#include <cmath>
+#include <utility>
+
+#include "model/text.h"
+#include "view/details.h"
+
+namespace laggard::view {
+namespace {
+
+using nlohmann::json;
+
+json to_json(const TimelineBin& bin) {
+  return {{"first_step", bin.first_step},
+          {"saved_steps", bin.saved_steps},
+          {"gap_steps", bin.gap_steps},
+          {"widened_steps", bin.widened_steps},
+          {"unlisted_steps", bin.unlisted_steps},
+          {"loosened_steps", bin.loosened_steps},
+          {"clock_steps", bin.clock_steps},
+          {"first_ms", static_cast<double>(bin.first_ns) / kNsPerMs},
+          {"last_ms", static_cast<double>(bin.last_ns) / kNsPerMs},
+          {"mean_ns", std::llround(bin.mean_ns)},
+          {"imbalance_ns", std::llround(bin.imbalance_ns)},
+          {"wait_ns", std::llround(bin.waits_ns)},
+          {"length_ns", std::llround(bin.length_ns)},
+          {"slowest_ns", std::llround(bin.slowest_ns)},
+          {"longest_ns", std::llround(bin.longest_ns)},
+          {"worst_imbalance_ns", std::llround(bin.worst_imbalance_ns)},
+          {"worst_step", bin.worst_step}};
+}
+
+std::string_view name_of(Source source) {
+  if (source == Source::kSketch) return "sketch";
+  return source == Source::kLevels ? "levels" : "tiles";
+}
+
+}  // namespace
+
+Response json_reply(const json& value) {
+  return {.type = "application/json", .body = value.dump()};
+}
+
+Response timeline_reply(const Timeline& timeline, Series series) {
+  json bins = json::array();
+  for (const TimelineBin& bin : timeline.bins) bins.push_back(to_json(bin));
+  std::vector<double> imbalance_ns;
+  std::vector<double> mean_ns;
+  for (const analysis::Load& load : timeline.totals) {
+    imbalance_ns.push_back(load.imbalance_ns());
+    mean_ns.push_back(load.mean_ns);
+  }
+  const analysis::Load& own = timeline.totals[series ? 1 + *series : 0];
+  return json_reply({{"columns", std::move(bins)},
+                     {"first_step", timeline.steps.first},
+                     {"steps", timeline.steps.count},
+                     {"saved_steps", timeline.saved_steps},
+                     {"imbalance_ns", imbalance_ns},
+                     {"mean_ns", mean_ns},
+                     {"exact", timeline.exact},
+                     {"load_balance", own.max_ns > 0 ? own.balance() : 0},
+                     {"problem", valid_utf8(timeline.problem)}});
+}
+
+Response picture_reply(const Picture& picture) {
+  static_assert(std::endian::native == std::endian::little);
+  json stalls = json::array();
+  for (const Stall& stall : picture.stalls) {
+    stalls.push_back({{"step", stall.step},
+                      {"rank", stall.rank},
+                      {"region", stall.region},
+                      {"ns", stall.ns},
+                      {"usual_ns", stall.usual_ns}});
+  }
+  const std::string head = json{{"columns", picture.step_bins},
+                                {"source", name_of(picture.source)},
+                                {"next", picture.next ? name_of(*picture.next) : ""},
+                                {"undecoded", picture.undecoded},
+                                {"error_ns", picture.error_ns},
+                                {"stalls", std::move(stalls)},
+                                {"problem", valid_utf8(picture.problem)}}
+                               .dump();
+  const auto head_bytes = static_cast<uint32_t>(head.size());
+  std::string body(reinterpret_cast<const char*>(&head_bytes), sizeof(head_bytes));
+  body += head;
+  body.append(reinterpret_cast<const char*>(picture.cells.data()),
+              picture.cells.size() * sizeof(Cell));
+  return {.type = "application/octet-stream", .body = std::move(body)};
+}
+
+Response profile_reply(const Profile& profile, std::string_view who, std::string_view peers) {
+  json regions = json::array();
+  for (size_t column = 0; profile.saved_steps > 0 && column < profile.regions.size(); ++column) {
+    const RegionShare& share = profile.regions[column];
+    regions.push_back(
+        {{"region", column},
+         {"ns", std::llround(share.ns)},
+         {"peers_ns", share.peers_ns},
+         {"mean_ns", share.mean_ns},
+         {"error_ns", profile.estimated ? json() : json(std::llround(std::ceil(share.error_ns)))}});
+  }
+  return json_reply({{"who", valid_utf8(who)},
+                     {"peers", valid_utf8(peers)},
+                     {"first_step", profile.steps.first},
+                     {"steps", profile.steps.count},
+                     {"saved_steps", profile.saved_steps},
+                     {"progress", profile.progress},
+                     {"regions", std::move(regions)},
+                     {"problem", valid_utf8(profile.problem)}});
+}
+
+}  // namespace laggard::view

@@ -1,0 +1,162 @@
+"""The viewer's page when the link is slow, the server stops, the trace is damaged or the run ends."""
+
+import os
+import re
+import signal
+from collections import namedtuple
+
+import psutil
+import pytest
+
+from slow_link import SlowLink
+from viewer_page import STEPS, serving
+
+Record = namedtuple("Record", "manifest body end")
+HEADER_BYTES = 56
+FIGURES = "#step, #balance, #fidelity, #scale, #selected, #tooltip"
+
+
+def records(trace):
+    """Where the parts of each record lie."""
+    found = []
+    for match in re.finditer(b"LAGREC", trace):
+        manifest = match.start() + HEADER_BYTES
+        sizes = [int.from_bytes(trace[match.start() + at:match.start() + at + 4], "little") for at in (16, 20)]
+        found.append(Record(manifest, manifest + sizes[0], manifest + sum(sizes)))
+    return found
+
+
+def steps_saved(page):
+    return int(re.search(r"([\d,]+) steps", page.text("#run-facts"))[1].replace(",", ""))
+
+
+def test_a_paused_server_leaves_nothing_of_the_old_region(laggard, page, samples):
+    with serving(laggard, "view", samples / "eventful.lag") as viewer:
+        page.open(viewer.url + "#steps=0-19&ranks=0-19&step=5&rank=0").hover(0.5, 0.5)
+        before = page.brightness(0.5, 0.02)
+        viewer.send_signal(signal.SIGSTOP)
+        try:
+            page.find("#regions [data-key='0']").click()
+            page.wait_for(lambda: page.text("#series-name") == "dynamics")
+            page.mouse_at(0.6, 0.6).perform()
+            assert not re.search(r"\d ms|exact|balance", page.shown_text(FIGURES))
+            assert page.brightness(0.5, 0.02) < 100 < before
+            assert page.is_blank("#timeline") and page.is_blank("#process")
+            page.wait_for(lambda: "Is it still running?" in page.text("#problem"))
+        finally:
+            viewer.send_signal(signal.SIGCONT)
+        page.wait_for(lambda: not page.find("#problem").is_displayed())
+        assert "dynamics" in page.settle().text("#step")
+
+
+def test_figures_of_other_steps_are_dimmed_and_keep_their_own_title(page, url):
+    with SlowLink(url) as link:
+        page.open(link.url + "#steps=100-199&rank=0")
+        with link.held():
+            page.find("body").send_keys(".")
+            page.wait_for(lambda: page.is_stale("#regions"))
+            assert all(map(page.is_stale, ["#heatmap", "#timeline", "#lengths", "#process", "#profile"]))
+            assert "steps 100–199" in page.text("#regions-title") and "steps 100–199" in page.text("#profile h2")
+            assert page.text("#balance") == ""
+        assert "steps 125–174" in page.settle().text("#regions-title")
+        assert not page.browser.find_elements("css selector", ".stale")
+
+
+def test_no_figure_outlives_its_title_on_a_slow_link(page, url):
+    """Whatever is on the page undimmed, at any drawing, is what that view shows once it has settled."""
+    views = [f"#region={region}&steps={steps}&ranks=0-63&step=20&rank=3"
+             for region, steps in [(0, "0-63"), (1, "0-63"), (1, "10-40"), (2, "10-40"), (0, "15-99")]]
+    parts = ["#series-name", "#step", "#balance", "#selected", "#profile", "#regions-title"]
+    settled = {view: [page.open(url + view).text(part) for part in parts] for view in views}
+    with SlowLink(url, round_trip_s=0.08, bits_per_s=20e6) as link:
+        page.open(link.url + views[-1])
+        for view in views:
+            drawings = page.texts_at_each_drawing(view, parts)
+            assert drawings[0] != settled[view] == drawings[-1]
+            for texts in drawings:
+                assert all(text == right or not re.search(r"\d", text) for text, right in zip(texts, settled[view]))
+
+
+def test_a_dropped_connection_is_retried(page, url):
+    with SlowLink(url) as link:
+        page.open(link.url)
+        with link.dropped():
+            assert "Is it still running?" in page.press("]").text("#problem")
+        page.wait_for(lambda: not page.find("#problem").is_displayed() and page.text("#fidelity"))
+        assert "dynamics" in page.settle().text("#step")
+
+
+def test_a_damaged_block_is_named_and_the_rest_is_shown(laggard, page, samples):
+    damaged = bytearray((samples / "eventful.lag").read_bytes())
+    damaged[records(damaged)[2].body] ^= 1  # A body starts with the summary.
+    (laggard.folder / "damaged.lag").write_bytes(damaged)
+    with serving(laggard, "view", laggard.folder / "damaged.lag") as viewer:
+        assert "cannot read steps 64-127" in page.open(viewer.url).text("#problem")
+        assert "Gap" in page.hover(100 / STEPS, 0.5)
+        assert "rank" in page.hover(200 / STEPS, 0.5)
+
+
+def test_a_damaged_tile_does_not_look_like_low_values(laggard, page, samples):
+    damaged = bytearray((samples / "eventful.lag").read_bytes())
+    damaged[records(damaged)[2].end - 500] ^= 1  # Only the small inner sections follow the tiles.
+    (laggard.folder / "damaged.lag").write_bytes(damaged)
+    with serving(laggard, "view", laggard.folder / "damaged.lag") as viewer:
+        first = re.search(r"steps 64-127 of ranks (\d+)-", page.open(viewer.url).text("#problem"))[1]
+        assert "Damaged" in page.open(viewer.url + f"#steps=70-79&ranks={int(first) + 1}").hover(0.5, 0.5)
+        assert "damaged" in page.text("#fidelity")
+
+
+@pytest.mark.parametrize("place", ["half", "manifest", "end"])
+def test_damage_outside_the_blocks_is_named(laggard, page, samples, place):
+    damaged = bytearray((samples / "eventful.lag").read_bytes())
+    if place == "half":
+        del damaged[len(damaged) // 2:]
+    else:
+        damaged[records(damaged)[3 if place == "manifest" else -1].manifest + 1] ^= 1
+    (laggard.folder / "damaged.lag").write_bytes(damaged)
+    with serving(laggard, "view", laggard.folder / "damaged.lag") as viewer:
+        assert re.search("damaged.lag is (cut off or )?damaged", page.open(viewer.url).text("#problem"))
+        assert page.text("#run-state") != "unfinished"
+        assert "rank" in page.hover(0.01, 0.5)
+
+
+@pytest.fixture
+def live(laggard, wait_until):
+    """A run with its own stores, and a viewer of it."""
+    run = laggard.start("simulate", "--ranks", 64, "--steps", 1000000, "--steps-per-second", 100,
+                        "--budget", "100GB", "--work-dir", "work", "--out", "live.lag")
+    cluster = ["--cluster", laggard.folder / "work" / "cluster.json"]
+    wait_until(lambda: laggard("windows", *cluster, "--json", status=None).stdout)
+    with serving(laggard, "view", *cluster) as viewer:
+        yield run, viewer.url
+
+
+def test_a_live_run_is_followed_to_its_end(laggard, page, live):
+    def wait_for_more():
+        before = steps_saved(page)
+        page.wait_for(lambda: steps_saved(page) > before)
+
+    run, url = live
+    page.open(url + "#steps=0-9").wait_for(lambda: page.text("#run-state") == "live")
+    wait_for_more()
+    assert page.link() == {"steps": "0-9"}
+    page.press("f")
+    wait_for_more()
+    page.wait_for(lambda: page.link()["steps"].endswith(f"-{steps_saved(page) - 1}"))
+    assert "rank" in page.hover(0.95, 0.5)
+
+    run.send_signal(signal.SIGINT)
+    laggard.finish(run, status=130)
+
+
+def test_a_killed_run_says_how_to_close_it_and_stays_browsable(page, live):
+    run, url = live
+    assert "rank" in page.open(url).hover(0.01, 0.5)
+    family = [psutil.Process(run.pid), *psutil.Process(run.pid).children(recursive=True)]
+    for kill in (signal.SIGSTOP, signal.SIGKILL):  # Stopped first, so that none starts another.
+        for process in family:
+            os.kill(process.pid, kill)
+    page.wait_for(lambda: "laggard close --data" in page.text("#notice"))
+    assert page.open(url + "#region=7&steps=0-20").text("#run-state") == "unfinished"
+    assert "rank" in page.hover(0.5, 0.5)
+    assert not page.shown_text("#problem")

@@ -1,0 +1,105 @@
+"""Sets the figures on the viewer's page against those of the command line."""
+
+import random
+import re
+
+import numpy as np
+import pytest
+
+from viewer_page import serving
+
+NS_OF_UNIT = {"ns": 1, "µs": 1e3, "ms": 1e6, "s": 1e9, "min": 6e10, "h": 3.6e12}
+THREE_DIGITS = 0.0051
+
+
+def durations(text):
+    return [float(number) * NS_OF_UNIT[unit] for number, unit in re.findall(r"([\d.]+) (ns|µs|ms|s|min|h)\b", text)]
+
+
+def duration(text):
+    return durations(text)[0] if text != "0" else 0
+
+
+def exported(laggard, trace, *selection):
+    """By step, rank and region."""
+    laggard("export", trace, *selection, "--format", "npy", "--out", "values.npy")
+    return np.load(laggard.folder / "values.npy")
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_random_view_has_the_command_lines_figures(laggard, page, samples, url, seed):
+    trace, draw = samples / "eventful.lag", random.Random(seed)
+    first, last = sorted(draw.sample(range(640), 2))
+    step, rank, region = draw.randint(first, last), draw.randrange(2048), draw.randrange(2)
+    steps = ("--steps", f"{first}-{last}")
+    page.open(url + f"#region={region}&steps={first}-{last}&step={step}&rank={rank}")
+
+    [report] = laggard.json("report", trace, *steps)
+    assert f"steps {first}–{last}" in page.text("#regions-title")
+    shown = dict(zip(page.texts("#regions .name"), map(duration, page.texts("#regions .value"))))
+    printed = {"Total work": report["imbalance_ns"], **{of["name"]: of["imbalance_ns"] for of in report["regions"]}}
+    assert {name: shown[name] for name in printed} == pytest.approx(printed, rel=THREE_DIGITS)
+
+    [slowest] = laggard.json("slowest", trace, "--steps", step, "--regions", region)
+    assert page.texts("#step button .name") == [f"rank {rank:,}" for rank in slowest["ranks"]]
+    assert page.titles("#step button") == [f"{ns:,} ns" for ns in slowest["ns"]]
+
+    own = exported(laggard, trace, *steps, "--ranks", rank)[:, 0]
+    assert duration(page.text("#selected")) == pytest.approx(own[step - first, region], rel=THREE_DIGITS)
+    sums = [duration(page.text(f"#profile [data-key='{column}'] .below")) for column in range(3)]
+    assert sums == pytest.approx(own.sum(axis=0), rel=THREE_DIGITS)
+
+
+def test_zoomed_out_the_mean_is_the_mean(laggard, page):
+    values = np.full((2000, 4, 2), 100_000_000)
+    values[::2, :, 0] *= 3
+    np.save(laggard.folder / "in.npy", values)
+    laggard("replay", "in.npy", "--wait-regions", 1, "--out", "t.lag")
+    with serving(laggard, "view", laggard.folder / "t.lag") as viewer:
+        tooltip = page.open(viewer.url).hover(0.5, 0.5, "#timeline")
+        first, last = (int(step.replace(",", "")) for step in re.search(r"steps ([\d,]+)–([\d,]+)", tooltip).groups())
+        mean = values[first:last + 1, :, 0].mean()
+        assert duration(tooltip.split("mean")[1]) == pytest.approx(mean, rel=THREE_DIGITS)
+        lengths = durations(page.hover(0.5, 0.5, "#lengths"))
+        assert lengths == pytest.approx([mean + 1e8, mean, 1e8, 4e8], rel=THREE_DIGITS)
+
+
+def test_a_host_is_set_against_the_rest_of_its_group(laggard, page, samples, coupled):
+    values = exported(laggard, samples / "coupled.lag")[100:300, :, 1].sum(axis=0)
+    page.open(coupled + "#steps=100-299&rank=40").click("#who-host")
+    assert "Host host1 in steps 100–299" in page.text("#profile")
+    assert "the other 160 ranks of the same group" in page.text("#profile")
+    own, _, peers = durations(page.text("#profile [data-key='1'] .below"))
+    assert [own, peers] == pytest.approx([values[32:64].mean(), np.r_[values[:32], values[64:192]].mean()],
+                                         rel=THREE_DIGITS)
+
+
+def test_captions_claim_no_more_than_the_trace_holds(page, url):
+    assert "may be a small part" in page.open(url + "#show=stalls").text("#fidelity")
+    assert "loosened" not in page.open(url + "#steps=0-99").text("#fidelity")
+    caption = page.open(url + "#steps=830-849").text("#fidelity")
+    assert "Each window's ten slowest" in caption and "dropped the lists of 20 steps" in caption
+    assert "loosened the bound for 20 steps" in caption
+    assert "steps 828–851" in page.text("#regions-title")
+    page.open(url + "#steps=650-660")
+    assert "exact" not in page.shown_text("#regions-title, #fidelity, #step")
+    assert set(page.texts("#regions .value")) == {"–"}
+
+
+def test_two_traces_are_compared_as_diff_compares_them(laggard, page, samples):
+    traces = samples / "coupled.lag", samples / "balanced.lag"
+    [printed] = laggard.json("diff", *traces)
+    with serving(laggard, "view", *traces) as viewer:
+        assert page.open(viewer.url).text("#verdict .tag") == printed["verdict"] == "faster"
+        assert page.texts("#verdict p")[1] in " ".join(laggard("diff", *traces).stdout.split())
+        assert page.texts("#changes .name")[1:] == [region["name"] for region in printed["regions"]]
+
+        page.click("#changes [data-key*='upwind']")
+        slow = (3.5 + 8 * 10) / 256
+        assert duration(page.hover(0.5, slow, "#heatmap-a")) == pytest.approx(100e6, rel=0.1)
+        assert duration(page.hover(0.5, slow, "#heatmap-b")) == pytest.approx(50e6, rel=0.1)
+        page.mouse_at(0.5, slow, canvas="#heatmap-a").double_click().perform()
+        assert page.settle().labels("#heatmap-b") >= {"500", "80"} and "200" not in page.labels("#heatmap-b")
+        page.find("#open-b").click()
+        page.wait_for(lambda: page.texts("#run-name") == ["balanced.lag"])
+        assert "upwind" in page.settle().text("#series-name")

@@ -1,0 +1,118 @@
+// What the user is looking at, and its form in the address bar.
+
+import { clip, parseSpan, spanText } from "./span.js";
+
+/** @import {Run} from "./api.js" */
+/** @import {Span} from "./span.js" */
+/**
+ * A lane is a line of the heat map: a rank, or a host with all its ranks.
+ * @typedef {object} View
+ * @property {?number} region Null for total work.
+ * @property {string} show One of MEASURES.
+ * @property {string} order One of ORDERS.
+ * @property {?Span} ordered The steps over which slowness is judged.
+ * @property {?Span} steps Null for the whole run, however long it grows.
+ * @property {?Span} lanes Null for all.
+ * @property {?number} step The selected one.
+ * @property {?number} rank The selected one.
+ * @property {string} who One of WHO: how many ranks the selected one stands for.
+ * @property {?number} finding The chosen one.
+ * @property {boolean} follow Keeps the newest step of a live run in view.
+ */
+
+// The first of each is the default.
+/** What a cell's colour can stand for. */
+export const MEASURES = ["time", "over-mean", "stalls"];
+/** How ranks are laid down the heat map. With "hosts", each host is one lane. */
+export const ORDERS = ["rank", "host", "group", "slowness", "hosts"];
+const WHO = ["rank", "host", "group"];
+
+/** @type {View} */
+export const WHOLE_RUN = {
+  region: null,
+  show: MEASURES[0],
+  order: ORDERS[0],
+  ordered: null,
+  steps: null,
+  lanes: null,
+  step: null,
+  rank: null,
+  who: WHO[0],
+  finding: null,
+  follow: true,
+};
+
+/** The field that says which lanes are in view. @param {string} order */
+const lanesField = (order) => ({ rank: "ranks", hosts: "hosts" })[order] ?? "rows";
+
+/** Whether the run has what this order, or this kind of selection, needs.
+ * @param {Run} run @param {string} word */
+export const possible = (run, word) =>
+  word.startsWith("host") ? run.hosts > 0 : word !== "group" || run.groups.length > 1;
+
+/**
+ * Whatever is absent takes its default. So does whatever does not fit the run, which is returned.
+ * @param {string} hash @param {Run} run @returns {{view: View, ignored: string[]}}
+ */
+export function parseLink(hash, run) {
+  const fields = new URLSearchParams(hash.slice(1));
+  /** Takes a field out if it makes sense.
+   * @template T @param {string} name @param {(text: string) => ?T} parse */
+  const take = (name, parse) => {
+    const value = fields.has(name) ? parse(fields.get(name) ?? "") : null;
+    if (value !== null) fields.delete(name);
+    return value;
+  };
+  /** @param {number} total @returns {(text: string) => ?number} */
+  const index = (total) => (text) => (/^\d+$/.test(text) && +text < total ? +text : null);
+  /** @param {number} total @returns {(text: string) => ?Span} */
+  const span = (total) => (text) => {
+    const parsed = parseSpan(text);
+    return parsed && clip(parsed, total) && parsed;
+  };
+  /** @param {string[]} words @returns {(text: string) => ?string} */
+  const word = (words) => (text) => (words.includes(text) && possible(run, text) ? text : null);
+  /** @param {string} text */
+  const region = (text) => {
+    const named = run.regions.findIndex(({ name }) => name === text);
+    return index(run.regions.length)(text) ?? (named < 0 ? null : named);
+  };
+
+  const order = take("by", word(["host"])) ? "hosts" : (take("order", word(ORDERS)) ?? ORDERS[0]);
+  const steps = take("steps", span(run.steps));
+  const view = {
+    region: take("region", region),
+    show: take("show", word(MEASURES)) ?? MEASURES[0],
+    order,
+    ordered: take("ordered", span(run.steps)),
+    steps,
+    lanes: take(lanesField(order), span(order === "hosts" ? run.hosts : run.ranks)),
+    step: take("step", index(run.steps)),
+    rank: take("rank", index(run.ranks)),
+    who: take("who", word(WHO)) ?? WHO[0],
+    finding: take("finding", index(Infinity)),
+    follow: take("follow", word(["1"])) !== null || steps === null,
+  };
+  return { view, ignored: [...fields].map(([name, value]) => `${name}=${value}`) };
+}
+
+/** @param {View} view Its spans must be whole. */
+export function link(view) {
+  /** @param {"show" | "order" | "who"} name */
+  const unlessDefault = (name) => (view[name] === WHOLE_RUN[name] ? null : view[name]);
+  const fields = {
+    region: view.region,
+    show: unlessDefault("show"),
+    ...(view.order === "hosts" ? { by: "host" } : { order: unlessDefault("order") }),
+    ordered: view.ordered && spanText(view.ordered),
+    steps: view.steps && spanText(view.steps),
+    [lanesField(view.order)]: view.lanes && spanText(view.lanes),
+    step: view.step,
+    rank: view.rank,
+    who: unlessDefault("who"),
+    finding: view.finding,
+    follow: view.follow && view.steps ? 1 : null,
+  };
+  const given = Object.entries(fields).filter(([, value]) => value !== null);
+  return `#${given.map(([name, value]) => `${name}=${value}`).join("&")}`;
+}

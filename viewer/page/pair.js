@@ -1,0 +1,189 @@
+// The page for two runs: what `laggard diff` concludes, and their charts side by side on the same
+// scales. Regions are matched by name.
+
+import { Address } from "./address.js";
+import { getJson } from "./api.js";
+import { fidelity, runFacts, showBanners, showHeatCaption } from "./captions.js";
+import { drawImbalance, drawLengths } from "./charts.js";
+import { Feed } from "./feed.js";
+import { byId, duration, element, setTexts, signedDuration } from "./format.js";
+import { drawHeatmap, scaleOf, showLegend } from "./heatmap.js";
+import { MEASURES } from "./link.js";
+import { entry, fill, heading, note } from "./lists.js";
+import { Model } from "./model.js";
+import { sharedScale } from "./palette.js";
+import { Plot } from "./plot.js";
+import { Pointer } from "./pointer.js";
+import { probeHeatmap, probeImbalance, probeLengths } from "./probe.js";
+import { redrawing } from "./redraw.js";
+
+/** @import {Diff, Query} from "./api.js" */
+
+const changed = redrawing(draw);
+const address = new Address();
+/** @type {Feed<Query, Diff>} */
+const diff = new Feed((query) => getJson("api/diff", query), changed);
+/** The region's name, or null for total work, and what colour stands for. */
+let chosen = { region: /** @type {?string} */ (null), show: MEASURES[0] };
+
+/** One run's half of the page. */
+class Side {
+  /** @param {string} letter */
+  constructor(letter) {
+    this.letter = letter;
+    this.model = new Model(`${letter}/`, changed);
+    this.lengths = new Plot(`lengths-${letter}`);
+    this.imbalance = new Plot(`timeline-${letter}`);
+    this.heatmap = new Plot(`heatmap-${letter}`, true);
+    this.pointers = [
+      new Pointer(this.lengths, this.model, probeLengths).listen(),
+      new Pointer(this.imbalance, this.model, probeImbalance).listen(),
+      new Pointer(this.heatmap, this.model, probeHeatmap).listen(),
+    ];
+    /** As it was last drawn. */
+    this.view = this.model.view;
+    new ResizeObserver(changed).observe(this.heatmap.canvas);
+    this.model.watch(changed);
+  }
+
+  get lacksRegion() {
+    return chosen.region !== null && this.model.regionNamed(chosen.region) === null;
+  }
+
+  /** Runs pan and zoom together, where their steps or their ranks mean the same. @param {Side} other */
+  follow({ model: { run, view }, view: before }) {
+    const { model } = this;
+    if (view.steps !== before.steps && diff.value?.same_steps)
+      model.view = { ...model.view, steps: view.steps };
+    if (view.lanes !== before.lanes && run.ranks === model.run.ranks)
+      model.view = { ...model.view, lanes: view.lanes };
+  }
+
+  load() {
+    const { model } = this;
+    this.view = model.view = {
+      ...model.view,
+      region: model.regionNamed(chosen.region),
+      show: chosen.show,
+    };
+    model.loadCharts(this.heatmap.measure());
+    if (this.lacksRegion) model.feeds.heat.want(null);
+  }
+
+  /** @param {Model[]} both @param {ReturnType<typeof sharedScale>} scale */
+  draw(both, scale) {
+    const { letter, model, lacksRegion } = this;
+    setTexts({
+      [`open-${letter}`]: `${letter.toUpperCase()}: ${model.run.name}`,
+      [`facts-${letter}`]: model.run.state && `${runFacts(model.run)} · ${model.run.state}`,
+      [`fidelity-${letter}`]: lacksRegion ? "This run has no such region." : fidelity(model),
+    });
+    byId(`open-${letter}`).setAttribute("href", `${letter}/${model.link}`);
+    for (const { canvas } of [this.imbalance, this.heatmap])
+      canvas.style.visibility = lacksRegion ? "hidden" : "";
+    drawLengths(this.lengths, model, both);
+    drawImbalance(
+      this.imbalance,
+      model,
+      sides.filter((side) => !side.lacksRegion).map((side) => side.model),
+    );
+    drawHeatmap(this.heatmap, model, scale);
+    for (const pointer of this.pointers) pointer.showTooltip();
+  }
+}
+
+const sides = [new Side("a"), new Side("b")];
+
+/** @param {Partial<typeof chosen>} changes */
+function choose(changes) {
+  chosen = { ...chosen, ...changes };
+  changed();
+}
+
+function link() {
+  const fields = new URLSearchParams();
+  if (chosen.region !== null) fields.set("region", chosen.region);
+  if (chosen.show !== MEASURES[0]) fields.set("show", chosen.show);
+  return `#${fields}`;
+}
+
+function openAddress() {
+  const fields = new URLSearchParams(location.hash.slice(1));
+  const show = MEASURES.find((measure) => measure === fields.get("show")) ?? MEASURES[0];
+  choose({ region: fields.get("region"), show });
+  address.opened(link());
+}
+
+function verdict() {
+  const title = heading("B against A", diff.value?.verdict);
+  if (!diff.value) return [title, note(diff.problem ? "They cannot be compared." : "Comparing…")];
+  const [a, b] = diff.value.total_ns;
+  return [
+    title,
+    element("p", "total", `${duration(a)} → ${duration(b)}`),
+    element("p", "", diff.value.text),
+  ];
+}
+
+function changes() {
+  const regions = diff.value?.regions ?? [];
+  const most = Math.max(...regions.map(({ total_ns: [a, b] }) => Math.abs(b - a)));
+  const totalWork = { name: "Total work", value: "", share: 0, chosen: chosen.region === null };
+  const lines = regions.map(({ name, kind, total_ns: [a, b] }) => {
+    const line = entry({
+      key: `region ${name}`,
+      name,
+      detail: kind === "wait" ? "waited" : "",
+      value: signedDuration(b - a),
+      below: `${duration(a)} → ${duration(b)}`,
+      share: Math.abs(b - a) / most,
+      chosen: name === chosen.region,
+      choose: () => choose({ region: name }),
+    });
+    line.classList.toggle("saved", b < a);
+    return line;
+  });
+  return [
+    heading("What changed"),
+    note("The mean process's time over the whole run"),
+    entry({ ...totalWork, key: "total", choose: () => choose({ region: null }) }),
+    ...lines,
+  ];
+}
+
+function draw() {
+  const models = sides.map(({ model }) => model);
+  sides[0].follow(sides[1]);
+  sides[1].follow(sides[0]);
+  for (const side of sides) side.load();
+  diff.want(
+    {},
+    {},
+    models.map(({ run, problems }) => [run.steps, problems]),
+  );
+  const scale = sharedScale(models.map(scaleOf));
+  const names = models.map(({ run }) => run.name).join(" and ");
+  const problems = [...models.flatMap((model) => model.problems), diff.problem];
+  showBanners(
+    [...new Set(problems.filter(Boolean))],
+    models.flatMap(({ run }) => run.advice || []),
+  );
+  setTexts({
+    "run-name": models[0].run.state && names,
+    "series-name": chosen.region ?? "Total work",
+  });
+  document.title = `${names} · Laggard`;
+  showHeatCaption(models);
+  showLegend(scale, chosen.show);
+  fill("verdict", [diff.shown, diff.problem], verdict);
+  fill("changes", [diff.shown, chosen.region], changes);
+  for (const side of sides) side.draw(models, scale);
+  address.show(link(), true);
+  return diff.busy || models.some((model) => model.busy);
+}
+
+for (const show of MEASURES) byId(`show-${show}`).onclick = () => choose({ show });
+byId("whole-run").onclick = () =>
+  sides.forEach(({ model }) => model.change({ steps: null, lanes: null }));
+addEventListener("hashchange", openAddress);
+openAddress();

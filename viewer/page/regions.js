@@ -1,0 +1,101 @@
+// The list of regions: work and then waits, or the tree where regions nest. The worst come first.
+
+import { byId, counted, duration, element, range } from "./format.js";
+import { entry, fill, heading, note } from "./lists.js";
+
+/** @import {Model} from "./model.js" */
+
+const MOST_DEPTH = 8; // Deeper regions are indented no further.
+
+/** What the list says of a region: imbalance time for work, and the mean time for a wait.
+ * @param {Model} model @param {?number} region */
+function figureOf({ feeds, run }, region) {
+  const timeline = feeds.totalWork.value;
+  if (!timeline?.saved_steps) return NaN;
+  const isWait = region !== null && run.regions[region].kind === "wait";
+  return (isWait ? timeline.mean_ns : timeline.imbalance_ns)[(region ?? -1) + 1] ?? 0;
+}
+
+/**
+ * The regions whose names hold the text that is being searched for, each under its ancestors.
+ * @param {Model} model @returns {{region: number, depth: number}[]}
+ */
+export function regionsInOrder(model) {
+  const { regions } = model.run;
+  const sought = /** @type {HTMLInputElement} */ (byId("find")).value.trim().toLowerCase();
+  /** @param {?number} parent @param {number} depth @returns {{region: number, depth: number}[]} */
+  const branchesOf = (parent, depth) => {
+    const branches = [...regions.keys()]
+      .filter((region) => regions[region].parent === parent)
+      .map((region) => [{ region, depth }, ...branchesOf(region, depth + 1)])
+      .filter((all) => all.length > 1 || regions[all[0].region].name.toLowerCase().includes(sought))
+      .map((all) => {
+        const work = all.filter(({ region }) => regions[region].kind === "work");
+        const figures = (work.length ? work : all).map(
+          ({ region }) => figureOf(model, region) || 0,
+        );
+        return { all, onlyWaits: Number(work.length === 0), worst: Math.max(...figures) };
+      });
+    branches.sort((a, b) => a.onlyWaits - b.onlyWaits || b.worst - a.worst);
+    return branches.flatMap(({ all }) => all);
+  };
+  return branchesOf(null, 0);
+}
+
+/** Says which steps the figures are of, and how sure they are. @param {Model} model */
+function title({ feeds }) {
+  const timeline = feeds.totalWork.value;
+  if (!timeline) return [heading("Imbalance time"), note("…")];
+  const { first_step, steps, saved_steps, exact } = timeline;
+  const span = range("step", first_step, steps);
+  if (saved_steps === 0)
+    return [heading("Imbalance time", "unknown"), note(`No values for ${span}`)];
+  const gaps = steps > saved_steps ? `, less ${counted(steps - saved_steps, "step")} in gaps` : "";
+  return [
+    heading("Imbalance time", exact ? "exact" : "at least"),
+    note(`Slowest minus mean, over ${span}${gaps}`),
+  ];
+}
+
+/** @param {Model} model */
+function regionList(model) {
+  const { regions } = model.run;
+  const listed = regionsInOrder(model);
+  const nested = regions.some(({ parent }) => parent !== null);
+  /** @param {?number} region */
+  const isWait = (region) => region !== null && regions[region].kind === "wait";
+  const [mostWork, mostWait] = [false, true].map((wait) =>
+    Math.max(
+      ...[null, ...regions.keys()].map((r) => (isWait(r) === wait ? figureOf(model, r) : 0)),
+    ),
+  );
+  const firstWait = nested ? undefined : listed.find(({ region }) => isWait(region));
+  const entries = [{ region: null, depth: 0 }, ...listed].flatMap((place) => {
+    const { region, depth } = place;
+    const [name, ns] = [model.regionName(region), figureOf(model, region)];
+    const line = entry({
+      key: String(region),
+      name,
+      detail: nested && isWait(region) ? "waited" : "",
+      value: Number.isNaN(ns) ? "–" : duration(ns),
+      share: ns / (isWait(region) ? mostWait : mostWork),
+      title: [name, regions[region ?? -1]?.source].filter(Boolean).join("\n"),
+      depth: Math.min(depth, MOST_DEPTH),
+      chosen: region === model.view.region,
+      choose: () => model.change({ region }),
+    });
+    line.classList.toggle("wait", isWait(region));
+    return place === firstWait ? [element("h3", "", "Waits: the mean rank's time"), line] : [line];
+  });
+  return listed.length || !regions.length
+    ? entries
+    : [...entries, note("No region has that name.")];
+}
+
+/** @param {Model} model */
+export function showRegions(model) {
+  const { shown, stale } = model.feeds.totalWork;
+  const sought = /** @type {HTMLInputElement} */ (byId("find")).value;
+  fill("regions-title", [shown], () => title(model), stale);
+  fill("regions", [shown, model.run, model.view.region, sought], () => regionList(model), stale);
+}
