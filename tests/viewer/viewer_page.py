@@ -171,7 +171,8 @@ class Page:
         return actions
 
     def hover(self, across, down, canvas="#heatmap"):
-        self.mouse_at(across, down, canvas=canvas).perform()
+        # By way of a corner: Firefox's driver skips a move to where its last one ended, even after a click.
+        self.mouse_at(across, down, self.mouse_at(0, 0, canvas=canvas), canvas).perform()
         return self.settle().text("#tooltip")
 
     def brightness(self, across, down):

@@ -58,7 +58,10 @@ function reportList(model) {
   if (problem) return [heading(title), note("The analysis failed.")];
   if (!report) return [heading(title), note(model.run.steps ? "Working it out…" : "No steps yet.")];
   return [
-    heading(title, range("step", report.first_step, report.steps)),
+    heading(
+      title,
+      model.run.steps > report.steps ? range("step", report.first_step, report.steps) : "whole run",
+    ),
     ...(report.wall_ns > 0 ? account(report) : []),
     ...(report.findings.length ? findings(model, report) : [note(report.headline)]),
     ...(report.notes ?? []).map(note),

@@ -1,6 +1,6 @@
 // The text and buttons around the charts. Above all it says how far the picture can be trusted.
 
-import { bound, byId, clock, counted, element, percent, setTexts, whole } from "./format.js";
+import { bound, byId, counted, duration, element, percent, setTexts, whole } from "./format.js";
 import { MEASURES, possible } from "./link.js";
 import { fill } from "./lists.js";
 import { describeCell } from "./probe.js";
@@ -27,7 +27,7 @@ export function runFacts(run) {
     counted(run.regions.length, "region"),
     counted(run.steps, "step") +
       ticks +
-      (run.elapsed_ms ? ` in ${over}${clock(run.elapsed_ms)}` : ""),
+      (run.elapsed_ms ? ` in ${over}${duration(run.elapsed_ms * 1e6)}` : ""),
     ...(run.gap_steps ? [`${whole(run.gap_steps)} in gaps`] : []),
   ].join(" · ");
 }

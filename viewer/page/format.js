@@ -50,14 +50,20 @@ export function percent(share) {
   return `${(100 * share).toFixed(share < 0.0995 ? 1 : 0)}%`;
 }
 
-/** Time since the run began: seconds at first, and later hours, minutes and seconds.
- * @param {number} ms */
-export function clock(ms) {
-  if (ms < 60_000) return duration(Math.round(ms) * 1e6);
-  const seconds = Math.round(ms / 1000);
-  const padded = [(seconds / 60) % 60, seconds % 60].map((n) => `0${Math.floor(n)}`.slice(-2));
-  return [Math.floor(seconds / 3600), ...padded].join(":");
+/** Time since the run began, as "2:05" or "1:30:00".
+ * @param {number} ms @param {boolean} fine Adds the milliseconds. */
+export function clock(ms, fine = false) {
+  const rounded = fine ? Math.round(ms) : 1000 * Math.round(ms / 1000);
+  const [hours, minutes, seconds] = [rounded / 3.6e6, (rounded / 6e4) % 60, (rounded / 1e3) % 60];
+  /** @param {number} n */
+  const padded = (n, digits = 2) => String(Math.floor(n)).padStart(digits, "0");
+  const lead = hours >= 1 ? `${Math.floor(hours)}:${padded(minutes)}` : Math.floor(minutes);
+  return `${lead}:${padded(seconds)}${fine ? `.${padded(rounded % 1000, 3)}` : ""}`;
 }
+
+/** With places to break a function's name, after "::" and "_". @param {string} name */
+export const breakable = (name) =>
+  name.split(/(?<=::|_)/).flatMap((piece) => [piece, document.createElement("wbr")]);
 
 /** @param {string} id */
 export const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(id));

@@ -46,7 +46,7 @@ function timed(model, text) {
   const ms = parseTime(text.replace(/^(time|at) /, ""));
   if (ms === null || ms > (model.run.elapsed_ms ?? -1)) return [];
   const go = async () => showSteps(model, { first_step: await model.stepAtTime(ms), steps: 1 });
-  return [{ text: `the step at ${clock(ms)}`, go }];
+  return [{ text: `the step at ${clock(ms, ms % 1000 > 0)}`, go }];
 }
 
 /** Whole names come before those that only hold the text.

@@ -13,6 +13,7 @@ import { clamp, holds } from "./span.js";
 export const RING_PIXELS = 6;
 const FAINT_RINGS = 0.5; // Their opacity while something that costs more is marked.
 const STEP_LABEL_PIXELS = 80; // The least distance between two labels.
+const FINE_CLOCK_MS = 20_000; // A shorter view has milliseconds on its axis.
 const LANE_LABEL_PIXELS = 22;
 const MARK_PIXELS = 4; // The width of the marks beside ranks and under widened windows.
 
@@ -86,6 +87,7 @@ function drawStepAxis(plot, model) {
   const { run } = model;
   const base = plot.top + plot.height;
   const timed = run.elapsed_ms !== null;
+  const fine = (run.elapsed_ms ?? 0) * (model.steps.count / run.steps) < FINE_CLOCK_MS;
   plot.leftLabel(run.clock_steps * 2 > run.steps - run.gap_steps ? "tick" : "step", base + 12);
   if (timed) plot.leftLabel("elapsed", base + 25);
   for (const step of ticks(model.steps, plot.width / STEP_LABEL_PIXELS)) {
@@ -95,7 +97,7 @@ function drawStepAxis(plot, model) {
     plot.label(whole(step), x, base + 12, align);
     plot.pen.fillRect(Math.floor(x), base, 1, 4);
     const ms = timed ? elapsedAt(model, step) : null;
-    if (ms !== null) plot.label(clock(ms), x, base + 25, align);
+    if (ms !== null) plot.label(clock(ms, fine), x, base + 25, align);
   }
 }
 

@@ -1,7 +1,7 @@
 // What the side panels are made of: entries with a bar under them, in lists that keep the
 // keyboard's place.
 
-import { byId, element } from "./format.js";
+import { breakable, byId, element } from "./format.js";
 
 /**
  * `key` names it from one drawing to the next, and `share` is the length of its bar. The name gives
@@ -15,7 +15,7 @@ export function entry({ key, name, detail = "", below = "", value, share, ...res
   const button = element(
     "button",
     "entry",
-    ...parts.map(([part, text]) => element("span", part, text)),
+    ...parts.map(([part, text]) => element("span", part, ...breakable(text))),
   );
   button.style.setProperty("--share", String(Math.max(0, share) || 0));
   button.style.setProperty("--depth", String(rest.depth ?? 0));

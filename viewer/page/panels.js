@@ -22,8 +22,8 @@ function gapDetails({ first_step, steps, reason, missing }) {
 function slowestList(model, saved, { step, region }) {
   const { first_step, steps, label, elapsed_ms, mean_ns, ranks, ns } = saved;
   const facts = [
-    ...(elapsed_ms === null ? [] : [`at ${clock(elapsed_ms)}`]),
-    ...(saved.clock || label === step ? [] : [`the application's step ${label}`]),
+    ...(elapsed_ms === null ? [] : [`at ${clock(elapsed_ms, true)}`]),
+    ...(saved.clock || label === step ? [] : [`labelled ${label}`]),
     model.regionName(region),
   ];
   const lines = ranks.map((rank, i) =>
