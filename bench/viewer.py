@@ -17,29 +17,26 @@ from urllib.request import urlopen
 sys.path.append(str(Path(__file__).parents[1] / "tests" / "viewer"))
 from viewer_page import serving, start_chromium  # noqa: E402
 
-# Moves to a view. Answers with the milliseconds until its first heat map is drawn, and until
-# nothing is left to load or refine. The second of two frames begins once the first is drawn.
+# Moves to a view. Answers with the milliseconds until every chart of it is on screen, and until the heat
+# map is refined. The second of two frames begins once the first is drawn.
 VISIT = """
 const [hash, answer] = arguments, start = performance.now();
 const frame = () => new Promise(requestAnimationFrame);
-let first = null;
-const pictures = new PerformanceObserver(async (list) => {
-  if (!list.getEntries().some(({name}) => /api.picture/.test(name) && !/rows=1&row_lanes=1&/.test(name))) return;
-  pictures.disconnect();
-  await frame(); await frame();
-  first = performance.now() - start;
-});
-pictures.observe({type: "resource"});
-if (hash !== null) location.hash = hash;
-(async () => {
-  do { await frame(); await frame(); } while (document.body.ariaBusy === "true");
-  const all = performance.now() - start;
-  await frame(); await frame();
-  pictures.disconnect();
-  answer([Math.min(first ?? all, all), all]);
-})();
+const caption = () => document.getElementById("fidelity").textContent;
+const until = async (condition) => {
+  do await frame(); while (!condition());
+  await frame();
+  return performance.now() - start;
+};
+const drawn = () => caption() && !document.querySelector("#heatmap.stale, #timeline.stale, #lengths.stale");
+const refined = () => !caption().includes("Decoding") && !document.querySelector("#profile.stale")
+                      && !document.getElementById("profile").textContent.includes("Summing");
+const go = async () => answer([await until(drawn), await until(refined)]);
+if (hash === null || location.hash === "#" + hash) go();
+else addEventListener("hashchange", go, {once: true}), location.hash = hash;
 """
 NO_PICTURE_YET = "return !document.getElementById('fidelity').textContent"
+NO_ANSWER_YET = "return document.getElementById('answer').textContent.includes('Working')"
 
 
 def random_span(rng: random.Random, total: int) -> str:
@@ -53,7 +50,7 @@ def report(name: str, times_ms: list[float]) -> None:
     print(f"{name:44}median {statistics.median(times_ms):6.0f} ms   worst {max(times_ms):6.0f} ms")
 
 
-def measure(browser: Any, url: str, moves: int) -> None:
+def measure(browser: Any, url: str, moves: int, regions: int) -> None:
     run = json.load(urlopen(url + "api/run"))
     rng = random.Random(1)
 
@@ -61,14 +58,22 @@ def measure(browser: Any, url: str, moves: int) -> None:
         times = [browser.execute_async_script(VISIT, fragment) for fragment in fragments]
         return [first for first, _ in times], [last for _, last in times]
 
-    first, refined = visit([f"steps={random_span(rng, run['steps'])}&ranks={random_span(rng, run['ranks'])}"
-                            for _ in range(moves)])
-    report("jump to a random view: picture", first)
+    def random_view() -> str:
+        return f"steps={random_span(rng, run['steps'])}&ranks={random_span(rng, run['ranks'])}"
+
+    first, refined = visit([random_view() for _ in range(moves)])
+    report("jump to a random view: drawn", first)
     report("jump to a random view: refined", refined)
+    width = run["steps"] // 2
+    visit([f"steps=0-{width}"])
+    report("pan across half of the run: drawn", visit([f"steps={i * width // 10}-{i * width // 10 + width}"
+                                                       for i in range(1, 10)])[0])
     steps = [rng.randrange(run["steps"]) for _ in range(10)]
     report("one window, all ranks, decoded", visit([f"steps={step}-{step}" for step in steps])[1])
-    report("one process, whole run, decoded", visit([f"rank={rng.randrange(run['ranks'])}" for _ in range(5)])[1])
-    report("another region, whole run", visit([f"region={i}" for i in range(min(5, len(run["regions"])))])[1])
+    report("one process against its peers, whole run", visit([f"rank={rng.randrange(run['ranks'])}" for _ in range(5)])[1])
+    first, refined = visit([f"region={i}" for i in range(regions)])
+    report("another region, whole run: drawn", first)
+    report("another region, whole run: refined", refined)
 
 
 def main() -> None:
@@ -77,6 +82,7 @@ def main() -> None:
     parser.add_argument("trace")
     parser.add_argument("--cores", default="0-7", help="for the server, as taskset takes them")
     parser.add_argument("--moves", type=int, default=60)
+    parser.add_argument("--regions", type=int, default=3, help="how many to picture over the whole run")
     args = parser.parse_args()
 
     with start_chromium() as browser:
@@ -93,8 +99,12 @@ def main() -> None:
                 if attempt < 4:
                     continue
                 report("start of the program to the first picture", starts)
+                while browser.execute_script(NO_ANSWER_YET):
+                    time.sleep(0.01)
+                report("start of the program to the answer", [1000 * (time.monotonic() - start)])
                 browser.execute_async_script(VISIT, None)
-                measure(browser, viewer.url, args.moves)
+                report("start of the program to every rank", [1000 * (time.monotonic() - start)])
+                measure(browser, viewer.url, args.moves, args.regions)
                 status = Path(f"/proc/{viewer.pid}/status").read_text()
                 print("server's peak memory:", int(status.split("VmHWM:")[1].split()[0]) // 1024, "MiB")
 

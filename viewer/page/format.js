@@ -15,7 +15,6 @@ export function range(noun, first, count) {
 /** @type {[number, string][]} */
 const UNITS = [
   [3.6e12, "h"],
-  [6e10, "min"],
   [1e9, "s"],
   [1e6, "ms"],
   [1e3, "µs"],
