@@ -64,8 +64,8 @@ void RunFlags::add_to(CLI::App& app) {
   add("--budget", settings.budget_bytes, "SIZE", byte_size(), "Hard cap on the trace's size [1GB]");
   add("--expected-steps", settings.expected_steps, "N", whole_number(1, uint64_t{1} << 48),
       "The length over which to spread the budget");
-  add("--expected-seconds", settings.expected_seconds, "N", whole_number(1, kYearSeconds),
-      "The same as a time, if the steps are not known");
+  add("--expected-seconds", settings.expected_seconds, "N", whole_number(0, kYearSeconds),
+      "The same as a time, if the steps are not known; 0 for no plan");
   add("--window-error", settings.window_error_ppm, "SHARE",
       share_in_ppm(ErrorBounds{}.window_ppm, "a share from 0.0001% to 2%, such as 0.01 or 1%"),
       "Largest error, of the window's maximum [2%]");

@@ -1,6 +1,7 @@
 #include "format/budget.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "model/block_shape.h"
 
@@ -10,6 +11,10 @@ namespace {
 constexpr double kPlannedShare = 0.9;
 // A job's time limit says little about its length, so a short run should not be paced at all.
 constexpr double kHeadStartOfTimedPlan = 0.05;
+// A run of unknown length starts with more in hand, and earns the rest of a plan's share ever more
+// slowly over half a day, so it is always ahead of a run that planned for those 12 hours.
+constexpr double kHeadStartWithoutPlan = 0.3;
+constexpr double kSecondsWithoutPlan = 12 * 3600;
 constexpr uint32_t kLooseRegionErrorPpm = 250'000;
 // Doubling a window has been seen to save 2.3 times. See journal/budget-ladder.md.
 constexpr double kBestGainOfARung = 4;
@@ -17,8 +22,10 @@ constexpr double kBestGainOfARung = 4;
 double plan_elapsed(const Header& header, uint64_t steps, int64_t elapsed_ms) {
   if (header.expected_steps() != 0) return static_cast<double>(steps) / header.expected_steps();
   const double seconds = std::max<int64_t>(elapsed_ms, 0) / 1e3;
-  return kHeadStartOfTimedPlan +
-         (1 - kHeadStartOfTimedPlan) * seconds / std::max<uint64_t>(header.expected_seconds(), 1);
+  if (header.expected_seconds() == 0) {
+    return std::lerp(kHeadStartWithoutPlan, 1.0, std::sqrt(seconds / kSecondsWithoutPlan));
+  }
+  return std::lerp(kHeadStartOfTimedPlan, 1.0, seconds / header.expected_seconds());
 }
 
 uint64_t left_of(uint64_t limit, uint64_t used) { return limit - std::min(limit, used); }
@@ -32,23 +39,24 @@ uint64_t paced_bytes(const Header& header, uint64_t steps, int64_t elapsed_ms) {
   return share * header.budget_bytes();
 }
 
-Allowance allowance_for(const Header& header, const Ledger& ledger, int64_t elapsed_ms,
-                        bool is_last_block) {
-  uint64_t paced = paced_bytes(header, ledger.next_step(), elapsed_ms);
+BlockRoom room_for(const Header& header, const Ledger& ledger, bool is_last_block) {
+  uint64_t paced = paced_bytes(header, ledger.next_step(), elapsed_ms(ledger));
   if (is_last_block) {
-    const double share = std::min(1.0, plan_elapsed(header, ledger.next_step(), elapsed_ms));
+    const double share =
+        std::min(1.0, plan_elapsed(header, ledger.next_step(), elapsed_ms(ledger)));
     paced = std::max(paced, left_of(share * header.budget_bytes(), kReservedBytes));
   }
-  Allowance allowance;
-  allowance.cap_bytes = left_of(header.budget_bytes(), ledger.bytes_before() + kReservedBytes);
-  allowance.paced_bytes = std::min(allowance.cap_bytes, left_of(paced, ledger.bytes_before()));
+  BlockRoom room;
+  room.cap_bytes = left_of(header.budget_bytes(), ledger.bytes_before() + kReservedBytes);
+  room.paced_bytes = std::min(room.cap_bytes, left_of(paced, ledger.bytes_before()));
   // Pacing saves room for later, which is no reason to start or to end with a gap.
   const bool unpaced = is_last_block || !ledger.placement_saved();
-  allowance.last_resort_bytes = unpaced ? allowance.cap_bytes : allowance.paced_bytes;
-  return allowance;
+  room.last_resort_bytes = unpaced ? room.cap_bytes : room.paced_bytes;
+  return room;
 }
 
 std::vector<Rung> ladder_for(const Header& header, uint32_t steps) {
+  if (steps > kBlockSteps) return {{0, steps, false}};
   std::vector<Rung> ladder = {{header.region_error_ppm()}};
   for (const uint32_t looser : {*ErrorBounds{}.region_ppm, kLooseRegionErrorPpm}) {
     if (looser > header.region_error_ppm()) ladder.push_back({looser});

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <utility>
+
 namespace laggard::format {
 namespace {
 
@@ -29,14 +31,28 @@ TEST(Budget, ATimedPlanGivesAShortRunRoomEvenIfTheClockJumpsBack) {
   EXPECT_NEAR(paced_bytes(header, 5000, 43'200'000), 900e6, 1);
 }
 
-TEST(Budget, NoAllowanceReachesIntoTheReserve) {
+TEST(Budget, WithoutAPlanItIsGenerousEarlyAndNeverBehindTwelvePlannedHours) {
+  const Header header = header_of_plan(0);
+  EXPECT_GT(paced_bytes(header, 120'000, 120'000), 300e6);
+  uint64_t before = 0, earned_before = UINT64_MAX;
+  for (int64_t hour = 1; hour <= 100; ++hour) {
+    const uint64_t paced = paced_bytes(header, 0, hour * 3'600'000);
+    EXPECT_GE(paced + 1, std::min<int64_t>(hour, 12) * 75'000'000);
+    EXPECT_LT(paced - before, earned_before);
+    EXPECT_GT(paced, before);
+    earned_before = paced - std::exchange(before, paced);
+  }
+  EXPECT_LT(before, header.budget_bytes());
+}
+
+TEST(Budget, NoBlockReachesIntoTheReserve) {
   const Header header = header_of_plan(1000);
   Ledger ledger;
   ledger.set_next_step(1'000'000'000'000);
   ledger.set_bytes_before(header.budget_bytes() - kReservedBytes - 10);
-  const Allowance allowance = allowance_for(header, ledger, 0, true);
-  EXPECT_EQ(allowance.paced_bytes, 10);
-  EXPECT_EQ(allowance.last_resort_bytes, 10);
+  const BlockRoom room = room_for(header, ledger, true);
+  EXPECT_EQ(room.paced_bytes, 10);
+  EXPECT_EQ(room.last_resort_bytes, 10);
 }
 
 TEST(Budget, TheLadderLoosensThenWidensThenDropsLists) {

@@ -16,6 +16,7 @@ using Numbers = google::protobuf::RepeatedField<uint32_t>;
 constexpr int kZstdLevel = 9;
 // A rank's own host name or profile, uncompressed.
 constexpr uint64_t kMostBytesPerRank = 1000;
+constexpr uint64_t kMostBytesPerRegion = 1000;
 
 std::string compress(const google::protobuf::MessageLite& message) {
   const std::string plain = message.SerializeAsString();
@@ -62,20 +63,35 @@ laggard::Region from_message(const Region& message) {
           message.source(), message.kind_disputed()};
 }
 
+void write_regions(const std::vector<laggard::Region>& regions, Block& block) {
+  Regions table;
+  for (const laggard::Region& region : regions) *table.add_regions() = to_message(region);
+  std::string packed = compress(table);
+  if (packed.size() < table.ByteSizeLong()) {
+    block.set_packed_regions(std::move(packed));
+  } else {
+    *block.mutable_regions() = table.regions();
+  }
+}
+
 BlockShape shape_of(const Header& header, const Block& block, uint64_t next_step) {
   const auto require = [&](bool holds) {
     if (!holds) throw Error("the manifest of the block at step {} is invalid", block.first_step());
   };
   BlockShape shape;
   shape.tiling = tiling_of(header);
-  require(shape.tiling.valid() && block.regions_size() <= int{kMaxRegions});
+  Regions unpacked;
+  const bool packed = !block.packed_regions().empty();
+  require(!packed || decompress(block.packed_regions(), kMostBytesPerRegion * kMaxRegions, unpacked));
+  const auto& regions = packed ? unpacked.regions() : block.regions();
+  require(shape.tiling.valid() && regions.size() <= int{kMaxRegions});
   require(header.window_error_ppm() <= 1'000'000 && block.region_error_ppm() <= 1'000'000);
   shape.bounds = {header.window_error_ppm(), std::nullopt};
   if (block.region_error_ppm() != 0) shape.bounds.region_ppm = block.region_error_ppm();
   shape.step_lists = block.step_lists();
   shape.codec_version = std::max(block.codec_version(), 1U);
   require(shape.codec_version <= kCodecVersion);
-  for (const Region& region : block.regions()) shape.regions.push_back(from_message(region));
+  for (const Region& region : regions) shape.regions.push_back(from_message(region));
   const uint64_t most_steps = shape.step_lists ? kBlockSteps : kMaxWideBlockSteps;
 
   uint64_t step = block.first_step();

@@ -14,6 +14,8 @@ Tiling tiling_of(const Header& header);
 
 Region to_message(const laggard::Region& region);
 laggard::Region from_message(const Region& message);
+// Stores the table in whichever form is smaller.
+void write_regions(const std::vector<laggard::Region>& regions, Block& block);
 
 // The shape of a block that ends before `next_step`. Throws Error if the manifest is inconsistent.
 BlockShape shape_of(const Header& header, const Block& block, uint64_t next_step);

@@ -1,6 +1,8 @@
 #include "format/process_facts.h"
 
 #include <algorithm>
+#include <iterator>
+#include <numeric>
 
 #include "model/error.h"
 
@@ -11,6 +13,13 @@ namespace {
 constexpr uint64_t kLongestUs = uint64_t{1} << 52;
 
 int64_t clamped(uint64_t time) { return static_cast<int64_t>(std::min(time, kLongestUs)); }
+
+bool runs_fit(const RankRuns& runs, uint32_t ranks) {
+  for (int i = 1; i < runs.size(); i += 2) {
+    if (runs[i] == 0) return false;
+  }
+  return runs.size() % 2 == 0 && std::accumulate(runs.begin(), runs.end(), uint64_t{0}) <= ranks;
+}
 
 }  // namespace
 
@@ -26,15 +35,18 @@ RankRuns to_runs(const std::vector<laggard::RankRange>& ranges) {
 }
 
 std::vector<laggard::RankRange> from_runs(const RankRuns& runs, uint32_t ranks) {
+  if (!runs_fit(runs, ranks)) throw Error("a list of ranks is invalid");
   std::vector<laggard::RankRange> ranges;
-  uint64_t next = 0;
-  for (int i = 0; i + 1 < runs.size(); i += 2) {
-    const uint64_t first = next + runs[i];
-    next = first + runs[i + 1];
-    if (next == first || next > ranks) throw Error("a list of ranks is invalid");
-    ranges.push_back({static_cast<uint32_t>(first), runs[i + 1]});
+  for (int i = 0; i < runs.size(); i += 2) {
+    ranges.push_back({(ranges.empty() ? 0 : ranges.back().end()) + runs[i], runs[i + 1]});
   }
   return ranges;
+}
+
+void append_runs(RankRuns& runs, const RankRuns& higher, uint32_t ranks) {
+  std::vector<laggard::RankRange> all = from_runs(runs, ranks);
+  std::ranges::copy(from_runs(higher, ranks), std::back_inserter(all));
+  runs = to_runs(merged(std::move(all)));
 }
 
 Departure to_message(const laggard::Departure& departure) {
@@ -79,8 +91,12 @@ Whereabouts to_message(const laggard::Whereabouts& whereabouts) {
   return message;
 }
 
+bool fits(const Whereabouts& message, uint32_t ranks) {
+  return Whereabouts::State_IsValid(message.state()) && runs_fit(message.ranks(), ranks);
+}
+
 laggard::Whereabouts from_message(const Whereabouts& message, uint32_t ranks) {
-  if (!Whereabouts::State_IsValid(message.state())) throw Error("a process's state is invalid");
+  if (!fits(message, ranks)) throw Error("a list of whereabouts is invalid");
   return {.ranks = from_runs(message.ranks(), ranks),
           .count = message.count(),
           .state = static_cast<laggard::Whereabouts::State>(message.state()),

@@ -15,6 +15,9 @@ using RankRuns = google::protobuf::RepeatedField<uint32_t>;
 RankRuns to_runs(const std::vector<laggard::RankRange>& ranges);
 std::vector<laggard::RankRange> from_runs(const RankRuns& runs, uint32_t ranks);
 
+// Adds ranks that lie above all of those in `runs`.
+void append_runs(RankRuns& runs, const RankRuns& higher, uint32_t ranks);
+
 Departure to_message(const laggard::Departure& departure);
 laggard::Departure from_message(const Departure& message, uint32_t ranks);
 
@@ -23,6 +26,7 @@ laggard::Interference from_message(const Interference& message, uint64_t block_f
                                    uint32_t ranks);
 
 Whereabouts to_message(const laggard::Whereabouts& whereabouts);
+bool fits(const Whereabouts& message, uint32_t ranks);
 laggard::Whereabouts from_message(const Whereabouts& message, uint32_t ranks);
 
 }  // namespace laggard::format

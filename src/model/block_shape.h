@@ -28,7 +28,7 @@ struct Region {
   RegionKind kind = RegionKind::kWork;
   std::string parent{};        // The name of the region that it lies in. Empty at the top.
   std::string source{};        // Such as "solver.c:120". Empty if unknown.
-  bool kind_disputed = false;  // Some ranks marked it as a wait and others did not, so it is work.
+  bool kind_disputed = false;  // Some ranks marked it as a wait and others did not. Most won.
 
   bool operator==(const Region&) const = default;
 };

@@ -7,12 +7,12 @@ namespace laggard::query {
 
 Groups::Groups(uint32_t ranks) : groups_{{"all", {{0, ranks}}}}, runs_{{.end_rank = ranks}} {}
 
-Groups::Groups(const format::Profiles& profiles, const std::vector<Region>& /*regions*/) {
+Groups::Groups(const format::Profiles& profiles) {
   std::map<std::string, uint32_t> places;
   uint32_t rank = 0;
   for (int i = 0; i < profiles.places_size(); ++i) {
     const auto& profile = profiles.profiles(static_cast<int>(profiles.places(i)));
-    const std::string& name = profile.group().empty() ? profile.executable() : profile.group();
+    const std::string& name = profile.group();
     const auto [place, is_new] = places.emplace(name, groups_.size());
     if (is_new) groups_.push_back({name.empty() ? "all" : name, {}});
     groups_[place->second].ranks.push_back({rank, profiles.counts(i)});

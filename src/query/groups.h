@@ -1,12 +1,11 @@
-// Sorts a run's ranks into groups that do the same job, from what the trace says of each process.
-// Immutable once built, so any thread may read it.
+// Which ranks do the same job, and how many threads each has, as one block says. Immutable once
+// built, so any thread may read it.
 #pragma once
 
 #include <cstdint>
 #include <vector>
 
 #include "format/trace.pb.h"
-#include "model/block_shape.h"
 #include "model/process_facts.h"
 
 namespace laggard::query {
@@ -15,8 +14,7 @@ class Groups {
  public:
   // One group of all ranks, whose threads are unknown.
   explicit Groups(uint32_t ranks);
-  // `regions` are those of the block that `profiles` came with.
-  Groups(const format::Profiles& profiles, const std::vector<Region>& regions);
+  explicit Groups(const format::Profiles& profiles);
 
   // In order of their lowest ranks. Each rank is in exactly one, and their names differ.
   const std::vector<Group>& all() const { return groups_; }

@@ -15,16 +15,16 @@ namespace {
 constexpr size_t kMostMissingRanges = 16;
 // Beyond any run, and low enough that no sum of steps overflows.
 constexpr uint64_t kMostSteps = uint64_t{1} << 62;
-constexpr size_t kMostColumns = 16 * kMaxRegions;
+constexpr size_t kMostColumns = 32 * kMaxRegions;
 
 void require(bool holds, const format::RecordHead& head) {
   if (!holds) throw Error("the manifest of record {} is invalid", head.header.index);
 }
 
-std::vector<Calls> calls_of(const format::RecordHead& head, const format::Block& manifest) {
+std::vector<Calls> calls_of(const format::RecordHead& head, const format::Block& manifest, size_t regions) {
   const int known = manifest.fewest_calls_size();
   require(known == manifest.shortest_call_ns_size(), head);
-  require(known == 0 || known == manifest.regions_size(), head);
+  require(known == 0 || static_cast<size_t>(known) == regions, head);
   std::vector<Calls> calls(known);
   for (int i = 0; i < known; ++i) {
     calls[i] = {manifest.fewest_calls(i),
@@ -75,49 +75,42 @@ void add_missing(Gap& gap, const Gap& earlier) {
   gap.missing.resize(std::min(gap.missing.size(), kMostMissingRanges));
 }
 
+struct GapWords {
+  std::string_view reason;
+  std::string_view explanation;
+};
+
+GapWords words_for(const Gap& gap) {
+  if (gap.damaged) return {"damaged", "this copy of the trace is damaged"};
+  switch (gap.cause) {
+    case format::Gap::RING_FULL:
+      return {"ring_full", "a recorder's ring was full"};
+    case format::Gap::PROCESS_DIED:
+      return {"process_died", "a process died"};
+    case format::Gap::MISSING:
+      return {"missing", "rows did not arrive in time"};
+    case format::Gap::BUDGET:
+      return {"budget", "the budget had no room"};
+    case format::Gap::TOO_MANY_REGIONS:
+      return {"too_many_regions", "the processes named too many regions"};
+    case format::Gap::UNCODABLE:
+      return {"uncodable", "the encoder failed on it"};
+    case format::Gap::RING_DAMAGED:
+      return {"ring_damaged", "a recorder's ring was overwritten or unreadable"};
+    case format::Gap::RING_VERSION:
+      return {"ring_version", "a process uses a recorder that this Laggard cannot read"};
+    default:
+      return {"unknown", "the cause is unknown"};
+  }
+}
+
 Gap damaged_gap() { return {.damaged = true, .missing = {}}; }
 
 }  // namespace
 
-std::string_view Gap::reason() const {
-  if (damaged) return "damaged";
-  switch (cause) {
-    case format::Gap::RING_FULL:
-      return "ring_full";
-    case format::Gap::PROCESS_DIED:
-      return "process_died";
-    case format::Gap::MISSING:
-      return "missing";
-    case format::Gap::BUDGET:
-      return "budget";
-    case format::Gap::TOO_MANY_REGIONS:
-      return "too_many_regions";
-    case format::Gap::UNCODABLE:
-      return "uncodable";
-    default:
-      return "unknown";
-  }
-}
+std::string_view Gap::reason() const { return words_for(*this).reason; }
 
-std::string_view Gap::explanation() const {
-  if (damaged) return "this copy of the trace is damaged";
-  switch (cause) {
-    case format::Gap::RING_FULL:
-      return "a recorder's ring was full";
-    case format::Gap::PROCESS_DIED:
-      return "a process died";
-    case format::Gap::MISSING:
-      return "rows did not arrive in time";
-    case format::Gap::BUDGET:
-      return "the budget had no room";
-    case format::Gap::TOO_MANY_REGIONS:
-      return "the processes named too many regions";
-    case format::Gap::UNCODABLE:
-      return "the encoder failed on it";
-    default:
-      return "the cause is unknown";
-  }
-}
+std::string_view Gap::explanation() const { return words_for(*this).explanation; }
 
 StepRange Block::steps() const {
   return {shape.windows.front().first, shape.windows.back().end() - shape.windows.front().first};
@@ -170,7 +163,7 @@ void Trace::take(const format::RecordHead& head) {
     if (manifest.header().ranks() == 0) throw Error("no process recorded anything in this run");
     require(format::tiling_of(manifest.header()).valid() && next_step == 0, head);
     header_ = manifest.header();
-    groups_ = std::make_shared<Groups>(ranks());
+    groups_ = groupings_[0].groups = std::make_shared<Groups>(ranks());
   } else if (manifest.has_block()) {
     require(!exhausted_, head);
     take_block(head, manifest, records_lost);
@@ -206,7 +199,7 @@ void Trace::take_block(const format::RecordHead& head, const format::Manifest& r
     block->full_detail_bytes = manifest.full_detail_bytes();
     block->tick_ns =
         static_cast<int64_t>(std::min<uint64_t>(manifest.tick_us(), kMaxStepNs)) * 1000;
-    block->calls = calls_of(head, manifest);
+    block->calls = calls_of(head, manifest, block->shape.regions.size());
     block->scheduler_read = manifest.scheduler_read();
     for (const format::Interference& spell : manifest.interference()) {
       block->interference.push_back(format::from_message(spell, manifest.first_step(), ranks()));
@@ -214,7 +207,8 @@ void Trace::take_block(const format::RecordHead& head, const format::Manifest& r
     }
     block->more_interference = manifest.more_interference();
   }
-  take_processes(manifest, block->shape.regions);
+  take_processes(manifest);
+  if (!saved.empty()) take_groups(record, *block);
 
   add_gap(manifest.first_step(), damaged_gap());
   Window window{.steps = {}, .gap = nullptr, .block = static_cast<uint32_t>(blocks_.size())};
@@ -246,17 +240,27 @@ std::vector<StepTime> Trace::read_times(const format::Manifest& manifest,
   return times;
 }
 
-void Trace::take_processes(const format::Block& manifest, const std::vector<Region>& regions) {
+void Trace::take_processes(const format::Block& manifest) {
   if (!manifest.placement().empty() && hosts_->names.empty() && !header_.no_hosts()) {
     hosts_ = std::make_shared<Hosts>(
         hosts_of(format::decompress_placement(manifest.placement(), ranks())));
   }
-  if (!manifest.profiles().empty()) {
-    groups_ = std::make_shared<Groups>(format::decompress_profiles(manifest.profiles(), ranks()),
-                                       regions);
-  }
   for (const format::Departure& departure : manifest.departures()) {
     departures_.push_back(format::from_message(departure, ranks()));
+  }
+}
+
+// Ranks may all do one job while they start up, and some may idle for a block. So the run's groups
+// are those that have held for the longest.
+void Trace::take_groups(const format::Manifest& manifest, const Block& block) {
+  Grouping& grouping = groupings_[manifest.ledger().profiles()];
+  if (const std::string& profiles = manifest.block().profiles(); !profiles.empty()) {
+    grouping.groups = std::make_shared<Groups>(format::decompress_profiles(profiles, ranks()));
+  }
+  for (const StepTime& time : block.times) grouping.held += static_cast<double>(time.wall_ns) + 1;
+  if (grouping.groups && grouping.held >= longest_held_) {
+    longest_held_ = grouping.held;
+    groups_ = grouping.groups;
   }
 }
 
@@ -292,7 +296,7 @@ std::vector<uint32_t> Trace::add_columns(const std::vector<Region>& regions) {
     }
     if (column == regions_.size()) regions_.push_back(region);
     if (region.kind_disputed) {
-      regions_[column].kind = RegionKind::kWork;
+      regions_[column].kind = region.kind;
       regions_[column].kind_disputed = true;
     }
     columns.push_back(column);

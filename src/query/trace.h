@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -158,11 +159,17 @@ class Trace {
   const std::shared_ptr<format::LogSource>& source() const { return source_; }
 
  private:
+  struct Grouping {
+    std::shared_ptr<const Groups> groups;  // Null if the record that named them is lost.
+    double held = 0;                       // In nanoseconds, or without a clock in steps.
+  };
+
   void take(const format::RecordHead& head);
   void take_block(const format::RecordHead& head, const format::Manifest& manifest,
                   bool records_lost);
   std::vector<StepTime> read_times(const format::Manifest& manifest, const BlockShape& shape) const;
-  void take_processes(const format::Block& manifest, const std::vector<Region>& regions);
+  void take_processes(const format::Block& manifest);
+  void take_groups(const format::Manifest& manifest, const Block& block);
   void take_end(const format::End& end);
   void add_gap(uint64_t end_step, Gap gap);
   std::vector<uint32_t> add_columns(const std::vector<Region>& regions);
@@ -176,6 +183,8 @@ class Trace {
   bool exhausted_ = false;
   std::vector<Region> regions_;
   std::shared_ptr<const Hosts> hosts_ = std::make_shared<Hosts>();
+  std::map<uint32_t, Grouping> groupings_;  // By their digests.
+  double longest_held_ = 0;
   std::shared_ptr<const Groups> groups_;
   std::vector<Departure> departures_;
   std::vector<Whereabouts> whereabouts_;

@@ -49,6 +49,11 @@ void merge_tallies(Tallies& into, const Tallies& other) {
 
 Summary summarize_tile(const BlockShape& shape, const Grid& steps, const Grid& windows) {
   Summary summary;
+  summary.most_stalls = stall_limit(shape);
+  if (shape.wide()) {
+    summary.windows = tally_grid(shape, windows, nullptr);
+    return summary;
+  }
   StallFinder finder(shape, steps);
   Tallies of_steps = tally_grid(shape, steps, &finder);
   if (shape.widened()) {
@@ -58,7 +63,6 @@ Summary summarize_tile(const BlockShape& shape, const Grid& steps, const Grid& w
     summary.windows = std::move(of_steps);
   }
   summary.stalls = std::move(finder).finish();
-  summary.most_stalls = stall_limit(shape);
   return summary;
 }
 

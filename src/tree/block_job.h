@@ -7,6 +7,7 @@
 #include <variant>
 
 #include "format/budget.h"
+#include "format/step_times.h"
 #include "model/range.h"
 #include "tree/tree.pb.h"
 
@@ -16,6 +17,9 @@ struct BlockOrder {
   StepRange steps;
   bool give_up_on_late_rows = false;
   bool is_last = false;
+  bool can_widen = false;  // A block of more steps could be ordered instead.
+  uint64_t tick_us = 0;    // Zero unless the clock cut these steps.
+  std::string cut{};       // For the ledger.
 };
 
 class BlockJob {
@@ -23,12 +27,17 @@ class BlockJob {
   struct Record {
     format::Manifest manifest;
     std::string body;
+    uint64_t next_steps = kBlockSteps;  // How many the budget wants in the next block.
 
     uint64_t bytes() const;
   };
   // The tree could not do it, or rows that were thought to have arrived have not.
   struct Failure {};
-  using Next = std::variant<wire::Task, Record, Failure>;
+  // Not even one window of all the steps fits the budget's pace. One of so many steps may.
+  struct TooNarrow {
+    uint64_t steps = 0;
+  };
+  using Next = std::variant<wire::Task, Record, Failure, TooNarrow>;
 
   // `ledger` is that of the trace so far, with the size of all its records.
   BlockJob(const format::Header& header, const format::Ledger& ledger, const BlockOrder& order);
@@ -44,7 +53,8 @@ class BlockJob {
   Next attempt(size_t rung);
   Next try_coarser(uint64_t bytes);
   wire::Task encoding() const;
-  void describe_steps(format::Gap::Cause cause_of_whole_steps);
+  wire::Task start_shorter(uint64_t steps);
+  void start_manifest();
   wire::Task task() const;
   uint64_t allowed_bytes() const;
 
@@ -54,7 +64,8 @@ class BlockJob {
 
   wire::Census census_;
   format::Manifest manifest_;
-  format::Allowance allowance_;
+  std::vector<format::StepTime> times_;
+  format::BlockRoom room_;
   std::vector<format::Rung> ladder_;
   size_t rung_ = 0;
   std::string stored_summary_;

@@ -1,62 +1,18 @@
 #include "tree/merge.h"
 
 #include <algorithm>
-#include <unordered_map>
 
 #include "codec/codec.h"
 #include "format/manifest.h"
-#include "model/error.h"
 #include "summary/summary.h"
+#include "tree/census.h"
 #include "tree/plan.h"
+#include "tree/whereabouts.h"
 
 namespace laggard::tree {
 namespace {
 
 constexpr int kMaxListedRanges = 8;
-
-void merge_step(wire::Census::Step& into, const wire::Census::Step& higher) {
-  add_lack(into, higher.lack());
-  add_ranks(*into.mutable_lacking(), higher.lacking());
-  into.set_end_unix_ns(std::max(into.end_unix_ns(), higher.end_unix_ns()));
-  if (!into.has_label() && higher.has_label()) into.set_label(higher.label());
-  into.set_unbalanced_calls(into.unbalanced_calls() + higher.unbalanced_calls());
-}
-
-format::Placement join_placements(std::span<const wire::Result> children) {
-  format::Placement joined;
-  std::unordered_map<std::string_view, uint32_t> places;
-  for (const wire::Result& child : children) {
-    const format::Placement& part = child.census().placement();
-    for (int i = 0; i < part.hosts_size(); ++i) {
-      if (i >= part.counts_size() || part.hosts(i) >= static_cast<uint32_t>(part.names_size())) {
-        throw Error("a child's list of hosts is invalid");
-      }
-      const auto [place, is_new] = places.emplace(part.names(part.hosts(i)), places.size());
-      if (is_new) joined.add_names(std::string(place->first));
-      joined.add_hosts(place->second);
-      joined.add_counts(part.counts(i));
-    }
-  }
-  return joined;
-}
-
-wire::Census join_censuses(const wire::Task& task, std::span<const wire::Result> children) {
-  const uint64_t steps = task.end_step() - task.block().first_step();
-  wire::Census joined;
-  for (const wire::Result& child : children) {
-    const wire::Census& part = child.census();
-    if (static_cast<uint64_t>(part.steps_size()) != steps) throw Error("a census has wrong steps");
-    for (int i = 0; i < part.steps_size(); ++i) {
-      merge_step(i < joined.steps_size() ? *joined.mutable_steps(i) : *joined.add_steps(),
-                 part.steps(i));
-    }
-    for (const format::Region& region : part.regions()) {
-      add_region(joined, region.name(), region.wait());
-    }
-  }
-  *joined.mutable_placement() = join_placements(children);
-  return joined;
-}
 
 std::string join_summaries(const BlockShape& shape, std::span<const wire::Result> children) {
   Summary joined = unpack_summary(shape, children.front().summary());
@@ -127,22 +83,7 @@ void merge_progress(wire::Progress& into, const wire::Progress& higher) {
   into.set_ring_rows(smaller_ring(into.ring_rows(), higher.ring_rows()));
   into.set_may_drop(into.may_drop() || higher.may_drop());
   into.set_flush_through(std::max(into.flush_through(), higher.flush_through()));
-}
-
-void add_lack(wire::Census::Step& step, format::Gap::Cause cause) {
-  if (cause == format::Gap::UNKNOWN) return;
-  if (step.lack() == format::Gap::UNKNOWN || cause < step.lack()) step.set_lack(cause);
-}
-
-void add_region(wire::Census& census, std::string_view name, bool wait) {
-  const auto& listed = census.regions();
-  if (listed.size() > int{kMaxRegions} ||
-      std::ranges::any_of(listed, [&](const auto& region) { return region.name() == name; })) {
-    return;
-  }
-  format::Region& region = *census.add_regions();
-  region.set_name(std::string(name));
-  region.set_wait(wait);
+  join_whereabouts(into, higher);
 }
 
 void add_coding(wire::Coded& coded, const wire::Task& task, codec::Coded own) {

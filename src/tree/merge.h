@@ -22,11 +22,6 @@ inline uint32_t smaller_ring(uint32_t rows, uint32_t other_rows) {
 wire::Progress no_progress(RankRange ranks);
 void merge_progress(wire::Progress& into, const wire::Progress& higher);
 
-// Notes why a step lacks a row. A row that is lost for good outweighs one that may yet come.
-void add_lack(wire::Census::Step& step, format::Gap::Cause cause);
-// Does nothing if a region of that name is listed, or the list is already past the limit.
-void add_region(wire::Census& census, std::string_view name, bool wait);
-
 // Adds the section of the task's own node, and keeps only the size once it passes the limit.
 void add_coding(wire::Coded& coded, const wire::Task& task, codec::Coded own);
 

@@ -8,6 +8,7 @@
 #include "tree/merge.h"
 #include "tree/tile_task.h"
 #include "tree/timing.h"
+#include "tree/whereabouts.h"
 
 namespace laggard::tree {
 
@@ -91,6 +92,7 @@ void OwnedNodes::report(TreeNode node, OwnedNode& owned, bool even_if_unchanged)
   const std::pair news(progress.complete(), progress.running() == 0);
   if (std::exchange(owned.reported, news) == news && !even_if_unchanged) return;
   owned.reported_at = io_.now();
+  if (owned.tile) list_whereabouts(*owned.tile, io_.now(), progress);
   *progress.mutable_node() = to_wire(node);
   to_parent(node, std::move(message));
 }

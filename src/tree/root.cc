@@ -2,13 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
-#include <numeric>
-
 #include "format/first_record.h"
 #include "format/manifest.h"
 #include "model/check.h"
 #include "model/error.h"
 #include "tree/timing.h"
+#include "tree/whereabouts.h"
 
 namespace laggard::tree {
 namespace {
@@ -47,11 +46,7 @@ void Root::read_log() {
 
   const format::Block& block = last.block();
   if (!block.gaps().empty()) last_gap_ = *block.gaps().rbegin();
-  if (!block.end_unix_ms().empty()) {
-    last_step_unix_ms_ = std::reduce(block.end_unix_ms().begin(), block.end_unix_ms().end());
-    plan_.set_saved_through(
-        format::shape_of(*header_, block, ledger_.next_step()).windows.back().end());
-  }
+  plan_.set_saved_through(ledger_.saved_through());
   plan_.set_released(exhausted_ ? kNever : ledger_.next_step());
   plan_.set_ended(last.has_end());
 }
@@ -69,7 +64,8 @@ void Root::advance(net::Time failure_timeout) {
           "settled steps {}-{} in {} bytes, {} ms after they were due; the last saved step ended "
           "at {}",
           first, ledger_.next_step() - 1, ledger_.bytes_before() - bytes,
-          (io_.now() - job_started_at_) / 1ms, last_step_unix_ms_);
+          (io_.now() - job_started_at_) / 1ms,
+          ledger_.start_unix_ms() + format::elapsed_ms(ledger_));
     }
   }
   update_owners();
@@ -203,6 +199,7 @@ void Root::append_end() {
   const bool finished = progress.running() == 0 && !progress.died();
   manifest.mutable_end()->set_how(finished ? format::End::FINISHED : format::End::INTERRUPTED);
   format::copy_header_if_due(*header_, manifest);
+  if (!finished) note_whereabouts(progress, *header_, manifest);
   append(manifest);
 }
 
@@ -253,8 +250,8 @@ wire::Status Root::take_request(const wire::Ask& ask) {
   if (last_gap_) *status.mutable_last_gap() = *last_gap_;
   if (header_) {
     *status.mutable_header() = *header_;
-    status.set_paced_bytes(format::paced_bytes(*header_, ledger_.next_step(),
-                                               last_step_unix_ms_ - ledger_.start_unix_ms()));
+    status.set_paced_bytes(
+        format::paced_bytes(*header_, ledger_.next_step(), format::elapsed_ms(ledger_)));
   }
   return status;
 }

@@ -60,7 +60,6 @@ class Root : public std::enable_shared_from_this<Root> {
   bool exhausted_ = false;
   bool appending_ = false;
   bool told_of_other_launch_ = false;
-  int64_t last_step_unix_ms_ = 0;
   net::Time appending_since_{};
   std::optional<format::Gap> last_gap_;
 

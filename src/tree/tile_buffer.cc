@@ -83,6 +83,9 @@ void TileBuffer::take(wire::Rows rows, net::Time now, wire::Credit& credit) {
       process->recorded = std::min(batch.recorded(), kNever - 1);
       process->state = batch.state();
     }
+    if (batch.has_observation() && batch.state() == process->state) {
+      process->observed.take(batch.observation(), released_);
+    }
     if (batch.steps() > 0 && batch.table() < tables.size()) {
       const auto& table = tables[batch.table()];
       if (!process->table || table->size() > process->table->size()) process->table = table;

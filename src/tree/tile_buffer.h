@@ -13,6 +13,7 @@
 
 #include "model/block_shape.h"
 #include "net/node.h"
+#include "tree/observed.h"
 #include "tree/tree.pb.h"
 
 namespace laggard::tree {
@@ -28,6 +29,7 @@ struct Process {
   std::shared_ptr<const std::string> host;  // Null until it has been heard of.
   int64_t opened_unix_ns = 0;
   net::Time heard_at{};
+  Observed observed;
 
   bool owes_rows() const { return state == wire::Rows::RUNNING || next_step < recorded; }
   // Why it has no row for `step`. UNKNOWN if it had finished, so that its values are zero.
@@ -65,6 +67,8 @@ class TileBuffer {
   void release(uint64_t step);
 
   wire::Progress progress(net::Time now) const;
+  RankRange ranks() const { return ranks_; }
+  std::span<const Process> processes() const { return processes_; }
   // Empty unless `steps` is a block's worth within the credit.
   std::optional<TileView> view(StepRange steps) const;
 

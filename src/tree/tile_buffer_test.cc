@@ -7,6 +7,7 @@
 #include "model/error.h"
 #include "summary/summary.h"
 #include "tree/plan.h"
+#include "tree/region_census.h"
 #include "tree/tile_task.h"
 
 namespace laggard::tree {
@@ -69,7 +70,7 @@ class TileBufferTest : public testing::Test {
   Summary summary_of(uint64_t steps) const {
     wire::Task request = task(steps);
     request.mutable_summarize();
-    *request.mutable_block()->mutable_regions() = census(steps).regions();
+    format::write_regions(choose_regions(census(steps)), *request.mutable_block());
     return unpack_summary(format::shape_of(request.header(), request.block(), steps),
                           do_tile_task(request, *tile_.view({0, steps})).summary());
   }

@@ -1,6 +1,7 @@
 #include "tree/tile_task.h"
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 #include <unordered_map>
 
@@ -8,64 +9,17 @@
 #include "format/manifest.h"
 #include "model/error.h"
 #include "summary/summary.h"
+#include "tree/census.h"
 #include "tree/merge.h"
 
 namespace laggard::tree {
 namespace {
 
-// Lists the regions in use by rank, and within a rank in the order it named them.
-void list_regions(const TileView& tile, std::span<const uint16_t> used, wire::Census& census) {
-  std::unordered_map<const RegionTable*, uint16_t> listed;
-  for (size_t rank = 0; rank < used.size(); ++rank) {
-    const RegionTable* table = tile.processes[rank].table.get();
-    for (uint16_t& next = listed[table]; next < used[rank]; ++next) {
-      add_region(census, (*table)[next].name, (*table)[next].kind == RegionKind::kWait);
-    }
-  }
-}
-
-format::Placement list_hosts(const TileView& tile) {
-  format::Placement placement;
-  for (const Process& process : tile.processes) {
-    const std::string host = process.host ? *process.host : "";
-    if (placement.names().empty() || *placement.names().rbegin() != host) {
-      placement.add_hosts(placement.names_size());
-      placement.add_names(host);
-      placement.add_counts(0);
-    }
-    ++*placement.mutable_counts()->rbegin();
-  }
-  return placement;
-}
-
-wire::Census take_census(const wire::Task::Census& task, const TileView& tile) {
-  wire::Census census;
-  std::vector<uint16_t> regions_used(tile.ranks.count);
-  for (uint64_t step = tile.steps.first; step < tile.steps.end(); ++step) {
-    wire::Census::Step& found = *census.add_steps();
-    const auto rows = tile.rows_of(step);
-    for (uint32_t rank = 0; rank < rows.size(); ++rank) {
-      if (rows[rank]) {
-        const RowHeader header = header_of(rows[rank]);
-        regions_used[rank] = std::max(regions_used[rank], header.regions);
-        if (!found.has_label()) found.set_label(header.label);
-        found.set_end_unix_ns(std::max(found.end_unix_ns(), header.end_unix_ns));
-        found.set_unbalanced_calls(found.unbalanced_calls() + header.unbalanced);
-      } else if (const auto cause = tile.processes[rank].why_no_row(step)) {
-        add_lack(found, cause);
-        add_ranks(*found.mutable_lacking(), {tile.ranks.first + rank, 1});
-      }
-    }
-  }
-  list_regions(tile, regions_used, census);
-  if (task.with_placement()) *census.mutable_placement() = list_hosts(tile);
-  return census;
-}
-
 // Turns rows, which follow each process's own table, into a grid that follows the block's.
 class GridBuilder {
  public:
   GridBuilder(const TileView& tile, const BlockShape& shape) : tile_(tile), shape_(shape) {
+    for (const Region& region : shape.regions) region_named_.emplace(region.name, region_named_.size());
     for (const Process& process : tile.processes) {
       const auto [entry, is_new] = columns_by_table_.try_emplace(process.table.get());
       if (is_new && process.table) entry->second = columns_of(*process.table);
@@ -73,32 +27,65 @@ class GridBuilder {
     }
   }
 
-  void build(Grid& grid) const {
-    grid.reshape(shape_.saved_steps(), shape_.regions.size(), tile_.ranks);
+  void build_steps(Grid& steps) const {
+    steps.reshape(shape_.saved_steps(), shape_.regions.size(), tile_.ranks);
     size_t plane = 0;
     for (const StepRange& window : shape_.windows) {
-      for (uint64_t step = window.first; step < window.end(); ++step, ++plane) {
-        for (uint32_t rank = 0; rank < tile_.ranks.count;) {
-          rank += copy_alike_rows(step, rank, grid, plane);
+      for (uint64_t step = window.first; step < window.end(); ++step) {
+        build_plane(step, steps, plane++);
+      }
+    }
+  }
+
+  // For a wide block, which has too many steps to hold at once.
+  void build_windows(Grid& one_step, Grid& windows) const {
+    one_step.reshape(1, shape_.regions.size(), tile_.ranks);
+    windows.reshape(shape_.windows.size(), shape_.regions.size(), tile_.ranks);
+    for (size_t plane = 0; plane < shape_.windows.size(); ++plane) {
+      const StepRange window = shape_.windows[plane];
+      build_plane(window.first, windows, plane);
+      for (uint64_t step = window.first + 1; step < window.end(); ++step) {
+        build_plane(step, one_step, 0);
+        for (size_t region = 0; region < windows.regions(); ++region) {
+          const auto sums = windows.line(plane, region);
+          std::ranges::transform(sums, one_step.line(0, region), sums.begin(),
+                                 [](int64_t sum, int64_t ns) {
+                                   return std::min(sum + ns, kMaxStepNs * kBlockSteps);
+                                 });
         }
       }
     }
   }
 
  private:
-  // For each of the block's regions, its place in a process's table.
-  using Columns = std::vector<uint16_t>;
+  // How one process's table maps to the block's regions.
+  struct Columns {
+    std::vector<uint16_t> places;  // For each of the block's regions, its place in the table.
+    std::vector<std::pair<uint16_t, uint16_t>> folded;  // A place, and the region that it adds to.
+  };
   static constexpr uint16_t kAbsent = UINT16_MAX;
   // So many rows stay in the first-level cache while each region's line is written in order.
   static constexpr uint32_t kRowsAtOnce = 64;
 
   Columns columns_of(const RegionTable& table) const {
-    Columns columns;
-    for (const Region& region : shape_.regions) {
-      const auto found = std::ranges::find(table, region.name, &Region::name);
-      columns.push_back(found == table.end() ? kAbsent : found - table.begin());
+    Columns columns = {std::vector(shape_.regions.size(), kAbsent), {}};
+    for (size_t place = 0; place < table.size(); ++place) {
+      const auto own = region_named_.find(table[place].name);
+      const auto fold =
+          region_named_.find(table[place].kind == RegionKind::kWait ? kOtherWaits : kOtherWork);
+      if (own != region_named_.end()) {
+        columns.places[own->second] = place;
+      } else if (fold != region_named_.end()) {
+        columns.folded.emplace_back(place, fold->second);
+      }
     }
     return columns;
+  }
+
+  void build_plane(uint64_t step, Grid& grid, size_t plane) const {
+    for (uint32_t rank = 0; rank < tile_.ranks.count;) {
+      rank += copy_alike_rows(step, rank, grid, plane);
+    }
   }
 
   // Copies the row of `first`, with those after it that are laid out alike. Returns how many.
@@ -119,16 +106,34 @@ class GridBuilder {
 
     for (size_t region = 0; region < grid.regions(); ++region) {
       int64_t* line = grid.line(plane, region).data() + first;
-      const uint16_t column = rows[0] ? (*columns_[first])[region] : kAbsent;
+      const uint16_t column = rows[0] ? columns_[first]->places[region] : kAbsent;
       if (column >= layout.regions) {
         std::fill_n(line, count, 0);
-      } else if (layout.value_bytes == sizeof(uint32_t)) {
-        copy_column<uint32_t>(rows, column, line);
       } else {
-        copy_column<uint64_t>(rows, column, line);
+        copy_column(rows, layout, column, line);
       }
     }
+    fold_rows(rows, layout, first, grid, plane);
     return count;
+  }
+
+  void fold_rows(std::span<const char* const> rows, const RowHeader& layout, uint32_t first,
+                 Grid& grid, size_t plane) const {
+    std::array<int64_t, kRowsAtOnce> values;
+    for (const auto& [column, region] : columns_[first]->folded) {
+      if (column >= layout.regions) continue;
+      copy_column(rows, layout, column, values.data());
+      const auto line = grid.line(plane, region).subspan(first, rows.size());
+      std::ranges::transform(line, values, line.begin(), [](int64_t sum, int64_t ns) {
+        return std::min(sum + ns, kMaxStepNs);
+      });
+    }
+  }
+
+  static void copy_column(std::span<const char* const> rows, const RowHeader& layout,
+                          size_t column, int64_t* line) {
+    layout.value_bytes == sizeof(uint32_t) ? copy_column<uint32_t>(rows, column, line)
+                                           : copy_column<uint64_t>(rows, column, line);
   }
 
   template <typename Value>
@@ -142,6 +147,7 @@ class GridBuilder {
 
   const TileView& tile_;
   const BlockShape& shape_;
+  std::unordered_map<std::string_view, uint16_t> region_named_;
   std::unordered_map<const RegionTable*, Columns> columns_by_table_;
   std::vector<const Columns*> columns_;
 };
@@ -152,7 +158,7 @@ wire::Result do_tile_task(const wire::Task& task, const TileView& tile) {
   wire::Result result;
   result.set_launch(launch_of(tile.processes));
   if (task.has_census()) {
-    *result.mutable_census() = take_census(task.census(), tile);
+    *result.mutable_census() = take_census(task, tile);
     return result;
   }
 
@@ -160,8 +166,13 @@ wire::Result do_tile_task(const wire::Task& task, const TileView& tile) {
   thread_local Grid steps, widened;
   const BlockShape shape = format::shape_of(task.header(), task.block(), task.end_step());
   if (shape.windows.empty()) throw Error("a block without windows has nothing to code");
-  GridBuilder(tile, shape).build(steps);
-  if (shape.widened()) sum_into_windows(steps, shape, widened);
+  const GridBuilder builder(tile, shape);
+  if (shape.wide()) {
+    builder.build_windows(steps, widened);
+  } else {
+    builder.build_steps(steps);
+    if (shape.widened()) sum_into_windows(steps, shape, widened);
+  }
   const Grid& windows = shape.widened() ? widened : steps;
 
   if (task.has_summarize()) result.set_summary(pack_summary(summarize_tile(shape, steps, windows)));

@@ -115,6 +115,7 @@ TraceBuilder& TraceBuilder::set_groups(const std::vector<Group>& groups, uint32_
     profiles.add_counts(run.second);
   }
   next_block_.set_profiles(format::compress_profiles(profiles));
+  ledger_.set_profiles(ledger_.profiles() + 1);
   return *this;
 }
 
@@ -125,8 +126,9 @@ TraceBuilder& TraceBuilder::depart(const Departure& departure) {
 
 TraceBuilder& TraceBuilder::add_steps(const std::vector<Region>& regions, const Grid& steps,
                                       const BlockOptions& options) {
-  for (size_t first = 0; first < steps.windows(); first += kBlockSteps) {
-    const size_t count = std::min<size_t>(kBlockSteps, steps.windows() - first);
+  const size_t block_steps = std::max(options.window_steps, kBlockSteps);
+  for (size_t first = 0; first < steps.windows(); first += block_steps) {
+    const size_t count = std::min<size_t>(block_steps, steps.windows() - first);
     add_block(regions, steps, {first, count}, options);
   }
   return *this;
@@ -140,7 +142,7 @@ void TraceBuilder::add_block(const std::vector<Region>& regions, const Grid& ste
   format::Block& block = *manifest.mutable_block();
   block = std::exchange(next_block_, {});
   describe_block(block, span, options);
-  for (const Region& region : regions) *block.add_regions() = format::to_message(region);
+  format::write_regions(regions, block);
 
   const BlockShape shape = format::shape_of(header_, block, span.end());
   std::vector<size_t> saved_planes;

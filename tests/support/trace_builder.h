@@ -47,7 +47,8 @@ class TraceBuilder {
   TraceBuilder& set_groups(const std::vector<Group>& groups, uint32_t threads = 1);
   TraceBuilder& depart(const Departure& departure);
 
-  // `steps` has a plane for each step, all ranks, and `regions`. It is cut into blocks of 64.
+  // `steps` has a plane for each step, all ranks, and `regions`. It is cut into blocks of 64, or
+  // of one window if windows are wider; those cannot have step lists.
   TraceBuilder& add_steps(const std::vector<Region>& regions, const Grid& steps,
                           const BlockOptions& options = {});
   TraceBuilder& add_gap(uint64_t steps, format::Gap::Cause cause = format::Gap::RING_FULL,

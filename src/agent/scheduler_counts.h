@@ -1,0 +1,42 @@
+// What the kernel's scheduler says of one process's threads, from /proc. One thread at a time.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <filesystem>
+#include <map>
+
+namespace laggard::tree {
+
+class SchedulerCounts {
+ public:
+  struct Sample {
+    // Since the sample before: the longest that any thread was ready to run, and had no core.
+    std::chrono::nanoseconds off_core{};
+    bool stopped = false;
+  };
+
+  // `folder` is the process's own, such as /proc/1234.
+  explicit SchedulerCounts(std::filesystem::path folder) : folder_(std::move(folder)) {}
+
+  // Reads only the busy threads unless `all_threads`, which also finds new ones.
+  Sample read(bool all_threads);
+  // Those that have run for a fair share of what the busiest has. Zero if none could be read.
+  uint32_t busy_threads() const;
+
+ private:
+  struct Thread {
+    int64_t ran_ns = 0;
+    int64_t waited_ns = 0;
+  };
+
+  void find_threads();
+  int64_t least_busy_ns() const;
+  bool is_stopped() const;
+
+  std::filesystem::path folder_;
+  std::map<std::filesystem::path, Thread> threads_;  // By the file of each one's counts.
+  bool first_ = true;
+};
+
+}  // namespace laggard::tree

@@ -1,0 +1,176 @@
+#include "tree/census.h"
+
+#include <algorithm>
+#include <cstring>
+#include <map>
+#include <unordered_map>
+
+#include "format/process_facts.h"
+#include "model/error.h"
+#include "tree/grouping.h"
+#include "tree/interference.h"
+#include "tree/merge.h"
+#include "tree/region_census.h"
+
+namespace laggard::tree {
+namespace {
+
+// Notes why a step lacks a row. A row that is lost for good outweighs one that may yet come.
+void add_lack(wire::Census::Step& step, format::Gap::Cause cause) {
+  if (cause == format::Gap::UNKNOWN) return;
+  if (step.lack() == format::Gap::UNKNOWN || cause < step.lack()) step.set_lack(cause);
+}
+
+void add_row(wire::Census::Step& step, const RowHeader& header, const Process& process) {
+  const auto since_open_ns = static_cast<uint64_t>(header.end_unix_ns) - process.opened_unix_ns;
+  if (!step.has_label()) step.set_label(header.label);
+  step.set_end_unix_ns(std::max(step.end_unix_ns(), header.end_unix_ns));
+  step.set_since_open_ns(std::max(step.since_open_ns(), static_cast<int64_t>(since_open_ns)));
+  step.set_unbalanced_calls(step.unbalanced_calls() + header.unbalanced);
+  const int64_t wall_ns = 0;  // WALL
+  if (wall_ns <= 0) return;
+  step.set_longest_ns(std::max(step.longest_ns(), wall_ns));
+  step.set_summed_ns(step.summed_ns() + static_cast<double>(wall_ns));
+  step.set_measured_ranks(step.measured_ranks() + 1);
+}
+
+void join_step(wire::Census::Step& into, const wire::Census::Step& higher) {
+  add_lack(into, higher.lack());
+  add_ranks(*into.mutable_lacking(), higher.lacking());
+  if (!into.has_label() && higher.has_label()) into.set_label(higher.label());
+  into.set_end_unix_ns(std::max(into.end_unix_ns(), higher.end_unix_ns()));
+  into.set_since_open_ns(std::max(into.since_open_ns(), higher.since_open_ns()));
+  into.set_unbalanced_calls(into.unbalanced_calls() + higher.unbalanced_calls());
+  into.set_longest_ns(std::max(into.longest_ns(), higher.longest_ns()));
+  into.set_summed_ns(into.summed_ns() + higher.summed_ns());
+  into.set_measured_ranks(into.measured_ranks() + higher.measured_ranks());
+}
+
+template <typename Value>
+void add_values(const char* row, std::span<double> totals) {
+  row += sizeof(RowHeader);
+  for (size_t place = 0; place < totals.size(); ++place) {
+    Value value;
+    std::memcpy(&value, row + place * sizeof value, sizeof value);
+    totals[place] += static_cast<double>(value);
+  }
+}
+
+void add_values(const char* row, const RowHeader& header, RankTotals& totals) {
+  if (totals.size() < header.regions) totals.resize(header.regions);
+  const auto used = std::span(totals).first(header.regions);
+  header.value_bytes == sizeof(uint32_t) ? add_values<uint32_t>(row, used)
+                                         : add_values<int64_t>(row, used);
+}
+
+void list_departures(const TileView& tile, wire::Census& census) {
+  std::map<std::pair<uint64_t, bool>, std::vector<RankRange>> departures;
+  for (uint32_t place = 0; place < tile.ranks.count; ++place) {
+    const Process& process = tile.processes[place];
+    if (process.state == wire::Rows::RUNNING || process.recorded >= tile.steps.end()) continue;
+    census.set_some_gone(true);
+    if (process.recorded < tile.steps.first) continue;
+    departures[{process.recorded, process.state == wire::Rows::DIED}].push_back(
+        {tile.ranks.first + place, 1});
+  }
+  for (auto& [when, ranks] : departures) {
+    *census.add_departures() =
+        format::to_message(Departure{merged(std::move(ranks)), when.first, when.second});
+  }
+}
+
+void join_departures(wire::Census& into, const wire::Census& higher, uint32_t ranks) {
+  const auto when = [](const format::Departure& some) { return std::pair(some.step(), some.died()); };
+  auto& listed = *into.mutable_departures();
+  for (const format::Departure& more : higher.departures()) {
+    const auto same = std::ranges::find(listed, when(more), when);
+    if (same == listed.end()) {
+      *listed.Add() = more;
+    } else {
+      format::append_runs(*same->mutable_ranks(), more.ranks(), ranks);
+    }
+  }
+  std::ranges::sort(listed, {}, when);
+  if (higher.some_gone()) into.set_some_gone(true);
+}
+
+format::Placement list_hosts(const TileView& tile) {
+  format::Placement placement;
+  for (const Process& process : tile.processes) {
+    const std::string host = process.host ? *process.host : "";
+    if (placement.names().empty() || *placement.names().rbegin() != host) {
+      placement.add_hosts(placement.names_size());
+      placement.add_names(host);
+      placement.add_counts(0);
+    }
+    ++*placement.mutable_counts()->rbegin();
+  }
+  return placement;
+}
+
+format::Placement join_placements(std::span<const wire::Result> children) {
+  format::Placement joined;
+  std::unordered_map<std::string_view, uint32_t> places;
+  for (const wire::Result& child : children) {
+    const format::Placement& part = child.census().placement();
+    for (int i = 0; i < part.hosts_size(); ++i) {
+      if (i >= part.counts_size() || part.hosts(i) >= static_cast<uint32_t>(part.names_size())) {
+        throw Error("a child's list of hosts is invalid");
+      }
+      const auto [place, is_new] = places.emplace(part.names(part.hosts(i)), places.size());
+      if (is_new) joined.add_names(std::string(place->first));
+      joined.add_hosts(place->second);
+      joined.add_counts(part.counts(i));
+    }
+  }
+  return joined;
+}
+
+}  // namespace
+
+wire::Census take_census(const wire::Task& task, const TileView& tile) {
+  wire::Census census;
+  std::vector<RankTotals> totals(tile.ranks.count);
+  for (uint64_t step = tile.steps.first; step < tile.steps.end(); ++step) {
+    wire::Census::Step& found = *census.add_steps();
+    const auto rows = tile.rows_of(step);
+    for (uint32_t place = 0; place < rows.size(); ++place) {
+      if (rows[place]) {
+        const RowHeader header = header_of(rows[place]);
+        add_row(found, header, tile.processes[place]);
+        add_values(rows[place], header, totals[place]);
+      } else if (const auto cause = tile.processes[place].why_no_row(step)) {
+        add_lack(found, cause);
+        add_ranks(*found.mutable_lacking(), {tile.ranks.first + place, 1});
+      }
+    }
+  }
+  list_regions(tile, totals, census);
+  list_cohorts(tile, totals, task.block().tick_us() != 0, census);
+  list_departures(tile, census);
+  list_interference(tile, census);
+  if (task.census().with_placement()) *census.mutable_placement() = list_hosts(tile);
+  return census;
+}
+
+wire::Census join_censuses(const wire::Task& task, std::span<const wire::Result> children) {
+  const uint64_t steps = task.end_step() - task.block().first_step();
+  const uint32_t ranks = task.header().ranks();
+  wire::Census joined;
+  for (const wire::Result& child : children) {
+    const wire::Census& part = child.census();
+    if (static_cast<uint64_t>(part.steps_size()) != steps) throw Error("a census has wrong steps");
+    for (int i = 0; i < part.steps_size(); ++i) {
+      join_step(i < joined.steps_size() ? *joined.mutable_steps(i) : *joined.add_steps(),
+                part.steps(i));
+    }
+    join_regions(joined, part);
+    join_cohorts(joined, part, ranks);
+    join_departures(joined, part, ranks);
+    join_interference(joined, part, ranks);
+  }
+  *joined.mutable_placement() = join_placements(children);
+  return joined;
+}
+
+}  // namespace laggard::tree

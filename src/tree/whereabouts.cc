@@ -1,0 +1,105 @@
+#include "tree/whereabouts.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "format/process_facts.h"
+#include "format/record.h"
+#include "tree/timing.h"
+
+namespace laggard::tree {
+namespace {
+
+using State = Whereabouts::State;
+
+// A hung run has few places. A healthy one may have hundreds, none of which matters.
+constexpr size_t kMostPlaces = 16;
+constexpr size_t kMostRanges = 8;
+constexpr std::string_view kElsewhere = "other regions";
+
+void add_to(Whereabouts& into, const Whereabouts& more) {
+  into.ranks.insert(into.ranks.end(), more.ranks.begin(), more.ranks.end());
+  into.count += more.count;
+  into.shortest_ms = std::min(into.shortest_ms, more.shortest_ms);
+  into.longest_ms = std::max(into.longest_ms, more.longest_ms);
+}
+
+void add_place(std::vector<Whereabouts>& places, Whereabouts more) {
+  const auto same = std::ranges::find_if(places, [&](const Whereabouts& place) {
+    return place.state == more.state && place.wait == more.wait && place.region == more.region;
+  });
+  same == places.end() ? places.push_back(std::move(more)) : add_to(*same, more);
+}
+
+// Those that cannot run come first, then those that have stayed the longest.
+void keep_most_telling(std::vector<Whereabouts> places, wire::Progress& progress) {
+  std::ranges::stable_sort(places, std::greater{}, [](const Whereabouts& place) {
+    return std::tuple(place.state != State::kRunning, place.longest_ms);
+  });
+  std::vector<Whereabouts> kept;
+  for (Whereabouts& place : places) {
+    if (kept.size() >= kMostPlaces && place.state != State::kFinished) {
+      place.region = kElsewhere;
+      place.wait = false;
+    }
+    add_place(kept, std::move(place));
+  }
+  progress.clear_whereabouts();
+  for (Whereabouts& place : kept) {
+    place.ranks = merged(std::move(place.ranks));
+    place.ranks.resize(std::min(place.ranks.size(), kMostRanges));
+    *progress.add_whereabouts() = format::to_message(place);
+  }
+}
+
+Whereabouts place_of(const Process& process, uint32_t rank) {
+  if (process.state == wire::Rows::FINISHED) return {{{rank, 1}}, 1, State::kFinished};
+  const wire::Observation& seen = process.observed.latest();
+  const State living = seen.stopped() ? State::kStopped : State::kRunning;
+  const auto stay_ms = static_cast<int64_t>(seen.open_for_ms());
+  return {.ranks = {{rank, 1}},
+          .count = 1,
+          .state = process.state == wire::Rows::DIED ? State::kDead : living,
+          .region = seen.open_region(),
+          .wait = seen.in_wait(),
+          .shortest_ms = stay_ms,
+          .longest_ms = stay_ms};
+}
+
+}  // namespace
+
+void list_whereabouts(const TileBuffer& tile, net::Time now, wire::Progress& progress) {
+  std::vector<Whereabouts> places;
+  const RankRange ranks = tile.ranks();
+  for (uint32_t i = 0; i < ranks.count; ++i) {
+    const Process& process = tile.processes()[i];
+    const bool in_touch = process.host && now - process.heard_at <= kSilence;
+    if (in_touch || process.state != wire::Rows::RUNNING) {
+      add_place(places, place_of(process, ranks.first + i));
+    }
+  }
+  keep_most_telling(std::move(places), progress);
+}
+
+void join_whereabouts(wire::Progress& into, const wire::Progress& higher) {
+  std::vector<Whereabouts> places;
+  for (const auto* list : {&into.whereabouts(), &higher.whereabouts()}) {
+    for (const format::Whereabouts& place : *list) {
+      if (format::fits(place, kMaxRanks)) add_place(places, format::from_message(place, kMaxRanks));
+    }
+  }
+  keep_most_telling(std::move(places), into);
+}
+
+void note_whereabouts(const wire::Progress& progress, const format::Header& header,
+                      format::Manifest& manifest) {
+  const uint64_t other_bytes = manifest.ledger().bytes_before() + sizeof(format::RecordHeader);
+  format::End& end = *manifest.mutable_end();
+  *end.mutable_whereabouts() = progress.whereabouts();
+  while (!end.whereabouts().empty() &&
+         other_bytes + manifest.ByteSizeLong() > header.budget_bytes()) {
+    end.mutable_whereabouts()->RemoveLast();
+  }
+}
+
+}  // namespace laggard::tree

@@ -1,0 +1,20 @@
+// Gathers where every process is into a short list, as word of progress climbs the tree. Pure
+// functions.
+#pragma once
+
+#include "net/node.h"
+#include "tree/tile_buffer.h"
+#include "tree/tree.pb.h"
+
+namespace laggard::tree {
+
+// Leaves out running processes whose agents have fallen silent.
+void list_whereabouts(const TileBuffer& tile, net::Time now, wire::Progress& progress);
+// `higher` is of later ranks.
+void join_whereabouts(wire::Progress& into, const wire::Progress& higher);
+
+// Gives the manifest that ends a run as many of them as the budget has room for.
+void note_whereabouts(const wire::Progress& progress, const format::Header& header,
+                      format::Manifest& manifest);
+
+}  // namespace laggard::tree

@@ -1,0 +1,107 @@
+#include "support/rows_to_trace.h"
+
+#include <cstring>
+
+#include "format/file_log.h"
+#include "format/manifest.h"
+#include "tree/merge.h"
+#include "tree/plan.h"
+#include "tree/tile_task.h"
+
+namespace laggard::testing {
+namespace {
+
+constexpr int64_t kOpenedUnixNs = 1'800'000'000'000'000'000;
+
+std::string make_row(const FakeProcess& process, uint64_t step) {
+  const auto ended = static_cast<int64_t>(step + 1);
+  RowHeader header{};
+  header.step = step;
+  header.label = process.marks_steps ? ended : 0;
+  header.end_unix_ns = kOpenedUnixNs + process.clock_error_ns + ended * RowsToTrace::kStepNs;
+  header.regions = process.regions.size();
+  header.value_bytes = sizeof(int64_t);
+  std::string row(header.row_bytes(), '\0');
+  std::memcpy(row.data(), &header, sizeof header);
+  for (size_t place = 0; place < process.regions.size(); ++place) {
+    const int64_t ns = process.ns(step, place);
+    std::memcpy(&row[sizeof header + place * sizeof ns], &ns, sizeof ns);
+  }
+  return row;
+}
+
+}  // namespace
+
+RowsToTrace::RowsToTrace(std::vector<FakeProcess> processes, uint64_t budget_bytes,
+                         uint64_t expected_steps)
+    : processes(std::move(processes)) {
+  header_.set_ranks(this->processes.size());
+  header_.set_tile_ranks(4);
+  header_.set_fan_in(2);
+  header_.set_budget_bytes(budget_bytes);
+  header_.set_expected_steps(expected_steps);
+  header_.set_window_error_ppm(ErrorBounds{}.window_ppm);
+  header_.set_region_error_ppm(ErrorBounds{}.region_ppm.value_or(0));
+  format::Manifest manifest;
+  *manifest.mutable_header() = header_;
+  append(manifest);
+}
+
+tree::BlockJob::Next RowsToTrace::add_block(uint64_t steps, tree::BlockOrder order) {
+  order.steps = {ledger_.next_step(), steps};
+  tree::BlockJob job(header_, ledger_, order);
+  tree::BlockJob::Next next = job.start();
+  while (const auto* task = std::get_if<tree::wire::Task>(&next)) {
+    next = job.take(answer(*task, format::tiling_of(header_).top()));
+  }
+  if (const auto* record = std::get_if<tree::BlockJob::Record>(&next)) {
+    append(record->manifest, record->body);
+  }
+  return next;
+}
+
+tree::wire::Result RowsToTrace::answer(tree::wire::Task task, TreeNode node) const {
+  const Tiling tiling = format::tiling_of(header_);
+  *task.mutable_node() = tree::to_wire(node);
+  if (node.level == 0) {
+    const uint64_t first = task.block().first_step();
+    return do_tile_task(task, view(tiling.ranks_of(node), {first, task.end_step() - first}));
+  }
+  std::vector<tree::wire::Result> children;
+  for (const TreeNode child : tiling.children(node)) children.push_back(answer(task, child));
+  return tree::join_results(task, children);
+}
+
+tree::TileView RowsToTrace::view(RankRange ranks, StepRange steps) const {
+  tree::TileView view;
+  view.ranks = ranks;
+  view.steps = steps;
+  view.rows.resize(steps.count * ranks.count);
+  for (uint32_t place = 0; place < ranks.count; ++place) {
+    const FakeProcess& fake = processes[ranks.first + place];
+    tree::Process& process = view.processes.emplace_back();
+    process.next_step = process.recorded = fake.finishes_after.value_or(steps.end());
+    if (fake.finishes_after) process.state = tree::wire::Rows::FINISHED;
+    process.table = std::make_shared<tree::RegionTable>(fake.regions);
+    process.opened_unix_ns = kOpenedUnixNs + fake.clock_error_ns;
+    process.observed.take(fake.observation, steps.first);
+    for (uint64_t step = steps.first; step < std::min(steps.end(), process.recorded); ++step) {
+      view.storage.push_back(std::make_shared<std::string>(make_row(fake, step)));
+      view.rows[(step - steps.first) * ranks.count + place] = view.storage.back()->data();
+    }
+  }
+  return view;
+}
+
+void RowsToTrace::append(const format::Manifest& manifest, std::string_view body) {
+  const std::string record =
+      format::make_record(previous_, manifest.SerializeAsString(), body, false);
+  previous_ = format::read_header(record);
+  bytes_->append(record);
+  ledger_ = manifest.ledger();
+  ledger_.set_bytes_before(bytes_->size());
+}
+
+query::Trace RowsToTrace::open() const { return query::Trace(format::open_memory_log(bytes_)); }
+
+}  // namespace laggard::testing
