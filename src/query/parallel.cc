@@ -4,16 +4,29 @@
 #include <oneapi/tbb/parallel_for.h>
 #include <oneapi/tbb/parallel_pipeline.h>
 #include <oneapi/tbb/task_arena.h>
+#include <oneapi/tbb/task_scheduler_observer.h>
 
 namespace laggard::query {
 namespace {
 
 constexpr size_t kMostWorkers = 12;
 
+thread_local bool is_in_background = false;
+
+// Tells each thread while it is in an arena, so that nested loops stay there.
+class BackgroundMarker final : public tbb::task_scheduler_observer {
+ public:
+  explicit BackgroundMarker(tbb::task_arena& arena) : task_scheduler_observer(arena) { observe(); }
+
+  void on_scheduler_entry(bool /*is_worker*/) override { is_in_background = true; }
+  void on_scheduler_exit(bool /*is_worker*/) override { is_in_background = false; }
+};
+
 // Isolated, so that a thread that waits in a nested loop never starts an outer task, which would
 // reuse the buffers of the one that it is in.
 void run_on_workers(const std::function<void()>& work) {
   static tbb::task_arena arena(static_cast<int>(worker_count()));
+  if (is_in_background) return tbb::this_task_arena::isolate(work);
   arena.execute([&] { tbb::this_task_arena::isolate(work); });
 }
 
@@ -26,6 +39,12 @@ size_t worker_count() {
 
 void parallel_for(size_t count, const std::function<void(size_t)>& task) {
   run_on_workers([&] { tbb::parallel_for(size_t{0}, count, task, tbb::simple_partitioner()); });
+}
+
+void in_background(const std::function<void()>& work) {
+  static tbb::task_arena arena(static_cast<int>(worker_count()), 1, tbb::task_arena::priority::low);
+  static const BackgroundMarker marker(arena);
+  arena.execute(work);
 }
 
 void parallel_pipeline(size_t count, size_t in_flight, const std::function<void(size_t)>& start,

@@ -34,6 +34,30 @@ Series series_of(const Request& request, const query::Trace& trace) {
   return index_of(request, "region", trace.regions().size());
 }
 
+Scope scope_of(const Request& request, const query::Trace& trace) {
+  if (!request.has("group")) return kAllRanks;
+  return index_of(request, "group", trace.groups().size());
+}
+
+query::Selection selection_of(const query::Trace& trace, Scope scope) {
+  query::Selection selection = query::Selection::all(trace);
+  selection.group = scope;
+  selection.ranks = selection.peers(trace);
+  return selection;
+}
+
+// A request that says how many blocks are `ready` takes a long job in quick stages, so that it can
+// be abandoned. This does one stage, and gives the reply unless that was the last.
+std::optional<Response> in_stages(const Request& request, const query::Trace& trace,
+                                  StepRange steps,
+                                  const std::function<size_t(size_t ready)>& prepare) {
+  if (!request.has("ready")) return std::nullopt;
+  const size_t blocks = trace.blocks(steps).count;
+  const size_t ready = prepare(request.number("ready", 0, kMostStep));
+  if (ready >= blocks) return std::nullopt;
+  return json_reply({{"ready", ready}, {"blocks", blocks}});
+}
+
 StepBins step_bins_of(const Request& request) {
   return {.first_step = request.number("first_step", 0, kMostStep),
           .count = static_cast<uint32_t>(request.number("columns", 1, kMostBins)),
@@ -116,25 +140,15 @@ Response Api::answer(const Request& request) {
   if (path == "api/run") return json_reply(describe_run(*held, name_));
   if (path == "api/hosts") return json_reply(describe_hosts(trace));
   if (path == "api/gaps") return json_reply(describe_gaps(trace));
-  if (path == "api/report") return json_reply(*report(trace));
-  if (path == "api/order") return json_reply(ordering(trace, request)->lane_of_rank);
+  if (path == "api/report") return json_reply(*report(trace, scope_of(request, trace)));
+  if (path == "api/episodes") return json_reply(*episodes(trace, scope_of(request, trace)));
+  if (path == "api/order") return json_reply(ordering(trace, request).lane_of_rank);
   if (path == "api/process") return profile(trace, request);
-  if (path == "api/episodes") {
-    return json_reply(
-        *episodes_.get({trace.steps(), trace.ended()}, [&] { return describe_episodes(trace); }));
-  }
-  if (path == "api/timeline") {
-    const Series series = series_of(request, trace);
-    return timeline_reply(make_timeline(trace, library_, series, step_bins_of(request)), series);
-  }
-  if (path == "api/picture") {
-    return picture_reply(
-        paint_picture(trace, library_, {series_of(request, trace), measure_of(request)},
-                      step_bins_of(request), lane_bins(trace, request), source_of(request)));
-  }
+  if (path == "api/timeline") return timeline(trace, request);
+  if (path == "api/picture") return picture(trace, request);
   if (path == "api/step") {
-    return json_reply(
-        describe_step(trace, index_of(request, "step", trace.steps()), series_of(request, trace)));
+    return json_reply(describe_step(trace, index_of(request, "step", trace.steps()),
+                                    series_of(request, trace), scope_of(request, trace)));
   }
   if (path == "api/locate") {
     if (trace.block_count() == 0) throw BadRequest("the trace has no saved step yet");
@@ -147,21 +161,27 @@ Response Api::answer(const Request& request) {
 void Api::warm_up() {
   const std::shared_ptr<const RunState> held = state();
   Attempts attempts;  // A request that needs those blocks meets the same error, and shows it.
-  library_.for_each_sketch(held->trace, {0, held->trace.steps()}, kTotalWork, attempts,
+  library_.for_each_sketch(held->trace, {0, held->trace.steps()}, kTotalWork, kAllRanks, attempts,
                            [](size_t, const Sketch&) {});
 }
 
-std::shared_ptr<const json> Api::report(const query::Trace& trace) {
-  return report_.get({trace.steps(), trace.ended()}, [&] {
-    return json(to_json(analysis::Report(trace, query::Selection::all(trace))));
+std::shared_ptr<const json> Api::report(const query::Trace& trace, Scope scope) {
+  return report_.get({trace.steps(), trace.ended(), scope}, [&] {
+    return json(to_json(analysis::Report(trace, selection_of(trace, scope))));
   });
 }
 
-std::shared_ptr<const Ordering> Api::ordering(const query::Trace& trace, const Request& request) {
+std::shared_ptr<const json> Api::episodes(const query::Trace& trace, Scope scope) {
+  return episodes_.get({trace.steps(), trace.ended(), scope},
+                       [&] { return describe_episodes(trace, selection_of(trace, scope)); });
+}
+
+Ordering Api::ordering(const query::Trace& trace, const Request& request) {
   const Order order = order_of(request);
   if (order == Order::kHost) require_hosts(trace);
-  return orderings_.find(trace, order, series_of(request, trace),
-                         request.range("ordered", {0, trace.steps()}));
+  const StepRange steps = request.range("ordered", {0, trace.steps()});
+  return with_scope_first(trace, *orderings_.find(trace, order, series_of(request, trace), steps),
+                          scope_of(request, trace));
 }
 
 LaneBins Api::lane_bins(const query::Trace& trace, const Request& request) {
@@ -171,11 +191,34 @@ LaneBins Api::lane_bins(const query::Trace& trace, const Request& request) {
       .count = static_cast<uint32_t>(request.number("rows", 1, kMostBins)),
       .lanes_each = static_cast<uint32_t>(request.number("row_lanes", 1, kMaxRanks)),
       .in_view = {static_cast<uint32_t>(within.first), static_cast<uint32_t>(within.count)}};
-  if (request.word("lanes", {"ranks", "hosts"}) == "ranks") {
-    return {trace.tiling(), ordering(trace, request)->lane_of_rank, grid};
+  const bool by_host = request.word("lanes", {"ranks", "hosts"}) == "hosts";
+  if (by_host) require_hosts(trace);
+  std::vector<uint32_t> lanes =
+      by_host ? trace.hosts().of_rank : ordering(trace, request).lane_of_rank;
+  if (const Scope scope = scope_of(request, trace)) {
+    for (uint32_t rank = 0; rank < trace.ranks(); ++rank) {
+      if (trace.group_of(rank) != scope) lanes[rank] = kMaxRanks;  // Never in view.
+    }
   }
-  require_hosts(trace);
-  return {trace.tiling(), trace.hosts().of_rank, grid};
+  return {trace.tiling(), lanes, grid};
+}
+
+Response Api::timeline(const query::Trace& trace, const Request& request) {
+  const Series series = series_of(request, trace);
+  const Scope scope = scope_of(request, trace);
+  const StepBins across = step_bins_of(request);
+  const std::optional<Response> not_yet =
+      in_stages(request, trace, across.steps(), [&](size_t ready) {
+        return library_.prepare_sketches(trace, across.steps(), series, scope, ready);
+      });
+  return not_yet ? *not_yet
+                 : timeline_reply(make_timeline(trace, library_, series, across, scope), series);
+}
+
+Response Api::picture(const query::Trace& trace, const Request& request) {
+  const Subject subject{series_of(request, trace), measure_of(request), scope_of(request, trace)};
+  return picture_reply(paint_picture(trace, library_, subject, step_bins_of(request),
+                                     lane_bins(trace, request), source_of(request)));
 }
 
 Response Api::profile(const query::Trace& trace, const Request& request) {
@@ -184,11 +227,15 @@ Response Api::profile(const query::Trace& trace, const Request& request) {
                               : request.range("steps", query::kEveryStep);
   const auto chosen = [&] {
     if (!request.has("finding")) return selected_in(request, trace);
-    const std::shared_ptr<const json> answer = report(trace);
+    const std::shared_ptr<const json> answer = report(trace, scope_of(request, trace));
     const json& findings = answer->at("findings");
     return found_in(findings[index_of(request, "finding", findings.size())], trace);
   };
   const Who who = chosen();
+  const std::optional<Response> not_yet = in_stages(request, trace, steps, [&](size_t ready) {
+    return profiles_.prepare(trace, who.ranks, steps, ready);
+  });
+  if (not_yet) return *not_yet;
   return profile_reply(profiles_.sum(trace, who.ranks, steps), who.name,
                        describe_peers(trace, who));
 }

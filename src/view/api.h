@@ -7,7 +7,7 @@
 #include <cstdint>
 #include <memory>
 #include <string>
-#include <utility>
+#include <tuple>
 
 #include "view/bins.h"
 #include "view/http.h"
@@ -32,12 +32,15 @@ class Api {
   std::shared_ptr<const RunState> state() const { return watch_.state(); }
 
  private:
-  // Kept until the run grows or ends.
-  using Analysis = Memo<std::pair<uint64_t, bool>, nlohmann::json>;
+  // Kept until the run grows or ends, or another scope is asked for.
+  using Analysis = Memo<std::tuple<uint64_t, bool, Scope>, nlohmann::json>;
 
-  std::shared_ptr<const nlohmann::json> report(const query::Trace& trace);
-  std::shared_ptr<const Ordering> ordering(const query::Trace& trace, const Request& request);
+  std::shared_ptr<const nlohmann::json> report(const query::Trace& trace, Scope scope);
+  std::shared_ptr<const nlohmann::json> episodes(const query::Trace& trace, Scope scope);
+  Ordering ordering(const query::Trace& trace, const Request& request);
   LaneBins lane_bins(const query::Trace& trace, const Request& request);
+  Response timeline(const query::Trace& trace, const Request& request);
+  Response picture(const query::Trace& trace, const Request& request);
   Response profile(const query::Trace& trace, const Request& request);
 
   const std::string name_;

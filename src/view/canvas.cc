@@ -103,7 +103,7 @@ void Canvas::paint_levels(const Listings& windows, std::span<const float> ns,
   });
 }
 
-void Canvas::paint_lists(const Listings& listings) {
+void Canvas::paint_lists(const Listings& listings, Cell kind) {
   for_each_bin(listings, [&](size_t bin, Range<size_t> places) {
     const std::scoped_lock lock(bin_mutexes_[bin]);
     for (size_t place = places.first; place < places.end(); ++place) {
@@ -113,10 +113,9 @@ void Canvas::paint_lists(const Listings& listings) {
       for (const auto [rank, ns] : listings.slowest(place)) {
         const std::optional<uint32_t> lane_bin = down_.bin_of(rank);
         if (!lane_bin) continue;
-        offer(
-            bin, *lane_bin, listing.steps,
-            Cell{
-                .ns = static_cast<float>(ns * share - zero), .rank = rank, .basis = Basis::kExact});
+        kind.ns = static_cast<float>(ns * share - zero);
+        kind.rank = rank;
+        offer(bin, *lane_bin, listing.steps, kind);
       }
     }
   });

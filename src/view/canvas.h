@@ -44,7 +44,7 @@ class Canvas {
   // `ns` is one line, of mean steps over all of `windows`.
   void paint_levels(const Listings& windows, std::span<const float> ns,
                     std::span<const Spot> spots);
-  void paint_lists(const Listings& listings);
+  void paint_lists(const Listings& listings, Cell kind);
   void paint_exact(uint64_t step, uint32_t rank, double ns);
   void mark_damaged(const Listings& windows, std::span<const Spot> spots);
 

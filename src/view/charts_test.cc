@@ -244,7 +244,6 @@ TEST_F(Charts, AProfileIsWithinItsBoundsAndItsPeersAreItsGroup) {
   builder.set_groups({{"ocean", {{0, 200}}}, {"ice", {{200, 100}}}}).add_steps(regions(), values_);
   constexpr StepRange kInView{30, 100};
   const Profile profile = Profiles().sum(builder.open(), {{250, 2}}, kInView);
-  ASSERT_EQ(profile.progress, 1);
   EXPECT_FALSE(profile.estimated);
   double peers_ns = 0;
   for (uint32_t rank = 200; rank < 300; ++rank)
@@ -252,6 +251,23 @@ TEST_F(Charts, AProfileIsWithinItsBoundsAndItsPeersAreItsGroup) {
   const RegionShare& share = profile.regions[kIce];
   EXPECT_NEAR(share.ns, (sum(kIce, kInView, 250) + sum(kIce, kInView, 251)) / 2, share.error_ns);
   EXPECT_NEAR(share.peers_ns, peers_ns, 0.01 * peers_ns);
+}
+
+TEST_F(Charts, AGroupsFiguresAreOfItsOwnRanks) {
+  constexpr RankRange kOwn{100, 100};
+  for (const uint32_t window_steps : {1U, 2U}) {
+    query::TraceBuilder builder(kTiling, kRanksPerHost);
+    builder.set_groups({{"rest", {{0, 100}, {200, 100}}}, {"own", {kOwn}}})
+        .add_steps(regions(), values_, {.window_steps = window_steps});
+    Library library;
+    const Timeline timeline = make_timeline(builder.open(), library, kIce, {3, 100, 1}, 1);
+    EXPECT_TRUE(timeline.decoded);
+    for (const TimelineBin& bin : timeline.bins) {
+      const auto own = values_.line(bin.first_step, kIce).subspan(kOwn.first, kOwn.count);
+      EXPECT_NEAR(bin.mean_ns, std::accumulate(own.begin(), own.end(), 0.0) / kOwn.count, 2e6);
+      EXPECT_NEAR(bin.slowest_ns, std::ranges::max(own), 1.5e7);
+    }
+  }
 }
 
 TEST_F(Charts, SlownessPutsTheSlowestFirst) {

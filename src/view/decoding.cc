@@ -1,6 +1,8 @@
 #include "view/decoding.h"
 
+#include <algorithm>
 #include <condition_variable>
+#include <vector>
 
 #include "model/error.h"
 #include "query/borrowed_grid.h"
@@ -75,6 +77,18 @@ double decoding_cost(const query::Trace& trace, size_t block, size_t tiles, Dept
 }
 
 double quick_cost() { return kQuickValuesPerWorker * static_cast<double>(query::worker_count()); }
+
+size_t prepare_some(Range<size_t> blocks, size_t ready, const std::function<double(size_t)>& cost,
+                    const std::function<void(size_t)>& prepare) {
+  std::vector<size_t> now;
+  for (double spent = 0; ready < blocks.count && spent < quick_cost(); ++ready) {
+    const double own = cost(blocks.first + ready);
+    if (own > 0) now.push_back(blocks.first + ready);
+    spent += own;
+  }
+  query::parallel_for(now.size(), [&](size_t i) { prepare(now[i]); });
+  return std::min(ready, blocks.count);
+}
 
 bool Attempts::run(const std::function<void()>& read) {
   try {

@@ -8,9 +8,14 @@
 #include <string>
 
 #include "query/block_reader.h"
-#include "view/layers.h"
 
 namespace laggard::view {
+
+// How much of a tile is decoded.
+enum class Depth {
+  kLevels,  // Each rank's mean step in the block.
+  kValues,
+};
 
 // The grid is in the trace's columns, and lasts until `use` returns. It waits while too many others
 // are in use, so `use` must not spread work over the workers.
@@ -21,6 +26,11 @@ void decode(const query::Trace& trace, const query::BlockReader& reader, uint32_
 double decoding_cost(const query::Trace& trace, size_t block, size_t tiles, Depth depth);
 // What the workers get through while a user hardly notices.
 double quick_cost();
+
+// Takes on a quick share of a long job on `blocks`, of which `ready` were dealt with by earlier
+// calls. `cost` is zero for a block that needs nothing. Returns how many have been dealt with now.
+size_t prepare_some(Range<size_t> blocks, size_t ready, const std::function<double(size_t)>& cost,
+                    const std::function<void(size_t)>& prepare);
 
 // Runs reads on any thread, and remembers why one failed. What can be read is still shown.
 class Attempts {

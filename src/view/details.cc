@@ -77,14 +77,15 @@ json elapsed_ms(const query::Trace& trace, int64_t ns) {
 }
 
 json describe_saved(const query::Trace& trace, const query::Window& window, uint64_t step,
-                    Series series) {
-  const query::BlockReader reader(trace, window.block);
-  const Summary& summary = reader.summary();
+                    Series series, Scope scope) {
+  const Figures figures(trace, window.block, scope);
+  const query::BlockReader& reader = figures.reader();
+  const Summary& summary = figures.summary();
   const size_t offset = step - window.steps.first;
   const bool own_list = summary.steps.rows() > 0;
   const StepRange steps = own_list ? StepRange{step, 1} : window.steps;
-  const Tally& tally = own_list ? tally_of(reader, summary.steps, window.step_row + offset, series)
-                                : tally_of(reader, summary.windows, window.row, series);
+  const Tally& tally =
+      figures.tally(figures.finest(), own_list ? window.step_row + offset : window.row, series);
   std::vector<uint32_t> ranks;
   std::vector<int64_t> ns;
   for (const RankValue& entry : tally.slowest()) {
@@ -99,7 +100,9 @@ json describe_saved(const query::Trace& trace, const query::Window& window, uint
           {"end_unix_ms", time.end_unix_ms},
           {"elapsed_ms", elapsed_ms(trace, time.end_ns)},
           {"clock", reader.block().cut() == query::Cut::kClock},
-          {"mean_ns", analysis::Load::of(tally, trace.ranks()).mean_ns},
+          {"mean_ns", figures.load(tally).mean_ns},
+          {"of_ranks", figures.ranks()},
+          {"exact", is_exact(trace, scope)},
           {"ranks", ranks},
           {"ns", ns}};
 }
@@ -163,10 +166,9 @@ json describe_hosts(const query::Trace& trace) {
   return {{"names", names}, {"hosts", hosts}, {"counts", counts}};
 }
 
-json describe_episodes(const query::Trace& trace) {
-  const query::Selection all = query::Selection::all(trace);
+json describe_episodes(const query::Trace& trace, const query::Selection& selection) {
   const analysis::Stragglers found =
-      analysis::find_stragglers(trace, analysis::take_survey(trace, all.steps), all);
+      analysis::find_stragglers(trace, analysis::take_survey(trace, selection.steps), selection);
   json episodes = json::array();
   for (const analysis::Episode& episode : found.episodes) {
     if (episodes.size() == kListedEpisodes) break;
@@ -180,11 +182,11 @@ json describe_episodes(const query::Trace& trace) {
   return episodes;
 }
 
-json describe_step(const query::Trace& trace, uint64_t step, Series series) {
+json describe_step(const query::Trace& trace, uint64_t step, Series series, Scope scope) {
   const query::Window& window = trace.windows({step, 1}).front();
   if (!window.saved()) return describe_gap(window);
   try {
-    return describe_saved(trace, window, step, series);
+    return describe_saved(trace, window, step, series, scope);
   } catch (const Error& error) {
     return describe_gap(trace.block(window.block).steps(), valid_utf8(error.what()), {});
   }

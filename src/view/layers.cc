@@ -20,15 +20,19 @@ std::vector<size_t> columns_of(const query::Trace& trace, Series series) {
   return series ? std::vector{*series} : columns_of_kind(trace, RegionKind::kWork);
 }
 
-// Nobody outside the list can exceed its last entry, and ranks inside it are exact.
-int64_t error_of(const query::BlockReader& reader, size_t window, std::span<const size_t> columns,
-                 const Tally& tally) {
+}  // namespace
+
+// Nobody outside the trace's list can exceed its last entry, and ranks inside it are exact.
+int64_t error_of(const query::Trace& trace, const query::BlockReader& reader, size_t window,
+                 Series series) {
+  if (lists_hold_every_rank(trace)) return 0;
+  const Tallies& windows = reader.summary().windows;
+  const Tally& tally = series ? reader.tally(windows, window, *series) : windows.total_work(window);
   int64_t error_ns = 0;
-  for (const size_t column : columns) error_ns += reader.tolerance_ns(window, column);
+  for (const size_t column : columns_of(trace, series))
+    error_ns += reader.tolerance_ns(window, column);
   return std::min(error_ns, tally.slowest().back().ns);
 }
-
-}  // namespace
 
 void Listings::reserve(size_t count, size_t entries_each) {
   entries_each_ = entries_each;
@@ -62,46 +66,39 @@ size_t Sketch::bytes() const {
          overview.groups.size() * sizeof(RankRange);
 }
 
-const Tally& tally_of(const query::BlockReader& reader, const Tallies& tallies, size_t place,
-                      Series series) {
-  return series ? reader.tally(tallies, place, *series) : tallies.total_work(place);
-}
-
-Totals sum_totals(const query::Trace& trace, const query::BlockReader& reader,
-                  Range<size_t> places) {
-  const Summary& summary = reader.summary();
-  const Tallies& finest = summary.steps.rows() > 0 ? summary.steps : summary.windows;
+Totals sum_totals(const query::Trace& trace, const Figures& figures, Range<size_t> places) {
+  const Tallies& finest = figures.finest();
   Totals totals(trace.regions().size() + 1);
   for (size_t place = places.first; place < places.end(); ++place) {
-    totals[0] += analysis::Load::of(finest.total_work(place), trace.ranks());
+    totals[0] += figures.load(finest.total_work(place));
     for (size_t region = 0; region < finest.regions(); ++region) {
-      totals[1 + reader.block().columns[region]] +=
-          analysis::Load::of(finest.at(place, region), trace.ranks());
+      totals[1 + figures.reader().block().columns[region]] +=
+          figures.load(finest.at(place, region));
     }
   }
   return totals;
 }
 
-Sketch make_sketch(const query::Trace& trace, size_t block, Series series) {
-  const query::BlockReader reader(trace, block);
-  const Summary& summary = reader.summary();
-  const std::vector<size_t> columns = columns_of(trace, series);
+Sketch make_sketch(const query::Trace& trace, size_t block, Series series, Scope scope) {
+  const Figures figures(trace, block, scope);
+  const query::BlockReader& reader = figures.reader();
+  const Summary& summary = figures.summary();
   const std::vector<size_t> waits = columns_of_kind(trace, RegionKind::kWait);
   const auto list = [&](const Tallies& tallies, bool of_windows) {
     Listings listings;
-    listings.reserve(tallies.rows(), std::min(kSlowest, trace.ranks()));
+    listings.reserve(tallies.rows(), std::min(kSlowest, figures.ranks()));
     for (size_t place = 0; place < tallies.rows(); ++place) {
-      const Tally& tally = tally_of(reader, tallies, place, series);
+      const Tally& tally = figures.tally(tallies, place, series);
       Listing listing{of_windows ? reader.block().shape.windows[place]
                                  : StepRange{reader.block().times[place].step, 1},
-                      analysis::Load::of(tally, trace.ranks())};
+                      figures.load(tally)};
       for (const size_t wait : waits) {
-        listing.waits_ns += static_cast<float>(
-            analysis::Load::of(reader.tally(tallies, place, wait), trace.ranks()).mean_ns);
+        listing.waits_ns +=
+            static_cast<float>(figures.load(figures.tally(tallies, place, wait)).mean_ns);
       }
-      if (of_windows && !lists_hold_every_rank(trace)) {
+      if (of_windows) {
         listing.error_ns =
-            static_cast<float>(listing.per_step(error_of(reader, place, columns, tally)));
+            static_cast<float>(listing.per_step(error_of(trace, reader, place, series)));
       }
       listings.add(listing, tally);
     }
@@ -115,7 +112,7 @@ Sketch make_sketch(const query::Trace& trace, size_t block, Series series) {
     stall.region = reader.block().columns[stall.region];
     if (series == kTotalWork || series == stall.region) sketch.stalls.push_back(stall);
   }
-  sketch.totals = sum_totals(trace, reader, {0, sketch.finest().all().size()});
+  sketch.totals = sum_totals(trace, figures, {0, sketch.finest().all().size()});
   if (!lists_hold_every_rank(trace)) {
     sketch.overview = series ? reader.overview(*series) : reader.total_work_overview();
   }

@@ -10,15 +10,12 @@
 
 #include "analysis/load.h"
 #include "codec/codec.h"
-#include "query/block_reader.h"
+#include "view/decoding.h"
+#include "view/figures.h"
 
 namespace laggard::view {
 
-// What is pictured: one of the trace's columns, or total work.
-using Series = std::optional<size_t>;
-inline constexpr Series kTotalWork = std::nullopt;
-
-// The exact figures of a window or of a single step. Small, because a run may have millions.
+// The figures of a window or of a single step. Small, because a run may have millions.
 struct Listing {
   StepRange steps;
   analysis::Load load;
@@ -69,30 +66,22 @@ struct Sketch {
   size_t bytes() const;
 };
 
-// How much of a tile is decoded.
-enum class Depth {
-  kLevels,  // One line: each rank's mean step in the block.
-  kValues,  // A line for each of the finest listings. Steps in a widened window are estimates.
-};
-
-// One series in one tile of one block: lines with a value for each rank.
+// One series in one tile of one block: lines with a value for each rank. Levels are one line.
+// Values have one for each of the finest listings, where the steps of a widened window are
+// estimates.
 struct Plane {
   std::vector<float> ns;
 
   size_t bytes() const { return ns.size() * sizeof(float); }
 };
 
-// Then no tile need be decoded.
-inline bool lists_hold_every_rank(const query::Trace& trace) { return trace.ranks() <= kSlowest; }
-
-// `place` is that of a window in the summary's windows, or of a step in its steps.
-const Tally& tally_of(const query::BlockReader& reader, const Tallies& tallies, size_t place,
-                      Series series);
+// The most by which a decoded value of that window of the reader's block is off.
+int64_t error_of(const query::Trace& trace, const query::BlockReader& reader, size_t window,
+                 Series series);
 // `places` are among the block's finest listings.
-Totals sum_totals(const query::Trace& trace, const query::BlockReader& reader,
-                  Range<size_t> places);
+Totals sum_totals(const query::Trace& trace, const Figures& figures, Range<size_t> places);
 
-Sketch make_sketch(const query::Trace& trace, size_t block, Series series);
+Sketch make_sketch(const query::Trace& trace, size_t block, Series series, Scope scope);
 // `decoded` is a tile of the reader's block, in the trace's columns.
 Plane make_plane(const query::Trace& trace, const query::BlockReader& reader, const Grid& decoded,
                  Series series, Depth depth);

@@ -16,7 +16,7 @@ constexpr size_t kBatchBlocksPerWorker = 16;
 }  // namespace
 
 void Library::for_each_sketch(const query::Trace& trace, StepRange steps, Series series,
-                              Attempts& attempts,
+                              Scope scope, Attempts& attempts,
                               const std::function<void(size_t, const Sketch&)>& visit) {
   using Found = std::vector<std::pair<size_t, std::shared_ptr<const Sketch>>>;
   const auto visit_all = [&](const Found& found) {
@@ -29,7 +29,7 @@ void Library::for_each_sketch(const query::Trace& trace, StepRange steps, Series
   std::vector<size_t> missing;
   const Range<size_t> blocks = trace.blocks(steps);
   for (size_t block = blocks.first; block < blocks.end(); ++block) {
-    if (!at_hand.emplace_back(block, sketches_.find({block, series})).second) {
+    if (!at_hand.emplace_back(block, sketches_.find({block, series, scope})).second) {
       missing.push_back(block);
     }
   }
@@ -44,15 +44,28 @@ void Library::for_each_sketch(const query::Trace& trace, StepRange steps, Series
       const std::scoped_lock lock(sketching_);
       query::parallel_for(batch.size(), [&](size_t i) {
         const size_t block = missing[first + i];
-        batch[i] = {block, sketches_.find({block, series})};
+        batch[i] = {block, sketches_.find({block, series, scope})};
         if (batch[i].second) return;
         attempts.run([&] {
-          batch[i].second = sketches_.insert({block, series}, make_sketch(trace, block, series));
+          batch[i].second =
+              sketches_.insert({block, series, scope}, make_sketch(trace, block, series, scope));
         });
       });
     }
     visit_all(batch);
   }
+}
+
+size_t Library::prepare_sketches(const query::Trace& trace, StepRange steps, Series series,
+                                 Scope scope, size_t ready) {
+  const auto cost = [&](size_t block) {
+    return sketches_.find({block, series, scope}) ? 0 : scope_cost(trace, block, scope);
+  };
+  return prepare_some(trace.blocks(steps), ready, cost, [&](size_t block) {
+    Attempts().run([&] {
+      sketches_.insert({block, series, scope}, make_sketch(trace, block, series, scope));
+    });
+  });
 }
 
 void Library::for_each_plane(const query::Trace& trace, size_t block,

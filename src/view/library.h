@@ -24,10 +24,13 @@ class Library {
         levels_(kLevelsBytes / sharers) {}
 
   // Visits the blocks that overlap `steps`: several at once, in any order.
-  void for_each_sketch(const query::Trace& trace, StepRange steps, Series series,
+  void for_each_sketch(const query::Trace& trace, StepRange steps, Series series, Scope scope,
                        Attempts& attempts,
                        const std::function<void(size_t block, const Sketch&)>& visit);
-  // The same for some tiles of one block. A tile that cannot be read has no plane.
+  // Makes some of those sketches, as prepare_some() does, where they need tiles decoded.
+  size_t prepare_sketches(const query::Trace& trace, StepRange steps, Series series, Scope scope,
+                          size_t ready);
+  // Visits some tiles of one block likewise. A tile that cannot be read has no plane.
   void for_each_plane(const query::Trace& trace, size_t block, std::span<const uint32_t> tiles,
                       Series series, Depth depth, Attempts& attempts,
                       const std::function<void(uint32_t tile, const Plane*)>& visit);
@@ -46,7 +49,7 @@ class Library {
   Planes& planes(Depth depth) { return depth == Depth::kLevels ? levels_ : values_; }
 
   std::mutex sketching_;
-  Cache<std::tuple<size_t, Series>, Sketch> sketches_;
+  Cache<std::tuple<size_t, Series, Scope>, Sketch> sketches_;
   Planes values_;
   Planes levels_;
 };

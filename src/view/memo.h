@@ -1,9 +1,11 @@
-// The last result of a slow piece of work, which is done again only when its inputs change.
-// Callable from several threads at once; they take turns.
+// The last result of a slow piece of work, which is done again only when its inputs change. It
+// gives way to pictures for the workers. Callable from several threads at once; they take turns.
 #pragma once
 
 #include <memory>
 #include <mutex>
+
+#include "query/parallel.h"
 
 namespace laggard::view {
 
@@ -14,7 +16,7 @@ class Memo {
   std::shared_ptr<const Value> get(const Inputs& inputs, Make make) {
     const std::scoped_lock lock(mutex_);
     if (!value_ || inputs != inputs_) {
-      value_ = std::make_shared<const Value>(make());
+      query::in_background([&] { value_ = std::make_shared<const Value>(make()); });
       inputs_ = inputs;
     }
     return value_;

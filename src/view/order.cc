@@ -68,6 +68,15 @@ std::vector<int64_t> sum_ranks(const query::Trace& trace, Library& library, Seri
 
 }  // namespace
 
+Ordering with_scope_first(const query::Trace& trace, const Ordering& ordering, Scope scope) {
+  if (scope == kAllRanks) return ordering;
+  std::vector<std::pair<bool, uint32_t>> keys;
+  for (uint32_t rank = 0; rank < trace.ranks(); ++rank) {
+    keys.emplace_back(trace.group_of(rank) != scope, ordering.lane_of_rank[rank]);
+  }
+  return sorted_by(trace, [&](uint32_t rank) { return keys[rank]; });
+}
+
 std::shared_ptr<const Ordering> Orderings::find(const query::Trace& trace, Order order,
                                                 Series series, StepRange steps) {
   if (order != Order::kSlowness) {

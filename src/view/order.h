@@ -19,6 +19,9 @@ struct Ordering {
   size_t bytes() const { return lane_of_rank.size() * sizeof(uint32_t); }
 };
 
+// The same order, with the scope's ranks before all others.
+Ordering with_scope_first(const query::Trace& trace, const Ordering& ordering, Scope scope);
+
 // Each is kept, because a picture and its labels must agree.
 class Orderings {
  public:

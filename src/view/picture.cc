@@ -67,7 +67,7 @@ class Painter {
   }
 
   Picture paint() {
-    library_.for_each_sketch(trace_, across_.steps(), subject_.series, attempts_,
+    library_.for_each_sketch(trace_, across_.steps(), subject_.series, subject_.scope, attempts_,
                              [this](size_t block, const Sketch& sketch) {
                                paint_stalls(sketch);
                                if (subject_.measure != Measure::kStalls)
@@ -81,13 +81,16 @@ class Painter {
 
  private:
   void paint_values(size_t block, const Sketch& sketch) {
-    canvas_.paint_lists(sketch.finest());
+    const Cell decoded = sketch.steps.all().empty() ? Cell{.basis = Basis::kBounded}
+                                                    : Cell{.basis = Basis::kMean, .shared = 1};
+    canvas_.paint_lists(sketch.finest(),
+                        is_exact(trace_, subject_.scope) ? Cell{.basis = Basis::kExact} : decoded);
     if (lists_hold_every_rank(trace_)) return;
     if (picture_.source == Source::kSketch) {
       canvas_.paint_estimates(sketch.windows, sketch.overview.mean_ns,
                               down_.spots(sketch.overview.groups), Cell{.basis = Basis::kMean});
     } else {
-      paint_planes(block, sketch);
+      paint_planes(block, sketch, decoded);
     }
     const Range<size_t> shown = sketch.windows.overlapping(across_.steps());
     const std::scoped_lock lock(mutex_);
@@ -96,10 +99,8 @@ class Painter {
     }
   }
 
-  void paint_planes(size_t block, const Sketch& sketch) {
+  void paint_planes(size_t block, const Sketch& sketch, Cell kind) {
     const Listings& windows = sketch.windows;
-    const Cell kind = sketch.steps.all().empty() ? Cell{.basis = Basis::kBounded}
-                                                 : Cell{.basis = Basis::kMean, .shared = 1};
     const Depth depth = depth_of(picture_.source);
     const auto paint = [&](uint32_t tile, const Plane* plane) {
       if (!plane) return canvas_.mark_damaged(windows, down_.spots(tile));
@@ -117,7 +118,7 @@ class Painter {
       in_view.push_back(stall);
       if (subject_.measure == Measure::kStalls) {
         canvas_.paint_exact(stall.step, stall.rank, stall.excess_ns());
-      } else if (subject_.series != kTotalWork) {
+      } else if (subject_.series != kTotalWork && is_exact(trace_, subject_.scope)) {
         const Listings& finest = sketch.finest();
         const Listing& listing = finest.all()[finest.overlapping({stall.step, 1}).first];
         canvas_.paint_exact(stall.step, stall.rank, stall.ns - canvas_.zero_ns(listing));
@@ -143,6 +144,8 @@ class Painter {
 
 Picture paint_picture(const query::Trace& trace, Library& library, Subject subject, StepBins across,
                       const LaneBins& down, std::optional<Source> source) {
+  // Only the mean needs a group's own figures, which are slow to get.
+  if (subject.measure != Measure::kOverMean) subject.scope = kAllRanks;
   const auto paint = [&](Source from) {
     return Painter(trace, library, subject, across, down, from).paint();
   };

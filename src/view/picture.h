@@ -23,6 +23,7 @@ enum class Source {
 struct Subject {
   Series series = kTotalWork;
   Measure measure = Measure::kTime;
+  Scope scope = kAllRanks;  // Whose mean it is. The lanes say who is shown.
 };
 
 struct Picture {

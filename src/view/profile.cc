@@ -7,14 +7,13 @@
 #include "query/parallel.h"
 #include "query/selection.h"
 #include "view/decoding.h"
+#include "view/figures.h"
 
 namespace laggard::view {
 namespace {
 
 // Up to this cost a profile is from every value, and has certain bounds: about half a second.
 constexpr double kBoundedCost = 8e8;
-// So that a run of very many blocks still fits the cache, and each call gets some way.
-constexpr size_t kLeastBlocksPerCall = 12;
 
 // Whose values a profile needs.
 struct Cast {
@@ -106,10 +105,18 @@ class BlockSummer {
   Profile part_;
 };
 
+// A gap at either end stays cut.
+StepRange whole_windows(const query::Trace& trace, StepRange steps) {
+  steps = steps.within({0, trace.steps()});
+  const std::span<const query::Window> windows = trace.windows(steps);
+  if (windows.empty()) return steps;
+  const uint64_t first = (windows.front().saved() ? windows.front().steps : steps).first;
+  return {first, (windows.back().saved() ? windows.back().steps : steps).end() - first};
+}
+
 void add(Profile& sums, const Profile& part) {
   sums.saved_steps += part.saved_steps;
   sums.estimated = sums.estimated || part.estimated;
-  if (!part.problem.empty()) sums.problem = part.problem;
   // A part made from a later state of a live run may know more regions.
   for (size_t column = 0; column < std::min(part.regions.size(), sums.regions.size()); ++column) {
     sums.regions[column].ns += part.regions[column].ns;
@@ -150,67 +157,88 @@ std::vector<RankRange> peers_of(const query::Trace& trace, const std::vector<Ran
   return query::ranges_of(peers.empty() ? others : peers);
 }
 
-Profile Profiles::sum(const query::Trace& trace, const std::vector<RankRange>& ranks,
-                      StepRange steps) {
-  Profile sums;
-  sums.steps = steps.within({0, trace.steps()});
-  const std::span<const query::Window> windows = trace.windows(sums.steps);
-  if (windows.empty()) return sums;
-  const uint64_t first = windows.front().saved() ? windows.front().steps.first : sums.steps.first;
-  sums.steps = {first, (windows.back().saved() ? windows.back().steps : sums.steps).end() - first};
-
-  const Cast cast(trace, ranks);
-  const uint64_t who = format::checksum(
-      {reinterpret_cast<const char*>(ranks.data()), ranks.size() * sizeof(RankRange)});
-  const Range<size_t> blocks = trace.blocks(sums.steps);
-  const auto cost = [&](size_t block, Depth depth) {
-    return decoding_cost(trace, block, cast.tiles.size(), depth);
-  };
-  const bool bounded =
-      blocks.count == 0 ||
-      static_cast<double>(blocks.count) * cost(blocks.first, Depth::kValues) <= kBoundedCost;
-  const auto steps_in = [&](size_t block) { return trace.block(block).steps().within(sums.steps); };
-  const auto depth_in = [&](size_t block) {
-    const bool whole = steps_in(block) == trace.block(block).steps();
-    // Before codec version 2, levels are no quicker.
-    const bool quicker = cost(block, Depth::kLevels) < cost(block, Depth::kValues);
-    return whole && quicker && !bounded ? Depth::kLevels : Depth::kValues;
-  };
-  const auto key_of = [&](size_t block) {
-    return std::tuple(who, block, steps_in(block).first, steps_in(block).count,
-                      depth_in(block) == Depth::kLevels);
-  };
-
-  std::vector<std::shared_ptr<const Profile>> parts(blocks.count);
-  std::vector<size_t> now;  // The missing blocks that this call takes on.
-  size_t later = 0;
-  double spent = 0;
-  for (size_t block = blocks.first; block < blocks.end(); ++block) {
-    parts[block - blocks.first] = of_blocks_.find(key_of(block));
-    if (parts[block - blocks.first]) continue;
-    spent += cost(block, depth_in(block));
-    if (now.size() < kLeastBlocksPerCall || spent <= quick_cost()) {
-      now.push_back(block);
-    } else {
-      ++later;
-    }
+// One question to the cache of blocks' shares.
+class Profiles::Job {
+ public:
+  Job(const query::Trace& trace, const std::vector<RankRange>& ranks, StepRange steps,
+      Shares& shares)
+      : trace_(trace),
+        cast_(trace, ranks),
+        steps_(whole_windows(trace, steps)),
+        blocks_(trace.blocks(steps_)),
+        who_(format::checksum(
+            {reinterpret_cast<const char*>(ranks.data()), ranks.size() * sizeof(RankRange)})),
+        shares_(shares) {
+    bounded_ =
+        blocks_.count == 0 ||
+        static_cast<double>(blocks_.count) * cost(blocks_.first, Depth::kValues) <= kBoundedCost;
   }
-  query::parallel_for(now.size(), [&](size_t i) {
-    Profile part;
+
+  size_t prepare(size_t ready) {
+    return prepare_some(
+        blocks_, ready,
+        [&](size_t block) {
+          return shares_.find(key_of(block)) ? 0 : cost(block, depth_in(block));
+        },
+        [&](size_t block) { Attempts().run([&] { share_of(block); }); });
+  }
+
+  Profile sum() {
+    Profile sums;
+    sums.steps = steps_;
+    sums.regions.resize(trace_.regions().size());
     Attempts attempts;
-    attempts.run(
-        [&] { part = BlockSummer(trace, now[i], cast, steps_in(now[i])).sum(depth_in(now[i])); });
-    part.problem = attempts.problem();
-    parts[now[i] - blocks.first] = of_blocks_.insert(key_of(now[i]), std::move(part));
-  });
-  if (later > 0) {
-    sums.progress = 1 - static_cast<double>(later) / static_cast<double>(blocks.count);
+    std::mutex mutex;
+    query::parallel_for(blocks_.count, [&](size_t i) {
+      attempts.run([&] {
+        const std::shared_ptr<const Profile> part = share_of(blocks_.first + i);
+        const std::scoped_lock lock(mutex);
+        add(sums, *part);
+      });
+    });
+    sums.problem = attempts.problem();
+    divide_by_ranks(sums, cast_, trace_.ranks());
     return sums;
   }
-  sums.regions.resize(trace.regions().size());
-  for (const auto& part : parts) add(sums, *part);
-  divide_by_ranks(sums, cast, trace.ranks());
-  return sums;
+
+ private:
+  double cost(size_t block, Depth depth) const {
+    return decoding_cost(trace_, block, cast_.tiles.size(), depth);
+  }
+  StepRange steps_in(size_t block) const { return trace_.block(block).steps().within(steps_); }
+  Depth depth_in(size_t block) const {
+    const bool whole = steps_in(block) == trace_.block(block).steps();
+    // Before codec version 2, levels are no quicker.
+    const bool quicker = cost(block, Depth::kLevels) < cost(block, Depth::kValues);
+    return whole && quicker && !bounded_ && !lists_hold_every_rank(trace_) ? Depth::kLevels
+                                                                           : Depth::kValues;
+  }
+  Key key_of(size_t block) const {
+    return {who_, steps_in(block).first, steps_in(block).count, depth_in(block)};
+  }
+  std::shared_ptr<const Profile> share_of(size_t block) {
+    if (auto found = shares_.find(key_of(block))) return found;
+    return shares_.insert(key_of(block),
+                          BlockSummer(trace_, block, cast_, steps_in(block)).sum(depth_in(block)));
+  }
+
+  const query::Trace& trace_;
+  const Cast cast_;
+  const StepRange steps_;
+  const Range<size_t> blocks_;
+  const uint64_t who_;
+  Shares& shares_;
+  bool bounded_ = true;
+};
+
+size_t Profiles::prepare(const query::Trace& trace, const std::vector<RankRange>& ranks,
+                         StepRange steps, size_t ready) {
+  return Job(trace, ranks, steps, shares_).prepare(ready);
+}
+
+Profile Profiles::sum(const query::Trace& trace, const std::vector<RankRange>& ranks,
+                      StepRange steps) {
+  return Job(trace, ranks, steps, shares_).sum();
 }
 
 }  // namespace laggard::view

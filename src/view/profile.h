@@ -9,6 +9,7 @@
 
 #include "query/trace.h"
 #include "view/cache.h"
+#include "view/decoding.h"
 
 namespace laggard::view {
 
@@ -25,7 +26,6 @@ struct Profile {
   uint64_t saved_steps = 0;
   std::vector<RegionShare> regions;  // By column.
   bool estimated = false;            // Some of it is from levels, which have no certain bound.
-  double progress = 1;               // Below one, nothing is summed yet: ask again.
   std::string problem;               // Why some steps are left out.
 
   size_t bytes() const { return sizeof(Profile) + regions.size() * sizeof(RegionShare); }
@@ -34,17 +34,23 @@ struct Profile {
 // The other ranks of the same groups, or all other ranks if the groups have no others.
 std::vector<RankRange> peers_of(const query::Trace& trace, const std::vector<RankRange>& ranks);
 
-// Each block's share is kept, so a long sum is made over several calls, and a pan repeats little.
+// Each block's share is kept, so a pan repeats little. The ranks must rise, and not be empty.
 class Profiles {
  public:
-  // `ranks` must rise, and not be empty.
+  // Works out some of the shares, as prepare_some() does.
+  size_t prepare(const query::Trace& trace, const std::vector<RankRange>& ranks, StepRange steps,
+                 size_t ready);
   Profile sum(const query::Trace& trace, const std::vector<RankRange>& ranks, StepRange steps);
 
  private:
+  class Job;
+  // A checksum of the ranks, and a range of steps in one block.
+  using Key = std::tuple<uint64_t, uint64_t, uint64_t, Depth>;
+  using Shares = Cache<Key, Profile>;
+
   static constexpr size_t kBytes = size_t{64} << 20;
 
-  // By a checksum of the ranks, the block, the steps in it, and whether it is from levels.
-  Cache<std::tuple<uint64_t, size_t, uint64_t, uint64_t, bool>, Profile> of_blocks_{kBytes};
+  Shares shares_{kBytes};
 };
 
 }  // namespace laggard::view

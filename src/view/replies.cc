@@ -62,6 +62,7 @@ Response timeline_reply(const Timeline& timeline, Series series) {
                      {"imbalance_ns", imbalance_ns},
                      {"mean_ns", mean_ns},
                      {"exact", timeline.exact},
+                     {"decoded", timeline.decoded},
                      {"load_balance", own.max_ns > 0 ? own.balance() : 0},
                      {"problem", valid_utf8(timeline.problem)}});
 }
@@ -108,7 +109,6 @@ Response profile_reply(const Profile& profile, std::string_view who, std::string
                      {"first_step", profile.steps.first},
                      {"steps", profile.steps.count},
                      {"saved_steps", profile.saved_steps},
-                     {"progress", profile.progress},
                      {"regions", std::move(regions)},
                      {"problem", valid_utf8(profile.problem)}});
 }

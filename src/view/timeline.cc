@@ -80,7 +80,9 @@ TimelineBin part_of(const query::Trace& trace, const query::Block& block, const 
 // Adds blocks up, from several threads at once.
 class Accumulator {
  public:
-  Accumulator(const query::Trace& trace, StepBins across) : trace_(trace), across_(across) {
+  Accumulator(const query::Trace& trace, StepBins across, Scope scope)
+      : trace_(trace), across_(across), scope_(scope) {
+    timeline_.decoded = !is_exact(trace, scope);
     timeline_.bins.resize(across.count);
     timeline_.steps = across.steps().within({0, trace.steps()});
     timeline_.totals.resize(trace.regions().size() + 1);
@@ -93,7 +95,7 @@ class Accumulator {
     if (shown.count == finest.all().size()) {
       add_totals(sketch.totals, finest.all());
     } else {
-      add_totals(sum_totals(trace_, query::BlockReader(trace_, block), shown),
+      add_totals(sum_totals(trace_, Figures(trace_, block, scope_), shown),
                  finest.all().subspan(shown.first, shown.count));
     }
     across_.split(trace_.block(block).steps(), [&](size_t bin, StepRange steps) {
@@ -133,17 +135,18 @@ class Accumulator {
 
   const query::Trace& trace_;
   StepBins across_;
+  Scope scope_;
   std::mutex mutex_;
   Timeline timeline_;
 };
 
 }  // namespace
 
-Timeline make_timeline(const query::Trace& trace, Library& library, Series series,
-                       StepBins across) {
-  Accumulator accumulator(trace, across);
+Timeline make_timeline(const query::Trace& trace, Library& library, Series series, StepBins across,
+                       Scope scope) {
+  Accumulator accumulator(trace, across, scope);
   Attempts attempts;
-  library.for_each_sketch(trace, across.steps(), series, attempts,
+  library.for_each_sketch(trace, across.steps(), series, scope, attempts,
                           [&](size_t block, const Sketch& sketch) {
                             attempts.run([&] { accumulator.add(block, sketch); });
                           });

@@ -1,4 +1,4 @@
-// Step length, waiting and imbalance over time, from the exact sums and lists. In the bins, a
+// Step length, waiting and imbalance over time, from the sums and lists. In the bins, a
 // widened window that kept no step lists counts as that many equal steps. Callable from several
 // threads at once.
 #pragma once
@@ -41,11 +41,13 @@ struct Timeline {
   std::vector<TimelineBin> bins;
   StepRange steps;  // Those in view, and the rest of any window that cannot be split.
   uint64_t saved_steps = 0;
-  Totals totals;        // Over those.
-  bool exact = true;    // Else steps lack lists, and imbalance is a lower bound.
-  std::string problem;  // Why some steps cannot be read.
+  Totals totals;         // Over those.
+  bool exact = true;     // Else steps lack lists, and imbalance is a lower bound.
+  bool decoded = false;  // The figures are from decoded values, and so only within their bounds.
+  std::string problem;   // Why some steps cannot be read.
 };
 
-Timeline make_timeline(const query::Trace& trace, Library& library, Series series, StepBins across);
+Timeline make_timeline(const query::Trace& trace, Library& library, Series series, StepBins across,
+                       Scope scope = kAllRanks);
 
 }  // namespace laggard::view

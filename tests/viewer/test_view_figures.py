@@ -5,6 +5,7 @@ import re
 
 import numpy as np
 import pytest
+from selenium.webdriver.support.select import Select
 
 from viewer_page import serving
 
@@ -103,3 +104,16 @@ def test_two_traces_are_compared_as_diff_compares_them(laggard, page, samples):
         page.find("#open-b").click()
         page.wait_for(lambda: page.texts("#run-name") == ["balanced.lag"])
         assert "upwind" in page.settle().text("#series-name")
+
+
+def test_a_groups_figures_are_of_that_group_alone(laggard, page, samples, coupled):
+    values = exported(laggard, samples / "coupled.lag")[100:300, 192:, 4]
+    page.open(coupled + "#region=sea_ice&steps=100-299&step=150")
+    assert "across all groups" in page.text("#regions-title") and "0.24" in page.text("#balance")
+    Select(page.find("#group")).select_by_visible_text("Only ice")
+    assert page.settle().link()["group"] == "1" and page.text("#regions-title .tag") == "estimated"
+    imbalance = (values.max(axis=1) - values.mean(axis=1)).sum()
+    assert duration(page.text("#regions [data-key='4'] .value")) == pytest.approx(imbalance, rel=THREE_DIGITS)
+    assert page.texts("#step button .name")[0] == f"rank {192 + values[50].argmax()}"
+    assert "mean of 64 ranks" in page.text("#step") and "rank 192" in page.hover(0.5, 0.008)
+    assert max(durations(page.open(coupled + "#group=ice&show=over-mean").text("#scale"))) < 5e6

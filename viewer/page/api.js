@@ -18,15 +18,17 @@
  *            imbalance_ns: number, worst_imbalance_ns: number, worst_step: number,
  *            wait_ns: number, length_ns: number, longest_ns: number}} TimelineColumn
  * @typedef {Steps & {columns: TimelineColumn[], saved_steps: number, imbalance_ns: number[],
- *            mean_ns: number[], load_balance: number, exact: boolean, problem: string}} Timeline
+ *            mean_ns: number[], load_balance: number, exact: boolean, decoded: boolean,
+ *            problem: string}} Timeline
  * @typedef {{step: number, rank: number, region: number, ns: number, usual_ns: number}} Stall
  * @typedef {{columns: number, source: string, next: string, undecoded: number, error_ns: number,
  *            stalls: Stall[], problem: string}} PictureHead
  * @typedef {Steps & {state: "gap", reason: string, missing: string}} Gap
  * @typedef {Steps & {state: "saved", label: number, elapsed_ms: ?number, clock: boolean,
- *            mean_ns: number, ranks: number[], ns: number[]}} SavedStep
+ *            mean_ns: number, of_ranks: number, exact: boolean, ranks: number[],
+ *            ns: number[]}} SavedStep
  * @typedef {{region: number, ns: number, peers_ns: number, error_ns: ?number}} Share
- * @typedef {Steps & {progress: number, saved_steps: number, who: string, peers: string,
+ * @typedef {Steps & {saved_steps: number, who: string, peers: string,
  *            regions: Share[], problem: string}} Profile
  * @typedef {Steps & {rank: number, other_ranks: number, region: number, excess_ns: number}} Episode
  * @typedef {{part: string, label: string, ns: number, least_ns: number, most_ns: number}} Part
@@ -60,6 +62,17 @@ async function getBytes(path, query, signal) {
 /** @param {string} path @param {Query} query @param {AbortSignal} [signal] */
 export async function getJson(path, query = {}, signal = undefined) {
   return JSON.parse(new TextDecoder().decode(await getBytes(path, query, signal)));
+}
+
+/** Yields how far the server has got with a long job, and then its answer.
+ * @param {string} path @param {Query} query */
+export async function* getInStages(path, query) {
+  let answer = await getJson(path, { ...query, ready: 0 });
+  while ("ready" in answer) {
+    yield answer.ready / answer.blocks;
+    answer = await getJson(path, { ...query, ready: answer.ready });
+  }
+  yield answer;
 }
 
 /**

@@ -50,7 +50,8 @@ function basisSentence({ run }, { query, head, refining, refinedColumns }, timel
   }
   const each = total(timeline, "unlisted_steps") ? "window" : "step";
   if (run.ranks <= LISTED) return `Each ${each}'s values are exact.`;
-  const lists = `Each ${each}'s ten slowest are exact`;
+  if (timeline.decoded && query.show === "over-mean") return "Values and their mean are estimates.";
+  const lists = `Each ${each}'s ten slowest ${timeline.decoded ? "of all ranks " : ""}are exact`;
   if (head.source === "tiles") return `${lists}, and the rest within ${bound(head.error_ns)}.`;
   return `${lists}, over each rank's mean in blocks of steps. Zoom in for every value.`;
 }
@@ -93,8 +94,9 @@ function balanceNote({ timeline: { value, stale }, run, view }) {
   if (run.regions[view.region ?? -1]?.kind === "wait")
     return "Those that arrive first wait longest";
   if (stale || !value?.load_balance) return "";
-  const among = run.groups.length > 1 ? ", across all groups" : "";
-  return `Load balance ${value.exact ? "" : "at most "}${value.load_balance.toFixed(2)} (mean / slowest${among})`;
+  const among = run.groups.length > 1 && view.group === null ? ", across all groups" : "";
+  const sureness = value.decoded ? "about " : value.exact ? "" : "at most ";
+  return `Load balance ${sureness}${value.load_balance.toFixed(2)} (mean / slowest${among})`;
 }
 
 /** @param {Model} model */
@@ -120,6 +122,13 @@ function showButtons({ run, view, feeds }) {
   const picture = feeds.heat.value;
   const order = /** @type {HTMLSelectElement} */ (byId("order"));
   order.value = view.order;
+  const group = /** @type {HTMLSelectElement} */ (byId("group"));
+  fill("group", [JSON.stringify(run.groups.map(({ name }) => name))], () => [
+    new Option("All groups", ""),
+    ...run.groups.map(({ name }, index) => new Option(`Only ${name}`, String(index))),
+  ]);
+  group.value = String(view.group ?? "");
+  group.hidden = !possible(run, "group");
   for (const option of order.options) option.disabled = !possible(run, option.value);
   for (const who of ["rank", "host", "group"]) {
     press(`who-${who}`, view.who === who);

@@ -2,7 +2,7 @@
 
 import { byId, element } from "./format.js";
 import { MEASURES, ORDERS, possible } from "./link.js";
-import { closeUp, reorder, selectNeighbour, showEpisode, showFinding } from "./moves.js";
+import { closeUp, reorder, selectNeighbour, showEpisode, showFinding, showGroup } from "./moves.js";
 import { isSelected } from "./panels.js";
 import { regionsInOrder } from "./regions.js";
 import { clamp, holds, scale, shift } from "./span.js";
@@ -193,6 +193,8 @@ export function listenToCommands(model) {
   }
   const order = /** @type {HTMLSelectElement} */ (byId("order"));
   order.onchange = () => reorder(model, order.value);
+  const group = /** @type {HTMLSelectElement} */ (byId("group"));
+  group.onchange = () => showGroup(model, group.value ? Number(group.value) : null);
   byId("find").oninput = model.changed;
   for (const [keys, purpose] of KEYS) {
     const caps = keys.split("  ").map((key) => element("kbd", "", key));

@@ -10,6 +10,8 @@ export class Feed {
   /** Why the latest query has no answer, or nothing. */
   problem = "";
   busy = false;
+  /** The share of a long job that is done, while one is under way. @type {?number} */
+  progress = null;
   /** @type {?{query: Query, subject: string, key: string}} */
   #wanted = null;
   /** @type {?{query: Query, value: Value, subject: string, key: string}} */
@@ -20,8 +22,8 @@ export class Feed {
   #changed;
 
   /**
-   * @param {(query: Query) => AsyncIterable<Value> | Promise<Value>} load
-   *   May yield ever better answers, and is abandoned once the query changes.
+   * @param {(query: Query) => AsyncIterable<Value | number> | Promise<Value>} load
+   *   May yield its progress or ever better answers, and is abandoned once the query changes.
    * @param {() => void} changed
    */
   constructor(load, changed) {
@@ -74,6 +76,7 @@ export class Feed {
       }
     }
     this.busy = false;
+    this.progress = null;
     this.#changed();
   }
 
@@ -81,7 +84,8 @@ export class Feed {
   async #follow(asked) {
     const answers = this.#load(asked.query);
     for await (const value of answers instanceof Promise ? [answers] : answers) {
-      this.#answer = { ...asked, value };
+      this.progress = typeof value === "number" ? value : null;
+      if (typeof value !== "number") this.#answer = { ...asked, value };
       this.problem = "";
       this.#changed();
       if (asked.key !== this.#wanted?.key) return;

@@ -29,7 +29,7 @@ function numbered(model, text) {
   /** @type {Destination[]} */
   const found = [];
   if (ranks) {
-    const many = () => model.change({ order: "rank", lanes: ranks });
+    const many = () => model.change({ order: "rank", group: null, lanes: ranks });
     const one = () => showRanks(model, ranks.first, "rank");
     found.push({ text: range("rank", ranks.first, ranks.count), go: ranks.count > 1 ? many : one });
   }

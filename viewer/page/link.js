@@ -8,6 +8,7 @@ import { clip, parseSpan, spanText } from "./span.js";
  * A lane is a line of the heat map: a rank, or a host with all its ranks.
  * @typedef {object} View
  * @property {?number} region Null for total work.
+ * @property {?number} group The one that all figures are of, or null for all ranks.
  * @property {string} show One of MEASURES.
  * @property {string} order One of ORDERS.
  * @property {?Span} ordered The steps over which slowness is judged.
@@ -30,6 +31,7 @@ const WHO = ["rank", "host", "group"];
 /** @type {View} */
 export const WHOLE_RUN = {
   region: null,
+  group: null,
   show: MEASURES[0],
   order: ORDERS[0],
   ordered: null,
@@ -42,8 +44,19 @@ export const WHOLE_RUN = {
   follow: true,
 };
 
-/** The field that says which lanes are in view. @param {string} order */
-const lanesField = (order) => ({ rank: "ranks", hosts: "hosts" })[order] ?? "rows";
+/** @typedef {Pick<View, "order" | "group">} Layout */
+
+/** The field that says which lanes are in view. @param {Layout} layout */
+function lanesField({ order, group }) {
+  if (order === "hosts") return "hosts";
+  return order === "rank" && group === null ? "ranks" : "rows";
+}
+
+/** @param {Run} run @param {Layout} layout */
+export function laneCount(run, { order, group }) {
+  if (order === "hosts") return run.hosts;
+  return run.groups[group ?? -1]?.ranks.reduce((sum, [, count]) => sum + count, 0) ?? run.ranks;
+}
 
 /** Whether the run has what this order, or this kind of selection, needs.
  * @param {Run} run @param {string} word */
@@ -72,21 +85,23 @@ export function parseLink(hash, run) {
   };
   /** @param {string[]} words @returns {(text: string) => ?string} */
   const word = (words) => (text) => (words.includes(text) && possible(run, text) ? text : null);
-  /** @param {string} text */
-  const region = (text) => {
-    const named = run.regions.findIndex(({ name }) => name === text);
-    return index(run.regions.length)(text) ?? (named < 0 ? null : named);
+  /** By number, or else by name. @param {{name: string}[]} all @returns {(text: string) => ?number} */
+  const oneOf = (all) => (text) => {
+    const named = all.findIndex(({ name }) => name === text);
+    return index(all.length)(text) ?? (named < 0 ? null : named);
   };
 
   const order = take("by", word(["host"])) ? "hosts" : (take("order", word(ORDERS)) ?? ORDERS[0]);
+  const group = take("group", oneOf(run.groups));
   const steps = take("steps", span(run.steps));
   const view = {
-    region: take("region", region),
+    region: take("region", oneOf(run.regions)),
+    group,
     show: take("show", word(MEASURES)) ?? MEASURES[0],
     order,
     ordered: take("ordered", span(run.steps)),
     steps,
-    lanes: take(lanesField(order), span(order === "hosts" ? run.hosts : run.ranks)),
+    lanes: take(lanesField({ order, group }), span(laneCount(run, { order, group }))),
     step: take("step", index(run.steps)),
     rank: take("rank", index(run.ranks)),
     who: take("who", word(WHO)) ?? WHO[0],
@@ -102,11 +117,12 @@ export function link(view) {
   const unlessDefault = (name) => (view[name] === WHOLE_RUN[name] ? null : view[name]);
   const fields = {
     region: view.region,
+    group: view.group,
     show: unlessDefault("show"),
     ...(view.order === "hosts" ? { by: "host" } : { order: unlessDefault("order") }),
     ordered: view.ordered && spanText(view.ordered),
     steps: view.steps && spanText(view.steps),
-    [lanesField(view.order)]: view.lanes && spanText(view.lanes),
+    [lanesField(view)]: view.lanes && spanText(view.lanes),
     step: view.step,
     rank: view.rank,
     who: unlessDefault("who"),

@@ -1,9 +1,9 @@
 // One run, the view of it, and the data on screen. Controls change it; charts and panels read it.
 
-import { getJson, NO_ANSWER } from "./api.js";
+import { getInStages, getJson, NO_ANSWER } from "./api.js";
 import { Feed } from "./feed.js";
 import { Lanes, Places } from "./lanes.js";
-import { link, parseLink, WHOLE_RUN } from "./link.js";
+import { laneCount, link, parseLink, WHOLE_RUN } from "./link.js";
 import { loadPicture } from "./picture.js";
 import { bins, clip, confine, spanText } from "./span.js";
 
@@ -12,7 +12,7 @@ import { bins, clip, confine, spanText } from "./span.js";
 /** @import {View} from "./link.js" */
 /** @import {Picture, PictureQuery} from "./picture.js" */
 /** @import {Span} from "./span.js" */
-/** @typedef {Feed<Columns & {region?: ?number}, Timeline>} TimelineFeed */
+/** @typedef {Feed<Columns & {region?: ?number, group?: ?number}, Timeline>} TimelineFeed */
 
 const CELL_PIXELS = 3; // Large enough for one cell to catch the eye.
 const MOST_CELLS = 1024; // Along each axis.
@@ -46,16 +46,6 @@ function rowsOf(span, pixels) {
   return { first_lane: first, rows: count, row_lanes: size, within: spanText(span) };
 }
 
-/** Asks until the server has summed every block. @param {string} path @param {Query} query */
-async function* loadProfile(path, query) {
-  for (let progress = 0; progress < 1;) {
-    /** @type {Profile} */
-    const profile = await getJson(path, query);
-    yield profile;
-    progress = profile.progress;
-  }
-}
-
 export class Model {
   run = NO_RUN;
   places = new Places(NO_RUN, { names: [], hosts: [], counts: [] });
@@ -79,25 +69,27 @@ export class Model {
     const api = (this.#api = `${folder}api/`);
     /** @param {string} name @returns {Feed<any, any>} */
     const jsonFeed = (name) => new Feed((query) => getJson(api + name, query), changed);
+    /** @param {string} name @returns {Feed<any, any>} */
+    const stagedFeed = (name) => new Feed((query) => getInStages(api + name, query), changed);
     /** @returns {Feed<PictureQuery, Picture>} */
     const pictureFeed = () => new Feed((query) => loadPicture(`${api}picture`, query), changed);
     this.changed = changed;
     this.feeds = {
       /** @type {TimelineFeed} */
-      totalWork: jsonFeed("timeline"),
+      totalWork: stagedFeed("timeline"),
       /** @type {TimelineFeed} */
-      region: jsonFeed("timeline"),
+      region: stagedFeed("timeline"),
       /** @type {TimelineFeed} */
-      wholeRun: jsonFeed("timeline"),
+      wholeRun: stagedFeed("timeline"),
       /** @type {Feed<Query, Lanes>} */
       lanes: new Feed((query) => this.#loadLanes(query), changed),
       heat: pictureFeed(),
       process: pictureFeed(),
       cell: pictureFeed(),
-      /** @type {Feed<{region: ?number, step: number}, Gap | SavedStep>} */
+      /** @type {Feed<{region: ?number, group: ?number, step: number}, Gap | SavedStep>} */
       step: jsonFeed("step"),
       /** @type {Feed<Query, Profile>} */
-      profile: new Feed((query) => loadProfile(`${api}process`, query), changed),
+      profile: stagedFeed("process"),
       /** @type {Feed<Query, Report>} */
       report: jsonFeed("report"),
       /** @type {Feed<Query, Episode[]>} */
@@ -110,7 +102,10 @@ export class Model {
   /** @param {Query} query */
   async #loadLanes(query) {
     if (query.lanes === "hosts") return new Lanes(this.places, "hosts");
-    const lanes = query.order === "rank" ? null : await getJson(`${this.#api}order`, query);
+    const lanes =
+      query.order === "rank" && query.group === null
+        ? null
+        : await getJson(`${this.#api}order`, query);
     return new Lanes(this.places, String(query.order), lanes);
   }
 
@@ -165,7 +160,7 @@ export class Model {
   }
 
   get laneCount() {
-    return this.view.order === "hosts" ? this.run.hosts : this.run.ranks;
+    return laneCount(this.run, this.view);
   }
   get allSteps() {
     return { first: 0, count: Math.max(1, this.run.steps) };
@@ -258,7 +253,7 @@ export class Model {
       view.steps = inside(view.steps, this.run.steps);
       view.follow = changes.follow ?? view.steps === null;
     }
-    view.lanes = inside(view.lanes, view.order === "hosts" ? this.run.hosts : this.run.ranks);
+    view.lanes = inside(view.lanes, laneCount(this.run, view));
     this.#set(view);
     this.changedByUser = true;
     this.ignored = [];
@@ -277,27 +272,31 @@ export class Model {
   loadCharts({ width, height }) {
     const { run, view, feeds, steps } = this;
     if (run.steps === 0) return;
-    const { region, show, ordered } = view;
+    const { region, group, show, ordered } = view;
     const across = columnsOf(steps, width);
     const order = view.order === "hosts" ? { lanes: "hosts" } : { order: view.order };
-    const lanes = ordered ? { ...order, region, ordered: spanText(ordered) } : order;
+    const lanes = ordered
+      ? { ...order, group, region, ordered: spanText(ordered) }
+      : { ...order, group };
     const down = rowsOf(this.lanes, height);
     const placed = [run.hosts, run.groups];
     feeds.lanes.want(lanes, {}, placed);
+    feeds.totalWork.want({ group }, across, run.regions.length);
+    feeds.region.want(region === null ? null : { region, group }, across);
+    // A group's means are worked out for the timeline, in stages that can be abandoned.
+    if (group !== null && show === "over-mean" && this.timeline.stale) return feeds.heat.want(null);
     feeds.heat.want(
       { region, show, ...lanes },
       { ...across, ...down, all: this.decodeAll },
       placed,
     );
-    feeds.totalWork.want({}, across, run.regions.length);
-    feeds.region.want(region === null ? null : { region }, across);
   }
 
   /** Asks for what the rest of the page needs. @param {{width: number}} heatPixels */
   loadDetails({ width }) {
     const { run, view, feeds, steps, cursorStep: step } = this;
     if (run.steps === 0) return;
-    const { region, rank, who, finding } = view;
+    const { region, group, rank, who, finding } = view;
     const oneRank = {
       region,
       show: "time",
@@ -308,12 +307,12 @@ export class Model {
     feeds.wholeRun.want({}, columnsOf(this.allSteps, width));
     feeds.process.want(rank === null ? null : oneRank, columnsOf(steps, width));
     feeds.cell.want(rank === null || view.step === null ? null : { ...oneRank, ...oneStep });
-    feeds.step.want(step === null ? null : { region }, { step: step ?? 0 });
-    const chosen = rank !== null ? { rank, who } : this.finding ? { finding } : null;
+    feeds.step.want(step === null ? null : { region, group }, { step: step ?? 0 });
+    const chosen = rank !== null ? { rank, who } : this.finding ? { finding, group } : null;
     feeds.profile.want(chosen, { steps: spanText(steps) }, this.finding?.text);
     feeds.gaps.want({}, {}, run.gap_steps);
     // These would compete with the first picture, and with each other, for the processors.
-    if (feeds.heat.shown) feeds.report.want({}, {}, [run.steps, run.state]);
-    if (feeds.report.shown || feeds.report.problem) feeds.episodes.want({}, {}, run.steps);
+    if (feeds.heat.shown) feeds.report.want({ group }, {}, [run.steps, run.state]);
+    if (feeds.report.shown || feeds.report.problem) feeds.episodes.want({ group }, {}, run.steps);
   }
 }

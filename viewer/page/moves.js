@@ -58,7 +58,11 @@ export function showSteps(model, steps) {
 /** Selects a rank, or its host or group, and shows what surrounds it.
  * @param {Model} model @param {number} rank @param {string} who */
 export function showRanks(model, rank, who) {
-  const span = model.feeds.lanes.value?.spanOf(model.places.fellows(rank, who));
+  const { places, view, feeds } = model;
+  /** @param {number} other */
+  const inScope = (other) => [null, places.groupOf[other]].includes(view.group);
+  if (!inScope(rank)) return model.change({ rank, who, group: null, finding: null, lanes: null });
+  const span = feeds.lanes.value?.spanOf(places.fellows(rank, who).filter(inScope));
   model.change({ rank, who, lanes: span ? withSurroundings(span, CLOSE_UP.lanes) : null });
 }
 
@@ -79,6 +83,7 @@ export function showFinding(model, index) {
   const scattered = ranks.filter((rank, i) => rank !== ranks[i - 1] + 1).length > SCATTERED_RANGES;
   const first = scattered ? 0 : ranks[0];
   const count = scattered ? ranks.length : ranks[ranks.length - 1] - first + 1;
+  const placed = ranks.length > 0 && (scattered || model.view.group === null);
   model.change({
     finding: index,
     region: model.regionNamed(finding.region),
@@ -86,10 +91,15 @@ export function showFinding(model, index) {
     order: scattered ? "slowness" : "rank",
     ordered: spanOf(finding),
     steps: withSurroundings(spanOf(finding), CLOSE_UP.steps),
-    lanes: ranks.length ? withSurroundings({ first, count }, 2 * CLOSE_UP.lanes) : null,
+    lanes: placed ? withSurroundings({ first, count }, 2 * CLOSE_UP.lanes) : null,
     step: null,
     rank: null,
   });
+}
+
+/** Makes every figure that of one group, or of all ranks. @param {Model} model @param {?number} group */
+export function showGroup(model, group) {
+  model.change({ group, lanes: null, rank: null, finding: null });
 }
 
 /** Between ranks and hosts, it keeps the same processes in view.
@@ -98,7 +108,7 @@ export function reorder(model, order) {
   const { view, places, lanes: inView } = model;
   const from = model.feeds.lanes.value;
   let lanes = null;
-  if (from && [order, view.order].sort().join() === "hosts,rank") {
+  if (from && view.group === null && [order, view.order].sort().join() === "hosts,rank") {
     const ranks = [...from.laneOfRank.keys()].filter((r) => holds(inView, from.laneOfRank[r]));
     lanes = new Lanes(places, order).spanOf(ranks);
   }

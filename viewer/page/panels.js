@@ -40,13 +40,13 @@ function slowestList(model, saved, { step, region }) {
   );
   const span = range(saved.clock ? "tick" : "step", first_step, steps);
   return [
-    heading(`Slowest ${steps > 1 ? "over" : "in"} ${span}`, "exact"),
+    heading(`Slowest ${steps > 1 ? "over" : "in"} ${span}`, saved.exact ? "exact" : "estimated"),
     element("p", "dim one-line", facts.join(" · ")),
     ...lines,
     element(
       "div",
       "entry",
-      element("span", "name dim", `mean of ${counted(model.run.ranks, "rank")}`),
+      element("span", "name dim", `mean of ${counted(saved.of_ranks, "rank")}`),
       element("span", "value", duration(mean_ns, 4)),
     ),
   ];
@@ -69,12 +69,12 @@ function ownTime({ ns, error_ns }) {
 /** The selected processes' regions: work and then waits, furthest over their peers first.
  * @param {Model} model */
 function profileList(model) {
-  const { value: profile } = model.feeds.profile;
+  const { value: profile, progress } = model.feeds.profile;
+  if (progress !== null) return [note(`Summing: ${percent(progress)}`)];
   if (!profile && (model.view.rank !== null || model.finding)) return [note("Summing…")];
   if (!profile) return [note("Choose a cell or a finding to set its regions against its peers.")];
-  const { who, peers, first_step, steps, saved_steps, progress } = profile;
+  const { who, peers, first_step, steps, saved_steps } = profile;
   const title = heading(`${who} in ${range("step", first_step, steps)}`);
-  if (progress < 1) return [title, note(`Summing: ${percent(progress)}`)];
   if (saved_steps === 0) return [title, note("These steps have no values.")];
   const shares = profile.regions
     .filter(({ ns, peers_ns, region }) => ns + peers_ns > 0 && model.run.regions[region])
@@ -156,7 +156,12 @@ export function showPanels(model) {
   const { region, step, rank } = view;
   const { profile, episodes } = feeds;
   fill("step", [feeds.step.shown, rank], () => stepDetails(model), feeds.step.stale);
-  fill("profile", [profile.shown, rank, model.finding], () => profileList(model), profile.stale);
+  fill(
+    "profile",
+    [profile.shown, profile.progress, rank, model.finding],
+    () => profileList(model),
+    profile.stale && profile.progress === null,
+  );
   fill("gaps", [feeds.gaps.shown], () => gapList(model));
   fill("episodes", [episodes.shown, episodes.problem, run.steps, region, step, rank], () =>
     episodeList(model),

@@ -8,7 +8,7 @@ import { holds, parseSpan } from "./span.js";
 /**
  * `all` asks for every value, however long it takes.
  * @typedef {Columns & Rows & {region: ?number, show: string, lanes?: string, order?: string,
- *                             ordered?: string, all: boolean}} PictureQuery
+ *                             ordered?: string, group?: ?number, all: boolean}} PictureQuery
  * @typedef {{ns: number, step: number, rank: number, basis: number, averaged: boolean,
  *            level: boolean, damaged: boolean, shared: boolean}} Cell
  */

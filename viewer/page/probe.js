@@ -37,7 +37,9 @@ export function describeCell(model, picture, { ns, rank, step, basis, ...kind })
   ];
   if (basis === Basis.EXACT) return [`${value(4)}, exact`, place, ...notes];
   if (basis === Basis.BOUNDED) {
-    return [`${value(3)} ${bound(picture.head.error_ns)}`, place, ...notes];
+    // A group's mean is from decoded values too.
+    const bounds = show === "over-mean" && model.view.group !== null ? 2 : 1;
+    return [`${value(3)} ${bound(bounds * picture.head.error_ns)}`, place, ...notes];
   }
   if (kind.shared) return [`about ${value(2)}`, place, "Its share of a widened window", ...notes];
   return kind.level

@@ -1,6 +1,6 @@
 // The list of regions: work and then waits, or the tree where regions nest. The worst come first.
 
-import { byId, counted, duration, element, range } from "./format.js";
+import { byId, counted, duration, element, percent, range } from "./format.js";
 import { entry, fill, heading, note } from "./lists.js";
 
 /** @import {Model} from "./model.js" */
@@ -11,7 +11,7 @@ const MOST_DEPTH = 8; // Deeper regions are indented no further.
  * @param {Model} model @param {?number} region */
 function figureOf({ feeds, run }, region) {
   const timeline = feeds.totalWork.value;
-  if (!timeline?.saved_steps) return NaN;
+  if (!timeline?.saved_steps || feeds.totalWork.progress !== null) return NaN;
   const isWait = region !== null && run.regions[region].kind === "wait";
   return (isWait ? timeline.mean_ns : timeline.imbalance_ns)[(region ?? -1) + 1] ?? 0;
 }
@@ -43,17 +43,20 @@ export function regionsInOrder(model) {
 }
 
 /** Says which steps the figures are of, and how sure they are. @param {Model} model */
-function title({ feeds }) {
-  const timeline = feeds.totalWork.value;
+function title({ feeds, run, view }) {
+  const { value: timeline, progress } = feeds.totalWork;
+  if (progress !== null)
+    return [heading("Imbalance time"), note(`Decoding the group: ${percent(progress)}`)];
   if (!timeline) return [heading("Imbalance time"), note("…")];
-  const { first_step, steps, saved_steps, exact } = timeline;
+  const { first_step, steps, saved_steps, exact, decoded } = timeline;
+  const among = run.groups.length > 1 && view.group === null ? ", across all groups" : "";
   const span = range("step", first_step, steps);
   if (saved_steps === 0)
     return [heading("Imbalance time", "unknown"), note(`No values for ${span}`)];
   const gaps = steps > saved_steps ? `, less ${counted(steps - saved_steps, "step")} in gaps` : "";
   return [
-    heading("Imbalance time", exact ? "exact" : "at least"),
-    note(`Slowest minus mean, over ${span}${gaps}`),
+    heading("Imbalance time", decoded ? "estimated" : exact ? "exact" : "at least"),
+    note(`Slowest minus mean, over ${span}${gaps}${among}`),
   ];
 }
 
@@ -94,8 +97,13 @@ function regionList(model) {
 
 /** @param {Model} model */
 export function showRegions(model) {
-  const { shown, stale } = model.feeds.totalWork;
+  const { shown, stale, progress } = model.feeds.totalWork;
   const sought = /** @type {HTMLInputElement} */ (byId("find")).value;
-  fill("regions-title", [shown], () => title(model), stale);
-  fill("regions", [shown, model.run, model.view.region, sought], () => regionList(model), stale);
+  fill("regions-title", [shown, progress], () => title(model), stale && progress === null);
+  fill(
+    "regions",
+    [shown, progress, model.run, model.view.region, sought],
+    () => regionList(model),
+    stale,
+  );
 }
