@@ -12,7 +12,8 @@ endif()
 project(Laggard VERSION ${LAGGARD_VERSION} LANGUAGES C CXX
         DESCRIPTION "Shows which processes of a parallel run fall behind, where and when")
 
-option(LAGGARD_TESTS "Build the tests and benchmarks" ON)
+option(LAGGARD_TESTS "Build the tests" ON)
+option(LAGGARD_BENCH "Build the benchmarks along with the tests" ON)
 set(LAGGARD_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined")
 
 if(NOT CMAKE_BUILD_TYPE)
@@ -56,5 +57,7 @@ foreach(folder bindings examples packaging)
 endforeach()
 if(LAGGARD_TESTS)
   add_subdirectory(tests)
-  add_subdirectory(bench)
+  if(LAGGARD_BENCH)
+    add_subdirectory(bench)
+  endif()
 endif()

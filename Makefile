@@ -8,9 +8,15 @@ compile = cmake -S . -B $(1) -G Ninja --log-level=WARNING $(2) && \
           cmake --build $(1) -j $(JOBS) --target $(3)
 check = ctest --test-dir $(1) -j $(JOBS) --output-on-failure && \
         LAGGARD=$(1)/laggard $(PYTHON) -m pytest -q --durations 5 \
-            --dist loadgroup -n $$(( ($(JOBS) + 3) / 4 )) tests
+            --dist loadgroup -n $$(( ($(JOBS) + 3) / 4 )) --ignore tests/portable tests
 
-.PHONY: build demo test faults golden sanitize lint clean
+# conda-forge's newest compilers and libraries, for glibc 2.28. A Fortran module suits only the
+# compiler that made it, so the tarball has its source instead.
+CONDA := micromamba run --prefix $(CURDIR)/build-conda/tarball
+TARBALL := -DCMAKE_INSTALL_LIBDIR=lib -DLAGGARD_FORTRAN=OFF -DLAGGARD_BENCH=OFF
+SHIPPED := laggard laggard_static laggard_mpi laggard_kokkos laggard_python
+
+.PHONY: build demo tarball test faults golden portable sanitize lint clean
 
 build:
 	packages/install build
@@ -20,6 +26,12 @@ demo: build
 	rm -f build/demo.lag
 	build/laggard simulate --pattern tidewater --ranks 4096 --steps 256 --verify --out build/demo.lag
 	build/laggard report build/demo.lag
+
+tarball:
+	packages/install-conda tarball
+	$(CONDA) sh -c '$(call compile,build-tarball,$$CMAKE_ARGS $(TARBALL),$(SHIPPED))'
+	mkdir -p build
+	$(CONDA) python packaging/tarball.py build-tarball build/laggard.tar.gz
 
 test:
 	packages/install build test
@@ -34,6 +46,13 @@ golden:
 	packages/install build test lint
 	tests/codec_builds.sh
 
+portable: tarball
+	packages/install build test portable
+	packages/install-conda openmpi
+	$(CONDA) cmake --build build-tarball -j $(JOBS) --target codec_test
+	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) tests/portable/build_for_aarch64.sh
+	$(PYTHON) -m pytest -q -n $$(( ($(JOBS) + 3) / 4 )) tests/portable
+
 sanitize:
 	packages/install build test
 	$(call compile,build-sanitize,$(SANITIZE),all)
@@ -46,4 +65,4 @@ lint:
 	.ci/lint build-lint
 
 clean:
-	rm -rf build build-sanitize build-lint
+	rm -rf build build-*

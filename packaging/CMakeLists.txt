@@ -37,9 +37,12 @@ if(LAGGARD_FORTRAN)
                      "-I\${libdir}/laggard/fortran" "-llaggard_fortran -llaggard")
 endif()
 
-install(EXPORT LaggardTargets NAMESPACE Laggard:: FILE LaggardConfig.cmake DESTINATION ${package_folder})
+install(EXPORT LaggardTargets NAMESPACE Laggard:: DESTINATION ${package_folder})
+configure_package_config_file(LaggardConfig.cmake.in LaggardConfig.cmake
+                              INSTALL_DESTINATION ${package_folder} PATH_VARS CMAKE_INSTALL_INCLUDEDIR)
 write_basic_package_version_file(LaggardConfigVersion.cmake COMPATIBILITY SameMajorVersion)
-install(FILES ${CMAKE_CURRENT_BINARY_DIR}/LaggardConfigVersion.cmake DESTINATION ${package_folder})
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/LaggardConfig.cmake
+              ${CMAKE_CURRENT_BINARY_DIR}/LaggardConfigVersion.cmake DESTINATION ${package_folder})
 
 set(doc_folder ${CMAKE_INSTALL_DATAROOTDIR}/doc/laggard)
 install(FILES ${PROJECT_SOURCE_DIR}/LICENSE DESTINATION ${doc_folder} RENAME copyright)

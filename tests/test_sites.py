@@ -16,7 +16,6 @@ needs_hosts = pytest.mark.skipif(not namespaces_work(), reason="making hosts nee
 STEPS = 30
 STEPPER = f"{BUILD}/stepper {STEPS} 10"
 STAND_INS = SOURCE / "tests" / "stand_ins"
-OPEN_MPI_5 = SOURCE / "build-conda" / "openmpi" / "bin"
 
 
 @pytest.fixture
@@ -94,16 +93,6 @@ def test_mpich_that_passes_on_no_variables_gets_ours(laggard, site, tmp_path):
     site.run(f"{laggard} run --out t.lag -- mpirun.mpich -launcher ssh -launcher-exec {site.remote_shell} "
              f"-hosts n0,n1,n2 -genvnone -n 3 {STEPPER}", tmp_path)
     require_whole(laggard, 3, 3)
-
-
-@needs_hosts
-@pytest.mark.skipif(not OPEN_MPI_5.exists(), reason="`make portable` installs Open MPI 5")
-@pytest.mark.parametrize("launcher", ["mpirun", "prterun"])
-def test_open_mpi_5_with_a_default_host_file(laggard, site, tmp_path, launcher):
-    (tmp_path / "nodes").write_text("n0 slots=2\nn1 slots=2\nn2 slots=2\n")
-    site.run(f"PRTE_MCA_prte_default_hostfile=$PWD/nodes PRTE_MCA_plm_ssh_agent={site.remote_shell} "
-             f"{laggard} run --out t.lag -- {OPEN_MPI_5}/{launcher} --allow-run-as-root -n 6 {STEPPER}", tmp_path)
-    require_whole(laggard, 6, 3)
 
 
 def test_a_launcher_that_is_not_supported_is_named_at_once_with_the_remedy(laggard, tmp_path):

@@ -20,17 +20,19 @@ class Laggard(CMakePackage):
     depends_on("fortran", type="build", when="+fortran")
     depends_on("cmake@3.25:", type="build")
     depends_on("pkgconfig", type="build")
+    conflicts("%gcc@:10", msg="Laggard is written in C++20")
 
     # The MPI library and the Kokkos connector need neither MPI nor Kokkos.
     depends_on("boost@1.74:")
     depends_on("cli11@2.1:")
-    depends_on("fmt@9:")
-    depends_on("nlohmann-json")
+    depends_on("elfutils@0.176:")
+    depends_on("fmt@8.1:")
+    depends_on("nlohmann-json@3.10:")
     depends_on("openssl@3:")
-    depends_on("protobuf@3.21")
-    depends_on("spdlog")
-    depends_on("tbb")
-    depends_on("xxhash")
+    depends_on("protobuf@3.21:")  # Which Spack now calls 21, a higher number still.
+    depends_on("spdlog@1.10:")
+    depends_on("intel-tbb@2021:")
+    depends_on("xxhash@0.8:")
     depends_on("zstd")
 
     def cmake_args(self) -> list[str]:
