@@ -13,12 +13,22 @@ def words_of(pid):
 
 def children_of(pid):
     """The command line of each child."""
-    children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+    try:
+        children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+    except OSError:
+        return {}
     return {int(child): words for child in children if (words := words_of(child))}
 
 
+def descendants_of(pid):
+    found = children_of(pid)
+    for child in list(found):
+        found |= descendants_of(child)
+    return found
+
+
 def roles_of(pid, role):
-    return [child for child, words in children_of(pid).items() if words[1:2] == [role]]
+    return [process for process, words in descendants_of(pid).items() if words[1:2] == [role]]
 
 
 def rings_of(pid):

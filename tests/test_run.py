@@ -1,5 +1,6 @@
 """run on one host: the application is in charge, and the tracer never gets in its way."""
 
+import contextlib
 import fcntl
 import os
 import signal
@@ -9,7 +10,7 @@ import termios
 
 import pytest
 
-from processes import children_of, rings_of, roles_of, words_of
+from processes import descendants_of, rings_of, roles_of, words_of
 from stepper import require_steps, steps_done
 
 RANKS = 3
@@ -77,7 +78,8 @@ def test_a_command_may_go_on_long_after_its_ranks_have_finished(laggard, tmp_pat
                             stdin=subprocess.PIPE)
     wait_until(lambda: roles_of(process.pid, "agent"))
     wait_until(lambda: not roles_of(process.pid, "agent") + roles_of(process.pid, "aggregator"))
-    assert "did not end" not in laggard.finish(process).stderr
+    wait_until((tmp_path / "t.lag").exists)
+    assert "wrote t.lag" in laggard.finish(process).stderr
     assert laggard.json("info", "t.lag")[0]["state"] == "finished"
 
 
@@ -93,13 +95,15 @@ def test_signals_are_passed_on(laggard, tmp_path, wait_until):
 
 def test_sigterm_to_every_process_at_once_loses_no_whole_step(laggard, tmp_path, wait_until):
     process = start_endless(laggard, wait_until)
-    children, rings = children_of(process.pid), rings_of(process.pid)
+    children, rings = descendants_of(process.pid), rings_of(process.pid)
     for child in children:
-        os.kill(child, signal.SIGTERM)
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(child, signal.SIGTERM)
     os.killpg(process.pid, signal.SIGTERM)
     laggard.finish(process, status=143)
     require_steps(laggard, "t.lag", RANKS, steps_done(tmp_path, RANKS))
-    assert not any(map(words_of, children)) and not rings.exists()
+    wait_until(lambda: not any(map(words_of, children)))
+    assert not rings.exists()
 
 
 def test_an_application_that_ignores_sigterm_has_its_trace_before_sigkill(laggard, tmp_path, wait_until):
@@ -125,16 +129,74 @@ def test_ctrl_c_at_a_terminal_reaches_the_application_once(laggard, tmp_path, wa
     os.close(terminal)
 
 
-def test_the_application_outlives_a_killed_tracer(laggard, tmp_path, wait_until):
+@pytest.mark.parametrize("with_convener", [False, True])
+def test_the_trace_goes_on_when_the_command_is_killed(laggard, tmp_path, wait_until, with_convener):
     process = start_endless(laggard, wait_until)
-    tracer = [child for child, words in children_of(process.pid).items() if words[0] == str(laggard)]
-    rings = rings_of(process.pid)
-    process.kill()
-    wait_until(lambda: not any(map(words_of, tracer)))
-    assert not rings.exists()
+    rings, ranks = rings_of(process.pid), [pid for pid, words in descendants_of(process.pid).items()
+                                           if words[0].endswith("stepper")]
+    hosts = roles_of(process.pid, "host")
+    for victim in [process.pid] + roles_of(process.pid, "run") * with_convener:
+        os.kill(victim, signal.SIGKILL)
     done = steps_done(tmp_path, RANKS)
-    wait_until(lambda: steps_done(tmp_path, RANKS) > done + 5)
-    os.killpg(process.pid, signal.SIGKILL)
+    wait_until(lambda: steps_done(tmp_path, RANKS) > done + 50)
+    for rank in ranks:
+        os.kill(rank, signal.SIGKILL)
+    wait_until((tmp_path / "t.lag").exists)
+    require_steps(laggard, "t.lag", RANKS, done + 50)
+    for host in hosts * with_convener:  # Or it would wait a minute for another launch.
+        os.kill(host, signal.SIGTERM)
+    wait_until(lambda: not rings.exists() and not any(map(words_of, hosts)))
+
+
+def test_either_process_of_a_host_restarts_the_other(laggard, tmp_path, wait_until):
+    process = start_endless(laggard, wait_until)
+    guard, supervisor = roles_of(process.pid, "host")
+    os.kill(supervisor, signal.SIGKILL)
+    [supervisor] = wait_until(lambda: set(roles_of(guard, "host")) - {supervisor} if roles_of(guard, "agent") else [])
+    os.kill(guard, signal.SIGKILL)
+    wait_until(lambda: len(roles_of(supervisor, "host")) == 2)
+    os.kill(supervisor, signal.SIGKILL)
+    done = steps_done(tmp_path, RANKS)
+    wait_until(lambda: steps_done(tmp_path, RANKS) > done + 10)
+    os.killpg(process.pid, signal.SIGTERM)
+    laggard.finish(process, status=143)
+    require_steps(laggard, "t.lag", RANKS, done + 10)
+
+
+def test_a_plain_command_needs_no_flag_and_ends_with_the_answer(laggard, tmp_path):
+    for name in ["trace.lag", "trace.2.lag"]:
+        said = laggard("run", "--", "sh", "-c", steppers(laggard, 9, 0)).stderr
+        assert "rank 2" in said and said.splitlines()[-1].startswith(f"laggard: wrote {name}: 3 ranks")
+        require_steps(laggard, name, RANKS, 9)
+    assert not list(tmp_path.glob("*.work-*"))
+
+
+def test_two_jobs_with_one_out_each_get_their_own_trace(laggard, tmp_path, wait_until):
+    scripts = [f"touch ready{steps}; cat; {steppers(laggard, steps, 0)}" for steps in (5, 9)]
+    jobs = [laggard.start("run", "--out", "t.lag", "--", "sh", "-c", script, stdin=subprocess.PIPE)
+            for script in scripts]
+    wait_until(lambda: len(list(tmp_path.glob("ready*"))) == 2)
+    for job, name, steps in zip(jobs, ["t.lag", "t.2.lag"], [5, 9]):
+        assert f"wrote {name}" in laggard.finish(job).stderr
+        assert len(laggard.json("windows", name)) == steps
+
+
+def test_jobs_that_take_one_name_at_once_each_get_their_own_run(laggard, stores):
+    lengths = [3, 4, 5, 6]
+    jobs = [laggard.start("run", "--cluster", stores.file, "--run", "tide", "--out", f"{steps}.lag", "--",
+                          "sh", "-c", steppers(laggard, steps, 0)) for steps in lengths]
+    names = [laggard.finish(job).stderr.split()[-1] for job in jobs]
+    assert len(set(names)) == len(jobs) and all(name.startswith("tide") for name in names)
+    for name, steps in zip(names, lengths):
+        assert len(laggard.json("windows", f"{steps}.lag")) == steps
+        assert len(laggard.json("windows", name, "--cluster", stores.file)) == steps
+
+
+def test_a_small_run_needs_few_threads(laggard, tmp_path, wait_until):
+    process = start_endless(laggard, wait_until)
+    wait_until(lambda: steps_done(tmp_path, RANKS) > 140)
+    tracer = [pid for pid, words in descendants_of(process.pid).items() if words[0] == str(laggard)]
+    assert sum(len(os.listdir(f"/proc/{pid}/task")) for pid in tracer) <= 40
 
 
 def test_a_launcher_that_fails_costs_only_the_trace(laggard, tmp_path):

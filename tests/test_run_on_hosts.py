@@ -50,7 +50,7 @@ def replacements(folder):
 
 
 def lose(site, host):
-    site.on(host, "kill -KILL $(pgrep --oldest --ns $$ --nslist uts --exact laggard)")
+    site.on(host, "kill -KILL $(pgrep --ns $$ --nslist uts --exact laggard)")
 
 
 def require_finished(laggard, command, steps):
@@ -77,6 +77,7 @@ def test_mpirun_gets_an_agent_on_each_host_and_services_on_the_spare_ones(laggar
     assert laggard.json("info", "t.lag")[0]["state"] == "finished"
     plan = plan_of(tmp_path)
     assert plan["stores"] == ["n2", "n3", "n1"] and plan["aggregators"] == ["n2", "n3"]
+    assert len(list(tmp_path.glob("t.lag.work-*/store*"))) == 1
     assert "share" not in said and site.leftovers() == []
 
 
@@ -93,19 +94,18 @@ def test_the_hosts_write_the_trace_if_the_command_is_killed(laggard, site, tmp_p
     launch = mpirun(site, "openmpi", "n0,n1,n2", 3)
     site.run(f"{laggard} run --out t.lag -- {launch} {stepper(laggard, 300)} > said 2>&1 & echo $! > pid", tmp_path)
     wait_until(lambda: list(tmp_path.glob("t.lag.work-*/board/orders/plan.json")) and steps_done(tmp_path, 3))
-    done = steps_done(tmp_path, 3)
     site.run("kill -KILL $(cat pid)", tmp_path)
     wait_until(lambda: site.leftovers() == [] and steps_done(tmp_path, 3) == 300)
-    require_steps(laggard, "t.lag", 3, done)
+    require_steps(laggard, "t.lag", 3, 300)
 
 
 @pytest.mark.parametrize("flavour, hosts", [("openmpi", "n0,n1,n2,n3"), ("mpich", "n0,n1,n2,n3"),
                                             ("openmpi", "n0,n1,n2")])  # In the last it is the only spare one.
-def test_losing_the_host_that_was_to_write_the_trace_loses_no_step(laggard, site, tmp_path, wait_until, flavour, hosts):
+def test_losing_the_first_stores_host_loses_no_step(laggard, site, tmp_path, wait_until, flavour, hosts):
     command = site.start(f"{laggard} run --out t.lag -- {mpirun(site, flavour, hosts, 2)} "
                          f"sh -c '{stepper(laggard, 100)}; until [ -e go ]; do sleep 0.1; done'", tmp_path)
     wait_until(lambda: list(tmp_path.glob("t.lag.work-*/board/orders/plan.json")))
-    assert plan_of(tmp_path)["keepers"][0] == "n2"
+    assert plan_of(tmp_path)["stores"][0] == "n2"
     lose(site, "n2")
     (tmp_path / "go").touch()
     require_finished(laggard, command, 100)
@@ -114,11 +114,10 @@ def test_losing_the_host_that_was_to_write_the_trace_loses_no_step(laggard, site
 def test_a_store_that_never_starts_is_replaced(laggard, site, tmp_path, wait_until):
     command = site.start(f"{laggard} run --out t.lag -- {mpirun(site, 'openmpi', 'n0,n1,n2,n3', 2)} "
                          f"sh -c 'until [ -e go ]; do sleep 0.1; done; {stepper(laggard, 100)}'", tmp_path)
-    [contact] = wait_until(lambda: list(tmp_path.glob("t.lag.work-*/board/hosts/n2.json")))
-    lose(site, "n2")
+    [work] = wait_until(lambda: list(tmp_path.glob("t.lag.work-*")))
+    (work / "store0").write_text("not a folder")
     (tmp_path / "go").touch()
     require_finished(laggard, command, 100)
-    assert plan_of(tmp_path)["stores"][0] == contact.stem
     assert replacements(tmp_path) == {"0-1": "n0"}
 
 
@@ -151,10 +150,11 @@ def test_rings_that_a_killed_job_left_are_removed_by_a_later_run(laggard, site, 
     assert site.leftovers() == [recent, foreign]
 
 
-def test_a_wrong_interface_costs_only_the_trace(laggard, site, tmp_path):
+def test_a_wrong_interface_is_reported_and_costs_nothing(laggard, site, tmp_path):
     launch = mpirun(site, "mpich", "n0,n1", 2)
     said = site.run(f"{laggard} run --out t.lag --interface ib9 -- {launch} {stepper(laggard, 20)}", tmp_path)
-    assert "no network interface ib9" in said and steps_done(tmp_path, 2) == 20
+    assert "no network interface ib9" in said
+    require_steps(laggard, "t.lag", 2, 20)
     assert site.leftovers() == []
 
 

@@ -3,6 +3,8 @@
 #include "cli/cluster_flags.h"
 #include "cli/command.h"
 #include "format/new_file.h"
+#include "launch/kept_rows.h"
+#include "launch/recording.h"
 #include "model/error.h"
 #include "model/text.h"
 #include "store/client.h"
@@ -13,6 +15,7 @@ namespace {
 struct Flags {
   std::string run;
   std::vector<std::filesystem::path> folders;
+  std::filesystem::path rows;
   std::filesystem::path out;
   ClusterFlags cluster;
 };
@@ -28,7 +31,19 @@ store::Closed close_on_stores(const Flags& flags) {
   return closed;
 }
 
+int complete(const Flags& flags) {
+  launch::Completion completion{
+      .rows = flags.rows, .run = flags.run, .folders = flags.folders, .cluster = {}, .out = flags.out};
+  if (flags.cluster.given()) completion.cluster = flags.cluster.cluster();
+  if (completion.run.empty()) throw Error("name the run whose rows these are");
+  launch::complete_run(completion);
+  fmt::print("Run {} is complete.\n", printable(completion.run));
+  if (!flags.out.empty()) fmt::print("Wrote {}.\n", printable(launch::describe_trace(flags.out)));
+  return 0;
+}
+
 int close(const Flags& flags) {
+  if (!flags.rows.empty()) return complete(flags);
   if (flags.folders.empty() != flags.cluster.given()) {
     throw Error("give either --cluster for live stores, or --data for the folders that they left");
   }
@@ -55,6 +70,8 @@ Action define(CLI::App& app) {
       ->type_name("DIR")
       ->allow_extra_args(false)
       ->needs(out);
+  app.add_option("--rows", flags->rows, "First save the rows that `laggard run` kept in this folder")
+      ->type_name("DIR");
   flags->cluster.add_to(app);
   app.footer(
       "Examples:\n"

@@ -8,13 +8,16 @@ namespace {
 
 Action define(CLI::App& app) {
   const auto options = std::make_shared<launch::HostOptions>();
-  app.add_option("--work-dir", options->folder.path, "The run's working folder")
-      ->type_name("DIR")
+  app.add_option("--join", options->convener, "Where the job's `laggard run` listens")
+      ->type_name("HOST:PORT")
+      ->required();
+  app.add_option("--secret-file", options->secret_file, "The file that holds the run's secret")
+      ->type_name("FILE")
       ->required();
   app.add_option("--rings", options->rings, "The folder that recorders find in LAGGARD_RINGS")
       ->type_name("DIR")
       ->required();
-  app.add_option("--out", options->out, "The trace to write")->type_name("T.lag");
+  app.add_option("--logs", options->logs, "The folder for its log")->type_name("DIR")->required();
   app.add_option("--interface", options->interface, "The network between hosts")->type_name("NAME");
   app.footer("`laggard run` starts this on each host of a job.");
   return [options] {

@@ -67,7 +67,6 @@ int perform(Flags& flags) {
   tree::check_budget(flags.recording.run().settings);
   launch::TracerOptions tracer;
   tracer.recording = flags.recording.options();
-  tracer.recording.keep_stores = true;  // Unlike a simulation, the run cannot be made again.
   if (flags.mpi || !flags.mpi_step.empty()) {
     tracer.recording.advice_on_one_step =
         "to see steps, name a collective that the program calls once in each with --mpi-step";

@@ -1,1 +1,1 @@
-laggard_component(launch laggard_simulate laggard_store laggard_tree nlohmann_json::nlohmann_json)
+laggard_component(launch laggard_analysis laggard_simulate laggard_store laggard_tree nlohmann_json::nlohmann_json)

@@ -1,46 +1,34 @@
 #include "launch/application.h"
 
+#include <fcntl.h>
+#include <poll.h>
 #include <unistd.h>
 
+#include <array>
 #include <csignal>
+#include <cstring>
 
 #include "launch/console.h"
-#include "launch/ending.h"
 #include "launch/ring_folder.h"
 #include "launch/signals.h"
 #include "launch/site.h"
+#include "launch/timing.h"
+#include "model/error.h"
 
 namespace laggard::launch {
 namespace {
 
 namespace fs = std::filesystem;
-using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
-constexpr auto kTickMicroseconds = 100'000;
-constexpr int kMaxAttempts = 10'000;
+constexpr const char* kUsualTrace = "trace.lag";
+// Someone who presses Ctrl-C twice at the application still wants the trace.
+constexpr auto kDeafToCtrlC = 1s;
 
-// T.lag, or else T.2.lag, T.3.lag and so on.
-fs::path first_free(const fs::path& wanted) {
-  fs::path path = wanted;
-  for (int n = 2; n < kMaxAttempts && fs::exists(fs::symlink_status(path)); ++n) {
-    const fs::path name = wanted.has_filename() ? wanted : wanted.parent_path();
-    path = name.parent_path() /
-           fmt::format("{}.{}{}", name.stem().string(), n, name.extension().string());
-  }
-  if (path != wanted) say("{} exists; using {} instead", wanted.string(), path.string());
-  return path;
-}
-
-// A job that is requeued or restarted from a checkpoint runs the same command again.
-void step_aside(RecordingOptions& options) {
-  options.out = first_free(options.out);
-  options.work_folder = first_free(options.work_folder);
-  if (options.owns_stores() || !options.owns_aggregators() || options.cluster->run.empty()) return;
-  const std::string run = options.cluster->run;
-  for (int n = 2; n < kMaxAttempts && run_exists(*options.cluster, options.cluster->run); ++n) {
-    options.cluster->run = fmt::format("{}.{}", run, n);
-  }
+void step_aside(fs::path& path) {
+  const fs::path free = first_free(path);
+  if (free != path) say("{} exists; using {} instead", path.string(), free.string());
+  path = free;
 }
 
 void add_users_settings(Variables& variables) {
@@ -53,44 +41,99 @@ void add_users_settings(Variables& variables) {
 }
 
 // Changes the command and its variables so that its processes record.
-std::unique_ptr<Tracer> start_tracer(ApplicationOptions& options) {
+Prepared prepare(ApplicationOptions& options) {
   TracerOptions& tracer = options.tracer;
-  if (in_slurm_job()) step_aside(tracer.recording);
+  RecordingOptions& recording = tracer.recording;
+  if (recording.out.empty() && recording.owns_stores()) recording.out = first_free(kUsualTrace);
+  // A job that is requeued or restarted from a checkpoint runs the same command again.
+  if (in_batch_job()) {
+    step_aside(recording.out);
+    step_aside(recording.work_folder);
+  }
   const Launcher launcher = launcher_of(options.command);
   if (tracer.host_launcher.empty()) {
     tracer.host_launcher = once_on_each_host(launcher, options.command);
   }
+  tracer.advice_on_unheard_ranks = advice_on_unheard_ranks(launcher, !tracer.host_launcher.empty());
   tracer.rings = RingFolder::fresh_path();
-  auto started =
-      tracer.host_launcher.empty() ? trace_on_this_host(tracer) : trace_across_hosts(tracer);
+  Prepared prepared = prepare_run(recording, IfTaken::kRename);
   options.variables["LAGGARD_RINGS"] = tracer.rings;
   add_users_settings(options.variables);
   pass_to_ranks(launcher, options.command, options.variables);
-  return started;
+  return prepared;
 }
+
+// The convener's process, and the pipe by which its messages come. They pass through this process,
+// so that a convener that is stuck cannot keep the user's own pipes open.
+class ConvenerProcess {
+ public:
+  ConvenerProcess(const TracerOptions& options, const Prepared& prepared, pid_t application) {
+    std::array<int, 2> ends{};
+    if (pipe2(ends.data(), O_CLOEXEC) != 0) throw Error("no pipe: {}", std::strerror(errno));
+    messages_ = ends[0];
+    process_.emplace(
+        Process::fork_detached([&] { convene(options, prepared, application); }, ends[1]));
+    close(ends[1]);
+  }
+  ConvenerProcess(const ConvenerProcess&) = delete;
+  ConvenerProcess& operator=(const ConvenerProcess&) = delete;
+  ~ConvenerProcess() {
+    close(messages_);
+    process_->let_go();
+  }
+
+  // Passes on its messages for up to a tick. Any signal cuts that short, such as that of the
+  // application's end.
+  void listen() {
+    pollfd waiting = {.fd = done_ || died_ ? -1 : messages_, .events = POLLIN, .revents = 0};
+    if (poll(&waiting, 1, kHostTick / 1ms) <= 0) return;
+    std::string text(PIPE_BUF, '\0');
+    text.resize(std::max<ssize_t>(read(messages_, text.data(), text.size()), 0));
+    died_ = text.empty();
+    done_ = std::erase(text, kFarewell) > 0;
+    std::fputs(text.c_str(), stderr);
+    if (died_) say("the tracer's first contact has died; the hosts go on without it");
+  }
+
+  void terminate() const { process_->signal(SIGTERM); }
+  bool done() const { return done_; }
+  bool died() const { return died_; }
+
+ private:
+  std::optional<Process> process_;
+  int messages_ = -1;
+  bool done_ = false;
+  bool died_ = false;
+};
 
 class Application {
  public:
   explicit Application(ApplicationOptions options) {
+    std::optional<Prepared> prepared;
     try {
-      tracer_ = start_tracer(options);
+      prepared = prepare(options);
     } catch (const std::exception& error) {
-      if (!in_slurm_job()) throw;
+      if (!in_batch_job()) throw;
       say("{}; running without a trace", error.what());
       options.variables.clear();
     }
     process_.emplace(Process::start_application(options.command, options.variables));
+    if (!prepared) return;
+    out_ = options.tracer.recording.out;
+    folder_ = prepared->folder.path;
+    try {
+      convener_.emplace(options.tracer, *prepared, process_->id());
+    } catch (const std::exception& error) {
+      say("{}; running without a trace", error.what());
+    }
   }
 
   int run() {
     while (!process_->poll()) {
-      usleep(kTickMicroseconds);  // Any signal cuts it short, such as that of the command's end.
+      convener_ ? convener_->listen() : void(usleep(kHostTick / 1us));
       pass_on_signals();
-      shielded([&] { tracer_->tend(); });
-      if (terminated_at_ && Clock::now() > *terminated_at_ + kGraceAfterSigterm) finish();
     }
-    pass_on_signals();
-    finish();
+    if (convener_) wait_for_trace();
     return process_->wait().shell_status();
   }
 
@@ -100,38 +143,33 @@ class Application {
     bool interrupted = false;
     for (const SignalCatcher::Caught caught : signals_.take()) {
       if (!caught.from_terminal) process_->signal(caught.number);
-      if (caught.number == SIGTERM && !terminated_at_) terminated_at_ = Clock::now();
+      if (caught.number == SIGTERM && convener_) convener_->terminate();
       interrupted |= caught.number == SIGINT;
     }
     return interrupted;
   }
 
-  void finish() {
-    // Someone who presses Ctrl-C twice at the application still wants the trace.
-    const Clock::time_point deaf_until = Clock::now() + 1s;
-    bool patient = true;
-    shielded([&] {
-      tracer_->finish([&] {
-        if (pass_on_signals() && Clock::now() > deaf_until) patient = false;
-        return patient;
-      });
-    });
-    tracer_.reset();
-  }
-
-  void shielded(const std::function<void()>& use_tracer) {
-    try {
-      if (tracer_) use_tracer();
-    } catch (const std::exception& error) {
-      if (complaint_ != error.what()) say_line(complaint_ = error.what());
+  void wait_for_trace() {
+    const Clock::time_point ended = Clock::now();
+    while (!convener_->done()) {
+      std::error_code unreadable;
+      if (convener_->died() && (out_.empty() || fs::exists(out_, unreadable))) return;
+      const bool interrupted = pass_on_signals() && Clock::now() > ended + kDeafToCtrlC;
+      if (interrupted || Clock::now() > ended + kLatestReturn) {
+        return say(
+            "the trace is not written yet. The tracer goes on in the background; if it is "
+            "killed, `laggard close` gets what was saved from {}",
+            folder_.string());
+      }
+      convener_->listen();
     }
   }
 
   SignalCatcher signals_;
-  std::unique_ptr<Tracer> tracer_;
   std::optional<Process> process_;
-  std::optional<Clock::time_point> terminated_at_;
-  std::string complaint_;  // The last one, so that a lasting failure is told once.
+  std::optional<ConvenerProcess> convener_;
+  fs::path out_;
+  fs::path folder_;
 };
 
 }  // namespace

@@ -4,8 +4,8 @@
 
 #include <string>
 
+#include "launch/convening.h"
 #include "launch/process.h"
-#include "launch/tracer.h"
 
 namespace laggard::launch {
 
@@ -16,7 +16,7 @@ struct ApplicationOptions {
 };
 
 // Returns the command's exit status, as a shell would. Throws Error before starting it if the
-// options cannot work, except in a Slurm job, which may have waited for days: that runs untraced.
+// options cannot work, except in a batch job, which may have waited for days: that runs untraced.
 int run_application(ApplicationOptions options);
 
 }  // namespace laggard::launch

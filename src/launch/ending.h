@@ -1,17 +1,12 @@
-// Bringing a run to its end. Main thread only.
+// Waiting for the end of a run whose roles are all on this host. These calls block.
 #pragma once
 
-#include <chrono>
 #include <functional>
 
 #include "net/cluster.h"
 #include "tree/control.h"
 
 namespace laggard::launch {
-
-// How long an application may go on after SIGTERM, writing a checkpoint perhaps, before its trace
-// is ended without it. By default Slurm kills everything after 30 s.
-inline constexpr std::chrono::seconds kGraceAfterSigterm{15};
 
 // Like tree::watch_run. Aggregators leave soon after the end, perhaps before this process hears of
 // it, so once `rows_are_in` it also asks the stores now and then.

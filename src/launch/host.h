@@ -1,23 +1,28 @@
-// One host's part of a job that spans several: its agent, and the stores and aggregators that the
-// plan gives it. Once there is a plan the hosts need nobody else, because a job that reaches its
-// time limit loses its batch script first. Main thread only.
+// `laggard host`: one host's part of a job, as two processes that restart each other. The one that
+// the launcher started only waits, and so keeps the launcher's task alive. The other supervises, in
+// a session of its own, so that a launcher that gives up does not take it along. Main thread only.
 #pragma once
 
 #include <filesystem>
 #include <string>
+#include <vector>
 
-#include "launch/work_folder.h"
+#include "net/node.h"
 
 namespace laggard::launch {
 
 struct HostOptions {
-  WorkFolder folder;
+  net::Address convener;
+  std::filesystem::path secret_file;
   std::filesystem::path rings;
-  std::filesystem::path out;  // Empty if the trace stays on the stores.
+  std::filesystem::path logs;
   std::string interface;
 };
 
-// Returns once the hosts are dismissed.
+// The command that calls serve_host with these options.
+std::vector<std::string> host_command(const HostOptions& options);
+
+// Returns once the job is over.
 void serve_host(const HostOptions& options);
 
 }  // namespace laggard::launch

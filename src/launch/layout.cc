@@ -3,13 +3,12 @@
 #include <algorithm>
 
 #include "store/protocol.h"
+#include "tree/liveness.h"
 
 namespace laggard::launch {
 namespace {
 
 constexpr uint32_t kMaxTilesEach = 8;
-constexpr uint32_t kMostTilesAfterAFailure = 32;
-constexpr size_t kMaxSuccessors = store::kStores + 2;
 
 // Rank 0 often has extra duties, so its host comes last.
 std::vector<std::string> by_preference(const Allocation& hosts) {
@@ -28,7 +27,7 @@ std::vector<std::string> deal(const std::vector<std::string>& hosts, size_t coun
 // Nodes are dealt to aggregators in order, and the spare has enough of them to leave those little
 // or none.
 std::vector<std::string> around_one_spare(const Allocation& hosts, uint32_t tiles, uint32_t count) {
-  const uint32_t standing_by = count != 0 ? 1 : (tiles - 1) / kMostTilesAfterAFailure + 1;
+  const uint32_t standing_by = count != 0 ? 1 : (tiles - 1) / tree::kTilesInAGigabyte + 1;
   const uint32_t on_spare = count != 0 ? count - 1 : std::min(tiles + 1, kMaxAggregatorsOnHost);
   std::vector<std::string> placed(on_spare, hosts.spare.front());
   for (std::string& host : deal(by_preference({.spare = {}, .busy = hosts.busy}), standing_by))
@@ -41,22 +40,10 @@ std::vector<std::string> around_one_spare(const Allocation& hosts, uint32_t tile
 uint32_t aggregators_for(uint32_t tiles) { return (tiles + kMaxTilesEach - 1) / kMaxTilesEach + 1; }
 
 std::vector<std::string> place_stores(const Allocation& hosts) {
-  return deal(by_preference(hosts), store::kStores);
-}
-
-std::vector<std::string> place_successors(const Allocation& hosts) {
   std::vector<std::string> names = by_preference(hosts);
-  names.resize(std::min(names.size(), kMaxSuccessors));
+  const std::string shared = hosts.busy.empty() ? names.front() : hosts.busy.back();
+  names.resize(store::kStores, shared);
   return names;
-}
-
-std::vector<std::string> line_of_succession(std::vector<std::string> successors,
-                                            const StoreHolders& holders, uint32_t index) {
-  for (const std::string& host : holders.at(index)) std::erase(successors, host);
-  std::ranges::stable_sort(successors, {}, [&](const std::string& host) {
-    return std::ranges::count_if(holders, [&](const auto& hosts) { return hosts.back() == host; });
-  });
-  return successors;
 }
 
 std::vector<std::string> place_aggregators(const Allocation& hosts, uint32_t tiles,

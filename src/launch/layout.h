@@ -17,19 +17,9 @@ struct Allocation {
   std::vector<std::string> busy;
 };
 
-// Three hosts, which differ if there are three. Spare ones come first.
+// Three hosts, which differ if there are three. Spare ones come first, but none gets two while
+// there is a busy one: losing a spare host must cost nothing.
 std::vector<std::string> place_stores(const Allocation& hosts);
-
-// The hosts that watch the stores and may take one over: those of the stores, and two more.
-std::vector<std::string> place_successors(const Allocation& hosts);
-
-// For each store, the hosts that have had it. The last one has it now.
-using StoreHolders = std::vector<std::vector<std::string>>;
-
-// Who takes over store `index`, in order: those with the fewest stores first, and none that has
-// had it before.
-std::vector<std::string> line_of_succession(std::vector<std::string> successors,
-                                            const StoreHolders& holders, uint32_t index);
 
 // The host of each aggregator. `count` is the user's choice, or zero.
 std::vector<std::string> place_aggregators(const Allocation& hosts, uint32_t tiles, uint32_t count);

@@ -15,12 +15,8 @@ TEST(Layout, StoresTakeThreeHostsEvenIfOnlyOneIsSpare) {
   EXPECT_THAT(place_stores({{}, {"a", "b"}}), ElementsAre("b", "a", "b"));
 }
 
-TEST(Layout, ALostStoreGoesFirstToAHostWithoutOneAndNeverBack) {
-  const std::vector<std::string> successors = place_successors({{"s"}, {"a", "b", "c", "d", "e"}});
-  EXPECT_THAT(line_of_succession(successors, {{"s"}, {"e"}, {"d"}}, 0),
-              ElementsAre("c", "b", "e", "d"));
-  EXPECT_THAT(line_of_succession(successors, {{"s", "c"}, {"e"}, {"d"}}, 0),
-              ElementsAre("b", "e", "d"));
+TEST(Layout, TheOnlySpareHostNeverGetsTwoStores) {
+  EXPECT_THAT(place_stores({{"s"}, {"a"}}), ElementsAre("s", "a", "a"));
 }
 
 TEST(Layout, AggregatorsStayOnSpareHostsWhileTheyFit) {

@@ -25,6 +25,8 @@ namespace {
 constexpr int kCannotExecute = 126;
 constexpr int kNotFound = 127;
 
+constexpr const char* kNowhere = "/dev/null";
+
 pid_t fork_or_throw() {
   const pid_t id = fork();
   if (id < 0) throw Error("cannot start a process: {}", std::strerror(errno));
@@ -52,12 +54,25 @@ pid_t fork_dependent() {
   _exit(cause == ENOENT ? kNotFound : kCannotExecute);
 }
 
-[[noreturn]] void execute_into(const std::filesystem::path& log, const Arguments& command) {
-  dup2(open("/dev/null", O_RDONLY), STDIN_FILENO);
-  dup2(open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600), STDERR_FILENO);
+[[noreturn]] void perform(const std::function<void()>& work) {
+  try {
+    work();
+  } catch (const std::exception& error) {
+    say("{}", error.what());
+    _exit(1);
+  }
+  _exit(0);
+}
+
+void redirect(const std::filesystem::path& input, int output) {
+  dup2(open(input.c_str(), O_RDONLY), STDIN_FILENO);
+  dup2(output, STDERR_FILENO);
   dup2(STDERR_FILENO, STDOUT_FILENO);
   close_descriptors_from(STDERR_FILENO + 1);
-  execute(command);
+}
+
+int open_log(const std::filesystem::path& log) {
+  return open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600);
 }
 
 }  // namespace
@@ -67,28 +82,31 @@ std::string Ending::description() const {
   return fmt::format("exited with status {}", code);
 }
 
-Process Process::start_helper(const Arguments& command, const std::filesystem::path& log,
-                              OnSigterm on_sigterm) {
+Process Process::start_helper(const Arguments& command, const std::filesystem::path& input,
+                              const std::filesystem::path& log, OnSigterm on_sigterm) {
   if (const pid_t id = fork_dependent(); id != 0) return Process(id);
   if (on_sigterm == OnSigterm::kCarryOn) block_all_signals();
-  execute_into(log, command);
+  redirect(input, open_log(log));
+  execute(command);
 }
 
-Process Process::start_detached(const Arguments& command, const std::filesystem::path& log) {
+Process Process::start_detached(const Arguments& command, const std::filesystem::path& input, const std::filesystem::path& log) {
   if (const pid_t id = fork_or_throw(); id != 0) return Process(id);
   setsid();
-  execute_into(log, command);
+  redirect(input, open_log(log));
+  execute(command);
+}
+
+Process Process::fork_detached(const std::function<void()>& work, int messages) {
+  if (const pid_t id = fork_or_throw(); id != 0) return Process(id);
+  setsid();
+  redirect(kNowhere, messages >= 0 ? messages : open_log(kNowhere));
+  perform(work);
 }
 
 Process Process::fork_helper(const std::function<void()>& work) {
   if (const pid_t id = fork_dependent(); id != 0) return Process(id);
-  try {
-    work();
-  } catch (const std::exception& error) {
-    say("{}", error.what());
-    _exit(1);
-  }
-  _exit(0);
+  perform(work);
 }
 
 Process Process::start_application(const Arguments& command, const Variables& variables) {

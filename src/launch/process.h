@@ -1,4 +1,4 @@
-// A child process. Use it from the main thread only: Linux ties a child to the thread that made it.
+// A child process. Use it from one thread: Linux ties a child to the thread that made it.
 #pragma once
 
 #include <sys/types.h>
@@ -30,13 +30,16 @@ using Variables = std::map<std::string, std::string>;
 class Process {
  public:
   // Helpers get no signals from the terminal, and are killed when this process dies in any way.
-  // This one runs a command, and appends its output to `log`.
-  static Process start_helper(const Arguments& command, const std::filesystem::path& log,
-                              OnSigterm on_sigterm);
+  // This one runs a command that reads `input`, and appends its output to `log`.
+  static Process start_helper(const Arguments& command, const std::filesystem::path& input,
+                              const std::filesystem::path& log, OnSigterm on_sigterm);
   // This one runs `work` in a copy of this process. An exception is shown, and gives status 1.
   static Process fork_helper(const std::function<void()>& work);
   // Like a helper, but it outlives this process if that is killed.
-  static Process start_detached(const Arguments& command, const std::filesystem::path& log);
+  static Process start_detached(const Arguments& command, const std::filesystem::path& input, const std::filesystem::path& log);
+  // Likewise, but it has none of this process's descriptors, and writes its messages to `messages`,
+  // or to nowhere if that is negative.
+  static Process fork_detached(const std::function<void()>& work, int messages = -1);
   // The user's command outlives it too, and shares the terminal and all descriptors.
   static Process start_application(const Arguments& command, const Variables& variables);
 
@@ -50,6 +53,8 @@ class Process {
   const Ending& wait();
   // Does nothing once it has ended.
   void signal(int number) const;
+  // It is neither killed nor waited for, as if it had ended.
+  void let_go() { ending_ = Ending{}; }
   pid_t id() const { return id_; }
 
  private:

@@ -28,84 +28,113 @@ using namespace std::chrono_literals;
 using store::kStores;
 
 constexpr auto kRootIsForgotten = 2s;
+constexpr int kMostNames = 10'000;
 
 std::string fresh_run_name() {
   return fmt::format("run-{:%Y%m%d-%H%M%S}-{:08x}", fmt::gmtime(std::time(nullptr)),
                      std::random_device()());
 }
 
-void describe(const RecordingOptions& options) {
-  const fs::path& path = options.out;
-  const query::Trace trace = query::Trace::open_file(path);
-  uint64_t gap_steps = 0;
-  for (const query::Window& window : trace.windows()) {
-    if (!window.saved()) gap_steps += window.steps.count;
-  }
-  say("wrote {}: {} ranks, {} regions, {} steps ({} in gaps), {} bytes", path.string(),
-      trace.ranks(), trace.regions().size(), trace.steps(), gap_steps, trace.stored_bytes());
-  if (trace.steps() <= 1 && !options.advice_on_one_step.empty())
-    say_line(options.advice_on_one_step);
-}
-
-}  // namespace
-
-bool run_exists(const net::Cluster& cluster, const std::string& run) {
-  return std::ranges::count(store::check_health(cluster).runs, run, &store::RunListing::name) > 0;
-}
-
-Recording::Recording(RecordingOptions options, Upkeep upkeep)
-    : options_(std::move(options)), stores_(upkeep), aggregators_(upkeep), agents_(upkeep) {
-  if (!options_.out.empty()) {
-    format::NewFile::check(options_.out);  // Refuses a bad path now rather than after the run.
-  } else if (options_.owns_stores()) {
-    throw Error("give --out, the trace file to write");
-  }
-  if (options_.cluster) {
-    cluster_ = *options_.cluster;
-    cluster_.secret_file = fs::absolute(cluster_.secret_file);
-    net::read_secret_file(cluster_.secret_file);
-    if (options_.owns_aggregators() && !cluster_.run.empty() &&
-        run_exists(cluster_, cluster_.run)) {
-      throw Error("the stores have a run called {} already; give another --run", cluster_.run);
+// A job array, or a job that is requeued, runs the same command again.
+void reserve_name(net::Cluster& cluster, IfTaken if_taken) {
+  const std::string wanted = cluster.run;
+  for (int number = 2; number < kMostNames; ++number) {
+    const store::Reservation reservation = store::reserve_run(cluster);
+    if (reservation == store::Reservation::kReserved) break;
+    if (if_taken == IfTaken::kRefuse) {
+      if (reservation == store::Reservation::kUnanswered) return;
+      throw Error("the stores have a run called {} already; give another --run", wanted);
     }
+    if (reservation == store::Reservation::kUnanswered || number + 1 == kMostNames) {
+      cluster.run = fmt::format("{}.{:08x}", wanted, std::random_device()());
+      return say("the stores did not reserve the name {}; using {} instead", wanted, cluster.run);
+    }
+    cluster.run = fmt::format("{}.{}", wanted, number);
   }
-  if (cluster_.run.empty()) cluster_.run = options_.run.empty() ? fresh_run_name() : options_.run;
-  store::require_run_name(cluster_.run);
-  make_folder();
-  if (options_.owns_stores()) {
-    cluster_.secret_file = folder_.path / "secret";
-    net::create_secret_file(cluster_.secret_file);
-  }
+  if (cluster.run != wanted) say("the name {} is taken; using {} instead", wanted, cluster.run);
 }
 
-void Recording::make_folder() {
-  std::string path = fs::absolute(options_.work_folder.empty() ? "." : options_.work_folder);
+WorkFolder make_folder(const RecordingOptions& options) {
+  std::string path = fs::absolute(options.work_folder.empty() ? "." : options.work_folder);
   bool made = false;
-  if (options_.work_folder.empty()) {
-    const fs::path stem = options_.out.empty() ? "laggard" : options_.out;
+  if (options.work_folder.empty()) {
+    const fs::path stem = options.out.empty() ? "laggard" : options.out;
     path = fs::absolute(stem).string() + ".work-XXXXXX";
     made = mkdtemp(path.data()) != nullptr;
   } else {
     made = mkdir(path.c_str(), S_IRWXU) == 0 ||
            (errno == EEXIST && fs::is_directory(path) && fs::is_empty(path));
   }
-  if (!made) throw Error("cannot make the working folder {}: {}", path, std::strerror(errno));
-  folder_.path = path;
-  fs::create_directory(folder_.logs());
+  // Of two jobs that found the folder empty, only one makes this.
+  const WorkFolder folder{path};
+  if (!made || mkdir(folder.logs().c_str(), S_IRWXU) != 0) {
+    throw Error("cannot make the working folder {}: {}", path, std::strerror(errno));
+  }
+  return folder;
+}
+
+}  // namespace
+
+Prepared prepare_run(const RecordingOptions& options, IfTaken if_taken) {
+  if (!options.out.empty()) {
+    format::NewFile::check(options.out);  // Refuses a bad path now rather than after the run.
+  } else if (options.owns_stores()) {
+    throw Error("give --out, the trace file to write");
+  }
+  net::Cluster cluster = options.cluster.value_or(net::Cluster{});
+  if (cluster.run.empty()) cluster.run = options.run;
+  const bool is_named = !cluster.run.empty();
+  if (!is_named) cluster.run = fresh_run_name();
+  store::require_run_name(cluster.run);
+  if (options.cluster) {
+    cluster.secret_file = fs::absolute(cluster.secret_file);
+    net::read_secret_file(cluster.secret_file);
+    if (is_named && options.owns_aggregators() && if_taken != IfTaken::kResume) {
+      reserve_name(cluster, if_taken);
+    }
+    store::require_run_name(cluster.run);
+  }
+  const WorkFolder folder = make_folder(options);
+  if (options.owns_stores()) {
+    cluster.secret_file = folder.path / "secret";
+    cluster.trace_file = fs::absolute(options.out);
+    net::create_secret_file(cluster.secret_file);
+  }
+  return {folder, cluster};
+}
+
+fs::path first_free(const fs::path& wanted) {
+  const fs::path name = wanted.has_filename() ? wanted : wanted.parent_path();
+  fs::path path = wanted;
+  for (int n = 2; n < kMostNames && fs::exists(fs::symlink_status(path)); ++n) {
+    path = name.parent_path() /
+           fmt::format("{}.{}{}", name.stem().string(), n, name.extension().string());
+  }
+  return path;
+}
+
+std::string describe_trace(const fs::path& path) {
+  const query::Trace trace = query::Trace::open_file(path);
+  uint64_t gap_steps = 0;
+  for (const query::Window& window : trace.windows()) {
+    if (!window.saved()) gap_steps += window.steps.count;
+  }
+  return fmt::format("{}: {} ranks, {} regions, {} steps ({} in gaps), {} bytes", path.string(),
+                     trace.ranks(), trace.regions().size(), trace.steps(), gap_steps,
+                     trace.stored_bytes());
+}
+
+Recording::Recording(RecordingOptions options, Upkeep upkeep, IfTaken if_taken)
+    : options_(std::move(options)), stores_(upkeep), aggregators_(upkeep), agents_(upkeep) {
+  Prepared prepared = prepare_run(options_, if_taken);
+  folder_ = std::move(prepared.folder);
+  cluster_ = std::move(prepared.cluster);
 }
 
 Recording::~Recording() {
-  for (Supervisor* roles : {&agents_, &aggregators_, &stores_}) roles->kill_all();
+  for (Roles* roles : {&agents_, &aggregators_, &stores_}) roles->kill_all();
   std::error_code ignored;
   if (!worth_keeping_ && options_.work_folder.empty()) fs::remove_all(folder_.path, ignored);
-}
-
-void Recording::publish(std::vector<net::Address> stores, std::vector<net::Address> aggregators) {
-  if (options_.owns_stores()) cluster_.stores = std::move(stores);
-  if (options_.owns_aggregators()) cluster_.aggregators = std::move(aggregators);
-  net::Cluster in_file = cluster_;
-  if (options_.owns_stores()) in_file.secret_file = cluster_.secret_file.filename();
-  net::write_cluster_file(folder_.cluster_file(), in_file);
 }
 
 void Recording::start_here(uint32_t aggregator_count, const Arguments& settings) {
@@ -115,25 +144,32 @@ void Recording::start_here(uint32_t aggregator_count, const Arguments& settings)
     return addresses;
   };
   if (options_.aggregator_count != 0) aggregator_count = options_.aggregator_count;
-  if (!options_.owns_aggregators()) aggregator_count = 0;
-  const uint32_t store_count = options_.owns_stores() ? kStores : 0;
-  publish(reserve(store_count), reserve(aggregator_count));
-  for (uint32_t index = 0; index < store_count; ++index) stores_.start(folder_.store(index));
-  for (uint32_t index = 0; index < aggregator_count; ++index) {
-    aggregators_.start(folder_.aggregator(index, settings));
+  if (options_.owns_stores()) cluster_.stores = reserve(kStores);
+  if (options_.owns_aggregators()) cluster_.aggregators = reserve(aggregator_count);
+  folder_.write_cluster_file(cluster_);
+  for (uint32_t index = 0; index < kStores && options_.owns_stores(); ++index) {
+    stores_.start(folder_.store(cluster_flags(), index));
+  }
+  for (uint32_t index = 0; index < aggregator_count && options_.owns_aggregators(); ++index) {
+    aggregators_.start(folder_.aggregator(join(cluster_flags(), settings), index));
   }
 }
 
+void Recording::start_agent(const std::string& host, const fs::path& rings, const Arguments& flags) {
+  agents_.start(folder_.agent(join(cluster_flags(), flags), host, rings));
+}
+
 void Recording::tend() {
-  for (Supervisor* roles : {&agents_, &aggregators_, &stores_}) roles->tend();
+  for (Roles* roles : {&agents_, &aggregators_, &stores_}) roles->tend();
 }
 
 bool Recording::failing() const {
-  return agents_.failing() || aggregators_.failing() || stores_.failing();
+  return !(agents_.failure() + aggregators_.failure() + stores_.failure()).empty();
 }
 
-void Recording::write_trace(bool ended) {
-  if (!ended) say("the run did not end by itself; closing it after its last saved window");
+void Recording::save(bool ended) {
+  agents_.kill_all();
+  aggregators_.kill_all();
   if (!options_.owns_stores()) {
     if (!ended) {
       std::this_thread::sleep_for(kRootIsForgotten);
@@ -152,7 +188,8 @@ void Recording::write_trace(bool ended) {
   store::close_from_folders(folders, cluster_.run, options_.out);
 }
 
-std::string Recording::how_to_recover() const {
+std::string Recording::keep_for_recovery() {
+  worth_keeping_ = true;
   Arguments close = {"laggard", "close"};
   if (options_.owns_stores()) {
     for (uint32_t index = 0; index < kStores; ++index) {
@@ -161,28 +198,9 @@ std::string Recording::how_to_recover() const {
   } else {
     close = join(close, {"--cluster", folder_.cluster_file(), cluster_.run});
   }
-  return shell_line(join(close, {"--out", options_.out.empty() ? "run.lag" : options_.out}));
-}
-
-void Recording::save(bool ended) {
-  agents_.kill_all();
-  aggregators_.kill_all();
-  keep_folder();
-  try {
-    write_trace(ended);
-  } catch (const std::exception& error) {
-    throw Error(
-        "could not write the trace: {}\nThe logs are in {}. To get what was saved, run:\n  {}",
-        error.what(), folder_.logs().string(), how_to_recover());
-  }
-  note_saved();
-}
-
-void Recording::note_saved() {
-  if (!options_.out.empty()) describe(options_);
-  if (!options_.owns_stores()) say("the stores hold it as the run {}", cluster_.run);
-  worth_keeping_ = options_.owns_stores() && options_.keep_stores;
-  if (worth_keeping_) say("the stores' copies and the logs stay in {}", folder_.path.string());
+  close = join(close, {"--out", options_.out.empty() ? "run.lag" : options_.out});
+  return fmt::format("The logs are in {}. To get what was saved, run:\n  {}",
+                     folder_.logs().string(), shell_line(close));
 }
 
 }  // namespace laggard::launch

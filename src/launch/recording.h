@@ -1,4 +1,5 @@
-// One run's cluster, from its working folder and secret to the saved trace file. Main thread only.
+// One run's cluster, from its working folder and secret to the saved trace file. All of it is on
+// this host. One thread.
 #pragma once
 
 #include <cstdint>
@@ -8,7 +9,7 @@
 #include <vector>
 
 #include "launch/reserved_port.h"
-#include "launch/supervisor.h"
+#include "launch/roles.h"
 #include "launch/work_folder.h"
 #include "net/cluster.h"
 
@@ -21,59 +22,66 @@ struct RecordingOptions {
   // Stores, and perhaps aggregators, that someone else runs.
   std::optional<net::Cluster> cluster;
   uint32_t aggregator_count = 0;   // If zero, it follows from the run's size.
-  bool keep_stores = false;        // Keep their folders once the trace is written.
   std::string advice_on_one_step;  // Said if the trace has no more steps than that.
 
   bool owns_stores() const { return !cluster; }
   bool owns_aggregators() const { return !cluster || cluster->aggregators.empty(); }
 };
 
+// What to do if lasting stores have a run of the chosen name.
+enum class IfTaken { kRefuse, kRename, kResume };
+
+struct Prepared {
+  WorkFolder folder;
+  net::Cluster cluster;  // Without the addresses of the roles that have yet to start.
+};
+
+// Makes the working folder and the secret, and gives the run a name that is its alone. Throws Error
+// if that cannot be done, or the trace could not be written.
+Prepared prepare_run(const RecordingOptions& options, IfTaken if_taken);
+
+// `wanted` if nothing has that name, or else the first free one of T.2.lag, T.3.lag and so on.
+std::filesystem::path first_free(const std::filesystem::path& wanted);
+
+// One line on what a trace file holds.
+std::string describe_trace(const std::filesystem::path& path);
+
 class Recording {
  public:
   // Throws Error if the trace or the working folder cannot be made. Starts nothing.
-  Recording(RecordingOptions options, Upkeep upkeep);
+  Recording(RecordingOptions options, Upkeep upkeep, IfTaken if_taken = IfTaken::kRefuse);
   Recording(const Recording&) = delete;
   Recording& operator=(const Recording&) = delete;
   ~Recording();
 
-  const RecordingOptions& options() const { return options_; }
   const WorkFolder& folder() const { return folder_; }
   const net::Cluster& cluster() const { return cluster_; }
 
   // Starts, on loopback, the stores and aggregators that nobody else runs.
   void start_here(uint32_t aggregator_count, const Arguments& settings);
-  // For roles that start elsewhere. A list is ignored if someone else runs those roles.
-  void publish(std::vector<net::Address> stores, std::vector<net::Address> aggregators);
-
-  void start_agent(Role agent) { agents_.start(std::move(agent)); }
-  const Supervisor& agents() const { return agents_; }
-  // Restarts the roles on this host that have died.
+  void start_agent(const std::string& host, const std::filesystem::path& rings,
+                   const Arguments& flags = {});
+  const Roles& agents() const { return agents_; }
+  // Restarts the roles that have died.
   void tend();
   bool failing() const;
 
-  // Stops the roles, closes the run unless it has `ended`, writes the trace and says where it is.
-  // If that fails it keeps the stores' folders, and throws an Error that says how to use them.
+  // Stops the roles, closes the run unless it has `ended`, and writes the trace.
   void save(bool ended);
-  // The same for a run that another host has ended and written.
-  void note_saved();
-  void keep_folder() { worth_keeping_ = true; }
+  // Keeps the stores' folders, and says how to get the trace from them.
+  std::string keep_for_recovery();
 
  private:
-  void make_folder();
-  void write_trace(bool ended);
-  std::string how_to_recover() const;
+  Arguments cluster_flags() const { return {"--cluster", folder_.cluster_file()}; }
 
   RecordingOptions options_;
   WorkFolder folder_;
   net::Cluster cluster_;
   bool worth_keeping_ = false;
   std::vector<ReservedPort> ports_;
-  Supervisor stores_;
-  Supervisor aggregators_;
-  Supervisor agents_;
+  Roles stores_;
+  Roles aggregators_;
+  Roles agents_;
 };
-
-// Whether the stores hold a run of that name. False if they do not answer.
-bool run_exists(const net::Cluster& cluster, const std::string& run);
 
 }  // namespace laggard::launch

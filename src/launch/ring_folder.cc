@@ -6,12 +6,10 @@
 #include <unistd.h>
 
 #include <cstring>
-#include <fstream>
 #include <random>
 #include <regex>
 
 #include "model/error.h"
-#include "recorder/library/layout.h"
 
 namespace laggard::launch {
 namespace {
@@ -27,12 +25,6 @@ bool is_ring_folder(const fs::path& path) {
          std::regex_match(path.filename().string(), own_name);
 }
 
-fs::path checked(fs::path path) {
-  if (!is_ring_folder(path))
-    throw Error("{} is not a folder that `laggard run` chose", path.string());
-  return path;
-}
-
 int open_folder(const fs::path& path) {
   return open(path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC);
 }
@@ -42,7 +34,7 @@ void sweep(const fs::path& folder) {
   fs::remove_all(folder, ignored);
 }
 
-// A batch system's SIGKILL takes the sweeper too. A folder in use is locked.
+// A batch system's SIGKILL leaves nobody to sweep. A folder in use is locked.
 void sweep_abandoned() {
   std::error_code error;
   for (fs::directory_iterator entry(kSharedMemory, error), end; entry != end;
@@ -62,16 +54,16 @@ void sweep_abandoned() {
 
 }  // namespace
 
-RingFolder::RingFolder(fs::path path)
-    : path_(checked(std::move(path))), sweeper_([this] { sweep(path_); }) {
+RingFolder::RingFolder(fs::path path) : path_(std::move(path)) {
+  check(path_);
   if (mkdir(path_.c_str(), S_IRWXU) == 0 || errno == EEXIST) lock_ = open_folder(path_);
   if (lock_ < 0) throw Error("cannot make {}: {}", path_.string(), std::strerror(errno));
-  flock(lock_, LOCK_SH);
+  while (flock(lock_, LOCK_EX) != 0 && errno == EINTR) continue;
   sweep_abandoned();
 }
 
 RingFolder::~RingFolder() {
-  sweep(path_);
+  if (!left_behind_) sweep(path_);
   close(lock_);
 }
 
@@ -80,11 +72,14 @@ fs::path RingFolder::fresh_path() {
   return fs::path(kSharedMemory) / fmt::format("laggard-{:08x}{:08x}", random(), random());
 }
 
-std::optional<uint32_t> RingFolder::ranks() const {
-  IndexEntry first{};
-  std::ifstream index(path_ / kIndexName, std::ios::binary);
-  if (!index.read(reinterpret_cast<char*>(&first), sizeof first)) return std::nullopt;
-  return first.ranks;
+void RingFolder::check(const fs::path& path) {
+  if (!is_ring_folder(path))
+    throw Error("{} is not a folder that `laggard run` chose", path.string());
+}
+
+bool RingFolder::is_gone() const {
+  struct stat status = {};
+  return fstat(lock_, &status) == 0 && status.st_nlink == 0;
 }
 
 }  // namespace laggard::launch

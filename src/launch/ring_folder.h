@@ -1,23 +1,18 @@
 // A private folder in shared memory for a host's rings. Main thread only.
 #pragma once
 
-#include <cstdint>
 #include <filesystem>
-#include <optional>
-
-#include "launch/last_will.h"
 
 namespace laggard::launch {
 
 inline constexpr const char* kSharedMemory = "/dev/shm";
 
-// The folder is removed with this object, and by a small process of its own if this one is killed.
-// If both are, the same user's next run on the host removes it once it is an hour old.
+// One process at a time holds it, and removes it when it is done. If that one is killed and no other
+// takes over, the same user's next run on the host removes it once it is an hour old.
 class RingFolder {
  public:
-  // Throws Error if it cannot be made. It may exist already, because a recorder that starts first
-  // makes it.
-  // Its path must be one from fresh_path(), since all that it holds will be removed.
+  // Makes the folder unless a recorder has, and waits until no other process holds it. Its path must
+  // be one from fresh_path(), since all that it holds will be removed. Throws Error on failure.
   explicit RingFolder(std::filesystem::path path);
   RingFolder(const RingFolder&) = delete;
   RingFolder& operator=(const RingFolder&) = delete;
@@ -25,15 +20,19 @@ class RingFolder {
 
   // One that nobody can guess.
   static std::filesystem::path fresh_path();
+  // Throws Error unless `path` is such a one.
+  static void check(const std::filesystem::path& path);
 
   const std::filesystem::path& path() const { return path_; }
-  // The size of the run, once a process has started to record directly in this folder.
-  std::optional<uint32_t> ranks() const;
+  // Whether the process that held it before has removed it.
+  bool is_gone() const;
+  // It has the only copy of some rows, so it stays.
+  void leave_behind() { left_behind_ = true; }
 
  private:
   std::filesystem::path path_;
-  LastWill sweeper_;
   int lock_ = -1;
+  bool left_behind_ = false;
 };
 
 }  // namespace laggard::launch

@@ -14,6 +14,8 @@
 #include "launch/signals.h"
 #include "launch/stall_clock.h"
 #include "model/error.h"
+#include "store/client.h"
+#include "store/protocol.h"
 #include "tree/control.h"
 
 namespace laggard::launch {
@@ -62,7 +64,11 @@ class Simulation {
       : source_(source), options_(options), ring_bytes_(choose_ring_bytes(source, options)) {
     if (options.rings.empty()) {
       check_shared_memory(ring_bytes_, options.ranks.count);
-      own_rings_.emplace(RingFolder::fresh_path());
+      const fs::path& path = own_rings_.emplace(RingFolder::fresh_path()).path();
+      sweeper_.emplace(Process::fork_detached([&] {
+        block_all_signals();
+        const RingFolder swept(path);  // Waits until this process is gone, even if it is killed.
+      }));
     }
     if (own_rings_ || options.wait_for_end)
       recording_.emplace(options.recording, follows_run() ? Upkeep::kAlways : Upkeep::kUntilDone);
@@ -112,7 +118,7 @@ class Simulation {
   void start_agents() {
     const Arguments flags = {"--poll-ms", std::to_string(poll_interval().count())};
     const auto start = [&](const std::string& host, uint32_t rank) {
-      recording_->start_agent(recording_->folder().agent(host, ring_folder(rank), flags));
+      recording_->start_agent(host, ring_folder(rank), flags);
     };
     const query::Hosts& hosts = options_.hosts;
     if (hosts.names.empty()) return start(options_.host, options_.ranks.first);
@@ -154,7 +160,22 @@ class Simulation {
     }
     if (producers_->poll() == Producers::State::kFailed) stop(1);
     if (stall_.stalled_for() < kPatienceWithFailure) return true;
-    return status_ == 0 && !(recording_ && recording_->failing());
+    return status_ == 0 && !(recording_ && (recording_->failing() || own_disks_fail()));
+  }
+
+  // Two of the three are needed, and nobody else will make room on them.
+  bool own_disks_fail() {
+    if (!options_.recording.owns_stores() || StallClock::Clock::now() < next_disk_check_) return false;
+    next_disk_check_ = StallClock::Clock::now() + kShortPatience;
+    std::vector<std::string> problems;
+    for (const store::StoreHealth& health : store::check_health(recording_->cluster()).stores) {
+      const bool answers = health.state != store::StoreHealth::State::kUnreachable;
+      if (answers && !health.problem.empty() && !health.problem.starts_with(store::kAwaitsPeers)) {
+        problems.push_back(health.problem);
+      }
+    }
+    if (problems.size() >= 2) say("the stores cannot save: {}", problems.front());
+    return problems.size() >= 2;
   }
 
   void follow_run() {
@@ -169,7 +190,19 @@ class Simulation {
     shown.reset();
     if (!ended) stop(1);
     if (status_ == 0) wait_for_last_step();
-    recording_->save(ended);
+    save(ended);
+  }
+
+  void save(bool ended) {
+    if (!ended) say("the run did not end by itself; closing it after its last saved window");
+    try {
+      recording_->save(ended);
+    } catch (const std::exception& error) {
+      throw Error("could not write the trace: {}\n{}", error.what(), recording_->keep_for_recovery());
+    }
+    const RecordingOptions& options = options_.recording;
+    if (!options.out.empty()) say("wrote {}", describe_trace(options.out));
+    if (!options.owns_stores()) say("the stores hold it as the run {}", recording_->cluster().run);
   }
 
   void wait_for_producers() {
@@ -207,9 +240,11 @@ class Simulation {
   uint64_t ring_bytes_;
   SignalCatcher signals_;
   std::optional<RingFolder> own_rings_;
+  std::optional<Process> sweeper_;
   std::optional<Recording> recording_;
   std::optional<Producers> producers_;
   StallClock stall_;
+  StallClock::Clock::time_point next_disk_check_;
   int status_ = 0;
 };
 

@@ -1,107 +1,217 @@
 #include "launch/supervisor.h"
 
-#include <algorithm>
-#include <csignal>
-#include <fstream>
+#include <spdlog/spdlog.h>
 
-#include "launch/console.h"
-#include "model/error.h"
-#include "model/text.h"
+#include <set>
+#include <utility>
+
+#include "model/check.h"
 
 namespace laggard::launch {
-namespace {
 
-using namespace std::chrono_literals;
-
-constexpr auto kQuickDeath = 2s;
-constexpr unsigned kQuickDeathsWhenFailing = 5;
-constexpr auto kFirstBackoff = 20ms;
-constexpr unsigned kMaxDoublings = 7;
-// The caller has other duties, even when thousands of agents have exited together.
-constexpr unsigned kMaxRestartsAtOnce = 8;
-// A clean exit usually means that the run has ended, which the caller is about to hear.
-constexpr auto kDelayAfterCleanExit = 500ms;
-
-}  // namespace
-
-void Supervisor::start(Role role) {
-  role.arguments.insert(role.arguments.begin(), this_program());
-  members_.push_back({std::move(role), {}, {}, {}});
-  launch(members_.back());
+Supervisor::Supervisor(net::Io& io, Platform& platform, Identity self, wire::Launch launch)
+    : io_(io),
+      platform_(platform),
+      self_(std::move(self)),
+      launch_(std::move(launch)),
+      peers_(io, launch_.hosts()),
+      succession_(io, launch_, peers_, self_.address),
+      awake_at_(io.now()),
+      report_at_(io.now()),
+      heard_at_(io.now()),
+      convener_heard_at_(io.now()),
+      running_at_(io.now()) {
+  LAGGARD_CHECK(is_well_formed(seating()));
 }
 
-void Supervisor::launch(Member& member) {
-  member.started = Clock::now();
-  member.process.emplace(Process::start_helper(
-      member.role.arguments, member.role.log,
-      upkeep_ == Upkeep::kInBatchJob ? OnSigterm::kCarryOn : OnSigterm::kObey));
+void Supervisor::on_answer(const net::Address& from, net::Channel channel, std::string_view bytes) {
+  if (!lookout_) return;
+  notice_pause();
+  lookout_->on_message(from, channel, bytes);
+  follow_heir();
+  if (!lookout_ || !lookout_->run_has_ended() || seating().ended()) return;
+  wire::Seating news = seating();
+  news.set_ended(true);
+  learn(news);
 }
 
-void Supervisor::note_death(Member& member, Ending ending) {
-  member.process.reset();
-  if (ending.clean() && upkeep_ != Upkeep::kAlways) {
-    ++finished_;
-    return;
-  }
-  const Clock::time_point now = Clock::now();
-  ++waiting_;
-  if (ending.clean()) {
-    member.restart_at = now + kDelayAfterCleanExit;
-    return;
-  }
-  member.quick_deaths = now - member.started < kQuickDeath ? member.quick_deaths + 1 : 0;
-  member.restart_at = now + kFirstBackoff * (1U << std::min(member.quick_deaths, kMaxDoublings));
-  if (member.quick_deaths <= 1) {
-    say("{} {}; restarting it", member.role.name, ending.description());
-  } else if (member.quick_deaths == kQuickDeathsWhenFailing) {
-    say("{} keeps failing: {}", member.role.name, complaint_in(member.role.log));
-  }
+void Supervisor::on_message(const net::Address& from, const wire::Message& message) {
+  notice_pause();
+  if (message.has_report()) take_report(from, message.report());
+  if (message.has_invitation()) accept(message.invitation());
 }
 
-void Supervisor::tend() {
-  const bool deaths = any_child_has_ended();
-  if (!deaths && waiting_ == 0) return;
-  const Clock::time_point now = Clock::now();
-  unsigned restarts = 0;
-  for (Member& member : members_) {
-    if (deaths && member.process) {
-      if (const std::optional<Ending> ending = member.process->poll()) note_death(member, *ending);
-    } else if (member.restart_at && *member.restart_at <= now && ++restarts <= kMaxRestartsAtOnce) {
-      member.restart_at.reset();
-      --waiting_;
-      try {
-        launch(member);
-      } catch (const Error&) {  // The host is out of processes or memory, perhaps only for now.
-        note_death(member, {.code = 1});
-      }
+void Supervisor::on_tick(const Circumstances& circumstances) {
+  notice_pause();
+  circumstances_ = circumstances;
+  advance();
+  if (!finished_ && io_.now() >= report_at_) report();
+}
+
+// A process that was stopped or starved must not take its own deafness for the others' silence.
+void Supervisor::notice_pause() {
+  const net::Time pause = io_.now() - std::exchange(awake_at_, io_.now());
+  if (pause < 2 * kProbe) return;
+  if (lookout_) lookout_->discount_pause(pause);
+  succession_.discount_pause(pause);
+  for (net::Time* since : {&heard_at_, &convener_heard_at_, &running_at_}) *since += pause;
+}
+
+// Two supervisors whose digests differ send each other their seatings, and then agree.
+void Supervisor::take_report(const net::Address& from, const wire::Report& report) {
+  if (report.supervisor() == self_.address) return;
+  if (report.has_seating() && !fits(seating(), report.seating())) return;
+  heard_at_ = io_.now();
+  if (report.convenes()) convener_heard_at_ = io_.now();
+  peers_.note(from, report);
+  if (report.has_seating()) learn(report.seating());
+  follow_heir();
+  const bool differs = report.digest() != digest_of(seating());
+  if (differs || !report.is_answer()) tell(from, differs, !report.is_answer());
+}
+
+void Supervisor::learn(const wire::Seating& news) {
+  if (!fits(seating(), news)) return;
+  const uint64_t before = digest_of(seating());
+  merge(*launch_.mutable_seating(), news);
+  if (digest_of(seating()) == before) return;
+  missed_.clear();
+  // The few that everyone reports to pass news on at once.
+  if (watches() || lookout_) {
+    for (const Peers::Peer* peer : peers_.in_touch()) {
+      if (peer->report.supervisor() != self_.address) tell(peer->reply_to, true, true);
     }
   }
+  report();
+  advance();
 }
 
-void Supervisor::kill_all() {
-  for (const Member& member : members_) {
-    if (member.process) member.process->signal(SIGKILL);
+void Supervisor::accept(const wire::Invitation& invitation) {
+  if (self_.convenes() || closed_at_ || !succession_.may_accept(invitation)) return;
+  const uint32_t number = invitation.seat();
+  wire::Seating news = seating();
+  wire::Seat& seat =
+      number < kStores ? *news.mutable_heirs(number) : *news.mutable_aggregators(number - kStores);
+  const bool has_process = number >= kStores || !launch_.lasting_stores();
+  seat.set_address(has_process ? platform_.reserve_address() : news.stores(number).address());
+  if (seat.address().empty()) return;
+  seat.set_generation(invitation.generation());
+  seat.set_supervisor(self_.address);
+  seat.set_host(self_.host);
+  spdlog::info("takes seat {} of {}, in generation {}", number, launch_.run(), seat.generation());
+  learn(news);
+}
+
+void Supervisor::follow_heir() {
+  const std::optional<uint32_t> store = heir_seat();
+  if (!store) return;
+  const wire::Seat& heir = seating().heirs(*store);
+  if (confirmed_generation_ != heir.generation() * kStores + *store) {
+    if (!succession_.heir_is_confirmed(*store)) return;
+    confirmed_generation_ = heir.generation() * kStores + *store;
+    assign_duties();
   }
-  members_.clear();
-  waiting_ = finished_ = 0;
+  if (!launch_.lasting_stores() && !(lookout_ && lookout_->is_ready(heir.address()))) return;
+  wire::Seating news = seating();
+  *news.mutable_stores(*store) = heir;
+  learn(news);
 }
 
-bool Supervisor::failing() const {
-  return std::ranges::any_of(members_, [](const Member& member) {
-    return member.restart_at && member.quick_deaths >= kQuickDeathsWhenFailing;
-  });
-}
-
-std::string complaint_in(const std::filesystem::path& log) {
-  constexpr std::string_view kOwn = "laggard: ";
-  std::ifstream file(log);
-  std::string own;
-  std::string last;
-  for (std::string line; std::getline(file, line);) {
-    if (line.starts_with(kOwn)) own = line.substr(kOwn.size());
-    if (line.find_first_not_of(" -") != std::string::npos) last = line;
+void Supervisor::advance() {
+  if (finished_) return;
+  peers_.note(self_.address, own_report());
+  if (seating().ending() && !ending_at_) ending_at_ = io_.now();
+  if ((seating().ended() || seating().abandoned()) && !closed_at_) closed_at_ = io_.now();
+  assign_duties();
+  if (self_.convenes() || store_seat()) {
+    const net::Cluster cluster = cluster_of(launch_);
+    if (cluster.stores != published_.stores || cluster.aggregators != published_.aggregators) {
+      platform_.publish(launch_);
+    }
+    published_ = cluster;
   }
-  return printable(own.empty() ? last : own);
+  keep_rows();
+  if (should_write()) write_trace();
+  finish();
+}
+
+void Supervisor::assign_duties() {
+  const std::optional<uint32_t> store = heir_seat();
+  const bool heir_may_start =
+      store && confirmed_generation_ == seating().heirs(*store).generation() * kStores + *store;
+  const std::vector<Duty> duties =
+      duties_of(launch_, self_.address, circumstances_.ring_set, heir_may_start);
+  std::vector<std::string> keys;
+  keys.reserve(duties.size());
+  for (const Duty& duty : duties) keys.push_back(duty.key);
+  if (std::exchange(assigned_, keys) != keys) platform_.run_roles(launch_, duties);
+}
+
+void Supervisor::report() {
+  if (!watches()) lookout_.reset();
+  const bool eager = watches() && !seating().has_outcome();
+  report_at_ = io_.now() + (eager ? kProbe : report_interval(launch_.hosts()));
+  std::set<net::Address> contacts;
+  for (uint32_t store = 0; store < kStores; ++store) {
+    contacts.insert(seating().stores(store).supervisor());
+    contacts.insert(latest_in(seating(), store).supervisor());
+  }
+  // The convener knows where the stores' seats have gone, and waits for the kept rows.
+  if (watches() || seating().abandoned() || alone_for() > kVacancy) contacts.insert(self_.convener);
+  contacts.erase(self_.address);
+  if (eager) missed_ = lookout_ ? succession_.missed(*lookout_) : std::vector<uint32_t>();
+  for (const net::Address& contact : contacts) tell(contact, false, false);
+  if (eager) watch();
+}
+
+void Supervisor::watch() {
+  if (!lookout_) lookout_ = std::make_unique<Lookout>(io_, launch_);
+  peers_.note(self_.address, own_report());
+  lookout_->probe(root_should_end());
+  if (closed_at_ || seating().ended() || seating().abandoned()) return;
+  if (store_seat()) succession_.invite();
+  notice_ending();
+}
+
+void Supervisor::tell(const net::Address& to, bool with_seating, bool is_answer) {
+  wire::Message message;
+  message.set_launch(launch_.number());
+  wire::Report& report = *message.mutable_report() = own_report();
+  report.set_is_answer(is_answer);
+  if (with_seating) *report.mutable_seating() = seating();
+  post(io_, to, message);
+}
+
+wire::Report Supervisor::own_report() const {
+  wire::Report report;
+  report.set_supervisor(self_.address);
+  report.set_host(self_.host);
+  report.set_convenes(self_.convenes());
+  report.set_digest(digest_of(seating()));
+  report.mutable_missed()->Assign(missed_.begin(), missed_.end());
+  report.set_processes(circumstances_.processes);
+  report.set_terminated(circumstances_.terminated_at.has_value());
+  report.set_rows_kept(rows_ == Work::kDone || !circumstances_.ring_set);
+  return report;
+}
+
+std::optional<uint32_t> Supervisor::store_seat() const {
+  for (uint32_t store = 0; store < kStores; ++store) {
+    if (seating().stores(store).supervisor() == self_.address) return store;
+  }
+  return std::nullopt;
+}
+
+std::optional<uint32_t> Supervisor::heir_seat() const {
+  for (uint32_t store = 0; store < kStores; ++store) {
+    const wire::Seat* heir = heir_of(seating(), store);
+    if (heir && heir->supervisor() == self_.address) return store;
+  }
+  return std::nullopt;
+}
+
+net::Time Supervisor::alone_for() const {
+  return peers_.include_two_of(seating()) ? net::Time::zero() : io_.now() - heard_at_;
 }
 
 }  // namespace laggard::launch

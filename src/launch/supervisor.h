@@ -1,65 +1,102 @@
-// Keeps roles of this program running on this host, each as a process of its own. Main thread only.
+// One host's part in one launch: it passes on the seating, keeps its own roles running, and takes a
+// seat when it is invited to. The stores' hosts also watch the roles, replace them, and bring the
+// run to its end. The convener has one that takes no seat. A state machine, for one thread.
 #pragma once
 
-#include <chrono>
-#include <filesystem>
+#include <memory>
 #include <optional>
 #include <string>
-#include <vector>
 
-#include "launch/process.h"
+#include "launch/platform.h"
+#include "launch/succession.h"
 
 namespace laggard::launch {
 
-struct Role {
-  std::string name;  // For messages, such as "store 1".
-  Arguments arguments;
-  std::filesystem::path log;
+struct Identity {
+  std::string host;
+  net::Address address;
+  net::Address convener;
+
+  bool convenes() const { return address == convener; }
 };
 
-enum class Upkeep {
-  kAlways,      // Restart a role however it ends.
-  kUntilDone,   // Leave it down after a clean exit.
-  kInBatchJob,  // The same, and keep signals from it, so that it exits only once the run has ended.
+// What a host knows by itself.
+struct Circumstances {
+  std::optional<uint32_t> ring_set;
+  wire::Processes processes = wire::NONE;
+  std::optional<net::Time> terminated_at;  // When it got SIGTERM.
 };
 
 class Supervisor {
  public:
-  explicit Supervisor(Upkeep upkeep) : upkeep_(upkeep) {}
-  ~Supervisor() { kill_all(); }
+  Supervisor(net::Io& io, Platform& platform, Identity self, wire::Launch launch);
 
-  void start(Role role);
-  // Notices deaths, and restarts those that are due. Cheap when there are none.
-  void tend();
-  void kill_all();
+  // For the answers of stores and aggregators.
+  void on_answer(const net::Address& from, net::Channel channel, std::string_view bytes);
+  void on_message(const net::Address& from, const wire::Message& message);
+  void on_tick(const Circumstances& circumstances);
+  // Takes from `seating` what is news, and acts on it.
+  void learn(const wire::Seating& seating);
 
-  bool all_finished() const { return finished_ == members_.size(); }
-  bool any_finished() const { return finished_ > 0; }
-  // Whether some role dies again and again as soon as it starts.
-  bool failing() const;
+  const wire::Launch& launch() const { return launch_; }
+  const wire::Seating& seating() const { return launch_.seating(); }
+  // Null on a host that does not watch.
+  const Lookout* lookout() const { return lookout_.get(); }
+  // It has nothing left to do, but still answers.
+  bool finished() const { return finished_; }
 
  private:
-  using Clock = std::chrono::steady_clock;
+  enum class Work { kNotBegun, kBegun, kDone };
 
-  struct Member {
-    Role role;
-    std::optional<Process> process;
-    Clock::time_point started;
-    std::optional<Clock::time_point> restart_at;
-    unsigned quick_deaths = 0;
-  };
+  void take_report(const net::Address& from, const wire::Report& report);
+  void accept(const wire::Invitation& invitation);
+  void advance();
+  void notice_pause();
+  void report();
+  void tell(const net::Address& to, bool with_seating, bool is_answer);
+  wire::Report own_report() const;
+  void assign_duties();
 
-  void launch(Member& member);
-  void note_death(Member& member, Ending ending);
+  // The place of this host's first store, if it has one.
+  std::optional<uint32_t> store_seat() const;
+  std::optional<uint32_t> heir_seat() const;
+  bool watches() const { return self_.convenes() || store_seat() || heir_seat(); }
+  net::Time alone_for() const;
+  void watch();
+  void follow_heir();
 
-  Upkeep upkeep_;
-  std::vector<Member> members_;
-  size_t waiting_ = 0;
-  size_t finished_ = 0;
+  // In supervisor_ending.cc.
+  void notice_ending();
+  bool root_should_end() const;
+  bool should_abandon() const;
+  void keep_rows();
+  bool should_write() const;
+  void write_trace();
+  void finish();
+
+  net::Io& io_;
+  Platform& platform_;
+  const Identity self_;
+  wire::Launch launch_;
+  Circumstances circumstances_;
+  Peers peers_;
+  Succession succession_;
+  std::unique_ptr<Lookout> lookout_;
+  std::vector<uint32_t> missed_;
+  std::optional<uint64_t> confirmed_generation_;  // Of this host's heir.
+  std::optional<std::vector<std::string>> assigned_;
+  net::Cluster published_;
+
+  net::Time awake_at_;
+  net::Time report_at_;
+  net::Time heard_at_;           // From anyone.
+  net::Time convener_heard_at_;
+  net::Time running_at_;         // When a process was last known to run, or none to have ended.
+  std::optional<net::Time> ending_at_;
+  std::optional<net::Time> closed_at_;  // When it learnt that the run is ended or abandoned.
+  Work rows_ = Work::kNotBegun;
+  Work trace_ = Work::kNotBegun;
+  bool finished_ = false;
 };
-
-// The line of a log that most likely says why its writer failed: this program's last error, or else
-// the last line.
-std::string complaint_in(const std::filesystem::path& log);
 
 }  // namespace laggard::launch

@@ -2,54 +2,52 @@
 
 #include <fmt/format.h>
 
+#include <regex>
+
+#include "launch/seating.h"
+
 namespace laggard::launch {
-namespace {
 
-// No host takes the same store twice, and only a few take any.
-constexpr size_t kMaxReplacements = 8;
+namespace fs = std::filesystem;
 
-std::string store_name(uint32_t index, size_t replacement) {
-  return replacement == 0 ? fmt::format("store{}", index)
-                          : fmt::format("store{}.{}", index, replacement);
+fs::path WorkFolder::store_folder(uint32_t index, uint64_t generation) const {
+  return path / store_name(index, generation);
 }
 
-Role store_role(const WorkFolder& folder, uint32_t index, size_t replacement) {
-  const std::string name = store_name(index, replacement);
+Role WorkFolder::store(const Arguments& cluster, uint32_t index, uint64_t generation) const {
   return {fmt::format("store {}", index),
-          {"store", "--cluster", folder.cluster_file(), "--index", std::to_string(index), "--data",
-           folder.path / name},
-          folder.logs() / (name + ".log")};
+          join({"store", "--index", std::to_string(index), "--data", store_folder(index, generation)},
+               cluster),
+          logs() / (store_name(index, generation) + ".log")};
 }
 
-}  // namespace
-
-std::filesystem::path WorkFolder::store_folder(uint32_t index) const {
-  size_t latest = kMaxReplacements;
-  while (latest > 0 && !std::filesystem::exists(path / store_name(index, latest))) --latest;
-  return path / store_name(index, latest);
+Role WorkFolder::aggregator(const Arguments& cluster, uint32_t index) const {
+  return {fmt::format("aggregator {}", index),
+          join({"aggregator", "--index", std::to_string(index)}, cluster),
+          logs() / fmt::format("aggregator{}.log", index)};
 }
 
-Role WorkFolder::store(uint32_t index) const { return store_role(*this, index, 0); }
-
-Role WorkFolder::replacement_store(uint32_t index, size_t number,
-                                   const std::string& address) const {
-  Role role = store_role(*this, index, number);
-  role.arguments = join(role.arguments, {"--replace-at", address});
-  return role;
-}
-
-Role WorkFolder::aggregator(uint32_t index, const Arguments& settings) const {
-  return {
-      fmt::format("aggregator {}", index),
-      join({"aggregator", "--cluster", cluster_file(), "--index", std::to_string(index)}, settings),
-      logs() / fmt::format("aggregator{}.log", index)};
-}
-
-Role WorkFolder::agent(const std::string& host, const std::filesystem::path& rings,
-                       const Arguments& flags) const {
+Role WorkFolder::agent(const Arguments& cluster, const std::string& host,
+                       const fs::path& rings) const {
   return {fmt::format("the agent of {}", host),
-          join({"agent", "--cluster", cluster_file(), "--rings", rings, "--host=" + host}, flags),
-          logs() / "agents.log"};
+          join({"agent", "--rings", rings, "--host=" + host}, cluster), logs() / "agents.log"};
+}
+
+void WorkFolder::write_cluster_file(net::Cluster cluster) const {
+  const fs::path relative = cluster.secret_file.lexically_relative(path);
+  if (relative == "secret" || relative == "../secret") cluster.secret_file = relative;
+  net::write_cluster_file(cluster_file(), cluster);
+}
+
+void WorkFolder::keep_only_store(const std::string& name) const {
+  static const std::regex store_folder(R"(store\d(\.\d+)?)");
+  std::error_code ignored;  // Other hosts may be doing the same.
+  std::vector<fs::path> others;
+  for (fs::directory_iterator entry(path, ignored), end; entry != end; entry.increment(ignored)) {
+    const std::string found = entry->path().filename();
+    if (found != name && std::regex_match(found, store_folder)) others.push_back(entry->path());
+  }
+  for (const fs::path& other : others) fs::remove_all(other, ignored);
 }
 
 }  // namespace laggard::launch

@@ -5,7 +5,8 @@
 #include <filesystem>
 #include <string>
 
-#include "launch/supervisor.h"
+#include "launch/roles.h"
+#include "net/cluster.h"
 
 namespace laggard::launch {
 
@@ -13,15 +14,19 @@ struct WorkFolder {
   std::filesystem::path path;
 
   std::filesystem::path cluster_file() const { return path / "cluster.json"; }
-  // That of its latest replacement, if it has had any.
-  std::filesystem::path store_folder(uint32_t index) const;
+  std::filesystem::path store_folder(uint32_t index, uint64_t generation = 0) const;
   std::filesystem::path logs() const { return path / "logs"; }
 
-  Role store(uint32_t index) const;
-  Role replacement_store(uint32_t index, size_t number, const std::string& address) const;
-  Role aggregator(uint32_t index, const Arguments& settings) const;
-  Role agent(const std::string& host, const std::filesystem::path& rings,
-             const Arguments& flags = {}) const;
+  // `cluster` holds the flags by which the role finds the others.
+  Role store(const Arguments& cluster, uint32_t index, uint64_t generation = 0) const;
+  Role aggregator(const Arguments& cluster, uint32_t index) const;
+  Role agent(const Arguments& cluster, const std::string& host,
+             const std::filesystem::path& rings) const;
+
+  // A secret in this folder or above it is named by a relative path, so that the folder can move.
+  void write_cluster_file(net::Cluster cluster) const;
+  // Removes the folders of all stores but the one named.
+  void keep_only_store(const std::string& name) const;
 };
 
 }  // namespace laggard::launch

@@ -59,12 +59,19 @@ void write_cluster_file(const fs::path& path, const Cluster& cluster) {
   if (!cluster.aggregators.empty()) json["aggregators"] = cluster.aggregators;
   if (!cluster.run.empty()) json["run"] = cluster.run;
   if (!cluster.trace_file.empty()) json["trace_file"] = valid_utf8(cluster.trace_file.string());
+  replace_file(path, json.dump(2) + '\n');
+}
 
+void replace_file(const fs::path& path, const std::string& text) {
   const fs::path draft = fmt::format("{}.{:x}.tmp", path.string(), std::random_device()());
   std::ofstream file(draft);
-  file << json.dump(2) << '\n';
+  file << text;
   file.close();
-  if (!file) throw Error("cannot write {}: {}", path.string(), std::strerror(errno));
+  if (!file) {
+    const int cause = errno;
+    unlink(draft.c_str());
+    throw Error("cannot write {}: {}", path.string(), std::strerror(cause));
+  }
   fs::rename(draft, path);
 }
 

@@ -29,7 +29,8 @@ struct HostAndPort {
 HostAndPort split_address(const Address& address);
 
 Cluster read_cluster_file(const std::filesystem::path& path);
-// Renames the file into place.
+// Renames the file into place, so that no reader sees a part of it.
+void replace_file(const std::filesystem::path& path, const std::string& text);
 void write_cluster_file(const std::filesystem::path& path, const Cluster& cluster);
 
 // Makes a random secret that only its owner can read. Throws Error if the file exists.

@@ -1,6 +1,7 @@
 #include "store/close.h"
 
 #include <algorithm>
+#include <functional>
 #include <memory>
 #include <set>
 
@@ -102,6 +103,49 @@ std::string choose_run(const std::vector<std::unique_ptr<Disk>>& disks, const st
   throw Error("name one of the runs in these folders: {}", fmt::join(runs, ", "));
 }
 
+// All that some data folders hold of one run.
+class Holdings {
+ public:
+  Holdings(const std::vector<fs::path>& folders, InUse in_use) {
+    for (const fs::path& folder : folders) disks.push_back(open_data_folder_to_read(folder, in_use));
+  }
+
+  void load(const std::string& run) {
+    for (const auto& disk : disks) {
+      RunFiles files(*disk, run);
+      const LoadedRun loaded = files.load();
+      const Mark& committed = loaded.state.committed();
+      const std::optional<Roster> roster = read_roster(*disk);
+      if (roster && roster->recovered() && !loaded.salvaged) witnesses.insert(roster->index());
+      if (committed.records() > furthest.records()) furthest = committed;
+      copies_.push_back({files, committed});
+    }
+  }
+
+  // Passes on the records in order, and returns the head of the last.
+  format::RecordHead read(const std::string& run,
+                          const std::function<void(const std::string&)>& take) const {
+    format::RecordHead last;
+    for (Mark from; from.records() < furthest.records();) {
+      const std::string records = next_records(copies_, from, run);
+      take(records);
+      std::string_view last_record(records.end() - from.last_bytes(), records.end());
+      last = take_head(last_record).value();
+    }
+    if (furthest.records() > 0 && last.header.self != furthest.chain()) {
+      throw Error("these folders hold different runs that are both named {}", run);
+    }
+    return last;
+  }
+
+  std::vector<std::unique_ptr<Disk>> disks;
+  std::set<uint32_t> witnesses;  // Stores that were recovered, and so know all that they committed.
+  Mark furthest;
+
+ private:
+  std::vector<Copy> copies_;
+};
+
 }  // namespace
 
 Closed close_run(const net::Cluster& cluster, const std::string& run) {
@@ -132,41 +176,35 @@ Closed close_run(const net::Cluster& cluster, const std::string& run) {
   return closed;
 }
 
-Closed close_from_folders(const std::vector<fs::path>& folders, std::string run,
-                          const fs::path& out) {
-  std::vector<std::unique_ptr<Disk>> disks;
-  disks.reserve(folders.size());
-  for (const fs::path& folder : folders) disks.push_back(open_data_folder_to_read(folder));
-  run = choose_run(disks, run);
-
-  std::vector<Copy> copies;
-  std::set<uint32_t> witnesses;  // Stores that were recovered, and so know all that they committed.
-  Mark furthest;
-  for (const auto& disk : disks) {
+void copy_to_new_stores(const std::vector<fs::path>& folders, const std::string& run,
+                        const std::vector<fs::path>& copies) {
+  Holdings holdings(folders, InUse::kRead);
+  holdings.load(run);
+  for (const fs::path& copy : copies) {
+    const std::unique_ptr<Disk> disk = open_data_folder(copy);
     RunFiles files(*disk, run);
-    const LoadedRun loaded = files.load();
-    const Mark& committed = loaded.state.committed();
-    const std::optional<Roster> roster = read_roster(*disk);
-    if (roster && roster->recovered() && !loaded.salvaged) witnesses.insert(roster->index());
-    if (committed.records() > furthest.records()) furthest = committed;
-    copies.push_back({files, committed});
+    RunState state;
+    holdings.read(run, [&](const std::string& records) {
+      const Mark from = state.committed();
+      *state.mutable_committed() = extend(from, records);
+      files.save(state, from.bytes(), records);
+    });
   }
-  if (furthest.records() == 0) throw Error("these folders hold nothing saved of run {}", run);
+}
+
+Closed close_from_folders(const std::vector<fs::path>& folders, std::string run,
+                          const fs::path& out, InUse in_use) {
+  Holdings holdings(folders, in_use);
+  run = choose_run(holdings.disks, run);
+  holdings.load(run);
+  if (holdings.furthest.records() == 0) throw Error("these folders hold nothing saved of run {}", run);
 
   format::NewFile file(out);
-  format::RecordHead last;
-  for (Mark from; from.records() < furthest.records();) {
-    const std::string records = next_records(copies, from, run);
-    file.append(records);
-    std::string_view last_record(records.end() - from.last_bytes(), records.end());
-    last = take_head(last_record).value();
-  }
-  if (last.header.self != furthest.chain()) {
-    throw Error("these folders hold different runs that are both named {}", run);
-  }
+  const format::RecordHead last =
+      holdings.read(run, [&](const std::string& records) { file.append(records); });
   Closed closed = describe(last, run);
   if (!closed.had_ended) {
-    closed.may_lack_windows = witnesses.size() < 2;
+    closed.may_lack_windows = holdings.witnesses.size() < 2;
     file.append(format::make_record(last.header, end_after(last, closed), "", true));
   }
   file.finish_durably();

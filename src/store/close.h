@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "net/cluster.h"
+#include "store/disk.h"
 
 namespace laggard::store {
 
@@ -24,6 +25,11 @@ Closed close_run(const net::Cluster& cluster, const std::string& run);
 // Writes a new trace file with all of `run` that one to three data folders hold, and an end.
 // `run` may be empty if they hold only one. The folders are not changed.
 Closed close_from_folders(const std::vector<std::filesystem::path>& folders, std::string run,
-                          const std::filesystem::path& out);
+                          const std::filesystem::path& out, InUse in_use = InUse::kRefuse);
+
+// Makes the folders `copies`, each with all of `run` that `folders` hold, so that new stores can go
+// on from there. `folders` are not changed, and may be in use or hold nothing.
+void copy_to_new_stores(const std::vector<std::filesystem::path>& folders, const std::string& run,
+                        const std::vector<std::filesystem::path>& copies);
 
 }  // namespace laggard::store

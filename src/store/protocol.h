@@ -19,6 +19,9 @@ inline constexpr size_t kMaxRunNameBytes = 128;
 // How long a leader and its stores go on believing in each other without a word.
 inline constexpr net::Time kLease = std::chrono::milliseconds(1500);
 
+// How a store's problem begins if it is only that its peers have not answered.
+inline constexpr const char* kAwaitsPeers = "waiting for ";
+
 // Names become file names: letters, digits, '.', '_' and '-', and not '.' or '-' at the front.
 bool is_run_name(std::string_view name);
 // Throws Error unless is_run_name(name).

@@ -231,7 +231,7 @@ void Store::on_report_request(const net::Address& from) {
   report.set_serving(serving());
   report.set_problem(context_.disk_problem());
   if (report.problem().empty() && !membership_.awaited().empty()) {
-    report.set_problem("waiting for " + membership_.awaited());
+    report.set_problem(kAwaitsPeers + membership_.awaited());
   }
   if (report.problem().empty() && replicas_.size() >= kMaxRuns) {
     report.set_problem(fmt::format("it holds {} runs and takes no more", replicas_.size()));

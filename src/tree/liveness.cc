@@ -74,7 +74,6 @@ std::vector<uint32_t> Liveness::unfit(net::Time now, bool with_benched) const {
 // seemed to fail in turn. Past the limit, tiles stay where they are and their rows wait in the
 // rings.
 bool Liveness::can_spare(size_t aggregators, uint32_t tiles) const {
-  constexpr size_t kTilesInAGigabyte = 32;
   const size_t usual_tiles = (tiles + heard_at_.size() - 1) / heard_at_.size();
   const size_t left = heard_at_.size() - aggregators;
   // Whoever gives each aggregator more than that has the memory for it, and for a failure.

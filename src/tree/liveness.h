@@ -9,6 +9,9 @@
 
 namespace laggard::tree {
 
+// The most that an aggregator takes on when others fail.
+inline constexpr uint32_t kTilesInAGigabyte = 32;
+
 class Liveness {
  public:
   // Starts from the plan of the root before, so that a failover does not find its failures anew.

@@ -2,7 +2,7 @@ file(GLOB sources CONFIGURE_DEPENDS *.cc)
 list(FILTER sources EXCLUDE REGEX "(main|_test)\\.cc$")
 add_library(laggard_sim STATIC ${sources})
 target_include_directories(laggard_sim PUBLIC ${CMAKE_CURRENT_SOURCE_DIR}/..)
-target_link_libraries(laggard_sim PUBLIC laggard_agent laggard_query)
+target_link_libraries(laggard_sim PUBLIC laggard_agent laggard_launch laggard_query)
 
 add_executable(simulation main.cc)
 target_link_libraries(simulation PRIVATE laggard_sim CLI11::CLI11)

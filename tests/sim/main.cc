@@ -14,10 +14,12 @@ namespace laggard::sim {
 namespace {
 
 constexpr uint64_t kMostFailures = 50;
+// One seed in so many is a whole job. The others have roles that stay where they were started.
+constexpr uint64_t kSeedsPerJob = 4;
 
 int run_seed(uint64_t seed, bool verbose, Outcome& outcome) {
   try {
-    outcome = simulate(seed, verbose);
+    outcome = seed % kSeedsPerJob == 0 ? simulate_job(seed, verbose) : simulate(seed, verbose);
     return 0;
   } catch (const std::exception& error) {
     fmt::print(stderr, "seed {}: {}\n", seed, error.what());

@@ -154,6 +154,7 @@ void World::send(Machine& from, const net::Address& to, net::Channel channel,
   if (on_send) on_send(channel, *message);
   Machine* receiver = find(to);
   if (!receiver || random.percent(weather.loss_percent)) return;
+  if (is_severed && is_severed(from, *receiver)) return;
   Time held{};
   const auto cut = cuts_.find({from.id(), receiver->id()});
   if (cut != cuts_.end() && now_ < cut->second.until) {

@@ -112,6 +112,8 @@ class World {
   Weather weather;
   std::function<void(net::Channel, const std::string& message)> on_send;
   std::function<void(const Delivery&)> on_delivery;
+  // For cuts between hosts, whose processes come and go.
+  std::function<bool(const Machine& from, const Machine& to)> is_severed;
 
  private:
   struct Cut {

@@ -1,0 +1,13 @@
+// Writing a launch's trace, by whatever way is left. It blocks, and does not throw. Any thread.
+#pragma once
+
+#include <filesystem>
+
+#include "launch/launch.pb.h"
+
+namespace laggard::launch {
+
+// It never replaces a file: if another job has taken the trace's name, it uses the next free one.
+wire::Outcome write_trace_of(const wire::Launch& launch, const std::filesystem::path& secret_file);
+
+}  // namespace laggard::launch

@@ -1,0 +1,49 @@
+// How the stores' hosts fill a seat that has fallen silent. One thread.
+//
+// No choice here can make a trace wrong. The stores fence a store that is replaced, and a second
+// aggregator in one seat is no worse than one that has restarted. What must not happen is that two
+// stores start afresh at once. So an heir waits until both other stores' hosts know it as the only
+// heir: any two heirs have one such host in common, and it cannot say that of both.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "launch/lookout.h"
+#include "launch/peers.h"
+
+namespace laggard::launch {
+
+class Succession {
+ public:
+  // `self` is this supervisor's address.
+  Succession(net::Io& io, const wire::Launch& launch, const Peers& peers, net::Address self);
+
+  // The seats that have been silent for too long. Call it about once a probe.
+  std::vector<uint32_t> missed(const Lookout& lookout);
+  void discount_pause(net::Time pause);
+  // Invites a host to each seat that two stores' hosts miss, if this is the first of them.
+  void invite();
+
+  // Whether this host may take the seat that it is invited to.
+  bool may_accept(const wire::Invitation& invitation) const;
+  bool heir_is_confirmed(uint32_t store) const;
+
+ private:
+  struct Invited {
+    net::Address supervisor;
+    net::Time at{};
+  };
+
+  bool decides_on(uint32_t seat) const;
+  const Peers::Peer* choose_for(uint32_t seat) const;
+
+  net::Io& io_;
+  const wire::Launch& launch_;
+  const Peers& peers_;
+  const net::Address self_;
+  std::map<net::Address, net::Time> in_touch_at_;  // Of the stores' hosts.
+  std::map<uint32_t, Invited> invited_;            // By seat.
+};
+
+}  // namespace laggard::launch

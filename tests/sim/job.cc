@@ -1,0 +1,219 @@
+#include "sim/job.h"
+
+#include <spdlog/spdlog.h>
+
+#include "agent/agent.h"
+#include "launch/host_node.h"
+#include "sim/clients.h"
+#include "sim/violation.h"
+#include "store/store.h"
+#include "tree/aggregator.h"
+
+namespace laggard::sim {
+namespace {
+
+using launch::Duty;
+
+constexpr Time kForever = 1000h;
+constexpr const char* kConvener = "head";
+constexpr const char* kRun = "tide";
+
+}  // namespace
+
+JobHost::JobHost(Job& job, std::string name, std::optional<uint32_t> ring_host)
+    : name(std::move(name)), ring_host(ring_host), job_(job) {}
+
+void JobHost::kill_supervisor() {
+  if (!supervisor->node()) return;
+  for (auto& [address, role] : roles_) stop(role);
+  has_exited_ = false;
+  supervisor->crash(job_.world.random.spread(10ms, 500ms));
+}
+
+void JobHost::destroy() {
+  for (auto& [address, role] : roles_) stop(role);
+  supervisor->crash(kForever);
+  destroyed = true;
+}
+
+void JobHost::stop(Role& role) {
+  role.running = false;
+  role.machine->crash(kForever);
+}
+
+std::vector<Machine*> JobHost::processes() const {
+  std::vector<Machine*> machines = {supervisor};
+  for (const auto& [address, role] : roles_) {
+    if (role.running) machines.push_back(role.machine);
+  }
+  return machines;
+}
+
+net::Address JobHost::reserve_address() { return fmt::format("{}:{}", name, ++ports_); }
+
+std::vector<launch::Platform::Rings> JobHost::look_at_rings() {
+  Rings rings;
+  for (const Process& process : job_.application.processes()) {
+    if (process.host != ring_host || !process.started) continue;
+    rings.set.set_ranks(job_.scenario.ranks);
+    rings.set.set_rings(rings.set.rings() + 1);
+    rings.running |= process.state == ProcessState::kRunning;
+  }
+  return rings.set.rings() == 0 ? std::vector<Rings>() : std::vector{rings};
+}
+
+void JobHost::run_roles(const launch::wire::Launch& launch, const std::vector<Duty>& duties) {
+  cluster_ = launch::cluster_of(launch);
+  for (auto& [address, role] : roles_) {
+    if (role.running && std::ranges::count(duties, role.duty.key, &Duty::key) == 0) stop(role);
+  }
+  for (const Duty& duty : duties) {
+    const net::Address address = duty.role == Duty::Role::kAgent ? name + ":agent" : duty.address;
+    Role& role = roles_[address];
+    if (std::exchange(role.running, true)) continue;
+    role.duty = duty;
+    if (!role.machine) {
+      role.machine = &job_.world.add(address, 100ms, [this, &role](Machine& machine) {
+        return start_role(machine, role.duty);
+      });
+      job_.host_of[role.machine] = this;
+      role.machine->restarts_after_exit = duty.role == Duty::Role::kStore;
+    }
+    role.machine->crash(job_.world.random.spread(1ms, 100ms));
+  }
+}
+
+std::unique_ptr<net::Node> JobHost::start_role(Machine& machine, const Duty& duty) {
+  if (duty.role == Duty::Role::kAgent) {
+    return std::make_unique<tree::Agent>(machine, cluster_, name,
+                                         job_.application.rings_of(*ring_host));
+  }
+  if (duty.role == Duty::Role::kAggregator) {
+    return std::make_unique<tree::Aggregator>(machine, cluster_, duty.index,
+                                              job_.scenario.settings);
+  }
+  if (!machine.disk) {
+    machine.disk = std::make_unique<MemoryDisk>(job_.world.random);
+    job_.disks.push_back(machine.disk.get());
+  }
+  store::StoreOptions options{.index = duty.index,
+                              .stores = cluster_.stores,
+                              .replace = duty.generation > 0,
+                              .replace_alone = true};
+  options.stores[duty.index] = duty.address;
+  return std::make_unique<store::Store>(machine, *machine.disk, options);
+}
+
+void JobHost::publish(const launch::wire::Launch& launch) {
+  job_.publish(launch::cluster_of(launch));
+}
+
+void JobHost::keep_rows(const launch::wire::Launch&, uint32_t, std::function<void()> done) {
+  supervisor->offload([this] { has_kept_rows = true; }, std::move(done));
+}
+
+// The reader stands in for the copying: it too has only the cluster file to go by.
+void JobHost::write_trace(const launch::wire::Launch& launch,
+                          std::function<void(launch::wire::Outcome)> done) {
+  const bool ended = launch.seating().ended();
+  if (ended && !job_.history.ended() && !launch.seating().abandoned()) {
+    return job_.world.after(100ms, [this, launch, done, life = supervisor->life()] {
+      supervisor->run(life, [=, this] { write_trace(launch, done); });
+    });
+  }
+  supervisor->offload(
+      [this, ended] {
+        if (job_.written_at) return;
+        job_.written_at = job_.world.now();
+        job_.abandoned = !ended;
+      },
+      [done = std::move(done)] { done({}); });
+}
+
+void JobHost::say(const std::string& text) { spdlog::info("says: {}", text); }
+
+Job::Job(World& world, const Scenario& scenario, uint32_t spare_hosts)
+    : world(world),
+      scenario(scenario),
+      application(world, scenario),
+      history(kRun, [this] { return disks; }),
+      head(*this, kConvener, std::nullopt) {
+  application.on_release = [this](uint64_t step) { history.released(step); };
+  world.is_severed = [this](const Machine& from, const Machine& to) {
+    const auto one = host_of.find(&from), other = host_of.find(&to);
+    const auto is_cut = [&](auto host) {
+      return host != host_of.end() && this->world.now() < host->second->cut_until;
+    };
+    const bool together =
+        one != host_of.end() && other != host_of.end() && one->second == other->second;
+    return !together && (is_cut(one) || is_cut(other));
+  };
+
+  const uint32_t count = scenario.hosts + spare_hosts;
+  const uint32_t launched = world.random.one_in(2) ? count : 0;
+  for (uint32_t index = 0; index < count; ++index) {
+    JobHost& host =
+        hosts.emplace_back(*this, Application::host_name(index),
+                           index < scenario.hosts ? std::optional(index) : std::nullopt);
+    host.supervisor = &world.add(host.name, launch::kHostTick, [&host, launched](Machine& machine) {
+      return std::make_unique<launch::HostNode>(
+          machine, host, launch::Identity{host.name, host.name, kConvener}, launched, host.memory);
+    });
+    host.supervisor->restarts_after_exit = false;
+    host.supervisor->crash(world.random.spread(10ms, 1s));
+    host_of[host.supervisor] = &host;
+  }
+  head.supervisor = &world.add(kConvener, launch::kHostTick, [this](Machine& machine) {
+    launch::ConvenerOptions options;
+    options.address = kConvener;
+    options.first.set_run(kRun);
+    options.tile_ranks = this->scenario.settings.tile_ranks;
+    options.aggregator_count = this->scenario.aggregators;
+    return std::make_unique<launch::Convener>(machine, head, options);
+  });
+  host_of[head.supervisor] = &head;
+  head.supervisor->start();
+}
+
+launch::Convener* Job::convener() const {
+  return static_cast<launch::Convener*>(head.supervisor->node());
+}
+
+void Job::publish(const net::Cluster& cluster) {
+  if (cluster.stores == published_.stores) return;
+  published_ = cluster;
+  if (!reader_) {
+    reader_ = &world.add("reader", 100ms, [this](Machine& machine) {
+      return make_reader(machine, published_, history);
+    });
+  }
+  reader_->crash(1ms);
+}
+
+std::optional<launch::wire::Seating> Job::seating() const {
+  std::optional<launch::wire::Seating> all;
+  for (const JobHost& host : hosts) {
+    if (host.destroyed || host.memory.launches().empty()) continue;
+    const launch::wire::Seating& known = host.memory.launches(0).seating();
+    launch::merge(all ? *all : all.emplace(known), known);
+  }
+  return all;
+}
+
+bool Job::is_repaired() const {
+  const std::optional<launch::wire::Seating> all = seating();
+  if (!all) return false;
+  for (uint32_t seat = 0; seat < launch::seat_count(*all); ++seat) {
+    const auto holder = std::ranges::find(world.machines(), launch::latest_in(*all, seat).address(),
+                                          &Machine::address);
+    if (holder == world.machines().end() || !holder->node()) return false;
+    if (seat >= store::kStores) continue;
+    if (launch::heir_of(*all, seat) || !static_cast<store::Store*>(holder->node())->serving() ||
+        holder->disk->durable(history.path()).size() < history.owed().bytes) {
+      return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace laggard::sim

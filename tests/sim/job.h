@@ -1,0 +1,102 @@
+// A whole `laggard run` on simulated hosts: the production convener and supervisors, which start
+// the production stores, aggregators and agents wherever they see fit.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "launch/convener.h"
+#include "sim/application.h"
+#include "sim/history.h"
+
+namespace laggard::sim {
+
+class Job;
+
+// Its disks and its rings are its own, and are lost with it.
+class JobHost final : public launch::Platform {
+ public:
+  // `ring_host` is its number in the application, unless it is spare or the convener's.
+  JobHost(Job& job, std::string name, std::optional<uint32_t> ring_host);
+
+  // Its roles die with it, and it is soon started again.
+  void kill_supervisor();
+  void destroy();
+  // The supervisor, and then the roles that it keeps running.
+  std::vector<Machine*> processes() const;
+  bool has_ranks() { return !look_at_rings().empty(); }
+  bool has_left() const { return !supervisor->node() && has_exited_; }
+
+  net::Address reserve_address() override;
+  std::vector<Rings> look_at_rings() override;
+  void run_roles(const launch::wire::Launch& launch,
+                 const std::vector<launch::Duty>& duties) override;
+  void remember(const launch::wire::Memory& memory) override { this->memory = memory; }
+  void publish(const launch::wire::Launch& launch) override;
+  void keep_rows(const launch::wire::Launch& launch, uint32_t ring_set,
+                 std::function<void()> done) override;
+  void write_trace(const launch::wire::Launch& launch,
+                   std::function<void(launch::wire::Outcome)> done) override;
+  void tidy(const launch::wire::Launch&, std::optional<uint32_t>) override { has_exited_ = true; }
+  void say(const std::string& text) override;
+  std::string complaint() override { return {}; }
+
+  const std::string name;
+  const std::optional<uint32_t> ring_host;
+  Machine* supervisor = nullptr;
+  launch::wire::Memory memory;
+  Time cut_until{};
+  bool destroyed = false;
+  bool has_kept_rows = false;
+
+ private:
+  struct Role {
+    Machine* machine = nullptr;
+    launch::Duty duty;
+    bool running = false;
+  };
+
+  std::unique_ptr<net::Node> start_role(Machine& machine, const launch::Duty& duty);
+  void stop(Role& role);
+
+  Job& job_;
+  net::Cluster cluster_;
+  std::map<net::Address, Role> roles_;
+  uint32_t ports_ = 0;
+  bool has_exited_ = false;
+};
+
+class Job {
+ public:
+  Job(World& world, const Scenario& scenario, uint32_t spare_hosts);
+
+  // Null once it is dead.
+  launch::Convener* convener() const;
+  // All that the living hosts know together. Empty until the launch is seated.
+  std::optional<launch::wire::Seating> seating() const;
+  // Whether each seat is on a living host, and each store has all that was saved some time ago.
+  bool is_repaired() const;
+  void publish(const net::Cluster& cluster);
+
+  World& world;
+  const Scenario& scenario;
+  Application application;
+  History history;
+  std::deque<JobHost> hosts;
+  JobHost head;
+  std::map<const Machine*, JobHost*> host_of;
+  std::vector<const MemoryDisk*> disks;
+
+  std::optional<Time> written_at;
+  bool abandoned = false;  // When the trace was written.
+
+ private:
+  net::Cluster published_;
+  Machine* reader_ = nullptr;
+};
+
+}  // namespace laggard::sim

@@ -1,0 +1,215 @@
+// One seed of a whole job: spare hosts are lost one after another amid other faults, and then the
+// application ends, in calm or in an outage.
+#include <spdlog/spdlog.h>
+
+#include "sim/job.h"
+#include "sim/simulation.h"
+#include "sim/violation.h"
+
+namespace laggard::sim {
+namespace {
+
+// After faults end, every seat is filled within this time.
+constexpr Time kTimeToRepair = 45s;
+constexpr Time kLongestFault = 20s;
+constexpr Time kOutageAcrossTheEnd = 70s;
+
+Scenario draw_scenario(Random& random, Time length) {
+  using enum Scenario::Ending;
+  Scenario s;
+  s.ending = random.pick({kAllFinish, kAllFinish, kSomeFinishEarly, kOneDies, kOneHangs});
+  s.ranks = random.between(1, 6);
+  s.hosts = random.between(1, std::min(s.ranks, 3U));
+  s.aggregators = random.between(0, 3);
+  s.step_time = 1s;
+  s.steps = length / s.step_time;
+  s.ring_rows = 2 * s.steps + 256;
+  s.settings.tile_ranks = random.pick({2, 16});
+  s.settings.fan_in = 2;
+  s.settings.block_steps = random.between(2, 8);
+  s.storm = length;
+  return s;
+}
+
+class JobTrial {
+ public:
+  explicit JobTrial(World& world)
+      : world_(world),
+        random_(world.random),
+        scenario_(draw_scenario(random_, random_.between(20s, 120s))),
+        job_(world, scenario_, random_.between(0, 4)) {
+    note(fmt::format("{} hosts; {}", job_.hosts.size(), scenario_.describe()));
+  }
+
+  Outcome run() {
+    require(world_.run_until(15s, [&] { return job_.is_repaired() || job_.written_at; }),
+            "the roles do not start");
+    watch_application();
+    while (!ended_at_ && scenario_.storm - world_.now() > kLongestFault + kTimeToRepair / 2)
+      round();
+    const bool outage = !ended_at_ && job_.convener() && random_.one_in(3);
+    outage ? outage_across_the_end() : brief_fault_at_the_end();
+
+    require(world_.run_until(scenario_.storm + 5min, [&] { return job_.written_at.has_value(); }),
+            "no trace is written");
+    Outcome outcome;
+    if (job_.abandoned) {
+      require(outage || ended_amid_faults_, "the run was abandoned needlessly");
+      check_kept_rows();
+    } else {
+      outcome.counts = check_trace(job_.history.log(), scenario_, job_.application, world_.now());
+    }
+    check_that_hosts_leave();
+    outcome.digest = world_.digest();
+    return outcome;
+  }
+
+ private:
+  void note(const std::string& text) {
+    world_.label_log("nemesis");
+    spdlog::info(text);
+  }
+
+  void watch_application() {
+    if (!job_.application.stopped()) return world_.after(100ms, [this] { watch_application(); });
+    note("the application ends");
+    ended_at_ = world_.now();
+    ended_amid_faults_ = storming_;
+    Machine& head = *job_.head.supervisor;
+    head.run(head.life(), [this] { job_.convener()->on_application_end(); });
+  }
+
+  JobHost& living_host() {
+    for (;;) {
+      JobHost& host = job_.hosts[random_.below(job_.hosts.size())];
+      if (!host.destroyed) return host;
+    }
+  }
+
+  void round() {
+    storming_ = true;
+    JobHost& victim = living_host();
+    if (!victim.has_ranks() && random_.percent(80)) {
+      note(fmt::format("{} is lost", victim.name));
+      victim.destroy();
+    }
+    // Only the convener can tell that an application whose process hangs is over.
+    if (random_.one_in(8) && scenario_.ending != Scenario::Ending::kOneHangs) {
+      note("the convener is killed");
+      job_.head.destroy();
+    }
+    if (random_.one_in(3))
+      world_.weather = {.loss_percent = 5, .repeat_percent = 5, .late_percent = 5};
+    Time healed_at = world_.now();
+    for (uint64_t faults = random_.below(6); faults > 0; --faults) {
+      const Time length = random_.one_in(2) ? random_.between(9s, kLongestFault)
+                                            : random_.spread(50ms, kLongestFault);
+      if (world_.now() + length + kTimeToRepair / 2 > scenario_.storm) break;
+      strike(length);
+      healed_at = std::max(healed_at, world_.now() + length);
+      world_.run_until(world_.now() + random_.spread(50ms, 12s));
+    }
+    world_.run_until(healed_at + 1s);
+    world_.weather = {};
+    const bool repaired = world_.run_until(world_.now() + kTimeToRepair,
+                                           [&] { return job_.is_repaired() || ended_at_; });
+    require(repaired, "some seat stays empty");
+    storming_ = false;
+  }
+
+  void strike(Time length) {
+    JobHost& host = living_host();
+    const std::vector<Machine*> processes = host.processes();
+    Machine& process = *processes[random_.below(processes.size())];
+    const auto tell = [&](const std::string& who, const char* what) {
+      note(fmt::format("{} {} ({} ms)", who, what, length / 1ms));
+    };
+    switch (random_.below(8)) {
+      case 0:
+        tell(host.name, "loses its supervisor");
+        return host.kill_supervisor();
+      case 1:
+        tell(process.address(), "is killed");
+        if (&process == host.supervisor) return host.kill_supervisor();
+        return process.node() ? process.crash(random_.spread(10ms, 2s)) : void();
+      case 2:
+        tell(process.address(), "is paused");
+        return process.pause(length);
+      case 3:
+        tell(host.name, "is paused");
+        for (Machine* each : processes) each->pause(length);
+        return;
+      case 4:
+        tell(job_.head.name, "is cut off");
+        job_.head.cut_until = std::max(job_.head.cut_until, world_.now() + length);
+        return;
+      case 5:
+        if (host.has_ranks()) return;
+        tell(host.name, "gets SIGTERM");
+        return host.supervisor->request_stop();
+      default:
+        tell(host.name, "is cut off");
+        host.cut_until = std::max(host.cut_until, world_.now() + length);
+    }
+  }
+
+  void brief_fault_at_the_end() {
+    world_.run_until(scenario_.storm - random_.between(0s, 3s),
+                     [&] { return ended_at_.has_value(); });
+    if (!ended_at_) strike(random_.spread(50ms, 6s));
+  }
+
+  void outage_across_the_end() {
+    world_.run_until(scenario_.storm - 8s, [&] { return ended_at_.has_value(); });
+    if (ended_at_) return;
+    const Time length = random_.between(15s, kOutageAcrossTheEnd);
+    for (JobHost& host : job_.hosts) {
+      if (!random_.one_in(2)) continue;
+      note(fmt::format("{} is cut off for {} ms", host.name, length / 1ms));
+      host.cut_until = world_.now() + length;
+    }
+    world_.run_until(world_.now() + 1min, [&] { return ended_at_.has_value(); });
+    world_.run_until(*ended_at_ + launch::kLatestReturn,
+                     [&] { return job_.written_at.has_value(); });
+    require(job_.written_at.has_value(), "no trace is written within a minute of the application");
+  }
+
+  // History has checked that each row was saved before it was freed, so the rest are in the rings.
+  void check_kept_rows() {
+    const auto all_kept = [&] {
+      return std::ranges::all_of(
+          job_.hosts, [](JobHost& host) { return !host.has_ranks() || host.has_kept_rows; });
+    };
+    require(
+        world_.run_until(world_.now() + 2 * kOutageAcrossTheEnd, all_kept) || job_.history.ended(),
+        "a host never keeps its rows");
+  }
+
+  void check_that_hosts_leave() {
+    const auto all_left = [&] {
+      return std::ranges::all_of(job_.hosts, [](const JobHost& host) {
+        return host.destroyed || (host.has_left() && host.processes().size() == 1);
+      });
+    };
+    require(world_.run_until(world_.now() + 2 * launch::kLeaveAlone, all_left),
+            "a host never leaves");
+  }
+
+  World& world_;
+  Random& random_;
+  const Scenario scenario_;
+  Job job_;
+  std::optional<Time> ended_at_;
+  bool storming_ = false;
+  bool ended_amid_faults_ = false;
+};
+
+}  // namespace
+
+Outcome simulate_job(uint64_t seed, bool verbose) {
+  spdlog::set_level(verbose ? spdlog::level::debug : spdlog::level::off);
+  World world(seed, verbose);
+  return JobTrial(world).run();
+}
+
+}  // namespace laggard::sim
