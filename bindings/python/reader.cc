@@ -169,7 +169,7 @@ std::string stragglers(const Trace& trace, const Selection& selection) {
 
 std::string report(const Trace& trace, const Selection& selection) {
   const analysis::Report report(trace, selection);
-  require_readable(report.survey);
+  if (!report.series.unreadable.empty()) throw Error("{}", report.series.unreadable[0].complaint);
   return to_json(report).dump();
 }
 

@@ -43,11 +43,17 @@ std::vector<std::string> describe_gaps(const query::Trace& trace, StepRange sele
   return sentences;
 }
 
-bool complain_of_damage(const query::Trace& trace, std::span<const Unreadable> unreadable) {
+std::vector<std::string> list_damage(const query::Trace& trace,
+                                     std::span<const Unreadable> unreadable) {
   std::vector<std::string> complaints = trace.damage();
   for (const Unreadable& part : unreadable) complaints.push_back(part.complaint);
-  for (const std::string& complaint : complaints) fmt::print(stderr, "laggard: {}\n", complaint);
-  return !complaints.empty();
+  return complaints;
+}
+
+bool complain_of_damage(const query::Trace& trace, std::span<const Unreadable> unreadable) {
+  // Whoever opened the trace has warned of the rest.
+  for (const Unreadable& part : unreadable) fmt::print(stderr, "laggard: {}\n", part.complaint);
+  return !list_damage(trace, unreadable).empty();
 }
 
 }  // namespace laggard::analysis

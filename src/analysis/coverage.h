@@ -18,6 +18,10 @@ struct Unreadable {
 std::vector<std::string> describe_gaps(const query::Trace& trace, StepRange steps,
                                        std::span<const Unreadable> unreadable);
 
+// What is wrong with the file or its blocks, as clauses.
+std::vector<std::string> list_damage(const query::Trace& trace,
+                                     std::span<const Unreadable> unreadable);
+
 // Says on stderr what is damaged, and returns whether anything is.
 bool complain_of_damage(const query::Trace& trace, std::span<const Unreadable> unreadable);
 

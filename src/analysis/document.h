@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "analysis/survey.h"
+#include "analysis/timeline.h"
 
 namespace laggard::analysis {
 
@@ -29,10 +29,9 @@ struct Document {
 };
 
 std::string to_terminal(const Table& table);
-// `survey` is for the timeline, and may be null if there is none.
-std::string to_terminal(const Document& document, const Survey* survey);
-
-// One page with no scripts, which loads nothing.
-std::string to_html(const Document& document, const query::Trace& trace, const Survey& survey);
+// Without its timeline.
+std::string to_terminal(const Section& section);
+// `timeline` may be null if no section has one.
+std::string to_terminal(const Document& document, const Timeline* timeline);
 
 }  // namespace laggard::analysis

@@ -1,13 +1,13 @@
-// Shows a document as one web page, with its charts as inline SVG.
+// Shows a report as one web page. Its charts are inline SVG that stretches to any width, and all
+// text lies outside them, so that it wraps and stays legible on a phone.
 #include <fmt/format.h>
 #include <boost/algorithm/string/replace.hpp>
 
 #include <algorithm>
 #include <cmath>
 
-#include "analysis/document.h"
 #include "analysis/figures.h"
-#include "analysis/report.h"
+#include "analysis/wording.h"
 
 namespace laggard::analysis {
 namespace {
@@ -18,30 +18,45 @@ constexpr std::string_view kHead = R"(<!doctype html>
 <meta name="viewport" content="width=device-width, initial-scale=1">
 <meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'">
 <style>
-:root { color-scheme: light dark; --ink: #1c2430; --soft: #5b6675; --rule: #d9dee5; --page: #fff;
-        --mean: #0072b2; --worst: #e69f00; }
+:root { color-scheme: light dark; --ink: #1c2430; --soft: #5b6675; --rule: #d9dee5; --page: #fff; }
 @media (prefers-color-scheme: dark) {
-  :root { --ink: #e4e8ee; --soft: #9aa5b4; --rule: #38414e; --page: #14181e; --mean: #56b4e9; }
+  :root { --ink: #e4e8ee; --soft: #9aa5b4; --rule: #38414e; --page: #14181e; }
 }
+.work, .mean { color: #2b86c5; } .imbalance, .worst { color: #e69f00; } .turns { color: #cc79a7; }
+.communication { color: #009e73; } .untimed, .gap { color: #8a94a3; }
 body { max-width: 60rem; margin: 2rem auto; padding: 0 1rem; font: 16px/1.5 system-ui, sans-serif;
        color: var(--ink); background: var(--page); overflow-wrap: anywhere; }
-h1 { font-size: 1.5rem; } h2 { font-size: 1.1rem; margin: 2rem 0 .5rem; }
-h1 + p { font-size: 1.15rem; } li { margin: .3rem 0; } p { margin: .5rem 0; }
+h1 { font-size: 1.4rem; } h2 { font-size: 1.1rem; margin: 2rem 0 .5rem; }
+p { margin: .5rem 0; } ul { padding-left: 1.2rem; } li { margin: .4rem 0; }
+.damage { border-left: 4px solid #d55e00; padding-left: .6rem; font-weight: 600; }
 table { border-collapse: collapse; width: 100%; font-variant-numeric: tabular-nums; }
-th, td { padding: .25rem .6rem; border-bottom: 1px solid var(--rule); text-align: left; }
-th { color: var(--soft); font-weight: 500; } .number { text-align: right; white-space: nowrap; }
-svg { width: 100%; font-size: 12px; } text { fill: var(--soft); } line { stroke: var(--rule); }
-.mean { fill: var(--mean); } .worst { fill: var(--worst); } .gap { fill: url(#hatch); }
-rect { shape-rendering: crispEdges; } #hatch line { stroke: var(--soft); }
+th, td { padding: .25rem .6rem; border-bottom: 1px solid var(--rule); text-align: left;
+         vertical-align: top; }
+th { color: var(--soft); font-weight: 500; overflow-wrap: normal; } td { min-width: 4rem; }
+.number { text-align: right; } td.number { white-space: nowrap; }
+svg { display: block; width: 100%; fill: currentColor; } rect { fill: currentColor; }
+svg { shape-rendering: crispEdges; border-bottom: 1px solid var(--rule); }
+.scale { border-top: 1px solid var(--rule); }
+small { display: flex; flex-wrap: wrap; gap: 0 1rem; color: var(--soft); margin-top: .25rem; }
+.ends { justify-content: space-between; }
+@media (max-width: 40rem) {
+  thead { display: none; }
+  tr { display: flex; flex-wrap: wrap; gap: 0 1rem; padding: .4rem 0;
+       border-bottom: 1px solid var(--rule); }
+  td { border: 0; padding: 0; min-width: 0; } td:first-child { flex-basis: 100%; font-weight: 600; }
+  td.number { text-align: left; } td:empty { display: none; }
+  td::before { content: attr(data-head) " "; color: var(--soft); font-weight: 400; }
+}
 </style>
 )";
 
-constexpr double kLeft = 130;
-constexpr double kPlotWidth = 820;
-constexpr double kTop = 28;
-constexpr double kPlotHeight = 160;
-constexpr double kStripHeight = 16;
-constexpr size_t kStrips = 10;
+constexpr double kUnitsWide = 960;
+constexpr int kAccountPixels = 28;
+constexpr int kTimelinePixels = 150;
+constexpr int kStripPixels = 14;
+constexpr size_t kStrips = 8;
+// Or the noise of a balanced run would fill the height.
+constexpr double kLeastTop = 0.1;
 
 std::string escaped(std::string text) {
   boost::replace_all(text, "&", "&amp;");
@@ -50,153 +65,143 @@ std::string escaped(std::string text) {
   return text;
 }
 
-std::string label(double x, double y, std::string_view anchor, const std::string& text) {
-  return fmt::format(R"(<text x="{:.0f}" y="{:.0f}" text-anchor="{}">{}</text>)", x, y, anchor,
-                     escaped(text));
+std::string key(std::string_view style, std::string_view label) {
+  return fmt::format(R"(<span><span class="{}">■</span> {}</span>)", style, label);
+}
+
+std::string picture(std::string_view label, int pixels, const std::string& boxes) {
+  return fmt::format(R"(<svg viewBox="0 0 {} 1" preserveAspectRatio="none" height="{}" role="img" )"
+                     R"(aria-label="{}">{}</svg>)"
+                     "\n",
+                     kUnitsWide, pixels, label, boxes);
+}
+
+// Its height is a share of the picture's.
+std::string box(std::string_view style, double x, double width, double height,
+                const std::string& tip, double opacity = 1) {
+  return fmt::format(R"(<rect class="{}" x="{:.1f}" width="{:.1f}" y="{:.3f}" height="{:.3f}" )"
+                     R"(opacity="{:.2f}"><title>{}</title></rect>)"
+                     "\n",
+                     style, x, width, 1 - height, height, opacity, escaped(tip));
+}
+
+std::string account_html(const Report& report) {
+  std::string boxes;
+  std::string keys;
+  double x = 0;
+  for (const AccountPart& part : parts_of(report)) {
+    const double width = kUnitsWide * part.ns / report.series.wall_ns;
+    if (!(width >= 1)) continue;
+    boxes += box(part.name, x, width, 1, duration_text(part.ns));
+    keys += key(part.name, part.label);
+    x += width;
+  }
+  if (boxes.empty()) return "";
+  return picture("Where the time went", kAccountPixels, boxes) + "<small>" + keys + "</small>\n";
 }
 
 class Chart {
  public:
-  Chart(const query::Trace& trace, const Survey& survey) : trace_(trace), survey_(survey) {}
+  explicit Chart(const Report& report) : report_(report), timeline_(report.timeline) {}
 
-  std::string draw() && {
-    std::vector<size_t> columns = costliest_columns(trace_, survey_);
-    columns.resize(std::min(columns.size(), kStrips));
-    const double strips_top = kTop + kPlotHeight + 52;
-    const double bottom = strips_top + kStripHeight * columns.size();
-    out_ = fmt::format(
-        R"svg(<svg viewBox="0 0 960 {:.0f}" role="img" aria-label="Imbalance over time">)svg"
-        R"svg(<pattern id="hatch" width="5" height="5" patternUnits="userSpaceOnUse" )svg"
-        R"svg(patternTransform="rotate(45)"><line x1="2" x2="2" y2="5"/></pattern>)svg",
-        bottom + 4);
-    draw_timeline();
-    out_ += label(kLeft, strips_top - 8, "start",
-                  "Imbalance time by region: the stronger the colour, the more");
-    draw_strips(columns, strips_top);
-    for (const query::Window& window : trace_.windows(survey_.steps)) {
-      if (!window.saved()) draw_gap(window.steps, window.gap->explanation());
+  std::string draw() const {
+    double top = kLeastTop;
+    for (const Bar& bar : timeline_.bars)
+      top = std::max({top, bar.worst_over_mean, bar.work.over_mean()});
+    std::string boxes;
+    for (const Bar& bar : timeline_.bars) {
+      if (bar.saved_steps < bar.steps.count) boxes += over("gap", bar, 1, "has a gap", 0.35);
+      if (bar.saved_steps == 0) continue;
+      const std::string tip =
+          fmt::format("{} on average, {} at worst", percent_text(bar.work.over_mean()),
+                      percent_text(bar.worst_over_mean));
+      boxes += over("worst", bar, bar.worst_over_mean / top, tip) +
+               over("mean", bar, bar.work.over_mean() / top, tip);
     }
-    for (const Unreadable& part : survey_.unreadable) draw_gap(part.steps, "unreadable");
-    return out_ + "</svg>\n";
+    const std::vector<Moment>& moments = report_.series.moments;
+    const auto end_text = [&](uint64_t step, uint64_t saved) {
+      return step == saved ? span_text(report_.trace, {step, 1}) : steps_text({step, 1});
+    };
+    return fmt::format(
+               "<small>{}{}{}</small><small class=\"scale\">{}</small>{}"
+               "<small class=\"ends\"><span>{}</span><span>{}</span></small>\n",
+               key("mean", "average"), key("worst", "worst step"), key("gap", "gap"),
+               percent_text(top), picture("Imbalance over time", kTimelinePixels, boxes),
+               end_text(timeline_.steps.first, moments.front().steps.first),
+               end_text(timeline_.steps.end() - 1, moments.back().steps.end() - 1)) +
+           strips();
   }
 
  private:
-  double x_of(uint64_t step) const {
-    const uint64_t inside =
-        std::clamp(step, survey_.steps.first, survey_.steps.end()) - survey_.steps.first;
-    return std::round(kLeft + kPlotWidth * inside / survey_.steps.count);
+  std::string over(std::string_view style, const Bar& bar, double height, const std::string& tip,
+                   double opacity = 1) const {
+    const double scale = kUnitsWide / timeline_.steps.count;
+    return box(style, scale * (bar.steps.first - timeline_.steps.first), scale * bar.steps.count,
+               height, steps_text(bar.steps) + ": " + tip, opacity);
   }
 
-  void box(std::string_view style, StepRange steps, double y, double height, const std::string& tip,
-           double opacity = 1) {
-    out_ += fmt::format(
-        R"(<rect class="{}" x="{}" width="{}" y="{:.1f}" height="{:.1f}" opacity="{:.2f}">)", style,
-        x_of(steps.first), std::max(x_of(steps.end()) - x_of(steps.first), 2.0), y, height,
-        opacity);
-    out_ += fmt::format("<title>{}: {}</title></rect>\n", steps_text(steps), escaped(tip));
-  }
-
-  void draw_timeline() {
-    double top = 0.1;
-    for (const Period& period : survey_.periods) top = std::max(top, period.worst_over_mean);
-    for (const double share : {0.0, 0.5, 1.0}) {
-      const double y = kTop + kPlotHeight * (1 - share);
-      out_ += fmt::format(R"(<line x1="{0}" x2="{1}" y1="{2}" y2="{2}"/>)", kLeft,
-                          kLeft + kPlotWidth, y);
-      out_ += label(kLeft - 8, y + 4, "end", percent_text(top * share));
-      const auto step =
-          survey_.steps.first + static_cast<uint64_t>(share * (survey_.steps.count - 1));
-      out_ += label(kLeft + kPlotWidth * share, kTop + kPlotHeight + 16,
-                    share == 0   ? "start"
-                    : share == 1 ? "end"
-                                 : "middle",
-                    fmt::format("step {}", step));
-    }
-    double x = kLeft;
-    for (const auto& [style, text] :
-         {std::pair{"mean", "average"}, {"worst", "worst step"}, {"gap", "gap"}}) {
-      out_ += fmt::format(R"(<rect class="{}" x="{}" y="4" width="12" height="12"/>)", style, x);
-      out_ += label(x + 17, 14, "start", text);
-      x += 100;
-    }
-    for (const Period& period : survey_.periods) {
-      if (period.saved_steps == 0) continue;
-      const std::string tip =
-          fmt::format("{} on average, {} at worst", percent_text(period.work.over_mean()),
-                      percent_text(period.worst_over_mean));
-      for (const auto& [style, value] :
-           {std::pair{"worst", period.worst_over_mean}, {"mean", period.work.over_mean()}}) {
-        box(style, period.steps, kTop + kPlotHeight * (1 - value / top), kPlotHeight * value / top,
-            tip);
-      }
-    }
-  }
-
-  void draw_strips(const std::vector<size_t>& columns, double y) {
-    const auto each_step_ns = [](const Period& period, size_t column) {
-      return period.saved_steps == 0 ? 0
-                                     : period.regions[column].imbalance_ns() / period.saved_steps;
+  std::string strips() const {
+    const auto columns =
+        std::span(report_.columns).first(std::min(report_.columns.size(), kStrips));
+    const auto each_step_ns = [](const Bar& bar, size_t column) {
+      return bar.saved_steps == 0 ? 0 : bar.regions[column].imbalance_ns() / bar.saved_steps;
     };
     double top = 1;
     for (const size_t column : columns) {
-      for (const Period& period : survey_.periods)
-        top = std::max(top, each_step_ns(period, column));
+      for (const Bar& bar : timeline_.bars) top = std::max(top, each_step_ns(bar, column));
     }
+    std::string out = "<p>Imbalance time by region: the stronger the colour, the more.</p>\n";
     for (const size_t column : columns) {
-      const std::string& name = trace_.regions()[column].name;
-      out_ += label(kLeft - 8, y + 12, "end",
-                    name.size() > 18 ? printable(name.substr(0, 16)) + "..." : printable(name));
-      for (const Period& period : survey_.periods) {
-        const double ns = each_step_ns(period, column);
-        if (ns > 0)
-          box("mean", period.steps, y, kStripHeight - 2, duration_text(ns) + " a step",
-              0.04 + 0.96 * ns / top);
+      std::string boxes;
+      for (const Bar& bar : timeline_.bars) {
+        const double ns = each_step_ns(bar, column);
+        if (ns > 0) boxes += over("mean", bar, 1, duration_text(ns) + " a step", ns / top);
       }
-      y += kStripHeight;
+      out += fmt::format("<small>{}</small>{}", escaped(region_text(report_.trace, column)),
+                         picture("Its imbalance over time", kStripPixels, boxes));
     }
+    return out;
   }
 
-  void draw_gap(StepRange steps, std::string_view cause) {
-    if (last_gap_x_ == x_of(steps.end())) return;  // Already covered.
-    last_gap_x_ = x_of(steps.end());
-    box("gap", steps, kTop, kPlotHeight, std::string(cause));
-  }
-
-  const query::Trace& trace_;
-  const Survey& survey_;
-  std::string out_;
-  double last_gap_x_ = 0;
+  const Report& report_;
+  const Timeline& timeline_;
 };
 
 std::string table_html(const Table& table) {
   if (table.rows.empty()) return "";
-  std::string out = "<table>\n";
-  const auto add_row = [&](std::string_view tag, const std::vector<std::string>& cells) {
-    out += "<tr>";
+  const auto row_html = [&](std::string_view tag, const std::vector<std::string>& cells) {
+    std::string out = "<tr>";
     for (size_t i = 0; i < cells.size(); ++i) {
-      out += fmt::format("<{0}{1}>{2}</{0}>", tag,
-                         table.sides[i] == '>' ? R"( class="number")" : "", escaped(cells[i]));
+      if (table.heads[i].empty()) continue;
+      const size_t indent = std::min(cells[i].find_first_not_of(' '), cells[i].size());
+      out +=
+          fmt::format(R"(<{0} data-head="{1}"{2}{3}>{4}</{0}>)", tag, table.heads[i],
+                      table.sides[i] == '>' ? R"( class="number")" : "",
+                      indent > 0 ? fmt::format(R"( style="padding-left: {}ch")", indent + 1) : "",
+                      escaped(cells[i]));
     }
-    out += "</tr>\n";
+    return out + "</tr>\n";
   };
-  add_row("th", table.heads);
-  for (const auto& row : table.rows) add_row("td", row);
+  std::string out = "<table>\n<thead>" + row_html("th", table.heads) + "</thead>\n";
+  for (const auto& row : table.rows) out += row_html("td", row);
   return out + "</table>\n";
 }
 
 }  // namespace
 
-std::string to_html(const Document& document, const query::Trace& trace, const Survey& survey) {
+std::string to_html(const Document& document, const Report& report) {
   std::string out =
       fmt::format("{0}<title>{1}</title>\n<h1>{1}</h1>\n", kHead, escaped(document.title));
+  if (!list_damage(report.trace, report.series.unreadable).empty())
+    out += R"(<p class="damage">This trace is damaged. The last section says what is missing.</p>)";
+  out += account_html(report);
   for (const Section& section : document.sections) {
     if (!section.title.empty()) out += fmt::format("<h2>{}</h2>\n", escaped(section.title));
-    if (section.timeline) out += Chart(trace, survey).draw();
+    if (section.timeline) out += Chart(report).draw();
     out += table_html(section.table);
     if (section.bullets) out += "<ul>\n";
-    for (const std::string& line : section.lines) {
+    for (const std::string& line : section.lines)
       out += fmt::format("<{0}>{1}</{0}>\n", section.bullets ? "li" : "p", escaped(line));
-    }
     if (section.bullets) out += "</ul>\n";
   }
   return out + "</html>\n";

@@ -1,162 +1,106 @@
 #include "analysis/report.h"
 
-#include <nlohmann/json.hpp>
-
 #include <algorithm>
 
-#include "analysis/lost_detail.h"
-#include "model/text.h"
-#include "query/parallel.h"
+#include "analysis/causes.h"
+#include "analysis/regrids.h"
+#include "analysis/statistics.h"
 
 namespace laggard::analysis {
 namespace {
 
-using Json = nlohmann::ordered_json;
-
-constexpr size_t kJsonRows = 20;
-
-Json region_name(const query::Trace& trace, std::optional<size_t> column) {
-  return column ? Json(valid_utf8(trace.regions()[*column].name)) : Json();
+std::vector<size_t> costliest_columns(const query::Trace& trace, const Series& series) {
+  std::vector<size_t> columns;
+  for (size_t column = 0; column < series.regions.size(); ++column) {
+    if (!is_wait(trace, column) && series.regions[column].max_ns > 0) columns.push_back(column);
+  }
+  std::ranges::stable_sort(columns, std::greater{},
+                           [&](size_t of) { return series.regions[of].imbalance_ns(); });
+  return columns;
 }
 
-Json with_load(Json json, const Load& load) {
-  json["max_ns"] = std::round(load.max_ns);
-  json["mean_ns"] = std::round(load.mean_ns);
-  json["imbalance_ns"] = std::round(load.imbalance_ns());
-  json["load_balance"] = load.balance();
-  json["percent_imbalance"] = 100 * load.over_mean();
-  return json;
+GroupLoad load_of(const Replay& replay, const Peers& peers) {
+  const auto totals = [&](size_t plane) { return replay.read(plane, std::nullopt, peers.ranks); };
+  return {peers.name,
+          peers.ranks,
+          {replay.over_run([&](size_t plane) { return largest(totals(plane)); }),
+           replay.over_run([&](size_t plane) { return mean(totals(plane)); })}};
 }
 
-template <typename Item, typename Convert>
-Json array_of(const std::vector<Item>& items, Convert convert, size_t most = SIZE_MAX) {
-  Json array = Json::array();
-  for (size_t i = 0; i < std::min(items.size(), most); ++i) array.push_back(convert(items[i]));
-  return array;
+// Findings that no other can hide go wherever their cost puts them.
+void insert_by_cost(std::vector<Finding>& findings, std::span<const Finding> more) {
+  for (const Finding& finding : more) {
+    const auto larger = [&](const Finding& of) { return of.lost_ns >= finding.lost_ns; };
+    findings.insert(std::find_if(findings.rbegin(), findings.rend(), larger).base(), finding);
+  }
 }
 
-Json finding_json(const Report& report, const Finding& finding) {
-  return {
-      {"kind", kind_name(finding.kind)},
-      {"first_step", finding.steps.first},
-      {"steps", finding.steps.count},
-      {"ranks", finding.ranks},
-      {"host", finding.host ? Json(valid_utf8(report.trace.hosts().names[*finding.host])) : Json()},
-      {"region", region_name(report.trace, finding.column)},
-      {"percent_over_mean", 100 * finding.over_mean},
-      {"lost_ns", std::round(finding.lost_ns)},
-      {"text", describe(report, finding)}};
+void explain(Report& report, Replay& replay) {
+  std::vector<Cause> causes = take_interference(replay);
+  const std::vector<Finding> long_steps = take_long_steps(replay, causes);
+  const size_t interferences = causes.size();
+  take_slow_ranks(replay, causes);
+  if (std::optional<Cause> group = take_slow_group(replay)) causes.push_back(std::move(*group));
+  const std::vector<Finding> slowdowns =
+      find_slowdowns(replay, std::span(causes).first(interferences));
+
+  report.findings = price(replay, std::move(causes));
+  insert_by_cost(report.findings, long_steps);
+  insert_by_cost(report.findings, slowdowns);
+  const auto stalls = price_stalls(report.series, report.stragglers.episodes, report.findings);
+  if (stalls) insert_by_cost(report.findings, {&*stalls, 1});
+  const Remainder remainder = describe_remainder(replay, stalls ? stalls->lost_ns : 0);
+  insert_by_cost(report.findings, remainder.findings);
+  report.unexplained_ns = remainder.unexplained_ns;
+  for (Finding& finding : report.findings) find_regrid(report.series, finding);
 }
 
-Json with_blame(Json json, const Culprit& culprit) {
-  json["slowest_steps"] = culprit.slowest_steps;
-  json["listed_steps"] = culprit.listed_steps;
-  json["lost_ns"] = std::round(culprit.lost_ns);
-  return json;
-}
+void decode_and_explain(Report& report, const Effort& effort) {
+  const query::Trace& trace = report.trace;
+  Sample sample(trace, report.series, effort);
+  if (report.group) narrow_to(trace, trace.groups()[*report.group], sample, report.series);
+  report.decoded_moments = sample.planes();
+  if (report.series.work.max_ns == 0) return;
 
-Json budget_json(const query::Trace& trace) {
-  const LostDetail found = find_lost_detail(trace);
-  return {{"budget_bytes", trace.header().budget_bytes()},
-          {"stored_bytes", trace.stored_bytes()},
-          {"loosened_steps", found.steps.loosened},
-          {"widened_steps", found.steps.widened},
-          {"unlisted_steps", found.steps.unlisted},
-          {"gap_steps", found.budget_gap_steps},
-          {"needed_budget_bytes",
-           found.needed_budget_bytes != 0 ? Json(found.needed_budget_bytes) : Json()},
-          {"text", describe_lost_detail(trace)}};
+  const std::vector<Peers> groups = find_peers(trace, sample, report.group);
+  stand_in_for_finished(trace, report.series, groups, sample);
+  const Peers& largest_group =
+      *std::ranges::max_element(groups, {}, [](const Peers& of) { return of.ranks.size(); });
+  Phases phases = find_roles(trace, report.series, sample, largest_group);
+  split_phases(report.series, sample, groups, phases);
+  for (const size_t column : phases.slack) {
+    if (!is_wait(trace, column)) report.hiding_columns.push_back(column);
+  }
+  Replay replay(trace, report.series, sample, groups, phases);
+  report.account = take_account(replay);
+  if (groups.size() > 1) {
+    for (const Peers& peers : groups) report.groups.push_back(load_of(replay, peers));
+  }
+  explain(report, replay);
 }
 
 }  // namespace
 
-std::vector<size_t> costliest_columns(const query::Trace& trace, const Survey& survey) {
-  std::vector<size_t> columns;
-  for (size_t column = 0; column < survey.regions.size(); ++column) {
-    const bool is_work = trace.regions()[column].kind == RegionKind::kWork;
-    if (is_work && survey.regions[column].max_ns > 0) columns.push_back(column);
+Report::Report(const query::Trace& trace, const query::Selection& selection, const Effort& effort)
+    : trace(trace), group(selection.group) {
+  for (const uint32_t rank : rank_list(selection.peers(trace))) {
+    ++rank_count;
+    cores += trace.threads_of(rank);
   }
-  std::ranges::stable_sort(columns, std::greater{},
-                           [&](size_t of) { return survey.regions[of].imbalance_ns(); });
-  return columns;
-}
+  series = read_series(trace, selection.steps, [](size_t, const Summary&) {});
+  stragglers = find_stragglers(trace, take_survey(trace, selection.steps), selection);
+  decode_and_explain(*this, effort);
 
-Report::Report(const query::Trace& trace, const query::Selection& selection)
-    : trace(trace),
-      survey(take_survey(trace, selection.steps)),
-      columns(costliest_columns(trace, survey)),
-      change(find_change(survey.rows)),
-      ranks(find_culprits(trace, survey, Unit::kRank)),
-      hosts(find_culprits(trace, survey, Unit::kHost)) {
-  query::parallel_for(2, [&](size_t task) {
-    if (task == 0) findings = diagnose(trace, survey);
-    if (task == 1) stragglers = find_stragglers(trace, survey, selection);
-  });
+  columns = costliest_columns(trace, series);
   std::erase_if(columns, [&](size_t column) { return !selection.has_column(column); });
+  timeline = draw_up_timeline(trace, series);
+  change = find_change(series);
+  ranks = find_culprits(trace, series, Unit::kRank);
   std::erase_if(ranks, [&](const Culprit& rank) { return !selection.has_rank(rank.id); });
-  if (stragglers.episodes.empty() && stragglers.periodic.empty()) {
-    std::erase_if(findings, [](const Finding& of) { return of.kind == Finding::Kind::kStalls; });
-  }
-  for (const query::Window& window : trace.windows(survey.steps)) {
-    if (!window.saved()) gaps.push_back(window);
-  }
-  gap_steps = survey.steps.count - survey.saved_steps;
-  const Range<size_t> blocks = trace.blocks(survey.steps);
+  hosts = find_culprits(trace, series, Unit::kHost);
+  const Range<size_t> blocks = trace.blocks(series.steps);
   for (size_t i = blocks.first; i < blocks.end(); ++i)
     unbalanced_calls += trace.block(i).unbalanced_calls;
-}
-
-Json to_json(const Report& report) {
-  const query::Trace& trace = report.trace;
-  const Survey& survey = report.survey;
-  Json json = with_load({{"run", valid_utf8(trace.header().run())},
-                         {"state", trace.state()},
-                         {"ranks", trace.ranks()},
-                         {"first_step", survey.steps.first},
-                         {"steps", survey.steps.count},
-                         {"saved_steps", survey.saved_steps},
-                         {"gap_steps", report.gap_steps}},
-                        survey.work);
-  json["core_hours_lost"] = report.core_hours_lost();
-  json["findings"] =
-      array_of(report.findings, [&](const Finding& of) { return finding_json(report, of); });
-  json["regions"] = array_of(report.columns, [&](size_t column) {
-    return with_load({{"name", region_name(trace, column)}}, survey.regions[column]);
-  });
-  json["change"] =
-      report.change
-          ? Json{{"step", report.change->step},
-                 {"until_step", report.change->until ? Json(*report.change->until) : Json()},
-                 {"percent_imbalance_before", 100 * report.change->before.over_mean()},
-                 {"percent_imbalance_after", 100 * report.change->after.over_mean()}}
-          : Json();
-  json["processes"] = array_of(
-      report.ranks,
-      [&](const Culprit& of) {
-        return with_blame({{"rank", of.id},
-                           {"host", valid_utf8(trace.hosts().name_of(of.id))},
-                           {"region", region_name(trace, main_column(survey, {&of.id, 1}))}},
-                          of);
-      },
-      kJsonRows);
-  json["hosts"] = array_of(
-      report.hosts,
-      [&](const Culprit& of) {
-        return with_blame({{"host", valid_utf8(trace.hosts().names[of.id])}}, of);
-      },
-      kJsonRows);
-  json["episode_count"] = report.stragglers.episodes.size();
-  json["episodes"] = array_of(
-      report.stragglers.episodes,
-      [&](const Episode& of) { return Json::parse(to_json_line(trace, of)); }, kJsonRows);
-  json["gaps"] = array_of(
-      report.gaps, [&](const query::Window& gap) { return query::describe_window(trace, gap); });
-  json["unreadable"] = array_of(survey.unreadable, [](const Unreadable& part) {
-    return Json{{"first_step", part.steps.first}, {"steps", part.steps.count}};
-  });
-  json["unbalanced_calls"] = report.unbalanced_calls;
-  json["budget"] = budget_json(trace);
-  return json;
 }
 
 }  // namespace laggard::analysis

@@ -1,22 +1,126 @@
-// Order statistics that the analyses share. Pure functions.
+// The statistics that the analyses share. Pure functions.
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cmath>
+#include <numbers>
+#include <numeric>
 #include <span>
 #include <vector>
 
+#include "model/quantile.h"
+
 namespace laggard::analysis {
 
-// Zero for no values.
-inline double quantile(std::span<const double> values, double share) {
-  if (values.empty()) return 0;
-  std::vector<double> copy(values.begin(), values.end());
-  const auto place = copy.begin() + std::lround(share * static_cast<double>(copy.size() - 1));
-  std::ranges::nth_element(copy, place);
-  return *place;
+// Zero for no values, as are the others.
+template <typename Values>
+double median(const Values& values) {
+  return quantile(std::vector(values.begin(), values.end()), 0.5);
 }
 
-inline double median(std::span<const double> values) { return quantile(values, 0.5); }
+template <typename Values>
+double mean(const Values& values) {
+  return values.empty() ? 0 : std::accumulate(values.begin(), values.end(), 0.0) / values.size();
+}
+
+// Of values that are not negative. Several at a time, which the compiler will not do unasked.
+inline float largest(std::span<const float> values) {
+  std::array<float, 16> most{};
+  for (; values.size() >= most.size(); values = values.subspan(most.size())) {
+    for (size_t i = 0; i < most.size(); ++i) most[i] = values[i] > most[i] ? values[i] : most[i];
+  }
+  for (const float value : values) most[0] = std::max(most[0], value);
+  return std::ranges::max(most);
+}
+
+// The mean of the middle half. Outliers move it as little as a median, but it does not stick to the
+// few levels that decoded values take.
+template <typename Value>
+double middle(std::vector<Value> values) {
+  const size_t cut = (values.size() + 1) / 4;
+  std::nth_element(values.begin(), values.begin() + cut, values.end());
+  std::nth_element(values.begin() + cut, values.end() - cut, values.end());
+  return mean(std::span(values).subspan(cut, values.size() - 2 * cut));
+}
+
+// The standard deviation that normal values would have, judged without the outliers.
+template <typename Value>
+double spread(std::vector<Value> values) {
+  constexpr double kDeviationsPerMedian = 1.4826;
+  const auto centre = static_cast<Value>(middle(values));
+  for (Value& value : values) value = std::abs(value - centre);
+  return kDeviationsPerMedian * median(values);
+}
+
+// The same for the noise of a series whose level may change.
+inline double jitter(std::span<const double> series) {
+  std::vector<double> changes;
+  for (size_t i = 1; i < series.size(); ++i) changes.push_back(series[i] - series[i - 1]);
+  return spread(std::move(changes)) / std::numbers::sqrt2;
+}
+
+// For each place, the quantile of the lines' values there. It sorts many places at once, which is
+// several times quicker than selecting in each.
+inline std::vector<double> quantiles_across(std::vector<std::vector<float>>& lines, double share) {
+  const auto wanted = static_cast<size_t>(share * (lines.size() - 1) + 0.5);
+  for (size_t low = 0; low <= wanted; ++low) {
+    for (size_t other = low + 1; other < lines.size(); ++other) {
+      float* a = lines[low].data();
+      float* b = lines[other].data();
+      for (size_t i = 0, end = lines[low].size(); i < end; ++i) {
+        const float least = a[i] < b[i] ? a[i] : b[i];
+        b[i] = a[i] > b[i] ? a[i] : b[i];
+        a[i] = least;
+      }
+    }
+  }
+  return {lines[wanted].begin(), lines[wanted].end()};
+}
+
+inline std::vector<double> middles_across(const std::vector<std::vector<float>>& lines) {
+  std::vector<double> middles;
+  std::vector<float> values(lines.size());
+  for (size_t place = 0; place < lines[0].size(); ++place) {
+    for (size_t i = 0; i < lines.size(); ++i) values[i] = lines[i][place];
+    middles.push_back(middle(values));
+  }
+  return middles;
+}
+
+// At most `most` of the values, in order, from all over and at no fixed stride.
+template <typename Value>
+std::vector<Value> thinned(std::span<const Value> values, size_t most) {
+  if (values.size() <= most) return {values.begin(), values.end()};
+  std::vector<Value> few;
+  for (size_t i = 0; i < most; ++i) {
+    const size_t first = i * values.size() / most;
+    const size_t count = (i + 1) * values.size() / most - first;
+    few.push_back(values[first + static_cast<size_t>(count * std::fmod(i * std::numbers::phi, 1))]);
+  }
+  return few;
+}
+
+// Each value as the median of those within `reach` of it, which removes spikes and keeps edges.
+inline std::vector<double> despiked(std::span<const double> series, size_t reach) {
+  std::vector<double> smooth;
+  const size_t width = std::min(2 * reach + 1, series.size());
+  for (size_t i = 0; i < series.size(); ++i) {
+    const size_t first = std::min(i - std::min(i, reach), series.size() - width);
+    smooth.push_back(median(series.subspan(first, width)));
+  }
+  return smooth;
+}
+
+// How far two series rise and fall together from one value to the next, from -1 to 1. The largest
+// changes count no more than ordinary ones.
+inline double moves_with(std::span<const double> a, std::span<const double> b) {
+  double agreed = 0;
+  for (size_t i = 1; i < a.size(); ++i) {
+    const double product = (a[i] - a[i - 1]) * (b[i] - b[i - 1]);
+    agreed += (product > 0) - (product < 0);
+  }
+  return a.size() < 2 ? 0 : std::sin(std::numbers::pi / 2 * agreed / (a.size() - 1));
+}
 
 }  // namespace laggard::analysis

@@ -80,6 +80,10 @@ struct Survey {
 // Throws Error if more than a few blocks cannot be read.
 Survey take_survey(const query::Trace& trace, StepRange steps);
 
+inline std::vector<std::string> describe_gaps(const query::Trace& trace, const Survey& survey) {
+  return describe_gaps(trace, survey.steps, survey.unreadable);
+}
+
 // Says on stderr why blocks were unreadable, and returns whether any was.
 bool complain_of_unreadable(const Survey& survey);
 

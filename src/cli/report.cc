@@ -1,5 +1,6 @@
 #include "analysis/report.h"
 
+#include <sys/stat.h>
 #include <nlohmann/json.hpp>
 
 #include "cli/command.h"
@@ -30,8 +31,15 @@ std::string render(const Flags& flags, const std::filesystem::path& trace,
   // A page is for sending on, so it does not tell where the file lay.
   const analysis::Document document =
       to_document(report, (html ? trace.filename() : trace).string(), rows);
-  return html ? to_html(document, report.trace, report.survey)
-              : to_terminal(document, &report.survey);
+  return html ? to_html(document, report) : to_terminal(document, &report.timeline);
+}
+
+// A report is for sending on, so unlike a trace it follows the umask.
+void share(const std::filesystem::path& path) {
+  constexpr mode_t kReadAndWrite = 0666;
+  const mode_t mask = umask(0);
+  umask(mask);
+  std::filesystem::permissions(path, static_cast<std::filesystem::perms>(kReadAndWrite & ~mask));
 }
 
 int run(const Flags& flags) {
@@ -47,10 +55,11 @@ int run(const Flags& flags) {
   } else {
     format::NewFile file(out);
     file.append(text);
+    share(file.draft_path());
     file.finish();
     fmt::print(stderr, "Wrote {}.\n", printable(out));
   }
-  return analysis::complain_of_damage(trace, report.survey.unreadable) ? 1 : 0;
+  return analysis::complain_of_damage(trace, report.series.unreadable) ? 1 : 0;
 }
 
 Action define(CLI::App& app) {
@@ -69,7 +78,7 @@ Action define(CLI::App& app) {
       ->transform(whole_number(1, 1'000'000))
       ->type_name("N");
   app.footer(
-      "--steps narrows everything. --ranks and --regions narrow the tables only.\n\n"
+      "--steps and --group narrow everything. --ranks and --regions narrow the tables only.\n\n"
       "Examples:\n"
       "  laggard report run.lag\n"
       "  laggard report run.lag --steps 20000- --top 10\n"

@@ -141,7 +141,7 @@ void export_one_rank(const Trace& trace) {
 void analyse(const Trace& trace) {
   const analysis::Report report(trace, Selection::all(trace));
   require(!to_json(report).dump().empty());
-  require(!to_terminal(to_document(report, "fuzzed", 5), &report.survey).empty());
+  require(!to_terminal(to_document(report, "fuzzed", 5), &report.timeline).empty());
 }
 
 // Refusing with an Error is right for any input. Any other exception is a finding.

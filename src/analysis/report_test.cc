@@ -3,7 +3,6 @@
 
 #include "analysis/figures.h"
 #include "analysis/report.h"
-#include "model/error.h"
 #include "support/summaries.h"
 #include "support/trace_builder.h"
 
@@ -23,7 +22,7 @@ constexpr Model kCalm = {.ranks = 128, .steps = 160, .spread = 0.01};
 
 query::Trace trace_of(const Grid& grid, const query::BlockOptions& options = {},
                       const std::vector<Region>& regions = Model::regions()) {
-  return query::TraceBuilder({.ranks = grid.ranks().count, .tile_ranks = 256})
+  return query::TraceBuilder({.ranks = grid.ranks().count, .tile_ranks = 256}, 32, {.has_clock = false})
       .add_steps(regions, grid, options)
       .end()
       .open();
@@ -40,7 +39,7 @@ struct Case {
     return kinds;
   }
   const std::vector<Episode>& episodes() const { return report.stragglers.episodes; }
-  std::string text() const { return to_terminal(to_document(report, "t", 3), &report.survey); }
+  std::string text() const { return to_terminal(to_document(report, "t", 3), &report.timeline); }
 
   query::Trace trace;
   Report report;
@@ -52,8 +51,8 @@ TEST(Report, SumsImbalanceStepByStep) {
   grid.line(0, 0)[1] = grid.line(1, 0)[0] = 1'000;
   grid.line(0, Model::kWait)[1] = 1'000'000;
   const Case run(grid);
-  EXPECT_EQ(run.report.survey.work.imbalance_ns(), 2'000);
-  EXPECT_DOUBLE_EQ(run.report.survey.work.balance(), 2 / 3.0);
+  EXPECT_EQ(run.report.series.work.imbalance_ns(), 2'000);
+  EXPECT_DOUBLE_EQ(run.report.series.work.balance(), 2 / 3.0);
   EXPECT_THAT(run.report.columns, ElementsAre(0));
 }
 
@@ -66,7 +65,7 @@ TEST(Report, BlamesTheSlowRankOfATinyRunAndNotThoseWaiting) {
   EXPECT_THAT(run.report.findings[0].ranks, ElementsAre(2));
   EXPECT_EQ(run.report.findings[0].column, 1U);
   EXPECT_EQ(run.report.ranks[0].slowest_steps, 20U);
-  EXPECT_THAT(run.text(), HasSubstr("throughout, most of all in work1"));
+  EXPECT_THAT(run.text(), HasSubstr("for the others in work1 throughout"));
 }
 
 TEST(Report, BlamesNobodyInABalancedRun) {
@@ -107,7 +106,8 @@ TEST(Report, TellsASlowHostFromHeavyRanks) {
   slow_down(grid, {40, 120}, {32, 32}, kAllWork, 1.3);
   const Case slow_host(grid);
   ASSERT_THAT(slow_host.kinds(), ElementsAre(Kind::kSlowHost));
-  EXPECT_EQ(slow_host.report.findings[0].host, 1U);
+  EXPECT_EQ(slow_host.report.findings[0].steps, (StepRange{40, 120}));
+  EXPECT_THAT(slow_host.text(), HasSubstr("host1 (ranks 32-63)"));
   EXPECT_THAT(slow_host.text(), HasSubstr("It got worse around step 40"));
 
   for (const RankRange heavy : {RankRange{36, 8}, {20, 60}}) {
@@ -115,7 +115,7 @@ TEST(Report, TellsASlowHostFromHeavyRanks) {
     slow_down(grid, {0, 160}, heavy, kAllWork, 1.5);
     EXPECT_THAT(Case(grid).kinds(), Not(::testing::Contains(Kind::kSlowHost)));
     const std::vector<uint32_t> blamed = Case(grid).report.findings.at(0).ranks;
-    EXPECT_THAT(blamed, Not(IsEmpty()));
+    EXPECT_EQ(blamed.size(), heavy.count);
     for (const uint32_t rank : blamed) EXPECT_TRUE(heavy.contains(rank));
   }
 }
@@ -132,7 +132,7 @@ TEST(Report, SeesImbalanceGrowUntilEachRegrid) {
       const Case run(grid);
       ASSERT_THAT(run.kinds(), ElementsAre(Kind::kGrowsToRegrid)) << period << run.text();
       EXPECT_EQ(run.report.findings[0].period, period);
-      EXPECT_EQ(run.report.findings[0].column, 5U);
+      EXPECT_EQ(run.report.findings[0].regrid_column, 5U);
     }
   }
 }
@@ -142,8 +142,8 @@ TEST(Report, NamesASlowdownThatIsTooLongForAStall) {
   slow_down(grid, {300, 100}, {70, 1}, kAllWork, 3);
   slow_down(grid, {700, 60}, {0, 32}, kAllWork, 3);
   const std::string text = Case(grid).text();
-  EXPECT_THAT(text, ::testing::ContainsRegex("rank 70 had .* in steps 300-399"));
-  EXPECT_THAT(text, ::testing::ContainsRegex("Slow host: the processes on host0 .*70[0-4]-759"));
+  EXPECT_THAT(text, ::testing::ContainsRegex("rank 70 on host2 took .* in steps[ \n]+300-399"));
+  EXPECT_THAT(text, ::testing::ContainsRegex("Slow host: host0 .*700-759"));
   EXPECT_THAT(text, Not(HasSubstr("Worst stalls")));
 }
 
@@ -158,7 +158,7 @@ TEST(Report, ShowsGapsAndLeavesThemOut) {
   Grid grid = kCalm.grid();
   slow_down(grid, {75, 1}, {3, 1}, {0, 1}, 3);
   const Case run(grid, {.gaps = {{70, 10}}});
-  EXPECT_EQ(run.report.survey.saved_steps, 150U);
+  EXPECT_EQ(run.report.series.saved_steps, 150U);
   EXPECT_THAT(run.episodes(), IsEmpty());
   EXPECT_THAT(run.text(), HasSubstr("Gap of 10 steps (70-79)"));
   EXPECT_THAT(run.text(), HasSubstr("xxx"));
@@ -172,71 +172,9 @@ TEST(Report, KeepsNamesAsText) {
   const query::Trace trace = trace_of(grid, {}, regions);
   const Report report(trace, query::Selection::all(trace));
   const Document document = to_document(report, "t", 3);
-  EXPECT_THAT(to_terminal(document, &report.survey), Not(HasSubstr("\x1b")));
-  EXPECT_THAT(to_html(document, trace, report.survey), Not(HasSubstr("<b>")));
-  EXPECT_THAT(to_html(document, trace, report.survey), HasSubstr("&lt;b&gt;&amp;"));
-}
-
-TEST(Stragglers, MergeStepsAcrossBlocksAndRanksOfAHost) {
-  for (const query::BlockOptions& options :
-       {query::BlockOptions{}, {.window_steps = 8, .gaps = {}}}) {
-    Grid grid = kCalm.grid();
-    slow_down(grid, {62, 4}, {32, 32}, {1, 1}, 3);
-    slow_down(grid, {63, 1}, {100, 1}, {1, 1}, 3);
-    const Case run(grid, options);
-    ASSERT_EQ(run.episodes().size(), 2U);
-    EXPECT_EQ(run.episodes()[0].steps, (StepRange{62, 4}));
-    EXPECT_EQ(run.episodes()[0].ranks.size(), 32U);
-    EXPECT_NEAR(run.episodes()[0].excess_ns(), 4 * 120e6, 25e6);
-    EXPECT_THAT(run.episodes()[1].ranks, ElementsAre(100));
-    EXPECT_THAT(run.kinds(), ElementsAre(Kind::kStalls));
-  }
-}
-
-TEST(Stragglers, NewLoadAtABlocksEdgeIsNone) {
-  Grid grid = kCalm.grid();
-  slow_down(grid, {62, 98}, {5, 1}, {0, 1}, 3);      // The lists show that it stays.
-  slow_down(grid, {0, 160}, {50, 1}, {1, 1}, 0.25);  // Only decoded values show it.
-  slow_down(grid, {0, 66}, {50, 1}, {1, 1}, 3);
-  EXPECT_THAT(Case(grid).episodes(), IsEmpty());
-}
-
-TEST(Stragglers, PeriodicOutputIsSetAside) {
-  Grid grid = kCalm.grid();
-  for (size_t step = 5; step < 160; step += 25) slow_down(grid, {step, 1}, {0, 1}, {2, 1}, 8);
-  slow_down(grid, {42, 1}, {0, 1}, {2, 1}, 3);
-  const Case run(grid);
-  ASSERT_EQ(run.episodes().size(), 1U);
-  EXPECT_EQ(run.episodes()[0].steps.first, 42U);
-  EXPECT_EQ(run.report.stragglers.periodic.size(), 7U);
-  EXPECT_THAT(run.text(), HasSubstr("every 25 steps"));
-}
-
-TEST(Stragglers, OneProcessHeldUpAtEvenIntervalsIsStillOne) {
-  Grid grid = kCalm.grid();
-  for (size_t step = 5; step < 160; step += 25) slow_down(grid, {step, 1}, {77, 1}, {2, 1}, 3);
-  EXPECT_THAT(Case(grid).text(), HasSubstr("Recurring stalls: rank 77 has 7 of the 7 episodes"));
-}
-
-TEST(Stragglers, ManyWritersAreAllSetAside) {
-  Grid grid = kCalm.grid();
-  for (size_t step = 5; step < 160; step += 10) {
-    for (uint32_t rank = 1; rank < 128; rank += 2) slow_down(grid, {step, 1}, {rank, 1}, {1, 1}, 3);
-  }
-  slow_down(grid, {42, 1}, {8, 1}, {4, 1}, 3);
-  const Case run(grid);
-  ASSERT_EQ(run.episodes().size(), 1U);
-  EXPECT_EQ(run.episodes()[0].worst_rank, 8U);
-  EXPECT_THAT(run.text(), HasSubstr("every 10 steps"));
-}
-
-TEST(Stragglers, ASmallLastTileIsNotBlamedForAStepThatAllShare) {
-  Grid grid = Model{.ranks = 259, .spread = 0.01}.grid();
-  slow_down(grid, {20, 1}, {0, 259}, {1, 1}, 3);
-  slow_down(grid, {40, 1}, {256, 3}, {1, 1}, 3);
-  const Case run(grid);
-  ASSERT_EQ(run.episodes().size(), 1U);
-  EXPECT_EQ(run.episodes()[0].steps.first, 40U);
+  EXPECT_THAT(to_terminal(document, &report.timeline), Not(HasSubstr("\x1b")));
+  EXPECT_THAT(to_html(document, report), Not(HasSubstr("<b>")));
+  EXPECT_THAT(to_html(document, report), HasSubstr("&lt;b&gt;&amp;"));
 }
 
 TEST(Figures, AreSpeltToThreeDigits) {

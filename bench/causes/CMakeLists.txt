@@ -1,0 +1,2 @@
+add_executable(causes_bench causes_bench.cc)
+target_link_libraries(causes_bench PRIVATE laggard_analysis laggard_import laggard_support CLI11::CLI11)

@@ -1,0 +1,175 @@
+// Turns the scheduler's counts into causes: ranks that lost their cores, or were stopped.
+#include <algorithm>
+#include <map>
+
+#include "analysis/causes.h"
+#include "analysis/pattern.h"
+#include "analysis/statistics.h"
+
+namespace laggard::analysis {
+namespace {
+
+constexpr size_t kMostSets = 4;
+// Any busy machine takes a little from every process.
+constexpr double kLeastShareOfStep = 0.15;
+// Ranks are hit together if each loses this share of what the worst does, in the same steps.
+constexpr double kShareOfWorst = 0.6;
+
+// An Interference, over a series' moments.
+struct Spell {
+  const Interference* of = nullptr;
+  Range<size_t> moments;
+  double share = 0;  // Of their wall time.
+};
+
+std::vector<Spell> spells_of(const query::Trace& trace, const Series& series) {
+  std::vector<Spell> spells;
+  const auto place_of = [&](uint64_t step) -> size_t {
+    return std::ranges::upper_bound(series.moments, step, {},
+                                    [](const Moment& of) { return of.steps.end(); }) -
+           series.moments.begin();
+  };
+  const Range<size_t> blocks = trace.blocks(series.steps);
+  for (size_t block = blocks.first; block < blocks.end(); ++block) {
+    for (const Interference& spell : trace.block(block).interference) {
+      const size_t first = place_of(spell.steps.first);
+      size_t end = first;
+      double wall_ns = 0;
+      uint64_t steps = 0;
+      for (; end < series.moments.size() && series.moments[end].steps.overlaps(spell.steps);
+           ++end) {
+        wall_ns += series.moments[end].wall_ns;
+        steps += series.moments[end].steps.count;
+      }
+      // The selection may hold only a part of it.
+      wall_ns *=
+          std::max(static_cast<double>(spell.steps.count) / std::max<uint64_t>(steps, 1), 1.0);
+      const double share = std::min((spell.off_core_ns + spell.stopped_ns) / wall_ns, 1.0);
+      if (wall_ns > 0 && share >= kLeastShareOfStep)
+        spells.push_back({&spell, {first, end - first}, share});
+    }
+  }
+  return spells;
+}
+
+class Search {
+ public:
+  explicit Search(Replay& replay)
+      : replay_(replay),
+        moments_(replay.series.moments),
+        spells_(spells_of(replay.trace, replay.series)),
+        spent_(replay.sample.ranks(), true) {
+    for (const Peers& peers : replay.groups) {
+      for (const uint32_t rank : peers.ranks) spent_[rank] = false;
+    }
+  }
+
+  std::optional<Cause> take_next() {
+    if (spells_.empty()) return std::nullopt;
+    const std::vector<double> in_all = lost_by_rank(std::vector(moments_.size(), true));
+    const uint32_t worst = std::ranges::max_element(in_all) - in_all.begin();
+    if (in_all[worst] < kLeastSaving * replay_.series.recorded_ns) return std::nullopt;
+
+    std::vector<double> shares(moments_.size());
+    double stopped_ns = 0;
+    for (const Spell& spell : spells_) {
+      const auto has_worst = [&](RankRange ranks) { return ranks.contains(worst); };
+      if (std::ranges::none_of(spell.of->ranks, has_worst)) continue;
+      std::fill_n(&shares[spell.moments.first], spell.moments.count, spell.share);
+      stopped_ns += spell.of->stopped_ns;
+    }
+    std::vector<double> walls;
+    std::vector<uint64_t> steps;
+    for (const Moment& moment : moments_) {
+      walls.push_back(moment.wall_ns);
+      steps.push_back(moment.steps.first);
+    }
+    const std::optional<When> when = find_when(shares, walls, steps);
+    if (!when) return std::nullopt;
+    std::vector<bool> hit(moments_.size());
+    for (const size_t moment : when->members) hit[moment] = true;
+    const std::vector<double> then = lost_by_rank(hit);
+
+    Finding finding = {
+        .kind = 2 * stopped_ns > then[worst] ? Finding::Kind::kStopped : Finding::Kind::kCoreTaken,
+        .shape = when->shape,
+        .period = when->period};
+    for (uint32_t rank = 0; rank < then.size(); ++rank) {
+      if (then[rank] < kShareOfWorst * then[worst]) continue;
+      finding.ranks.push_back(rank);
+      spent_[rank] = true;
+    }
+    finding.steps.first = steps[when->members.front()];
+    finding.steps.count = moments_[when->members.back()].steps.end() - finding.steps.first;
+    for (const size_t moment : when->members) {
+      finding.touched_steps += moments_[moment].steps.count;
+      finding.work_ns += walls[moment];
+    }
+    finding.work_ns /= finding.touched_steps;
+    finding.excess_ns = then[worst] / finding.touched_steps;
+    return take_away(std::move(finding), worst, hit, shares);
+  }
+
+ private:
+  std::vector<double> lost_by_rank(const std::vector<bool>& counted) const {
+    std::vector<double> lost(spent_.size());
+    for (const Spell& spell : spells_) {
+      double ns = 0;
+      for (size_t i = spell.moments.first; i < spell.moments.end(); ++i)
+        ns += counted[i] ? spell.share * moments_[i].wall_ns : 0;
+      for (const uint32_t rank : rank_list(spell.of->ranks)) lost[rank] += spent_[rank] ? 0 : ns;
+    }
+    return lost;
+  }
+
+  Cause take_away(Finding finding, uint32_t worst, const std::vector<bool>& hit,
+                  std::span<const double> shares) {
+    const Sample& sample = replay_.sample;
+    Removal removal = {finding.ranks, {}};
+    double own_steps = 0;
+    for (uint32_t plane = 0; plane < sample.planes(); ++plane) {
+      if (!hit[sample.moment_of(plane)]) continue;
+      removal.planes.push_back(plane);
+      own_steps += replay_.moment(plane).steps.count;
+    }
+    if (removal.planes.empty()) finding.lost_ns = finding.excess_ns * finding.touched_steps;
+    std::vector<double> by_column(sample.columns());
+    for (const size_t plane : removal.planes) {
+      const double share = shares[sample.moment_of(plane)];
+      const double weight = removal.weights.emplace_back(replay_.moment(plane).steps.count *
+                                                         finding.touched_steps / own_steps);
+      for (size_t column = 0; column < sample.columns(); ++column)
+        by_column[column] += share * sample.line(plane, column)[worst];
+      // Time lost inside a wait is in no phase. It held the others up as far as all were waiting.
+      double waited_ns = 0;
+      for (const size_t column : replay_.phases.slack)
+        waited_ns += sample.line(plane, column)[worst];
+      finding.lost_ns += weight * std::clamp(replay_.unpaced_ns(plane), 0.0, share * waited_ns);
+    }
+    finding.column = main_column(by_column);
+    replay_.take_away(removal, [&](size_t plane, size_t, std::span<float> values) {
+      for (float& ns : values) ns *= static_cast<float>(1 - shares[sample.moment_of(plane)]);
+    });
+    return {std::move(finding), {std::move(removal)}};
+  }
+
+  Replay& replay_;
+  std::span<const Moment> moments_;
+  std::vector<Spell> spells_;
+  std::vector<bool> spent_;  // By rank: already in a cause, or not selected.
+};
+
+}  // namespace
+
+std::vector<Cause> take_interference(Replay& replay) {
+  std::vector<Cause> causes;
+  Search search(replay);
+  while (causes.size() < kMostSets) {
+    std::optional<Cause> cause = search.take_next();
+    if (!cause) break;
+    causes.push_back(std::move(*cause));
+  }
+  return causes;
+}
+
+}  // namespace laggard::analysis

@@ -1,0 +1,163 @@
+// Prices each cause by taking it away, in the order that saves most at each turn.
+#include <algorithm>
+#include <map>
+#include <numeric>
+
+#include "analysis/causes.h"
+#include "analysis/regrids.h"
+
+namespace laggard::analysis {
+namespace {
+
+using Kind = Finding::Kind;
+
+// Two causes of one size hide each other, so that neither saves anything first. This share of what
+// each would save alone breaks the tie.
+constexpr double kTieBreak = 0.01;
+// Brief stalls are everywhere, so one needs this much more to be a finding of its own.
+constexpr double kStallFactor = 1.5;
+// Peers are no yardstick if they are nearly idle, while this share of them does this many times
+// their work. That work cannot vanish; it can only be dealt out.
+constexpr double kLargeSet = 0.25;
+constexpr double kIdlePeers = 2.5;
+
+// So many causes can be believed to hide each other. Any other must save this share of its excess.
+constexpr size_t kMostHidden = 5;
+constexpr double kClear = 0.4;
+
+std::map<uint32_t, double> weights_of(const Cause& cause) {
+  std::map<uint32_t, double> weights;
+  for (const Removal& removal : cause.removals) {
+    for (size_t i = 0; i < removal.planes.size(); ++i)
+      weights.emplace(removal.planes[i], removal.weights[i]);
+  }
+  return weights;
+}
+
+// The time of the steps that a cause touched.
+double paced_ns(const Replay& replay, const Cause& cause) {
+  const std::map<uint32_t, double> weights = weights_of(cause);
+  const std::vector<double> times = replay.by_plane([&](size_t plane) {
+    const auto found = weights.find(plane);
+    return found == weights.end() ? 0 : found->second * replay.paced_ns(plane);
+  });
+  return std::accumulate(times.begin(), times.end(), 0.0);
+}
+
+// The cause must be in the replay, and is left there.
+double saving_ns(Replay& replay, const Cause& cause) {
+  const double before_ns = paced_ns(replay, cause);
+  replay.take_again(cause);
+  const double after_ns = paced_ns(replay, cause);
+  replay.put_back(cause);
+  return std::max(before_ns - after_ns, 0.0) + cause.finding.lost_ns;
+}
+
+// Each peer's share of what was taken away.
+double dealt_ns(const Cause& cause) {
+  double ns = 0;
+  for (const Removal& removal : cause.removals) {
+    const size_t each = removal.ns.size() / removal.planes.size();
+    for (size_t i = 0; i < removal.planes.size(); ++i) {
+      const auto own = std::span(removal.ns).subspan(i * each, each);
+      ns += removal.weights[i] * std::accumulate(own.begin(), own.end(), 0.0);
+    }
+  }
+  return ns / cause.peers;
+}
+
+bool is_worth_telling(const Replay& replay, const Finding& finding, double alone_ns) {
+  // The scheduler's counts are facts, and mean that the timings are not the program's own.
+  if (finding.kind == Kind::kCoreTaken || finding.kind == Kind::kStopped)
+    alone_ns = finding.excess_ns * finding.touched_steps;
+  return alone_ns >= (finding.kind == Kind::kStalls ? kStallFactor : 1) * kLeastSaving *
+                         replay.series.recorded_ns;
+}
+
+bool can_only_be_dealt(const Cause& cause) {
+  const Finding& finding = cause.finding;
+  const size_t count = finding.ranks.size();
+  return cause.peers > 0 && count > 1 && count >= kLargeSet * cause.peers &&
+         (finding.kind == Kind::kOverloaded || finding.kind == Kind::kDrift ||
+          finding.kind == Kind::kSlowGroup) &&
+         finding.work_ns + finding.excess_ns > kIdlePeers * finding.work_ns;
+}
+
+Finding priced(const Cause& cause, double saved_ns, double alone_ns, bool dealing) {
+  Finding finding = cause.finding;
+  finding.lost_ns = saved_ns;
+  finding.masked = alone_ns > 2 * saved_ns;
+  if (cause.peers == 0) return finding;
+  finding.shared_ns = std::max(saved_ns - dealt_ns(cause), 0.0);
+  if (dealing) finding.lost_ns = *finding.shared_ns;
+  return finding;
+}
+
+// Where imbalance grows between regrids, the ranks that suffer until the next one are no cause.
+void drop_teeth(Replay& replay, std::vector<Cause>& causes) {
+  const std::optional<When> growth = find_growth(replay.series);
+  std::erase_if(causes, [&](const Cause& of) {
+    const bool tooth = growth && of.finding.steps.count <= growth->period + 1 &&
+                       (of.finding.kind == Kind::kDrift || of.finding.kind == Kind::kOverloaded);
+    if (tooth) replay.put_back(of);
+    return tooth;
+  });
+}
+
+// A few causes may hide each other. Where many do, they are slices of a load that is uneven all
+// over, and is better told as that. Only those that matter in spite of the rest are causes then.
+void drop_slices(Replay& replay, std::vector<Cause>& causes) {
+  if (causes.size() <= kMostHidden) return;
+  for (const Cause& cause : causes) replay.put_back(cause);
+  std::vector<Cause> kept;
+  for (bool more = true; more && kept.size() < kMostHidden;) {
+    const auto clear = std::ranges::find_if(causes, [&](const Cause& of) {
+      const Finding& finding = of.finding;
+      return finding.kind == Kind::kCoreTaken || finding.kind == Kind::kStopped ||
+             saving_ns(replay, of) >=
+                 std::max(kClear * of.excess_ns, kLeastExcess * replay.series.recorded_ns);
+    });
+    more = clear != causes.end();
+    if (!more) break;
+    replay.take_again(*clear);
+    kept.push_back(std::move(*clear));
+    causes.erase(clear);
+  }
+  causes = std::move(kept);
+}
+
+}  // namespace
+
+std::vector<Finding> price(Replay& replay, std::vector<Cause> causes) {
+  drop_teeth(replay, causes);
+  drop_slices(replay, causes);
+  std::vector<std::pair<const Cause*, double>> waiting;  // With what each would save alone.
+  for (const Cause& cause : causes) {
+    replay.put_back(cause);
+    const double alone_ns = saving_ns(replay, cause);
+    if (!is_worth_telling(replay, cause.finding, alone_ns)) continue;
+    replay.take_again(cause);
+    waiting.emplace_back(&cause, alone_ns);
+  }
+  for (const auto& [cause, alone_ns] : waiting) replay.put_back(*cause);
+
+  std::vector<Finding> findings;
+  // Once work has been dealt out, the idle ranks are no yardstick for the later causes either.
+  bool dealing = false;
+  while (!waiting.empty()) {
+    std::vector<double> savings;
+    size_t best = 0;
+    const auto worth = [&](size_t i) { return savings[i] + kTieBreak * waiting[i].second; };
+    for (size_t i = 0; i < waiting.size(); ++i) {
+      savings.push_back(saving_ns(replay, *waiting[i].first));
+      if (worth(i) > worth(best)) best = i;
+    }
+    replay.take_again(*waiting[best].first);
+    dealing |= can_only_be_dealt(*waiting[best].first);
+    findings.push_back(priced(*waiting[best].first, savings[best], waiting[best].second, dealing));
+    waiting.erase(waiting.begin() + best);
+  }
+  return findings;
+}
+
+}  // namespace laggard::analysis

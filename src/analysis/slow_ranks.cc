@@ -1,0 +1,209 @@
+// Explains the grid as who x where x when: fits the largest cause, takes it out, and goes on.
+#include <algorithm>
+
+#include "analysis/candidate.h"
+#include "analysis/causes.h"
+#include "analysis/statistics.h"
+
+namespace laggard::analysis {
+namespace {
+
+using Kind = Finding::Kind;
+using Shape = When::Shape;
+
+constexpr size_t kMostRounds = 10;
+constexpr size_t kPlanesToLocate = 32;
+// A drift's size is that of this last share of its steps.
+constexpr double kEndOfDrift = 0.125;
+// A region belongs to a cause if it has this share of the excess, or is raised by this share of
+// what the main one is.
+constexpr double kLeastShareOfExcess = 0.08;
+constexpr double kLeastShareOfRise = 0.4;
+// And if even the lower quarter of the ranks have this share of its excess there. Otherwise that is
+// another cause's, which touches only some of them.
+constexpr double kLowerQuarter = 0.25;
+constexpr double kLeastShareOfRanks = 0.3;
+// One region is named if it has this share, or where all regions are raised alike, the second.
+constexpr double kMainShare = 0.5;
+constexpr double kMainShareOfAll = 0.75;
+// Up to so many steps of a spell are a stall, and so are scattered steps up to this share of all.
+constexpr uint64_t kLongestStall = 8;
+constexpr double kMostStalled = 0.2;
+// Two causes have the same time if they share this much of it.
+constexpr double kSameTime = 0.7;
+// And they may be one if neither has more than so many times the excess of the other.
+constexpr double kMostRatio = 2.5;
+
+// By column: what the peers take in a step that the candidate touches, and what it takes more.
+struct Location {
+  std::vector<double> usual_ns;
+  std::vector<double> excess_ns;  // Zero where it is not raised.
+};
+
+double sum(std::span<const double> values) {
+  return std::accumulate(values.begin(), values.end(), 0.0);
+}
+
+Location locate(const Replay& replay, const Candidate& found) {
+  const std::vector<uint32_t> few = thinned<uint32_t>(found.who.ranks, kFewRanks);
+  std::span<const uint32_t> touched = found.when.members;
+  if (found.when.shape == Shape::kDrift)
+    touched = touched.last(std::ceil(kEndOfDrift * touched.size()));
+  std::vector<double> usual(replay.sample.columns());
+  std::vector<double> excess(replay.sample.columns());
+  for (const size_t column : replay.phases.pace_columns()) {
+    std::vector<double> theirs;
+    std::vector<std::vector<float>> extras;
+    for (const size_t plane : thinned(touched, kPlanesToLocate)) {
+      theirs.push_back(middle(replay.read(plane, column, found.who.others)));
+      for (float& ns : extras.emplace_back(replay.read(plane, column, few))) ns -= theirs.back();
+    }
+    const std::vector<double> by_rank = middles_across(extras);
+    usual[column] = middle(theirs);
+    excess[column] = std::max(middle(by_rank), 0.0);
+    if (column != found.where &&
+        quantile(by_rank, kLowerQuarter) < kLeastShareOfRanks * excess[column])
+      excess[column] = 0;
+  }
+  const size_t main = std::ranges::max_element(excess) - excess.begin();
+  const double all_ns = sum(excess);
+  const double main_ns = excess[main];
+  for (size_t column = 0; column < excess.size(); ++column) {
+    if (excess[column] < kLeastShareOfExcess * all_ns &&
+        excess[column] * usual[main] <= kLeastShareOfRise * main_ns * usual[column])
+      excess[column] = 0;
+  }
+  return {usual, excess};
+}
+
+void note_location(const Location& location, Finding& finding) {
+  const std::vector<double>& excess = location.excess_ns;
+  finding.work_ns = sum(location.usual_ns);
+  finding.excess_ns = sum(excess);
+  for (size_t column = 0; column < excess.size(); ++column)
+    finding.usual_ns += excess[column] > 0 ? location.usual_ns[column] : 0;
+  const bool everywhere = finding.usual_ns > kMainShareOfAll * finding.work_ns;
+  const auto main = std::ranges::max_element(excess);
+  if (*main >= (everywhere ? kMainShareOfAll : kMainShare) * finding.excess_ns)
+    finding.column = main - excess.begin();
+}
+
+Kind kind_of(const Replay& replay, const Finding& finding) {
+  const bool brief = finding.shape == Shape::kScattered
+                         ? finding.touched_steps <= kMostStalled * replay.series.saved_steps
+                         : finding.shape == Shape::kSpell && finding.touched_steps <= kLongestStall;
+  if (finding.column && is_wait(replay.trace, *finding.column)) return Kind::kSlowCommunication;
+  if (finding.shape == Shape::kSawtooth) return Kind::kGrowsToRegrid;
+  if (brief) return Kind::kStalls;
+  if (finding.shape == Shape::kDrift) return Kind::kDrift;
+  if (finding.shape == Shape::kPeriodic) return Kind::kPeriodicWork;
+  return structure_of(replay.trace, finding.ranks).hosts.empty() ? Kind::kOverloaded
+                                                                 : Kind::kSlowHost;
+}
+
+// Scaling keeps each rank's own noise, and what other causes add at some times or to some ranks.
+Cause take_away(Replay& replay, const Candidate& found) {
+  const Who& who = found.who;
+  Cause cause = {{.ranks = who.ranks},
+                 {{who.ranks, {}}},
+                 replay.groups[found.group].ranks.size(),
+                 found.excess_ns};
+  const Location location = locate(replay, found);
+  note_location(location, cause.finding);
+  replay.date(found.when, cause.removals[0], cause.finding);
+  const Shape shape = found.when.shape;
+  const bool steady =
+      shape == Shape::kAlways || shape == Shape::kSpell || shape == Shape::kPeriodic;
+  replay.take_away(cause.removals[0], [&](size_t plane, size_t column, std::span<float> values) {
+    if (location.excess_ns[column] == 0) return;
+    const double usual_ns =
+        steady ? location.usual_ns[column] : middle(replay.read(plane, column, who.others));
+    const double excess_ns =
+        steady ? location.excess_ns[column] : middle(thinned<float>(values, kFewRanks)) - usual_ns;
+    for (size_t i = 0; i < values.size(); ++i) {
+      const double own_ns = who.shares[i] * excess_ns;
+      if (own_ns > 0) values[i] *= static_cast<float>(usual_ns / (usual_ns + own_ns));
+    }
+  });
+  return cause;
+}
+
+bool lies_in(const Cause& part, const Cause& whole) {
+  return std::ranges::includes(whole.finding.ranks, part.finding.ranks);
+}
+
+// The share of the first one's planes that the second has too.
+double common_time(const Cause& a, const Cause& b) {
+  std::vector<uint32_t> common;
+  std::ranges::set_intersection(a.removals[0].planes, b.removals[0].planes,
+                                std::back_inserter(common));
+  return static_cast<double>(common.size()) / std::max<size_t>(a.removals[0].planes.size(), 1);
+}
+
+// Whether two fits are one cause: what the first left of the same ranks, or ranks that were told
+// from their like only because a third cause touches them too.
+bool are_one(const Cause& first, const Cause& second, std::span<const Cause> all) {
+  const Finding& a = first.finding;
+  const Finding& b = second.finding;
+  const bool within = common_time(second, first) >= kSameTime;
+  if (a.kind == Kind::kCoreTaken || a.kind == Kind::kStopped)
+    return within && lies_in(second, first);
+  if (a.column != b.column && a.column && b.column) return false;
+  if (a.ranks == b.ranks) return within || a.shape == b.shape;
+  if (!within || common_time(first, second) < kSameTime) return false;
+  std::vector<uint32_t> common;
+  std::ranges::set_intersection(a.ranks, b.ranks, std::back_inserter(common));
+  const bool first_is_smaller = a.ranks.size() < b.ranks.size();
+  const double ratio = a.excess_ns / b.excess_ns;
+  return common.empty() && a.column == b.column && ratio > 1 / kMostRatio && ratio < kMostRatio &&
+         std::ranges::any_of(all, [&](const Cause& third) {
+           return &third != &first && &third != &second &&
+                  lies_in(first_is_smaller ? first : second, third);
+         });
+}
+
+void join(Cause& first, Cause second) {
+  std::vector<uint32_t> ranks;
+  std::ranges::set_union(first.finding.ranks, second.finding.ranks, std::back_inserter(ranks));
+  if (second.finding.ranks.size() > first.finding.ranks.size()) std::swap(first, second);
+  first.finding.ranks = std::move(ranks);
+  std::ranges::move(second.removals, std::back_inserter(first.removals));
+}
+
+}  // namespace
+
+std::optional<size_t> main_column(std::span<const double> ns_by_column) {
+  double all_ns = 0;
+  for (const double ns : ns_by_column) all_ns += std::max(ns, 0.0);
+  const auto most = std::ranges::max_element(ns_by_column);
+  if (all_ns == 0 || *most < kMainShare * all_ns) return std::nullopt;
+  return most - ns_by_column.begin();
+}
+
+void take_slow_ranks(Replay& replay, std::vector<Cause>& causes) {
+  const size_t known = causes.size();
+  for (size_t round = 0; round < kMostRounds; ++round) {
+    const std::optional<Candidate> found = find_candidate(replay);
+    if (!found) break;
+    causes.push_back(take_away(replay, *found));
+  }
+  for (size_t second = known; second < causes.size();) {
+    const auto end = causes.begin() + second;
+    const auto first = std::find_if(causes.begin(), end,
+                                    [&](const Cause& of) { return are_one(of, *end, causes); });
+    if (first == end) {
+      ++second;
+      continue;
+    }
+    join(*first, std::move(*end));
+    causes.erase(end);
+  }
+  for (Cause& cause : std::span(causes).subspan(known)) {
+    cause.finding.kind = kind_of(replay, cause.finding);
+    if (cause.finding.kind == Kind::kSlowCommunication ||
+        structure_of(replay.trace, cause.finding.ranks).placed)
+      cause.peers = 0;
+  }
+}
+
+}  // namespace laggard::analysis

@@ -1,0 +1,36 @@
+// Finds when a series is raised. Pure functions.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+namespace laggard::analysis {
+
+struct When {
+  enum class Shape : uint8_t {
+    kAlways,
+    kSpell,  // One stretch, which may be a single step or last to the end.
+    kPeriodic,
+    kDrift,     // It climbs from the first of its steps to the last.
+    kSawtooth,  // It climbs, falls at once, and climbs again.
+    kScattered,
+  };
+
+  Shape shape = Shape::kAlways;
+  std::vector<uint32_t> members;  // Rising places in the series.
+  uint64_t period = 0;
+  double level = 0;  // The usual value among the members, and for a drift the last.
+};
+
+// The values are zero, apart from noise, when they are not raised. Of the patterns that they show,
+// this is the one that holds most of their weighted sum. `steps` has each value's step.
+std::optional<When> find_when(std::span<const double> values, std::span<const double> weights,
+                              std::span<const uint64_t> steps);
+
+// `over_mean` is an excess as a share of the work. The result's level is that of the peaks.
+std::optional<When> find_sawtooth(std::span<const double> over_mean,
+                                  std::span<const uint64_t> steps);
+
+}  // namespace laggard::analysis

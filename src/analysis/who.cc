@@ -1,0 +1,224 @@
+#include "analysis/who.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+#include "analysis/figures.h"
+#include "analysis/pattern.h"
+#include "analysis/statistics.h"
+#include "query/selection.h"
+
+namespace laggard::analysis {
+namespace {
+
+using Shape = Pattern::Shape;
+
+// Deviations beyond the highest that normal values would reach by chance.
+constexpr double kMarginOfDeviations = 1.5;
+// Two levels are apart if this many deviations lie between them.
+constexpr double kDeviationsApart = 6;
+// Few ranks can agree by luck, so their spread is taken as at least this share of the least excess.
+constexpr double kLeastSpread = 0.2;
+// Beyond this share of the peers, the set is what is normal and the rest are idle.
+constexpr double kLargestShare = 0.8;
+// A structure inside a scattered set is a cause of its own if it has this many, and this share.
+constexpr size_t kLeastStructure = 4;
+constexpr double kLeastShareOfStructure = 0.35;
+// Levels that differ by less than this share of the higher are one.
+constexpr double kSameLevel = 0.2;
+constexpr size_t kHostsNamed = 3;
+
+struct Background {
+  double centre = 0;
+  double spread = 0;
+};
+
+double chance_deviations(size_t sets) {
+  return std::sqrt(2 * std::log(std::max<double>(sets, 2))) + kMarginOfDeviations;
+}
+
+std::pair<std::vector<double>, std::vector<double>> low_and_high(std::span<const double> values) {
+  const double split = best_split({values.begin(), values.end()});
+  std::pair<std::vector<double>, std::vector<double>> parts;
+  for (const double value : values) (value > split ? parts.second : parts.first).push_back(value);
+  return parts;
+}
+
+// That of all ranks, unless so many stand out that they would hide themselves.
+Background first_background(std::span<const double> profile, double least_spread) {
+  constexpr size_t kEnough = 2048;
+  const std::vector<double> few = thinned(profile, kEnough);
+  const auto [low, high] = low_and_high(few);
+  const Background lower = {middle(low), std::max(spread(low), least_spread)};
+  const bool apart = high.size() <= kLargestShare * few.size() &&
+                     middle(high) - lower.centre > (kDeviationsApart - 1) * lower.spread;
+  return apart ? lower : Background{middle(few), std::max(spread(few), least_spread)};
+}
+
+// Each rank's host, and its place among that host's ranks. Empty if hosts tell no ranks apart.
+std::array<std::vector<uint32_t>, 2> placement_of(const query::Trace& trace,
+                                                  std::span<const uint32_t> ranks) {
+  const query::Hosts& hosts = trace.hosts();
+  if (hosts.names.size() < 2) return {};
+  std::vector<uint32_t> seen(hosts.names.size());
+  std::vector<uint32_t> places;
+  for (const uint32_t host : hosts.of_rank) places.push_back(seen[host]++);
+  std::array<std::vector<uint32_t>, 2> placement;
+  for (const uint32_t rank : ranks) {
+    placement[0].push_back(hosts.of_rank[rank]);
+    placement[1].push_back(places[rank]);
+  }
+  return placement;
+}
+
+// The best of each shape, the scattered one last.
+std::vector<Pattern> patterns_for(const query::Trace& trace, std::span<const uint32_t> ranks,
+                                  std::span<const double> evidence) {
+  const auto [hosts, places] = placement_of(trace, ranks);
+  const Pattern scattered = best_scattered(evidence);
+  return {best_classes(evidence, hosts, Shape::kHosts),
+          best_classes(evidence, places, Shape::kPlacesOnHosts), best_range(evidence),
+          best_periodic(evidence, std::vector<uint64_t>(ranks.begin(), ranks.end()), scattered),
+          scattered};
+}
+
+// Two causes of like size look like one scattered set. Then the one with a structure goes first.
+Pattern simplest_set(std::vector<Pattern> patterns, std::span<const double> evidence) {
+  const Pattern best = best_of(patterns);
+  if (best.shape != Shape::kScattered) return best;
+  patterns.pop_back();
+  std::erase_if(patterns, [&](const Pattern& of) {
+    const auto doubtful =
+        std::ranges::count_if(of.members, [&](auto i) { return evidence[i] < 0; });
+    return of.members.size() < kLeastStructure || doubtful > std::ssize(of.members) / 16 ||
+           of.members.size() < kLeastShareOfStructure * best.members.size();
+  });
+  return patterns.empty() ? best : best_of(std::move(patterns));
+}
+
+// The least of the upper level, if the values lie at two levels.
+std::optional<double> upper_level(std::span<const double> values, double noise) {
+  const auto [low, high] = low_and_high(values);
+  if (high.empty()) return std::nullopt;
+  const double apart = middle(high) - middle(low);
+  const double within = std::max({noise, spread(low), spread(high)});
+  if (apart < kDeviationsApart * within || apart < kSameLevel * middle(high)) return std::nullopt;
+  return std::ranges::min(high);
+}
+
+std::string hosts_text(const query::Trace& trace, std::span<const uint32_t> hosts) {
+  std::vector<std::string> names;
+  for (const uint32_t host : hosts.first(std::min(hosts.size(), kHostsNamed)))
+    names.push_back(printable(trace.hosts().names[host]));
+  const std::string more =
+      hosts.size() > names.size() ? fmt::format(" and {} more", hosts.size() - names.size()) : "";
+  return fmt::format("{}{}", fmt::join(names, ", "), more);
+}
+
+// "ranks 0-15, 64-79, ... 192-207" for runs at a fixed distance, else "ranks 3, 8-11 and 20 more".
+std::string numbers_text(std::span<const uint32_t> ranks) {
+  std::vector<RankRange> runs = query::ranges_of(ranks);
+  bool even = runs.size() >= kLeastStructure;
+  for (size_t i = 1; even && i < runs.size(); ++i) {
+    even = runs[i].first - runs[i - 1].first == runs[1].first - runs[0].first &&
+           (runs[i].count == runs[0].count || i + 1 == runs.size());
+  }
+  if (!even) return fmt::format("rank{} {}", ranks.size() == 1 ? "" : "s", ranks_text(ranks));
+  return fmt::format("ranks {}, {}, ... {}", to_text(runs[0]), to_text(runs[1]),
+                     to_text(runs.back()));
+}
+
+// The classes of these ranks, if those have no other members.
+std::vector<uint32_t> whole_classes(std::span<const uint32_t> classes,
+                                    std::span<const uint32_t> ranks) {
+  if (classes.empty()) return {};
+  std::set<uint32_t> own;
+  for (const uint32_t rank : ranks) own.insert(classes[rank]);
+  const size_t members = std::ranges::count_if(classes, [&](auto of) { return own.contains(of); });
+  if (members != ranks.size() || members == classes.size()) return {};
+  return {own.begin(), own.end()};
+}
+
+}  // namespace
+
+std::optional<Who> find_who(const query::Trace& trace, const Peers& peers,
+                            std::span<const double> profile, double least_ns) {
+  if (profile.size() < 2) return std::nullopt;
+  Background background = first_background(profile, kLeastSpread * least_ns);
+  std::vector<double> excess(profile.size());
+  const auto measure_excess = [&] {
+    std::ranges::transform(profile, excess.begin(),
+                           [&](double ns) { return ns - background.centre; });
+  };
+  measure_excess();
+  const double beyond_chance =
+      std::max(chance_deviations(profile.size()) * background.spread, least_ns);
+  std::vector<double> clear;
+  std::ranges::copy_if(excess, std::back_inserter(clear),
+                       [&](double ns) { return ns > beyond_chance; });
+  // If no rank stands out alone, a structure still may, a little below the highest.
+  constexpr double kBelowHighest = 0.7;
+  double level = clear.empty() ? kBelowHighest * std::ranges::max(excess) : median(clear);
+
+  Pattern set;
+  for (int round = 0; round < 2; ++round) {
+    if (level < kBelowHighest * least_ns) return std::nullopt;
+    const std::vector<double> evidence = evidence_for(excess, level, background.spread);
+    set = simplest_set(patterns_for(trace, peers.ranks, evidence), evidence);
+    if (set.members.empty() || set.members.size() > kLargestShare * profile.size())
+      return std::nullopt;
+    const std::vector<double> rest = pick(profile, all_but(set.members, profile.size()));
+    background.centre = middle(rest);
+    measure_excess();
+    level = middle(pick(excess, set.members));
+  }
+  // A scattered set was picked for being high, so each member must stand out alone.
+  const bool scattered = set.shape == Shape::kScattered;
+  const size_t sets = profile.size() /
+                      (scattered && clear.size() < set.members.size() / 2 ? 1 : set.members.size());
+  if (level < std::max(chance_deviations(sets) * background.spread, least_ns)) return std::nullopt;
+
+  const std::vector<uint32_t> rest = all_but(set.members, profile.size());
+  // Two levels are two causes: side by side in a list, and one on top of the other in a structure.
+  const std::optional<double> upper = upper_level(pick(excess, set.members), background.spread);
+  const bool listed = scattered || set.shape == Shape::kHosts;
+  if (upper && listed) std::erase_if(set.members, [&](uint32_t i) { return excess[i] < *upper; });
+  std::vector<double> levels = pick(excess, set.members);
+  if (upper && !listed) std::erase_if(levels, [&](double ns) { return ns >= *upper; });
+  Who who;
+  who.excess_ns = middle(levels);
+  const bool varies = std::ranges::max(levels) - std::ranges::min(levels) >
+                      2 * chance_deviations(levels.size()) * background.spread;
+  const bool graded = varies && (scattered || spread(levels) > kSameLevel * who.excess_ns);
+  for (const uint32_t i : set.members) {
+    who.ranks.push_back(peers.ranks[i]);
+    who.shares.push_back(graded ? std::max(excess[i], 0.0) / who.excess_ns : 1);
+  }
+  for (const uint32_t i : thinned<uint32_t>(rest, kFewRanks)) who.others.push_back(peers.ranks[i]);
+  return who;
+}
+
+Structure structure_of(const query::Trace& trace, std::span<const uint32_t> ranks) {
+  const std::string numbers = numbers_text(ranks);
+  const auto [host_of, place_of] = placement_of(trace, all_but({}, trace.ranks()));
+  const std::vector<uint32_t> hosts = whole_classes(host_of, ranks);
+  if (!hosts.empty() && ranks.size() > hosts.size())
+    return {fmt::format("{} ({})", hosts_text(trace, hosts), numbers), hosts, true};
+  const std::vector<uint32_t> places = whole_classes(place_of, ranks);
+  if (!places.empty() && ranks.size() >= kLeastStructure) {
+    const std::string which =
+        places == std::vector<uint32_t>{0}
+            ? "the first rank of"
+            : fmt::format("place{} {} on", places.size() == 1 ? "" : "s", ranks_text(places));
+    return {fmt::format("{} each host ({})", which, numbers), {}, true};
+  }
+  const auto on_first_host = [&](uint32_t rank) { return host_of[rank] == host_of[ranks[0]]; };
+  if (!host_of.empty() && !ranks.empty() && std::ranges::all_of(ranks, on_first_host))
+    return {fmt::format("{} on {}", numbers, printable(trace.hosts().name_of(ranks[0])))};
+  return {numbers};
+}
+
+}  // namespace laggard::analysis
