@@ -46,10 +46,9 @@ launch::Variables variables_for(const Flags& flags) {
 
 launch::Arguments aggregator_settings(RecordingFlags& recording) {
   RunFlags run = recording.run();
-  if (!recording.has_expected_length()) {
-    const auto planned = std::chrono::seconds(run.settings.expected_seconds);
-    const auto left = launch::job_time_left().value_or(planned);
-    run.settings.expected_seconds = std::clamp<int64_t>(left.count(), 1, int64_t{365} * 24 * 3600);
+  if (recording.has_expected_length()) return run.as_arguments();
+  if (const auto left = launch::job_time_left()) {
+    run.settings.expected_seconds = std::clamp<int64_t>(left->count(), 1, int64_t{365} * 24 * 3600);
   }
   return run.as_arguments();
 }
