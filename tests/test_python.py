@@ -49,9 +49,43 @@ def test_summaries_count_each_step_once_and_show_gaps(package, samples):
     assert total.loc[total["load_balance"].isna(), "first_step"].tolist() == [0, 3, 12, 512]
 
 
+@pytest.mark.parametrize("kind", ["gaps", "widened", "coupled"])
+def test_windows_match_the_command_line(package, laggard, samples, kind):
+    def known(window):
+        return {name: value for name, value in window.items() if value is not None}
+
+    frame = package.open(samples / f"{kind}.lag").windows().astype(object)
+    rows = frame.where(frame.notna(), None).to_dict("records")
+    assert list(map(known, rows)) == list(map(known, laggard.json("windows", samples / f"{kind}.lag")))
+
+
+def test_a_group_selects_ranks_and_has_its_own_figures(package, samples):
+    trace = package.open(samples / "coupled.lag")
+    assert trace.groups["ice"].tolist() == list(range(20, 40))
+    ice = trace.values(slice(4), regions="solve", group="ice")
+    assert (ice == trace[:4, 20:40, "solve"]).all()
+    summary = trace.summary(slice(4), "solve", group="ice")
+    assert summary["mean_ns"].tolist() == pytest.approx(ice.mean(axis=1))
+    assert summary["slowest_rank"].tolist() == (20 + ice.argmax(axis=1)).tolist()
+    assert trace.interference(group="ice").values.tolist() == [[8, 2, [20], 5000, 0]]
+    with pytest.raises(KeyError, match="ocean"):
+        trace.slowest(group="land")
+
+
+def test_inclusive_times_follow_the_tree_of_regions(package, samples):
+    trace = package.open(samples / "coupled.lag")
+    own = trace[:4]
+    assert (trace.values(slice(4), regions="step", inclusive=True) == own.sum(axis=2)).all()
+    assert (trace.values(slice(4), inclusive=True)[..., 2] == own[..., 1] + own[..., 2]).all()
+    tree = trace.region_tree(slice(4))
+    assert tree["parent"].tolist() == [None, "solve", "step"]
+    assert tree["inclusive_mean_ns"]["step"] == pytest.approx(trace.summary(slice(4))["mean_ns"].sum())
+    assert trace.summary(0)["kind"].tolist() == ["work", "wait", "work"]
+
+
 def test_empty_frames_keep_their_columns(package, samples):
     empty, full = package.open(samples / "empty.lag"), package.open(samples / "plain.lag")
-    for name in ("windows", "slowest", "summary", "stragglers"):
+    for name in ("windows", "slowest", "summary", "stragglers", "interference", "region_tree"):
         assert getattr(empty, name)().columns.tolist() == getattr(full, name)().columns.tolist()
 
 

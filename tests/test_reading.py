@@ -8,7 +8,7 @@ import resource
 import numpy as np
 import pytest
 
-KINDS = ["plain", "widened", "gaps", "levels", "names"]
+KINDS = ["plain", "widened", "gaps", "levels", "names", "coupled"]
 
 
 def truth_of(laggard, trace):
@@ -73,6 +73,46 @@ def test_gaps_are_shown_with_their_causes(laggard, samples):
         assert "gap: a process died (ranks 4-5)" in laggard(command, samples / "gaps.lag").stdout
     info = laggard.json("info", samples / "gaps.lag")[0]
     assert (info["state"], info["saved_steps"], info["gap_steps"]) == ("interrupted", 9, 533)
+
+
+def test_every_reader_gives_the_time_and_the_kind_of_each_window(laggard, samples):
+    trace, ms = samples / "coupled.lag", 1_000_000
+    windows = laggard.json("windows", trace, "--steps", "3-10")
+    times = [(w.get("cut"), w["begin_ns"] // ms, w["wall_ns"] // ms) for w in windows]
+    assert times == [("steps", 3000, 1000), ("clock", 4000, 100), ("clock", 4100, 100), (None, 4200, 200),
+                     ("clock", 4400, 100), ("clock", 4500, 100), ("steps", 4600, 128_000)]
+    assert {(s["cut"], s["begin_ns"]) for s in laggard.json("slowest", trace, "--steps", "5")} == {("clock", 4100 * ms)}
+    rows = csv.DictReader(io.StringIO(laggard("export", trace, "--times", "--ranks", "0", "--regions", "0").stdout))
+    assert [(r["cut"] or None, int(r["begin_ns"]) // ms, int(r["wall_ns"]) // ms) for r in rows][3:10] == times
+    lines = laggard("export", trace, "--times", "--format", "jsonl", "--steps", "5-6").stdout.splitlines()
+    assert {json.loads(line)["begin_ns"] for line in lines} == {4100 * ms, 4200 * ms}
+    for command in ("info", "windows", "slowest"):
+        assert "ticks of 100 ms in 4-9" in laggard(command, trace).stdout
+    assert "0:04.100" in laggard("windows", trace).stdout and "0:04.100" in laggard("slowest", trace).stdout
+
+
+def test_info_names_groups_departures_disputes_and_whereabouts(laggard, samples):
+    text = laggard("info", samples / "coupled.lag").stdout
+    for words in ("ocean: 40 ranks (0-19,40-59)", "ranks 20-39 finished after step 8",
+                  "rank 1 has been in solve for 90.0 s; ranks 0,2-19,40-59 wait in halo",
+                  "solve  (inside step)  (cg.c:7)  (some ranks marked it as a wait)"):
+        assert words in text
+
+
+def test_a_group_has_lists_and_sums_of_its_own(laggard, samples):
+    trace = samples / "coupled.lag"
+    truth = truth_of(laggard, trace)
+    for selection, columns in ((["--regions", "halo"], [1]), (["--total"], [0, 2])):
+        lists = laggard.json("slowest", trace, "--group", "ice", *selection)
+        assert len(lists) == 10
+        for entry in lists:
+            values = grid_of(truth, entry)[:, columns].sum(axis=1)
+            assert len(entry["ranks"]) == 10 and set(entry["ranks"]) <= set(range(20, 40))
+            assert np.abs(values[entry["ranks"]] - entry["ns"]).max() <= entry["error_ns"]
+            assert np.abs(np.sort(values[20:40])[:-11:-1] - entry["ns"]).max() <= entry["error_ns"]
+            assert abs(values[20:40].sum() - entry["sum_ns"]) <= 20 * entry["error_ns"]
+    assert export_npy(laggard, trace, "--group", "ocean", "--ranks", "10-44").shape[1] == 15
+    assert "no group 'land'" in laggard("slowest", trace, "--group", "land", status=1).stderr
 
 
 def test_csv_and_json_lines_hold_the_selection_with_honest_errors(laggard, samples):
@@ -145,6 +185,17 @@ def test_damage_is_named_and_the_other_block_stays_readable(laggard, samples):
     assert "cannot read steps 0-63" in laggard("export", "t.lag", "--out", "all.npy", status=1).stderr
     after = ["--steps", "64-"]
     assert laggard("export", "t.lag", *after).stdout == laggard("export", samples / "plain.lag", *after).stdout
+
+
+@pytest.mark.parametrize("command", ["info", "windows", "slowest", "export", "report", "stragglers"])
+def test_every_reader_names_a_cut_or_a_changed_manifest_and_fails(laggard, samples, command):
+    intact = (samples / "plain.lag").read_bytes()
+    end = intact.rindex(b"LAGREC")
+    changed = [intact[:at] + bytes([intact[at] ^ 1]) + intact[at + 1:]
+               for at in (intact.rindex(b"LAGREC", 0, end) + 60, end + 10, len(intact) - 1)]
+    for damaged in (intact[:len(intact) // 2], intact[:end], *changed):
+        (laggard.folder / "t.lag").write_bytes(damaged)
+        assert "warning: t.lag" in laggard(command, "t.lag", status=1).stderr
 
 
 @pytest.mark.parametrize("words, complaint", [

@@ -43,7 +43,8 @@ laggard_reader_result answer(Ask ask) {
 Selection selection_of(const laggard_reader_selection& given) {
   return {.steps = {given.first_step, given.steps},
           .ranks = ranges_of({given.ranks, given.rank_count}),
-          .columns = {given.columns, given.columns + given.column_count}};
+          .columns = {given.columns, given.columns + given.column_count},
+          .group = given.group < 0 ? std::nullopt : std::optional<size_t>(given.group)};
 }
 
 template <typename Record>
@@ -78,6 +79,47 @@ std::string gather(const Trace& trace, const Selection& selection, Write write) 
   return records;
 }
 
+laggard_reader_window window_record(const Trace& trace, const Window& window) {
+  const Range<int64_t> when = trace.when(window.steps).value_or(Range<int64_t>{-1, -1});
+  laggard_reader_window record{};
+  record.first_step = static_cast<int64_t>(window.steps.first);
+  record.steps = static_cast<int64_t>(window.steps.count);
+  record.begin_ns = when.first;
+  record.wall_ns = when.count;
+  if (!window.saved()) return record;
+  const Block& block = trace.block(window.block);
+  record.label = trace.times(window).front().label;
+  record.end_unix_ms = trace.times(window).back().end_unix_ms;
+  record.region_error_ppm = static_cast<int32_t>(block.shape.bounds.region_ppm.value_or(0));
+  record.saved = true;
+  record.step_lists = has_step_lists(trace, window);
+  record.by_clock = block.cut() == Cut::kClock;
+  return record;
+}
+
+std::string windows(const Trace& trace, const Selection& selection) {
+  return gather(trace, selection, [&](std::span<const Window> windows, std::string& records) {
+    for (const Window& window : windows) append(records, window_record(trace, window));
+  });
+}
+
+std::string interference(const Trace& trace, const Selection& selection) {
+  auto spells = nlohmann::ordered_json::array();
+  const Range<size_t> blocks = trace.blocks(selection.steps);
+  for (size_t block = blocks.first; block < blocks.end(); ++block) {
+    for (const Interference& spell : trace.block(block).interference) {
+      const Selection hit = {.ranks = overlap(spell.ranks, selection.ranks), .columns = {}};
+      if (hit.ranks.empty() || !spell.steps.overlaps(selection.steps)) continue;
+      spells.push_back({{"first_step", spell.steps.first},
+                        {"steps", spell.steps.count},
+                        {"ranks", hit.rank_list()},
+                        {"off_core_ns", spell.off_core_ns},
+                        {"stopped_ns", spell.stopped_ns}});
+    }
+  }
+  return spells.dump();
+}
+
 std::string entries(const Trace& trace, const Selection& selection, ListKind kind) {
   return gather(trace, selection, [&](std::span<const Window> windows, std::string& records) {
     if (!windows[0].saved()) return;
@@ -94,8 +136,8 @@ std::string entries(const Trace& trace, const Selection& selection, ListKind kin
                                              .place = place});
       }
     };
-    const BlockReader reader(trace, windows[0].block);
-    for (const Window& window : windows) for_each_list(reader, window, selection, kind, write);
+    const BlockLists lists(trace, windows[0].block, selection);
+    for (const Window& window : windows) lists.for_each(window, kind, write);
   });
 }
 
@@ -119,12 +161,11 @@ std::string tallies(const Trace& trace, const Selection& selection, ListKind kin
         append(records, tally_record(gap, column, nullptr));
       return;
     }
-    const BlockReader reader(trace, windows[0].block);
+    const BlockLists lists(trace, windows[0].block, selection);
     for (const Window& window : windows) {
-      for_each_list(reader, window, selection, kind, [&](const List& list) {
-        // Only the finest rows, so that adding them up counts no step twice.
-        if (list.steps.count > 1 && has_step_lists(trace, window)) return;
-        append(records, tally_record(list.steps, list.column, &list.tally));
+      lists.for_each(window, kind, [&](const List& list) {
+        // Only the finest, so that adding them up counts no step twice.
+        if (list.finest) append(records, tally_record(list.steps, list.column, &list.tally));
       });
     }
   });
@@ -221,13 +262,23 @@ laggard_reader_result laggard_reader_hosts(const laggard_reader_trace* trace) {
 
 laggard_reader_result laggard_reader_windows(const laggard_reader_trace* trace,
                                              const laggard_reader_selection* selection) {
+  return answer([&] { return windows(*trace, selection_of(*selection)); });
+}
+
+laggard_reader_result laggard_reader_gaps(const laggard_reader_trace* trace,
+                                          const laggard_reader_selection* selection) {
   return answer([&] {
-    auto windows = nlohmann::ordered_json::array();
+    auto gaps = nlohmann::ordered_json::array();
     for (const Window& window : trace->windows(selection_of(*selection).steps)) {
-      windows.push_back(describe_window(*trace, window));
+      if (!window.saved()) gaps.push_back(describe_window(*trace, window));
     }
-    return windows.dump();
+    return gaps.dump();
   });
+}
+
+laggard_reader_result laggard_reader_interference(const laggard_reader_trace* trace,
+                                                  const laggard_reader_selection* selection) {
+  return answer([&] { return interference(*trace, selection_of(*selection)); });
 }
 
 laggard_reader_result laggard_reader_window_count(const laggard_reader_trace* trace,

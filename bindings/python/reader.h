@@ -23,6 +23,21 @@ struct laggard_reader_selection {
   size_t rank_count;
   const uint32_t* columns;
   size_t column_count;
+  int64_t group;  // -1 for none.
+};
+
+// A saved window or a gap. Unknown times are -1, and a gap's other fields are zero.
+struct laggard_reader_window {
+  int64_t first_step;
+  int64_t steps;
+  int64_t label;
+  int64_t end_unix_ms;
+  int64_t begin_ns;
+  int64_t wall_ns;
+  int32_t region_error_ppm;
+  bool saved;
+  bool step_lists;
+  bool by_clock;
 };
 
 // One place in a ten-slowest list.
@@ -35,7 +50,7 @@ struct laggard_reader_entry {
   int16_t place;   // From 1.
 };
 
-// One region over all ranks, in one step or, where steps keep no lists, in one window.
+// One region over all ranks or a group, in one step or, where steps keep no lists, in one window.
 struct laggard_reader_tally {
   int64_t first_step;
   int64_t steps;
@@ -77,14 +92,18 @@ void laggard_reader_close(laggard_reader_trace* trace);
 // These answer in JSON.
 laggard_reader_result laggard_reader_info(const laggard_reader_trace* trace);
 laggard_reader_result laggard_reader_hosts(const laggard_reader_trace* trace);
-laggard_reader_result laggard_reader_windows(const laggard_reader_trace* trace,
-                                             const laggard_reader_selection* selection);
+laggard_reader_result laggard_reader_gaps(const laggard_reader_trace* trace,
+                                          const laggard_reader_selection* selection);
+laggard_reader_result laggard_reader_interference(const laggard_reader_trace* trace,
+                                                  const laggard_reader_selection* selection);
 laggard_reader_result laggard_reader_window_count(const laggard_reader_trace* trace,
                                                   const laggard_reader_selection* selection);
 laggard_reader_result laggard_reader_report(const laggard_reader_trace* trace,
                                             const laggard_reader_selection* selection);
 
 // These answer with arrays of the records above.
+laggard_reader_result laggard_reader_windows(const laggard_reader_trace* trace,
+                                             const laggard_reader_selection* selection);
 laggard_reader_result laggard_reader_entries(const laggard_reader_trace* trace,
                                              const laggard_reader_selection* selection,
                                              bool total_work);

@@ -14,6 +14,7 @@
 #include "format/new_file.h"
 #include "model/error.h"
 #include "model/text.h"
+#include "query/describe.h"
 
 namespace laggard::cli {
 namespace {
@@ -21,18 +22,16 @@ namespace {
 struct Format {
   std::string_view name;
   std::string_view extension;
-  void (*write)(const query::Trace&, const query::Selection&, const query::Output&);
 };
 
-constexpr std::array<Format, 4> kFormats = {{{"csv", ".csv", query::export_csv},
-                                             {"jsonl", ".jsonl", query::export_json_lines},
-                                             {"npy", ".npy", query::export_npy},
-                                             {"perfetto", ".json", query::export_perfetto}}};
+constexpr std::array<Format, 4> kFormats = {
+    {{"csv", ".csv"}, {"jsonl", ".jsonl"}, {"npy", ".npy"}, {"perfetto", ".json"}}};
 
 struct Flags {
   TraceFlags trace;
   std::string format;
   std::filesystem::path out = "-";
+  bool times = false;
 };
 
 const Format& choose_format(const Flags& flags) {
@@ -42,6 +41,15 @@ const Format& choose_format(const Flags& flags) {
                           : std::ranges::find(kFormats, flags.format, &Format::name);
   if (found == kFormats.end()) throw Error("give --format csv, jsonl, npy or perfetto");
   return *found;
+}
+
+void write(const Flags& flags, const query::Trace& trace, const query::Selection& selection,
+           const query::Output& output) {
+  const std::string_view format = choose_format(flags).name;
+  if (format == "csv") return query::export_csv(trace, selection, output, flags.times);
+  if (format == "jsonl") return query::export_json_lines(trace, selection, output, flags.times);
+  if (format == "npy") return query::export_npy(trace, selection, output);
+  query::export_perfetto(trace, selection, output);
 }
 
 // A draft may hold many gigabytes, so it must not outlive a Ctrl-C.
@@ -66,9 +74,10 @@ void tell_what_was_written(const Flags& flags, const query::Trace& trace,
   fmt::print(
       stderr,
       "Wrote {}: {} windows ({} of them gaps) x {} ranks x {} regions, in nanoseconds.\n"
+      "Steps are {}.\n"
       "Each region's ten slowest are exact; the rest are within {:g}% of their window's maximum.\n",
       printable(flags.out.string()), windows.size(), windows.size() - saved, selection.rank_count(),
-      selection.columns.size(), trace.header().window_error_ppm() / 1e4);
+      selection.columns.size(), query::cuts_text(trace), trace.header().window_error_ppm() / 1e4);
 }
 
 // Makes a pipe or a device such as /dev/null the standard output. Writing there replaces nothing.
@@ -83,12 +92,15 @@ bool goes_to_stdout(const std::filesystem::path& out) {
 
 int run(const Flags& flags) {
   const Format& format = choose_format(flags);
+  if (flags.times && format.name == "npy") {
+    throw Error("npy holds only values; `laggard windows --json` has the time of each plane");
+  }
   const query::Trace trace = flags.trace.open();
   const query::Selection selection = flags.trace.selection(trace);
   if (goes_to_stdout(flags.out)) {
     if (format.name == "npy" && isatty(STDOUT_FILENO) != 0)
       throw Error("npy is binary: give --out");
-    format.write(trace, selection, write_stdout);
+    write(flags, trace, selection, write_stdout);
     return 0;
   }
   format::NewFile file(flags.out);
@@ -96,7 +108,7 @@ int run(const Flags& flags) {
   if (format.name == "npy") {
     query::export_npy_file(trace, selection, file);
   } else {
-    format.write(trace, selection, [&](std::string_view bytes) { file.append(bytes); });
+    write(flags, trace, selection, [&](std::string_view bytes) { file.append(bytes); });
   }
   file.finish();
   tell_what_was_written(flags, trace, selection);
@@ -111,6 +123,8 @@ Action define(CLI::App& app) {
       ->type_name("NAME");
   app.add_option("-o,--out", flags->out, "A new file; by default the standard output")
       ->type_name("FILE");
+  app.add_flag("--times", flags->times,
+               "In csv and jsonl, add each window's cut, beginning and length");
   app.footer(
       "Examples:\n"
       "  laggard export run.lag --ranks 17 --out rank17.csv\n"

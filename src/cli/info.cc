@@ -6,6 +6,7 @@
 #include "cli/trace_flags.h"
 #include "model/text.h"
 #include "query/describe.h"
+#include "query/whereabouts.h"
 #include "store/client.h"
 
 namespace laggard::cli {
@@ -46,6 +47,34 @@ std::string stored_text(const query::Trace& trace) {
   return trace.exhausted() ? text + "; the budget is spent" : text;
 }
 
+std::string time_text(const query::Trace& trace, const nlohmann::ordered_json& facts) {
+  if (!trace.has_clock()) return "not recorded";
+  return fmt::format("{}, {} to {}", duration_text(trace.elapsed_ns()),
+                     local_time(facts["first_unix_ms"]), local_time(facts["last_unix_ms"]));
+}
+
+std::string departures_text(const query::Trace& trace) {
+  constexpr size_t kMostShown = 4;
+  std::vector<std::string> texts;
+  for (const Departure& departure : trace.departures()) {
+    texts.push_back(texts.size() < kMostShown ? query::departure_text(departure) : "others later");
+    if (texts.size() > kMostShown) break;
+  }
+  return fmt::format("{}", fmt::join(texts, "; "));
+}
+
+std::string region_text(const query::Trace& trace, size_t column) {
+  const Region& region = trace.regions()[column];
+  std::string text = printable(region.name);
+  if (trace.parent_of(column)) text += fmt::format("  (inside {})", printable(region.parent));
+  if (!region.source.empty()) text += fmt::format("  ({})", printable(region.source));
+  if (region.kind_disputed) {
+    text += fmt::format("  (some ranks marked it as {})",
+                        region.kind == RegionKind::kWork ? "a wait" : "work");
+  }
+  return fmt::format("{:>5}  {}  {}\n", column, query::kind_name(region.kind), text);
+}
+
 std::string for_people(const query::Trace& trace, const nlohmann::ordered_json& facts, bool live) {
   std::string text;
   const auto line = [&](std::string_view title, const auto& value) {
@@ -55,10 +84,20 @@ std::string for_people(const query::Trace& trace, const nlohmann::ordered_json& 
   line("State", state_text(trace, live));
   line("Ranks", trace.ranks());
   if (!trace.hosts().names.empty()) line("Hosts", trace.hosts().names.size());
+  for (size_t i = 0; trace.groups().size() > 1 && i < trace.groups().size(); ++i) {
+    const auto& group = trace.groups()[i];
+    line(i == 0 ? "Groups" : "",
+         fmt::format("{}: {} ({})", printable(group.name),
+                     count_text(count_of(group.ranks), "rank"), to_text(group.ranks)));
+  }
   line("Steps", steps_text(trace));
   if (trace.block_count() > 0) {
-    line("Time", local_time(facts["first_unix_ms"]) + " to " + local_time(facts["last_unix_ms"]));
+    line("Cut by", query::cuts_text(trace));
+    line("Time", time_text(trace, facts));
   }
+  if (!trace.departures().empty()) line("Left early", departures_text(trace));
+  if (!trace.whereabouts().empty())
+    line("At the end", query::whereabouts_text(trace.whereabouts()));
   line("Values", bounds_text(trace.header()));
   line("Size", stored_text(trace));
   if (facts.contains("bytes_on_all_stores")) {
@@ -74,9 +113,7 @@ std::string for_people(const query::Trace& trace, const nlohmann::ordered_json& 
   }
   line("Regions", trace.regions().size());
   for (size_t column = 0; column < trace.regions().size(); ++column) {
-    const Region& region = trace.regions()[column];
-    text += fmt::format("{:>5}  {}  {}\n", column, query::kind_name(region.kind),
-                        printable(region.name));
+    text += region_text(trace, column);
   }
   return text;
 }

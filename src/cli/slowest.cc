@@ -2,6 +2,8 @@
 #include <fmt/format.h>
 #include <boost/container/static_vector.hpp>
 
+#include <utility>
+
 #include "cli/command.h"
 #include "cli/output.h"
 #include "cli/window_printer.h"
@@ -14,10 +16,10 @@ namespace {
 
 using Entries = boost::container::static_vector<RankValue, kSlowest>;
 
-constexpr const char* kColumns = "{:<13} {:<24} {:>9}  {}\n";
+constexpr const char* kColumns = "{:<13} {:>12}  {:<24} {:>9}  {}\n";
 
 void write_json(const query::List& list, std::string_view region, const Entries& entries,
-                fmt::memory_buffer& text) {
+                std::string_view when, fmt::memory_buffer& text) {
   const auto out = fmt::appender(text);
   fmt::format_to(out, FMT_COMPILE(R"({{"first_step":{},"steps":{},"region":{},"ranks":[{})"),
                  list.steps.first, list.steps.count, region, entries[0].rank);
@@ -26,24 +28,35 @@ void write_json(const query::List& list, std::string_view region, const Entries&
   fmt::format_to(out, FMT_COMPILE(R"(],"ns":[{})"), entries[0].ns);
   for (size_t i = 1; i < entries.size(); ++i)
     fmt::format_to(out, FMT_COMPILE(",{}"), entries[i].ns);
-  fmt::format_to(out, FMT_COMPILE("],\"sum_ns\":{}}}\n"), list.tally.sum_ns);
+  fmt::format_to(out, FMT_COMPILE(R"(],"sum_ns":{},{})"), list.tally.sum_ns, when);
+  if (list.error_ns != 0) fmt::format_to(out, FMT_COMPILE(R"(,"error_ns":{})"), list.error_ns);
+  fmt::format_to(out, "}}\n");
 }
 
 void write_for_people(const query::List& list, std::string_view region, const Entries& entries,
-                      uint32_t ranks, fmt::memory_buffer& text) {
+                      std::string_view when, uint32_t ranks, fmt::memory_buffer& text) {
   std::string slowest;
   for (const RankValue& entry : entries) {
     slowest +=
         fmt::format("{}{}: {}", slowest.empty() ? "" : ", ", entry.rank, duration_text(entry.ns));
   }
-  fmt::format_to(fmt::appender(text), kColumns, to_text(list.steps), region,
+  if (list.error_ns != 0) slowest += fmt::format(" (each within {})", duration_text(list.error_ns));
+  fmt::format_to(fmt::appender(text), kColumns, to_text(list.steps), when, region,
                  duration_text(static_cast<double>(list.tally.sum_ns / ranks)), slowest);
+}
+
+std::string when_as_json(const query::Trace& trace, StepRange steps, query::Cut cut) {
+  const auto when = trace.when(steps);
+  return fmt::format(R"("cut":"{}","begin_ns":{})", query::cut_name(cut),
+                     when ? std::to_string(when->first) : "null");
 }
 
 std::string lists_of(const Piece& piece, query::ListKind kind, bool json) {
   const query::Window& first = piece.windows.front();
   if (!first.saved()) {
-    return json ? "" : fmt::format("{:<13} {}\n", to_text(first.steps), gap_text(*first.gap));
+    return json ? ""
+                : fmt::format("{:<13} {:>12}  {}\n", to_text(first.steps),
+                              begin_text(piece.trace, first.steps), gap_text(*first.gap));
   }
   std::vector<std::string> names;
   for (const Region& region : piece.trace.regions()) {
@@ -51,7 +64,12 @@ std::string lists_of(const Piece& piece, query::ListKind kind, bool json) {
   }
   const std::string total_name = json ? "null" : "(total work)";
 
+  const uint32_t peers = count_of(piece.selection.peers(piece.trace));
+  const query::Cut cut = piece.trace.block(first.block).cut();
+
   fmt::memory_buffer text;
+  StepRange timed;
+  std::string when;
   const auto write = [&](const query::List& list) {
     Entries entries;
     for (const RankValue& entry : list.tally.slowest()) {
@@ -59,13 +77,14 @@ std::string lists_of(const Piece& piece, query::ListKind kind, bool json) {
     }
     if (entries.empty()) return;
     const std::string& name = list.column ? names[*list.column] : total_name;
-    json ? write_json(list, name, entries, text)
-         : write_for_people(list, name, entries, piece.trace.ranks(), text);
+    if (std::exchange(timed, list.steps) != list.steps) {
+      when = json ? when_as_json(piece.trace, timed, cut) : begin_text(piece.trace, timed);
+    }
+    json ? write_json(list, name, entries, when, text)
+         : write_for_people(list, name, entries, when, peers, text);
   };
-  const query::BlockReader reader(piece.trace, first.block);
-  for (const query::Window& window : piece.windows) {
-    query::for_each_list(reader, window, piece.selection, kind, write);
-  }
+  const query::BlockLists lists(piece.trace, first.block, piece.selection);
+  for (const query::Window& window : piece.windows) lists.for_each(window, kind, write);
   return fmt::to_string(text);
 }
 
@@ -76,14 +95,16 @@ Action define(CLI::App& app) {
                                  ->description("List the ranks with the most total work instead")
                                  ->excludes("--regions");
   app.footer(
-      "The lists are exact, and are over all ranks: --ranks keeps only those ranks' entries.\n\n"
+      "The lists are exact, and are over all ranks: --ranks keeps only those ranks' entries.\n"
+      "With --group they are over that group, and say how far off they can be.\n\n"
       "Examples:\n"
       "  laggard slowest run.lag --steps 1200 --regions advect\n"
       "  laggard slowest run.lag --total --json");
   return [printer, total] {
     const auto kind = total->as<bool>() ? query::ListKind::kTotalWork : query::ListKind::kRegions;
-    printer->print(fmt::format(kColumns, "Steps", "Region", "Mean", "Slowest (rank: time), exact"),
-                   [&](const Piece& piece) { return lists_of(piece, kind, printer->json()); });
+    printer->print(
+        fmt::format(kColumns, "Steps", "Elapsed", "Region", "Mean", "Slowest (rank: time)"),
+        [&](const Piece& piece) { return lists_of(piece, kind, printer->json()); });
     return 0;
   };
 }

@@ -8,9 +8,11 @@
 #include "model/error.h"
 #include "model/text.h"
 #include "query/trace.h"
+#include "query/whereabouts.h"
 #include "store/client.h"
 #include "tree/control.h"
 #include "tree/plan.h"
+#include "tree/whereabouts.h"
 
 namespace laggard::cli {
 namespace {
@@ -96,6 +98,9 @@ void add_progress(Status& status, const tree::wire::Status& root) {
                       {"budget_bytes", root.header().budget_bytes()}});
   status.say("processes", "{} of {} running; {} not heard from", progress.running(),
              root.header().ranks(), progress.silent());
+  const std::vector<Whereabouts> whereabouts = tree::whereabouts_of(progress);
+  status.json["whereabouts"] = query::describe_whereabouts(whereabouts);
+  if (!whereabouts.empty()) status.say("now", "{}", query::whereabouts_text(whereabouts));
   status.say("steps", "{} recorded, {} saved or marked as gaps, {} waiting", recorded,
              root.settled_steps(), lag);
   status.say("rings", "the fullest is {:.0f}% full, of {} rows", 100 * fill, progress.ring_rows());

@@ -10,6 +10,8 @@
 #include "cli/command.h"
 #include "cli/trace_flags.h"
 #include "store/client.h"
+#include "tree/control.h"
+#include "tree/whereabouts.h"
 #include "view/api.h"
 #include "view/kept_log.h"
 #include "view/pair.h"
@@ -25,9 +27,16 @@ struct Flags {
 };
 
 view::Pulse take_pulse(const net::Cluster& cluster, const std::string& name) {
-  return {.recording = std::ranges::any_of(store::check_health(cluster).runs, [&](const auto& run) {
-            return run.name == name && run.has_root;
-          })};
+  view::Pulse pulse;
+  pulse.recording = std::ranges::any_of(store::check_health(cluster).runs, [&](const auto& run) {
+    return run.name == name && run.has_root;
+  });
+  // Only the run's own cluster file names its aggregators.
+  if (!pulse.recording || cluster.run != name || cluster.aggregators.empty()) return pulse;
+  if (const auto root = tree::ask_root(cluster)) {
+    pulse.whereabouts = tree::whereabouts_of(root->status().progress());
+  }
+  return pulse;
 }
 
 view::Api open_run(const TraceFlags& flags, const std::string& name, size_t runs) {

@@ -8,6 +8,7 @@
 #include "cli/output.h"
 #include "model/error.h"
 #include "model/text.h"
+#include "query/describe.h"
 #include "query/lists.h"
 #include "query/parallel.h"
 
@@ -66,6 +67,9 @@ void WindowPrinter::print(std::string_view heading,
     poll_until(flags_, [&] { return refresh() || trace.block_count() > 0; });
 
   const query::Selection selection = flags_.selection(trace);
+  if (!json_ && query::count_steps(trace).ticks > 0) {
+    write_stdout(fmt::format("Steps are {}.\n", query::cuts_text(trace)));
+  }
   if (!json_) write_stdout(heading);
   if (!follow) return print_new(trace, selection, to_text);
   poll_until(flags_, [&] {
@@ -94,13 +98,15 @@ void WindowPrinter::print_new(const query::Trace& trace, const query::Selection&
       });
 }
 
+std::string begin_text(const query::Trace& trace, StepRange steps) {
+  const auto when = trace.when(steps);
+  return when ? elapsed_text(when->first) : "-";
+}
+
 std::string gap_text(const query::Gap& gap) {
-  std::vector<std::string> ranks;
-  ranks.reserve(gap.missing.size() + 1);
-  for (const RankRange& range : gap.missing) ranks.push_back(to_text(range));
-  if (gap.more_missing) ranks.emplace_back("...");
-  if (ranks.empty()) return fmt::format("gap: {}", gap.explanation());
-  return fmt::format("gap: {} (ranks {})", gap.explanation(), fmt::join(ranks, ","));
+  if (gap.missing.empty()) return fmt::format("gap: {}", gap.explanation());
+  return fmt::format("gap: {} (ranks {}{})", gap.explanation(), to_text(gap.missing, SIZE_MAX),
+                     gap.more_missing ? ",..." : "");
 }
 
 }  // namespace laggard::cli

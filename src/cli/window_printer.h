@@ -40,6 +40,8 @@ class WindowPrinter {
   uint64_t printed_steps_ = 0;
 };
 
+// When these steps began, since the run's start, or "-".
+std::string begin_text(const query::Trace& trace, StepRange steps);
 // "gap: a process died (ranks 4-7)"
 std::string gap_text(const query::Gap& gap);
 

@@ -10,11 +10,15 @@
 namespace laggard::cli {
 namespace {
 
-constexpr const char* kColumns = "{:<13} {:>10}  {:<19}  {}\n";
+constexpr const char* kColumns = "{:<13} {:>12} {:>9}  {:<5} {:>10}  {:<19}  {}\n";
 
 std::string line_for_people(const query::Trace& trace, const query::Window& window) {
+  const auto when = trace.when(window.steps);
+  const std::string begin = begin_text(trace, window.steps);
+  const std::string length = when ? duration_text(when->count) : "-";
   if (!window.saved()) {
-    return fmt::format(kColumns, to_text(window.steps), "-", "-", gap_text(*window.gap));
+    return fmt::format(kColumns, to_text(window.steps), begin, length, "-", "-", "-",
+                       gap_text(*window.gap));
   }
   const ErrorBounds& bounds = trace.block(window.block).shape.bounds;
   std::string state =
@@ -22,8 +26,9 @@ std::string line_for_people(const query::Trace& trace, const query::Window& wind
   if (bounds.region_ppm) state += fmt::format(", {:g}% of the region's", *bounds.region_ppm / 1e4);
   if (!query::has_step_lists(trace, window)) state += "; no lists for single steps";
   const auto times = trace.times(window);
-  return fmt::format(kColumns, to_text(window.steps), times.front().label,
-                     local_time(times.back().end_unix_ms), state);
+  return fmt::format(kColumns, to_text(window.steps), begin, length,
+                     query::cut_name(trace.block(window.block).cut()), times.front().label,
+                     when ? local_time(times.back().end_unix_ms) : "-", state);
 }
 
 Action define(CLI::App& app) {
@@ -35,7 +40,8 @@ Action define(CLI::App& app) {
       "  laggard windows ocean --cluster cluster.json --follow --json");
   return [printer] {
     printer->print(
-        fmt::format(kColumns, "Steps", "Label", "Ended", "State"), [&](const Piece& piece) {
+        fmt::format(kColumns, "Steps", "Elapsed", "Length", "Cut", "Label", "Ended", "State"),
+        [&](const Piece& piece) {
           std::string text;
           for (const query::Window& window : piece.windows) {
             text += printer->json() ? query::describe_window(piece.trace, window).dump() + '\n'

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "model/text.h"
+#include "query/whereabouts.h"
 
 namespace laggard::query {
 namespace {
@@ -14,10 +15,64 @@ Json share_or_null(uint32_t ppm) { return ppm == 0 ? Json() : Json(ppm / 1e6); }
 
 Json describe_regions(const Trace& trace) {
   Json regions = Json::array();
-  for (const Region& region : trace.regions()) {
-    regions.push_back({{"name", valid_utf8(region.name)}, {"kind", kind_name(region.kind)}});
+  for (size_t column = 0; column < trace.regions().size(); ++column) {
+    const Region& region = trace.regions()[column];
+    Json facts = {{"name", valid_utf8(region.name)}, {"kind", kind_name(region.kind)}};
+    if (trace.parent_of(column)) facts["parent"] = valid_utf8(region.parent);
+    if (!region.source.empty()) facts["source"] = valid_utf8(region.source);
+    if (region.kind_disputed) facts["kind_disputed"] = true;
+    regions.push_back(std::move(facts));
   }
   return regions;
+}
+
+Json describe_groups(const Trace& trace) {
+  Json groups = Json::array();
+  for (const Group& group : trace.groups()) {
+    groups.push_back({{"name", valid_utf8(group.name)},
+                      {"ranks", describe_ranks(group.ranks)},
+                      {"count", count_of(group.ranks)}});
+  }
+  return groups;
+}
+
+Json describe_departures(const Trace& trace) {
+  Json departures = Json::array();
+  for (const Departure& departure : trace.departures()) {
+    departures.push_back({{"ranks", describe_ranks(departure.ranks)},
+                          {"step", departure.step},
+                          {"how", departure.died ? "died" : "finished"}});
+  }
+  return departures;
+}
+
+// Consecutive blocks that were cut alike.
+struct Stretch {
+  StepRange steps;
+  int64_t tick_ns = 0;
+};
+
+std::vector<Stretch> stretches_of(const Trace& trace) {
+  std::vector<Stretch> stretches;
+  for (size_t index = 0; index < trace.block_count(); ++index) {
+    const Block& block = trace.block(index);
+    if (stretches.empty() || stretches.back().tick_ns != block.tick_ns) {
+      stretches.push_back({block.steps(), block.tick_ns});
+    }
+    stretches.back().steps.count = block.steps().end() - stretches.back().steps.first;
+  }
+  return stretches;
+}
+
+Json describe_cuts(const Trace& trace) {
+  Json cuts = Json::array();
+  for (const auto& [steps, tick_ns] : stretches_of(trace)) {
+    cuts.push_back({{"first_step", steps.first},
+                    {"steps", steps.count},
+                    {"cut", cut_name(tick_ns == 0 ? Cut::kSteps : Cut::kClock)},
+                    {"tick_ns", tick_ns == 0 ? Json() : Json(tick_ns)}});
+  }
+  return cuts;
 }
 
 }  // namespace
@@ -28,6 +83,7 @@ StepCounts count_steps(const Trace& trace) {
     const uint64_t steps = window.steps.count;
     (window.saved() ? counts.saved : counts.gap) += steps;
     if (!window.saved()) continue;
+    if (trace.block(window.block).cut() == Cut::kClock) counts.ticks += steps;
     if (steps > 1) counts.widened += steps;
     if (is_loosened(trace, trace.block(window.block))) counts.loosened += steps;
     if (!has_step_lists(trace, window)) counts.unlisted += steps;
@@ -47,6 +103,23 @@ bool has_step_lists(const Trace& trace, const Window& window) {
 
 std::string_view kind_name(RegionKind kind) { return kind == RegionKind::kWait ? "wait" : "work"; }
 
+std::string_view cut_name(Cut cut) { return cut == Cut::kClock ? "clock" : "steps"; }
+
+std::string cuts_text(const Trace& trace) {
+  constexpr size_t kMostShown = 4;
+  std::vector<Stretch> stretches = stretches_of(trace);
+  if (stretches.empty()) stretches.emplace_back();
+  std::vector<std::string> texts;
+  for (const auto& [steps, tick_ns] :
+       std::span(stretches).first(std::min(stretches.size(), kMostShown))) {
+    texts.push_back(tick_ns == 0 ? "the application's steps"
+                                 : "ticks of " + duration_text(tick_ns));
+    if (stretches.size() > 1) texts.back() += fmt::format(" in {}", to_text(steps));
+  }
+  if (stretches.size() > kMostShown) texts.emplace_back("and more changes");
+  return fmt::format("{}", fmt::join(texts, ", "));
+}
+
 Json describe_trace(const Trace& trace) {
   const format::Header& header = trace.header();
   const StepCounts steps = count_steps(trace);
@@ -54,15 +127,19 @@ Json describe_trace(const Trace& trace) {
   for (size_t block = 0; block < trace.block_count(); ++block) {
     unbalanced_calls += trace.block(block).unbalanced_calls;
   }
-  const bool timed = trace.block_count() > 0;
+  const bool timed = trace.has_clock() && trace.block_count() > 0;
   return {
       {"run", valid_utf8(header.run())},
       {"state", trace.state()},
       {"ranks", trace.ranks()},
       {"hosts", trace.hosts().names.size()},
       {"regions", describe_regions(trace)},
+      {"groups", describe_groups(trace)},
       {"steps", trace.steps()},
+      {"elapsed_ns", timed ? Json(trace.elapsed_ns()) : Json()},
+      {"cuts", describe_cuts(trace)},
       {"saved_steps", steps.saved},
+      {"clock_steps", steps.ticks},
       {"gap_steps", steps.gap},
       {"widened_steps", steps.widened},
       {"loosened_steps", steps.loosened},
@@ -78,6 +155,8 @@ Json describe_trace(const Trace& trace) {
       {"budget_bytes", header.budget_bytes()},
       {"budget_exhausted", trace.exhausted()},
       {"unbalanced_calls", unbalanced_calls},
+      {"departures", describe_departures(trace)},
+      {"whereabouts", describe_whereabouts(trace.whereabouts())},
       {"may_lack_windows", trace.ended() && trace.end()->may_lack_windows()},
       {"damage", trace.damage()},
       {"format_version", trace.format_version()},
@@ -94,15 +173,16 @@ Json describe_window(const Trace& trace, const Window& window) {
     line["region_error"] = share_or_null(bounds.region_ppm.value_or(0));
     line["step_lists"] = has_step_lists(trace, window);
     line["label"] = trace.times(window).front().label;
-    line["end_unix_ms"] = trace.times(window).back().end_unix_ms;
-    return line;
+    line["end_unix_ms"] = trace.has_clock() ? Json(trace.times(window).back().end_unix_ms) : Json();
+    line["cut"] = cut_name(trace.block(window.block).cut());
+  } else {
+    line["reason"] = window.gap->reason();
+    line["missing_ranks"] = describe_ranks(window.gap->missing);
+    line["more_missing"] = window.gap->more_missing;
   }
-  line["reason"] = window.gap->reason();
-  Json& missing = line["missing_ranks"] = Json::array();
-  for (const RankRange& range : window.gap->missing) {
-    missing.push_back({{"first", range.first}, {"count", range.count}});
-  }
-  line["more_missing"] = window.gap->more_missing;
+  const auto when = trace.when(window.steps);
+  line["begin_ns"] = when ? Json(when->first) : Json();
+  line["wall_ns"] = when ? Json(when->count) : Json();
   return line;
 }
 

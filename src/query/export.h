@@ -17,8 +17,11 @@ using Output = std::function<void(std::string_view)>;
 void export_npy(const Trace& trace, const Selection& selection, const Output& output);
 // The same bytes, sooner: each tile is decoded once and written straight to its places.
 void export_npy_file(const Trace& trace, const Selection& selection, const format::NewFile& file);
-void export_csv(const Trace& trace, const Selection& selection, const Output& output);
-void export_json_lines(const Trace& trace, const Selection& selection, const Output& output);
+// `with_times` adds to each value its window's cut, beginning and length.
+void export_csv(const Trace& trace, const Selection& selection, const Output& output,
+                bool with_times = false);
+void export_json_lines(const Trace& trace, const Selection& selection, const Output& output,
+                       bool with_times = false);
 // Throws Error, before any output, if the selection is more than Perfetto can load.
 void export_perfetto(const Trace& trace, const Selection& selection, const Output& output);
 

@@ -63,7 +63,8 @@ class Timeline {
       }
       window_ns_ = std::max(window_ns_, offset_ns);
     }
-    add_window(window, fmt::format("step {}", window.steps.first));
+    const bool is_tick = trace_.block(window.block).cut() == Cut::kClock;
+    add_window(window, fmt::format("{} {}", is_tick ? "tick" : "step", window.steps.first));
   }
 
   void finish() {
@@ -92,10 +93,13 @@ class Timeline {
   }
 
   void add_window(const Window& window, std::string_view name) {
+    const auto when = trace_.when(window.steps);
+    const std::string times =
+        when ? fmt::format(R"(,"begin_ns":{},"wall_ns":{})", when->first, when->count) : "";
     event(R"({{"ph":"X","name":"{0}","pid":{1},"tid":{1},"ts":{2},"dur":{3},)"
-          R"("args":{{"first_step":{4},"steps":{5}}}}})",
+          R"("args":{{"first_step":{4},"steps":{5}{6}}}}})",
           name, kStepsTrack, microseconds(now_ns_), microseconds(window_ns_), window.steps.first,
-          window.steps.count);
+          window.steps.count, times);
     now_ns_ += window_ns_;
   }
 

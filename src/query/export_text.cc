@@ -16,14 +16,16 @@ namespace {
 
 constexpr size_t kValuesPerTask = 8192;
 
-// A value's line is its row's text, its column's text, the value, `between`, its error and `end`.
+// A value's line is its row's text, its column's text, the value, `between`, its error and its end.
 struct Dialect {
   std::string (*quote)(std::string_view name);
   std::string_view row;     // First step, steps, rank, host.
   std::string_view column;  // Region, kind.
   std::string_view between;
-  std::string_view end;
-  std::string_view gap;  // First step, steps, reason.
+  std::string_view end;    // The times, if any.
+  std::string_view times;  // Cut, beginning, length.
+  std::string_view none;   // For a time that is unknown.
+  std::string_view gap;    // First step, steps, reason, the times.
 };
 
 std::string csv_cell(std::string_view name) {
@@ -36,20 +38,28 @@ constexpr Dialect kCsv = {.quote = csv_cell,
                           .row = "{},{},{},{},",
                           .column = "{},{},",
                           .between = ",",
-                          .end = ",\n",
-                          .gap = "{},{},,,,,,,{}\n"};
+                          .end = ",{}\n",
+                          .times = ",{},{},{}",
+                          .none = "",
+                          .gap = "{},{},,,,,,,{}{}\n"};
 
 constexpr Dialect kJsonLines = {.quote = json_string,
                                 .row = R"({{"first_step":{},"steps":{},"rank":{},"host":{},)",
                                 .column = R"("region":{},"kind":"{}","ns":)",
                                 .between = R"(,"error_ns":)",
-                                .end = "}\n",
-                                .gap = "{{\"first_step\":{},\"steps\":{},\"gap\":\"{}\"}}\n"};
+                                .end = "{}}}\n",
+                                .times = R"(,"cut":"{}","begin_ns":{},"wall_ns":{})",
+                                .none = "null",
+                                .gap = "{{\"first_step\":{},\"steps\":{},\"gap\":\"{}\"{}}}\n"};
 
 class LineWriter {
  public:
-  LineWriter(const Trace& trace, const Selection& selection, const Dialect& dialect)
-      : trace_(trace), dialect_(dialect), first_rank_(selection.ranks.at(0).first) {
+  LineWriter(const Trace& trace, const Selection& selection, const Dialect& dialect,
+             bool with_times)
+      : trace_(trace),
+        dialect_(dialect),
+        with_times_(with_times),
+        first_rank_(selection.ranks.at(0).first) {
     for (const std::string& host : trace.hosts().names) hosts_.push_back(dialect.quote(host));
     for (const size_t column : selection.columns) {
       const Region& region = trace.regions()[column];
@@ -77,50 +87,65 @@ class LineWriter {
   }
 
  private:
+  std::string times_of(const Window& window) const {
+    if (!with_times_) return {};
+    const auto when = trace_.when(window.steps);
+    const std::string none(dialect_.none);
+    return fmt::format(fmt::runtime(dialect_.times),
+                       window.saved() ? cut_name(trace_.block(window.block).cut()) : "",
+                       when ? std::to_string(when->first) : none,
+                       when ? std::to_string(when->count) : none);
+  }
+
   void write_row(const Slab& slab, size_t row, fmt::memory_buffer& text) const {
     const Window& window = slab.windows[row / slab.ranks.size()];
     const uint32_t rank = slab.ranks[row % slab.ranks.size()];
     if (!window.saved()) {
       if (rank != first_rank_) return;
       fmt::format_to(fmt::appender(text), fmt::runtime(dialect_.gap), window.steps.first,
-                     window.steps.count, window.gap->reason());
+                     window.steps.count, window.gap->reason(), times_of(window));
       return;
     }
     const std::string start =
         fmt::format(fmt::runtime(dialect_.row), window.steps.first, window.steps.count, rank,
                     hosts_.empty() ? dialect_.quote("") : hosts_[trace_.hosts().of_rank[rank]]);
+    const std::string end = fmt::format(fmt::runtime(dialect_.end), times_of(window));
     size_t at = row * columns_.size();
     for (const std::string& column : columns_) {
       fmt::format_to(fmt::appender(text), FMT_COMPILE("{}{}{}{}{}{}"), start, column,
                      static_cast<int64_t>(slab.ns[at]), dialect_.between,
-                     static_cast<int64_t>(slab.error_ns[at]), dialect_.end);
+                     static_cast<int64_t>(slab.error_ns[at]), end);
       ++at;
     }
   }
 
   const Trace& trace_;
   const Dialect& dialect_;
+  bool with_times_;
   uint32_t first_rank_;
   std::vector<std::string> hosts_;
   std::vector<std::string> columns_;
 };
 
 void export_lines(const Trace& trace, const Selection& selection, const Dialect& dialect,
-                  const Output& output) {
-  const LineWriter writer(trace, selection, dialect);
+                  bool with_times, const Output& output) {
+  const LineWriter writer(trace, selection, dialect, with_times);
   for_each_slab(trace, selection, /*with_errors=*/true,
                 [&](const Slab& slab) { writer.write(slab, output); });
 }
 
 }  // namespace
 
-void export_csv(const Trace& trace, const Selection& selection, const Output& output) {
-  output("first_step,steps,rank,host,region,kind,ns,error_ns,gap\n");
-  export_lines(trace, selection, kCsv, output);
+void export_csv(const Trace& trace, const Selection& selection, const Output& output,
+                bool with_times) {
+  output("first_step,steps,rank,host,region,kind,ns,error_ns,gap");
+  output(with_times ? ",cut,begin_ns,wall_ns\n" : "\n");
+  export_lines(trace, selection, kCsv, with_times, output);
 }
 
-void export_json_lines(const Trace& trace, const Selection& selection, const Output& output) {
-  export_lines(trace, selection, kJsonLines, output);
+void export_json_lines(const Trace& trace, const Selection& selection, const Output& output,
+                       bool with_times) {
+  export_lines(trace, selection, kJsonLines, with_times, output);
 }
 
 }  // namespace laggard::query

@@ -1,4 +1,5 @@
-// The exact ten-slowest lists and sums of a selection. Callable from any thread.
+// The ten-slowest lists and sums of a selection. Over all ranks they are stored, and exact; those
+// of one group among several are worked out from decoded values. Callable from any thread.
 #pragma once
 
 #include <functional>
@@ -14,13 +15,34 @@ enum class ListKind { kRegions, kTotalWork };
 struct List {
   StepRange steps;               // A window, or one step inside a widened window.
   std::optional<size_t> column;  // Empty for total work.
-  const Tally& tally;            // Over all ranks, whichever are selected.
+  const Tally& tally;            // Over the selection's peers, whichever of them are selected.
+  int64_t error_ns = 0;          // The most by which any one rank's value can be off.
+  bool finest = true;            // No lists of single steps follow it.
 };
 
-// Visits the lists of one saved window of the reader's block: the window's own, and then, if it is
-// widened and keeps them, those of each selected step inside it.
+// Visits the stored lists of one saved window of the reader's block: the window's own, and then, if
+// it is widened and keeps them, those of each selected step inside it.
 void for_each_list(const BlockReader& reader, const Window& window, const Selection& selection,
                    ListKind kind, const std::function<void(const List&)>& visit);
+
+// The lists of one block for the selection's peers. The trace and the selection must outlive it.
+class BlockLists {
+ public:
+  BlockLists(const Trace& trace, size_t block, const Selection& selection);
+
+  // As for_each_list(), but a group has no lists of steps inside widened windows.
+  void for_each(const Window& window, ListKind kind,
+                const std::function<void(const List&)>& visit) const;
+
+ private:
+  void tally_group(const std::vector<RankRange>& group);
+  int64_t error_ns(size_t plane, std::optional<size_t> column) const;
+
+  const Trace& trace_;
+  const Selection& selection_;
+  const BlockReader reader_;
+  std::optional<Tallies> of_group_;  // By window, in the trace's columns.
+};
 
 // Cuts `windows` into pieces: each is a single gap, or saved windows of one block.
 std::vector<std::span<const Window>> split_by_block(std::span<const Window> windows);

@@ -21,7 +21,8 @@ void require(bool holds, const format::RecordHead& head) {
   if (!holds) throw Error("the manifest of record {} is invalid", head.header.index);
 }
 
-std::vector<Calls> calls_of(const format::RecordHead& head, const format::Block& manifest, size_t regions) {
+std::vector<Calls> calls_of(const format::RecordHead& head, const format::Block& manifest,
+                            size_t regions) {
   const int known = manifest.fewest_calls_size();
   require(known == manifest.shortest_call_ns_size(), head);
   require(known == 0 || static_cast<size_t>(known) == regions, head);
@@ -345,6 +346,29 @@ std::span<const Window> Trace::windows(StepRange steps) const {
 
 std::span<const StepTime> Trace::times(const Window& window) const {
   return std::span(block(window.block).times).subspan(window.step_row, window.steps.count);
+}
+
+std::optional<Range<int64_t>> Trace::when(StepRange steps) const {
+  const std::span<const Window> found = windows(steps);
+  if (!has_clock() || found.empty()) return std::nullopt;
+  const auto ends_before = [](uint64_t step) {
+    return [step](const auto& block) { return block->steps().end() <= step; };
+  };
+  const auto next_saved = [&](uint64_t step) -> const StepTime* {
+    const auto block = std::ranges::partition_point(blocks_, ends_before(step));
+    if (block == blocks_.end()) return nullptr;
+    return &*std::ranges::lower_bound((*block)->times, step, {}, &StepTime::step);
+  };
+  const StepTime* last = next_saved(steps.end() - 1);
+  if (!last) return std::nullopt;
+  const int64_t end_ns = last->step < steps.end() ? last->end_ns : last->begin_ns();
+
+  const auto earlier = std::span(windows_).first(found.data() - windows_.data());
+  const auto before = std::find_if(earlier.rbegin(), earlier.rend(), std::mem_fn(&Window::saved));
+  const int64_t begin_ns = found.front().saved()      ? time_of(steps.first).begin_ns()
+                           : before != earlier.rend() ? times(*before).back().end_ns
+                                                      : 0;
+  return Range<int64_t>{begin_ns, std::max<int64_t>(end_ns - begin_ns, 0)};
 }
 
 Range<size_t> Trace::blocks(StepRange steps) const {

@@ -151,6 +151,10 @@ class Trace {
     return times(window)[step - window.steps.first];
   }
 
+  // When saved steps or a gap ran, in nanoseconds since the run's start. A gap lasts from one saved
+  // step to the next. Empty without a clock, and for a gap that no saved step follows.
+  std::optional<Range<int64_t>> when(StepRange steps) const;
+
   size_t block_count() const { return blocks_.size(); }
   const Block& block(size_t index) const { return *blocks_[index]; }
   // The places of the blocks that have a window overlapping `steps`.

@@ -82,13 +82,17 @@ void list_whereabouts(const TileBuffer& tile, net::Time now, wire::Progress& pro
 }
 
 void join_whereabouts(wire::Progress& into, const wire::Progress& higher) {
-  std::vector<Whereabouts> places;
-  for (const auto* list : {&into.whereabouts(), &higher.whereabouts()}) {
-    for (const format::Whereabouts& place : *list) {
-      if (format::fits(place, kMaxRanks)) add_place(places, format::from_message(place, kMaxRanks));
-    }
-  }
+  std::vector<Whereabouts> places = whereabouts_of(into);
+  for (Whereabouts& place : whereabouts_of(higher)) add_place(places, std::move(place));
   keep_most_telling(std::move(places), into);
+}
+
+std::vector<Whereabouts> whereabouts_of(const wire::Progress& progress) {
+  std::vector<Whereabouts> places;
+  for (const format::Whereabouts& place : progress.whereabouts()) {
+    if (format::fits(place, kMaxRanks)) places.push_back(format::from_message(place, kMaxRanks));
+  }
+  return places;
 }
 
 void note_whereabouts(const wire::Progress& progress, const format::Header& header,

@@ -2,6 +2,9 @@
 // functions.
 #pragma once
 
+#include <vector>
+
+#include "model/process_facts.h"
 #include "net/node.h"
 #include "tree/tile_buffer.h"
 #include "tree/tree.pb.h"
@@ -12,6 +15,8 @@ namespace laggard::tree {
 void list_whereabouts(const TileBuffer& tile, net::Time now, wire::Progress& progress);
 // `higher` is of later ranks.
 void join_whereabouts(wire::Progress& into, const wire::Progress& higher);
+
+std::vector<Whereabouts> whereabouts_of(const wire::Progress& progress);
 
 // Gives the manifest that ends a run as many of them as the budget has room for.
 void note_whereabouts(const wire::Progress& progress, const format::Header& header,

@@ -76,6 +76,23 @@ void write_samples(const std::filesystem::path& folder) {
   names.add(2, 6);
   names.finish();
 
+  Sample coupled(folder / "coupled", {.ranks = 60, .tile_ranks = 32},
+                 {{"step"},
+                  {"halo", RegionKind::kWait, "solve"},
+                  {"solve", RegionKind::kWork, "step", "cg.c:7", true}});
+  coupled.builder.set_groups({{"ocean", {{0, 20}, {40, 20}}}, {"ice", {{20, 20}}}});
+  coupled.add(4, 3);
+  coupled.builder.depart({{{20, 20}}, 9});
+  coupled.add(
+      6, 3,
+      {.gaps = {{6, 2}}, .tick_ns = 100'000'000, .interference = {{{{19, 2}}, {8, 2}, 5000}}});
+  coupled.add(200, 3, {.window_steps = 128, .step_lists = false});
+  coupled.builder
+      .end(format::End::INTERRUPTED,
+           {{{{0, 1}, {2, 18}, {40, 20}}, 39, Whereabouts::State::kRunning, "halo", true},
+            {{{1, 1}}, 1, Whereabouts::State::kRunning, "solve", false, 90'000, 90'000}})
+      .write(folder / "coupled.lag");
+
   Sample empty(folder / "empty", {.ranks = 3}, {});
   empty.finish();
 }

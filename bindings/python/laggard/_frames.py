@@ -10,20 +10,6 @@ from numpy.typing import NDArray
 
 from ._reader import STRAGGLER_FIGURES
 
-WINDOW_TYPES = {
-    "first_step": "int64",
-    "steps": "int64",
-    "state": "object",
-    "reason": "object",
-    "window_error": "float64",
-    "region_error": "float64",
-    "step_lists": "boolean",
-    "label": "Int64",
-    "end_unix_ms": "Int64",
-    "missing_ranks": "object",
-    "more_missing": "boolean",
-}
-
 
 def _where(records: NDArray[Any], regions: list[str] | None) -> dict[str, Any]:
     columns = {"first_step": records["first_step"], "steps": records["steps"]}
@@ -32,11 +18,42 @@ def _where(records: NDArray[Any], regions: list[str] | None) -> dict[str, Any]:
     return columns
 
 
-def windows(objects: list[dict[str, Any]]) -> pd.DataFrame:
-    """Column by column, since a missing field would otherwise turn integers into floats and round them."""
-    return pd.DataFrame(
-        {name: pd.Series([row.get(name) for row in objects], dtype=dtype) for name, dtype in WINDOW_TYPES.items()}
-    )
+def _texts(words: list[str | None], places: NDArray[Any]) -> NDArray[np.object_]:
+    return np.array(words, dtype=object)[places.astype(np.int8)]
+
+
+def windows(records: NDArray[Any], gaps: list[dict[str, Any]], window_error: float) -> pd.DataFrame:
+    """`gaps` has the JSON object of each record that is not saved."""
+    saved, untimed = records["saved"], records["begin_ns"] < 0
+
+    def of_gaps(name: str) -> NDArray[np.object_]:
+        column = np.full(len(records), None)
+        for place, gap in zip(np.flatnonzero(~saved), gaps):
+            column[place] = gap[name]
+        return column
+
+    more_missing = np.zeros(len(records), bool)
+    more_missing[~saved] = [gap["more_missing"] for gap in gaps]
+    columns = {
+        "state": _texts(["gap", "saved"], saved),
+        "reason": of_gaps("reason"),
+        "window_error": np.where(saved, window_error, np.nan),
+        "region_error": np.where(records["region_ppm"] > 0, records["region_ppm"] / 1e6, np.nan),
+        "step_lists": pd.arrays.BooleanArray(records["step_lists"], ~saved),
+        "label": pd.arrays.IntegerArray(records["label"], ~saved),
+        "end_unix_ms": pd.arrays.IntegerArray(records["end_unix_ms"], untimed | ~saved),
+        "missing_ranks": of_gaps("missing_ranks"),
+        "more_missing": pd.arrays.BooleanArray(more_missing, saved.copy()),
+        "cut": _texts([None, "steps", "clock"], saved.astype(np.int8) + records["by_clock"]),
+        "begin_ns": pd.arrays.IntegerArray(records["begin_ns"], untimed),
+        "wall_ns": pd.arrays.IntegerArray(records["wall_ns"], untimed.copy()),
+    }
+    return pd.DataFrame(_where(records, None) | columns, copy=False)
+
+
+def interference(spells: list[dict[str, Any]]) -> pd.DataFrame:
+    types = {"first_step": "int64", "steps": "int64", "ranks": "object", "off_core_ns": "int64", "stopped_ns": "int64"}
+    return pd.DataFrame(spells, columns=list(types)).astype(types)
 
 
 def stragglers(records: NDArray[Any], regions: list[str], hosts: list[str]) -> pd.DataFrame:
@@ -56,7 +73,7 @@ def slowest(entries: NDArray[Any], regions: list[str] | None) -> pd.DataFrame:
     return pd.DataFrame(_where(entries, regions) | places, copy=False)
 
 
-def summary(tallies: NDArray[Any], regions: list[str] | None, ranks: int) -> pd.DataFrame:
+def summary(tallies: NDArray[Any], regions: list[str] | None, waits: list[bool], ranks: int) -> pd.DataFrame:
     mean_ns, max_ns = tallies["sum_ns"] / ranks, tallies["max_ns"]
     figures = {
         "sum_ns": tallies["sum_ns"],
@@ -66,4 +83,12 @@ def summary(tallies: NDArray[Any], regions: list[str] | None, ranks: int) -> pd.
         "imbalance_ns": max_ns - mean_ns,
         "load_balance": np.divide(mean_ns, max_ns, out=np.ones_like(mean_ns), where=max_ns != 0),
     }
+    if regions is not None:
+        figures["kind"] = pd.Categorical.from_codes(np.array(waits, np.int8)[tallies["column"]], ["work", "wait"])
     return pd.DataFrame(_where(tallies, regions) | figures, copy=False)
+
+
+def region_tree(regions: list[dict[str, Any]], own_ns: NDArray[Any], inclusive_ns: NDArray[Any]) -> pd.DataFrame:
+    facts = {name: [region.get(name) for region in regions] for name in ("parent", "kind", "source")}
+    names = pd.Index([region["name"] for region in regions], name="region")
+    return pd.DataFrame(facts | {"mean_ns": own_ns, "inclusive_mean_ns": inclusive_ns}, index=names)

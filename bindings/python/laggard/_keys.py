@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 Steps = Union[SupportsIndex, slice, range, None]
 Ranks = Union[SupportsIndex, slice, Sequence[int], NDArray[Any], None]
 Regions = Union[SupportsIndex, str, slice, Sequence[Union[int, str]], NDArray[Any], None]
+Group = Union[int, str, None]
 
 
 def is_single(key: object) -> bool:
@@ -48,6 +49,12 @@ def _pick(key: Any, count: int, noun: str) -> NDArray[np.int64]:
 
 def ranks_of(key: Ranks, count: int) -> NDArray[np.int64]:
     return _pick(key, count, "ranks")
+
+
+def group_of(key: Group, names: list[str]) -> int | None:
+    if isinstance(key, str) and key not in names:
+        raise KeyError(f"the trace has no group {key!r}: its groups are {names}")
+    return None if key is None else names.index(key) if isinstance(key, str) else range(len(names))[key]
 
 
 def columns_of(key: Any, names: list[str]) -> NDArray[np.int64]:

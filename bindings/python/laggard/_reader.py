@@ -21,6 +21,13 @@ TALLY = np.dtype(
         "formats": "i8 i8 f8 f8 f8 i8".split(),
     }
 )
+WINDOW = np.dtype(
+    {
+        "names": "first_step steps label end_unix_ms begin_ns wall_ns region_ppm saved step_lists by_clock".split(),
+        "formats": "i8 i8 i8 i8 i8 i8 i4 ? ? ?".split(),
+    },
+    align=True,
+)
 STRAGGLER_FIGURES = "excess_ns worst_rank ns usual_ns elsewhere_ns all_ranks_excess_ns label end_unix_ms".split()
 STRAGGLER = np.dtype([(name, "i8") for name in "episode rank first_step steps column".split() + STRAGGLER_FIGURES])
 
@@ -43,12 +50,14 @@ class Selection(ctypes.Structure):
         ("rank_count", ctypes.c_size_t),
         ("columns", ctypes.c_void_p),
         ("column_count", ctypes.c_size_t),
+        ("group", ctypes.c_int64),
     ]
 
-    def __init__(self, steps: range, ranks: NDArray[Any], columns: NDArray[Any]) -> None:
+    def __init__(self, steps: range, ranks: NDArray[Any], columns: NDArray[Any], group: int | None = None) -> None:
         """The ranks must rise, and all numbers must lie within the trace."""
         self._arrays = ranks, columns = ranks.astype(np.uint32), columns.astype(np.uint32)
         super().__init__(steps.start, len(steps), ranks.ctypes.data, ranks.size, columns.ctypes.data, columns.size)
+        self.group = -1 if group is None else group
 
 
 def _call(name: str, *arguments: object) -> Any:
@@ -72,6 +81,10 @@ class Snapshot:
         weakref.finalize(self, _library.laggard_reader_close, self._handle).atexit = False
         self.info: dict[str, Any] = self.json("info")
         self.regions: list[str] = [region["name"] for region in self.info["regions"]]
+        self.groups: dict[str, NDArray[np.int64]] = {
+            group["name"]: np.concatenate([np.arange(run["count"]) + run["first"] for run in group["ranks"]])
+            for group in self.info["groups"]
+        }
 
     def newer(self) -> Snapshot:
         return Snapshot("reopen", self._handle)

@@ -9,8 +9,8 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 from numpy.typing import NDArray
 
-from ._keys import Ranks, Regions, Steps, columns_of, is_single, ranks_of, steps_of
-from ._reader import ENTRY, STRAGGLER, TALLY, Selection, Snapshot
+from ._keys import Group, Ranks, Regions, Steps, columns_of, group_of, is_single, ranks_of, steps_of
+from ._reader import ENTRY, STRAGGLER, TALLY, WINDOW, Selection, Snapshot
 
 # pandas takes longer to import than most queries take to run, so only the frames load it.
 if TYPE_CHECKING:
@@ -28,17 +28,49 @@ def open(name: str | os.PathLike[str], *, cluster: str | os.PathLike[str] | None
     return trace
 
 
-def _select(snapshot: Snapshot, steps: Steps, ranks: Ranks = None, regions: Regions = None) -> Selection:
+def _ranks(snapshot: Snapshot, ranks: Ranks, group: int | None) -> NDArray[np.int64]:
+    """In the order wanted."""
+    wanted = ranks_of(ranks, snapshot.info["ranks"])
+    if group is None:
+        return wanted
+    inside = np.isin(wanted, list(snapshot.groups.values())[group])
+    if wanted.size > 0 and not inside.any():
+        raise IndexError(f"none of those ranks is in the group {list(snapshot.groups)[group]!r}")
+    return wanted[inside]
+
+
+def _select(
+    snapshot: Snapshot, steps: Steps, ranks: Ranks = None, regions: Regions = None, group: Group = None
+) -> Selection:
+    place = group_of(group, list(snapshot.groups))
     return Selection(
         steps_of(steps, snapshot.info["steps"]),
-        np.unique(ranks_of(ranks, snapshot.info["ranks"])),
+        np.unique(_ranks(snapshot, ranks, place)),
         columns_of(regions, snapshot.regions),
+        place,
     )
 
 
-def _array(snapshot: Snapshot, steps: Steps, ranks: Ranks, regions: Regions, errors: bool) -> NDArray[np.float64]:
-    values = snapshot.values(_select(snapshot, steps, ranks, regions), errors)
-    wanted = ranks_of(ranks, snapshot.info["ranks"])
+def _nesting(snapshot: Snapshot) -> NDArray[np.float64]:
+    """One at [inner, outer] where the two are one region, or the first lies in the second at any depth."""
+    regions, nesting = snapshot.info["regions"], np.eye(len(snapshot.regions))
+    for inner, region in enumerate(regions):
+        while "parent" in region:
+            outer = snapshot.regions.index(region["parent"])
+            nesting[inner, outer], region = 1, regions[outer]
+    return nesting
+
+
+def _array(
+    snapshot: Snapshot, steps: Steps, ranks: Ranks, regions: Regions, group: Group, inclusive: bool, errors: bool
+) -> NDArray[np.float64]:
+    if inclusive:
+        nesting = _nesting(snapshot)[:, columns_of(regions, snapshot.regions)]
+        inner = np.flatnonzero(nesting.any(axis=1))
+        values = snapshot.values(_select(snapshot, steps, ranks, inner, group), errors) @ nesting[inner]
+    else:
+        values = snapshot.values(_select(snapshot, steps, ranks, regions, group), errors)
+    wanted = _ranks(snapshot, ranks, group_of(group, list(snapshot.groups)))
     if np.any(np.diff(wanted) <= 0):
         values = values[:, np.unique(wanted, return_inverse=True)[1]]
     axes: Any = [0 if is_single(key) else slice(None) for key in (steps, ranks, regions)]
@@ -46,11 +78,17 @@ def _array(snapshot: Snapshot, steps: Steps, ranks: Ranks, regions: Regions, err
     return result
 
 
+def _peers(snapshot: Snapshot, group: Group) -> int:
+    place = group_of(group, list(snapshot.groups))
+    return int(snapshot.info["ranks"] if place is None else snapshot.info["groups"][place]["count"])
+
+
 class Trace:
     """One run. Times are nanoseconds. Use laggard.open() to get one.
 
     `steps` is a step or a slice of them, and selects every window that holds one. `ranks` and `regions` index as
-    in NumPy, and regions can also be named. None selects all.
+    in NumPy, and regions can also be named. None selects all. `group` keeps only the ranks of one of
+    `groups`, and makes every figure one of that group alone.
     """
 
     def __init__(self, snapshot: Snapshot) -> None:
@@ -85,6 +123,11 @@ class Trace:
         return self._snapshot.hosts()
 
     @property
+    def groups(self) -> dict[str, NDArray[np.int64]]:
+        """The ranks of each group that does one job. An ordinary run has a single one."""
+        return {name: ranks.copy() for name, ranks in self._snapshot.groups.items()}
+
+    @property
     def ended(self) -> bool:
         return bool(self._snapshot.info["state"] != "unfinished")
 
@@ -93,13 +136,32 @@ class Trace:
         before, self._snapshot = self._snapshot, self._snapshot.newer()
         return bool(self._snapshot.info["bytes"] != before.info["bytes"])
 
-    def values(self, steps: Steps = None, ranks: Ranks = None, regions: Regions = None) -> NDArray[np.float64]:
-        """An array by window, rank and region: one plane for each row of windows(steps), all NaN for a gap."""
-        return _array(self._snapshot, steps, ranks, regions, errors=False)
+    def values(
+        self,
+        steps: Steps = None,
+        ranks: Ranks = None,
+        regions: Regions = None,
+        *,
+        group: Group = None,
+        inclusive: bool = False,
+    ) -> NDArray[np.float64]:
+        """An array by window, rank and region: one plane for each row of windows(steps), all NaN for a gap.
 
-    def errors(self, steps: Steps = None, ranks: Ranks = None, regions: Regions = None) -> NDArray[np.float64]:
+        With `inclusive`, each region's time includes that of the regions inside it.
+        """
+        return _array(self._snapshot, steps, ranks, regions, group, inclusive, errors=False)
+
+    def errors(
+        self,
+        steps: Steps = None,
+        ranks: Ranks = None,
+        regions: Regions = None,
+        *,
+        group: Group = None,
+        inclusive: bool = False,
+    ) -> NDArray[np.float64]:
         """The most by which each of values() can be off: zero where it is exact."""
-        return _array(self._snapshot, steps, ranks, regions, errors=True)
+        return _array(self._snapshot, steps, ranks, regions, group, inclusive, errors=True)
 
     def __getitem__(self, key: Steps | tuple[Steps, Ranks] | tuple[Steps, Ranks, Regions]) -> NDArray[np.float64]:
         """trace[steps, ranks, regions] is trace.values(steps, ranks, regions)."""
@@ -114,35 +176,67 @@ class Trace:
         from . import _frames
 
         snapshot = self._snapshot
-        return _frames.windows(snapshot.json("windows", _select(snapshot, steps)))
+        selection = _select(snapshot, steps)
+        records = snapshot.records("windows", WINDOW, selection)
+        return _frames.windows(records, snapshot.json("gaps", selection), snapshot.info["window_error"])
 
     def slowest(
-        self, steps: Steps = None, ranks: Ranks = None, regions: Regions = None, *, total: bool = False
+        self,
+        steps: Steps = None,
+        ranks: Ranks = None,
+        regions: Regions = None,
+        *,
+        group: Group = None,
+        total: bool = False,
     ) -> pd.DataFrame:
-        """The exact ten-slowest lists, a row for each place. With `total`, those of total work."""
+        """The ten-slowest lists, a row for each place. With `total`, those of total work."""
         from . import _frames
 
         snapshot = self._snapshot
-        entries = snapshot.records("entries", ENTRY, _select(snapshot, steps, ranks, regions), total)
+        entries = snapshot.records("entries", ENTRY, _select(snapshot, steps, ranks, regions, group), total)
         return _frames.slowest(entries, None if total else snapshot.regions)
 
-    def summary(self, steps: Steps = None, regions: Regions = None, *, total: bool = False) -> pd.DataFrame:
-        """Exact figures over all ranks, a row for each step and region. With `total`, those of total work."""
+    def summary(
+        self, steps: Steps = None, regions: Regions = None, *, group: Group = None, total: bool = False
+    ) -> pd.DataFrame:
+        """Figures over all ranks, a row for each step and region. With `total`, those of total work."""
         from . import _frames
 
         snapshot = self._snapshot
-        tallies = snapshot.records("tallies", TALLY, _select(snapshot, steps, None, regions), total)
-        return _frames.summary(tallies, None if total else snapshot.regions, snapshot.info["ranks"])
+        tallies = snapshot.records("tallies", TALLY, _select(snapshot, steps, None, regions, group), total)
+        waits = [region["kind"] == "wait" for region in snapshot.info["regions"]]
+        return _frames.summary(tallies, None if total else snapshot.regions, waits, _peers(snapshot, group))
 
-    def stragglers(self, steps: Steps = None, ranks: Ranks = None, regions: Regions = None) -> pd.DataFrame:
+    def region_tree(self, steps: Steps = None, *, group: Group = None) -> pd.DataFrame:
+        """A row for each region: its parent, and a rank's mean time in it without and with those inside it."""
+        from . import _frames
+
+        snapshot = self._snapshot
+        tallies = snapshot.records("tallies", TALLY, _select(snapshot, steps, group=group), False)
+        sums_ns = np.bincount(tallies["column"], np.nan_to_num(tallies["sum_ns"]), len(snapshot.regions))
+        own_ns = sums_ns / _peers(snapshot, group)
+        return _frames.region_tree(snapshot.info["regions"], own_ns, own_ns @ _nesting(snapshot))
+
+    def interference(self, steps: Steps = None, ranks: Ranks = None, *, group: Group = None) -> pd.DataFrame:
+        """A row for each spell in which ranks had no core or were stopped, with each one's mean loss."""
+        from . import _frames
+
+        snapshot = self._snapshot
+        return _frames.interference(snapshot.json("interference", _select(snapshot, steps, ranks, group=group)))
+
+    def stragglers(
+        self, steps: Steps = None, ranks: Ranks = None, regions: Regions = None, *, group: Group = None
+    ) -> pd.DataFrame:
         """A row for each episode, worst first, with the fields of `laggard stragglers --json`."""
         from . import _frames
 
         snapshot = self._snapshot
-        records = snapshot.records("stragglers", STRAGGLER, _select(snapshot, steps, ranks, regions))
+        records = snapshot.records("stragglers", STRAGGLER, _select(snapshot, steps, ranks, regions, group))
         return _frames.stragglers(records, snapshot.regions, snapshot.hosts() or [""] * snapshot.info["ranks"])
 
-    def report(self, steps: Steps = None, ranks: Ranks = None, regions: Regions = None) -> dict[str, Any]:
+    def report(
+        self, steps: Steps = None, ranks: Ranks = None, regions: Regions = None, *, group: Group = None
+    ) -> dict[str, Any]:
         """What `laggard report --json` prints."""
         snapshot = self._snapshot
-        return dict(snapshot.json("report", _select(snapshot, steps, ranks, regions)))
+        return dict(snapshot.json("report", _select(snapshot, steps, ranks, regions, group)))
