@@ -28,7 +28,7 @@ const until = async (condition) => {
   await frame();
   return performance.now() - start;
 };
-const drawn = () => caption() && !document.querySelector("#heatmap.stale, #timeline.stale, #lengths.stale");
+const drawn = () => caption() && !caption().includes("first look") && !document.querySelector("#heatmap.stale, #timeline.stale, #lengths.stale");
 const refined = () => !caption().includes("Decoding") && !document.querySelector("#profile.stale")
                       && !document.getElementById("profile").textContent.includes("Summing");
 const go = async () => answer([await until(drawn), await until(refined)]);

@@ -161,8 +161,8 @@ Response Api::answer(const Request& request) {
 void Api::warm_up() {
   const std::shared_ptr<const RunState> held = state();
   Attempts attempts;  // A request that needs those blocks meets the same error, and shows it.
-  library_.for_each_sketch(held->trace, {0, held->trace.steps()}, kTotalWork, kAllRanks, attempts,
-                           [](size_t, const Sketch&) {});
+  library_.for_each_sketch(held->trace, blocks_in(held->trace, {0, held->trace.steps()}),
+                           kTotalWork, kAllRanks, attempts, [](size_t, const Sketch&) {});
 }
 
 std::shared_ptr<const json> Api::report(const query::Trace& trace, Scope scope) {
@@ -217,8 +217,13 @@ Response Api::timeline(const query::Trace& trace, const Request& request) {
 
 Response Api::picture(const query::Trace& trace, const Request& request) {
   const Subject subject{series_of(request, trace), measure_of(request), scope_of(request, trace)};
-  return picture_reply(paint_picture(trace, library_, subject, step_bins_of(request),
-                                     lane_bins(trace, request), source_of(request)));
+  const StepBins across = step_bins_of(request);
+  const LaneBins down = lane_bins(trace, request);
+  const std::optional<Source> source = source_of(request);
+  const std::optional<Picture> glance =
+      request.has("glance") ? paint_glance(trace, library_, subject, across, down) : std::nullopt;
+  return picture_reply(glance ? *glance
+                              : paint_picture(trace, library_, subject, across, down, source));
 }
 
 Response Api::profile(const query::Trace& trace, const Request& request) {

@@ -16,8 +16,8 @@ constexpr size_t kMostGridBytes = size_t{256} << 20;
 constexpr double kQuickValuesPerWorker = 20e6;
 // Since codec version 2, levels take this share of their tile's time.
 constexpr double kLevelsShare = 0.1;
-// A block's summary takes as long as the values of this many ranks.
-constexpr double kSummaryAsRanks = 500;
+// An entry in a summary's lists takes as long as this many values.
+constexpr double kListEntryCost = 30;
 
 // Holds a share of kMostGridBytes for a scope. One holder is always let in.
 class GridRoom {
@@ -72,8 +72,14 @@ double decoding_cost(const query::Trace& trace, size_t block, size_t tiles, Dept
   if (tiles == 0) return 0;
   const BlockShape& shape = trace.block(block).shape;
   const double share = levels_decode_alone(trace.block(block), depth) ? kLevelsShare : 1;
-  return static_cast<double>(shape.windows.size() * shape.regions.size()) *
-         (share * static_cast<double>(tiles * tile_ranks(trace)) + kSummaryAsRanks);
+  const size_t values = shape.windows.size() * shape.regions.size() * tiles * tile_ranks(trace);
+  return share * static_cast<double>(values) + summary_cost(trace, block);
+}
+
+double summary_cost(const query::Trace& trace, size_t block) {
+  const BlockShape& shape = trace.block(block).shape;
+  const size_t lists = shape.windows.size() * (shape.regions.size() + 1);
+  return kListEntryCost * static_cast<double>(lists * std::min(kSlowest, trace.ranks()));
 }
 
 double quick_cost() { return kQuickValuesPerWorker * static_cast<double>(query::worker_count()); }

@@ -24,6 +24,7 @@ void decode(const query::Trace& trace, const query::BlockReader& reader, uint32_
 
 // In values decoded by one worker, which manages some 200 million a second.
 double decoding_cost(const query::Trace& trace, size_t block, size_t tiles, Depth depth);
+double summary_cost(const query::Trace& trace, size_t block);
 // What the workers get through while a user hardly notices.
 double quick_cost();
 

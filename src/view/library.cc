@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <numeric>
 #include <optional>
 #include <vector>
 
@@ -15,8 +16,15 @@ constexpr size_t kBatchBlocksPerWorker = 16;
 
 }  // namespace
 
-void Library::for_each_sketch(const query::Trace& trace, StepRange steps, Series series,
-                              Scope scope, Attempts& attempts,
+std::vector<size_t> blocks_in(const query::Trace& trace, StepRange steps) {
+  const Range<size_t> range = trace.blocks(steps);
+  std::vector<size_t> blocks(range.count);
+  std::iota(blocks.begin(), blocks.end(), range.first);
+  return blocks;
+}
+
+void Library::for_each_sketch(const query::Trace& trace, std::span<const size_t> blocks,
+                              Series series, Scope scope, Attempts& attempts,
                               const std::function<void(size_t, const Sketch&)>& visit) {
   using Found = std::vector<std::pair<size_t, std::shared_ptr<const Sketch>>>;
   const auto visit_all = [&](const Found& found) {
@@ -27,8 +35,7 @@ void Library::for_each_sketch(const query::Trace& trace, StepRange steps, Series
   // Those at hand come first, before making the others can push them out.
   Found at_hand;
   std::vector<size_t> missing;
-  const Range<size_t> blocks = trace.blocks(steps);
-  for (size_t block = blocks.first; block < blocks.end(); ++block) {
+  for (const size_t block : blocks) {
     if (!at_hand.emplace_back(block, sketches_.find({block, series, scope})).second) {
       missing.push_back(block);
     }
@@ -54,6 +61,15 @@ void Library::for_each_sketch(const query::Trace& trace, StepRange steps, Series
     }
     visit_all(batch);
   }
+}
+
+double Library::sketching_cost(const query::Trace& trace, std::span<const size_t> blocks,
+                               Series series) {
+  double cost = 0;
+  for (const size_t block : blocks) {
+    if (!sketches_.find({block, series, kAllRanks})) cost += summary_cost(trace, block);
+  }
+  return cost;
 }
 
 size_t Library::prepare_sketches(const query::Trace& trace, StepRange steps, Series series,

@@ -8,12 +8,16 @@
 #include <mutex>
 #include <span>
 #include <tuple>
+#include <vector>
 
 #include "view/cache.h"
 #include "view/decoding.h"
 #include "view/layers.h"
 
 namespace laggard::view {
+
+// Those that overlap `steps`.
+std::vector<size_t> blocks_in(const query::Trace& trace, StepRange steps);
 
 class Library {
  public:
@@ -23,11 +27,13 @@ class Library {
         values_(kValuesBytes / sharers),
         levels_(kLevelsBytes / sharers) {}
 
-  // Visits the blocks that overlap `steps`: several at once, in any order.
-  void for_each_sketch(const query::Trace& trace, StepRange steps, Series series, Scope scope,
-                       Attempts& attempts,
+  // Visits the blocks: several at once, in any order.
+  void for_each_sketch(const query::Trace& trace, std::span<const size_t> blocks, Series series,
+                       Scope scope, Attempts& attempts,
                        const std::function<void(size_t block, const Sketch&)>& visit);
-  // Makes some of those sketches, as prepare_some() does, where they need tiles decoded.
+  // Of making those over all ranks that are not at hand, as decoding_cost() counts.
+  double sketching_cost(const query::Trace& trace, std::span<const size_t> blocks, Series series);
+  // Makes some sketches, as prepare_some() does, where they need tiles decoded.
   size_t prepare_sketches(const query::Trace& trace, StepRange steps, Series series, Scope scope,
                           size_t ready);
   // Visits some tiles of one block likewise. A tile that cannot be read has no plane.

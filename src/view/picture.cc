@@ -12,6 +12,10 @@ constexpr int64_t kRingedShareOfWorst = 2;
 // Every value is decoded unasked up to this cost: a few seconds, or 2,048 tiles of 40 regions.
 constexpr double kPatientCost = 5.5e9;
 
+// A glance is worth it if each bin has this many blocks, and sketching them is this many times the
+// quick cost.
+constexpr size_t kGlanceFactor = 4;
+
 Depth depth_of(Source source) {
   return source == Source::kLevels ? Depth::kLevels : Depth::kValues;
 }
@@ -66,8 +70,8 @@ class Painter {
     picture_.source = source;
   }
 
-  Picture paint() {
-    library_.for_each_sketch(trace_, across_.steps(), subject_.series, subject_.scope, attempts_,
+  Picture paint(std::span<const size_t> blocks) {
+    library_.for_each_sketch(trace_, blocks, subject_.series, subject_.scope, attempts_,
                              [this](size_t block, const Sketch& sketch) {
                                paint_stalls(sketch);
                                if (subject_.measure != Measure::kStalls)
@@ -86,7 +90,7 @@ class Painter {
     canvas_.paint_lists(sketch.finest(),
                         is_exact(trace_, subject_.scope) ? Cell{.basis = Basis::kExact} : decoded);
     if (lists_hold_every_rank(trace_)) return;
-    if (picture_.source == Source::kSketch) {
+    if (picture_.source <= Source::kSketch) {
       canvas_.paint_estimates(sketch.windows, sketch.overview.mean_ns,
                               down_.spots(sketch.overview.groups), Cell{.basis = Basis::kMean});
     } else {
@@ -147,7 +151,8 @@ Picture paint_picture(const query::Trace& trace, Library& library, Subject subje
   // Only the mean needs a group's own figures, which are slow to get.
   if (subject.measure != Measure::kOverMean) subject.scope = kAllRanks;
   const auto paint = [&](Source from) {
-    return Painter(trace, library, subject, across, down, from).paint();
+    return Painter(trace, library, subject, across, down, from)
+        .paint(blocks_in(trace, across.steps()));
   };
   const auto effort = [&](Depth depth) {
     return effort_for(trace, library, subject.series, across, down, depth);
@@ -169,6 +174,21 @@ Picture paint_picture(const query::Trace& trace, Library& library, Subject subje
   picture.undecoded = tiles.undecoded;
   if (patient || !levels) picture.next = patient ? Source::kTiles : Source::kLevels;
   return picture;
+}
+
+std::optional<Picture> paint_glance(const query::Trace& trace, Library& library, Subject subject,
+                                    StepBins across, const LaneBins& down) {
+  const std::vector<size_t> blocks = blocks_in(trace, across.steps());
+  if (subject.scope || blocks.size() < kGlanceFactor * across.count ||
+      library.sketching_cost(trace, blocks, subject.series) < kGlanceFactor * quick_cost()) {
+    return std::nullopt;
+  }
+  std::vector<size_t> sample;
+  across.split({0, trace.steps()}, [&](size_t, StepRange steps) {
+    const Range<size_t> own = trace.blocks(steps);
+    if (own.count > 0) sample.push_back(own.first + own.count / 2);
+  });
+  return Painter(trace, library, subject, across, down, Source::kGlance).paint(sample);
 }
 
 }  // namespace laggard::view

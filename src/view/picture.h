@@ -15,6 +15,7 @@ namespace laggard::view {
 // What lies under the exact lists and stalls. Asked for by name, the last two give only as many
 // bins of steps as are quick to decode, and at least one.
 enum class Source {
+  kGlance,  // As a sketch, but from one block in each bin of steps. See paint_glance().
   kSketch,  // The means of neighbouring ranks.
   kLevels,  // Each rank's mean step in each block.
   kTiles,   // Every value.
@@ -40,5 +41,10 @@ struct Picture {
 // With no source, it takes the best that is quick for all bins.
 Picture paint_picture(const query::Trace& trace, Library& library, Subject subject, StepBins across,
                       const LaneBins& down, std::optional<Source> source);
+
+// A first look, for a view of so many blocks that even their sketches would keep the user waiting.
+// Empty for any other view.
+std::optional<Picture> paint_glance(const query::Trace& trace, Library& library, Subject subject,
+                                    StepBins across, const LaneBins& down);
 
 }  // namespace laggard::view

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include <array>
 #include <bit>
 #include <cmath>
 #include <utility>
@@ -35,8 +36,8 @@ json to_json(const TimelineBin& bin) {
 }
 
 std::string_view name_of(Source source) {
-  if (source == Source::kSketch) return "sketch";
-  return source == Source::kLevels ? "levels" : "tiles";
+  constexpr std::array kNames = {"glance", "sketch", "levels", "tiles"};
+  return kNames.at(static_cast<size_t>(source));
 }
 
 }  // namespace

@@ -146,7 +146,7 @@ Timeline make_timeline(const query::Trace& trace, Library& library, Series serie
                        Scope scope) {
   Accumulator accumulator(trace, across, scope);
   Attempts attempts;
-  library.for_each_sketch(trace, across.steps(), series, scope, attempts,
+  library.for_each_sketch(trace, blocks_in(trace, across.steps()), series, scope, attempts,
                           [&](size_t block, const Sketch& sketch) {
                             attempts.run([&] { accumulator.add(block, sketch); });
                           });

@@ -76,6 +76,9 @@ function budgetSentence(timeline) {
 export function fidelity(model) {
   const { heat, totalWork } = model.feeds;
   const [picture, timeline] = [heat.value, totalWork.value];
+  if (picture?.head.source === "glance") {
+    return "A first look, from one block of steps in each column. Decoding the others…";
+  }
   if (!picture || !timeline || picture.query.steps !== totalWork.shown?.query.steps) return "";
   if (timeline.saved_steps === 0) return "These steps have no values.";
   return [

@@ -112,7 +112,12 @@ function staircase(plot, timeline, colourName, valueOf) {
 export function processCell({ feeds, timeline }, column) {
   const picture = feeds.process.value;
   // Its bins must be the timeline's.
-  if (!picture || picture.query.steps !== timeline.shown?.query.steps) return null;
+  if (
+    !picture ||
+    picture.head.source === "glance" ||
+    picture.query.steps !== timeline.shown?.query.steps
+  )
+    return null;
   const cell = picture.cellAt(column.first_step, picture.query.first_lane);
   return cell && (cell.basis >= Basis.BOUNDED || cell.shared) ? cell : null;
 }

@@ -312,7 +312,7 @@ export class Model {
     feeds.profile.want(chosen, { steps: spanText(steps) }, this.finding?.text);
     feeds.gaps.want({}, {}, run.gap_steps);
     // These would compete with the first picture, and with each other, for the processors.
-    if (feeds.heat.shown) feeds.report.want({ group }, {}, [run.steps, run.state]);
+    if (feeds.totalWork.shown) feeds.report.want({ group }, {}, [run.steps, run.state]);
     if (feeds.report.shown || feeds.report.problem) feeds.episodes.want({ group }, {}, run.steps);
   }
 }

@@ -97,7 +97,11 @@ export class Picture {
 /** Yields the server's quick picture, then refines it from left to right.
  * @param {string} path @param {PictureQuery} query */
 export async function* loadPicture(path, query) {
-  const { head, words } = await getPicture(path, { ...query, all: null });
+  let { head, words } = await getPicture(path, { ...query, all: null, glance: 1 });
+  if (head.source === "glance") {
+    yield new Picture(query, head, words);
+    ({ head, words } = await getPicture(path, { ...query, all: null }));
+  }
   let picture = new Picture(query, head, words);
   picture.refining = query.all && head.undecoded > 0 ? "tiles" : head.next;
   yield picture;
