@@ -19,6 +19,7 @@ using nlohmann::json;
 
 constexpr size_t kListedEpisodes = 50;
 constexpr size_t kListedWhereabouts = 5;
+constexpr int64_t kNotableStayMs = 5000;
 constexpr size_t kListedGaps = 200;
 
 json describe_gap(StepRange steps, std::string_view reason, std::span<const std::string> missing) {
@@ -59,11 +60,18 @@ json describe_groups(const query::Trace& trace) {
   return groups;
 }
 
+bool is_notable(const Whereabouts& some) {
+  if (some.state == Whereabouts::State::kFinished) return false;
+  return some.state != Whereabouts::State::kRunning || some.longest_ms >= kNotableStayMs;
+}
+
 // Where the processes are, or were at the end. The fewest come first.
 json describe_processes(const RunState& state) {
   json lines = json::array();
   std::vector<Whereabouts> all =
       state.may_grow ? state.pulse.whereabouts : state.trace.whereabouts();
+  // In a run that is going well, they change from moment to moment and say nothing.
+  if (state.may_grow && std::ranges::none_of(all, is_notable)) return lines;
   std::ranges::stable_sort(all, {}, &Whereabouts::count);
   for (const Whereabouts& some : all) {
     if (some.ranks.empty() || lines.size() == kListedWhereabouts) continue;

@@ -17,7 +17,7 @@ constexpr std::string_view kUnsaved =
 constexpr std::string_view kUnreachable =
     "The run's stores do not answer, so this is what was read from them. If its job was killed, "
     "`laggard close --data WORK/store0 --data WORK/store1 --data WORK/store2 --out RUN.lag` makes "
-    "its trace from their folders.";
+    "its trace. WORK is the folder of its cluster file.";
 
 }  // namespace
 
@@ -52,7 +52,7 @@ void Watch::refresh() {
   bool grew = false;
   const bool answered = attempts.run([&] { grew = next.trace.refresh(); });
   next.may_grow = !next.trace.ended();
-  if (next.may_grow && answered) next.pulse = take_pulse_();
+  if (next.may_grow && answered) attempts.run([&] { next.pulse = take_pulse_(); });
   next.pulse.recording = next.may_grow && (next.pulse.recording || grew);
   if (next.may_grow && !next.pulse.recording) next.advice = answered ? kUnsaved : kUnreachable;
   const std::scoped_lock lock(mutex_);

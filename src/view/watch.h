@@ -20,7 +20,6 @@ struct Pulse {
   std::vector<Whereabouts> whereabouts{};
 };
 
-// Does not throw.
 using TakePulse = std::function<Pulse()>;
 
 struct RunState {

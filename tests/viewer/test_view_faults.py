@@ -9,6 +9,8 @@ import psutil
 import pytest
 
 from slow_link import SlowLink
+from stepper import steps_done
+from under_test import BUILD
 from viewer_page import STEPS, serving
 
 Record = namedtuple("Record", "manifest body end")
@@ -147,6 +149,11 @@ def test_a_live_run_is_followed_to_its_end(laggard, page, live):
 
     run.send_signal(signal.SIGINT)
     laggard.finish(run, status=130)
+    [info] = laggard.json("info", "live.lag")
+    page.wait_for(lambda: page.text("#run-state") == info["state"])
+    assert steps_saved(page.open(url + "#region=5")) == info["steps"]
+    assert "rank" in page.hover(0.01, 0.5)
+    assert not page.shown_text("#problem, #notice")
 
 
 def test_a_killed_run_says_how_to_close_it_and_stays_browsable(page, live):
@@ -160,3 +167,21 @@ def test_a_killed_run_says_how_to_close_it_and_stays_browsable(page, live):
     assert page.open(url + "#region=7&steps=0-20").text("#run-state") == "unfinished"
     assert "rank" in page.hover(0.5, 0.5)
     assert not page.shown_text("#problem")
+
+
+def test_a_stopped_rank_is_named_and_the_run_then_finishes(laggard, page, wait_until):
+    ranks = f"for rank in 0 1; do PMI_SIZE=2 PMI_RANK=$rank '{BUILD}/stepper' 300 20 & echo $! >pid.$rank; done; wait"
+    run = laggard.start("run", "--out", "t.lag", "--work-dir", "work", "--", "sh", "-c", ranks)
+    wait_until(lambda: steps_done(laggard.folder, 2) > 0)
+    second = int((laggard.folder / "pid.1").read_text())
+    os.kill(second, signal.SIGSTOP)
+    cluster = ["--cluster", laggard.folder / "work" / "cluster.json"]
+    wait_until(lambda: laggard("info", *cluster, status=None).returncode == 0)
+    with serving(laggard, "view", *cluster) as viewer:
+        page.open(viewer.url).wait_for(lambda: "rank 1 is stopped" in page.text("#whereabouts"))
+        os.kill(second, signal.SIGCONT)
+        laggard.finish(run)
+        page.wait_for(lambda: page.text("#run-state") == "finished")
+        assert steps_saved(page.open(viewer.url)) == laggard.json("info", "t.lag")[0]["steps"]
+        assert "rank" in page.hover(0.01, 0.9)
+        assert not page.shown_text("#problem, #notice, #whereabouts")
