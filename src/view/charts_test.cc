@@ -253,6 +253,15 @@ TEST_F(Charts, AProfileIsWithinItsBoundsAndItsPeersAreItsGroup) {
   EXPECT_NEAR(share.peers_ns, peers_ns, 0.01 * peers_ns);
 }
 
+TEST_F(Charts, TheProfileOfAllRanksIsExact) {
+  const Profile profile = Profiles().sum(build().open(), {{0, kTiling.ranks}}, {3, 60});
+  double mean_ns = 0;
+  for (uint32_t rank = 0; rank < kTiling.ranks; ++rank)
+    mean_ns += sum(kIce, {3, 60}, rank) / kTiling.ranks;
+  EXPECT_NEAR(profile.regions[kIce].ns, mean_ns, 1);
+  EXPECT_EQ(profile.regions[kIce].error_ns, 0);
+}
+
 TEST_F(Charts, AGroupsFiguresAreOfItsOwnRanks) {
   constexpr RankRange kOwn{100, 100};
   for (const uint32_t window_steps : {1U, 2U}) {

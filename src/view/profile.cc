@@ -19,12 +19,15 @@ constexpr double kBoundedCost = 8e8;
 struct Cast {
   query::Selection own;
   query::Selection peers;  // No ranks if they are all the others, whom the exact sums give.
+  bool everyone = false;   // Then the exact sums say it all.
   std::vector<uint32_t> tiles;
 
   Cast(const query::Trace& trace, const std::vector<RankRange>& ranks) {
     own.ranks = ranks;
     peers.ranks = peers_of(trace, ranks);
     if (own.rank_count() + peers.rank_count() == trace.ranks()) peers.ranks.clear();
+    everyone = own.rank_count() == trace.ranks();
+    if (everyone) return;
     std::ranges::set_union(own.tiles(trace.tiling()), peers.tiles(trace.tiling()),
                            std::back_inserter(tiles));
   }
@@ -55,7 +58,7 @@ class BlockSummer {
     for (const query::Window& window : windows_) {
       if (window.saved()) add_tallies(window);
     }
-    if (lists_hold_every_rank(trace_)) return std::move(part_);
+    if (lists_hold_every_rank(trace_) || cast_.everyone) return std::move(part_);
     part_.estimated = depth == Depth::kLevels;
     query::parallel_for(cast_.tiles.size(), [&](size_t i) {
       decode(trace_, reader_, cast_.tiles[i], depth, [&](const Grid& grid) {
@@ -76,6 +79,10 @@ class BlockSummer {
       RegionShare& share = part_.regions[column];
       const Tally& tally = reader_.tally(reader_.summary().windows, window.row, column);
       share.mean_ns += static_cast<double>(tally.sum_ns);
+      if (cast_.everyone) {
+        share.ns = share.mean_ns;
+        continue;
+      }
       size_t unlisted = cast_.own.rank_count();
       for (const auto [rank, ns] : tally.slowest()) {
         const bool own = cast_.own.has_rank(rank);
@@ -203,7 +210,8 @@ class Profiles::Job {
 
  private:
   double cost(size_t block, Depth depth) const {
-    return decoding_cost(trace_, block, cast_.tiles.size(), depth);
+    return cast_.everyone ? summary_cost(trace_, block)
+                          : decoding_cost(trace_, block, cast_.tiles.size(), depth);
   }
   StepRange steps_in(size_t block) const { return trace_.block(block).steps().within(steps_); }
   Depth depth_in(size_t block) const {

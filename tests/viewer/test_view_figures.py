@@ -27,6 +27,26 @@ def exported(laggard, trace, *selection):
     return np.load(laggard.folder / "values.npy")
 
 
+def test_it_opens_on_the_reports_answer(laggard, page, samples, coupled):
+    [report] = laggard.json("report", samples / "coupled.lag")
+    assert duration(page.open(coupled).text("#answer .total")) == pytest.approx(report["wall_ns"], rel=THREE_DIGITS)
+    parts = {part["label"]: part["ns"] for part in report["account"] if part["most_ns"]}
+    shown = dict(zip(page.texts("#answer div.entry .name"), map(duration, page.texts("#answer div.entry .detail"))))
+    assert shown == pytest.approx(parts, rel=THREE_DIGITS)
+    texts = zip(page.texts(".finding .name"), page.each(".finding .below", "node.textContent"))
+    assert [": ".join(pair) for pair in texts] == [finding["text"] for finding in report["findings"]]
+    assert page.text("#key-marked") == "first finding"
+
+
+def test_a_finding_shows_its_ranks_region_and_time(page, coupled):
+    assert page.open(coupled).click(".finding").link().items() >= {
+        "finding": "0", "region": "1", "order": "slowness", "ordered": "0-999", "rows": "0-127"}.items()
+    assert "The finding's 24 ranks in steps 0–999" in page.text("#profile h2")
+    assert "upwind" in page.text("#profile .entry")
+    assert duration(page.text("#profile .entry .value")) == pytest.approx(50e9, rel=0.02)
+    assert page.brightness(0.5, 22 / 128) > page.brightness(0.5, 27 / 128) + 200
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_a_random_view_has_the_command_lines_figures(laggard, page, samples, url, seed):
     trace, draw = samples / "eventful.lag", random.Random(seed)

@@ -32,6 +32,12 @@ function account({ wall_ns, account }) {
   return [element("p", "total", duration(wall_ns)), bar, ...lines];
 }
 
+/** A finding's text opens with its title, which its card has already.
+ * @param {string} text @param {string} title */
+function withoutTitle(text, title) {
+  return text.startsWith(`${title}: `) ? text.slice(title.length + 2) : text;
+}
+
 /** @param {Model} model @param {Report} report */
 function findings(model, { findings, wall_ns }) {
   return findings.map(({ title, text, lost_ns }, index) => {
@@ -39,8 +45,8 @@ function findings(model, { findings, wall_ns }) {
       key: String(index),
       name: title,
       detail: duration(lost_ns),
-      value: wall_ns ? percent(lost_ns / wall_ns) : "",
-      below: text,
+      value: percent(lost_ns / wall_ns),
+      below: withoutTitle(text, title),
       share: 0,
       title: "Show its ranks, region and time. The figures are what fixing it would save",
       chosen: index === model.view.finding,
@@ -64,7 +70,7 @@ function reportList(model) {
     ),
     ...(report.wall_ns > 0 ? account(report) : []),
     ...(report.findings.length ? findings(model, report) : [note(report.headline)]),
-    ...(report.notes ?? []).map(note),
+    ...report.notes.map(note),
   ];
 }
 

@@ -151,9 +151,7 @@ export function showHeatCaption(models) {
   const none = (field) => models.every(({ feeds }) => !total(feeds.totalWork.value, field));
   setTexts({ "heat-title": TITLES[MEASURES.indexOf(show)] });
   for (const measure of MEASURES) press(`show-${measure}`, show === measure);
-  byId("key-ring").hidden = models.every(
-    (m) => m.finding || !m.feeds.heat.value?.head.stalls.length,
-  );
+  byId("key-ring").hidden = models.every((m) => !m.feeds.heat.value?.head.stalls.length);
   byId("key-gap").hidden = none("gap_steps");
   byId("key-widened").hidden = none("widened_steps");
 }

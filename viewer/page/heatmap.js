@@ -61,11 +61,11 @@ function paint(picture, scale) {
   return canvas;
 }
 
-/** Where the worst stalls in view are ringed. A chosen finding has the stage to itself.
+/** Where the worst stalls in view are ringed.
  * @param {Plot} plot @param {Model} model */
-export function rings(plot, { feeds, finding }) {
+export function rings(plot, { feeds }) {
   const lanes = feeds.lanes.value;
-  if (!lanes || finding) return [];
+  if (!lanes) return [];
   return (feeds.heat.value?.head.stalls ?? []).map((stall) => ({
     stall,
     x: plot.x(stall.step + 0.5),
