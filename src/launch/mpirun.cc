@@ -183,8 +183,9 @@ void pass_through_mpirun(Launcher launcher, Arguments& command, Variables& varia
   };
   if (std::ranges::none_of(options, restricts)) return;
   for (const auto& [name, value] : variables) {
-    const Arguments words = launcher == Launcher::kHydra ? Arguments{"-genv", name, value}
-                                                         : Arguments{"--env", name + "=" + value};
+    const Arguments words = launcher == Launcher::kHydra
+                                ? Arguments{"-genv", name, value}
+                                : Arguments{"--env", fmt::format("{}={}", name, value)};
     command.insert(command.begin() + 1, words.begin(), words.end());
   }
 }
