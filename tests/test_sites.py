@@ -27,11 +27,12 @@ def site(tmp_path_factory):
 
 @pytest.fixture
 def sbatch(site, monkeypatch, tmp_path, wait_until):
-    """Runs a script as a job, on nodes with two cores and two GPUs each."""
-    settings = site_of_hosts.SLURM_CONF.replace("CPUs=2", "CPUs=2 Gres=gpu:2")
+    """Runs a script as a job, on nodes with two cores and four GPUs each."""
+    settings = site_of_hosts.SLURM_CONF.replace("CPUs=2", "CPUs=2 Gres=gpu:4")
     settings = settings.replace("sched_interval=1", "sched_interval=1,bf_interval=1")  # Starts heterogeneous jobs.
     monkeypatch.setattr(site_of_hosts, "SLURM_CONF", settings + "GresTypes=gpu\n")
-    (site.folder / "gres.conf").write_text("Name=gpu File=/dev/null\nName=gpu File=/dev/zero\n")
+    devices = "null", "zero", "full", "random"
+    (site.folder / "gres.conf").write_text("".join(f"Name=gpu File=/dev/{device}\n" for device in devices))
     site.start_slurm()
 
     def run(options, script):
@@ -52,8 +53,8 @@ def require_whole(laggard, ranks, hosts):
 
 @needs_hosts
 @pytest.mark.parametrize("options, launch, ranks", [
-    ("-N3 -n3 --gpus=6", "srun", 3),
-    ("-N3 --ntasks-per-node=2 --gpus-per-task=1 -n6", "srun", 6),
+    ("-N3 --gpus=12", "srun", 3),
+    ("-N3 --gpus=6 --ntasks-per-gpu=1", "srun", 6),
     ("-N3 -n3 --export=NONE", "srun", 3),
     ("-N3 -n3 --export=NONE", "sh -c 'srun \"$@\"' script", 3),
     ("-N3 -n3", "srun --export=HOME", 3),
@@ -95,6 +96,19 @@ def test_mpich_that_passes_on_no_variables_gets_ours(laggard, site, tmp_path):
     require_whole(laggard, 3, 3)
 
 
+@needs_hosts
+def test_ranks_on_hosts_that_nothing_reaches_are_named_while_they_run(laggard, site, tmp_path, wait_until):
+    rank = f"PMI_SIZE=3 LAGGARD_RINGS=$LAGGARD_RINGS {BUILD}/stepper 3 10"
+    (tmp_path / "launcher").write_text(f"""
+        PMI_RANK=0 {rank}
+        for number in 1 2; do {site.remote_shell} n$number "cd $PWD; PMI_RANK=$number {rank}"; done
+        until grep --quiet heard said; do sleep 0.1; done""")
+    site.start(f"{laggard} run --out t.lag -- sh launcher 2> said", tmp_path)
+    said = wait_until(lambda: (tmp_path / "said").exists() and "heard" in (text := (tmp_path / "said").read_text())
+                      and text)
+    assert "ranks 1-2 cannot be heard" in said and "--host-launcher" in said
+
+
 def test_a_launcher_that_is_not_supported_is_named_at_once_with_the_remedy(laggard, tmp_path):
     (tmp_path / "jsrun").write_text("#!/bin/sh\necho started >&2\n")
     (tmp_path / "jsrun").chmod(0o755)
@@ -122,7 +136,7 @@ def awkward(tmp_path, monkeypatch):
 @unsanitized
 def test_a_run_needs_neither_locks_nor_links_nor_fresh_lookups(laggard, awkward, tmp_path):
     awkward("locks links misses")
-    laggard("run", "--out", "t.lag", "--", *STEPPER.split())
+    assert "wrote t.lag: 1 rank" in laggard("run", "--out", "t.lag", "--", *STEPPER.split()).stderr
     require_steps(laggard, "t.lag", 1, STEPS)
     trace = (tmp_path / "t.lag").read_bytes()
     assert "exists already" in laggard("export", "t.lag", "--format", "npy", "--out", "t.lag", status=1).stderr

@@ -8,7 +8,9 @@
 #include <csignal>
 #include <cstring>
 
+#include "format/file.h"
 #include "launch/console.h"
+#include "launch/environment.h"
 #include "launch/ring_folder.h"
 #include "launch/signals.h"
 #include "launch/site.h"
@@ -32,11 +34,8 @@ void step_aside(fs::path& path) {
 }
 
 void add_users_settings(Variables& variables) {
-  for (char** entry = environ; *entry != nullptr; ++entry) {
-    const std::string_view text = *entry;
-    const size_t equals = text.find('=');
-    if (!text.starts_with("LAGGARD_") || equals == std::string_view::npos) continue;
-    variables.emplace(text.substr(0, equals), text.substr(equals + 1));
+  for (const auto& [name, value] : environment()) {
+    if (name.starts_with("LAGGARD_")) variables.emplace(name, value);
   }
 }
 
@@ -152,8 +151,7 @@ class Application {
   void wait_for_trace() {
     const Clock::time_point ended = Clock::now();
     while (!convener_->done()) {
-      std::error_code unreadable;
-      if (convener_->died() && (out_.empty() || fs::exists(out_, unreadable))) return;
+      if (convener_->died() && (out_.empty() || format::has_appeared(out_))) return;
       const bool interrupted = pass_on_signals() && Clock::now() > ended + kDeafToCtrlC;
       if (interrupted || Clock::now() > ended + kLatestReturn) {
         return say(

@@ -195,8 +195,7 @@ class LogThenFile : public format::LogSource {
 }  // namespace
 
 bool is_trace_of(const std::filesystem::path& path, const std::string& run) {
-  std::error_code unreadable;
-  if (!std::filesystem::exists(path, unreadable)) return false;
+  if (!format::has_appeared(path)) return false;
   try {
     const std::vector<format::RecordHead> heads = format::open_file_log(path)->heads(0);
     format::Manifest first;

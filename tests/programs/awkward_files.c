@@ -3,7 +3,7 @@
  *
  *   locks   flock is not implemented, except in /dev/shm
  *   links   there are no hard links, and folders cannot be synced
- *   misses  a .lag file seems missing until a folder has been opened, like a miss that NFS cached
+ *   misses  a .lag file seems missing until the current folder is opened, as NFS caches a miss
  *   close   while the file $AWKWARD_TRIGGER exists, closing a written file of a run reports EIO
  */
 #define _GNU_SOURCE
@@ -41,6 +41,11 @@ static int path_has(int descriptor, const char* part) {
   return readlink(name, path, sizeof path - 1) > 0 && strstr(path, part) != NULL;
 }
 
+static int seems_missing(const char* path) {
+  const char* ending = strrchr(path, '.');
+  return lacks("misses") && !folder_was_opened && ending != NULL && strcmp(ending, ".lag") == 0;
+}
+
 int flock(int descriptor, int operation) {
   if (lacks("locks") && !path_has(descriptor, "/dev/shm/")) return fail(ENOSYS);
   return NEXT(flock)(descriptor, operation);
@@ -59,7 +64,11 @@ int fdatasync(int descriptor) {
 }
 
 DIR* opendir(const char* path) {
-  folder_was_opened = 1;
+  char folder[PATH_MAX];
+  char current[PATH_MAX];
+  if (realpath(path, folder) != NULL && getcwd(current, sizeof current) != NULL) {
+    folder_was_opened |= strcmp(folder, current) == 0;
+  }
   return NEXT(opendir)(path);
 }
 
@@ -68,10 +77,12 @@ int open(const char* path, int flags, ...) {
   va_start(rest, flags);
   const int mode = (flags & O_CREAT) != 0 ? va_arg(rest, int) : 0;
   va_end(rest);
-  const char* ending = strrchr(path, '.');
-  const int is_trace = ending != NULL && strcmp(ending, ".lag") == 0 && (flags & O_CREAT) == 0;
-  if (lacks("misses") && is_trace && !folder_was_opened) return fail(ENOENT);
+  if ((flags & O_CREAT) == 0 && seems_missing(path)) return fail(ENOENT);
   return NEXT(open)(path, flags, mode);
+}
+
+int stat(const char* path, struct stat* facts) {
+  return seems_missing(path) ? fail(ENOENT) : NEXT(stat)(path, facts);
 }
 
 int close(int descriptor) {
