@@ -17,6 +17,12 @@ struct Group {
   bool operator==(const Group&) const = default;
 };
 
+// One process's calls of one region, since it started.
+struct RegionCalls {
+  uint64_t count = 0;
+  int64_t shortest_ns = 0;
+};
+
 // Ranks that recorded nothing from `step` on. If they finished, their values there are zero.
 struct Departure {
   std::vector<RankRange> ranks;

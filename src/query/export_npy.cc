@@ -16,10 +16,6 @@ std::string npy_header(const Trace& trace, const Selection& selection) {
          fmt::format("{:<{}}\n", text, kTextBytes - 1);
 }
 
-std::string_view bytes_of(std::span<const double> ns) {
-  return {reinterpret_cast<const char*>(ns.data()), ns.size_bytes()};
-}
-
 }  // namespace
 
 void export_npy(const Trace& trace, const Selection& selection, const Output& output) {

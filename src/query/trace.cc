@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <utility>
 
 #include "format/file_log.h"
 #include "format/manifest.h"
@@ -19,19 +20,6 @@ constexpr size_t kMostColumns = 32 * kMaxRegions;
 
 void require(bool holds, const format::RecordHead& head) {
   if (!holds) throw Error("the manifest of record {} is invalid", head.header.index);
-}
-
-std::vector<Calls> calls_of(const format::RecordHead& head, const format::Block& manifest,
-                            size_t regions) {
-  const int known = manifest.fewest_calls_size();
-  require(known == manifest.shortest_call_ns_size(), head);
-  require(known == 0 || static_cast<size_t>(known) == regions, head);
-  std::vector<Calls> calls(known);
-  for (int i = 0; i < known; ++i) {
-    calls[i] = {manifest.fewest_calls(i),
-                static_cast<int64_t>(std::min<uint64_t>(manifest.shortest_call_ns(i), kMaxStepNs))};
-  }
-  return calls;
 }
 
 std::vector<Block::Section> sections_of(const format::RecordHead& head,
@@ -200,7 +188,7 @@ void Trace::take_block(const format::RecordHead& head, const format::Manifest& r
     block->full_detail_bytes = manifest.full_detail_bytes();
     block->tick_ns =
         static_cast<int64_t>(std::min<uint64_t>(manifest.tick_us(), kMaxStepNs)) * 1000;
-    block->calls = calls_of(head, manifest, block->shape.regions.size());
+    take_calls(manifest, *block);
     block->scheduler_read = manifest.scheduler_read();
     for (const format::Interference& spell : manifest.interference()) {
       block->interference.push_back(format::from_message(spell, manifest.first_step(), ranks()));
@@ -262,6 +250,21 @@ void Trace::take_groups(const format::Manifest& manifest, const Block& block) {
   if (grouping.groups && grouping.held >= longest_held_) {
     longest_held_ = grouping.held;
     groups_ = grouping.groups;
+  }
+}
+
+// Counts are stored since the run's start, so one after a gap includes calls that were not saved.
+void Trace::take_calls(const format::Block& manifest, Block& block) {
+  const int counted = std::min(manifest.fewest_calls_size(), manifest.shortest_call_ns_size());
+  if (static_cast<size_t>(counted) != block.columns.size()) return;
+  const uint64_t saved_through = blocks_.empty() ? 0 : blocks_.back()->steps().end();
+  const bool after_gap = saved_through + block.times.size() != block.steps().end();
+  calls_so_far_.resize(regions_.size());
+  for (int i = 0; i < counted; ++i) {
+    uint64_t& so_far = calls_so_far_[block.columns[i]];
+    const uint64_t before = std::exchange(so_far, std::max(so_far, manifest.fewest_calls(i)));
+    const uint64_t shortest_ns = std::min<uint64_t>(manifest.shortest_call_ns(i), kMaxStepNs);
+    block.calls.push_back({after_gap ? 0 : so_far - before, static_cast<int64_t>(shortest_ns)});
   }
 }
 

@@ -48,7 +48,7 @@ using format::StepTime;
 // What ends a step: the application, or the clock. Where the clock does, a step is one tick.
 enum class Cut { kSteps, kClock };
 
-// The least among the ranks that entered a region, in all of a block's saved steps.
+// The least among the ranks that entered a region, in a block's steps, give or take a second.
 struct Calls {
   uint64_t fewest = 0;  // Zero if unknown.
   int64_t shortest_ns = 0;
@@ -174,6 +174,7 @@ class Trace {
   std::vector<StepTime> read_times(const format::Manifest& manifest, const BlockShape& shape) const;
   void take_processes(const format::Block& manifest);
   void take_groups(const format::Manifest& manifest, const Block& block);
+  void take_calls(const format::Block& manifest, Block& block);
   void take_end(const format::End& end);
   void add_gap(uint64_t end_step, Gap gap);
   std::vector<uint32_t> add_columns(const std::vector<Region>& regions);
@@ -190,6 +191,7 @@ class Trace {
   std::map<uint32_t, Grouping> groupings_;  // By their digests.
   double longest_held_ = 0;
   std::shared_ptr<const Groups> groups_;
+  std::vector<uint64_t> calls_so_far_;  // For each column.
   std::vector<Departure> departures_;
   std::vector<Whereabouts> whereabouts_;
   std::vector<Window> windows_;

@@ -1,13 +1,17 @@
 #include "query/values.h"
 
+#include <fcntl.h>
 #include <oneapi/tbb/concurrent_queue.h>
 
 #include <algorithm>
 #include <limits>
 #include <memory>
+#include <random>
 
+#include "format/file.h"
 #include "model/error.h"
 #include "query/borrowed_grid.h"
+#include "query/lists.h"
 #include "query/parallel.h"
 
 namespace laggard::query {
@@ -16,6 +20,9 @@ namespace {
 constexpr double kNan = std::numeric_limits<double>::quiet_NaN();
 constexpr size_t kMostTileBytes = size_t{400} << 20;
 constexpr size_t kGapRanksAtOnce = 1024;
+// Decoding a block this often still costs less than writing it to a file and reading it back.
+constexpr size_t kMostDecodings = 3;
+constexpr size_t kMostRowsReadBack = 16'384;
 
 // One of a few places for a decoded tile, held for a scope.
 class Seat {
@@ -86,6 +93,46 @@ std::span<const Window> next_batch(std::span<const Window> windows, size_t most)
   const Window& next = windows[most];
   const bool can_stop_short = next.saved() && next.row < most;
   return windows.first(can_stop_short ? most - next.row : most);
+}
+
+Selection narrowed(Selection selection, std::span<const Window> windows) {
+  const uint64_t first = windows.front().steps.first;
+  selection.steps = {first, windows.back().steps.end() - first};
+  return selection;
+}
+
+// A tile decodes all its windows at once, but slabs go window by window. When too few windows fit
+// in memory, one block's values wait in a temporary file.
+void visit_by_way_of_a_file(const Trace& trace, const Selection& selection,
+                            std::span<const Window> windows, bool with_errors,
+                            const std::function<void(const Slab&)>& visit, size_t most_rows) {
+  const std::filesystem::path path = std::filesystem::temp_directory_path() /
+                                     fmt::format("laggard-export-{:x}", std::random_device{}());
+  const format::File file(path, O_RDWR | O_CREAT | O_EXCL);
+  std::filesystem::remove(path);
+  for_each_run(trace, narrowed(selection, windows), [&](size_t first, std::span<const double> ns) {
+    file.write(first * sizeof(double), bytes_of(ns));
+  });
+
+  std::optional<BlockReader> reader;
+  if (with_errors && windows[0].saved()) reader.emplace(trace, windows[0].block);
+  const std::vector<uint32_t> all_ranks = selection.rank_list();
+  const size_t rows_at_once = std::min(most_rows, kMostRowsReadBack);
+  std::vector<double> ns, error_ns;
+  uint64_t offset = 0;
+  for (const Window& window : windows) {
+    for (std::span ranks(all_ranks); !ranks.empty();) {
+      const auto some = ranks.first(std::min(rows_at_once, ranks.size()));
+      ns.resize(some.size() * selection.columns.size());
+      const std::string bytes = file.read(offset, ns.size() * sizeof(double));
+      std::ranges::copy(bytes, reinterpret_cast<char*>(ns.data()));
+      error_ns.assign(with_errors ? ns.size() : 0, kNan);
+      if (reader) write_errors(*reader, window.row, some, selection.columns, error_ns.data());
+      visit({{&window, 1}, some, ns, error_ns});
+      offset += bytes.size();
+      ranks = ranks.subspan(some.size());
+    }
+  }
 }
 
 }  // namespace
@@ -166,28 +213,29 @@ void for_each_run(const Trace& trace, const Selection& selection,
 void for_each_slab(const Trace& trace, const Selection& selection, bool with_errors,
                    const std::function<void(const Slab&)>& visit, size_t most_bytes) {
   std::span<const Window> windows = trace.windows(selection.steps);
-  const std::vector<uint32_t> all_ranks = selection.rank_list();
+  const std::vector<uint32_t> ranks = selection.rank_list();
   const size_t columns = selection.columns.size();
   const size_t row_bytes = std::max<size_t>(columns, 1) * sizeof(double) * (with_errors ? 2 : 1);
   const size_t most_rows = std::max<size_t>(most_bytes / row_bytes, 1);
-  const size_t most_values = std::min(most_rows, windows.size() * all_ranks.size()) * columns;
+  const size_t most_windows = most_rows / std::max<size_t>(ranks.size(), 1);
+  if (ranks.empty()) return;
+  if (most_windows < std::min<size_t>(windows.size(), kBlockSteps / kMostDecodings)) {
+    for (const std::span<const Window> block : split_by_block(windows)) {
+      visit_by_way_of_a_file(trace, selection, block, with_errors, visit, most_rows);
+    }
+    return;
+  }
+
+  const size_t most_values = std::min(most_windows, windows.size()) * ranks.size() * columns;
   // Not vectors: the workers are the first to touch these pages, and share the cost of that.
   const auto ns = std::make_unique_for_overwrite<double[]>(most_values);
   const auto error_ns = std::make_unique_for_overwrite<double[]>(with_errors ? most_values : 0);
-
-  Selection part = selection;
-  while (!windows.empty() && !all_ranks.empty()) {
-    const auto batch = next_batch(windows, std::max<size_t>(most_rows / all_ranks.size(), 1));
-    part.steps = {batch.front().steps.first, batch.back().steps.end() - batch.front().steps.first};
-    for (size_t first = 0; first < all_ranks.size(); first += most_rows) {
-      const auto ranks =
-          std::span(all_ranks).subspan(first, std::min(most_rows, all_ranks.size() - first));
-      part.ranks = ranges_of(ranks);
-      const std::span values(ns.get(), batch.size() * ranks.size() * columns);
-      const std::span errors(error_ns.get(), with_errors ? values.size() : 0);
-      read_values(trace, part, values, errors);
-      visit({batch, ranks, values, errors});
-    }
+  while (!windows.empty()) {
+    const auto batch = next_batch(windows, most_windows);
+    const std::span values(ns.get(), batch.size() * ranks.size() * columns);
+    const std::span errors(error_ns.get(), with_errors ? values.size() : 0);
+    read_values(trace, narrowed(selection, batch), values, errors);
+    visit({batch, ranks, values, errors});
     windows = windows.subspan(batch.size());
   }
 }

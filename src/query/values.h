@@ -30,6 +30,10 @@ void read_values(const Trace& trace, const Selection& selection, std::span<doubl
 void for_each_run(const Trace& trace, const Selection& selection,
                   const std::function<void(size_t first, std::span<const double> ns)>& visit);
 
+inline std::string_view bytes_of(std::span<const double> ns) {
+  return {reinterpret_cast<const char*>(ns.data()), ns.size_bytes()};
+}
+
 // A piece of a selection with its values, laid out as by read_values().
 struct Slab {
   std::span<const Window> windows;
@@ -39,7 +43,7 @@ struct Slab {
 };
 
 // Visits a selection of any size piece by piece, in order of window and then rank, holding at most
-// about `most_bytes` of values at a time.
+// about `most_bytes` of values at a time. A wide one needs room for a block in a temporary file.
 void for_each_slab(const Trace& trace, const Selection& selection, bool with_errors,
                    const std::function<void(const Slab&)>& visit, size_t most_bytes = 256 << 20);
 

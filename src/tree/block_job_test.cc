@@ -129,6 +129,22 @@ TEST(BlockJob, TimesStepsFromTheRunsStartThoughHostsClocksDisagree) {
   }
 }
 
+TEST(BlockJob, KeepsTheFewestCallsAndTheShortestOfEachWait) {
+  RowsToTrace run(ranks_of(6, steady({{{"reduce", RegionKind::kWait}, 5}})));
+  for (const uint64_t calls : {100, 250}) {
+    for (uint64_t rank = 1; rank < 6; ++rank) {
+      wire::Observation& seen = run.processes[rank].observation = {};
+      seen.add_calls(calls + rank);
+      seen.add_shortest_call_ns(900 - rank);
+    }
+    run.add_block(4);
+  }
+  const query::Trace trace = run.open();
+  EXPECT_EQ(trace.block(0).calls.at(0).fewest, 101);
+  EXPECT_EQ(trace.block(1).calls.at(0).fewest, 150);
+  EXPECT_EQ(trace.block(1).calls.at(0).shortest_ns, 895);
+}
+
 void add_spell(FakeProcess& process, StepRange steps, uint64_t off_core_ms,
                uint64_t stopped_ms = 0) {
   wire::Observation::Spell& spell = *process.observation.add_spells();

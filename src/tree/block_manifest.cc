@@ -86,7 +86,7 @@ void describe_processes(const format::Header& header, const wire::Census& census
                         format::Manifest& manifest) {
   format::Block& block = *manifest.mutable_block();
   format::Ledger& ledger = *manifest.mutable_ledger();
-  format::write_regions(choose_regions(census), block);
+  describe_regions(census, block);
   *block.mutable_interference() = census.interference();
   block.set_more_interference(census.more_interference());
   block.set_scheduler_read(!census.scheduler_unread());
@@ -125,11 +125,13 @@ std::vector<format::StepTime> time_steps(const wire::Census& census, const forma
     const __int128 by_calendar_ns =
         found.end_unix_ns() - __int128{ledger.start_unix_ms()} * 1'000'000 - elapsed_ns;
     const int64_t passed_ns =
-        adds_up ? measured_ns
-                : static_cast<int64_t>(std::clamp<__int128>(by_calendar_ns, measured_ns, kLongestNs));
+        adds_up
+            ? measured_ns
+            : static_cast<int64_t>(std::clamp<__int128>(by_calendar_ns, measured_ns, kLongestNs));
     elapsed_ns = std::min(elapsed_ns + passed_ns, kLongestNs);
     const auto shared_ns = static_cast<int64_t>(passed_ns / (skipped + 1));
-    times.push_back({step, found.label(), 0, elapsed_ns, measured_ns > 0 ? measured_ns : shared_ns});
+    times.push_back(
+        {step, found.label(), 0, elapsed_ns, measured_ns > 0 ? measured_ns : shared_ns});
     ledger.set_saved_through(step + 1);
   }
   ledger.set_elapsed_us(elapsed_ns / 1000);

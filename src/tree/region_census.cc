@@ -1,6 +1,7 @@
 #include "tree/region_census.h"
 
 #include <algorithm>
+#include <deque>
 #include <numeric>
 #include <unordered_map>
 
@@ -11,6 +12,14 @@ namespace {
 
 // Later names always fold. That bounds a census, and the names that a whole trace can come to have.
 constexpr int kMostListed = 4 * kMaxRegions;
+
+void add_calls(wire::Census::Region& region, uint64_t calls, uint64_t shortest_ns) {
+  if (calls == 0) return;
+  const bool first = region.fewest_calls() == 0;
+  region.set_fewest_calls(first ? calls : std::min(region.fewest_calls(), calls));
+  region.set_shortest_call_ns(first ? shortest_ns
+                                    : std::min(region.shortest_call_ns(), shortest_ns));
+}
 
 class RegionList {
  public:
@@ -25,6 +34,7 @@ class RegionList {
       listed.set_work_ranks(listed.work_ranks() + more.work_ranks());
       listed.set_wait_ranks(listed.wait_ranks() + more.wait_ranks());
       listed.set_most_ns(std::max(listed.most_ns(), more.most_ns()));
+      add_calls(listed, more.fewest_calls(), more.shortest_call_ns());
     } else if (census_.regions_size() < kMostListed) {
       wire::Census::Region& listed = *census_.add_regions() = more;
       by_name_[listed.region().name()] = &listed;
@@ -38,11 +48,14 @@ class RegionList {
   std::unordered_map<std::string_view, wire::Census::Region*> by_name_;
 };
 
-// What the ranks that share one table did with one of its regions.
-struct Use {
-  uint32_t ranks = 0;
-  double most_ns = 0;
-};
+void add_rank(wire::Census::Region& region, double ns, const wire::Observation& seen, int place) {
+  region.region().wait() ? region.set_wait_ranks(region.wait_ranks() + 1)
+                         : region.set_work_ranks(region.work_ranks() + 1);
+  region.set_most_ns(std::max(region.most_ns(), ns));
+  if (place < std::min(seen.calls_size(), seen.shortest_call_ns_size())) {
+    add_calls(region, seen.calls(place), seen.shortest_call_ns(place));
+  }
+}
 
 Region settle_kind(const wire::Census::Region& listed) {
   Region region = format::from_message(listed.region());
@@ -54,32 +67,23 @@ Region settle_kind(const wire::Census::Region& listed) {
 }  // namespace
 
 void list_regions(const TileView& tile, std::span<const RankTotals> totals, wire::Census& census) {
-  std::unordered_map<const RegionTable*, std::vector<Use>> uses;
-  std::vector<std::pair<const RegionTable*, size_t>> in_order;
+  // Ranks mostly share their tables, so names are matched once for each table.
+  std::deque<wire::Census::Region> in_order;
+  std::unordered_map<const RegionTable*, std::vector<wire::Census::Region*>> of_table;
   for (size_t rank = 0; rank < totals.size(); ++rank) {
-    const RegionTable* table = tile.processes[rank].table.get();
-    std::vector<Use>& own = uses[table];
+    const Process& process = tile.processes[rank];
+    std::vector<wire::Census::Region*>& regions = of_table[process.table.get()];
     for (size_t place = 0; place < totals[rank].size(); ++place) {
-      if (place == own.size()) {
-        own.emplace_back();
-        in_order.emplace_back(table, place);
+      if (place == regions.size()) {
+        regions.push_back(&in_order.emplace_back());
+        *regions.back()->mutable_region() = format::to_message((*process.table)[place]);
       }
-      ++own[place].ranks;
-      own[place].most_ns = std::max(own[place].most_ns, totals[rank][place]);
+      add_rank(*regions[place], totals[rank][place], process.observed.latest(),
+               static_cast<int>(place));
     }
   }
-
   RegionList list(census);
-  for (const auto& [table, place] : in_order) {
-    const Region& region = (*table)[place];
-    const Use& use = uses[table][place];
-    wire::Census::Region listed;
-    *listed.mutable_region() = format::to_message(region);
-    region.kind == RegionKind::kWait ? listed.set_wait_ranks(use.ranks)
-                                     : listed.set_work_ranks(use.ranks);
-    listed.set_most_ns(use.most_ns);
-    list.add(listed);
-  }
+  for (const wire::Census::Region& region : in_order) list.add(region);
 }
 
 void join_regions(wire::Census& into, const wire::Census& higher) {
@@ -88,7 +92,7 @@ void join_regions(wire::Census& into, const wire::Census& higher) {
   if (higher.more_regions()) into.set_more_regions(true);
 }
 
-std::vector<Region> choose_regions(const wire::Census& census) {
+void describe_regions(const wire::Census& census, format::Block& block) {
   std::vector<int> chosen(census.regions_size());
   std::iota(chosen.begin(), chosen.end(), 0);
   std::vector<Region> folds;
@@ -108,7 +112,18 @@ std::vector<Region> choose_regions(const wire::Census& census) {
   regions.reserve(chosen.size() + folds.size());
   for (const int place : chosen) regions.push_back(settle_kind(census.regions(place)));
   regions.insert(regions.end(), folds.begin(), folds.end());
-  return regions;
+  format::write_regions(regions, block);
+
+  // Only those of waits tell how much of the time was transfer.
+  const auto is_counted = [&](int place) {
+    return census.regions(place).fewest_calls() > 0 && census.regions(place).work_ranks() == 0;
+  };
+  if (std::ranges::none_of(chosen, is_counted)) return;
+  for (size_t i = 0; i < regions.size(); ++i) {
+    const bool counted = i < chosen.size() && is_counted(chosen[i]);
+    block.add_fewest_calls(counted ? census.regions(chosen[i]).fewest_calls() : 0);
+    block.add_shortest_call_ns(counted ? census.regions(chosen[i]).shortest_call_ns() : 0);
+  }
 }
 
 }  // namespace laggard::tree

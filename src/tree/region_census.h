@@ -18,7 +18,8 @@ void list_regions(const TileView& tile, std::span<const RankTotals> totals, wire
 // `higher` is of later ranks.
 void join_regions(wire::Census& into, const wire::Census& higher);
 
-// The block's table, from the census of all ranks. Each kind is the one that most ranks gave.
-std::vector<Region> choose_regions(const wire::Census& census);
+// Writes the block's table and calls, from the census of all ranks. A region's kind is the one that
+// most ranks gave it.
+void describe_regions(const wire::Census& census, format::Block& block);
 
 }  // namespace laggard::tree

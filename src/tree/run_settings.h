@@ -10,8 +10,8 @@ namespace laggard::tree {
 
 struct RunSettings {
   uint64_t budget_bytes = 1'000'000'000;
-  uint64_t expected_steps = 0;  // If zero, the budget is paced over `expected_seconds`.
-  uint64_t expected_seconds = uint64_t{12} * 3600;
+  uint64_t expected_steps = 0;    // If zero, the budget is paced over `expected_seconds`.
+  uint64_t expected_seconds = 0;  // If that is zero too, there is no plan.
   uint32_t window_error_ppm = ErrorBounds{}.window_ppm;
   uint32_t region_error_ppm = *ErrorBounds{}.region_ppm;
   uint32_t tile_ranks = Tiling{}.tile_ranks;

@@ -70,7 +70,7 @@ class TileBufferTest : public testing::Test {
   Summary summary_of(uint64_t steps) const {
     wire::Task request = task(steps);
     request.mutable_summarize();
-    format::write_regions(choose_regions(census(steps)), *request.mutable_block());
+    describe_regions(census(steps), *request.mutable_block());
     return unpack_summary(format::shape_of(request.header(), request.block(), steps),
                           do_tile_task(request, *tile_.view({0, steps})).summary());
   }

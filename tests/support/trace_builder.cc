@@ -68,10 +68,6 @@ void describe_block(format::Block& block, StepRange span, const BlockOptions& op
   for (const StepRange& gap : options.gaps) {
     if (gap.overlaps(span)) describe_gap(*block.add_gaps(), gap.within(span), format::Gap::MISSING);
   }
-  for (const Calls& calls : options.calls) {
-    block.add_fewest_calls(calls.fewest);
-    block.add_shortest_call_ns(calls.shortest_ns);
-  }
   block.set_scheduler_read(options.scheduler_read || !options.interference.empty());
   for (const Interference& spell : options.interference) {
     if (!span.contains(spell.steps.first)) continue;
@@ -143,6 +139,10 @@ void TraceBuilder::add_block(const std::vector<Region>& regions, const Grid& ste
   block = std::exchange(next_block_, {});
   describe_block(block, span, options);
   format::write_regions(regions, block);
+  for (size_t region = 0; region < options.calls.size(); ++region) {
+    block.add_fewest_calls(calls_[regions[region].name] += options.calls[region].fewest);
+    block.add_shortest_call_ns(options.calls[region].shortest_ns);
+  }
 
   const BlockShape shape = format::shape_of(header_, block, span.end());
   std::vector<size_t> saved_planes;

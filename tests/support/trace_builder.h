@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -75,6 +76,7 @@ class TraceBuilder {
   format::Ledger ledger_;
   format::Block next_block_;  // What the next block is to say about processes.
   int64_t elapsed_ns_ = 0;
+  std::map<std::string, uint64_t> calls_;
   std::optional<format::RecordHeader> previous_;
   std::shared_ptr<std::string> bytes_ = std::make_shared<std::string>();
 };
