@@ -3,6 +3,7 @@
 import io
 import multiprocessing
 import sys
+from pathlib import Path
 
 import numpy as np
 import pandas as pd
@@ -101,6 +102,18 @@ def test_mistakes_raise(package, samples, tmp_path):
     (tmp_path / "cut.lag").write_bytes((samples / "plain.lag").read_bytes()[:-1])
     with pytest.warns(UserWarning, match="cut off"):
         assert package.open(tmp_path / "cut.lag").steps == 70
+
+
+def test_the_manuals_first_example_works_for_a_stall_in_the_first_steps(package, laggard, monkeypatch):
+    ns = np.full((40, 12, 2), 1e7)
+    ns[2, 7, 1] *= 5
+    np.save(laggard.folder / "t.npy", ns / 1e9)
+    laggard("replay", "t.npy", "--out", "run.lag")
+    manual = (Path(__file__).parents[1] / "docs" / "python.md").read_text()
+    monkeypatch.chdir(laggard.folder)
+    names = {}
+    exec(manual.split("```python")[1].split("```")[0], names)
+    assert names["trace"][names["around"], 7, 1].round(-6).tolist() == [1e7, 1e7, 5e7, 1e7, 1e7, 1e7, 1e7]
 
 
 def test_a_forked_child_can_read(package, samples):
