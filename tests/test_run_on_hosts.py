@@ -111,6 +111,15 @@ def test_losing_the_first_stores_host_loses_no_step(laggard, site, tmp_path, wai
     require_finished(laggard, command, 100)
 
 
+def test_losing_that_host_after_80_steps_loses_no_step(laggard, site, tmp_path, wait_until):
+    command = site.start(f"{laggard} run --out t.lag -- {mpirun(site, 'openmpi', 'n0,n1,n2,n3', 2)} "
+                         f"sh -c '{stepper(laggard, 100, 50)}; until [ -e go ]; do sleep 0.1; done'", tmp_path)
+    wait_until(lambda: steps_done(tmp_path, 2) > 80 and list(tmp_path.glob("t.lag.work-*/board/orders/plan.json")))
+    lose(site, plan_of(tmp_path)["stores"][0])
+    (tmp_path / "go").touch()
+    require_finished(laggard, command, 100)
+
+
 def test_a_store_that_never_starts_is_replaced(laggard, site, tmp_path, wait_until):
     command = site.start(f"{laggard} run --out t.lag -- {mpirun(site, 'openmpi', 'n0,n1,n2,n3', 2)} "
                          f"sh -c 'until [ -e go ]; do sleep 0.1; done; {stepper(laggard, 100)}'", tmp_path)
@@ -148,6 +157,30 @@ def test_rings_that_a_killed_job_left_are_removed_by_a_later_run(laggard, site, 
     site.run(f"cd /dev/shm; mkdir {old} {recent} {foreign}; touch -d '2 hours ago' {old} {foreign}")
     site.run(f"{laggard} run --out t.lag -- true", tmp_path)
     assert site.leftovers() == [recent, foreign]
+
+
+def test_simulate_says_that_its_disk_is_full(laggard, site, tmp_path):
+    said = site.run(f"mkdir small; mount -t tmpfs -o size=300k tmpfs small; "
+                    f"{laggard} simulate --pattern noisy --ranks 1024 --steps 2000 --work-dir small/work --out t.lag",
+                    tmp_path, status=1)
+    assert "No space left on device" in said and laggard.json("info", "t.lag")[0]["state"] == "closed"
+
+
+def test_hosts_may_be_started_by_hand_and_share_no_folder(laggard, site, tmp_path, wait_until):
+    command = site.start(f"{laggard} run --out t.lag --work-dir /dev/shm/work --host-launcher echo -- "
+                         "sh -c 'echo $LAGGARD_RINGS > rings; until [ -e done ]; do sleep 0.1; done'", tmp_path)
+    host_command = wait_until(lambda: site.run("cat /dev/shm/work/logs/hosts.log 2>&-", status=None).strip())
+    secret = site.run("cat /dev/shm/work/secret").strip()
+    for host in site.hosts:
+        site.on(host, f"umask 77; mkdir /dev/shm/work; echo {secret} > /dev/shm/work/secret; "
+                      f"{host_command} > /dev/null 2>&1 &")
+    for rank in range(2):
+        site.on(f"n{rank}", f"cd {tmp_path}; LAGGARD_RINGS=$(cat rings) PMI_SIZE=2 PMI_RANK={rank} "
+                            f"{stepper(laggard, 100, 30)} > /dev/null 2>&1 &")
+    wait_until(lambda: steps_done(tmp_path, 2) == 100)
+    (tmp_path / "done").touch()
+    require_finished(laggard, command, 100)
+    wait_until(lambda: site.leftovers() == [])
 
 
 def test_a_wrong_interface_is_reported_and_costs_nothing(laggard, site, tmp_path):

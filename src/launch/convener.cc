@@ -186,6 +186,14 @@ bool Convener::is_in_touch(const Host& host) const {
   return io_.now() - host.heard_at < kMissedReports * report_interval(hosts_.size());
 }
 
+bool Convener::misses_a_busy_host() const {
+  return std::ranges::any_of(launches_, [&](const Launch& launch) {
+    const auto is_missed = [&](const auto& entry) { return !is_in_touch(hosts_.at(entry.first)); };
+    return launch.supervisor && !launch.supervisor->finished() &&
+           std::ranges::any_of(launch.rings_by_host, is_missed);
+  });
+}
+
 void Convener::seat(uint32_t number) {
   Launch& launch = launches_[number - 1];
   Allocation allocation;

@@ -40,6 +40,9 @@ class Convener final : public net::Node {
   // There will be no further launch, and each has its outcome. The hosts leave when they hear it.
   bool over() const { return over_; }
   size_t host_count() const { return hosts_.size(); }
+  bool has_rings() const { return !launches_.empty(); }
+  // Whether a host with rows yet to be saved is out of touch.
+  bool misses_a_busy_host() const;
   // Those that were seated.
   std::vector<wire::Launch> launches() const;
 

@@ -7,10 +7,12 @@
 #include <csignal>
 
 #include "analysis/report.h"
+#include "format/file.h"
 #include "launch/console.h"
 #include "launch/convener.h"
 #include "launch/host.h"
 #include "launch/host_platform.h"
+#include "launch/launchers.h"
 #include "launch/listening.h"
 #include "launch/signals.h"
 #include "query/trace.h"
@@ -60,13 +62,12 @@ class Convening {
                .worker_threads = HostPlatform::kThreads}),
         platform_(loop_, "", secret_, nullptr),
         launcher_log_(platform_.writer().log_for(folder_.logs() / "hosts.log")),
-        launcher_(Process::start_detached(
-            join(options.host_launcher,
-                 host_command({loop_.listening_address(), prepared.cluster.secret_file,
-                               options.rings, folder_.logs(), options.interface})),
-            "/dev/null", launcher_log_)),
-        convener_(loop_, platform_, convener_options(options, prepared, loop_.listening_address())) {
-  }
+        launchers_(join(options.host_launcher,
+                        host_command({loop_.listening_address(), prepared.cluster.secret_file,
+                                      options.rings, folder_.logs(), options.interface})),
+                   launcher_log_),
+        convener_(loop_, platform_,
+                  convener_options(options, prepared, loop_.listening_address())) {}
 
   void serve(pid_t application) {
     for (bool running = true; !convener_.over();) {
@@ -78,6 +79,7 @@ class Convening {
       loop_.run_until(
           convener_, [&] { return convener_.over(); }, running ? kHostTick : kQuickTick);
       platform_.tend();
+      launchers_.tend(convener_.misses_a_busy_host(), loop_.now());
       if (!hosts_may_come()) return platform_.flush(convener_);
     }
     dismiss_hosts();
@@ -87,14 +89,21 @@ class Convening {
 
  private:
   bool hosts_may_come() {
-    if (convener_.host_count() > 0) return true;
+    const bool is_late = loop_.now() - started_at_ >= kCountedHostsJoin;
+    if (convener_.host_count() > 0) {
+      if (is_late && !std::exchange(told_of_delay_, true) && !convener_.has_rings()) {
+        say("no process has recorded yet. If some should have by now: {}",
+            options_.advice_on_unheard_ranks);
+      }
+      return true;
+    }
     const std::string log = (folder_.logs() / "hosts.log").string();
-    if (launcher_.poll() && !launcher_.wait().clean()) {
-      say("tracing has stopped, because the agents' launcher {}: {}; see {}",
-          launcher_.wait().description(), complaint_in(launcher_log_), log);
+    if (const auto& ending = launchers_.first_ending(); ending && !ending->clean()) {
+      say("tracing has stopped, because the agents' launcher {}: {}; see {}", ending->description(),
+          complaint_in(launcher_log_), log);
       return false;
     }
-    if (loop_.now() - started_at_ >= kCountedHostsJoin && !std::exchange(told_of_no_host_, true)) {
+    if (is_late && !std::exchange(told_of_delay_, true)) {
       say("no host has reported yet. They must reach this one at {}, which --interface can change; "
           "see {}",
           loop_.listening_address(), log);
@@ -104,20 +113,17 @@ class Convening {
 
   // A launcher that is told to stop kills its processes outright.
   void dismiss_hosts() {
-    const auto wait = [&](net::Time patience) {
-      const net::Time deadline = loop_.now() + patience;
-      do {
-        loop_.run_until(
-            convener_, [] { return false; }, kQuickTick);
-      } while (!launcher_.poll() && loop_.now() < deadline);
+    const auto wait = [&](net::Time least, net::Time most) {
+      const net::Time start = loop_.now();
+      const auto is_over = [&] {
+        return loop_.now() - start >= least && launchers_.all_have_ended();
+      };
+      while (loop_.now() - start < most && !loop_.run_until(convener_, is_over, kQuickTick))
+        continue;
     };
-    if (launcher_.poll()) {
-      loop_.run_until(
-          convener_, [] { return false; }, kHostsLeave);
-    }
-    wait(kLauncherExits);
-    launcher_.signal(SIGTERM);
-    wait(kLauncherExits);
+    wait(launchers_.first_ending() ? kHostsLeave : net::Time::zero(), kLauncherExits);
+    launchers_.terminate();
+    wait(net::Time::zero(), kLauncherExits);
   }
 
   // As the user named it, if it is where they asked.
@@ -141,7 +147,7 @@ class Convening {
       if (!outcome.trace().empty()) {
         const fs::path trace = shown(outcome.trace());
         // A store's host may have written it, on a disk of its own.
-        say("wrote {}", fs::exists(trace) ? describe_trace(trace) : outcome.trace());
+        say("wrote {}", format::has_appeared(trace) ? describe_trace(trace) : outcome.trace());
       }
       if (outcome.verified() && launch.lasting_stores()) {
         say("the stores hold it as the run {}", launch.run());
@@ -157,7 +163,7 @@ class Convening {
     const auto size = [](const query::Trace& trace) { return trace.ranks() * trace.steps(); };
     for (const wire::Launch& launch : launches) {
       const wire::Outcome& outcome = launch.seating().outcome();
-      if (outcome.trace().empty() || !fs::exists(outcome.trace())) continue;
+      if (outcome.trace().empty() || !format::has_appeared(outcome.trace())) continue;
       query::Trace trace = query::Trace::open_file(outcome.trace());
       if (!largest || size(trace) >= size(*largest)) largest.emplace(std::move(trace));
     }
@@ -195,10 +201,10 @@ class Convening {
   net::EventLoop loop_;
   HostPlatform platform_;
   const fs::path launcher_log_;
-  Process launcher_;
+  Launchers launchers_;
   Convener convener_;
   const net::Time started_at_ = loop_.now();
-  bool told_of_no_host_ = false;
+  bool told_of_delay_ = false;
 };
 
 }  // namespace

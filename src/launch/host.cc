@@ -65,7 +65,8 @@ bool got_sigterm(SignalCatcher& signals) {
                 launched_count(), memory);
 
   std::optional<Process> new_guard;
-  while (!loop.run_until(node, [&] { return node.done(); }, kHostTick)) {
+  while (!loop.run_until(
+      node, [&] { return node.done(); }, kHostTick)) {
     platform.tend();
     if (got_sigterm(signals)) node.on_stop_request();
     if (getppid() == guard || (new_guard && !new_guard->poll())) continue;
@@ -86,9 +87,9 @@ bool got_sigterm(SignalCatcher& signals) {
 }  // namespace
 
 std::vector<std::string> host_command(const HostOptions& options) {
-  const Arguments command = {this_program(), "host",        "--join", options.convener,
-                             "--secret-file", options.secret_file, "--rings", options.rings,
-                             "--logs",       options.logs};
+  const Arguments command = {
+      this_program(),      "host",    "--join",      options.convener, "--secret-file",
+      options.secret_file, "--rings", options.rings, "--logs",         options.logs};
   return options.interface.empty() ? command : join(command, {"--interface", options.interface});
 }
 
@@ -96,6 +97,7 @@ void serve_host(const HostOptions& options) {
   SignalCatcher signals;
   net::split_address(options.convener);
   RingFolder::check(options.rings);
+  if (options.revive && !RingFolder::is_forsaken(options.rings)) return;
   const std::string secret = read_secret(options.secret_file);
   const pid_t guard = getpid();
   for (;; std::this_thread::sleep_for(kHostTick)) {

@@ -17,6 +17,7 @@ struct HostOptions {
   std::filesystem::path rings;
   std::filesystem::path logs;
   std::string interface;
+  bool revive = false;  // Do nothing, unless this host was in the job and has lost both processes.
 };
 
 // The command that calls serve_host with these options.

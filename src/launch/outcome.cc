@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "format/file.h"
 #include "launch/kept_rows.h"
 #include "launch/recording.h"
 #include "launch/seating.h"
@@ -88,8 +89,7 @@ class TraceWriter {
       }
       for (const uint64_t generation : generations) {
         const fs::path path = folder.store_folder(store, generation);
-        std::error_code unreadable;
-        if (fs::exists(path / store::kRunsFolder, unreadable)) found.push_back(path);
+        if (format::has_appeared(path / store::kRunsFolder)) found.push_back(path);
       }
     }
     return found;

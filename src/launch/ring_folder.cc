@@ -40,15 +40,12 @@ void sweep_abandoned() {
   for (fs::directory_iterator entry(kSharedMemory, error), end; entry != end;
        entry.increment(error)) {
     if (!is_ring_folder(entry->path())) continue;
-    const int folder = open_folder(entry->path());
-    if (folder < 0) continue;
     struct stat status = {};
-    if (fstat(folder, &status) == 0 && status.st_uid == geteuid() &&
+    if (lstat(entry->path().c_str(), &status) == 0 && status.st_uid == geteuid() &&
         std::time(nullptr) - status.st_mtime > kAbandonedSeconds &&
-        flock(folder, LOCK_EX | LOCK_NB) == 0) {
+        RingFolder::is_forsaken(entry->path())) {
       sweep(entry->path());
     }
-    close(folder);
   }
 }
 
@@ -75,6 +72,14 @@ fs::path RingFolder::fresh_path() {
 void RingFolder::check(const fs::path& path) {
   if (!is_ring_folder(path))
     throw Error("{} is not a folder that `laggard run` chose", path.string());
+}
+
+bool RingFolder::is_forsaken(const fs::path& path) {
+  const int folder = open_folder(path);
+  if (folder < 0) return false;
+  const bool is_free = flock(folder, LOCK_EX | LOCK_NB) == 0;
+  close(folder);
+  return is_free;
 }
 
 bool RingFolder::is_gone() const {

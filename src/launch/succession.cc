@@ -32,7 +32,7 @@ std::vector<uint32_t> Succession::missed(const Lookout& lookout) {
       if (peers_.report_of(latest.supervisor())) at = io_.now();
       silence = std::max(silence, io_.now() - at);
     }
-    if (silence >= kVacancy) seats.push_back(seat);
+    if (silence >= vacancy_after(latest.generation())) seats.push_back(seat);
   }
   return seats;
 }

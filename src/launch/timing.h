@@ -32,6 +32,10 @@ inline constexpr net::Time kFirstHostJoins = 20s;
 
 // A role that has been silent so long is replaced. It outlasts a restart and a reconnection.
 inline constexpr net::Time kVacancy = 10s;
+// It grows, so that a role that fails on every host does not leave thousands of stuck processes.
+inline net::Time vacancy_after(uint64_t generation) { return kVacancy + generation * 1s; }
+// The launcher is run again once a host with ranks has been silent so long, and ever more rarely.
+inline constexpr net::Time kRevive = 5s;
 inline constexpr net::Time kInvitationRetry = 3s;
 // The user hears of a trouble that has lasted so long.
 inline constexpr net::Time kWorthTelling = 3s;

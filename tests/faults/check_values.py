@@ -1,6 +1,7 @@
 """Checks a final trace against what the producers recorded: every value, list, sum and label, and each gap's cause."""
 
 import json
+import re
 import tempfile
 from dataclasses import dataclass
 from pathlib import Path
@@ -59,6 +60,11 @@ def read_contents(trace):
     return Contents([region["name"] for region in trace.info["regions"]], trace.windows, lists, planes)
 
 
+def column_of(region):
+    """The regions of a crowd, and those that they are folded into, are as empty as "idle"."""
+    return REGIONS.index("idle" if re.fullmatch(r"\d+\.\d+|other (work|waits)", region) else region)
+
+
 def slowest(column):
     return np.argsort(-column, kind="stable")[:SLOWEST]
 
@@ -92,7 +98,7 @@ def check_saved(window, plane, lists, regions, recorded):
         yield f"partial: {window} is saved without a process that had died"
     if window["label"] != FIRST_LABEL + first:
         yield f"label: wrong in {window}"
-    values = recorded.values[steps_of(window)][:, :, [REGIONS.index(name) for name in regions]]
+    values = recorded.values[steps_of(window)][:, :, [column_of(name) for name in regions]]
     yield from check_plane(window, values.sum(axis=0), plane)
     yield from check_lists(lists, regions, first, steps, values.sum(axis=0))
     if steps > 1 and window["step_lists"]:

@@ -124,8 +124,8 @@ class Cluster:
                 process.note_memory()
             time.sleep(0.5)
 
-    def command(self, *words, status=0):
-        done = subprocess.run([*Network.on("admin"), self.laggard, *map(str, words)], capture_output=True, text=True,
+    def command(self, *words, status=0, host="admin"):
+        done = subprocess.run([*Network.on(host), self.laggard, *map(str, words)], capture_output=True, text=True,
                               timeout=5 * HUNG_SECONDS)
         if status not in (None, done.returncode):
             raise Breach(f"command: `{' '.join(map(str, words))}` exited with {done.returncode}: "

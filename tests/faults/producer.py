@@ -2,7 +2,8 @@
 
 It writes each step to its recording before it gives it to the recorder. check_values.py reads that file. The
 driver sends `finish STEP`, `hold STEP` (stall before that step), `hold -1` (go on) or `crowd STEP` (from that step,
-enter many regions that no other host has) on standard input.
+name many empty regions that no other host has) on standard input. `split STEP` stalls half of the ranks in that step,
+until `split -1`.
 """
 
 import ctypes
@@ -42,7 +43,7 @@ class Rank:
     def __init__(self, library, plan, rank):
         self._library, self.rank, self._handle, self._columns = library, rank, ctypes.c_void_p(), []
         ring_bytes = library.laggard_ring_bytes(plan["ring_rows"], len(REGIONS), ctypes.c_int64(LARGEST_NS))
-        options = Options(plan["rings"].encode(), rank, plan["size"], ring_bytes, max_regions=len(REGIONS) + CROWD)
+        options = Options(plan["rings"].encode() or None, rank, plan["size"], ring_bytes, max_regions=len(REGIONS) + CROWD)
         assert library.laggard_recorder_open(ctypes.byref(options), ctypes.byref(self._handle)) == 0
         library.laggard_recorder_label(self._handle, ctypes.c_int64(FIRST_LABEL))
         # Each rank names its regions in an order of its own.
@@ -57,7 +58,7 @@ class Rank:
     def crowd(self):
         for number in range(CROWD):
             assert self._library.laggard_recorder_region(self._handle, f"{self.rank}.{number}".encode(), 0) >= 0
-            self._columns.append(REGIONS.index("mix"))
+            self._columns.append(REGIONS.index("idle"))
 
     def has_room(self):
         return self._library.laggard_recorder_has_room(self._handle)
@@ -75,11 +76,15 @@ class Rank:
         self._library.laggard_recorder_close(self._handle)
 
 
+def take_order(orders):
+    order, number = sys.stdin.buffer.raw.readline().decode().split()
+    orders[order] = int(number)
+
+
 def obey(orders, step, due):
     """Takes orders until the step is due and not held. Returns whether to record it."""
     while select.select([sys.stdin], [], [], None if 0 <= orders["hold"] <= step else max(0, due - time.time()))[0]:
-        order, number = sys.stdin.buffer.raw.readline().decode().split()
-        orders[order] = int(number)
+        take_order(orders)
     return step < orders["finish"]
 
 
@@ -88,7 +93,7 @@ def play(plan, write):
     library.laggard_ring_bytes.restype = ctypes.c_uint64
     ranks = [Rank(library, plan, rank) for rank in plan["ranks"]]
     write(ranks=plan["ranks"])
-    step, orders = 0, {"finish": plan["steps"], "hold": -1, "crowd": -1}
+    step, orders = 0, {"finish": plan["steps"], "hold": -1, "crowd": -1, "split": -1}
     while obey(orders, step, due=plan["start"] + (step + 1) / plan["steps_per_second"]):
         values = grid(plan["seed"], step, plan["size"])
         if step == LATE_STEP:
@@ -97,7 +102,10 @@ def play(plan, write):
         if step == orders["crowd"]:
             ranks[0].crowd()
         write(rows=values[plan["ranks"]].tolist(), full=[rank.rank for rank in ranks if not rank.has_room()])
-        if sum(rank.record(values[rank.rank]) for rank in ranks):
+        slept = sum(rank.record(values[rank.rank]) for rank in ranks[:len(ranks) // 2])
+        while orders["split"] == step:
+            take_order(orders)
+        if slept + sum(rank.record(values[rank.rank]) for rank in ranks[len(ranks) // 2:]):
             write(slept_in=step)
         step += 1
     write(finished=True)

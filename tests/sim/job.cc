@@ -200,6 +200,16 @@ std::optional<launch::wire::Seating> Job::seating() const {
   return all;
 }
 
+std::string Job::longest_log() const {
+  std::string longest;
+  for (const auto& [machine, host] : host_of) {
+    if (host->destroyed || !machine->disk) continue;
+    const std::string_view log = machine->disk->durable(history.path());
+    if (log.size() > longest.size() && log.starts_with(history.log())) longest = log;
+  }
+  return longest;
+}
+
 bool Job::is_repaired() const {
   const std::optional<launch::wire::Seating> all = seating();
   if (!all) return false;

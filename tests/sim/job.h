@@ -80,6 +80,8 @@ class Job {
   std::optional<launch::wire::Seating> seating() const;
   // Whether each seat is on a living host, and each store has all that was saved some time ago.
   bool is_repaired() const;
+  // Of those on the disks of living hosts.
+  std::string longest_log() const;
   void publish(const net::Cluster& cluster);
 
   World& world;

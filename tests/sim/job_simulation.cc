@@ -56,8 +56,10 @@ class JobTrial {
     if (job_.abandoned) {
       require(outage || ended_amid_faults_, "the run was abandoned needlessly");
       check_kept_rows();
-    } else {
-      outcome.counts = check_trace(job_.history.log(), scenario_, job_.application, world_.now());
+    }
+    // A convener that is cut off may abandon a run that the hosts have ended.
+    if (!job_.abandoned || job_.seating()->ended()) {
+      outcome.counts = check_trace(job_.longest_log(), scenario_, job_.application, world_.now());
     }
     check_that_hosts_leave();
     outcome.digest = world_.digest();
@@ -180,9 +182,9 @@ class JobTrial {
       return std::ranges::all_of(
           job_.hosts, [](JobHost& host) { return !host.has_ranks() || host.has_kept_rows; });
     };
-    require(
-        world_.run_until(world_.now() + 2 * kOutageAcrossTheEnd, all_kept) || job_.history.ended(),
-        "a host never keeps its rows");
+    require(world_.run_until(world_.now() + 2 * kOutageAcrossTheEnd, all_kept) ||
+                job_.seating()->ended(),
+            "a host never keeps its rows");
   }
 
   void check_that_hosts_leave() {

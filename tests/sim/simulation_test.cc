@@ -37,6 +37,7 @@ TEST(Simulation, ASeedReplaysExactly) {
     const uint64_t digest = simulate(seed).digest;
     EXPECT_NE(digest, simulate(seed + 100).digest);
     EXPECT_EQ(digest, simulate(seed).digest);
+    EXPECT_EQ(simulate_job(seed, false).digest, simulate_job(seed, false).digest);
   }
 }
 

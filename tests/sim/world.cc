@@ -33,7 +33,7 @@ Time Machine::now() { return world_.now() + clock_offset_; }
 uint64_t Machine::random() { return random_.next(); }
 
 void Machine::send(const net::Address& to, net::Channel channel, net::Bytes message) {
-  world_.send(*this, to, channel, message);
+  world_.send(*this, to, channel, std::move(message));
 }
 
 void Machine::offload(std::function<void()> work, std::function<void()> done) {
@@ -149,8 +149,8 @@ Machine* World::find(const net::Address& address) {
   return nullptr;
 }
 
-void World::send(Machine& from, const net::Address& to, net::Channel channel,
-                 const net::Bytes& message) {
+void World::send(Machine& from, const net::Address& to, net::Channel channel, net::Bytes message) {
+  if (tamper) tamper(channel, message);
   if (on_send) on_send(channel, *message);
   Machine* receiver = find(to);
   if (!receiver || random.percent(weather.loss_percent)) return;

@@ -97,7 +97,7 @@ class World {
   Machine& add(const net::Address& address, Time tick, Machine::Program program);
   std::deque<Machine>& machines() { return machines_; }
 
-  void send(Machine& from, const net::Address& to, net::Channel channel, const net::Bytes& message);
+  void send(Machine& from, const net::Address& to, net::Channel channel, net::Bytes message);
   void deliver(const Delivery& delivery);
   // Messages one way are lost or, as TCP would have it, held until the cut ends.
   void cut(const Machine& from, const Machine& to, Time duration, bool holds);
@@ -112,6 +112,7 @@ class World {
   Weather weather;
   std::function<void(net::Channel, const std::string& message)> on_send;
   std::function<void(const Delivery&)> on_delivery;
+  std::function<void(net::Channel, net::Bytes& message)> tamper;
   // For cuts between hosts, whose processes come and go.
   std::function<bool(const Machine& from, const Machine& to)> is_severed;
 

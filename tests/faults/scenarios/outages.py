@@ -69,16 +69,17 @@ def agent_out_longer_than_rings(trial):
         trial.heal(f"an agent {kind.__name__} for longer than the rings")
 
 
+def holding(status):
+    spans = [text.split("-") for text in status.get("holding_ranks", [])]
+    return [rank for span in spans for rank in range(int(span[0]), int(span[-1]) + 1)]
+
+
 @scenario
 def status_names_the_fault(trial):
     run = trial.start_run()
 
     def says(what, holds):
         trial.wait_until(f"`status` shows {what}", lambda: holds(run.status()), 0.5)
-
-    def holding(status):
-        spans = [text.split("-") for text in status["holding_ranks"]]
-        return [rank for span in spans for rank in range(int(span[0]), int(span[-1]) + 1)]
 
     with ExitStack() as stack:
         # A cut in the middle of a step lets some of the host's rows through, and those ranks hold nothing up.
@@ -98,8 +99,27 @@ def status_names_the_fault(trial):
             says("that nothing can be saved", lambda it: not it["can_save"])
             trial.command("status", "--cluster", run.file, status=1)
         trial.heal("an outage")
-        says("good health", lambda it: it["can_save"] and not it["absent_aggregators"])
+    says("good health", lambda it: it["can_save"] and not it["absent_aggregators"])
 
+
+@scenario
+def host_cut_inside_a_step(trial):
+    """Some of the host's rows of that step have arrived. Only the other ranks hold it up, and it is saved whole."""
+    run = trial.start_run()
+    step, late = run.step_now() + 50, run.host_ranks[0][len(run.host_ranks[0]) // 2:]
+
+    def only_late_ranks_hold_it_up(silent):
+        status = run.status()
+        return holding(status) == late and status["recorded_steps"] > step + 20 and status["silent_ranks"] == silent
+
+    run.tell(run.producers[0], f"split {step}")
+    trial.wait_until("the first rows have arrived", lambda: only_late_ranks_hold_it_up(0), 0.5)
+    with cut_off(trial, run.agents[0]):
+        run.tell(run.producers[0], "split -1")
+        trial.wait_until("the host is silent", lambda: only_late_ranks_hold_it_up(len(run.host_ranks[0])), 0.5)
+        trial.require(run.progress()[1] <= step, "partial: the step was settled without some of its rows")
+    trial.heal("a host cut inside a step")
+    
 
 @scenario
 def deadline(trial):

@@ -53,18 +53,20 @@ def lose_host(trial, returns):
 SCENARIOS.update({"host_lost": partial(lose_host, returns=False), "host_rebooted": partial(lose_host, returns=True)})
 
 
-@scenario
-def too_many_regions(trial):
-    """Two hosts name regions that are too many only together. Earlier blocks stay, and the rest are marked."""
+def too_many_regions(trial, offset):
+    """Two hosts name regions that are too many only together. The smallest are folded, and no step is lost."""
     run = trial.start_run()
-    first = run.block_start(run.step_now() + 100)
-    run.excuse(["too_many_regions"], first_step=first)
+    first = run.block_start(run.step_now() + 100) + offset
     for producer in run.producers[:2]:
         run.tell(producer, f"crowd {first}")
     for _ in range(2):
-        run.wait_until_settled(max(first, run.step_now()))
+        run.wait_until_saved(max(first, run.step_now()))
         with killed(trial, run.root()):
             pass
+
+
+SCENARIOS.update({"too_many_regions": partial(too_many_regions, offset=0),
+                  "too_many_regions_inside_a_block": partial(too_many_regions, offset=5)})
 
 
 @scenario

@@ -1,0 +1,153 @@
+"""Faults under `laggard run`, which places, restarts and replaces the roles itself. None may cost a step."""
+
+import signal
+from functools import partial
+from pathlib import Path
+
+from faults import killed
+from job import BUSY, SPARE, Job, Site
+from trial import SCENARIOS, scenario
+
+
+def start(trial, *flags, **options):
+    site = Site(trial)
+    return site, Job(site, *flags, **options).watched()
+
+
+def storm(trial, local):
+    site, job = start(trial, "--aggregator-count=3", local=local)
+    for _ in range(10):
+        host = "head" if local else trial.draw.choice(BUSY + SPARE)
+        victims = site.processes(trial.draw.choice(["host", "store", "aggregator", "agent"]), host=host)[:1]
+        kind, seconds = trial.draw.choice(["kill", "pause", "cut"]), trial.draw.choice([0.3, 2, 2, 14])
+        trial.journal.add("fault", what=f"{kind} on {host} for {seconds} s")
+        if kind == "kill":
+            site.send(victims, signal.SIGKILL)
+            trial.sleep(1)
+            continue
+        with site.paused(victims) if kind == "pause" else site.cut_off(host):
+            trial.sleep(seconds)
+    job.saves_again()
+    job.finish()
+
+
+SCENARIOS.update({"job_storm": partial(storm, local=False), "job_storm_on_one_host": partial(storm, local=True)})
+
+
+@scenario
+def job_loses_every_spare_host(trial):
+    site, job = start(trial)
+    for host in trial.draw.sample(SPARE, len(SPARE)):
+        site.destroy(host)
+        job.wait_for_repair(host)
+    job.says("has moved to")
+    job.finish()
+
+
+@scenario
+def job_replaces_every_store(trial):
+    """No address of the first cluster file is left, and the aggregators start again."""
+    site, job = start(trial)
+    for index in trial.draw.sample(range(3), 3):
+        with site.paused(site.processes("store", "--run=job", str(index))):
+            job.says(f"store {index} has moved")
+    site.send(site.processes("aggregator"), signal.SIGKILL)
+    job.saves_again()
+    job.finish()
+
+
+@scenario
+def job_hosts_lose_their_launcher(trial):
+    """One host gets SIGTERM, one loses its parent, and each process of a third is killed in turn."""
+    site, job = start(trial)
+    site.send(site.processes(host="n3"), signal.SIGTERM)
+    guard = site.processes("host", host="n4")[0]
+    site.send([int(Path(f"/proc/{guard}/stat").read_text().split()[3])], signal.SIGKILL)
+    for _ in range(3):
+        trial.wait_until("the host has both its processes", lambda: len(site.processes("host", host="n0")) >= 2)
+        site.send(site.processes("host", host="n0")[:1], signal.SIGKILL)
+        job.saves_again()
+    trial.sleep(20)  # Longer than an application is given after SIGTERM.
+    job.saves_again()
+    job.finish()
+
+
+@scenario
+def job_host_is_revived(trial):
+    """Every process of the tracer's is killed on a host whose ranks go on."""
+    site, job = start(trial)
+    for host in trial.draw.sample(BUSY, 2):
+        site.destroy(host)
+        job.saves_again()
+    job.finish()
+
+
+@scenario
+def job_outlives_its_command(trial):
+    """With the convener gone too, the hosts replace a store and write the trace by themselves."""
+    site, job = start(trial)
+    site.send(site.processes("run"), signal.SIGKILL)
+    site.destroy("n3")
+    job.wait_for_repair("n3")
+    job.end_application()
+    job.check()
+
+
+def outage_across_the_end(trial, fault, warning):
+    """It lasts until `run` has returned, which must be with the whole trace."""
+    site, job = start(trial)
+    with fault(site):
+        job.says(warning)
+        job.end_application()
+        job.wait()
+        trial.require(job.trace.exists(), f"silent loss: no trace, and `run` said {job.said()}")
+    job.check()
+
+
+for name, fault, warning in [
+        ("two_stores_out", lambda site: site.paused(site.processes("store", host="n3")
+                                                    + site.processes("store", host="n4")), "saving has stopped"),
+        ("aggregators_out", lambda site: site.paused(site.processes("aggregator")), "saving has stopped"),
+        ("a_full_folder", lambda site: site.disk.full(), "No space left"),
+        ("a_hung_folder", lambda site: site.hung_folder(), "saving has stopped"),
+        ("a_host_cut_off", lambda site: site.cut_off("n0"), "ranks 0-6 cannot be heard")]:
+    SCENARIOS[f"job_ends_with_{name}"] = partial(outage_across_the_end, fault=fault, warning=warning)
+
+
+@scenario
+def job_is_completed_when_a_host_returns(trial):
+    """The host's rows cannot be had when `run` returns. They are a marked gap, until the command that it printed."""
+    site, job = start(trial)
+    with site.paused(site.processes(host="n0")):
+        job.says("cannot be heard")
+        job.end_application()
+        job.wait()
+        last = trial.command("windows", job.trace, "--json").splitlines()[-1]
+        trial.require('"missing"' in last, f"unmarked: the trace ends with {last}")
+    trial.wait_until("the host has kept its rows", (job.folder / "job.rows" / "n0").exists)
+    job.check(job.complete())
+
+
+@scenario
+def job_is_completed_when_lasting_stores_return(trial):
+    site, job = start(trial, "--cluster", trial.file)
+    with killed(trial, *trial.stores[:2]):
+        job.says("saving has stopped")
+        job.end_application()
+        job.wait()
+    trial.wait_for_stores()
+    trial.wait_until("the tracer has given up", lambda: not site.processes("run"))
+    job.check(job.complete())
+
+
+@scenario
+def jobs_under_one_name(trial):
+    """As in a job array. A failover of one must not let the other in."""
+    site = Site(trial)
+    jobs = [Job(site, "--cluster", trial.file, run="tide", name=f"job{number}") for number in range(3)]
+    for job in jobs:
+        job.watched()
+    with site.paused(site.processes("aggregator", "--run=tide") + site.processes("aggregator", "--run=tide.2")):
+        trial.sleep(4)
+    for job in jobs:
+        job.finish()
