@@ -8,6 +8,7 @@ import tempfile
 
 import pytest
 from applications import PROGRAMS, RECORDER, Trace, as_ranks, build, call
+from processes import roles_of
 from under_test import BUILD, HUNG_SECONDS, LAGGARD, SOURCE, unsanitized
 
 pytestmark = unsanitized
@@ -42,17 +43,13 @@ def test_recording_stays_out_of_the_kernel_while_the_ring_fills(tmp_path, rings,
         call(quiet, 5000, *["fork"] * (run % 2), LAGGARD_RINGS=f"{rings}/{run}", LAGGARD_CLOCK=clock)
 
 
-def agent_of(run):
-    return call("pgrep", "--parent", run.pid, "--full", " agent --", status=None).stdout
-
-
 @pytest.mark.parametrize("fault", [signal.SIGCONT, signal.SIGSTOP, signal.SIGKILL], ids=["live", "stopped", "dead"])
 def test_recording_stays_out_of_the_kernel_whatever_the_agent_does(tmp_path, wait_until, fault):
     quiet = build(tmp_path, "cc", PROGRAMS / "quiet.c", *RECORDER)
     command = [LAGGARD, "run", "--out", tmp_path / "t.lag", "--", "sh", "-c", '"$0" 500 pause; echo $?', quiet]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as run:
         assert run.stdout.readline() == "ready\n"
-        agent = int(wait_until(lambda: agent_of(run)))
+        [agent] = wait_until(lambda: roles_of(run.pid, "agent"))
         os.kill(agent, fault)
         print(file=run.stdin, flush=True)
         verdict = run.stdout.readline()
@@ -66,7 +63,7 @@ def test_recording_stays_out_of_the_kernel_whatever_the_agent_does(tmp_path, wai
 def test_full_tmpfs_is_a_harmless_failure(tmp_path):
     if call("unshare", "--map-root-user", "--mount", "true", status=None).returncode != 0:
         pytest.skip("cannot make a mount namespace")
-    script = 'mount -t tmpfs -o size=64k,mode=700 none "$LAGGARD_RINGS" && "$0" && ls -A "$LAGGARD_RINGS"'
+    script = 'mount -t tmpfs -o size=8k,mode=700 none "$LAGGARD_RINGS" && "$0" && ls -A "$LAGGARD_RINGS"'
     done = call("unshare", "--map-root-user", "--mount", "sh", "-c", script, BUILD / "minimal",
                 LAGGARD_RINGS=str(tmp_path))
     assert re.fullmatch("laggard: .*No space left on device\n", done.stderr)
@@ -83,10 +80,11 @@ def test_minimal_example_names_the_rank_that_it_slows(tmp_path):
     assert only["ns"] == 600_000_000
 
 
-def test_second_launch_in_one_run_is_left_out(tmp_path):
+def test_each_launch_gets_a_trace(tmp_path):
     trace = Trace(tmp_path / "t.lag", ["sh", "-c", '"$0" && "$0"', BUILD / "minimal"])
-    assert trace.states() == ["saved"] * 50
-    assert trace.run.stderr.count("this process is not traced") == 1
+    assert "not traced" not in trace.run.stderr
+    traces = sorted(tmp_path.glob("*.lag"))
+    assert [call(LAGGARD, "windows", path, "--json").stdout.count('"saved"') for path in traces] == [50, 50]
 
 
 def test_fortran_names_threads_and_labels(tmp_path):

@@ -50,12 +50,12 @@ enum {
   LAGGARD_SYSTEM = -5   /* The ring could not be made; errno says why. */
 };
 
-/* Zero in any field but `rank` selects its default. */
+/* Zero in any field but `rank` selects its default. This never grows: see laggard_set. */
 typedef struct laggard_options {
   const char* folder;   /* Where this host's rings are. Default: $LAGGARD_RINGS. */
   int32_t rank;         /* From 0 to size - 1. */
   int32_t size;         /* Processes in the run. Default: rank and size come from the launcher. */
-  uint64_t ring_bytes;  /* Room for unsaved rows. Default: $LAGGARD_RING_BYTES, or 768 KiB. */
+  uint64_t ring_bytes;  /* Room for unsaved rows. Default: $LAGGARD_RING_BYTES, or 896 KiB. */
   uint32_t sum_steps;   /* Steps summed into one. Default: $LAGGARD_SUM_STEPS, or 1. */
   uint32_t max_regions; /* Default and limit: 256. */
   uint32_t name_bytes;  /* Room for all region names together. Default: 255 for each region. */
@@ -68,6 +68,17 @@ typedef struct laggard_options {
  * running; any other failure also prints one line. */
 LAGGARD_API int laggard_init(int rank, int size);
 LAGGARD_API int laggard_init_with(const laggard_options* options);
+
+/* Chooses a setting for the recorders that start after it, over the variable LAGGARD_ and its name
+ * in capitals. "group" can also be changed afterwards. Returns LAGGARD_INVALID for a name that this
+ * release does not know, a value that it cannot take, or a setting that comes too late.
+ *
+ *     group               This process's component, such as "ocean", in up to 63 bytes
+ *     windows             "auto", or "steps" or "clock" to insist on one kind of window
+ *     first_step_seconds  How long the run waits for a first step before it turns to the clock
+ *     sum_steps, ring_bytes, clock
+ */
+LAGGARD_API int laggard_set(const char* name, const char* value);
 
 /* The rank and size with which this thread records, or LAGGARD_OFF. */
 LAGGARD_API int laggard_rank(void);
@@ -104,7 +115,7 @@ LAGGARD_API void laggard_step_within(void);
  * last end of a step, that becomes one last step. Exiting with status 0 does the same. */
 LAGGARD_API void laggard_finish(void);
 
-/* ---- Handles, for a program that plays many processes ---- */
+/* ---- Handles, for a program that plays many processes. They always keep their steps. ---- */
 
 typedef struct laggard_recorder laggard_recorder;
 
@@ -112,6 +123,8 @@ typedef struct laggard_recorder laggard_recorder;
  * `*recorder` is null, which every call below accepts. */
 LAGGARD_API int laggard_recorder_open(const laggard_options* options, laggard_recorder** recorder);
 
+LAGGARD_API int laggard_recorder_set(laggard_recorder* recorder, const char* name,
+                                     const char* value);
 LAGGARD_API int laggard_recorder_region(laggard_recorder* recorder, const char* name, int kind);
 LAGGARD_API void laggard_recorder_begin(laggard_recorder* recorder, int region);
 LAGGARD_API void laggard_recorder_end(laggard_recorder* recorder, int region);
@@ -122,6 +135,9 @@ LAGGARD_API void laggard_recorder_step(laggard_recorder* recorder);
 /* Adds ns[i] to region i for each i below `count`, and ends the step. If one value is refused, it
  * does neither. */
 LAGGARD_API int laggard_recorder_row(laggard_recorder* recorder, const int64_t* ns, size_t count);
+
+/* Ends the step and says that its values are not known, which makes it a gap. */
+LAGGARD_API void laggard_recorder_skip(laggard_recorder* recorder);
 
 /* Not zero if the next row will fit, whatever its values. */
 LAGGARD_API int laggard_recorder_has_room(const laggard_recorder* recorder);

@@ -139,7 +139,7 @@ void Agent::poll(uint32_t tile, Stream& stream) {
 }
 
 uint64_t Agent::steps_to_send(const Source& source, const RingStatus& status) const {
-  const uint64_t end = std::min(status.steps, credit_end());
+  const uint64_t end = std::min({status.steps, status.ready_steps, credit_end()});
   return end - std::min(end, source.next_step);
 }
 
@@ -165,6 +165,7 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
     batch.set_opened_unix_ns(status.opened_unix_ns);
     batch.set_recorded(status.steps);
     batch.set_state(static_cast<wire::Rows::State>(status.state));
+    batch.set_unreadable(static_cast<uint32_t>(status.unreadable));
     batch.set_first_step(source.next_step);
     batch.set_steps(std::min(share, steps_to_send(source, status)));
     if (batch.steps() == 0) continue;

@@ -18,11 +18,6 @@ using namespace std::chrono_literals;
 constexpr const char* kMemoryName = "supervisor";
 constexpr net::Time kPatienceWithDisk = 2s;
 
-fs::path launch_folder(const fs::path& root, size_t n) {
-  return n == 1 ? root : root / std::to_string(n);
-}
-std::string launch_name(const fs::path&) { return ""; }
-
 // Roles get the secret as their input, and everything else as flags, so they read no shared disk.
 Arguments cluster_flags(const wire::Launch& launch) {
   const net::Cluster cluster = cluster_of(launch);

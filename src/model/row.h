@@ -1,4 +1,4 @@
-// A row is one process's values for one step, as it lies in the ring and travels to a leaf.
+// A row is one process's values for one step, as it travels from an agent to a leaf.
 // Needs no library, so the recorder can include it.
 #pragma once
 
@@ -10,26 +10,31 @@ namespace laggard {
 // Blame comes from work only: the longest waits belong to the processes that arrived first.
 enum class RegionKind : uint8_t { kWork = 0, kWait = 1 };
 
+// Why a row has no values. Where several hold, the last counts.
+enum class Lack : uint8_t {
+  kNone,
+  kDropped,       // The ring was full. Such a row is simply left out.
+  kSkipped,       // The program said that it has none.
+  kDamaged,       // Something else than the recorder wrote into the ring.
+  kOtherVersion,  // The ring is of a later release than the agent.
+};
+
 // Followed by `regions` little-endian nanosecond values in the order of the process's region table,
 // then by padding to a multiple of eight bytes.
 struct RowHeader {
   uint64_t step;
-  int64_t label;        // The application's own number for this step.
+  int64_t label;        // The application's own number for this step. For a tick, its steps so far.
   int64_t end_unix_ns;  // Wall-clock time at the end of the step. Orders nothing.
+  int64_t wall_ns;      // The step's length, or zero if the values were measured elsewhere.
   uint16_t regions;
-  uint16_t value_bytes;  // 4 when every value of the row fits, else 8.
-  uint32_t unbalanced;   // Begins without an end, and ends without a begin, during this step.
+  uint8_t value_bytes;  // 4 when every value of the row fits, else 8. Zero if it has a `lack`.
+  Lack lack;
+  uint32_t unbalanced;  // Begins without an end, and ends without a begin, during this step.
 
   size_t row_bytes() const {
     return sizeof(RowHeader) + (size_t{regions} * value_bytes + 7) / 8 * 8;
   }
 };
-static_assert(sizeof(RowHeader) == 32);
-
-// A process's region table only grows. It is a run of these, each followed by its name.
-struct RegionHeader {
-  RegionKind kind;
-  uint8_t name_bytes;
-};
+static_assert(sizeof(RowHeader) == 40);
 
 }  // namespace laggard

@@ -1,5 +1,4 @@
-// A Ring that reads a recorder's ring file. One thread at a time, for all rings that share a
-// ProcessWatch.
+// Opens a recorder's ring file as a Ring. One thread at a time, for all rings that share `watches`.
 #pragma once
 
 #include <filesystem>
@@ -7,29 +6,16 @@
 #include <memory>
 #include <tuple>
 
-#include "recorder/library/layout.h"
-#include "recorder/ring.h"
+#include "recorder/process_ring.h"
 
 namespace laggard {
 
-// Asks the kernel about a process at most once a second, however many rings it has.
-class ProcessWatch {
- public:
-  explicit ProcessWatch(const ProcessId& process) : process_(process) {}
-
-  bool has_ended();
-
- private:
-  ProcessId process_;
-  int64_t next_check_ns_ = 0;
-  bool ended_ = false;
-};
-
+// So that the kernel is asked about a process once, however many rings it has.
 using ProcessWatches =
     std::map<std::tuple<uint64_t, uint64_t, int64_t>, std::shared_ptr<ProcessWatch>>;
 
-// A file that is missing or damaged, now or later, reads as a process that died. Throws Error when
-// the fault is this process's own, such as having too many mappings.
+// A file that is missing, has lost its shape or is of an unknown version gives an unreadable ring.
+// Throws Error when the fault is this process's own, such as having too many mappings.
 std::unique_ptr<Ring> map_ring(const std::filesystem::path& folder, const IndexEntry& entry,
                                ProcessWatches& watches);
 

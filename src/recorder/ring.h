@@ -1,35 +1,76 @@
-// The agent's side of the rings on its host. A ring is the retry buffer: a row stays in it until
-// it is released, so an agent keeps no state of its own. One thread at a time.
+// The agent's side of the rings on its host. A ring is the retry buffer: a row can be read from it
+// until it is released, so an agent keeps no state of its own. One thread at a time.
 #pragma once
 
 #include <cstdint>
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
+
+#include "model/row.h"
+#include "model/schedule.h"
 
 namespace laggard {
 
 enum class ProcessState : uint8_t { kRunning, kFinished, kDied };
 
+// How a process marks steps, from which the root chooses a schedule. Times are on the run's clock,
+// and mean nothing until the ring follows one.
+struct Pace {
+  Windows windows = Windows::kSteps;  // With kSteps, the rest is not filled in.
+  int64_t first_step_patience_ns = 0;
+  bool has_waits = false;
+
+  int64_t opened_ns = 0;
+  int64_t unreleased_ns = 0;     // Where its unreleased time begins.
+  int64_t last_step_end_ns = 0;  // Or `opened_ns`.
+  int64_t last_call_ns = 0;
+  int64_t known_ns = 0;  // All this held until then: now, or the process's end.
+
+  uint64_t steps = 0;
+  int64_t longest_step_ns = 0;
+  uint64_t ticks_since_step = 0;  // Those with a call in them.
+  uint64_t merged_steps = 0;      // From here on, each of its steps can be told from the next.
+  bool too_fast = false;          // Unreleased steps were merged, because they came so fast.
+  uint32_t tick_level = 0;        // The shortest ticks that its unreleased time can be cut into.
+};
+
 struct RingStatus {
   uint32_t rank = 0;
   uint32_t ranks = 0;
   ProcessState state = ProcessState::kRunning;  // Once it is not running, `steps` is final.
-  uint64_t steps = 0;          // Ended so far. Each one's row was published or dropped.
+  uint64_t steps = 0;          // The trace's steps that have ended here, under the schedule.
   uint32_t capacity_rows = 0;  // At the present row size.
   bool patient = false;        // The process waits for room, so it never drops a row.
-  std::string_view regions;    // The region table (see row.h). Covers every row below `steps`.
+  std::string_view regions;    // See model/packed_regions.h. Covers every row below `steps`.
   int64_t opened_unix_ns = 0;  // Tells this ring from one of the same rank in another launch.
+
+  uint64_t ready_steps = UINT64_MAX;  // Rows from here on will soon have better names.
+  Lack unreadable = Lack::kNone;  // If the whole ring is, which also counts as having died.
+  int64_t pid = 0;                // Zero for a handle, or if the number would mean another here.
+  std::string_view executable{};
+  std::string_view group{};
+  int32_t open_region = -1;  // The innermost, as a place in `regions`.
+  int64_t open_for_ns = 0;   // Since the last call, up to now or to when it was last seen alive.
+  Pace pace{};
+  // What the run's clock must be showing, if an earlier agent has told the ring.
+  std::optional<int64_t> run_clock_ns{};
 };
 
 class Ring {
  public:
   virtual ~Ring() = default;
 
+  // Its texts last until the next call of anything here. It writes nothing to the ring before the
+  // first follow() or release(), so that others than the agent may look.
   virtual RingStatus status() = 0;
-  // The first step that has not been released. It survives a restart of the agent.
+  // Cuts all that is not released by `schedule`, and notes what the run's clock shows now. Until it
+  // is called, the steps are the program's own.
+  virtual void follow(const Schedule& schedule, int64_t run_clock_ns) = 0;
+  // The first step that has not been released.
   virtual uint64_t released() = 0;
   // Appends the rows of steps from `first` up to `end` to `rows`, leaving out dropped ones.
   // Needs released() <= first and end <= status().steps.
@@ -48,5 +89,10 @@ class RingFinder {
 
 // Finds the rings that recorders make in `folder`, which need not exist yet.
 std::unique_ptr<RingFinder> watch_ring_folder(const std::filesystem::path& folder);
+
+// With LAGGARD_LAUNCHES set, each launch on a host takes the next ring folder, counting from 1.
+std::filesystem::path launch_folder(const std::filesystem::path& first, uint32_t launch);
+// The nth folder with this name is the same launch's on every host. Empty if no launch has come.
+std::string launch_name(const std::filesystem::path& folder);
 
 }  // namespace laggard

@@ -57,4 +57,13 @@ std::unique_ptr<RingFinder> watch_ring_folder(const std::filesystem::path& folde
   return std::make_unique<IndexFollower>(folder);
 }
 
+std::filesystem::path launch_folder(const std::filesystem::path& first, uint32_t launch) {
+  return launch == 1 ? first : first / std::to_string(launch);
+}
+
+std::string launch_name(const std::filesystem::path& folder) {
+  std::error_code none_yet;
+  return std::filesystem::read_symlink(folder / kLaunchName, none_yet);
+}
+
 }  // namespace laggard

@@ -70,14 +70,12 @@ TEST_F(RingTest, FullRingDropsWholeRowsAndRecovers) {
   EXPECT_THAT(steps_of(read_rows(*ring)), ElementsAre(2, 3, 6));
 }
 
-TEST_F(RingTest, ReleaseSurvivesARestartAndMayRunAhead) {
+TEST_F(RingTest, ReleaseMayRunAheadAndFreesRoomAcrossARestart) {
   open_handle(1);
   record({0});
   only_ring()->release(3);
   for (int step = 1; step < 5; ++step) record({step});
-  const auto ring = only_ring();
-  EXPECT_EQ(ring->released(), 3);
-  EXPECT_THAT(steps_of(read_rows(*ring)), ElementsAre(3, 4));
+  EXPECT_THAT(steps_of(read_rows(*only_ring())), ElementsAre(3, 4));
 }
 
 TEST_F(RingTest, MatchesAModelUnderRandomUse) {
@@ -106,6 +104,7 @@ TEST_F(RingTest, MatchesAModelUnderRandomUse) {
       ring->release(std::min(released + random() % 20, steps + 2));
     } else if (choice == 15) {
       ring = only_ring();
+      ring->release(released);
     }
   }
   EXPECT_GT(steps, 10'000);
@@ -208,28 +207,39 @@ TEST(ProcessTest, ReusedNumberHasEndedButAnotherNamespaceIsUnknown) {
   EXPECT_FALSE(has_ended(process));
 }
 
-TEST_F(RingTest, CutOffOrMissingFileReadsAsDied) {
+TEST_F(RingTest, CutOffOrMissingFileIsUnreadable) {
   open_handle(1);
   laggard_recorder_close(std::exchange(handle_, nullptr));
   std::filesystem::resize_file(folder_ / "0.ring", 5000);
-  EXPECT_EQ(only_ring()->status().state, ProcessState::kDied);
+  EXPECT_EQ(only_ring()->status().unreadable, Lack::kDamaged);
   std::filesystem::remove(folder_ / "0.ring");
   EXPECT_EQ(only_ring()->status().state, ProcessState::kDied);
 }
 
-TEST_F(RingTest, DamagedRingYieldsOnlyWellFormedRows) {
+TEST_F(RingTest, RingOfALaterReleaseIsNamedAsSuch) {
+  open_handle(1);
+  std::fstream(folder_ / "0.ring", std::ios::in | std::ios::out) << "LAGRING3";
+  EXPECT_EQ(only_ring()->status().unreadable, Lack::kOtherVersion);
+}
+
+TEST_F(RingTest, AStrayByteAnywhereGivesNoWrongValueAndInARowCostsOnlyThatRow) {
+  constexpr int64_t kSteps = 8;
   options_.max_regions = 4;
   options_.name_bytes = 4;
-  options_.ring_bytes = 512;
+  options_.ring_bytes = laggard_ring_bytes(kSteps, 4, kWide);
   open_handle(4);
-  for (int step = 0; step < 8; ++step) record({1, 2, 3, step % 3 * kWide});
+  const auto truth = [](int64_t step) {
+    return std::vector<int64_t>{1, 2, step, step % 3 * kWide};
+  };
+  for (int step = 0; step < kSteps; ++step) record(truth(step));
   laggard_recorder_close(std::exchange(handle_, nullptr));
   std::fstream file(folder_ / "0.ring", std::ios::in | std::ios::out | std::ios::binary);
   const std::string intact(std::istreambuf_iterator<char>(file), {});
   const auto overwrite = [&](const std::string& bytes) { file.seekp(0) << bytes << std::flush; };
+  const auto& header = *reinterpret_cast<const RingHeader*>(intact.data());
 
   for (size_t place = 0; place < intact.size(); ++place) {
-    for (const int flip : {0x01, 0x08, 0xff}) {
+    for (const int flip : {0x01, 0xff}) {
       std::string damaged = intact;
       damaged[place] = static_cast<char>(damaged[place] ^ flip);
       overwrite(intact);
@@ -237,10 +247,21 @@ TEST_F(RingTest, DamagedRingYieldsOnlyWellFormedRows) {
       overwrite(damaged);
       const auto opened_after = only_ring();
       for (Ring* ring : {opened_before.get(), opened_after.get()}) {
+        overwrite(damaged);
+        const RingStatus status = ring->status();
+        ASSERT_TRUE(status.state != ProcessState::kFinished || status.steps == kSteps) << place;
         const std::vector<TestRow> rows = read_rows(*ring);
-        ASSERT_TRUE(std::ranges::is_sorted(steps_of(rows)));
-        for (const TestRow& row : rows) ASSERT_LE(row.header.regions, 4);
-        ring->release(ring->status().steps);
+        int lacking = 0;
+        for (const TestRow& row : rows) {
+          lacking += row.header.lack == Lack::kDamaged;
+          ASSERT_TRUE(row.header.lack == Lack::kDamaged || row.ns == truth(row.header.step))
+              << place;
+        }
+        if (place >= header.shape.pieces_offset) {
+          ASSERT_EQ(rows.size(), kSteps) << place;
+          ASSERT_EQ(lacking, place - header.shape.pieces_offset < header.head ? 1 : 0) << place;
+        }
+        ring->release(status.steps);
       }
     }
   }

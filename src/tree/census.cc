@@ -27,10 +27,9 @@ void add_row(wire::Census::Step& step, const RowHeader& header, const Process& p
   step.set_end_unix_ns(std::max(step.end_unix_ns(), header.end_unix_ns));
   step.set_since_open_ns(std::max(step.since_open_ns(), static_cast<int64_t>(since_open_ns)));
   step.set_unbalanced_calls(step.unbalanced_calls() + header.unbalanced);
-  const int64_t wall_ns = 0;  // WALL
-  if (wall_ns <= 0) return;
-  step.set_longest_ns(std::max(step.longest_ns(), wall_ns));
-  step.set_summed_ns(step.summed_ns() + static_cast<double>(wall_ns));
+  if (header.wall_ns <= 0) return;
+  step.set_longest_ns(std::max(step.longest_ns(), header.wall_ns));
+  step.set_summed_ns(step.summed_ns() + static_cast<double>(header.wall_ns));
   step.set_measured_ranks(step.measured_ranks() + 1);
 }
 
@@ -80,7 +79,9 @@ void list_departures(const TileView& tile, wire::Census& census) {
 }
 
 void join_departures(wire::Census& into, const wire::Census& higher, uint32_t ranks) {
-  const auto when = [](const format::Departure& some) { return std::pair(some.step(), some.died()); };
+  const auto when = [](const format::Departure& some) {
+    return std::pair(some.step(), some.died());
+  };
   auto& listed = *into.mutable_departures();
   for (const format::Departure& more : higher.departures()) {
     const auto same = std::ranges::find(listed, when(more), when);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "model/packed_regions.h"
 #include "tree/merge.h"
 #include "tree/plan.h"
 #include "tree/timing.h"
@@ -12,17 +13,15 @@ namespace {
 
 constexpr size_t kMaxHostNameBytes = 255;
 
-RegionTable parse_table(std::string_view bytes) {
-  RegionTable table;
-  RegionHeader header;
-  while (bytes.size() >= sizeof header && table.size() < kMaxRegions) {
-    std::memcpy(&header, bytes.data(), sizeof header);
-    bytes.remove_prefix(sizeof header);
-    if (bytes.size() < header.name_bytes) break;
-    table.push_back({std::string(bytes.substr(0, header.name_bytes)), header.kind});
-    bytes.remove_prefix(header.name_bytes);
+format::Gap::Cause cause_of(Lack lack) {
+  switch (lack) {
+    case Lack::kSkipped:
+      return format::Gap::NOT_IN_INPUT;
+    case Lack::kOtherVersion:
+      return format::Gap::RING_VERSION;
+    default:
+      return format::Gap::RING_DAMAGED;
   }
-  return table;
 }
 
 bool values_are_in_range(const RowHeader& header, const char* row) {
@@ -38,7 +37,9 @@ bool values_are_in_range(const RowHeader& header, const char* row) {
 }  // namespace
 
 format::Gap::Cause Process::why_no_row(uint64_t step) const {
+  if (const auto said = lacks.find(step); said != lacks.end()) return cause_of(said->second);
   if (state != wire::Rows::RUNNING && step >= recorded) {
+    if (unreadable != Lack::kNone) return cause_of(unreadable);
     return state == wire::Rows::FINISHED ? format::Gap::UNKNOWN : format::Gap::PROCESS_DIED;
   }
   return step < next_step ? format::Gap::RING_FULL : format::Gap::MISSING;
@@ -82,13 +83,14 @@ void TileBuffer::take(wire::Rows rows, net::Time now, wire::Credit& credit) {
     if (process->state == wire::Rows::RUNNING && batch.recorded() >= process->recorded) {
       process->recorded = std::min(batch.recorded(), kNever - 1);
       process->state = batch.state();
+      process->unreadable = static_cast<Lack>(batch.unreadable());
     }
     if (batch.has_observation() && batch.state() == process->state) {
       process->observed.take(batch.observation(), released_);
     }
     if (batch.steps() > 0 && batch.table() < tables.size()) {
       const auto& table = tables[batch.table()];
-      if (!process->table || table->size() > process->table->size()) process->table = table;
+      if (!process->table || table->size() >= process->table->size()) process->table = table;
       if (take_rows(batch, data, *process)) {
         parcel.end_step = std::max(parcel.end_step, process->next_step);
       }
@@ -123,14 +125,16 @@ bool TileBuffer::take_rows(const wire::Rows::Batch& batch, std::string_view data
   if (batch.first_step() > process.next_step) return false;
   const uint64_t end = std::min(batch.first_step() + batch.steps(), released_ + kCreditSteps);
   bool kept = false;
-  // A row that the application overwrote in its ring is left out, like one that was dropped.
   while (data.size() >= sizeof(RowHeader)) {
     const RowHeader header = header_of(data.data());
     if (header.row_bytes() > data.size()) break;
-    if (header.step >= process.next_step && header.step < end &&
-        header.regions <= process.table->size() && values_are_in_range(header, data.data())) {
-      slots_of(header.step)[batch.rank() - ranks_.first] = data.data();
-      kept = true;
+    if (header.step >= process.next_step && header.step < end) {
+      if (header.regions <= process.table->size() && values_are_in_range(header, data.data())) {
+        slots_of(header.step)[batch.rank() - ranks_.first] = data.data();
+        kept = true;
+      } else {
+        process.lacks[header.step] = header.lack;
+      }
     }
     data.remove_prefix(header.row_bytes());
   }
@@ -144,7 +148,7 @@ std::shared_ptr<const RegionTable> TileBuffer::table_for(const std::string& byte
     std::erase_if(tables_, [](const auto& entry) { return entry.second.use_count() == 1; });
   }
   auto& table = tables_[bytes];
-  if (!table) table = std::make_shared<const RegionTable>(parse_table(bytes));
+  if (!table) table = std::make_shared<const RegionTable>(unpack_regions(bytes));
   return table;
 }
 
@@ -154,7 +158,10 @@ void TileBuffer::release(uint64_t step) {
     std::fill_n(slots_of(old), ranks_.count, nullptr);
   }
   released_ = step;
-  for (Process& process : processes_) process.next_step = std::max(process.next_step, step);
+  for (Process& process : processes_) {
+    process.next_step = std::max(process.next_step, step);
+    process.lacks.erase(process.lacks.begin(), process.lacks.lower_bound(step));
+  }
   std::erase_if(parcels_, [&](const Parcel& parcel) { return parcel.end_step <= step; });
 }
 

@@ -30,6 +30,8 @@ struct Process {
   int64_t opened_unix_ns = 0;
   net::Time heard_at{};
   Observed observed;
+  Lack unreadable = Lack::kNone;
+  std::map<uint64_t, Lack> lacks;  // By step, for rows that came without values.
 
   bool owes_rows() const { return state == wire::Rows::RUNNING || next_step < recorded; }
   // Why it has no row for `step`. UNKNOWN if it had finished, so that its values are zero.

@@ -34,7 +34,8 @@ class TileBufferTest : public testing::Test {
     std::string& table = *rows.add_tables();
     for (const char name : offer.regions) table += {'\0', '\1', name};
     for (const auto& [step, values] : offer.rows) {
-      const RowHeader header{step, 0, 0, static_cast<uint16_t>(values.size()), 8, 0};
+      const RowHeader header{step, 0,           0, 0, static_cast<uint16_t>(values.size()),
+                             8,    Lack::kNone, 0};
       rows.mutable_data()->append(reinterpret_cast<const char*>(&header), sizeof header);
       rows.mutable_data()->append(reinterpret_cast<const char*>(values.data()), 8 * values.size());
     }
@@ -131,7 +132,7 @@ TEST_F(TileBufferTest, AFinishedProcessIsZero) {
 TEST_F(TileBufferTest, LeavesOutAnImpossibleValueAndASecondClaimToARank) {
   offer({.steps = {0, 1}, .rows = {{0, {UINT64_MAX, 1}}}});
   EXPECT_EQ(offer({.steps = {0, 2}, .rows = {{1, {1, 1}}}, .opened_unix_ns = 101}), kNever);
-  EXPECT_EQ(census(2).steps(0).lack(), Gap::RING_FULL);
+  EXPECT_EQ(tile_.processes()[0].why_no_row(0), Gap::RING_DAMAGED);
   EXPECT_EQ(census(2).steps(1).lacking().ranges(0).first(), 0);
 }
 

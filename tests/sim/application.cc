@@ -45,6 +45,8 @@ class Application::MemoryRing : public Ring {
             .regions = process_.table};
   }
 
+  void follow(const Schedule& /*schedule*/, int64_t /*run_clock_ns*/) override {}
+
   uint64_t released() override { return process_.released; }
 
   void read(uint64_t first, uint64_t end, std::string& rows) override {

@@ -8,7 +8,7 @@ add_library(Laggard::laggard ALIAS laggard_shared)
 add_library(Laggard::static ALIAS laggard_static)
 
 foreach(library laggard_shared laggard_static)
-  target_include_directories(${library} PRIVATE ${PROJECT_SOURCE_DIR}/src
+  target_include_directories(${library} PRIVATE ${PROJECT_SOURCE_DIR}/src ${xxhash_INCLUDE_DIRS}
                              PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
   set_target_properties(${library} PROPERTIES OUTPUT_NAME laggard
                         ARCHIVE_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})

@@ -1,12 +1,12 @@
 #include "recorder/library/clock.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
-#include <cstdlib>
 #include <cstring>
-#include <utility>
 
 #include "recorder/library/descriptor.h"
+#include "recorder/library/layout.h"
 
 namespace laggard {
 
@@ -18,8 +18,6 @@ ClockSource clock_source_for(const char* kernel_choice) {
 }
 
 ClockSource host_clock_source() {
-  const char* wish = std::getenv("LAGGARD_CLOCK");
-  if (wish != nullptr && std::strcmp(wish, "monotonic") == 0) return ClockSource::kMonotonic;
   const Descriptor file(open("/sys/devices/system/clocksource/clocksource0/current_clocksource",
                              O_RDONLY | O_CLOEXEC));
   char choice[32] = {};
@@ -33,15 +31,28 @@ int64_t clock_ns(clockid_t clock) {
   return int64_t{now.tv_sec} * 1'000'000'000 + now.tv_nsec;
 }
 
+uint64_t monotonic_clock_identity() {
+  const Descriptor file(open("/proc/sys/kernel/random/boot_id", O_RDONLY | O_CLOEXEC));
+  char boot[40] = {};
+  if (read(file.get(), boot, sizeof boot) <= 0) return 0;
+  struct stat time_namespace {};
+  stat("/proc/self/ns/time", &time_namespace);  // Old kernels have only the one.
+  return checksum_of(boot, sizeof boot, time_namespace.st_ino);
+}
+
 // An interruption between the two clocks' readings would skew the rate, so it tries again.
 Clock::Reading Clock::read_both() const {
+  if (source_ == ClockSource::kMonotonic) {
+    const int64_t ns = ticks();
+    return {ns, ns};
+  }
   constexpr int kTries = 3;
   constexpr int64_t kUninterruptedTicks = 2000;
   Reading best{};
   int64_t best_spread = INT64_MAX;
   for (int i = 0; i < kTries && best_spread > kUninterruptedTicks; ++i) {
     const int64_t before = ticks();
-    const int64_t ns = clock_ns(CLOCK_MONOTONIC);
+    const int64_t ns = read_ns_(CLOCK_MONOTONIC);
     const int64_t spread = ticks() - before;
     if (spread < best_spread) {
       best_spread = spread;
@@ -51,12 +62,10 @@ Clock::Reading Clock::read_both() const {
   return best;
 }
 
-double Clock::lap() {
+double Clock::ns_a_tick(Reading from, Reading to) const {
   if (source_ == ClockSource::kMonotonic) return 1;
-  const Reading end = read_both();
-  const Reading start = std::exchange(lap_start_, end);
-  if (end.ticks <= start.ticks) return 0;
-  return static_cast<double>(end.ns - start.ns) / static_cast<double>(end.ticks - start.ticks);
+  if (to.ticks <= from.ticks || to.ns <= from.ns) return 0;
+  return static_cast<double>(to.ns - from.ns) / static_cast<double>(to.ticks - from.ticks);
 }
 
 }  // namespace laggard

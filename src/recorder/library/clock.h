@@ -1,6 +1,6 @@
 // The recorder's clock: the processor's cycle counter where the kernel itself trusts it, and
-// CLOCK_MONOTONIC elsewhere. Ticks become nanoseconds once a step, at the rate seen during that
-// step, so there is no calibration at start-up and no drift. One thread at a time.
+// CLOCK_MONOTONIC elsewhere. Ticks become nanoseconds once a piece, at the rate seen during that
+// piece, so there is no pause to calibrate and no drift. One thread at a time.
 #pragma once
 
 #include <cstdint>
@@ -13,14 +13,25 @@ enum class ClockSource : uint8_t { kCycleCounter, kMonotonic };
 // `kernel_choice` is the text of the kernel's current_clocksource file.
 ClockSource clock_source_for(const char* kernel_choice);
 
-// As above for this host, unless LAGGARD_CLOCK=monotonic.
+// As above for this host.
 ClockSource host_clock_source();
 
 int64_t clock_ns(clockid_t clock);
 
+// Equal for two processes if they read the same CLOCK_MONOTONIC: on one boot of one host, and in
+// one time namespace.
+uint64_t monotonic_clock_identity();
+
 class Clock {
  public:
-  explicit Clock(ClockSource source) : source_(source), lap_start_(read_both()) {}
+  struct Reading {
+    int64_t ticks;
+    int64_t ns;
+  };
+
+  // Simulations pass their own `read_ns`.
+  explicit Clock(ClockSource source, int64_t (*read_ns)(clockid_t) = clock_ns)
+      : source_(source), read_ns_(read_ns), first_(read_both()) {}
 
   int64_t ticks() const {
 #ifdef __x86_64__
@@ -28,22 +39,20 @@ class Clock {
       return static_cast<int64_t>(__builtin_ia32_rdtsc());
     }
 #endif
-    return clock_ns(CLOCK_MONOTONIC);
+    return read_ns_(CLOCK_MONOTONIC);
   }
 
-  // Nanoseconds a tick since the last call.
-  double lap();
+  int64_t unix_ns() const { return read_ns_(CLOCK_REALTIME); }
+  Reading read_both() const;
+  // Zero if the counter stood still or stepped back.
+  double ns_a_tick(Reading from, Reading to) const;
+  // The same since this clock was made, which is good for a forecast.
+  double usual_ns_a_tick(Reading now) const { return ns_a_tick(first_, now); }
 
  private:
-  struct Reading {
-    int64_t ticks;
-    int64_t ns;
-  };
-
-  Reading read_both() const;
-
   ClockSource source_;
-  Reading lap_start_;
+  int64_t (*read_ns_)(clockid_t);
+  Reading first_;
 };
 
 }  // namespace laggard

@@ -2,7 +2,7 @@
 #include <algorithm>
 
 #include "laggard/laggard.h"
-#include "recorder/library/recorder.h"
+#include "recorder/library/ring_file.h"
 
 namespace {
 
@@ -19,9 +19,15 @@ Recorder* usable(const laggard_recorder* handle) {
 int laggard_recorder_open(const laggard_options* options, laggard_recorder** handle) {
   if (handle == nullptr) return LAGGARD_INVALID;
   Recorder* recorder = nullptr;
-  const int result = Recorder::open(options != nullptr ? *options : laggard_options{}, &recorder);
+  const int result = laggard::open_recorder(options != nullptr ? *options : laggard_options{},
+                                            /*is_handle=*/true, &recorder);
   *handle = reinterpret_cast<laggard_recorder*>(recorder);
   return result;
+}
+
+int laggard_recorder_set(laggard_recorder* handle, const char* name, const char* value) {
+  Recorder* recorder = usable(handle);
+  return recorder != nullptr ? recorder->set(name, value) : LAGGARD_OFF;
 }
 
 int laggard_recorder_region(laggard_recorder* handle, const char* name, int kind) {
@@ -47,10 +53,11 @@ void laggard_recorder_label(laggard_recorder* handle, int64_t label) {
 }
 
 void laggard_recorder_step(laggard_recorder* handle) {
-  if (Recorder* recorder = usable(handle)) {
-    recorder->close_forgotten_regions();
-    recorder->step();
-  }
+  if (Recorder* recorder = usable(handle)) recorder->step(/*within=*/false);
+}
+
+void laggard_recorder_skip(laggard_recorder* handle) {
+  if (Recorder* recorder = usable(handle)) recorder->skip();
 }
 
 int laggard_recorder_row(laggard_recorder* handle, const int64_t* ns, size_t count) {
@@ -69,15 +76,15 @@ int laggard_recorder_has_room(const laggard_recorder* handle) {
 void laggard_recorder_close(laggard_recorder* handle) {
   if (Recorder* recorder = usable(handle)) {
     recorder->finish();
-    recorder->close();
+    laggard::close_recorder(recorder);
   }
 }
 
 uint64_t laggard_ring_bytes(uint32_t rows, uint32_t regions, int64_t largest_ns) {
   regions = std::min(regions, laggard::kMaxRegions);
-  const uint64_t row_bytes = laggard::row_bytes(regions, largest_ns > int64_t{UINT32_MAX});
+  const uint64_t row_bytes = laggard::piece_bytes(regions, largest_ns > int64_t{UINT32_MAX});
   // laggard_recorder_has_room cannot know the last row's values, so it asks for a wide one.
-  return (std::max(rows, 1U) - 1) * row_bytes + laggard::row_bytes(regions, true);
+  return (std::max(rows, 1U) - 1) * row_bytes + laggard::piece_bytes(regions, true);
 }
 
 const char* laggard_result_text(int result) {

@@ -1,10 +1,13 @@
 // How rings lie in a ring folder. The recorder and the agent share nothing else.
 //
 // The folder holds one file "RANK.ring" for each process, and the file "index", to which each
-// recorder appends an entry once its ring is ready. A ring file is a RingHeader, the recorder's
-// private state, the region table and the rows.
+// recorder appends an entry once its ring is ready. RingOffsets lists the parts of a ring file.
 //
-// Rows are addressed by position: the bytes written before them. A row starts at its position
+// The ring itself holds pieces. A piece is the process's values from one moment to another, and
+// ends with a step or at the first call after a tick. Pieces follow each other without a break, so
+// the agent can add them up into steps or into ticks, whichever the run asks for later.
+//
+// Pieces are addressed by position: the bytes written before them. A piece starts at its position
 // modulo `ring_bytes` and is never split: one that passes the end spills into spare room there.
 #pragma once
 
@@ -15,13 +18,17 @@
 
 #include "model/limits.h"
 #include "model/row.h"
+#include "model/schedule.h"
 #include "recorder/library/process.h"
 
 namespace laggard {
 
-inline constexpr uint64_t kRingMagic = 0x31474e495247414c;  // "LAGRING1"
+inline constexpr uint64_t kRingMagic = 0x32474e495247414c;  // "LAGRING2"
 inline constexpr uint64_t kMaxRingBytes = uint64_t{1} << 30;
 inline constexpr char kIndexName[] = "index";
+// A symbolic link whose text tells the folder's launch from others of the same job.
+inline constexpr char kLaunchName[] = "launch";
+inline constexpr uint32_t kMaxLaunches = 10'000;
 
 // The first entry fixes `ranks` for the folder. Entries that differ are from another launch.
 struct IndexEntry {
@@ -34,8 +41,8 @@ struct RingShape {
   uint64_t magic;
   uint32_t rank;
   uint32_t ranks;
-  uint32_t table_offset;  // The region table may grow up to `rows_offset`.
-  uint32_t rows_offset;
+  uint32_t table_offset;  // The region table may grow up to `pieces_offset`.
+  uint32_t pieces_offset;
   uint32_t ring_bytes;
   uint16_t max_regions;
   uint16_t patient;
@@ -43,31 +50,185 @@ struct RingShape {
   int64_t opened_unix_ns;
 };
 
+// The same in version 1, whose rings statically linked programs still make.
 struct RingHeader {
+  // Not 1, as in version 1, because a stray write could well be.
+  static constexpr uint32_t kFinished = 0xf1415ed0;
+
   RingShape shape;
 
   // The recorder writes what a counter covers first, and `finished` last of all.
-  alignas(64) std::atomic<uint64_t> steps;
-  std::atomic<uint64_t> head;      // The position after the last row.
-  std::atomic<uint64_t> wide_end;  // The position after the last row of eight-byte values.
+  alignas(64) std::atomic<uint64_t> steps;  // See seal_steps.
+  std::atomic<uint64_t> head;               // The position after the last piece.
+  std::atomic<uint64_t> wide_end;  // The position after the last piece with a value past 2^32.
   std::atomic<uint32_t> table_bytes;
   std::atomic<uint32_t> finished;
 
   // The agent writes these, once a block: too seldom to deserve a cache line of their own.
-  std::atomic<uint64_t> released;
-  std::atomic<uint64_t> tail;  // The position of the oldest row.
+  std::atomic<uint64_t> released;  // The process's steps below this are of no more use.
+  std::atomic<uint64_t> tail;      // The position of the oldest piece.
 };
 static_assert(sizeof(RingHeader) == 128 && std::atomic<uint64_t>::is_always_lock_free);
 
-inline size_t row_bytes(uint32_t regions, bool wide) {
-  RowHeader row{};
-  row.regions = static_cast<uint16_t>(regions);
-  row.value_bytes = wide ? 8 : 4;
-  return row.row_bytes();
+// Followed by `count` little-endian values, and padding to a multiple of eight bytes.
+struct PieceHeader {
+  enum Coding : uint8_t {
+    kNarrow,  // Four bytes for each region, in the order of the table.
+    kWide,    // Eight.
+    kSparse,  // Eight for each that is not zero, with the region above kSparseShift.
+  };
+  static constexpr int kSparseShift = 48;
+
+  uint32_t checksum;    // Of all that follows, and of the piece's position.
+  uint32_t unbalanced;  // As in RowHeader, like the next three.
+  uint64_t step;        // The process's own, in which the piece begins.
+  int64_t label;
+  int64_t end_unix_ns;
+  // On the ring's clock: CLOCK_MONOTONIC and the drift so far. Zero for a row that was handed in.
+  int64_t begin_ns;
+  int64_t end_ns;
+  // No call came in the last `still_ns`, which all went to one region or to none. The rest lies
+  // within one tick. So however many ticks a region lasts, it takes one piece.
+  int64_t still_ns;
+  uint16_t still_region;
+  uint16_t count;
+  Coding coding;
+  Lack lack;
+  uint8_t begins_step;
+  uint8_t ends_step;  // The step in which it began.
+
+  size_t bytes() const {
+    return sizeof(PieceHeader) + (size_t{count} * (coding == kNarrow ? 4 : 8) + 7) / 8 * 8;
+  }
+};
+static_assert(sizeof(PieceHeader) == 64);
+
+// What the recorder knew when the piece in progress began.
+struct PieceStart {
+  uint32_t checksum;  // Of the rest, so it also tells a reading that came too early.
+  uint32_t tick_level;
+  uint64_t position;
+  uint64_t step;
+  int64_t ns;  // On the ring's clock, like the other times here.
+  int64_t unix_ns;
+  int64_t drift_ns;
+  int64_t ticks;
+  int64_t deadline_ticks;  // The first call after this ends the piece.
+  double ns_a_tick;
+
+  // The pace of the steps that the program marked.
+  int64_t opened_ns;
+  uint64_t marked_steps;
+  int64_t last_step_end_ns;  // Or `opened_ns`.
+  int64_t last_step_ns;
+  int64_t longest_step_ns;     // Not counting the first, which holds the program's set-up.
+  uint64_t pieces_since_step;  // So many ticks have had a call.
+  uint64_t merged_steps;       // From here on, each step's end is the end of a piece.
+  uint64_t hurried_head;       // The position after the last piece that merged fast steps.
+};
+
+// The piece in progress, from which the agent knows a process that makes no call for a long time.
+// Its values follow in the file. Only the recorder writes here.
+struct OpenPiece {
+  static constexpr uint32_t kMaxDepth = 63;
+  struct Open {
+    uint16_t region;
+    bool lasting;
+  };
+
+  PieceStart start;
+  // The ticks of all regions add up to the time from the start to `last_ticks`, and their added
+  // times to `added_ns`, unless a stray write has hit one.
+  int64_t last_ticks;
+  int64_t added_ns;
+  uint32_t depth;
+  Open stack[kMaxDepth + 1];  // The first takes the time outside every region.
+};
+
+struct RingState {
+  static constexpr size_t kNameBytes = 64;
+  // In `parents`, followed by one number for each region.
+  enum Parent : uint16_t { kNotEntered, kNoOneParent, kFirstParent };
+
+  // Set once.
+  Windows windows;
+  uint8_t is_handle;
+  uint32_t step_bytes;  // The part of the ring that pieces cut by the clock leave alone.
+  uint32_t first_step_seconds;
+  uint64_t clock_identity;
+  char executable[kNameBytes];
+
+  char group[kNameBytes];
+  std::atomic<uint32_t> changes;  // Rises after the group or a region's parent has changed.
+  // For each level, the position after the last piece that was cut at it.
+  std::atomic<uint64_t> level_heads[kTickLevels];
+
+  // The agent writes these. The run's clock is the ring's and `base_ns`, which is set only once, so
+  // that every agent puts a piece in the same tick.
+  std::atomic<int64_t> base_ns;
+  std::atomic<uint32_t> base_checksum;
+  std::atomic<uint32_t> asked_level;  // One more than the least level, while the clock cuts.
+  std::atomic<int64_t> drift_ns;      // To be taken into the ring's clock with the next piece.
+  std::atomic<int64_t> alive_ns;      // When the process was last seen to run.
+
+  alignas(64) OpenPiece open;
+};
+
+// A process's region table only grows. It is a run of these, each followed by its name.
+struct RegionHeader {
+  RegionKind kind;
+  uint8_t name_bytes;
+};
+
+struct RegionEntry {
+  uint32_t hash;    // Of its name.
+  uint32_t offset;  // In the table.
+};
+
+// A ring file is a RingHeader, these, the region table and the pieces.
+struct RingOffsets {
+  explicit RingOffsets(size_t regions)
+      : ns(ticks + (regions + 1) * sizeof(int64_t)),
+        entries(ns + regions * sizeof(int64_t)),
+        parents(entries + regions * sizeof(RegionEntry)),
+        recorder((parents + regions * sizeof(uint16_t) + 63) / 64 * 64) {}
+
+  size_t state = sizeof(RingHeader);
+  size_t ticks = state + sizeof(RingState);  // Has one more place, for time in no region.
+  size_t ns;
+  size_t entries;
+  size_t parents;
+  size_t recorder;  // Its private state.
+};
+
+template <typename Part>
+Part* part_of(RingHeader* ring, size_t offset) {
+  return reinterpret_cast<Part*>(reinterpret_cast<char*>(ring) + offset);
+}
+
+uint32_t checksum_of(const void* bytes, size_t size, uint64_t seed);
+
+// Of a record that begins with its own checksum.
+inline uint32_t seal_of(const void* record, size_t size, uint64_t seed = 0) {
+  return checksum_of(static_cast<const char*>(record) + 4, size - 4, seed);
+}
+
+// Since version 2, the top of the count of steps tells it from what a stray write leaves.
+inline constexpr uint64_t kStepBits = (uint64_t{1} << 48) - 1;
+inline uint64_t seal_steps(uint64_t steps) {
+  constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
+  return steps | (steps * kGoldenRatio & ~kStepBits);
+}
+
+inline size_t piece_bytes(uint32_t regions, bool wide) {
+  PieceHeader piece{};
+  piece.count = static_cast<uint16_t>(regions);
+  piece.coding = wide ? PieceHeader::kWide : PieceHeader::kNarrow;
+  return piece.bytes();
 }
 
 inline size_t ring_file_bytes(const RingShape& shape) {
-  return size_t{shape.rows_offset} + shape.ring_bytes + row_bytes(shape.max_regions, true);
+  return size_t{shape.pieces_offset} + shape.ring_bytes + piece_bytes(shape.max_regions, true);
 }
 
 inline std::array<char, 16> ring_file_name(uint32_t rank) {

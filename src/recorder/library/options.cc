@@ -2,16 +2,13 @@
 
 #include <algorithm>
 #include <charconv>
+#include <cstdio>
 #include <cstdlib>
 #include <cstring>
-
-#include "recorder/library/layout.h"
+#include <string_view>
 
 namespace laggard {
 namespace {
-
-// 4,096 rows of 40 regions, and over twelve minutes of one-second steps with the most regions.
-constexpr uint64_t kDefaultRingBytes = uint64_t{768} << 10;
 
 struct Launcher {
   const char* rank;
@@ -27,39 +24,95 @@ constexpr Launcher kLaunchers[] = {{"OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZ
                                    {"PMIX_RANK", "LAGGARD_RANKS"},
                                    {"SLURM_PROCID", "SLURM_STEP_NUM_TASKS"}};
 
+// What tells one launch of a job from the next, innermost first. MPICH's mpirun sets none.
+constexpr const char* kLaunchVariables[] = {"PMIX_NAMESPACE", "PALS_APID", "FLUX_JOB_ID",
+                                            "SLURM_STEP_ID"};
+
 const char* variable(const char* name) {
   const char* text = std::getenv(name);
   return text != nullptr && *text != '\0' ? text : nullptr;
 }
 
-// Leaves `number` alone if the variable is not set. False if it is set to anything but a number.
 template <typename Number>
-bool read_number(const char* name, Number& number) {
-  const char* text = variable(name);
-  if (text == nullptr) return true;
-  const char* end = text + std::strlen(text);
-  const std::from_chars_result result = std::from_chars(text, end, number);
-  return result.ec == std::errc{} && result.ptr == end;
+bool parse(std::string_view text, Number& number) {
+  const std::from_chars_result result = std::from_chars(text.begin(), text.end(), number);
+  return result.ec == std::errc{} && result.ptr == text.end();
 }
 
-bool read_rank_and_size(laggard_options& options) {
-  for (const Launcher& launcher : kLaunchers) {
-    if (variable(launcher.rank) == nullptr || variable(launcher.size) == nullptr) continue;
-    return read_number(launcher.rank, options.rank) && read_number(launcher.size, options.size);
+struct Setting {
+  std::string_view name;
+  const char* variable;
+  bool (*apply)(std::string_view value, Options& options);
+};
+
+// A new setting is a line here and a field of Options.
+constexpr Setting kSettings[] = {
+    {"group", "LAGGARD_GROUP",
+     [](std::string_view value, Options& options) { return copy_name(value, options.group); }},
+    {"windows", "LAGGARD_WINDOWS",
+     [](std::string_view value, Options& options) {
+       options.windows = value == "steps"   ? Windows::kSteps
+                         : value == "clock" ? Windows::kClock
+                                            : Windows::kAuto;
+       return options.windows != Windows::kAuto || value == "auto";
+     }},
+    {"first_step_seconds", "LAGGARD_FIRST_STEP_SECONDS",
+     [](std::string_view value, Options& options) {
+       return parse(value, options.first_step_seconds);
+     }},
+    {"sum_steps", "LAGGARD_SUM_STEPS",
+     [](std::string_view value, Options& options) { return parse(value, options.sum_steps); }},
+    {"ring_bytes", "LAGGARD_RING_BYTES",
+     [](std::string_view value, Options& options) {
+       return parse(value, options.ring_bytes) && options.ring_bytes <= kMaxRingBytes;
+     }},
+    {"clock", "LAGGARD_CLOCK",
+     [](std::string_view value, Options& options) {
+       options.avoids_cycle_counter = value == "monotonic";
+       return true;
+     }},
+};
+
+// What laggard_set was given, for each setting.
+char chosen[std::size(kSettings)][RingState::kNameBytes];
+
+bool read_settings(Options& options) {
+  for (size_t i = 0; i < std::size(kSettings); ++i) {
+    const char* value = chosen[i][0] != '\0' ? chosen[i] : variable(kSettings[i].variable);
+    if (value != nullptr && !kSettings[i].apply(value, options)) return false;
   }
-  options.rank = 0;
-  options.size = 1;
   return true;
 }
 
-bool read_environment(laggard_options& options) {
-  const bool automatic = options.size == 0 || options.size == LAGGARD_AUTO;
-  return (!automatic || read_rank_and_size(options)) &&
-         (options.ring_bytes != 0 || read_number("LAGGARD_RING_BYTES", options.ring_bytes)) &&
-         (options.sum_steps != 0 || read_number("LAGGARD_SUM_STEPS", options.sum_steps));
+bool read_rank_and_size(int32_t& rank, int32_t& size) {
+  for (const Launcher& launcher : kLaunchers) {
+    if (variable(launcher.rank) == nullptr || variable(launcher.size) == nullptr) continue;
+    return parse(variable(launcher.rank), rank) && parse(variable(launcher.size), size);
+  }
+  // With a rank but no size, each would take itself for the only process. Open MPI gives rank 0
+  // to a process that really is.
+  for (const char* name : {"PALS_RANKID", "PMIX_RANK"}) {
+    if (variable(name) != nullptr && std::strcmp(variable(name), "0") != 0) return false;
+  }
+  rank = 0;
+  size = 1;
+  return true;
 }
 
-bool in_range(const laggard_options& options) {
+// Several launches may join in one run, if the program numbers their ranks itself. Then the
+// launcher's size is not the run's, and its name for the launch says nothing.
+void name_launch(Options& options) {
+  int32_t rank = 0;
+  int32_t size = 0;
+  const char* job = nullptr;
+  if (read_rank_and_size(rank, size) && size == options.size) {
+    for (const char* name : kLaunchVariables) job = job != nullptr ? job : variable(name);
+  }
+  std::snprintf(options.launch, sizeof options.launch, "%d-%s", options.size,
+                job != nullptr ? job : "");
+}
+
+bool in_range(const Options& options) {
   return options.rank >= 0 && options.rank < options.size &&
          static_cast<uint32_t>(options.size) <= kMaxRanks && options.ring_bytes <= kMaxRingBytes &&
          options.max_regions <= kMaxRegions;
@@ -67,20 +120,38 @@ bool in_range(const laggard_options& options) {
 
 }  // namespace
 
-int complete_options(laggard_options& options) {
-  if (options.folder == nullptr) options.folder = variable("LAGGARD_RINGS");
-  if (options.folder == nullptr) return LAGGARD_OFF;
-  if (!read_environment(options) || !in_range(options)) return LAGGARD_INVALID;
+bool copy_name(std::string_view name, char (&place)[RingState::kNameBytes]) {
+  if (name.size() >= sizeof place) return false;
+  std::fill(std::ranges::copy(name, place).out, std::end(place), '\0');
+  return true;
+}
 
-  if (options.sum_steps == 0) options.sum_steps = 1;
-  if (options.max_regions == 0) options.max_regions = kMaxRegions;
-  const uint32_t most_name_bytes = options.max_regions * kMaxRegionNameBytes;
-  if (options.name_bytes == 0) options.name_bytes = most_name_bytes;
-  options.name_bytes = std::min(options.name_bytes, most_name_bytes);
-  if (options.ring_bytes == 0) options.ring_bytes = kDefaultRingBytes;
-  options.ring_bytes =
-      std::max<uint64_t>((options.ring_bytes + 7) / 8 * 8, row_bytes(options.max_regions, true));
-  return LAGGARD_OK;
+int choose_setting(const char* name, const char* value) {
+  if (name == nullptr || value == nullptr) return LAGGARD_INVALID;
+  const Setting* setting = std::ranges::find(kSettings, std::string_view(name), &Setting::name);
+  Options scrap;
+  const bool valid = setting != std::end(kSettings) && setting->apply(value, scrap) &&
+                     copy_name(value, chosen[setting - kSettings]);
+  return valid ? LAGGARD_OK : LAGGARD_INVALID;
+}
+
+int complete_options(const laggard_options& given, Options& options) {
+  options.folder = given.folder != nullptr ? given.folder : variable("LAGGARD_RINGS");
+  if (options.folder == nullptr) return LAGGARD_OFF;
+  if (!read_settings(options)) return LAGGARD_INVALID;
+
+  options.rank = given.rank;
+  options.size = given.size;
+  const bool automatic = given.size == 0 || given.size == LAGGARD_AUTO;
+  if (automatic && !read_rank_and_size(options.rank, options.size)) return LAGGARD_INVALID;
+  if (variable("LAGGARD_LAUNCHES") != nullptr) name_launch(options);
+
+  if (given.ring_bytes != 0) options.ring_bytes = given.ring_bytes;
+  options.sum_steps = std::max(given.sum_steps != 0 ? given.sum_steps : options.sum_steps, 1U);
+  if (given.max_regions != 0) options.max_regions = given.max_regions;
+  options.name_bytes = given.name_bytes;
+  options.patient = given.patient != 0;
+  return in_range(options) ? LAGGARD_OK : LAGGARD_INVALID;
 }
 
 }  // namespace laggard

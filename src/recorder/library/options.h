@@ -1,12 +1,38 @@
-// Fills in a recorder's options from the environment and the defaults. Any thread.
+// A recorder's options, from its arguments, laggard_set, the environment and the defaults, in that
+// order. One thread at a time.
 #pragma once
 
+#include <string_view>
+
 #include "laggard/laggard.h"
+#include "recorder/library/layout.h"
 
 namespace laggard {
 
-// Returns LAGGARD_OK with every option set and in range, LAGGARD_OFF if there is no ring folder,
-// or LAGGARD_INVALID.
-int complete_options(laggard_options& options);
+struct Options {
+  const char* folder = nullptr;
+  int32_t rank = 0;
+  int32_t size = 1;
+  uint64_t ring_bytes = 0;  // Zero for as much as suits the host, like `name_bytes`.
+  uint32_t name_bytes = 0;
+  uint32_t sum_steps = 1;
+  uint32_t max_regions = kMaxRegions;
+  // Long enough for most programs' set-up. A block of steps may stay open as long.
+  uint32_t first_step_seconds = 120;
+  Windows windows = Windows::kAuto;
+  bool patient = false;
+  bool is_handle = false;
+  bool avoids_cycle_counter = false;
+  char group[RingState::kNameBytes] = {};
+  char executable[RingState::kNameBytes] = {};
+  char launch[128] = {};  // Empty unless each launch is to have a folder of its own.
+};
+
+// False, with `place` unchanged, if the name is too long.
+bool copy_name(std::string_view name, char (&place)[RingState::kNameBytes]);
+
+// Both return a result from laggard.h.
+int choose_setting(const char* name, const char* value);
+int complete_options(const laggard_options& given, Options& options);
 
 }  // namespace laggard

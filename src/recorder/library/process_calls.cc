@@ -1,4 +1,5 @@
-// The calls of laggard.h that use the process's own recorder.
+// The calls of laggard.h and tool.h that use the process's own recorder.
+#include <link.h>
 #include <pthread.h>
 
 #include <cerrno>
@@ -7,16 +8,24 @@
 #include <cstring>
 
 #include "laggard/laggard.h"
-#include "recorder/library/recorder.h"
+#include "laggard/tool.h"
+#include "recorder/library/ring_file.h"
 
 namespace laggard {
 namespace {
+
+// Lets the MPI wrappers see that a program has a recorder linked into it.
+struct Note {
+  ElfW(Nhdr) header{.n_namesz = sizeof name, .n_descsz = 0, .n_type = 1};
+  char name[8] = "laggard";
+};
+[[gnu::section(".note.laggard"), gnu::used, gnu::aligned(4)]] constexpr Note kNote;
 
 // Set on the recording thread alone, so that one load settles whether a call counts.
 [[gnu::tls_model("initial-exec")]] constinit thread_local Recorder* recording = nullptr;
 
 // Regions that are named before set-up keep their numbers after it.
-RegionTable::Entry early_entries[kMaxRegions];
+RegionEntry early_entries[kMaxRegions];
 char early_bytes[kMaxRegions * (sizeof(RegionHeader) + kMaxRegionNameBytes)];
 std::atomic<uint32_t> early_used_bytes;
 constinit RegionTable early_regions(early_entries, early_bytes, &early_used_bytes);
@@ -62,7 +71,7 @@ void report_failure(int result) {
 
 int start(const laggard_options& options) {
   Recorder* recorder = nullptr;
-  const int result = Recorder::open(options, &recorder);
+  const int result = open_recorder(options, /*is_handle=*/false, &recorder);
   if (result != LAGGARD_OK) {
     if (result != LAGGARD_OFF) report_failure(result);
     stage = Stage::kOver;
@@ -103,6 +112,14 @@ int laggard_init_with(const laggard_options* options) {
   const ChangeLock lock;
   if (stage == Stage::kBefore) return start(options != nullptr ? *options : laggard_options{});
   return stage == Stage::kRecording ? LAGGARD_OK : LAGGARD_OFF;
+}
+
+int laggard_set(const char* name, const char* value) {
+  using namespace laggard;
+  if (recording != nullptr) return recording->set(name, value);
+  if (stage != Stage::kBefore) return LAGGARD_OFF;
+  const ChangeLock lock;
+  return choose_setting(name, value);
 }
 
 int laggard_rank(void) { return recording != nullptr ? recording->rank() : LAGGARD_OFF; }
@@ -154,12 +171,11 @@ void laggard_label(int64_t label) {
 }
 
 void laggard_step(void) {
-  if (recording != nullptr) recording->close_forgotten_regions();
-  laggard_step_within();
+  if (laggard::Recorder* recorder = laggard::recording_for_step()) recorder->step(/*within=*/false);
 }
 
 void laggard_step_within(void) {
-  if (laggard::Recorder* recorder = laggard::recording_for_step()) recorder->step();
+  if (laggard::Recorder* recorder = laggard::recording_for_step()) recorder->step(/*within=*/true);
 }
 
 // The ring stays mapped, because other threads may be looking up names in it.
@@ -170,4 +186,28 @@ void laggard_finish(void) {
   recording = nullptr;
   stage = Stage::kOver;
   if (const char* text = complaint) std::fprintf(stderr, "laggard: %s\n", text);
+}
+
+int64_t laggard_ticks(void) { return recording != nullptr ? recording->ticks() : 0; }
+
+void laggard_switch(int past, int next, int64_t ticks) {
+  if (recording != nullptr) recording->switch_outside(past, next, ticks);
+}
+
+int laggard_innermost(void) { return recording != nullptr ? recording->innermost() : LAGGARD_OFF; }
+
+int laggard_region_kind(int region) {
+  const laggard::RegionTable* table = laggard::regions;
+  if (table == nullptr) return LAGGARD_OFF;
+  return table->has(region) ? static_cast<int>(table->kind_of(region)) : LAGGARD_INVALID;
+}
+
+int laggard_try_region(const char* name, int kind) {
+  using namespace laggard;
+  if (recording == nullptr) return LAGGARD_OFF;
+  if (const int known = recording->regions().find(name); known >= 0) return known;
+  if (pthread_mutex_trylock(&changes) != 0) return LAGGARD_FULL;
+  const int region = recording->regions().find_or_add(name, kind);
+  pthread_mutex_unlock(&changes);
+  return region;
 }

@@ -1,124 +1,125 @@
 #include "recorder/library/recorder.h"
 
-#include <unistd.h>
-
 #include <pthread.h>
-#include <sys/mman.h>
 
-#include <algorithm>
+#include <cstring>
 #include <new>
-
-#include "recorder/library/options.h"
-#include "recorder/library/ring_file.h"
 
 namespace laggard {
 namespace {
 
-template <typename T>
-T* at(RingHeader* ring, size_t offset) {
-  return reinterpret_cast<T*>(reinterpret_cast<char*>(ring) + offset);
+// 4,096 rows of 40 regions, and over twelve minutes of one-second steps with the most regions.
+constexpr uint64_t kUsualStepBytes = uint64_t{896} << 10;
+// A host that is short of shared memory still gives each rank this much for rows, and for names.
+constexpr uint64_t kLeastStepBytes = uint64_t{6} << 10;
+constexpr uint64_t kLeastNameBytes = uint64_t{4} << 10;
+// Ticks get a third as much room as steps, so a quarter of the ring.
+constexpr uint64_t kRingParts = 4;
+
+uint64_t round_up(uint64_t bytes, uint64_t multiple) {
+  return (bytes + multiple - 1) / multiple * multiple;
 }
 
-// The same for every recorder of a process, and too slow to read for each of 65,000.
-struct Host {
-  pid_t pid = 0;
-  ProcessId process;
-  ClockSource clock = ClockSource::kMonotonic;
-};
+// What the clock's pieces add to a ring, at the least: one of them and the process's last piece.
+uint64_t least_tick_bytes(const Options& options) {
+  return 2 * piece_bytes(options.max_regions, true);
+}
 
-const Host& host() {
-  static thread_local Host known;
-  if (const pid_t pid = getpid(); known.pid != pid) {
-    known = {pid, this_process(), host_clock_source()};
-  }
-  return known;
+uint32_t step_bytes_of(const RingShape& shape, const Options& options) {
+  if (options.windows == Windows::kSteps) return shape.ring_bytes;
+  return (shape.ring_bytes - least_tick_bytes(options)) / kRingParts * (kRingParts - 1);
 }
 
 }  // namespace
 
-// Offsets in the ring file.
-struct Recorder::Storage {
-  explicit Storage(const laggard_options& options) {
-    const size_t regions = options.max_regions;
-    ticks = ns + regions * sizeof(int64_t);
-    entries = ticks + (regions + 1) * sizeof(int64_t);
-    table = entries + regions * sizeof(RegionTable::Entry);
-    rows = (table + regions * sizeof(RegionHeader) + options.name_bytes + 63) / 64 * 64;
+RingShape shape_for(const Options& options, uint64_t room_bytes) {
+  const uint64_t name_bytes = std::min(
+      options.name_bytes != 0 ? options.name_bytes : std::max(room_bytes / 8, kLeastNameBytes),
+      uint64_t{options.max_regions} * kMaxRegionNameBytes);
+  const size_t table = RingOffsets(options.max_regions).recorder + sizeof(Recorder);
+  const size_t pieces =
+      round_up(table + options.max_regions * sizeof(RegionHeader) + name_bytes, 64);
+
+  uint64_t ring_bytes = options.ring_bytes != 0
+                            ? options.ring_bytes
+                            : std::clamp(room_bytes / 2, kLeastStepBytes, kUsualStepBytes);
+  ring_bytes = std::max<uint64_t>(round_up(ring_bytes, 8), piece_bytes(options.max_regions, true));
+  if (options.windows != Windows::kSteps) {
+    ring_bytes =
+        round_up(ring_bytes / (kRingParts - 1) * kRingParts, 8) + least_tick_bytes(options);
   }
-
-  RingShape shape(const laggard_options& options) const {
-    return {.magic = kRingMagic,
-            .rank = static_cast<uint32_t>(options.rank),
-            .ranks = static_cast<uint32_t>(options.size),
-            .table_offset = static_cast<uint32_t>(table),
-            .rows_offset = static_cast<uint32_t>(rows),
-            .ring_bytes = static_cast<uint32_t>(options.ring_bytes),
-            .max_regions = static_cast<uint16_t>(options.max_regions),
-            .patient = options.patient != 0,
-            .process = host().process,
-            .opened_unix_ns = clock_ns(CLOCK_REALTIME)};
-  }
-
-  size_t recorder = sizeof(RingHeader);
-  size_t ns = recorder + sizeof(Recorder);
-  size_t ticks;
-  size_t entries;
-  size_t table;
-  size_t rows;
-};
-
-int Recorder::open(laggard_options options, Recorder** recorder) {
-  if (const int result = complete_options(options); result != LAGGARD_OK) return result;
-  static pthread_once_t once = PTHREAD_ONCE_INIT;
-  pthread_once(&once, [] {
-    pthread_atfork(nullptr, nullptr, [] { ++forks_; });
-    rehearse();
-  });
-
-  const Storage storage(options);
-  RingHeader* ring = nullptr;
-  const int result = create_ring_file(options.folder, storage.shape(options), &ring);
-  if (result == LAGGARD_OK) {
-    *recorder =
-        new (at<void>(ring, storage.recorder)) Recorder(ring, storage, options, host().clock);
-  }
-  return result;
+  return {.magic = kRingMagic,
+          .rank = static_cast<uint32_t>(options.rank),
+          .ranks = static_cast<uint32_t>(options.size),
+          .table_offset = static_cast<uint32_t>(table),
+          .pieces_offset = static_cast<uint32_t>(pieces),
+          .ring_bytes = static_cast<uint32_t>(ring_bytes),
+          .max_regions = static_cast<uint16_t>(options.max_regions),
+          .patient = options.patient,
+          .process = {},
+          .opened_unix_ns = 0};
 }
 
 // Code is mapped in on first use too, the C library's included. So record one step into scrap.
-void Recorder::rehearse() {
-  laggard_options options{};
-  options.ring_bytes = 64;
-  options.sum_steps = options.max_regions = options.name_bytes = 1;
-  const Storage storage(options);
-  struct {
-    RingHeader header;
-    char rest[sizeof(Recorder) + 256];
-  } scrap{};
-  scrap.header.shape = storage.shape(options);
-  Recorder recorder(&scrap.header, storage, options, host().clock);
-
-  recorder.regions_.find_or_add("a", LAGGARD_WORK);
-  recorder.begin(recorder.regions_.find("a"), /*lasting=*/false);
-  recorder.add(0, kMaxStepNs / 2);
-  recorder.finish();
+void Recorder::prepare_process(ClockSource clock) {
+  pthread_atfork(nullptr, nullptr, [] { ++forks_; });
+  Options options;
+  options.ring_bytes = 256;
+  options.max_regions = options.name_bytes = 1;
+  alignas(RingHeader) char scrap[4096] = {};
+  Recorder* recorder = create(scrap, shape_for(options, 0), options, Clock(clock), 0);
+  recorder->regions_.find_or_add("a", LAGGARD_WORK);
+  recorder->begin(recorder->regions_.find("a"), /*lasting=*/false);
+  recorder->add(0, kMaxStepNs / 2);
+  recorder->finish();
 }
 
-Recorder::Recorder(RingHeader* ring, const Storage& storage, const laggard_options& options,
-                   ClockSource clock)
-    : ring_(ring),
-      regions_({at<RegionTable::Entry>(ring, storage.entries), options.max_regions},
-               {at<char>(ring, storage.table), storage.rows - storage.table}, &ring->table_bytes),
-      ns_(at<int64_t>(ring, storage.ns)),
-      ticks_(at<int64_t>(ring, storage.ticks)),
-      no_region_(static_cast<uint16_t>(options.max_regions)),
+Recorder* Recorder::create(void* memory, const RingShape& shape, const Options& options,
+                           const Clock& clock, uint64_t clock_identity) {
+  auto* ring = new (memory) RingHeader();
+  ring->shape = shape;
+  ring->shape.opened_unix_ns = clock.unix_ns();
+  const RingOffsets offsets(shape.max_regions);
+  auto* state = new (part_of<void>(ring, offsets.state)) RingState();
+  state->windows = options.windows;
+  state->is_handle = options.is_handle;
+  state->step_bytes = step_bytes_of(shape, options);
+  state->first_step_seconds = options.first_step_seconds;
+  state->clock_identity = clock_identity;
+  copy_name(options.executable, state->executable);
+  copy_name(options.group, state->group);
+  state->open.stack[0] = {shape.max_regions, true};
+  return new (part_of<void>(ring, offsets.recorder)) Recorder(ring, options, clock);
+}
+
+Recorder::Recorder(RingHeader* ring, const Options& options, const Clock& clock)
+    : state_(*part_of<RingState>(ring, sizeof(RingHeader))),
+      open_(state_.open),
+      parents_(part_of<uint16_t>(ring, RingOffsets(options.max_regions).parents)),
+      regions_({part_of<RegionEntry>(ring, RingOffsets(options.max_regions).entries),
+                options.max_regions},
+               {part_of<char>(ring, ring->shape.table_offset),
+                ring->shape.pieces_offset - ring->shape.table_offset},
+               &ring->table_bytes),
       sum_steps_(options.sum_steps),
-      clock_(clock),
-      last_ticks_(clock_.ticks()) {
-  stack_[0] = {no_region_, true};
+      pieces_(ring, regions_, clock, row_label_) {}
+
+int Recorder::set(const char* name, const char* value) {
+  if (name == nullptr || value == nullptr || std::strcmp(name, "group") != 0 ||
+      !copy_name(value, state_.group)) {
+    return LAGGARD_INVALID;
+  }
+  ++state_.changes;
+  return LAGGARD_OK;
 }
 
-void Recorder::close() { munmap(ring_.header(), ring_file_bytes(ring_.header()->shape)); }
+// A region that is entered in several places lies in none of them. Recursion is no other place.
+void Recorder::note_parent(int region, int parent) {
+  uint16_t& known = parents_[region];
+  if (known == RingState::kNoOneParent || parent == RingState::kFirstParent + region) return;
+  known = static_cast<uint16_t>(known == RingState::kNotEntered ? parent : RingState::kNoOneParent);
+  ++state_.changes;
+}
 
 void Recorder::end_other_than_innermost(int region) {
   if (!regions_.has(region)) return;
@@ -126,103 +127,83 @@ void Recorder::end_other_than_innermost(int region) {
     --too_deep_;
     return;
   }
-  uint32_t level = depth_;
-  while (level > 0 && stack_[level].region != region) --level;
-  if (level == 0) {
-    ++unbalanced_;
-    return;
-  }
-  charge();
-  unbalanced_ += depth_ - level;
-  depth_ = level - 1;
+  uint32_t level = open_.depth;
+  while (level > 0 && open_.stack[level].region != region) --level;
+  if (level == 0) return pieces_.count_unbalanced(1);
+  pieces_.charge(current(), ticks());
+  pieces_.count_unbalanced(open_.depth - level);
+  open_.depth = level - 1;
 }
 
-void Recorder::set_outside(int region) {
-  if (!regions_.has(region)) return;
-  charge();
-  stack_[0].region = static_cast<uint16_t>(region);
-  fresh_ = true;
-}
-
-bool Recorder::can_add(uint32_t region, int64_t ns) const {
-  return ns >= 0 && ns <= kMaxStepNs - ns_[region];
-}
-
+// The added time belongs to the tick in which it is added.
 int Recorder::add(int region, int64_t ns) {
-  if (!regions_.has(region) || !can_add(region, ns)) return LAGGARD_INVALID;
-  ns_[region] += ns;
+  if (!regions_.has(region) || !pieces_.can_add(region, ns)) return LAGGARD_INVALID;
+  if (state_.windows != Windows::kSteps) pieces_.charge(current(), ticks());
+  pieces_.add(region, ns);
   fresh_ = true;
   return LAGGARD_OK;
 }
 
+void Recorder::set_label(int64_t label) {
+  label_ = label;
+  if (summed_steps_ == 0) row_label_ = label;
+}
+
 void Recorder::close_forgotten_regions() {
-  if (depth_ == 0) return;
-  charge();
-  const Open* kept_end = std::remove_if(stack_ + 1, stack_ + depth_ + 1,
-                                        [](const Open& open) { return !open.lasting; });
-  const auto kept = static_cast<uint32_t>(kept_end - stack_ - 1);
-  if (kept == depth_) return;
-  unbalanced_ += depth_ - kept + too_deep_;
-  depth_ = kept;
+  OpenPiece::Open* const first = open_.stack + 1;
+  const auto is_forgotten = [](const OpenPiece::Open& open) { return !open.lasting; };
+  if (std::none_of(first, first + open_.depth, is_forgotten)) return;
+  pieces_.charge(current(), ticks());
+  const auto kept =
+      static_cast<uint32_t>(std::remove_if(first, first + open_.depth, is_forgotten) - first);
+  pieces_.count_unbalanced(open_.depth - kept + too_deep_);
+  open_.depth = kept;
   too_deep_ = 0;
 }
 
-void Recorder::step() {
-  if (summed_steps_ == 0) row_label_ = label_;
-  count_label();
-  if (++summed_steps_ == sum_steps_) publish();
+void Recorder::begin_step() {
+  set_label(static_cast<int64_t>(static_cast<uint64_t>(label_) + 1));
+  if (summed_steps_ > 0) return;
+  fresh_ = false;
+  carried_ = current() != ring()->shape.max_regions;
+}
+
+void Recorder::step(bool within) {
+  if (!within) close_forgotten_regions();
+  if (++summed_steps_ == sum_steps_) {
+    pieces_.end_step(current(), Lack::kNone);
+    summed_steps_ = 0;
+  }
+  begin_step();
+}
+
+void Recorder::skip() {
+  pieces_.end_step(current(), Lack::kSkipped);
+  summed_steps_ = 0;
+  begin_step();
 }
 
 int Recorder::step_with(std::span<const int64_t> ns) {
   if (ns.size() > regions_.size()) return LAGGARD_INVALID;
-  const bool whole_row = !fresh_ && !carried_ && sum_steps_ == 1 && unbalanced_ == 0;
+  const bool whole_row = !fresh_ && !carried_ && sum_steps_ == 1 && !pieces_.has_unbalanced();
   if (whole_row) [[likely]] {
-    if (!ring_.publish(ns, label_, 0)) return LAGGARD_INVALID;
-    count_label();
+    if (!pieces_.hand_in(ns)) return LAGGARD_INVALID;
+    begin_step();
     return LAGGARD_OK;
   }
   for (uint32_t region = 0; region < ns.size(); ++region) {
-    if (!can_add(region, ns[region])) return LAGGARD_INVALID;
+    if (!pieces_.can_add(region, ns[region])) return LAGGARD_INVALID;
   }
-  for (uint32_t region = 0; region < ns.size(); ++region) ns_[region] += ns[region];
+  for (uint32_t region = 0; region < ns.size(); ++region) pieces_.add(region, ns[region]);
   fresh_ = true;
-  close_forgotten_regions();
-  step();
+  step(/*within=*/false);
   return LAGGARD_OK;
 }
 
 void Recorder::finish() {
-  if (fresh_ || summed_steps_ > 0) {
-    close_forgotten_regions();
-    if (summed_steps_ == 0) row_label_ = label_;
-    publish();
-  }
-  ring_.finish();
-}
-
-void Recorder::count_label() { label_ = static_cast<int64_t>(static_cast<uint64_t>(label_) + 1); }
-
-void Recorder::convert_ticks(std::span<int64_t> ns) {
-  charge();
-  const double ns_a_tick = clock_.lap();
-  // A counter that stepped back gives zero. One that leapt gives a value that publish() refuses.
-  constexpr auto kRefused = static_cast<double>(kMaxStepNs + 1);
-  for (size_t region = 0; region < ns.size(); ++region) {
-    const double timed = static_cast<double>(ticks_[region]) * ns_a_tick;
-    ns[region] += static_cast<int64_t>(std::clamp(timed, 0.0, kRefused));
-    ticks_[region] = 0;
-  }
-}
-
-void Recorder::publish() {
-  const std::span<int64_t> ns(ns_, regions_.size());
-  convert_ticks(ns);
-  if (!ring_.publish(ns, row_label_, unbalanced_)) ring_.count_step();
-  std::fill(ns.begin(), ns.end(), 0);
-  fresh_ = false;
-  carried_ = depth_ > 0 || stack_[0].region != no_region_;
-  unbalanced_ = 0;
-  summed_steps_ = 0;
+  const bool ends_step = fresh_ || summed_steps_ > 0;
+  if (ends_step) close_forgotten_regions();
+  pieces_.finish(current(), ends_step);
 }
 
 }  // namespace laggard

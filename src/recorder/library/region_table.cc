@@ -14,18 +14,17 @@ std::string_view checked(const char* name) {
   return {name, length > kMaxRegionNameBytes ? 0 : length};
 }
 
-// Only spares most comparisons of names, so the simplest hash will do.
-uint32_t hash_of(std::string_view name) {
+}  // namespace
+
+uint32_t hash_of_name(std::string_view name) {
   uint32_t hash = 0;
   for (const char letter : name) hash = hash * 33 + static_cast<uint8_t>(letter);
   return hash;
 }
 
-}  // namespace
-
 int RegionTable::find(const char* name) const {
   const std::string_view wanted = checked(name);
-  const uint32_t hash = hash_of(wanted);
+  const uint32_t hash = hash_of_name(wanted);
   for (uint32_t region = 0, end = size(); region < end; ++region) {
     if (entries_[region].hash == hash && name_of(region) == wanted) return static_cast<int>(region);
   }
@@ -41,7 +40,7 @@ int RegionTable::find_or_add(const char* name, int kind) {
 
 void RegionTable::copy_from(const RegionTable& other) {
   for (uint32_t region = 0; region < other.size(); ++region) {
-    if (append(other.name_of(region), other.header_of(region).kind) < 0) return;
+    if (append(other.name_of(region), other.kind_of(region)) < 0) return;
   }
 }
 
@@ -64,7 +63,7 @@ int RegionTable::append(std::string_view name, RegionKind kind) {
 
   std::memcpy(&bytes_[offset], &header, sizeof header);
   std::memcpy(&bytes_[offset + sizeof header], name.data(), name.size());
-  entries_[region] = {hash_of(name), offset};
+  entries_[region] = {hash_of_name(name), offset};
   // In this order, the agent knows a region before any row can hold it.
   used_bytes_->store(static_cast<uint32_t>(end), std::memory_order_release);
   size_.store(region + 1, std::memory_order_release);

@@ -1,4 +1,4 @@
-// Numbers a process's regions, and writes the table that model/row.h describes into memory that the
+// Numbers a process's regions, and writes the table that layout.h describes into memory that the
 // caller owns. Any thread may look names up at any time; one at a time may add them.
 #pragma once
 
@@ -7,18 +7,16 @@
 #include <span>
 #include <string_view>
 
-#include "model/row.h"
+#include "recorder/library/layout.h"
 
 namespace laggard {
 
+// Only spares most comparisons of names, so the simplest hash will do.
+uint32_t hash_of_name(std::string_view name);
+
 class RegionTable {
  public:
-  struct Entry {
-    uint32_t hash;
-    uint32_t offset;
-  };
-
-  constexpr RegionTable(std::span<Entry> entries, std::span<char> bytes,
+  constexpr RegionTable(std::span<RegionEntry> entries, std::span<char> bytes,
                         std::atomic<uint32_t>* used_bytes)
       : entries_(entries), bytes_(bytes), used_bytes_(used_bytes) {}
 
@@ -29,16 +27,18 @@ class RegionTable {
   int find(const char* name) const;
   int find_or_add(const char* name, int kind);
 
+  RegionKind kind_of(uint32_t region) const { return header_of(region).kind; }
+  std::string_view name_of(uint32_t region) const;
+
   // Gives this empty table the regions of `other` under the same numbers, as far as they fit.
   void copy_from(const RegionTable& other);
 
  private:
   RegionHeader header_of(uint32_t region) const;
-  std::string_view name_of(uint32_t region) const;
   int append(std::string_view name, RegionKind kind);
 
   std::atomic<uint32_t> size_ = 0;
-  std::span<Entry> entries_;
+  std::span<RegionEntry> entries_;
   std::span<char> bytes_;
   std::atomic<uint32_t>* used_bytes_;
 };

@@ -1,13 +1,15 @@
 #include "recorder/library/ring_file.h"
 
 #include <fcntl.h>
+#include <pthread.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 
+#include <algorithm>
 #include <climits>
 #include <cstring>
-#include <new>
 
 #include "laggard/laggard.h"
 #include "recorder/library/descriptor.h"
@@ -16,6 +18,22 @@ namespace laggard {
 namespace {
 
 constexpr int kFileFlags = O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW;
+
+// The same for every recorder of a process, and too slow to read for each of 65,000.
+struct Host {
+  pid_t pid = 0;
+  ProcessId process;
+  ClockSource clock = ClockSource::kMonotonic;
+  uint64_t clock_identity = 0;
+};
+
+const Host& host() {
+  static thread_local Host known;
+  if (const pid_t pid = getpid(); known.pid != pid) {
+    known = {pid, this_process(), host_clock_source(), monotonic_clock_identity()};
+  }
+  return known;
+}
 
 int fail(int reason) {
   errno = reason;
@@ -56,6 +74,25 @@ int reserve(const Descriptor& file, size_t bytes) {
   return reason == 0 ? LAGGARD_OK : fail(reason);
 }
 
+// A folder belongs to the launch whose process came first.
+int join_launch(const Descriptor& folder, const char* launch) {
+  if (*launch == '\0' || symlinkat(launch, folder.get(), kLaunchName) == 0) return LAGGARD_OK;
+  char first[sizeof(Options::launch)] = {};
+  if (errno != EEXIST || readlinkat(folder.get(), kLaunchName, first, sizeof first - 1) < 0) {
+    return LAGGARD_SYSTEM;
+  }
+  return std::strcmp(first, launch) == 0 ? LAGGARD_OK : LAGGARD_TAKEN;
+}
+
+// Half of what is free is for all the ranks that the host may have.
+uint64_t fair_share(const Descriptor& folder, const Options& options) {
+  constexpr uint32_t kMostRanksOnAHost = 256;
+  struct statvfs room {};
+  if (fstatvfs(folder.get(), &room) != 0 || room.f_blocks == 0) return UINT64_MAX;
+  return uint64_t{room.f_bavail} * room.f_frsize / 2 /
+         std::min<uint32_t>(options.size, kMostRanksOnAHost);
+}
+
 int announce(const Descriptor& folder, const IndexEntry& entry) {
   const Descriptor index(
       openat(folder.get(), kIndexName, kFileFlags | O_APPEND, S_IRUSR | S_IWUSR));
@@ -67,38 +104,67 @@ int announce(const Descriptor& folder, const IndexEntry& entry) {
   return first.ranks == entry.ranks ? LAGGARD_OK : LAGGARD_TAKEN;
 }
 
-int fill(const Descriptor& folder, const Descriptor& file, const RingShape& shape,
-         RingHeader** ring) {
+int fill(const Descriptor& folder, const Descriptor& file, const Options& options,
+         Recorder** recorder) {
+  const Clock clock(options.avoids_cycle_counter ? ClockSource::kMonotonic : host().clock);
+  RingShape shape = shape_for(options, fair_share(folder, options));
+  shape.process = host().process;
   const size_t bytes = ring_file_bytes(shape);
   if (const int result = reserve(file, bytes); result != LAGGARD_OK) return result;
   void* memory =
       mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE, file.get(), 0);
   if (memory == MAP_FAILED) return LAGGARD_SYSTEM;
-  auto* header = new (memory) RingHeader();
-  header->shape = shape;
+  Recorder* made = Recorder::create(memory, shape, options, clock, host().clock_identity);
 
   const int result = announce(folder, {shape.rank, shape.ranks});
   if (result == LAGGARD_OK) {
-    *ring = header;
+    *recorder = made;
   } else {
     munmap(memory, bytes);
   }
   return result;
 }
 
-}  // namespace
-
-int create_ring_file(const char* folder_path, const RingShape& shape, RingHeader** ring) {
+int create_in(const char* folder_path, const Options& options, Recorder** recorder) {
   const Descriptor folder(open_folder(folder_path));
   if (!folder.is_open()) return LAGGARD_SYSTEM;
   if (!is_private(folder)) return fail(EPERM);
+  if (const int result = join_launch(folder, options.launch); result != LAGGARD_OK) return result;
 
-  const auto name = ring_file_name(shape.rank);
+  const auto name = ring_file_name(options.rank);
   const Descriptor file(openat(folder.get(), name.data(), kFileFlags | O_EXCL, S_IRUSR | S_IWUSR));
   if (!file.is_open()) return errno == EEXIST ? LAGGARD_TAKEN : LAGGARD_SYSTEM;
-  const int result = fill(folder, file, shape, ring);
+  const int result = fill(folder, file, options, recorder);
   if (result != LAGGARD_OK) unlinkat(folder.get(), name.data(), 0);
   return result;
+}
+
+}  // namespace
+
+int open_recorder(const laggard_options& given, bool is_handle, Recorder** recorder) {
+  Options options;
+  if (const int result = complete_options(given, options); result != LAGGARD_OK) return result;
+  options.is_handle = is_handle;
+  // The processes that one program plays have no time of their own.
+  if (is_handle) options.windows = Windows::kSteps;
+  copy_name(std::string_view(program_invocation_short_name,
+                             strnlen(program_invocation_short_name, RingState::kNameBytes - 1)),
+            options.executable);
+  static pthread_once_t once = PTHREAD_ONCE_INIT;
+  pthread_once(&once, [] { Recorder::prepare_process(host().clock); });
+
+  int result = create_in(options.folder, options, recorder);
+  const uint32_t launches = options.launch[0] != '\0' ? kMaxLaunches : 1;
+  for (uint32_t launch = 2; result == LAGGARD_TAKEN && launch <= launches; ++launch) {
+    char path[PATH_MAX];
+    std::snprintf(path, sizeof path, "%s/%u", options.folder, launch);
+    result = create_in(path, options, recorder);
+  }
+  return result;
+}
+
+void close_recorder(Recorder* recorder) {
+  munmap(recorder->ring(), ring_file_bytes(recorder->ring()->shape));
 }
 
 }  // namespace laggard

@@ -1,13 +1,16 @@
-// Makes a process's ring file and announces it to the agent (see recorder/library/layout.h). Any
-// thread.
+// Makes a process's ring file, with a recorder in it, and announces it to the agent (see
+// recorder/library/layout.h). Any thread.
 #pragma once
 
-#include "recorder/library/layout.h"
+#include "recorder/library/recorder.h"
 
 namespace laggard {
 
-// Maps a new ring file in `folder`, with every page in place and all but the shape zero. Returns a
-// result from laggard.h. It never opens a ring that exists, and leaves none behind when it fails.
-int create_ring_file(const char* folder, const RingShape& shape, RingHeader** ring);
+// Returns a result from laggard.h, and sets `recorder` if that is LAGGARD_OK. Every page is then in
+// place. It never opens a ring that exists, and leaves none behind when it fails.
+int open_recorder(const laggard_options& given, bool is_handle, Recorder** recorder);
+
+// Unmaps the ring, and the recorder with it.
+void close_recorder(Recorder* recorder);
 
 }  // namespace laggard

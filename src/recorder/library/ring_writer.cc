@@ -1,50 +1,87 @@
 #include "recorder/library/ring_writer.h"
 
+#include <algorithm>
 #include <bit>
 #include <cstring>
 
-#include "recorder/library/clock.h"
-
 namespace laggard {
+namespace {
 
-static_assert(std::endian::native == std::endian::little, "rows are little-endian");
-static_assert(std::has_single_bit(uint64_t{kMaxStepNs} + 1), "publish() checks values by bits");
+static_assert(std::endian::native == std::endian::little, "pieces are little-endian");
+static_assert(std::has_single_bit(uint64_t{kMaxStepNs} + 1), "append() checks values by bits");
+static_assert(kMaxStepNs >> PieceHeader::kSparseShift == 0);
 
-bool RingWriter::has_room(size_t bytes) const {
-  const uint64_t used = head_ - header_->tail.load(std::memory_order_acquire);
-  return used <= ring_bytes_ - bytes;
+// In the second half of the ticks' room. Each doubles the time that the next part lasts.
+constexpr uint64_t kDoublings = 16;
+
+void write_values(const PieceHeader& piece, std::span<const int64_t> ns, char* place) {
+  if (piece.coding == PieceHeader::kWide) {
+    std::memcpy(place, ns.data(), ns.size_bytes());
+  } else if (piece.coding == PieceHeader::kNarrow) {
+    auto* values = reinterpret_cast<uint32_t*>(place);
+    for (size_t i = 0; i < ns.size(); ++i) values[i] = static_cast<uint32_t>(ns[i]);
+    if (ns.size() % 2 == 1) values[ns.size()] = 0;
+  } else {
+    auto* value = reinterpret_cast<uint64_t*>(place);
+    for (size_t i = 0; i < ns.size(); ++i) {
+      if (ns[i] != 0) *value++ = i << PieceHeader::kSparseShift | static_cast<uint64_t>(ns[i]);
+    }
+  }
 }
 
-bool RingWriter::publish(std::span<const int64_t> ns, int64_t label, uint32_t unbalanced) {
+}  // namespace
+
+// The agent does not say what it freed, so take it that both kinds went in proportion.
+uint64_t RingWriter::used_by_ticks() const {
+  const uint64_t now_used = used();
+  return now_used >= used_ ? used_by_ticks_ : used_by_ticks_ * now_used / used_;
+}
+
+// While the clock cuts, ends of steps are only kept for a way back to them.
+bool RingWriter::has_room_for_step(size_t bytes, bool clock_cuts) const {
+  return has_room(2 * bytes) &&
+         used() + bytes <= used_by_ticks() + (clock_cuts ? step_bytes_ / 2 : step_bytes_);
+}
+
+bool RingWriter::has_room_for_tick(size_t bytes) const {
+  return has_room(2 * bytes) && used_by_ticks() + 2 * bytes <= ring_bytes_ - step_bytes_;
+}
+
+uint32_t RingWriter::tick_doublings() const {
+  const uint64_t parts = used_by_ticks() * 2 * kDoublings / (ring_bytes_ - step_bytes_);
+  return static_cast<uint32_t>(parts < kDoublings ? 0 : parts - kDoublings + 1);
+}
+
+bool RingWriter::append(PieceHeader piece, std::span<const int64_t> ns, bool for_tick) {
   uint64_t bits = 0;
   for (const int64_t value : ns) bits |= static_cast<uint64_t>(value);
   if (bits > uint64_t{kMaxStepNs}) return false;
 
-  const RowHeader row{.step = steps_,
-                      .label = label,
-                      .end_unix_ns = clock_ns(CLOCK_REALTIME),
-                      .regions = static_cast<uint16_t>(ns.size()),
-                      .value_bytes = static_cast<uint16_t>(bits > UINT32_MAX ? 8 : 4),
-                      .unbalanced = unbalanced};
-  const bool wanted = steps_ >= header_->released.load(std::memory_order_relaxed);
-  if (wanted && has_room(row.row_bytes())) append(row, ns);
-  count_step();
-  return true;
-}
-
-void RingWriter::append(const RowHeader& row, std::span<const int64_t> ns) {
-  char* place = rows_ + head_ % ring_bytes_;
-  std::memcpy(place, &row, sizeof row);
-  head_ += row.row_bytes();
-  if (row.value_bytes == 8) {
-    std::memcpy(place + sizeof row, ns.data(), ns.size_bytes());
-    header_->wide_end.store(head_, std::memory_order_relaxed);
-  } else {
-    auto* values = reinterpret_cast<uint32_t*>(place + sizeof row);
-    for (size_t i = 0; i < ns.size(); ++i) values[i] = static_cast<uint32_t>(ns[i]);
-    if (ns.size() % 2 == 1) values[ns.size()] = 0;
+  const bool wide = bits > UINT32_MAX;
+  piece.count = static_cast<uint16_t>(ns.size());
+  piece.coding = wide ? PieceHeader::kWide : PieceHeader::kNarrow;
+  if (piece.begins_step == 0 || piece.ends_step == 0) {  // A whole step is passed on as it lies.
+    const size_t entered = ns.size() - static_cast<size_t>(std::ranges::count(ns, 0));
+    if (wide || 2 * entered < ns.size()) {
+      piece.count = static_cast<uint16_t>(entered);
+      piece.coding = PieceHeader::kSparse;
+    }
   }
+  const size_t bytes = piece.bytes();
+  if (!has_room(bytes)) return true;
+
+  char* place = pieces_ + head_ % ring_bytes_;
+  std::memcpy(place, &piece, sizeof piece);
+  write_values(piece, ns, place + sizeof piece);
+  const uint32_t checksum = seal_of(place, bytes, head_);
+  std::memcpy(place, &checksum, sizeof checksum);
+
+  used_by_ticks_ = used_by_ticks() + (for_tick ? bytes : 0);
+  head_ += bytes;
+  used_ = used();
+  if (wide && !for_tick) header_->wide_end.store(head_, std::memory_order_relaxed);
   header_->head.store(head_, std::memory_order_release);
+  return true;
 }
 
 }  // namespace laggard

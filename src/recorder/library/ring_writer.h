@@ -1,5 +1,5 @@
-// The recorder's side of a ring: publishes one row for each step, or drops it. One thread at a
-// time.
+// The recorder's side of a ring: appends pieces, and shares the room between those that steps end
+// and those that the clock ends. One thread at a time.
 #pragma once
 
 #include <cstdint>
@@ -11,29 +11,46 @@ namespace laggard {
 
 class RingWriter {
  public:
-  explicit RingWriter(RingHeader* header)
+  RingWriter(RingHeader* header, uint32_t step_bytes)
       : header_(header),
-        rows_(reinterpret_cast<char*>(header) + header->shape.rows_offset),
-        ring_bytes_(header->shape.ring_bytes) {}
+        pieces_(part_of<char>(header, header->shape.pieces_offset)),
+        ring_bytes_(header->shape.ring_bytes),
+        step_bytes_(step_bytes) {}
 
   RingHeader* header() const { return header_; }
-  bool has_room(size_t bytes) const;
+  uint64_t head() const { return head_; }
+  uint64_t steps() const { return steps_; }
+  // Whether the agent has any use for the step in progress.
+  bool is_wanted() const { return steps_ >= header_->released.load(std::memory_order_relaxed); }
 
-  // Ends a step, unless a value is negative or past kMaxStepNs. The step has no row if the ring is
-  // full or the agent has already released it.
-  [[nodiscard]] bool publish(std::span<const int64_t> ns, int64_t label, uint32_t unbalanced);
-  // Ends a step, and adds no row.
-  void count_step() { header_->steps.store(++steps_, std::memory_order_release); }
-  void finish() { header_->finished.store(1, std::memory_order_release); }
+  bool has_room(size_t bytes) const {
+    return used() <= ring_bytes_ && bytes <= ring_bytes_ - used();
+  }
+  // These two leave room for one more piece, which is the process's last.
+  bool has_room_for_step(size_t bytes, bool clock_cuts) const;
+  bool has_room_for_tick(size_t bytes) const;
+  // How often to double the ticks, so that their room lasts through any outage.
+  uint32_t tick_doublings() const;
+
+  // Fills in how `ns` is coded and appends the piece, unless the ring is full. Returns false, and
+  // does nothing, if a value is negative or past kMaxStepNs.
+  [[nodiscard]] bool append(PieceHeader piece, std::span<const int64_t> ns, bool for_tick);
+  void count_step() { header_->steps.store(seal_steps(++steps_), std::memory_order_release); }
+  void finish() { header_->finished.store(RingHeader::kFinished, std::memory_order_release); }
 
  private:
-  void append(const RowHeader& row, std::span<const int64_t> ns);
+  uint64_t used() const { return head_ - header_->tail.load(std::memory_order_acquire); }
+  uint64_t used_by_ticks() const;
 
   RingHeader* header_;
-  char* rows_;
+  char* pieces_;
   uint64_t ring_bytes_;
+  uint64_t step_bytes_;
   uint64_t head_ = 0;
   uint64_t steps_ = 0;
+  // As of the last piece.
+  uint64_t used_ = 0;
+  uint64_t used_by_ticks_ = 0;
 };
 
 }  // namespace laggard

@@ -1,0 +1,35 @@
+/* Calls for libraries that record on a program's behalf, as the MPI wrappers do. They act on the
+ * process's own recorder, under the rules of laggard.h. They may change with each release.
+ */
+#ifndef LAGGARD_TOOL_H
+#define LAGGARD_TOOL_H
+
+#include "laggard.h"
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+/* A reading of the recorder's clock, or 0 if this thread does not record. */
+LAGGARD_API int64_t laggard_ticks(void);
+
+/* For time that is named only when it ends. Gives `past` the time from the last call that changed
+ * regions up to the reading `ticks`, and makes `next` the region outside all others. A negative
+ * `past` stands for the innermost open region, and a negative `next` changes nothing. */
+LAGGARD_API void laggard_switch(int past, int next, int64_t ticks);
+
+/* The innermost region that is begun and not ended, or LAGGARD_OFF. */
+LAGGARD_API int laggard_innermost(void);
+
+/* LAGGARD_WORK or LAGGARD_WAIT, or a failure. */
+LAGGARD_API int laggard_region_kind(int region);
+
+/* Like laggard_region, but it never waits or complains. LAGGARD_FULL may also mean that another
+ * thread is naming a region. */
+LAGGARD_API int laggard_try_region(const char* name, int kind);
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif

@@ -1,0 +1,59 @@
+// Each region is a byte for its kind and then its name. If that byte has kHasPlace, its parent and
+// its source follow. Each text has its length in one byte before it.
+#include "model/packed_regions.h"
+
+#include "model/limits.h"
+
+namespace laggard {
+namespace {
+
+constexpr uint8_t kIsWait = 1;
+constexpr uint8_t kHasPlace = 2;
+
+void put_text(std::string& bytes, std::string_view text) {
+  text = text.substr(0, kMaxRegionNameBytes);
+  bytes += static_cast<char>(text.size());
+  bytes += text;
+}
+
+bool take_text(std::string_view& bytes, std::string& text) {
+  if (bytes.empty() || bytes.size() <= static_cast<uint8_t>(bytes[0])) return false;
+  text = bytes.substr(1, static_cast<uint8_t>(bytes[0]));
+  bytes.remove_prefix(1 + text.size());
+  return true;
+}
+
+}  // namespace
+
+std::string pack_regions(std::span<const Region> regions) {
+  std::string bytes;
+  for (const Region& region : regions) {
+    const bool has_place = !region.parent.empty() || !region.source.empty();
+    bytes += static_cast<char>((region.kind == RegionKind::kWait ? kIsWait : 0) |
+                               (has_place ? kHasPlace : 0));
+    put_text(bytes, region.name);
+    if (!has_place) continue;
+    put_text(bytes, region.parent);
+    put_text(bytes, region.source);
+  }
+  return bytes;
+}
+
+std::vector<Region> unpack_regions(std::string_view bytes) {
+  std::vector<Region> regions;
+  while (!bytes.empty() && regions.size() < kMaxRegions) {
+    const auto flags = static_cast<uint8_t>(bytes[0]);
+    bytes.remove_prefix(1);
+    Region region;
+    region.kind = (flags & kIsWait) != 0 ? RegionKind::kWait : RegionKind::kWork;
+    if (!take_text(bytes, region.name)) break;
+    if ((flags & kHasPlace) != 0 &&
+        !(take_text(bytes, region.parent) && take_text(bytes, region.source))) {
+      break;
+    }
+    regions.push_back(std::move(region));
+  }
+  return regions;
+}
+
+}  // namespace laggard

@@ -1,0 +1,82 @@
+// How each process's time is cut into the trace's steps: at the ends of its own steps, or by the
+// run's clock. Needs no library, so the recorder can include it. Plain data and pure functions.
+#pragma once
+
+#include <cstdint>
+
+namespace laggard {
+
+// Ticks have this length times a power of two, their level, and end on multiples of their length.
+// So the ends of longer ticks are ends of all shorter ones.
+inline constexpr int64_t kShortestTickNs = 10'000'000;
+inline constexpr uint32_t kTickLevels = 21;  // Up to 2.9 hours.
+// 1.28 s. Only a full ring, a huge run or a small budget makes ticks longer than this.
+inline constexpr uint32_t kUsualTickLevel = 7;
+
+constexpr int64_t tick_ns_at(uint32_t level) { return kShortestTickNs << level; }
+
+// The end of the tick that `ns` lies in.
+constexpr int64_t tick_end(int64_t ns, uint32_t level) {
+  return (ns / tick_ns_at(level) + 1) * tick_ns_at(level);
+}
+
+// Which kind of window a process asks for.
+enum class Windows : uint8_t { kSteps, kAuto, kClock };
+
+// A place in a process's life: where it has ended so many of its own steps, and the run's clock has
+// reached `ns`.
+struct Mark {
+  uint64_t own_steps = 0;
+  int64_t ns = 0;
+
+  bool operator==(const Mark&) const = default;
+};
+
+// A schedule begins at the very mark where the one before it had got to, so no time is counted
+// twice or left out. It says all that an agent needs to know, whichever ones that agent missed.
+struct Schedule {
+  enum class Kind : uint8_t {
+    kSteps,
+    kClock,
+    // Steps, after one that holds all from the last tick to the end of one of the program's steps.
+    kBackToSteps,
+  };
+
+  Kind kind = Kind::kSteps;
+  uint64_t first_step = 0;
+  Mark begin;  // Of `first_step`.
+  Mark first_end{1, 0};
+  uint32_t tick_level = 0;
+  uint32_t least_tick_level = 0;  // Recorders need not cut any finer.
+
+  bool by_clock() const { return kind == Kind::kClock; }
+  // Whether the trace's `step` is one of the program's.
+  bool is_own(uint64_t step) const {
+    return kind == Kind::kSteps || (kind == Kind::kBackToSteps && step > first_step);
+  }
+
+  // Where the trace's `step` begins, which is where the one before it ends.
+  Mark mark_of(uint64_t step) const {
+    if (step <= first_step) return begin;
+    const uint64_t later = step - first_step - 1;
+    if (!by_clock()) return {first_end.own_steps + later, first_end.ns};
+    const auto most = static_cast<uint64_t>((INT64_MAX - first_end.ns) / tick_ns_at(tick_level));
+    const auto ticks = static_cast<int64_t>(later < most ? later : most);
+    return {first_end.own_steps, first_end.ns + ticks * tick_ns_at(tick_level)};
+  }
+
+  // How many steps the trace has by `mark`.
+  uint64_t steps_at(Mark mark) const {
+    if (!by_clock()) {
+      return first_step +
+             (mark.own_steps < first_end.own_steps ? 0 : 1 + mark.own_steps - first_end.own_steps);
+    }
+    if (mark.ns < first_end.ns) return first_step;
+    return first_step + 1 +
+           static_cast<uint64_t>((mark.ns - first_end.ns) / tick_ns_at(tick_level));
+  }
+
+  bool operator==(const Schedule&) const = default;
+};
+
+}  // namespace laggard

@@ -1,0 +1,14 @@
+#include "recorder/library/layout.h"
+
+// Compiled in, so that applications need no other library.
+#define XXH_INLINE_ALL
+#define XXH_NO_XXH3
+#include <xxhash.h>
+
+namespace laggard {
+
+uint32_t checksum_of(const void* bytes, size_t size, uint64_t seed) {
+  return static_cast<uint32_t>(XXH64(bytes, size, seed));
+}
+
+}  // namespace laggard

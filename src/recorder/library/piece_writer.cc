@@ -1,0 +1,211 @@
+#include "recorder/library/piece_writer.h"
+
+#include <algorithm>
+#include <bit>
+#include <numeric>
+
+namespace laggard {
+namespace {
+
+// Ticks double as the process ages, so that a run of any length has a thousand or more.
+constexpr int64_t kTicksOfAge = 1000;
+// Steps that fill the ring sooner than this are too fast for it even when nothing fails.
+constexpr int64_t kLeastRingNs = 2'000'000'000;
+// A piece that ended just before its tick would need another for the rest.
+constexpr int64_t kLateByNs = 1000;
+// What a stray write could leave in place of a drift is far more than clocks do.
+constexpr int64_t kMostDriftAtOnceNs = 3'600'000'000'000;
+
+// The level of the longest tick within `ns`, up to the usual one.
+uint32_t level_within(int64_t ns) {
+  const auto ticks = static_cast<uint64_t>(std::max<int64_t>(ns / kShortestTickNs, 1));
+  return std::min<uint32_t>(std::bit_width(ticks) - 1, kUsualTickLevel);
+}
+
+// A counter that stepped back gives zero. One that leapt gives a value that the ring refuses.
+int64_t to_ns(int64_t ticks, double ns_a_tick) {
+  constexpr auto kRefused = static_cast<double>(kMaxStepNs + 1);
+  return static_cast<int64_t>(std::clamp(static_cast<double>(ticks) * ns_a_tick, 0.0, kRefused));
+}
+
+}  // namespace
+
+PieceWriter::PieceWriter(RingHeader* ring, const RegionTable& regions, const Clock& clock,
+                         const int64_t& label)
+    : ring_(ring, part_of<RingState>(ring, sizeof(RingHeader))->step_bytes),
+      state_(*part_of<RingState>(ring, sizeof(RingHeader))),
+      open_(state_.open),
+      regions_(regions),
+      label_(label),
+      ticks_(part_of<int64_t>(ring, RingOffsets(ring->shape.max_regions).ticks)),
+      ns_(part_of<int64_t>(ring, RingOffsets(ring->shape.max_regions).ns)),
+      no_region_(ring->shape.max_regions),
+      clock_(clock) {
+  const Clock::Reading now = clock_.read_both();
+  open_.last_ticks = now.ticks;
+  start_.opened_ns = start_.last_step_end_ns = now.ns;
+  start_piece(now.ns, clock_.unix_ns(), now);
+}
+
+bool PieceWriter::hand_in(std::span<const int64_t> ns) {
+  PieceHeader piece{};
+  piece.step = ring_.steps();
+  piece.label = label_;
+  piece.end_unix_ns = clock_.unix_ns();
+  piece.begins_step = piece.ends_step = 1;
+  const auto in_range = [](int64_t value) { return value >= 0 && value <= kMaxStepNs; };
+  const bool valid = ring_.is_wanted() ? ring_.append(piece, ns, /*for_tick=*/false)
+                                       : std::ranges::all_of(ns, in_range);
+  if (!valid) return false;
+  ring_.count_step();
+  start_.step = ring_.steps();
+  return true;
+}
+
+void PieceWriter::end_tick(Still still) {
+  if (ring_.has_room_for_tick(largest_piece_bytes())) {
+    return publish(Reason::kTick, still, Lack::kNone);
+  }
+  deadline_ticks_ = open_.last_ticks + to_ns(kShortestTickNs, 1 / start_.ns_a_tick);
+}
+
+// Without room, the step's end is passed over, and only the clock can still make use of its time.
+void PieceWriter::end_step(uint16_t region, Lack lack) {
+  const Still still{region, book(region, clock_.ticks())};
+  const bool clock_cuts = state_.asked_level.load(std::memory_order_relaxed) != 0;
+  if (!cuts_ticks() || !ring_.is_wanted() ||
+      ring_.has_room_for_step(largest_piece_bytes(), clock_cuts)) {
+    return publish(Reason::kStep, still, lack);
+  }
+  ring_.count_step();
+  start_.merged_steps = ring_.steps() + 1;
+  if (open_.last_ticks >= deadline_ticks_) end_tick(still);
+}
+
+void PieceWriter::finish(uint16_t region, bool ends_step) {
+  if (ends_step || cuts_ticks()) {
+    publish(ends_step ? Reason::kLastStep : Reason::kFinish, {region, book(region, clock_.ticks())},
+            Lack::kNone);
+  } else {
+    start_piece(start_.ns, start_.unix_ns, clock_.read_both());
+  }
+  ring_.finish();
+}
+
+bool PieceWriter::is_intact() const {
+  const auto sum = [&](const int64_t* values) {
+    return std::accumulate(values, values + regions_.size(), uint64_t{0});
+  };
+  return sum(ticks_) + ticks_[no_region_] ==
+             static_cast<uint64_t>(open_.last_ticks) - start_.ticks &&
+         sum(ns_) == static_cast<uint64_t>(open_.added_ns);
+}
+
+void PieceWriter::convert_ticks(double ns_a_tick) {
+  for (size_t region = 0, end = regions_.size(); region < end; ++region) {
+    ns_[region] += to_ns(ticks_[region], ns_a_tick);
+  }
+}
+
+void PieceWriter::publish(Reason reason, Still still, Lack lack) {
+  const Clock::Reading now = clock_.read_both();
+  const int64_t begin_ns = start_.ns - start_.drift_ns;
+  const double ns_a_tick = clock_.ns_a_tick({start_.ticks, begin_ns}, now);
+  const int64_t end_ns =
+      std::max(now.ns - to_ns(now.ticks - open_.last_ticks, ns_a_tick), begin_ns);
+  const int64_t drift_ns = state_.drift_ns.load(std::memory_order_relaxed);
+  if (drift_ns > start_.drift_ns && drift_ns - start_.drift_ns <= kMostDriftAtOnceNs) {
+    start_.drift_ns = drift_ns;
+  }
+
+  const bool ends_step = reason == Reason::kStep || reason == Reason::kLastStep;
+  const bool merged = start_.step != ring_.steps();
+  PieceHeader piece{};
+  piece.unbalanced = unbalanced_;
+  piece.step = start_.step;
+  piece.label = label_;
+  piece.end_unix_ns = clock_.unix_ns();
+  piece.begin_ns = start_.ns;
+  piece.end_ns = end_ns + start_.drift_ns;
+  piece.still_ns = std::min(to_ns(still.ticks, ns_a_tick), end_ns - begin_ns);
+  piece.still_region = still.region;
+  piece.lack = is_intact() ? lack : Lack::kDamaged;
+  piece.begins_step = begins_step_;
+  piece.ends_step = ends_step && !merged;
+
+  const bool for_tick = reason == Reason::kTick;
+  if (ring_.is_wanted()) {
+    if (piece.lack == Lack::kNone) {
+      convert_ticks(ns_a_tick);
+      if (!ring_.append(piece, {ns_, regions_.size()}, for_tick)) piece.lack = Lack::kDropped;
+    }
+    if (piece.lack != Lack::kNone) (void)ring_.append(piece, {}, for_tick);
+    state_.level_heads[start_.tick_level].store(ring_.head(), std::memory_order_relaxed);
+  }
+  if (ends_step) ring_.count_step();
+  note_pace(reason, piece.end_ns);
+  if (merged && is_too_fast(start_.last_step_ns)) start_.hurried_head = ring_.head();
+  begins_step_ = ends_step;
+  start_piece(piece.end_ns, piece.end_unix_ns, now);
+}
+
+bool PieceWriter::is_too_fast(int64_t step_ns) const {
+  const auto rows = static_cast<int64_t>(state_.step_bytes / piece_bytes(regions_.size(), false));
+  return step_ns < std::max(kShortestTickNs, kLeastRingNs / std::max<int64_t>(rows, 1));
+}
+
+void PieceWriter::note_pace(Reason reason, int64_t end_ns) {
+  const uint64_t marked_steps = ring_.steps() - (reason == Reason::kLastStep ? 1 : 0);
+  if (marked_steps == start_.marked_steps) {
+    ++start_.pieces_since_step;
+    return;
+  }
+  const int64_t step_ns =
+      (end_ns - start_.last_step_end_ns) / static_cast<int64_t>(marked_steps - start_.marked_steps);
+  if (start_.marked_steps > 0) {
+    start_.last_step_ns = step_ns;
+    start_.longest_step_ns = std::max(start_.longest_step_ns, step_ns);
+  }
+  start_.marked_steps = marked_steps;
+  start_.last_step_end_ns = end_ns;
+  start_.pieces_since_step = 0;
+}
+
+// Ticks that are much shorter than the steps would only take the room that an outage needs.
+uint32_t PieceWriter::next_tick_level(int64_t now_ns) const {
+  const uint32_t asked = state_.asked_level.load(std::memory_order_relaxed);
+  const uint32_t level =
+      std::max({level_within((now_ns - start_.opened_ns) / kTicksOfAge),
+                level_within(start_.last_step_ns), asked <= kTickLevels ? asked - (asked > 0) : 0});
+  return std::min(level + ring_.tick_doublings(), kTickLevels - 1);
+}
+
+void PieceWriter::start_piece(int64_t ns, int64_t unix_ns, Clock::Reading now) {
+  std::fill_n(ticks_, regions_.size(), 0);
+  std::fill_n(ns_, regions_.size(), 0);
+  ticks_[no_region_] = open_.added_ns = 0;
+  unbalanced_ = 0;
+
+  start_.position = ring_.head();
+  start_.step = ring_.steps();
+  start_.ns = ns;
+  start_.unix_ns = unix_ns;
+  start_.ticks = open_.last_ticks;
+  const double ns_a_tick = clock_.usual_ns_a_tick(now);
+  start_.ns_a_tick = ns_a_tick > 0 ? ns_a_tick : 1;
+  if (cuts_ticks()) {
+    start_.tick_level = next_tick_level(ns);
+    // Only the phase matters, and any base leaves that in range.
+    const int64_t phase_ns =
+        state_.base_ns.load(std::memory_order_relaxed) % tick_ns_at(kTickLevels - 1);
+    const int64_t run_ns = ns + phase_ns + tick_ns_at(kTickLevels - 1);
+    const int64_t left_ns = tick_end(run_ns, start_.tick_level) - run_ns + kLateByNs;
+    deadline_ticks_ = start_.ticks + to_ns(left_ns, 1 / start_.ns_a_tick);
+  }
+  start_.deadline_ticks = deadline_ticks_;
+  start_.checksum = seal_of(&start_, sizeof start_);
+  std::atomic_thread_fence(std::memory_order_release);
+  open_.start = start_;
+}
+
+}  // namespace laggard

@@ -1,0 +1,89 @@
+// Adds up a process's time in the open piece, and publishes that at the ends of steps and ticks.
+// It never waits for room: it makes pieces longer instead. One thread at a time.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "recorder/library/clock.h"
+#include "recorder/library/region_table.h"
+#include "recorder/library/ring_writer.h"
+
+namespace laggard {
+
+class PieceWriter {
+ public:
+  // The ring's state must be set up. `label` is that of the step in progress, at any time.
+  PieceWriter(RingHeader* ring, const RegionTable& regions, const Clock& clock,
+              const int64_t& label);
+
+  const RingWriter& ring() const { return ring_; }
+  int64_t ticks() const { return clock_.ticks(); }
+
+  // Gives `region` the time since the last charge.
+  void charge(uint16_t region, int64_t now_ticks) {
+    const int64_t still_ticks = book(region, now_ticks);
+    if (now_ticks >= deadline_ticks_) [[unlikely]] {
+      end_tick({region, still_ticks});
+    }
+  }
+
+  bool can_add(uint32_t region, int64_t ns) const {
+    return ns >= 0 && ns <= kMaxStepNs - ns_[region];
+  }
+  void add(uint32_t region, int64_t ns) {
+    ns_[region] += ns;
+    open_.added_ns += ns;
+  }
+  void count_unbalanced(uint32_t calls) { unbalanced_ += calls; }
+  bool has_unbalanced() const { return unbalanced_ != 0; }
+
+  // These two first charge `region`.
+  void end_step(uint16_t region, Lack lack);
+  void finish(uint16_t region, bool ends_step);
+  // Makes a whole step of `ns`, unless a value is out of range. The open piece must be empty.
+  [[nodiscard]] bool hand_in(std::span<const int64_t> ns);
+
+ private:
+  // The time since the last call, which all went to one region.
+  struct Still {
+    uint16_t region;
+    int64_t ticks;
+  };
+  enum class Reason : uint8_t { kTick, kStep, kLastStep, kFinish };
+
+  int64_t book(uint16_t region, int64_t now_ticks) {
+    const int64_t ticks = now_ticks - open_.last_ticks;
+    ticks_[region] += ticks;
+    open_.last_ticks = now_ticks;
+    return ticks;
+  }
+
+  bool cuts_ticks() const { return state_.windows != Windows::kSteps; }
+  size_t largest_piece_bytes() const { return piece_bytes(regions_.size(), true); }
+  void end_tick(Still still);
+  void publish(Reason reason, Still still, Lack lack);
+  bool is_intact() const;
+  void convert_ticks(double ns_a_tick);
+  bool is_too_fast(int64_t step_ns) const;
+  void note_pace(Reason reason, int64_t end_ns);
+  uint32_t next_tick_level(int64_t now_ns) const;
+  void start_piece(int64_t ns, int64_t unix_ns, Clock::Reading now);
+
+  RingWriter ring_;
+  RingState& state_;
+  OpenPiece& open_;
+  const RegionTable& regions_;
+  const int64_t& label_;
+  int64_t* ticks_;
+  int64_t* ns_;
+  uint16_t no_region_;
+  int64_t deadline_ticks_ = INT64_MAX;
+
+  Clock clock_;
+  PieceStart start_{};  // The agent reads a copy.
+  uint32_t unbalanced_ = 0;
+  bool begins_step_ = true;
+};
+
+}  // namespace laggard

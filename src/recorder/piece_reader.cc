@@ -1,0 +1,218 @@
+#include "recorder/piece_reader.h"
+
+#include <algorithm>
+#include <cstring>
+#include <numeric>
+#include <tuple>
+
+namespace laggard {
+namespace {
+
+constexpr size_t kAlignment = 8;
+
+alignas(kAlignment) thread_local char copied[sizeof(PieceHeader) + kMaxRegions * sizeof(int64_t)];
+
+// Each piece of version 1 is a whole step, with this header and no checksum.
+struct Version1Row {
+  uint64_t step;
+  int64_t label;
+  int64_t end_unix_ns;
+  uint16_t regions;
+  uint16_t value_bytes;
+  uint32_t unbalanced;
+};
+static_assert(sizeof(Version1Row) == kVersion1HeaderBytes);
+
+template <typename Value>
+Value value_at(const char* values, size_t index) {
+  Value value;
+  std::memcpy(&value, values + index * sizeof value, sizeof value);
+  return value;
+}
+
+int64_t to_ns(int64_t ticks, const PieceStart& start) {
+  constexpr auto kLongest = static_cast<double>(kMaxStepNs);
+  return static_cast<int64_t>(
+      std::clamp(static_cast<double>(ticks) * start.ns_a_tick, 0.0, kLongest));
+}
+
+int64_t ticks_since(const PieceStart& start, int64_t ticks) {
+  return static_cast<int64_t>(static_cast<uint64_t>(ticks) - start.ticks);
+}
+
+}  // namespace
+
+size_t Piece::regions() const {
+  if (header.coding != PieceHeader::kSparse || header.count == 0) return header.count;
+  return (value_at<uint64_t>(values, header.count - 1) >> PieceHeader::kSparseShift) + 1;
+}
+
+void Piece::add_to(std::span<int64_t> ns) const {
+  constexpr uint64_t kValueBits = (uint64_t{1} << PieceHeader::kSparseShift) - 1;
+  for (size_t i = 0; i < header.count; ++i) {
+    const uint64_t value = header.coding == PieceHeader::kNarrow ? value_at<uint32_t>(values, i)
+                                                                 : value_at<uint64_t>(values, i);
+    const size_t region =
+        header.coding == PieceHeader::kSparse ? value >> PieceHeader::kSparseShift : i;
+    if (region < ns.size()) ns[region] += static_cast<int64_t>(value & kValueBits);
+  }
+}
+
+PieceReader::PieceReader(RingHeader* ring, const RingShape& shape)
+    : ring_(ring), shape_(shape), tail_(ring->tail.load()), head_(tail_) {
+  const uint64_t head = ring->head.load();
+  if (head - tail_ > shape.ring_bytes || tail_ % kAlignment != 0) {
+    // One of the two was hit. A search finds the oldest piece.
+    const uint64_t known_head = is_version_1() ? head : sound_start().value_or(start_).position;
+    tail_ = known_head - std::min<uint64_t>(known_head, shape.ring_bytes);
+    head_ = tail_ = tail_ / kAlignment * kAlignment;
+  }
+}
+
+std::optional<PieceStart> PieceReader::sound_start() const {
+  const PieceStart& live = part_of<RingState>(ring_, sizeof(RingHeader))->open.start;
+  if (live.checksum == start_.checksum) return start_;
+  const PieceStart start = live;
+  std::atomic_thread_fence(std::memory_order_acquire);
+  return start.checksum == seal_of(&start, sizeof start) ? std::optional(start) : std::nullopt;
+}
+
+// Reads in the reverse of the order of writing, so that each figure covers the one before.
+void PieceReader::refresh() {
+  const uint32_t finished = ring_->finished.load(std::memory_order_acquire);
+  const std::optional<PieceStart> start = is_version_1() ? std::nullopt : sound_start();
+  if (start) start_ = *start;
+  const uint64_t steps = ring_->steps.load(std::memory_order_acquire);
+  uint64_t head = ring_->head.load(std::memory_order_acquire);
+
+  // Until this reader frees pieces itself, an agent beside it may.
+  if (const uint64_t tail = ring_->tail; !frees_ && tail > tail_ && tail <= head) {
+    head_ = std::max(head_, tail_ = tail);
+  }
+
+  const auto is_sane = [&] {
+    return head >= head_ && head - tail_ <= shape_.ring_bytes && head % kAlignment == 0;
+  };
+  if (!is_sane()) head = start_.position;
+  if (is_sane() && head != head_) {
+    head_ = head;
+    open_.reset();
+  }
+  if (open_ && open_->begin_ns != start_.ns) open_.reset();
+  const uint64_t count = steps & kStepBits;
+  const bool is_sound = steps == (is_version_1() ? count : seal_steps(count));
+  steps_ = std::max({steps_, start_.step, is_sound ? count : 0});
+  // Only a sound record of where it finished lets all after that count as zero.
+  finished_ = is_version_1() ? finished == 1 : finished == RingHeader::kFinished && start;
+}
+
+int64_t PieceReader::last_call_ns() const {
+  const int64_t last_ticks = part_of<RingState>(ring_, sizeof(RingHeader))->open.last_ticks;
+  return start_.ns + to_ns(ticks_since(start_, last_ticks), start_);
+}
+
+void PieceReader::close_open_piece(int64_t ns) {
+  if (start_.position != head_ || ns <= known_ns() ||
+      ns < start_.ns + to_ns(ticks_since(start_, start_.deadline_ticks), start_)) {
+    return;
+  }
+  const RingOffsets offsets(shape_.max_regions);
+  const OpenPiece& live = part_of<RingState>(ring_, offsets.state)->open;
+  const OpenPiece open = live;
+  const int64_t* live_ticks = part_of<int64_t>(ring_, offsets.ticks);
+  const int64_t* live_ns = part_of<int64_t>(ring_, offsets.ns);
+  const std::vector<int64_t> ticks(live_ticks, live_ticks + shape_.max_regions + 1);
+  std::vector<int64_t> values(live_ns, live_ns + shape_.max_regions);
+  std::atomic_thread_fence(std::memory_order_acquire);
+
+  const int64_t busy_ticks = ticks_since(start_, open.last_ticks);
+  const auto sum = [](const std::vector<int64_t>& all) {
+    return static_cast<int64_t>(std::accumulate(all.begin(), all.end(), uint64_t{0}));
+  };
+  const bool is_sound = live.start.checksum == start_.checksum && ring_->head.load() == head_ &&
+                        sum(ticks) == busy_ticks && sum(values) == open.added_ns &&
+                        open.depth <= OpenPiece::kMaxDepth &&
+                        open.stack[open.depth].region <= shape_.max_regions;
+  const int64_t still_ns = ns - start_.ns - to_ns(busy_ticks, start_);
+  if (!is_sound || still_ns < 0 || still_ns > kMaxStepNs) return;
+
+  PieceHeader piece{};
+  piece.step = start_.step;
+  piece.begin_ns = start_.ns;
+  piece.end_ns = ns;
+  piece.still_ns = still_ns;
+  piece.still_region = open.stack[open.depth].region;
+  piece.coding = PieceHeader::kWide;
+  for (uint16_t region = 0; region < shape_.max_regions; ++region) {
+    values[region] += to_ns(ticks[region], start_) + (region == piece.still_region ? still_ns : 0);
+    if (values[region] != 0) piece.count = region + 1;
+  }
+  open_ = piece;
+  open_ns_ = std::move(values);
+}
+
+std::optional<Piece> PieceReader::at(uint64_t position) {
+  uint64_t place = position == damage_begin_ ? std::max(position, damage_end_) : position;
+  std::optional<Piece> piece;
+  while (place < head_ && !(piece = exactly_at(place))) {
+    // Without a checksum, nothing tells where the next row begins.
+    place = is_version_1() ? head_ : place + kAlignment;
+  }
+  if (place != position) std::tie(damage_begin_, damage_end_) = std::pair(position, place);
+  if (!piece && open_) {
+    piece = Piece{*open_, reinterpret_cast<const char*>(open_ns_.data()), UINT64_MAX};
+  }
+  if (piece) piece->after_damage = place != position;
+  return piece;
+}
+
+const char* PieceReader::place_of(uint64_t position) const {
+  return part_of<char>(ring_, shape_.pieces_offset + position % shape_.ring_bytes);
+}
+
+std::optional<Piece> PieceReader::exactly_at(uint64_t position) const {
+  if (is_version_1()) return version_1_row_at(position);
+  Piece piece;
+  std::memcpy(&piece.header, place_of(position), sizeof piece.header);
+  const size_t bytes = piece.header.bytes();
+  if (piece.header.count > shape_.max_regions || bytes > head_ - position) return std::nullopt;
+  std::memcpy(copied, &piece.header, sizeof piece.header);
+  std::memcpy(copied + sizeof piece.header, place_of(position) + sizeof piece.header,
+              bytes - sizeof piece.header);
+  if (piece.header.checksum != seal_of(copied, bytes, position)) return std::nullopt;
+  piece.values = copied + sizeof piece.header;
+  piece.end_position = position + bytes;
+  return piece;
+}
+
+std::optional<Piece> PieceReader::version_1_row_at(uint64_t position) const {
+  Version1Row row{};
+  std::memcpy(&row, place_of(position), sizeof row);
+  Piece piece;
+  piece.header.unbalanced = row.unbalanced;
+  piece.header.step = row.step;
+  piece.header.label = row.label;
+  piece.header.end_unix_ns = row.end_unix_ns;
+  piece.header.count = row.regions;
+  piece.header.coding = row.value_bytes == 4 ? PieceHeader::kNarrow : PieceHeader::kWide;
+  piece.header.begins_step = piece.header.ends_step = 1;
+  const size_t value_bytes = piece.header.bytes() - sizeof piece.header;
+  piece.end_position = position + sizeof row + value_bytes;
+  if (row.step > ring_->steps.load() || row.regions > shape_.max_regions ||
+      (row.value_bytes != 4 && row.value_bytes != 8) || piece.end_position > head_) {
+    return std::nullopt;
+  }
+  std::memcpy(copied, place_of(position) + sizeof row, value_bytes);
+  piece.values = copied;
+  return piece;
+}
+
+void PieceReader::free_up_to(uint64_t position) {
+  frees_ = true;
+  tail_ = std::clamp(position, tail_, head_);
+  if (ring_->tail.load(std::memory_order_relaxed) != tail_) {
+    ring_->tail.store(tail_, std::memory_order_release);
+  }
+}
+
+}  // namespace laggard

@@ -1,0 +1,78 @@
+// Walks the pieces of one ring. The application can overwrite any byte of its ring by accident, so
+// everything is copied before it is checked, and damage hides only the pieces that it hit. One
+// thread at a time.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "recorder/library/layout.h"
+
+namespace laggard {
+
+inline constexpr uint64_t kVersion1Magic = 0x31474e495247414c;  // "LAGRING1"
+inline constexpr size_t kVersion1HeaderBytes = 32;
+
+struct Piece {
+  PieceHeader header{};
+  const char* values = nullptr;  // Until this thread reads another piece.
+  uint64_t end_position = 0;
+  bool after_damage = false;  // Something between it and the piece before cannot be read.
+
+  // One more than the last region that it has a value for.
+  size_t regions() const;
+  void add_to(std::span<int64_t> ns) const;
+};
+
+class PieceReader {
+ public:
+  // `shape` is a checked copy.
+  PieceReader(RingHeader* ring, const RingShape& shape);
+
+  // Looks at the recorder's counters again. One that makes no sense keeps its last value.
+  void refresh();
+  bool finished() const { return finished_; }
+  uint64_t steps() const { return steps_; }
+  uint64_t tail() const { return tail_; }
+  // The last sound one that was seen. All zero in version 1.
+  const PieceStart& start() const { return start_; }
+  int64_t last_call_ns() const;
+
+  // Takes the open piece as going on until `ns`, if no call can add to it any more.
+  void close_open_piece(int64_t ns);
+  // The pieces reach up to here.
+  int64_t known_ns() const { return open_ ? open_->end_ns : start_.ns; }
+
+  // The first sound piece from `position` on. After the last comes the open one, if it was closed.
+  std::optional<Piece> at(uint64_t position);
+  // Whether damage lies between `position` and the end. Needs at(position) to be empty.
+  bool ends_in_damage(uint64_t position) const { return position < head_; }
+
+  // Lets the recorder overwrite all before `position`, and mends what a stray write did there.
+  void free_up_to(uint64_t position);
+
+ private:
+  bool is_version_1() const { return shape_.magic == kVersion1Magic; }
+  std::optional<PieceStart> sound_start() const;
+  const char* place_of(uint64_t position) const;
+  std::optional<Piece> exactly_at(uint64_t position) const;
+  std::optional<Piece> version_1_row_at(uint64_t position) const;
+
+  RingHeader* ring_;
+  RingShape shape_;
+  bool frees_ = false;
+  bool finished_ = false;
+  uint64_t steps_ = 0;
+  uint64_t tail_;
+  uint64_t head_;
+  PieceStart start_{};
+  std::optional<PieceHeader> open_;
+  std::vector<int64_t> open_ns_;
+  // The last damage that was searched through.
+  uint64_t damage_begin_ = 0;
+  uint64_t damage_end_ = 0;
+};
+
+}  // namespace laggard

@@ -1,0 +1,248 @@
+#include "recorder/process_ring.h"
+
+#include <algorithm>
+
+#include "recorder/ring_names.h"
+#include "recorder/row_cutter.h"
+
+namespace laggard {
+namespace {
+
+// How soon a death is noticed. A process whose ticks rest on its being alive is asked about more.
+constexpr int64_t kUsualWatchNs = 1'000'000'000;
+constexpr int64_t kCloseWatchNs = 90'000'000;
+// A call that read the clock before a tick's end has so long to book its time.
+constexpr int64_t kCallMarginNs = 5'000'000;
+
+// Whole ticks, so that pieces that were cut before they knew the run's clock still fit it.
+int64_t nearest_ticks(int64_t ns) {
+  const int64_t half = ns < 0 ? -kShortestTickNs / 2 : kShortestTickNs / 2;
+  return (ns + half) / kShortestTickNs * kShortestTickNs;
+}
+
+uint32_t checksum_of_base(int64_t base_ns) { return checksum_of(&base_ns, sizeof base_ns, 0) | 1; }
+
+// Writes only what differs, since the recorder reads the same cache lines.
+template <typename Number>
+void keep(std::atomic<Number>& place, Number value) {
+  if (place.load(std::memory_order_relaxed) != value) place.store(value);
+}
+
+class ProcessRing final : public Ring {
+ public:
+  ProcessRing(std::shared_ptr<RingHeader> ring, const RingShape& shape,
+              std::shared_ptr<ProcessWatch> process)
+      : ring_(std::move(ring)),
+        shape_(shape),
+        state_(shape.magic == kRingMagic ? part_of<RingState>(ring_.get(), sizeof(RingHeader))
+                                         : nullptr),
+        process_(std::move(process)),
+        names_(ring_.get(), shape, state_),
+        pieces_(ring_.get(), shape),
+        cutter_(pieces_),
+        step_bytes_(shape.ring_bytes) {
+    pid_ = process_->pid();
+    if (state_ == nullptr) return;
+    if (state_->is_handle != 0) pid_ = 0;
+    if (state_->windows == Windows::kSteps) return;
+    windows_ = state_->windows == Windows::kClock ? Windows::kClock : Windows::kAuto;
+    step_bytes_ = std::min(state_->step_bytes, shape.ring_bytes);
+    first_step_seconds_ = state_->first_step_seconds;
+    if (const int64_t base_ns = state_->base_ns;
+        state_->base_checksum == checksum_of_base(base_ns)) {
+      base_ns_ = base_ns;
+      // A stray write could have left anything here, but hardly a time of this ring's life.
+      if (state_->alive_ns <= process_->now_ns()) alive_ns_ = state_->alive_ns;
+    }
+  }
+
+  RingStatus status() override {
+    refresh();
+    RingStatus status;
+    status.rank = shape_.rank;
+    status.ranks = shape_.ranks;
+    status.state = process_state_;
+    status.steps = steps();
+    status.capacity_rows = capacity_rows();
+    status.patient = shape_.patient != 0;
+    status.regions = names_.packed_regions();
+    status.opened_unix_ns = shape_.opened_unix_ns;
+    status.pid = pid_;
+    status.executable = names_.executable();
+    status.group = names_.group();
+    if (state_ != nullptr && process_state_ != ProcessState::kFinished) locate(status);
+    if (has_clock()) status.pace = pace();
+    if (base_ns_ && process_state_ == ProcessState::kRunning) {
+      status.run_clock_ns = process_->now_ns() + pieces_.start().drift_ns + *base_ns_;
+    }
+    return status;
+  }
+
+  void follow(const Schedule& schedule, int64_t run_clock_ns) override {
+    schedule_ = schedule;
+    if (!has_clock()) return;
+    const int64_t offset_ns = run_clock_ns - process_->now_ns();
+    if (!base_ns_) base_ns_ = nearest_ticks(offset_ns);
+    // The run's clock is the fastest of all hosts', so this one can only fall behind.
+    const int64_t behind_ns = offset_ns - *base_ns_;
+    drift_ns_ = std::max(drift_ns_, behind_ns / kShortestTickNs * kShortestTickNs);
+    keep(state_->base_ns, *base_ns_);
+    keep(state_->base_checksum, checksum_of_base(*base_ns_));
+    keep(state_->drift_ns, drift_ns_);
+    keep(state_->asked_level, schedule.by_clock() ? schedule.least_tick_level + 1 : 0);
+    is_ours_ = true;
+  }
+
+  uint64_t released() override { return released_; }
+
+  void read(uint64_t first, uint64_t end, std::string& rows) override {
+    for (uint64_t step = first; step < end; ++step) {
+      const Mark begin = mark_of(step);
+      if (schedule_.is_own(step)) {
+        cutter_.cut_step(step, begin.own_steps, names_.regions(), rows);
+      } else if (has_clock()) {
+        const Mark next = mark_of(step + 1);
+        cutter_.cut_span(
+            step, begin,
+            schedule_.by_clock() ? Mark{UINT64_MAX, next.ns} : Mark{next.own_steps, INT64_MAX},
+            tick_ns_at(schedule_.tick_level), names_.regions(), rows);
+      }
+    }
+  }
+
+  void release(uint64_t step) override {
+    released_ = std::max(released_, step);
+    is_ours_ = true;
+    refresh();
+    cutter_.release(mark_of(released_));
+  }
+
+ private:
+  bool has_clock() const { return windows_ != Windows::kSteps; }
+
+  // On the ring's clock. Where the program's steps cut, no time does.
+  Mark mark_of(uint64_t step) const {
+    Mark mark = schedule_.mark_of(step);
+    const bool is_timed = has_clock() && mark.ns != 0 && !schedule_.is_own(step);
+    if (!is_timed || __builtin_sub_overflow(mark.ns, base_ns_.value_or(0), &mark.ns)) {
+      mark.ns = is_timed ? INT64_MAX : INT64_MIN;
+    }
+    return mark;
+  }
+
+  void refresh() {
+    if (process_state_ == ProcessState::kRunning) {
+      const bool watch_closely = has_clock() && (schedule_.by_clock() || pieces_.steps() == 0) &&
+                                 process_->now_ns() - alive_ns_ >= kCloseWatchNs;
+      const bool ended = process_->has_ended(watch_closely ? kCloseWatchNs : kUsualWatchNs);
+      pieces_.refresh();
+      names_.refresh();
+      if (ended) process_state_ = ProcessState::kDied;
+      if (pieces_.finished()) process_state_ = ProcessState::kFinished;
+      const PieceStart& start = pieces_.start();
+      alive_ns_ = std::max({alive_ns_, process_->alive_ns(), start.ns - start.drift_ns});
+    }
+    if (!is_ours_) return;
+    keep(ring_->released, schedule_.mark_of(released_).own_steps);
+    pieces_.free_up_to(pieces_.tail());
+    if (!has_clock()) return;
+    keep(state_->alive_ns, alive_ns_);
+    if (schedule_.by_clock() && !pieces_.finished()) {
+      pieces_.close_open_piece(alive_ns_ + pieces_.start().drift_ns - kCallMarginNs);
+    }
+  }
+
+  uint64_t steps() const {
+    const Mark known{pieces_.steps(), pieces_.known_ns() + base_ns_.value_or(0)};
+    const uint64_t steps = schedule_.steps_at(known);
+    if (process_state_ == ProcessState::kRunning) return steps;
+    const bool ended_before = known.own_steps < schedule_.begin.own_steps ||
+                              (has_clock() && known.ns < schedule_.begin.ns);
+    if (ended_before) return schedule_.first_step - (schedule_.first_step > 0 ? 1 : 0);
+    // The rest of the span in which a process finished is zero.
+    const bool ends_within = has_clock() && pieces_.finished() && !schedule_.is_own(steps);
+    return steps + (ends_within ? 1 : 0);
+  }
+
+  // The inverse of laggard_ring_bytes. One wide row in the ring makes it count all as wide.
+  uint32_t capacity_rows() const {
+    const auto regions = static_cast<uint32_t>(names_.regions());
+    const size_t saving = state_ == nullptr ? sizeof(PieceHeader) - kVersion1HeaderBytes : 0;
+    const bool wide = !schedule_.by_clock() && ring_->wide_end.load() > pieces_.tail();
+    // Ticks get longer once they have filled half of their room.
+    const size_t room = schedule_.by_clock() ? (shape_.ring_bytes - step_bytes_) / 2 : step_bytes_;
+    const size_t last_row = std::min(room, piece_bytes(regions, true) - saving);
+    return (room - last_row) / (piece_bytes(regions, wide) - saving) + 1;
+  }
+
+  void locate(RingStatus& status) const {
+    const OpenPiece& open = state_->open;
+    const uint16_t region = open.stack[std::min(open.depth, OpenPiece::kMaxDepth)].region;
+    if (region < names_.regions()) status.open_region = region;
+    status.open_for_ns = std::max<int64_t>(seen_ns() - pieces_.last_call_ns(), 0);
+  }
+
+  // On the ring's clock: now, or the last that is known of the process.
+  int64_t seen_ns() const {
+    if (pieces_.finished()) return pieces_.start().ns;
+    const bool runs = process_state_ == ProcessState::kRunning;
+    return (runs ? process_->now_ns() : alive_ns_) + pieces_.start().drift_ns;
+  }
+
+  Pace pace() {
+    const PieceStart& start = pieces_.start();
+    const int64_t base_ns = base_ns_.value_or(0);
+    Pace pace{.windows = windows_,
+              .first_step_patience_ns = first_step_seconds_ * int64_t{1'000'000'000},
+              .has_waits = names_.has_waits(),
+              .opened_ns = start.opened_ns + base_ns,
+              .unreleased_ns = cutter_.unreleased_ns() + base_ns,
+              .last_step_end_ns = start.last_step_end_ns + base_ns,
+              .last_call_ns = std::min(pieces_.last_call_ns(), seen_ns()) + base_ns,
+              .known_ns = seen_ns() + base_ns,
+              .steps = pieces_.finished() ? start.marked_steps : pieces_.steps(),
+              .longest_step_ns = start.longest_step_ns,
+              .ticks_since_step = start.pieces_since_step,
+              .merged_steps = start.merged_steps,
+              .too_fast = start.hurried_head > pieces_.tail(),
+              .tick_level = 0};
+    for (uint32_t level = 0; level < kTickLevels; ++level) {
+      const uint64_t head = state_->level_heads[level].load(std::memory_order_relaxed);
+      if (head > pieces_.tail() && head - pieces_.tail() <= shape_.ring_bytes) {
+        pace.tick_level = level;
+      }
+    }
+    if (!pieces_.finished()) pace.tick_level = std::max(pace.tick_level, start.tick_level);
+    return pace;
+  }
+
+  const std::shared_ptr<RingHeader> ring_;
+  const RingShape shape_;
+  RingState* const state_;  // Null in version 1.
+  const std::shared_ptr<ProcessWatch> process_;
+  RingNames names_;
+  PieceReader pieces_;
+  RowCutter cutter_;
+
+  Windows windows_ = Windows::kSteps;
+  uint32_t step_bytes_;
+  uint32_t first_step_seconds_ = 0;
+  int64_t pid_ = 0;
+  ProcessState process_state_ = ProcessState::kRunning;
+  int64_t alive_ns_ = 0;  // On the process's monotonic clock.
+
+  bool is_ours_ = false;  // To write to.
+  Schedule schedule_;
+  std::optional<int64_t> base_ns_;
+  int64_t drift_ns_ = 0;
+  uint64_t released_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Ring> read_ring(std::shared_ptr<RingHeader> ring, const RingShape& shape,
+                                std::shared_ptr<ProcessWatch> process) {
+  return std::make_unique<ProcessRing>(std::move(ring), shape, std::move(process));
+}
+
+}  // namespace laggard

@@ -1,0 +1,30 @@
+// A Ring over the memory that a recorder writes. One thread at a time, for all rings that share a
+// ProcessWatch.
+#pragma once
+
+#include <memory>
+
+#include "recorder/library/layout.h"
+#include "recorder/ring.h"
+
+namespace laggard {
+
+// What the host says about a ring's process. Times are on the process's CLOCK_MONOTONIC.
+class ProcessWatch {
+ public:
+  virtual ~ProcessWatch() = default;
+
+  virtual int64_t now_ns() = 0;
+  // The answer may be so old.
+  virtual bool has_ended(int64_t within_ns) = 0;
+  // When the answer was last no.
+  virtual int64_t alive_ns() = 0;
+  // Zero if the process cannot be seen from here.
+  virtual int64_t pid() = 0;
+};
+
+// `shape` is a checked copy of the ring's.
+std::unique_ptr<Ring> read_ring(std::shared_ptr<RingHeader> ring, const RingShape& shape,
+                                std::shared_ptr<ProcessWatch> process);
+
+}  // namespace laggard

@@ -1,0 +1,65 @@
+#include "recorder/ring_names.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "model/packed_regions.h"
+#include "recorder/library/region_table.h"
+
+namespace laggard {
+namespace {
+
+std::string text_of(const char (&name)[RingState::kNameBytes]) {
+  return {name, strnlen(name, sizeof name - 1)};
+}
+
+}  // namespace
+
+RingNames::RingNames(RingHeader* ring, const RingShape& shape, const RingState* state)
+    : ring_(ring), shape_(shape), state_(state) {
+  if (state_ == nullptr) return;
+  executable_ = text_of(state_->executable);
+  group_ = text_of(state_->group);
+}
+
+void RingNames::refresh() {
+  const uint32_t changes = state_ != nullptr ? state_->changes.load(std::memory_order_acquire) : 0;
+  const uint32_t table_bytes = ring_->table_bytes.load(std::memory_order_acquire);
+  if (table_bytes == seen_table_bytes_ && changes == seen_changes_) return;
+  seen_table_bytes_ = table_bytes;
+  seen_changes_ = changes;
+
+  const RingOffsets offsets(shape_.max_regions);
+  const char* table = part_of<char>(ring_, shape_.table_offset);
+  const size_t end = std::min(table_bytes, shape_.pieces_offset - shape_.table_offset);
+  std::vector<Region> regions = unpack_regions(packed_regions_);
+  while (known_table_bytes_ + sizeof(RegionHeader) < end && regions.size() < shape_.max_regions) {
+    RegionHeader header{};
+    std::memcpy(&header, table + known_table_bytes_, sizeof header);
+    const size_t name_at = known_table_bytes_ + sizeof header;
+    if (name_at + header.name_bytes > end || header.name_bytes == 0 ||
+        header.kind > RegionKind::kWait) {
+      break;
+    }
+    std::string name(table + name_at, header.name_bytes);
+    if (state_ != nullptr &&
+        hash_of_name(name) != part_of<RegionEntry>(ring_, offsets.entries)[regions.size()].hash) {
+      break;
+    }
+    regions.push_back({std::move(name), header.kind});
+    has_waits_ |= header.kind == RegionKind::kWait;
+    known_table_bytes_ = name_at + header.name_bytes;
+  }
+  if (state_ != nullptr) {
+    group_ = text_of(state_->group);
+    for (size_t region = 0; region < regions.size(); ++region) {
+      const size_t parent =
+          part_of<uint16_t>(ring_, offsets.parents)[region] - size_t{RingState::kFirstParent};
+      regions[region].parent = parent < regions.size() ? regions[parent].name : "";
+    }
+  }
+  regions_ = regions.size();
+  packed_regions_ = pack_regions(regions);
+}
+
+}  // namespace laggard

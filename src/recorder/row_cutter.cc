@@ -1,0 +1,188 @@
+#include "recorder/row_cutter.h"
+
+#include <algorithm>
+#include <array>
+#include <tuple>
+
+namespace laggard {
+namespace {
+
+bool lies_before(const PieceHeader& piece, Mark mark) {
+  return piece.step < mark.own_steps || (piece.end_ns <= mark.ns && piece.begin_ns < mark.ns);
+}
+
+void append_row(const RowHeader& row, const void* values, std::string& rows) {
+  rows.append(reinterpret_cast<const char*>(&row), sizeof row);
+  rows.append(static_cast<const char*>(values), row.row_bytes() - sizeof row);
+}
+
+// One row in the making.
+class Sum {
+ public:
+  Sum(uint64_t step, size_t regions) : regions_(regions) { row.step = step; }
+
+  void lacks(Lack lack) { row.lack = std::max(row.lack, lack); }
+
+  void add(const Piece& piece) {
+    if (!make_room(piece.regions())) return;
+    piece.add_to({ns_.data(), row.regions});
+    row.unbalanced += piece.header.unbalanced;
+  }
+
+  // Time in no region is in none of the table.
+  void add(uint16_t region, int64_t ns) {
+    if (region < regions_ && ns != 0 && make_room(region + 1)) ns_[region] += ns;
+  }
+
+  void append_to(std::string& rows) {
+    const std::span<const int64_t> ns(ns_.data(), row.regions);
+    uint64_t bits = 0;
+    for (const int64_t value : ns) bits |= static_cast<uint64_t>(value);
+    if (bits > uint64_t{kMaxStepNs}) lacks(Lack::kDropped);
+    if (row.lack == Lack::kDropped) return;
+    if (row.lack != Lack::kNone) {
+      row.regions = row.value_bytes = 0;
+      return append_row(row, ns.data(), rows);
+    }
+    row.value_bytes = bits > UINT32_MAX ? sizeof(int64_t) : sizeof(uint32_t);
+    if (bits > UINT32_MAX) return append_row(row, ns.data(), rows);
+    std::array<uint32_t, kMaxRegions + 1> narrow;  // NOLINT(*-member-init): filled as far as used.
+    *std::ranges::copy(ns, narrow.begin()).out = 0;
+    append_row(row, narrow.data(), rows);
+  }
+
+  RowHeader row{};
+
+ private:
+  bool make_room(size_t regions) {
+    if (regions > regions_) {
+      lacks(Lack::kDamaged);
+      return false;
+    }
+    for (; row.regions < regions; ++row.regions) ns_[row.regions] = 0;
+    return true;
+  }
+
+  size_t regions_;
+  std::array<int64_t, kMaxRegions> ns_;
+};
+
+}  // namespace
+
+void RowCutter::seek(Mark mark) {
+  if (mark.own_steps < passed_.own_steps || mark.ns < passed_.ns) position_ = pieces_.tail();
+  position_ = std::max(position_, pieces_.tail());
+  passed_ = mark;
+  for (auto piece = pieces_.at(position_);
+       piece && lies_before(piece->header, mark) && piece->end_position != UINT64_MAX;
+       piece = pieces_.at(position_)) {
+    position_ = piece->end_position;
+  }
+}
+
+void RowCutter::cut_step(uint64_t step, uint64_t own_step, size_t regions, std::string& rows) {
+  // Steps are mostly read in order, and then the pieces need not be checked twice.
+  if (const Mark begin{own_step, INT64_MIN}; passed_ != begin || position_ < pieces_.tail())
+    seek(begin);
+  Sum sum(step, regions);
+  bool begun = false;
+  for (uint64_t position = position_;;) {
+    const std::optional<Piece> piece = pieces_.at(position);
+    if (!piece || piece->header.step > own_step || piece->end_position == UINT64_MAX) {
+      const bool damaged = piece ? piece->after_damage : pieces_.ends_in_damage(position);
+      sum.lacks(damaged ? Lack::kDamaged : Lack::kDropped);
+      break;
+    }
+    const PieceHeader& header = piece->header;
+    position = piece->end_position;
+    if (header.step < own_step) continue;
+    if (header.begins_step == 0 && (!begun || piece->after_damage)) {
+      sum.lacks(piece->after_damage ? Lack::kDamaged : Lack::kDropped);
+    }
+    begun = true;
+    sum.lacks(header.lack);
+    sum.row.label = header.label;
+    sum.row.end_unix_ns = header.end_unix_ns;
+    sum.row.wall_ns += header.end_ns - header.begin_ns;
+    if (header.ends_step == 0) {
+      sum.add(*piece);
+      continue;
+    }
+    position_ = position;
+    passed_.own_steps = own_step + 1;
+    if (header.begins_step != 0 && header.coding == PieceHeader::kNarrow &&
+        sum.row.lack == Lack::kNone && header.count <= regions) [[likely]] {
+      sum.row.regions = header.count;
+      sum.row.value_bytes = sizeof(uint32_t);
+      sum.row.unbalanced = header.unbalanced;
+      return append_row(sum.row, piece->values, rows);
+    }
+    sum.add(*piece);
+    break;
+  }
+  sum.append_to(rows);
+}
+
+// The busy part of a piece goes to the span in which it begins. Its still part is split exactly.
+void RowCutter::cut_span(uint64_t step, Mark begin, Mark end, int64_t tick_ns, size_t regions,
+                         std::string& rows) {
+  seek(begin);
+  Sum sum(step, regions);
+  const PieceStart& start = pieces_.start();
+  sum.row.label = static_cast<int64_t>(begin.own_steps);
+  int64_t reached_ns = std::max(begin.ns, start.opened_ns);
+  bool goes_on = !pieces_.finished();
+  for (uint64_t position = position_;;) {
+    const std::optional<Piece> piece = position == UINT64_MAX ? std::nullopt : pieces_.at(position);
+    if (!piece) {
+      if (pieces_.ends_in_damage(position)) sum.lacks(Lack::kDamaged);
+      break;
+    }
+    const PieceHeader& header = piece->header;
+    position = piece->end_position;
+    if (lies_before(header, begin)) continue;
+    const bool is_first = header.begin_ns <= std::max(begin.ns, start.opened_ns) ||
+                          (header.step == begin.own_steps && header.begins_step != 0);
+    if (piece->after_damage && !is_first && end.ns > start.opened_ns) sum.lacks(Lack::kDamaged);
+    goes_on = true;
+    if (header.begin_ns >= end.ns || header.step >= end.own_steps) break;
+
+    const int64_t still_from_ns = header.end_ns - header.still_ns;
+    const bool busy_here = still_from_ns > begin.ns || header.begin_ns >= begin.ns;
+    const bool reaches_over = header.begin_ns < begin.ns || still_from_ns > end.ns;
+    if (busy_here && reaches_over && (still_from_ns - header.begin_ns) / 2 > tick_ns) {
+      sum.lacks(Lack::kDropped);
+    }
+    sum.lacks(header.lack);
+    if (header.begin_ns >= begin.ns) {
+      sum.add(*piece);
+      sum.add(header.still_region, -header.still_ns);
+    }
+    reached_ns = std::min(header.end_ns, end.ns);
+    sum.add(header.still_region,
+            std::max<int64_t>(reached_ns - std::max(still_from_ns, begin.ns), 0));
+    sum.row.wall_ns += reached_ns - std::max(header.begin_ns, begin.ns);
+    sum.row.label = static_cast<int64_t>(header.step);
+    if (header.end_ns >= end.ns) break;
+    goes_on = !pieces_.finished();
+  }
+  // A tick has its full length even where it comes before the process's start.
+  const bool is_whole_tick = goes_on && end.ns != INT64_MAX;
+  if (is_whole_tick && begin.ns == end.ns - tick_ns) sum.row.wall_ns = tick_ns;
+  sum.row.end_unix_ns = start.unix_ns + ((is_whole_tick ? end.ns : reached_ns) - start.ns);
+  sum.append_to(rows);
+}
+
+void RowCutter::release(Mark mark) {
+  const auto reading = std::pair(position_, passed_);
+  seek(mark);
+  pieces_.free_up_to(position_);
+  if (reading.first > position_) std::tie(position_, passed_) = reading;
+}
+
+int64_t RowCutter::unreleased_ns() {
+  const std::optional<Piece> oldest = pieces_.at(pieces_.tail());
+  return oldest ? oldest->header.begin_ns : pieces_.start().ns;
+}
+
+}  // namespace laggard

@@ -1,0 +1,39 @@
+// Adds up a ring's pieces into rows, from one mark to the next. Each moment of the process is in
+// exactly one piece, and each part of a piece goes to exactly one row, whatever the marks. Times
+// here are on the ring's clock. One thread at a time.
+#pragma once
+
+#include <string>
+
+#include "recorder/piece_reader.h"
+
+namespace laggard {
+
+class RowCutter {
+ public:
+  explicit RowCutter(PieceReader& pieces) : pieces_(pieces), position_(pieces.tail()) {}
+
+  // These two append the row for the trace's `step`, or one that says why it has no values, or
+  // nothing if it was dropped. A piece with more than `regions` regions counts as damaged.
+  void cut_step(uint64_t step, uint64_t own_step, size_t regions, std::string& rows);
+  // All from `begin` up to the end's time or its step, whichever comes first. A piece that reaches
+  // over one of the marks must not have been busy for much more than `tick_ns`.
+  void cut_span(uint64_t step, Mark begin, Mark end, int64_t tick_ns, size_t regions,
+                std::string& rows);
+
+  // Frees the pieces before `mark`.
+  void release(Mark mark);
+  // Where the oldest piece that is left begins.
+  int64_t unreleased_ns();
+
+ private:
+  // Moves to the first piece that is not wholly before `mark`.
+  void seek(Mark mark);
+
+  PieceReader& pieces_;
+  // The pieces before `position_` all lie before `passed_`.
+  uint64_t position_;
+  Mark passed_{0, INT64_MIN};
+};
+
+}  // namespace laggard
