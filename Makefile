@@ -1,14 +1,16 @@
 # Short names for the usual jobs. Each installs the Debian packages that it lacks.
 PYTHON := /usr/bin/python3
 JOBS := $(shell nproc)
-SANITIZE := -DLAGGARD_SANITIZE=address,undefined -DCMAKE_CXX_FLAGS_RELEASE=-O1
+# An end-to-end test starts several processes, but waits much of the time.
+WORKERS := $(shell echo $$(( ($(JOBS) + 7) / 4 )))
+SANITIZE := -DLAGGARD_SANITIZE=address,undefined -DCMAKE_CXX_FLAGS_RELEASE=-O1 -DLAGGARD_BENCH=OFF
 
 # $(call compile,FOLDER,FLAGS,TARGET) builds TARGET in FOLDER, and $(call check,FOLDER) tests it.
 compile = cmake -S . -B $(1) -G Ninja --log-level=WARNING $(2) && \
           cmake --build $(1) -j $(JOBS) --target $(3)
 check = ctest --test-dir $(1) -j $(JOBS) --output-on-failure && \
         LAGGARD=$(1)/laggard $(PYTHON) -m pytest -q --durations 5 \
-            --dist loadgroup -n $$(( ($(JOBS) + 3) / 4 )) --ignore tests/portable tests
+            --dist loadgroup -n $(WORKERS) --ignore tests/portable tests
 
 # conda-forge's newest compilers and libraries, for glibc 2.28. A Fortran module suits only the
 # compiler that made it, so the tarball has its source instead.
@@ -16,7 +18,7 @@ CONDA := micromamba run --prefix $(CURDIR)/build-conda/tarball
 TARBALL := -DCMAKE_INSTALL_LIBDIR=lib -DLAGGARD_FORTRAN=OFF -DLAGGARD_BENCH=OFF
 SHIPPED := laggard laggard_static laggard_mpi laggard_kokkos laggard_python
 
-.PHONY: build demo tarball test faults golden portable sanitize lint clean
+.PHONY: build demo tarball test faults golden portable sanitize lint style tidy clean
 
 build:
 	packages/install build
@@ -51,18 +53,24 @@ portable: tarball
 	packages/install-conda openmpi
 	$(CONDA) cmake --build build-tarball -j $(JOBS) --target codec_test
 	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) tests/portable/build_for_aarch64.sh
-	$(PYTHON) -m pytest -q -n $$(( ($(JOBS) + 3) / 4 )) tests/portable
+	$(PYTHON) -m pytest -q -n $(WORKERS) tests/portable
 
 sanitize:
 	packages/install build test
 	$(call compile,build-sanitize,$(SANITIZE),all)
 	$(call check,build-sanitize)
 
+lint: style tidy
+
+style:
+	packages/install lint test
+	.ci/style
+
 # clang-tidy cannot read g++'s precompiled headers.
-lint:
+tidy:
 	packages/install build test lint
 	$(call compile,build-lint,-DCMAKE_DISABLE_PRECOMPILE_HEADERS=ON,messages)
-	.ci/lint build-lint
+	.ci/tidy build-lint
 
 clean:
 	rm -rf build build-*
