@@ -94,6 +94,20 @@ def test_an_exported_array_is_read_as_nanoseconds(laggard, tmp_path):
     require_faithful(laggard, "t.lag", original)
 
 
+@pytest.mark.parametrize("form", ["npy", "csv"])
+def test_gaps_survive_an_export(laggard, tmp_path, form):
+    seconds = timings(80, 3, 2) / 1e9
+    seconds[[0, 10, 11, 79]] = np.nan
+    np.save(tmp_path / "in.npy", seconds)
+    laggard("replay", "in.npy", "--out", "first.lag")
+    laggard("export", "first.lag", "--format", form, "--out", f"out.{form}")
+    laggard("replay", f"out.{form}", "--out", "again.lag", "--verify")
+    gaps = [window for window in laggard.json("windows", "again.lag") if window["state"] == "gap"]
+    # An array has one plane for a gap, however long.
+    lengths = [1, 2, 1] if form == "csv" else [1, 1, 1]
+    assert [(gap["steps"], gap["reason"]) for gap in gaps] == [(steps, "not_in_input") for steps in lengths]
+
+
 def test_the_run_takes_the_given_name(laggard, tmp_path):
     np.save(tmp_path / "in.npy", timings(1, 1, 1))
     laggard("replay", "in.npy", "--out", "t.lag", "--run", "spring")

@@ -34,7 +34,7 @@ def decode(section, ranks, waits, windows, step_lists):
 
     steps = [step for first, count in windows for step in range(first, first + count)]
     page = dict(
-        ranks=ranks, L=min(ranks, 10), MAX=(2**47 - 1) * 2**14, step_lists=step_lists, saved_steps=steps,
+        version=2, ranks=ranks, L=min(ranks, 10), MAX=(2**47 - 1) * 2**14, step_lists=step_lists, saved_steps=steps,
         widened=len(steps) > len(windows), saved_windows=[Fields(steps=count) for _, count in windows],
         regions=[Fields(wait=wait) for wait in waits], bits=bits, next_byte=modelled.__next__, require=require,
         code=int.from_bytes(section[4 + size:8 + size], "big"), span=2**32 - 1, Tally=Tally, Column=Fields,
@@ -94,7 +94,9 @@ def test_the_page_decodes_a_real_summary(laggard, tmp_path, ranks, budget):
     windows = [(window["first_step"], window["steps"]) for window in listed]
     assert (len(windows) < 60) == (budget != "1GB")
     section = first_summary((tmp_path / "t.lag").read_bytes())
-    steps, by_window, stalls = decode(section, ranks, [False, True, False, False], windows, listed[0]["step_lists"])
+    waits = [False, True, False, False]
+    steps, by_window, stalls, dropped = decode(section, ranks, waits, windows, listed[0]["step_lists"])
+    assert not dropped
     assert by_window == [tallies_of(values[first:first + count].sum(axis=0)) for first, count in windows]
     assert steps == (None if budget == "1GB" else [tallies_of(grid) for grid in values])
     assert (10, 1, 0) in [stall[:3] for stall in stalls]

@@ -66,7 +66,7 @@ inline Blocks summarize_blocks(const std::string& input) {
       read_tile(*source, shape, tile, grid);
       seconds += cpu_seconds_of([&] {
         const Summary part = summarize_tile(shape, grid, grid);
-        tile == 0 ? void(block.second = part) : merge_summary(block.second, part);
+        tile == 0 ? void(block.second = part) : merge_summary(block.first, block.second, part);
       });
     }
   }

@@ -175,17 +175,13 @@ ListKind list_kind(bool total_work) {
   return total_work ? ListKind::kTotalWork : ListKind::kRegions;
 }
 
-// A list with a silent hole in it would pass for a clean bill of health.
-void require_readable(const analysis::Survey& survey) {
-  if (!survey.unreadable.empty()) throw Error("{}", survey.unreadable[0].complaint);
-}
-
 std::string stragglers(const Trace& trace, const Selection& selection) {
-  const analysis::Survey survey = analysis::take_survey(trace, selection.steps);
-  require_readable(survey);
+  const analysis::Stragglers found = analysis::find_stragglers(trace, selection);
+  // A list with a silent hole in it would pass for a clean bill of health.
+  if (!found.unreadable.empty()) throw Error("{}", found.unreadable[0].complaint);
   std::string records;
   int64_t number = 0;
-  for (const analysis::Episode& episode : find_stragglers(trace, survey, selection).episodes) {
+  for (const analysis::Episode& episode : found.episodes) {
     const StepTime& time = trace.time_of(episode.steps.first);
     for (const uint32_t rank : episode.ranks) {
       append(records,
@@ -201,7 +197,8 @@ std::string stragglers(const Trace& trace, const Selection& selection) {
                                       .elsewhere_ns = episode.elsewhere_ns,
                                       .all_ranks_excess_ns = episode.all_ranks_excess_ns,
                                       .label = time.label,
-                                      .end_unix_ms = time.end_unix_ms});
+                                      .end_unix_ms = time.end_unix_ms,
+                                      .exact = episode.exact ? 1 : 0});
     }
     ++number;
   }

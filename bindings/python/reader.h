@@ -75,6 +75,7 @@ struct laggard_reader_straggler {
   int64_t all_ranks_excess_ns;
   int64_t label;
   int64_t end_unix_ms;
+  int64_t exact;  // 1 if `ns` is.
 };
 
 using laggard_reader_result = const laggard_reader_answer*;

@@ -87,8 +87,10 @@ Report::Report(const query::Trace& trace, const query::Selection& selection, con
     ++rank_count;
     cores += trace.threads_of(rank);
   }
-  series = read_series(trace, selection.steps, [](size_t, const Summary&) {});
-  stragglers = find_stragglers(trace, take_survey(trace, selection.steps), selection);
+  StragglerSearch search(trace, selection);
+  series = read_series(trace, selection.steps,
+                       [&](size_t block, const Summary& summary) { search.add(block, summary); });
+  stragglers = std::move(search).finish();
   decode_and_explain(*this, effort);
 
   columns = costliest_columns(trace, series);

@@ -58,9 +58,6 @@ struct Report {
 // A few whole lines for a terminal: where the time went, and the first findings.
 std::string short_answer(const query::Trace& trace);
 
-// The episodes as a table with `most` rows at most.
-Table episode_table(const query::Trace& trace, std::span<const Episode> episodes, size_t most);
-
 // `name` is what the user called the trace, and `rows` the length of its tables.
 Document to_document(const Report& report, std::string_view name, size_t rows);
 nlohmann::ordered_json to_json(const Report& report);

@@ -207,20 +207,6 @@ std::string title(const Report& report, std::string_view name) {
 
 }  // namespace
 
-Table episode_table(const query::Trace& trace, std::span<const Episode> episodes, size_t most) {
-  Table table = {{"Steps", "Ranks", "Host", "Region", "Took", "Usually", "Excess"}, ">><<>>>"};
-  for (const Episode& episode : episodes.first(std::min(most, episodes.size()))) {
-    std::string region = region_text(trace, episode.column);
-    if (episode.elsewhere_ns > 0) region += " and others";
-    if (episode.period != 0) region += fmt::format(" (every {} steps)", episode.period);
-    table.rows.push_back({to_text(episode.steps), ranks_text(episode.rank_span(), 2),
-                          printable(trace.hosts().name_of(episode.worst_rank)), region,
-                          duration_text(episode.ns), duration_text(episode.usual_ns),
-                          duration_text(episode.excess_ns())});
-  }
-  return table;
-}
-
 std::string short_answer(const query::Trace& trace) {
   const Report report(trace, query::Selection::all(trace));
   std::string text = to_terminal(opening(report));

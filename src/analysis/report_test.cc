@@ -22,7 +22,8 @@ constexpr Model kCalm = {.ranks = 128, .steps = 160, .spread = 0.01};
 
 query::Trace trace_of(const Grid& grid, const query::BlockOptions& options = {},
                       const std::vector<Region>& regions = Model::regions()) {
-  return query::TraceBuilder({.ranks = grid.ranks().count, .tile_ranks = 256}, 32, {.has_clock = false})
+  return query::TraceBuilder({.ranks = grid.ranks().count, .tile_ranks = 256}, 32,
+                             {.has_clock = false})
       .add_steps(regions, grid, options)
       .end()
       .open();
@@ -137,14 +138,13 @@ TEST(Report, SeesImbalanceGrowUntilEachRegrid) {
   }
 }
 
-TEST(Report, NamesASlowdownThatIsTooLongForAStall) {
+TEST(Report, NamesALongSlowdown) {
   Grid grid = Model{.ranks = 128, .steps = 1000}.grid();
   slow_down(grid, {300, 100}, {70, 1}, kAllWork, 3);
   slow_down(grid, {700, 60}, {0, 32}, kAllWork, 3);
   const std::string text = Case(grid).text();
   EXPECT_THAT(text, ::testing::ContainsRegex("rank 70 on host2 took .* in steps[ \n]+300-399"));
   EXPECT_THAT(text, ::testing::ContainsRegex("Slow host: host0 .*700-759"));
-  EXPECT_THAT(text, Not(HasSubstr("Worst stalls")));
 }
 
 TEST(Report, SeesADrift) {

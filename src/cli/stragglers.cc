@@ -1,7 +1,8 @@
 #include "analysis/stragglers.h"
 
+#include <cmath>
+
 #include "analysis/figures.h"
-#include "analysis/report.h"
 #include "cli/command.h"
 #include "cli/output.h"
 #include "cli/trace_flags.h"
@@ -16,6 +17,7 @@ struct Flags {
   TraceFlags trace;
   bool json = false;
   bool periodic = false;
+  bool thorough = false;
   size_t top = 0;
 };
 
@@ -35,20 +37,18 @@ void print_json(const query::Trace& trace, std::span<const analysis::Episode> ep
 
 void print_table(const query::Trace& trace, const analysis::Stragglers& found, const Flags& flags) {
   const auto& episodes = flags.periodic ? found.periodic : found.episodes;
-  const size_t rows = std::min(flags.top != 0 ? flags.top : kScreenRows, episodes.size());
-  std::string text = to_terminal(episode_table(trace, episodes, rows));
+  const analysis::Table table =
+      episode_table(trace, episodes, flags.top != 0 ? flags.top : kScreenRows);
+  const size_t rows = table.rows.size();
+  std::string text = rows > 0 ? to_terminal(table) : "";
   if (episodes.empty()) {
     text += flags.periodic
                 ? "No periodic work.\n"
                 : "No stragglers. For processes that are always slow, see `laggard report`.\n";
   } else {
-    text += fmt::format("{}{}. What each took is exact; what it usually takes is an estimate.\n",
+    text += fmt::format("{}{}. What each took is exact unless marked ~; the rest are estimates.\n",
                         rows < episodes.size() ? fmt::format("The worst {} of ", rows) : "",
                         count_text(episodes.size(), "episode"));
-  }
-  if (!flags.periodic && !found.periodic.empty()) {
-    text += fmt::format("Left out as periodic work: {}. --periodic lists them.\n",
-                        count_text(found.periodic.size(), "episode"));
   }
   write_stdout(text);
 }
@@ -56,8 +56,8 @@ void print_table(const query::Trace& trace, const analysis::Stragglers& found, c
 int run(const Flags& flags) {
   const query::Trace trace = flags.trace.open();
   const query::Selection selection = flags.trace.selection(trace);
-  const analysis::Survey survey = analysis::take_survey(trace, selection.steps);
-  const analysis::Stragglers found = find_stragglers(trace, survey, selection);
+  const analysis::Stragglers found = analysis::find_stragglers(
+      trace, selection, flags.thorough ? INFINITY : analysis::kUsualSearchValues);
   if (flags.json) {
     const std::span episodes = flags.periodic ? found.periodic : found.episodes;
     print_json(trace,
@@ -65,9 +65,15 @@ int run(const Flags& flags) {
   } else {
     print_table(trace, found, flags);
   }
-  for (const std::string& gap : describe_gaps(trace, survey))
-    fmt::print(flags.json ? stderr : stdout, "{}\n", gap);
-  return analysis::complain_of_unreadable(survey) ? 1 : 0;
+  std::vector<std::string> notes = describe_limits(found);
+  if (!flags.periodic && !found.periodic.empty()) {
+    notes.push_back(fmt::format("Left out as periodic output: {}. --periodic lists them.",
+                                count_text(found.periodic.size(), "episode")));
+  }
+  std::ranges::move(describe_gaps(trace, selection.steps, found.unreadable),
+                    std::back_inserter(notes));
+  for (const std::string& note : notes) fmt::print(flags.json ? stderr : stdout, "{}\n", note);
+  return complain_of_damage(trace, found.unreadable) ? 1 : 0;
 }
 
 Action define(CLI::App& app) {
@@ -75,12 +81,15 @@ Action define(CLI::App& app) {
   flags->trace.add_to(app);
   flags->trace.add_selection_to(app);
   app.add_flag("--json", flags->json, "Print one JSON object a line, for every episode");
-  app.add_flag("--periodic", flags->periodic, "List what recurs at even intervals instead");
+  app.add_flag("--periodic", flags->periodic,
+               "List the periodic output of rank 0 or evenly spaced ranks instead");
+  app.add_flag("--thorough", flags->thorough, "Search every value, however large the trace");
   app.add_option("--top", flags->top, "Only the worst N; without --json, 20 by default")
       ->transform(whole_number(1, UINT32_MAX))
       ->type_name("N");
   app.footer(
-      "An episode is a few steps in which a process, or several on one host, took far longer in a\n"
+      "An episode is up to 128 steps in which a process, or several together, took far longer in "
+      "a\n"
       "work region than it usually does there. Regrids and periodic output do not count.\n\n"
       "Examples:\n"
       "  laggard stragglers run.lag\n"

@@ -82,6 +82,8 @@ GapWords words_for(const Gap& gap) {
       return {"budget", "the budget had no room"};
     case format::Gap::TOO_MANY_REGIONS:
       return {"too_many_regions", "the processes named too many regions"};
+    case format::Gap::NOT_IN_INPUT:
+      return {"not_in_input", "the replayed file has no values there"};
     case format::Gap::UNCODABLE:
       return {"uncodable", "the encoder failed on it"};
     case format::Gap::RING_DAMAGED:

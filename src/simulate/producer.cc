@@ -71,7 +71,8 @@ class Producer {
   void play_slice(uint64_t step, RankRange slice) {
     const size_t regions = source_.regions().size();
     rows_.resize(slice.count * regions);
-    source_.read(step, slice, rows_);
+    const bool known = source_.has_step(step);
+    if (known) source_.read(step, slice, rows_);
     const int64_t label = source_.label(step);
     if (!production_.patient()) wait_for_turn(step, slice);
     for (uint32_t i = 0; i < slice.count; ++i) {
@@ -80,7 +81,9 @@ class Producer {
         std::this_thread::sleep_for(kRoomPoll);
       }
       laggard_recorder_label(recorder, label);
-      if (laggard_recorder_row(recorder, &rows_[i * regions], regions) != LAGGARD_OK) {
+      if (!known) {
+        laggard_recorder_skip(recorder);
+      } else if (laggard_recorder_row(recorder, &rows_[i * regions], regions) != LAGGARD_OK) {
         throw Error("the recorder refused step {} of rank {}", step, slice.first + i);
       }
     }

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <cstdlib>
 
+#include "model/quantile.h"
 #include "model/vectorised.h"
 
 namespace laggard {
@@ -16,8 +18,29 @@ constexpr int kLargestJump = 16'383;
 constexpr double kCalmShare = 0.35;
 constexpr double kCalmDeviations = 0.45;
 constexpr int kLeastScatter = kLeastJump / 5;
-// Up to this many ranks, one host may be most of the run, and a block has room for all its stalls.
-constexpr size_t kFewRanks = 128;
+// A jump is an outlier from this many times its step's scatter, and part of what the ranks share up
+// to this many.
+constexpr double kOutlierDeviations = 4;
+constexpr double kSharedDeviations = 2.5;
+// A change of this many times the scatter is not shared if one rank in kRanksPerSpared had no part.
+constexpr int kPlainDeviations = 5;
+constexpr size_t kRanksPerSpared = 16;
+// A bystander takes under an eighth of what a busy rank does, judged from about so many rows.
+constexpr double kBusyQuantile = 0.8;
+constexpr int kBystanderDepth = 3 * kLevelsPerDoubling;
+constexpr size_t kLevelSamples = 4;
+// A step's scatter is known well enough alone from this many jumps.
+constexpr size_t kAmpleSample = 64;
+// Loads were reshuffled if a step scatters this much more than a calm one, or if for every
+// kRanksPerMove ranks one went up and one down for good.
+constexpr double kReshuffleScatter = 1.6;
+constexpr size_t kRanksPerMove = 256;
+// That explains jumps up to these multiples of its scatter, and of the largest moves both ways.
+constexpr int kReachPerScatter = 8;
+constexpr int kReachPerMove = 3;
+constexpr size_t kRanksPerRoutineJump = 100;
+// How far back a step of the same kind is looked for.
+constexpr size_t kLongestRhythm = 64;
 
 LAGGARD_VECTORISED void take_jumps(const Level* __restrict levels, size_t count,
                                    Level* __restrict latest, Level* __restrict jumps) {
@@ -29,6 +52,12 @@ LAGGARD_VECTORISED void take_jumps(const Level* __restrict levels, size_t count,
     jumps[i] = std::min(now, before) == 0 ? kNoJump : jump;
     latest[i] = now == 0 ? before : now;
   }
+}
+
+LAGGARD_VECTORISED void raise_to_lower(const Level* __restrict one, const Level* __restrict other,
+                                       std::span<Level> usual) {
+  for (size_t i = 0; i < usual.size(); ++i)
+    usual[i] = std::max(usual[i], std::min(one[i], other[i]));
 }
 
 LAGGARD_VECTORISED size_t count_between(std::span<const Level> jumps, int least, int most) {
@@ -44,6 +73,17 @@ LAGGARD_VECTORISED size_t count_between(std::span<const Level> jumps, int least,
     count += part;
   }
   return count;
+}
+
+LAGGARD_VECTORISED int64_t sum_between(std::span<const Level> jumps, Level least, Level most) {
+  int64_t sum = 0;
+  for (size_t done = 0; done < jumps.size(); done += UINT16_MAX) {
+    int32_t part = 0;
+    for (const Level jump : jumps.subspan(done, std::min<size_t>(jumps.size() - done, UINT16_MAX)))
+      part += jump >= least && jump <= most ? jump : 0;
+    sum += part;
+  }
+  return sum;
 }
 
 LAGGARD_VECTORISED void shift(std::span<Level> jumps, Level by) {
@@ -85,6 +125,18 @@ int shared_change(std::span<const Level> jumps, size_t count) {
          least_with(0, [&](int down) { return few(-down, kLargestJump); });
 }
 
+// The mean of the jumps near `around`. Means add up over the steps without drifting, as quartiles
+// would.
+int centre_of(std::span<const Level> jumps, int around, int scatter) {
+  const int reach = std::max(kLeastJump, static_cast<int>(scatter * kSharedDeviations));
+  const auto least = static_cast<Level>(std::max(around - reach, -kLargestJump));
+  const auto most = static_cast<Level>(std::min(around + reach, kLargestJump));
+  const size_t count = count_between(jumps, least, most);
+  if (count == 0) return around;
+  return static_cast<int>(std::lround(static_cast<double>(sum_between(jumps, least, most)) /
+                                      static_cast<double>(count)));
+}
+
 int scatter_of(std::span<const Level> jumps, size_t count, int around) {
   const int calm = least_with(static_cast<int>(kLeastScatter * kCalmDeviations), [&](int size) {
     return count_between(jumps, around - size, around + size) >= count * kCalmShare;
@@ -101,9 +153,8 @@ size_t count_of(std::span<const Level> jumps) {
 
 // Whether some ranks plainly had no part in a large change. Then the others stalled, however many.
 bool some_were_spared(std::span<const Level> jumps, size_t count, int shared, int scatter) {
-  if (jumps.size() > kFewRanks || std::abs(shared) < std::max(kLevelsPerDoubling, 5 * scatter))
-    return false;
-  return count_between(jumps, -kLeastJump, kLeastJump) > count / 16;
+  if (std::abs(shared) < std::max(kLevelsPerDoubling, kPlainDeviations * scatter)) return false;
+  return count_between(jumps, -kLeastJump, kLeastJump) > count / kRanksPerSpared;
 }
 
 }  // namespace
@@ -116,70 +167,139 @@ void Jumps::measure(std::span<const Level> levels, size_t ranks, bool peers) {
   for (size_t step = 0; step < steps_.size(); ++step) {
     take_jumps(&levels[step * ranks], ranks, latest_.data(), line(step).data());
   }
-  measure_scatter(peers);
-  find_outliers();
+  find_bystanders(levels);
+  measure_scatter(levels, peers);
+  find_outliers(levels);
   find_partial_reshuffles();
 }
 
-void Jumps::measure_scatter(bool peers) {
+// Ranks with next to nothing to do in the region have no part in its rhythm.
+void Jumps::find_bystanders(std::span<const Level> levels) {
+  // The lower of two levels, so that a stall does not count.
+  std::vector<Level> usual(ranks_);
+  const size_t rows = steps_.size();
+  for (size_t row = 0; row < rows / 2; row += std::max<size_t>(rows / 2 / kLevelSamples, 1) | 1)
+    raise_to_lower(&levels[row * ranks_], &levels[(row + rows / 2) * ranks_], usual);
+  const int least = quantile(usual, kBusyQuantile) - kBystanderDepth;
+  bystanders_.clear();
+  for (uint32_t rank = 0; rank < ranks_; ++rank) {
+    if (usual[rank] != 0 && usual[rank] < least) bystanders_.push_back(rank);
+  }
+}
+
+// A step's jumps without those of bystanders.
+std::span<const Level> Jumps::votes(size_t step) {
+  if (bystanders_.empty()) return line(step);
+  votes_.assign(line(step).begin(), line(step).end());
+  for (const uint32_t rank : bystanders_) votes_[rank] = kNoJump;
+  return votes_;
+}
+
+// Takes what the ranks share out of the step's jumps, and returns how many had a say.
+size_t Jumps::measure_step(size_t step, bool peers) {
+  const std::span<const Level> jumps = votes(step);
+  const size_t count = count_of(jumps);
+  Step& own = steps_[step] = {.before = steps_[step].before, .sampled = count >= kLeastSample};
+  const int shared = count < 2 ? 0 : shared_change(jumps, count);
+  if (own.sampled) own.scatter = scatter_of(jumps, count, shared);
+  if (peers && shared != 0 && !some_were_spared(jumps, count, shared, own.scatter)) {
+    own.together = centre_of(jumps, shared, own.scatter);
+    shift(line(step), static_cast<Level>(own.together));
+  }
+  own.common = steps_[own.before].common + own.together;
+  return count;
+}
+
+size_t Jumps::measure_against_like_step(std::span<const Level> levels, size_t step, bool peers) {
+  steps_[step].before = step - 1;
+  const size_t count = measure_step(step, peers);
+  if (std::abs(steps_[step].together) <= kUnlikeSteps) return count;
+  for (size_t like = step - 1; like + kLongestRhythm > step && like-- > 0;) {
+    const auto earlier = levels.subspan(like * ranks_, ranks_);
+    if (std::abs(steps_[like].common - steps_[step].common) > kUnlikeSteps / 2 ||
+        std::ranges::max(earlier) == 0)
+      continue;
+    latest_.assign(earlier.begin(), earlier.end());
+    take_jumps(&levels[step * ranks_], ranks_, latest_.data(), line(step).data());
+    steps_[step].before = like;
+    return measure_step(step, peers);
+  }
+  return count;
+}
+
+void Jumps::measure_scatter(std::span<const Level> levels, bool peers) {
   std::vector<int> scatters;
   size_t total = 0;
-  for (size_t step = 0; step < steps_.size(); ++step) {
-    const size_t count = count_of(line(step));
-    total += count;
-    steps_[step].judged = count > 0;
-    if (count < 2) continue;
-    const int shared = shared_change(line(step), count);
-    if (count >= kLeastSample)
-      scatters.push_back(steps_[step].scatter = scatter_of(line(step), count, shared));
-    if (!peers || shared == 0 || some_were_spared(line(step), count, shared, steps_[step].scatter))
-      continue;
-    steps_[step].together = shared;
-    shift(line(step), static_cast<Level>(shared));
+  for (size_t step = 1; step < steps_.size(); ++step) {
+    total += measure_against_like_step(levels, step, peers);
+    if (steps_[step].sampled) scatters.push_back(steps_[step].scatter);
   }
 
   // With few ranks, single steps say too little, and all the jumps are pooled.
   int usual = kLeastScatter;
-  if (total >= 64 * scatters.size() && !scatters.empty()) {
+  if (total >= kAmpleSample * scatters.size() && !scatters.empty()) {
     std::ranges::nth_element(scatters, scatters.begin() + std::ssize(scatters) / 4);
     usual = scatters[scatters.size() / 4];
   } else if (total >= kLeastSample) {
-    usual = static_cast<int>(scatter_of(jumps_, total, 0) * luck_of(total));
+    usual = static_cast<int>(scatter_of(jumps_, count_of(jumps_), 0) * luck_of(total));
   }
-  // A few ranks that run a region a few times, such as writers, show no usual time.
-  const bool too_sparse = (total < 4 * kLeastSample && total < ranks_ / 2) ||
-                          (total < kLeastSample && 4 * total < steps_.size());
+  usual_scatter_ = usual;
   for (Step& step : steps_) {
-    step.judged = step.judged && !too_sparse;
-    step.reshuffled = step.scatter > usual * 8 / 5;
+    if (step.scatter > usual * kReshuffleScatter) step.reshuffle = kReachPerScatter * step.scatter;
     // A step's own scatter counts as far as luck cannot explain it.
     step.scatter = std::max(static_cast<int>(step.scatter / luck_of(ranks_)), usual);
   }
 }
 
-void Jumps::find_outliers() {
+void Jumps::find_outliers(std::span<const Level> levels) {
   outliers_.clear();
   marks_.resize(ranks_);
   for (uint32_t step = 0; step < steps_.size(); ++step) {
-    if (!steps_[step].judged) continue;
-    const auto least = static_cast<Level>(std::min(steps_[step].least_outlier(), kLargestJump));
+    const auto least = static_cast<Level>(std::clamp<double>(
+        steps_[step].scatter * kOutlierDeviations, kLeastJump, kLevelsPerDoubling));
     mark_outliers(line(step).data(), ranks_, least, marks_.data());
     for_each_marked(marks_, [&](uint32_t rank) {
-      outliers_.push_back({step, rank, line(step)[rank] > 0});
+      const int jump = line(step)[rank];
+      uint32_t high_step = jump > 0 ? step : steps_[step].before;
+      while (levels[high_step * ranks_ + rank] == 0) --high_step;
+      outliers_.push_back({step, high_step, rank, std::abs(jump), jump > 0});
     });
   }
+}
+
+int Jumps::routine_jump() const {
+  const size_t place = ranks_ / kRanksPerRoutineJump;
+  if (2 * outliers_.size() < steps_.size() * (place + 1)) return 0;
+  std::vector<std::vector<int>> sizes(steps_.size());
+  for (const Outlier& outlier : outliers_) sizes[outlier.step].push_back(outlier.size);
+  std::vector<int> of_step;
+  for (std::vector<int>& own : sizes) {
+    own.resize(std::max(own.size(), place + 1));
+    std::ranges::nth_element(own, own.begin() + static_cast<ptrdiff_t>(place), std::greater{});
+    of_step.push_back(own[place]);
+  }
+  return quantile(std::move(of_step), 0.5);
 }
 
 // A regrid that leaves most ranks alone does not raise the scatter. It shows as lasting jumps both
 // ways at once, whereas stalls start with jumps up and end with jumps down.
 void Jumps::find_partial_reshuffles() {
-  std::vector<std::array<size_t, 2>> downs_and_ups(steps_.size());
+  struct Moves {
+    size_t count = 0;
+    int largest = 0;
+  };
+  std::vector<std::array<Moves, 2>> downs_and_ups(steps_.size());
   for (const Outlier& outlier : outliers_) {
-    if (lasts(outlier)) ++downs_and_ups[outlier.step][outlier.up ? 1 : 0];
+    if (!lasts(outlier)) continue;
+    Moves& moves = downs_and_ups[outlier.step][outlier.up ? 1 : 0];
+    moves = {moves.count + 1, std::max(moves.largest, outlier.size)};
   }
+  const size_t least = std::max<size_t>(ranks_ / kRanksPerMove, ranks_ < kAmpleSample ? 1 : 2);
   for (size_t step = 0; step < steps_.size(); ++step) {
-    if (std::ranges::min(downs_and_ups[step]) >= std::max<size_t>(ranks_ / 256, 2))
-      steps_[step].reshuffled = true;
+    const auto& [downs, ups] = downs_and_ups[step];
+    int& reshuffle = steps_[step].reshuffle;
+    if (reshuffle > 0 || std::min(downs.count, ups.count) >= least)
+      reshuffle = std::max(reshuffle, kReachPerMove * std::min(downs.largest, ups.largest));
   }
 }
 

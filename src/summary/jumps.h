@@ -13,25 +13,33 @@ namespace laggard {
 // The smallest change that can start or end a stall: 20%.
 inline constexpr int kLeastJump = 135;
 
+// Steps whose common level differs by more than this (2.8 times) are of another kind, and say
+// little about each other.
+inline constexpr int kUnlikeSteps = 3 * kLevelsPerDoubling / 2;
+
 // Fewer jumps than this show no scatter.
 inline constexpr size_t kLeastSample = 8;
 
 class Jumps {
  public:
-  // What is ordinary between a step and the one before it, in levels.
+  // What is ordinary between a step and the last of its kind, in levels.
   struct Step {
-    int together = 0;  // The change that three quarters of the ranks share.
-    int scatter = 0;   // The standard deviation around it.
-    // As after a regrid: the scatter is far above that of other steps, or load changed hands.
-    bool reshuffled = false;
-    bool judged = false;  // Enough ranks ran the region to tell.
-
-    int least_outlier() const { return std::max(kLeastJump, 5 * scatter); }
+    uint32_t before = 0;  // That step, or else the one right before.
+    int together = 0;     // The change that three quarters of the ranks share.
+    int common = 0;       // The sum of those changes up to here.
+    int scatter = 0;      // The standard deviation around it.
+    // After a regrid, the scatter is far above that of other steps, or load changed hands. This is
+    // the largest jump that such a reshuffle explains, and zero if there was none.
+    int reshuffle = 0;
+    bool sampled = false;  // Enough ranks ran the region to show a scatter.
   };
 
+  // A jump that its step's scatter does not explain, or that doubles or halves a time.
   struct Outlier {
     uint32_t step = 0;
-    uint32_t rank = 0;  // Within the tile.
+    uint32_t high_step = 0;  // The same for a jump up, and else the last in which the rank ran.
+    uint32_t rank = 0;
+    int size = 0;
     bool up = false;
   };
 
@@ -40,18 +48,29 @@ class Jumps {
   void measure(std::span<const Level> levels, size_t ranks, bool peers);
 
   const std::vector<Step>& steps() const { return steps_; }
+  // That of a calm step.
+  int usual_scatter() const { return usual_scatter_; }
+  // In most steps one rank in a hundred jumps this far, as by the tick of a coarse timer.
+  int routine_jump() const;
   const std::vector<Outlier>& outliers() const { return outliers_; }
 
  private:
   std::span<Level> line(size_t step) { return {&jumps_[step * ranks_], ranks_}; }
-  void measure_scatter(bool peers);
-  void find_outliers();
+  void find_bystanders(std::span<const Level> levels);
+  std::span<const Level> votes(size_t step);
+  size_t measure_step(size_t step, bool peers);
+  size_t measure_against_like_step(std::span<const Level> levels, size_t step, bool peers);
+  void measure_scatter(std::span<const Level> levels, bool peers);
+  void find_outliers(std::span<const Level> levels);
   void find_partial_reshuffles();
   bool lasts(Outlier outlier);
 
   size_t ranks_ = 0;
+  int usual_scatter_ = 0;
   std::vector<Level> jumps_;
   std::vector<Level> latest_;
+  std::vector<uint32_t> bystanders_;
+  std::vector<Level> votes_;
   std::vector<uint8_t> marks_;
   std::vector<Step> steps_;
   std::vector<Outlier> outliers_;

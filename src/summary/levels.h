@@ -39,6 +39,9 @@ inline Level level_of(int64_t ns) {
 
 inline double ratio_of(int levels) { return std::exp2(levels / double{kLevelsPerDoubling}); }
 
+// The value that a level stands for, to within 0.7%.
+inline double ns_of(Level level) { return (ratio_of(level) - 1) / 2; }
+
 // Calls `visit` with the place of each mark that is 1, in order. Quick when they are few.
 template <typename Visit>
 void for_each_marked(std::span<const uint8_t> marks, Visit visit) {

@@ -48,6 +48,8 @@ class Unpacker {
     return tallies;
   }
 
+  bool flag() { return take<uint8_t>(1) != 0; }
+
   std::vector<Stall> stalls() {
     std::vector<Stall> stalls;
     while (!rest_.empty()) {
@@ -87,6 +89,7 @@ std::string pack_summary(const Summary& summary) {
   Packer packer;
   packer.put(summary.windows);
   packer.put(summary.steps);
+  packer.put(uint8_t{summary.stalls_dropped});
   for (const Stall& stall : summary.stalls) packer.put(stall);
   return std::move(packer.bytes);
 }
@@ -96,6 +99,7 @@ Summary unpack_summary(const BlockShape& shape, std::string_view bytes) {
   Summary summary;
   summary.windows = unpacker.tallies(shape.windows.size());
   if (shape.widened() && shape.step_lists) summary.steps = unpacker.tallies(shape.saved_steps());
+  summary.stalls_dropped = unpacker.flag();
   summary.stalls = unpacker.stalls();
   summary.most_stalls = stall_limit(shape);
   return summary;

@@ -44,6 +44,10 @@ class SummaryCoder {
     code_tallies(summary.steps, nullptr);
     code_tallies(summary.windows, summary.steps.rows() > 0 ? &summary.steps : nullptr);
     code_stalls(summary.stalls, shape_.widened() ? summary.steps : summary.windows);
+    // Version 1 did not say, but filled its room before it dropped any.
+    summary.stalls_dropped = shape_.codec_version == 1
+                                 ? summary.stalls.size() >= summary.most_stalls
+                                 : coder_.bits(summary.stalls_dropped, 1) != 0;
   }
 
  private:
@@ -161,11 +165,16 @@ class SummaryCoder {
           if (!Coder::kWrites) stalls.push_back({.step = step});
           const Stall before = next > 0 ? stalls[next - 1] : Stall{};
           code_stall(stalls[next], before, steps.rows() > 0 ? &steps.at(row, 0) : nullptr);
-          require_sound(next == first || before.rank < stalls[next].rank);
+          require_sound(next == first || in_order(before, stalls[next]));
           ++next;
         }
       }
     }
+  }
+
+  // Within a step. Version 1 has one stall for a rank, and later ones one for each of its regions.
+  bool in_order(const Stall& a, const Stall& b) const {
+    return a.rank < b.rank || (shape_.codec_version > 1 && a.rank == b.rank && a.region < b.region);
   }
 
   // `tallies` are those of its step, if kept. Most stalls are in them.

@@ -9,7 +9,7 @@ namespace laggard {
 namespace {
 
 // Goes region by region, so that the finder sees each one's levels while they are in the cache.
-Tallies tally_grid(const BlockShape& shape, const Grid& grid, StallFinder* finder) {
+Tallies tally_grid(const BlockShape& shape, const Grid& grid, ExcursionFinder* finder) {
   const size_t ranks = grid.ranks().count;
   Tallies tallies(grid.windows(), grid.regions());
   LineTallier tallier(grid.ranks());
@@ -54,7 +54,7 @@ Summary summarize_tile(const BlockShape& shape, const Grid& steps, const Grid& w
     summary.windows = tally_grid(shape, windows, nullptr);
     return summary;
   }
-  StallFinder finder(shape, steps);
+  ExcursionFinder finder(sheet_of(shape, steps));
   Tallies of_steps = tally_grid(shape, steps, &finder);
   if (shape.widened()) {
     summary.windows = tally_grid(shape, windows, nullptr);
@@ -62,15 +62,17 @@ Summary summarize_tile(const BlockShape& shape, const Grid& steps, const Grid& w
   } else {
     summary.windows = std::move(of_steps);
   }
-  summary.stalls = std::move(finder).finish();
+  summary.stalls = stalls_of(std::move(finder).finish(), shape, steps);
+  keep_worst_stalls(shape, summary);
   return summary;
 }
 
-void merge_summary(Summary& into, const Summary& other) {
+void merge_summary(const BlockShape& shape, Summary& into, const Summary& other) {
   merge_tallies(into.windows, other.windows);
   merge_tallies(into.steps, other.steps);
   into.stalls.insert(into.stalls.end(), other.stalls.begin(), other.stalls.end());
-  keep_worst_stalls(into.stalls, into.most_stalls);
+  into.stalls_dropped |= other.stalls_dropped;
+  keep_worst_stalls(shape, into);
 }
 
 }  // namespace laggard

@@ -61,11 +61,11 @@ class Tallies {
   std::vector<Tally> cells_;
 };
 
-// One process took far longer in a work region, in one step, than it usually takes there.
+// One process took far longer in a work region, in one step, than in the block's other steps.
 struct Stall {
   uint64_t step = 0;
   uint32_t rank = 0;
-  uint32_t region = 0;       // The worst hit, as a place in the block's regions.
+  uint32_t region = 0;       // A place in the block's regions.
   int64_t ns = 0;            // Exact.
   int64_t usual_ns = 0;      // Estimated from that process's neighbouring steps.
   int64_t elsewhere_ns = 0;  // The estimated excess in other regions that stalled with it.
@@ -80,9 +80,10 @@ uint32_t stall_limit(const BlockShape& shape);
 struct Summary {
   Tallies windows;
   Tallies steps;  // Has rows only if the block is widened and keeps its step lists.
-  // By step and rank, one for each at most. They are found for each step, widened or not.
+  // By step, rank and region. They are found for each step, widened or not.
   std::vector<Stall> stalls;
-  uint32_t most_stalls = 0;  // stall_limit() of the block.
+  bool stalls_dropped = false;  // There were more than it has room for.
+  uint32_t most_stalls = 0;     // stall_limit() of the block.
 
   bool operator==(const Summary&) const = default;
 };
@@ -91,7 +92,7 @@ struct Summary {
 // unless the block is widened.
 Summary summarize_tile(const BlockShape& shape, const Grid& steps, const Grid& windows);
 // The two must cover different ranks.
-void merge_summary(Summary& into, const Summary& other);
+void merge_summary(const BlockShape& shape, Summary& into, const Summary& other);
 
 // The quick form that travels between aggregators. Unpacking throws Error on malformed bytes.
 std::string pack_summary(const Summary& summary);

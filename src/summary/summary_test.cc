@@ -117,6 +117,7 @@ TEST(Summary, HoldsTheLargestSumsAndValues) {
 // coarse timer, a region that runs every third step, and stalls inside and outside the lists.
 std::pair<BlockShape, Summary> golden_block(uint32_t ranks, uint64_t window_steps) {
   BlockShape shape = shape_for(ranks, 1);
+  shape.codec_version = 1;
   shape.windows.clear();
   for (uint64_t step = 0; step < 48; step += window_steps)
     shape.windows.push_back({step, window_steps});
@@ -138,6 +139,7 @@ std::pair<BlockShape, Summary> golden_block(uint32_t ranks, uint64_t window_step
   summary.stalls = {{3, 0, 0, 5'000'001, 1 << 20, 0},
                     {3, 1, 0, 5'000'002, 1 << 21, 1 << 22},
                     {9, top.rank, 2, top.ns, 100, 0}};
+  summary.stalls_dropped = false;
   return {shape, summary};
 }
 
@@ -158,6 +160,15 @@ TEST(Summary, StoredFormIsFrozen) {
   EXPECT_EQ(checksum_of(3000, 1), 6811788550873616018U);
   EXPECT_EQ(checksum_of(16, 4), 4882051168910505086U);
   EXPECT_EQ(checksum_of(5, 1), 10948090667328136295U);
+}
+
+TEST(Summary, VersionTwoKeepsARanksRegionsApartAndSaysWhatItDropped) {
+  auto [shape, summary] = golden_block(16, 1);
+  shape.codec_version = 2;
+  summary.stalls.insert(summary.stalls.begin() + 1, {3, 0, 2, 7'000'000, 1 << 20, 0});
+  summary.stalls_dropped = true;
+  EXPECT_TRUE(decode_summary(shape, encode_summary(shape, summary)) == summary);
+  EXPECT_TRUE(unpack_summary(shape, pack_summary(summary)) == summary);
 }
 
 TEST(Summary, CoarseTimersCostLess) {

@@ -17,7 +17,7 @@ constexpr int kMaxListedRanges = 8;
 std::string join_summaries(const BlockShape& shape, std::span<const wire::Result> children) {
   Summary joined = unpack_summary(shape, children.front().summary());
   for (const wire::Result& child : children.subspan(1)) {
-    merge_summary(joined, unpack_summary(shape, child.summary()));
+    merge_summary(shape, joined, unpack_summary(shape, child.summary()));
   }
   return pack_summary(joined);
 }

@@ -175,8 +175,7 @@ json describe_hosts(const query::Trace& trace) {
 }
 
 json describe_episodes(const query::Trace& trace, const query::Selection& selection) {
-  const analysis::Stragglers found =
-      analysis::find_stragglers(trace, analysis::take_survey(trace, selection.steps), selection);
+  const analysis::Stragglers found = analysis::find_stragglers(trace, selection);
   json episodes = json::array();
   for (const analysis::Episode& episode : found.episodes) {
     if (episodes.size() == kListedEpisodes) break;

@@ -28,7 +28,7 @@ inline Summary summarize(const BlockShape& shape, const Grid& steps) {
     if (tile == 0) {
       whole = std::move(summary);
     } else {
-      merge_summary(whole, summary);
+      merge_summary(shape, whole, summary);
     }
   }
   return whole;

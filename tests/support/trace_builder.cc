@@ -41,7 +41,7 @@ std::vector<std::string> encode_sections(const BlockShape& shape, const Grid& st
     if (tile == 0) {
       summary = std::move(part);
     } else {
-      merge_summary(summary, part);
+      merge_summary(shape, summary, part);
     }
   }
 

@@ -28,7 +28,7 @@ WINDOW = np.dtype(
     },
     align=True,
 )
-STRAGGLER_FIGURES = "excess_ns worst_rank ns usual_ns elsewhere_ns all_ranks_excess_ns label end_unix_ms".split()
+STRAGGLER_FIGURES = "excess_ns worst_rank ns usual_ns elsewhere_ns all_ranks_excess_ns label end_unix_ms exact".split()
 STRAGGLER = np.dtype([(name, "i8") for name in "episode rank first_step steps column".split() + STRAGGLER_FIGURES])
 
 _library = ctypes.CDLL(str(Path(__file__).with_name("libreader.so")))

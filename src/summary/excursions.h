@@ -1,0 +1,83 @@
+// Finds excursions: a rank's time in a work region rises far more than its peers' do, and falls
+// back. A change that stays is new load, and one that all share is the code's own rhythm; neither
+// is one. The writer searches a block's exact values with it, and the reader decoded ones across
+// blocks. One finder belongs to one thread.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "model/range.h"
+#include "summary/jumps.h"
+#include "summary/rank_series.h"
+
+namespace laggard {
+
+// A slowdown that lasts longer is that rank's usual load.
+inline constexpr uint32_t kLongestStallSteps = 128;
+// From this ratio to the usual time, nothing but a stall is likely. It is well under three, so that
+// noise cannot hide a threefold slowdown.
+inline constexpr double kSevereRatio = 2.3;
+
+// The values to search. A row is a step, or a window's mean step. Ranks are numbered from 0.
+struct Sheet {
+  size_t rows = 0;
+  size_t ranks = 0;
+  size_t regions = 0;
+  // Zero for a wait.
+  std::function<double(size_t region, size_t row, size_t rank)> work_ns;
+  bool peers = true;   // The ranks are enough to tell what the whole run does together.
+  bool ticks = false;  // The clock cut the rows, so what others do not spend here goes elsewhere.
+};
+
+struct Excursion {
+  uint32_t rank = 0;
+  uint32_t region = 0;
+  Range<uint32_t> rows;
+  boost::container::small_vector<float, 2> usual_of_row;
+  // These are summed over the rows.
+  double ns = 0;
+  double usual_ns = 0;
+  double elsewhere_ns = 0;  // The excess in other regions that stalled with it.
+
+  double excess_ns() const { return ns - usual_ns + elsewhere_ns; }
+};
+
+class ExcursionFinder {
+ public:
+  explicit ExcursionFinder(Sheet sheet);
+
+  // `levels` holds a work region's lines, one row after another.
+  void examine(uint32_t region, std::span<const Level> levels);
+  // Adds what another finder of the same sheet has found in other regions.
+  void take_from(const ExcursionFinder& other);
+  // Regions that stalled together are joined, and what is too small to matter is left out. The rest
+  // may reach the first or last row, where only more rows can show whether it falls back.
+  std::vector<Excursion> finish() &&;
+
+ private:
+  bool worth_a_look(std::span<const Level> levels, const Jumps::Outlier& jump) const;
+  void gather(std::span<const Level> levels, const Jumps::Outlier& jump, RankSeries& series) const;
+  void raise_baseline(std::span<const Level> levels, const RankSeries& series,
+                      Stretch& stretch) const;
+  bool stands_out(const RankSeries& series, const Stretch& stretch) const;
+  bool is_new_load(uint32_t region, const RankSeries& series, const Stretch& stretch) const;
+  std::optional<bool> rank_wide(uint32_t region, uint32_t rank, size_t inside_row,
+                                size_t outside_row) const;
+  void join_regions(std::vector<Excursion>& own) const;
+  bool matters(const Excursion& excursion) const;
+  void add(uint32_t region, const RankSeries& series, const Stretch& stretch);
+
+  Sheet sheet_;
+  double step_work_ns_ = 0;  // A rank's work in an average row.
+  Jumps jumps_;
+  int routine_jump_ = 0;
+  std::vector<Excursion> found_;
+};
+
+}  // namespace laggard

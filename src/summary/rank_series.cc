@@ -1,0 +1,169 @@
+#include "summary/rank_series.h"
+
+#include <boost/container/small_vector.hpp>
+
+#include <algorithm>
+
+#include "model/limits.h"
+
+namespace laggard {
+namespace {
+
+// A baseline is the median of this many points on one side.
+constexpr int kBaselinePoints = 5;
+// An edge is sharp if this many points on each side differ by this share of the stretch's height,
+// and so do two neighbours there. Beyond a short stretch, those two are allowed their noise.
+constexpr int kEdgePoints = 3;
+constexpr double kSharpShare = 0.7;
+constexpr int kShortPoints = 8;
+// What is usual for a rank is judged within this many points of a stretch.
+constexpr int kNearbyPoints = 64;
+// A mild stretch is ordinary if others as high start more often than once in this many points.
+constexpr int kPointsPerMildStretch = 12;
+// Up to this length, a severe stretch with calm neighbours is a spike wherever it lies.
+constexpr int kSpikePoints = 4;
+// Steps that are this far below most of a rank's, as during set-up, do not show its usual time.
+constexpr int kIdleDepth = 3 * kLevelsPerDoubling;
+
+// A stretch towers if it is 1.7 times as high as so many points on each side, or at least one
+// side's worth in all.
+constexpr int kToweringHeight = 3 * kLevelsPerDoubling / 4;
+constexpr int kToweringPoints = 12;
+
+using Sample = boost::container::small_vector<int, kBlockSteps>;
+
+int median_of(Sample& sample) {
+  const auto middle = sample.begin() + std::ssize(sample) / 2;
+  std::nth_element(sample.begin(), middle, sample.end());
+  return sample.size() % 2 == 1 ? *middle
+                                : (*middle + *std::max_element(sample.begin(), middle)) / 2;
+}
+
+int median_between(const RankSeries& series, int one, int other) {
+  Sample sample;
+  for (int i = std::min(one, other); i <= std::max(one, other); ++i)
+    sample.push_back(series.points[i].level);
+  return median_of(sample);
+}
+
+// The far end of the points from `edge` on that lie nearer to `level` than to `baseline`. A few
+// low ones do not end it if more high ones follow.
+int far_end(const RankSeries& series, int edge, int direction, int baseline, int level) {
+  const int half = (level - baseline) / 2;
+  int best_end = edge;
+  int lead = 0;  // Of the points so far, over those up to `best_end`.
+  for (int i = edge + direction; i >= 0 && i < series.size() && lead > -4 * half; i += direction) {
+    const int over = std::clamp(series.points[i].level - baseline - half, -half, half);
+    lead += over > 0 ? over : 3 * over;
+    if (lead <= 0) continue;
+    best_end = i;
+    lead = 0;
+  }
+  return best_end;
+}
+
+}  // namespace
+
+bool RankSeries::reshuffled_beside(int point, int direction, int size) const {
+  const int later = direction > 0 ? point + 1 : point;
+  return later > 0 && later < std::ssize(points) && points[later].reshuffle >= size;
+}
+
+std::optional<int> RankSeries::level_from(int point, int direction, int most) const {
+  if (point < 0 || point >= size()) return std::nullopt;
+  int end = point;
+  while (--most > 0 && end + direction >= 0 && end + direction < size() &&
+         !reshuffled_beside(end, direction))
+    end += direction;
+  return median_between(*this, point, end);
+}
+
+// For normal noise, the median jump is about the standard deviation of a level.
+void RankSeries::measure_noise() {
+  Sample jumps;
+  for (int i = 1; i < size(); ++i) jumps.push_back(std::abs(points[i].level - points[i - 1].level));
+  noise = jumps.empty() ? 0 : median_of(jumps);
+}
+
+std::optional<Stretch> RankSeries::stretch_from(int edge, int direction) const {
+  const std::optional<int> near = level_from(edge - direction, -direction, kBaselinePoints);
+  if (!near || points[edge].level - *near < kLeastJump) return std::nullopt;
+  int end = far_end(*this, edge, direction, *near, points[edge].level);
+  // The first point alone is a noisy measure of the height.
+  if (end != edge) end = far_end(*this, edge, direction, *near, median_between(*this, edge, end));
+  Stretch stretch = {std::min(edge, end), std::max(edge, end), median_between(*this, edge, end),
+                     *near};
+
+  // The usual level is that of the side on which loads stayed as they were.
+  if (const std::optional<int> far = level_from(end + direction, direction, kBaselinePoints)) {
+    const bool near_moved = reshuffled_beside(edge, -direction);
+    const bool far_moved = reshuffled_beside(end, direction);
+    const bool agree = std::abs(*far - *near) < stretch.height() / 4;
+    if (near_moved != far_moved) {
+      stretch.baseline = near_moved ? *far : *near;
+    } else {
+      stretch.baseline = agree ? (*near + *far) / 2 : std::max(*near, *far);
+    }
+  }
+  const auto far_above = [&](const Point& point) {
+    return point.level > stretch.baseline + kIdleDepth;
+  };
+  if (2 * std::ranges::count_if(points, far_above) > size() + stretch.length())
+    stretch.baseline = median_between(*this, 0, size() - 1);
+  if (stretch.height() < kLeastJump) return std::nullopt;
+  return stretch;
+}
+
+RankSeries::Ends RankSeries::ends_of(const Stretch& stretch) const {
+  Ends ends;
+  for (const auto& [edge, outwards] : {std::pair(stretch.first, -1), {stretch.last, 1}}) {
+    const std::optional<int> outside = level_from(edge + outwards, outwards, kEdgePoints);
+    if (!outside) continue;
+    const int inside = median_between(
+        *this, edge, edge - outwards * (std::min(kEdgePoints, stretch.length()) - 1));
+    int steepest = 0;
+    for (int i = edge - outwards; i != edge + 2 * outwards; i += outwards) {
+      if (std::min(i, i + outwards) >= 0 && std::max(i, i + outwards) < size())
+        steepest = std::max(steepest, points[i].level - points[i + outwards].level);
+    }
+    if (stretch.length() > kShortPoints) steepest += 2 * noise;
+    ++ends.seen;
+    if (std::min(inside - *outside, steepest) < kSharpShare * stretch.height()) ++ends.gentle;
+  }
+  return ends;
+}
+
+bool RankSeries::towers(const Stretch& stretch) const {
+  const std::span all(points);
+  const auto before = all.first(stretch.first).last(std::min(stretch.first, kToweringPoints));
+  const auto after =
+      all.subspan(stretch.last + 1, std::min(size() - stretch.last - 1, kToweringPoints));
+  const int lowest =
+      std::ranges::min(all.subspan(stretch.first, stretch.length()), {}, &Point::level).level;
+  const auto far_below = [&](const Point& point) { return point.level < lowest - kToweringHeight; };
+  return before.size() + after.size() >= kToweringPoints &&
+         std::ranges::all_of(before, far_below) && std::ranges::all_of(after, far_below);
+}
+
+bool RankSeries::is_unusual(const Stretch& stretch, bool severe) const {
+  const auto high = [&](int i) { return points[i].level >= stretch.level - stretch.height() / 3; };
+  const auto low = [&](int i) {
+    return i >= 0 && i < size() && points[i].level < stretch.level - kLevelsPerDoubling;
+  };
+  if (severe && stretch.length() <= kSpikePoints && low(stretch.first - 2) &&
+      low(stretch.first - 1) && low(stretch.last + 1) && low(stretch.last + 2))
+    return true;
+  int others = 0;
+  int high_ones = 0;
+  int rises = 0;
+  for (int i = std::max(stretch.first - kNearbyPoints, 0);
+       i < std::min(stretch.last + kNearbyPoints, size()); ++i) {
+    if (i >= stretch.first && i <= stretch.last) continue;
+    ++others;
+    high_ones += high(i) ? 1 : 0;
+    rises += i > 0 && high(i) && !high(i - 1) ? 1 : 0;
+  }
+  return 2 * high_ones < others && (severe || rises * kPointsPerMildStretch <= others);
+}
+
+}  // namespace laggard
