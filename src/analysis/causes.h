@@ -9,7 +9,7 @@
 namespace laggard::analysis {
 
 // A cause that would save less of the recorded time than this is not worth a reader's attention.
-inline constexpr double kLeastSaving = 0.015;
+inline constexpr double kLeastSaving = 0.02;
 // Work this far over the peers' holds them up. Less is within most machines' noise.
 inline constexpr double kLeastExcess = 0.03;
 

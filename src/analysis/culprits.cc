@@ -12,6 +12,7 @@ constexpr double kClearlyOverMean = 0.05;
 // Of the recorded time.
 constexpr double kLeastCostOfStalls = 0.001;
 // A rank with most of the stalls, and at least so many, is named.
+constexpr double kMostOfThem = 0.75;
 constexpr size_t kLeastRecurrences = 4;
 
 bool is_part_of(const Episode& episode, const Finding& finding) {
@@ -103,7 +104,7 @@ std::optional<Finding> price_stalls(const Series& series, std::span<const Episod
   if (touched.empty() || stalls.lost_ns < kLeastCostOfStalls * series.recorded_ns)
     return std::nullopt;
   for (const auto& [rank, count] : counts) {
-    if (count >= kLeastRecurrences && 2 * count > touched.size()) stalls.ranks = {rank};
+    if (count >= kLeastRecurrences && count > kMostOfThem * touched.size()) stalls.ranks = {rank};
   }
   touched = merged(std::move(touched));
   stalls.steps = {touched.front().first, touched.back().end() - touched.front().first};

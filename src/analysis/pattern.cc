@@ -114,7 +114,7 @@ Pattern best_periodic(std::span<const double> evidence, std::span<const uint64_t
   };
   Pattern best;
   for (const uint64_t period : periods) {
-    if (period < 2 || period > numbers.size() / (kLeastRepeats - 1)) continue;
+    if (period < 2 || period > (numbers.back() - numbers.front()) / (kLeastRepeats - 1)) continue;
     Pattern pattern = best_classes(evidence, classes_for(period), Pattern::Shape::kPeriodic);
     pattern.period = period;
     pattern.score -= std::log(period);

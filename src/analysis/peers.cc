@@ -33,7 +33,11 @@ class Levels {
     });
   }
 
-  bool alike(uint32_t a, uint32_t b) const { return covered(a, b) || covered(b, a); }
+  // Zero if they are not alike.
+  float likeness(uint32_t a, uint32_t b) const {
+    const auto [less, more] = std::minmax({covered(a, b), covered(b, a)});
+    return more < kLeastCommonWork ? 0 : more + less;
+  }
   float total(uint32_t rank) const {
     float sum = 0;
     for (const auto& sums : sums_) sum += sums[rank];
@@ -45,11 +49,11 @@ class Levels {
   }
 
  private:
-  bool covered(uint32_t rank, uint32_t by) const {
+  float covered(uint32_t rank, uint32_t by) const {
     float common = 0;
     for (const auto& sums : sums_)
       common += sums[by] >= kLeastShareOfRegion * sums[rank] ? sums[rank] : 0;
-    return common >= kLeastCommonWork * total(rank);
+    return common == total(rank) ? 1 : common / total(rank);
   }
 
   std::vector<size_t> columns_;
@@ -62,9 +66,12 @@ std::vector<Peers> split_by_regions(const query::Trace& trace, const Levels& lev
   std::vector<Peers> kinds;
   std::vector<uint32_t> examples;
   for (const uint32_t rank : ranks) {
-    const size_t kind =
-        std::ranges::find_if(examples, [&](uint32_t of) { return levels.alike(rank, of); }) -
-        examples.begin();
+    size_t kind = kinds.size();
+    float most = 0;
+    for (size_t other = 0; other < examples.size(); ++other) {
+      const float likeness = levels.likeness(rank, examples[other]);
+      if (likeness > most) std::tie(most, kind) = std::pair(likeness, other);
+    }
     if (kind == kMostKinds) return {{group.name, ranks, {}}};
     if (kind == kinds.size()) {
       kinds.emplace_back();

@@ -67,7 +67,7 @@ Contest contest_in(const Sample& sample, size_t plane, const Moment& moment,
   std::set<uint32_t> ranks;
   for (const RankValue& entry : moment.slowest()) ranks.insert(entry.rank);
   for (const size_t column : columns) add_slowest(sample.line(plane, column), ranks);
-  Contest contest = {ranks.size(), {}, moment.recorded_ns / moment.steps.count};
+  Contest contest = {ranks.size(), {}, std::max(moment.recorded_ns / moment.steps.count, 1.0)};
   for (const size_t column : columns) {
     for (const uint32_t rank : ranks) contest.values.push_back(sample.line(plane, column)[rank]);
   }
@@ -77,21 +77,22 @@ Contest contest_in(const Sample& sample, size_t plane, const Moment& moment,
 // What the phases leave of each step is communication. It should be steady, small, and possible.
 double misfit(std::span<const Contest> contests, const Assignment& assignment) {
   std::vector<double> left;
-  double steps_ns = 0;
-  double off_ns = 0;
+  double off = 0;
   for (const Contest& contest : contests) {
     const double ns = left.emplace_back(contest.step_ns - contest.paced_ns(assignment));
-    steps_ns += contest.step_ns;
-    off_ns += std::abs(ns) + kImpossible * std::max({-ns, ns - contest.least_slack_ns, 0.0});
+    off += (std::abs(ns) + kImpossible * std::max({-ns, ns - contest.least_slack_ns, 0.0})) /
+           contest.step_ns;
   }
   const double usual_ns = middle(left);
-  double unsteady_ns = 0;
-  for (const double ns : left) unsteady_ns += std::abs(ns - usual_ns);
-  return std::log(unsteady_ns + kSteadinessFloor * steps_ns) +
-         std::log(off_ns + kLevelFloor * steps_ns);
+  double unsteady = 0;
+  for (size_t i = 0; i < left.size(); ++i)
+    unsteady += std::abs(left[i] - usual_ns) / contests[i].step_ns;
+  return std::log(unsteady / left.size() + kSteadinessFloor) +
+         std::log(off / left.size() + kLevelFloor);
 }
 
-// Those that cut a phase in two in the order of columns, move one column, or join two phases.
+// Those that cut a phase in two in the order of columns, move one column or a run of them, or join
+// two phases.
 std::vector<Assignment> neighbours(const Assignment& from, std::span<const uint32_t> movable) {
   const uint32_t fresh = std::ranges::max(from) + 1;
   std::set<Assignment> found;
@@ -103,6 +104,15 @@ std::vector<Assignment> neighbours(const Assignment& from, std::span<const uint3
     }
     if (order.size() <= kMostPhases) found.insert(std::move(next));
   };
+  for (uint32_t phase = 0; from.size() <= kMostMoved && phase < fresh; ++phase) {
+    for (size_t first = 0; first + 1 < from.size(); ++first) {
+      for (size_t end = first + 2; end <= from.size(); ++end) {
+        Assignment next = from;
+        std::fill(next.begin() + first, next.begin() + end, from[first] == phase ? fresh : phase);
+        add(next);
+      }
+    }
+  }
   const size_t stride = from.size() / (4 * kMostMoved) + 1;
   for (size_t cut = 1; cut < from.size(); cut += stride) {
     Assignment next = from;

@@ -14,8 +14,6 @@ using Kind = Finding::Kind;
 // Two causes of one size hide each other, so that neither saves anything first. This share of what
 // each would save alone breaks the tie.
 constexpr double kTieBreak = 0.01;
-// Brief stalls are everywhere, so one needs this much more to be a finding of its own.
-constexpr double kStallFactor = 1.5;
 // Peers are no yardstick if they are nearly idle, while this share of them does this many times
 // their work. That work cannot vanish; it can only be dealt out.
 constexpr double kLargeSet = 0.25;
@@ -70,16 +68,14 @@ bool is_worth_telling(const Replay& replay, const Finding& finding, double alone
   // The scheduler's counts are facts, and mean that the timings are not the program's own.
   if (finding.kind == Kind::kCoreTaken || finding.kind == Kind::kStopped)
     alone_ns = finding.excess_ns * finding.touched_steps;
-  return alone_ns >= (finding.kind == Kind::kStalls ? kStallFactor : 1) * kLeastSaving *
-                         replay.series.recorded_ns;
+  return alone_ns >= kLeastSaving * replay.series.recorded_ns;
 }
 
 bool can_only_be_dealt(const Cause& cause) {
   const Finding& finding = cause.finding;
   const size_t count = finding.ranks.size();
   return cause.peers > 0 && count > 1 && count >= kLargeSet * cause.peers &&
-         (finding.kind == Kind::kOverloaded || finding.kind == Kind::kDrift ||
-          finding.kind == Kind::kSlowGroup) &&
+         (finding.shape == When::Shape::kAlways || finding.shape == When::Shape::kDrift) &&
          finding.work_ns + finding.excess_ns > kIdlePeers * finding.work_ns;
 }
 

@@ -12,10 +12,25 @@ namespace {
 // for other moments too.
 constexpr size_t kLeastUnlistedPlanes = 4;
 
+// The noise in whether a moment was touched, which is one or zero.
+constexpr double kDoubtOfStandIns = 0.25;
+
 bool lists_any(const Moment& moment, std::span<const uint32_t> ranks, size_t places) {
   return std::ranges::any_of(
       moment.slowest().first(std::min<size_t>(places, moment.listed)),
       [&](const RankValue& entry) { return std::ranges::binary_search(ranks, entry.rank); });
+}
+
+// A few planes show a period or an edge poorly. All the moments that they stand for show it well.
+void date_by_moments(const Series& series, std::span<const double> touched, Finding& finding) {
+  std::vector<uint64_t> steps;
+  for (const Moment& moment : series.moments) steps.push_back(moment.steps.first);
+  const std::optional<When> when = find_when(touched, touched, steps, kDoubtOfStandIns);
+  if (!when || when->shape == When::Shape::kDrift) return;
+  finding.shape = when->shape;
+  finding.period = when->period;
+  finding.steps.first = steps[when->members.front()];
+  finding.steps.count = series.moments[when->members.back()].steps.end() - finding.steps.first;
 }
 
 }  // namespace
@@ -121,6 +136,7 @@ void Replay::date(const When& when, Removal& removal, Finding& finding) const {
   finding.shape = when.shape;
   finding.period = when.period;
   finding.touched_steps = 0;
+  std::vector<double> touched(series.moments.size());
   for (size_t i = 0; i < series.moments.size(); ++i) {
     const size_t plane = sample.plane_for(i);
     const auto found = std::ranges::lower_bound(removal.planes, plane);
@@ -137,7 +153,12 @@ void Replay::date(const When& when, Removal& removal, Finding& finding) const {
     if (finding.touched_steps == 0) finding.steps.first = own.steps.first;
     finding.steps.count = own.steps.end() - finding.steps.first;
     finding.touched_steps += own.steps.count;
+    touched[i] = 1;
   }
+  if (!sample.whole() &&
+      (when.shape == When::Shape::kScattered || when.shape == When::Shape::kPeriodic ||
+       when.shape == When::Shape::kSpell))
+    date_by_moments(series, touched, finding);
 }
 
 void Replay::date(const When& when, Finding& finding) const {

@@ -15,6 +15,8 @@ constexpr double kLeastShareOfLevel = 0.3;
 constexpr double kLeastDeviations = 4;
 // A tooth regains this share of its fall.
 constexpr double kLeastRegained = 0.4;
+// And it keeps to a straight line, within this share of its rise.
+constexpr double kMostOffLine = 0.15;
 // A rise of this share of the usual fall, in one step, is no growth but new load.
 constexpr double kLeap = 0.6;
 // The teeth must cover a third of the series, and so many values.
@@ -40,7 +42,11 @@ bool is_tooth(std::span<const double> series, double after_fall) {
   const double end = median(series.last(part));
   const double halfway = median(series.subspan(part, series.size() - 2 * part));
   const double rise = end - start;
-  return rise > std::max(kLeastFall / 2, kLeastRegained * (end - after_fall)) &&
+  std::vector<double> off_line;
+  for (size_t i = 0; i < series.size(); ++i)
+    off_line.push_back(series[i] - rise * i / (series.size() - part));
+  return spread(off_line) < kMostOffLine * rise &&
+         rise > std::max(kLeastFall / 2, kLeastRegained * (end - after_fall)) &&
          halfway > start + rise / 6 && halfway < end - rise / 6;
 }
 

@@ -13,6 +13,8 @@ constexpr double kLeastShareWaiting = 0.15;
 // Groups that work in different phases take turns: neither waits for being quicker.
 constexpr double kLeastShareOfPhase = 0.02;
 
+// Either group is ahead in some steps by chance. Scattered steps must have this share of a step.
+constexpr double kLeastBurst = 0.3;
 constexpr size_t kPlanesForColumn = 16;
 
 double typical_ns(const Replay& replay, size_t plane, Where where, const Peers& peers) {
@@ -100,7 +102,9 @@ std::optional<Cause> take_slow_group(Replay& replay) {
     if (ns > most_ns) std::tie(most_ns, slow, lead) = std::tuple(ns, &peers, std::move(own));
   }
   const std::optional<When> when = find_when(lead, replay.weights(), replay.steps());
-  if (!when) return std::nullopt;
+  if (!when || (when->shape == When::Shape::kScattered &&
+                when->level < kLeastBurst * replay.series.recorded_ns / replay.series.saved_steps))
+    return std::nullopt;
 
   Cause cause = {{.kind = Finding::Kind::kSlowGroup, .ranks = slow->ranks, .group = slow->name},
                  {{slow->ranks, {}}},

@@ -12,7 +12,7 @@ using Kind = Finding::Kind;
 using Shape = When::Shape;
 
 constexpr size_t kMostRounds = 10;
-constexpr size_t kPlanesToLocate = 32;
+constexpr size_t kPlanesToLocate = 127;
 // A drift's size is that of this last share of its steps.
 constexpr double kEndOfDrift = 0.125;
 // A region belongs to a cause if it has this share of the excess, or is raised by this share of
@@ -29,10 +29,12 @@ constexpr double kMainShareOfAll = 0.75;
 // Up to so many steps of a spell are a stall, and so are scattered steps up to this share of all.
 constexpr uint64_t kLongestStall = 8;
 constexpr double kMostStalled = 0.2;
-// Two causes have the same time if they share this much of it.
+// Two causes have the same time if they share this much of it, and the very same with the second.
 constexpr double kSameTime = 0.7;
-// And they may be one if neither has more than so many times the excess of the other.
-constexpr double kMostRatio = 2.5;
+constexpr double kVeryTime = 0.85;
+// Sizes within these factors of each other are the same, or alike.
+constexpr double kSameSize = 1.1;
+constexpr double kLikeSize = 1.6;
 
 // By column: what the peers take in a step that the candidate touches, and what it takes more.
 struct Location {
@@ -58,8 +60,8 @@ Location locate(const Replay& replay, const Candidate& found) {
       theirs.push_back(middle(replay.read(plane, column, found.who.others)));
       for (float& ns : extras.emplace_back(replay.read(plane, column, few))) ns -= theirs.back();
     }
-    const std::vector<double> by_rank = middles_across(extras);
-    usual[column] = middle(theirs);
+    const std::vector<double> by_rank = quantiles_across(extras, 0.5);
+    usual[column] = median(theirs);
     excess[column] = std::max(middle(by_rank), 0.0);
     if (column != found.where &&
         quantile(by_rank, kLowerQuarter) < kLeastShareOfRanks * excess[column])
@@ -151,21 +153,27 @@ bool are_one(const Cause& first, const Cause& second, std::span<const Cause> all
   if (a.column != b.column && a.column && b.column) return false;
   if (a.ranks == b.ranks) return within || a.shape == b.shape;
   if (!within || common_time(first, second) < kSameTime) return false;
-  std::vector<uint32_t> common;
-  std::ranges::set_intersection(a.ranks, b.ranks, std::back_inserter(common));
-  const bool first_is_smaller = a.ranks.size() < b.ranks.size();
-  const double ratio = a.excess_ns / b.excess_ns;
-  return common.empty() && a.column == b.column && ratio > 1 / kMostRatio && ratio < kMostRatio &&
-         std::ranges::any_of(all, [&](const Cause& third) {
-           return &third != &first && &third != &second &&
-                  lies_in(first_is_smaller ? first : second, third);
-         });
+  // Two causes hardly ever begin and end together.
+  if (a.shape != Shape::kAlways && a.shape != Shape::kDrift && a.shape == b.shape &&
+      a.period == b.period && common_time(first, second) * common_time(second, first) >= kVeryTime)
+    return true;
+  const auto in_third = [&](const Cause& of) {
+    return std::ranges::any_of(all, [&](const Cause& third) {
+      return &third != &first && &third != &second && lies_in(of, third);
+    });
+  };
+  if (a.column != b.column) return false;
+  if (lies_in(second, first)) return in_third(second);
+  const double ratio = std::max(a.excess_ns / b.excess_ns, b.excess_ns / a.excess_ns);
+  return ratio < kSameSize || (ratio < kLikeSize && (in_third(first) || in_third(second)));
 }
 
 void join(Cause& first, Cause second) {
   std::vector<uint32_t> ranks;
   std::ranges::set_union(first.finding.ranks, second.finding.ranks, std::back_inserter(ranks));
-  if (second.finding.ranks.size() > first.finding.ranks.size()) std::swap(first, second);
+  const auto size = [](const Cause& of) { return of.excess_ns * of.finding.ranks.size(); };
+  if (first.finding.kind == second.finding.kind && size(second) > size(first))
+    std::swap(first, second);
   first.finding.ranks = std::move(ranks);
   std::ranges::move(second.removals, std::back_inserter(first.removals));
 }

@@ -78,16 +78,6 @@ inline std::vector<double> quantiles_across(std::vector<std::vector<float>>& lin
   return {lines[wanted].begin(), lines[wanted].end()};
 }
 
-inline std::vector<double> middles_across(const std::vector<std::vector<float>>& lines) {
-  std::vector<double> middles;
-  std::vector<float> values(lines.size());
-  for (size_t place = 0; place < lines[0].size(); ++place) {
-    for (size_t i = 0; i < lines.size(); ++i) values[i] = lines[i][place];
-    middles.push_back(middle(values));
-  }
-  return middles;
-}
-
 // At most `most` of the values, in order, from all over and at no fixed stride.
 template <typename Value>
 std::vector<Value> thinned(std::span<const Value> values, size_t most) {

@@ -86,10 +86,10 @@ std::optional<When> as_drift(const When& flat, std::span<const double> raw,
 }  // namespace
 
 std::optional<When> find_when(std::span<const double> values, std::span<const double> weights,
-                              std::span<const uint64_t> steps) {
+                              std::span<const uint64_t> steps, double least_noise) {
   if (values.empty()) return std::nullopt;
   // Among very few values, a change of level cannot be told from noise.
-  const double noise = values.size() < kLeastRampValues ? 0 : jitter(values);
+  const double noise = values.size() < kLeastRampValues ? 0 : std::max(jitter(values), least_noise);
   // The usual value, that of the higher ones, and the same without the spikes.
   std::vector<double> levels = {median(values)};
   for (const std::vector<double>& of :

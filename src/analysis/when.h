@@ -27,7 +27,7 @@ struct When {
 // The values are zero, apart from noise, when they are not raised. Of the patterns that they show,
 // this is the one that holds most of their weighted sum. `steps` has each value's step.
 std::optional<When> find_when(std::span<const double> values, std::span<const double> weights,
-                              std::span<const uint64_t> steps);
+                              std::span<const uint64_t> steps, double least_noise = 0);
 
 // `over_mean` is an excess as a share of the work. The result's level is that of the peaks.
 std::optional<When> find_sawtooth(std::span<const double> over_mean,

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "analysis/figures.h"
+#include "analysis/noise.h"
 #include "analysis/pattern.h"
 #include "analysis/statistics.h"
 #include "query/selection.h"
@@ -16,17 +17,20 @@ namespace {
 
 using Shape = Pattern::Shape;
 
-// Deviations beyond the highest that normal values would reach by chance.
-constexpr double kMarginOfDeviations = 1.5;
 // Two levels are apart if this many deviations lie between them.
-constexpr double kDeviationsApart = 6;
+constexpr double kDeviationsApart = 5;
+// Decoded values are only good to a small share of the highest. Less is left for a later search.
+constexpr double kLeastShareOfHighest = 0.06;
 // Few ranks can agree by luck, so their spread is taken as at least this share of the least excess.
 constexpr double kLeastSpread = 0.2;
 // Beyond this share of the peers, the set is what is normal and the rest are idle.
 constexpr double kLargestShare = 0.8;
-// A structure inside a scattered set is a cause of its own if it has this many, and this share.
-constexpr size_t kLeastStructure = 4;
+// A structure inside a scattered set is a cause of its own if it has this share.
 constexpr double kLeastShareOfStructure = 0.35;
+// A structure around a scattered set holds this share of it, and its other ranks have this share of
+// the level.
+constexpr double kMostOfSet = 0.75;
+constexpr double kLeastShareOfLevel = 0.4;
 // Levels that differ by less than this share of the higher are one.
 constexpr double kSameLevel = 0.2;
 constexpr size_t kHostsNamed = 3;
@@ -35,10 +39,6 @@ struct Background {
   double centre = 0;
   double spread = 0;
 };
-
-double chance_deviations(size_t sets) {
-  return std::sqrt(2 * std::log(std::max<double>(sets, 2))) + kMarginOfDeviations;
-}
 
 std::pair<std::vector<double>, std::vector<double>> low_and_high(std::span<const double> values) {
   const double split = best_split({values.begin(), values.end()});
@@ -50,12 +50,17 @@ std::pair<std::vector<double>, std::vector<double>> low_and_high(std::span<const
 // That of all ranks, unless so many stand out that they would hide themselves.
 Background first_background(std::span<const double> profile, double least_spread) {
   constexpr size_t kEnough = 2048;
-  const std::vector<double> few = thinned(profile, kEnough);
-  const auto [low, high] = low_and_high(few);
-  const Background lower = {middle(low), std::max(spread(low), least_spread)};
-  const bool apart = high.size() <= kLargestShare * few.size() &&
-                     middle(high) - lower.centre > (kDeviationsApart - 1) * lower.spread;
-  return apart ? lower : Background{middle(few), std::max(spread(few), least_spread)};
+  std::vector<double> few = thinned(profile, kEnough);
+  const double least_count = (1 - kLargestShare) * few.size();
+  Background background = {middle(few), std::max(spread(few), least_spread)};
+  for (int depth = 0; depth < 2; ++depth) {
+    auto [low, high] = low_and_high(few);
+    if (low.size() < least_count) break;
+    const Background lower = {middle(low), std::max(spread(low), least_spread)};
+    if (middle(high) - lower.centre > kDeviationsApart * lower.spread) background = lower;
+    few = std::move(low);
+  }
+  return background;
 }
 
 // Each rank's host, and its place among that host's ranks. Empty if hosts tell no ranks apart.
@@ -99,6 +104,21 @@ Pattern simplest_set(std::vector<Pattern> patterns, std::span<const double> evid
   return patterns.empty() ? best : best_of(std::move(patterns));
 }
 
+// Noise lifts some of a structure's ranks clear of the rest, and not others. This is the structure
+// that holds the scattered ones, if its other ranks are raised too.
+std::optional<Pattern> structure_around(const Pattern& scattered, std::vector<Pattern> patterns,
+                                        std::span<const double> excess, double level) {
+  patterns.pop_back();
+  std::erase_if(patterns, [&](const Pattern& of) {
+    std::vector<uint32_t> added;
+    std::ranges::set_difference(of.members, scattered.members, std::back_inserter(added));
+    return added.empty() || of.members.size() < kLeastStructure ||
+           of.members.size() - added.size() < kMostOfSet * scattered.members.size() ||
+           quantile(pick(excess, added), 0.25) < kLeastShareOfLevel * level;
+  });
+  return patterns.empty() ? std::nullopt : std::optional(best_of(std::move(patterns)));
+}
+
 // The least of the upper level, if the values lie at two levels.
 std::optional<double> upper_level(std::span<const double> values, double noise) {
   const auto [low, high] = low_and_high(values);
@@ -107,6 +127,13 @@ std::optional<double> upper_level(std::span<const double> values, double noise) 
   const double within = std::max({noise, spread(low), spread(high)});
   if (apart < kDeviationsApart * within || apart < kSameLevel * middle(high)) return std::nullopt;
   return std::ranges::min(high);
+}
+
+// Whether a set merely lists its upper and lower members, rather than being one structure.
+bool is_list(const Pattern& set, std::span<const double> values, double upper) {
+  const auto high =
+      std::ranges::count_if(set.members, [&](uint32_t i) { return values[i] >= upper; });
+  return set.shape == Shape::kScattered || high >= kLeastShareOfStructure * set.members.size();
 }
 
 std::string hosts_text(const query::Trace& trace, std::span<const uint32_t> hosts) {
@@ -145,7 +172,8 @@ std::vector<uint32_t> whole_classes(std::span<const uint32_t> classes,
 }  // namespace
 
 std::optional<Who> find_who(const query::Trace& trace, const Peers& peers,
-                            std::span<const double> profile, double least_ns) {
+                            std::span<const double> profile,
+                            std::span<const std::vector<double>> traits, double least_ns) {
   if (profile.size() < 2) return std::nullopt;
   Background background = first_background(profile, kLeastSpread * least_ns);
   std::vector<double> excess(profile.size());
@@ -154,6 +182,7 @@ std::optional<Who> find_who(const query::Trace& trace, const Peers& peers,
                            [&](double ns) { return ns - background.centre; });
   };
   measure_excess();
+  least_ns = std::max(least_ns, kLeastShareOfHighest * std::ranges::max(excess));
   const double beyond_chance =
       std::max(chance_deviations(profile.size()) * background.spread, least_ns);
   std::vector<double> clear;
@@ -168,6 +197,12 @@ std::optional<Who> find_who(const query::Trace& trace, const Peers& peers,
     if (level < kBelowHighest * least_ns) return std::nullopt;
     const std::vector<double> evidence = evidence_for(excess, level, background.spread);
     set = simplest_set(patterns_for(trace, peers.ranks, evidence), evidence);
+    if (set.shape == Shape::kScattered && !set.members.empty()) {
+      const std::vector<double> lenient =
+          evidence_for(excess, kBelowHighest * level, background.spread);
+      set = structure_around(set, patterns_for(trace, peers.ranks, lenient), excess, level)
+                .value_or(set);
+    }
     if (set.members.empty() || set.members.size() > kLargestShare * profile.size())
       return std::nullopt;
     const std::vector<double> rest = pick(profile, all_but(set.members, profile.size()));
@@ -183,12 +218,19 @@ std::optional<Who> find_who(const query::Trace& trace, const Peers& peers,
 
   const std::vector<uint32_t> rest = all_but(set.members, profile.size());
   // Two levels are two causes: side by side in a list, and one on top of the other in a structure.
+  for (const std::vector<double>& trait : traits) {
+    const auto above = upper_level(pick(trait, set.members),
+                                   std::max(spread(pick(trait, rest)), background.spread));
+    if (above && is_list(set, trait, *above))
+      std::erase_if(set.members, [&](uint32_t i) { return trait[i] < *above; });
+  }
   const std::optional<double> upper = upper_level(pick(excess, set.members), background.spread);
-  const bool listed = scattered || set.shape == Shape::kHosts;
-  if (upper && listed) std::erase_if(set.members, [&](uint32_t i) { return excess[i] < *upper; });
+  const bool listed = upper && is_list(set, excess, *upper);
+  if (listed) std::erase_if(set.members, [&](uint32_t i) { return excess[i] < *upper; });
   std::vector<double> levels = pick(excess, set.members);
   if (upper && !listed) std::erase_if(levels, [&](double ns) { return ns >= *upper; });
   Who who;
+  who.scattered = scattered;
   who.excess_ns = middle(levels);
   const bool varies = std::ranges::max(levels) - std::ranges::min(levels) >
                       2 * chance_deviations(levels.size()) * background.spread;

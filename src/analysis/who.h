@@ -11,17 +11,23 @@
 
 namespace laggard::analysis {
 
+// Fewer ranks fit some structure by accident.
+inline constexpr size_t kLeastStructure = 4;
+
 struct Who {
   std::vector<uint32_t> ranks;   // Rising.
   std::vector<float> shares;     // Each one's excess over theirs in general: one, unless it varies.
   std::vector<uint32_t> others;  // A few of their peers that do not stand out.
   double excess_ns = 0;
+  bool scattered = false;  // Picked one by one, for being high.
 };
 
 // `profile` has a time for each of the peers. The set must lie further over the rest than the
-// highest of so many would by chance, and by `least_ns` or more.
+// highest of so many would by chance, and by `least_ns` or more. `traits` are other profiles, which
+// tell apart ranks that only look alike in this one.
 std::optional<Who> find_who(const query::Trace& trace, const Peers& peers,
-                            std::span<const double> profile, double least_ns);
+                            std::span<const double> profile,
+                            std::span<const std::vector<double>> traits, double least_ns);
 
 struct Structure {
   std::string text;  // Such as "the first rank of each host (ranks 0, 32, ... 992)".

@@ -19,6 +19,7 @@ PlantedRun::PlantedRun(uint64_t seed, const PlantOptions& options)
     : random_(seed), options_(options) {
   draw_program();
   draw_values();
+  causes_multiply_ = seed % 2 == 0;
   for (uint32_t count = below(4); count > 0; --count) draw_cause();
 }
 
@@ -188,7 +189,9 @@ double PlantedRun::play(unsigned removed, Grid* grid) const {
         for (const uint32_t rank : causes_[i].ranks) {
           // More work brings its share of noise, but none of the system's delays.
           const size_t at = column * ranks + rank;
-          values[at] += causes_[i].strength[step] * std::min<double>(plain[at], 1.1 * usual_ns);
+          const double noisy_ns = std::min<double>(plain[at], 1.1 * usual_ns);
+          values[at] += causes_[i].strength[step] * noisy_ns *
+                        (causes_multiply_ ? values[at] / plain[at] : 1);
         }
       }
     }

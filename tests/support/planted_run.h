@@ -79,6 +79,7 @@ class PlantedRun {
   size_t steps_ = 0;
   size_t phases_ = 0;
   bool shared_wait_ = false;
+  bool causes_multiply_ = false;  // Where two touch one value. Otherwise they add.
   double noise_ = 0;
   double spread_ = 0;
   std::vector<RankRange> groups_;
