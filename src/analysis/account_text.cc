@@ -29,7 +29,7 @@ bool saw_waits(const Report& report) {
 
 std::string share_text(const Report& report, const AccountPart& part) {
   const double wall_ns = report.series.wall_ns;
-  return percent_text(part.ns / wall_ns) + " " + std::string(part.label);
+  return fmt::format("{} {}", percent_text(part.ns / wall_ns), part.label);
 }
 
 std::string balance_text(const Report& report) {
@@ -106,13 +106,14 @@ void add_branches(const std::vector<std::vector<Branch>>& children, size_t paren
 
 std::vector<AccountPart> parts_of(const Report& report) {
   const Account& of = report.account;
+  const bool doubtful = of.doubtful_ns >= kMuchWaiting * report.series.wall_ns;
   return {{"work", "work", of.work_ns, of.work_ns, of.work_ns},
           {"imbalance", "waiting for heavier processes", of.imbalance_ns, of.imbalance_ns,
            of.imbalance_ns},
-          {"turns", "waiting because they take turns at being slowest", of.turns_ns, of.turns_ns,
+          {"turns", "waiting as they take turns", of.turns_ns, of.turns_ns,
            of.turns_ns + of.doubtful_ns},
-          {"communication", "communication", of.communication_ns,
-           of.communication_ns - of.doubtful_ns, of.communication_ns},
+          {"communication", doubtful ? "communication or turns too short to see" : "communication",
+           of.communication_ns, of.communication_ns - of.doubtful_ns, of.communication_ns},
           {"untimed", "outside any region", of.untimed_ns, of.untimed_ns, of.untimed_ns}};
 }
 
@@ -153,13 +154,10 @@ std::vector<std::string> notes(const Report& report) {
         "their work regions, the imbalance is greater than it looks.");
   } else if (account.turns_ns + account.communication_ns > kMuchWaiting * wall_ns) {
     std::string& text = found.emplace_back(waiting_text(report));
-    if (account.doubtful_ns >= kLeastRange * wall_ns) {
-      text += fmt::format(
-          " Communication itself took {} to {} of the run; the trace cannot tell it from turns "
-          "that are shorter than a window.",
-          percent_text((account.communication_ns - account.doubtful_ns) / wall_ns),
-          percent_text(account.communication_ns / wall_ns));
-    }
+    const double least_ns = account.communication_ns - account.doubtful_ns;
+    if (account.doubtful_ns >= kLeastRange * wall_ns && least_ns >= kLeastPart * wall_ns)
+      text += fmt::format(" Communication itself took {} to {}.", percent_text(least_ns / wall_ns),
+                          percent_text(account.communication_ns / wall_ns));
   }
   if (!report.hiding_columns.empty())
     found.push_back(

@@ -141,7 +141,7 @@ class Search {
     const std::vector<uint32_t> few = thinned<uint32_t>(who.ranks, kFewRanks);
     return replay_.by_plane([&](size_t plane) {
       return middle(replay_.read(plane, where, few)) -
-             middle(replay_.read(plane, where, who.others));
+             median(replay_.read(plane, where, who.others));
     });
   }
 

@@ -195,7 +195,7 @@ class Writer {
     const Range<size_t> blocks = report_.trace.blocks(finding_.steps);
     for (size_t index = blocks.first; index < blocks.end(); ++index) {
       const query::Block& block = report_.trace.block(index);
-      if (!block.scheduler_read || block.more_interference) return "";
+      if (!block.scheduler_read || !report_.trace.has_clock() || block.more_interference) return "";
       for (const Interference& spell : block.interference) {
         const auto named = [&](RankRange ranks) {
           const auto first = std::ranges::lower_bound(finding_.ranks, ranks.first);

@@ -24,6 +24,7 @@ struct Spell {
 
 std::vector<Spell> spells_of(const query::Trace& trace, const Series& series) {
   std::vector<Spell> spells;
+  if (!trace.has_clock()) return spells;  // Then the processes only played the values.
   const auto place_of = [&](uint64_t step) -> size_t {
     return std::ranges::upper_bound(series.moments, step, {},
                                     [](const Moment& of) { return of.steps.end(); }) -

@@ -18,6 +18,7 @@ constexpr size_t kContendersOfColumn = 6;
 // Only so many regions, those with the most imbalance, are moved one by one.
 constexpr size_t kMostMoved = 12;
 constexpr size_t kMostPhases = 8;
+constexpr size_t kRanksCompared = 64;
 // As shares of a step: misfits below these are the error of decoding.
 constexpr double kSteadinessFloor = 0.002;
 constexpr double kLevelFloor = 0.02;
@@ -91,19 +92,53 @@ double misfit(std::span<const Contest> contests, const Assignment& assignment) {
          std::log(off / left.size() + kLevelFloor);
 }
 
+// Numbered by first appearance, so that equal ones are equal.
+Assignment renumbered(Assignment assignment) {
+  std::vector<uint32_t> order;
+  for (uint32_t& phase : assignment) {
+    if (std::ranges::count(order, phase) == 0) order.push_back(phase);
+    phase = std::min<size_t>(std::ranges::find(order, phase) - order.begin(), kMostPhases - 1);
+  }
+  return assignment;
+}
+
+// Puts each column with the wait that shrinks most surely when a rank takes longer there.
+Assignment by_waits(const Sample& sample, std::span<const uint32_t> planes,
+                    const std::vector<Peers>& groups, const Phases& phases) {
+  std::vector<uint32_t> ranks;
+  for (const Peers& peers : groups)
+    std::ranges::copy(thinned<uint32_t>(peers.few, kRanksCompared), std::back_inserter(ranks));
+  // Each rank's change from one plane to the next, less that of the ranks in general.
+  std::vector<std::vector<float>> changes(sample.columns());
+  for_each_plane(sample.columns(), [&](size_t column) {
+    for (size_t i = 1; i < planes.size(); ++i) {
+      std::vector<float> line = gather(sample.line(planes[i], column), ranks);
+      std::ranges::transform(line, gather(sample.line(planes[i - 1], column), ranks), line.begin(),
+                             std::minus{});
+      const auto common = static_cast<float>(median(line));
+      for (const float ns : line) changes[column].push_back(ns - common);
+    }
+  });
+  Assignment assignment;
+  for (const size_t column : phases.columns[0]) {
+    assignment.push_back(std::ranges::min(phases.slack, {}, [&](size_t wait) {
+      double agreed = 0;
+      for (size_t i = 0; i < changes[column].size(); ++i) {
+        const float product = changes[column][i] * changes[wait][i];
+        agreed += (product > 0) - (product < 0);
+      }
+      return agreed;
+    }));
+  }
+  return renumbered(assignment);
+}
+
 // Those that cut a phase in two in the order of columns, move one column or a run of them, or join
 // two phases.
 std::vector<Assignment> neighbours(const Assignment& from, std::span<const uint32_t> movable) {
   const uint32_t fresh = std::ranges::max(from) + 1;
   std::set<Assignment> found;
-  const auto add = [&](Assignment next) {
-    std::vector<uint32_t> order;  // Numbered by first appearance, so that equal ones are equal.
-    for (uint32_t& phase : next) {
-      if (std::ranges::count(order, phase) == 0) order.push_back(phase);
-      phase = std::ranges::find(order, phase) - order.begin();
-    }
-    if (order.size() <= kMostPhases) found.insert(std::move(next));
-  };
+  const auto add = [&](const Assignment& next) { found.insert(renumbered(next)); };
   for (uint32_t phase = 0; from.size() <= kMostMoved && phase < fresh; ++phase) {
     for (size_t first = 0; first + 1 < from.size(); ++first) {
       for (size_t end = first + 2; end <= from.size(); ++end) {
@@ -132,6 +167,19 @@ std::vector<Assignment> neighbours(const Assignment& from, std::span<const uint3
     }
   }
   return {found.begin(), found.end()};
+}
+
+std::pair<Assignment, double> improve(Assignment best, std::span<const Contest> contests,
+                                      std::span<const uint32_t> movable) {
+  for (double least = misfit(contests, best);;) {
+    const std::vector<Assignment> tried = neighbours(best, movable);
+    std::vector<double> misfits(tried.size());
+    query::parallel_for(tried.size(), [&](size_t i) { misfits[i] = misfit(contests, tried[i]); });
+    const auto found = std::ranges::min_element(misfits);
+    if (!(*found < least - kLeastGain)) return {best, least};
+    least = *found;
+    best = tried[found - misfits.begin()];
+  }
 }
 
 }  // namespace
@@ -179,15 +227,11 @@ void split_phases(const Series& series, const Sample& sample, const std::vector<
                            [&](uint32_t i) { return series.regions[columns[i]].imbalance_ns(); });
   movable.resize(std::min(movable.size(), kMostMoved));
 
-  Assignment best(columns.size());
-  for (double least = misfit(contests, best);;) {
-    const std::vector<Assignment> tried = neighbours(best, movable);
-    std::vector<double> misfits(tried.size());
-    query::parallel_for(tried.size(), [&](size_t i) { misfits[i] = misfit(contests, tried[i]); });
-    const auto found = std::ranges::min_element(misfits);
-    if (!(*found < least - kLeastGain)) break;
-    least = *found;
-    best = tried[found - misfits.begin()];
+  auto [best, least] = improve(Assignment(columns.size()), contests, movable);
+  if (phases.slack.size() > 1) {
+    const auto [other, other_misfit] =
+        improve(by_waits(sample, planes, groups, phases), contests, movable);
+    if (other_misfit < least + kLeastGain) best = other;
   }
   phases.columns.assign(std::ranges::max(best) + 1, {});
   for (size_t i = 0; i < columns.size(); ++i) phases.columns[best[i]].push_back(columns[i]);

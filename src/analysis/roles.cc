@@ -58,10 +58,13 @@ class Judge {
   // The same few ranks wait far longer than the rest, though they arrive no earlier, and not for as
   // long as a slow neighbour would keep them.
   bool sets_pace(size_t wait) const {
-    const bool unrelated =
-        std::abs(moves_with(
-            exact([&](size_t i) { return series_.loads_of(i)[wait].max_ns; }),
-            exact([&](size_t i) { return series_.moments[i].work.imbalance_ns(); }))) < kUnrelated;
+    const std::vector<double> longest =
+        exact([&](size_t i) { return series_.loads_of(i)[wait].max_ns; });
+    const bool unrelated = std::ranges::all_of(work_, [&](size_t column) {
+      return moves_with(longest, exact([&](size_t i) {
+                          return series_.loads_of(i)[column].imbalance_ns();
+                        })) < kUnrelated;
+    });
     std::vector<Lie> lies = lies_of(wait);
     std::erase_if(lies, [&](const Lie& lie) {
       const Lie& work = total_lies_[lie.plane];

@@ -25,13 +25,16 @@ constexpr double kLowerQuarter = 0.25;
 constexpr double kLeastShareOfRanks = 0.3;
 // One region is named if it has this share, or where all regions are raised alike, the second.
 constexpr double kMainShare = 0.5;
-constexpr double kMainShareOfAll = 0.75;
+constexpr double kMainShareOfAll = 0.9;
 // Up to so many steps of a spell are a stall, and so are scattered steps up to this share of all.
 constexpr uint64_t kLongestStall = 8;
 constexpr double kMostStalled = 0.2;
 // Two causes have the same time if they share this much of it, and the very same with the second.
 constexpr double kSameTime = 0.7;
-constexpr double kVeryTime = 0.85;
+constexpr double kVeryTime = 0.93;
+// A value gives up no more than this many times the excess, so that another cause keeps its own.
+// One that dwarfs the usual time varies more, and may give up more.
+constexpr double kMostOfOwn = 1.4;
 // Sizes within these factors of each other are the same, or alike.
 constexpr double kSameSize = 1.1;
 constexpr double kLikeSize = 1.6;
@@ -57,7 +60,7 @@ Location locate(const Replay& replay, const Candidate& found) {
     std::vector<double> theirs;
     std::vector<std::vector<float>> extras;
     for (const size_t plane : thinned(touched, kPlanesToLocate)) {
-      theirs.push_back(middle(replay.read(plane, column, found.who.others)));
+      theirs.push_back(median(replay.read(plane, column, found.who.others)));
       for (float& ns : extras.emplace_back(replay.read(plane, column, few))) ns -= theirs.back();
     }
     const std::vector<double> by_rank = quantiles_across(extras, 0.5);
@@ -119,12 +122,14 @@ Cause take_away(Replay& replay, const Candidate& found) {
   replay.take_away(cause.removals[0], [&](size_t plane, size_t column, std::span<float> values) {
     if (location.excess_ns[column] == 0) return;
     const double usual_ns =
-        steady ? location.usual_ns[column] : middle(replay.read(plane, column, who.others));
+        steady ? location.usual_ns[column] : median(replay.read(plane, column, who.others));
     const double excess_ns =
         steady ? location.excess_ns[column] : middle(thinned<float>(values, kFewRanks)) - usual_ns;
     for (size_t i = 0; i < values.size(); ++i) {
       const double own_ns = who.shares[i] * excess_ns;
-      if (own_ns > 0) values[i] *= static_cast<float>(usual_ns / (usual_ns + own_ns));
+      if (own_ns <= 0) continue;
+      const double most_ns = kMostOfOwn * own_ns * std::max(own_ns / std::max(usual_ns, 1.0), 1.0);
+      values[i] -= static_cast<float>(std::min(values[i] * own_ns / (usual_ns + own_ns), most_ns));
     }
   });
   return cause;

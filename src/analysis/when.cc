@@ -19,6 +19,8 @@ constexpr double kNearlyAlways = 0.7;
 constexpr double kLeftByRamp = 0.6;
 // And it must climb by this share of its last level.
 constexpr double kLeastClimb = 0.5;
+// A lower level always holds a little more. To win, it must outweigh this power of the levels.
+constexpr double kPreferHigher = 0.15;
 constexpr size_t kLeastRampValues = 8;
 constexpr size_t kRampStartsTried = 64;
 
@@ -109,6 +111,7 @@ std::optional<When> find_when(std::span<const double> values, std::span<const do
     double held = 0;
     for (const uint32_t i : when->members)
       held += weights[i] * std::min(values[i], 2 * when->level);
+    held *= std::pow(when->level, kPreferHigher);
     if (held > most) std::tie(most, best) = std::pair(held, std::move(when));
   }
   if (!best) return std::nullopt;

@@ -31,6 +31,8 @@ constexpr double kLeastShareOfStructure = 0.35;
 // the level.
 constexpr double kMostOfSet = 0.75;
 constexpr double kLeastShareOfLevel = 0.4;
+// A smaller share of a set that lies at another level is touched by some other cause too.
+constexpr double kLeastPart = 0.3;
 // Levels that differ by less than this share of the higher are one.
 constexpr double kSameLevel = 0.2;
 constexpr size_t kHostsNamed = 3;
@@ -129,11 +131,10 @@ std::optional<double> upper_level(std::span<const double> values, double noise) 
   return std::ranges::min(high);
 }
 
-// Whether a set merely lists its upper and lower members, rather than being one structure.
-bool is_list(const Pattern& set, std::span<const double> values, double upper) {
+double upper_share(const Pattern& set, std::span<const double> values, double upper) {
   const auto high =
       std::ranges::count_if(set.members, [&](uint32_t i) { return values[i] >= upper; });
-  return set.shape == Shape::kScattered || high >= kLeastShareOfStructure * set.members.size();
+  return static_cast<double>(high) / set.members.size();
 }
 
 std::string hosts_text(const query::Trace& trace, std::span<const uint32_t> hosts) {
@@ -154,6 +155,9 @@ std::string numbers_text(std::span<const uint32_t> ranks) {
            (runs[i].count == runs[0].count || i + 1 == runs.size());
   }
   if (!even) return fmt::format("rank{} {}", ranks.size() == 1 ? "" : "s", ranks_text(ranks));
+  if (runs[0].count == 1)
+    return fmt::format("one rank in {} ({}, {}, ... {})", runs[1].first - runs[0].first,
+                       runs[0].first, runs[1].first, runs.back().first);
   return fmt::format("ranks {}, {}, ... {}", to_text(runs[0]), to_text(runs[1]),
                      to_text(runs.back()));
 }
@@ -221,11 +225,13 @@ std::optional<Who> find_who(const query::Trace& trace, const Peers& peers,
   for (const std::vector<double>& trait : traits) {
     const auto above = upper_level(pick(trait, set.members),
                                    std::max(spread(pick(trait, rest)), background.spread));
-    if (above && is_list(set, trait, *above))
+    if (above && upper_share(set, trait, *above) >= kLeastPart &&
+        upper_share(set, trait, *above) <= 1 - kLeastPart)
       std::erase_if(set.members, [&](uint32_t i) { return trait[i] < *above; });
   }
   const std::optional<double> upper = upper_level(pick(excess, set.members), background.spread);
-  const bool listed = upper && is_list(set, excess, *upper);
+  const bool listed = upper && (upper_share(set, excess, *upper) >= kLeastPart ||
+                                (scattered && set.members.size() <= kLeastStructure));
   if (listed) std::erase_if(set.members, [&](uint32_t i) { return excess[i] < *upper; });
   std::vector<double> levels = pick(excess, set.members);
   if (upper && !listed) std::erase_if(levels, [&](double ns) { return ns >= *upper; });
@@ -234,7 +240,8 @@ std::optional<Who> find_who(const query::Trace& trace, const Peers& peers,
   who.excess_ns = middle(levels);
   const bool varies = std::ranges::max(levels) - std::ranges::min(levels) >
                       2 * chance_deviations(levels.size()) * background.spread;
-  const bool graded = varies && (scattered || spread(levels) > kSameLevel * who.excess_ns);
+  const bool graded =
+      varies && (spread(levels) > kSameLevel * who.excess_ns || levels.size() < kLeastStructure);
   for (const uint32_t i : set.members) {
     who.ranks.push_back(peers.ranks[i]);
     who.shares.push_back(graded ? std::max(excess[i], 0.0) / who.excess_ns : 1);
@@ -255,7 +262,7 @@ Structure structure_of(const query::Trace& trace, std::span<const uint32_t> rank
         places == std::vector<uint32_t>{0}
             ? "the first rank of"
             : fmt::format("place{} {} on", places.size() == 1 ? "" : "s", ranks_text(places));
-    return {fmt::format("{} each host ({})", which, numbers), {}, true};
+    return {fmt::format("{} each host (ranks {})", which, ranks_text(ranks, 2)), {}, true};
   }
   const auto on_first_host = [&](uint32_t rank) { return host_of[rank] == host_of[ranks[0]]; };
   if (!host_of.empty() && !ranks.empty() && std::ranges::all_of(ranks, on_first_host))
