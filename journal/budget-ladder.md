@@ -42,3 +42,27 @@ doubling" without steps in it.
 With a plan in seconds, the default of 12 hours allows 21 kB a second. By arithmetic, a ten-second
 trial with millisecond steps would be widened while 99.98% of its gigabyte went unused. Such a plan
 therefore starts 5% of the way along. A plan in steps is the user's own word, and gets no head start.
+
+## No plan at all
+
+That head start was not enough. 16 ranks with 40 regions and 1,000 steps a second lost 27,456 of
+120,000 steps to the budget in two minutes, with 95% of it unused. They need 128 MB at full detail.
+A 12-hour run of the base size must still get 90%. The allowances of four curves, by arithmetic:
+
+| Share of the budget | At 2 minutes | Earned a second at 10 minutes | At 12 hours |
+|---|---|---|---|
+| A line from 4.5% | 47 MB | 20 kB | 20 kB |
+| A line from 30% | 302 MB | 14 kB | 14 kB |
+| 5% for each doubling of the length | 475 MB | 120 kB | 1.7 kB |
+| From 27%, with the square root of the time | 303 MB | 62 kB | 7.3 kB |
+
+The second drops a busy run from full detail to almost nothing in one step. The third starves the
+last hours of a long run that is over budget. We chose the last, and that run now keeps every step at
+full detail. A known time limit keeps the first, since an even pace is best for a run that uses it.
+
+## Wider than a block
+
+The ladder used to end at one window of 64 steps. Summing steps in the agents would go further, but
+needs a second kind of row and a change of stride that all hosts agree on. Instead the root orders a
+longer block, and leaves sum its rows into one window. The rings must hold them until it is saved
+either way.
