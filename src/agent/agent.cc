@@ -121,6 +121,7 @@ void Agent::poll(uint32_t tile, Stream& stream) {
   bool news = false;
   for (Source& source : stream.sources) {
     const RingStatus& status = statuses.emplace_back(source.ring->status());
+    source.watch.look(status, now);
     source.next_step = std::max(source.next_step, source.ring->released());
     news |= steps_to_send(source, status) > 0 || status.state != source.told_state;
   }
@@ -166,6 +167,9 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
     batch.set_recorded(status.steps);
     batch.set_state(static_cast<wire::Rows::State>(status.state));
     batch.set_unreadable(static_cast<uint32_t>(status.unreadable));
+    if (auto seen = source.watch.news(status, plan_.released(), stream.in_step, io_.now())) {
+      *batch.mutable_observation() = *std::move(seen);
+    }
     batch.set_first_step(source.next_step);
     batch.set_steps(std::min(share, steps_to_send(source, status)));
     if (batch.steps() == 0) continue;

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "agent/process_watch.h"
 #include "net/cluster.h"
 #include "recorder/ring.h"
 #include "tree/plan.h"
@@ -35,6 +36,7 @@ class Agent : public net::Node {
     // What the leaf was last told.
     uint64_t told_steps = 0;
     ProcessState told_state = ProcessState::kRunning;
+    ProcessWatch watch{};
   };
 
   // The rings of one tile, and the exchange with its leaf.

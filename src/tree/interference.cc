@@ -32,7 +32,9 @@ bool same_cause(const Interference& a, const Interference& b) {
 
 bool are_alike(const Interference& a, const Interference& b) {
   const uint64_t slack = std::max<uint64_t>(1, a.steps.count / kLengthPerLooseStep);
-  const auto near = [&](uint64_t x, uint64_t y) { return std::max(x, y) - std::min(x, y) <= slack; };
+  const auto near = [&](uint64_t x, uint64_t y) {
+    return std::max(x, y) - std::min(x, y) <= slack;
+  };
   return a.steps.overlaps(b.steps) && near(a.steps.first, b.steps.first) &&
          near(a.steps.end(), b.steps.end()) && same_cause(a, b) &&
          within_factor(lost_ns(a), lost_ns(b), kLikeTimes);
@@ -68,7 +70,9 @@ void keep_worst(std::vector<Interference> spells, wire::Census& census) {
   std::ranges::stable_sort(spells, std::greater{}, lost_ns);
   std::vector<Interference> kept;
   for (Interference& spell : spells) {
-    const auto takes_it = [&](Interference& into) { return are_alike(into, spell) && absorb(into, spell); };
+    const auto takes_it = [&](Interference& into) {
+      return are_alike(into, spell) && absorb(into, spell);
+    };
     if (std::ranges::any_of(kept, takes_it)) continue;
     if (kept.size() < kMostSpells) {
       kept.push_back(std::move(spell));
@@ -111,7 +115,8 @@ void list_interference(const TileView& tile, wire::Census& census) {
   for (uint32_t i = 0; i < tile.ranks.count; ++i) {
     const Process& process = tile.processes[i];
     add_spells(process.observed, tile.ranks.first + i, tile.steps, spells);
-    if (process.state == wire::Rows::RUNNING && process.observed.latest().threads() == 0) {
+    const bool ran = process.state == wire::Rows::RUNNING || process.recorded > tile.steps.first;
+    if (ran && process.observed.latest().threads() == 0) {
       census.set_scheduler_unread(true);
     }
   }

@@ -1,0 +1,96 @@
+#include "agent/process_watch.h"
+
+#include <string>
+#include <utility>
+
+#include "model/packed_regions.h"
+
+namespace laggard::tree {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A sample costs a few microseconds for each thread.
+constexpr net::Time kSamplePause = 50ms;
+constexpr net::Time kListingPause = 1s;
+constexpr net::Time kNewsPause = 1s;
+// Every process waits a little for its core. Less than both of these is no spell.
+constexpr net::Time kLeastLoss = 2ms;
+constexpr int kMostTimePerLoss = 20;
+// Enough for the steps of a few blocks. In a long outage the oldest go.
+constexpr size_t kMostSpells = 256;
+
+}  // namespace
+
+void ProcessWatch::look(const RingStatus& status, net::Time now) {
+  if (ended_) return;
+  ended_ = status.state != ProcessState::kRunning;
+  if (ended_) return close_spell(status.steps, now);
+  if (status.pid == 0 || (counts_ && now - sampled_at_ < kSamplePause)) return;
+
+  const bool lists = !counts_ || now - listed_at_ >= kListingPause;
+  if (!counts_) {
+    counts_.emplace(proc_ / std::to_string(status.pid));
+    open_step_ = status.steps;
+    opened_at_ = sampled_at_ = now;
+  }
+  if (lists) listed_at_ = now;
+  const SchedulerCounts::Sample sample = counts_->read(lists);
+  // A stop shows only after a whole interval without running, so the one in which it ends counts.
+  if (sample.stopped || stopped_) stopped_for_ += now - sampled_at_;
+  off_core_ += sample.off_core;
+  stopped_ = sample.stopped;
+  sampled_at_ = now;
+  close_spell(status.steps, now);
+}
+
+void ProcessWatch::close_spell(uint64_t end_step, net::Time now) {
+  if (end_step < open_step_) open_step_ = end_step;
+  if (end_step == open_step_) return;
+  const net::Time lost = off_core_ + stopped_for_;
+  if (lost >= kLeastLoss && lost * kMostTimePerLoss >= now - opened_at_) {
+    if (spells_.size() == kMostSpells) spells_.pop_front();
+    wire::Observation::Spell& spell = spells_.emplace_back();
+    spell.set_first_step(open_step_);
+    spell.set_steps(end_step - open_step_);
+    spell.set_off_core_us(off_core_ / 1us);
+    spell.set_stopped_us(stopped_for_ / 1us);
+  }
+  open_step_ = end_step;
+  opened_at_ = now;
+  off_core_ = stopped_for_ = {};
+}
+
+std::optional<wire::Observation> ProcessWatch::news(const RingStatus& status, uint64_t released,
+                                                    bool leaf_is_current, net::Time now) {
+  std::erase_if(spells_,
+                [&](const auto& spell) { return spell.first_step() + spell.steps() <= released; });
+  if (!leaf_is_current) told_through_ = 0;
+  const bool new_spell = !spells_.empty() && spells_.back().first_step() >= told_through_;
+  if (leaf_is_current && !new_spell && ended_ == told_ended_ && now - told_at_ < kNewsPause) {
+    return std::nullopt;
+  }
+
+  wire::Observation observation;
+  observation.set_group(std::string(status.group));
+  observation.set_executable(std::string(status.executable));
+  observation.set_threads(counts_ ? counts_->busy_threads() : 0);
+  observation.set_stopped(stopped_);
+  observation.set_open_for_ms(std::max<int64_t>(status.open_for_ns, 0) / 1'000'000);
+  if (status.open_region >= 0) {
+    const std::vector<Region> table = unpack_regions(status.regions);
+    if (std::cmp_less(status.open_region, table.size())) {
+      observation.set_open_region(table[status.open_region].name);
+      observation.set_in_wait(table[status.open_region].kind == RegionKind::kWait);
+    }
+  }
+  for (const wire::Observation::Spell& spell : spells_) {
+    if (spell.first_step() >= told_through_) *observation.add_spells() = spell;
+  }
+  told_through_ = open_step_;
+  told_ended_ = ended_;
+  told_at_ = now;
+  return observation;
+}
+
+}  // namespace laggard::tree

@@ -1,0 +1,48 @@
+// Watches one process for the agent: what it is, where it is, and in which steps it could not run.
+// Losing it loses no value, so it is kept nowhere. One thread at a time.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "agent/scheduler_counts.h"
+#include "net/node.h"
+#include "recorder/ring.h"
+#include "tree/observation.pb.h"
+
+namespace laggard::tree {
+
+class ProcessWatch {
+ public:
+  explicit ProcessWatch(std::filesystem::path proc = "/proc") : proc_(std::move(proc)) {}
+
+  // Call it with each fresh status.
+  void look(const RingStatus& status, net::Time now);
+  // What the leaf should be told now, if anything. Unless `leaf_is_current`, that is everything
+  // about the steps from `released` on.
+  std::optional<wire::Observation> news(const RingStatus& status, uint64_t released,
+                                        bool leaf_is_current, net::Time now);
+
+ private:
+  void close_spell(uint64_t end_step, net::Time now);
+
+  std::filesystem::path proc_;
+  std::optional<SchedulerCounts> counts_;
+  net::Time sampled_at_{};
+  net::Time listed_at_{};
+  bool stopped_ = false;
+  bool ended_ = false;
+
+  // The time lost since `open_step_` began, which belongs to steps that have not all ended.
+  uint64_t open_step_ = 0;
+  net::Time opened_at_{};
+  net::Time off_core_{};
+  net::Time stopped_for_{};
+
+  std::deque<wire::Observation::Spell> spells_;
+  uint64_t told_through_ = 0;  // The leaf has been sent the spells that start below this step.
+  bool told_ended_ = false;
+  net::Time told_at_{};
+};
+
+}  // namespace laggard::tree

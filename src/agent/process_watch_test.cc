@@ -1,0 +1,86 @@
+#include "agent/process_watch.h"
+
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "model/packed_regions.h"
+
+namespace laggard::tree {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A process with two busy threads and an idle one, under a made-up /proc.
+class Watched : public ::testing::Test {
+ protected:
+  Watched() {
+    status_.pid = 7;
+    status_.regions = regions_;
+    pass(0ms, 0ms, 0);
+  }
+  ~Watched() override { std::filesystem::remove_all(proc_); }
+
+  // 100 ms go by, in which thread 8 and the idle thread wait that long for a core.
+  void pass(net::Time waited, net::Time idle_waited, uint64_t steps, char state = 'R') {
+    if (state == 'R') ran_ += 50ms;
+    write("task/7/schedstat", ran_, 0ms);
+    write("task/8/schedstat", ran_, waited_ += waited);
+    write("task/9/schedstat", 1ms, idle_waited_ += idle_waited);
+    std::ofstream(proc_ / "7/stat") << "7 (a) T b) " << state << " 1 7";
+    status_.steps += steps;
+    watch_.look(status_, now_ += 100ms);
+  }
+
+  void write(const char* file, net::Time ran, net::Time waited) const {
+    std::filesystem::create_directories((proc_ / "7" / file).parent_path());
+    std::ofstream(proc_ / "7" / file) << ran / 1ns << ' ' << waited / 1ns << " 5\n";
+  }
+
+  wire::Observation news(bool leaf_is_current = true, uint64_t released = 0) {
+    return watch_.news(status_, released, leaf_is_current, now_).value_or(wire::Observation{});
+  }
+
+  const std::filesystem::path proc_ = ::testing::TempDir() + "proc" + std::to_string(getpid());
+  const std::string regions_ =
+      pack_regions(std::vector<Region>{{"a"}, {"halo", RegionKind::kWait}});
+  ProcessWatch watch_{proc_};
+  RingStatus status_;
+  net::Time now_{}, ran_{}, waited_{}, idle_waited_{};
+};
+
+TEST_F(Watched, ABusyThreadsWaitIsASpellOfTheStepsThatItFellIn) {
+  for (int i = 0; i < 12; ++i) pass(1ms, 90ms, 1);
+  pass(30ms, 0ms, 0);
+  pass(20ms, 0ms, 2);
+  const wire::Observation seen = news();
+  EXPECT_EQ(seen.threads(), 2);
+  ASSERT_EQ(seen.spells_size(), 1);
+  EXPECT_EQ(seen.spells(0).first_step(), 12);
+  EXPECT_EQ(seen.spells(0).steps(), 2);
+  EXPECT_EQ(seen.spells(0).off_core_us(), 50'000);
+}
+
+TEST_F(Watched, AStoppedProcessIsSeenWhereItIsAndItsStepKeepsTheTime) {
+  status_.open_region = 1;
+  status_.open_for_ns = 3'000'000'000;
+  for (int i = 0; i < 30; ++i) pass(0ms, 0ms, 0, 'T');
+  const wire::Observation seen = news();
+  EXPECT_TRUE(seen.stopped() && seen.in_wait());
+  EXPECT_EQ(seen.open_region(), "halo");
+  EXPECT_EQ(seen.open_for_ms(), 3000);
+  pass(0ms, 0ms, 1);
+  EXPECT_NEAR(news().spells(0).stopped_us(), 3e6, 1e5);
+}
+
+TEST_F(Watched, ASpellIsSentOnceUnlessALeafMayLackIt) {
+  pass(60ms, 0ms, 1);
+  EXPECT_EQ(news().spells_size(), 1);
+  EXPECT_EQ(news().spells_size(), 0);
+  EXPECT_EQ(news(false).spells_size(), 1);
+  EXPECT_EQ(news(false, 1).spells_size(), 0);
+}
+
+}  // namespace
+}  // namespace laggard::tree
