@@ -2,6 +2,8 @@
 """Times `laggard view` in Chromium, from the user's action to the picture on screen.
 
     bench/viewer.py build/laggard TRACE.lag [--cores 0-7]
+
+build/random_trace writes a trace of any shape, such as a million steps of 4 ranks.
 """
 
 import argparse
@@ -28,7 +30,8 @@ const until = async (condition) => {
   await frame();
   return performance.now() - start;
 };
-const drawn = () => caption() && !caption().includes("first look") && !document.querySelector("#heatmap.stale, #timeline.stale, #lengths.stale");
+const drawn = () => caption() && !caption().includes("first look")
+                    && !document.querySelector("#heatmap.stale, #timeline.stale, #lengths.stale");
 const refined = () => !caption().includes("Decoding") && !document.querySelector("#profile.stale")
                       && !document.getElementById("profile").textContent.includes("Summing");
 const go = async () => answer([await until(drawn), await until(refined)]);
@@ -70,7 +73,8 @@ def measure(browser: Any, url: str, moves: int, regions: int) -> None:
                                                        for i in range(1, 10)])[0])
     steps = [rng.randrange(run["steps"]) for _ in range(10)]
     report("one window, all ranks, decoded", visit([f"steps={step}-{step}" for step in steps])[1])
-    report("one process against its peers, whole run", visit([f"rank={rng.randrange(run['ranks'])}" for _ in range(5)])[1])
+    ranks = [rng.randrange(run["ranks"]) for _ in range(3)]
+    report("one process against its peers, whole run", visit([f"rank={rank}" for rank in ranks])[1])
     first, refined = visit([f"region={i}" for i in range(regions)])
     report("another region, whole run: drawn", first)
     report("another region, whole run: refined", refined)

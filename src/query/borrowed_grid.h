@@ -3,7 +3,10 @@
 // as were ever in use at once. Any thread may borrow.
 #pragma once
 
+#include <functional>
+
 #include "model/grid.h"
+#include "query/block_reader.h"
 
 namespace laggard::query {
 
@@ -14,5 +17,13 @@ class BorrowedGrid : public Grid {
   BorrowedGrid(const BorrowedGrid&) = delete;
   BorrowedGrid& operator=(const BorrowedGrid&) = delete;
 };
+
+// The size of one of the trace's tiles, decoded. With 256 regions that is 128 MiB.
+size_t tile_bytes(const Trace& trace);
+
+// Decodes a tile into a grid that lasts until `use` returns. It first waits while such grids take
+// too much memory, so `use` must not spread work over the workers.
+void with_tile(const Trace& trace, const BlockReader& reader, uint32_t tile,
+               const std::function<void(const Grid&)>& use);
 
 }  // namespace laggard::query

@@ -5,7 +5,7 @@
 #include <functional>
 #include <optional>
 
-#include "query/block_reader.h"
+#include "query/figures.h"
 #include "query/selection.h"
 
 namespace laggard::query {
@@ -35,13 +35,9 @@ class BlockLists {
                 const std::function<void(const List&)>& visit) const;
 
  private:
-  void tally_group(const std::vector<RankRange>& group);
-  int64_t error_ns(size_t plane, std::optional<size_t> column) const;
-
-  const Trace& trace_;
   const Selection& selection_;
-  const BlockReader reader_;
-  std::optional<Tallies> of_group_;  // By window, in the trace's columns.
+  const std::optional<size_t> group_;  // Empty if the run has only one.
+  const Figures figures_;
 };
 
 // Cuts `windows` into pieces: each is a single gap, or saved windows of one block.

@@ -18,6 +18,12 @@ class Cache {
 
   explicit Cache(size_t most_bytes) : most_bytes_(most_bytes) {}
 
+  // It takes effect at the next insert().
+  void set_limit(size_t most_bytes) {
+    const std::scoped_lock lock(mutex_);
+    most_bytes_ = most_bytes;
+  }
+
   // Null if absent.
   Shared find(const Key& key) {
     const std::scoped_lock lock(mutex_);
@@ -45,8 +51,8 @@ class Cache {
  private:
   using List = std::list<std::pair<Key, Shared>>;
 
-  const size_t most_bytes_;
   std::mutex mutex_;
+  size_t most_bytes_;
   size_t bytes_ = 0;
   List by_use_;  // Most recent first.
   std::map<Key, typename List::iterator> places_;

@@ -1,4 +1,4 @@
-// Decodes tiles for the viewer, within a bound on memory, and says what that costs. Callable from
+// Decodes tiles for the viewer, and says what that costs. Callable from
 // several threads at once.
 #pragma once
 
@@ -8,6 +8,7 @@
 #include <string>
 
 #include "query/block_reader.h"
+#include "view/subject.h"
 
 namespace laggard::view {
 
@@ -17,14 +18,18 @@ enum class Depth {
   kValues,
 };
 
-// The grid is in the trace's columns, and lasts until `use` returns. It waits while too many others
-// are in use, so `use` must not spread work over the workers.
+// Before codec version 2, levels are no quicker than the values that they are the means of.
+Depth depth_for(const query::Block& block, Depth wanted);
+
+// As query::with_tile(), at either depth.
 void decode(const query::Trace& trace, const query::BlockReader& reader, uint32_t tile, Depth depth,
             const std::function<void(const Grid&)>& use);
 
 // In values decoded by one worker, which manages some 200 million a second.
 double decoding_cost(const query::Trace& trace, size_t block, size_t tiles, Depth depth);
 double summary_cost(const query::Trace& trace, size_t block);
+// What a scope's figures cost beyond the block's summary.
+double scope_cost(const query::Trace& trace, size_t block, Scope scope);
 // What the workers get through while a user hardly notices.
 double quick_cost();
 

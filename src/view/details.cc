@@ -86,7 +86,7 @@ json elapsed_ms(const query::Trace& trace, int64_t ns) {
 
 json describe_saved(const query::Trace& trace, const query::Window& window, uint64_t step,
                     Series series, Scope scope) {
-  const Figures figures(trace, window.block, scope);
+  const query::Figures figures(trace, window.block, scope);
   const query::BlockReader& reader = figures.reader();
   const Summary& summary = figures.summary();
   const size_t offset = step - window.steps.first;
@@ -108,7 +108,7 @@ json describe_saved(const query::Trace& trace, const query::Window& window, uint
           {"end_unix_ms", time.end_unix_ms},
           {"elapsed_ms", elapsed_ms(trace, time.end_ns)},
           {"clock", reader.block().cut() == query::Cut::kClock},
-          {"mean_ns", figures.load(tally).mean_ns},
+          {"mean_ns", load_of(figures, tally).mean_ns},
           {"of_ranks", figures.ranks()},
           {"exact", is_exact(trace, scope)},
           {"ranks", ranks},

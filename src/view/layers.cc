@@ -22,18 +22,6 @@ std::vector<size_t> columns_of(const query::Trace& trace, Series series) {
 
 }  // namespace
 
-// Nobody outside the trace's list can exceed its last entry, and ranks inside it are exact.
-int64_t error_of(const query::Trace& trace, const query::BlockReader& reader, size_t window,
-                 Series series) {
-  if (lists_hold_every_rank(trace)) return 0;
-  const Tallies& windows = reader.summary().windows;
-  const Tally& tally = series ? reader.tally(windows, window, *series) : windows.total_work(window);
-  int64_t error_ns = 0;
-  for (const size_t column : columns_of(trace, series))
-    error_ns += reader.tolerance_ns(window, column);
-  return std::min(error_ns, tally.slowest().back().ns);
-}
-
 void Listings::reserve(size_t count, size_t entries_each) {
   entries_each_ = entries_each;
   listings_.reserve(count);
@@ -66,21 +54,21 @@ size_t Sketch::bytes() const {
          overview.groups.size() * sizeof(RankRange);
 }
 
-Totals sum_totals(const query::Trace& trace, const Figures& figures, Range<size_t> places) {
+Totals sum_totals(const query::Trace& trace, const query::Figures& figures, Range<size_t> places) {
   const Tallies& finest = figures.finest();
   Totals totals(trace.regions().size() + 1);
   for (size_t place = places.first; place < places.end(); ++place) {
-    totals[0] += figures.load(finest.total_work(place));
+    totals[0] += load_of(figures, finest.total_work(place));
     for (size_t region = 0; region < finest.regions(); ++region) {
       totals[1 + figures.reader().block().columns[region]] +=
-          figures.load(finest.at(place, region));
+          load_of(figures, finest.at(place, region));
     }
   }
   return totals;
 }
 
 Sketch make_sketch(const query::Trace& trace, size_t block, Series series, Scope scope) {
-  const Figures figures(trace, block, scope);
+  const query::Figures figures(trace, block, scope);
   const query::BlockReader& reader = figures.reader();
   const Summary& summary = figures.summary();
   const std::vector<size_t> waits = columns_of_kind(trace, RegionKind::kWait);
@@ -91,14 +79,16 @@ Sketch make_sketch(const query::Trace& trace, size_t block, Series series, Scope
       const Tally& tally = figures.tally(tallies, place, series);
       Listing listing{of_windows ? reader.block().shape.windows[place]
                                  : StepRange{reader.block().times[place].step, 1},
-                      figures.load(tally)};
+                      load_of(figures, tally)};
       for (const size_t wait : waits) {
         listing.waits_ns +=
-            static_cast<float>(figures.load(figures.tally(tallies, place, wait)).mean_ns);
+            static_cast<float>(load_of(figures, figures.tally(tallies, place, wait)).mean_ns);
       }
       if (of_windows) {
-        listing.error_ns =
-            static_cast<float>(listing.per_step(error_of(trace, reader, place, series)));
+        // Nobody outside the trace's list can exceed its last entry, and ranks inside it are exact.
+        const int64_t most_ns = scope ? INT64_MAX : tally.slowest().back().ns;
+        listing.error_ns = static_cast<float>(
+            listing.per_step(std::min(figures.tolerance_ns(place, series), most_ns)));
       }
       listings.add(listing, tally);
     }
@@ -113,7 +103,7 @@ Sketch make_sketch(const query::Trace& trace, size_t block, Series series, Scope
     if (series == kTotalWork || series == stall.region) sketch.stalls.push_back(stall);
   }
   sketch.totals = sum_totals(trace, figures, {0, sketch.finest().all().size()});
-  if (!lists_hold_every_rank(trace)) {
+  if (!query::lists_hold_every_rank(trace)) {
     sketch.overview = series ? reader.overview(*series) : reader.total_work_overview();
   }
   return sketch;
@@ -143,6 +133,15 @@ Plane make_plane(const query::Trace& trace, const query::BlockReader& reader, co
     }
   }
   return {{sums.begin(), sums.end()}};
+}
+
+Plane levels_of(const query::BlockReader& reader, const Plane& values, size_t ranks) {
+  const auto steps = static_cast<double>(reader.block().shape.saved_steps());
+  std::vector<double> means(ranks);
+  for (size_t first = 0; first < values.ns.size(); first += ranks) {
+    for (size_t i = 0; i < ranks; ++i) means[i] += values.ns[first + i] / steps;
+  }
+  return {{means.begin(), means.end()}};
 }
 
 }  // namespace laggard::view

@@ -11,7 +11,6 @@
 #include "analysis/load.h"
 #include "codec/codec.h"
 #include "view/decoding.h"
-#include "view/figures.h"
 
 namespace laggard::view {
 
@@ -75,15 +74,14 @@ struct Plane {
   size_t bytes() const { return ns.size() * sizeof(float); }
 };
 
-// The most by which a decoded value of that window of the reader's block is off.
-int64_t error_of(const query::Trace& trace, const query::BlockReader& reader, size_t window,
-                 Series series);
 // `places` are among the block's finest listings.
-Totals sum_totals(const query::Trace& trace, const Figures& figures, Range<size_t> places);
+Totals sum_totals(const query::Trace& trace, const query::Figures& figures, Range<size_t> places);
 
 Sketch make_sketch(const query::Trace& trace, size_t block, Series series, Scope scope);
 // `decoded` is a tile of the reader's block, in the trace's columns.
 Plane make_plane(const query::Trace& trace, const query::BlockReader& reader, const Grid& decoded,
                  Series series, Depth depth);
+// From a plane of values that is `ranks` wide.
+Plane levels_of(const query::BlockReader& reader, const Plane& values, size_t ranks);
 
 }  // namespace laggard::view

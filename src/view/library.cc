@@ -6,11 +6,16 @@
 #include <optional>
 #include <vector>
 
+#include "query/borrowed_grid.h"
 #include "query/parallel.h"
 
 namespace laggard::view {
 namespace {
 
+// The caches share this with the decoded tiles that the pictures and the report hold on to.
+constexpr double kRoomBytes = 640 << 20;
+constexpr double kHeldTiles = 4;
+constexpr double kLeastBytes = 128 << 20;
 // Enough to keep the workers busy, and few enough that another request soon has its turn.
 constexpr size_t kBatchBlocksPerWorker = 16;
 
@@ -23,9 +28,21 @@ std::vector<size_t> blocks_in(const query::Trace& trace, StepRange steps) {
   return blocks;
 }
 
+void Library::fit(const query::Trace& trace) {
+  const double all_bytes = kSketchBytes + kValuesBytes + kLevelsBytes;
+  const double room =
+      std::clamp(kRoomBytes - kHeldTiles * static_cast<double>(query::tile_bytes(trace)),
+                 kLeastBytes, all_bytes);
+  const double share = room / all_bytes / static_cast<double>(sharers_);
+  sketches_.set_limit(static_cast<size_t>(share * kSketchBytes));
+  values_.set_limit(static_cast<size_t>(share * kValuesBytes));
+  levels_.set_limit(static_cast<size_t>(share * kLevelsBytes));
+}
+
 void Library::for_each_sketch(const query::Trace& trace, std::span<const size_t> blocks,
                               Series series, Scope scope, Attempts& attempts,
                               const std::function<void(size_t, const Sketch&)>& visit) {
+  fit(trace);
   using Found = std::vector<std::pair<size_t, std::shared_ptr<const Sketch>>>;
   const auto visit_all = [&](const Found& found) {
     query::parallel_for(found.size(), [&](size_t i) {
@@ -98,15 +115,17 @@ void Library::for_each_plane(const query::Trace& trace, size_t block,
   }
   if (missing.empty()) return;
 
+  const Depth read_depth = depth_for(trace.block(block), depth);
   std::optional<query::BlockReader> reader;
   attempts.run([&] { reader.emplace(trace, block); });
   query::parallel_for(missing.size(), [&](size_t i) {
     std::shared_ptr<const Plane> plane;
     const auto keep = [&](const Grid& decoded) {
-      plane = planes(depth).insert({block, missing[i], series},
-                                   make_plane(trace, *reader, decoded, series, depth));
+      Plane made = make_plane(trace, *reader, decoded, series, read_depth);
+      if (read_depth != depth) made = levels_of(*reader, made, decoded.ranks().count);
+      plane = planes(depth).insert({block, missing[i], series}, std::move(made));
     };
-    if (reader) attempts.run([&] { decode(trace, *reader, missing[i], depth, keep); });
+    if (reader) attempts.run([&] { decode(trace, *reader, missing[i], read_depth, keep); });
     visit(missing[i], plane.get());
   });
 }

@@ -22,10 +22,7 @@ std::vector<size_t> blocks_in(const query::Trace& trace, StepRange steps);
 class Library {
  public:
   // `sharers` is the number of libraries in the process, which divide the memory.
-  explicit Library(size_t sharers = 1)
-      : sketches_(kSketchBytes / sharers),
-        values_(kValuesBytes / sharers),
-        levels_(kLevelsBytes / sharers) {}
+  explicit Library(size_t sharers = 1) : sharers_(sharers) {}
 
   // Visits the blocks: several at once, in any order.
   void for_each_sketch(const query::Trace& trace, std::span<const size_t> blocks, Series series,
@@ -52,12 +49,15 @@ class Library {
   static constexpr size_t kValuesBytes = size_t{176} << 20;
   static constexpr size_t kLevelsBytes = size_t{176} << 20;
 
+  // Shrinks the caches for a run whose tiles are large.
+  void fit(const query::Trace& trace);
   Planes& planes(Depth depth) { return depth == Depth::kLevels ? levels_ : values_; }
 
+  const size_t sharers_;
   std::mutex sketching_;
-  Cache<std::tuple<size_t, Series, Scope>, Sketch> sketches_;
-  Planes values_;
-  Planes levels_;
+  Cache<std::tuple<size_t, Series, Scope>, Sketch> sketches_{kSketchBytes};
+  Planes values_{kValuesBytes};
+  Planes levels_{kLevelsBytes};
 };
 
 }  // namespace laggard::view

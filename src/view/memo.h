@@ -2,6 +2,8 @@
 // gives way to pictures for the workers. Callable from several threads at once; they take turns.
 #pragma once
 
+#include <malloc.h>
+
 #include <memory>
 #include <mutex>
 
@@ -18,6 +20,7 @@ class Memo {
     if (!value_ || inputs != inputs_) {
       query::in_background([&] { value_ = std::make_shared<const Value>(make()); });
       inputs_ = inputs;
+      malloc_trim(0);  // The work took far more memory than its result, and the server lives on.
     }
     return value_;
   }

@@ -33,7 +33,7 @@ class Orderings {
                                        StepRange steps);
 
  private:
-  static constexpr size_t kBytes = size_t{32} << 20;
+  static constexpr size_t kBytes = size_t{16} << 20;
 
   Library& library_;
   std::mutex making_;

@@ -89,7 +89,7 @@ class Painter {
                                                     : Cell{.basis = Basis::kMean, .shared = 1};
     canvas_.paint_lists(sketch.finest(),
                         is_exact(trace_, subject_.scope) ? Cell{.basis = Basis::kExact} : decoded);
-    if (lists_hold_every_rank(trace_)) return;
+    if (query::lists_hold_every_rank(trace_)) return;
     if (picture_.source <= Source::kSketch) {
       canvas_.paint_estimates(sketch.windows, sketch.overview.mean_ns,
                               down_.spots(sketch.overview.groups), Cell{.basis = Basis::kMean});
@@ -157,7 +157,7 @@ Picture paint_picture(const query::Trace& trace, Library& library, Subject subje
   const auto effort = [&](Depth depth) {
     return effort_for(trace, library, subject.series, across, down, depth);
   };
-  if (subject.measure == Measure::kStalls || lists_hold_every_rank(trace)) {
+  if (subject.measure == Measure::kStalls || query::lists_hold_every_rank(trace)) {
     return paint(Source::kTiles);
   }
   if (source && source != Source::kSketch) {

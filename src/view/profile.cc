@@ -7,7 +7,6 @@
 #include "query/parallel.h"
 #include "query/selection.h"
 #include "view/decoding.h"
-#include "view/figures.h"
 
 namespace laggard::view {
 namespace {
@@ -58,7 +57,7 @@ class BlockSummer {
     for (const query::Window& window : windows_) {
       if (window.saved()) add_tallies(window);
     }
-    if (lists_hold_every_rank(trace_) || cast_.everyone) return std::move(part_);
+    if (query::lists_hold_every_rank(trace_) || cast_.everyone) return std::move(part_);
     part_.estimated = depth == Depth::kLevels;
     query::parallel_for(cast_.tiles.size(), [&](size_t i) {
       decode(trace_, reader_, cast_.tiles[i], depth, [&](const Grid& grid) {
@@ -87,7 +86,7 @@ class BlockSummer {
       for (const auto [rank, ns] : tally.slowest()) {
         const bool own = cast_.own.has_rank(rank);
         unlisted -= own ? 1 : 0;
-        if (!lists_hold_every_rank(trace_)) continue;
+        if (!query::lists_hold_every_rank(trace_)) continue;
         if (own) share.ns += static_cast<double>(ns);
         if (cast_.peers.has_rank(rank)) share.peers_ns += static_cast<double>(ns);
       }
@@ -216,10 +215,8 @@ class Profiles::Job {
   StepRange steps_in(size_t block) const { return trace_.block(block).steps().within(steps_); }
   Depth depth_in(size_t block) const {
     const bool whole = steps_in(block) == trace_.block(block).steps();
-    // Before codec version 2, levels are no quicker.
-    const bool quicker = cost(block, Depth::kLevels) < cost(block, Depth::kValues);
-    return whole && quicker && !bounded_ && !lists_hold_every_rank(trace_) ? Depth::kLevels
-                                                                           : Depth::kValues;
+    const bool estimate = whole && !bounded_ && !query::lists_hold_every_rank(trace_);
+    return depth_for(trace_.block(block), estimate ? Depth::kLevels : Depth::kValues);
   }
   Key key_of(size_t block) const {
     return {who_, steps_in(block).first, steps_in(block).count, depth_in(block)};

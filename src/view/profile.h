@@ -48,7 +48,7 @@ class Profiles {
   using Key = std::tuple<uint64_t, uint64_t, uint64_t, Depth>;
   using Shares = Cache<Key, Profile>;
 
-  static constexpr size_t kBytes = size_t{64} << 20;
+  static constexpr size_t kBytes = size_t{32} << 20;
 
   Shares shares_{kBytes};
 };

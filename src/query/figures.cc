@@ -1,19 +1,15 @@
-#include "view/figures.h"
+#include "query/figures.h"
 
 #include <algorithm>
 #include <mutex>
 
+#include "query/borrowed_grid.h"
 #include "query/parallel.h"
 #include "query/selection.h"
 #include "query/step_shares.h"
-#include "view/decoding.h"
 
-namespace laggard::view {
+namespace laggard::query {
 namespace {
-
-query::Selection members_of(const query::Trace& trace, size_t group) {
-  return {.ranks = trace.groups()[group].ranks, .columns = {}};
-}
 
 void enlist(Tally& tally, RankValue entry) {
   if (tally.listed == kSlowest && !slower(entry, tally.entries.back())) return;
@@ -50,8 +46,8 @@ void for_each_pair(Summary& own, const Summary& other, Visit visit) {
 // Tallies the members that lie in one decoded tile.
 class TileTallier {
  public:
-  TileTallier(const query::Trace& trace, const query::BlockReader& reader,
-              const query::Selection& members, const Grid& tile)
+  TileTallier(const Trace& trace, const BlockReader& reader, const Selection& members,
+              const Grid& tile)
       : trace_(trace), reader_(reader), tile_(tile), part_(empty_like(reader.summary())) {
     for (uint32_t rank = tile.ranks().first; rank < tile.ranks().end(); ++rank) {
       if (members.has_rank(rank)) ranks_.push_back(rank);
@@ -59,7 +55,7 @@ class TileTallier {
   }
 
   Summary tally() {
-    for (const query::Window& window : trace_.windows(reader_.block().steps())) {
+    for (const Window& window : trace_.windows(reader_.block().steps())) {
       if (!window.saved()) continue;
       tally_lines(part_.windows, window.row, [&](size_t region) { return line(window, region); });
       if (part_.steps.rows() > 0) tally_steps(window);
@@ -68,12 +64,12 @@ class TileTallier {
   }
 
  private:
-  std::span<const int64_t> line(const query::Window& window, size_t region) const {
+  std::span<const int64_t> line(const Window& window, size_t region) const {
     return tile_.line(window.row, reader_.block().columns[region]);
   }
 
-  void tally_steps(const query::Window& window) {
-    std::vector<query::StepShares> shares;
+  void tally_steps(const Window& window) {
+    std::vector<StepShares> shares;
     for (const uint32_t column : reader_.block().columns)
       shares.emplace_back(reader_, window, column);
     std::vector<int64_t> ns(tile_.ranks().count);
@@ -101,15 +97,14 @@ class TileTallier {
       add(tallies.total_work(place), {ranks_[i], work_ns[i]});
   }
 
-  const query::Trace& trace_;
-  const query::BlockReader& reader_;
+  const Trace& trace_;
+  const BlockReader& reader_;
   const Grid& tile_;
   std::vector<uint32_t> ranks_;
   Summary part_;
 };
 
-Summary summarize_group(const query::Trace& trace, const query::BlockReader& reader,
-                        const query::Selection& members) {
+Summary summarize_group(const Trace& trace, const BlockReader& reader, const Selection& members) {
   Summary summary = empty_like(reader.summary());
   std::ranges::copy_if(reader.summary().stalls, std::back_inserter(summary.stalls),
                        [&](const Stall& stall) { return members.has_rank(stall.rank); });
@@ -123,8 +118,8 @@ Summary summarize_group(const query::Trace& trace, const query::BlockReader& rea
   }
   const std::vector<uint32_t> tiles = members.tiles(trace.tiling());
   std::mutex mutex;
-  query::parallel_for(tiles.size(), [&](size_t i) {
-    decode(trace, reader, tiles[i], Depth::kValues, [&](const Grid& tile) {
+  parallel_for(tiles.size(), [&](size_t i) {
+    with_tile(trace, reader, tiles[i], [&](const Grid& tile) {
       const Summary part = TileTallier(trace, reader, members, tile).tally();
       const std::scoped_lock lock(mutex);
       for_each_pair(summary, part, [](Tally& own, const Tally& other) {
@@ -138,17 +133,11 @@ Summary summarize_group(const query::Trace& trace, const query::BlockReader& rea
 
 }  // namespace
 
-double scope_cost(const query::Trace& trace, size_t block, Scope scope) {
-  if (is_exact(trace, scope)) return 0;
-  return decoding_cost(trace, block, members_of(trace, *scope).tiles(trace.tiling()).size(),
-                       Depth::kValues);
-}
-
-Figures::Figures(const query::Trace& trace, size_t block, Scope scope)
-    : reader_(trace, block), ranks_(trace.ranks()) {
-  query::Selection members{.ranks = {{0, trace.ranks()}}, .columns = {}};
-  if (scope) {
-    members = members_of(trace, *scope);
+Figures::Figures(const Trace& trace, size_t block, std::optional<size_t> group)
+    : trace_(trace), reader_(trace, block), ranks_(trace.ranks()) {
+  Selection members{.ranks = {{0, trace.ranks()}}, .columns = {}};
+  if (group) {
+    members = {.ranks = trace.groups()[*group].ranks, .columns = {}};
     ranks_ = count_of(members.ranks);
     of_group_ = summarize_group(trace, reader_, members);
   }
@@ -159,10 +148,22 @@ Figures::Figures(const query::Trace& trace, size_t block, Scope scope)
   }
 }
 
-const Tally& Figures::tally(const Tallies& tallies, size_t place, Series series) const {
-  if (series == kTotalWork) return tallies.total_work(place);
-  const std::optional<size_t> region = reader_.block().region_of(*series);
+const Tally& Figures::tally(const Tallies& tallies, size_t place,
+                            std::optional<size_t> column) const {
+  if (!column) return tallies.total_work(place);
+  const std::optional<size_t> region = reader_.block().region_of(*column);
   return region ? tallies.at(place, *region) : all_zero_;
 }
 
-}  // namespace laggard::view
+int64_t Figures::tolerance_ns(size_t window, std::optional<size_t> column) const {
+  if (lists_hold_every_rank(trace_)) return 0;
+  if (column) return reader_.tolerance_ns(window, *column);
+  int64_t sum_ns = 0;
+  for (size_t work = 0; work < trace_.regions().size(); ++work) {
+    if (trace_.regions()[work].kind == RegionKind::kWork)
+      sum_ns += reader_.tolerance_ns(window, work);
+  }
+  return sum_ns;
+}
+
+}  // namespace laggard::query
