@@ -75,7 +75,7 @@ def test_call_that_cannot_end_steps_is_named_once(tmp_path):
     waits = build_waits(tmp_path, "mpich", "C", *MPI_LIBRARY)
     trace = Trace(tmp_path / "t.lag", [*MPIRUN["mpich"], "-n", 2, waits], LAGGARD_MPI_STEP="MPI_Sendrecv")
     assert trace.run.stderr.count("MPI_Sendrecv cannot end steps") == 1
-    assert trace.states() == ["saved"]
+    assert set(trace.states()) == {"saved"}
 
 
 def test_unmodified_lammps_blames_the_rank_with_the_most_atoms(tmp_path):

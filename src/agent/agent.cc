@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "agent/own_pace.h"
 #include "tree/merge.h"
 
 namespace laggard::tree {
@@ -34,6 +35,7 @@ void Agent::on_message(const net::Address&, net::Channel channel, std::string_vi
   if (io_.now() - heard_at_ >= kSuspicion) in_touch_since_ = io_.now();
   heard_at_ = io_.now();
   if (!message->has_credit()) unanswered_hellos_ = 0;
+  plan_.clock().hear(message->run_clock_ns(), io_.now());
   follow_plan(plan_.learn(message->plan()));
   if (message->has_credit()) take_credit(message->credit());
 }
@@ -51,6 +53,11 @@ void Agent::on_tick() {
 void Agent::on_stop_request() {
   stop_deadline_ = io_.now() + kStopPatience;
   on_tick();
+  flush_all_steps();
+}
+
+void Agent::flush_all_steps() {
+  flush_through_ = 0;
   for (auto& ring : newcomers_) flush_through_ = std::max(flush_through_, ring->status().steps);
   for (auto& [tile, stream] : streams_) {
     for (Source& source : stream.sources) {
@@ -75,11 +82,16 @@ bool Agent::done() const {
 }
 
 void Agent::adopt_rings() {
-  if (!plan_.has_tree()) return;
+  if (!plan_.has_tree() || !plan_.clock().is_known()) return;
   for (auto& ring : std::exchange(newcomers_, {})) {
+    // If every role has restarted, only the rings still know the run's clock: to within a tick.
+    if (const auto ns = ring->status().run_clock_ns) {
+      plan_.clock().hear(*ns - kShortestTickNs, io_.now());
+    }
+    ring->follow(schedule_, run_clock_ns());
     const RingStatus status = ring->status();
-    const bool starts_over =
-        status.state == ProcessState::kRunning && status.steps < plan_.wire().saved_through();
+    const bool starts_over = status.state == ProcessState::kRunning && !schedule_.by_clock() &&
+                             status.steps < plan_.wire().saved_through();
     if (status.ranks != plan_.tiling().ranks || status.rank >= status.ranks || starts_over) {
       spdlog::error("rank {} of {} belongs to another run than '{}', and is not traced",
                     status.rank, status.ranks, cluster_.run);
@@ -92,7 +104,21 @@ void Agent::adopt_rings() {
   }
 }
 
+void Agent::recut() {
+  schedule_ = plan_.schedule();
+  for (auto& [tile, stream] : streams_) {
+    stream.leaf.reset();
+    for (Source& source : stream.sources) {
+      source.ring->follow(schedule_, run_clock_ns());
+      source.watch.follow(schedule_, net::Time(run_clock_ns()) - io_.now(), io_.now());
+      if (source.next_step != kNever) source.next_step = 0;
+    }
+  }
+  if (stop_deadline_) flush_all_steps();
+}
+
 void Agent::follow_plan(Plan::Change change) {
+  if (change.owners && plan_.schedule() != schedule_) recut();
   if (change.owners) adopt_rings();
   if (!change.owners && !change.settled) return;
   for (auto& [tile, stream] : streams_) {
@@ -120,6 +146,7 @@ void Agent::poll(uint32_t tile, Stream& stream) {
   statuses.reserve(stream.sources.size());
   bool news = false;
   for (Source& source : stream.sources) {
+    if (due || schedule_.by_clock()) source.ring->follow(schedule_, run_clock_ns());
     const RingStatus& status = statuses.emplace_back(source.ring->status());
     source.watch.look(status, now);
     source.next_step = std::max(source.next_step, source.ring->released());
@@ -149,6 +176,8 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
   rows.set_serial(stream.serial);
   rows.set_host(host_);
   rows.set_flush_through(flush_through_);
+  *rows.mutable_schedule() = to_wire(schedule_);
+  rows.mutable_pace()->set_sent_ns(run_clock_ns());
   std::string& data = *rows.mutable_data();
   const uint64_t share =
       stream.in_step ? std::max<uint64_t>(1, kRowsPerMessage / statuses.size()) : 0;
@@ -160,6 +189,7 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
     source.told_state = status.state;
     rows.set_ring_rows(smaller_ring(rows.ring_rows(), status.capacity_rows));
     if (!status.patient) rows.set_may_drop(true);
+    join_pace(*rows.mutable_pace(), pace_of(status));
 
     wire::Rows::Batch& batch = *rows.add_batches();
     batch.set_rank(status.rank);

@@ -51,10 +51,13 @@ class Agent : public net::Node {
   };
 
   void adopt_rings();
+  void recut();
+  void flush_all_steps();
+  int64_t run_clock_ns() const { return plan_.clock().ns_at(io_.now()); }
   void follow_plan(Plan::Change change);
   void poll(uint32_t tile, Stream& stream);
   wire::Rows gather_rows(Stream& stream, std::span<const RingStatus> statuses) const;
-  uint64_t credit_end() const { return plan_.released() + kCreditSteps; }
+  uint64_t credit_end() const { return plan_.released() + plan_.credit_steps(); }
   uint64_t steps_to_send(const Source& source, const RingStatus& status) const;
   void take_credit(const wire::Credit& credit);
   void look_for_plan();
@@ -65,6 +68,7 @@ class Agent : public net::Node {
   const std::string host_;
   const std::unique_ptr<RingFinder> finder_;
   Plan plan_;
+  Schedule schedule_;                             // The plan's, once the rings follow it.
   std::vector<std::unique_ptr<Ring>> newcomers_;  // Found before the tiles were known.
   std::map<uint32_t, Stream> streams_;
   uint64_t last_serial_;

@@ -18,7 +18,11 @@ constexpr net::Time kNewsPause = 1s;
 constexpr net::Time kLeastLoss = 2ms;
 constexpr int kMostTimePerLoss = 20;
 // Enough for the steps of a few blocks. In a long outage the oldest go.
-constexpr size_t kMostSpells = 256;
+constexpr size_t kMostSpells = 512;
+
+bool is_spell(net::Time lost, net::Time length) {
+  return lost >= kLeastLoss && lost * kMostTimePerLoss >= length;
+}
 
 }  // namespace
 
@@ -37,18 +41,41 @@ void ProcessWatch::look(const RingStatus& status, net::Time now) {
   if (lists) listed_at_ = now;
   const SchedulerCounts::Sample sample = counts_->read(lists);
   // A stop shows only after a whole interval without running, so the one in which it ends counts.
-  if (sample.stopped || stopped_) stopped_for_ += now - sampled_at_;
+  const net::Time stopped = sample.stopped || stopped_ ? now - sampled_at_ : net::Time{};
+  if (is_spell(sample.off_core + stopped, now - sampled_at_)) {
+    if (losses_.size() == kMostSpells) losses_.pop_front();
+    losses_.push_back({sampled_at_, now, sample.off_core, stopped});
+  }
+  stopped_for_ += stopped;
   off_core_ += sample.off_core;
   stopped_ = sample.stopped;
   sampled_at_ = now;
   close_spell(status.steps, now);
 }
 
+void ProcessWatch::follow(const Schedule& schedule, net::Time clock_ahead, net::Time now) {
+  const auto step_at = [&](net::Time time) {
+    return schedule.steps_at({0, (time + clock_ahead).count()});
+  };
+  spells_.clear();
+  off_core_ = stopped_for_ = {};
+  told_through_ = 0;
+  open_step_ = schedule.first_step;
+  for (const Loss& loss : losses_) {
+    if (!schedule.by_clock() || (loss.to + clock_ahead).count() <= schedule.begin.ns) continue;
+    if (step_at(loss.from) > open_step_) close_spell(step_at(loss.from), loss.from);
+    if (off_core_ + stopped_for_ == net::Time{}) opened_at_ = loss.from;
+    off_core_ += loss.off_core;
+    stopped_for_ += loss.stopped;
+    close_spell(step_at(loss.to), loss.to);
+  }
+  close_spell(step_at(now), now);
+}
+
 void ProcessWatch::close_spell(uint64_t end_step, net::Time now) {
   if (end_step < open_step_) open_step_ = end_step;
   if (end_step == open_step_) return;
-  const net::Time lost = off_core_ + stopped_for_;
-  if (lost >= kLeastLoss && lost * kMostTimePerLoss >= now - opened_at_) {
+  if (is_spell(off_core_ + stopped_for_, now - opened_at_)) {
     if (spells_.size() == kMostSpells) spells_.pop_front();
     wire::Observation::Spell& spell = spells_.emplace_back();
     spell.set_first_step(open_step_);

@@ -22,8 +22,14 @@ class ProcessWatch {
   // about the steps from `released` on.
   std::optional<wire::Observation> news(const RingStatus& status, uint64_t released,
                                         bool leaf_is_current, net::Time now);
+  // The steps are now cut by `schedule`. The run's clock is `clock_ahead` of the times given here.
+  void follow(const Schedule& schedule, net::Time clock_ahead, net::Time now);
 
  private:
+  struct Loss {
+    net::Time from, to, off_core, stopped;
+  };
+
   void close_spell(uint64_t end_step, net::Time now);
 
   std::filesystem::path proc_;
@@ -39,6 +45,7 @@ class ProcessWatch {
   net::Time off_core_{};
   net::Time stopped_for_{};
 
+  std::deque<Loss> losses_;  // The latest, by the clock, from which ticks get their spells later.
   std::deque<wire::Observation::Spell> spells_;
   uint64_t told_through_ = 0;  // The leaf has been sent the spells that start below this step.
   bool told_ended_ = false;

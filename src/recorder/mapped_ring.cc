@@ -35,10 +35,10 @@ class UnreadableRing final : public Ring {
   uint64_t released_ = 0;
 };
 
-class KernelWatch final : public ProcessWatch {
+class KernelProbe final : public ProcessProbe {
  public:
   // The process's monotonic clock is `ahead_ns` ahead of ours.
-  KernelWatch(const ProcessId& process, int64_t ahead_ns)
+  KernelProbe(const ProcessId& process, int64_t ahead_ns)
       : process_(process),
         ahead_ns_(ahead_ns),
         is_visible_(process.pid_namespace == this_process().pid_namespace) {}
@@ -98,7 +98,7 @@ Lack check_shape(const RingShape& shape, const IndexEntry& entry, size_t file_by
 }  // namespace
 
 std::unique_ptr<Ring> map_ring(const std::filesystem::path& folder, const IndexEntry& entry,
-                               ProcessWatches& watches) {
+                               ProcessProbes& probes) {
   const std::filesystem::path path = folder / ring_file_name(entry.rank).data();
   const Descriptor file(open(path.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW));
   if (!file.is_open() && (errno == EMFILE || errno == ENFILE || errno == ENOMEM)) {
@@ -120,11 +120,11 @@ std::unique_ptr<Ring> map_ring(const std::filesystem::path& folder, const IndexE
   std::shared_ptr<RingHeader> ring(static_cast<RingHeader*>(memory),
                                    [bytes](RingHeader* mapped) { munmap(mapped, bytes); });
   const auto [pid_namespace, start_ticks, pid] = shape.process;
-  std::shared_ptr<ProcessWatch>& watch = watches[{pid_namespace, start_ticks, pid}];
-  if (!watch) {
-    watch = std::make_shared<KernelWatch>(shape.process, clock_ahead_ns(ring.get(), shape));
+  std::shared_ptr<ProcessProbe>& probe = probes[{pid_namespace, start_ticks, pid}];
+  if (!probe) {
+    probe = std::make_shared<KernelProbe>(shape.process, clock_ahead_ns(ring.get(), shape));
   }
-  return read_ring(std::move(ring), shape, watch);
+  return read_ring(std::move(ring), shape, probe);
 }
 
 }  // namespace laggard

@@ -1,4 +1,4 @@
-// Opens a recorder's ring file as a Ring. One thread at a time, for all rings that share `watches`.
+// Opens a recorder's ring file as a Ring. One thread at a time, for all rings that share `probes`.
 #pragma once
 
 #include <filesystem>
@@ -11,12 +11,12 @@
 namespace laggard {
 
 // So that the kernel is asked about a process once, however many rings it has.
-using ProcessWatches =
-    std::map<std::tuple<uint64_t, uint64_t, int64_t>, std::shared_ptr<ProcessWatch>>;
+using ProcessProbes =
+    std::map<std::tuple<uint64_t, uint64_t, int64_t>, std::shared_ptr<ProcessProbe>>;
 
 // A file that is missing, has lost its shape or is of an unknown version gives an unreadable ring.
 // Throws Error when the fault is this process's own, such as having too many mappings.
 std::unique_ptr<Ring> map_ring(const std::filesystem::path& folder, const IndexEntry& entry,
-                               ProcessWatches& watches);
+                               ProcessProbes& probes);
 
 }  // namespace laggard

@@ -31,7 +31,7 @@ void keep(std::atomic<Number>& place, Number value) {
 class ProcessRing final : public Ring {
  public:
   ProcessRing(std::shared_ptr<RingHeader> ring, const RingShape& shape,
-              std::shared_ptr<ProcessWatch> process)
+              std::shared_ptr<ProcessProbe> process)
       : ring_(std::move(ring)),
         shape_(shape),
         state_(shape.magic == kRingMagic ? part_of<RingState>(ring_.get(), sizeof(RingHeader))
@@ -201,6 +201,7 @@ class ProcessRing final : public Ring {
               .last_call_ns = std::min(pieces_.last_call_ns(), seen_ns()) + base_ns,
               .known_ns = seen_ns() + base_ns,
               .steps = pieces_.finished() ? start.marked_steps : pieces_.steps(),
+              .usual_step_ns = start.usual_step_ns,
               .longest_step_ns = start.longest_step_ns,
               .ticks_since_step = start.pieces_since_step,
               .merged_steps = start.merged_steps,
@@ -219,7 +220,7 @@ class ProcessRing final : public Ring {
   const std::shared_ptr<RingHeader> ring_;
   const RingShape shape_;
   RingState* const state_;  // Null in version 1.
-  const std::shared_ptr<ProcessWatch> process_;
+  const std::shared_ptr<ProcessProbe> process_;
   RingNames names_;
   PieceReader pieces_;
   RowCutter cutter_;
@@ -241,7 +242,7 @@ class ProcessRing final : public Ring {
 }  // namespace
 
 std::unique_ptr<Ring> read_ring(std::shared_ptr<RingHeader> ring, const RingShape& shape,
-                                std::shared_ptr<ProcessWatch> process) {
+                                std::shared_ptr<ProcessProbe> process) {
   return std::make_unique<ProcessRing>(std::move(ring), shape, std::move(process));
 }
 

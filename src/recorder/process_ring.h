@@ -1,5 +1,5 @@
 // A Ring over the memory that a recorder writes. One thread at a time, for all rings that share a
-// ProcessWatch.
+// ProcessProbe.
 #pragma once
 
 #include <memory>
@@ -10,9 +10,9 @@
 namespace laggard {
 
 // What the host says about a ring's process. Times are on the process's CLOCK_MONOTONIC.
-class ProcessWatch {
+class ProcessProbe {
  public:
-  virtual ~ProcessWatch() = default;
+  virtual ~ProcessProbe() = default;
 
   virtual int64_t now_ns() = 0;
   // The answer may be so old.
@@ -25,6 +25,6 @@ class ProcessWatch {
 
 // `shape` is a checked copy of the ring's.
 std::unique_ptr<Ring> read_ring(std::shared_ptr<RingHeader> ring, const RingShape& shape,
-                                std::shared_ptr<ProcessWatch> process);
+                                std::shared_ptr<ProcessProbe> process);
 
 }  // namespace laggard

@@ -31,6 +31,7 @@ struct Pace {
   int64_t known_ns = 0;  // All this held until then: now, or the process's end.
 
   uint64_t steps = 0;
+  int64_t usual_step_ns = 0;  // These two leave out the first step, which holds the set-up.
   int64_t longest_step_ns = 0;
   uint64_t ticks_since_step = 0;  // Those with a call in them.
   uint64_t merged_steps = 0;      // From here on, each of its steps can be told from the next.
@@ -49,8 +50,8 @@ struct RingStatus {
   int64_t opened_unix_ns = 0;  // Tells this ring from one of the same rank in another launch.
 
   uint64_t ready_steps = UINT64_MAX;  // Rows from here on will soon have better names.
-  Lack unreadable = Lack::kNone;  // If the whole ring is, which also counts as having died.
-  int64_t pid = 0;                // Zero for a handle, or if the number would mean another here.
+  Lack unreadable = Lack::kNone;      // If the whole ring is, which also counts as having died.
+  int64_t pid = 0;  // Zero for a handle, or if the number would mean another here.
   std::string_view executable{};
   std::string_view group{};
   int32_t open_region = -1;  // The innermost, as a place in `regions`.

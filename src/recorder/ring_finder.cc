@@ -21,7 +21,7 @@ class IndexFollower final : public RingFinder {
       if (ranks_ == 0) ranks_ = entry.ranks;
       const bool of_this_run = entry.ranks == ranks_ && entry.rank < ranks_ && ranks_ <= kMaxRanks;
       if (of_this_run && !seen_.contains(entry.rank)) {
-        found_.push_back(map_ring(folder_, entry, watches_));
+        found_.push_back(map_ring(folder_, entry, probes_));
         seen_.insert(entry.rank);
       }
       read_bytes_ += sizeof entry;
@@ -47,7 +47,7 @@ class IndexFollower final : public RingFinder {
   off_t read_bytes_ = 0;
   uint32_t ranks_ = 0;
   std::unordered_set<uint32_t> seen_;
-  ProcessWatches watches_;
+  ProcessProbes probes_;
   std::vector<std::unique_ptr<Ring>> found_;  // Kept for the next call if mapping a ring throws.
 };
 

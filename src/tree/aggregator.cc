@@ -30,6 +30,7 @@ void Aggregator::on_message(const net::Address& from, net::Channel channel,
   if (channel == net::Channel::kStore) {
     log_.on_message(from, bytes);
   } else if (auto message = open_message(channel, bytes, cluster_.run)) {
+    plan_.clock().hear(message->run_clock_ns(), io_.now());
     dispatch(from, std::move(*message));
   }
   settle();
@@ -170,6 +171,7 @@ void Aggregator::settle() {
   for (;;) {
     follow_election();
     if (root_) {
+      plan_.clock().start(io_.now());
       root_->advance(failure_timeout_.at(io_.now()));
       learn(wire::Plan(root_->plan()));
       LAGGARD_CHECK(!root_ || plan_.wire().epoch() == log_.epoch());

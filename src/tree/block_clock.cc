@@ -2,12 +2,15 @@
 
 #include <algorithm>
 
+#include "model/check.h"
 #include "tree/timing.h"
 
 namespace laggard::tree {
 namespace {
 
 constexpr size_t kMaxSightings = 100'000;
+// A leaf holds two blocks. With 40 regions, this many rows are 200 MB.
+constexpr uint64_t kMostRowsInATile = 1'000'000;
 
 }  // namespace
 
@@ -44,23 +47,87 @@ void BlockClock::settle(uint64_t steps) {
   while (!sightings_.empty() && sightings_.front().recorded <= steps) sightings_.pop_front();
 }
 
-std::optional<BlockOrder> BlockClock::due_block(net::Time now) const {
-  // A ring must be able to hold one block while the next is recorded.
+void BlockClock::resume(const format::Ledger& ledger) {
+  wire::Schedule saved;
+  LAGGARD_CHECK(saved.ParseFromString(ledger.cut()));
+  schedule_ = schedule_of(saved);
+}
+
+void BlockClock::review_schedule(uint32_t ranks, net::Time now) {
+  ranks_ = ranks;
+  const bool is_over = run_is_over(now);
+  const uint64_t whole_end = std::min(progress_.complete(), progress_.recorded());
+  const ScheduleChooser::Advice advice =
+      chooser_.advise(schedule_, {.progress = progress_,
+                                  .settled = settled_,
+                                  .ranks = ranks,
+                                  .run_is_over = is_over,
+                                  .gives_up_on_rows = is_over || overdue_end(now) > settled_,
+                                  .is_hurrying = flush_through_ > settled_,
+                                  .now = now});
+  save_below_ = advice.save_below;
+  if (advice.hurry) flush_through(std::min(whole_end, save_below_));
+  if (!advice.change) return;
+
+  LAGGARD_CHECK(advice.change->first_step == settled_ &&
+                advice.change->begin == schedule_.mark_of(settled_));
+  if (!advice.change->by_clock() || !schedule_.by_clock()) least_block_steps_ = 0;
+  schedule_ = *advice.change;
+  progress_ = no_progress({0, ranks});
+  most_complete_ = flush_through_ = 0;
+  sightings_.clear();
+  moved_at_ = now;
+}
+
+void BlockClock::widen_to(uint64_t steps) {
+  if (schedule_.by_clock() && steps > most_block_steps() &&
+      least_block_steps_ >= most_block_steps()) {
+    chooser_.lengthen_ticks(schedule_.tick_level);
+  }
+  least_block_steps_ = std::min(steps, most_block_steps());
+  if (least_block_steps_ > std::max(widest_block_steps_, kBlockSteps)) {
+    widest_block_steps_ = least_block_steps_;
+  }
+}
+
+// A ring must be able to hold one block while the next is recorded.
+uint64_t BlockClock::most_block_steps() const {
   const uint64_t half_ring = progress_.ring_rows() == 0 ? kBlockSteps : progress_.ring_rows() / 2;
-  const uint64_t full_end = settled_ + std::clamp<uint64_t>(half_ring, 1, settings_.block_steps);
+  const uint64_t fits_a_leaf = kMostRowsInATile / 2 / std::min(ranks_, settings_.tile_ranks);
+  return std::clamp<uint64_t>(half_ring, 1,
+                              std::clamp<uint64_t>(fits_a_leaf, kBlockSteps, kMaxWideBlockSteps));
+}
+
+std::optional<BlockOrder> BlockClock::due_block(net::Time now) const {
+  // The step that leads back from the clock is of neither kind, so it is a block of its own.
+  const bool leads_back = !schedule_.by_clock() && !schedule_.is_own(settled_);
+  const uint64_t most_steps = leads_back ? 1 : most_block_steps();
+  const uint64_t least_end = settled_ + std::min(least_block_steps_, most_steps);
+  const uint64_t full_end =
+      std::max(least_end, settled_ + std::min<uint64_t>(most_steps, settings_.block_steps));
   const uint64_t whole_end = std::min(progress_.complete(), progress_.recorded());
   const uint64_t overdue = overdue_end(now);
-  const uint64_t end = std::min(std::max(whole_end, overdue), full_end);
+  const uint64_t end = std::min({std::max(whole_end, overdue), full_end, save_below_});
   if (end <= settled_) return std::nullopt;
 
   const bool is_last = run_is_over(now) && end == progress_.recorded();
   // After an outage every step is old, and waiting for the backlog makes whole blocks of it.
   const bool catching_up = progress_.recorded() >= full_end && now - moved_at_ < kStall;
-  const bool hurried = overdue > settled_ || flush_through_ > settled_ ||
-                       (seen_before(now, settings_.block_seconds) > settled_ && !catching_up) ||
-                       (told_to_end_at_ && now - *told_to_end_at_ > kFailure);
-  if (end < full_end && !is_last && !hurried) return std::nullopt;
-  return BlockOrder{{settled_, end - settled_}, end > whole_end, is_last};
+  const bool is_old = seen_before(now, settings_.block_seconds) > settled_ && !catching_up;
+  const bool may_hang = progress_.may_drop() && now - moved_at_ >= kHang;
+  const bool cannot_wait = overdue > settled_ || flush_through_ > settled_ ||
+                           (told_to_end_at_ && now - *told_to_end_at_ > kFailure);
+  if (end < full_end && !is_last && !cannot_wait && !((is_old || may_hang) && end >= least_end)) {
+    return std::nullopt;
+  }
+
+  BlockOrder order{{settled_, end - settled_}, end > whole_end, is_last};
+  const bool has_more = !is_last && end >= least_end && (!cannot_wait || end < whole_end);
+  order.can_widen = has_more && (order.steps.count < most_steps ||
+                                 (schedule_.by_clock() && schedule_.tick_level + 1 < kTickLevels));
+  if (!schedule_.is_own(settled_)) order.tick_us = tick_ns_at(schedule_.tick_level) / 1000;
+  order.cut = cut_for_ledger();
+  return order;
 }
 
 uint64_t BlockClock::overdue_end(net::Time now) const {
@@ -70,8 +137,10 @@ uint64_t BlockClock::overdue_end(net::Time now) const {
   // A process that is merely slow, with its agent in touch, is what the trace is for: no deadline.
   uint64_t end = progress_.silent() > 0 ? seen_before(now, settings_.deadline_seconds) : 0;
   // Other rings are about to overflow. Giving up an eighth of them at a time keeps records few.
+  // Ticks only get longer.
   const uint64_t ring = progress_.ring_rows();
-  if (progress_.may_drop() && progress_.recorded() > settled_ + ring - ring / 8) {
+  if (progress_.may_drop() && !schedule_.by_clock() &&
+      progress_.recorded() > settled_ + ring - ring / 8) {
     end = std::max(end, progress_.recorded() - (ring - ring / 4));
   }
   return end;

@@ -1,4 +1,5 @@
-// Decides when the next block closes, and when to stop waiting for rows. One thread.
+// Decides when the next block closes, how its steps are cut, and when to stop waiting for rows. One
+// thread.
 #pragma once
 
 #include <deque>
@@ -7,7 +8,9 @@
 #include "net/node.h"
 #include "tree/block_job.h"
 #include "tree/merge.h"
+#include "tree/pace.h"
 #include "tree/run_settings.h"
+#include "tree/schedule_chooser.h"
 
 namespace laggard::tree {
 
@@ -24,6 +27,17 @@ class BlockClock {
   // Every step below is saved or marked as a gap.
   void settle(uint64_t steps);
 
+  // For a new root: the schedule that the last saved record was cut by.
+  void resume(const format::Ledger& ledger);
+  // Only between blocks. After a change of schedule, all progress is forgotten.
+  void review_schedule(uint32_t ranks, net::Time now);
+  const Schedule& schedule() const { return schedule_; }
+  std::string cut_for_ledger() const { return to_wire(schedule_).SerializeAsString(); }
+
+  // The budget has room for the next block only if it has so many steps, or any number if zero.
+  void widen_to(uint64_t steps);
+  uint32_t widest_block_steps() const { return widest_block_steps_; }
+
   const wire::Progress& progress() const { return progress_; }
   std::optional<BlockOrder> due_block(net::Time now) const;
   // Whether no step will be recorded beyond progress().recorded().
@@ -35,6 +49,8 @@ class BlockClock {
     net::Time at;
   };
 
+  // The most that a block can have.
+  uint64_t most_block_steps() const;
   // The end of the steps that had been seen so many seconds ago.
   uint64_t seen_before(net::Time now, uint64_t seconds) const;
   // The end of the steps that may wait no longer for their missing rows.
@@ -42,6 +58,13 @@ class BlockClock {
   bool gave_up_on_last_rows(net::Time now) const;
 
   const RunSettings settings_;
+  uint32_t ranks_ = 1;
+  ScheduleChooser chooser_;
+  Schedule schedule_;
+  uint64_t save_below_ = UINT64_MAX;
+  uint64_t least_block_steps_ = 0;
+  uint32_t widest_block_steps_ = 0;
+
   wire::Progress progress_;
   uint64_t settled_ = 0;
   uint64_t most_complete_ = 0;

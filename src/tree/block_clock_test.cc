@@ -28,9 +28,30 @@ TEST_F(BlockClockTest, ClosesAFullBlockAtOnceAndAShortOneAtItsTimeLimit) {
   clock_.observe(running(70, 71), 1s);
   EXPECT_EQ(clock_.due_block(1s)->steps, (StepRange{0, 64}));
   clock_.settle(64);
+  clock_.observe(running(71, 71), 119s);
   EXPECT_FALSE(clock_.due_block(120s));
-  EXPECT_EQ(clock_.due_block(121s)->steps, (StepRange{64, 6}));
+  EXPECT_EQ(clock_.due_block(121s)->steps, (StepRange{64, 7}));
   EXPECT_FALSE(clock_.due_block(121s)->give_up_on_late_rows);
+}
+
+TEST_F(BlockClockTest, SavesWhatIsWholeSoonAfterAHang) {
+  clock_.observe(running(20, 21), 1s);
+  EXPECT_FALSE(clock_.due_block(3s));
+  EXPECT_EQ(clock_.due_block(8s)->steps, (StepRange{0, 20}));
+  EXPECT_FALSE(clock_.due_block(8s)->give_up_on_late_rows);
+}
+
+TEST_F(BlockClockTest, WidensAsFarAsHalfARingAndWaitsForThat) {
+  clock_.observe(running(100, 100), 1s);
+  EXPECT_TRUE(clock_.due_block(1s)->can_widen);
+  clock_.widen_to(128);
+  EXPECT_FALSE(clock_.due_block(500s));
+  clock_.observe(running(600, 600), 501s);
+  EXPECT_EQ(clock_.due_block(501s)->steps, (StepRange{0, 128}));
+  clock_.widen_to(1024);
+  EXPECT_EQ(clock_.due_block(501s)->steps, (StepRange{0, 512}));
+  EXPECT_FALSE(clock_.due_block(501s)->can_widen);
+  EXPECT_EQ(clock_.widest_block_steps(), 512);
 }
 
 TEST_F(BlockClockTest, DoesNotCutABacklogIntoShortBlocks) {

@@ -20,7 +20,8 @@ void OwnedNodes::follow_plan(Plan::Change change) {
   }
 }
 
-// Tiles that stay keep their rows. Everything else belongs to the old plan, and is forgotten.
+// Tiles that stay keep their rows, unless those are now cut otherwise. Everything else belongs to
+// the old plan, and is forgotten.
 void OwnedNodes::reassign() {
   auto old = std::exchange(nodes_, {});
   if (!plan_.has_tree()) return;
@@ -34,10 +35,10 @@ void OwnedNodes::reassign() {
       for (const TreeNode child : tiling.children(node)) {
         owned.children.push_back({child, no_progress(tiling.ranks_of(child)), io_.now(), {}});
       }
-      if (level == 0 && same_tiles && old.contains(node)) {
+      if (level == 0 && same_tiles && old.contains(node) && old[node].tile->suits(plan_)) {
         owned.tile = std::move(old[node].tile);
       } else if (level == 0) {
-        owned.tile.emplace(tiling.ranks_of(node), plan_.released());
+        owned.tile.emplace(tiling.ranks_of(node), plan_);
       }
     }
   }

@@ -64,6 +64,7 @@ void post(net::Io& io, const net::Address& to, const std::string& run, const Pla
           wire::Message message) {
   message.set_run(run);
   *message.mutable_plan() = plan.wire();
+  message.set_run_clock_ns(plan.clock().ns_at(io.now()));
   io.send(to, net::Channel::kTree, net::serialize(message));
 }
 

@@ -9,12 +9,12 @@
 #include "model/limits.h"
 #include "model/tiling.h"
 #include "net/cluster.h"
+#include "tree/pace.h"
+#include "tree/run_clock.h"
 #include "tree/tree.pb.h"
 
 namespace laggard::tree {
 
-// A leaf takes rows this far past the settled steps: one block to code while the next arrives.
-inline constexpr uint64_t kCreditSteps = uint64_t{2} * kBlockSteps;
 // Past every real step, with room to add to it.
 inline constexpr uint64_t kNever = uint64_t{1} << 62;
 
@@ -42,16 +42,26 @@ class Plan {
   uint32_t owner(TreeNode node) const;
   uint64_t released() const { return plan_.released(); }
   bool ended() const { return plan_.ended(); }
+  Schedule schedule() const { return schedule_of(plan_.schedule()); }
+  // A leaf takes rows this far past the settled steps: one block to code while the next arrives.
+  uint64_t credit_steps() const {
+    return uint64_t{2} * std::clamp(plan_.widest_block_steps(), kBlockSteps, kMaxWideBlockSteps);
+  }
+
+  // It travels with the plan.
+  RunClock& clock() { return clock_; }
+  const RunClock& clock() const { return clock_; }
 
  private:
   bool is_valid(const wire::Plan& other) const;
 
   uint32_t aggregators_;
   wire::Plan plan_;
+  RunClock clock_;
   std::vector<uint32_t> present_;
 };
 
-// Puts the run's name and the sender's plan on a message, and sends it.
+// Puts the run's name and the sender's plan and clock on a message, and sends it.
 void post(net::Io& io, const net::Address& to, const std::string& run, const Plan& plan,
           wire::Message message);
 // Empty unless `bytes` is a message of that run.

@@ -29,6 +29,8 @@ Root::Root(net::Io& io, Outbox& outbox, store::Proposer& log, const net::Cluster
   plan_.set_epoch(log.epoch());
   plan_.set_root(self);
   read_log();
+  clock_.resume(ledger_);
+  *plan_.mutable_schedule() = to_wire(clock_.schedule());
 }
 
 void Root::read_log() {
@@ -69,6 +71,8 @@ void Root::advance(net::Time failure_timeout) {
     }
   }
   update_owners();
+  if (!appending_ && !job_ && plan_.ranks() != 0 && !exhausted_ && !plan_.ended())
+    update_schedule();
   if (!appending_ && !job_ && !plan_.ended() && io_.now() >= next_job_at_) start_next();
 }
 
@@ -79,13 +83,35 @@ void Root::update_owners() {
   if (std::ranges::equal(absent, plan_.absent()) && tiling.ranks == plan_.ranks()) return;
   if (!std::ranges::equal(absent, plan_.absent()))
     spdlog::info("absent aggregators: [{}]", fmt::join(absent, ", "));
-  plan_.set_version(plan_.version() + 1);
   plan_.mutable_absent()->Assign(absent.begin(), absent.end());
   plan_.set_ranks(tiling.ranks);
   plan_.set_tile_ranks(tiling.tile_ranks);
   plan_.set_fan_in(tiling.fan_in);
+  announce_new_plan();
+}
+
+// A schedule needs no record of its own: it counts once a block that was cut by it is saved.
+void Root::update_schedule() {
+  clock_.review_schedule(plan_.ranks(), io_.now());
+  const Schedule& schedule = clock_.schedule();
+  const bool is_new = schedule != schedule_of(plan_.schedule());
+  if (!is_new && clock_.widest_block_steps() == plan_.widest_block_steps()) return;
+  if (is_new) {
+    spdlog::info("from step {} on, {}", schedule.first_step,
+                 schedule.by_clock() ? fmt::format("the clock cuts ticks of {} ms",
+                                                   tick_ns_at(schedule.tick_level) / 1'000'000)
+                                     : "the program's steps count again");
+  }
+  *plan_.mutable_schedule() = to_wire(schedule);
+  plan_.set_widest_block_steps(clock_.widest_block_steps());
+  announce_new_plan();
+}
+
+// Nodes forget their children's progress when the plan changes, so the root does too.
+void Root::announce_new_plan() {
+  plan_.set_version(plan_.version() + 1);
   job_.reset();
-  clock_.observe(no_progress({0, std::max(tiling.ranks, 1U)}), io_.now());
+  clock_.observe(no_progress({0, std::max(plan_.ranks(), 1U)}), io_.now());
   clock_.restart_patience(io_.now());
 }
 
@@ -111,7 +137,7 @@ void Root::start_block(BlockOrder order) {
   }
   if (order.steps.first < one_by_one_until_ && order.steps.count > 1) {
     order.steps.count = 1;
-    order.is_last = false;
+    order.is_last = order.can_widen = false;
   }
   job_ = std::make_shared<BlockJob>(*header_, ledger_, order);
   follow(job_->start());
@@ -159,11 +185,15 @@ void Root::follow(BlockJob::Next next) {
     return outbox_.to_aggregator(plan_.root(), std::move(message));
   }
   job_.reset();
+  if (const auto* narrow = std::get_if<BlockJob::TooNarrow>(&next)) {
+    return clock_.widen_to(narrow->steps);
+  }
   const auto* record = std::get_if<BlockJob::Record>(&next);
   if (!record) {
     next_job_at_ = io_.now() + kHeartbeat;
   } else if (ledger_.bytes_before() + record->bytes() + format::kReservedBytes <=
              header_->budget_bytes()) {
+    clock_.widen_to(record->next_steps > kBlockSteps ? record->next_steps : 0);
     append(record->manifest, record->body);
   } else {
     spdlog::warn("the budget is spent: every step from {} on is a gap", ledger_.next_step());
@@ -207,6 +237,7 @@ format::Manifest Root::manifest_at(uint64_t next_step) const {
   format::Manifest manifest;
   *manifest.mutable_ledger() = ledger_;
   manifest.mutable_ledger()->set_next_step(next_step);
+  manifest.mutable_ledger()->set_cut(clock_.cut_for_ledger());
   return manifest;
 }
 

@@ -36,6 +36,8 @@ class Root : public std::enable_shared_from_this<Root> {
  private:
   void read_log();
   void update_owners();
+  void update_schedule();
+  void announce_new_plan();
   void start_next();
   void start_block(BlockOrder order);
   void append_uncodable_step();

@@ -51,17 +51,20 @@ uint64_t launch_of(std::span<const Process> processes) {
   return digest;
 }
 
-TileBuffer::TileBuffer(RankRange ranks, uint64_t released)
+TileBuffer::TileBuffer(RankRange ranks, const Plan& plan)
     : ranks_(ranks),
-      released_(released),
+      schedule_(plan.schedule()),
+      credit_steps_(plan.credit_steps()),
+      released_(plan.released()),
       processes_(ranks.count),
-      slots_(kCreditSteps * ranks.count) {
-  for (Process& process : processes_) process.next_step = released;
+      slots_(credit_steps_ * ranks.count) {
+  for (Process& process : processes_) process.next_step = released_;
 }
 
-size_t TileBuffer::slot_offset(uint64_t step) const { return step % kCreditSteps * ranks_.count; }
+size_t TileBuffer::slot_offset(uint64_t step) const { return step % credit_steps_ * ranks_.count; }
 
 void TileBuffer::take(wire::Rows rows, net::Time now, wire::Credit& credit) {
+  if (schedule_of(rows.schedule()) != schedule_) return;
   ring_rows_ = smaller_ring(ring_rows_, rows.ring_rows());
   may_drop_ |= rows.may_drop();
   flush_through_ = std::max(flush_through_, rows.flush_through());
@@ -98,6 +101,9 @@ void TileBuffer::take(wire::Rows rows, net::Time now, wire::Credit& credit) {
     credit.add_next_steps(process->next_step);
   }
   if (parcel.end_step != 0) parcels_.push_back(std::move(parcel));
+  if (credit.next_steps().empty() || credit.next_steps(0) == kNever) return;
+  wire::Pace& pace = paces_[rows.batches(0).rank()];
+  if (rows.pace().sent_ns() >= pace.sent_ns()) pace = rows.pace();
 }
 
 // The older ring keeps a rank, whichever comes first, so that every leaf makes the same choice. A
@@ -111,7 +117,7 @@ Process* TileBuffer::claim(const wire::Rows::Batch& batch,
     return process.opened_unix_ns == batch.opened_unix_ns() ? &process : nullptr;
   }
   if (process.host) {
-    for (uint64_t step = 0; step < kCreditSteps; ++step) slots_of(step)[place] = nullptr;
+    for (uint64_t step = 0; step < credit_steps_; ++step) slots_of(step)[place] = nullptr;
   }
   process = {};
   process.next_step = released_;
@@ -123,7 +129,7 @@ Process* TileBuffer::claim(const wire::Rows::Batch& batch,
 bool TileBuffer::take_rows(const wire::Rows::Batch& batch, std::string_view data,
                            Process& process) {
   if (batch.first_step() > process.next_step) return false;
-  const uint64_t end = std::min(batch.first_step() + batch.steps(), released_ + kCreditSteps);
+  const uint64_t end = std::min(batch.first_step() + batch.steps(), released_ + credit_steps_);
   bool kept = false;
   while (data.size() >= sizeof(RowHeader)) {
     const RowHeader header = header_of(data.data());
@@ -154,7 +160,7 @@ std::shared_ptr<const RegionTable> TileBuffer::table_for(const std::string& byte
 
 void TileBuffer::release(uint64_t step) {
   if (step <= released_) return;
-  for (uint64_t old = released_; old < std::min(step, released_ + kCreditSteps); ++old) {
+  for (uint64_t old = released_; old < std::min(step, released_ + credit_steps_); ++old) {
     std::fill_n(slots_of(old), ranks_.count, nullptr);
   }
   released_ = step;
@@ -193,6 +199,7 @@ wire::Progress TileBuffer::progress(net::Time now) const {
   progress.set_ring_rows(ring_rows_);
   progress.set_may_drop(may_drop_);
   progress.set_flush_through(flush_through_);
+  for (const auto& [rank, pace] : paces_) join_pace(*progress.mutable_pace(), pace);
   const auto holds = [&](const Process& process) {
     return process.next_step == complete && process.owes_rows();
   };
@@ -208,8 +215,8 @@ wire::Progress TileBuffer::progress(net::Time now) const {
 }
 
 std::optional<TileView> TileBuffer::view(StepRange steps) const {
-  if (steps.first < released_ || steps.first > kNever || steps.count > kBlockSteps ||
-      steps.first - released_ + steps.count > kCreditSteps) {
+  if (steps.first < released_ || steps.first > kNever || steps.count > kMaxWideBlockSteps ||
+      steps.first - released_ + steps.count > credit_steps_) {
     return std::nullopt;
   }
   TileView view{

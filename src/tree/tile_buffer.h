@@ -14,7 +14,7 @@
 #include "model/block_shape.h"
 #include "net/node.h"
 #include "tree/observed.h"
-#include "tree/tree.pb.h"
+#include "tree/plan.h"
 
 namespace laggard::tree {
 
@@ -62,7 +62,12 @@ inline RowHeader header_of(const char* row) {
 
 class TileBuffer {
  public:
-  TileBuffer(RankRange ranks, uint64_t released);
+  TileBuffer(RankRange ranks, const Plan& plan);
+
+  // Whether its rows are of any use under `plan`.
+  bool suits(const Plan& plan) const {
+    return schedule_ == plan.schedule() && credit_steps_ == plan.credit_steps();
+  }
 
   // Keeps the rows that are next for their ranks, and says what each rank should send now.
   void take(wire::Rows rows, net::Time now, wire::Credit& credit);
@@ -89,11 +94,14 @@ class TileBuffer {
   size_t slot_offset(uint64_t step) const;
 
   RankRange ranks_;
+  Schedule schedule_;
+  uint64_t credit_steps_;
   uint64_t released_;
   std::vector<Process> processes_;
   std::vector<const char*> slots_;
   std::deque<Parcel> parcels_;
   std::map<std::string, std::shared_ptr<const RegionTable>> tables_;
+  std::map<uint32_t, wire::Pace> paces_;  // Each agent's latest, by its first rank here.
   uint32_t ring_rows_ = 0;
   bool may_drop_ = false;
   uint64_t flush_through_ = 0;

@@ -76,7 +76,7 @@ class TileBufferTest : public testing::Test {
                           do_tile_task(request, *tile_.view({0, steps})).summary());
   }
 
-  TileBuffer tile_{{0, 2}, 0};
+  TileBuffer tile_{{0, 2}, Plan(1)};
 };
 
 TEST_F(TileBufferTest, MatchesRegionsByNameAndCountsAResentRowOnce) {
@@ -92,9 +92,9 @@ TEST_F(TileBufferTest, MatchesRegionsByNameAndCountsAResentRowOnce) {
 
 TEST_F(TileBufferTest, AsksAgainForRowsAfterAHoleAndTakesNonePastTheCredit) {
   EXPECT_EQ(offer({.steps = {1, 1}, .rows = {{1, {5, 5}}}}), 0);
-  EXPECT_EQ(offer({.steps = {0, 1000}, .rows = {}}), kCreditSteps);
+  EXPECT_EQ(offer({.steps = {0, 1000}, .rows = {}}), Plan(1).credit_steps());
   tile_.release(10);
-  EXPECT_EQ(offer({.steps = {0, 1000}, .rows = {}}), kCreditSteps + 10);
+  EXPECT_EQ(offer({.steps = {0, 1000}, .rows = {}}), Plan(1).credit_steps() + 10);
 }
 
 TEST_F(TileBufferTest, TellsDroppedFromLateFromDead) {

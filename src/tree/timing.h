@@ -34,6 +34,8 @@ inline constexpr net::Time kReconnection = 8s;
 // How long a suspected aggregator goes without nodes.
 inline constexpr net::Time kExclusion = 30s;
 
+// Nothing has moved for so long that the application may hang, so what is whole is saved.
+inline constexpr net::Time kHang = 6s;
 // A rank counts as silent.
 inline constexpr net::Time kSilence = 3s;
 // Rows are not given up until nothing has moved for this long, which outlasts a failover, a

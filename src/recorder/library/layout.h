@@ -121,6 +121,7 @@ struct PieceStart {
   uint64_t marked_steps;
   int64_t last_step_end_ns;  // Or `opened_ns`.
   int64_t last_step_ns;
+  int64_t usual_step_ns;       // The mean of the latest steps.
   int64_t longest_step_ns;     // Not counting the first, which holds the program's set-up.
   uint64_t pieces_since_step;  // So many ticks have had a call.
   uint64_t merged_steps;       // From here on, each step's end is the end of a piece.

@@ -9,6 +9,8 @@ namespace {
 
 // Ticks double as the process ages, so that a run of any length has a thousand or more.
 constexpr int64_t kTicksOfAge = 1000;
+// The usual step follows about so many of the latest.
+constexpr uint64_t kUsualOfSteps = 64;
 // Steps that fill the ring sooner than this are too fast for it even when nothing fails.
 constexpr int64_t kLeastRingNs = 2'000'000'000;
 // A piece that ended just before its tick would need another for the rest.
@@ -163,6 +165,8 @@ void PieceWriter::note_pace(Reason reason, int64_t end_ns) {
   const int64_t step_ns =
       (end_ns - start_.last_step_end_ns) / static_cast<int64_t>(marked_steps - start_.marked_steps);
   if (start_.marked_steps > 0) {
+    const auto weight = static_cast<int64_t>(std::min(start_.marked_steps, kUsualOfSteps));
+    start_.usual_step_ns += (step_ns - start_.usual_step_ns) / weight;
     start_.last_step_ns = step_ns;
     start_.longest_step_ns = std::max(start_.longest_step_ns, step_ns);
   }
@@ -171,12 +175,10 @@ void PieceWriter::note_pace(Reason reason, int64_t end_ns) {
   start_.pieces_since_step = 0;
 }
 
-// Ticks that are much shorter than the steps would only take the room that an outage needs.
 uint32_t PieceWriter::next_tick_level(int64_t now_ns) const {
-  const uint32_t asked = state_.asked_level.load(std::memory_order_relaxed);
-  const uint32_t level =
-      std::max({level_within((now_ns - start_.opened_ns) / kTicksOfAge),
-                level_within(start_.last_step_ns), asked <= kTickLevels ? asked - (asked > 0) : 0});
+  const uint32_t asked = state_.asked_level.load(std::memory_order_relaxed) - 1;
+  const uint32_t level = std::max(level_within((now_ns - start_.opened_ns) / kTicksOfAge),
+                                  asked < kTickLevels ? asked : 0);
   return std::min(level + ring_.tick_doublings(), kTickLevels - 1);
 }
 

@@ -1,0 +1,55 @@
+#include "agent/own_pace.h"
+
+#include <algorithm>
+
+#include "tree/timing.h"
+
+namespace laggard::tree {
+namespace {
+
+// A process that has made calls in so many ticks is at work, not stuck in one long region.
+constexpr uint64_t kBusyTicks = 32;
+// A stretch without a step is no step if it is this many times the longest so far,
+constexpr int64_t kLongestStepsInATail = 10;
+// and at least this long. While the process goes on, the next step may still come.
+constexpr net::Time kLeastTail = 5s;
+constexpr net::Time kPatienceWithNextStep = 120s;
+
+}  // namespace
+
+wire::Pace pace_of(const RingStatus& status) {
+  const Pace& own = status.pace;
+  wire::Pace pace;
+  pace.set_keeps_steps(own.windows == Windows::kSteps && status.unreadable == Lack::kNone);
+  if (own.windows == Windows::kSteps) return pace;
+
+  const bool runs = status.state == ProcessState::kRunning;
+  wire::Pace::Count& count = *pace.mutable_most();
+  count.set_steps(own.steps);
+  count.set_at_ns(own.last_step_end_ns);
+  count.set_usual_step_ns(own.usual_step_ns);
+  wire::Pace::Count& fewest = runs ? *pace.mutable_fewest_running() : *pace.mutable_fewest_ended();
+  fewest = count;
+  if (runs || own.steps == 0) fewest.set_at_ns(own.known_ns);
+
+  const net::Time since_step(own.known_ns - own.last_step_end_ns);
+  const net::Time longest_step(own.longest_step_ns);
+  pace.set_long_tail(own.ticks_since_step >= kBusyTicks &&
+                     since_step >= std::max(kLeastTail, kLongestStepsInATail * longest_step));
+  pace.set_stepless(runs &&
+                    (own.steps == 0 ? since_step.count() >= own.first_step_patience_ns
+                                    : pace.long_tail() && since_step >= kPatienceWithNextStep));
+  pace.set_busy(runs && net::Time(own.known_ns - own.last_call_ns) < kHang);
+  pace.set_wants_clock(own.windows == Windows::kClock);
+  pace.set_too_fast(own.too_fast);
+  pace.set_never_waits(!own.has_waits);
+  pace.set_has_regions(!status.regions.empty());
+  pace.set_tick_level(own.tick_level);
+  pace.set_merged_steps(runs ? own.merged_steps : 0);
+  pace.set_unreleased_ns(own.unreleased_ns);
+  pace.set_opened_ns(own.opened_ns);
+  if (runs) pace.set_last_step_end_ns(own.last_step_end_ns);
+  return pace;
+}
+
+}  // namespace laggard::tree

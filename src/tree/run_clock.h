@@ -1,0 +1,38 @@
+// The one clock that all hosts of a run share, whatever their own clocks show. Every message
+// carries its sender's reading, and a receiver that is behind jumps ahead to it. A delay only makes
+// a reading older, so all come within one short trip of the fastest clock, with no exchange of its
+// own and no master to lose. One thread.
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "model/schedule.h"
+#include "net/node.h"
+
+namespace laggard::tree {
+
+class RunClock {
+ public:
+  bool is_known() const { return ahead_ns_.has_value(); }
+  // Zero until it is known.
+  int64_t ns_at(net::Time now) const { return ahead_ns_ ? now.count() + *ahead_ns_ : 0; }
+
+  void hear(int64_t ns, net::Time now) {
+    if (ns > ns_at(now) && ns < 2 * kOriginNs) ahead_ns_ = ns - now.count();
+  }
+
+  // For a root that has heard of no clock. Any that exists is ahead of this one, or nearly so. The
+  // ticks that recorders on this host have already cut fit it.
+  void start(net::Time now) {
+    if (!is_known()) hear(kOriginNs + now.count() % tick_ns_at(kUsualTickLevel), now);
+  }
+
+ private:
+  // 43 years, so that no process began before zero.
+  static constexpr int64_t kOriginNs = tick_ns_at(kUsualTickLevel) << 30;
+
+  std::optional<int64_t> ahead_ns_;
+};
+
+}  // namespace laggard::tree
