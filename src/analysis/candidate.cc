@@ -41,12 +41,6 @@ class Search {
  public:
   explicit Search(const Replay& replay) : replay_(replay), suspects_(find_suspects(replay)) {
     for (const Peers& peers : replay.groups) {
-      const std::vector<uint32_t> all = all_but({}, replay.planes());
-      const auto third = (all.size() + 2) / 3;
-      std::vector<double> growth = profile(peers, std::nullopt, std::span(all).last(third));
-      std::ranges::transform(growth, profile(peers, std::nullopt, std::span(all).first(third)),
-                             growth.begin(), std::minus{});
-      traits_.push_back({growth, profile(peers, std::nullopt, all)});
       step_ns_ = std::max(step_ns_, replay.over_run([&](size_t plane) {
         return yardstick_ns(replay, plane, std::nullopt, peers);
       }) / replay.series.saved_steps);
@@ -137,11 +131,20 @@ class Search {
     return raised;
   }
 
+  // How much more each rank takes in the last third of the run than in the first.
+  std::vector<double> growth(const Peers& peers, Where where) const {
+    const std::vector<uint32_t> all = all_but({}, replay_.planes());
+    const size_t third = (all.size() + 2) / 3;
+    std::vector<double> late = profile(peers, where, std::span(all).last(third));
+    std::ranges::transform(late, profile(peers, where, std::span(all).first(third)), late.begin(),
+                           std::minus{});
+    return late;
+  }
+
   std::vector<double> excess_series(const Who& who, Where where) const {
     const std::vector<uint32_t> few = thinned<uint32_t>(who.ranks, kFewRanks);
     return replay_.by_plane([&](size_t plane) {
-      return middle(replay_.read(plane, where, few)) -
-             median(replay_.read(plane, where, who.others));
+      return middle(replay_.read(plane, where, few)) - bulk(replay_.read(plane, where, who.others));
     });
   }
 
@@ -178,10 +181,10 @@ class Search {
     const Peers& peers = replay_.groups[group];
     const bool lasting = guess.shape == Shape::kAlways;
     const std::vector<double> raised = contrast(peers, where, guess);
-    std::optional<Who> who =
-        find_who(replay_.trace, peers, raised,
-                 std::span(traits_[group]).first(lasting ? traits_[group].size() : 0),
-                 kLeastExcess * step_ns_);
+    std::optional<Who> who = find_who(
+        replay_.trace, peers, raised,
+        [&] { return lasting ? growth(peers, where) : std::vector<double>(raised.size()); },
+        kLeastExcess * step_ns_);
     if (!who) return std::nullopt;
     const std::vector<double> excess = excess_series(*who, where);
     const Noise noise = measure_noise(replay_, where, who->others);
@@ -214,8 +217,6 @@ class Search {
 
   const Replay& replay_;
   Suspects suspects_;
-  // For each group, how much each rank's work grew over the run, and how much it had in all.
-  std::vector<std::vector<std::vector<double>>> traits_;
   double step_ns_ = 0;  // The work of a step that no cause touches.
 };
 

@@ -13,8 +13,8 @@ namespace laggard::analysis {
 
 // What a report may spend on decoded values.
 struct Effort {
-  size_t decoded_values = 1'000'000'000;  // About half a second on eight cores.
-  size_t held_values = 96'000'000;        // Four bytes each.
+  size_t decoded_values = 600'000'000;  // About a third of a second on eight cores.
+  size_t held_values = 80'000'000;      // Four bytes each.
 };
 
 struct Choice {

@@ -5,6 +5,7 @@
 #include <limits>
 #include <set>
 
+#include "analysis/absorption.h"
 #include "analysis/pattern.h"
 #include "analysis/statistics.h"
 #include "query/parallel.h"
@@ -18,7 +19,7 @@ constexpr size_t kContendersOfColumn = 6;
 // Only so many regions, those with the most imbalance, are moved one by one.
 constexpr size_t kMostMoved = 12;
 constexpr size_t kMostPhases = 8;
-constexpr size_t kRanksCompared = 64;
+
 // As shares of a step: misfits below these are the error of decoding.
 constexpr double kSteadinessFloor = 0.002;
 constexpr double kLevelFloor = 0.02;
@@ -26,6 +27,8 @@ constexpr double kLevelFloor = 0.02;
 constexpr double kImpossible = 4;
 // A change must lower the misfit, a logarithm, by this much.
 constexpr double kLeastGain = 0.08;
+// Steady steps fit many phases alike, so to overrule what the waits show takes more.
+constexpr double kGainOverWaits = 0.3;
 
 using Assignment = std::vector<uint32_t>;  // A phase for each pace-setting column.
 
@@ -102,37 +105,6 @@ Assignment renumbered(Assignment assignment) {
   return assignment;
 }
 
-// Puts each column with the wait that shrinks most surely when a rank takes longer there.
-Assignment by_waits(const Sample& sample, std::span<const uint32_t> planes,
-                    const std::vector<Peers>& groups, const Phases& phases) {
-  std::vector<uint32_t> ranks;
-  for (const Peers& peers : groups)
-    std::ranges::copy(thinned<uint32_t>(peers.few, kRanksCompared), std::back_inserter(ranks));
-  // Each rank's change from one plane to the next, less that of the ranks in general.
-  std::vector<std::vector<float>> changes(sample.columns());
-  for_each_plane(sample.columns(), [&](size_t column) {
-    for (size_t i = 1; i < planes.size(); ++i) {
-      std::vector<float> line = gather(sample.line(planes[i], column), ranks);
-      std::ranges::transform(line, gather(sample.line(planes[i - 1], column), ranks), line.begin(),
-                             std::minus{});
-      const auto common = static_cast<float>(median(line));
-      for (const float ns : line) changes[column].push_back(ns - common);
-    }
-  });
-  Assignment assignment;
-  for (const size_t column : phases.columns[0]) {
-    assignment.push_back(std::ranges::min(phases.slack, {}, [&](size_t wait) {
-      double agreed = 0;
-      for (size_t i = 0; i < changes[column].size(); ++i) {
-        const float product = changes[column][i] * changes[wait][i];
-        agreed += (product > 0) - (product < 0);
-      }
-      return agreed;
-    }));
-  }
-  return renumbered(assignment);
-}
-
 // Those that cut a phase in two in the order of columns, move one column or a run of them, or join
 // two phases.
 std::vector<Assignment> neighbours(const Assignment& from, std::span<const uint32_t> movable) {
@@ -170,13 +142,13 @@ std::vector<Assignment> neighbours(const Assignment& from, std::span<const uint3
 }
 
 std::pair<Assignment, double> improve(Assignment best, std::span<const Contest> contests,
-                                      std::span<const uint32_t> movable) {
+                                      std::span<const uint32_t> movable, double least_gain) {
   for (double least = misfit(contests, best);;) {
     const std::vector<Assignment> tried = neighbours(best, movable);
     std::vector<double> misfits(tried.size());
     query::parallel_for(tried.size(), [&](size_t i) { misfits[i] = misfit(contests, tried[i]); });
     const auto found = std::ranges::min_element(misfits);
-    if (!(*found < least - kLeastGain)) return {best, least};
+    if (!(*found < least - least_gain)) return {best, least};
     least = *found;
     best = tried[found - misfits.begin()];
   }
@@ -227,11 +199,12 @@ void split_phases(const Series& series, const Sample& sample, const std::vector<
                            [&](uint32_t i) { return series.regions[columns[i]].imbalance_ns(); });
   movable.resize(std::min(movable.size(), kMostMoved));
 
-  auto [best, least] = improve(Assignment(columns.size()), contests, movable);
+  auto [best, least] = improve(Assignment(columns.size()), contests, movable, kLeastGain);
   if (phases.slack.size() > 1) {
     const auto [other, other_misfit] =
-        improve(by_waits(sample, planes, groups, phases), contests, movable);
-    if (other_misfit < least + kLeastGain) best = other;
+        improve(renumbered(match_to_waits(sample, planes, groups, phases)), contests, movable,
+                kGainOverWaits);
+    if (other_misfit < least + 2 * kGainOverWaits) best = other;
   }
   phases.columns.assign(std::ranges::max(best) + 1, {});
   for (size_t i = 0; i < columns.size(); ++i) phases.columns[best[i]].push_back(columns[i]);

@@ -117,8 +117,14 @@ class Judge {
 
  private:
   Lie lie_of(std::span<const float> line, size_t plane) const {
-    const auto [lowest, highest] =
-        std::ranges::minmax(peers_.ranks, {}, [&](uint32_t rank) { return line[rank]; });
+    uint32_t lowest = peers_.ranks[0];
+    uint32_t highest = lowest;
+    for (float least = line[lowest], most = least; const uint32_t rank : peers_.ranks) {
+      if (line[rank] < least) [[unlikely]]
+        std::tie(least, lowest) = std::pair(line[rank], rank);
+      if (line[rank] > most) [[unlikely]]
+        std::tie(most, highest) = std::pair(line[rank], rank);
+    }
     const double usual_ns = median(gather(line, peers_.few));
     return {plane, highest, lowest, usual_ns, line[highest] - usual_ns, usual_ns - line[lowest]};
   }

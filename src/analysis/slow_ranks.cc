@@ -60,7 +60,7 @@ Location locate(const Replay& replay, const Candidate& found) {
     std::vector<double> theirs;
     std::vector<std::vector<float>> extras;
     for (const size_t plane : thinned(touched, kPlanesToLocate)) {
-      theirs.push_back(median(replay.read(plane, column, found.who.others)));
+      theirs.push_back(bulk(replay.read(plane, column, found.who.others)));
       for (float& ns : extras.emplace_back(replay.read(plane, column, few))) ns -= theirs.back();
     }
     const std::vector<double> by_rank = quantiles_across(extras, 0.5);
@@ -122,7 +122,7 @@ Cause take_away(Replay& replay, const Candidate& found) {
   replay.take_away(cause.removals[0], [&](size_t plane, size_t column, std::span<float> values) {
     if (location.excess_ns[column] == 0) return;
     const double usual_ns =
-        steady ? location.usual_ns[column] : median(replay.read(plane, column, who.others));
+        steady ? location.usual_ns[column] : bulk(replay.read(plane, column, who.others));
     const double excess_ns =
         steady ? location.excess_ns[column] : middle(thinned<float>(values, kFewRanks)) - usual_ns;
     for (size_t i = 0; i < values.size(); ++i) {
@@ -167,7 +167,7 @@ bool are_one(const Cause& first, const Cause& second, std::span<const Cause> all
       return &third != &first && &third != &second && lies_in(of, third);
     });
   };
-  if (a.column != b.column) return false;
+  if (a.column != b.column || a.shape != b.shape) return false;
   if (lies_in(second, first)) return in_third(second);
   const double ratio = std::max(a.excess_ns / b.excess_ns, b.excess_ns / a.excess_ns);
   return ratio < kSameSize || (ratio < kLikeSize && (in_third(first) || in_third(second)));

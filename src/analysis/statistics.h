@@ -53,7 +53,18 @@ double spread(std::vector<Value> values) {
   return kDeviationsPerMedian * median(values);
 }
 
-// The same for the noise of a series whose level may change.
+// The middle of the values that lie near their median, even if nearly half lie far above it.
+inline double bulk(std::vector<float> values) {
+  constexpr float kMostMedianDistances = 8;
+  constexpr size_t kLeastValues = 6;
+  if (values.size() < kLeastValues) return middle(std::move(values));
+  const float centre = quantile(values, 0.5);
+  const float limit = centre + kMostMedianDistances * (centre - quantile(values, 0.2));
+  std::erase_if(values, [&](float value) { return value > limit; });
+  return middle(std::move(values));
+}
+
+// The standard deviation of the noise of a series whose level may change.
 inline double jitter(std::span<const double> series) {
   std::vector<double> changes;
   for (size_t i = 1; i < series.size(); ++i) changes.push_back(series[i] - series[i - 1]);

@@ -177,7 +177,7 @@ std::vector<uint32_t> whole_classes(std::span<const uint32_t> classes,
 
 std::optional<Who> find_who(const query::Trace& trace, const Peers& peers,
                             std::span<const double> profile,
-                            std::span<const std::vector<double>> traits, double least_ns) {
+                            const std::function<std::vector<double>()>& trait_of, double least_ns) {
   if (profile.size() < 2) return std::nullopt;
   Background background = first_background(profile, kLeastSpread * least_ns);
   std::vector<double> excess(profile.size());
@@ -222,13 +222,13 @@ std::optional<Who> find_who(const query::Trace& trace, const Peers& peers,
 
   const std::vector<uint32_t> rest = all_but(set.members, profile.size());
   // Two levels are two causes: side by side in a list, and one on top of the other in a structure.
-  for (const std::vector<double>& trait : traits) {
-    const auto above = upper_level(pick(trait, set.members),
-                                   std::max(spread(pick(trait, rest)), background.spread));
-    if (above && upper_share(set, trait, *above) >= kLeastPart &&
-        upper_share(set, trait, *above) <= 1 - kLeastPart)
-      std::erase_if(set.members, [&](uint32_t i) { return trait[i] < *above; });
-  }
+  const std::vector<double> trait = trait_of();
+  const auto above =
+      upper_level(pick(trait, set.members), std::max(spread(pick(trait, rest)), background.spread));
+  const double share = above ? upper_share(set, trait, *above) : 0;
+  if (share >= kLeastPart / 2 && share <= 1 - kLeastPart / 2 &&
+      (scattered || set.shape == Shape::kHosts))
+    std::erase_if(set.members, [&](uint32_t i) { return trait[i] < *above; });
   const std::optional<double> upper = upper_level(pick(excess, set.members), background.spread);
   const bool listed = upper && (upper_share(set, excess, *upper) >= kLeastPart ||
                                 (scattered && set.members.size() <= kLeastStructure));

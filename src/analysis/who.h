@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -23,11 +24,11 @@ struct Who {
 };
 
 // `profile` has a time for each of the peers. The set must lie further over the rest than the
-// highest of so many would by chance, and by `least_ns` or more. `traits` are other profiles, which
-// tell apart ranks that only look alike in this one.
+// highest of so many would by chance, and by `least_ns` or more. `trait_of` gives another profile,
+// which tells apart ranks that only look alike in this one.
 std::optional<Who> find_who(const query::Trace& trace, const Peers& peers,
                             std::span<const double> profile,
-                            std::span<const std::vector<double>> traits, double least_ns);
+                            const std::function<std::vector<double>()>& trait_of, double least_ns);
 
 struct Structure {
   std::string text;  // Such as "the first rank of each host (ranks 0, 32, ... 992)".
