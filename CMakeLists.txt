@@ -48,7 +48,7 @@ if(LAGGARD_FORTRAN)
 endif()
 
 # In the order of the data's way: each folder uses only those before it.
-foreach(folder model entropy summary codec format recorder net store tree agent
+foreach(folder model entropy summary codec format recorder paths net store tree agent
                query analysis view import simulate launch cli)
   add_subdirectory(src/${folder})
 endforeach()

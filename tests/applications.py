@@ -4,6 +4,7 @@ import collections
 import json
 import os
 import subprocess
+from pathlib import Path
 
 from under_test import BUILD, HUNG_SECONDS, LAGGARD, SOURCE
 
@@ -15,6 +16,16 @@ MPIRUN = {
                 "--mca", "btl", "self,vader"],
     "mpich": ["mpirun.mpich"],
 }
+
+
+def may_sample():
+    """Debian's kernels refuse perf events to users, and Docker's filter of system calls to everyone."""
+    setting = Path("/proc/sys/kernel/perf_event_paranoid")
+    return (setting.exists() and (int(setting.read_text()) <= 2 or os.geteuid() == 0)
+            and "Seccomp:\t2" not in Path("/proc/self/status").read_text())
+
+
+MAY_SAMPLE = may_sample()
 
 
 def call(*command, status=0, cwd=None, **variables):
@@ -46,6 +57,12 @@ class Trace:
         self.run = call(laggard, "run", "--out", path, *flags, "--", *command, status=status, cwd=path.parent,
                         **variables)
 
+    @classmethod
+    def of_file(cls, path):
+        trace = cls.__new__(cls)
+        trace.path, trace.laggard = path, LAGGARD
+        return trace
+
     def read(self, command, *flags):
         lines = call(self.laggard, command, self.path, "--json", *flags).stdout.splitlines()
         return [json.loads(line) for line in lines]
@@ -62,6 +79,11 @@ class Trace:
         for line in self.read("slowest"):
             totals[line["region"]].update(dict(zip(line["ranks"], line["ns"])))
         return totals
+
+    def work_ns(self):
+        """Each rank's work in the whole run."""
+        totals = self.totals_ns()
+        return sum((totals[name] for name, kind in self.kinds().items() if kind == "work"), collections.Counter())
 
     def busiest(self, region):
         return self.totals_ns()[region].most_common(1)[0][0]

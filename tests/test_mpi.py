@@ -4,7 +4,7 @@ import re
 import sys
 
 import pytest
-from applications import MPI_LIBRARY, MPIRUN, PROGRAMS, Trace, build, call
+from applications import MAY_SAMPLE, MPI_LIBRARY, MPIRUN, PROGRAMS, RECORDER, Trace, build, call
 from under_test import BUILD, LAGGARD, SOURCE, unsanitized
 
 pytestmark = unsanitized
@@ -23,17 +23,12 @@ def check_waits(trace):
     """Rank 1 sleeps for a second in all, and the others wait for it."""
     assert trace.states() == ["saved"] * 5
     kinds = trace.kinds()
-    assert kinds.pop("outside MPI") == "work"
-    assert set(kinds.values()) == {"wait"}
-    assert set(kinds) >= {"MPI_Allreduce", "MPI_Sendrecv", "MPI_Barrier"}
-    assert trace.busiest("outside MPI") == 1
-    assert trace.busiest("MPI_Allreduce") != 1
+    calls = {name.split(" in ")[0]: name for name, kind in kinds.items() if kind == "wait"}
+    assert set(calls) >= {"MPI_Allreduce", "MPI_Sendrecv", "MPI_Barrier"}
+    assert not any(name.startswith("MPI_") for name, kind in kinds.items() if kind == "work")
+    assert trace.work_ns().most_common(1)[0][0] == 1
+    assert trace.busiest(calls["MPI_Allreduce"]) != 1
     assert trace.read("info")[0]["unbalanced_calls"] == 0
-
-
-@both_mpis
-def test_list_of_calls_agrees_with_the_header(mpi):
-    call(f"mpicxx.{mpi}", "-fsyntax-only", PROGRAMS / "mpi_arguments.cc")
 
 
 @both_mpis
@@ -78,16 +73,63 @@ def test_call_that_cannot_end_steps_is_named_once(tmp_path):
     assert set(trace.states()) == {"saved"}
 
 
+def test_wrapped_calls_stay_out_of_the_kernel(tmp_path):
+    library = build(tmp_path, "cc", PROGRAMS / "empty_mpi.c", "-shared", "-fPIC")
+    quiet = build(tmp_path, "cc", PROGRAMS / "quiet_mpi.c", library, "-Wl,-z,now")
+    call(quiet, LD_PRELOAD=str(BUILD / "liblaggard_mpi.so"), LAGGARD_RINGS=str(tmp_path / "rings"))
+    assert (tmp_path / "rings" / "0.ring").read_bytes().count(b"paths-") > 10  # The calls were booked.
+
+
+def test_own_regions_are_kept_and_their_waits_taken_out(tmp_path):
+    program = build(tmp_path, "mpicc.mpich", PROGRAMS / "own_regions.c", *RECORDER)
+    trace = Trace(tmp_path / "t.lag", [*MPIRUN["mpich"], "-n", 3, program])
+    assert trace.states() == ["saved"] * 5
+    regions = {region["name"]: region for region in trace.read("info")[0]["regions"]}
+    assert set(regions) - {"other waits"} == {"load", "solve", "halo", "MPI_Allreduce in solve"}
+    assert regions["MPI_Allreduce in solve"]["parent"] == "solve"
+    assert trace.busiest("load") == 2
+    totals = trace.totals_ns()
+    assert totals["MPI_Allreduce in solve"][0] > 5 * totals["solve"][0]
+
+
+@pytest.mark.parametrize("flags, linking", [(["--no-mpi"], RECORDER), ([], [RECORDER[0], BUILD / "liblaggard.a"])],
+                         ids=["turned off", "static recorder"])
+def test_own_regions_alone(tmp_path, flags, linking):
+    program = build(tmp_path, "mpicc.mpich", PROGRAMS / "own_regions.c", *linking)
+    trace = Trace(tmp_path / "t.lag", [*MPIRUN["mpich"], "-n", 3, program], flags)
+    assert trace.states() == ["saved"] * 5
+    assert trace.kinds() == {"load": "work", "solve": "work", "halo": "wait"}
+    assert trace.busiest("load") == 2
+
+
+def test_other_programs_of_a_job_are_left_alone(tmp_path):
+    (tmp_path / "checked.c").write_text("int main(void) { return 0; }")
+    checked = build(tmp_path, "cc", tmp_path / "checked.c", "-fsanitize=address")
+    waits = build_waits(tmp_path, "mpich", "C")
+    script = f"set -e; {checked}; {sys.executable} -c pass; {waits}; {MPIRUN['mpich'][0]} -n 3 {waits}"
+    check_waits(Trace(tmp_path / "t.lag", ["sh", "-c", script], ASAN_OPTIONS="detect_leaks=0"))
+
+
+def test_library_brings_nothing_into_a_process_but_mpi_names():
+    library = BUILD / "liblaggard_mpi.so"
+    needed = re.findall(r"NEEDED\s+(\w+)", call("objdump", "-p", library).stdout)
+    assert set(needed) <= {"liblaggard", "libc", "libdl", "libpthread", "ld"}
+    names = call("nm", "--dynamic", "--defined-only", "--just-symbols", library).stdout.split()
+    assert [name for name in names if not name.lower().startswith("mpi_")] == []
+
+
 def test_unmodified_lammps_blames_the_rank_with_the_most_atoms(tmp_path):
     script = (SOURCE / "examples" / "slab.lammps").read_text()
     (tmp_path / "in").write_text(script + "compute owner all property/atom proc\n"
                                  "dump owners all custom 1 owners c_owner\nrun 0\n")
-    trace = Trace(tmp_path / "t.lag", [*FOUR_RANKS_FIRST_IN_LINE, "lmp", "-in", "in", "-log", "none"],
-                  ["--mpi-step", "MPI_Allreduce"])
+    trace = Trace(tmp_path / "t.lag", [*FOUR_RANKS_FIRST_IN_LINE, "lmp", "-in", "in", "-log", "none"])
     owners = (tmp_path / "owners").read_text().split("c_owner")[1].split()
     assert max(set(owners), key=owners.count) == "0"
     assert set(trace.states()) == {"saved"}
-    assert trace.busiest("outside MPI") == 0
+    assert trace.work_ns().most_common(1)[0][0] == 0
+    assert trace.busiest("PairLJCut::compute" if MAY_SAMPLE else "Verlet::run") == 0
+    parents = {region["name"]: region.get("parent") for region in trace.read("info")[0]["regions"]}
+    assert parents["MPI_Allreduce in Neighbor::check_distance"] == "Verlet::run"
     assert re.search(r"[Rr]anks? 0\b", call(LAGGARD, "report", trace.path).stdout)
 
 

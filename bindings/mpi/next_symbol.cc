@@ -7,6 +7,10 @@
 #include <cstdlib>
 
 namespace laggard::mpi {
+
+extern NextSymbol first_symbol[] __asm__("__start_laggard_symbols");
+extern NextSymbol end_of_symbols[] __asm__("__stop_laggard_symbols");
+
 namespace {
 
 const link_map* library_of(void* address) {
@@ -16,15 +20,16 @@ const link_map* library_of(void* address) {
   return static_cast<const link_map*>(library);
 }
 
+const link_map* self() { return library_of(reinterpret_cast<void*>(&library_of)); }
+
 // Libraries are chained in the order of loading, so a private one comes after this one.
 void* find_in_private_libraries(const char* name) {
-  const link_map* self = library_of(reinterpret_cast<void*>(&library_of));
-  for (const link_map* library = self->l_next; library != nullptr; library = library->l_next) {
+  for (const link_map* library = self()->l_next; library != nullptr; library = library->l_next) {
     void* handle = dlopen(library->l_name, RTLD_LAZY | RTLD_NOLOAD);
     if (handle == nullptr) continue;
     void* address = dlsym(handle, name);
     // The handle stays open, so that the address stays good.
-    if (address != nullptr && library_of(address) != self) return address;
+    if (address != nullptr && library_of(address) != self()) return address;
     dlclose(handle);
   }
   return nullptr;
@@ -35,6 +40,19 @@ void* find_in_private_libraries(const char* name) {
 void* find_symbol(const char* name) {
   void* address = dlsym(RTLD_DEFAULT, name);
   return address != nullptr ? address : find_in_private_libraries(name);
+}
+
+void NextSymbol::find_all(const NextSymbol& known) {
+  const bool is_private = dlsym(RTLD_NEXT, known.name_) == nullptr;
+  void* library =
+      is_private ? dlopen(library_of(known.address_)->l_name, RTLD_LAZY | RTLD_NOLOAD) : RTLD_NEXT;
+  for (NextSymbol* symbol = first_symbol; symbol != end_of_symbols; ++symbol) {
+    void* address = dlsym(library, symbol->name_);
+    if (address != nullptr && !(is_private && library_of(address) == self())) {
+      symbol->address_ = address;
+    }
+  }
+  dlerror();  // The program must not find our failures there.
 }
 
 void* NextSymbol::find() const {

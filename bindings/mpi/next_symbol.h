@@ -22,11 +22,19 @@ class NextSymbol {
     return reinterpret_cast<int (*)(Arguments...)>(address)(arguments...);
   }
 
+  // Finding a symbol takes the loader's lock and allocates. This does it ahead of time for each
+  // one declared with LAGGARD_NEXT_SYMBOL that the MPI library of `known` defines.
+  static void find_all(const NextSymbol& known);
+
  private:
   void* find() const;
 
   const char* name_;
   std::atomic<void*> address_ = nullptr;
 };
+
+// The linker lays these side by side, so a process that never calls MPI runs no code for them.
+#define LAGGARD_NEXT_SYMBOL(variable, name) \
+  [[gnu::section("laggard_symbols"), gnu::used]] static constinit NextSymbol variable(name)
 
 }  // namespace laggard::mpi

@@ -1,8 +1,10 @@
-// Ties the recorder to MPI: starts it with the world's rank, and decides which calls end a step.
-// start() comes before everything else, as MPI_Init does.
+// Ties the recorder to MPI: starts and finishes it, and decides which calls end a step. start()
+// comes before everything else, as MPI_Init does.
 #pragma once
 
 #include <cstdint>
+
+#include "call_timer.h"
 
 namespace laggard::mpi {
 
@@ -11,14 +13,22 @@ namespace laggard::mpi {
 using Word = uintptr_t;
 
 enum class Language : uint8_t { kC, kFortran };
+// MPI_Init makes a world. MPI_Session_init does not.
+enum class Model : uint8_t { kWorld, kSessions };
 
-// Call it when MPI_Init has returned.
-void start();
+// Set on the recording thread alone, between start() and finish().
+[[gnu::tls_model("initial-exec")]] extern constinit thread_local CallTimer* timer;
+// Set for all threads, for as long.
+extern constinit std::atomic<paths::PathFile*> path_file;
+// The number of the collective that ends steps, or kNoCall.
+extern constinit uint8_t step_call;
 
-// Whether the user chose this call, such as "MPI_Allreduce", to end steps.
-bool ends_steps(const char* call);
+// Call these when a call that begins either model has returned, and before one that ends it.
+void start(Model model);
+void finish(const paths::Registers& caller);
 
 // A collective of only some processes cannot end a step: the others' steps would not match.
-bool spans_world(Word communicator, Language language);
+void end_step_if_all_took_part(Word communicator, Language language);
+void on_pcontrol();
 
 }  // namespace laggard::mpi

@@ -1,93 +1,131 @@
-// Stands in front of MPI's entry points. Each call has four names, because the Fortran bindings do
-// not go through the C ones: C's, that of mpif.h and `use mpi`, and mpi_f08's two.
+// Stands in front of MPI's entry points. Each call has several names, because the Fortran bindings
+// need not go through the C ones: C's, that of mpif.h and `use mpi`, and mpi_f08's two.
 #include <boost/preprocessor/arithmetic/add.hpp>
 #include <boost/preprocessor/cat.hpp>
 #include <boost/preprocessor/repetition/enum_params.hpp>
 
-#include "laggard/laggard.h"
 #include "next_symbol.h"
 #include "session.h"
 
 namespace laggard::mpi {
 namespace {
 
-// MPI may call its own entry points, as MPICH's Fortran bindings do. Only the outermost counts.
-[[gnu::tls_model("initial-exec")]] constinit thread_local int depth = 0;
+using paths::Registers;
 
-class Entry {
- public:
-  Entry() { ++depth; }
-  ~Entry() { --depth; }
-  Entry(const Entry&) = delete;
-
-  static bool counts() { return depth == 1 && laggard_rank() >= 0; }
+enum CallNumber : uint8_t {
+#define COLLECTIVE(Name, ...) k##Name,
+#define POLL(Name, ...) k##Name,
+#define WAIT(Name, ...) k##Name,
+#include "paths/calls.inc"
 };
 
-// Only the recording thread uses one. A call becomes a region when the program first makes it.
-class Call {
- public:
-  explicit constexpr Call(const char* name) : name_(name) {}
+// MPI may call its own entry points, as MPICH's Fortran bindings do. Only the outermost counts. A
+// depth of stack tells them apart, since an error handler that throws would leave a flag set.
+[[gnu::tls_model("initial-exec")]] constinit thread_local uint64_t outermost_sp = 0;
 
-  template <typename Forward>
-  int as_wait(Forward forward) {
-    const Entry entry;
-    if (!Entry::counts()) return forward();
-    if (!known_) look_up();
-    laggard_begin(region_);
-    const int result = forward();
-    laggard_end(region_);
-    return result;
-  }
-
-  template <typename Forward>
-  int as_collective(Word communicator, Language language, Forward forward) {
-    const int result = as_wait(forward);
-    if (depth == 0 && laggard_rank() >= 0 && ends_steps_ && spans_world(communicator, language)) {
-      laggard_step_within();
-    }
-    return result;
-  }
-
- private:
-  void look_up() {
-    region_ = laggard_region(name_, LAGGARD_WAIT);
-    ends_steps_ = ends_steps(name_);
-    known_ = true;
-  }
-
-  const char* name_;
-  int region_ = LAGGARD_OFF;
-  bool known_ = false;
-  bool ends_steps_ = false;
-};
+bool is_nested(const Registers& caller) { return caller.sp < outermost_sp; }
 
 template <typename Forward>
-int as_init(Forward forward) {
-  const Entry entry;
+int as_outermost(const Registers& caller, Forward forward) {
+  outermost_sp = caller.sp;
   const int result = forward();
-  if (depth == 1) start();
+  outermost_sp = 0;
+  return result;
+}
+
+// Other threads are not timed. The agent looks whether they wait while the recording one sleeps.
+void begin_on_other_thread() {
+  if (paths::PathFile* file = path_file) ++file->other_threads_in_calls;
+}
+
+void end_on_other_thread(bool polled_in_vain) {
+  if (paths::PathFile* file = path_file) {
+    --file->other_threads_in_calls;
+    file->other_thread_polls.store(polled_in_vain, std::memory_order_relaxed);
+  }
+}
+
+// All wrappers share these two, to keep the library small.
+[[gnu::noinline]] bool begin_call(const Call& call) {
+  if (timer != nullptr) return timer->enter(call);
+  begin_on_other_thread();
+  return true;
+}
+
+[[gnu::noinline]] void end_call(bool polled_in_vain) {
+  timer != nullptr ? timer->leave(polled_in_vain) : end_on_other_thread(polled_in_vain);
+}
+
+template <typename Forward>
+int as_wait(CallNumber number, const Registers& caller, Forward forward) {
+  if (is_nested(caller)) return forward();
+  const bool begun = begin_call({number, /*is_poll=*/false, caller});
+  const int result = as_outermost(caller, forward);
+  if (begun) end_call(/*polled_in_vain=*/false);
   return result;
 }
 
 template <typename Forward>
-int as_finalize(Forward forward) {
-  laggard_finish();
-  return forward();
+int as_collective(CallNumber number, Word communicator, Language language, const Registers& caller,
+                  Forward forward) {
+  const int result = as_wait(number, caller, forward);
+  if (number == step_call && !is_nested(caller)) end_step_if_all_took_part(communicator, language);
+  return result;
+}
+
+// `found` points to a flag or a count. In both languages zero means that nothing had come.
+template <typename Forward>
+int as_poll(CallNumber number, Word found, const Registers& caller, Forward forward) {
+  if (is_nested(caller)) return forward();
+  const bool skipped = timer != nullptr && timer->skip_poll();
+  bool begun = !skipped && begin_call({number, /*is_poll=*/true, caller});
+  const int result = as_outermost(caller, forward);
+  const bool in_vain = found != 0 && *reinterpret_cast<const int*>(found) == 0;
+  if (skipped && !in_vain) begun = begin_call({number, /*is_poll=*/true, caller});
+  if (begun) end_call(in_vain);
+  return result;
 }
 
 template <typename Forward>
-int as_pcontrol(Forward forward) {
-  const Entry entry;
-  if (Entry::counts() && ends_steps("MPI_Pcontrol")) laggard_step_within();
-  return forward();
+int as_start(Model model, const NextSymbol& next, const Registers& caller, Forward forward) {
+  if (is_nested(caller)) return forward();
+  const int result = as_outermost(caller, forward);
+  NextSymbol::find_all(next);
+  start(model);
+  return result;
+}
+
+template <typename Forward>
+int as_finish(const Registers& caller, Forward forward) {
+  if (is_nested(caller)) return forward();
+  finish(caller);
+  return as_outermost(caller, forward);
+}
+
+template <typename Forward>
+int as_pcontrol(const Registers& caller, Forward forward) {
+  if (is_nested(caller)) return forward();
+  on_pcontrol();
+  return as_outermost(caller, forward);
 }
 
 }  // namespace
 
-// Defines `symbol` with `count` arguments a0, a1, ... The rest is what it does, given `forward`.
+// The caller's registers. On x86-64 and AArch64 a frame pointer points to the caller's.
+#define CALLER()                                                  \
+  Registers {                                                     \
+    reinterpret_cast<uint64_t>(__builtin_return_address(0)),      \
+        reinterpret_cast<uint64_t>(__builtin_dwarf_cfa()),        \
+        *static_cast<const uint64_t*>(__builtin_frame_address(0)) \
+  }
+
+// Defines `symbol` with `count` arguments a0, a1, ... The rest is what it does, given `next`,
+// `caller` and `forward`.
 #define WRAP(symbol, count, ...)                                                              \
+  LAGGARD_NEXT_SYMBOL(next_##symbol, #symbol);                                                \
   extern "C" [[gnu::visibility("default")]] int symbol(BOOST_PP_ENUM_PARAMS(count, Word a)) { \
-    static constinit NextSymbol next(#symbol);                                                \
+    NextSymbol& next = next_##symbol;                                                         \
+    const Registers caller = CALLER();                                                        \
     const auto forward = [&] { return next(BOOST_PP_ENUM_PARAMS(count, a)); };                \
     return __VA_ARGS__;                                                                       \
   }
@@ -97,30 +135,50 @@ int as_pcontrol(Forward forward) {
   WRAP(mpi_##name##_f08_, count, __VA_ARGS__) \
   WRAP(mpi_##name##_f08ts_, count, __VA_ARGS__)
 
+#define WRAP_C_ONE(Name, count, ...) WRAP(MPI_##Name, count, __VA_ARGS__)
+#define WRAP_C_BOTH(Name, count, ...)  \
+  WRAP(MPI_##Name, count, __VA_ARGS__) \
+  WRAP(MPI_##Name##_c, count, __VA_ARGS__)
+
+// The standard's two names for large counts, and those of MPICH 4.
+#define WRAP_FORTRAN_ONE WRAP_FORTRAN
+#define WRAP_FORTRAN_BOTH(name, count, ...)         \
+  WRAP_FORTRAN(name, count, __VA_ARGS__)            \
+  WRAP(mpi_##name##_c_f08_, count, __VA_ARGS__)     \
+  WRAP(mpi_##name##_c_f08ts_, count, __VA_ARGS__)   \
+  WRAP(mpi_##name##_f08_large_, count, __VA_ARGS__) \
+  WRAP(mpi_##name##_f08ts_large_, count, __VA_ARGS__)
+
 #define LAST(count) BOOST_PP_CAT(a, BOOST_PP_DEC(count))
 
 // Fortran adds an argument for the result, and a hidden length for each string.
-#define COLLECTIVE(Name, name, arguments)                                                        \
-  constinit Call name##_call("MPI_" #Name);                                                      \
-  WRAP(MPI_##Name, arguments, name##_call.as_collective(LAST(arguments), Language::kC, forward)) \
-  WRAP_FORTRAN(name, BOOST_PP_INC(arguments),                                                    \
-               name##_call.as_collective(LAST(arguments), Language::kFortran, forward))
+#define COLLECTIVE(Name, name, arguments, forms)                                         \
+  WRAP_C_##forms(Name, arguments,                                                        \
+                 as_collective(k##Name, LAST(arguments), Language::kC, caller, forward)) \
+      WRAP_FORTRAN_##forms(                                                              \
+          name, BOOST_PP_INC(arguments),                                                 \
+          as_collective(k##Name, LAST(arguments), Language::kFortran, caller, forward))
 
-#define WAIT(Name, name, arguments, strings)                \
-  constinit Call name##_call("MPI_" #Name);                 \
-  WRAP(MPI_##Name, arguments, name##_call.as_wait(forward)) \
-  WRAP_FORTRAN(name, BOOST_PP_ADD(BOOST_PP_INC(arguments), strings), name##_call.as_wait(forward))
+#define POLL(Name, name, arguments, found)                                 \
+  WRAP(MPI_##Name, arguments, as_poll(k##Name, a##found, caller, forward)) \
+  WRAP_FORTRAN(name, BOOST_PP_INC(arguments), as_poll(k##Name, a##found, caller, forward))
 
-#include "calls.inc"
+#define WAIT(Name, name, arguments, strings, forms)                                        \
+  WRAP_C_##forms(Name, arguments, as_wait(k##Name, caller, forward)) WRAP_FORTRAN_##forms( \
+      name, BOOST_PP_ADD(BOOST_PP_INC(arguments), strings), as_wait(k##Name, caller, forward))
 
-WRAP(MPI_Init, 2, as_init(forward))
-WRAP_FORTRAN(init, 1, as_init(forward))
-WRAP(MPI_Init_thread, 4, as_init(forward))
-WRAP_FORTRAN(init_thread, 3, as_init(forward))
-WRAP(MPI_Finalize, 0, as_finalize(forward))
-WRAP_FORTRAN(finalize, 1, as_finalize(forward))
+#include "paths/calls.inc"
+
+WRAP(MPI_Init, 2, as_start(Model::kWorld, next, caller, forward))
+WRAP_FORTRAN(init, 1, as_start(Model::kWorld, next, caller, forward))
+WRAP(MPI_Init_thread, 4, as_start(Model::kWorld, next, caller, forward))
+WRAP_FORTRAN(init_thread, 3, as_start(Model::kWorld, next, caller, forward))
+WRAP(MPI_Session_init, 3, as_start(Model::kSessions, next, caller, forward))
+WRAP_FORTRAN(session_init, 4, as_start(Model::kSessions, next, caller, forward))
+WRAP(MPI_Finalize, 0, as_finish(caller, forward))
+WRAP_FORTRAN(finalize, 1, as_finish(caller, forward))
 // After the level, other tools take a name and some Fortran bindings a result.
-WRAP(MPI_Pcontrol, 2, as_pcontrol(forward))
-WRAP_FORTRAN(pcontrol, 2, as_pcontrol(forward))
+WRAP(MPI_Pcontrol, 2, as_pcontrol(caller, forward))
+WRAP_FORTRAN(pcontrol, 2, as_pcontrol(caller, forward))
 
 }  // namespace laggard::mpi

@@ -9,6 +9,7 @@
 #include "cli/cluster_flags.h"
 #include "cli/command.h"
 #include "net/event_loop.h"
+#include "paths/named_rings.h"
 #include "store/client.h"
 
 namespace laggard::cli {
@@ -27,7 +28,7 @@ class EndAwareAgent final : public tree::Agent {
  public:
   EndAwareAgent(net::Io& io, const net::Cluster& cluster, const Flags& flags)
       : Agent(io, cluster, flags.host.empty() ? boost::asio::ip::host_name() : flags.host,
-              watch_ring_folder(flags.rings)),
+              paths::with_named_code(watch_ring_folder(flags.rings), flags.rings)),
         io_(io),
         cluster_(cluster) {}
 

@@ -8,9 +8,12 @@
 namespace laggard::cli {
 namespace {
 
+constexpr char kMpiLibrary[] = "liblaggard_mpi.so";
+
 struct Flags {
   RecordingFlags recording;
   bool mpi = false;
+  bool no_mpi = false;
   std::string mpi_step;
   bool kokkos = false;
   uint32_t sum_steps = 0;
@@ -27,13 +30,24 @@ std::string own_library(const char* name) {
   throw Error("{} is not installed in {}", name, (folder / LAGGARD_LIBRARIES).string());
 }
 
+// The loader cuts LD_PRELOAD at spaces, and a sanitized library works in no ordinary program.
+bool can_preload_unasked() {
+  return !LAGGARD_SANITIZED && own_library(kMpiLibrary).find_first_of(" :") == std::string::npos;
+}
+
 launch::Variables variables_for(const Flags& flags) {
   launch::Variables variables;
   const auto add_library = [&](const char* list, char separator, const char* name) {
     const std::string others = launch::variable(list);
     variables[list] = others.empty() ? own_library(name) : others + separator + own_library(name);
   };
-  if (flags.mpi || !flags.mpi_step.empty()) add_library("LD_PRELOAD", ':', "liblaggard_mpi.so");
+  const bool asked_for_mpi = flags.mpi || !flags.mpi_step.empty();
+  if (asked_for_mpi || (!flags.no_mpi && can_preload_unasked())) {
+    add_library("LD_PRELOAD", ':', kMpiLibrary);
+    variables["LAGGARD_MPI"] = asked_for_mpi ? "on" : "auto";
+    // The address sanitizer otherwise refuses to run after any preloaded library.
+    variables["ASAN_OPTIONS"] = "verify_asan_link_order=0:" + launch::variable("ASAN_OPTIONS");
+  }
   if (flags.kokkos) {
     add_library("KOKKOS_TOOLS_LIBS", ';', "liblaggard_kokkos.so");
     // Debian 12's Kokkos knows only this name. Later ones accept it if both agree.
@@ -87,10 +101,14 @@ Action define(CLI::App& app) {
       ->allow_extra_args()
       ->required();
   flags->recording.add_to(app);
-  app.add_flag("--mpi", flags->mpi, "Trace an unmodified MPI program: its MPI calls are the waits");
+  app.add_flag("--mpi", flags->mpi,
+               "Start recording in MPI_Init, even if the program has Laggard calls");
   app.add_option("--mpi-step", flags->mpi_step,
                  "The call that ends a step, such as MPI_Allreduce; implies --mpi [MPI_Pcontrol]")
       ->type_name("NAME");
+  app.add_flag("--no-mpi", flags->no_mpi,
+               "Preload nothing, and leave the program's MPI calls untimed")
+      ->excludes("--mpi", "--mpi-step");
   app.add_flag("--kokkos", flags->kokkos, "Record the program's Kokkos regions");
   app.add_option("--sum-steps", flags->sum_steps, "Record this many short steps as one")
       ->type_name("K")

@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "model/process_facts.h"
 #include "model/row.h"
 #include "model/schedule.h"
 
@@ -78,6 +79,8 @@ class Ring {
   virtual void read(uint64_t first, uint64_t end, std::string& rows) = 0;
   // Frees the rows of all steps below `step`, which may lie beyond the last one ended.
   virtual void release(uint64_t step) = 0;
+  // Since the process began, by place in RingStatus::regions. Empty if it does not count them.
+  virtual std::vector<RegionCalls> calls() { return {}; }
 };
 
 class RingFinder {

@@ -1,0 +1,157 @@
+#include "call_timer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "laggard/tool.h"
+#include "recorder/library/clock.h"
+
+namespace laggard::mpi {
+
+using paths::Activity;
+using paths::kNoRegion;
+using paths::kNoSite;
+using paths::Purpose;
+
+namespace {
+
+constexpr auto kRelaxed = std::memory_order_relaxed;
+constexpr int16_t kNoColumn = ColumnTable::kNoColumn;
+
+// Polls that follow each other this closely have no work between them worth the name.
+constexpr double kSpinGapNs = 1000;
+// A spin's first call is timed, then every second, every fourth and so on, up to this.
+constexpr uint32_t kLongestSkip = 63;
+// Leaves a program that names its own regions most of the room.
+constexpr uint32_t kColumnsBesideOwnRegions = 64;
+constexpr uint32_t kColumnsAlone = 240;
+
+}  // namespace
+
+CallTimer::CallTimer(paths::PathFile& file, const Settings& settings)
+    : file_(file),
+      times_work_(settings.times_work),
+      spin_gap_ticks_(static_cast<int64_t>(kSpinGapNs / file.ns_per_tick)),
+      logged_visit_ticks_(static_cast<int64_t>(paths::kShortestLoggedVisitNs / file.ns_per_tick)),
+      sites_(file, settings.stack_start, settings.stack_end),
+      columns_(file, settings.file_name, times_work_ ? kColumnsAlone : kColumnsBesideOwnRegions) {
+  for (auto& columns : column_after_) std::ranges::fill(columns, kNoColumn);
+  if (times_work_) switch_to({}, columns_.shared_column(Activity::kWork), laggard_ticks());
+}
+
+bool CallTimer::enter(const Call& call) {
+  const int64_t now = laggard_ticks();
+  if (now == 0) return false;
+  const auto within = static_cast<int16_t>(std::max<int>(laggard_innermost(), kNoRegion));
+  if (within != within_) polled_in_vain_ = false;
+  within_ = within;
+  if (within == kNoRegion ? !times_work_ : laggard_region_kind(within) == LAGGARD_WAIT) {
+    changed_at_ = now;
+    site_ = kNoSite;
+    polls_to_skip_ = 0;
+    return false;
+  }
+  if (ends_spin(call, now)) begin_call(call, now);
+  // The agent gives the time of a long call to the open region, before the call has ended.
+  if (within != kNoRegion) {
+    begun_region_ = columns_.region(columns_.column_for(*call_account_));
+    laggard_begin_lasting(begun_region_);
+  }
+  return true;
+}
+
+void CallTimer::begin_call(const Call& call, int64_t now) {
+  const uint16_t before = site_;
+  site_ = within_ == kNoRegion ? sites_.find(call.caller, before) : kNoSite;
+  if (polled_in_vain_ && call.is_poll) {
+    book_work({Activity::kBetweenPolls, call.number, within_, before, site_}, call.caller, now);
+  } else if (within_ == kNoRegion) {
+    book_work({.before = before, .after = site_}, call.caller, now);
+  } else {
+    past_region_ = -1;
+  }
+
+  const Purpose purpose{Activity::kCall, call.number, within_, kNoSite, sites_.first_alike(site_)};
+  call_account_ = &columns_.account(purpose);
+  switch_to(purpose, columns_.column_for(*call_account_), now);
+}
+
+// If the program is still spinning, the call before this one just goes on.
+bool CallTimer::ends_spin(const Call& call, int64_t now) {
+  const uint32_t skipped = skip_length_ - polls_to_skip_;
+  const uint32_t skip_length = std::exchange(skip_length_, 0);
+  polls_to_skip_ = 0;
+  if (!polled_in_vain_) return true;
+
+  const int64_t ticks = now - changed_at_;
+  const int64_t polling_ticks = skipped * poll_ticks_;
+  const bool spins = call.is_poll && ticks <= polling_ticks + (skipped + 1) * spin_gap_ticks_;
+  if (!spins && skipped == 0) return true;
+
+  const int64_t spun_ticks = spins ? ticks : std::min(ticks, polling_ticks);
+  const int16_t column = columns_.book(*call_account_, spun_ticks, now);
+  past_region_ = columns_.region(column);
+  switch_to(call_account_->purpose, column, changed_at_ + spun_ticks);
+  if (spins) {
+    skip_length_ = std::min(2 * skip_length + 1, kLongestSkip);
+  } else if (call.is_poll) {
+    file_.broken_spin_ticks.store(file_.broken_spin_ticks.load(kRelaxed) + ticks - spun_ticks,
+                                  kRelaxed);
+  }
+  return !spins;
+}
+
+void CallTimer::leave(bool polled_in_vain) {
+  const int64_t now = laggard_ticks();
+  poll_ticks_ = now - changed_at_;
+  past_region_ = columns_.region(columns_.book(*call_account_, poll_ticks_, now));
+  polled_in_vain_ = polled_in_vain;
+  if (!polled_in_vain || poll_ticks_ > 2 * spin_gap_ticks_) skip_length_ = 0;
+  polls_to_skip_ = skip_length_;
+
+  int16_t next = kNoColumn;
+  if (times_work_) {
+    if (site_ != kNoSite) next = column_after_[polled_in_vain][site_];
+    if (next == kNoColumn) next = columns_.shared_column(Activity::kWork);
+  }
+  switch_to({.before = site_}, next, now);
+  if (within_ != kNoRegion) laggard_end(begun_region_);
+}
+
+void CallTimer::finish(const paths::Registers& caller) {
+  const int64_t now = laggard_ticks();
+  if (now == 0 || !times_work_ || laggard_innermost() >= 0) return;
+  book_work({.before = site_, .after = sites_.find(caller, site_)}, caller, now);
+  switch_to({}, kNoColumn, now);
+}
+
+void CallTimer::book_work(Purpose purpose, const paths::Registers& caller, int64_t now) {
+  const int64_t ticks = now - changed_at_;
+  ColumnTable::Account& account = columns_.account(purpose);
+  const int16_t column = columns_.book(account, ticks, now);
+  past_region_ = columns_.region(column);
+  sites_.copy_stack(purpose.after, caller, /*matters=*/account.column != kNoColumn);
+  if (purpose.before != kNoSite) column_after_[polled_in_vain_][purpose.before] = column;
+  if (ticks >= logged_visit_ticks_ && file_.sampling.load(kRelaxed) != 0) {
+    log_visit(column, ticks);
+  }
+}
+
+void CallTimer::log_visit(int16_t column, int64_t ticks) {
+  const uint64_t logged = file_.visits_logged.load(kRelaxed);
+  file_.visits[logged % paths::kVisits] = {
+      .end_ns = clock_ns(CLOCK_MONOTONIC),
+      .ns = static_cast<int64_t>(static_cast<double>(ticks) * file_.ns_per_tick),
+      .column = static_cast<uint16_t>(column)};
+  file_.visits_logged.store(logged + 1, std::memory_order_release);
+}
+
+void CallTimer::switch_to(Purpose purpose, int16_t column, int64_t now) {
+  laggard_switch(past_region_, times_work_ ? columns_.region(column) : -1, now);
+  changed_at_ = now;
+  file_.now.purpose.store(purpose, kRelaxed);
+  file_.now.column.store(static_cast<uint32_t>(column), kRelaxed);
+  file_.now.changes.store(file_.now.changes.load(kRelaxed) + 1, kRelaxed);
+}
+
+}  // namespace laggard::mpi

@@ -1,0 +1,73 @@
+// Books the time of each MPI call, and of the work before it, under its call path. It makes no
+// system call, waits for no lock and allocates nothing. The recording thread only.
+#pragma once
+
+#include "column_table.h"
+#include "site_table.h"
+
+namespace laggard::mpi {
+
+struct Call {
+  uint8_t number;  // Its place in kCallNames.
+  bool is_poll;
+  paths::Registers caller;
+};
+
+class CallTimer {
+ public:
+  struct Settings {
+    const char* file_name;
+    bool times_work;  // Otherwise work counts only inside the program's own regions.
+    uint64_t stack_start;
+    uint64_t stack_end;
+  };
+
+  CallTimer(paths::PathFile& file, const Settings& settings);
+
+  // False if the call is not to be timed. Otherwise leave() must follow it.
+  bool enter(const Call& call);
+  void leave(bool polled_in_vain);
+
+  // A loop that only polls makes millions of calls a second, and reading the clock would double its
+  // time. So most of its calls go untimed. If one finds something, time it late, and as empty.
+  bool skip_poll() {
+    if (polls_to_skip_ == 0) return false;
+    --polls_to_skip_;
+    return true;
+  }
+
+  // Books the work since the last call, which no later call will name.
+  void finish(const paths::Registers& caller);
+
+ private:
+  bool ends_spin(const Call& call, int64_t now);
+  void begin_call(const Call& call, int64_t now);
+  void book_work(paths::Purpose purpose, const paths::Registers& caller, int64_t now);
+  void log_visit(int16_t column, int64_t ticks);
+  void switch_to(paths::Purpose purpose, int16_t column, int64_t now);
+
+  paths::PathFile& file_;
+  const bool times_work_;
+  const int64_t spin_gap_ticks_;
+  const int64_t logged_visit_ticks_;
+
+  int64_t changed_at_ = 0;
+  int past_region_ = -1;  // Gets the time up to the next change.
+  int begun_region_ = -1;
+  uint16_t site_ = paths::kNoSite;
+  int16_t within_ = paths::kNoRegion;
+  ColumnTable::Account* call_account_ = nullptr;
+
+  bool polled_in_vain_ = false;
+  int64_t poll_ticks_ = 0;  // How long the last timed call took.
+  uint32_t skip_length_ = 0;
+  uint32_t polls_to_skip_ = 0;
+
+  SiteTable sites_;
+  ColumnTable columns_;
+  // The column of the work that last followed each site, by whether it had polled in vain: a guess
+  // at the work that is under way.
+  int16_t column_after_[2][paths::kMaxSites];
+};
+
+}  // namespace laggard::mpi

@@ -1,0 +1,90 @@
+#include "path_file.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <sys/syscall.h>
+
+#include <cstdio>
+#include <cstdlib>
+#include <cstring>
+
+#include "recorder/library/clock.h"
+#include "recorder/library/descriptor.h"
+#include "recorder/library/process.h"
+
+namespace laggard::mpi {
+namespace {
+
+constexpr size_t kBytes = sizeof(paths::PathFile);
+
+// The rings come first: path files leave them at least half of the file system.
+bool has_room(const char* folder) {
+  mkdir(folder, S_IRWXU);
+  struct statvfs room {};
+  rlimit limit{};  // Passing it would raise SIGXFSZ.
+  return getrlimit(RLIMIT_FSIZE, &limit) == 0 && limit.rlim_cur >= kBytes &&
+         statvfs(folder, &room) == 0 &&
+         (room.f_bavail >= room.f_blocks / 2 || room.f_bavail * room.f_frsize >= 1024 * kBytes);
+}
+
+// Completes the name. Takes the memory now, or a full tmpfs would show as SIGBUS later.
+void* map_new_file(char* path) {
+  const Descriptor file(mkostemp(path, O_CLOEXEC));
+  if (!file.is_open() || posix_fallocate(file.get(), 0, kBytes) != 0) return nullptr;
+  void* memory =
+      mmap(nullptr, kBytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE, file.get(), 0);
+  return memory == MAP_FAILED ? nullptr : memory;
+}
+
+ClockSource recorders_clock_source() {
+  const char* wish = std::getenv("LAGGARD_CLOCK");
+  const bool avoids_counter = wish != nullptr && std::strcmp(wish, "monotonic") == 0;
+  return avoids_counter ? ClockSource::kMonotonic : host_clock_source();
+}
+
+}  // namespace
+
+void* map_unnamed(size_t bytes) {
+  void* memory = mmap(nullptr, bytes, PROT_READ | PROT_WRITE,
+                      MAP_SHARED | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);
+  return memory == MAP_FAILED ? nullptr : memory;
+}
+
+bool OwnPathFile::create(const char* folder) {
+  const Clock clock(recorders_clock_source());
+  std::snprintf(path_, sizeof path_, "%s/%s", folder, paths::kPathFileTemplate);
+  void* memory = has_room(folder) ? map_new_file(path_) : nullptr;
+  // Without the file nothing gets a name, but work is still told from waiting.
+  is_shared_ = memory != nullptr;
+  if (!is_shared_) memory = map_unnamed(kBytes);
+  if (memory == nullptr) return false;
+
+  save_maps();
+  contents_ = static_cast<paths::PathFile*>(memory);
+  contents_->process = this_process();
+  contents_->thread = static_cast<int32_t>(syscall(SYS_gettid));
+  contents_->opened_ns = clock_ns(CLOCK_MONOTONIC);
+  contents_->ns_per_tick = clock.usual_ns_a_tick(clock.read_both());
+  contents_->magic = paths::kPathFileMagic;
+  return true;
+}
+
+const char* OwnPathFile::name() const { return std::strrchr(path_, '/') + 1; }
+
+void OwnPathFile::save_maps() const {
+  if (!is_shared_) return;
+  char path[sizeof path_ + sizeof paths::kMapsSuffix];
+  std::snprintf(path, sizeof path, "%s%s", path_, paths::kMapsSuffix);
+  const Descriptor maps(open("/proc/self/maps", O_RDONLY | O_CLOEXEC));
+  const Descriptor copy(
+      open(path, O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC | O_NOFOLLOW, S_IRUSR | S_IWUSR));
+  char text[4096];
+  for (ssize_t bytes = 0; (bytes = read(maps.get(), text, sizeof text)) > 0;) {
+    if (write(copy.get(), text, bytes) != bytes) return;
+  }
+}
+
+}  // namespace laggard::mpi

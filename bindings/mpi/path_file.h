@@ -1,0 +1,33 @@
+// Makes a process's path file (see paths/layout.h). Any thread, but not inside a timed call.
+#pragma once
+
+#include <climits>
+#include <cstddef>
+
+#include "paths/layout.h"
+
+namespace laggard::mpi {
+
+// Memory with every page in place, which stays so after a fork. Null if there is none.
+void* map_unnamed(size_t bytes);
+
+class OwnPathFile {
+ public:
+  // Maps a new file in `folder`, with every page in place. False if there is no memory.
+  bool create(const char* folder);
+
+  paths::PathFile& contents() const { return *contents_; }
+  bool is_shared() const { return is_shared_; }
+  const char* path() const { return path_; }
+  const char* name() const;
+
+  // Notes where the program's libraries lie now.
+  void save_maps() const;
+
+ private:
+  paths::PathFile* contents_ = nullptr;
+  bool is_shared_ = false;
+  char path_[PATH_MAX] = {};
+};
+
+}  // namespace laggard::mpi

@@ -1,0 +1,100 @@
+#include "python_sampler.h"
+
+#include <dlfcn.h>
+
+#include <cstddef>
+#include <cstdio>
+
+namespace laggard::mpi {
+namespace {
+
+// Only Python can read its own frames safely in every version, so a thread of its own does it. A
+// sample is dated by when it was due: the thread may then have to wait for its turn.
+// Frames of installed packages count for the program's function that called them.
+constexpr char kScript[] = R"(
+def _laggard_start(path, sampling_at, taken_at, samples_at, samples, period):
+    import _thread, mmap, os, struct, sys, time
+    main = _thread.get_ident()
+    with open(path, 'r+b') as file:
+        shared = mmap.mmap(file.fileno(), 0)
+    record = struct.Struct('q119sx63sx')
+    library = (os.path.dirname(os.__file__), '<frozen')
+
+    def describe(frame):
+        codes = []
+        while frame is not None:
+            codes.append(frame.f_code)
+            frame = frame.f_back
+        own = (code for code in codes if not code.co_filename.startswith(library)
+               and '-packages/' not in code.co_filename
+               and (code.co_name == '<module>' or not code.co_name.startswith('<')))
+        code = next(own, codes[0])
+        file = os.path.basename(code.co_filename)
+        name = file if code.co_name == '<module>' else getattr(code, 'co_qualname', code.co_name)
+        return [text.encode(errors='replace') for text in (name, f'{file}:{code.co_firstlineno}')]
+
+    def sample():
+        taken = 0
+        usual_turn = None
+        while True:
+            pause = period if shared[sampling_at] else 25 * period
+            due_ns = time.monotonic_ns() + int(pause * 1e9)
+            time.sleep(pause)
+            frames = sys._current_frames() if shared[sampling_at] else {}
+            if main in frames:
+                place = samples_at + taken %% samples * record.size
+                record.pack_into(shared, place, due_ns, *describe(frames[main]))
+                taken += 1
+                struct.pack_into('Q', shared, taken_at, taken)
+            # A short function would end before this thread got its turn. With no third thread, the
+            # length of a turn matters to nobody else.
+            if len(frames) == 2 and usual_turn is None:
+                usual_turn = sys.getswitchinterval()
+                sys.setswitchinterval(0.0001)
+            elif len(frames) != 2 and usual_turn is not None:
+                sys.setswitchinterval(usual_turn)
+                usual_turn = None
+            del frames
+
+    _thread.start_new_thread(sample, ())
+_laggard_start(bytes.fromhex('%s'), %zu, %zu, %zu, %u, 0.01)
+del _laggard_start
+)";
+static_assert(sizeof(paths::PythonSample) == 8 + 120 + 64);
+
+template <typename Function>
+Function* python(const char* name) {
+  return reinterpret_cast<Function*>(dlsym(RTLD_DEFAULT, name));
+}
+
+}  // namespace
+
+void start_python_sampler(const OwnPathFile& file) {
+  const auto is_initialized = python<int()>("Py_IsInitialized");
+  const auto version = python<const char*()>("Py_GetVersion");
+  const auto this_thread = python<void*()>("PyGILState_GetThisThreadState");
+  if (is_initialized == nullptr || !is_initialized() || this_thread() == nullptr) return;
+  if (!file.is_shared()) return;
+  int minor = 0;
+  if (std::sscanf(version(), "3.%d", &minor) != 1 || minor < 8) return;
+
+  char path[2 * PATH_MAX + 1] = {};
+  for (size_t i = 0; file.path()[i] != '\0'; ++i) {
+    std::snprintf(path + 2 * i, 3, "%02x", static_cast<unsigned char>(file.path()[i]));
+  }
+  char script[sizeof kScript + sizeof path + 64];
+  using paths::PathFile;
+  std::snprintf(script, sizeof script, kScript, path, offsetof(PathFile, sampling),
+                offsetof(PathFile, python_samples_taken), offsetof(PathFile, python_samples),
+                paths::kPythonSamples);
+
+  const int lock = python<int()>("PyGILState_Ensure")();
+  // A program that merely embeds Python is in no Python function.
+  if (python<void*()>("PyEval_GetFrame")() != nullptr) {
+    file.contents().is_python =
+        python<int(const char*, void*)>("PyRun_SimpleStringFlags")(script, nullptr) == 0;
+  }
+  python<void(int)>("PyGILState_Release")(lock);
+}
+
+}  // namespace laggard::mpi

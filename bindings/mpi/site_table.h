@@ -1,0 +1,51 @@
+// Numbers the call paths that lead to MPI calls, without unwinding the stack. The recording thread
+// only.
+#pragma once
+
+#include "paths/layout.h"
+
+namespace laggard::mpi {
+
+class SiteTable {
+ public:
+  // `stack_start` and `stack_end` bound the thread's stack.
+  SiteTable(paths::PathFile& file, uint64_t stack_start, uint64_t stack_end);
+
+  // The site of the call that is being made, or kNoSite once the table is full.
+  uint16_t find(const paths::Registers& caller, uint16_t previous);
+
+  // One site for all paths that end in the same instruction.
+  uint16_t first_alike(uint16_t site) const {
+    return site == paths::kNoSite ? site : links_[site].first_alike;
+  }
+
+  // Hands the agent a copy of the stack, if it has none for this site and there is room. Half of
+  // the room is kept for sites that are known to matter.
+  void copy_stack(uint16_t site, const paths::Registers& caller, bool matters) {
+    if (site != paths::kNoSite && !links_[site].copied) [[unlikely]]
+      try_to_copy_stack(site, caller, matters);
+  }
+
+ private:
+  struct Links {
+    uint16_t next_in_bucket;
+    uint16_t first_alike;
+    uint16_t last_successor;
+    bool copied;
+  };
+
+  static constexpr int kBucketBits = 12;
+
+  bool matches(uint16_t site, const paths::Registers& caller) const;
+  uint16_t search(const paths::Registers& caller);
+  void try_to_copy_stack(uint16_t site, const paths::Registers& caller, bool matters);
+
+  paths::PathFile& file_;
+  uint64_t stack_start_;
+  uint64_t stack_end_;
+  Links links_[paths::kMaxSites] = {};
+  uint16_t buckets_[1 << kBucketBits];
+  uint16_t site_of_pc_[1 << kBucketBits];  // A collision only makes two columns of one name.
+};
+
+}  // namespace laggard::mpi

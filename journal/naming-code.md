@@ -1,0 +1,67 @@
+# Naming the code of an unmodified program
+
+**Problem.** On LAMMPS, GROMACS, OpenFOAM, Quantum ESPRESSO and PETSc the first release gave one work
+region, `outside MPI`. It said who was slow and never where. An earlier prototype had shown that the
+call path of each MPI call is cheap to key (return address and stack depth, checked against the saved
+return addresses), but that under 10% of the time is in the function that a path names.
+
+## What a work region is
+
+| Option | Values | Fault |
+|---|---|---|
+| The stretch between two calls, named by their common caller (the fallback) | Measured | Nearly all of LAMMPS is `Verlet::run`. A small program is all `main` |
+| The stretch, labelled with its most sampled function (not built) | Measured | Ranks must agree on a label: a rank with no atoms never runs `PairLJCut::compute`. And in `advect(); melt_ice(); MPI_Allreduce` it names the larger function, not the uneven one |
+| Functions, each with its sampled share of its stretches' measured time (chosen) | Work and waits measured, the split estimated | About 2% of noise between sibling regions, steady for each rank |
+
+The third needs no agreement between ranks or hosts, and its error is gradual, where a label flips.
+
+**Wrong guess.** We first called a region "function in enclosing function", with the enclosing one
+found by comparing the sample's stack with that of the MPI call before it. It was not alike on all
+ranks. In LAMMPS rank 0 had 5.7 s in `PairLJCut::compute in lmp+0x11b0` and 0.9 s in
+`PairLJCut::compute in Verlet::run`, because its first samples came before the site was unwound. In
+OpenFOAM, whose `main` has a frame larger than the copy of the stack, one rank's smoother had no
+enclosing function and the others' had. So a sample's name now depends on that sample alone, and the
+enclosing function is only the region's parent.
+
+The innermost function is often not one that a developer knows. PETSc gave `bli_daxpyv_generic_ref`,
+and Quantum ESPRESSO FFTW's `apply`. So time in the C library counts for its caller, time in a library
+of mathematics for the routine that was called, and time in a stripped library's private function for
+its nearest public one.
+
+## From thousands of paths to 256 regions
+
+The process cannot name a path, and the ring has 256 columns.
+
+- A second ring with a sparse row for each of the recorder's would have to follow every cut of steps
+  and ticks. Wider rows would make each publishing slower, and the ring's reach shorter. Neither was built.
+- Chosen: a stretch or call gets a column once it has taken a price in time within about eight
+  seconds, and the price doubles with every twenty columns given. The time of a stretch is booked when
+  it ends, so a long first visit pays at once. The rest shares one column, which is sampled like any
+  other. So even a program with 20,000 paths before its main loop gets its function named.
+- Waits are keyed by the calling instruction alone, since their name holds no more.
+
+The agent rewrites each row through the latest shares, and holds rows back for 1.5 s while samples
+come in. One `Dwfl` serves all processes of a program: each file gets a made-up address, and the words
+read from a stack are translated on the way. Otherwise each process would open every library again.
+
+## Naps
+
+| Option | Fault |
+|---|---|
+| Every gap between polls is a wait | Erased 2.4 s of overlapped work in the prototype |
+| Read the thread's processor time in the wrapper | A system call |
+| Stand in front of `usleep`, `nanosleep` and `select` (not built) | Exact, but puts our code in every shell that inherits the preload, and misses futexes |
+| The agent compares the gaps with the thread's sleep in `schedstat` (chosen) | A share over the last two seconds, not for each gap |
+
+The same count shows a master whose main thread sleeps while another thread polls.
+
+A loop that only polls is timed at every 64th call. If the 64 took no longer than polls take, all of
+it was waiting; otherwise the excess is a gap like any other.
+
+## Python
+
+The machine's stack shows only `_PyEval_EvalFrameDefault`. Reading Python's frames from outside needs
+offsets for each version and leave to trace the process. So a thread written in Python samples
+`sys._current_frames()`. At first it gave 0.00 s for a 4 ms function and 1.65 s for the script around
+it, and 2.4 s instead of 0.4 s for the function after the slow one: the thread waited 5 ms for its
+turn. With a turn of 0.1 ms while it samples, the four ranks had 0.39 to 0.45 s in that function.

@@ -1,0 +1,38 @@
+// Samples where one thread of another process runs, through the kernel's perf events. The thread
+// gets no signal, and none of its calls is cut short. One thread at a time.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "paths/layout.h"
+#include "recorder/library/descriptor.h"
+
+namespace laggard::paths {
+
+struct CpuSample {
+  int64_t at_ns;  // On CLOCK_MONOTONIC.
+  Registers registers;
+  std::vector<uint64_t> stack;
+};
+
+class CpuSampler {
+ public:
+  // Of processor time. Not round, so as not to keep step with the program.
+  static constexpr int64_t kPeriodNs = 6'700'417;
+
+  // Sampling lasts as long as the object. Null where the kernel refuses it.
+  static std::unique_ptr<CpuSampler> start(int thread);
+  CpuSampler(int descriptor, void* buffer);
+  ~CpuSampler();
+
+  // Appends the samples since the last call. False if some were lost.
+  bool take(std::vector<CpuSample>& samples);
+
+ private:
+  Descriptor event_;
+  void* buffer_;
+};
+
+}  // namespace laggard::paths

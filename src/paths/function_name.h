@@ -1,0 +1,14 @@
+// Turns a linker's symbol into the name that its developer would use. A pure function.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+namespace laggard::paths {
+
+// Keeps a function's name and its class, namespace or module. Drops outer namespaces, arguments,
+// template arguments, and the marks of a compiler's copies: all of them are one function to a
+// reader.
+std::string function_name(std::string_view symbol);
+
+}  // namespace laggard::paths

@@ -1,0 +1,42 @@
+#include "paths/function_name.h"
+
+#include <gtest/gtest.h>
+
+namespace laggard::paths {
+namespace {
+
+TEST(FunctionName, KeepsTheFunctionAndItsClass) {
+  EXPECT_EQ(function_name("_ZN5ocean5model7Tracers6advectEii"), "Tracers::advect");
+  EXPECT_EQ(function_name("_ZN12_GLOBAL__N_16advectEv"), "advect");
+  EXPECT_EQ(function_name("_ZN5ocean4GridD2Ev"), "Grid::~Grid");
+}
+
+TEST(FunctionName, DropsTemplateArgumentsAndReturnTypes) {
+  EXPECT_EQ(function_name("_ZN5ocean3sumIdEET_RKSt6vectorIS1_SaIS1_EE"), "ocean::sum");
+  EXPECT_EQ(function_name("_ZN5ocean5FieldIdE4nameB5cxx11Ev"), "Field::name");
+}
+
+TEST(FunctionName, KeepsOperatorsWhole) {
+  EXPECT_EQ(function_name("_ZN5ocean5FieldclEi"), "Field::operator()");
+  EXPECT_EQ(function_name("_ZN5ocean5FieldlsEi"), "Field::operator<<");
+  EXPECT_EQ(function_name("_ZN5oceanplIdEEiT_S1_"), "ocean::operator+");
+}
+
+TEST(FunctionName, CountsCopiesAndLambdasForTheirFunction) {
+  EXPECT_EQ(function_name("advect._omp_fn.3"), "advect");
+  EXPECT_EQ(function_name("_Z6advectv.constprop.0.cold"), "advect");
+  EXPECT_EQ(function_name("_ZZ6advectvENKUliE_clEi"), "advect");
+}
+
+TEST(FunctionName, SpellsOutFortranModules) {
+  EXPECT_EQ(function_name("__sea_ice_MOD_melt"), "sea_ice::melt");
+  EXPECT_EQ(function_name("dgemm_"), "dgemm_");
+}
+
+TEST(FunctionName, LeavesWhatItCannotRead) {
+  EXPECT_EQ(function_name("_Z"), "_Z");
+  EXPECT_EQ(function_name(".L12"), ".L12");
+}
+
+}  // namespace
+}  // namespace laggard::paths

@@ -1,0 +1,49 @@
+// Tells naps from work, by the scheduler's count of how long a thread has slept. A process cannot
+// do that itself without a system call. Plain arithmetic.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+namespace laggard::paths {
+
+// A thread's schedstat file: see the kernel's sched-stats document.
+struct SchedulerCounts {
+  double running_ns = 0;
+  double runnable_ns = 0;  // Waiting for a core.
+  double slices = 0;
+};
+std::optional<SchedulerCounts> read_scheduler_counts(const std::filesystem::path& path);
+
+class Idleness {
+ public:
+  // All but the last are totals since some start.
+  struct Reading {
+    double now_ns = 0;
+    SchedulerCounts scheduler;
+    double between_polls_ns = 0;
+    double broken_spin_ns = 0;
+    double in_calls_ns = 0;
+    bool other_thread_waits = false;
+  };
+
+  void note(const Reading& reading);
+
+  // Of the recent time between polls, the share that was no work. All of it, until more is known.
+  double share_of_naps() const;
+  // Of the recent time outside calls, the share spent asleep while another thread waited in MPI.
+  double share_behind_other_threads() const;
+  // Of the time for which the thread lately wanted a core, the share for which it had one.
+  double share_on_core() const { return on_core_; }
+
+ private:
+  std::optional<Reading> last_;
+  double on_core_ = 1;
+  // Sums that fade.
+  double between_polls_ns_ = 0;
+  double idle_ns_ = 0;
+  double outside_calls_ns_ = 0;
+  double behind_others_ns_ = 0;
+};
+
+}  // namespace laggard::paths

@@ -1,0 +1,163 @@
+// How a process's call paths lie in its path file, beside its ring. The MPI library and the agent
+// share nothing else. Needs no library, so the MPI library can include it.
+//
+// A *site* is one call path that leads to an MPI call. A *stretch* is the work between two sites.
+// The process books time in *columns*: regions of its ring whose names hold only a number. The
+// agent finds out what each stands for, and turns them into regions that people can read.
+//
+// Every list only grows or goes round. Its writer fills an entry before it counts it.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+#include "model/limits.h"
+#include "recorder/library/process.h"
+
+namespace laggard::paths {
+
+inline constexpr uint64_t kPathFileMagic = 0x314854415047414c;  // "LAGPATH1"
+
+// A column's region is called kColumnMark, the path file's name and the column's number.
+inline constexpr char kColumnMark = '\x01';
+inline constexpr char kPathFileTemplate[] = "paths-XXXXXX";
+inline constexpr uint32_t kPathFileNameBytes = sizeof kPathFileTemplate - 1;
+// Beside the path file are the process's copies of /proc/PID/maps, for when it has gone, and what
+// an agent leaves for the next: its samples, and the regions that it has sent.
+inline constexpr char kMapsSuffix[] = ".maps";
+inline constexpr char kProfileSuffix[] = ".profile";
+inline constexpr char kRegionsSuffix[] = ".regions";
+
+inline constexpr const char* kCallNames[] = {
+#define COLLECTIVE(Name, ...) "MPI_" #Name,
+#define POLL(Name, ...) "MPI_" #Name,
+#define WAIT(Name, ...) "MPI_" #Name,
+#include "paths/calls.inc"
+};
+
+// Real codes had 90 to 1,600 paths a process.
+inline constexpr uint32_t kMaxSites = 4096;
+inline constexpr uint32_t kMaxFrames = 40;
+inline constexpr uint32_t kMaxReturnAddresses = 12 * kMaxSites;
+inline constexpr uint16_t kNoSite = UINT16_MAX;
+// Copying this much takes just over a microsecond.
+inline constexpr uint32_t kStackCopyBytes = 16 << 10;
+inline constexpr uint32_t kStackCopies = 32;
+// Shorter visits are not logged, so the log lasts for at least one look of the agent's.
+inline constexpr int64_t kShortestLoggedVisitNs = 10'000;
+inline constexpr uint32_t kVisits = 8192;
+inline constexpr uint32_t kPythonSamples = 256;
+
+// The registers that unwinding starts from.
+struct Registers {
+  uint64_t pc;
+  uint64_t sp;
+  uint64_t fp;
+};
+
+// A return address, and where it lies on the stack.
+struct ReturnAddress {
+  uint64_t pc : 48;
+  uint64_t words_above_sp : 16;
+};
+
+struct Site {
+  uint64_t pc;  // Where the MPI call returns to.
+  uint64_t sp;
+  // The agent fills these in from a copy of the stack. From then on the process tells this path
+  // from others with the same `pc` and `sp` by comparing the return addresses in place.
+  uint32_t first_return_address;
+  std::atomic<uint32_t> return_addresses;
+};
+
+struct StackCopy {
+  Registers registers;
+  uint32_t site;
+  uint32_t bytes;
+  uint64_t stack[kStackCopyBytes / sizeof(uint64_t)];
+};
+
+enum class Activity : uint8_t {
+  kWork,
+  kBetweenPolls,  // After a poll that found nothing, and before the next: work or a nap.
+  kCall,
+};
+
+inline constexpr uint8_t kNoCall = UINT8_MAX;
+inline constexpr int16_t kNoRegion = -1;
+static_assert(sizeof kCallNames / sizeof *kCallNames < kNoCall);
+
+// What some time was spent on. With no call, region or site: all that is too small for a column.
+struct alignas(8) Purpose {
+  Activity activity = Activity::kWork;
+  uint8_t call = kNoCall;
+  int16_t within = kNoRegion;  // A region of the program's own. Then there are no sites.
+  uint16_t before = kNoSite;
+  uint16_t after = kNoSite;  // Or the site of the call itself.
+
+  bool operator==(const Purpose&) const = default;
+};
+
+struct Column {
+  Purpose purpose;
+  std::atomic<int64_t> ticks;
+  std::atomic<int64_t> visits;
+  std::atomic<int64_t> shortest_ticks;
+};
+
+// One pass through a stretch. It tells the agent where a sample belongs.
+struct Visit {
+  int64_t end_ns;  // On CLOCK_MONOTONIC.
+  int64_t ns;
+  uint16_t column;
+};
+
+// python_sampler.cc writes these, from Python.
+struct PythonSample {
+  int64_t at_ns;
+  char function[120];
+  char source[64];
+};
+
+// What the process is doing. `changes` counts MPI calls begun and ended.
+struct Whereabouts {
+  std::atomic<uint64_t> changes;
+  std::atomic<Purpose> purpose;
+  std::atomic<uint32_t> column;  // The one that the recorder takes to be open.
+};
+
+struct PathFile {
+  uint64_t magic;
+  ProcessId process;
+  int32_t thread;
+  int64_t opened_ns;  // On CLOCK_MONOTONIC.
+  double ns_per_tick;
+
+  // The process writes these.
+  alignas(64) Whereabouts now;
+  std::atomic<int64_t> broken_spin_ticks;  // The part of kBetweenPolls that lay amid fast polls.
+  std::atomic<uint64_t> visits_logged;
+  std::atomic<uint32_t> sites_used;
+  std::atomic<uint32_t> columns_used;
+  std::atomic<uint32_t> stacks_copied;
+  std::atomic<uint32_t> is_python;
+
+  // Its other threads write these.
+  alignas(64) std::atomic<uint32_t> other_threads_in_calls;
+  std::atomic<uint32_t> other_thread_polls;  // The last call of any was a poll that found nothing.
+  std::atomic<uint64_t> python_samples_taken;
+
+  // The agent writes these.
+  alignas(64) std::atomic<uint32_t> sampling;
+  std::atomic<uint32_t> stacks_unwound;
+  uint32_t return_addresses_used;
+
+  Column columns[kMaxRegions];
+  Site sites[kMaxSites];
+  ReturnAddress return_addresses[kMaxReturnAddresses];
+  Visit visits[kVisits];
+  PythonSample python_samples[kPythonSamples];
+  StackCopy stacks[kStackCopies];
+};
+
+}  // namespace laggard::paths

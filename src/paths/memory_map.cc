@@ -1,0 +1,28 @@
+#include "paths/memory_map.h"
+
+#include <cinttypes>
+#include <cstdio>
+#include <fstream>
+
+namespace laggard::paths {
+
+void MemoryMap::read(const std::filesystem::path& path) {
+  std::ifstream file(path);
+  for (std::string line; std::getline(file, line);) {
+    Mapping mapping{};
+    char executable = 0;
+    const int fields = std::sscanf(line.c_str(), "%" SCNx64 "-%" SCNx64 " %*c%*c%c%*c %" SCNx64,
+                                   &mapping.start, &mapping.end, &executable, &mapping.file_offset);
+    const size_t name = line.find('/');
+    if (fields != 4 || executable != 'x' || name == line.npos) continue;
+    mapping.file = line.substr(name);
+    by_end_[mapping.end] = mapping;
+  }
+}
+
+const MemoryMap::Mapping* MemoryMap::find(uint64_t address) const {
+  const auto found = by_end_.upper_bound(address);
+  return found != by_end_.end() && found->second.start <= address ? &found->second : nullptr;
+}
+
+}  // namespace laggard::paths

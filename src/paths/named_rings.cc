@@ -1,0 +1,196 @@
+#include "paths/named_rings.h"
+
+#include <algorithm>
+#include <deque>
+#include <utility>
+
+#include "model/packed_regions.h"
+#include "paths/layout.h"
+#include "paths/namer.h"
+#include "paths/note.h"
+#include "paths/translator.h"
+#include "recorder/library/clock.h"
+
+namespace laggard::paths {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Names must never cost a window: rows wait for them no longer than this, and fill no more than
+// this share of the ring.
+constexpr int64_t kLongestWaitNs = 4'000'000'000;
+constexpr uint64_t kShareOfRing = 4;
+
+// A process makes its path file before it knows its launch, in the folder of the job's first. That
+// of a later launch lies inside it. The process goes on writing its maps under the old name.
+void fetch_from_first_launch(const fs::path& path_file) {
+  std::error_code absent;
+  if (fs::exists(path_file, absent)) return;
+  const fs::path made = path_file.parent_path() / ".." / path_file.filename();
+  fs::create_hard_link(with_suffix(made, kMapsSuffix), with_suffix(path_file, kMapsSuffix), absent);
+  fs::rename(made, path_file, absent);
+}
+
+class NamedRing final : public Ring {
+ public:
+  NamedRing(std::unique_ptr<Ring> ring, std::shared_ptr<const fs::path> folder,
+            std::shared_ptr<Namer> namer)
+      : ring_(std::move(ring)), folder_(std::move(folder)), namer_(std::move(namer)) {}
+
+  RingStatus status() override {
+    RingStatus status = ring_->status();
+    if (!named_ && status.regions.size() != plain_bytes_) look_for_columns(status);
+    if (named_) {
+      learn_names(status);
+      hold_back(status);
+      status.regions = named_->sent_regions;
+      name_open_region(status);
+    }
+    return status;
+  }
+
+  void follow(const Schedule& schedule, int64_t run_clock_ns) override {
+    if (named_ && std::exchange(named_->schedule, schedule) != schedule) {
+      named_->held.clear();
+      named_->ready_steps = 0;
+    }
+    ring_->follow(schedule, run_clock_ns);
+  }
+
+  uint64_t released() override { return ring_->released(); }
+
+  void read(uint64_t first, uint64_t end, std::string& rows) override {
+    if (!named_) return ring_->read(first, end, rows);
+    std::string unnamed;
+    ring_->read(first, end, unnamed);
+    named_->translator.translate(unnamed, rows);
+  }
+
+  void release(uint64_t step) override { ring_->release(step); }
+
+  std::vector<RegionCalls> calls() override {
+    if (!named_) return {};
+    std::vector<RegionCalls> calls(named_->translator.regions().size());
+    for (size_t region = 0; region < named_->naming->calls.size(); ++region) {
+      add_calls(calls[named_->translator.place_of(region)], named_->naming->calls[region]);
+    }
+    return calls;
+  }
+
+ private:
+  struct Sighting {
+    int64_t at_ns;
+    uint64_t steps;
+  };
+
+  struct Named {
+    fs::path path_file;
+    std::string sent_regions;
+    Translator translator{unpack_regions(sent_regions)};
+    std::shared_ptr<Exchange> exchange = std::make_shared<Exchange>();
+    std::string ring_regions{};
+    std::shared_ptr<const Naming> naming = std::make_shared<Naming>();
+    std::deque<Sighting> held{};
+    uint64_t ready_steps = 0;
+    Schedule schedule{};
+  };
+
+  void look_for_columns(const RingStatus& status) {
+    plain_bytes_ = status.regions.size();
+    for (const Region& region : unpack_regions(status.regions)) {
+      const std::optional<ColumnName> name = column_named(region);
+      if (!name) continue;
+      const fs::path path_file = *folder_ / name->path_file;
+      fetch_from_first_launch(path_file);
+      named_.reset(new Named{path_file, read_note(with_suffix(path_file, kRegionsSuffix))});
+      learn_names(status);
+      namer_->watch(path_file, named_->exchange);
+      return;
+    }
+  }
+
+  void learn_names(const RingStatus& status) {
+    Named& named = *named_;
+    Exchange& exchange = *named.exchange;
+    std::unique_lock lock(exchange.mutex);
+    exchange.ended = status.state != ProcessState::kRunning;
+    const bool is_renamed = exchange.naming && exchange.naming != named.naming;
+    if (!is_renamed && status.regions == named.ring_regions) return;
+    if (is_renamed) named.naming = exchange.naming;
+    named.ring_regions = status.regions;
+    const std::vector<Region> regions = unpack_regions(status.regions);
+    exchange.own_regions = regions;
+    for (Region& region : exchange.own_regions) {
+      if (column_named(region)) region.name.clear();
+    }
+    lock.unlock();
+
+    named.translator.learn(regions, *named.naming);
+    // A leaf takes it that a process's regions only grow, whichever agent sends them.
+    if (std::string packed = pack_regions(named.translator.regions());
+        packed != named.sent_regions) {
+      named.sent_regions = std::move(packed);
+      write_note(with_suffix(named.path_file, kRegionsSuffix), named.sent_regions);
+    }
+  }
+
+  void name_open_region(RingStatus& status) const {
+    const Translator& translator = named_->translator;
+    if (status.open_region < 0) return;
+    status.open_region = translator.main_region(status.open_region);
+    // A call that is made for the first time has no column of its own yet.
+    const std::optional<uint16_t> call = named_->naming->stuck_in;
+    if (call && translator.regions()[status.open_region].name == kOtherWaits) {
+      status.open_region = translator.place_of(*call);
+    }
+  }
+
+  void hold_back(RingStatus& status) {
+    Named& named = *named_;
+    const int64_t now_ns = clock_ns(CLOCK_MONOTONIC);
+    const int64_t ready_ns = std::max(named.naming->good_through_ns, now_ns - kLongestWaitNs);
+    if (named.held.empty() || named.held.back().steps != status.steps) {
+      named.held.push_back({now_ns, status.steps});
+    }
+    for (; !named.held.empty() && named.held.front().at_ns <= ready_ns; named.held.pop_front()) {
+      named.ready_steps = named.held.front().steps;
+    }
+    const uint64_t most_held = std::min(status.steps, status.capacity_rows / kShareOfRing);
+    status.ready_steps = std::max(named.ready_steps, status.steps - most_held);
+  }
+
+  const std::unique_ptr<Ring> ring_;
+  const std::shared_ptr<const fs::path> folder_;
+  const std::shared_ptr<Namer> namer_;
+  size_t plain_bytes_ = 0;        // Of the regions when they last had no column.
+  std::unique_ptr<Named> named_;  // Null until the ring has a column.
+};
+
+class NamedRingFinder final : public RingFinder {
+ public:
+  NamedRingFinder(std::unique_ptr<RingFinder> finder, const fs::path& folder)
+      : finder_(std::move(finder)), folder_(std::make_shared<fs::path>(folder)) {}
+
+  std::vector<std::unique_ptr<Ring>> find_new() override {
+    std::vector<std::unique_ptr<Ring>> rings = finder_->find_new();
+    for (std::unique_ptr<Ring>& ring : rings) {
+      ring = std::make_unique<NamedRing>(std::move(ring), folder_, namer_);
+      ring->status();  // Sampling starts now, not when the tree is ready.
+    }
+    return rings;
+  }
+
+ private:
+  const std::unique_ptr<RingFinder> finder_;
+  const std::shared_ptr<const fs::path> folder_;
+  const std::shared_ptr<Namer> namer_ = std::make_shared<Namer>();
+};
+
+}  // namespace
+
+std::unique_ptr<RingFinder> with_named_code(std::unique_ptr<RingFinder> finder,
+                                            const fs::path& folder) {
+  return std::make_unique<NamedRingFinder>(std::move(finder), folder);
+}
+
+}  // namespace laggard::paths

@@ -1,0 +1,17 @@
+// Gives the agent rings whose regions are named after the program's code. The MPI library books
+// time in numbered columns (see layout.h); these rings show what the columns stand for. Rings
+// without columns pass through unchanged. One thread at a time, for the finder and all its rings.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "recorder/ring.h"
+
+namespace laggard::paths {
+
+// `finder` finds the rings of `folder`.
+std::unique_ptr<RingFinder> with_named_code(std::unique_ptr<RingFinder> finder,
+                                            const std::filesystem::path& folder);
+
+}  // namespace laggard::paths

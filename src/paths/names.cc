@@ -1,0 +1,71 @@
+#include "paths/names.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace laggard::paths {
+namespace {
+
+// Each region costs bytes in every window, and one this small explains little.
+constexpr double kSmallestShare = 0.005;
+// Past this many regions, the share that it takes doubles with each so many more.
+constexpr size_t kPlentyOfRegions = 64;
+constexpr double kRegionsPerDoubling = 24;
+
+}  // namespace
+
+Names::Names()
+    : regions_(std::make_shared<std::vector<Region>>()),
+      other_work_(intern({{std::string(kOtherWork), RegionKind::kWork}})),
+      other_waits_(intern({{std::string(kOtherWaits), RegionKind::kWait}})) {}
+
+Name* Names::intern(Name name) {
+  name.region.name.resize(std::min<size_t>(name.region.name.size(), kMaxRegionNameBytes));
+  const std::pair key(name.region.name, name.region.kind);
+  Name& known = names_.try_emplace(key, name).first->second;
+  // A stack that was cut short says nothing of the callers beyond its end.
+  if (!name.callers.empty()) {
+    const auto end = std::ranges::find(known.callers, name.callers.back());
+    const auto is_missing = [&](const std::string& caller) {
+      return std::ranges::find(name.callers, caller) == name.callers.end();
+    };
+    known.callers.erase(std::remove_if(known.callers.begin(), end, is_missing), end);
+  }
+  return &known;
+}
+
+const Name* Names::enclosing_region(const Name& name) const {
+  for (const std::string& caller : name.callers) {
+    const auto found = names_.find({caller, RegionKind::kWork});
+    if (found != names_.end() && found->second.number) return &found->second;
+  }
+  return nullptr;
+}
+
+void Names::offer(Name& name, double share) {
+  const size_t excess = std::max(regions_->size(), kPlentyOfRegions) - kPlentyOfRegions;
+  if (share >= kSmallestShare * std::exp2(static_cast<double>(excess) / kRegionsPerDoubling)) {
+    admit(name);
+  }
+}
+
+void Names::admit(Name& name) {
+  if (name.number) return;
+  Region region = name.region;
+  if (const Name* parent = enclosing_region(name)) region.parent = parent->region.name;
+  auto regions = std::make_shared<std::vector<Region>>(*regions_);
+  name.number = regions->size();
+  regions->push_back(std::move(region));
+  regions_ = std::move(regions);
+}
+
+uint16_t Names::number_of(const Name& name) {
+  if (name.number) return *name.number;
+  const Name* caller = name.region.kind == RegionKind::kWork ? enclosing_region(name) : nullptr;
+  if (caller != nullptr) return caller->number.value_or(0);
+  Name& rest = *other(name.region.kind);
+  admit(rest);
+  return rest.number.value_or(0);
+}
+
+}  // namespace laggard::paths

@@ -1,0 +1,50 @@
+// The names that one host's processes have come upon, and which of them are regions. The processes
+// share them, so a name that matters on one is kept apart on all. One thread at a time.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "model/block_shape.h"
+
+namespace laggard::paths {
+
+struct Name {
+  Region region;
+  // The functions that it has always been seen in, innermost first. The first of them that is a
+  // region becomes its parent.
+  std::vector<std::string> callers{};
+  std::optional<uint16_t> number{};  // Its place among the regions, if it is one.
+};
+
+class Names {
+ public:
+  Names();
+
+  // The one Name that is so called. It lasts as long as this object.
+  Name* intern(Name name);
+  Name* other(RegionKind kind) { return kind == RegionKind::kWork ? other_work_ : other_waits_; }
+
+  // Makes a region of a name that has taken `share` of a process's time, if that is enough. It
+  // takes more as the regions run out, so there is always room for a large one.
+  void offer(Name& name, double share);
+  // The region that takes a name's time: its own, a caller's, or that of all the rest.
+  uint16_t number_of(const Name& name);
+
+  // The same object until there is another region.
+  const std::shared_ptr<const std::vector<Region>>& regions() const { return regions_; }
+
+ private:
+  void admit(Name& name);
+  const Name* enclosing_region(const Name& name) const;
+
+  std::map<std::pair<std::string, RegionKind>, Name> names_;
+  std::shared_ptr<const std::vector<Region>> regions_;
+  Name* other_work_;
+  Name* other_waits_;
+};
+
+}  // namespace laggard::paths

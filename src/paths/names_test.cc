@@ -1,0 +1,41 @@
+#include "paths/names.h"
+
+#include <gtest/gtest.h>
+
+namespace laggard::paths {
+namespace {
+
+TEST(Names, AParentIsARegionThatTheNameWasAlwaysIn) {
+  Names names;
+  for (const char* outer : {"main", "solve"}) names.offer(*names.intern({{outer}}), 1);
+  names.intern({{"norm"}, {"solve", "step", "main"}});
+  Name* norm = names.intern({{"norm"}, {"check", "step", "main"}});
+  names.offer(*norm, 1);
+  EXPECT_EQ(names.regions()->back(), (Region{"norm", RegionKind::kWork, "main"}));
+}
+
+TEST(Names, SmallNamesFoldIntoTheirCallerOrTheRest) {
+  Names names;
+  names.offer(*names.intern({{"solve"}}), 1);
+  const auto region_of = [&](const Name& name) {
+    Name* known = names.intern(name);
+    names.offer(*known, 0.001);
+    const uint16_t number = names.number_of(*known);
+    return names.regions()->at(number).name;
+  };
+  EXPECT_EQ(region_of({{"norm"}, {"solve"}}), "solve");
+  EXPECT_EQ(region_of({{"log"}}), kOtherWork);
+  EXPECT_EQ(region_of({{"MPI_Wait in solve", RegionKind::kWait}, {"solve"}}), kOtherWaits);
+}
+
+TEST(Names, ThereIsRoomForALargeNameThatComesLast) {
+  Names names;
+  for (int i = 0; i < 5000; ++i) names.offer(*names.intern({{std::to_string(i)}}), 0.05);
+  Name* late = names.intern({{"late"}});
+  names.offer(*late, 0.5);
+  EXPECT_TRUE(late->number);
+  EXPECT_LT(names.regions()->size(), kMaxRegions);
+}
+
+}  // namespace
+}  // namespace laggard::paths

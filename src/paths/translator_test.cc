@@ -1,0 +1,92 @@
+#include "paths/translator.h"
+
+#include <gmock/gmock.h>
+
+#include <cstring>
+#include <numeric>
+
+#include "paths/layout.h"
+
+namespace laggard::paths {
+namespace {
+
+using testing::ElementsAre;
+
+Region column(int number, RegionKind kind = RegionKind::kWork) {
+  return {kColumnMark + std::string(kPathFileTemplate) + std::to_string(number), kind};
+}
+
+Naming naming_of(std::vector<Region> regions, std::vector<Split> columns) {
+  Naming naming;
+  naming.regions = std::make_shared<std::vector<Region>>(std::move(regions));
+  naming.columns = std::move(columns);
+  return naming;
+}
+
+std::vector<int64_t> translated(const Translator& translator, const std::vector<int64_t>& ns,
+                                int64_t end_unix_ns = 0) {
+  RowHeader row{};
+  row.end_unix_ns = end_unix_ns;
+  row.wall_ns = std::accumulate(ns.begin(), ns.end(), int64_t{0});
+  row.regions = static_cast<uint16_t>(ns.size());
+  row.value_bytes = sizeof(int64_t);
+  std::string bytes(reinterpret_cast<const char*>(&row), sizeof row);
+  bytes.append(reinterpret_cast<const char*>(ns.data()), ns.size() * sizeof(int64_t));
+
+  std::string named;
+  translator.translate(bytes, named);
+  std::memcpy(&row, named.data(), sizeof row);
+  EXPECT_EQ(named.size(), row.row_bytes());
+  std::vector<int64_t> values(row.regions);
+  for (size_t i = 0; i < values.size(); ++i) {
+    std::memcpy(&values[i], &named[sizeof row + i * row.value_bytes], row.value_bytes);
+  }
+  return values;
+}
+
+TEST(Translator, SplitsAndMergesColumnsWithoutLosingANanosecond) {
+  Translator translator({});
+  translator.learn(std::vector{column(0), Region{"own"}, column(1)},
+                   naming_of({{"a"}, {"b"}}, {{{0, 0.25}, {1, 0.75}}, {{0, 1}}}));
+  EXPECT_THAT(translator.regions(), ElementsAre(Region{"own"}, Region{"a"}, Region{"b"}));
+  EXPECT_THAT(translated(translator, {1001, 7, 5'000'000'000}), ElementsAre(7, 5'000'000'250, 751));
+  EXPECT_EQ(translator.main_region(0), 2);
+}
+
+TEST(Translator, UnnamedColumnsKeepTheirKind) {
+  Translator translator({});
+  translator.learn(std::vector{column(0), column(1, RegionKind::kWait), column(2)}, {});
+  EXPECT_EQ(translator.regions()[1].kind, RegionKind::kWait);
+  EXPECT_THAT(translated(translator, {1, 20, 300}), ElementsAre(301, 20));
+}
+
+TEST(Translator, RegionsThatAnEarlierAgentSentKeepTheirPlaces) {
+  Translator translator({{"b"}, {"gone"}});
+  translator.learn(std::vector{column(0), column(1)},
+                   naming_of({{"a"}, {"b"}}, {{{0, 1}}, {{1, 1}}}));
+  EXPECT_THAT(translated(translator, {1, 2}), ElementsAre(2, 0, 1));
+}
+
+TEST(Translator, AnExceptionHoldsOnlyInItsTime) {
+  Naming naming = naming_of({{"step"}, {"checkpoint"}}, {{{0, 1}}});
+  naming.exceptions = {{0, 1050, 1500, {{1, 1}}}};
+  Translator translator({});
+  translator.learn(std::vector{column(0)}, naming);
+  EXPECT_THAT(translated(translator, {100}, 1000), ElementsAre(100, 0));
+  EXPECT_THAT(translated(translator, {100}, 1100), ElementsAre(50, 50));
+  EXPECT_THAT(translated(translator, {100}, 1200), ElementsAre(0, 100));
+}
+
+TEST(Translator, PastTheLimitRegionsFold) {
+  std::vector<Region> sent;
+  for (uint32_t i = 0; i < kMaxRegions - 2; ++i) sent.push_back({std::to_string(i)});
+  Translator translator(sent);
+  translator.learn(std::vector{column(0), column(1, RegionKind::kWait)},
+                   naming_of({{"a"}, {"b", RegionKind::kWait}}, {{{0, 1}}, {{1, 1}}}));
+  const std::vector<int64_t> ns = translated(translator, {1, 2});
+  EXPECT_EQ(ns.size(), kMaxRegions);
+  EXPECT_EQ(std::accumulate(ns.begin(), ns.end(), int64_t{0}), 3);
+}
+
+}  // namespace
+}  // namespace laggard::paths

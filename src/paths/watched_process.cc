@@ -1,0 +1,249 @@
+#include "paths/watched_process.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "model/error.h"
+#include "paths/note.h"
+#include "recorder/library/clock.h"
+
+namespace laggard::paths {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int64_t kNamingPeriodNs = 300'000'000;
+// While samples come in, a row waits this long for those that follow it.
+constexpr int64_t kSamplingLagNs = 1'500'000'000;
+// A name that is small in the whole run still matters if it takes this much in one period.
+constexpr double kBurstNs = 60e6;
+// The first moments of a run say little of what will matter, so shares are of at least this long.
+constexpr int64_t kShortestRunNs = 4'000'000'000;
+// A process with no more columns than this has a region for each call, however small.
+constexpr size_t kFewColumns = 16;
+
+constexpr char kPythonCode[] = "Python code";
+constexpr char kOtherThreads[] = "MPI on other threads";
+
+fs::path thread_folder(const PathFile& file) {
+  if (file.process.pid_namespace != this_process().pid_namespace || has_ended(file.process)) {
+    return {};
+  }
+  return fmt::format("/proc/{}/task/{}", file.process.pid, file.thread);
+}
+
+const Region* own_region(const Purpose& purpose, const std::vector<Region>& own_regions) {
+  const auto number = static_cast<size_t>(purpose.within);
+  return number < own_regions.size() && !own_regions[number].name.empty() ? &own_regions[number]
+                                                                          : nullptr;
+}
+
+void give_part(std::map<Name*, double>& shares, Name* name, double part) {
+  if (part == 0) return;
+  if (part == 1) shares.clear();
+  for (auto& [other, share] : shares) share *= 1 - part;
+  shares[name] += part;
+}
+
+}  // namespace
+
+WatchedProcess::Mapped WatchedProcess::map(const fs::path& path) {
+  const Descriptor file(open(path.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW));
+  struct stat status {};
+  void* memory =
+      fstat(file.get(), &status) == 0 && status.st_size == sizeof(PathFile)
+          ? mmap(nullptr, sizeof(PathFile), PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0)
+          : MAP_FAILED;
+  if (memory == MAP_FAILED) throw Error("cannot map {}", path.string());
+  Mapped mapped(static_cast<PathFile*>(memory), [](PathFile* own) { munmap(own, sizeof *own); });
+  if (mapped->magic != kPathFileMagic) throw Error("{} is of another release", path.string());
+  return mapped;
+}
+
+WatchedProcess::WatchedProcess(const fs::path& path, Programs& programs, Names& names)
+    : file_(map(path)),
+      profile_path_(with_suffix(path, kProfileSuffix)),
+      thread_folder_(thread_folder(*file_)),
+      names_(names),
+      paths_(*file_, with_suffix(path, kMapsSuffix),
+             thread_folder_.empty() ? "" : thread_folder_ / "maps", programs, names),
+      collector_(*file_, paths_, names, profile_),
+      named_at_ns_(clock_ns(CLOCK_MONOTONIC)) {
+  profile_.load(read_note(profile_path_), names);
+}
+
+std::optional<Naming> WatchedProcess::look(std::vector<Region> own_regions, bool ended) {
+  own_regions_ = std::move(own_regions);
+  const int64_t now_ns = clock_ns(CLOCK_MONOTONIC);
+  if (const uint64_t changes = file_->now.changes; std::exchange(changes_, changes) != changes) {
+    steady_since_ns_ = now_ns;
+  }
+  note_use(now_ns);
+  paths_.unwind_new_sites();
+
+  // The visits of a program with regions of its own take in those regions' time.
+  const bool has_own_regions =
+      std::ranges::any_of(own_regions_, [](const Region& region) { return !region.name.empty(); });
+  const bool was_sampling = collector_.is_sampling();
+  collector_.collect(now_ns, steady_since_ns_, idleness_.share_on_core(),
+                     !ended && !has_own_regions && !thread_folder_.empty());
+  const bool sampling = collector_.is_sampling();
+  if (now_ns - named_at_ns_ < kNamingPeriodNs && sampling == was_sampling && !ended) return {};
+
+  if (was_sampling) write_note(profile_path_, profile_.save());
+  Naming naming = name_columns(now_ns, ended);
+  naming.good_through_ns = ended ? INT64_MAX : now_ns - (sampling ? kSamplingLagNs : 0);
+  return naming;
+}
+
+void WatchedProcess::note_use(int64_t now_ns) {
+  Idleness::Reading reading;
+  reading.now_ns = static_cast<double>(now_ns);
+  uses_.resize(std::min(file_->columns_used.load(std::memory_order_acquire), kMaxRegions));
+  for (size_t number = 0; number < uses_.size(); ++number) {
+    const Column& column = file_->columns[number];
+    Use& use = uses_[number];
+    const Use last = use;
+    use.ns = static_cast<double>(column.ticks) * file_->ns_per_tick;
+    use.visits = static_cast<double>(column.visits);
+    if (column.purpose.activity == Activity::kCall) {
+      reading.in_calls_ns += use.ns;
+      continue;
+    }
+    if (column.purpose.activity == Activity::kBetweenPolls) reading.between_polls_ns += use.ns;
+    if (looked_at_ns_ != 0) profile_.note_use(number, use.ns - last.ns, use.visits - last.visits);
+  }
+  if (looked_at_ns_ != 0) profile_.note_time(static_cast<double>(now_ns - looked_at_ns_));
+  looked_at_ns_ = now_ns;
+
+  if (thread_folder_.empty()) return;
+  if (const auto counts = read_scheduler_counts(thread_folder_ / "schedstat")) {
+    reading.scheduler = *counts;
+    reading.broken_spin_ns = static_cast<double>(file_->broken_spin_ticks) * file_->ns_per_tick;
+    reading.other_thread_waits = file_->other_threads_in_calls + file_->other_thread_polls > 0;
+    idleness_.note(reading);
+  }
+}
+
+Name* WatchedProcess::name_of_call(const Purpose& purpose) {
+  if (purpose.call >= std::size(kCallNames)) return names_.other(RegionKind::kWait);
+  const char* call = kCallNames[purpose.call];
+  if (const Region* own = own_region(purpose, own_regions_)) {
+    return names_.intern(
+        {{fmt::format("{} in {}", call, own->name), RegionKind::kWait, own->name}});
+  }
+  return paths_.name_of_call(call, file_->is_python != 0 ? kNoSite : purpose.after);
+}
+
+Name* WatchedProcess::name_of_work(const Purpose& purpose) {
+  if (const Region* own = own_region(purpose, own_regions_)) return names_.intern({*own});
+  if (file_->is_python != 0) return names_.intern({{kPythonCode}});
+  return paths_.name_of_stretch(purpose.before, purpose.after);
+}
+
+WatchedProcess::Shares WatchedProcess::shares_of(const Purpose& purpose, const Tally& tally) {
+  if (purpose.activity == Activity::kCall) return {{name_of_call(purpose), 1}};
+  Shares shares = tally.shares(name_of_work(purpose));
+  if (purpose.activity == Activity::kBetweenPolls) {
+    give_part(shares, name_of_call(purpose), idleness_.share_of_naps());
+  } else {
+    give_part(shares, names_.intern({{kOtherThreads, RegionKind::kWait}}),
+              idleness_.share_behind_other_threads());
+  }
+  return shares;
+}
+
+// Outer functions come first, to be there as parents.
+void WatchedProcess::offer_names(const std::vector<Shares>& columns, int64_t now_ns, bool ended) {
+  std::map<Name*, Use> uses;
+  for (size_t column = 0; column < columns.size(); ++column) {
+    Shares shares = columns[column];
+    // The function of a stretch counts all the time in it, however little is its own.
+    if (const Purpose purpose = file_->columns[column].purpose;
+        purpose.activity == Activity::kWork && purpose.after != kNoSite && file_->is_python == 0) {
+      shares[name_of_work(purpose)] = 1;
+    }
+    for (const auto& [name, share] : shares) {
+      uses[name].ns += share * uses_[column].ns;
+      uses[name].named_ns += share * uses_[column].named_ns;
+    }
+    uses_[column].named_ns = uses_[column].ns;
+  }
+  std::vector<std::pair<Name*, Use>> ordered(uses.begin(), uses.end());
+  std::ranges::sort(ordered, {}, [](const auto& entry) {
+    const Name& name = *entry.first;
+    return std::tuple(name.region.kind, name.callers.size(), std::string_view(name.region.name));
+  });
+
+  const auto elapsed_ns =
+      static_cast<double>(std::max(now_ns - file_->opened_ns, ended ? 1 : kShortestRunNs));
+  const auto period_ns = static_cast<double>(now_ns - named_at_ns_);
+  for (const auto& [name, use] : ordered) {
+    const double recent_ns = use.ns - use.named_ns;
+    double share = std::max(use.ns / elapsed_ns, recent_ns >= kBurstNs ? recent_ns / period_ns : 0);
+    if (columns.size() <= kFewColumns && name->region.kind == RegionKind::kWait) share = 1;
+    names_.offer(*name, std::min(share, 1.0));
+  }
+}
+
+Naming WatchedProcess::name_columns(int64_t now_ns, bool ended) {
+  std::vector<Shares> columns;
+  for (size_t column = 0; column < uses_.size(); ++column) {
+    columns.push_back(shares_of(file_->columns[column].purpose, profile_.tally(column)));
+  }
+  offer_names(columns, now_ns, ended);
+  named_at_ns_ = now_ns;
+
+  const auto split_of = [&](const Shares& shares) {
+    Split split;
+    for (const auto& [name, part] : shares) {
+      split.push_back({names_.number_of(*name), static_cast<float>(part)});
+    }
+    return split;
+  };
+  Naming naming;
+  for (const Shares& shares : columns) naming.columns.push_back(split_of(shares));
+
+  const int64_t unix_offset_ns = clock_ns(CLOCK_REALTIME) - clock_ns(CLOCK_MONOTONIC);
+  const auto add_exception = [&](const Episode& episode, const Purpose& purpose) {
+    const Shares shares = shares_of(purpose, episode.tally);
+    const int64_t end_ns = std::min(episode.end_ns, now_ns);
+    for (const auto& [name, part] : shares) {
+      if (part * static_cast<double>(end_ns - episode.begin_ns) >= kBurstNs)
+        names_.offer(*name, part);
+    }
+    naming.exceptions.push_back({episode.column, episode.begin_ns + unix_offset_ns,
+                                 end_ns + unix_offset_ns, split_of(shares)});
+  };
+  for (const Episode& episode : profile_.episodes()) {
+    add_exception(episode, file_->columns[episode.column].purpose);
+  }
+  const Purpose purpose = file_->now.purpose;
+  if (collector_.open_visit()) {
+    add_exception(*collector_.open_visit(), {.before = purpose.before, .after = purpose.before});
+  } else if (purpose.activity == Activity::kCall && steady_since_ns_ < now_ns) {
+    Name* call = name_of_call(purpose);
+    names_.offer(*call, 1);
+    naming.stuck_in = names_.number_of(*call);
+    add_exception({static_cast<uint16_t>(file_->now.column), steady_since_ns_, now_ns, {}},
+                  purpose);
+  }
+
+  naming.regions = names_.regions();
+  naming.calls.resize(naming.regions->size());
+  for (size_t number = 0; number < columns.size(); ++number) {
+    const Column& column = file_->columns[number];
+    if (column.purpose.activity != Activity::kCall || column.visits == 0) continue;
+    const double shortest_ns = static_cast<double>(column.shortest_ticks) * file_->ns_per_tick;
+    add_calls(naming.calls[naming.columns[number].front().region],
+              {static_cast<uint64_t>(column.visits), static_cast<int64_t>(shortest_ns)});
+  }
+  return naming;
+}
+
+}  // namespace laggard::paths

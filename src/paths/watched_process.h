@@ -1,0 +1,58 @@
+// Follows one process through its path file, and names its columns. All that it learns is in that
+// file or beside it, so an agent that starts later gives the same names. One thread at a time.
+#pragma once
+
+#include <filesystem>
+
+#include "paths/idleness.h"
+#include "paths/naming.h"
+#include "paths/sample_collector.h"
+
+namespace laggard::paths {
+
+class WatchedProcess {
+ public:
+  // Throws Error if the file is missing or damaged.
+  WatchedProcess(const std::filesystem::path& path, Programs& programs, Names& names);
+
+  // Call it about ten times a second. `own_regions` are those of the ring, under their numbers,
+  // with the columns nameless. Gives a new Naming when one is due.
+  std::optional<Naming> look(std::vector<Region> own_regions, bool ended);
+
+ private:
+  using Shares = std::map<Name*, double>;
+  using Mapped = std::unique_ptr<PathFile, void (*)(PathFile*)>;
+
+  struct Use {
+    double ns = 0;
+    double visits = 0;
+    double named_ns = 0;  // As at the last Naming.
+  };
+
+  static Mapped map(const std::filesystem::path& path);
+
+  void note_use(int64_t now_ns);
+  Name* name_of_call(const Purpose& purpose);
+  Name* name_of_work(const Purpose& purpose);
+  Shares shares_of(const Purpose& purpose, const Tally& tally);
+  void offer_names(const std::vector<Shares>& columns, int64_t now_ns, bool ended);
+  Naming name_columns(int64_t now_ns, bool ended);
+
+  const Mapped file_;
+  const std::filesystem::path profile_path_;
+  const std::filesystem::path thread_folder_;  // In /proc. Empty if the process is out of reach.
+  Names& names_;
+  CallPaths paths_;
+  WorkProfile profile_;
+  SampleCollector collector_;
+  Idleness idleness_;
+
+  std::vector<Region> own_regions_;
+  std::vector<Use> uses_;
+  int64_t looked_at_ns_ = 0;
+  int64_t named_at_ns_;
+  uint64_t changes_ = UINT64_MAX;
+  int64_t steady_since_ns_ = 0;
+};
+
+}  // namespace laggard::paths

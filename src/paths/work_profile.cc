@@ -1,0 +1,130 @@
+#include "paths/work_profile.h"
+
+#include <algorithm>
+#include <cmath>
+#include <nlohmann/json.hpp>
+
+#include "paths/layout.h"
+
+namespace laggard::paths {
+namespace {
+
+// Samples fall short of the time by chance, and by page faults. This much is taken to be all of it.
+constexpr double kFullCoverage = 0.8;
+// A column is known once it has had its share of this much sampling: 1,500 samples in all.
+constexpr double kEnoughNs = 10e9;
+// Smaller columns than this are not worth sampling for.
+constexpr double kSmallestShare = 0.03;
+// Work whose visits have changed in length by this factor may have changed in kind.
+constexpr double kChange = 1.5;
+constexpr double kKeptAfterChange = 0.2;
+constexpr double kRecentNs = 4e9;
+
+// An episode lasts this many usual visits, and long enough for some twenty samples.
+constexpr double kEpisodeFactor = 4;
+constexpr int64_t kShortestEpisodeNs = 150'000'000;
+constexpr size_t kEpisodesKept = 32;
+
+}  // namespace
+
+void Tally::add(const Tally& other) {
+  for (const auto& [name, time] : other.ns) ns[name] += time;
+  expected_ns += other.expected_ns;
+}
+
+std::map<Name*, double> Tally::shares(Name* rest) const {
+  double sampled_ns = 0;
+  for (const auto& [name, time] : ns) sampled_ns += time;
+  const double whole_ns = std::max({sampled_ns, kFullCoverage * expected_ns, 1.0});
+  std::map<Name*, double> shares;
+  for (const auto& [name, time] : ns) shares[name] = time / whole_ns;
+  if (sampled_ns < whole_ns) shares[rest] += 1 - sampled_ns / whole_ns;
+  return shares;
+}
+
+bool WorkProfile::is_unusual(uint16_t number, int64_t visit_ns) const {
+  const Column& column = columns_[number];
+  return visit_ns >= kShortestEpisodeNs && static_cast<double>(visit_ns) * column.watched_visits >=
+                                               kEpisodeFactor * column.watched_ns;
+}
+
+void WorkProfile::add_visit(uint16_t number, int64_t end_ns, int64_t ns, int64_t watched_ns,
+                            const Tally& tally) {
+  Column& column = columns_[number];
+  if (is_unusual(number, ns)) {
+    if (episodes_.size() == kEpisodesKept) episodes_.pop_front();
+    episodes_.push_back({number, end_ns - ns, end_ns, tally});
+    if (column.watched_visits > 0) return;
+  }
+  column.tally.add(tally);
+  column.watched_ns += static_cast<double>(watched_ns);
+  column.watched_visits += static_cast<double>(watched_ns) / static_cast<double>(ns);
+}
+
+void WorkProfile::note_use(uint16_t column, double ns, double visits) {
+  columns_[column].recent_ns += ns;
+  columns_[column].recent_visits += visits;
+}
+
+void WorkProfile::note_time(double ns) {
+  const double kept = std::exp(-ns / kRecentNs);
+  recent_ns_ = (recent_ns_ + ns) * kept;
+  for (Column& column : columns_) {
+    column.recent_ns *= kept;
+    column.recent_visits *= kept;
+  }
+}
+
+bool WorkProfile::wants_samples(bool sampling) {
+  bool wanted = false;
+  for (Column& column : columns_) {
+    const double share = std::min(1.0, column.recent_ns / recent_ns_);
+    const double visit_ns = column.recent_ns / column.recent_visits;
+    if (!(share >= kSmallestShare && visit_ns >= 2 * kShortestLoggedVisitNs)) continue;
+
+    const double change = visit_ns * column.watched_visits / column.watched_ns;
+    if (!sampling && (change > kChange || change < 1 / kChange)) {
+      for (auto& [name, ns] : column.tally.ns) ns *= kKeptAfterChange;
+      column.tally.expected_ns *= kKeptAfterChange;
+      column.watched_ns *= kKeptAfterChange;
+      column.watched_visits *= kKeptAfterChange;
+    }
+    wanted |= column.watched_ns < share * kEnoughNs * (sampling ? 1 : 0.5);
+  }
+  return wanted;
+}
+
+// Names may hold any bytes, which a binary form of JSON keeps.
+std::string WorkProfile::save() const {
+  auto saved = nlohmann::json::array();
+  for (size_t number = 0; number < columns_.size(); ++number) {
+    const Column& column = columns_[number];
+    if (column.watched_visits == 0) continue;
+    auto samples = nlohmann::json::array();
+    for (const auto& [name, ns] : column.tally.ns) {
+      const Region& region = name->region;
+      samples.push_back({region.name, region.source, name->callers, ns});
+    }
+    saved.push_back(
+        {number, column.tally.expected_ns, column.watched_ns, column.watched_visits, samples});
+  }
+  std::string bytes;
+  nlohmann::json::to_cbor(saved, bytes);
+  return bytes;
+}
+
+void WorkProfile::load(const std::string& bytes, Names& names) {
+  if (bytes.empty()) return;
+  for (const nlohmann::json& entry : nlohmann::json::from_cbor(bytes)) {
+    Column& column = columns_.at(entry.at(0));
+    column.tally.expected_ns = entry.at(1);
+    column.watched_ns = entry.at(2);
+    column.watched_visits = entry.at(3);
+    for (const nlohmann::json& sample : entry.at(4)) {
+      const Region region{.name = sample.at(0), .source = sample.at(1)};
+      column.tally.ns[names.intern({region, sample.at(2)})] = sample.at(3);
+    }
+  }
+}
+
+}  // namespace laggard::paths

@@ -1,0 +1,165 @@
+/* MPI programs that know nothing of Laggard. The argument names one. In each, rank 1 is the slow
+ * one. They compute for a set time on the clock, so that a busy machine changes little. */
+#include <mpi.h>
+#include <pthread.h>
+#include <stdio.h>
+#include <string.h>
+#include <time.h>
+#include <unistd.h>
+
+#define APART __attribute__((noinline))
+
+enum { kRounds = 30, kShortMs = 10, kLongMs = 60 };
+
+static int rank;
+static volatile double sink;
+
+static inline __attribute__((always_inline)) void compute(double ms) {
+  for (const double end = MPI_Wtime() + ms / 1000; MPI_Wtime() < end;) {
+    for (int i = 0; i < 20000; ++i) sink += i;
+  }
+}
+
+static double my_ms(void) { return rank == 1 ? kLongMs : kShortMs; }
+
+static APART void advect(void) { compute(kLongMs / 2); }
+static APART void melt_ice(void) { compute(my_ms()); }
+static APART void write_checkpoint(void) { compute(1500); }
+static APART void sum_up(void) {
+  double sum = 0;
+  MPI_Allreduce(MPI_IN_PLACE, &sum, 1, MPI_DOUBLE, MPI_SUM, MPI_COMM_WORLD);
+  sink = sum;
+}
+
+/* The function that takes the most time is not the uneven one, and no call lies between them. */
+static APART void two_functions(void) {
+  for (int round = 0; round < 2 * kRounds; ++round) advect(), melt_ice(), sum_up();
+}
+
+static APART void checkpoint(void) {
+  for (int round = 0; round < 4 * kRounds; ++round) {
+    advect();
+    if (rank == 1 && round == 2 * kRounds) write_checkpoint();
+    sum_up();
+  }
+}
+
+/* Both call MPI from one instruction, at one depth of the stack. */
+static APART void ocean(void) { sum_up(), usleep(1000 * my_ms()), sum_up(), sink = 1; }
+static APART void land(void) { sum_up(), usleep(1000 * kShortMs), sum_up(), sink = 2; }
+static APART void two_paths(void) {
+  for (int round = 0; round < kRounds; ++round) ocean(), land();
+}
+
+static APART void at_depth(int words) {
+  volatile char room[16 * words + 1];
+  room[0] = 0;
+  MPI_Barrier(MPI_COMM_SELF);
+  sink = room[0];
+}
+
+/* More paths than any table holds come before the one that matters. */
+static APART void many_paths(void) {
+  for (int words = 0; words < 20000; ++words) at_depth(words);
+  for (int round = 0; round < kRounds; ++round) melt_ice(), sum_up();
+}
+
+static APART void poll_for_others(int nap_us) {
+  for (int round = 0; round < kRounds; ++round) {
+    melt_ice();
+    MPI_Request request;
+    MPI_Ibarrier(MPI_COMM_WORLD, &request);
+    for (int done = 0; MPI_Test(&request, &done, MPI_STATUS_IGNORE), !done;) {
+      if (nap_us > 0) usleep(nap_us);
+    }
+  }
+}
+static APART void spin(void) { poll_for_others(0); }
+static APART void nap(void) { poll_for_others(200); }
+
+/* Here the time between polls is work. */
+static APART void overlap(void) {
+  for (int round = 0; round < kRounds; ++round) {
+    for (int piece = 0, found; piece < 10; ++piece) {
+      MPI_Iprobe(MPI_ANY_SOURCE, 0, MPI_COMM_WORLD, &found, MPI_STATUS_IGNORE);
+      compute(my_ms() / 10);
+    }
+    sum_up();
+  }
+}
+
+static void* take_results(void* unused) {
+  for (int round = 0; round < kRounds; ++round) MPI_Barrier(MPI_COMM_WORLD);
+  return unused;
+}
+
+/* Rank 0 sleeps while another of its threads waits for the workers. */
+static APART void idle_master(void) {
+  pthread_t thread;
+  if (rank == 0) pthread_create(&thread, NULL, take_results, NULL), pthread_join(thread, NULL);
+  for (int round = 0; rank != 0 && round < kRounds; ++round)
+    melt_ice(), MPI_Barrier(MPI_COMM_WORLD);
+}
+
+static APART void brief(void) {
+  sum_up(), usleep(rank == 1 ? 20000 : 0), MPI_Barrier(MPI_COMM_WORLD), sink = 3;
+}
+
+/* Tells the test when it has run for a while, and goes on until the test has made a file. */
+static APART void until_told(void) {
+  for (int round = 0, done = 0; !done; ++round) {
+    melt_ice();
+    if (rank == 0 && round == 3 * kRounds) puts("ready"), fflush(stdout);
+    done = access("stop", F_OK) == 0;
+    MPI_Allreduce(MPI_IN_PLACE, &done, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD);
+  }
+}
+
+#if MPI_VERSION >= 4
+static APART void large_counts(void) {
+  for (int round = 0, sum = 0; round < kRounds; ++round) {
+    melt_ice();
+    MPI_Allreduce_c(MPI_IN_PLACE, &sum, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
+  }
+}
+
+static APART int session(void) {
+  MPI_Session session;
+  MPI_Group group;
+  MPI_Comm all;
+  MPI_Session_init(MPI_INFO_NULL, MPI_ERRORS_ARE_FATAL, &session);
+  MPI_Group_from_session_pset(session, "mpi://WORLD", &group);
+  MPI_Comm_create_from_group(group, "all", MPI_INFO_NULL, MPI_ERRORS_ARE_FATAL, &all);
+  MPI_Comm_rank(all, &rank);
+  for (int round = 0; round < kRounds; ++round) usleep(1000 * my_ms()), MPI_Barrier(all);
+  MPI_Comm_free(&all);
+  MPI_Group_free(&group);
+  return MPI_Session_finalize(&session);
+}
+#endif
+
+#define RUN_IF_NAMED(function) \
+  if (strcmp(argv[1], #function) == 0) function()
+
+int main(int argc, char** argv) {
+#if MPI_VERSION >= 4
+  if (strcmp(argv[1], "session") == 0) return session();
+#endif
+  int provided;
+  MPI_Init_thread(&argc, &argv, MPI_THREAD_SERIALIZED, &provided);
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  RUN_IF_NAMED(two_functions);
+  RUN_IF_NAMED(checkpoint);
+  RUN_IF_NAMED(two_paths);
+  RUN_IF_NAMED(many_paths);
+  RUN_IF_NAMED(spin);
+  RUN_IF_NAMED(nap);
+  RUN_IF_NAMED(overlap);
+  RUN_IF_NAMED(idle_master);
+  RUN_IF_NAMED(brief);
+  RUN_IF_NAMED(until_told);
+#if MPI_VERSION >= 4
+  RUN_IF_NAMED(large_counts);
+#endif
+  return MPI_Finalize();
+}

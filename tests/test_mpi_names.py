@@ -1,0 +1,127 @@
+"""`laggard run` with no flags names the slow code of a program that knows nothing of Laggard."""
+
+import os
+import signal
+import subprocess
+import sys
+
+import pytest
+from applications import MAY_SAMPLE, MPIRUN, PROGRAMS, Trace, build, call
+from processes import roles_of
+from under_test import HUNG_SECONDS, LAGGARD, unsanitized
+
+pytestmark = unsanitized
+sampled = pytest.mark.skipif(not MAY_SAMPLE, reason="the kernel refuses to sample")
+SOURCE_LINES = (PROGRAMS / "unmodified.c").read_text().splitlines()
+
+
+def command_for(folder, situation, mpi="mpich", flags=("-g",)):
+    program = build(folder, f"mpicc.{mpi}", PROGRAMS / "unmodified.c", "-pthread", *flags)
+    # A rank that waits for a core really is slow. Where it is allowed, these go before other programs.
+    return [*MPIRUN[mpi], "-n", 2, "nice", "-n", -20, program, situation]
+
+
+def trace_of(folder, situation, *arguments):
+    trace = Trace(folder / "t.lag", command_for(folder, situation, *arguments))
+    assert set(trace.states()) == {"saved"}
+    return trace
+
+
+def slow_region(trace):
+    """The work region in which rank 1 lost the most against rank 0."""
+    totals = trace.totals_ns()
+    regions = [region for region in trace.read("info")[0]["regions"] if region["kind"] == "work"]
+    return max(regions, key=lambda region: totals[region["name"]][1] - totals[region["name"]][0])
+
+
+def check_rank_1_is_slow(trace):
+    """It has six times the work."""
+    work = trace.work_ns()
+    assert work[1] > 2 * work[0]
+
+
+@sampled
+@pytest.mark.parametrize("mpi", MPIRUN)
+def test_the_uneven_function_is_named_with_its_source(tmp_path, mpi):
+    trace = trace_of(tmp_path, "two_functions", mpi)
+    region = slow_region(trace)
+    assert region["name"] == "melt_ice"
+    file, line = region["source"].split(":")
+    assert file == "unmodified.c" and "void melt_ice" in SOURCE_LINES[int(line) - 1]
+    assert trace.kinds()["MPI_Allreduce in sum_up"] == "wait"
+    advect = trace.totals_ns()["advect"]
+    assert 0.5 < advect[0] / advect[1] < 2
+
+
+@sampled
+def test_a_stripped_program_gets_its_file_and_offset(tmp_path):
+    name = slow_region(trace_of(tmp_path, "two_functions", "mpich", ["-s"]))["name"]
+    command_for(tmp_path, "two_functions")
+    [address] = [line.split()[0] for line in call("nm", tmp_path / "unmodified").stdout.splitlines()
+                 if line.endswith(" melt_ice")]
+    assert name == f"unmodified+{int(address, 16):#x}"
+
+
+@sampled
+def test_a_rare_long_function_is_named_where_it_ran(tmp_path):
+    trace = trace_of(tmp_path, "checkpoint")
+    assert slow_region(trace)["name"] == "write_checkpoint"
+    windows = [line for line in trace.read("slowest") if line["region"] == "write_checkpoint" and any(line["ns"])]
+    assert len(windows) < len(trace.states()) * 0.6
+
+
+def test_paths_with_one_instruction_and_depth_are_kept_apart(tmp_path):
+    trace = trace_of(tmp_path, "two_paths")
+    assert slow_region(trace)["name"] == "ocean"
+    land = trace.totals_ns()["land"]
+    assert 0 < land[1] < trace.totals_ns()["ocean"][1] / 2
+
+
+@sampled
+def test_full_tables_cost_neither_a_window_nor_the_name(tmp_path):
+    trace = trace_of(tmp_path, "many_paths")
+    check_rank_1_is_slow(trace)
+    assert slow_region(trace)["name"] == "melt_ice"
+
+
+def test_a_program_that_ends_before_the_agent_looks(tmp_path):
+    assert slow_region(trace_of(tmp_path, "brief"))["name"] == "brief"
+
+
+@pytest.mark.parametrize("mpi", MPIRUN)
+@pytest.mark.parametrize("situation", ["spin", "nap", "idle_master"])
+def test_idle_ranks_wait(tmp_path, situation, mpi):
+    check_rank_1_is_slow(trace_of(tmp_path, situation, mpi))
+
+
+def test_work_between_polls_stays_work(tmp_path):
+    trace = trace_of(tmp_path, "overlap")
+    assert trace.work_ns()[1] > 2 * trace.totals_ns()["MPI_Iprobe in overlap"][1]
+    check_rank_1_is_slow(trace)
+
+
+@pytest.mark.parametrize("situation", ["large_counts", "session"])
+def test_calls_of_mpi_4(tmp_path, situation):
+    check_rank_1_is_slow(trace_of(tmp_path, situation))
+
+
+def test_python_functions_are_named(tmp_path):
+    trace = Trace(tmp_path / "t.lag", [*MPIRUN["mpich"], "-n", 2, sys.executable, PROGRAMS / "uneven.py"])
+    region = slow_region(trace)
+    assert region["name"] == "read_input" and region["source"].startswith("uneven.py:")
+    assert trace.kinds()["busy_for"] == "work"
+
+
+@sampled
+def test_names_survive_the_agent(tmp_path, wait_until):
+    command = [LAGGARD, "run", "--out", "t.lag", "--", *map(str, command_for(tmp_path, "until_told"))]
+    with subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.PIPE, text=True) as run:
+        assert run.stdout.readline() == "ready\n"
+        [agent] = wait_until(lambda: roles_of(run.pid, "agent"))
+        os.kill(agent, signal.SIGKILL)
+        (tmp_path / "stop").touch()
+        run.communicate(timeout=HUNG_SECONDS)
+    trace = Trace.of_file(tmp_path / "t.lag")
+    assert set(trace.states()) == {"saved"}
+    assert trace.totals_ns()["melt_ice"][1] > 0.8 * trace.work_ns()[1]
+    check_rank_1_is_slow(trace)
