@@ -74,24 +74,39 @@ void write_regions(const std::vector<laggard::Region>& regions, Block& block) {
   }
 }
 
+SharedRegions read_regions(const Block& block) {
+  Regions unpacked;
+  const bool packed = !block.packed_regions().empty();
+  const bool intact =
+      !packed || decompress(block.packed_regions(), kMostBytesPerRegion * kMaxRegions, unpacked);
+  const auto& messages = packed ? unpacked.regions() : block.regions();
+  if (!intact || messages.size() > int{kMaxRegions}) {
+    throw Error("the regions of the block at step {} are invalid", block.first_step());
+  }
+  std::vector<laggard::Region> regions;
+  for (const Region& message : messages) regions.push_back(from_message(message));
+  return regions;
+}
+
 BlockShape shape_of(const Header& header, const Block& block, uint64_t next_step) {
+  return shape_of(header, block, next_step, read_regions(block));
+}
+
+BlockShape shape_of(const Header& header, const Block& block, uint64_t next_step,
+                    SharedRegions regions) {
   const auto require = [&](bool holds) {
     if (!holds) throw Error("the manifest of the block at step {} is invalid", block.first_step());
   };
   BlockShape shape;
   shape.tiling = tiling_of(header);
-  Regions unpacked;
-  const bool packed = !block.packed_regions().empty();
-  require(!packed || decompress(block.packed_regions(), kMostBytesPerRegion * kMaxRegions, unpacked));
-  const auto& regions = packed ? unpacked.regions() : block.regions();
-  require(shape.tiling.valid() && regions.size() <= int{kMaxRegions});
+  require(shape.tiling.valid());
+  shape.regions = std::move(regions);
   require(header.window_error_ppm() <= 1'000'000 && block.region_error_ppm() <= 1'000'000);
   shape.bounds = {header.window_error_ppm(), std::nullopt};
   if (block.region_error_ppm() != 0) shape.bounds.region_ppm = block.region_error_ppm();
   shape.step_lists = block.step_lists();
   shape.codec_version = std::max(block.codec_version(), 1U);
   require(shape.codec_version <= kCodecVersion);
-  for (const Region& region : regions) shape.regions.push_back(from_message(region));
   const uint64_t most_steps = shape.step_lists ? kBlockSteps : kMaxWideBlockSteps;
 
   uint64_t step = block.first_step();

@@ -16,9 +16,14 @@ Region to_message(const laggard::Region& region);
 laggard::Region from_message(const Region& message);
 // Stores the table in whichever form is smaller.
 void write_regions(const std::vector<laggard::Region>& regions, Block& block);
+// Throws Error if it is invalid.
+SharedRegions read_regions(const Block& block);
 
 // The shape of a block that ends before `next_step`. Throws Error if the manifest is inconsistent.
 BlockShape shape_of(const Header& header, const Block& block, uint64_t next_step);
+// The same, for a caller that has the block's regions already.
+BlockShape shape_of(const Header& header, const Block& block, uint64_t next_step,
+                    SharedRegions regions);
 
 // Where a node's section lies among a block's sections. The summary is section 0.
 size_t section_of(const Tiling& tiling, TreeNode node);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -33,6 +34,25 @@ struct Region {
   bool operator==(const Region&) const = default;
 };
 
+// A list that never changes, so that copies share it. A long trace has thousands of blocks with the
+// same hundreds of names.
+class SharedRegions {
+ public:
+  SharedRegions(std::vector<Region> regions = {})
+      : list_(std::make_shared<const std::vector<Region>>(std::move(regions))) {}
+  SharedRegions(std::initializer_list<Region> regions) : SharedRegions(std::vector(regions)) {}
+
+  size_t size() const { return list_->size(); }
+  bool empty() const { return list_->empty(); }
+  const Region& operator[](size_t place) const { return (*list_)[place]; }
+  auto begin() const { return list_->begin(); }
+  auto end() const { return list_->end(); }
+  bool operator==(const SharedRegions& other) const { return *list_ == *other.list_; }
+
+ private:
+  std::shared_ptr<const std::vector<Region>> list_;
+};
+
 // Parts per million, so that tolerances are the same integers everywhere.
 struct ErrorBounds {
   uint32_t window_ppm = 20'000;                  // Of the window's maximum.
@@ -45,7 +65,7 @@ struct ErrorBounds {
 
 struct BlockShape {
   Tiling tiling;
-  std::vector<Region> regions;
+  SharedRegions regions;
   std::vector<StepRange> windows;  // The saved ones, in order. Gaps may lie between them.
   ErrorBounds bounds;
   bool step_lists = true;  // Whether the steps inside widened windows keep their own tallies.

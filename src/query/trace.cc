@@ -13,7 +13,6 @@
 namespace laggard::query {
 namespace {
 
-constexpr size_t kMostMissingRanges = 16;
 // Beyond any run, and low enough that no sum of steps overflows.
 constexpr uint64_t kMostSteps = uint64_t{1} << 62;
 constexpr size_t kMostColumns = 32 * kMaxRegions;
@@ -37,71 +36,17 @@ std::vector<Block::Section> sections_of(const format::RecordHead& head,
   return sections;
 }
 
-Gap gap_of(const format::RecordHead& head, const format::Gap& manifest, uint32_t ranks) {
-  Gap gap;
-  if (format::Gap::Cause_IsValid(manifest.cause())) gap.cause = manifest.cause();
-  for (const format::RankRange& range : manifest.missing()) {
-    require(range.count() > 0 && uint64_t{range.first()} + range.count() <= ranks, head);
-    gap.missing.push_back({range.first(), range.count()});
-  }
-  gap.more_missing = manifest.more_missing();
-  return gap;
-}
-
-Hosts hosts_of(const format::Placement& placement) {
-  Hosts hosts;
-  hosts.names.assign(placement.names().begin(), placement.names().end());
-  for (int i = 0; i < placement.hosts_size(); ++i) {
-    hosts.of_rank.insert(hosts.of_rank.end(), placement.counts(i), placement.hosts(i));
-  }
-  return hosts;
-}
-
-void add_missing(Gap& gap, const Gap& earlier) {
-  gap.missing.insert(gap.missing.end(), earlier.missing.begin(), earlier.missing.end());
-  gap.missing = merged(std::move(gap.missing));
-  gap.more_missing |= earlier.more_missing || gap.missing.size() > kMostMissingRanges;
-  gap.missing.resize(std::min(gap.missing.size(), kMostMissingRanges));
-}
-
-struct GapWords {
-  std::string_view reason;
-  std::string_view explanation;
-};
-
-GapWords words_for(const Gap& gap) {
-  if (gap.damaged) return {"damaged", "this copy of the trace is damaged"};
-  switch (gap.cause) {
-    case format::Gap::RING_FULL:
-      return {"ring_full", "a recorder's ring was full"};
-    case format::Gap::PROCESS_DIED:
-      return {"process_died", "a process died"};
-    case format::Gap::MISSING:
-      return {"missing", "rows did not arrive in time"};
-    case format::Gap::BUDGET:
-      return {"budget", "the budget had no room"};
-    case format::Gap::TOO_MANY_REGIONS:
-      return {"too_many_regions", "the processes named too many regions"};
-    case format::Gap::NOT_IN_INPUT:
-      return {"not_in_input", "the replayed file has no values there"};
-    case format::Gap::UNCODABLE:
-      return {"uncodable", "the encoder failed on it"};
-    case format::Gap::RING_DAMAGED:
-      return {"ring_damaged", "a recorder's ring was overwritten or unreadable"};
-    case format::Gap::RING_VERSION:
-      return {"ring_version", "a process uses a recorder that this Laggard cannot read"};
-    default:
-      return {"unknown", "the cause is unknown"};
-  }
+// Equal for equal tables of regions.
+std::string table_of(const format::Block& manifest) {
+  format::Block table;
+  *table.mutable_regions() = manifest.regions();
+  table.set_packed_regions(manifest.packed_regions());
+  return table.SerializeAsString();
 }
 
 Gap damaged_gap() { return {.damaged = true, .missing = {}}; }
 
 }  // namespace
-
-std::string_view Gap::reason() const { return words_for(*this).reason; }
-
-std::string_view Gap::explanation() const { return words_for(*this).explanation; }
 
 StepRange Block::steps() const {
   return {shape.windows.front().first, shape.windows.back().end() - shape.windows.front().first};
@@ -112,10 +57,6 @@ std::optional<size_t> Block::region_of(size_t column) const {
   const auto found = std::ranges::find(columns, column);
   if (found == columns.end()) return std::nullopt;
   return found - columns.begin();
-}
-
-std::string_view Hosts::name_of(uint32_t rank) const {
-  return rank < of_rank.size() ? names[of_rank[rank]] : std::string_view();
 }
 
 Trace::Trace(std::shared_ptr<format::LogSource> source) : source_(std::move(source)) {
@@ -154,7 +95,7 @@ void Trace::take(const format::RecordHead& head) {
     if (manifest.header().ranks() == 0) throw Error("no process recorded anything in this run");
     require(format::tiling_of(manifest.header()).valid() && next_step == 0, head);
     header_ = manifest.header();
-    groups_ = groupings_[0].groups = std::make_shared<Groups>(ranks());
+    processes_ = Processes(ranks());
   } else if (manifest.has_block()) {
     require(!exhausted_, head);
     take_block(head, manifest, records_lost);
@@ -163,7 +104,8 @@ void Trace::take(const format::RecordHead& head) {
     require(exhausted_ || records_lost || next_step == steps(), head);
     add_gap(next_step,
             exhausted_ ? Gap{.cause = format::Gap::BUDGET, .missing = {}} : damaged_gap());
-    if (manifest.has_end()) take_end(manifest.end());
+    processes_.take(manifest, 0);
+    if (manifest.has_end()) end_ = manifest.end();
     exhausted_ |= manifest.has_exhausted();
   }
   format_version_ = head.header.version;
@@ -177,14 +119,18 @@ void Trace::take_block(const format::RecordHead& head, const format::Manifest& r
   const uint64_t next_step = record.ledger().next_step();
   require(records_lost ? manifest.first_step() >= steps() : manifest.first_step() == steps(), head);
   auto block = std::make_shared<Block>();
-  block->shape = format::shape_of(header_, manifest, next_step);
+  std::string table = table_of(manifest);
+  const Block* alike = !blocks_.empty() && table == last_table_ ? blocks_.back().get() : nullptr;
+  block->shape = format::shape_of(header_, manifest, next_step,
+                                  alike ? alike->shape.regions : format::read_regions(manifest));
   const std::vector<StepRange>& saved = block->shape.windows;
   require(!saved.empty() || head.header.body_bytes == 0, head);
   if (!saved.empty()) {
     block->record = head.header.index;
     block->times = read_times(record, block->shape);
     block->sections = sections_of(head, manifest, block->shape.tiling);
-    block->columns = add_columns(block->shape.regions);
+    block->columns = alike ? alike->columns : add_columns(block->shape.regions);
+    last_table_ = std::move(table);
     block->unbalanced_calls = manifest.unbalanced_calls();
     block->stored_bytes = head.header.record_bytes();
     block->full_detail_bytes = manifest.full_detail_bytes();
@@ -198,8 +144,9 @@ void Trace::take_block(const format::RecordHead& head, const format::Manifest& r
     }
     block->more_interference = manifest.more_interference();
   }
-  take_processes(manifest);
-  if (!saved.empty()) take_groups(record, *block);
+  double saved_ns = 0;
+  for (const StepTime& time : block->times) saved_ns += std::max<double>(time.wall_ns, 1);
+  processes_.take(record, saved_ns);
 
   add_gap(manifest.first_step(), damaged_gap());
   Window window{.steps = {}, .gap = nullptr, .block = static_cast<uint32_t>(blocks_.size())};
@@ -213,7 +160,7 @@ void Trace::take_block(const format::RecordHead& head, const format::Manifest& r
   };
   for (const format::Gap& gap : manifest.gaps()) {
     save_until(gap.first_step());
-    add_gap(gap.first_step() + gap.steps(), gap_of(head, gap, ranks()));
+    add_gap(gap.first_step() + gap.steps(), read_gap(gap, ranks()));
   }
   save_until(next_step);
 }
@@ -231,30 +178,6 @@ std::vector<StepTime> Trace::read_times(const format::Manifest& manifest,
   return times;
 }
 
-void Trace::take_processes(const format::Block& manifest) {
-  if (!manifest.placement().empty() && hosts_->names.empty() && !header_.no_hosts()) {
-    hosts_ = std::make_shared<Hosts>(
-        hosts_of(format::decompress_placement(manifest.placement(), ranks())));
-  }
-  for (const format::Departure& departure : manifest.departures()) {
-    departures_.push_back(format::from_message(departure, ranks()));
-  }
-}
-
-// Ranks may all do one job while they start up, and some may idle for a block. So the run's groups
-// are those that have held for the longest.
-void Trace::take_groups(const format::Manifest& manifest, const Block& block) {
-  Grouping& grouping = groupings_[manifest.ledger().profiles()];
-  if (const std::string& profiles = manifest.block().profiles(); !profiles.empty()) {
-    grouping.groups = std::make_shared<Groups>(format::decompress_profiles(profiles, ranks()));
-  }
-  for (const StepTime& time : block.times) grouping.held += static_cast<double>(time.wall_ns) + 1;
-  if (grouping.groups && grouping.held >= longest_held_) {
-    longest_held_ = grouping.held;
-    groups_ = grouping.groups;
-  }
-}
-
 // Counts are stored since the run's start, so one after a gap includes calls that were not saved.
 void Trace::take_calls(const format::Block& manifest, Block& block) {
   const int counted = std::min(manifest.fewest_calls_size(), manifest.shortest_call_ns_size());
@@ -270,27 +193,19 @@ void Trace::take_calls(const format::Block& manifest, Block& block) {
   }
 }
 
-void Trace::take_end(const format::End& end) {
-  end_ = end;
-  for (const format::Whereabouts& whereabouts : end.whereabouts()) {
-    whereabouts_.push_back(format::from_message(whereabouts, ranks()));
-  }
-}
-
 void Trace::add_gap(uint64_t end_step, Gap gap) {
   uint64_t first_step = steps();
   if (end_step == first_step) return;
   if (!windows_.empty() && !windows_.back().saved() &&
       windows_.back().gap->reason() == gap.reason()) {
-    add_missing(gap, *windows_.back().gap);
-    if (gap.missing == std::vector<RankRange>{{0, ranks()}}) gap.more_missing = false;
+    add_missing(gap, *windows_.back().gap, ranks());
     first_step = windows_.back().steps.first;
     windows_.pop_back();
   }
   windows_.push_back({{first_step, end_step - first_step}, std::make_shared<Gap>(std::move(gap))});
 }
 
-std::vector<uint32_t> Trace::add_columns(const std::vector<Region>& regions) {
+std::vector<uint32_t> Trace::add_columns(const SharedRegions& regions) {
   std::vector<uint32_t> columns;
   for (const Region& region : regions) {
     const size_t usual = columns.size();
@@ -301,6 +216,8 @@ std::vector<uint32_t> Trace::add_columns(const std::vector<Region>& regions) {
       throw Error("the block at step {} names a region twice", steps());
     }
     if (column == regions_.size()) regions_.push_back(region);
+    if (regions_[column].parent.empty()) regions_[column].parent = region.parent;
+    if (regions_[column].source.empty()) regions_[column].source = region.source;
     if (region.kind_disputed) {
       regions_[column].kind = region.kind;
       regions_[column].kind_disputed = true;

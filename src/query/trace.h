@@ -5,7 +5,6 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -18,19 +17,10 @@
 #include "format/trace.pb.h"
 #include "model/block_shape.h"
 #include "model/process_facts.h"
-#include "query/groups.h"
+#include "query/gap.h"
+#include "query/processes.h"
 
 namespace laggard::query {
-
-struct Gap {
-  format::Gap::Cause cause = format::Gap::UNKNOWN;
-  bool damaged = false;            // The record of these steps is unreadable in this copy.
-  std::vector<RankRange> missing;  // The lowest few ranges of ranks whose rows were lacking.
-  bool more_missing = false;
-
-  std::string_view reason() const;       // One word, such as "ring_full".
-  std::string_view explanation() const;  // A phrase for people.
-};
 
 // A saved window or a gap. Together they cover every step once, in order.
 struct Window {
@@ -83,15 +73,6 @@ struct Block {
   std::optional<size_t> region_of(size_t column) const;
 };
 
-// Which host each rank ran on. Empty until a window is saved, and if the run knew no hosts.
-struct Hosts {
-  std::vector<std::string> names;
-  std::vector<uint32_t> of_rank;  // Places in `names`.
-
-  // Empty if unknown.
-  std::string_view name_of(uint32_t rank) const;
-};
-
 class Trace {
  public:
   // Throws Error if the source holds no run, or one that this version cannot read.
@@ -126,19 +107,19 @@ class Trace {
   // The columns: all blocks' regions, in order of first appearance.
   const std::vector<Region>& regions() const { return regions_; }
   std::optional<size_t> column_of(std::string_view name) const;
-  const Hosts& hosts() const { return *hosts_; }
+  const Hosts& hosts() const { return processes_.hosts(); }
   // The column of that region's parent. Following parents always ends.
   std::optional<size_t> parent_of(size_t column) const;
 
   // In order of their lowest ranks. Each rank is in exactly one; an ordinary run has a single one.
-  const std::vector<Group>& groups() const { return groups_->all(); }
+  const std::vector<Group>& groups() const { return processes_.groups().all(); }
   // A place in groups().
-  size_t group_of(uint32_t rank) const { return groups_->place_of(rank); }
-  uint32_t threads_of(uint32_t rank) const { return groups_->threads_of(rank); }
+  size_t group_of(uint32_t rank) const { return processes_.groups().place_of(rank); }
+  uint32_t threads_of(uint32_t rank) const { return processes_.groups().threads_of(rank); }
   // The ranks that finished or died before the run's last step, in order of step.
-  const std::vector<Departure>& departures() const { return departures_; }
+  const std::vector<Departure>& departures() const { return processes_.departures(); }
   // Where the processes were at the end of a run that did not finish.
-  const std::vector<Whereabouts>& whereabouts() const { return whereabouts_; }
+  const std::vector<Whereabouts>& whereabouts() const { return processes_.whereabouts(); }
 
   std::span<const Window> windows() const { return windows_; }
   // Those that overlap `steps`, whole.
@@ -163,21 +144,13 @@ class Trace {
   const std::shared_ptr<format::LogSource>& source() const { return source_; }
 
  private:
-  struct Grouping {
-    std::shared_ptr<const Groups> groups;  // Null if the record that named them is lost.
-    double held = 0;                       // In nanoseconds, or without a clock in steps.
-  };
-
   void take(const format::RecordHead& head);
   void take_block(const format::RecordHead& head, const format::Manifest& manifest,
                   bool records_lost);
   std::vector<StepTime> read_times(const format::Manifest& manifest, const BlockShape& shape) const;
-  void take_processes(const format::Block& manifest);
-  void take_groups(const format::Manifest& manifest, const Block& block);
   void take_calls(const format::Block& manifest, Block& block);
-  void take_end(const format::End& end);
   void add_gap(uint64_t end_step, Gap gap);
-  std::vector<uint32_t> add_columns(const std::vector<Region>& regions);
+  std::vector<uint32_t> add_columns(const SharedRegions& regions);
 
   std::shared_ptr<format::LogSource> source_;
   uint64_t next_record_ = 0;
@@ -187,13 +160,9 @@ class Trace {
   std::optional<format::End> end_;
   bool exhausted_ = false;
   std::vector<Region> regions_;
-  std::shared_ptr<const Hosts> hosts_ = std::make_shared<Hosts>();
-  std::map<uint32_t, Grouping> groupings_;  // By their digests.
-  double longest_held_ = 0;
-  std::shared_ptr<const Groups> groups_;
+  std::string last_table_;  // The stored regions of the last block, which the next usually shares.
   std::vector<uint64_t> calls_so_far_;  // For each column.
-  std::vector<Departure> departures_;
-  std::vector<Whereabouts> whereabouts_;
+  Processes processes_;
   std::vector<Window> windows_;
   std::vector<std::shared_ptr<const Block>> blocks_;
 };

@@ -95,7 +95,7 @@ void describe_processes(const format::Header& header, const wire::Census& census
   if (!ledger.placement_saved() || !census.some_gone()) {
     const format::Profiles profiles = choose_groups(census, header.ranks());
     const uint32_t digest = digest_of(profiles);
-    if (digest != 0 && digest != ledger.profiles()) {
+    if (digest != 0 && (digest != ledger.profiles() || manifest.has_header_copy())) {
       block.set_profiles(format::compress_profiles(profiles));
     }
     ledger.set_profiles(digest);

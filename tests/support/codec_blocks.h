@@ -25,10 +25,11 @@ using ValueAt = std::function<int64_t(size_t window, size_t region, uint32_t ran
 // The last `waits` regions are waits.
 inline BlockShape shape_of(Tiling tiling, size_t windows, size_t regions, size_t waits = 0) {
   BlockShape shape{.tiling = tiling, .regions = {}, .windows = {}, .bounds = {}};
+  std::vector<Region> table;
   for (size_t region = 0; region < regions; ++region) {
-    shape.regions.push_back(
-        {"r", region + waits < regions ? RegionKind::kWork : RegionKind::kWait});
+    table.push_back({"r", region + waits < regions ? RegionKind::kWork : RegionKind::kWait});
   }
+  shape.regions = table;
   for (uint64_t step = 0; step < windows; ++step) shape.windows.push_back({step, 1});
   return shape;
 }

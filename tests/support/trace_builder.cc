@@ -161,7 +161,7 @@ void TraceBuilder::add_block(const std::vector<Region>& regions, const Grid& ste
   if (shape.windows.empty()) return append(manifest);
   format::write_times(times, shape, block);
   if (!ledger_.placement_saved()) {
-    block.set_placement(format::compress_placement(placement()));
+    if (!header_.no_hosts()) block.set_placement(format::compress_placement(placement()));
     ledger_.set_placement_saved(true);
     ledger_.set_start_unix_ms(kStartUnixMs - 1000);
   }

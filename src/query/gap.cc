@@ -1,0 +1,70 @@
+#include "query/gap.h"
+
+#include <algorithm>
+
+#include "model/error.h"
+
+namespace laggard::query {
+namespace {
+
+constexpr size_t kMostMissingRanges = 16;
+
+struct GapWords {
+  std::string_view reason;
+  std::string_view explanation;
+};
+
+GapWords words_for(const Gap& gap) {
+  if (gap.damaged) return {"damaged", "this copy of the trace is damaged"};
+  switch (gap.cause) {
+    case format::Gap::RING_FULL:
+      return {"ring_full", "a recorder's ring was full"};
+    case format::Gap::PROCESS_DIED:
+      return {"process_died", "a process died"};
+    case format::Gap::MISSING:
+      return {"missing", "rows did not arrive in time"};
+    case format::Gap::BUDGET:
+      return {"budget", "the budget had no room"};
+    case format::Gap::TOO_MANY_REGIONS:
+      return {"too_many_regions", "the processes named too many regions"};
+    case format::Gap::NOT_IN_INPUT:
+      return {"not_in_input", "the replayed file has no values there"};
+    case format::Gap::UNCODABLE:
+      return {"uncodable", "the encoder failed on it"};
+    case format::Gap::RING_DAMAGED:
+      return {"ring_damaged", "a recorder's ring was overwritten or unreadable"};
+    case format::Gap::RING_VERSION:
+      return {"ring_version", "a process uses a recorder that this Laggard cannot read"};
+    default:
+      return {"unknown", "the cause is unknown"};
+  }
+}
+
+}  // namespace
+
+std::string_view Gap::reason() const { return words_for(*this).reason; }
+
+std::string_view Gap::explanation() const { return words_for(*this).explanation; }
+
+Gap read_gap(const format::Gap& message, uint32_t ranks) {
+  Gap gap;
+  if (format::Gap::Cause_IsValid(message.cause())) gap.cause = message.cause();
+  for (const format::RankRange& range : message.missing()) {
+    if (range.count() == 0 || uint64_t{range.first()} + range.count() > ranks) {
+      throw Error("the manifest of the gap at step {} is invalid", message.first_step());
+    }
+    gap.missing.push_back({range.first(), range.count()});
+  }
+  gap.more_missing = message.more_missing();
+  return gap;
+}
+
+void add_missing(Gap& gap, const Gap& earlier, uint32_t ranks) {
+  gap.missing.insert(gap.missing.end(), earlier.missing.begin(), earlier.missing.end());
+  gap.missing = merged(std::move(gap.missing));
+  gap.more_missing |= earlier.more_missing || gap.missing.size() > kMostMissingRanges;
+  gap.missing.resize(std::min(gap.missing.size(), kMostMissingRanges));
+  if (count_of(gap.missing) == ranks) gap.more_missing = false;
+}
+
+}  // namespace laggard::query
