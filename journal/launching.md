@@ -31,10 +31,9 @@ died of it, and a side step that trapped the signal lived for the full 30 s of `
 Slurm tracks processes by cgroup, we expect the script's death to take `run` with it; our test
 cluster does not use cgroups, so the test kills `run` itself at that moment.
 
-So the hosts need nobody once they have their plan. Their roles run with signals blocked, and the
-host of the first store ends the run and writes the file, with the other two stepping in after 3 and
-6 s. The same path serves a normal end, so it is exercised by every run. Blocking signals also gives
-a clean exit one meaning: the run has ended.
+So the hosts must need nobody. Their roles run with signals blocked, which also gives a clean exit
+one meaning: the run has ended. [Who runs what](who-runs-what.md) tells how the hosts first settled
+things through notice files, and why they now have a protocol.
 
 **A wrong guess: that telling the root to end is enough.** An application that ignored SIGTERM kept
 sending rows, the root waited for a quiet moment that never came, and it saved tiny blocks for ever.
@@ -51,8 +50,8 @@ role can listen on it, and connections are refused while the role is down.
 
 ## Leaving nothing behind
 
-Roles get `PR_SET_PDEATHSIG`, so they die with their supervisor. Shared memory does not, so a small
-forked process waits on a pipe and removes the rings. Slurm's SIGKILL takes that process too, so each
+Roles get `PR_SET_PDEATHSIG`, so they die with their supervisor. Shared memory does not, so whoever
+next gets the ring folder's lock takes it over or removes it. Slurm's SIGKILL leaves nobody, so each
 run also removes the user's unlocked ring folders that are over an hour old.
 
 ## What the tests found

@@ -21,6 +21,9 @@ put a wrong value in the trace.
 
 The first check stays, because it tells the user at once and on the right host.
 
+`laggard run` now reserves its name on the stores ([who runs what](who-runs-what.md)), so the rest
+concerns only roles that are started by hand.
+
 **Still open.** A root that hears strangers in the place of the run's own processes waits. If the
 rightful ones never return, it marks no gap at the deadline, and if it belongs to a second job of
 the same name, it keeps the lease. Letting it mark gaps would let that second job write into the

@@ -72,6 +72,7 @@ def test_an_existing_trace_stops_the_command_before_it_starts(laggard, tmp_path)
     (["--", "srun", "./app"], {}, "inside sbatch or salloc"),
     (["--", "./app"], {"OMPI_COMM_WORLD_SIZE": "4"}, "the launcher goes inside"),
     (["./app"], {}, "put -- before"),
+    (["--ports", "7000-7003", "--", "./app"], {}, "at least 64 ports"),
 ])
 def test_a_command_that_cannot_be_traced_is_refused(laggard, words, variables, complaint):
     assert complaint in laggard("run", "--out", "t.lag", *words, env=os.environ | variables, status=1).stderr

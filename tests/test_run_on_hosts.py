@@ -167,7 +167,8 @@ def test_simulate_says_that_its_disk_is_full(laggard, site, tmp_path):
 
 
 def test_hosts_may_be_started_by_hand_and_share_no_folder(laggard, site, tmp_path, wait_until):
-    command = site.start(f"{laggard} run --out t.lag --work-dir /dev/shm/work --host-launcher echo -- "
+    command = site.start(f"{laggard} run --out t.lag --work-dir /dev/shm/work --host-launcher echo "
+                         "--ports 7000-7099 -- "
                          "sh -c 'echo $LAGGARD_RINGS > rings; until [ -e done ]; do sleep 0.1; done'", tmp_path)
     host_command = wait_until(lambda: site.run("cat /dev/shm/work/logs/hosts.log 2>&-", status=None).strip())
     secret = site.run("cat /dev/shm/work/secret").strip()
@@ -178,6 +179,8 @@ def test_hosts_may_be_started_by_hand_and_share_no_folder(laggard, site, tmp_pat
         site.on(f"n{rank}", f"cd {tmp_path}; LAGGARD_RINGS=$(cat rings) PMI_SIZE=2 PMI_RANK={rank} "
                             f"{stepper(laggard, 100, 30)} > /dev/null 2>&1 &")
     wait_until(lambda: steps_done(tmp_path, 2) == 100)
+    cluster = json.loads(wait_until(lambda: site.run("cat /dev/shm/work/cluster.json 2>&-", status=None)))
+    assert all(7000 <= int(address.split(":")[1]) <= 7099 for address in cluster["stores"] + cluster["aggregators"])
     (tmp_path / "done").touch()
     require_finished(laggard, command, 100)
     wait_until(lambda: site.leftovers() == [])

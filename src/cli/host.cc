@@ -19,6 +19,7 @@ Action define(CLI::App& app) {
       ->required();
   app.add_option("--logs", options->logs, "The folder for its log")->type_name("DIR")->required();
   app.add_option("--interface", options->interface, "The network between hosts")->type_name("NAME");
+  app.add_option("--ports", options->ports, "The ports to listen on")->type_name("A-B");
   app.add_flag("--revive", options->revive,
                "Exit at once unless this host has lost its supervisor");
   app.footer("`laggard run` starts this on each host of a job.");

@@ -19,6 +19,7 @@ struct Flags {
   uint32_t sum_steps = 0;
   std::string host_launcher;
   std::string interface;
+  std::string ports;
 };
 
 // Beside the program in a build tree, and in the library folder once installed.
@@ -87,6 +88,8 @@ int perform(Flags& flags) {
   tracer.tile_ranks = flags.recording.run().settings.tile_ranks;
   tracer.settings = [&] { return aggregator_settings(flags.recording); };
   tracer.interface = flags.interface;
+  launch::PortRange::parse(flags.ports);
+  tracer.ports = flags.ports;
   if (!flags.host_launcher.empty()) {
     tracer.host_launcher = {"sh", "-c", flags.host_launcher + R"( "$@")", "sh"};
   }
@@ -115,6 +118,9 @@ Action define(CLI::App& app) {
       ->transform(whole_number(1, 1'000'000'000));
   app.add_option("--interface", flags->interface, "The network between hosts, such as ib0")
       ->type_name("NAME")
+      ->group("Cluster");
+  app.add_option("--ports", flags->ports, "The ports to listen on, such as 7000-7099 [any]")
+      ->type_name("A-B")
       ->group("Cluster");
   app.add_option("--host-launcher", flags->host_launcher,
                  "Starts a command once on each host [from Slurm, or from mpirun's options]")

@@ -12,6 +12,7 @@
 #include "launch/convener.h"
 #include "launch/host.h"
 #include "launch/host_platform.h"
+#include "launch/interface.h"
 #include "launch/launchers.h"
 #include "launch/listening.h"
 #include "launch/signals.h"
@@ -54,17 +55,17 @@ class Convening {
       : options_(options),
         folder_(prepared.folder),
         secret_(net::read_secret_file(prepared.cluster.secret_file)),
+        port_(options.host_launcher.empty() ? kLoopback : listening_on(options.interface).ip_address,
+              PortRange::parse(options.ports)),
         loop_({.secret = secret_,
-               .listen = (options.host_launcher.empty() ? listening_on_loopback()
-                                                        : listening_on(options.interface))
-                             .address,
+               .listen = port_.address(),
                .tick = kHostTick,
                .worker_threads = HostPlatform::kThreads}),
-        platform_(loop_, "", secret_, nullptr),
+        platform_(loop_, "", secret_, nullptr, {}),
         launcher_log_(platform_.writer().log_for(folder_.logs() / "hosts.log")),
         launchers_(join(options.host_launcher,
                         host_command({loop_.listening_address(), prepared.cluster.secret_file,
-                                      options.rings, folder_.logs(), options.interface})),
+                                      options.rings, folder_.logs(), options.interface, options.ports})),
                    launcher_log_),
         convener_(loop_, platform_,
                   convener_options(options, prepared, loop_.listening_address())) {}
@@ -198,6 +199,7 @@ class Convening {
   const WorkFolder folder_;
   SignalCatcher signals_;
   const std::string secret_;
+  const ReservedPort port_;
   net::EventLoop loop_;
   HostPlatform platform_;
   const fs::path launcher_log_;

@@ -21,6 +21,7 @@ struct TracerOptions {
   std::filesystem::path rings;
   Arguments host_launcher;  // Starts what follows it once on each host. Empty for this host alone.
   std::string interface;
+  std::string ports;  // As PortRange::parse takes them.
   std::string advice_on_unheard_ranks;
 };
 

@@ -52,13 +52,15 @@ bool got_sigterm(SignalCatcher& signals) {
   dup2(open(log->path().c_str(), O_WRONLY | O_APPEND | O_CLOEXEC), STDERR_FILENO);
   const wire::Memory memory = HostPlatform::recall(*rings);
   const Listening own = net::split_address(options.convener).host == kLoopback
-                            ? listening_on_loopback()
+                            ? Listening{kLoopback, ""}
                             : listening_on(options.interface);
+  const PortRange ports = PortRange::parse(options.ports);
+  const ReservedPort port(own.ip_address, ports);
   net::EventLoop loop({.secret = secret,
-                       .listen = memory.supervisor().empty() ? own.address : memory.supervisor(),
+                       .listen = memory.supervisor().empty() ? port.address() : memory.supervisor(),
                        .tick = kHostTick,
                        .worker_threads = HostPlatform::kThreads});
-  HostPlatform platform(loop, name, secret, &*rings);
+  HostPlatform platform(loop, name, secret, &*rings, ports);
   platform.complain(own.complaint);
   platform.writer().add_log(options.logs / fmt::format("host-{}.log", name), log);
   HostNode node(loop, platform, {name, loop.listening_address(), options.convener},
@@ -87,15 +89,16 @@ bool got_sigterm(SignalCatcher& signals) {
 }  // namespace
 
 std::vector<std::string> host_command(const HostOptions& options) {
-  const Arguments command = {
-      this_program(),      "host",    "--join",      options.convener, "--secret-file",
-      options.secret_file, "--rings", options.rings, "--logs",         options.logs};
-  return options.interface.empty() ? command : join(command, {"--interface", options.interface});
+  Arguments command = {this_program(), "host", "--join", options.convener, "--secret-file",
+                       options.secret_file, "--rings", options.rings, "--logs", options.logs};
+  if (!options.interface.empty()) command = join(command, {"--interface", options.interface});
+  return options.ports.empty() ? command : join(command, {"--ports", options.ports});
 }
 
 void serve_host(const HostOptions& options) {
   SignalCatcher signals;
   net::split_address(options.convener);
+  PortRange::parse(options.ports);
   RingFolder::check(options.rings);
   if (options.revive && !RingFolder::is_forsaken(options.rings)) return;
   const std::string secret = read_secret(options.secret_file);

@@ -37,8 +37,8 @@ void empty_rings(const fs::path& folder) {
 }  // namespace
 
 HostPlatform::HostPlatform(net::EventLoop& loop, std::string host, const std::string& secret,
-                           RingFolder* rings)
-    : loop_(loop), host_(std::move(host)), secret_(secret), rings_(rings), writer_(loop) {}
+                           RingFolder* rings, PortRange ports)
+    : loop_(loop), host_(std::move(host)), secret_(secret), rings_(rings), writer_(loop), port_range_(ports) {}
 
 wire::Memory HostPlatform::recall(const RingFolder& rings) {
   std::ifstream file(rings.path() / kMemoryName, std::ios::binary);
@@ -50,6 +50,12 @@ wire::Memory HostPlatform::recall(const RingFolder& rings) {
 
 // If the rings have left no room for it, a restarted supervisor joins as a new host.
 void HostPlatform::remember(const wire::Memory& memory) {
+  for (const wire::Launch& launch : memory.launches()) {
+    const wire::Seating& seating = launch.seating();
+    for (const auto* seats : {&seating.stores(), &seating.heirs(), &seating.aggregators()}) {
+      for (const wire::Seat& seat : *seats) assigned_.insert(seat.address());
+    }
+  }
   try {
     net::replace_file(rings_->path() / kMemoryName, memory.SerializeAsString());
   } catch (const std::exception& error) {
@@ -71,9 +77,11 @@ void HostPlatform::flush(net::Node& node) {
 
 net::Address HostPlatform::reserve_address() {
   try {
-    return ports_.emplace_back(net::split_address(loop_.listening_address()).host).address();
+    const std::string ip_address = net::split_address(loop_.listening_address()).host;
+    while (assigned_.contains(ports_.emplace_back(ip_address, port_range_).address())) continue;
+    return ports_.back().address();
   } catch (const std::exception& error) {
-    complain(fmt::format("no port is free: {}", error.what()));
+    complain(error.what());
     return {};
   }
 }

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -23,7 +24,7 @@ class HostPlatform final : public Platform {
   static constexpr unsigned kThreads = 8;
 
   // `rings` is null for the convener, which has neither rings nor roles.
-  HostPlatform(net::EventLoop& loop, std::string host, const std::string& secret, RingFolder* rings);
+  HostPlatform(net::EventLoop& loop, std::string host, const std::string& secret, RingFolder* rings, PortRange ports);
 
   // What the last process that held `rings` remembered, if anything.
   static wire::Memory recall(const RingFolder& rings);
@@ -65,7 +66,9 @@ class HostPlatform final : public Platform {
   const MemoryFile secret_;
   RingFolder* const rings_;
   FolderWriter writer_;
+  const PortRange port_range_;
   std::vector<ReservedPort> ports_;
+  std::set<net::Address> assigned_;  // Perhaps before this process took over, and so not in `ports_`.
   std::vector<RingSet> ring_sets_;
   std::map<uint32_t, Roles> roles_;  // By launch.
   std::string complaint_;

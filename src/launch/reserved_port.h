@@ -9,11 +9,21 @@
 
 namespace laggard::launch {
 
+// Those that a firewall lets through. By default the system chooses.
+struct PortRange {
+  uint16_t first = 0;
+  uint16_t last = 0;
+
+  // Throws Error unless `text` is empty or like 7000-7099.
+  static PortRange parse(const std::string& text);
+};
+
 // It holds a socket that is bound but does not listen. Linux then gives the port to nobody who asks
 // for a free one, yet lets the role listen on it, because both sockets set SO_REUSEADDR.
 class ReservedPort {
  public:
-  explicit ReservedPort(const std::string& ip_address);
+  // Throws Error if none is free.
+  explicit ReservedPort(const std::string& ip_address, PortRange range = {});
 
   const net::Address& address() const { return address_; }
 

@@ -91,7 +91,7 @@ class Job:
         (self.folder / "launch").write_text(
             "".join(f'({shlex.join(site.on(host))} "$@"; :) &\n' for host in BUSY + SPARE) + "wait\n")
         words = [trial.laggard, "run", "--out", self.trace, "--work-dir", self.work, "--tile-ranks=16", "--fan-in=2",
-                 "--block-steps=8", "--interface=eth0", f"--run={run}", *flags,
+                 "--block-steps=8", "--interface=eth0", "--ports=7100-7299", f"--run={run}", *flags,
                  *([] if local else ["--host-launcher", f"sh {self.folder}/launch"]), "--", "sh", self.folder / "app"]
         with open(self.folder / "said", "w") as said:
             self.command = subprocess.Popen([*site.on("head"), *map(str, words)], stdin=subprocess.DEVNULL,

@@ -1,0 +1,69 @@
+# Who runs what
+
+**Problem.** The stores and the tree held through 2,080 random faults, but 15 of 43 scenarios of
+`laggard run` on five hosts failed, and one job got another job's trace. All the failures were in the
+launcher. It was a second distributed protocol, of notice files in the shared folder, which the
+simulation never saw. Any host could post "dismissed" and so end the run for all. Aggregators had fixed
+addresses. The folder that carried the notices was also the one that filled up or hung.
+
+## Where the assignment lives
+
+We weighed these on paper and built only the last, so there are no numbers for the others.
+
+| Option | Why not |
+|---|---|
+| Mend the notices, fault by fault | A full or hung folder still stops everything, and nothing can simulate it |
+| Records in the run's log | The log cannot be written just when it is needed: with one store lost and another restarted there is no quorum until the first is replaced |
+| In the root's plan | With every aggregator lost there is no root to replace them |
+| Consensus among the supervisors | A second Paxos, with its own changes of membership, for decisions that need not be unique |
+| A value that merges, passed on by gossip (chosen) | Two hosts may briefly fill one place |
+
+The last is enough because the log protocol already fences a replaced store and a deposed root. The
+one thing that it cannot survive is two empty stores at once. The old launcher could cause that: it
+asked only whether the other two stores answered, not whether they were filled. A replacement now
+waits for both other stores' hosts to name it as the only one. If two are ever accepted at the same
+moment, neither starts, and the run goes on with the stores that it has.
+
+Agents and aggregators could have learnt of moves from the plan. But when all that they know are
+gone they need their supervisor anyway, so restarting them is the only mechanism. It costs one
+failover for each move, about 2 s in the simulation.
+
+## The end of a run
+
+Waiting longer for the stores cannot be the answer, because a job's time is paid for. Instead the
+rings, which already hold every unsaved row, are copied to disk, and go through fresh local stores
+that start from a copy of the log. One path then serves a full folder, a hung folder, lost stores and a
+host that is cut off, and `laggard close --rows` is that same path. In those scenarios `run` returned 34 to
+37 s after the application with every step, when it abandoned the run at 32 s. It now does so at 30 s.
+
+The price is room: whole rings are copied, twice. The usual case of a dead node pays it too.
+
+## What the simulation found
+
+It found two faults of the design in its first 300 whole jobs, after real processes had passed every
+scenario that concerned the launcher.
+
+- **A second store on the last spare host.** Hosts were ranked by their number of stores and then by being
+  spare. With one busy host, the last spare got two stores, and losing it stopped saving. A spare host now never
+  gets two.
+- **A wrong guess: that a dead host can be told from one that is cut off.** To spare the copying after a
+  node's death, the root was told to give up on silent ranks if the others were at most two steps
+  ahead of them, as they would be in a collective. When every rank was cut off nobody was ahead, and
+  the trace ended after 12 of 20 steps with no mark. The root is now told to end only while it hears
+  every rank, or when the job is about to be killed.
+
+Two other failures were the checker's. It expected rows from a host that had drawn no rank, and from
+hosts that had ended the run properly while the coordinator was cut off.
+
+## A run's name
+
+| Option | Why not |
+|---|---|
+| A random identity as the log's name, with the given name as a label | Every reader would have to resolve labels, and a job array's label is ambiguous for ever |
+| A first record that reserves the name | The header needs the rank count, which is not known before the application starts |
+| A promise that a store gives only once (chosen) | A job that records nothing still uses up its name |
+
+## Threads
+
+Four ranks took 75 threads, 48 of them the idle pools of three stores, and `ulimit -u 64` counts
+threads. Pools now grow on demand, and numeric addresses skip the resolver and its thread.
