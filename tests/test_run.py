@@ -134,13 +134,13 @@ def test_ctrl_c_at_a_terminal_reaches_the_application_once(laggard, tmp_path, wa
     os.close(terminal)
 
 
-@pytest.mark.parametrize("with_convener", [False, True])
-def test_the_trace_goes_on_when_the_command_is_killed(laggard, tmp_path, wait_until, with_convener):
+@pytest.mark.parametrize("with_coordinator", [False, True])
+def test_the_trace_goes_on_when_the_command_is_killed(laggard, tmp_path, wait_until, with_coordinator):
     process = start_endless(laggard, wait_until)
     rings, ranks = rings_of(process.pid), [pid for pid, words in descendants_of(process.pid).items()
                                            if words[0].endswith("stepper")]
     hosts = roles_of(process.pid, "host")
-    for victim in [process.pid] + roles_of(process.pid, "run") * with_convener:
+    for victim in [process.pid] + roles_of(process.pid, "run") * with_coordinator:
         os.kill(victim, signal.SIGKILL)
     done = steps_done(tmp_path, RANKS)
     wait_until(lambda: steps_done(tmp_path, RANKS) > done + 50)
@@ -148,7 +148,7 @@ def test_the_trace_goes_on_when_the_command_is_killed(laggard, tmp_path, wait_un
         os.kill(rank, signal.SIGKILL)
     wait_until((tmp_path / "t.lag").exists)
     require_steps(laggard, "t.lag", RANKS, done + 50)
-    for host in hosts * with_convener:  # Or it would wait a minute for another launch.
+    for host in hosts * with_coordinator:  # Or it would wait a minute for another launch.
         os.kill(host, signal.SIGTERM)
     wait_until(lambda: not rings.exists() and not any(map(words_of, hosts)))
 

@@ -3,7 +3,7 @@
 #include "cli/cluster_flags.h"
 #include "cli/command.h"
 #include "cli/run_flags.h"
-#include "launch/process.h"
+#include "launch/process/process.h"
 #include "model/error.h"
 #include "net/event_loop.h"
 #include "tree/timing.h"

@@ -1,5 +1,5 @@
 // laggard host: one host's part of a `laggard run` over several.
-#include "launch/host.h"
+#include "launch/host/host.h"
 
 #include "cli/command.h"
 
@@ -8,7 +8,7 @@ namespace {
 
 Action define(CLI::App& app) {
   const auto options = std::make_shared<launch::HostOptions>();
-  app.add_option("--join", options->convener, "Where the job's `laggard run` listens")
+  app.add_option("--join", options->coordinator, "Where the job's `laggard run` listens")
       ->type_name("HOST:PORT")
       ->required();
   app.add_option("--secret-file", options->secret_file, "The file that holds the run's secret")

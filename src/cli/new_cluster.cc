@@ -1,7 +1,7 @@
 // laggard new-cluster: makes the cluster file and secret for three long-lived stores.
 #include "cli/command.h"
 #include "format/new_file.h"
-#include "launch/shell_words.h"
+#include "launch/process/shell_words.h"
 #include "model/error.h"
 #include "net/cluster.h"
 #include "store/protocol.h"

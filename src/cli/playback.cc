@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/command.h"
-#include "launch/console.h"
+#include "launch/process/console.h"
 #include "model/error.h"
 #include "query/selection.h"
 #include "simulate/verify.h"

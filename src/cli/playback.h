@@ -9,7 +9,7 @@
 
 #include "cli/recording_flags.h"
 #include "import/source.h"
-#include "launch/simulation.h"
+#include "launch/playback/simulation.h"
 #include "simulate/hosts.h"
 
 namespace laggard::cli {

@@ -2,7 +2,7 @@
 #include "cli/command.h"
 #include "cli/recording_flags.h"
 #include "launch/application.h"
-#include "launch/site.h"
+#include "launch/site/site.h"
 #include "model/error.h"
 
 namespace laggard::cli {

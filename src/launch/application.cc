@@ -9,12 +9,12 @@
 #include <cstring>
 
 #include "format/file.h"
-#include "launch/console.h"
-#include "launch/environment.h"
-#include "launch/ring_folder.h"
-#include "launch/signals.h"
-#include "launch/site.h"
-#include "launch/timing.h"
+#include "launch/host/ring_folder.h"
+#include "launch/process/console.h"
+#include "launch/process/signals.h"
+#include "launch/protocol/timing.h"
+#include "launch/site/environment.h"
+#include "launch/site/site.h"
 #include "model/error.h"
 
 namespace laggard::launch {
@@ -63,21 +63,21 @@ Prepared prepare(ApplicationOptions& options) {
   return prepared;
 }
 
-// The convener's process, and the pipe by which its messages come. They pass through this process,
-// so that a convener that is stuck cannot keep the user's own pipes open.
-class ConvenerProcess {
+// The coordinator's process, and the pipe by which its messages come. They pass through this
+// process, so that a coordinator that is stuck cannot keep the user's own pipes open.
+class CoordinatorChild {
  public:
-  ConvenerProcess(const TracerOptions& options, const Prepared& prepared, pid_t application) {
+  CoordinatorChild(const TracerOptions& options, const Prepared& prepared, pid_t application) {
     std::array<int, 2> ends{};
     if (pipe2(ends.data(), O_CLOEXEC) != 0) throw Error("no pipe: {}", std::strerror(errno));
     messages_ = ends[0];
     process_.emplace(
-        Process::fork_detached([&] { convene(options, prepared, application); }, ends[1]));
+        Process::fork_detached([&] { coordinate(options, prepared, application); }, ends[1]));
     close(ends[1]);
   }
-  ConvenerProcess(const ConvenerProcess&) = delete;
-  ConvenerProcess& operator=(const ConvenerProcess&) = delete;
-  ~ConvenerProcess() {
+  CoordinatorChild(const CoordinatorChild&) = delete;
+  CoordinatorChild& operator=(const CoordinatorChild&) = delete;
+  ~CoordinatorChild() {
     close(messages_);
     process_->let_go();
   }
@@ -90,7 +90,7 @@ class ConvenerProcess {
     std::string text(PIPE_BUF, '\0');
     text.resize(std::max<ssize_t>(read(messages_, text.data(), text.size()), 0));
     died_ = text.empty();
-    done_ = std::erase(text, kFarewell) > 0;
+    done_ = std::erase(text, kLastByte) > 0;
     std::fputs(text.c_str(), stderr);
     if (died_) say("the tracer's first contact has died; the hosts go on without it");
   }
@@ -122,7 +122,7 @@ class Application {
     out_ = options.tracer.recording.out;
     folder_ = prepared->folder.path;
     try {
-      convener_.emplace(options.tracer, *prepared, process_->id());
+      coordinator_.emplace(options.tracer, *prepared, process_->id());
     } catch (const std::exception& error) {
       say("{}; running without a trace", error.what());
     }
@@ -130,10 +130,10 @@ class Application {
 
   int run() {
     while (!process_->poll()) {
-      convener_ ? convener_->listen() : void(usleep(kHostTick / 1us));
+      coordinator_ ? coordinator_->listen() : void(usleep(kHostTick / 1us));
       pass_on_signals();
     }
-    if (convener_) wait_for_trace();
+    if (coordinator_) wait_for_trace();
     return process_->wait().shell_status();
   }
 
@@ -143,7 +143,7 @@ class Application {
     bool interrupted = false;
     for (const SignalCatcher::Caught caught : signals_.take()) {
       if (!caught.from_terminal) process_->signal(caught.number);
-      if (caught.number == SIGTERM && convener_) convener_->terminate();
+      if (caught.number == SIGTERM && coordinator_) coordinator_->terminate();
       interrupted |= caught.number == SIGINT;
     }
     return interrupted;
@@ -151,8 +151,8 @@ class Application {
 
   void wait_for_trace() {
     const Clock::time_point ended = Clock::now();
-    while (!convener_->done()) {
-      if (convener_->died() && (out_.empty() || format::has_appeared(out_))) return;
+    while (!coordinator_->done()) {
+      if (coordinator_->died() && (out_.empty() || format::has_appeared(out_))) return;
       const bool interrupted = pass_on_signals() && Clock::now() > ended + kDeafToCtrlC;
       if (interrupted || Clock::now() > ended + kLatestReturn) {
         return say(
@@ -160,13 +160,13 @@ class Application {
             "killed, `laggard close` gets what was saved from {}",
             folder_.string());
       }
-      convener_->listen();
+      coordinator_->listen();
     }
   }
 
   SignalCatcher signals_;
   std::optional<Process> process_;
-  std::optional<ConvenerProcess> convener_;
+  std::optional<CoordinatorChild> coordinator_;
   fs::path out_;
   fs::path folder_;
 };

@@ -4,8 +4,8 @@
 
 #include <string>
 
-#include "launch/convening.h"
-#include "launch/process.h"
+#include "launch/coordinator_process.h"
+#include "launch/process/process.h"
 
 namespace laggard::launch {
 

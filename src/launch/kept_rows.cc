@@ -6,7 +6,7 @@
 #include <fstream>
 
 #include "launch/ending.h"
-#include "launch/layout.h"
+#include "launch/protocol/layout.h"
 #include "launch/recording.h"
 #include "model/error.h"
 #include "recorder/ring.h"
@@ -57,8 +57,8 @@ uint32_t aggregators_for_rings(const fs::path& host) {
 }  // namespace
 
 fs::path rows_folder_of(const wire::Launch& launch) {
-  const fs::path beside = launch.out().empty() ? fs::path(launch.folder())
-                                               : fs::path(launch.out()).parent_path();
+  const fs::path beside =
+      launch.out().empty() ? fs::path(launch.folder()) : fs::path(launch.out()).parent_path();
   return beside / (launch.run() + ".rows");
 }
 
@@ -100,7 +100,8 @@ void complete_run(const Completion& completion) {
                               {scratch.store_folder(0), scratch.store_folder(1)});
   }
   // Agents free the rows that are saved, so they get copies.
-  for (const fs::path& host : hosts) copy_ring_folder(host, scratch.path / "rows" / host.filename());
+  for (const fs::path& host : hosts)
+    copy_ring_folder(host, scratch.path / "rows" / host.filename());
   recording.start_here(aggregators_for_rings(hosts.front()), read_settings(hosts.front()));
   for (const fs::path& host : hosts) {
     recording.start_agent(host.filename(), scratch.path / "rows" / host.filename());

@@ -4,8 +4,8 @@
 
 #include "format/file.h"
 #include "launch/kept_rows.h"
+#include "launch/protocol/assignment.h"
 #include "launch/recording.h"
-#include "launch/seating.h"
 #include "model/error.h"
 #include "query/verify.h"
 #include "store/client.h"
@@ -53,7 +53,7 @@ class TraceWriter {
   }
 
   void write_anew() const {
-    if (launch_.seating().ended()) {
+    if (launch_.assignment().ended()) {
       try {
         if (!out_.empty()) store::save_trace_file(cluster_, launch_.run(), out_);
         return;
@@ -69,7 +69,7 @@ class TraceWriter {
   void check(const query::Trace& trace) const {
     const std::vector<std::string> damage = query::find_damage(trace, query::Depth::kChecksums);
     if (!damage.empty()) throw Error("the trace was damaged as it was written: {}", damage.front());
-    if (launch_.seating().ended() || launch_.lasting_stores()) return;
+    if (launch_.assignment().ended() || launch_.lasting_stores()) return;
     // Those rows may yet come, from a host that was cut off.
     const bool lacks_rows = !trace.windows().empty() && !trace.windows().back().saved() &&
                             trace.windows().back().gap->cause == format::Gap::MISSING;
@@ -83,9 +83,9 @@ class TraceWriter {
     const WorkFolder folder{launch_.folder()};
     std::vector<fs::path> found;
     for (uint32_t store = 0; store < kStores; ++store) {
-      std::vector<uint64_t> generations = {launch_.seating().stores(store).generation()};
-      if (const wire::Seat* heir = heir_of(launch_.seating(), store)) {
-        generations.push_back(heir->generation());
+      std::vector<uint64_t> generations = {launch_.assignment().stores(store).generation()};
+      if (const wire::Place* replacement = replacement_of(launch_.assignment(), store)) {
+        generations.push_back(replacement->generation());
       }
       for (const uint64_t generation : generations) {
         const fs::path path = folder.store_folder(store, generation);
@@ -101,7 +101,7 @@ class TraceWriter {
       close = join(close, {"--cluster", WorkFolder{launch_.folder()}.cluster_file()});
     }
     for (const fs::path& folder : folders()) close = join(close, {"--data", folder});
-    if (!launch_.seating().ended()) close = join(close, {"--rows", rows_});
+    if (!launch_.assignment().ended()) close = join(close, {"--rows", rows_});
     if (!launch_.out().empty()) close = join(close, {"--out", first_free(launch_.out())});
     return "To complete it, run:\n  " + shell_line(close);
   }

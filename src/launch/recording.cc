@@ -10,9 +10,9 @@
 #include <thread>
 
 #include "format/new_file.h"
-#include "launch/console.h"
-#include "launch/interface.h"
-#include "launch/shell_words.h"
+#include "launch/process/console.h"
+#include "launch/process/shell_words.h"
+#include "launch/site/interface.h"
 #include "model/error.h"
 #include "query/trace.h"
 #include "store/client.h"
@@ -155,7 +155,8 @@ void Recording::start_here(uint32_t aggregator_count, const Arguments& settings)
   }
 }
 
-void Recording::start_agent(const std::string& host, const fs::path& rings, const Arguments& flags) {
+void Recording::start_agent(const std::string& host, const fs::path& rings,
+                            const Arguments& flags) {
   agents_.start(folder_.agent(join(cluster_flags(), flags), host, rings));
 }
 

@@ -8,8 +8,8 @@
 #include <string>
 #include <vector>
 
-#include "launch/reserved_port.h"
-#include "launch/roles.h"
+#include "launch/process/reserved_port.h"
+#include "launch/process/roles.h"
 #include "launch/work_folder.h"
 #include "net/cluster.h"
 

@@ -4,7 +4,7 @@
 
 #include <regex>
 
-#include "launch/seating.h"
+#include "launch/protocol/assignment.h"
 
 namespace laggard::launch {
 
@@ -15,10 +15,11 @@ fs::path WorkFolder::store_folder(uint32_t index, uint64_t generation) const {
 }
 
 Role WorkFolder::store(const Arguments& cluster, uint32_t index, uint64_t generation) const {
-  return {fmt::format("store {}", index),
-          join({"store", "--index", std::to_string(index), "--data", store_folder(index, generation)},
-               cluster),
-          logs() / (store_name(index, generation) + ".log")};
+  return {
+      fmt::format("store {}", index),
+      join({"store", "--index", std::to_string(index), "--data", store_folder(index, generation)},
+           cluster),
+      logs() / (store_name(index, generation) + ".log")};
 }
 
 Role WorkFolder::aggregator(const Arguments& cluster, uint32_t index) const {

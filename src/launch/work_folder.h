@@ -5,7 +5,7 @@
 #include <filesystem>
 #include <string>
 
-#include "launch/roles.h"
+#include "launch/process/roles.h"
 #include "net/cluster.h"
 
 namespace laggard::launch {

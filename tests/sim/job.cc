@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "agent/agent.h"
-#include "launch/host_node.h"
+#include "launch/protocol/host_node.h"
 #include "sim/clients.h"
 #include "sim/violation.h"
 #include "store/store.h"
@@ -15,7 +15,7 @@ namespace {
 using launch::Duty;
 
 constexpr Time kForever = 1000h;
-constexpr const char* kConvener = "head";
+constexpr const char* kCoordinator = "head";
 constexpr const char* kRun = "tide";
 
 }  // namespace
@@ -115,8 +115,8 @@ void JobHost::keep_rows(const launch::wire::Launch&, uint32_t, std::function<voi
 // The reader stands in for the copying: it too has only the cluster file to go by.
 void JobHost::write_trace(const launch::wire::Launch& launch,
                           std::function<void(launch::wire::Outcome)> done) {
-  const bool ended = launch.seating().ended();
-  if (ended && !job_.history.ended() && !launch.seating().abandoned()) {
+  const bool ended = launch.assignment().ended();
+  if (ended && !job_.history.ended() && !launch.assignment().abandoned()) {
     return job_.world.after(100ms, [this, launch, done, life = supervisor->life()] {
       supervisor->run(life, [=, this] { write_trace(launch, done); });
     });
@@ -137,7 +137,7 @@ Job::Job(World& world, const Scenario& scenario, uint32_t spare_hosts)
       scenario(scenario),
       application(world, scenario),
       history(kRun, [this] { return disks; }),
-      head(*this, kConvener, std::nullopt) {
+      head(*this, kCoordinator, std::nullopt) {
   application.on_release = [this](uint64_t step) { history.released(step); };
   world.is_severed = [this](const Machine& from, const Machine& to) {
     const auto one = host_of.find(&from), other = host_of.find(&to);
@@ -157,26 +157,27 @@ Job::Job(World& world, const Scenario& scenario, uint32_t spare_hosts)
                            index < scenario.hosts ? std::optional(index) : std::nullopt);
     host.supervisor = &world.add(host.name, launch::kHostTick, [&host, launched](Machine& machine) {
       return std::make_unique<launch::HostNode>(
-          machine, host, launch::Identity{host.name, host.name, kConvener}, launched, host.memory);
+          machine, host, launch::Identity{host.name, host.name, kCoordinator}, launched,
+          host.memory);
     });
     host.supervisor->restarts_after_exit = false;
     host.supervisor->crash(world.random.spread(10ms, 1s));
     host_of[host.supervisor] = &host;
   }
-  head.supervisor = &world.add(kConvener, launch::kHostTick, [this](Machine& machine) {
-    launch::ConvenerOptions options;
-    options.address = kConvener;
+  head.supervisor = &world.add(kCoordinator, launch::kHostTick, [this](Machine& machine) {
+    launch::CoordinatorOptions options;
+    options.address = kCoordinator;
     options.first.set_run(kRun);
     options.tile_ranks = this->scenario.settings.tile_ranks;
     options.aggregator_count = this->scenario.aggregators;
-    return std::make_unique<launch::Convener>(machine, head, options);
+    return std::make_unique<launch::Coordinator>(machine, head, options);
   });
   host_of[head.supervisor] = &head;
   head.supervisor->start();
 }
 
-launch::Convener* Job::convener() const {
-  return static_cast<launch::Convener*>(head.supervisor->node());
+launch::Coordinator* Job::coordinator() const {
+  return static_cast<launch::Coordinator*>(head.supervisor->node());
 }
 
 void Job::publish(const net::Cluster& cluster) {
@@ -190,11 +191,11 @@ void Job::publish(const net::Cluster& cluster) {
   reader_->crash(1ms);
 }
 
-std::optional<launch::wire::Seating> Job::seating() const {
-  std::optional<launch::wire::Seating> all;
+std::optional<launch::wire::Assignment> Job::assignment() const {
+  std::optional<launch::wire::Assignment> all;
   for (const JobHost& host : hosts) {
     if (host.destroyed || host.memory.launches().empty()) continue;
-    const launch::wire::Seating& known = host.memory.launches(0).seating();
+    const launch::wire::Assignment& known = host.memory.launches(0).assignment();
     launch::merge(all ? *all : all.emplace(known), known);
   }
   return all;
@@ -211,14 +212,15 @@ std::string Job::longest_log() const {
 }
 
 bool Job::is_repaired() const {
-  const std::optional<launch::wire::Seating> all = seating();
+  const std::optional<launch::wire::Assignment> all = assignment();
   if (!all) return false;
-  for (uint32_t seat = 0; seat < launch::seat_count(*all); ++seat) {
-    const auto holder = std::ranges::find(world.machines(), launch::latest_in(*all, seat).address(),
-                                          &Machine::address);
+  for (uint32_t place = 0; place < launch::place_count(*all); ++place) {
+    const auto holder = std::ranges::find(
+        world.machines(), launch::latest_in(*all, place).address(), &Machine::address);
     if (holder == world.machines().end() || !holder->node()) return false;
-    if (seat >= store::kStores) continue;
-    if (launch::heir_of(*all, seat) || !static_cast<store::Store*>(holder->node())->serving() ||
+    if (place >= store::kStores) continue;
+    if (launch::replacement_of(*all, place) ||
+        !static_cast<store::Store*>(holder->node())->serving() ||
         holder->disk->durable(history.path()).size() < history.owed().bytes) {
       return false;
     }

@@ -1,4 +1,4 @@
-// A whole `laggard run` on simulated hosts: the production convener and supervisors, which start
+// A whole `laggard run` on simulated hosts: the production coordinator and supervisors, which start
 // the production stores, aggregators and agents wherever they see fit.
 #pragma once
 
@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "launch/convener.h"
+#include "launch/protocol/coordinator.h"
 #include "sim/application.h"
 #include "sim/history.h"
 
@@ -20,7 +20,7 @@ class Job;
 // Its disks and its rings are its own, and are lost with it.
 class JobHost final : public launch::Platform {
  public:
-  // `ring_host` is its number in the application, unless it is spare or the convener's.
+  // `ring_host` is its number in the application, unless it is spare or the coordinator's.
   JobHost(Job& job, std::string name, std::optional<uint32_t> ring_host);
 
   // Its roles die with it, and it is soon started again.
@@ -75,10 +75,10 @@ class Job {
   Job(World& world, const Scenario& scenario, uint32_t spare_hosts);
 
   // Null once it is dead.
-  launch::Convener* convener() const;
-  // All that the living hosts know together. Empty until the launch is seated.
-  std::optional<launch::wire::Seating> seating() const;
-  // Whether each seat is on a living host, and each store has all that was saved some time ago.
+  launch::Coordinator* coordinator() const;
+  // All that the living hosts know together. Empty until the launch is assigned.
+  std::optional<launch::wire::Assignment> assignment() const;
+  // Whether each place is on a living host, and each store has all that was saved some time ago.
   bool is_repaired() const;
   // Of those on the disks of living hosts.
   std::string longest_log() const;

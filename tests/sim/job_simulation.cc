@@ -9,7 +9,7 @@
 namespace laggard::sim {
 namespace {
 
-// After faults end, every seat is filled within this time.
+// After faults end, every place is filled within this time.
 constexpr Time kTimeToRepair = 45s;
 constexpr Time kLongestFault = 20s;
 constexpr Time kOutageAcrossTheEnd = 70s;
@@ -47,7 +47,7 @@ class JobTrial {
     watch_application();
     while (!ended_at_ && scenario_.storm - world_.now() > kLongestFault + kTimeToRepair / 2)
       round();
-    const bool outage = !ended_at_ && job_.convener() && random_.one_in(3);
+    const bool outage = !ended_at_ && job_.coordinator() && random_.one_in(3);
     outage ? outage_across_the_end() : brief_fault_at_the_end();
 
     require(world_.run_until(scenario_.storm + 5min, [&] { return job_.written_at.has_value(); }),
@@ -57,8 +57,8 @@ class JobTrial {
       require(outage || ended_amid_faults_, "the run was abandoned needlessly");
       check_kept_rows();
     }
-    // A convener that is cut off may abandon a run that the hosts have ended.
-    if (!job_.abandoned || job_.seating()->ended()) {
+    // A coordinator that is cut off may abandon a run that the hosts have ended.
+    if (!job_.abandoned || job_.assignment()->ended()) {
       outcome.counts = check_trace(job_.longest_log(), scenario_, job_.application, world_.now());
     }
     check_that_hosts_leave();
@@ -78,7 +78,7 @@ class JobTrial {
     ended_at_ = world_.now();
     ended_amid_faults_ = storming_;
     Machine& head = *job_.head.supervisor;
-    head.run(head.life(), [this] { job_.convener()->on_application_end(); });
+    head.run(head.life(), [this] { job_.coordinator()->on_application_end(); });
   }
 
   JobHost& living_host() {
@@ -95,9 +95,9 @@ class JobTrial {
       note(fmt::format("{} is lost", victim.name));
       victim.destroy();
     }
-    // Only the convener can tell that an application whose process hangs is over.
+    // Only the coordinator can tell that an application whose process hangs is over.
     if (random_.one_in(8) && scenario_.ending != Scenario::Ending::kOneHangs) {
-      note("the convener is killed");
+      note("the coordinator is killed");
       job_.head.destroy();
     }
     if (random_.one_in(3))
@@ -115,7 +115,7 @@ class JobTrial {
     world_.weather = {};
     const bool repaired = world_.run_until(world_.now() + kTimeToRepair,
                                            [&] { return job_.is_repaired() || ended_at_; });
-    require(repaired, "some seat stays empty");
+    require(repaired, "some place stays empty");
     storming_ = false;
   }
 
@@ -183,7 +183,7 @@ class JobTrial {
           job_.hosts, [](JobHost& host) { return !host.has_ranks() || host.has_kept_rows; });
     };
     require(world_.run_until(world_.now() + 2 * kOutageAcrossTheEnd, all_kept) ||
-                job_.seating()->ended(),
+                job_.assignment()->ended(),
             "a host never keeps its rows");
   }
 

@@ -84,7 +84,7 @@ def job_host_is_revived(trial):
 
 @scenario
 def job_outlives_its_command(trial):
-    """With the convener gone too, the hosts replace a store and write the trace by themselves."""
+    """With the coordinator gone too, the hosts replace a store and write the trace by themselves."""
     site, job = start(trial)
     site.send(site.processes("run"), signal.SIGKILL)
     site.destroy("n3")

@@ -1,0 +1,230 @@
+#include "launch/coordinator_process.h"
+
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "analysis/report.h"
+#include "format/file.h"
+#include "launch/host/host.h"
+#include "launch/host/host_platform.h"
+#include "launch/process/console.h"
+#include "launch/process/signals.h"
+#include "launch/protocol/coordinator.h"
+#include "launch/site/interface.h"
+#include "launch/site/launchers.h"
+#include "launch/site/listening.h"
+#include "query/trace.h"
+
+namespace laggard::launch {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Once the application has ended, the user is waiting.
+constexpr net::Time kQuickTick = 10ms;
+constexpr net::Time kLauncherExits = 3s;
+// For the hosts to hear that the job is over, if there is no launcher left to tell when they have.
+constexpr net::Time kHostsLeave = 300ms;
+
+CoordinatorOptions coordinator_options(const TracerOptions& options, const Prepared& prepared,
+                                       net::Address address) {
+  const RecordingOptions& recording = options.recording;
+  wire::Launch first;
+  first.set_run(prepared.cluster.run);
+  if (!recording.out.empty()) first.set_out(fs::absolute(recording.out));
+  first.set_folder(prepared.folder.path);
+  first.set_secret_file(prepared.cluster.secret_file);
+  first.set_temporary_folder(recording.work_folder.empty());
+  for (const std::string& flag : options.settings()) first.add_settings(flag);
+  return {.address = std::move(address),
+          .first = first,
+          .stores = prepared.cluster.stores,
+          .aggregators = prepared.cluster.aggregators,
+          .tile_ranks = options.tile_ranks,
+          .aggregator_count = recording.aggregator_count,
+          .launched = options.host_launcher.empty() ? 1U : 0U,
+          .advice_on_unheard_ranks = options.advice_on_unheard_ranks};
+}
+
+class CoordinatorProcess {
+ public:
+  CoordinatorProcess(const TracerOptions& options, const Prepared& prepared)
+      : options_(options),
+        folder_(prepared.folder),
+        secret_(net::read_secret_file(prepared.cluster.secret_file)),
+        port_(
+            options.host_launcher.empty() ? kLoopback : listening_on(options.interface).ip_address,
+            PortRange::parse(options.ports)),
+        loop_({.secret = secret_,
+               .listen = port_.address(),
+               .tick = kHostTick,
+               .worker_threads = HostPlatform::kThreads}),
+        platform_(loop_, "", secret_, nullptr, {}),
+        launcher_log_(platform_.writer().log_for(folder_.logs() / "hosts.log")),
+        launchers_(
+            join(options.host_launcher,
+                 host_command({loop_.listening_address(), prepared.cluster.secret_file,
+                               options.rings, folder_.logs(), options.interface, options.ports})),
+            launcher_log_),
+        coordinator_(loop_, platform_,
+                     coordinator_options(options, prepared, loop_.listening_address())) {}
+
+  void serve(pid_t application) {
+    for (bool running = true; !coordinator_.over();) {
+      running = running && (kill(application, 0) == 0 || errno != ESRCH);
+      for (const SignalCatcher::Caught caught : signals_.take()) {
+        if (caught.number == SIGTERM) coordinator_.on_stop_request();
+      }
+      if (!running) coordinator_.on_application_end();
+      loop_.run_until(
+          coordinator_, [&] { return coordinator_.over(); }, running ? kHostTick : kQuickTick);
+      platform_.tend();
+      launchers_.tend(coordinator_.misses_a_busy_host(), loop_.now());
+      if (!hosts_may_come()) return platform_.flush(coordinator_);
+    }
+    dismiss_hosts();
+    platform_.flush(coordinator_);
+    report();
+  }
+
+ private:
+  bool hosts_may_come() {
+    const bool is_late = loop_.now() - started_at_ >= kCountedHostsJoin;
+    if (coordinator_.host_count() > 0) {
+      if (is_late && !std::exchange(told_of_delay_, true) && !coordinator_.has_rings()) {
+        say("no process has recorded yet. If some should have by now: {}",
+            options_.advice_on_unheard_ranks);
+      }
+      return true;
+    }
+    const std::string log = (folder_.logs() / "hosts.log").string();
+    if (const auto& ending = launchers_.first_ending(); ending && !ending->clean()) {
+      say("tracing has stopped, because the agents' launcher {}: {}; see {}", ending->description(),
+          complaint_in(launcher_log_), log);
+      return false;
+    }
+    if (is_late && !std::exchange(told_of_delay_, true)) {
+      say("no host has reported yet. They must reach this one at {}, which --interface can change; "
+          "see {}",
+          loop_.listening_address(), log);
+    }
+    return true;
+  }
+
+  // A launcher that is told to stop kills its processes outright.
+  void dismiss_hosts() {
+    const auto wait = [&](net::Time least, net::Time most) {
+      const net::Time start = loop_.now();
+      const auto is_over = [&] {
+        return loop_.now() - start >= least && launchers_.all_have_ended();
+      };
+      while (loop_.now() - start < most && !loop_.run_until(coordinator_, is_over, kQuickTick))
+        continue;
+    };
+    wait(launchers_.first_ending() ? kHostsLeave : net::Time::zero(), kLauncherExits);
+    launchers_.terminate();
+    wait(net::Time::zero(), kLauncherExits);
+  }
+
+  // As the user named it, if it is where they asked.
+  fs::path shown(const fs::path& trace) const {
+    const fs::path& out = options_.recording.out;
+    return out.parent_path() / trace.filename();
+  }
+
+  void report() {
+    const std::vector<wire::Launch> launches = coordinator_.launches();
+    if (coordinator_.host_count() == 0) {
+      return say("the agents did not start, so there is no trace; see {}", folder_.logs().string());
+    }
+    if (launches.empty()) {
+      say("no process recorded anything, so there is no trace; call laggard_init, or give --mpi "
+          "for a program that uses MPI as a shared library");
+    }
+    answer(launches);
+    for (const wire::Launch& launch : launches) {
+      const wire::Outcome& outcome = launch.assignment().outcome();
+      if (!outcome.trace().empty()) {
+        const fs::path trace = shown(outcome.trace());
+        // A store's host may have written it, on a disk of its own.
+        say("wrote {}", format::has_appeared(trace) ? describe_trace(trace) : outcome.trace());
+      }
+      if (outcome.verified() && launch.lasting_stores()) {
+        say("the stores hold it as the run {}", launch.run());
+      }
+      if (!outcome.problem().empty()) say_line(outcome.problem());
+    }
+    shrink_folder(launches);
+  }
+
+  // For the launch with the most to say, which in a script is seldom its set-up tool.
+  void answer(const std::vector<wire::Launch>& launches) const {
+    std::optional<query::Trace> largest;
+    const auto size = [](const query::Trace& trace) { return trace.ranks() * trace.steps(); };
+    for (const wire::Launch& launch : launches) {
+      const wire::Outcome& outcome = launch.assignment().outcome();
+      if (outcome.trace().empty() || !format::has_appeared(outcome.trace())) continue;
+      query::Trace trace = query::Trace::open_file(outcome.trace());
+      if (!largest || size(trace) >= size(*largest)) largest.emplace(std::move(trace));
+    }
+    if (!largest) return;
+    const std::string& advice = options_.recording.advice_on_one_step;
+    if (largest->steps() <= 1 && !advice.empty()) say_line(advice);
+    try {
+      std::fputs(analysis::short_answer(*largest).c_str(), stderr);
+    } catch (const std::exception& error) {
+      say("{}", error.what());
+    }
+  }
+
+  // A saved window must be in two places. On one host, a second copy on the same disk adds nothing.
+  void shrink_folder(const std::vector<wire::Launch>& launches) const {
+    const bool all_verified = std::ranges::all_of(launches, [](const wire::Launch& launch) {
+      return launch.assignment().outcome().verified();
+    });
+    if (!options_.recording.work_folder.empty() || !all_verified) return;
+    std::error_code ignored;
+    if (launches.empty() || coordinator_.host_count() == 1 || !options_.recording.owns_stores()) {
+      fs::remove_all(folder_.path, ignored);
+      return;
+    }
+    for (const wire::Launch& launch : launches) {
+      const std::string& kept = launch.assignment().outcome().kept_store();
+      if (!kept.empty()) WorkFolder{launch.folder()}.keep_only_store(kept);
+    }
+    say("a second copy and the logs stay in {}", folder_.path.string());
+  }
+
+  const TracerOptions& options_;
+  const WorkFolder folder_;
+  SignalCatcher signals_;
+  const std::string secret_;
+  const ReservedPort port_;
+  net::EventLoop loop_;
+  HostPlatform platform_;
+  const fs::path launcher_log_;
+  Launchers launchers_;
+  Coordinator coordinator_;
+  const net::Time started_at_ = loop_.now();
+  bool told_of_delay_ = false;
+};
+
+}  // namespace
+
+// It ends without destructors, which would wait for any thread that is stuck in a disk.
+void coordinate(const TracerOptions& options, const Prepared& prepared, pid_t application) {
+  spdlog::set_level(spdlog::level::off);
+  std::optional<CoordinatorProcess> process;
+  try {
+    process.emplace(options, prepared).serve(application);
+  } catch (const std::exception& error) {
+    say("{}", error.what());
+  }
+  std::fputc(kLastByte, stderr);
+  _exit(0);
+}
+
+}  // namespace laggard::launch

@@ -1,0 +1,35 @@
+// The coordinator's process: it starts the hosts, runs the Coordinator until the job is over, and
+// tells the user what came of it. It is apart from `laggard run`, so that neither a disk that hangs
+// can hold that up, nor the death of that end the trace. Main thread only.
+#pragma once
+
+#include <sys/types.h>
+
+#include <functional>
+#include <string>
+
+#include "launch/process/shell_words.h"
+#include "launch/recording.h"
+
+namespace laggard::launch {
+
+struct TracerOptions {
+  RecordingOptions recording;
+  uint32_t tile_ranks = 0;
+  // Gives the aggregators' flags. It may be slow, so it is called after the application's start.
+  std::function<Arguments()> settings;
+  std::filesystem::path rings;
+  Arguments host_launcher;  // Starts what follows it once on each host. Empty for this host alone.
+  std::string interface;
+  std::string ports;  // As PortRange::parse takes them.
+  std::string advice_on_unheard_ranks;
+};
+
+// The last byte of its messages, which tells that it has done all that it will.
+inline constexpr char kLastByte = '\0';
+
+// Ends the process when the job is over. `application` is the user's command.
+[[noreturn]] void coordinate(const TracerOptions& options, const Prepared& prepared,
+                             pid_t application);
+
+}  // namespace laggard::launch

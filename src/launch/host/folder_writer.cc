@@ -1,0 +1,77 @@
+#include "launch/host/folder_writer.h"
+
+#include <fstream>
+#include <utility>
+
+#include "launch/host/contact_files.h"
+
+namespace laggard::launch {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr net::Time kBetweenRounds = std::chrono::seconds(1);
+
+struct Round {
+  std::map<uint32_t, wire::Launch> unpublished;
+  std::map<fs::path, std::string> logs;
+
+  // Leaves the launches that it could not publish, and the logs that it did write.
+  void perform() {
+    std::erase_if(unpublished, [](const auto& entry) {
+      try {
+        write_contact_files(entry.second);
+        return true;
+      } catch (const std::exception&) {
+        return false;
+      }
+    });
+    std::erase_if(logs, [](const auto& entry) {
+      std::error_code shown_by_the_write;
+      fs::create_directories(entry.first.parent_path(), shown_by_the_write);
+      return !(std::ofstream(entry.first, std::ios::app) << entry.second << std::flush);
+    });
+  }
+};
+
+}  // namespace
+
+fs::path FolderWriter::log_for(const fs::path& destination) {
+  if (!logs_.contains(destination)) add_log(destination, std::make_shared<MemoryFile>());
+  return logs_.at(destination).file->path();
+}
+
+void FolderWriter::add_log(const fs::path& destination, std::shared_ptr<MemoryFile> file) {
+  logs_.try_emplace(destination, Log{std::move(file)});
+}
+
+void FolderWriter::publish(const wire::Launch& launch) {
+  unpublished_[launch.number()] = launch;
+  write();
+}
+
+void FolderWriter::tend() {
+  if (io_.now() >= next_round_) write();
+}
+
+void FolderWriter::write() {
+  if (busy_) return;
+  next_round_ = io_.now() + kBetweenRounds;
+  const auto round = std::make_shared<Round>();
+  round->unpublished = std::exchange(unpublished_, {});
+  for (const auto& [destination, log] : logs_) {
+    std::string news = log.file->read_from(log.copied);
+    if (!news.empty()) round->logs[destination] = std::move(news);
+  }
+  if (round->unpublished.empty() && round->logs.empty()) return;
+  busy_ = true;
+  io_.offload([round] { round->perform(); },
+              [this, round] {
+                busy_ = false;
+                if (!unpublished_.empty()) next_round_ = {};
+                unpublished_.merge(round->unpublished);
+                for (const auto& [path, news] : round->logs) logs_.at(path).copied += news.size();
+              });
+}
+
+}  // namespace laggard::launch

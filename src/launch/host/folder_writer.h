@@ -1,0 +1,43 @@
+// Writes logs and contact files into working folders on another thread, and tries again after a
+// failure. So no role or supervisor ever waits for a shared disk. For the event loop's thread.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <memory>
+
+#include "launch/launch.pb.h"
+#include "launch/process/memory_file.h"
+#include "net/node.h"
+
+namespace laggard::launch {
+
+class FolderWriter {
+ public:
+  explicit FolderWriter(net::Io& io) : io_(io) {}
+
+  // A file in memory, whose contents will be appended to `destination`.
+  std::filesystem::path log_for(const std::filesystem::path& destination);
+  void add_log(const std::filesystem::path& destination, std::shared_ptr<MemoryFile> file);
+  void publish(const wire::Launch& launch);
+
+  // Starts a round of writing now and then.
+  void tend();
+  // Starts one now, unless one is under way.
+  void write();
+  bool busy() const { return busy_; }
+
+ private:
+  struct Log {
+    std::shared_ptr<MemoryFile> file;
+    size_t copied = 0;
+  };
+
+  net::Io& io_;
+  std::map<std::filesystem::path, Log> logs_;
+  std::map<uint32_t, wire::Launch> unpublished_;
+  net::Time next_round_{};
+  bool busy_ = false;
+};
+
+}  // namespace laggard::launch

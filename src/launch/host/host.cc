@@ -1,0 +1,122 @@
+#include "launch/host/host.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <boost/asio/ip/host_name.hpp>
+#include <csignal>
+#include <thread>
+
+#include "launch/host/host_platform.h"
+#include "launch/process/signals.h"
+#include "launch/protocol/host_node.h"
+#include "launch/site/interface.h"
+#include "launch/site/listening.h"
+#include "launch/site/site.h"
+#include "model/error.h"
+
+namespace laggard::launch {
+namespace {
+
+// A shared disk may fail for a moment, or not yet show a file that another host has made.
+constexpr int kTriesAtSecret = 20;
+constexpr auto kBetweenTries = 250ms;
+
+std::string read_secret(const std::filesystem::path& path) {
+  for (int tries = 1;; ++tries) {
+    try {
+      return net::read_secret_file(path);
+    } catch (const Error& error) {
+      if (tries == kTriesAtSecret) {
+        throw Error("{} {}; put --out or --work-dir on a file system that all hosts share",
+                    boost::asio::ip::host_name(), error.what());
+      }
+    }
+    std::this_thread::sleep_for(kBetweenTries);
+  }
+}
+
+bool got_sigterm(SignalCatcher& signals) {
+  // Others, such as a warning of the time limit, are meant for the application.
+  return std::ranges::count(signals.take(), SIGTERM, &SignalCatcher::Caught::number) > 0;
+}
+
+// Its process ends without destructors, which would wait for any role that is stuck in a disk.
+[[noreturn]] void supervise(const HostOptions& options, const std::string& secret, pid_t guard) {
+  SignalCatcher signals;
+  std::optional<RingFolder> rings(std::in_place, options.rings);
+  if (rings->is_gone()) _exit(0);
+
+  const std::string name = boost::asio::ip::host_name();
+  const auto log = std::make_shared<MemoryFile>();
+  dup2(open(log->path().c_str(), O_WRONLY | O_APPEND | O_CLOEXEC), STDERR_FILENO);
+  const wire::Memory memory = HostPlatform::recall(*rings);
+  const Listening own = net::split_address(options.coordinator).host == kLoopback
+                            ? Listening{kLoopback, ""}
+                            : listening_on(options.interface);
+  const PortRange ports = PortRange::parse(options.ports);
+  const ReservedPort port(own.ip_address, ports);
+  net::EventLoop loop({.secret = secret,
+                       .listen = memory.supervisor().empty() ? port.address() : memory.supervisor(),
+                       .tick = kHostTick,
+                       .worker_threads = HostPlatform::kThreads});
+  HostPlatform platform(loop, name, secret, &*rings, ports);
+  platform.complain(own.complaint);
+  platform.writer().add_log(options.logs / fmt::format("host-{}.log", name), log);
+  HostNode node(loop, platform, {name, loop.listening_address(), options.coordinator},
+                launched_count(), memory);
+
+  std::optional<Process> new_guard;
+  while (!loop.run_until(
+      node, [&] { return node.done(); }, kHostTick)) {
+    platform.tend();
+    if (got_sigterm(signals)) node.on_stop_request();
+    if (getppid() == guard || (new_guard && !new_guard->poll())) continue;
+    HostOptions again = options;
+    again.secret_file = "/dev/stdin";
+    try {
+      new_guard.emplace(
+          Process::start_detached(host_command(again), platform.secret_file(), log->path()));
+    } catch (const Error& error) {
+      platform.complain(error.what());
+    }
+  }
+  platform.flush(node);
+  rings.reset();
+  _exit(0);
+}
+
+}  // namespace
+
+std::vector<std::string> host_command(const HostOptions& options) {
+  Arguments command = {this_program(),      "host",          "--join",
+                       options.coordinator, "--secret-file", options.secret_file,
+                       "--rings",           options.rings,   "--logs",
+                       options.logs};
+  if (!options.interface.empty()) command = join(command, {"--interface", options.interface});
+  return options.ports.empty() ? command : join(command, {"--ports", options.ports});
+}
+
+void serve_host(const HostOptions& options) {
+  SignalCatcher signals;
+  net::split_address(options.coordinator);
+  PortRange::parse(options.ports);
+  RingFolder::check(options.rings);
+  if (options.revive && !RingFolder::is_unheld(options.rings)) return;
+  const std::string secret = read_secret(options.secret_file);
+  const pid_t guard = getpid();
+  for (;; std::this_thread::sleep_for(kHostTick)) {
+    try {
+      Process supervisor = Process::fork_detached([&] { supervise(options, secret, guard); });
+      while (!supervisor.poll()) {
+        usleep(kProbe / 1us);  // Any signal cuts it short, such as that of the supervisor's end.
+        if (got_sigterm(signals)) supervisor.signal(SIGTERM);
+      }
+      if (supervisor.wait().clean()) return;
+    } catch (const Error&) {  // The host is out of processes, perhaps only for now.
+      continue;
+    }
+  }
+}
+
+}  // namespace laggard::launch

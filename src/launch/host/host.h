@@ -1,0 +1,30 @@
+// `laggard host`: one host's part of a job, as two processes that restart each other. The one that
+// the launcher started only waits, and so keeps the launcher's task alive. The other supervises, in
+// a session of its own, so that a launcher that gives up does not take it along. Main thread only.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "net/node.h"
+
+namespace laggard::launch {
+
+struct HostOptions {
+  net::Address coordinator;
+  std::filesystem::path secret_file;
+  std::filesystem::path rings;
+  std::filesystem::path logs;
+  std::string interface;
+  std::string ports;
+  bool revive = false;  // Do nothing, unless this host was in the job and has lost both processes.
+};
+
+// The command that calls serve_host with these options.
+std::vector<std::string> host_command(const HostOptions& options);
+
+// Returns once the job is over.
+void serve_host(const HostOptions& options);
+
+}  // namespace laggard::launch

@@ -1,0 +1,226 @@
+#include "launch/host/host_platform.h"
+
+#include <fmt/ranges.h>
+
+#include <fstream>
+
+#include "launch/kept_rows.h"
+#include "launch/outcome.h"
+#include "launch/process/console.h"
+#include "launch/work_folder.h"
+
+namespace laggard::launch {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+constexpr const char* kMemoryName = "supervisor";
+constexpr net::Time kPatienceWithDisk = 2s;
+
+// Roles get the secret as their input, and everything else as flags, so they read no shared disk.
+Arguments cluster_flags(const wire::Launch& launch) {
+  const net::Cluster cluster = cluster_of(launch);
+  return {"--run=" + cluster.run, "--secret-file=/dev/stdin",
+          fmt::format("--stores={}", fmt::join(cluster.stores, ",")),
+          fmt::format("--aggregators={}", fmt::join(cluster.aggregators, ","))};
+}
+
+// The files stay, so that no later launch takes the folder for its own.
+void empty_rings(const fs::path& folder) {
+  std::error_code ignored;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder, ignored)) {
+    if (entry.path().extension() == ".ring") fs::resize_file(entry, 0, ignored);
+  }
+}
+
+}  // namespace
+
+HostPlatform::HostPlatform(net::EventLoop& loop, std::string host, const std::string& secret,
+                           RingFolder* rings, PortRange ports)
+    : loop_(loop),
+      host_(std::move(host)),
+      secret_(secret),
+      rings_(rings),
+      writer_(loop),
+      port_range_(ports) {}
+
+wire::Memory HostPlatform::recall(const RingFolder& rings) {
+  std::ifstream file(rings.path() / kMemoryName, std::ios::binary);
+  wire::Memory memory;
+  if (!memory.ParseFromString(std::string(std::istreambuf_iterator<char>(file), {})))
+    memory.Clear();
+  return memory;
+}
+
+// If the rings have left no room for it, a restarted supervisor joins as a new host.
+void HostPlatform::remember(const wire::Memory& memory) {
+  for (const wire::Launch& launch : memory.launches()) {
+    const wire::Assignment& assignment = launch.assignment();
+    for (const auto* places :
+         {&assignment.stores(), &assignment.replacements(), &assignment.aggregators()}) {
+      for (const wire::Place& place : *places) assigned_.insert(place.address());
+    }
+  }
+  try {
+    net::replace_file(rings_->path() / kMemoryName, memory.SerializeAsString());
+  } catch (const std::exception& error) {
+    launch::say("{}", error.what());
+  }
+}
+
+void HostPlatform::tend() {
+  for (auto& [launch, roles] : roles_) roles.tend();
+  writer_.tend();
+}
+
+void HostPlatform::flush(net::Node& node) {
+  const auto idle = [&] { return background_jobs_ == 0 && !writer_.busy(); };
+  if (!loop_.run_until(node, idle, kPatienceWithDisk)) return;
+  writer_.write();
+  loop_.run_until(node, idle, kPatienceWithDisk);
+}
+
+net::Address HostPlatform::reserve_address() {
+  try {
+    const std::string ip_address = net::split_address(loop_.listening_address()).host;
+    while (assigned_.contains(ports_.emplace_back(ip_address, port_range_).address())) continue;
+    return ports_.back().address();
+  } catch (const std::exception& error) {
+    complain(error.what());
+    return {};
+  }
+}
+
+std::vector<Platform::Rings> HostPlatform::look_at_rings() {
+  for (;;) {
+    const fs::path folder = launch_folder(rings_->path(), ring_sets_.size() + 1);
+    std::error_code absent;
+    if (!fs::is_directory(folder, absent)) break;
+    ring_sets_.push_back({folder, watch_ring_folder(folder), {}, {}});
+  }
+  std::vector<Rings> all;
+  for (RingSet& set : ring_sets_) {
+    try {
+      for (auto& ring : set.finder ? set.finder->find_new() : decltype(set.running)()) {
+        if (set.seen.set.rings() == 0) set.seen.set.set_name(launch_name(set.folder));
+        set.seen.set.set_ranks(ring->status().ranks);
+        set.seen.set.set_rings(set.seen.set.rings() + 1);
+        set.running.push_back(std::move(ring));
+      }
+    } catch (const std::exception& error) {
+      complain(error.what());
+    }
+    while (!set.running.empty() && set.running.back()->status().state != ProcessState::kRunning) {
+      set.running.pop_back();
+    }
+    set.seen.running = !set.running.empty();
+    all.push_back(set.seen);
+  }
+  return all;
+}
+
+Role HostPlatform::role_for(const wire::Launch& launch, const Duty& duty) {
+  const WorkFolder folder{launch.folder()};
+  Arguments flags = cluster_flags(launch);
+  Role role;
+  if (duty.role == Duty::Role::kStore) {
+    if (duty.generation > 0) flags = join(flags, {"--replace-at", duty.address, "--replace-alone"});
+    role = folder.store(flags, duty.index, duty.generation);
+  } else if (duty.role == Duty::Role::kAggregator) {
+    flags.insert(flags.end(), launch.settings().begin(), launch.settings().end());
+    role = folder.aggregator(flags, duty.index);
+  } else {
+    role = folder.agent(flags, host_, ring_sets_.at(duty.index).folder);
+    role.log = folder.logs() / fmt::format("agent-{}.log", host_);  // NFS cannot share appends.
+  }
+  role.log = writer_.log_for(role.log);
+  role.input = secret_.path();
+  role.key = duty.key;
+  return role;
+}
+
+void HostPlatform::run_roles(const wire::Launch& launch, const std::vector<Duty>& duties) {
+  std::vector<Role> roles;
+  roles.reserve(duties.size());
+  for (const Duty& duty : duties) roles.push_back(role_for(launch, duty));
+  roles_.try_emplace(launch.number(), Upkeep::kInBatchJob)
+      .first->second.keep_only(std::move(roles));
+}
+
+void HostPlatform::in_background(std::function<void()> work,
+                                 std::function<void(const std::string&)> done) {
+  const auto failure = std::make_shared<std::string>();
+  ++background_jobs_;
+  loop_.offload(
+      [failure, work = std::move(work)] {
+        try {
+          work();
+        } catch (const std::exception& error) {
+          *failure = error.what();
+        }
+      },
+      [this, failure, done = std::move(done)] {
+        --background_jobs_;
+        done(*failure);
+      });
+}
+
+void HostPlatform::keep_rows(const wire::Launch& launch, uint32_t ring_set,
+                             std::function<void()> done) {
+  const fs::path folder = ring_sets_.at(ring_set).folder;
+  in_background([launch, folder, host = host_] { keep_rows_on_disk(launch, host, folder); },
+                [this, ring_set, folder, done = std::move(done)](const std::string& failure) {
+                  ring_sets_.at(ring_set).has_kept_rows = true;
+                  if (!failure.empty()) {
+                    rings_->leave_behind();
+                    complain(fmt::format("the last rows stay in {}: {}", folder.string(), failure));
+                  }
+                  done();
+                });
+}
+
+void HostPlatform::write_trace(const wire::Launch& launch,
+                               std::function<void(wire::Outcome)> done) {
+  const auto outcome = std::make_shared<wire::Outcome>();
+  in_background(
+      [outcome, launch, secret = secret_.path()] { *outcome = write_trace_of(launch, secret); },
+      [outcome, done = std::move(done)](const std::string& failure) {
+        if (!failure.empty()) outcome->set_problem(failure);
+        done(*outcome);
+      });
+}
+
+void HostPlatform::tidy(const wire::Launch& launch, std::optional<uint32_t> ring_set) {
+  const wire::Outcome& outcome = launch.assignment().outcome();
+  if (!outcome.verified()) return;
+  bool has_kept_rows = false;
+  if (ring_set) {
+    RingSet& set = ring_sets_.at(*ring_set);
+    has_kept_rows = set.has_kept_rows;
+    set.finder.reset();
+    if (set.running.empty()) empty_rings(set.folder);
+  }
+  // Hosts that share no disk must each see to their own.
+  const bool has_store =
+      std::ranges::count(launch.assignment().stores(), host_, &wire::Place::host) > 0;
+  const std::string kept_store = has_store ? outcome.kept_store() : "";
+  if (!has_kept_rows && kept_store.empty()) return;
+  in_background(
+      [=, host = host_] {
+        if (has_kept_rows) discard_kept_rows(launch, host);
+        if (!kept_store.empty()) WorkFolder{launch.folder()}.keep_only_store(kept_store);
+      },
+      [](const std::string&) {});
+}
+
+void HostPlatform::say(const std::string& text) { say_line(text); }
+
+std::string HostPlatform::complaint() {
+  for (const auto& [launch, roles] : roles_) {
+    if (std::string failure = roles.failure(); !failure.empty()) return failure;
+  }
+  return complaint_;
+}
+
+}  // namespace laggard::launch

@@ -1,0 +1,82 @@
+// The Platform of a real host: processes, ports, ring folders and disks. For the event loop's
+// thread.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "launch/host/folder_writer.h"
+#include "launch/host/ring_folder.h"
+#include "launch/process/reserved_port.h"
+#include "launch/process/roles.h"
+#include "launch/protocol/platform.h"
+#include "net/event_loop.h"
+#include "recorder/ring.h"
+
+namespace laggard::launch {
+
+class HostPlatform final : public Platform {
+ public:
+  // How many threads its event loop needs, so that a disk that hangs cannot hold them all.
+  static constexpr unsigned kThreads = 8;
+
+  // `rings` is null for the coordinator, which has neither rings nor roles.
+  HostPlatform(net::EventLoop& loop, std::string host, const std::string& secret, RingFolder* rings,
+               PortRange ports);
+
+  // What the last process that held `rings` remembered, if anything.
+  static wire::Memory recall(const RingFolder& rings);
+
+  // Call it on every tick.
+  void tend();
+  // Drives `node` until what was begun on disk is done, or for a few seconds.
+  void flush(net::Node& node);
+  FolderWriter& writer() { return writer_; }
+  std::filesystem::path secret_file() const { return secret_.path(); }
+  void complain(std::string text) { complaint_ = std::move(text); }
+
+  net::Address reserve_address() override;
+  std::vector<Rings> look_at_rings() override;
+  void run_roles(const wire::Launch& launch, const std::vector<Duty>& duties) override;
+  void remember(const wire::Memory& memory) override;
+  void publish(const wire::Launch& launch) override { writer_.publish(launch); }
+  void keep_rows(const wire::Launch& launch, uint32_t ring_set,
+                 std::function<void()> done) override;
+  void write_trace(const wire::Launch& launch, std::function<void(wire::Outcome)> done) override;
+  void tidy(const wire::Launch& launch, std::optional<uint32_t> ring_set) override;
+  void say(const std::string& text) override;
+  std::string complaint() override;
+
+ private:
+  struct RingSet {
+    std::filesystem::path folder;
+    std::unique_ptr<RingFinder> finder;  // Null once its launch is over.
+    std::vector<std::unique_ptr<Ring>> running;
+    Rings seen;
+    bool has_kept_rows = false;
+  };
+
+  Role role_for(const wire::Launch& launch, const Duty& duty);
+  // `done` gets what `work` threw, or nothing.
+  void in_background(std::function<void()> work, std::function<void(const std::string&)> done);
+
+  net::EventLoop& loop_;
+  const std::string host_;
+  const MemoryFile secret_;
+  RingFolder* const rings_;
+  FolderWriter writer_;
+  const PortRange port_range_;
+  std::vector<ReservedPort> ports_;
+  std::set<net::Address>
+      assigned_;  // Perhaps before this process took over, and so not in `ports_`.
+  std::vector<RingSet> ring_sets_;
+  std::map<uint32_t, Roles> roles_;  // By launch.
+  std::string complaint_;
+  unsigned background_jobs_ = 0;
+};
+
+}  // namespace laggard::launch

@@ -1,0 +1,42 @@
+// A private folder in shared memory for a host's rings. Main thread only.
+#pragma once
+
+#include <filesystem>
+
+namespace laggard::launch {
+
+inline constexpr const char* kSharedMemory = "/dev/shm";
+
+// One process at a time holds it, and removes it when it is done. If that one is killed and no
+// other takes over, the same user's next run on the host removes it once it is an hour old.
+class RingFolder {
+ public:
+  // Makes the folder unless a recorder has, and waits until no other process holds it. Its path
+  // must be one from fresh_path(), since all that it holds will be removed. Throws Error on
+  // failure.
+  explicit RingFolder(std::filesystem::path path);
+  RingFolder(const RingFolder&) = delete;
+  RingFolder& operator=(const RingFolder&) = delete;
+  ~RingFolder();
+
+  // One that nobody can guess.
+  static std::filesystem::path fresh_path();
+  // Throws Error unless `path` is such a one.
+  static void check(const std::filesystem::path& path);
+
+  // Whether it exists, and no process holds it.
+  static bool is_unheld(const std::filesystem::path& path);
+
+  const std::filesystem::path& path() const { return path_; }
+  // Whether the process that held it before has removed it.
+  bool is_gone() const;
+  // It has the only copy of some rows, so it stays.
+  void leave_behind() { left_behind_ = true; }
+
+ private:
+  std::filesystem::path path_;
+  int lock_ = -1;
+  bool left_behind_ = false;
+};
+
+}  // namespace laggard::launch

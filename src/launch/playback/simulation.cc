@@ -1,0 +1,259 @@
+#include "launch/playback/simulation.h"
+
+#include <algorithm>
+#include <optional>
+#include <set>
+#include <thread>
+
+#include "laggard/laggard.h"
+#include "launch/ending.h"
+#include "launch/host/ring_folder.h"
+#include "launch/playback/producers.h"
+#include "launch/process/console.h"
+#include "launch/process/signals.h"
+#include "launch/protocol/layout.h"
+#include "launch/stall_clock.h"
+#include "model/error.h"
+#include "store/client.h"
+#include "store/protocol.h"
+#include "tree/control.h"
+
+namespace laggard::launch {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+using Seconds = std::chrono::duration<double>;
+
+constexpr uint64_t kPatientRingRows = 3 * kBlockSteps;
+constexpr uint64_t kPacedRingRows = 1024;
+constexpr uint64_t kUsualRingMemory = uint64_t{8} << 30;
+constexpr uint64_t kRingOverheadBytes = 8192;
+
+constexpr auto kPatienceWithFailure = 15s;
+constexpr auto kShortPatience = 3s;
+constexpr uint64_t kMostPollsPerSecond = 20'000;
+constexpr auto kPoll = 10ms;
+constexpr auto kNoticeableLateness = 100ms;
+
+uint64_t choose_ring_bytes(const Source& source, const SimulationOptions& options) {
+  const auto bytes_for = [&](uint64_t rows) {
+    return laggard_ring_bytes(rows, source.regions().size(), source.largest_ns());
+  };
+  if (options.ring_rows != 0) return bytes_for(options.ring_rows);
+  const uint64_t affordable = kUsualRingMemory / options.ranks.count / bytes_for(1);
+  const uint64_t rows = options.steps_per_second == 0
+                            ? kPatientRingRows
+                            : std::clamp(affordable, kPatientRingRows, kPacedRingRows);
+  // The root starts to hurry when a ring is nearly full, so leave room even in a short run.
+  return bytes_for(std::min(rows, 2 * source.steps() + 16));
+}
+
+void check_shared_memory(uint64_t ring_bytes, uint32_t ranks) {
+  const uint64_t needed = (ring_bytes + kRingOverheadBytes) * ranks;
+  const uint64_t free = fs::space(kSharedMemory).available;
+  if (needed <= free) return;
+  throw Error(
+      "the rings of {} ranks need {} MB, but {} has {} MB free; lower --ring-rows or the ranks",
+      ranks, needed / 1'000'000, kSharedMemory, free / 1'000'000);
+}
+
+class Simulation {
+ public:
+  Simulation(const Source& source, const SimulationOptions& options)
+      : source_(source), options_(options), ring_bytes_(choose_ring_bytes(source, options)) {
+    if (options.rings.empty()) {
+      check_shared_memory(ring_bytes_, options.ranks.count);
+      const fs::path& path = own_rings_.emplace(RingFolder::fresh_path()).path();
+      sweeper_.emplace(Process::fork_detached([&] {
+        block_all_signals();
+        const RingFolder swept(path);  // Waits until this process is gone, even if it is killed.
+      }));
+    }
+    if (own_rings_ || options.wait_for_end)
+      recording_.emplace(options.recording, follows_run() ? Upkeep::kAlways : Upkeep::kUntilDone);
+  }
+
+  Simulated run() {
+    if (recording_) recording_->start_here(aggregator_count(), options_.settings);
+    if (own_rings_) start_agents();
+    start_producers();
+    if (!recording_) {
+      wait_for_producers();
+    } else if (follows_run()) {
+      follow_run();
+    } else {
+      wait_for_agents();
+    }
+    report_lateness();
+    return {status_, recording_ ? recording_->cluster() : net::Cluster{}};
+  }
+
+ private:
+  bool patient() const { return options_.steps_per_second == 0; }
+  bool follows_run() const {
+    return options_.wait_for_end || (own_rings_ && options_.recording.owns_aggregators());
+  }
+
+  uint32_t aggregator_count() const {
+    const uint32_t tiles = (source_.ranks() - 1) / options_.tile_ranks + 1;
+    const uint32_t for_speed = std::min(tiles, patient() ? usable_cores() / 2 : 3);
+    return std::max(aggregators_for(tiles), for_speed);
+  }
+
+  fs::path ring_folder(uint32_t rank) const {
+    const fs::path& top = own_rings_ ? own_rings_->path() : options_.rings;
+    return options_.hosts.names.empty() ? top : top / options_.hosts.name_of(rank);
+  }
+
+  // Often enough for the pace, but so that thousands of agents do not spend the cores on waking up.
+  std::chrono::milliseconds poll_interval() const {
+    const bool hurried = patient() || options_.steps_per_second > 10;
+    const uint64_t hosts = std::max<size_t>(options_.hosts.names.size(), 1);
+    const uint64_t hosts_here = hosts * options_.ranks.count / source_.ranks();
+    return std::clamp<std::chrono::milliseconds>(hosts_here * 1000ms / kMostPollsPerSecond,
+                                                 hurried ? 5ms : 100ms, 1s);
+  }
+
+  void start_agents() {
+    const Arguments flags = {"--poll-ms", std::to_string(poll_interval().count())};
+    const auto start = [&](const std::string& host, uint32_t rank) {
+      recording_->start_agent(host, ring_folder(rank), flags);
+    };
+    const query::Hosts& hosts = options_.hosts;
+    if (hosts.names.empty()) return start(options_.host, options_.ranks.first);
+    std::set<uint32_t> started;
+    for (uint32_t rank = options_.ranks.first; rank < options_.ranks.end(); ++rank) {
+      const uint32_t host = hosts.of_rank[rank];
+      if (started.insert(host).second) start(hosts.names[host], rank);
+    }
+  }
+
+  void start_producers() {
+    std::optional<simulate::StartTime> start;
+    if (options_.start_unix_seconds > 0) {
+      start.emplace(std::chrono::duration_cast<simulate::StartTime::duration>(
+          Seconds(options_.start_unix_seconds)));
+    }
+    const auto folder = [this](uint32_t rank) { return ring_folder(rank); };
+    producers_.emplace(source_, options_.ranks,
+                       simulate::Production{options_.steps_per_second, ring_bytes_, folder}, start);
+  }
+
+  bool playing() { return producers_->poll() == Producers::State::kPlaying; }
+
+  void stop(int status) {
+    if (status_ != 0) return;
+    status_ = status;
+    producers_->interrupt();
+    stall_.restart();
+  }
+
+  // Returns whether there is any point in waiting longer.
+  bool tend() {
+    if (recording_) recording_->tend();
+    for (const SignalCatcher::Caught caught : signals_.take()) {
+      // A signal that is sent to the whole group and then passed on as well arrives twice.
+      if (status_ != 0 && stall_.stalled_for() > 500ms) return false;
+      if (status_ == 0) say("stopping; saving the steps so far");
+      stop(Ending{.signal = caught.number}.shell_status());
+    }
+    if (producers_->poll() == Producers::State::kFailed) stop(1);
+    if (stall_.stalled_for() < kPatienceWithFailure) return true;
+    return status_ == 0 && !(recording_ && (recording_->failing() || own_disks_fail()));
+  }
+
+  // Two of the three are needed, and nobody else will make room on them.
+  bool own_disks_fail() {
+    if (!options_.recording.owns_stores() || StallClock::Clock::now() < next_disk_check_)
+      return false;
+    next_disk_check_ = StallClock::Clock::now() + kShortPatience;
+    std::vector<std::string> problems;
+    for (const store::StoreHealth& health : store::check_health(recording_->cluster()).stores) {
+      const bool answers = health.state != store::StoreHealth::State::kUnreachable;
+      if (answers && !health.problem.empty() && !health.problem.starts_with(store::kAwaitsPeers)) {
+        problems.push_back(health.problem);
+      }
+    }
+    if (problems.size() >= 2) say("the stores cannot save: {}", problems.front());
+    return problems.size() >= 2;
+  }
+
+  void follow_run() {
+    std::optional<Progress> shown(std::in_place, "played", source_.steps());
+    const auto decide = [&](const tree::RunProgress& news) {
+      stall_.note(news);
+      shown->update(news.recorded_steps);
+      if (!tend()) return tree::Watch::kLeave;
+      return status_ == 0 ? tree::Watch::kGoOn : tree::Watch::kEndRun;
+    };
+    const bool ended = wait_for_end(recording_->cluster(), decide, [&] { return !playing(); });
+    shown.reset();
+    if (!ended) stop(1);
+    if (status_ == 0) wait_for_last_step();
+    save(ended);
+  }
+
+  void save(bool ended) {
+    if (!ended) say("the run did not end by itself; closing it after its last saved window");
+    try {
+      recording_->save(ended);
+    } catch (const std::exception& error) {
+      throw Error("could not write the trace: {}\n{}", error.what(),
+                  recording_->keep_for_recovery());
+    }
+    const RecordingOptions& options = options_.recording;
+    if (!options.out.empty()) say("wrote {}", describe_trace(options.out));
+    if (!options.owns_stores()) say("the stores hold it as the run {}", recording_->cluster().run);
+  }
+
+  void wait_for_producers() {
+    while (tend() && playing()) {
+      std::this_thread::sleep_for(kPoll);
+    }
+  }
+
+  // Agents exit once the whole run has ended, and until then they may have to send rows again.
+  void wait_for_agents() {
+    while (!recording_->agents().all_finished()) {
+      if (!tend() || (status_ != 0 && stall_.stalled_for() > kShortPatience)) return stop(1);
+      std::this_thread::sleep_for(kPoll);
+    }
+    wait_for_last_step();
+  }
+
+  // The run has ended, so producers have only to exit, unless someone ended it early.
+  void wait_for_last_step() {
+    const auto deadline = StallClock::Clock::now() + kPatienceWithFailure;
+    while (playing() && StallClock::Clock::now() < deadline) std::this_thread::sleep_for(1ms);
+    if (producers_->poll() == Producers::State::kFinished) return;
+    if (status_ == 0) say("the run ended before its last step");
+    stop(1);
+  }
+
+  void report_lateness() const {
+    const auto late = producers_->worst_lateness();
+    if (late < kNoticeableLateness || Seconds(late).count() * options_.steps_per_second < 1) return;
+    say("the simulated processes fell behind their pace by up to {:.1f} s", Seconds(late).count());
+  }
+
+  const Source& source_;
+  const SimulationOptions& options_;
+  uint64_t ring_bytes_;
+  SignalCatcher signals_;
+  std::optional<RingFolder> own_rings_;
+  std::optional<Process> sweeper_;
+  std::optional<Recording> recording_;
+  std::optional<Producers> producers_;
+  StallClock stall_;
+  StallClock::Clock::time_point next_disk_check_;
+  int status_ = 0;
+};
+
+}  // namespace
+
+Simulated run_simulation(const Source& source, const SimulationOptions& options) {
+  return Simulation(source, options).run();
+}
+
+}  // namespace laggard::launch

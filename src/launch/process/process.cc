@@ -1,0 +1,186 @@
+#include "launch/process/process.h"
+
+#include <fcntl.h>
+#include <sched.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <csignal>
+#include <cstring>
+#include <fstream>
+#include <utility>
+
+#include "launch/process/console.h"
+#include "launch/process/descriptors.h"
+#include "launch/process/signals.h"
+#include "model/error.h"
+#include "model/text.h"
+
+namespace laggard::launch {
+namespace {
+
+// As shells report them.
+constexpr int kCannotExecute = 126;
+constexpr int kNotFound = 127;
+
+constexpr const char* kNowhere = "/dev/null";
+
+pid_t fork_or_throw() {
+  const pid_t id = fork();
+  if (id < 0) throw Error("cannot start a process: {}", std::strerror(errno));
+  if (id == 0) stop_catching_signals();
+  return id;
+}
+
+pid_t fork_dependent() {
+  const pid_t parent = getpid();
+  const pid_t id = fork_or_throw();
+  if (id != 0) return id;
+  setsid();
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (getppid() != parent) _exit(1);
+  return 0;
+}
+
+[[noreturn]] void execute(const Arguments& command) {
+  std::vector<char*> words;
+  for (const std::string& word : command) words.push_back(const_cast<char*>(word.c_str()));
+  words.push_back(nullptr);
+  execvp(words[0], words.data());
+  const int cause = errno;
+  say("cannot run {}: {}", in_quotes(command[0]), std::strerror(cause));
+  _exit(cause == ENOENT ? kNotFound : kCannotExecute);
+}
+
+[[noreturn]] void perform(const std::function<void()>& work) {
+  try {
+    work();
+  } catch (const std::exception& error) {
+    say("{}", error.what());
+    _exit(1);
+  }
+  _exit(0);
+}
+
+void redirect(const std::filesystem::path& input, int output) {
+  dup2(open(input.c_str(), O_RDONLY), STDIN_FILENO);
+  dup2(output, STDERR_FILENO);
+  dup2(STDERR_FILENO, STDOUT_FILENO);
+  close_descriptors_from(STDERR_FILENO + 1);
+}
+
+int open_log(const std::filesystem::path& log) {
+  return open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600);
+}
+
+}  // namespace
+
+std::string Ending::description() const {
+  if (signal != 0) return fmt::format("was ended by signal {} ({})", signal, strsignal(signal));
+  return fmt::format("exited with status {}", code);
+}
+
+Process Process::start_helper(const Arguments& command, const std::filesystem::path& input,
+                              const std::filesystem::path& log, OnSigterm on_sigterm) {
+  if (const pid_t id = fork_dependent(); id != 0) return Process(id);
+  if (on_sigterm == OnSigterm::kCarryOn) block_all_signals();
+  redirect(input, open_log(log));
+  execute(command);
+}
+
+Process Process::start_detached(const Arguments& command, const std::filesystem::path& input,
+                                const std::filesystem::path& log) {
+  if (const pid_t id = fork_or_throw(); id != 0) return Process(id);
+  setsid();
+  redirect(input, open_log(log));
+  execute(command);
+}
+
+Process Process::fork_detached(const std::function<void()>& work, int messages) {
+  if (const pid_t id = fork_or_throw(); id != 0) return Process(id);
+  setsid();
+  redirect(kNowhere, messages >= 0 ? messages : open_log(kNowhere));
+  perform(work);
+}
+
+Process Process::fork_helper(const std::function<void()>& work) {
+  if (const pid_t id = fork_dependent(); id != 0) return Process(id);
+  perform(work);
+}
+
+Process Process::start_application(const Arguments& command, const Variables& variables) {
+  if (const pid_t id = fork_or_throw(); id != 0) return Process(id);
+  for (const auto& [name, value] : variables) setenv(name.c_str(), value.c_str(), 1);
+  execute(command);
+}
+
+Process::Process(Process&& other) noexcept
+    : id_(other.id_), ending_(std::exchange(other.ending_, Ending{})) {}
+
+Process::~Process() {
+  signal(SIGKILL);
+  wait();
+}
+
+void Process::reap(int flags) {
+  int status = 0;
+  const pid_t reaped = waitpid(id_, &status, flags);
+  if (reaped == 0 || (reaped < 0 && errno == EINTR)) return;
+  ending_ = WIFSIGNALED(status) ? Ending{.signal = WTERMSIG(status)}
+                                : Ending{.code = WEXITSTATUS(status)};
+}
+
+const std::optional<Ending>& Process::poll() {
+  if (!ending_) reap(WNOHANG);
+  return ending_;
+}
+
+const Ending& Process::wait() {
+  while (!ending_) reap(0);
+  return *ending_;
+}
+
+void Process::signal(int number) const {
+  if (!ending_) kill(id_, number);
+}
+
+bool any_child_has_ended() {
+  siginfo_t child = {};
+  return waitid(P_ALL, 0, &child, WEXITED | WNOHANG | WNOWAIT) == 0 && child.si_pid != 0;
+}
+
+std::string output_of(const Arguments& command) {
+  const std::string line =
+      fmt::format("timeout -s KILL 5 {} </dev/null 2>/dev/null", shell_line(command));
+  FILE* const pipe = popen(line.c_str(), "re");
+  if (pipe == nullptr) return {};
+  std::string text(4096, '\0');
+  text.resize(std::fread(text.data(), 1, text.size(), pipe));
+  return pclose(pipe) == 0 ? text : "";
+}
+
+std::string variable(const char* name) {
+  const char* const value = std::getenv(name);
+  return value != nullptr ? value : "";
+}
+
+const std::filesystem::path& this_program() {
+  static const std::filesystem::path path = std::filesystem::read_symlink("/proc/self/exe");
+  return path;
+}
+
+Arguments own_command_line() {
+  std::ifstream file("/proc/self/cmdline");
+  Arguments words;
+  for (std::string word; std::getline(file, word, '\0');) words.push_back(word);
+  return words;
+}
+
+unsigned usable_cores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
+}
+
+}  // namespace laggard::launch

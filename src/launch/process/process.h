@@ -1,0 +1,82 @@
+// A child process. Use it from one thread: Linux ties a child to the thread that made it.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "launch/process/shell_words.h"
+
+namespace laggard::launch {
+
+// A batch system sends SIGTERM to every process of a job at once, long before it kills them.
+enum class OnSigterm { kObey, kCarryOn };
+
+struct Ending {
+  int code = 0;
+  int signal = 0;  // If not zero, what killed it.
+
+  bool clean() const { return code == 0 && signal == 0; }
+  int shell_status() const { return signal != 0 ? 128 + signal : code; }
+  std::string description() const;
+};
+
+using Variables = std::map<std::string, std::string>;
+
+class Process {
+ public:
+  // Helpers get no signals from the terminal, and are killed when this process dies in any way.
+  // This one runs a command that reads `input`, and appends its output to `log`.
+  static Process start_helper(const Arguments& command, const std::filesystem::path& input,
+                              const std::filesystem::path& log, OnSigterm on_sigterm);
+  // This one runs `work` in a copy of this process. An exception is shown, and gives status 1.
+  static Process fork_helper(const std::function<void()>& work);
+  // Like a helper, but it outlives this process if that is killed.
+  static Process start_detached(const Arguments& command, const std::filesystem::path& input,
+                                const std::filesystem::path& log);
+  // Likewise, but it has none of this process's descriptors, and writes its messages to `messages`,
+  // or to nowhere if that is negative.
+  static Process fork_detached(const std::function<void()>& work, int messages = -1);
+  // The user's command outlives it too, and shares the terminal and all descriptors.
+  static Process start_application(const Arguments& command, const Variables& variables);
+
+  Process(Process&& other) noexcept;
+  Process& operator=(Process&&) = delete;
+  // Kills it and waits, unless it has ended.
+  ~Process();
+
+  // Empty while it runs.
+  const std::optional<Ending>& poll();
+  const Ending& wait();
+  // Does nothing once it has ended.
+  void signal(int number) const;
+  // It is neither killed nor waited for, as if it had ended.
+  void let_go() { ending_ = Ending{}; }
+  pid_t id() const { return id_; }
+
+ private:
+  explicit Process(pid_t id) : id_(id) {}
+  void reap(int flags);
+
+  pid_t id_;
+  std::optional<Ending> ending_;
+};
+
+// Whether poll() has news for some child. One system call, however many children there are.
+bool any_child_has_ended();
+
+// What a quick command prints. Empty if it fails or takes more than a few seconds.
+std::string output_of(const Arguments& command);
+
+// Empty if it is not set.
+std::string variable(const char* name);
+const std::filesystem::path& this_program();
+Arguments own_command_line();
+// Those in the affinity mask.
+unsigned usable_cores();
+
+}  // namespace laggard::launch

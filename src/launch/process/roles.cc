@@ -1,0 +1,137 @@
+#include "launch/process/roles.h"
+
+#include <algorithm>
+#include <csignal>
+#include <fstream>
+#include <thread>
+
+#include "launch/process/console.h"
+#include "model/error.h"
+#include "model/text.h"
+
+namespace laggard::launch {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kQuickDeath = 2s;
+constexpr unsigned kQuickDeathsWhenFailing = 5;
+constexpr auto kFirstBackoff = 20ms;
+constexpr unsigned kMaxDoublings = 7;
+// The caller has other duties, even when thousands of agents have exited together.
+constexpr unsigned kMaxRestartsAtOnce = 8;
+// A clean exit usually means that the run has ended, which the caller is about to hear.
+constexpr auto kDelayAfterCleanExit = 500ms;
+// For a killed role to give up its port and its folder. One that is stuck in a disk takes longer.
+constexpr auto kPatienceWithKilled = 200ms;
+
+}  // namespace
+
+void Roles::start(Role role) { launch(members_.emplace_back(Member{std::move(role)})); }
+
+void Roles::keep_only(std::vector<Role> roles) {
+  std::erase_if(members_, [&](Member& member) {
+    const auto same = std::ranges::find(roles, member.role.key, &Role::key);
+    if (same != roles.end()) {
+      member.role = std::move(*same);
+      roles.erase(same);
+      return false;
+    }
+    if (member.process) killed_.emplace_back(std::move(*member.process)).signal(SIGKILL);
+    return true;
+  });
+  const Clock::time_point deadline = Clock::now() + kPatienceWithKilled;
+  for (reap_killed(); !killed_.empty() && Clock::now() < deadline; reap_killed()) {
+    std::this_thread::sleep_for(1ms);
+  }
+  for (Role& role : roles) start(std::move(role));
+}
+
+void Roles::reap_killed() {
+  std::erase_if(killed_, [](Process& process) { return process.poll().has_value(); });
+}
+
+void Roles::launch(Member& member) {
+  const Role& role = member.role;
+  member.started = Clock::now();
+  member.restart_at.reset();
+  try {
+    member.process.emplace(Process::start_helper(
+        join({this_program()}, role.arguments), role.input, role.log,
+        upkeep_ == Upkeep::kInBatchJob ? OnSigterm::kCarryOn : OnSigterm::kObey));
+  } catch (const Error& error) {  // The host is out of processes or memory, perhaps only for now.
+    note_death(member, {.code = 1});
+    if (!member.failure.empty()) member.failure = error.what();
+  }
+}
+
+void Roles::note_death(Member& member, Ending ending) {
+  member.process.reset();
+  if (ending.clean() && upkeep_ != Upkeep::kAlways) return;
+  const Clock::time_point now = Clock::now();
+  any_waiting_ = true;
+  if (ending.clean()) {
+    member.restart_at = now + kDelayAfterCleanExit;
+    return;
+  }
+  member.quick_deaths = now - member.started < kQuickDeath ? member.quick_deaths + 1 : 0;
+  member.restart_at = now + kFirstBackoff * (1U << std::min(member.quick_deaths, kMaxDoublings));
+  if (member.quick_deaths <= 1) {
+    member.failure.clear();
+    say("{} {}; restarting it", member.role.name, ending.description());
+  } else if (member.quick_deaths == kQuickDeathsWhenFailing) {
+    member.failure =
+        fmt::format("{} keeps failing: {}", member.role.name, complaint_in(member.role.log));
+    say_line(member.failure);
+  }
+}
+
+void Roles::tend() {
+  reap_killed();
+  const bool deaths = any_child_has_ended();
+  if (!deaths && !any_waiting_) return;
+  any_waiting_ = false;
+  const Clock::time_point now = Clock::now();
+  unsigned restarts = 0;
+  for (Member& member : members_) {
+    if (deaths && member.process) {
+      if (const std::optional<Ending> ending = member.process->poll()) note_death(member, *ending);
+    } else if (member.restart_at && *member.restart_at <= now && ++restarts <= kMaxRestartsAtOnce) {
+      launch(member);
+    }
+    any_waiting_ |= member.restart_at.has_value();
+  }
+}
+
+void Roles::kill_all() {
+  for (const Member& member : members_) {
+    if (member.process) member.process->signal(SIGKILL);
+  }
+  members_.clear();
+}
+
+bool Roles::all_finished() const {
+  return std::ranges::none_of(
+      members_, [](const Member& member) { return member.process || member.restart_at; });
+}
+
+std::string Roles::failure() const {
+  for (const Member& member : members_) {
+    if (member.restart_at && !member.failure.empty()) return member.failure;
+  }
+  return {};
+}
+
+std::string complaint_in(const std::filesystem::path& log) {
+  constexpr std::string_view kOwn = "laggard: ";
+  std::ifstream file(log);
+  std::string own;
+  std::string last;
+  for (std::string line; std::getline(file, line);) {
+    if (line.starts_with(kOwn)) own = line.substr(kOwn.size());
+    if (line.find_first_not_of(" -") != std::string::npos) last = line;
+  }
+  return printable(own.empty() ? last : own);
+}
+
+}  // namespace laggard::launch

@@ -1,0 +1,145 @@
+#include "launch/protocol/assignment.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <tuple>
+
+#include "format/record.h"
+#include "model/check.h"
+
+namespace laggard::launch {
+namespace {
+
+using Places = google::protobuf::RepeatedPtrField<wire::Place>;
+
+void merge_places(Places& places, const Places& others) {
+  const auto order = [](const wire::Place& place) {
+    return std::tuple(place.generation(), place.supervisor(), place.address());
+  };
+  for (int index = 0; index < places.size(); ++index) {
+    if (order(others[index]) > order(places[index])) places[index] = others[index];
+  }
+}
+
+// Several hosts may have tried to write the trace.
+auto merit(const wire::Outcome& outcome) {
+  return std::tuple(!outcome.trace().empty(), outcome.problem().empty(),
+                    !outcome.kept_store().empty(), outcome.SerializeAsString());
+}
+
+std::vector<net::Address> addresses_of(const Places& places) {
+  std::vector<net::Address> addresses;
+  for (const wire::Place& place : places) addresses.push_back(place.address());
+  return addresses;
+}
+
+uint64_t digest_of(const std::vector<net::Address>& addresses) {
+  uint64_t digest = 0;
+  for (const net::Address& address : addresses) digest = 31 * digest + format::checksum(address);
+  return digest;
+}
+
+}  // namespace
+
+bool is_well_formed(const wire::Assignment& assignment) {
+  return assignment.stores_size() == kStores && assignment.replacements_size() == kStores &&
+         !assignment.aggregators().empty();
+}
+
+bool fits(const wire::Assignment& assignment, const wire::Assignment& other) {
+  return is_well_formed(other) && other.aggregators_size() == assignment.aggregators_size();
+}
+
+void merge(wire::Assignment& assignment, const wire::Assignment& other) {
+  LAGGARD_CHECK(fits(assignment, other));
+  merge_places(*assignment.mutable_stores(), other.stores());
+  merge_places(*assignment.mutable_replacements(), other.replacements());
+  merge_places(*assignment.mutable_aggregators(), other.aggregators());
+  assignment.set_ending(assignment.ending() || other.ending());
+  assignment.set_hurried(assignment.hurried() || other.hurried());
+  assignment.set_ended(assignment.ended() || other.ended());
+  assignment.set_abandoned(assignment.abandoned() || other.abandoned());
+  if (other.has_outcome() &&
+      (!assignment.has_outcome() || merit(other.outcome()) > merit(assignment.outcome()))) {
+    *assignment.mutable_outcome() = other.outcome();
+  }
+}
+
+uint64_t digest_of(const wire::Assignment& assignment) {
+  return format::checksum(assignment.SerializeAsString());
+}
+
+uint32_t place_count(const wire::Assignment& assignment) {
+  return kStores + assignment.aggregators_size();
+}
+
+const wire::Place* replacement_of(const wire::Assignment& assignment, uint32_t store) {
+  const wire::Place& replacement = assignment.replacements(store);
+  return replacement.generation() > assignment.stores(store).generation() ? &replacement : nullptr;
+}
+
+const wire::Place& latest_in(const wire::Assignment& assignment, uint32_t place) {
+  if (place >= kStores) return assignment.aggregators(place - kStores);
+  const wire::Place* replacement = replacement_of(assignment, place);
+  return replacement ? *replacement : assignment.stores(place);
+}
+
+bool has_other_replacement(const wire::Assignment& assignment, uint32_t store) {
+  return replacement_of(assignment, (store + 1) % kStores) ||
+         replacement_of(assignment, (store + 2) % kStores);
+}
+
+net::Cluster cluster_of(const wire::Launch& launch) {
+  return {.secret_file = {},
+          .stores = addresses_of(launch.assignment().stores()),
+          .aggregators = addresses_of(launch.assignment().aggregators()),
+          .run = launch.run()};
+}
+
+std::string store_name(uint32_t index, uint64_t generation) {
+  return generation == 0 ? fmt::format("store{}", index)
+                         : fmt::format("store{}.{}", index, generation);
+}
+
+std::vector<Duty> duties_of(const wire::Launch& launch, const net::Address& self,
+                            std::optional<uint32_t> ring_set, bool replacement_may_start) {
+  const wire::Assignment& assignment = launch.assignment();
+  if (assignment.has_outcome() || (assignment.abandoned() && !assignment.ended())) return {};
+  std::vector<Duty> duties;
+  const auto add = [&](Duty::Role role, uint32_t index, const wire::Place& place, uint64_t peers) {
+    if (place.supervisor() != self) return;
+    duties.push_back({role, index, place.generation(), place.address(),
+                      fmt::format("{} {} {:x}", place.address(), place.generation(), peers)});
+  };
+  // A store goes on until its replacement is filled, in case that never happens.
+  for (uint32_t store = 0; store < kStores && !launch.lasting_stores(); ++store) {
+    add(Duty::Role::kStore, store, assignment.stores(store), 0);
+    const wire::Place* replacement = replacement_of(assignment, store);
+    if (replacement && replacement_may_start) add(Duty::Role::kStore, store, *replacement, 0);
+  }
+  const net::Cluster cluster = cluster_of(launch);
+  const uint64_t aggregators = digest_of(cluster.aggregators);
+  for (int index = 0; index < assignment.aggregators_size(); ++index) {
+    add(Duty::Role::kAggregator, index, assignment.aggregators(index),
+        aggregators + digest_of(cluster.stores));
+  }
+  if (ring_set) {
+    duties.push_back({Duty::Role::kAgent, *ring_set, 0, {}, fmt::format("{:x}", aggregators)});
+  }
+  return duties;
+}
+
+void post(net::Io& io, const net::Address& to, const wire::Message& message) {
+  io.send(to, net::Channel::kLaunch, net::serialize(message));
+}
+
+std::optional<wire::Message> open_message(net::Channel channel, std::string_view bytes) {
+  wire::Message message;
+  if (channel != net::Channel::kLaunch || !message.ParseFromArray(bytes.data(), bytes.size())) {
+    return std::nullopt;
+  }
+  return message;
+}
+
+}  // namespace laggard::launch

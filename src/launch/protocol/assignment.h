@@ -1,0 +1,58 @@
+// The rules of an assignment, which says who runs what, and what follows from one. Pure functions.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "launch/launch.pb.h"
+#include "net/cluster.h"
+#include "store/protocol.h"
+
+namespace laggard::launch {
+
+using store::kStores;
+
+bool is_well_formed(const wire::Assignment& assignment);
+// Whether `other` is an assignment of the same launch, as far as its shape tells.
+bool fits(const wire::Assignment& assignment, const wire::Assignment& other);
+// Takes from `other`, which must fit, whatever is later.
+void merge(wire::Assignment& assignment, const wire::Assignment& other);
+uint64_t digest_of(const wire::Assignment& assignment);
+
+// Places are numbered with the stores first.
+uint32_t place_count(const wire::Assignment& assignment);
+// Null unless a replacement of that store is being filled.
+const wire::Place* replacement_of(const wire::Assignment& assignment, uint32_t store);
+// The replacement if there is one, or else the holder.
+const wire::Place& latest_in(const wire::Assignment& assignment, uint32_t place);
+bool has_other_replacement(const wire::Assignment& assignment, uint32_t store);
+
+// Without the secret, which each host has for itself.
+net::Cluster cluster_of(const wire::Launch& launch);
+// The name of a store's folder and log: "store1", and "store1.2" for its second replacement.
+std::string store_name(uint32_t index, uint64_t generation);
+
+// One process that a host must keep running.
+struct Duty {
+  enum class Role { kStore, kAggregator, kAgent };
+
+  Role role = Role::kAgent;
+  uint32_t index = 0;  // Among the stores, the aggregators or the host's ring sets.
+  uint64_t generation = 0;
+  net::Address address;
+  // A process goes on while this stays the same. Stores follow each other's moves by themselves.
+  // Aggregators and agents keep nothing that matters, and start again when their peers move.
+  std::string key;
+};
+
+// Those of the host whose supervisor is at `self`. A replacement's counts only if
+// `replacement_may_start`.
+std::vector<Duty> duties_of(const wire::Launch& launch, const net::Address& self,
+                            std::optional<uint32_t> ring_set, bool replacement_may_start);
+
+void post(net::Io& io, const net::Address& to, const wire::Message& message);
+std::optional<wire::Message> open_message(net::Channel channel, std::string_view bytes);
+
+}  // namespace laggard::launch

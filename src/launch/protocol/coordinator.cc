@@ -1,0 +1,266 @@
+#include "launch/protocol/coordinator.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <utility>
+
+#include "launch/protocol/layout.h"
+#include "model/limits.h"
+#include "model/text.h"
+
+namespace laggard::launch {
+namespace {
+
+// A fault of the site is often the same on every host.
+constexpr size_t kMostComplaints = 8;
+
+bool lists(const google::protobuf::RepeatedField<uint32_t>& numbers, uint32_t number) {
+  return std::ranges::count(numbers, number) > 0;
+}
+
+wire::Launch later_launch(wire::Launch launch, uint32_t number) {
+  launch.set_number(number);
+  if (number == 1) return launch;
+  const std::string name = fmt::format("launch{}", number);
+  launch.set_run(launch.run().substr(0, store::kMaxRunNameBytes - name.size() - 1) + '.' + name);
+  launch.set_folder(std::filesystem::path(launch.folder()) / name);
+  if (std::filesystem::path out = launch.out(); !out.empty()) {
+    launch.set_out(out.replace_extension(name + out.extension().string()));
+  }
+  return launch;
+}
+
+}  // namespace
+
+Coordinator::Coordinator(net::Io& io, Platform& platform, CoordinatorOptions options)
+    : io_(io), platform_(platform), options_(std::move(options)), joined_at_(io.now()) {}
+
+void Coordinator::on_message(const net::Address& from, net::Channel channel,
+                             std::string_view bytes) {
+  std::optional<wire::Message> message = open_message(channel, bytes);
+  if (message && message->has_hello())
+    return take_hello(from, std::move(*message->mutable_hello()));
+  for (Launch& launch : launches_) {
+    if (!launch.supervisor) continue;
+    if (!message) {
+      launch.supervisor->on_answer(from, channel, bytes);
+    } else if (message->launch() == launch.supervisor->launch().number()) {
+      launch.supervisor->on_message(from, *message);
+    }
+  }
+}
+
+void Coordinator::take_hello(const net::Address& from, wire::Hello hello) {
+  const auto [entry, is_new] = hosts_.try_emplace(hello.host());
+  auto& [name, host] = *entry;
+  if (is_new) joined_at_ = io_.now();
+  launched_ = std::max(launched_, hello.launched());
+  if (!hello.complaint().empty() && complaints_.size() < kMostComplaints &&
+      complaints_.insert(hello.complaint()).second) {
+    platform_.say(printable(fmt::format("on {}, {}", name, hello.complaint())));
+  }
+  host.owners.resize(std::max<size_t>(host.owners.size(), hello.ring_sets_size()));
+  for (int index = 0; index < hello.ring_sets_size(); ++index) {
+    const wire::RingSet& set = hello.ring_sets(index);
+    if (set.ranks() == 0 || set.ranks() > kMaxRanks) continue;
+    if (host.owners[index] == 0) host.owners[index] = owner_for(name, set);
+    Launch& launch = launches_[host.owners[index] - 1];
+    uint32_t& rings = launch.rings_by_host[name];
+    if (set.rings() <= rings) continue;
+    launch.set.set_rings(launch.set.rings() + set.rings() - std::exchange(rings, set.rings()));
+    launch.grew_at = io_.now();
+  }
+  host.hello = std::move(hello);
+  host.reply_to = from;
+  host.heard_at = io_.now();
+  welcome(host);
+}
+
+// Two launches may have the same name and size, but the first has all its rings before the second.
+uint32_t Coordinator::owner_for(const std::string& host, const wire::RingSet& set) {
+  for (uint32_t index = 0; index < launches_.size(); ++index) {
+    const Launch& launch = launches_[index];
+    if (launch.set.name() == set.name() && launch.set.ranks() == set.ranks() &&
+        launch.set.rings() < set.ranks() && !launch.rings_by_host.contains(host)) {
+      return index + 1;
+    }
+  }
+  Launch& launch = launches_.emplace_back();
+  launch.set = set;
+  launch.set.clear_rings();
+  if (!is_traceable(launches_.size())) {
+    platform_.say("a further launch goes untraced, because the given aggregators serve one run");
+  }
+  return launches_.size();
+}
+
+bool Coordinator::is_traceable(uint32_t number) const {
+  return number == 1 || options_.aggregators.empty();
+}
+
+void Coordinator::welcome(const Host& host) {
+  wire::Message message;
+  wire::Welcome& welcome = *message.mutable_welcome();
+  for (const Launch& launch : launches_) {
+    if (!launch.supervisor) continue;
+    const wire::Launch& assigned = launch.supervisor->launch();
+    if (!lists(over_ ? host.hello.finished() : host.hello.known(), assigned.number())) {
+      *welcome.add_launches() = assigned;
+    }
+  }
+  welcome.mutable_owners()->Assign(host.owners.begin(), host.owners.end());
+  welcome.set_hosts(hosts_.size());
+  welcome.set_application_ended(application_ended_at_.has_value());
+  welcome.set_over(over_);
+  post(io_, host.reply_to, message);
+}
+
+void Coordinator::welcome_all() {
+  for (const auto& [name, host] : hosts_) welcome(host);
+}
+
+void Coordinator::on_stop_request() {
+  if (!terminated_at_) terminated_at_ = io_.now();
+}
+
+void Coordinator::on_application_end() {
+  if (application_ended_at_) return;
+  application_ended_at_ = io_.now();
+  welcome_all();
+}
+
+void Coordinator::on_tick() {
+  if (terminated_at_ && io_.now() - *terminated_at_ >= kGraceAfterSigterm) on_application_end();
+  for (uint32_t number = 1; number <= launches_.size(); ++number) {
+    Launch& launch = launches_[number - 1];
+    const bool has_rings =
+        launch.set.rings() >= launch.set.ranks() || io_.now() - launch.grew_at >= kRingsAppear;
+    if (!launch.supervisor && is_traceable(number) && has_rings && hosts_have_joined())
+      assign(number);
+    if (!launch.supervisor) continue;
+
+    Supervisor& supervisor = *launch.supervisor;
+    supervisor.on_tick({.ring_set = {}, .processes = wire::NONE, .terminated_at = terminated_at_});
+    const bool lacks_rings = launch.set.rings() < launch.set.ranks();
+    if (application_ended_at_) {
+      wire::Assignment news = supervisor.assignment();
+      news.set_ending(true);
+      news.set_hurried(terminated_at_ || (lacks_rings && all_rings_are_known(true)));
+      supervisor.learn(news);
+    }
+    for (const std::string& warning : launch.warnings.review(
+             supervisor, lacks_rings ? options_.advice_on_unheard_ranks : "", io_.now())) {
+      platform_.say(number == 1 ? warning : fmt::format("launch {}: {}", number, warning));
+    }
+  }
+  advance();
+}
+
+// Each host has looked at its rings since the application ended, or is not waited for.
+bool Coordinator::all_rings_are_known(bool even_of_silent_hosts) const {
+  return hosts_have_joined() && std::ranges::all_of(hosts_, [&](const auto& entry) {
+           return entry.second.hello.is_final() ||
+                  !(even_of_silent_hosts || is_in_touch(entry.second));
+         });
+}
+
+void Coordinator::advance() {
+  if (over_ || !application_ended_at_ || !all_rings_are_known(false)) return;
+  for (uint32_t number = 1; number <= launches_.size(); ++number) {
+    const std::optional<Supervisor>& supervisor = launches_[number - 1].supervisor;
+    if (is_traceable(number) && !(supervisor && supervisor->finished())) return;
+  }
+  over_ = true;
+  welcome_all();
+}
+
+bool Coordinator::hosts_have_joined() const {
+  const net::Time quiet = io_.now() - joined_at_;
+  if (hosts_.empty()) return quiet >= kFirstHostJoins;
+  if (launched_ == 0) return quiet >= kUncountedHostsJoin;
+  return hosts_.size() >= launched_ || quiet >= kCountedHostsJoin;
+}
+
+bool Coordinator::is_in_touch(const Host& host) const {
+  return io_.now() - host.heard_at < kMissedReports * report_interval(hosts_.size());
+}
+
+bool Coordinator::misses_a_busy_host() const {
+  return std::ranges::any_of(launches_, [&](const Launch& launch) {
+    const auto is_missed = [&](const auto& entry) { return !is_in_touch(hosts_.at(entry.first)); };
+    return launch.supervisor && !launch.supervisor->finished() &&
+           std::ranges::any_of(launch.rings_by_host, is_missed);
+  });
+}
+
+void Coordinator::assign(uint32_t number) {
+  Launch& launch = launches_[number - 1];
+  Allocation allocation;
+  for (const auto& [name, host] : hosts_) {
+    if (!is_in_touch(host)) continue;
+    // A host offers enough for one launch, and offers more once it has heard of that one.
+    const auto is_free = [&](const net::Address& offer) { return !host.taken.contains(offer); };
+    if (std::ranges::count_if(host.hello.offers(), is_free) < kStores + kMaxAggregatorsOnHost) {
+      if (io_.now() - launch.grew_at < kRingsAppear) return;
+      continue;
+    }
+    (launch.rings_by_host.contains(name) ? allocation.busy : allocation.spare).push_back(name);
+  }
+  if (allocation.busy.empty() && allocation.spare.empty()) return;
+
+  wire::Launch assigned = later_launch(options_.first, number);
+  assigned.set_hosts(std::max<size_t>(hosts_.size(), launched_));
+  assigned.set_lasting_stores(!options_.stores.empty());
+  wire::Assignment& assignment = *assigned.mutable_assignment();
+  const std::vector<std::string> store_hosts = place_stores(allocation);
+  for (uint32_t store = 0; store < kStores; ++store) {
+    wire::Place& place = *assignment.add_stores() = take_offer(store_hosts[store]);
+    if (assigned.lasting_stores()) place.set_address(options_.stores[store]);
+    assignment.add_replacements();
+  }
+  for (const net::Address& address : options_.aggregators) {
+    assignment.add_aggregators()->set_address(address);
+  }
+  if (options_.aggregators.empty()) {
+    const uint32_t tiles = (launch.set.ranks() - 1) / options_.tile_ranks + 1;
+    for (const std::string& host :
+         place_aggregators(allocation, tiles, options_.aggregator_count)) {
+      *assignment.add_aggregators() = take_offer(host);
+    }
+  }
+  if (number == 1 && hosts_.size() < launched_) {
+    platform_.say(fmt::format("only {} of {} hosts have reported", hosts_.size(), launched_));
+  }
+  if (number == 1 && !assigned.lasting_stores() && hosts_.size() < kStores) {
+    platform_.say(fmt::format("stores share the host {}, so losing it can lose the trace",
+                              printable(store_hosts.back())));
+  }
+  launch.supervisor.emplace(io_, platform_, Identity{"", options_.address, options_.address},
+                            std::move(assigned));
+  welcome_all();
+}
+
+wire::Place Coordinator::take_offer(const std::string& name) {
+  Host& host = hosts_.at(name);
+  wire::Place place;
+  place.set_supervisor(host.hello.supervisor());
+  place.set_host(name);
+  for (const net::Address& offer : host.hello.offers()) {
+    if (!host.taken.insert(offer).second) continue;
+    place.set_address(offer);
+    break;
+  }
+  return place;
+}
+
+std::vector<wire::Launch> Coordinator::launches() const {
+  std::vector<wire::Launch> assigned;
+  for (const Launch& launch : launches_) {
+    if (launch.supervisor) assigned.push_back(launch.supervisor->launch());
+  }
+  return assigned;
+}
+
+}  // namespace laggard::launch

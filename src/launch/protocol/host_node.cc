@@ -1,0 +1,127 @@
+#include "launch/protocol/host_node.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "launch/protocol/layout.h"
+
+namespace laggard::launch {
+
+HostNode::HostNode(net::Io& io, Platform& platform, Identity self, uint32_t launched,
+                   const wire::Memory& memory)
+    : io_(io),
+      platform_(platform),
+      self_(std::move(self)),
+      launched_(launched),
+      owners_(memory.owners().begin(), memory.owners().end()),
+      welcomed_at_(io.now()) {
+  for (const wire::Launch& launch : memory.launches()) join(launch);
+  remember();
+}
+
+void HostNode::on_message(const net::Address& from, net::Channel channel, std::string_view bytes) {
+  const std::optional<wire::Message> message = open_message(channel, bytes);
+  if (!message) {
+    for (auto& [number, supervisor] : supervisors_) supervisor.on_answer(from, channel, bytes);
+  } else if (message->has_welcome()) {
+    take_welcome(message->welcome());
+  } else if (const auto found = supervisors_.find(message->launch()); found != supervisors_.end()) {
+    found->second.on_message(from, *message);
+  }
+  if (message && !message->report().has_assignment() && !message->has_invitation()) return;
+  remember();
+}
+
+void HostNode::take_welcome(const wire::Welcome& welcome) {
+  welcomed_at_ = io_.now();
+  hello_interval_ = report_interval(welcome.hosts());
+  bool news = !welcome.launches().empty() || (welcome.application_ended() && !application_ended_);
+  application_ended_ |= welcome.application_ended();
+  over_ |= welcome.over();
+  owners_.resize(std::max<size_t>(owners_.size(), welcome.owners_size()));
+  for (int set = 0; set < welcome.owners_size(); ++set) {
+    if (owners_[set] != 0 || welcome.owners(set) == 0) continue;
+    owners_[set] = welcome.owners(set);
+    news = true;
+  }
+  for (const wire::Launch& launch : welcome.launches()) join(launch);
+  if (news) on_tick();
+}
+
+void HostNode::join(const wire::Launch& launch) {
+  if (!is_well_formed(launch.assignment())) return;
+  const auto [found, is_new] =
+      supervisors_.try_emplace(launch.number(), io_, platform_, self_, launch);
+  if (!is_new) return found->second.learn(launch.assignment());
+  for (uint32_t place = 0; place < place_count(launch.assignment()); ++place) {
+    std::erase(offers_, latest_in(launch.assignment(), place).address());
+  }
+}
+
+void HostNode::on_tick() {
+  const std::vector<Platform::Rings> rings = platform_.look_at_rings();
+  for (auto& [number, supervisor] : supervisors_) {
+    Circumstances circumstances;
+    circumstances.terminated_at = terminated_at_;
+    const size_t set = std::ranges::find(owners_, number) - owners_.begin();
+    if (set < std::min(owners_.size(), rings.size())) {
+      circumstances.ring_set = set;
+      circumstances.processes = rings[set].running ? wire::RUNNING : wire::ENDED;
+    }
+    supervisor.on_tick(circumstances);
+  }
+  say_hello(rings);
+  remember();
+}
+
+void HostNode::say_hello(const std::vector<Platform::Rings>& rings) {
+  while (offers_.size() < kStores + kMaxAggregatorsOnHost) {
+    net::Address address = platform_.reserve_address();
+    if (address.empty()) break;
+    offers_.push_back(std::move(address));
+  }
+  wire::Message message;
+  wire::Hello& hello = *message.mutable_hello();
+  hello.set_supervisor(self_.address);
+  hello.set_host(self_.host);
+  hello.set_launched(launched_);
+  hello.mutable_offers()->Assign(offers_.begin(), offers_.end());
+  for (const Platform::Rings& folder : rings) *hello.add_ring_sets() = folder.set;
+  for (const auto& [number, supervisor] : supervisors_) {
+    hello.add_known(number);
+    if (supervisor.finished()) hello.add_finished(number);
+  }
+  hello.set_is_final(application_ended_);
+  hello.set_complaint(platform_.complaint());
+  std::string bytes = message.SerializeAsString();
+  if (bytes == last_hello_ && io_.now() - hello_at_ < hello_interval_) return;
+  last_hello_ = std::move(bytes);
+  hello_at_ = io_.now();
+  post(io_, self_.coordinator, message);
+}
+
+void HostNode::remember() {
+  wire::Memory memory;
+  memory.set_supervisor(self_.address);
+  memory.mutable_owners()->Assign(owners_.begin(), owners_.end());
+  for (const auto& [number, supervisor] : supervisors_)
+    *memory.add_launches() = supervisor.launch();
+  std::string bytes = memory.SerializeAsString();
+  if (bytes == remembered_) return;
+  remembered_ = std::move(bytes);
+  platform_.remember(memory);
+}
+
+void HostNode::on_stop_request() {
+  if (!terminated_at_) terminated_at_ = io_.now();
+}
+
+bool HostNode::done() const {
+  const auto is_finished = [](const auto& entry) { return entry.second.finished(); };
+  if (!std::ranges::all_of(supervisors_, is_finished)) return false;
+  net::Time patience = supervisors_.empty() ? kLeaveAlone : kLeaveWithoutCoordinator;
+  if (terminated_at_) patience = kMissedReports * hello_interval_;
+  return over_ || io_.now() - welcomed_at_ >= patience;
+}
+
+}  // namespace laggard::launch

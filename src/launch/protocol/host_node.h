@@ -1,0 +1,51 @@
+// One host of a job: it tells the coordinator which launches have rings here, and has a supervisor
+// for each launch. Once it knows a launch it no longer needs the coordinator. A Node, so one
+// thread.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "launch/protocol/supervisor.h"
+
+namespace laggard::launch {
+
+class HostNode final : public net::Node {
+ public:
+  // `launched` is how many hosts the launcher says there are, or zero. `memory` is what this host
+  // last gave Platform::remember.
+  HostNode(net::Io& io, Platform& platform, Identity self, uint32_t launched,
+           const wire::Memory& memory);
+
+  void on_message(const net::Address& from, net::Channel channel, std::string_view bytes) override;
+  void on_tick() override;
+  // It goes on, because the signal may be for this host alone, and the job may yet need it.
+  void on_stop_request() override;
+  bool done() const override;
+
+ private:
+  void take_welcome(const wire::Welcome& welcome);
+  void join(const wire::Launch& launch);
+  void say_hello(const std::vector<Platform::Rings>& rings);
+  void remember();
+
+  net::Io& io_;
+  Platform& platform_;
+  const Identity self_;
+  const uint32_t launched_;
+  std::map<uint32_t, Supervisor> supervisors_;  // By launch.
+  std::vector<uint32_t> owners_;                // The launch of each ring set, or zero.
+  std::vector<net::Address> offers_;
+  std::string remembered_;
+
+  std::string last_hello_;
+  net::Time hello_at_{};
+  net::Time hello_interval_ = kHostTick;
+  net::Time welcomed_at_;
+  bool application_ended_ = false;
+  bool over_ = false;
+  std::optional<net::Time> terminated_at_;
+};
+
+}  // namespace laggard::launch

@@ -1,0 +1,47 @@
+// What the launch protocol needs of a machine beyond time and the network, so that the same code
+// runs on real hosts and in the seeded simulation. No call blocks or throws: those that use a
+// shared disk do so on another thread. For the event loop's thread.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "launch/protocol/assignment.h"
+
+namespace laggard::launch {
+
+class Platform {
+ public:
+  struct Rings {
+    wire::RingSet set;
+    bool running = false;  // Some process of theirs still is.
+  };
+
+  virtual ~Platform() = default;
+
+  // An address at which a role of this host can listen. Empty if there is none to be had.
+  virtual net::Address reserve_address() = 0;
+  // This host's ring folders, in an order that only grows.
+  virtual std::vector<Rings> look_at_rings() = 0;
+  // Keeps these processes of the launch running, and no others.
+  virtual void run_roles(const wire::Launch& launch, const std::vector<Duty>& duties) = 0;
+  virtual void remember(const wire::Memory& memory) = 0;
+
+  // Writes the cluster file, by which readers find the roles.
+  virtual void publish(const wire::Launch& launch) = 0;
+  // Copies a ring folder to disk, for `laggard close --rows`.
+  virtual void keep_rows(const wire::Launch& launch, uint32_t ring_set,
+                         std::function<void()> done) = 0;
+  // From the stores if the run has ended, and otherwise from their folders and the kept rows.
+  virtual void write_trace(const wire::Launch& launch, std::function<void(wire::Outcome)> done) = 0;
+  // Frees what the launch's outcome makes needless.
+  virtual void tidy(const wire::Launch& launch, std::optional<uint32_t> ring_set) = 0;
+
+  // A sentence for the user, from the coordinator.
+  virtual void say(const std::string& text) = 0;
+  // What is wrong on this host, for the coordinator to say. Often empty.
+  virtual std::string complaint() = 0;
+};
+
+}  // namespace laggard::launch

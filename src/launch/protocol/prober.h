@@ -1,0 +1,65 @@
+// Asks a launch's stores and aggregators how they are, as any reader or command may. One thread.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "launch/protocol/assignment.h"
+#include "store/directory.h"
+#include "tree/plan.h"
+
+namespace laggard::launch {
+
+class Prober {
+ public:
+  // It follows `launch` as that changes.
+  Prober(net::Io& io, const wire::Launch& launch);
+
+  void on_message(const net::Address& from, net::Channel channel, std::string_view bytes);
+  // Asks every role once, and tells the root to end the run if `end_run`.
+  void probe(bool end_run);
+  // After a pause of this process, in which it could hear nobody.
+  void discount_pause(net::Time pause);
+
+  // How long the role at `address` has not answered, counted from the first question.
+  net::Time silence_of(const net::Address& address) const;
+  // Whether the store at `address` has recovered the run.
+  bool is_ready(const net::Address& address) const;
+  bool holds_end(const net::Address& address) const;
+  bool run_has_ended() const { return ended_; }
+
+  // The root's status. Null unless it has answered of late.
+  const tree::wire::Status* root() const;
+  net::Time rootless_for() const { return io_.now() - root_heard_at_; }
+  // How long no store has committed a record.
+  net::Time standstill() const { return io_.now() - committed_at_; }
+  // What a store last said is wrong with it. Asked for only while saving is slow.
+  const std::string& store_problem() const { return store_problem_; }
+
+ private:
+  struct Role {
+    net::Time heard_at{};
+    bool ready = false;
+    bool holds_end = false;
+  };
+
+  void probe_store(const net::Address& address);
+  void take_status(const net::Address& from, const store::Status& status);
+
+  net::Io& io_;
+  const wire::Launch& launch_;
+  const uint64_t serial_;  // Tells the stores' answers about this run from those about another.
+  store::Directory lasting_stores_;
+  tree::Plan plan_;
+  std::map<net::Address, Role> roles_;
+
+  std::optional<tree::wire::Status> root_;
+  net::Time root_heard_at_;
+  uint64_t committed_records_ = 0;
+  net::Time committed_at_;
+  bool ended_ = false;
+  std::string store_problem_;
+};
+
+}  // namespace laggard::launch

@@ -1,0 +1,131 @@
+#include "launch/protocol/replacer.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "launch/protocol/layout.h"
+
+namespace laggard::launch {
+namespace {
+
+bool misses(const wire::Report& report, uint32_t place) {
+  return std::ranges::count(report.missed(), place) > 0;
+}
+
+}  // namespace
+
+Replacer::Replacer(net::Io& io, const wire::Launch& launch, const Peers& peers, net::Address self)
+    : io_(io), launch_(launch), peers_(peers), self_(std::move(self)) {}
+
+// A store's place needs its supervisor as well as its store, since that one helps to decide.
+std::vector<uint32_t> Replacer::missed(const Prober& prober) {
+  std::vector<uint32_t> places;
+  for (uint32_t place = 0; place < place_count(launch_.assignment()); ++place) {
+    const wire::Place& latest = latest_in(launch_.assignment(), place);
+    if (latest.supervisor().empty()) continue;
+    const bool is_store = place < kStores;
+    net::Time silence{};
+    if (!is_store || !launch_.lasting_stores()) silence = prober.silence_of(latest.address());
+    if (is_store) {
+      net::Time& at = in_touch_at_.try_emplace(latest.supervisor(), io_.now()).first->second;
+      if (peers_.report_of(latest.supervisor())) at = io_.now();
+      silence = std::max(silence, io_.now() - at);
+    }
+    if (silence >= vacancy_after(latest.generation())) places.push_back(place);
+  }
+  return places;
+}
+
+void Replacer::discount_pause(net::Time pause) {
+  for (auto& [supervisor, at] : in_touch_at_) at += pause;
+}
+
+bool Replacer::decides_on(uint32_t place) const {
+  const wire::Assignment& assignment = launch_.assignment();
+  if (place < kStores && has_other_replacement(assignment, place)) return false;
+  const uint64_t digest = digest_of(assignment);
+  std::vector<net::Address> agreeing;
+  for (uint32_t store = 0; store < kStores; ++store) {
+    const wire::Report* report = peers_.report_of(assignment.stores(store).supervisor());
+    if (store == place || !report || report->digest() != digest || !misses(*report, place))
+      continue;
+    // A new store can only be filled by both of the others.
+    if (place < kStores &&
+        (misses(*report, (place + 1) % kStores) || misses(*report, (place + 2) % kStores))) {
+      return false;
+    }
+    agreeing.push_back(report->supervisor());
+  }
+  return agreeing.size() >= 2 && agreeing.front() == self_;
+}
+
+const Peers::Peer* Replacer::choose_for(uint32_t place) const {
+  const wire::Assignment& assignment = launch_.assignment();
+  const bool is_store = place < kStores;
+  std::map<net::Address, uint32_t> alike;  // How many such places each host has or is invited to.
+  for (uint32_t other = 0; other < place_count(assignment); ++other) {
+    if (other == place || (other < kStores) != is_store) continue;
+    const auto invited = invited_.find(other);
+    ++alike[invited != invited_.end() ? invited->second.supervisor
+                                      : latest_in(assignment, other).supervisor()];
+  }
+  const auto last = invited_.find(place);
+  // Stores keep apart before they keep off the application's hosts, and aggregators the reverse.
+  const auto burden = [&](const Peers::Peer* peer) {
+    const wire::Report& report = peer->report;
+    const uint32_t count = alike[report.supervisor()];
+    const bool has_failed =
+        report.supervisor() == latest_in(assignment, place).supervisor() ||
+        (last != invited_.end() && report.supervisor() == last->second.supervisor);
+    return std::tuple(report.terminated(), has_failed,
+                      is_store ? count : count / kMaxAggregatorsOnHost,
+                      report.processes() != wire::NONE, count);
+  };
+  std::vector<const Peers::Peer*> hosts = peers_.in_touch();
+  // Losing a spare host must cost nothing, so it never gets two stores.
+  std::erase_if(hosts, [&](const Peers::Peer* peer) {
+    const wire::Report& report = peer->report;
+    return report.coordinates() ||
+           (is_store && report.processes() == wire::NONE && alike[report.supervisor()] > 0);
+  });
+  // Rank 0 often has extra duties, so the first host comes last.
+  std::ranges::sort(hosts, std::greater{}, [](const auto* peer) { return peer->report.host(); });
+  return hosts.empty() ? nullptr : *std::ranges::min_element(hosts, {}, burden);
+}
+
+void Replacer::invite() {
+  const wire::Report* own = peers_.report_of(self_);
+  std::erase_if(invited_, [&](const auto& entry) { return !misses(*own, entry.first); });
+  for (const uint32_t place : own->missed()) {
+    const auto last = invited_.find(place);
+    if (last != invited_.end() && io_.now() - last->second.at < kInvitationRetry) continue;
+    const Peers::Peer* host = decides_on(place) ? choose_for(place) : nullptr;
+    if (!host) continue;
+    invited_[place] = {host->report.supervisor(), io_.now()};
+    wire::Message message;
+    message.set_launch(launch_.number());
+    message.mutable_invitation()->set_place(place);
+    message.mutable_invitation()->set_generation(
+        latest_in(launch_.assignment(), place).generation() + 1);
+    post(io_, host->reply_to, message);
+  }
+}
+
+bool Replacer::may_accept(const wire::Invitation& invitation) const {
+  const wire::Assignment& assignment = launch_.assignment();
+  const uint32_t place = invitation.place();
+  return place < place_count(assignment) &&
+         invitation.generation() == latest_in(assignment, place).generation() + 1 &&
+         (place >= kStores || !has_other_replacement(assignment, place));
+}
+
+bool Replacer::replacement_is_confirmed(uint32_t store) const {
+  const wire::Assignment& assignment = launch_.assignment();
+  const auto agrees = [&](uint32_t other) {
+    const wire::Report* report = peers_.report_of(assignment.stores(other % kStores).supervisor());
+    return report && report->digest() == digest_of(assignment);
+  };
+  return !has_other_replacement(assignment, store) && agrees(store + 1) && agrees(store + 2);
+}
+
+}  // namespace laggard::launch

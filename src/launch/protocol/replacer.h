@@ -1,0 +1,50 @@
+// How the stores' hosts fill a place that has fallen silent. One thread.
+//
+// No choice here can make a trace wrong. The stores fence a store that is replaced, and a second
+// aggregator in one place is no worse than one that has restarted. What must not happen is that two
+// stores start afresh at once. So a replacement waits until both other stores' hosts know it as the
+// only replacement: any two replacements have one such host in common, and it cannot say that of
+// both.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "launch/protocol/peers.h"
+#include "launch/protocol/prober.h"
+
+namespace laggard::launch {
+
+class Replacer {
+ public:
+  // `self` is this supervisor's address.
+  Replacer(net::Io& io, const wire::Launch& launch, const Peers& peers, net::Address self);
+
+  // The places that have been silent for too long. Call it about once a probe.
+  std::vector<uint32_t> missed(const Prober& prober);
+  void discount_pause(net::Time pause);
+  // Invites a host to each place that two stores' hosts miss, if this is the first of them.
+  void invite();
+
+  // Whether this host may take the place that it is invited to.
+  bool may_accept(const wire::Invitation& invitation) const;
+  bool replacement_is_confirmed(uint32_t store) const;
+
+ private:
+  struct Invited {
+    net::Address supervisor;
+    net::Time at{};
+  };
+
+  bool decides_on(uint32_t place) const;
+  const Peers::Peer* choose_for(uint32_t place) const;
+
+  net::Io& io_;
+  const wire::Launch& launch_;
+  const Peers& peers_;
+  const net::Address self_;
+  std::map<net::Address, net::Time> in_touch_at_;  // Of the stores' hosts.
+  std::map<uint32_t, Invited> invited_;            // By place.
+};
+
+}  // namespace laggard::launch

@@ -1,0 +1,103 @@
+// One host's part in one launch: it passes on the assignment, keeps its own roles running, and
+// takes a place when it is invited to. The stores' hosts also watch the roles, replace them, and
+// bring the run to its end. The coordinator has one that takes no place. A state machine, for one
+// thread.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "launch/protocol/platform.h"
+#include "launch/protocol/replacer.h"
+
+namespace laggard::launch {
+
+struct Identity {
+  std::string host;
+  net::Address address;
+  net::Address coordinator;
+
+  bool coordinates() const { return address == coordinator; }
+};
+
+// What a host knows by itself.
+struct Circumstances {
+  std::optional<uint32_t> ring_set;
+  wire::Processes processes = wire::NONE;
+  std::optional<net::Time> terminated_at;  // When it got SIGTERM.
+};
+
+class Supervisor {
+ public:
+  Supervisor(net::Io& io, Platform& platform, Identity self, wire::Launch launch);
+
+  // For the answers of stores and aggregators.
+  void on_answer(const net::Address& from, net::Channel channel, std::string_view bytes);
+  void on_message(const net::Address& from, const wire::Message& message);
+  void on_tick(const Circumstances& circumstances);
+  // Takes from `assignment` what is news, and acts on it.
+  void learn(const wire::Assignment& assignment);
+
+  const wire::Launch& launch() const { return launch_; }
+  const wire::Assignment& assignment() const { return launch_.assignment(); }
+  // Null on a host that does not watch.
+  const Prober* prober() const { return prober_.get(); }
+  // It has nothing left to do, but still answers.
+  bool finished() const { return finished_; }
+
+ private:
+  enum class Work { kNotBegun, kBegun, kDone };
+
+  void take_report(const net::Address& from, const wire::Report& report);
+  void accept(const wire::Invitation& invitation);
+  void advance();
+  void notice_pause();
+  void report();
+  void tell(const net::Address& to, bool with_assignment, bool is_answer);
+  wire::Report own_report() const;
+  void assign_duties();
+
+  // The place of this host's first store, if it has one.
+  std::optional<uint32_t> store_place() const;
+  std::optional<uint32_t> replacement_place() const;
+  bool watches() const { return self_.coordinates() || store_place() || replacement_place(); }
+  net::Time alone_for() const;
+  void watch();
+  void follow_replacement();
+
+  // In supervisor_ending.cc.
+  void notice_ending();
+  bool root_should_end() const;
+  bool should_abandon() const;
+  void keep_rows();
+  bool should_write() const;
+  void write_trace();
+  void finish();
+
+  net::Io& io_;
+  Platform& platform_;
+  const Identity self_;
+  wire::Launch launch_;
+  Circumstances circumstances_;
+  Peers peers_;
+  Replacer replacer_;
+  std::unique_ptr<Prober> prober_;
+  std::vector<uint32_t> missed_;
+  std::optional<uint64_t> confirmed_generation_;  // Of this host's replacement.
+  std::optional<std::vector<std::string>> assigned_;
+  net::Cluster published_;
+
+  net::Time awake_at_;
+  net::Time report_at_;
+  net::Time heard_at_;  // From anyone.
+  net::Time coordinator_heard_at_;
+  net::Time running_at_;  // When a process was last known to run, or none to have ended.
+  std::optional<net::Time> ending_at_;
+  std::optional<net::Time> closed_at_;  // When it learnt that the run is ended or abandoned.
+  Work rows_ = Work::kNotBegun;
+  Work trace_ = Work::kNotBegun;
+  bool finished_ = false;
+};
+
+}  // namespace laggard::launch

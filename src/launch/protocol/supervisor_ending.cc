@@ -1,0 +1,114 @@
+// How supervisors bring a run to its end. It is ending once the application is over. Then either
+// the root saves its end, or it is abandoned and each host keeps its rows on disk. In both cases
+// someone writes the trace, and the outcome of that sends everyone home.
+#include <spdlog/spdlog.h>
+
+#include "launch/protocol/supervisor.h"
+
+namespace laggard::launch {
+
+// The coordinator knows when the application ends. Without it, the processes and the signals tell:
+// but only those of all hosts together, since one host's say something about that host alone.
+void Supervisor::notice_ending() {
+  const net::Time now = io_.now();
+  wire::Assignment news = assignment();
+  if (!self_.coordinates() && peers_.include_two_of(assignment())) {
+    const auto any_are = [&](wire::Processes state) {
+      return peers_.any([&](const wire::Report& report) { return report.processes() == state; });
+    };
+    const bool all_ended = any_are(wire::ENDED) && !any_are(wire::RUNNING);
+    if (!all_ended) running_at_ = now;
+    if (now - std::max(running_at_, coordinator_heard_at_) >= kEndsWithoutCoordinator)
+      news.set_ending(true);
+
+    const std::optional<net::Time>& terminated_at = circumstances_.terminated_at;
+    if (terminated_at && !peers_.any(std::not_fn(&wire::Report::terminated)) &&
+        (all_ended || (any_are(wire::RUNNING) && now - *terminated_at >= kGraceAfterSigterm))) {
+      news.set_ending(true);
+      news.set_hurried(true);
+    }
+  }
+  if (should_abandon()) {
+    spdlog::warn("abandons {}", launch_.run());
+    news.set_abandoned(true);
+  }
+  learn(news);
+}
+
+// A root that is told to end gives up on the ranks that it cannot hear, for good. Their host may
+// only be cut off, so it is better to abandon the run, which keeps it open for their rows.
+bool Supervisor::root_should_end() const {
+  if (!assignment().ending()) return false;
+  if (assignment().hurried()) return true;
+  const tree::wire::Status* root = prober_->root();
+  return root && root->progress().silent() == 0 && ending_at_ &&
+         io_.now() - *ending_at_ >= kEndIfAllAreHeard;
+}
+
+bool Supervisor::should_abandon() const {
+  if (!ending_at_) return false;
+  const net::Time waited = io_.now() - *ending_at_;
+  return waited >= kAbandonRegardless ||
+         (waited >= (assignment().hurried() ? kAbandonInAHurry : kAbandon) &&
+          prober_->standstill() >= kStandstill);
+}
+
+void Supervisor::keep_rows() {
+  if (rows_ != Work::kNotBegun || !circumstances_.ring_set || assignment().ended()) return;
+  const bool stranded = circumstances_.processes == wire::ENDED && alone_for() >= kKeepRowsAlone;
+  if (!assignment().abandoned() && !stranded) return;
+  rows_ = Work::kBegun;
+  platform_.keep_rows(launch_, *circumstances_.ring_set, [this] {
+    rows_ = Work::kDone;
+    report();
+  });
+}
+
+// The coordinator is first, because the trace belongs on its host if the hosts share no disk. But a
+// job that reaches its time limit loses its batch script first.
+bool Supervisor::should_write() const {
+  if (!closed_at_ || trace_ != Work::kNotBegun || assignment().has_outcome()) return false;
+  const net::Time now = io_.now();
+  net::Time turn{};
+  if (!self_.coordinates()) {
+    const std::optional<uint32_t> store = store_place();
+    if (!store || (!assignment().ended() && !peers_.include_two_of(assignment()))) return false;
+    const bool coordinator_is_gone = now - coordinator_heard_at_ >= kMissedReports * kProbe;
+    turn =
+        (coordinator_is_gone ? net::Time::zero() : kCoordinatorWrites) + *store * kBetweenWriters;
+  }
+  const net::Time waited = now - *closed_at_;
+  if (assignment().ended()) return waited >= turn;
+  // Hosts first report to the coordinator when they hear that the run is abandoned.
+  const bool all_kept = waited >= 2 * kProbe && !peers_.any(std::not_fn(&wire::Report::rows_kept));
+  return waited >= turn + (all_kept ? net::Time::zero() : kKeepRows);
+}
+
+void Supervisor::write_trace() {
+  trace_ = Work::kBegun;
+  platform_.write_trace(launch_, [this](wire::Outcome outcome) {
+    trace_ = Work::kDone;
+    // Only the coordinator chooses, lest two hosts each remove the copy that the other keeps.
+    const bool may_shrink = self_.coordinates() && outcome.verified() && launch_.temporary_folder();
+    for (uint32_t store = 0; store < kStores && may_shrink && prober_; ++store) {
+      const wire::Place& place = assignment().stores(store);
+      if (prober_->holds_end(place.address()))
+        outcome.set_kept_store(store_name(store, place.generation()));
+    }
+    wire::Assignment news = assignment();
+    *news.mutable_outcome() = std::move(outcome);
+    learn(news);
+  });
+}
+
+void Supervisor::finish() {
+  const bool hopeless =
+      !self_.coordinates() && circumstances_.processes != wire::RUNNING &&
+      alone_for() >= (circumstances_.terminated_at ? kLeaveWithoutCoordinator : kLeaveAlone);
+  if (finished_ || rows_ == Work::kBegun || (!assignment().has_outcome() && !hopeless)) return;
+  finished_ = true;
+  platform_.run_roles(launch_, {});
+  platform_.tidy(launch_, circumstances_.ring_set);
+}
+
+}  // namespace laggard::launch

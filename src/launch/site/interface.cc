@@ -1,0 +1,61 @@
+#include "launch/site/interface.h"
+
+#include <ifaddrs.h>
+#include <net/if.h>
+
+#include <algorithm>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/host_name.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <cstring>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "model/error.h"
+
+namespace laggard::launch {
+namespace {
+
+namespace ip = boost::asio::ip;
+
+// IPv4 ones first.
+std::vector<ip::address> own_addresses(const std::string& name) {
+  ifaddrs* first = nullptr;
+  if (getifaddrs(&first) != 0) throw Error("cannot list the interfaces: {}", std::strerror(errno));
+  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> list(first, freeifaddrs);
+  std::vector<ip::address> addresses;
+  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
+    const bool wanted =
+        name.empty() ? (entry->ifa_flags & IFF_LOOPBACK) == 0 : name == entry->ifa_name;
+    if (!wanted || entry->ifa_addr == nullptr || (entry->ifa_flags & IFF_RUNNING) == 0) continue;
+    const int family = entry->ifa_addr->sa_family;
+    if (family != AF_INET && family != AF_INET6) continue;
+    ip::tcp::endpoint place(family == AF_INET ? ip::tcp::v4() : ip::tcp::v6(), 0);
+    std::memcpy(place.data(), entry->ifa_addr, place.size());
+    if (family == AF_INET || !place.address().to_v6().is_link_local()) {
+      addresses.push_back(place.address());
+    }
+  }
+  std::stable_partition(addresses.begin(), addresses.end(), std::mem_fn(&ip::address::is_v4));
+  return addresses;
+}
+
+}  // namespace
+
+std::string address_of_interface(const std::string& name) {
+  const std::vector<ip::address> own = own_addresses(name);
+  if (own.empty()) {
+    throw Error("{} has no network interface {}that is up", ip::host_name(),
+                name.empty() ? name : fmt::format("{} ", name));
+  }
+  boost::asio::io_context context;
+  boost::system::error_code unknown_name;
+  for (const auto& entry : ip::tcp::resolver(context).resolve(ip::host_name(), "", unknown_name)) {
+    const ip::address named = entry.endpoint().address();
+    if (std::ranges::count(own, named) > 0) return named.to_string();
+  }
+  return own.front().to_string();
+}
+
+}  // namespace laggard::launch

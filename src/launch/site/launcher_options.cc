@@ -1,0 +1,46 @@
+#include "launch/site/launcher_options.h"
+
+#include <algorithm>
+#include <cstddef>
+
+namespace laggard::launch {
+namespace {
+
+size_t count_values(const std::string& name, const std::string& next_word,
+                    const OptionSyntax& syntax) {
+  if (std::ranges::count(syntax.with_two_values, name) > 0) return 2;
+  return std::ranges::count(syntax.switches, name) > 0 || next_word.starts_with('-') ? 0 : 1;
+}
+
+}  // namespace
+
+std::vector<LauncherOption> launcher_options(const Arguments& command, const OptionSyntax& syntax) {
+  std::vector<LauncherOption> options;
+  for (auto word = command.begin() + 1; word < command.end();) {
+    if (!word->starts_with('-')) {
+      word = std::find(word, command.end(), ":");
+      if (word != command.end()) ++word;
+      continue;
+    }
+    const bool is_long = word->starts_with("--");
+    const std::string spelled = word->substr(is_long ? 2 : 1);
+    const size_t name_end = syntax.joins_short_values && !is_long ? 1 : spelled.find('=');
+    LauncherOption& option = options.emplace_back();
+    option.name = spelled.substr(0, name_end);
+    option.first_word = word - command.begin();
+
+    auto next = word + 1;
+    if (name_end < spelled.size()) {
+      option.value = spelled.substr(name_end + (spelled[name_end] == '=' ? 1 : 0));
+    } else if (next < command.end()) {
+      next +=
+          std::min<std::ptrdiff_t>(count_values(option.name, *next, syntax), command.end() - next);
+      if (next > word + 1) option.value = word[1];
+    }
+    option.words.assign(word, next);
+    word = next;
+  }
+  return options;
+}
+
+}  // namespace laggard::launch

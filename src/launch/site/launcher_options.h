@@ -1,0 +1,28 @@
+// Finds a launcher's own options in `LAUNCHER OPTION... PROGRAM ARGUMENT... [: OPTION... PROGRAM
+// ...]`, and never a program's, which may have a -f or -H of its own. Pure functions.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "launch/process/shell_words.h"
+
+namespace laggard::launch {
+
+// Names are without dashes. Any other option has one value.
+struct OptionSyntax {
+  Arguments switches;
+  Arguments with_two_values;
+  bool joins_short_values = false;  // As in -N3.
+};
+
+struct LauncherOption {
+  std::string name;   // Without dashes.
+  std::string value;  // The first.
+  size_t first_word = 0;
+  Arguments words;
+};
+
+std::vector<LauncherOption> launcher_options(const Arguments& command, const OptionSyntax& syntax);
+
+}  // namespace laggard::launch

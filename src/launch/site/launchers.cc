@@ -1,0 +1,43 @@
+#include "launch/site/launchers.h"
+
+#include <csignal>
+#include <utility>
+
+#include "launch/process/console.h"
+#include "model/error.h"
+
+namespace laggard::launch {
+
+Launchers::Launchers(Arguments command, std::filesystem::path log)
+    : command_(std::move(command)),
+      log_(std::move(log)),
+      first_(Process::start_detached(command_, "/dev/null", log_)) {}
+
+void Launchers::tend(bool misses_a_busy_host, net::Time now) {
+  std::erase_if(revivers_, [](Process& reviver) { return reviver.poll().has_value(); });
+  if (!misses_a_busy_host) {
+    missed_since_.reset();
+    patience_ = kRevive;
+    return;
+  }
+  if (!missed_since_) missed_since_ = now;
+  if (now - *missed_since_ < patience_) return;
+  patience_ *= 3;
+  try {
+    revivers_.push_back(Process::start_detached(join(command_, {"--revive"}), "/dev/null", log_));
+  } catch (const Error& error) {
+    say("{}", error.what());
+  }
+}
+
+bool Launchers::all_have_ended() {
+  tend(false, {});
+  return first_.poll() && revivers_.empty();
+}
+
+void Launchers::terminate() const {
+  first_.signal(SIGTERM);
+  for (const Process& reviver : revivers_) reviver.signal(SIGTERM);
+}
+
+}  // namespace laggard::launch

@@ -1,0 +1,34 @@
+// The commands that start `laggard host` on each host: the first, and those that are run later to
+// revive a host whose processes were all killed. Main thread only.
+#pragma once
+
+#include <filesystem>
+#include <list>
+#include <optional>
+
+#include "launch/process/process.h"
+#include "launch/protocol/timing.h"
+
+namespace laggard::launch {
+
+class Launchers {
+ public:
+  // Starts the first. All write to `log`.
+  Launchers(Arguments command, std::filesystem::path log);
+
+  // Call it on every tick.
+  void tend(bool misses_a_busy_host, net::Time now);
+  const std::optional<Ending>& first_ending() { return first_.poll(); }
+  bool all_have_ended();
+  void terminate() const;
+
+ private:
+  const Arguments command_;
+  const std::filesystem::path log_;
+  Process first_;
+  std::list<Process> revivers_;
+  std::optional<net::Time> missed_since_;
+  net::Time patience_ = kRevive;
+};
+
+}  // namespace laggard::launch

@@ -1,0 +1,16 @@
+// Where a host or the coordinator listens for the other hosts.
+#pragma once
+
+#include <string>
+
+namespace laggard::launch {
+
+struct Listening {
+  std::string ip_address;
+  std::string complaint;  // Why it is not on the interface that was asked for. Else empty.
+};
+
+// A wrong name costs no trace: it falls back on the usual interface, and then on loopback.
+Listening listening_on(const std::string& interface);
+
+}  // namespace laggard::launch

@@ -1,0 +1,19 @@
+// The parts of site.h for the launchers that are called mpirun or mpiexec. Main thread only.
+#pragma once
+
+#include <string>
+
+#include "launch/site/site.h"
+
+namespace laggard::launch {
+
+// kUnsupported if it is none that Laggard knows.
+Launcher kind_of_mpirun(const std::string& program);
+
+// The launcher of `command` once more, with its options for choosing and reaching hosts, and one
+// process on each. Empty if neither it, nor its variables, nor the job name any hosts.
+Arguments second_mpirun(Launcher launcher, const Arguments& command, bool job_names_hosts);
+
+void pass_through_mpirun(Launcher launcher, Arguments& command, Variables& variables);
+
+}  // namespace laggard::launch

@@ -1,0 +1,50 @@
+// What Laggard knows of batch systems and launchers: how to start one process on each host of a
+// job, how to pass variables to its ranks, and how long the job may last. Main thread only.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "launch/process/process.h"
+
+namespace laggard::launch {
+
+enum class Launcher {
+  kOther,  // A program or a script.
+  kSrun,
+  kFlux,
+  kOpenMpi,
+  kPrte,   // Open MPI 5's launcher under its own name, prterun.
+  kHydra,  // Of MPICH, MVAPICH and Intel MPI.
+  kPals,   // Of HPE's Cray systems.
+  kUnsupported,
+};
+
+bool in_slurm_job();
+// Of Slurm, flux, PBS, LSF or Grid Engine.
+bool in_batch_job();
+
+// Asks an mpirun for its version, because several kinds go by the same names.
+Launcher launcher_of(const Arguments& command);
+
+// The words that start what follows them once on each host of the job. Empty if the job has no
+// other host than this one, or none that can be reached, which it says. Throws Error if the command
+// would get hosts that nobody can know yet.
+Arguments once_on_each_host(Launcher launcher, const Arguments& command);
+
+// In a process that those words started, the number of such processes. Zero if unknown.
+uint32_t launched_count();
+
+// Changes either so that `variables` reach the ranks on other hosts.
+void pass_to_ranks(Launcher launcher, Arguments& command, Variables& variables);
+
+// What to do about ranks that no agent hears, depending on whether agents were started on other
+// hosts.
+std::string advice_on_unheard_ranks(Launcher launcher, bool hosts_were_launched);
+
+// Empty outside a job of Slurm or flux, and in one without a limit.
+std::optional<std::chrono::seconds> job_time_left();
+
+}  // namespace laggard::launch

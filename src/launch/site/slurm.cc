@@ -1,0 +1,142 @@
+#include "launch/site/slurm.h"
+
+#include <algorithm>
+#include <array>
+#include <cstdlib>
+#include <regex>
+
+#include "launch/site/environment.h"
+#include "launch/site/launcher_options.h"
+#include "model/error.h"
+
+namespace laggard::launch {
+namespace {
+
+// srun reads some eighty variables as options, and sbatch sets them for the application's steps:
+// tasks, cores, GPUs, bindings. The side step keeps only those that lead to the cluster and the
+// job.
+constexpr std::array kKeptPrefixes = {"SLURM_CLUSTER", "SLURM_CONF",  "SLURM_HET_SIZE",
+                                      "SLURM_JOB_",    "SLURM_JWT",   "SLURM_NODE_ALIASES",
+                                      "SLURM_SACK",    "SLURM_SPANK", "SLURM_WORKING_CLUSTER"};
+
+Arguments without_options_from_environment() {
+  Arguments words = {"env"};
+  for (const std::string& name : names_of(environment())) {
+    const auto leads = [&](const char* prefix) { return name.starts_with(prefix); };
+    if ((leads("SLURM_") || leads("SRUN_")) && std::ranges::none_of(kKeptPrefixes, leads)) {
+      words.push_back("--unset=" + name);
+    }
+  }
+  return words;
+}
+
+Arguments one_task_a_node(const std::string& count_variable) {
+  const std::string nodes = variable(count_variable.c_str());
+  if (nodes.empty()) throw Error("SLURM_JOB_ID is set, but {} is not", count_variable);
+  return {"--nodes=" + nodes, "--ntasks=" + nodes, "--ntasks-per-node=1",
+          // It takes no core, memory or GPU from the application, and may run on any of its cores.
+          "--overlap", "--whole", "--mem=0", "--gres=none", "--cpu-bind=none",
+          // Slingshot has only a few virtual networks for a node's steps, and TCP needs none.
+          "--network=no_vni",
+          // The other hosts go on when one fails.
+          "--no-kill", "--kill-on-bad-exit=0", "--wait=0", "--job-name=laggard", "--mpi=none",
+          "--input=none", "--export=ALL"};
+}
+
+OptionSyntax srun_syntax() {
+  return {.switches = {"E",
+                       "I",
+                       "K",
+                       "O",
+                       "Q",
+                       "X",
+                       "Z",
+                       "k",
+                       "l",
+                       "s",
+                       "u",
+                       "v",
+                       "bcast",
+                       "compress",
+                       "contiguous",
+                       "disable-status",
+                       "exact",
+                       "exclusive",
+                       "immediate",
+                       "kill-on-bad-exit",
+                       "label",
+                       "multi-prog",
+                       "nice",
+                       "no-kill",
+                       "overcommit",
+                       "overlap",
+                       "oversubscribe",
+                       "preserve-env",
+                       "propagate",
+                       "pty",
+                       "quiet",
+                       "quit-on-interrupt",
+                       "resv-ports",
+                       "send-libs",
+                       "spread-job",
+                       "unbuffered",
+                       "verbose",
+                       "whole",
+                       "x11"},
+          .with_two_values = {},
+          .joins_short_values = true};
+}
+
+// `exported` is a value of srun's --export.
+std::string also_exporting(const std::string& exported, const std::string& names) {
+  if (exported == "ALL" || exported.starts_with("ALL,")) return exported;
+  return exported == "NONE" || exported == "NIL" ? names : exported + "," + names;
+}
+
+}  // namespace
+
+Arguments slurm_side_step() {
+  Arguments words = join(without_options_from_environment(), {"srun"});
+  const int components = std::atoi(variable("SLURM_HET_SIZE").c_str());
+  if (components < 2) return join(words, one_task_a_node("SLURM_JOB_NUM_NODES"));
+  // Each component runs the command that follows the last one.
+  for (int index = 0; index < components; ++index) {
+    if (index > 0) words.emplace_back(":");
+    words.push_back(fmt::format("--het-group={}", index));
+    words = join(words, one_task_a_node(fmt::format("SLURM_JOB_NUM_NODES_HET_GROUP_{}", index)));
+  }
+  return words;
+}
+
+void pass_through_srun(bool command_is_srun, Arguments& command, Variables& variables) {
+  const std::string names = fmt::format("{}", fmt::join(names_of(variables), ","));
+  for (const char* name : {"SLURM_EXPORT_ENV", "SRUN_EXPORT_ENV"}) {
+    const std::string exported = variable(name);
+    if (!exported.empty()) variables[name] = also_exporting(exported, names);
+  }
+  if (!command_is_srun) return;
+  for (const LauncherOption& option : launcher_options(command, srun_syntax())) {
+    if (option.name != "export") continue;
+    std::string& word = command[option.first_word + option.words.size() - 1];
+    word = word.substr(0, word.size() - option.value.size()) + also_exporting(option.value, names);
+  }
+}
+
+std::optional<std::chrono::seconds> slurm_time_left() {
+  // One job of an array has the number of the whole array.
+  const std::string task = variable("SLURM_ARRAY_TASK_ID");
+  const std::string job = task.empty() ? variable("SLURM_JOB_ID")
+                                       : fmt::format("{}_{}", variable("SLURM_ARRAY_JOB_ID"), task);
+  return parse_slurm_time(output_of({"squeue", "--noheader", "--format=%L", "--jobs", job}));
+}
+
+std::optional<std::chrono::seconds> parse_slurm_time(const std::string& text) {
+  static const std::regex form(R"(^(?:(?:(\d{1,4})-)?(\d{1,2}):)?(\d{1,2}):(\d\d)\s)");
+  std::smatch parts;
+  if (!std::regex_search(text, parts, form)) return std::nullopt;
+  const auto part = [&](int index) { return parts[index].matched ? std::stoi(parts[index]) : 0; };
+  return std::chrono::days(part(1)) + std::chrono::hours(part(2)) + std::chrono::minutes(part(3)) +
+         std::chrono::seconds(part(4));
+}
+
+}  // namespace laggard::launch

@@ -1,0 +1,22 @@
+// The parts of site.h that are Slurm's. Main thread only, inside a Slurm job.
+#pragma once
+
+#include <chrono>
+#include <optional>
+#include <string>
+
+#include "launch/process/process.h"
+
+namespace laggard::launch {
+
+// A step with one task on every node of the job, beside the application's steps.
+Arguments slurm_side_step();
+
+// Adds `variables` to what srun exports, where the job or the command has restricted that.
+void pass_through_srun(bool command_is_srun, Arguments& command, Variables& variables);
+
+std::optional<std::chrono::seconds> slurm_time_left();
+// Reads [[days-]hours:]minutes:seconds.
+std::optional<std::chrono::seconds> parse_slurm_time(const std::string& text);
+
+}  // namespace laggard::launch
