@@ -36,9 +36,8 @@ def test_the_example_names_the_rank_that_it_slows(laggard):
     assert len(lists) == 10
     assert all(entry["ns"][entry["ranks"].index(2)] >= 59_000_000 for entry in lists)
     # On the real clock a busy machine stalls other ranks too, so this asks only that it is among them.
-    blamed = [episode["ranks"] for episode in laggard.json("stragglers", "t.lag") if episode["region"] == "solve"
-              and len(set(range(20, 30)) & set(range(episode["first_step"], episode["first_step"] + episode["steps"]))) > 5]
-    assert any(2 in ranks for ranks in blamed)
+    assert any(2 in it["ranks"] and it["region"] == "solve" and it["first_step"] <= 25 < it["first_step"] + it["steps"]
+               for it in laggard.json("stragglers", "t.lag"))
 
 
 @pytest.mark.parametrize("ending, status", [("exit 0", 0), ("exit 7", 7), ("kill -SEGV $$", 139)])

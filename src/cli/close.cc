@@ -15,7 +15,7 @@ namespace {
 struct Flags {
   std::string run;
   std::vector<std::filesystem::path> folders;
-  std::filesystem::path rows;
+  std::vector<std::filesystem::path> rows;
   std::filesystem::path out;
   ClusterFlags cluster;
 };
@@ -32,21 +32,24 @@ store::Closed close_on_stores(const Flags& flags) {
 }
 
 int complete(const Flags& flags) {
-  launch::Completion completion{
-      .rows = flags.rows, .run = flags.run, .folders = flags.folders, .cluster = {}, .out = flags.out};
+  launch::Completion completion{.rows = flags.rows,
+                                .run = flags.run,
+                                .folders = flags.folders,
+                                .cluster = {},
+                                .out = flags.out};
   if (flags.cluster.given()) completion.cluster = flags.cluster.cluster();
   if (completion.run.empty()) throw Error("name the run whose rows these are");
   launch::complete_run(completion);
-  fmt::print("Run {} is complete.\n", printable(completion.run));
+  fmt::print("Run {} is closed, with the rows that were kept.\n", printable(completion.run));
   if (!flags.out.empty()) fmt::print("Wrote {}.\n", printable(launch::describe_trace(flags.out)));
   return 0;
 }
 
 int close(const Flags& flags) {
-  if (!flags.rows.empty()) return complete(flags);
   if (flags.folders.empty() != flags.cluster.given()) {
     throw Error("give either --cluster for live stores, or --data for the folders that they left");
   }
+  if (!flags.rows.empty()) return complete(flags);
   const store::Closed closed = flags.folders.empty()
                                    ? close_on_stores(flags)
                                    : store::close_from_folders(flags.folders, flags.run, flags.out);
@@ -70,8 +73,10 @@ Action define(CLI::App& app) {
       ->type_name("DIR")
       ->allow_extra_args(false)
       ->needs(out);
-  app.add_option("--rows", flags->rows, "First save the rows that `laggard run` kept in this folder")
-      ->type_name("DIR");
+  app.add_option("--rows", flags->rows,
+                 "First save the rows that `laggard run` kept in this folder")
+      ->type_name("DIR")
+      ->allow_extra_args(false);
   flags->cluster.add_to(app);
   app.footer(
       "Examples:\n"

@@ -155,10 +155,8 @@ class Application {
       if (coordinator_->died() && (out_.empty() || format::has_appeared(out_))) return;
       const bool interrupted = pass_on_signals() && Clock::now() > ended + kDeafToCtrlC;
       if (interrupted || Clock::now() > ended + kLatestReturn) {
-        return say(
-            "the trace is not written yet. The tracer goes on in the background; if it is "
-            "killed, `laggard close` gets what was saved from {}",
-            folder_.string());
+        return say("the trace is not written yet; that goes on in the background, with {}",
+                   folder_.string());
       }
       coordinator_->listen();
     }

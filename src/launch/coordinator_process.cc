@@ -10,6 +10,7 @@
 #include "format/file.h"
 #include "launch/host/host.h"
 #include "launch/host/host_platform.h"
+#include "launch/outcome.h"
 #include "launch/process/console.h"
 #include "launch/process/signals.h"
 #include "launch/protocol/coordinator.h"
@@ -37,6 +38,9 @@ CoordinatorOptions coordinator_options(const TracerOptions& options, const Prepa
   if (!recording.out.empty()) first.set_out(fs::absolute(recording.out));
   first.set_folder(prepared.folder.path);
   first.set_secret_file(prepared.cluster.secret_file);
+  std::error_code none;
+  first.set_spare_folder(fs::absolute(fs::temp_directory_path(none), none) /
+                         options.rings.filename());
   first.set_temporary_folder(recording.work_folder.empty());
   for (const std::string& flag : options.settings()) first.add_settings(flag);
   return {.address = std::move(address),
@@ -73,14 +77,21 @@ class CoordinatorProcess {
                      coordinator_options(options, prepared, loop_.listening_address())) {}
 
   void serve(pid_t application) {
-    for (bool running = true; !coordinator_.over();) {
-      running = running && (kill(application, 0) == 0 || errno != ESRCH);
+    std::optional<net::Time> advise_at;
+    while (!coordinator_.over()) {
+      if (!advise_at && kill(application, 0) != 0 && errno == ESRCH) {
+        coordinator_.on_application_end();
+        advise_at = loop_.now() + kLatestAdvice;
+      }
+      if (advise_at && loop_.now() >= *advise_at) {
+        advise();
+        advise_at = net::Time::max();
+      }
       for (const SignalCatcher::Caught caught : signals_.take()) {
         if (caught.number == SIGTERM) coordinator_.on_stop_request();
       }
-      if (!running) coordinator_.on_application_end();
       loop_.run_until(
-          coordinator_, [&] { return coordinator_.over(); }, running ? kHostTick : kQuickTick);
+          coordinator_, [&] { return coordinator_.over(); }, advise_at ? kQuickTick : kHostTick);
       platform_.tend();
       launchers_.tend(coordinator_.misses_a_busy_host(), loop_.now());
       if (!hosts_may_come()) return platform_.flush(coordinator_);
@@ -91,6 +102,19 @@ class CoordinatorProcess {
   }
 
  private:
+  // `run` is about to return, and the job may then be killed.
+  void advise() const {
+    for (const wire::Launch& launch : coordinator_.launches()) {
+      const wire::Assignment& assignment = launch.assignment();
+      if (assignment.has_outcome()) {
+        if (!assignment.outcome().problem().empty()) say_line(assignment.outcome().problem());
+      } else {
+        say("the run {} may be left unfinished. {}", launch.run(),
+            how_to_complete(launch, launch.out()));
+      }
+    }
+  }
+
   bool hosts_may_come() {
     const bool is_late = loop_.now() - started_at_ >= kCountedHostsJoin;
     if (coordinator_.host_count() > 0) {
@@ -132,7 +156,8 @@ class CoordinatorProcess {
   // As the user named it, if it is where they asked.
   fs::path shown(const fs::path& trace) const {
     const fs::path& out = options_.recording.out;
-    return out.parent_path() / trace.filename();
+    const bool is_beside = fs::absolute(out).parent_path() == trace.parent_path();
+    return is_beside ? out.parent_path() / trace.filename() : trace;
   }
 
   void report() {

@@ -2,14 +2,17 @@
 
 #include <fmt/ranges.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <fstream>
 
+#include "format/file.h"
 #include "launch/ending.h"
 #include "launch/protocol/layout.h"
 #include "launch/recording.h"
 #include "model/error.h"
 #include "recorder/ring.h"
+#include "store/client.h"
 #include "store/close.h"
 #include "store/protocol.h"
 #include "tree/run_settings.h"
@@ -31,13 +34,33 @@ void copy_ring_folder(const fs::path& from, const fs::path& to) {
 }
 
 // Those that are still being written have a dot in front.
-std::vector<fs::path> hosts_in(const fs::path& rows) {
+std::vector<fs::path> hosts_in(const std::vector<fs::path>& folders) {
   std::vector<fs::path> hosts;
-  std::error_code absent;
-  for (const fs::directory_entry& entry : fs::directory_iterator(rows, absent)) {
-    if (!entry.path().filename().string().starts_with('.')) hosts.push_back(entry);
+  for (const fs::path& rows : folders) {
+    std::error_code absent;
+    for (const fs::directory_entry& entry : fs::directory_iterator(rows, absent)) {
+      if (!entry.path().filename().string().starts_with('.')) hosts.push_back(entry);
+    }
   }
   return hosts;
+}
+
+void keep_in(const fs::path& rows, const wire::Launch& launch, const std::string& host,
+             const fs::path& rings) {
+  if (fs::exists(rows / host)) return;  // From before this host's supervisor restarted.
+  fs::create_directories(rows.parent_path());
+  mkdir(rows.c_str(), S_IRWXU);
+  const fs::path draft = rows / ('.' + host);
+  fs::remove_all(draft);
+  try {
+    copy_ring_folder(rings, draft);
+    net::replace_file(draft / kSettingsName,
+                      fmt::format("{}\n", fmt::join(launch.settings(), "\n")));
+    fs::rename(draft, rows / host);
+  } catch (const std::exception&) {
+    fs::remove_all(draft);
+    throw;
+  }
 }
 
 Arguments read_settings(const fs::path& host) {
@@ -56,35 +79,61 @@ uint32_t aggregators_for_rings(const fs::path& host) {
 
 }  // namespace
 
-fs::path rows_folder_of(const wire::Launch& launch) {
+std::vector<fs::path> rows_folders_of(const wire::Launch& launch) {
   const fs::path beside =
       launch.out().empty() ? fs::path(launch.folder()) : fs::path(launch.out()).parent_path();
-  return beside / (launch.run() + ".rows");
+  const std::string name = launch.run() + ".rows";
+  return {beside / name, fs::path(launch.spare_folder()) / name};
 }
 
-void keep_rows_on_disk(const wire::Launch& launch, const std::string& host, const fs::path& rings) {
-  const fs::path rows = rows_folder_of(launch);
-  if (fs::exists(rows / host)) return;  // From before this host's supervisor restarted.
-  fs::create_directories(rows.parent_path());
-  mkdir(rows.c_str(), S_IRWXU);
-  const fs::path draft = rows / ('.' + host);
-  fs::remove_all(draft);
-  copy_ring_folder(rings, draft);
-  net::replace_file(draft / kSettingsName, fmt::format("{}\n", fmt::join(launch.settings(), "\n")));
-  fs::rename(draft, rows / host);
+fs::path make_spare_folder(const wire::Launch& launch) {
+  const char* const path = launch.spare_folder().c_str();
+  struct stat status = {};
+  mkdir(path, S_IRWXU);
+  if (lstat(path, &status) != 0 || !S_ISDIR(status.st_mode) || status.st_uid != geteuid()) {
+    throw Error("cannot make a folder of its own at {}", path);
+  }
+  return path;
+}
+
+std::string keep_rows_on_disk(const wire::Launch& launch, const std::string& host,
+                              const fs::path& rings) {
+  const std::vector<fs::path> folders = rows_folders_of(launch);
+  try {
+    keep_in(folders.front(), launch, host, rings);
+    return {};
+  } catch (const std::exception& error) {
+    make_spare_folder(launch);
+    keep_in(folders.back(), launch, host, rings);
+    return fmt::format("the last rows are in {}: {}", folders.back().string(), error.what());
+  }
 }
 
 void discard_kept_rows(const wire::Launch& launch, const std::string& host) {
   std::error_code ignored;
-  fs::remove_all(rows_folder_of(launch) / host, ignored);
-  fs::remove(rows_folder_of(launch), ignored);  // Only once it is empty.
+  for (const fs::path& rows : rows_folders_of(launch)) {
+    fs::remove_all(rows / host, ignored);
+    fs::remove(rows, ignored);  // Only once it is empty, like the next.
+  }
+  fs::remove(launch.spare_folder(), ignored);
 }
-
-bool has_kept_rows(const fs::path& rows) { return !hosts_in(rows).empty(); }
 
 void complete_run(const Completion& completion) {
   const std::vector<fs::path> hosts = hosts_in(completion.rows);
-  if (hosts.empty()) throw Error("{} holds no rows", completion.rows.string());
+  std::vector<fs::path> folders = completion.folders;
+  std::erase_if(folders, [](const fs::path& folder) {
+    return !format::has_appeared(folder / store::kRunsFolder);
+  });
+  if (hosts.empty() && completion.cluster) {
+    store::close_run(*completion.cluster, completion.run);
+    if (!completion.out.empty())
+      store::save_trace_file(*completion.cluster, completion.run, completion.out);
+    return;
+  }
+  if (hosts.empty()) {
+    store::close_from_folders(folders, completion.run, completion.out, store::InUse::kRead);
+    return;
+  }
   RecordingOptions options;
   options.out = completion.out;
   options.run = completion.run;
@@ -96,7 +145,7 @@ void complete_run(const Completion& completion) {
   Recording recording(options, Upkeep::kInBatchJob, IfTaken::kResume);
   const WorkFolder& scratch = recording.folder();
   if (options.owns_stores()) {
-    store::copy_to_new_stores(completion.folders, completion.run,
+    store::copy_to_new_stores(folders, completion.run,
                               {scratch.store_folder(0), scratch.store_folder(1)});
   }
   // Agents free the rows that are saved, so they get copies.
@@ -110,7 +159,7 @@ void complete_run(const Completion& completion) {
     recording.tend();
     return !recording.failing();
   });
-  if (!ended) throw Error("the stores did not take the rows in {}", completion.rows.string());
+  if (!ended) throw Error("the stores did not take the kept rows");
   recording.save(true);
 }
 

@@ -1,6 +1,6 @@
-// Rows that could not be saved before their job ended. Each host copies its rings to disk, and later
-// they go through agents, aggregators and stores like any others. These calls block, and throw if
-// they fail. Any thread.
+// Rows that could not be saved before their job ended. Each host copies its rings to disk, and
+// later they go through agents, aggregators and stores like any others. These calls block, and
+// throw if they fail. Any thread.
 #pragma once
 
 #include <filesystem>
@@ -13,17 +13,20 @@
 
 namespace laggard::launch {
 
-// Beside the trace, because the working folder may be what has failed. It has a folder for each host.
-std::filesystem::path rows_folder_of(const wire::Launch& launch);
+// Where rows may be kept, each host's in a folder of its name: beside the trace, because the
+// working folder may be what has failed, or else in the launch's spare folder. It touches no disk.
+std::vector<std::filesystem::path> rows_folders_of(const wire::Launch& launch);
+std::filesystem::path make_spare_folder(const wire::Launch& launch);
 
-void keep_rows_on_disk(const wire::Launch& launch, const std::string& host,
-                       const std::filesystem::path& rings);
-// Does not throw.
+// Returns why the rows are in the spare folder, or nothing if they are beside the trace.
+std::string keep_rows_on_disk(const wire::Launch& launch, const std::string& host,
+                              const std::filesystem::path& rings);
+// Those of all hosts if `host` is empty. Does not throw.
 void discard_kept_rows(const wire::Launch& launch, const std::string& host);
-bool has_kept_rows(const std::filesystem::path& rows);
 
+// Any of the folders may be absent.
 struct Completion {
-  std::filesystem::path rows;
+  std::vector<std::filesystem::path> rows;
   std::string run;
   // What was saved is in the folders of the run's own stores, or else on lasting stores.
   std::vector<std::filesystem::path> folders;

@@ -2,68 +2,96 @@
 
 #include <algorithm>
 
-#include "format/file.h"
 #include "launch/kept_rows.h"
 #include "launch/protocol/assignment.h"
 #include "launch/recording.h"
 #include "model/error.h"
 #include "query/verify.h"
 #include "store/client.h"
-#include "store/close.h"
 
 namespace laggard::launch {
 namespace {
 
 namespace fs = std::filesystem;
 
+std::vector<fs::path> store_folders_of(const wire::Launch& launch) {
+  const WorkFolder folder{launch.folder()};
+  const wire::Assignment& assignment = launch.assignment();
+  std::vector<fs::path> folders;
+  for (uint32_t store = 0; store < kStores && !launch.lasting_stores(); ++store) {
+    folders.push_back(folder.store_folder(store, assignment.stores(store).generation()));
+    if (const wire::Place* replacement = replacement_of(assignment, store)) {
+      folders.push_back(folder.store_folder(store, replacement->generation()));
+    }
+  }
+  return folders;
+}
+
 class TraceWriter {
  public:
   TraceWriter(const wire::Launch& launch, const fs::path& secret_file)
-      : launch_(launch), cluster_(cluster_of(launch)), rows_(rows_folder_of(launch)) {
+      : launch_(launch), cluster_(cluster_of(launch)) {
     cluster_.secret_file = launch.lasting_stores() ? fs::path(launch.secret_file()) : secret_file;
   }
 
-  wire::Outcome write() {
+  wire::Outcome write() const {
     wire::Outcome outcome;
     try {
-      write_unless_written();
-      outcome.set_trace(out_);
-      if (!out_.empty()) check(query::Trace::open_file(out_));
+      write_somewhere(outcome);
+      if (!outcome.trace().empty()) check(query::Trace::open_file(outcome.trace()));
       outcome.set_verified(true);
-      std::error_code ignored;
-      fs::remove_all(rows_, ignored);
+      discard_kept_rows(launch_, "");
     } catch (const std::exception& error) {
-      outcome.set_problem(fmt::format("{}. {}", error.what(), advice()));
+      outcome.set_problem(
+          fmt::format("{}. {}", error.what(), how_to_complete(launch_, first_free(launch_.out()))));
     }
     return outcome;
   }
 
  private:
-  // Another host may be quicker, at any moment.
-  void write_unless_written() {
-    out_ = launch_.out();
-    if (store::is_trace_of(out_, launch_.run())) return;
-    out_ = first_free(out_);
+  // If the trace's own disk has failed, a copy among the temporary files is better than none.
+  void write_somewhere(wire::Outcome& outcome) const {
     try {
-      write_anew();
+      outcome.set_trace(write_unless_written(launch_.out()));
     } catch (const std::exception& error) {
-      if (!store::is_trace_of(out_, launch_.run()))
-        throw Error("could not write the trace: {}", error.what());
+      const std::string failure = fmt::format("could not write the trace: {}", error.what());
+      if (launch_.lasting_stores()) throw Error("{}", failure);
+      try {
+        const fs::path name = fs::path(launch_.out()).filename();
+        outcome.set_trace(write_unless_written(make_spare_folder(launch_) / name));
+      } catch (const std::exception&) {
+        throw Error("{}", failure);
+      }
+      throw Error("{}; it is among the temporary files instead, which may not last", failure);
     }
   }
 
-  void write_anew() const {
+  // Another host may be quicker, at any moment.
+  fs::path write_unless_written(const fs::path& wanted) const {
+    if (store::is_trace_of(wanted, launch_.run())) return wanted;
+    fs::path out = first_free(wanted);
+    try {
+      write_anew(out);
+    } catch (const Error&) {
+      if (!store::is_trace_of(out, launch_.run())) throw;
+    }
+    return out;
+  }
+
+  void write_anew(const fs::path& out) const {
     if (launch_.assignment().ended()) {
       try {
-        if (!out_.empty()) store::save_trace_file(cluster_, launch_.run(), out_);
+        if (!out.empty()) store::save_trace_file(cluster_, launch_.run(), out);
         return;
       } catch (const Error&) {
         if (launch_.lasting_stores()) throw;
       }
     }
-    if (launch_.lasting_stores()) return complete_run({rows_, launch_.run(), {}, cluster_, out_});
-    if (has_kept_rows(rows_)) return complete_run({rows_, launch_.run(), folders(), {}, out_});
-    store::close_from_folders(folders(), launch_.run(), out_, store::InUse::kRead);
+    complete_run({.rows = rows_folders_of(launch_),
+                  .run = launch_.run(),
+                  .folders = store_folders_of(launch_),
+                  .cluster = launch_.lasting_stores() ? std::optional(cluster_) : std::nullopt,
+                  .out = out});
   }
 
   void check(const query::Trace& trace) const {
@@ -74,48 +102,29 @@ class TraceWriter {
     const bool lacks_rows = !trace.windows().empty() && !trace.windows().back().saved() &&
                             trace.windows().back().gap->cause == format::Gap::MISSING;
     if (lacks_rows || trace.state() == "closed") {
-      throw Error("the trace lacks its last steps, because some hosts' rows are not yet in {}",
-                  rows_.string());
+      throw Error("the trace lacks its last steps, because some hosts' rows have not come");
     }
-  }
-
-  std::vector<fs::path> folders() const {
-    const WorkFolder folder{launch_.folder()};
-    std::vector<fs::path> found;
-    for (uint32_t store = 0; store < kStores; ++store) {
-      std::vector<uint64_t> generations = {launch_.assignment().stores(store).generation()};
-      if (const wire::Place* replacement = replacement_of(launch_.assignment(), store)) {
-        generations.push_back(replacement->generation());
-      }
-      for (const uint64_t generation : generations) {
-        const fs::path path = folder.store_folder(store, generation);
-        if (format::has_appeared(path / store::kRunsFolder)) found.push_back(path);
-      }
-    }
-    return found;
-  }
-
-  std::string advice() const {
-    Arguments close = {"laggard", "close", launch_.run()};
-    if (launch_.lasting_stores()) {
-      close = join(close, {"--cluster", WorkFolder{launch_.folder()}.cluster_file()});
-    }
-    for (const fs::path& folder : folders()) close = join(close, {"--data", folder});
-    if (!launch_.assignment().ended()) close = join(close, {"--rows", rows_});
-    if (!launch_.out().empty()) close = join(close, {"--out", first_free(launch_.out())});
-    return "To complete it, run:\n  " + shell_line(close);
   }
 
   const wire::Launch& launch_;
   net::Cluster cluster_;
-  const fs::path rows_;
-  fs::path out_;
 };
 
 }  // namespace
 
 wire::Outcome write_trace_of(const wire::Launch& launch, const fs::path& secret_file) {
   return TraceWriter(launch, secret_file).write();
+}
+
+std::string how_to_complete(const wire::Launch& launch, const fs::path& out) {
+  Arguments close = {"laggard", "close", launch.run()};
+  if (launch.lasting_stores()) {
+    close = join(close, {"--cluster", WorkFolder{launch.folder()}.cluster_file()});
+  }
+  for (const fs::path& folder : store_folders_of(launch)) close = join(close, {"--data", folder});
+  for (const fs::path& rows : rows_folders_of(launch)) close = join(close, {"--rows", rows});
+  if (!out.empty()) close = join(close, {"--out", out});
+  return "To complete it, run:\n  " + shell_line(close);
 }
 
 }  // namespace laggard::launch

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <string>
 
 #include "launch/launch.pb.h"
 
@@ -9,5 +10,8 @@ namespace laggard::launch {
 
 // It never replaces a file: if another job has taken the trace's name, it uses the next free one.
 wire::Outcome write_trace_of(const wire::Launch& launch, const std::filesystem::path& secret_file);
+
+// A sentence with the command that does the same later. It touches no disk.
+std::string how_to_complete(const wire::Launch& launch, const std::filesystem::path& out);
 
 }  // namespace laggard::launch

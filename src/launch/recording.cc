@@ -66,7 +66,7 @@ WorkFolder make_folder(const RecordingOptions& options) {
            (errno == EEXIST && fs::is_directory(path) && fs::is_empty(path));
   }
   // Of two jobs that found the folder empty, only one makes this.
-  const WorkFolder folder{path};
+  WorkFolder folder{path};
   if (!made || mkdir(folder.logs().c_str(), S_IRWXU) != 0) {
     throw Error("cannot make the working folder {}: {}", path, std::strerror(errno));
   }

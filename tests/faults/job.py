@@ -78,11 +78,11 @@ class Job:
     RANKS = 60
     STEPS_PER_SECOND = 10
 
-    def __init__(self, site, *flags, name="job", run="job", local=False):
+    def __init__(self, site, *flags, name="job", run="job", local=False, out=None):
         trial = site.trial
         self.site, self.trial, self.folder = site, trial, trial.folder / name
         self.folder.mkdir()
-        self.work, self.trace = site.disk.folder / name, self.folder / "t.lag"
+        self.work, self.trace = site.disk.folder / name, out or self.folder / "t.lag"
         self.file, self.history = self.work / "cluster.json", self.folder / "reader.jsonl"
         self.recordings = [self.folder / f"{host}.rows" for host in BUSY]
         self.start_time = time.time() + 2
@@ -95,7 +95,7 @@ class Job:
                  *([] if local else ["--host-launcher", f"sh {self.folder}/launch"]), "--", "sh", self.folder / "app"]
         with open(self.folder / "said", "w") as said:
             self.command = subprocess.Popen([*site.on("head"), *map(str, words)], stdin=subprocess.DEVNULL,
-                                            stdout=said, stderr=said)
+                                            stdout=said, stderr=said, env={**os.environ, "TMPDIR": str(self.folder)})
 
     def _application(self, local):
         plan = {"library": str(self.trial.laggard.with_name("liblaggard.so")), "seed": self.trial.draw.getrandbits(32),

@@ -43,7 +43,8 @@ class Rank:
     def __init__(self, library, plan, rank):
         self._library, self.rank, self._handle, self._columns = library, rank, ctypes.c_void_p(), []
         ring_bytes = library.laggard_ring_bytes(plan["ring_rows"], len(REGIONS), ctypes.c_int64(LARGEST_NS))
-        options = Options(plan["rings"].encode() or None, rank, plan["size"], ring_bytes, max_regions=len(REGIONS) + CROWD)
+        options = Options(plan["rings"].encode() or None, rank, plan["size"], ring_bytes,
+                          max_regions=len(REGIONS) + CROWD)
         assert library.laggard_recorder_open(ctypes.byref(options), ctypes.byref(self._handle)) == 0
         library.laggard_recorder_label(self._handle, ctypes.c_int64(FIRST_LABEL))
         # Each rank names its regions in an order of its own.

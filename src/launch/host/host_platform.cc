@@ -169,9 +169,11 @@ void HostPlatform::in_background(std::function<void()> work,
 void HostPlatform::keep_rows(const wire::Launch& launch, uint32_t ring_set,
                              std::function<void()> done) {
   const fs::path folder = ring_sets_.at(ring_set).folder;
-  in_background([launch, folder, host = host_] { keep_rows_on_disk(launch, host, folder); },
-                [this, ring_set, folder, done = std::move(done)](const std::string& failure) {
+  const auto detour = std::make_shared<std::string>();
+  in_background([=, host = host_] { *detour = keep_rows_on_disk(launch, host, folder); },
+                [=, this, done = std::move(done)](const std::string& failure) {
                   ring_sets_.at(ring_set).has_kept_rows = true;
+                  if (!detour->empty()) complain(*detour);
                   if (!failure.empty()) {
                     rings_->leave_behind();
                     complain(fmt::format("the last rows stay in {}: {}", folder.string(), failure));

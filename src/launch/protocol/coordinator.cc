@@ -198,7 +198,9 @@ bool Coordinator::misses_a_busy_host() const {
 void Coordinator::assign(uint32_t number) {
   Launch& launch = launches_[number - 1];
   Allocation allocation;
-  for (const auto& [name, host] : hosts_) {
+  for (const auto& entry : hosts_) {
+    const std::string& name = entry.first;
+    const Host& host = entry.second;
     if (!is_in_touch(host)) continue;
     // A host offers enough for one launch, and offers more once it has heard of that one.
     const auto is_free = [&](const net::Address& offer) { return !host.taken.contains(offer); };

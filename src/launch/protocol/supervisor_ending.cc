@@ -80,8 +80,7 @@ bool Supervisor::should_write() const {
   const net::Time waited = now - *closed_at_;
   if (assignment().ended()) return waited >= turn;
   // Hosts first report to the coordinator when they hear that the run is abandoned.
-  const bool all_kept = waited >= 2 * kProbe && !peers_.any(std::not_fn(&wire::Report::rows_kept));
-  return waited >= turn + (all_kept ? net::Time::zero() : kKeepRows);
+  return waited >= turn + 2 * kProbe && !peers_.any(std::not_fn(&wire::Report::rows_kept));
 }
 
 void Supervisor::write_trace() {

@@ -53,13 +53,12 @@ inline constexpr net::Time kAbandonInAHurry = 12s;
 inline constexpr net::Time kAbandon = 30s;
 inline constexpr net::Time kAbandonRegardless = 42s;
 inline constexpr net::Time kStandstill = 5s;
-// How long the trace waits for hosts to keep their rows.
-inline constexpr net::Time kKeepRows = 8s;
 // Between one store's host offering to write the trace and the next, if the coordinator is silent,
 // and before any does if it is not.
 inline constexpr net::Time kBetweenWriters = 3s;
 inline constexpr net::Time kCoordinatorWrites = 60s;
-// `laggard run` returns so long after its application at the latest.
+// `laggard run` returns so long after its application at the latest, having said what to do.
+inline constexpr net::Time kLatestAdvice = 55s;
 inline constexpr net::Time kLatestReturn = 57s;
 
 // A host that hears nobody keeps the rows of its ended processes after the first, and leaves after

@@ -129,6 +129,32 @@ def job_is_completed_when_a_host_returns(trial):
 
 
 @scenario
+def job_is_completed_when_room_is_made(trial):
+    """The trace's own disk is full too, so the first copy of the trace is elsewhere."""
+    site = Site(trial)
+    job = Job(site, out=site.disk.folder / "t.lag").watched()
+    with site.disk.full():
+        job.says("No space left")
+        job.end_application()
+        job.wait()
+    job.check(Path(job.said().split("laggard: wrote ")[1].split(":")[0]))
+    job.check(job.complete())
+
+
+@scenario
+def job_is_completed_when_its_disk_wakes(trial):
+    """The trace's own disk hangs too. `run` returns all the same, and the tracer finishes without it."""
+    site = Site(trial)
+    job = Job(site, out=site.disk.folder / "t.lag").watched()
+    with site.hung_folder():
+        job.says("saving has stopped")
+        job.end_application()
+        job.wait()
+        trial.require("To complete it, run" in job.said(), f"silent loss: `run` said {job.said()}")
+    job.check(job.trace)
+
+
+@scenario
 def job_is_completed_when_lasting_stores_return(trial):
     site, job = start(trial, "--cluster", trial.file)
     with killed(trial, *trial.stores[:2]):

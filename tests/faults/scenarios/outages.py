@@ -119,7 +119,7 @@ def host_cut_inside_a_step(trial):
         trial.wait_until("the host is silent", lambda: only_late_ranks_hold_it_up(len(run.host_ranks[0])), 0.5)
         trial.require(run.progress()[1] <= step, "partial: the step was settled without some of its rows")
     trial.heal("a host cut inside a step")
-    
+
 
 @scenario
 def deadline(trial):
