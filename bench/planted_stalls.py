@@ -5,7 +5,7 @@
 
 Each array is (steps, ranks, regions), and a .json file beside it may give `wait_regions`. A planted stall stands out
 if it is at least 2.5 times the rank's median in that region over the five steps on each side, twice the largest of
-those, and if its excess is a microsecond and --least-share of a step's work. It is listed if an episode has its
+those, and 1.5 times its largest in the run, and if its excess is a microsecond and --least-share of a step's work. It is listed if an episode has its
 rank, its region and one of its steps.
 
 An episode is unfounded if its worst rank's true time is under 1.1 times both its own median beside the episode and
@@ -44,7 +44,8 @@ def plant(values: Values, work: list[int], args: argparse.Namespace) -> list[Pla
         series = values[:, rank, region]
         near, lowest = beside(series, step, args.steps), 3 * series[step:step + args.steps].min()
         apart = all(rank != other or abs(step - when) > SIDE_STEPS + args.steps for when, other, _ in places)
-        if apart and near.min() > 0 and lowest >= max(2.5 * np.median(near), 2 * near.max(), 1.5 * least_ns):
+        highest = 2 * near.max() if args.locally else max(2 * near.max(), 1.5 * series.max())
+        if apart and near.min() > 0 and lowest >= max(2.5 * np.median(near), highest, 1.5 * least_ns):
             series[step:step + args.steps] *= 3
             places.append((step, rank, region))
         if len(places) == args.stalls:
@@ -98,6 +99,7 @@ def main() -> None:
     parser.add_argument("--stalls", type=int, default=300)
     parser.add_argument("--steps", type=int, default=1, help="of each stall")
     parser.add_argument("--least-share", type=float, default=1e-4, help="of a step's work, for a stall's excess")
+    parser.add_argument("--locally", action="store_true", help="also plant on ranks that are as slow at other times")
     parser.add_argument("--show", type=int, default=0, help="print the values around this many misses")
     split = sys.argv.index("--") if "--" in sys.argv else len(sys.argv)
     args = parser.parse_args(sys.argv[1:split])

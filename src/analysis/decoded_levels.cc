@@ -12,8 +12,9 @@
 namespace laggard::analysis {
 namespace {
 
+// No step is longer than kMostLevelledNs.
 LAGGARD_VECTORISED void take_levels(std::span<const int64_t> line, Level* __restrict levels) {
-  for (size_t i = 0; i < line.size(); ++i) levels[i] = level_of(line[i]);
+  for (size_t i = 0; i < line.size(); ++i) levels[i] = refine_level(rough_level_of(line[i]));
 }
 
 std::vector<DecodedLevels> split_by_group(const query::Trace& trace,

@@ -15,10 +15,11 @@ using Peak = BlockPeaks::Peak;
 // A peak is compared with the median of the blocks this far on each side.
 constexpr size_t kNearbyBlocks = 2;
 // It must have risen by this ratio, and by this much more than the mean has.
-constexpr double kLeastRise = 1.4;
+constexpr double kLeastRise = 1.6;
 constexpr double kLeastRiseOverMean = 1.1;
-// And by this share of a step's work.
+// And by this share of a step's work, in one step and in all of a region's steps in the block.
 constexpr double kLeastShare = 0.03;
+constexpr double kLeastSumShare = 0.15;
 
 struct Lead {
   Range<size_t> blocks;
@@ -47,6 +48,8 @@ Lead lead_in(const query::Trace& trace, size_t first_block, std::span<const Bloc
       }
     }
     const Peak usual = {quantile(std::move(slowest_ns), 0.5), quantile(std::move(means_ns), 0.5)};
+    std::vector<StepRange> risen;
+    double sum_ns = 0;
     for (size_t row = 0; row < peaks[index].columns[column].size(); ++row) {
       const Peak& peak = peaks[index].columns[column][row];
       const double excess = peak.slowest_ns - usual.slowest_ns;
@@ -54,10 +57,13 @@ Lead lead_in(const query::Trace& trace, size_t first_block, std::span<const Bloc
           excess < kLeastShare * peaks[index].work_ns ||
           peak.slowest_ns * usual.mean_ns < kLeastRiseOverMean * usual.slowest_ns * peak.mean_ns)
         continue;
-      excess_ns += excess * static_cast<double>(windows[row].count);
-      first = std::min(first, windows[row].first - std::min(windows[row].first, kLastingSteps));
-      end = std::max(end, windows[row].end() + kLastingSteps);
+      sum_ns += excess * static_cast<double>(windows[row].count);
+      risen.push_back(windows[row]);
     }
+    if (risen.empty() || sum_ns < kLeastSumShare * peaks[index].work_ns) continue;
+    excess_ns += sum_ns;
+    first = std::min(first, risen[0].first - std::min(risen[0].first, kLastingSteps));
+    end = std::max(end, risen.back().end() + kLastingSteps);
   }
   return {end > 0 ? trace.blocks({first, end - first}) : Range<size_t>{}, excess_ns};
 }

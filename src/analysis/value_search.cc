@@ -20,6 +20,10 @@ constexpr size_t kMarginWindows = kLongestStallSteps + 16;
 // The most levels, and the most chapters of a narrow run, that are held at once.
 constexpr size_t kMostLevels = size_t{96} << 20;
 constexpr size_t kMostChapters = 32;
+// Enough for the noisiest timings that have been measured.
+constexpr size_t kValuesPerJump = 12;
+// A threefold stall may decode as little more than this.
+constexpr double kDecodedSevereRatio = 2;
 // The rows on each side of a spell whose error bounds are those of its usual time.
 constexpr size_t kSideRows = 5;
 // A spell must exceed its usual time by this share even if every value is at its bound.
@@ -86,8 +90,8 @@ class ChapterSearch {
     const auto work_ns = [&](size_t column, size_t row, size_t place) {
       return levels_.ns(column, seen_.first + row, place);
     };
-    const ExcursionFinder fresh(
-        {seen_.count, levels_.ranks.size(), levels_.columns.size(), work_ns, true, ticks_});
+    const ExcursionFinder fresh({seen_.count, levels_.ranks.size(), levels_.columns.size(), work_ns,
+                                 true, kValuesPerJump, kDecodedSevereRatio, ticks_});
     ExcursionFinder all = fresh;
     query::parallel_in_order(
         levels_.columns.size(),
@@ -126,7 +130,10 @@ class ChapterSearch {
     const BlockShape& shape = rows_.reader(first).block().shape;
     const bool doubtful = (at_edge && !plain) || shape.codec_version == 1 || ticks_ ||
                           rows_.trace().groups().size() > 1;
-    if (!doubtful || shape.widened() || !is_proven(stored, {first, last - first + 1})) return false;
+    const bool needs_proof = at_edge && stored.steps.count > kLastingSteps;
+    if (!doubtful || shape.widened() ||
+        (!needs_proof && !is_proven(stored, {first, last - first + 1})))
+      return false;
     return std::ranges::none_of(std::ranges::equal_range(found, stored.rank, {}, &Spell::rank),
                                 [&](const Spell& of) {
                                   return kLikeUsual * stored.usual_ns / stored.steps.count >

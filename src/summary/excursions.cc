@@ -18,11 +18,17 @@ constexpr double kLeastMildShare = 0.03;
 constexpr double kLeastPartShare = 0.003;
 constexpr double kLeastExcessNs = 1'000;
 
+constexpr int kSevereHeight = 615;  // kSevereRatio in levels.
+// However noisy a region is, so many of its jumps are examined.
+constexpr size_t kAlwaysExamined = 160;
+
 // The least height in standard deviations of the rank's own noise: of one severe point, of one
 // mild point, and of however many.
 constexpr double kSevereDeviations = 4;
 constexpr double kMildDeviations = 7;
 constexpr double kLastingDeviations = 3;
+// A jump under this many is the edge of none of those.
+constexpr int kEdgeDeviations = 2;
 
 // A rank's own time is unchanged within this (28%).
 constexpr int kUnchanged = 180;
@@ -45,7 +51,7 @@ constexpr double kJointShare = 0.75;
 // A rank's average work is estimated from this many cells.
 constexpr size_t kWorkSamples = 128;
 
-bool is_severe(const Stretch& stretch) { return ratio_of(stretch.height()) >= kSevereRatio; }
+bool is_severe(const Stretch& stretch) { return stretch.height() >= kSevereHeight; }
 
 bool stalled_together(const Excursion& a, const Excursion& b) {
   const uint32_t shared =
@@ -76,20 +82,31 @@ void ExcursionFinder::examine(uint32_t region, std::span<const Level> levels) {
   if (sheet_.rows < kLeastPoints) return;
   jumps_.measure(levels, sheet_.ranks, sheet_.peers);
   routine_jump_ = jumps_.routine_jump();
-  std::vector<Jumps::Outlier> outliers = jumps_.outliers();
-  std::erase_if(outliers, [&](const Jumps::Outlier& jump) { return !worth_a_look(levels, jump); });
-  std::ranges::stable_sort(outliers, {}, &Jumps::Outlier::rank);
-
-  const auto [lowest, highest] = std::ranges::minmax(jumps_.steps(), {}, &Jumps::Step::common);
+  const std::vector<Jumps::Step>& steps = jumps_.steps();
+  const auto [lowest, highest] = std::ranges::minmax(steps, {}, &Jumps::Step::common);
   const bool steps_alike = highest.common - lowest.common <= kUnlikeSteps;
+  // Jumps with the same key share a series.
+  const auto key_of = [&](const Jumps::Outlier& jump) {
+    return std::pair(
+        jump.rank,
+        steps_alike ? 0 : (steps[jump.high_step].common - lowest.common) / (kUnlikeSteps / 2));
+  };
+  std::vector<Jumps::Outlier> outliers = choose_jumps(levels);
+  std::ranges::sort(outliers, {},
+                    [&](const Jumps::Outlier& of) { return std::pair(key_of(of), of.step); });
+
   RankSeries series;
-  int64_t explained_row = -1;  // The last of the rank's latest excursion.
+  const Jumps::Outlier* gathered_for = nullptr;
+  int64_t explained_row = -1;  // The last of the series' latest excursion.
   for (const Jumps::Outlier& jump : outliers) {
-    const bool same_rank = !series.points.empty() && series.rank == jump.rank;
-    if (!same_rank) explained_row = -1;
-    if (!jump.up && explained_row == jump.high_step) continue;
-    if (!same_rank || !steps_alike) gather(levels, jump, series);
-    if (series.size() < kLeastPoints) continue;
+    if (gathered_for == nullptr || key_of(*gathered_for) != key_of(jump)) {
+      gather(levels, jump, series);
+      gathered_for = &jump;
+      explained_row = -1;
+    }
+    if (series.size() < kLeastPoints || (!jump.up && explained_row == jump.high_step) ||
+        (series.size() >= kPointsForNoise && jump.size < kEdgeDeviations * series.noise))
+      continue;
 
     const auto edge = static_cast<int>(
         std::ranges::lower_bound(series.points, jump.high_step, {}, &RankSeries::Point::row) -
@@ -106,13 +123,39 @@ void ExcursionFinder::examine(uint32_t region, std::span<const Level> levels) {
 }
 
 // Most outliers are small delays, which this turns away before their series is gathered.
-bool ExcursionFinder::worth_a_look(std::span<const Level> levels,
-                                   const Jumps::Outlier& jump) const {
-  const double ratio = ratio_of(jump.size + kLeastJump);
-  const double excess_ns =
-      ns_of(levels[jump.high_step * sheet_.ranks + jump.rank]) * (1 - 1 / ratio);
-  const double share = ratio >= kSevereRatio ? kLeastSevereShare : kLeastPartShare;
-  return excess_ns >= std::max(step_work_ns_ * share, kLeastExcessNs);
+std::vector<Jumps::Outlier> ExcursionFinder::choose_jumps(std::span<const Level> levels) {
+  const auto level_for = [&](double share) {
+    return level_of(static_cast<int64_t>(std::max(step_work_ns_ * share, kLeastExcessNs)));
+  };
+  // The high side must be at least the least excess, or three times that of a mild one.
+  const Level least_severe = level_for(kLeastSevereShare);
+  const Level least_mild = level_for(3 * kLeastPartShare);
+  const auto high_side = [&](const Jumps::Outlier& jump) {
+    return levels[jump.high_step * sheet_.ranks + jump.rank];
+  };
+  std::vector<Jumps::Outlier> chosen;
+  std::ranges::copy_if(
+      jumps_.outliers(), std::back_inserter(chosen), [&](const Jumps::Outlier& jump) {
+        return high_side(jump) >=
+               (jump.size + kLeastJump >= kSevereHeight ? least_severe : least_mild);
+      });
+  const size_t most = std::max(levels.size() / sheet_.values_per_jump, kAlwaysExamined);
+  if (chosen.size() <= most) return chosen;
+  // A jump stands out less on a rank that has many.
+  std::vector<int64_t> counts(sheet_.ranks);
+  for (const Jumps::Outlier& jump : chosen) ++counts[jump.rank];
+  std::vector<int> handicaps(sheet_.ranks);
+  std::ranges::transform(counts, handicaps.begin(),
+                         [](int64_t count) { return 2 * level_of(count); });
+  const auto cut = chosen.begin() + static_cast<ptrdiff_t>(most);
+  std::ranges::nth_element(chosen, cut, std::greater{}, [&](const Jumps::Outlier& jump) {
+    return std::tuple(
+        high_side(jump) + 2 * std::min(jump.size, kSevereHeight) - handicaps[jump.rank], jump.step,
+        jump.rank);
+  });
+  chosen.erase(cut, chosen.end());
+  examined_all_ = false;
+  return chosen;
 }
 
 // Takes the steps of the same kind as the jump's high side, or all if those are too few.
@@ -134,7 +177,7 @@ void ExcursionFinder::gather(std::span<const Level> levels, const Jumps::Outlier
     series.mixed = reach == INT_MAX;
     if (series.size() >= kLeastPoints) break;
   }
-  series.measure_noise();
+  series.measure();
 }
 
 // Some rises exist only against a common level that does not apply to the rank.
@@ -161,16 +204,16 @@ bool ExcursionFinder::stands_out(const RankSeries& series, const Stretch& stretc
       series.points[stretch.last].row - first_row >= kLongestStallSteps ||
       (series.size() - stretch.length()) * kPointsPerBaselinePoint < stretch.length())
     return false;
-  const bool severe = is_severe(stretch);
-  if (severe && stretch.length() <= kBriefPoints && series.towers(stretch)) return true;
-  if (!severe && stretch.length() <= kBriefPoints && stretch.height() < routine_jump_ + kLeastJump)
+  const bool severe = ratio_of(stretch.height()) >= sheet_.severe_ratio;
+  if (!is_severe(stretch) && stretch.length() <= kBriefPoints && stretch.height() < routine_jump_ + kLeastJump)
     return false;
+  if (severe && stretch.length() <= kBriefPoints && series.towers(stretch)) return true;
   // A jump is the difference of two noisy levels.
   const double peers_noise = jumps_.usual_scatter() / std::numbers::sqrt2;
   double noise = series.noise;
-  if (!severe) noise = std::max(noise, peers_noise);
-  if (series.size() < kPointsForNoise && jumps_.steps()[std::max(first_row, 1U)].sampled)
+  if (severe && series.size() < kPointsForNoise && jumps_.steps()[std::max(first_row, 1U)].sampled)
     noise = peers_noise;
+  if (!severe) noise = std::max(noise, peers_noise);
   const double deviations =
       (severe ? kSevereDeviations : kMildDeviations) / std::sqrt(stretch.length());
   if (stretch.height() < noise * std::max(deviations, kLastingDeviations)) return false;
@@ -249,7 +292,7 @@ void ExcursionFinder::take_from(const ExcursionFinder& other) {
 
 bool ExcursionFinder::matters(const Excursion& excursion) const {
   const double share =
-      excursion.ns >= excursion.usual_ns * kSevereRatio ? kLeastSevereShare : kLeastMildShare;
+      excursion.ns >= excursion.usual_ns * sheet_.severe_ratio ? kLeastSevereShare : kLeastMildShare;
   return excursion.excess_ns() >= std::max(step_work_ns_ * share, kLeastExcessNs);
 }
 

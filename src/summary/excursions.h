@@ -31,7 +31,10 @@ struct Sheet {
   size_t regions = 0;
   // Zero for a wait.
   std::function<double(size_t region, size_t row, size_t rank)> work_ns;
-  bool peers = true;   // The ranks are enough to tell what the whole run does together.
+  bool peers = true;  // The ranks are enough to tell what the whole run does together.
+  // In noisy timings only the largest jumps are examined: one for every so many values.
+  size_t values_per_jump = 1;
+  double severe_ratio = kSevereRatio;  // Lower where errors can flatten a stall.
   bool ticks = false;  // The clock cut the rows, so what others do not spend here goes elsewhere.
 };
 
@@ -54,6 +57,7 @@ class ExcursionFinder {
 
   // `levels` holds a work region's lines, one row after another.
   void examine(uint32_t region, std::span<const Level> levels);
+  bool examined_all() const { return examined_all_; }
   // Adds what another finder of the same sheet has found in other regions.
   void take_from(const ExcursionFinder& other);
   // Regions that stalled together are joined, and what is too small to matter is left out. The rest
@@ -61,7 +65,7 @@ class ExcursionFinder {
   std::vector<Excursion> finish() &&;
 
  private:
-  bool worth_a_look(std::span<const Level> levels, const Jumps::Outlier& jump) const;
+  std::vector<Jumps::Outlier> choose_jumps(std::span<const Level> levels);
   void gather(std::span<const Level> levels, const Jumps::Outlier& jump, RankSeries& series) const;
   void raise_baseline(std::span<const Level> levels, const RankSeries& series,
                       Stretch& stretch) const;
@@ -77,6 +81,7 @@ class ExcursionFinder {
   double step_work_ns_ = 0;  // A rank's work in an average row.
   Jumps jumps_;
   int routine_jump_ = 0;
+  bool examined_all_ = true;
   std::vector<Excursion> found_;
 };
 

@@ -18,8 +18,8 @@ constexpr int kLargestJump = 16'383;
 constexpr double kCalmShare = 0.35;
 constexpr double kCalmDeviations = 0.45;
 constexpr int kLeastScatter = kLeastJump / 5;
-// A jump is an outlier from this many times its step's scatter, and part of what the ranks share up
-// to this many.
+// A jump is an outlier from the first multiple of its step's scatter, or from the second if it also
+// doubles or halves a time. Up to the second, it is part of what the ranks share.
 constexpr double kOutlierDeviations = 4;
 constexpr double kSharedDeviations = 2.5;
 // A change of this many times the scatter is not shared if one rank in kRanksPerSpared had no part.
@@ -255,8 +255,11 @@ void Jumps::find_outliers(std::span<const Level> levels) {
   outliers_.clear();
   marks_.resize(ranks_);
   for (uint32_t step = 0; step < steps_.size(); ++step) {
-    const auto least = static_cast<Level>(std::clamp<double>(
-        steps_[step].scatter * kOutlierDeviations, kLeastJump, kLevelsPerDoubling));
+    const double scatter = steps_[step].scatter;
+    const double doubling =
+        std::clamp<double>(kSharedDeviations * scatter, kLevelsPerDoubling, kLargestJump);
+    const auto least =
+        static_cast<Level>(std::clamp<double>(kOutlierDeviations * scatter, kLeastJump, doubling));
     mark_outliers(line(step).data(), ranks_, least, marks_.data());
     for_each_marked(marks_, [&](uint32_t rank) {
       const int jump = line(step)[rank];

@@ -34,7 +34,7 @@ class Jumps {
     bool sampled = false;  // Enough ranks ran the region to show a scatter.
   };
 
-  // A jump that its step's scatter does not explain, or that doubles or halves a time.
+  // A jump that its step's scatter does not explain.
   struct Outlier {
     uint32_t step = 0;
     uint32_t high_step = 0;  // The same for a jump up, and else the last in which the rank ran.

@@ -24,6 +24,7 @@ constexpr int kPointsPerMildStretch = 12;
 constexpr int kSpikePoints = 4;
 // Steps that are this far below most of a rank's, as during set-up, do not show its usual time.
 constexpr int kIdleDepth = 3 * kLevelsPerDoubling;
+constexpr int kMedianPoints = 15;  // Enough to tell what most are.
 
 // A stretch towers if it is 1.7 times as high as so many points on each side, or at least one
 // side's worth in all.
@@ -79,10 +80,13 @@ std::optional<int> RankSeries::level_from(int point, int direction, int most) co
 }
 
 // For normal noise, the median jump is about the standard deviation of a level.
-void RankSeries::measure_noise() {
+void RankSeries::measure() {
   Sample jumps;
   for (int i = 1; i < size(); ++i) jumps.push_back(std::abs(points[i].level - points[i - 1].level));
   noise = jumps.empty() ? 0 : median_of(jumps);
+  Sample some;
+  for (int i = 0; i < size(); i += size() / kMedianPoints + 1) some.push_back(points[i].level);
+  median = median_of(some);
 }
 
 std::optional<Stretch> RankSeries::stretch_from(int edge, int direction) const {
@@ -105,11 +109,8 @@ std::optional<Stretch> RankSeries::stretch_from(int edge, int direction) const {
       stretch.baseline = agree ? (*near + *far) / 2 : std::max(*near, *far);
     }
   }
-  const auto far_above = [&](const Point& point) {
-    return point.level > stretch.baseline + kIdleDepth;
-  };
-  if (2 * std::ranges::count_if(points, far_above) > size() + stretch.length())
-    stretch.baseline = median_between(*this, 0, size() - 1);
+  if (median > stretch.baseline + kIdleDepth && 2 * stretch.length() < size())
+    stretch.baseline = median;
   if (stretch.height() < kLeastJump) return std::nullopt;
   return stretch;
 }
@@ -128,7 +129,17 @@ RankSeries::Ends RankSeries::ends_of(const Stretch& stretch) const {
     }
     if (stretch.length() > kShortPoints) steepest += 2 * noise;
     ++ends.seen;
-    if (std::min(inside - *outside, steepest) < kSharpShare * stretch.height()) ++ends.gentle;
+    // The stretch may be only the upper part of a longer slope.
+    const int inner = edge - outwards * std::min(kEdgePoints, stretch.length() - 1);
+    const int top =
+        median_between(*this, inner, std::clamp(inner - 2 * outwards, stretch.first, stretch.last));
+    const auto beyond = [&](int points) {
+      return std::clamp(edge + outwards * points, 0, size() - 1);
+    };
+    const int slope = top - std::min(*outside, median_between(*this, beyond(kEdgePoints),
+                                                              beyond(kEdgePoints + 2)));
+    if (inside - *outside < kSharpShare * stretch.height() || steepest < kSharpShare * slope)
+      ++ends.gentle;
   }
   return ends;
 }

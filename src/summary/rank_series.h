@@ -31,7 +31,8 @@ struct RankSeries {
   uint32_t rank = 0;
   std::vector<Point> points;  // The rows in which the rank ran the region.
   bool mixed = false;         // They are steps of very different lengths.
-  int noise = 0;              // The standard deviation of a level.
+  int median = 0;
+  int noise = 0;  // The standard deviation of a level.
 
   int size() const { return static_cast<int>(points.size()); }
   // Whether loads were reshuffled between a point and the next in `direction`, which is 1 or -1,
@@ -41,7 +42,8 @@ struct RankSeries {
   // Empty if `point` lies outside the series.
   std::optional<int> level_from(int point, int direction, int most) const;
 
-  void measure_noise();
+  // Sets `median` and `noise`.
+  void measure();
   // The stretch that starts with a jump up to `edge` and runs in `direction`, if there is one.
   std::optional<Stretch> stretch_from(int edge, int direction) const;
   // Load that comes and goes, as when a front passes, has gentle slopes. These count the ends

@@ -16,9 +16,14 @@ constexpr uint32_t kRanksPerStall = 640;
 constexpr uint32_t kLeastRoomSteps = 32;    // A shorter block has as much.
 constexpr uint32_t kLastResortStalls = 32;  // When the budget is nearly spent.
 
+// That is several times what a block has room for, and bounds the time that the search takes.
+constexpr size_t kValuesPerJump = 256;
+
 // The worst stalls take this fraction of the room even if the decoded values show them, because the
 // reader of a large trace decodes few.
 constexpr size_t kRoomPerWorst = 4;
+// They do if they are right to this fraction of the usual time.
+constexpr int64_t kUsualPerError = 4;
 // Ranks that start to stall in one step and region are a crowd. Each crowd keeps this many
 // stalls before any keeps more.
 constexpr size_t kCrowdShare = 16;
@@ -97,7 +102,7 @@ class Visibility {
     };
     const int64_t beside_ns = std::max(error_ns(std::max<size_t>(row, 1) - 1),
                                        error_ns(std::min(row + 1, tallies_.rows() - 1)));
-    return std::max(error_ns(row), beside_ns) <= stall.usual_ns / 2;
+    return std::max(error_ns(row), beside_ns) <= stall.usual_ns / kUsualPerError;
   }
 
  private:
@@ -119,8 +124,12 @@ Sheet sheet_of(const BlockShape& shape, const Grid& steps) {
     const bool work = shape.regions[region].kind == RegionKind::kWork;
     return work ? static_cast<double>(steps.line(row, region)[rank]) : 0;
   };
-  return {steps.windows(), steps.ranks().count, steps.regions(), work_ns,
-          has_peers(shape.tiling, steps.ranks())};
+  return {steps.windows(),
+          steps.ranks().count,
+          steps.regions(),
+          work_ns,
+          has_peers(shape.tiling, steps.ranks()),
+          kValuesPerJump};
 }
 
 std::vector<Stall> stalls_of(const std::vector<Excursion>& excursions, const BlockShape& shape,

@@ -62,6 +62,7 @@ Summary summarize_tile(const BlockShape& shape, const Grid& steps, const Grid& w
   } else {
     summary.windows = std::move(of_steps);
   }
+  summary.stalls_dropped = !finder.examined_all();
   summary.stalls = stalls_of(std::move(finder).finish(), shape, steps);
   keep_worst_stalls(shape, summary);
   return summary;
