@@ -18,6 +18,8 @@ constexpr double kLeastPart = 0.005;
 constexpr double kLeastRange = 0.03;
 // Waiting beyond the imbalance is worth placing from this share of the wall time on.
 constexpr double kMuchWaiting = 0.1;
+// Ranks never finish at quite the same time. Within this share of the steps, that is no news.
+constexpr double kLastStretch = 0.05;
 constexpr size_t kMostListed = 3;
 
 bool saw_waits(const Report& report) {
@@ -140,7 +142,11 @@ std::vector<std::string> notes(const Report& report) {
     found.push_back(fmt::format("At the end, {}.", query::whereabouts_text(trace.whereabouts())));
   std::vector<std::string> departures;
   for (const Departure& departure : trace.departures()) {
-    if (departure.step < report.series.steps.end() && departures.size() <= kMostListed)
+    const StepRange steps = report.series.steps;
+    const bool notable = departure.died
+                             ? trace.whereabouts().empty()
+                             : departure.step + kLastStretch * steps.count + 1 < steps.end();
+    if (notable && departure.step < steps.end() && departures.size() <= kMostListed)
       departures.push_back(departures.size() < kMostListed ? query::departure_text(departure)
                                                            : "others followed");
   }

@@ -38,8 +38,8 @@ struct Remainder {
   double unexplained_ns = 0;      // What those leave.
 };
 
-// `stalled_ns` of it is already put down to stalls.
-Remainder describe_remainder(const Replay& replay, double stalled_ns);
+// `stalls` is what the episodes that no cause explains would cost by themselves.
+Remainder describe_remainder(const Replay& replay, std::optional<Finding> stalls);
 
 // The column that has most of these times, if one has.
 std::optional<size_t> main_column(std::span<const double> ns_by_column);

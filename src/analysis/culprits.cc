@@ -4,6 +4,8 @@
 #include <map>
 #include <unordered_map>
 
+#include "analysis/causes.h"
+
 namespace laggard::analysis {
 namespace {
 
@@ -14,13 +16,6 @@ constexpr double kLeastCostOfStalls = 0.001;
 // A rank with most of the stalls, and at least so many, is named.
 constexpr double kMostOfThem = 0.75;
 constexpr size_t kLeastRecurrences = 4;
-
-bool is_part_of(const Episode& episode, const Finding& finding) {
-  return finding.steps.overlaps(episode.steps) &&
-         (finding.kind == Finding::Kind::kSlowdown ||
-          (std::ranges::binary_search(finding.ranks, episode.worst_rank) &&
-           (finding.shape != When::Shape::kAlways || finding.column == episode.column)));
-}
 
 // As far as the stall made its rank slower than any that did not stall with it.
 double cost_ns(const Series& series, const Episode& episode) {
@@ -86,14 +81,23 @@ std::vector<Culprit> find_culprits(const query::Trace& trace, const Series& seri
   return culprits;
 }
 
+bool is_explained(const Episode& episode, std::span<const Finding> findings) {
+  return std::ranges::any_of(findings, [&](const Finding& of) {
+    if (!of.steps.overlaps(episode.steps) || of.work_ns == 0) return false;
+    if (of.ranks.empty())
+      return of.kind == Finding::Kind::kSlowdown && of.steps.count <= episode.steps.count;
+    return std::ranges::binary_search(of.ranks, episode.worst_rank) &&
+           (of.shape != When::Shape::kAlways || of.kind == Finding::Kind::kSlowGroup);
+  });
+}
+
 std::optional<Finding> price_stalls(const Series& series, std::span<const Episode> episodes,
                                     std::span<const Finding> findings) {
   Finding stalls = {.kind = Finding::Kind::kStalls, .shape = When::Shape::kScattered};
   std::map<uint32_t, size_t> counts;
   std::vector<StepRange> touched;
   for (const Episode& episode : episodes) {
-    if (std::ranges::any_of(findings, [&](const Finding& of) { return is_part_of(episode, of); }))
-      continue;
+    if (is_explained(episode, findings)) continue;
     const double ns = cost_ns(series, episode);
     if (ns <= 0) continue;
     stalls.lost_ns += ns;
@@ -104,7 +108,9 @@ std::optional<Finding> price_stalls(const Series& series, std::span<const Episod
   if (touched.empty() || stalls.lost_ns < kLeastCostOfStalls * series.recorded_ns)
     return std::nullopt;
   for (const auto& [rank, count] : counts) {
-    if (count >= kLeastRecurrences && count > kMostOfThem * touched.size()) stalls.ranks = {rank};
+    if (stalls.lost_ns >= kLeastSaving * series.recorded_ns && count >= kLeastRecurrences &&
+        count > kMostOfThem * touched.size())
+      stalls.ranks = {rank};
   }
   touched = merged(std::move(touched));
   stalls.steps = {touched.front().first, touched.back().end() - touched.front().first};

@@ -27,6 +27,9 @@ enum class Unit : uint8_t { kRank, kHost };
 // Those that were ever the slowest or listed, the costliest first.
 std::vector<Culprit> find_culprits(const query::Trace& trace, const Series& series, Unit unit);
 
+// Whether a finding already tells of it.
+bool is_explained(const Episode& episode, std::span<const Finding> findings);
+
 // What the episodes cost that are part of none of the findings. Empty if that is next to nothing.
 std::optional<Finding> price_stalls(const Series& series, std::span<const Episode> episodes,
                                     std::span<const Finding> findings);

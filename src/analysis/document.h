@@ -20,6 +20,8 @@ struct Section {
   std::vector<std::string> lines = {};
   Table table = {};
   bool bullets = false;
+  int spare =
+      0;  // On a full screen, the section with the highest is left out first. Zero never is.
   bool timeline = false;  // The imbalance over time is drawn here.
 };
 
@@ -29,6 +31,8 @@ struct Document {
 };
 
 std::string to_terminal(const Table& table);
+// Leaves out spare sections until the rest fit a screen.
+Document fit_to_screen(Document document, const Timeline& timeline);
 // Without its timeline.
 std::string to_terminal(const Section& section);
 // `timeline` may be null if no section has one.

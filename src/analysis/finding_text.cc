@@ -163,7 +163,8 @@ class Writer {
                                    : uneven ? "Evening it out"
                                             : "Fixing it",
                                    duration_text(finding_.lost_ns), percent_text(share));
-    if (finding_.shared_ns && *finding_.shared_ns < kNotablyLess * finding_.lost_ns &&
+    if (finding_.shared_ns &&
+        *finding_.shared_ns<kNotablyLess * finding_.lost_ns&& * finding_.shared_ns> 0 &&
         !finding_.masked)
       text +=
           fmt::format(", or {} if that work must be dealt out", duration_text(*finding_.shared_ns));

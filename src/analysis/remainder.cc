@@ -195,12 +195,14 @@ bool lingers(const Replay& replay, const Levels& levels) {
 
 }  // namespace
 
-Remainder describe_remainder(const Replay& replay, double stalled_ns) {
+Remainder describe_remainder(const Replay& replay, std::optional<Finding> stalls) {
   const Levels levels(replay);
   const double even_ns = replay.over_run([&](size_t plane) { return levels.even_ns(plane); });
-  const double all_ns = std::max(
-      replay.over_run([&](size_t plane) { return replay.paced_ns(plane); }) - even_ns - stalled_ns,
-      0.0);
+  const double uneven_ns = std::max(
+      replay.over_run([&](size_t plane) { return replay.paced_ns(plane); }) - even_ns, 0.0);
+  if (stalls) stalls->lost_ns = std::min(stalls->lost_ns, uneven_ns);
+  const double stalled_ns = stalls ? stalls->lost_ns : 0;
+  const double all_ns = uneven_ns - stalled_ns;
   const double levelled_ns = replay.over_run([&](size_t plane) {
     double ns = 0;
     for (size_t phase = 0; phase < replay.phase_count(); ++phase)
@@ -214,6 +216,7 @@ Remainder describe_remainder(const Replay& replay, double stalled_ns) {
   replay.date({When::Shape::kAlways, all_but({}, replay.planes())}, finding);
 
   Remainder remainder = {{}, all_ns};
+  if (stalls) remainder.findings.push_back(*stalls);
   const bool front = has_front(replay);
   const std::optional<When> growth = find_growth(replay.series);
   // Load that visits some ranks in turn raises their means too.

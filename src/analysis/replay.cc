@@ -1,6 +1,7 @@
 #include "analysis/replay.h"
 
 #include <algorithm>
+#include <deque>
 #include <numeric>
 
 #include "analysis/statistics.h"
@@ -115,6 +116,37 @@ void Replay::copy_plane(size_t from, size_t to) {
   for (size_t phase = 0; phase < phase_count(); ++phase)
     std::ranges::copy(sums(from, phase), own_sums(to, phase).begin());
   unpaced_ns_[to] = unpaced_ns_[from];
+}
+
+void Replay::blur_ticks(size_t reach) {
+  const auto blur = [&](const std::function<std::span<float>(size_t plane)>& line_of) {
+    std::deque<std::vector<float>> before;  // The last few lines as they were.
+    for (size_t plane = 0; plane < planes(); ++plane) {
+      if (!moment(plane).by_clock) {
+        before.clear();
+        continue;
+      }
+      const std::span<float> line = line_of(plane);
+      const std::vector<float> own(line.begin(), line.end());
+      float count = 1;
+      const auto add = [&](std::span<const float> other) {
+        std::ranges::transform(line, other, line.begin(), std::plus{});
+        ++count;
+      };
+      std::ranges::for_each(before, add);
+      for (size_t next = plane + 1;
+           next <= plane + reach && next < planes() && moment(next).by_clock; ++next)
+        add(line_of(next));
+      for (float& ns : line) ns /= count;
+      before.push_back(own);
+      if (before.size() > reach) before.pop_front();
+    }
+  };
+  for_each_plane(sample.columns(), [&](size_t column) {
+    blur([&](size_t plane) { return values_.line(plane, column); });
+  });
+  for_each_plane(phase_count(),
+                 [&](size_t phase) { blur([&](size_t plane) { return own_sums(plane, phase); }); });
 }
 
 void Replay::shift(const Cause& cause, float sign) {

@@ -67,6 +67,9 @@ class Replay {
   // Gives one plane another's values, as if its step had been like that one.
   void copy_plane(size_t from, size_t to);
 
+  // Averages each tick with those within `reach` of it.
+  void blur_ticks(size_t reach);
+
   // These two change the sums alone, for pricing.
   void put_back(const Cause& cause) { shift(cause, 1); }
   void take_again(const Cause& cause) { shift(cause, -1); }

@@ -5,6 +5,7 @@
 #include "analysis/causes.h"
 #include "analysis/regrids.h"
 #include "analysis/statistics.h"
+#include "analysis/ticks.h"
 
 namespace laggard::analysis {
 namespace {
@@ -39,6 +40,8 @@ void explain(Report& report, Replay& replay) {
   std::vector<Cause> causes = take_interference(replay);
   const std::vector<Finding> long_steps = take_long_steps(replay, causes);
   const size_t interferences = causes.size();
+  const size_t reach = replay.sample.whole() ? reach_of_steps(report.series) : 0;
+  if (reach > 0) replay.blur_ticks(reach);
   take_slow_ranks(replay, causes);
   if (std::optional<Cause> group = take_slow_group(replay)) causes.push_back(std::move(*group));
   const std::vector<Finding> slowdowns =
@@ -47,9 +50,10 @@ void explain(Report& report, Replay& replay) {
   report.findings = price(replay, std::move(causes));
   insert_by_cost(report.findings, long_steps);
   insert_by_cost(report.findings, slowdowns);
-  const auto stalls = price_stalls(report.series, report.stragglers.episodes, report.findings);
-  if (stalls) insert_by_cost(report.findings, {&*stalls, 1});
-  const Remainder remainder = describe_remainder(replay, stalls ? stalls->lost_ns : 0);
+  // In ticks that short, a stall is the program's own rhythm.
+  const Remainder remainder = describe_remainder(
+      replay, reach > 0 ? std::nullopt
+                        : price_stalls(report.series, report.stragglers.episodes, report.findings));
   insert_by_cost(report.findings, remainder.findings);
   report.unexplained_ns = remainder.unexplained_ns;
   for (Finding& finding : report.findings) find_regrid(report.series, finding);

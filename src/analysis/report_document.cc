@@ -34,18 +34,39 @@ Section causes(const Report& report, size_t rows) {
     if (i < shown) section.lines.push_back(describe(report, report.findings[i]).sentences);
     rest_ns += i < shown ? 0 : report.findings[i].lost_ns;
   }
-  std::vector<std::string> last;
-  if (report.findings.empty()) last.emplace_back("No process or host stands out.");
-  if (shown < report.findings.size())
-    last.push_back(fmt::format("{} would save {}.",
-                               count_text(report.findings.size() - shown, "more finding"),
-                               duration_text(rest_ns)));
-  if (report.unexplained_ns >= kLeastMentioned * wall_ns) {
-    last.push_back(fmt::format("Imbalance of {} ({}) has no pattern that the trace shows.",
-                               duration_text(report.unexplained_ns),
-                               percent_text(report.unexplained_ns / wall_ns)));
+  if (shown < report.findings.size()) {
+    section.lines.push_back(fmt::format("{} would save {}.",
+                                        count_text(report.findings.size() - shown, "more finding"),
+                                        duration_text(rest_ns)));
   }
-  if (!last.empty()) section.lines.push_back(fmt::format("{}", fmt::join(last, " ")));
+  return section;
+}
+
+// What the findings leave, or that there are none.
+Section rest(const Report& report) {
+  const double share = report.unexplained_ns / report.series.wall_ns;
+  std::vector<std::string> sentences;
+  if (report.findings.empty() && report.rank_count > 1)
+    sentences.emplace_back("No process or host stands out.");
+  if (share >= kLeastMentioned) {
+    sentences.push_back(fmt::format("{} {} ({}) of imbalance has no pattern that the trace shows.",
+                                    report.findings.empty() ? "The" : "A further",
+                                    duration_text(report.unexplained_ns), percent_text(share)));
+  }
+  if (sentences.empty()) return {};
+  return {"", {fmt::format("{}", fmt::join(sentences, " "))}};
+}
+
+Section stalls(const Report& report, size_t rows) {
+  std::vector<Episode> apart;
+  for (const Episode& episode : report.stragglers.episodes) {
+    if (apart.size() < rows && !is_explained(episode, report.findings)) apart.push_back(episode);
+  }
+  return {"Worst stalls", {}, episode_table(report.trace, apart, rows)};
+}
+
+Section spare(int order, Section section) {
+  section.spare = order;
   return section;
 }
 
@@ -208,22 +229,25 @@ std::string title(const Report& report, std::string_view name) {
 }  // namespace
 
 std::string short_answer(const query::Trace& trace) {
-  const Report report(trace, query::Selection::all(trace));
+  Report report(trace, query::Selection::all(trace));
+  while (!report.findings.empty() &&
+         report.findings.back().lost_ns < kLeastMentioned * report.series.wall_ns &&
+         report.findings.back().ranks.empty())
+    report.findings.pop_back();
   std::string text = to_terminal(opening(report));
   if (report.series.work.max_ns == 0 || report.rank_count == 1) return text;
   Section first = causes(report, kShortAnswerFindings);
   first.title.clear();
-  return text + to_terminal(first);
+  return text + to_terminal(first) + (report.findings.empty() ? to_terminal(rest(report)) : "");
 }
 
 Document to_document(const Report& report, std::string_view name, size_t rows) {
   Document document = {title(report, name), {opening(report)}};
   if (report.series.work.max_ns > 0) {
-    const Section stalls = {
-        "Worst stalls", {}, episode_table(report.trace, report.stragglers.episodes, rows)};
     for (const Section& section :
-         {causes(report, rows), regions(report, rows), tree(report, 2 * rows), timeline(report),
-          culprits(report, rows), stalls}) {
+         {causes(report, rows), rest(report), spare(1, regions(report, rows)),
+          spare(2, tree(report, 2 * rows)), timeline(report), spare(4, culprits(report, rows)),
+          spare(3, stalls(report, rows))}) {
       if (!section.lines.empty() || !section.table.rows.empty())
         document.sections.push_back(section);
     }

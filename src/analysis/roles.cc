@@ -65,17 +65,18 @@ class Judge {
                           return series_.loads_of(i)[column].imbalance_ns();
                         })) < kUnrelated;
     });
-    std::vector<Lie> lies = lies_of(wait);
+    std::vector<Lie> lies = lopsided_lies(wait);
+    const size_t lopsided = lies.size();
     std::erase_if(lies, [&](const Lie& lie) {
       const Lie& work = total_lies_[lie.plane];
       const double early_ns = work.usual_ns - totals_[lie.plane][lie.highest];
       const double beyond_ns = lie.above_ns - work.above_ns;
       const bool own =
           beyond_ns > kMatch * lie.above_ns || (unrelated && -beyond_ns > kMatch * lie.above_ns);
-      return !own || early_ns > kMatch * lie.above_ns ||
-             !stands_out(lie, lie.above_ns, lie.below_ns);
+      return !own || early_ns > kMatch * lie.above_ns;
     });
-    if (!matters(lies, &Lie::above_ns) || lies.size() < 2) return false;
+    if (lies.size() < std::max(kSameRanks * lopsided, 2.0) || !matters(lies, &Lie::above_ns))
+      return false;
     const Lie& typical = lies[lies.size() / 2];
     const uint32_t rank = typical.highest;
     const auto raised = [&](float ns) { return ns - typical.usual_ns > typical.above_ns / 2; };
@@ -87,12 +88,7 @@ class Judge {
   }
 
   // Some ranks wait here far longer than most do.
-  bool is_lopsided(size_t wait) const {
-    std::vector<Lie> lies = lies_of(wait);
-    std::erase_if(lies,
-                  [&](const Lie& lie) { return !stands_out(lie, lie.above_ns, lie.below_ns); });
-    return matters(lies, &Lie::above_ns);
-  }
+  bool is_lopsided(size_t wait) const { return matters(lopsided_lies(wait), &Lie::above_ns); }
 
   // A few ranks take just as much less here as they take more elsewhere, and the others' time here
   // follows their lateness from step to step.
@@ -133,6 +129,13 @@ class Judge {
     std::vector<Lie> lies;
     for (size_t i = 0; i < planes_.size(); ++i)
       lies.push_back(lie_of(sample_.line(planes_[i], column), i));
+    return lies;
+  }
+
+  std::vector<Lie> lopsided_lies(size_t wait) const {
+    std::vector<Lie> lies = lies_of(wait);
+    std::erase_if(lies,
+                  [&](const Lie& lie) { return !stands_out(lie, lie.above_ns, lie.below_ns); });
     return lies;
   }
 

@@ -117,8 +117,10 @@ Cause take_away(Replay& replay, const Candidate& found) {
   note_location(location, cause.finding);
   replay.date(found.when, cause.removals[0], cause.finding);
   const Shape shape = found.when.shape;
+  // In a tick, how much a rank works depends on how long the others keep it waiting.
   const bool steady =
-      shape == Shape::kAlways || shape == Shape::kSpell || shape == Shape::kPeriodic;
+      (shape == Shape::kAlways || shape == Shape::kSpell || shape == Shape::kPeriodic) &&
+      !replay.moment(found.when.members.back()).by_clock;
   replay.take_away(cause.removals[0], [&](size_t plane, size_t column, std::span<float> values) {
     if (location.excess_ns[column] == 0) return;
     const double usual_ns =

@@ -12,6 +12,7 @@ namespace laggard::analysis {
 namespace {
 
 constexpr size_t kWidth = 100;
+constexpr ptrdiff_t kScreenLines = 36;
 constexpr size_t kBars = 60;
 // A column of names is never squeezed below this.
 constexpr size_t kLeastNameWidth = 24;
@@ -107,6 +108,15 @@ std::string to_terminal(const Table& table) {
     out += '\n';
   });
   return out;
+}
+
+Document fit_to_screen(Document document, const Timeline& timeline) {
+  while (std::ranges::count(to_terminal(document, &timeline), '\n') > kScreenLines) {
+    const auto spare = std::ranges::max_element(document.sections, {}, &Section::spare);
+    if (spare->spare == 0) break;
+    document.sections.erase(spare);
+  }
+  return document;
 }
 
 std::string to_terminal(const Section& section) {

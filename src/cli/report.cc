@@ -31,7 +31,9 @@ std::string render(const Flags& flags, const std::filesystem::path& trace,
   // A page is for sending on, so it does not tell where the file lay.
   const analysis::Document document =
       to_document(report, (html ? trace.filename() : trace).string(), rows);
-  return html ? to_html(document, report) : to_terminal(document, &report.timeline);
+  if (html) return to_html(document, report);
+  return to_terminal(flags.top != 0 ? document : fit_to_screen(document, report.timeline),
+                     &report.timeline);
 }
 
 // A report is for sending on, so unlike a trace it follows the umask.
@@ -74,7 +76,7 @@ Action define(CLI::App& app) {
           ->excludes("--json");
   app.add_option("-o,--out", flags->out, "A new file; by default the standard output")
       ->type_name("FILE");
-  app.add_option("--top", flags->top, "Rows in each table")
+  app.add_option("--top", flags->top, "Show every table, with this many rows")
       ->transform(whole_number(1, 1'000'000))
       ->type_name("N");
   app.footer(
