@@ -71,11 +71,12 @@ bool is_worth_telling(const Replay& replay, const Finding& finding, double alone
   return alone_ns >= kLeastSaving * replay.series.recorded_ns;
 }
 
-bool can_only_be_dealt(const Cause& cause) {
+bool can_only_be_dealt(const Replay& replay, const Cause& cause) {
   const Finding& finding = cause.finding;
   const size_t count = finding.ranks.size();
-  return cause.peers > 0 && count > 1 && count >= kLargeSet * cause.peers &&
-         (finding.shape == When::Shape::kAlways || finding.shape == When::Shape::kDrift) &&
+  return cause.peers > 0 && count >= kLargeSet * cause.peers &&
+         finding.shape != When::Shape::kPeriodic &&
+         2 * finding.touched_steps > replay.series.saved_steps &&
          finding.work_ns + finding.excess_ns > kIdlePeers * finding.work_ns;
 }
 
@@ -149,7 +150,7 @@ std::vector<Finding> price(Replay& replay, std::vector<Cause> causes) {
       if (worth(i) > worth(best)) best = i;
     }
     replay.take_again(*waiting[best].first);
-    dealing |= can_only_be_dealt(*waiting[best].first);
+    dealing |= can_only_be_dealt(replay, *waiting[best].first);
     findings.push_back(priced(*waiting[best].first, savings[best], waiting[best].second, dealing));
     waiting.erase(waiting.begin() + best);
   }
