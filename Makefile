@@ -2,7 +2,7 @@
 PYTHON := /usr/bin/python3
 JOBS := $(shell nproc)
 # An end-to-end test starts several processes, but waits much of the time.
-WORKERS := $(shell echo $$(( ($(JOBS) + 7) / 4 )))
+WORKERS := $(shell echo $$(( $(JOBS) / 2 + 1 )))
 SANITIZE := -DLAGGARD_SANITIZE=address,undefined -DCMAKE_CXX_FLAGS_RELEASE=-O1 -DLAGGARD_BENCH=OFF
 
 # $(call compile,FOLDER,FLAGS,TARGET) builds TARGET in FOLDER, and $(call check,FOLDER) tests it.
