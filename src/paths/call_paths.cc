@@ -118,9 +118,9 @@ size_t CallPaths::best_named(const Stack& stack, size_t first) {
 }
 
 // An offset or a routine of a library of mathematics says little without its caller.
-Name* CallPaths::name_of_frame(const Stack& stack, size_t frame) {
+Name CallPaths::name_of_frame(const Stack& stack, size_t frame) {
   frame = best_named(stack, frame);
-  if (frame == stack.size()) return names_.other(RegionKind::kWork);
+  if (frame == stack.size()) return {{std::string(kOtherWork)}};
   const bool is_mathematics = stack[frame].function->role == Role::kMathematics;
   for (size_t outer = frame; is_mathematics && outer < stack.size(); ++outer) {
     if (stack[outer].function->role == Role::kProgram) break;
@@ -136,10 +136,10 @@ Name* CallPaths::name_of_frame(const Stack& stack, size_t frame) {
       (is_mathematics || (!function.has_symbol && stack[caller].function->has_symbol))) {
     name.region.name += " in " + stack[caller].function->name;
   }
-  return names_.intern(std::move(name));
+  return name;
 }
 
-Name* CallPaths::name_of_call(const char* call, uint16_t site) {
+Name CallPaths::name_of_call(const char* call, uint16_t site) {
   const Stack& stack = stack_of(site);
   const size_t frame = best_named(stack, 0);
   Name name{{call, RegionKind::kWait}};
@@ -148,10 +148,10 @@ Name* CallPaths::name_of_call(const char* call, uint16_t site) {
     name.region.source = program_.source_at(map_, stack[frame].address);
     for (const Frame& caller : stack) name.callers.push_back(caller.function->name);
   }
-  return names_.intern(std::move(name));
+  return name;
 }
 
-Name* CallPaths::name_of_stretch(uint16_t before, uint16_t after) {
+Name CallPaths::name_of_stretch(uint16_t before, uint16_t after) {
   const Stack& stack = stack_of(after);
   return name_of_frame(stack, innermost_shared(stack, stack_of(before)));
 }
@@ -170,14 +170,16 @@ Name* CallPaths::name_of_sample(const CpuSample& sample) {
     const size_t frame = best_named(stack, 0);
     sampled = {name_of_frame(stack, frame), stack[frame < stack.size() ? frame : 0]};
   }
+  sampled.name.seen_ns += CpuSampler::kPeriodNs;
 
   // A small program's compiler puts all its work into the function that calls MPI.
   const Function& function = *sampled.frame.function;
-  if (!callers_of_mpi_.contains(&function)) return sampled.name;
+  if (!callers_of_mpi_.contains(&function)) return names_.intern(sampled.name);
   const Function& inlined =
       program_.inlined_at(map_, &function == &running ? registers.pc : sampled.frame.address);
-  if (inlined.name == function.name) return sampled.name;
-  Name name{{.name = inlined.name, .source = inlined.source}, sampled.name->callers};
+  if (inlined.name == function.name) return names_.intern(sampled.name);
+  Name name{
+      {.name = inlined.name, .source = inlined.source}, sampled.name.callers, sampled.name.seen_ns};
   name.callers.insert(name.callers.begin(), function.name);
   return names_.intern(std::move(name));
 }

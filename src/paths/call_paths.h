@@ -25,10 +25,10 @@ class CallPaths {
   void unwind_new_sites();
 
   // "MPI_Wait in exchange", after the function that made the call.
-  Name* name_of_call(const char* call, uint16_t site);
+  Name name_of_call(const char* call, uint16_t site);
   // The innermost function that ran from one site to the other. The same work may end in different
   // calls on different ranks, but it lies in the same function.
-  Name* name_of_stretch(uint16_t before, uint16_t after);
+  Name name_of_stretch(uint16_t before, uint16_t after);
   // The function that was running. It depends on the sample alone, so it is alike on all ranks.
   Name* name_of_sample(const CpuSample& sample);
 
@@ -41,7 +41,7 @@ class CallPaths {
   using Stack = std::vector<Frame>;  // Innermost first.
 
   struct Sampled {
-    Name* name;
+    Name name;
     Frame frame;  // The innermost that is not of a run-time library.
   };
 
@@ -51,7 +51,7 @@ class CallPaths {
   void know_code_at(uint64_t address);
   Stack stack_from(uint64_t address, uint64_t sp, std::span<const ReturnAddress> callers);
   const Stack& stack_of(uint16_t site);
-  Name* name_of_frame(const Stack& stack, size_t frame);
+  static Name name_of_frame(const Stack& stack, size_t frame);
 
   PathFile& file_;
   const std::filesystem::path saved_maps_;

@@ -23,13 +23,9 @@ Name* Names::intern(Name name) {
   name.region.name.resize(std::min<size_t>(name.region.name.size(), kMaxRegionNameBytes));
   const std::pair key(name.region.name, name.region.kind);
   Name& known = names_.try_emplace(key, name).first->second;
-  // A stack that was cut short says nothing of the callers beyond its end.
-  if (!name.callers.empty()) {
-    const auto end = std::ranges::find(known.callers, name.callers.back());
-    const auto is_missing = [&](const std::string& caller) {
-      return std::ranges::find(name.callers, caller) == name.callers.end();
-    };
-    known.callers.erase(std::remove_if(known.callers.begin(), end, is_missing), end);
+  if (name.seen_ns > known.seen_ns) {
+    known.callers = std::move(name.callers);
+    known.seen_ns = name.seen_ns;
   }
   return &known;
 }
@@ -37,13 +33,14 @@ Name* Names::intern(Name name) {
 const Name* Names::enclosing_region(const Name& name) const {
   for (const std::string& caller : name.callers) {
     const auto found = names_.find({caller, RegionKind::kWork});
-    if (found != names_.end() && found->second.number) return &found->second;
+    if (found != names_.end() && found->second.number && &found->second != &name)
+      return &found->second;
   }
   return nullptr;
 }
 
 void Names::offer(Name& name, double share) {
-  const size_t excess = std::max(regions_->size(), kPlentyOfRegions) - kPlentyOfRegions;
+  const size_t excess = std::max(admitted_.size(), kPlentyOfRegions) - kPlentyOfRegions;
   if (share >= kSmallestShare * std::exp2(static_cast<double>(excess) / kRegionsPerDoubling)) {
     admit(name);
   }
@@ -51,12 +48,18 @@ void Names::offer(Name& name, double share) {
 
 void Names::admit(Name& name) {
   if (name.number) return;
-  Region region = name.region;
-  if (const Name* parent = enclosing_region(name)) region.parent = parent->region.name;
-  auto regions = std::make_shared<std::vector<Region>>(*regions_);
-  name.number = regions->size();
-  regions->push_back(std::move(region));
-  regions_ = std::move(regions);
+  name.number = admitted_.size();
+  admitted_.push_back(&name);
+}
+
+std::shared_ptr<const std::vector<Region>> Names::regions() {
+  std::vector<Region> regions;
+  for (const Name* name : admitted_) {
+    Region& region = regions.emplace_back(name->region);
+    if (const Name* parent = enclosing_region(*name)) region.parent = parent->region.name;
+  }
+  if (regions != *regions_) regions_ = std::make_shared<std::vector<Region>>(std::move(regions));
+  return regions_;
 }
 
 uint16_t Names::number_of(const Name& name) {

@@ -14,9 +14,10 @@ namespace laggard::paths {
 
 struct Name {
   Region region;
-  // The functions that it has always been seen in, innermost first. The first of them that is a
-  // region becomes its parent.
+  // The functions that it lay in, innermost first, where it was seen for the longest. The first of
+  // them that is a region is its parent.
   std::vector<std::string> callers{};
+  double seen_ns = 0;
   std::optional<uint16_t> number{};  // Its place among the regions, if it is one.
 };
 
@@ -34,8 +35,8 @@ class Names {
   // The region that takes a name's time: its own, a caller's, or that of all the rest.
   uint16_t number_of(const Name& name);
 
-  // The same object until there is another region.
-  const std::shared_ptr<const std::vector<Region>>& regions() const { return regions_; }
+  // The same object until something in it changes.
+  std::shared_ptr<const std::vector<Region>> regions();
 
  private:
   void admit(Name& name);
@@ -43,6 +44,7 @@ class Names {
 
   std::map<std::pair<std::string, RegionKind>, Name> names_;
   std::shared_ptr<const std::vector<Region>> regions_;
+  std::vector<const Name*> admitted_;
   Name* other_work_;
   Name* other_waits_;
 };

@@ -5,13 +5,15 @@
 namespace laggard::paths {
 namespace {
 
-TEST(Names, AParentIsARegionThatTheNameWasAlwaysIn) {
+TEST(Names, AParentIsARegionThatTheNameWasMostlyIn) {
   Names names;
-  for (const char* outer : {"main", "solve"}) names.offer(*names.intern({{outer}}), 1);
-  names.intern({{"norm"}, {"solve", "step", "main"}});
-  Name* norm = names.intern({{"norm"}, {"check", "step", "main"}});
-  names.offer(*norm, 1);
-  EXPECT_EQ(names.regions()->back(), (Region{"norm", RegionKind::kWork, "main"}));
+  names.offer(*names.intern({{"norm"}, {"set_up", "main"}, 1}), 1);
+  names.intern({{"norm"}, {"check", "step", "main"}, 50});
+  names.intern({{"norm"}, {"finish", "main"}, 2});
+  for (const char* outer : {"main", "set_up", "step", "finish"}) {
+    names.offer(*names.intern({{outer}}), 1);
+  }
+  EXPECT_EQ(names.regions()->front(), (Region{"norm", RegionKind::kWork, "step"}));
 }
 
 TEST(Names, SmallNamesFoldIntoTheirCallerOrTheRest) {

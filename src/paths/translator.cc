@@ -43,7 +43,10 @@ Translator::Translator(std::vector<Region> regions) : regions_(std::move(regions
 // The last two places are kept for all the rest.
 uint16_t Translator::place(const Region& region) {
   const std::pair key(region.name, region.kind);
-  if (const auto known = places_.find(key); known != places_.end()) return known->second;
+  if (const auto known = places_.find(key); known != places_.end()) {
+    regions_[known->second] = region;  // Its parent may have changed.
+    return known->second;
+  }
   if (regions_.size() >= kMaxRegions - 2 && region != other(region.kind)) {
     return place(other(region.kind));
   }
@@ -58,11 +61,6 @@ Split Translator::placed(Split split) const {
 }
 
 void Translator::learn(std::span<const Region> ring_regions, const Naming& naming) {
-  for (const Region& region : ring_regions) {
-    if (column_named(region)) continue;
-    Region& known = regions_[place(region)];
-    if (known.name == region.name) known = region;  // Its parent may have changed.
-  }
   named_places_.clear();
   if (naming.regions) {
     for (const Region& region : *naming.regions) named_places_.push_back(place(region));

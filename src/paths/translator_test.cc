@@ -48,9 +48,9 @@ TEST(Translator, SplitsAndMergesColumnsWithoutLosingANanosecond) {
   Translator translator({});
   translator.learn(std::vector{column(0), Region{"own"}, column(1)},
                    naming_of({{"a"}, {"b"}}, {{{0, 0.25}, {1, 0.75}}, {{0, 1}}}));
-  EXPECT_THAT(translator.regions(), ElementsAre(Region{"own"}, Region{"a"}, Region{"b"}));
-  EXPECT_THAT(translated(translator, {1001, 7, 5'000'000'000}), ElementsAre(7, 5'000'000'250, 751));
-  EXPECT_EQ(translator.main_region(0), 2);
+  EXPECT_THAT(translator.regions(), ElementsAre(Region{"a"}, Region{"b"}, Region{"own"}));
+  EXPECT_THAT(translated(translator, {1001, 7, 5'000'000'000}), ElementsAre(5'000'000'250, 751, 7));
+  EXPECT_EQ(translator.main_region(0), 1);
 }
 
 TEST(Translator, UnnamedColumnsKeepTheirKind) {

@@ -137,18 +137,34 @@ Name* WatchedProcess::name_of_call(const Purpose& purpose) {
     return names_.intern(
         {{fmt::format("{} in {}", call, own->name), RegionKind::kWait, own->name}});
   }
-  return paths_.name_of_call(call, file_->is_python != 0 ? kNoSite : purpose.after);
+  if (file_->is_python != 0 || purpose.after >= kMaxSites) {
+    return names_.intern({{call, RegionKind::kWait}});
+  }
+  // Its column is for all paths to one instruction. The work that leads there shows the main one.
+  Name name = paths_.name_of_call(call, purpose.after);
+  for (size_t column = 0; column < uses_.size(); ++column) {
+    const Purpose work = file_->columns[column].purpose;
+    if (work.activity != Activity::kCall && work.after < kMaxSites &&
+        file_->sites[work.after].pc == file_->sites[purpose.after].pc &&
+        uses_[column].ns > name.seen_ns) {
+      name = paths_.name_of_call(call, work.after);
+      name.seen_ns = uses_[column].ns;
+    }
+  }
+  return names_.intern(std::move(name));
 }
 
-Name* WatchedProcess::name_of_work(const Purpose& purpose) {
+Name* WatchedProcess::name_of_work(const Purpose& purpose, double ns) {
   if (const Region* own = own_region(purpose, own_regions_)) return names_.intern({*own});
   if (file_->is_python != 0) return names_.intern({{kPythonCode}});
-  return paths_.name_of_stretch(purpose.before, purpose.after);
+  Name name = paths_.name_of_stretch(purpose.before, purpose.after);
+  name.seen_ns = ns;
+  return names_.intern(std::move(name));
 }
 
 WatchedProcess::Shares WatchedProcess::shares_of(const Purpose& purpose, const Tally& tally) {
   if (purpose.activity == Activity::kCall) return {{name_of_call(purpose), 1}};
-  Shares shares = tally.shares(name_of_work(purpose));
+  Shares shares = tally.shares(name_of_work(purpose, 0));
   if (purpose.activity == Activity::kBetweenPolls) {
     give_part(shares, name_of_call(purpose), idleness_.share_of_naps());
   } else {
@@ -158,7 +174,6 @@ WatchedProcess::Shares WatchedProcess::shares_of(const Purpose& purpose, const T
   return shares;
 }
 
-// Outer functions come first, to be there as parents.
 void WatchedProcess::offer_names(const std::vector<Shares>& columns, int64_t now_ns, bool ended) {
   std::map<Name*, Use> uses;
   for (size_t column = 0; column < columns.size(); ++column) {
@@ -166,7 +181,7 @@ void WatchedProcess::offer_names(const std::vector<Shares>& columns, int64_t now
     // The function of a stretch counts all the time in it, however little is its own.
     if (const Purpose purpose = file_->columns[column].purpose;
         purpose.activity == Activity::kWork && purpose.after != kNoSite && file_->is_python == 0) {
-      shares[name_of_work(purpose)] = 1;
+      shares[name_of_work(purpose, uses_[column].ns)] = 1;
     }
     for (const auto& [name, share] : shares) {
       uses[name].ns += share * uses_[column].ns;
@@ -174,16 +189,11 @@ void WatchedProcess::offer_names(const std::vector<Shares>& columns, int64_t now
     }
     uses_[column].named_ns = uses_[column].ns;
   }
-  std::vector<std::pair<Name*, Use>> ordered(uses.begin(), uses.end());
-  std::ranges::sort(ordered, {}, [](const auto& entry) {
-    const Name& name = *entry.first;
-    return std::tuple(name.region.kind, name.callers.size(), std::string_view(name.region.name));
-  });
 
   const auto elapsed_ns =
       static_cast<double>(std::max(now_ns - file_->opened_ns, ended ? 1 : kShortestRunNs));
   const auto period_ns = static_cast<double>(now_ns - named_at_ns_);
-  for (const auto& [name, use] : ordered) {
+  for (const auto& [name, use] : uses) {
     const double recent_ns = use.ns - use.named_ns;
     double share = std::max(use.ns / elapsed_ns, recent_ns >= kBurstNs ? recent_ns / period_ns : 0);
     if (columns.size() <= kFewColumns && name->region.kind == RegionKind::kWait) share = 1;

@@ -33,7 +33,7 @@ class WatchedProcess {
 
   void note_use(int64_t now_ns);
   Name* name_of_call(const Purpose& purpose);
-  Name* name_of_work(const Purpose& purpose);
+  Name* name_of_work(const Purpose& purpose, double ns);
   Shares shares_of(const Purpose& purpose, const Tally& tally);
   void offer_names(const std::vector<Shares>& columns, int64_t now_ns, bool ended);
   Naming name_columns(int64_t now_ns, bool ended);
