@@ -110,6 +110,12 @@ def test_other_programs_of_a_job_are_left_alone(tmp_path):
     check_waits(Trace(tmp_path / "t.lag", ["sh", "-c", script], ASAN_OPTIONS="detect_leaks=0"))
 
 
+def test_a_program_that_asks_which_calls_mpi_has_gets_the_truth(tmp_path):
+    library = build(tmp_path, "cc", PROGRAMS / "empty_mpi.c", "-shared", "-fPIC")
+    program = build(tmp_path, "cc", PROGRAMS / "optional_calls.c", library, "-fPIC", "-Wl,-z,now,-z,relro")
+    assert call(program, LD_PRELOAD=str(BUILD / "liblaggard_mpi.so")).stdout == call(program).stdout == "1 0\n"
+
+
 def test_library_brings_nothing_into_a_process_but_mpi_names():
     library = BUILD / "liblaggard_mpi.so"
     needed = re.findall(r"NEEDED\s+(\w+)", call("objdump", "-p", library).stdout)
@@ -145,4 +151,4 @@ def test_p4est_example_is_imbalanced_until_it_repartitions(tmp_path):
 
     assert share_of_rank_0(fixed) > 0.5 > share_of_rank_0(repartitioned)
     assert re.search(r"[Rr]anks? 0\b", call(LAGGARD, "report", fixed.path).stdout)
-    assert "vertical mixing" in call(LAGGARD, "diff", fixed.path, repartitioned.path).stdout
+    assert "vertical mixing" in call(LAGGARD, "diff", "--top", 100, fixed.path, repartitioned.path).stdout

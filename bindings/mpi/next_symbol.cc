@@ -29,7 +29,7 @@ void* find_in_private_libraries(const char* name) {
     if (handle == nullptr) continue;
     void* address = dlsym(handle, name);
     // The handle stays open, so that the address stays good.
-    if (address != nullptr && library_of(address) != self()) return address;
+    if (address != nullptr && !is_in_this_library(address)) return address;
     dlclose(handle);
   }
   return nullptr;
@@ -42,13 +42,20 @@ void* find_symbol(const char* name) {
   return address != nullptr ? address : find_in_private_libraries(name);
 }
 
+void* find_next_symbol(const char* name) {
+  void* address = dlsym(RTLD_NEXT, name);
+  return address != nullptr ? address : find_in_private_libraries(name);
+}
+
+bool is_in_this_library(void* address) { return library_of(address) == self(); }
+
 void NextSymbol::find_all(const NextSymbol& known) {
   const bool is_private = dlsym(RTLD_NEXT, known.name_) == nullptr;
   void* library =
       is_private ? dlopen(library_of(known.address_)->l_name, RTLD_LAZY | RTLD_NOLOAD) : RTLD_NEXT;
   for (NextSymbol* symbol = first_symbol; symbol != end_of_symbols; ++symbol) {
     void* address = dlsym(library, symbol->name_);
-    if (address != nullptr && !(is_private && library_of(address) == self())) {
+    if (address != nullptr && !(is_private && is_in_this_library(address))) {
       symbol->address_ = address;
     }
   }
@@ -56,9 +63,7 @@ void NextSymbol::find_all(const NextSymbol& known) {
 }
 
 void* NextSymbol::find() const {
-  void* address = dlsym(RTLD_NEXT, name_);
-  if (address == nullptr) address = find_in_private_libraries(name_);
-  if (address != nullptr) return address;
+  if (void* address = find_next_symbol(name_)) return address;
   // The loader would have ended the program too, had this library not defined the name.
   std::fprintf(stderr, "laggard: no shared MPI library after liblaggard_mpi defines %s\n", name_);
   std::_Exit(127);

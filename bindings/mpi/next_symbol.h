@@ -9,6 +9,10 @@ namespace laggard::mpi {
 // does. Null if there is none.
 void* find_symbol(const char* name);
 
+// The definition of `name` after this library's. Null if there is none.
+void* find_next_symbol(const char* name);
+bool is_in_this_library(void* address);
+
 // The definition after this library's. That is MPI's own, or another tool's, which keeps working.
 class NextSymbol {
  public:

@@ -5,6 +5,7 @@
 #include <boost/preprocessor/repetition/enum_params.hpp>
 
 #include "next_symbol.h"
+#include "program.h"
 #include "session.h"
 
 namespace laggard::mpi {
@@ -90,6 +91,7 @@ template <typename Forward>
 int as_start(Model model, const NextSymbol& next, const Registers& caller, Forward forward) {
   if (is_nested(caller)) return forward();
   const int result = as_outermost(caller, forward);
+  hide_calls_that_mpi_lacks();
   NextSymbol::find_all(next);
   start(model);
   return result;

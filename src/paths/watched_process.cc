@@ -196,7 +196,11 @@ void WatchedProcess::offer_names(const std::vector<Shares>& columns, int64_t now
   for (const auto& [name, use] : uses) {
     const double recent_ns = use.ns - use.named_ns;
     double share = std::max(use.ns / elapsed_ns, recent_ns >= kBurstNs ? recent_ns / period_ns : 0);
-    if (columns.size() <= kFewColumns && name->region.kind == RegionKind::kWait) share = 1;
+    const bool is_under_own_region = !name->region.parent.empty();
+    if (name->region.kind == RegionKind::kWait &&
+        (columns.size() <= kFewColumns || is_under_own_region)) {
+      share = 1;
+    }
     names_.offer(*name, std::min(share, 1.0));
   }
 }
