@@ -6,6 +6,7 @@
 #include <array>
 #include <cstdlib>
 #include <numeric>
+#include <thread>
 #include <vector>
 
 #include "laggard/laggard.h"
@@ -104,6 +105,23 @@ void measure_tails(Ring& ring) {
   full.print("step, full");
 }
 
+// The call that ends a long region publishes a piece, with caches as cold as they get.
+void measure_after_pauses(Ring& ring) {
+  fmt::print("\nThe end of a region, in ns, after it lasted\n");
+  for (const auto& [ms, count] : {std::pair(20, 200), {1000, 10}}) {
+    std::vector<double> ns;
+    for (int i = 0; i < count; ++i) {
+      laggard_step();
+      drain(ring);
+      laggard_begin(1);
+      std::this_thread::sleep_for(std::chrono::milliseconds(ms));
+      now_ns();  // So that the clock's own first use is not counted.
+      ns.push_back(ns_each(1, [](int) { laggard_end(1); }));
+    }
+    fmt::print("{:>6} ms: median {:.0f}, most {:.0f}\n", ms, median(ns), std::ranges::max(ns));
+  }
+}
+
 // As a simulation and its agent use rings: too many to stay in the processor's caches.
 void measure_many_rings(const std::filesystem::path& folder) {
   constexpr int kRanks = 16'384;
@@ -158,7 +176,9 @@ int main() {
     laggard_region(std::to_string(region).c_str(), LAGGARD_WORK);
   }
   measure_pair();
-  measure_tails(*watch_ring_folder(folder)->find_new().at(0));
+  const auto rings = watch_ring_folder(folder)->find_new();
+  measure_after_pauses(*rings.at(0));
+  measure_tails(*rings.at(0));
   measure_many_rings(std::filesystem::path(folder) / "many");
   std::filesystem::remove_all(folder);
 }

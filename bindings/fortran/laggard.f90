@@ -17,7 +17,7 @@ module laggard
 
   public :: laggard_init, laggard_rank, laggard_region, laggard_begin, laggard_begin_lasting
   public :: laggard_end, laggard_outside, laggard_add, laggard_label, laggard_step
-  public :: laggard_step_within, laggard_finish
+  public :: laggard_step_within, laggard_finish, laggard_set
 
   integer, parameter, public :: LAGGARD_WORK = 0, LAGGARD_WAIT = 1
   integer, parameter, public :: LAGGARD_OK = 0, LAGGARD_OFF = -1, LAGGARD_INVALID = -2, &
@@ -93,6 +93,11 @@ module laggard
       type(options), intent(in) :: chosen
     end function
 
+    integer(c_int) function c_set(name, value) bind(C, name="laggard_set")
+      import
+      character(kind=c_char), intent(in) :: name(*), value(*)
+    end function
+
     integer(c_int) function c_region(name, kind) bind(C, name="laggard_region")
       import
       character(kind=c_char), intent(in) :: name(*)
@@ -119,6 +124,15 @@ contains
     if (present(size)) chosen%size = size
     if (present(sum_steps)) chosen%sum_steps = sum_steps
     outcome = c_init(chosen)
+    if (present(status)) status = outcome
+  end subroutine
+
+  subroutine laggard_set(name, value, status)
+    character(*), intent(in) :: name, value
+    integer, intent(out), optional :: status
+    integer :: outcome
+
+    outcome = c_set(trim(name) // c_null_char, trim(value) // c_null_char)
     if (present(status)) status = outcome
   end subroutine
 

@@ -41,6 +41,10 @@ void kokkosp_init_library(int /*load_order*/, uint64_t /*version*/, uint32_t /*d
                           void* /*devices*/) {
   if (const char* name = std::getenv("LAGGARD_KOKKOS_STEP")) step_region = name;
   if (const char* names = std::getenv("LAGGARD_KOKKOS_WAIT")) wait_regions = names;
+  // With no region named to end steps, only the program itself could, and few do.
+  if (*step_region == '\0' && std::getenv("LAGGARD_FIRST_STEP_SECONDS") == nullptr) {
+    laggard_set("first_step_seconds", "3");
+  }
   laggard_init(LAGGARD_AUTO, LAGGARD_AUTO);
 }
 

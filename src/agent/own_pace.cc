@@ -45,7 +45,6 @@ wire::Pace pace_of(const RingStatus& status) {
   pace.set_never_waits(!own.has_waits);
   pace.set_has_regions(!status.regions.empty());
   pace.set_tick_level(own.tick_level);
-  pace.set_merged_steps(runs ? own.merged_steps : 0);
   pace.set_unreleased_ns(own.unreleased_ns);
   pace.set_opened_ns(own.opened_ns);
   if (runs) pace.set_last_step_end_ns(own.last_step_end_ns);

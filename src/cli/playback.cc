@@ -124,6 +124,7 @@ launch::SimulationOptions Playback::options_for(const Source& source) {
   options.recording = recording_.options();
   options.settings = recording_.run().as_arguments();
   options.tile_ranks = settings.tile_ranks;
+  options.budget_bytes = settings.budget_bytes;
   options.wait_for_end = verify_ || !options.recording.out.empty();
   options.ranks = {0, source.ranks()};
   if (!rank_range_.empty()) {

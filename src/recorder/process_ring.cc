@@ -192,6 +192,9 @@ class ProcessRing final : public Ring {
   Pace pace() {
     const PieceStart& start = pieces_.start();
     const int64_t base_ns = base_ns_.value_or(0);
+    // A process that runs may just be between counting a step and starting the next piece.
+    const bool merges_now =
+        pieces_.steps() > start.step + (process_state_ == ProcessState::kRunning ? 1 : 0);
     Pace pace{.windows = windows_,
               .first_step_patience_ns = first_step_seconds_ * int64_t{1'000'000'000},
               .has_waits = names_.has_waits(),
@@ -204,8 +207,7 @@ class ProcessRing final : public Ring {
               .usual_step_ns = start.usual_step_ns,
               .longest_step_ns = start.longest_step_ns,
               .ticks_since_step = start.pieces_since_step,
-              .merged_steps = start.merged_steps,
-              .too_fast = start.hurried_head > pieces_.tail(),
+              .too_fast = start.hasty_head > pieces_.tail() || (start.in_haste != 0 && merges_now),
               .tick_level = 0};
     for (uint32_t level = 0; level < kTickLevels; ++level) {
       const uint64_t head = state_->level_heads[level].load(std::memory_order_relaxed);

@@ -102,6 +102,39 @@ TEST_F(ApplicationTest, TakesTheRankFromTheInnermostLauncher) {
   expect_rank(variables, 5, 6);
 }
 
+TEST_F(ApplicationTest, SettingsComeByNameAndOnlyTheGroupMayComeLate) {
+  run([] {
+    setenv("LAGGARD_SUM_STEPS", "5", 1);
+    EXPECT_EQ(laggard_set("sum_steps", "2"), LAGGARD_OK);
+    EXPECT_EQ(laggard_set("sum_steps", "two"), LAGGARD_INVALID);
+    EXPECT_EQ(laggard_set("windows", "sometimes"), LAGGARD_INVALID);
+    EXPECT_EQ(laggard_set("from_a_later_release", "1"), LAGGARD_INVALID);
+    laggard_init(0, 1);
+    EXPECT_EQ(laggard_set("sum_steps", "1"), LAGGARD_INVALID);
+    EXPECT_EQ(laggard_set("group", "ocean"), LAGGARD_OK);
+    EXPECT_EQ(laggard_set("group", std::string(64, 'x').c_str()), LAGGARD_INVALID);
+    for (int step = 0; step < 4; ++step) laggard_step();
+  });
+  const auto ring = only_ring();
+  EXPECT_EQ(ring->status().steps, 2);
+  EXPECT_EQ(ring->status().group, "ocean");
+  EXPECT_EQ(ring->status().executable, "recorder_test");
+}
+
+TEST_F(ApplicationTest, EachLaunchMayHaveAFolderOfItsOwn) {
+  for (const auto& [rank, size] : {std::pair(0, 1), {1, 2}, {0, 2}, {0, 2}}) {
+    run([rank = rank, size = size] {
+      setenv("LAGGARD_LAUNCHES", "1", 1);
+      EXPECT_EQ(laggard_init(rank, size), LAGGARD_OK);
+    });
+  }
+  const auto rings_in = [&](uint32_t launch) {
+    return watch_ring_folder(launch_folder(folder_, launch))->find_new().size();
+  };
+  EXPECT_THAT((std::array{rings_in(1), rings_in(2), rings_in(3)}), ElementsAre(1, 2, 1));
+  EXPECT_EQ(launch_name(launch_folder(folder_, 2)), launch_name(launch_folder(folder_, 3)));
+}
+
 TEST_F(ApplicationTest, RefusedNameIsReportedOnce) {
   run(
       [] {

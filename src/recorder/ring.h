@@ -35,8 +35,7 @@ struct Pace {
   int64_t usual_step_ns = 0;  // These two leave out the first step, which holds the set-up.
   int64_t longest_step_ns = 0;
   uint64_t ticks_since_step = 0;  // Those with a call in them.
-  uint64_t merged_steps = 0;      // From here on, each of its steps can be told from the next.
-  bool too_fast = false;          // Unreleased steps were merged, because they came so fast.
+  bool too_fast = false;          // Unreleased steps were merged, which only ticks can make use of.
   uint32_t tick_level = 0;        // The shortest ticks that its unreleased time can be cut into.
 };
 

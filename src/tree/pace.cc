@@ -65,7 +65,6 @@ void join_pace(wire::Pace& into, const wire::Pace& other) {
   into.set_long_tail(into.long_tail() || other.long_tail());
   into.set_stepless(into.stepless() || other.stepless());
   into.set_tick_level(std::max(into.tick_level(), other.tick_level()));
-  into.set_merged_steps(std::max(into.merged_steps(), other.merged_steps()));
   into.set_unreleased_ns(std::max(into.unreleased_ns(), other.unreleased_ns()));
 }
 

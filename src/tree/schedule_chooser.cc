@@ -30,6 +30,7 @@ constexpr net::Time kWatchStepless = 1s;
 constexpr net::Time kShortestStepToReturnTo = 2ms;
 constexpr net::Time kWatchCommonSteps = 3s;
 constexpr int kMostDoublings = 12;
+constexpr int kMostHurries = 4;
 
 // What a tree of the usual size takes with room to spare.
 constexpr int64_t kMostRowsASecond = 200'000;
@@ -61,7 +62,7 @@ ScheduleChooser::Advice ScheduleChooser::advise(const Schedule& schedule, const 
   if (advice.change) {
     rate_since_ = common_since_ = std::nullopt;
     apart_since_ = stepless_since_ = std::nullopt;
-    hurried_ = false;
+    hurries_ = 0;
   }
   return advice;
 }
@@ -150,16 +151,22 @@ ScheduleChooser::Advice ScheduleChooser::advise_on_clock(const Schedule& schedul
   if (!all_heard || at.run_is_over) return {};
   if (level + kLevelsToShorten <= schedule.tick_level) return {clock_from(schedule, at, level)};
 
-  // The ticks so far are saved once after a hang, and once before the way back.
+  // The ticks so far are saved after a hang, and before the way back: then again if the rings were
+  // so full that the latest steps were merged.
   const bool is_common = steps_are_common_again(at);
-  const bool has_reason = is_common || !pace.busy();
-  if (!std::exchange(hurried_, has_reason) && has_reason) return {{}, UINT64_MAX, true};
+  const int hurries = is_common && pace.too_fast() ? kMostHurries : is_common || !pace.busy();
+  if (hurries == 0) hurries_ = 0;
+  const uint64_t whole_end = std::min(at.progress.complete(), at.progress.recorded());
+  if (hurries_ < hurries && !at.is_hurrying && (hurries_ == 0 || whole_end > at.settled)) {
+    ++hurries_;
+    return {{}, UINT64_MAX, true};
+  }
 
   // Each process has ended a step since the last tick, and none has gone past `steps`.
   const Mark begin = schedule.mark_of(at.settled);
   const uint64_t steps = pace.most().steps();
   if (!is_common || at.is_hurrying || pace.last_step_end_ns() <= begin.ns ||
-      steps <= begin.own_steps || pace.merged_steps() > steps) {
+      steps <= begin.own_steps || pace.too_fast()) {
     return {};
   }
   returns_ = std::min(returns_ + 1, kMostDoublings);
@@ -190,7 +197,7 @@ bool ScheduleChooser::steps_are_common_again(const Situation& at) {
     common_since_ = now;
     return false;
   }
-  return !pace.too_fast() && at.now - common_since_->at >= kWatchCommonSteps * (1 << returns_);
+  return at.now - common_since_->at >= kWatchCommonSteps * (1 << returns_);
 }
 
 uint32_t ScheduleChooser::least_level(const Schedule& schedule, const Situation& at) const {

@@ -55,7 +55,7 @@ class ScheduleChooser {
   Sample apart_sample_;
   std::optional<net::Time> stepless_since_;
   std::optional<Sample> common_since_;
-  bool hurried_ = false;
+  int hurries_ = 0;
   int returns_ = 0;
 };
 

@@ -33,7 +33,7 @@ Deployment::Deployment(World& world, const Scenario& scenario)
   for (uint32_t host = 0; host < scenario.hosts; ++host) {
     world.add(fmt::format("agent{}", host), 100ms, [this, host](Machine& machine) {
       return std::make_unique<tree::Agent>(machine, cluster, Application::host_name(host),
-                                           application.rings_of(host));
+                                           rings_of(host));
     });
   }
   for (const int number : {0, 1}) {

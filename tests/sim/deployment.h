@@ -27,6 +27,9 @@ struct Deployment {
   const Scenario& scenario;
   net::Cluster cluster;
   Application application;
+  std::function<std::unique_ptr<RingFinder>(uint32_t host)> rings_of = [this](uint32_t host) {
+    return application.rings_of(host);
+  };
   History run_history;
   History rival_history;
   bool rivals_active = true;

@@ -16,10 +16,14 @@ namespace {
 constexpr uint64_t kMostFailures = 50;
 // One seed in so many is a whole job. The others have roles that stay where they were started.
 constexpr uint64_t kSeedsPerJob = 4;
+// And one in so many has real recorders and clock windows.
+constexpr uint64_t kSeedsPerTimed = 8;
 
 int run_seed(uint64_t seed, bool verbose, Outcome& outcome) {
   try {
-    outcome = seed % kSeedsPerJob == 0 ? simulate_job(seed, verbose) : simulate(seed, verbose);
+    outcome = seed % kSeedsPerJob == 0     ? simulate_job(seed, verbose)
+              : seed % kSeedsPerTimed == 1 ? simulate_timed(seed, verbose)
+                                           : simulate(seed, verbose);
     return 0;
   } catch (const std::exception& error) {
     fmt::print(stderr, "seed {}: {}\n", seed, error.what());
@@ -32,14 +36,18 @@ void summarise(std::span<const Outcome> outcomes, uint64_t failures) {
   for (const Outcome& outcome : outcomes) {
     total.counts.saved_steps += outcome.counts.saved_steps;
     total.counts.widened_steps += outcome.counts.widened_steps;
+    total.counts.clock_steps += outcome.counts.clock_steps;
+    total.counts.changes_of_kind += outcome.counts.changes_of_kind;
     total.counts.gap_steps += outcome.counts.gap_steps;
     total.longest_outage = std::max(total.longest_outage, outcome.longest_outage);
   }
   fmt::print(
-      "{} seeds, {} failed; {} steps saved and checked ({} in widened windows), {} in gaps; one "
+      "{} seeds, {} failed; {} steps saved and checked ({} in widened windows, {} cut by the clock "
+      "with {} changes of kind), {} in gaps; one "
       "fault held up saving for at most {} ms\n",
       outcomes.size(), failures, total.counts.saved_steps, total.counts.widened_steps,
-      total.counts.gap_steps, total.longest_outage / 1ms);
+      total.counts.clock_steps, total.counts.changes_of_kind, total.counts.gap_steps,
+      total.longest_outage / 1ms);
   if (failures > 0) fmt::print("Replay one with: simulation --seed N --verbose\n");
 }
 

@@ -23,6 +23,9 @@ struct Sabotage {
 // Throws Violation if a promise is broken. `verbose` logs every fault and what the nodes log.
 Outcome simulate(uint64_t seed, bool verbose = false, const Sabotage& sabotage = {});
 
+// The same with real recorders, in a program whose steps the clock must sometimes stand in for.
+Outcome simulate_timed(uint64_t seed, bool verbose);
+
 // The same for a whole `laggard run`, whose supervisors place and replace the roles.
 Outcome simulate_job(uint64_t seed, bool verbose);
 

@@ -12,6 +12,8 @@ struct TraceCounts {
   uint64_t saved_steps = 0;
   uint64_t widened_steps = 0;
   uint64_t gap_steps = 0;
+  uint64_t clock_steps = 0;
+  uint64_t changes_of_kind = 0;
 };
 
 // Faults ended at `healed_at`. Throws Violation if a promise is broken.

@@ -42,9 +42,14 @@ uint64_t choose_ring_bytes(const Source& source, const SimulationOptions& option
   };
   if (options.ring_rows != 0) return bytes_for(options.ring_rows);
   const uint64_t affordable = kUsualRingMemory / options.ranks.count / bytes_for(1);
-  const uint64_t rows = options.steps_per_second == 0
-                            ? kPatientRingRows
-                            : std::clamp(affordable, kPatientRingRows, kPacedRingRows);
+  uint64_t rows = options.steps_per_second == 0
+                      ? kPatientRingRows
+                      : std::clamp(affordable, kPatientRingRows, kPacedRingRows);
+  // A window lies in the rings until it is saved, and one takes about this much at the worst.
+  const uint64_t window_bytes = 512 + source.regions().size() * (64 + source.ranks());
+  const uint64_t window_steps = source.steps() / (options.budget_bytes / window_bytes + 1);
+  rows = std::max(rows,
+                  std::min({4 * window_steps, uint64_t{2} * kMaxWideBlockSteps, affordable / 4}));
   // The root starts to hurry when a ring is nearly full, so leave room even in a short run.
   return bytes_for(std::min(rows, 2 * source.steps() + 16));
 }

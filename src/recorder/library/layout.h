@@ -119,13 +119,13 @@ struct PieceStart {
   // The pace of the steps that the program marked.
   int64_t opened_ns;
   uint64_t marked_steps;
-  int64_t last_step_end_ns;  // Or `opened_ns`.
-  int64_t last_step_ns;
+  int64_t last_step_end_ns;    // Or `opened_ns`.
   int64_t usual_step_ns;       // The mean of the latest steps.
   int64_t longest_step_ns;     // Not counting the first, which holds the program's set-up.
   uint64_t pieces_since_step;  // So many ticks have had a call.
-  uint64_t merged_steps;       // From here on, each step's end is the end of a piece.
-  uint64_t hurried_head;       // The position after the last piece that merged fast steps.
+  // Steps are merged for haste if they are too fast, or if the clock cuts. Others become gaps.
+  uint64_t in_haste;
+  uint64_t hasty_head;  // The position after the last piece that merged steps for haste.
 };
 
 // The piece in progress, from which the agent knows a process that makes no call for a long time.

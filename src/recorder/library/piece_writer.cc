@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <numeric>
+#include <utility>
 
 namespace laggard {
 namespace {
@@ -74,18 +75,16 @@ void PieceWriter::end_tick(Still still) {
 // Without room, the step's end is passed over, and only the clock can still make use of its time.
 void PieceWriter::end_step(uint16_t region, Lack lack) {
   const Still still{region, book(region, clock_.ticks())};
-  const bool clock_cuts = state_.asked_level.load(std::memory_order_relaxed) != 0;
-  if (!cuts_ticks() || !ring_.is_wanted() ||
-      ring_.has_room_for_step(largest_piece_bytes(), clock_cuts)) {
+  if (!follows_ticks() || !ring_.is_wanted() ||
+      ring_.has_room_for_step(largest_piece_bytes(), clock_cuts())) {
     return publish(Reason::kStep, still, lack);
   }
   ring_.count_step();
-  start_.merged_steps = ring_.steps() + 1;
   if (open_.last_ticks >= deadline_ticks_) end_tick(still);
 }
 
 void PieceWriter::finish(uint16_t region, bool ends_step) {
-  if (ends_step || cuts_ticks()) {
+  if (ends_step || follows_ticks()) {
     publish(ends_step ? Reason::kLastStep : Reason::kFinish, {region, book(region, clock_.ticks())},
             Lack::kNone);
   } else {
@@ -115,10 +114,6 @@ void PieceWriter::publish(Reason reason, Still still, Lack lack) {
   const double ns_a_tick = clock_.ns_a_tick({start_.ticks, begin_ns}, now);
   const int64_t end_ns =
       std::max(now.ns - to_ns(now.ticks - open_.last_ticks, ns_a_tick), begin_ns);
-  const int64_t drift_ns = state_.drift_ns.load(std::memory_order_relaxed);
-  if (drift_ns > start_.drift_ns && drift_ns - start_.drift_ns <= kMostDriftAtOnceNs) {
-    start_.drift_ns = drift_ns;
-  }
 
   const bool ends_step = reason == Reason::kStep || reason == Reason::kLastStep;
   const bool merged = start_.step != ring_.steps();
@@ -145,10 +140,18 @@ void PieceWriter::publish(Reason reason, Still still, Lack lack) {
     state_.level_heads[start_.tick_level].store(ring_.head(), std::memory_order_relaxed);
   }
   if (ends_step) ring_.count_step();
+  const bool was_in_haste = start_.in_haste != 0;
   note_pace(reason, piece.end_ns);
-  if (merged && is_too_fast(start_.last_step_ns)) start_.hurried_head = ring_.head();
+  if (merged && (was_in_haste || start_.in_haste != 0)) start_.hasty_head = ring_.head();
   begins_step_ = ends_step;
-  start_piece(piece.end_ns, piece.end_unix_ns, now);
+  start_piece(piece.end_ns + take_drift(), piece.end_unix_ns, now);
+}
+
+// Between two pieces, since the agent may already have read the open one.
+int64_t PieceWriter::take_drift() {
+  const int64_t drift_ns = state_.drift_ns.load(std::memory_order_relaxed);
+  if (drift_ns <= start_.drift_ns || drift_ns - start_.drift_ns > kMostDriftAtOnceNs) return 0;
+  return drift_ns - std::exchange(start_.drift_ns, drift_ns);
 }
 
 bool PieceWriter::is_too_fast(int64_t step_ns) const {
@@ -167,7 +170,7 @@ void PieceWriter::note_pace(Reason reason, int64_t end_ns) {
   if (start_.marked_steps > 0) {
     const auto weight = static_cast<int64_t>(std::min(start_.marked_steps, kUsualOfSteps));
     start_.usual_step_ns += (step_ns - start_.usual_step_ns) / weight;
-    start_.last_step_ns = step_ns;
+    start_.in_haste = is_too_fast(step_ns) || clock_cuts();
     start_.longest_step_ns = std::max(start_.longest_step_ns, step_ns);
   }
   start_.marked_steps = marked_steps;
@@ -195,7 +198,7 @@ void PieceWriter::start_piece(int64_t ns, int64_t unix_ns, Clock::Reading now) {
   start_.ticks = open_.last_ticks;
   const double ns_a_tick = clock_.usual_ns_a_tick(now);
   start_.ns_a_tick = ns_a_tick > 0 ? ns_a_tick : 1;
-  if (cuts_ticks()) {
+  if (follows_ticks()) {
     start_.tick_level = next_tick_level(ns);
     // Only the phase matters, and any base leaves that in range.
     const int64_t phase_ns =

@@ -59,10 +59,12 @@ class PieceWriter {
     return ticks;
   }
 
-  bool cuts_ticks() const { return state_.windows != Windows::kSteps; }
+  bool follows_ticks() const { return state_.windows != Windows::kSteps; }
+  bool clock_cuts() const { return state_.asked_level.load(std::memory_order_relaxed) != 0; }
   size_t largest_piece_bytes() const { return piece_bytes(regions_.size(), true); }
   void end_tick(Still still);
   void publish(Reason reason, Still still, Lack lack);
+  int64_t take_drift();
   bool is_intact() const;
   void convert_ticks(double ns_a_tick);
   bool is_too_fast(int64_t step_ns) const;

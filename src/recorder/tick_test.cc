@@ -1,0 +1,214 @@
+// The clock's windows, from a real recorder on a clock that the test moves.
+#include <gmock/gmock.h>
+
+#include <fstream>
+#include <random>
+
+#include "model/packed_regions.h"
+#include "recorder/library/recorder.h"
+#include "recorder/piece_reader.h"
+#include "recorder/process_ring.h"
+#include "support/rings.h"
+
+namespace laggard {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr int64_t kMs = 1'000'000;
+constexpr int64_t kStartNs = 1000 * tick_ns_at(kUsualTickLevel);
+constexpr int64_t kHourMs = 3'600'000;
+
+int64_t now_ns = 0;
+
+class Probe : public ProcessProbe {
+ public:
+  int64_t now_ns() override { return laggard::now_ns; }
+  bool has_ended(int64_t /*within_ns*/) override { return false; }
+  int64_t alive_ns() override { return laggard::now_ns; }
+  int64_t pid() override { return 0; }
+};
+
+class TickTest : public testing::Test {
+ protected:
+  TickTest() {
+    now_ns = kStartNs;
+    options_.max_regions = 2;
+    options_.ring_bytes = 30'000;
+    shape_ = shape_for(options_, 0);
+    memory_ = std::vector<RingHeader>(ring_file_bytes(shape_) / sizeof(RingHeader) + 1);
+    recorder_ =
+        Recorder::create(memory_.data(), shape_, options_,
+                         Clock(ClockSource::kMonotonic, [](clockid_t) { return now_ns; }), 0);
+    recorder_->regions().find_or_add("a", LAGGARD_WORK);
+    recorder_->regions().find_or_add("b", LAGGARD_WAIT);
+  }
+
+  void spend(int region, int64_t ms) {
+    recorder_->begin(region, /*lasting=*/false);
+    now_ns += ms * kMs;
+    recorder_->end(region);
+  }
+
+  // As an agent that has just started sees it.
+  std::unique_ptr<Ring> ring_cut_by(const Schedule& schedule) {
+    auto ring =
+        read_ring({std::shared_ptr<void>(), memory_.data()}, shape_, std::make_shared<Probe>());
+    ring->follow(schedule, now_ns);
+    return ring;
+  }
+
+  static Schedule ticks(uint32_t level) {
+    return {.kind = Schedule::Kind::kClock,
+            .begin = {},
+            .first_end = {0, tick_end(kStartNs, level)},
+            .tick_level = level};
+  }
+
+  // In milliseconds, with a place for both regions.
+  static std::vector<std::pair<int64_t, int64_t>> values(Ring& ring, uint64_t first, uint64_t end) {
+    EXPECT_LE(end, ring.status().steps);
+    std::vector<std::pair<int64_t, int64_t>> all;
+    for (TestRow& row : read_rows(ring, first, end)) {
+      row.ns.resize(2);
+      all.emplace_back(row.ns[0] / kMs, row.ns[1] / kMs);
+    }
+    return all;
+  }
+
+  Options options_;
+  RingShape shape_{};
+  std::vector<RingHeader> memory_;
+  Recorder* recorder_;
+};
+
+using testing::Pair;
+
+TEST_F(TickTest, TheSameTimeReadsAsStepsOrAsTicks) {
+  spend(0, 13);
+  spend(1, 4);
+  recorder_->step(false);
+  spend(0, 16);
+  recorder_->step(false);
+  recorder_->finish();
+  EXPECT_THAT(values(*ring_cut_by({}), 0, 2), ElementsAre(Pair(13, 4), Pair(16, 0)));
+  EXPECT_THAT(values(*ring_cut_by(ticks(0)), 0, 4),
+              ElementsAre(Pair(10, 0), Pair(6, 4), Pair(10, 0), Pair(3, 0)));
+  EXPECT_THAT(values(*ring_cut_by(ticks(1)), 0, 2), ElementsAre(Pair(16, 4), Pair(13, 0)));
+}
+
+TEST_F(TickTest, AnHourInOneRegionIsOnePieceAndReadsTheSameDuringItAndAfter) {
+  spend(1, 4);
+  recorder_->begin(0, false);
+  now_ns += kHourMs * kMs;
+  const auto during = ring_cut_by(ticks(0));
+  EXPECT_EQ(during->status().open_region, 0);
+  EXPECT_EQ(during->status().open_for_ns, kHourMs * kMs);
+  const uint64_t steps = during->status().steps;
+  EXPECT_GE(steps, kHourMs / 10 - 1);
+  const auto seen = values(*during, 0, steps);
+  EXPECT_THAT(seen.front(), Pair(6, 4));
+  EXPECT_THAT(seen.back(), Pair(10, 0));
+
+  recorder_->end(0);
+  EXPECT_LE(memory_[0].head, piece_bytes(2, true));
+  EXPECT_EQ(values(*ring_cut_by(ticks(0)), 0, steps), seen);
+}
+
+TEST_F(TickTest, TicksLengthenSoThatHoursWithoutAnAgentLoseNothing) {
+  constexpr int64_t kTurns = 2 * kHourMs / 8;
+  for (int64_t turn = 0; turn < kTurns; ++turn) {
+    spend(0, 5);
+    spend(1, 3);
+  }
+  recorder_->finish();
+  const auto ring = ring_cut_by(ticks(ring_cut_by({})->status().pace.tick_level));
+  std::pair<int64_t, int64_t> total;
+  for (const auto& [a, b] : values(*ring, 0, ring->status().steps)) {
+    total = {total.first + a, total.second + b};
+  }
+  EXPECT_THAT(total, Pair(5 * kTurns, 3 * kTurns));
+}
+
+TEST_F(TickTest, StrayBytesAmongThePiecesCostOnlyTheTicksThatTheyHit) {
+  for (int turn = 0; turn < 20; ++turn) {
+    spend(0, 7);
+    spend(1, 4);
+  }
+  recorder_->finish();
+  const uint64_t steps = ring_cut_by(ticks(0))->status().steps;
+  const auto sound = ring_cut_by(ticks(0));
+  ASSERT_EQ(sound->status().steps, steps);
+  const std::vector<TestRow> truth = read_rows(*sound, 0, steps);
+  char* pieces = part_of<char>(memory_.data(), shape_.pieces_offset);
+  const std::string intact(pieces, memory_[0].head);
+  std::mt19937 random(1);
+  for (size_t place = 0; place + 16 <= intact.size(); place += 5) {
+    std::generate_n(pieces + place, 16, random);
+    const auto ring = ring_cut_by(ticks(0));
+    ASSERT_EQ(ring->status().steps, steps);
+    const std::vector<TestRow> rows = read_rows(*ring, 0, steps);
+    ASSERT_EQ(rows.size(), steps);
+    int lacking = 0;
+    for (size_t step = 0; step < steps; ++step) {
+      lacking += rows[step].header.lack == Lack::kDamaged;
+      ASSERT_TRUE(rows[step].header.lack == Lack::kDamaged || rows[step].ns == truth[step].ns)
+          << place << " " << step;
+    }
+    EXPECT_THAT(lacking, testing::AllOf(testing::Ge(1), testing::Le(4))) << place;
+    intact.copy(pieces, intact.size());
+  }
+}
+
+TEST_F(TickTest, AStrayWriteToTheOpenPieceCostsItsStepAlone) {
+  spend(0, 2);
+  ++part_of<int64_t>(memory_.data(), RingOffsets(2).ticks)[1];
+  recorder_->step(false);
+  spend(0, 3);
+  recorder_->step(false);
+  const std::vector<TestRow> rows = read_rows(*ring_cut_by({}));
+  EXPECT_EQ(rows.at(0).header.lack, Lack::kDamaged);
+  EXPECT_THAT(rows.at(1).ns, ElementsAre(3 * kMs, 0));
+}
+
+TEST_F(TickTest, ARegionHasAParentWhileItIsEnteredInOnlyOnePlace) {
+  const auto ring = ring_cut_by({});
+  recorder_->begin(0, false);
+  spend(0, 1);
+  spend(1, 1);
+  recorder_->end(0);
+  EXPECT_EQ(unpack_regions(ring->status().regions).at(0).parent, "");
+  EXPECT_EQ(unpack_regions(ring->status().regions).at(1).parent, "a");
+  spend(1, 1);
+  EXPECT_EQ(unpack_regions(ring->status().regions).at(1).parent, "");
+}
+
+// Laid out by hand, as a program that has release 1.0 linked into it does.
+TEST_F(RingFolderTest, ReadsARingOfVersion1) {
+  constexpr uint32_t kTable = 1024, kRows = 1088, kRingBytes = 400, kWidestRow = 32 + 8 * 2;
+  std::string file(kRows + kRingBytes + kWidestRow, '\0');
+  const auto put = [&](size_t place, auto... fields) {
+    ((std::memcpy(&file[place], &fields, sizeof fields), place += sizeof fields), ...);
+  };
+  put(0, kVersion1Magic, 0U, 1U, kTable, kRows, kRingBytes, uint16_t{2}, uint16_t{0});
+  put(64, uint64_t{3}, uint64_t{88}, uint64_t{88}, 6U, 1U);
+  file.replace(kTable, 6, std::string("\0\1a\1\1b", 6));
+  put(kRows, uint64_t{0}, int64_t{70}, int64_t{0}, uint16_t{2}, uint16_t{4}, 0U, 5U, 6U);
+  put(kRows + 40, uint64_t{2}, int64_t{72}, int64_t{0}, uint16_t{2}, uint16_t{8}, 0U, kMaxStepNs,
+      int64_t{7});
+  create_directories(folder_);
+  std::ofstream(folder_ / "0.ring") << file;
+  std::ofstream(folder_ / kIndexName) << std::string("\0\0\0\0\1\0\0\0", 8);
+
+  const auto ring = only_ring();
+  EXPECT_EQ(ring->status().state, ProcessState::kFinished);
+  EXPECT_EQ(unpack_regions(ring->status().regions).at(1), (Region{"b", RegionKind::kWait}));
+  const std::vector<TestRow> rows = read_rows(*ring);
+  ASSERT_THAT(steps_of(rows), ElementsAre(0, 2));
+  EXPECT_THAT(rows[0].ns, ElementsAre(5, 6));
+  EXPECT_THAT(rows[1].ns, ElementsAre(kMaxStepNs, 7));
+  EXPECT_EQ(rows[1].header.label, 72);
+}
+
+}  // namespace
+}  // namespace laggard
