@@ -36,7 +36,8 @@ that start from a copy of the log. One path then serves a full folder, a hung fo
 host that is cut off, and `laggard close --rows` is that same path. In those scenarios `run` returned 34 to
 37 s after the application with every step, when it abandoned the run at 32 s. It now does so at 30 s.
 
-The price is room: whole rings are copied, twice. The usual case of a dead node pays it too.
+The usual case of a dead node takes this path too, and whole rings would be 25 GB at the base size. So
+the copies have holes where rows were already saved.
 
 ## What the simulation found
 
@@ -51,6 +52,11 @@ scenario that concerned the launcher.
   ahead of them, as they would be in a collective. When every rank was cut off nobody was ahead, and
   the trace ended after 12 of 20 steps with no mark. The root is now told to end only while it hears
   every rank, or when the job is about to be killed.
+
+It missed one that real processes showed on a busy machine, in the second run of the 43 scenarios. The
+trace was copied as soon as one store held the run's end, and the copy came from the other two, so it had every
+step and no end. The simulation's stand-in for the copying had waited for the end. It now checks the
+disks at that moment, which failed 14 of 50 jobs until two stores were required.
 
 Two other failures were the checker's. It expected rows from a host that had drawn no rank, and from
 hosts that had ended the run properly while the coordinator was cut off.

@@ -18,7 +18,7 @@ constexpr auto kBetweenQuestions = 2s;
 
 bool stores_hold_the_end(const net::Cluster& cluster) {
   return std::ranges::any_of(store::check_health(cluster).runs, [&](const store::RunListing& run) {
-    return run.name == cluster.run && run.ended;
+    return run.name == cluster.run && run.stores_with_end >= 2;
   });
 }
 

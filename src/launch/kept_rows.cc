@@ -10,6 +10,7 @@
 #include "launch/ending.h"
 #include "launch/protocol/layout.h"
 #include "launch/recording.h"
+#include "launch/ring_copy.h"
 #include "model/error.h"
 #include "recorder/ring.h"
 #include "store/client.h"
@@ -23,15 +24,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kSettingsName = "settings";  // The aggregators' flags, one a line.
-
-// Only its files, since the folders in it are those of other launches.
-void copy_ring_folder(const fs::path& from, const fs::path& to) {
-  fs::create_directories(to);
-  for (const fs::directory_entry& entry : fs::directory_iterator(from)) {
-    if (entry.is_directory()) continue;
-    fs::copy(entry, to / entry.path().filename(), fs::copy_options::copy_symlinks);
-  }
-}
 
 // Those that are still being written have a dot in front.
 std::vector<fs::path> hosts_in(const std::vector<fs::path>& folders) {

@@ -97,6 +97,7 @@ class TraceWriter {
   void check(const query::Trace& trace) const {
     const std::vector<std::string> damage = query::find_damage(trace, query::Depth::kChecksums);
     if (!damage.empty()) throw Error("the trace was damaged as it was written: {}", damage.front());
+    if (!trace.ended()) throw Error("the trace was copied without its end");
     if (launch_.assignment().ended() || launch_.lasting_stores()) return;
     // Those rows may yet come, from a host that was cut off.
     const bool lacks_rows = !trace.windows().empty() && !trace.windows().back().saved() &&

@@ -56,7 +56,8 @@ struct RunListing {
   uint64_t bytes = 0;  // Of one copy.
   uint64_t bytes_on_all_stores = 0;
   bool ended = false;
-  bool has_root = false;  // A root has been heard from just now.
+  uint32_t stores_with_end = 0;  // A reader is sure to see it once there are two.
+  bool has_root = false;         // A root has been heard from just now.
 };
 
 struct Health {

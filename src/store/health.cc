@@ -70,6 +70,7 @@ uint64_t tally(const Report& report, StoreHealth& health, std::map<std::string, 
     run.bytes = std::max(run.bytes, mark.bytes());
     run.bytes_on_all_stores += mark.bytes();
     run.ended |= mark.ended();
+    run.stores_with_end += mark.ended();
     run.has_root |= entry.led();
     health.bytes += mark.bytes();
     records += mark.records();

@@ -116,6 +116,11 @@ void JobHost::keep_rows(const launch::wire::Launch&, uint32_t, std::function<voi
 void JobHost::write_trace(const launch::wire::Launch& launch,
                           std::function<void(launch::wire::Outcome)> done) {
   const bool ended = launch.assignment().ended();
+  const auto holds_end = [](MemoryDisk* disk) {
+    return store::RunFiles(*disk, kRun).load().state.committed().ended();
+  };
+  require(!ended || std::ranges::count_if(job_.disks, holds_end) >= 2,
+          "the trace is copied while a reader could still miss its end");
   if (ended && !job_.history.ended() && !launch.assignment().abandoned()) {
     return job_.world.after(100ms, [this, launch, done, life = supervisor->life()] {
       supervisor->run(life, [=, this] { write_trace(launch, done); });
@@ -136,7 +141,7 @@ Job::Job(World& world, const Scenario& scenario, uint32_t spare_hosts)
     : world(world),
       scenario(scenario),
       application(world, scenario),
-      history(kRun, [this] { return disks; }),
+      history(kRun, [this] { return std::vector<const MemoryDisk*>(disks.begin(), disks.end()); }),
       head(*this, kCoordinator, std::nullopt) {
   application.on_release = [this](uint64_t step) { history.released(step); };
   world.is_severed = [this](const Machine& from, const Machine& to) {

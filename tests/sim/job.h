@@ -91,7 +91,7 @@ class Job {
   std::deque<JobHost> hosts;
   JobHost head;
   std::map<const Machine*, JobHost*> host_of;
-  std::vector<const MemoryDisk*> disks;
+  std::vector<MemoryDisk*> disks;
 
   std::optional<Time> written_at;
   bool abandoned = false;  // When the trace was written.

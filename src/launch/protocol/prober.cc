@@ -63,7 +63,7 @@ void Prober::take_status(const net::Address& from, const store::Status& status) 
   const store::Mark& committed = status.state().committed();
   roles_[from] = {io_.now(), status.ready(), committed.ended()};
   lasting_stores_.learn(status.members());
-  ended_ |= committed.ended();
+  if (committed.ended()) stores_with_end_.set(status.index());
   if (committed.records() <= committed_records_) return;
   committed_records_ = committed.records();
   committed_at_ = io_.now();

@@ -1,6 +1,7 @@
 // Asks a launch's stores and aggregators how they are, as any reader or command may. One thread.
 #pragma once
 
+#include <bitset>
 #include <map>
 #include <optional>
 #include <string>
@@ -27,7 +28,8 @@ class Prober {
   // Whether the store at `address` has recovered the run.
   bool is_ready(const net::Address& address) const;
   bool holds_end(const net::Address& address) const;
-  bool run_has_ended() const { return ended_; }
+  // Only once two stores hold the end, since until then a reader may miss it.
+  bool run_has_ended() const { return stores_with_end_.count() >= 2; }
 
   // The root's status. Null unless it has answered of late.
   const tree::wire::Status* root() const;
@@ -58,7 +60,7 @@ class Prober {
   net::Time root_heard_at_;
   uint64_t committed_records_ = 0;
   net::Time committed_at_;
-  bool ended_ = false;
+  std::bitset<kStores> stores_with_end_;
   std::string store_problem_;
 };
 

@@ -1,0 +1,71 @@
+#include "launch/ring_copy.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <cstddef>
+#include <cstring>
+
+#include "format/file.h"
+#include "recorder/library/layout.h"
+
+namespace laggard::launch {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kPageBytes = 4096;
+// A process that is running may publish so much between the reading of its header and of its state.
+constexpr uint64_t kPastHeadBytes = 16 << 10;
+
+template <typename Field>
+Field field_at(const std::string& ring, size_t offset) {
+  Field field;
+  std::memcpy(&field, ring.data() + offset, sizeof field);
+  return field;
+}
+
+// Leaves alone any file that is not a sound ring of this version.
+void erase_saved_pieces(std::string& ring) {
+  if (ring.size() < sizeof(RingHeader)) return;
+  const auto shape = field_at<RingShape>(ring, 0);
+  const auto head = field_at<uint64_t>(ring, offsetof(RingHeader, head));
+  const auto tail = field_at<uint64_t>(ring, offsetof(RingHeader, tail));
+  if (shape.magic != kRingMagic || uint64_t{shape.pieces_offset} + shape.ring_bytes > ring.size() ||
+      tail > head || head - tail >= shape.ring_bytes) {
+    return;
+  }
+  for (uint64_t kept = head - tail + kPastHeadBytes; kept < shape.ring_bytes; ++kept) {
+    ring[shape.pieces_offset + (tail + kept) % shape.ring_bytes] = '\0';
+  }
+}
+
+void write_with_holes(const fs::path& path, std::string_view bytes) {
+  format::File file(path, O_WRONLY | O_CREAT | O_EXCL);
+  file.truncate(bytes.size());
+  for (size_t offset = 0; offset < bytes.size(); offset += kPageBytes) {
+    const std::string_view page = bytes.substr(offset, kPageBytes);
+    if (page.find_first_not_of('\0') != std::string_view::npos) file.write(offset, page);
+  }
+  file.sync();
+  file.close();
+}
+
+}  // namespace
+
+void copy_ring_folder(const fs::path& from, const fs::path& to) {
+  fs::create_directories(to);
+  for (const fs::directory_entry& entry : fs::directory_iterator(from)) {
+    const fs::path copy = to / entry.path().filename();
+    if (entry.is_symlink()) {
+      fs::copy_symlink(entry, copy);
+    } else if (entry.is_regular_file()) {
+      const format::File file(entry, O_RDONLY);
+      std::string bytes = file.read(0, file.size());
+      erase_saved_pieces(bytes);
+      write_with_holes(copy, bytes);
+    }
+  }
+}
+
+}  // namespace laggard::launch

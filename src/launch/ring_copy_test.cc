@@ -1,0 +1,51 @@
+#include "launch/ring_copy.h"
+
+#include <gtest/gtest.h>
+#include <sys/stat.h>
+
+#include <cstdlib>
+
+#include "laggard/laggard.h"
+#include "recorder/ring.h"
+
+namespace laggard::launch {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The ring has gone round several times, so no part of it is empty by itself.
+TEST(RingCopy, HasEveryUnsavedRowAndLittleElse) {
+  std::string top = testing::TempDir() + "ring-copy-XXXXXX";
+  ASSERT_NE(mkdtemp(top.data()), nullptr);
+  const fs::path rings = fs::path(top) / "rings", copy = fs::path(top) / "copy";
+  laggard_options options = {};
+  options.folder = rings.c_str();
+  options.size = 1;
+  laggard_recorder* recorder = nullptr;
+  ASSERT_EQ(laggard_recorder_open(&options, &recorder), LAGGARD_OK);
+  laggard_recorder_region(recorder, "work", LAGGARD_WORK);
+  const auto ring = std::move(watch_ring_folder(rings)->find_new().at(0));
+  constexpr int64_t kSteps = 50'000, kUnsaved = 200;
+  for (int64_t step = 0; step < kSteps; ++step) {
+    laggard_recorder_row(recorder, &step, 1);
+    if (step % 100 == 0 && step >= kUnsaved) ring->release(step - kUnsaved);
+  }
+  laggard_recorder_close(recorder);
+
+  copy_ring_folder(rings, copy);
+  const auto copied = std::move(watch_ring_folder(copy)->find_new().at(0));
+  std::string wanted, got;
+  ASSERT_EQ(ring->status().steps, kSteps);
+  ASSERT_EQ(copied->status().steps, kSteps);
+  ring->read(ring->released(), kSteps, wanted);
+  copied->read(copied->released(), kSteps, got);
+  EXPECT_GT(wanted.size(), kUnsaved * sizeof(int64_t));
+  EXPECT_EQ(got, wanted);
+  struct stat status = {};
+  ASSERT_EQ(stat((copy / "0.ring").c_str(), &status), 0);
+  EXPECT_LT(status.st_blocks * 512, status.st_size / 8);
+  fs::remove_all(top);
+}
+
+}  // namespace
+}  // namespace laggard::launch
