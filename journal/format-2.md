@@ -7,9 +7,13 @@ needed a place in the manifests, and the number that matters most is bytes a ste
 
 Version 1 stored when each step ended, in milliseconds, by the calendar of whichever host was furthest
 ahead. That says nothing about a step of 100 µs, nothing about the first step, and jumps when a host's
-clock is set or its ranks finish. Version 2 adds up the lengths that the processes measured, averaged
-over ranks, and uses the calendar only to bridge a gap. The mean was chosen over the maximum because
-the ranks' regions then add up to it.
+clock is set or its ranks finish. In version 2 a step still ends when its last rank does, but each rank
+counts from its own start, and the step's length is kept between the shortest and the longest that a
+rank measured. The calendar only bridges gaps.
+
+**Wrong guess.** The first version took the mean of the ranks' lengths, so that their regions would add
+up to it. Ranks that never wait for each other showed the flaw: a run of 1.83 s with one slow rank
+read as 1.23 s.
 
 Lengths are stored as differences in microseconds, and a list may stop once its entries repeat. A
 block of ticks, or of consecutive labels, takes two or three entries instead of 64.

@@ -199,6 +199,7 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
     batch.set_unreadable(static_cast<uint32_t>(status.unreadable));
     if (auto seen = source.watch.news(status, plan_.released(), stream.in_step, io_.now())) {
       *batch.mutable_observation() = *std::move(seen);
+      add_calls(source.ring->calls(), *batch.mutable_observation());
     }
     batch.set_first_step(source.next_step);
     batch.set_steps(std::min(share, steps_to_send(source, status)));

@@ -120,4 +120,11 @@ std::optional<wire::Observation> ProcessWatch::news(const RingStatus& status, ui
   return observation;
 }
 
+void add_calls(const std::vector<RegionCalls>& calls, wire::Observation& observation) {
+  for (const RegionCalls& region : calls) {
+    observation.add_calls(region.count);
+    observation.add_shortest_call_ns(region.shortest_ns);
+  }
+}
+
 }  // namespace laggard::tree

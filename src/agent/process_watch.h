@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <optional>
+#include <vector>
 
 #include "agent/scheduler_counts.h"
 #include "net/node.h"
@@ -51,5 +52,7 @@ class ProcessWatch {
   bool told_ended_ = false;
   net::Time told_at_{};
 };
+
+void add_calls(const std::vector<RegionCalls>& calls, wire::Observation& observation);
 
 }  // namespace laggard::tree

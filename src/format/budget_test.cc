@@ -55,6 +55,17 @@ TEST(Budget, NoBlockReachesIntoTheReserve) {
   EXPECT_EQ(room.last_resort_bytes, 10);
 }
 
+TEST(Budget, OnlyARunOfUnknownStepsBorrowsFromLaterToAvoidAGap) {
+  Ledger ledger;
+  ledger.set_placement_saved(true);
+  ledger.set_next_step(300);
+  ledger.set_bytes_before(300'000'000);
+  EXPECT_EQ(room_for(header_of_plan(1000), ledger, false).last_resort_bytes, 0);
+  const BlockRoom room = room_for(header_of_plan(0), ledger, false);
+  EXPECT_EQ(room.paced_bytes, 0);
+  EXPECT_NEAR(room.last_resort_bytes, 335e6, 1);
+}
+
 TEST(Budget, TheLadderLoosensThenWidensThenDropsLists) {
   const std::vector<Rung> ladder = ladder_for(header_of_plan(1000), 5);
   std::vector<std::tuple<uint32_t, uint32_t, bool>> rungs;

@@ -122,7 +122,7 @@ wire::Task BlockJob::encoding() const {
 }
 
 uint64_t BlockJob::allowed_bytes() const {
-  const bool last_resort = rung_ + 1 == ladder_.size();
+  const bool last_resort = rung_ + 1 == ladder_.size() && !can_widen();
   return std::min<uint64_t>(last_resort ? room_.last_resort_bytes : room_.paced_bytes,
                             kMaxBlockBytes);
 }
@@ -171,7 +171,7 @@ BlockJob::Next BlockJob::try_coarser(uint64_t bytes) {
   if (rung_ + 1 < ladder_.size()) {
     return attempt(format::next_rung(ladder_, rung_, bytes, room_.paced_bytes));
   }
-  if (order_.can_widen && order_.steps.count < kMaxWideBlockSteps) {
+  if (can_widen()) {
     return TooNarrow{std::min<uint64_t>(2 * order_.steps.count, kMaxWideBlockSteps)};
   }
   const uint64_t full_detail_bytes = block.full_detail_bytes();

@@ -57,6 +57,7 @@ class BlockJob {
   void start_manifest();
   wire::Task task() const;
   uint64_t allowed_bytes() const;
+  bool can_widen() const { return order_.can_widen && order_.steps.count < kMaxWideBlockSteps; }
 
   const format::Header header_;
   const format::Ledger ledger_before_;

@@ -115,16 +115,17 @@ TEST(BlockJob, FoldsTheSmallestRegionsAndLosesNoTime) {
   EXPECT_THAT(sums_ns, ElementsAre(0, 0));
 }
 
-TEST(BlockJob, TimesStepsFromTheRunsStartThoughHostsClocksDisagree) {
+TEST(BlockJob, TimesStepsByTheLastRankToEndThemThoughHostsClocksDisagree) {
   auto ranks = ranks_of(6, steady({{{"a"}, 5}}));
   ranks[5].clock_error_ns = 600'000 * kMs;
+  ranks[2].step_ns = 400 * kMs;
   RowsToTrace run(ranks);
   run.add_block(3);
   run.add_block(3);
   const query::Trace trace = run.open();
   for (int64_t step = 0; step < 6; ++step) {
-    EXPECT_EQ(trace.time_of(step).begin_ns(), step * RowsToTrace::kStepNs);
-    EXPECT_EQ(trace.time_of(step).wall_ns, RowsToTrace::kStepNs);
+    EXPECT_EQ(trace.time_of(step).begin_ns(), step * 400 * kMs);
+    EXPECT_EQ(trace.time_of(step).wall_ns, 400 * kMs);
     EXPECT_EQ(trace.time_of(step).label, step + 1);
   }
 }
@@ -208,7 +209,7 @@ TEST(BlockJob, WidensPastABlockBeforeAnyGap) {
   Grid values;
   query::BlockReader(trace, last.block).decode_tile(1, values);
   EXPECT_EQ(values.line(0, 1)[3], sum_ns);
-  EXPECT_EQ(trace.elapsed_ns(), static_cast<int64_t>(trace.steps()) * RowsToTrace::kStepNs);
+  EXPECT_EQ(trace.elapsed_ns(), static_cast<int64_t>(trace.steps()) * process.step_ns);
 }
 
 }  // namespace

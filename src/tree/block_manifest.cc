@@ -51,13 +51,14 @@ uint32_t digest_of(format::Profiles profiles) {
   return static_cast<uint32_t>(format::checksum(profiles.SerializeAsString())) | 1;
 }
 
-// By the processes' own steady clocks, or zero if none measured it. A process's last tick is cut
-// short, so there the longest counts.
-int64_t measured_length_ns(const wire::Census::Step& step, bool by_clock) {
-  if (step.measured_ranks() == 0) return 0;
-  const double mean_ns = step.summed_ns() / step.measured_ranks();
-  const auto ns = by_clock ? static_cast<double>(step.longest_ns()) : mean_ns;
-  return static_cast<int64_t>(std::clamp<double>(ns, 0, kMaxStepNs));
+// A step ends when its last rank ends it. That moves on by no less than the shortest length that a
+// rank measured, and no more than the longest, whatever happens to a host's calendar.
+int64_t measured_length_ns(const wire::Census::Step& step, int64_t begin_ns, bool by_clock) {
+  const int64_t longest_ns = std::clamp<int64_t>(step.longest_ns(), 0, kMaxStepNs);
+  if (by_clock) return longest_ns;  // A process's last tick is cut short.
+  const int64_t end_ns = std::clamp<int64_t>(step.since_open_ns(), 0, kLongestNs);
+  return std::clamp(end_ns - begin_ns, std::clamp<int64_t>(step.shortest_ns(), 0, longest_ns),
+                    longest_ns);
 }
 
 }  // namespace
@@ -116,7 +117,7 @@ std::vector<format::StepTime> time_steps(const wire::Census& census, const forma
     const wire::Census::Step& found = census.steps(i);
     if (found.lack() != Gap::UNKNOWN) continue;
     const uint64_t step = block.first_step() + i, skipped = step - ledger.saved_through();
-    const int64_t measured_ns = measured_length_ns(found, block.tick_us() != 0);
+    const int64_t measured_ns = measured_length_ns(found, elapsed_ns, block.tick_us() != 0);
     const bool adds_up = measured_ns > 0 && skipped == 0;
     if (ledger.start_unix_ms() == 0) {
       const int64_t since_start_ns = adds_up ? measured_ns : found.since_open_ns();

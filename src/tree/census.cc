@@ -21,16 +21,19 @@ void add_lack(wire::Census::Step& step, format::Gap::Cause cause) {
   if (step.lack() == format::Gap::UNKNOWN || cause < step.lack()) step.set_lack(cause);
 }
 
+void add_length(wire::Census::Step& step, int64_t wall_ns) {
+  if (wall_ns <= 0 || wall_ns > kMaxStepNs) return;
+  step.set_shortest_ns(step.longest_ns() == 0 ? wall_ns : std::min(step.shortest_ns(), wall_ns));
+  step.set_longest_ns(std::max(step.longest_ns(), wall_ns));
+}
+
 void add_row(wire::Census::Step& step, const RowHeader& header, const Process& process) {
   const auto since_open_ns = static_cast<uint64_t>(header.end_unix_ns) - process.opened_unix_ns;
   if (!step.has_label()) step.set_label(header.label);
   step.set_end_unix_ns(std::max(step.end_unix_ns(), header.end_unix_ns));
   step.set_since_open_ns(std::max(step.since_open_ns(), static_cast<int64_t>(since_open_ns)));
   step.set_unbalanced_calls(step.unbalanced_calls() + header.unbalanced);
-  if (header.wall_ns <= 0) return;
-  step.set_longest_ns(std::max(step.longest_ns(), header.wall_ns));
-  step.set_summed_ns(step.summed_ns() + static_cast<double>(header.wall_ns));
-  step.set_measured_ranks(step.measured_ranks() + 1);
+  add_length(step, header.wall_ns);
 }
 
 void join_step(wire::Census::Step& into, const wire::Census::Step& higher) {
@@ -40,9 +43,8 @@ void join_step(wire::Census::Step& into, const wire::Census::Step& higher) {
   into.set_end_unix_ns(std::max(into.end_unix_ns(), higher.end_unix_ns()));
   into.set_since_open_ns(std::max(into.since_open_ns(), higher.since_open_ns()));
   into.set_unbalanced_calls(into.unbalanced_calls() + higher.unbalanced_calls());
-  into.set_longest_ns(std::max(into.longest_ns(), higher.longest_ns()));
-  into.set_summed_ns(into.summed_ns() + higher.summed_ns());
-  into.set_measured_ranks(into.measured_ranks() + higher.measured_ranks());
+  add_length(into, higher.shortest_ns());
+  add_length(into, higher.longest_ns());
 }
 
 template <typename Value>

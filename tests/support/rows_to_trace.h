@@ -20,14 +20,13 @@ struct FakeProcess {
   tree::wire::Observation observation{};
   std::optional<uint64_t> finishes_after{};
   bool marks_steps = true;
+  int64_t step_ns = 250'000'000;
   int64_t clock_error_ns = 0;  // Of its host's calendar.
 };
 
-// Step n ends n + 1 times kStepNs after the rings were opened. Tiles have four ranks.
+// Tiles have four ranks.
 class RowsToTrace {
  public:
-  static constexpr int64_t kStepNs = 250'000'000;
-
   explicit RowsToTrace(std::vector<FakeProcess> processes, uint64_t budget_bytes = 1'000'000'000,
                        uint64_t expected_steps = 0);
 
