@@ -33,7 +33,7 @@ int64_t plausible_ns_between(int64_t from_ms, int64_t to_ms) {
   return std::clamp<int64_t>(wrapping_difference(to_ms, from_ms), 0, kLongestUs / 1000) * kNsPerMs;
 }
 
-// What has a label and a length of its own: each saved step, or each window of a wide block.
+// What has a length of its own: each saved step, or each window of a wide block.
 std::vector<StepRange> timed_spans(const BlockShape& shape) {
   if (shape.wide()) return shape.windows;
   std::vector<StepRange> steps;
@@ -57,6 +57,9 @@ void write_times(std::span<const StepTime> times, const BlockShape& shape, Block
   block.clear_wall_us();
   block.clear_begin_us();
   int64_t label = 0, wall_us = 0, end_us = 0;
+  for (const StepTime& time : times) {
+    block.add_labels(wrapping_difference(time.label, std::exchange(label, time.label)));
+  }
   uint64_t next_step = 0;
   for (const StepRange& span : timed_spans(shape)) {
     const StepTime &first = times.front(), &last = times[span.count - 1];
@@ -67,7 +70,6 @@ void write_times(std::span<const StepTime> times, const BlockShape& shape, Block
     }
     const int64_t length_us = plausible_us(last.end_ns / kNsPerUs - end_us);
     block.add_wall_us(length_us - std::exchange(wall_us, length_us));
-    block.add_labels(wrapping_difference(first.label, std::exchange(label, first.label)));
     end_us += length_us;
     next_step = span.end();
   }
@@ -87,7 +89,6 @@ std::vector<StepTime> read_times(const Block& block, const BlockShape& shape,
       require(runs < block.begin_us_size(), block);
       end_us = plausible_us(static_cast<int64_t>(block.begin_us(runs++)));
     }
-    label = wrapping_sum(label, entry(block.labels(), place));
     wall_us = plausible_us(wrapping_sum(wall_us, entry(block.wall_us(), place++)));
     const int64_t begin_ns = end_us * kNsPerUs;
     const auto after = [&](uint64_t steps) {
@@ -95,8 +96,9 @@ std::vector<StepTime> read_times(const Block& block, const BlockShape& shape,
     };
     for (uint64_t i = 0; i < span.count; ++i) {
       const int64_t end_ns = after(i + 1);
-      times.push_back({span.first + i, wrapping_sum(label, i),
-                       wrapping_sum(start_unix_ms, end_ns / kNsPerMs), end_ns, end_ns - after(i)});
+      label = wrapping_sum(label, entry(block.labels(), static_cast<int>(times.size())));
+      times.push_back({span.first + i, label, wrapping_sum(start_unix_ms, end_ns / kNsPerMs),
+                       end_ns, end_ns - after(i)});
     }
     end_us = plausible_us(end_us + wall_us);
   }

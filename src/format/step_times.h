@@ -24,8 +24,8 @@ struct StepTime {
 // `times` has one for each of the shape's saved steps. Their `end_unix_ms` is not stored.
 void write_times(std::span<const StepTime> times, const BlockShape& shape, Block& block);
 
-// One for each saved step; inside a wide block's windows they are spread evenly. The run started
-// at `start_unix_ms`. Throws Error if the manifest's lists do not fit the shape.
+// One for each saved step; inside a wide block's windows the times are spread evenly. The run
+// started at `start_unix_ms`. Throws Error if the manifest's lists do not fit the shape.
 std::vector<StepTime> read_times(const Block& block, const BlockShape& shape,
                                  int64_t start_unix_ms);
 

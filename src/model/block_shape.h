@@ -73,7 +73,7 @@ struct BlockShape {
 
   size_t saved_steps() const;
   bool widened() const { return saved_steps() > windows.size(); }
-  // Then nothing is kept of single steps: no tallies, stalls or times.
+  // Then single steps keep only their labels: no tallies, stalls or times.
   bool wide() const { return saved_steps() > kBlockSteps; }
 };
 
