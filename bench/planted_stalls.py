@@ -5,8 +5,8 @@
 
 Each array is (steps, ranks, regions), and a .json file beside it may give `wait_regions`. A planted stall stands out
 if it is at least 2.5 times the rank's median in that region over the five steps on each side, twice the largest of
-those, and 1.5 times its largest in the run, and if its excess is a microsecond and --least-share of a step's work. It is listed if an episode has its
-rank, its region and one of its steps.
+those, and 1.5 times its largest in the run, and if its excess is a microsecond and --least-share of a step's work.
+It is listed if an episode has its rank, its region and one of its steps.
 
 An episode is unfounded if its worst rank's true time is under 1.1 times both its own median beside the episode and
 that scaled by how the median rank changed.
@@ -61,7 +61,8 @@ def judge(values: Values, episodes: list[dict[str, Any]]) -> tuple[int, int]:
         first, steps, region = episode["first_step"], episode["steps"], int(episode["region"].split("_")[1])
         series = values[:, episode["worst_rank"], region]
         inexact += episode.get("exact", True) and series[first:first + steps].sum() != episode["ns"]
-        common = medians[first:first + steps, region].mean() / max(np.median(beside(medians[:, region], first, steps)), 1)
+        usual = max(np.median(beside(medians[:, region], first, steps)), 1)
+        common = medians[first:first + steps, region].mean() / usual
         unfounded += series[first:first + steps].mean() < 1.1 * np.median(beside(series, first, steps)) * min(common, 1)
     return unfounded, inexact
 
@@ -76,7 +77,8 @@ def measure(path: Path, args: argparse.Namespace, flags: list[str]) -> None:
         flags = flags + (["--wait-regions", ",".join(map(str, waits))] if waits else [])
         subprocess.run([args.writer or args.laggard, "replay", f"{folder}/t.npy", "--out", f"{folder}/t.lag", *flags],
                        check=True, capture_output=True)
-        listing = subprocess.run([args.laggard, "stragglers", f"{folder}/t.lag", "--json"], check=True, capture_output=True)
+        listing = subprocess.run([args.laggard, "stragglers", f"{folder}/t.lag", "--json"],
+                                 check=True, capture_output=True)
         size = Path(f"{folder}/t.lag").stat().st_size
     episodes = [json.loads(line) for line in listing.stdout.splitlines()]
     listed = {(step, rank, int(e["region"].split("_")[1])) for e in episodes for rank in e["ranks"]
@@ -85,9 +87,11 @@ def measure(path: Path, args: argparse.Namespace, flags: list[str]) -> None:
               if not any((step + i, rank, region) in listed for i in range(args.steps))]
     unfounded, inexact = judge(values, episodes)
     print(f"{path.stem}: listed {len(planted) - len(missed)} of {len(planted)}; of {len(episodes)} episodes, "
-          f"{unfounded} are unfounded and {inexact} wrongly called exact; {size / len(values):.0f} bytes a step", flush=True)
+          f"{unfounded} are unfounded and {inexact} wrongly called exact; "
+          f"{size / len(values):.0f} bytes a step", flush=True)
     for step, rank, region in missed[:args.show]:
-        print(f"  step {step}, rank {rank}, region {region}:", *values[max(step - 4, 0):step + args.steps + 4, rank, region])
+        print(f"  step {step}, rank {rank}, region {region}:",
+              *values[max(step - 4, 0):step + args.steps + 4, rank, region])
 
 
 def main() -> None:

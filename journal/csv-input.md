@@ -23,3 +23,13 @@ first cell was a spreadsheet's `#DIV/0!` was skipped as a comment, and its time 
 now a comment only if neither its step nor its rank is a number. Four more spelled a region
 differently in one row, which made a new region without a word. Names must match exactly, as they do
 in the recorder, so `replay` now counts the times that have no row and names the rarest region.
+
+**Choosing a column.** A column called `time` used to win over `duration_ms`, and `time_min` was read as
+minutes, both silently. Any two candidates for the time are now refused, with the flag that chooses.
+Refusing repeated rows kept out every file with a row for each call, so they are added up, unless a
+column of threads or trials varies. Ranks with holes are renumbered: keeping their numbers would need
+idle ranks, which lower every mean. The price is that reports name other numbers than the file does.
+
+**Our own arrays** are float nanoseconds, while other float arrays are seconds. A mark in the header
+would miss old exports and be lost by `numpy.save`, so floats that are all whole and reach 1,000 are
+nanoseconds, and `replay` says so.

@@ -9,13 +9,16 @@
 namespace laggard::analysis {
 namespace {
 
-// Smaller differences than this share are never a change.
+// Smaller differences than this share are never a change. Wall time also holds start-up and
+// whatever else the machine did, which no run shows the variation of.
 constexpr double kLeastChange = 0.005;
+constexpr double kLeastWallChange = 0.02;
 // Larger ones always are, however unlike the runs' parts are.
 constexpr double kSureChange = 0.2;
 constexpr double kStandardErrors = 3;
 // Neighbouring steps are alike, so noise is judged from this many long parts of each run.
 constexpr size_t kParts = 16;
+constexpr size_t kLeastParts = 4;
 // One part that changed for good reason, as a warm-up may, counts as this many usual differences.
 constexpr double kLargestPartDifference = 4;
 // With more or fewer steps, a step is still the same thing if its work is within this ratio.
@@ -25,7 +28,8 @@ double time_of(const RunProfile::Row& row, bool by_wall_clock) {
   return by_wall_clock ? std::max(row.wall_ns, row.recorded_ns) : row.recorded_ns;
 }
 
-// The share of the run's time in each of `parts` equal numbers of steps.
+// The share of the run's time in each of `parts` equal numbers of steps. All ticks are equally
+// long, so there it is the share of its work.
 std::vector<double> shares_of_parts(const RunProfile& run, size_t parts, bool by_wall_clock) {
   std::vector<double> shares(parts);
   const double part_steps = static_cast<double>(run.saved_steps) / static_cast<double>(parts);
@@ -33,7 +37,7 @@ std::vector<double> shares_of_parts(const RunProfile& run, size_t parts, bool by
   double total_ns = 0;
   for (const RunProfile::Row& row : run.rows) {
     const double length = static_cast<double>(row.steps.count) / part_steps;
-    const double ns = time_of(row, by_wall_clock);
+    const double ns = run.counts_steps ? time_of(row, by_wall_clock) : row.work_ns;
     for (auto part = static_cast<size_t>(first); part < parts && part < first + length; ++part)
       shares[part] +=
           ns / length * (std::min(first + length, part + 1.0) - std::max<double>(first, part));
@@ -69,7 +73,8 @@ double error_of_long_steps(const std::array<RunProfile, 2>& runs, bool by_wall_c
 // phases that both have, and taking each difference from the next removes a trend.
 double noise_share(const std::array<RunProfile, 2>& runs, bool by_wall_clock) {
   const size_t parts = std::min({kParts, runs[0].rows.size(), runs[1].rows.size()});
-  if (parts < 4) return kLeastChange;
+  const double least = by_wall_clock ? kLeastWallChange : kLeastChange;
+  if (parts < kLeastParts) return least;
   const std::vector<double> a = shares_of_parts(runs[0], parts, by_wall_clock);
   const std::vector<double> b = shares_of_parts(runs[1], parts, by_wall_clock);
   std::vector<double> differences;
@@ -81,7 +86,7 @@ double noise_share(const std::array<RunProfile, 2>& runs, bool by_wall_clock) {
   const double error =
       std::sqrt(squares / 2 / static_cast<double>(parts - 1) * static_cast<double>(parts));
   return std::clamp(kStandardErrors * std::max(error, error_of_long_steps(runs, by_wall_clock)),
-                    kLeastChange, kSureChange);
+                    least, kSureChange);
 }
 
 // Where a library guesses the steps, a change to the program can cut the same job differently.

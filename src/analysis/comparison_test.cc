@@ -127,6 +127,20 @@ TEST(Diff, TheWallClockCountsTimeThatNoRegionRecorded) {
   EXPECT_NEAR(changed.outside.change_ns(), 160e9, 1e6);
 }
 
+TEST(Diff, SaysWhenCoresWereTakenAway) {
+  const auto run = [](int64_t wall_ns, int64_t off_core_ns) {
+    return query::TraceBuilder({.ranks = 32})
+        .add_steps(Model::regions(), kCalm.grid(),
+                   {.wall_ns = std::vector(kCalm.steps, wall_ns),
+                    .interference = {{{{0, 16}}, {0, 64}, off_core_ns}}})
+        .end()
+        .open();
+  };
+  EXPECT_THAT(
+      describe_verdict(compare(run(1'000'000'000, 2'000'000), run(1'100'000'000, 20'000'000'000))),
+      HasSubstr("off its core for 10.0 s against 1.00 ms"));
+}
+
 TEST(Diff, RefusesAnEmptyRun) {
   EXPECT_THROW(
       compare(trace_of(kCalm.grid()), query::TraceBuilder({.ranks = 4}).add_gap(9).end().open()),

@@ -15,6 +15,9 @@ using Pair = std::array<double, 2>;
 
 // Time in no region gets a row from this share of a run.
 constexpr double kLeastOutsideShare = 0.001;
+// Time off the core is mentioned from this share of the change. It costs more than its mean, since
+// the others wait for each process that loses its core.
+constexpr double kTellingOffCoreShare = 0.1;
 
 std::string change_text(Pair of) {
   if (of[0] <= 0) return of[1] > 0 ? "new" : "";
@@ -128,10 +131,9 @@ Section notes_section(const Comparison& comparison) {
              : "Widened windows may hide imbalance that moves from step to step.");
   }
   notes.lines.push_back(
-      fmt::format("{}. Variation within the runs explains a difference of up to {}; that between "
-                  "runs may be more.",
-                  comparison.by_wall_clock ? "The total is wall time"
-                                           : "The total is the time that regions recorded",
+      fmt::format("The total is {}. A difference of up to {} counts as noise; repeat a run to see "
+                  "if yours vary more.",
+                  comparison.by_wall_clock ? "wall time" : "the time that regions recorded",
                   percent_text(comparison.total.noise_ns / std::max(comparison.total.ns[0], 1.0))));
   return notes;
 }
@@ -179,6 +181,13 @@ std::string describe_verdict(const Comparison& comparison) {
                         : !b.cut_short ? "A did not"
                                        : "Neither run was seen to");
   }
+  const double off_core_ns = b.off_core_ns - a.off_core_ns;
+  if (comparison.verdict() != "same" &&
+      off_core_ns / comparison.total.change_ns() >= kTellingOffCoreShare) {
+    text += fmt::format(
+        " The machine has a part in that: a process was kept off its core for {} against {}.",
+        duration_text(b.off_core_ns), duration_text(a.off_core_ns));
+  }
   if (a.ranks != b.ranks) {
     text +=
         fmt::format(" It has {} against {}.", count_text(b.ranks, "process"), count_text(a.ranks));
@@ -214,6 +223,7 @@ Json to_json(const Comparison& comparison) {
                           {"gap_steps", run.gap_steps},
                           {"total_ns", comparison.total.ns[side]},
                           {"outside_ns", comparison.outside.ns[side]},
+                          {"off_core_ns", run.off_core_ns},
                           {"step_ns", comparison.total.ns[side] / run.steps()}};
     json[kSides[side]].update(load_json(each_step(run)));
   }

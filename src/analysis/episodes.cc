@@ -143,10 +143,11 @@ std::vector<Draft> draft_region(const query::Hosts& hosts, std::vector<const Spe
   std::vector<Draft> drafts;
   std::vector<Members> open;  // Spells that share most of their steps with the first.
   const auto close_before = [&](uint64_t step) {
-    const auto ended = std::ranges::stable_partition(
-        open, [&](const Members& of) { return of[0]->steps.end() > step; });
-    for (Members& members : ended) draft_episodes(hosts, std::move(members), crowd_size, drafts);
-    open.erase(ended.begin(), ended.end());
+    const auto ended = std::stable_partition(
+        open.begin(), open.end(), [&](const Members& of) { return of[0]->steps.end() > step; });
+    for (Members& members : std::span(ended, open.end()))
+      draft_episodes(hosts, std::move(members), crowd_size, drafts);
+    open.erase(ended, open.end());
   };
   uint64_t step = 0;
   for (const Spell* spell : spells) {

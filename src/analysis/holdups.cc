@@ -24,15 +24,15 @@ constexpr double kRoutineQuantile = 0.75;
 constexpr double kSwingRatio = 1.3;
 constexpr double kSwingShare = 0.2;
 
-// The rank's largest listed time in a work region.
 Tick::Busy busy_rank(const query::Block& block, const Tallies& tallies, size_t row,
                      RankValue work) {
   Tick::Busy busy = {.rank = work.rank, .work_ns = work.ns};
   for (size_t region = 0; region < tallies.regions(); ++region) {
     if (block.shape.regions[region].kind == RegionKind::kWait) continue;
     for (const RankValue& entry : tallies.at(row, region).slowest()) {
-      if (entry.rank == work.rank && entry.ns > busy.region_ns)
-        busy = {work.rank, block.columns[region], entry.ns, work.ns};
+      if (entry.rank != work.rank) continue;
+      Tick::Part& least = *std::ranges::min_element(busy.parts, {}, &Tick::Part::ns);
+      if (entry.ns > least.ns) least = {block.columns[region], entry.ns};
     }
   }
   return busy;
@@ -51,15 +51,17 @@ Spell spell_of(std::span<const Tick> holdup, uint32_t rank) {
     const auto busy = std::ranges::find(tick->busy, rank, &Tick::Busy::rank);
     if (busy == tick->busy.end()) break;
     spell.steps = {tick->step, spell.steps.count + 1};
-    shares[busy->column].ns += busy->region_ns;
-    ++shares[busy->column].ticks;
+    for (const Tick::Part& part : busy->parts) {
+      shares[part.column].ns += part.ns;
+      shares[part.column].ticks += part.ns > 0 ? 1 : 0;
+    }
     excess_ns += static_cast<double>(busy->work_ns) - tick->others_ns;
   }
   const auto& [column, share] =
       *std::ranges::max_element(shares, {}, [](const auto& of) { return of.second.ns; });
   spell.column = column;
   spell.ns = share.ns;
-  spell.exact = share.ticks == spell.steps.count && share.ns > 0;
+  spell.exact = share.ticks == spell.steps.count;
   spell.usual_ns = std::max<int64_t>(spell.ns - std::llround(excess_ns), 0);
   spell.elsewhere_ns = std::max<int64_t>(std::llround(excess_ns) - spell.ns, 0);
   return spell;
@@ -114,6 +116,7 @@ std::vector<Spell> find_holdups(std::span<const Tick> ticks) {
     sizes_ns.push_back(0);
     // The others go on when the last busy rank is done, so that one is to blame.
     for (const Tick::Busy& busy : ticks[end - 1].busy) {
+      if (busy.parts[0].ns == 0) continue;  // No list says where it was.
       spells.push_back(spell_of(ticks.subspan(first, end - first), busy.rank));
       sizes_ns.back() = std::max(sizes_ns.back(), spells.back().excess_ns());
     }

@@ -3,6 +3,7 @@
 // functions.
 #pragma once
 
+#include <array>
 #include <span>
 #include <vector>
 
@@ -13,12 +14,15 @@
 namespace laggard::analysis {
 
 struct Tick {
+  struct Part {
+    uint32_t column = 0;
+    int64_t ns = 0;
+  };
   // A rank that worked nearly all through it.
   struct Busy {
     uint32_t rank = 0;
-    uint32_t column = 0;  // Where it spent most.
-    int64_t region_ns = 0;
     int64_t work_ns = 0;
+    std::array<Part, 4> parts{};  // Where it spent most, as far as the lists show.
   };
 
   uint64_t step = 0;

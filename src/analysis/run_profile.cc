@@ -43,6 +43,7 @@ Piece read_piece(const query::Trace& trace, size_t index, StepRange selected) {
     }
     const Load work = Load::of(tallies.total_work(index), trace.ranks());
     piece.work += work;
+    row.work_ns = work.mean_ns;
     row.recorded_ns = std::max(row.recorded_ns, work.max_ns);
     piece.rows.push_back(row);
   }
@@ -71,6 +72,11 @@ RunProfile::RunProfile(const query::Trace& trace, const query::Selection& select
         if (piece.complaint) return unreadable.push_back({block.steps(), *piece.complaint});
         counts_steps &= block.cut() == query::Cut::kSteps;
         work += piece.work;
+        for (const Interference& spell : block.interference) {
+          if (selected.overlaps(spell.steps))
+            off_core_ns += static_cast<double>(spell.off_core_ns + spell.stopped_ns) *
+                           count_of(spell.ranks) / ranks;
+        }
         for (size_t region = 0; region < piece.regions.size(); ++region)
           by_column[block.columns[region]] += piece.regions[region];
         rows.insert(rows.end(), piece.rows.begin(), piece.rows.end());

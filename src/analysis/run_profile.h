@@ -19,6 +19,7 @@ struct RunProfile {
     // The slowest process's work, or the mean of work and waits together if that is more.
     double recorded_ns = 0;
     double wall_ns = 0;
+    double work_ns = 0;  // The mean.
   };
 
   // Throws Error if no selected step is saved.
@@ -41,6 +42,7 @@ struct RunProfile {
   Load work;
   std::vector<std::pair<Region, Load>> regions;  // The selected ones that ran.
   double all_regions_ns = 0;                     // The mean of all work and waits.
+  double off_core_ns = 0;  // The mean time without a core or stopped, as far as it is known.
   std::vector<Row> rows;
   // The gaps between rows, whose length the wall clock knows.
   uint64_t inner_gap_steps = 0;

@@ -33,7 +33,8 @@ double understatement(const query::Block& block, const Summary& summary, const S
   if (block.cut() == query::Cut::kClock && swings_between_ticks(sums)) return INFINITY;
   std::erase(sums, 0);
   for (const Stall& other :
-       std::ranges::equal_range(summary.stalls, stall.step, {}, &Stall::step)) {
+       std::span(std::ranges::lower_bound(summary.stalls, stall.step, {}, &Stall::step),
+                 std::ranges::upper_bound(summary.stalls, stall.step, {}, &Stall::step))) {
     if (other.region == stall.region) now -= static_cast<double>(other.ns - other.usual_ns);
   }
   const double rise = (now + 1) / (quantile(std::move(sums), 0.5) + 1);

@@ -16,7 +16,9 @@
 namespace laggard::analysis {
 namespace {
 
-// Of two accounts of one stall, the later replaces the earlier if it has this much more excess.
+// Of two accounts of one stall, a longer one replaces the other if its mean step has nearly as much
+// excess, or the whole clearly more. Otherwise it is only a widened window around the same steps.
+constexpr double kAsSlow = 0.95;
 constexpr double kFullerAccount = 1.15;
 
 double values_in(const query::Trace& trace, Range<size_t> blocks) {
@@ -63,9 +65,9 @@ void merge_spells(std::vector<Spell>& known, const std::vector<Spell>& more) {
       known_ns += static_cast<double>(known[i].excess_ns());
       known_steps += known[i].steps.count;
     }
-    if (spell.steps.count <= known_steps ||
-        static_cast<double>(spell.excess_ns()) < kFullerAccount * known_ns)
-      continue;
+    const auto ns = static_cast<double>(spell.excess_ns());
+    const bool as_slow = ns * known_steps >= kAsSlow * known_ns * spell.steps.count;
+    if (spell.steps.count <= known_steps || (!as_slow && ns < kFullerAccount * known_ns)) continue;
     for (const size_t i : same) replaced[i] = true;
     merged.push_back(spell);
   }
@@ -77,10 +79,10 @@ void merge_spells(std::vector<Spell>& known, const std::vector<Spell>& more) {
 
 void keep_selected(std::vector<Unreadable>& unreadable, StepRange steps) {
   std::erase_if(unreadable, [&](const Unreadable& of) { return !of.steps.overlaps(steps); });
-  const auto first_step = [](const Unreadable& of) { return of.steps.first; };
+  const auto same = [](const Unreadable& a, const Unreadable& b) { return a.steps == b.steps; };
   std::ranges::sort(unreadable, {},
                     [](const Unreadable& of) { return std::tie(of.steps.first, of.complaint); });
-  unreadable.erase(std::ranges::unique(unreadable, {}, first_step).begin(), unreadable.end());
+  unreadable.erase(std::unique(unreadable.begin(), unreadable.end(), same), unreadable.end());
 }
 
 }  // namespace

@@ -159,7 +159,9 @@ class CsvSource final : public Source {
       if (!windows_.empty() && label <= this->label(steps() - 1))
         throw Error("step {} lies inside the window that starts at {}", label,
                     windows_.back().label);
-      const auto timings = std::ranges::equal_range(timings_, label, {}, &CsvTiming::label);
+      const auto timings =
+          std::span(std::ranges::lower_bound(timings_, label, {}, &CsvTiming::label),
+                    std::ranges::upper_bound(timings_, label, {}, &CsvTiming::label));
       windows_.push_back({{windows_.empty() ? 0 : steps(), window.steps}, label, timings});
       if (window.steps > 1 && !timings.empty()) widened_steps += window.steps;
     }

@@ -38,7 +38,7 @@ struct Sheet {
   bool ticks = false;  // The clock cut the rows, so what others do not spend here goes elsewhere.
 };
 
-struct Excursion {
+struct Excursion {  // NOLINT(bugprone-exception-escape): moving a small_vector does not throw.
   uint32_t rank = 0;
   uint32_t region = 0;
   Range<uint32_t> rows;
@@ -65,6 +65,14 @@ class ExcursionFinder {
   std::vector<Excursion> finish() &&;
 
  private:
+  static constexpr int kSevereHeight = 615;  // kSevereRatio in levels.
+  // A rank's own noise is known from this many points. With fewer, that of its peers stands in.
+  static constexpr int kPointsForNoise = 8;
+  // Up to this length an excursion is brief. New load lasts longer.
+  static constexpr int kBriefPoints = 4;
+
+  static bool is_severe(const Stretch& stretch) { return stretch.height() >= kSevereHeight; }
+
   std::vector<Jumps::Outlier> choose_jumps(std::span<const Level> levels);
   void gather(std::span<const Level> levels, const Jumps::Outlier& jump, RankSeries& series) const;
   void raise_baseline(std::span<const Level> levels, const RankSeries& series,

@@ -6,13 +6,11 @@
 #include <cstdlib>
 
 #include "model/quantile.h"
-#include "model/vectorised.h"
+#include "summary/jump_lines.h"
 
 namespace laggard {
 namespace {
 
-constexpr Level kNoJump = INT16_MAX;  // Above every real one, so that counts leave it out.
-constexpr int kLargestJump = 16'383;
 // Scatter is taken from the calmest 35% of the jumps, so that half a tile may stall at once. For
 // normal noise they lie within 0.45 standard deviations.
 constexpr double kCalmShare = 0.35;
@@ -31,6 +29,8 @@ constexpr int kBystanderDepth = 3 * kLevelsPerDoubling;
 constexpr size_t kLevelSamples = 4;
 // A step's scatter is known well enough alone from this many jumps.
 constexpr size_t kAmpleSample = 64;
+// This share of the steps are at least as calm as the one that stands for them all.
+constexpr double kCalmQuantile = 0.25;
 // Loads were reshuffled if a step scatters this much more than a calm one, or if for every
 // kRanksPerMove ranks one went up and one down for good.
 constexpr double kReshuffleScatter = 1.6;
@@ -41,66 +41,6 @@ constexpr int kReachPerMove = 3;
 constexpr size_t kRanksPerRoutineJump = 100;
 // How far back a step of the same kind is looked for.
 constexpr size_t kLongestRhythm = 64;
-
-LAGGARD_VECTORISED void take_jumps(const Level* __restrict levels, size_t count,
-                                   Level* __restrict latest, Level* __restrict jumps) {
-  for (size_t i = 0; i < count; ++i) {
-    const Level now = levels[i];
-    const Level before = latest[i];
-    const Level jump =
-        std::clamp<Level>(static_cast<Level>(now - before), -kLargestJump, kLargestJump);
-    jumps[i] = std::min(now, before) == 0 ? kNoJump : jump;
-    latest[i] = now == 0 ? before : now;
-  }
-}
-
-LAGGARD_VECTORISED void raise_to_lower(const Level* __restrict one, const Level* __restrict other,
-                                       std::span<Level> usual) {
-  for (size_t i = 0; i < usual.size(); ++i)
-    usual[i] = std::max(usual[i], std::min(one[i], other[i]));
-}
-
-LAGGARD_VECTORISED size_t count_between(std::span<const Level> jumps, int least, int most) {
-  const auto from = static_cast<uint16_t>(std::max(least, -kLargestJump));
-  const auto width = static_cast<uint16_t>(std::min(most, kLargestJump) - from);
-  size_t count = 0;
-  for (size_t done = 0; done < jumps.size(); done += UINT16_MAX) {
-    uint16_t part = 0;  // As narrow as the jumps, which doubles the speed.
-    for (const Level jump :
-         jumps.subspan(done, std::min<size_t>(jumps.size() - done, UINT16_MAX))) {
-      part += static_cast<uint16_t>(jump - from) <= width ? 1 : 0;
-    }
-    count += part;
-  }
-  return count;
-}
-
-LAGGARD_VECTORISED int64_t sum_between(std::span<const Level> jumps, Level least, Level most) {
-  int64_t sum = 0;
-  for (size_t done = 0; done < jumps.size(); done += UINT16_MAX) {
-    int32_t part = 0;
-    for (const Level jump : jumps.subspan(done, std::min<size_t>(jumps.size() - done, UINT16_MAX)))
-      part += jump >= least && jump <= most ? jump : 0;
-    sum += part;
-  }
-  return sum;
-}
-
-LAGGARD_VECTORISED void shift(std::span<Level> jumps, Level by) {
-  for (Level& jump : jumps) {
-    const Level moved =
-        std::clamp<Level>(static_cast<Level>(jump - by), -kLargestJump, kLargestJump);
-    jump = jump == kNoJump ? kNoJump : moved;
-  }
-}
-
-LAGGARD_VECTORISED void mark_outliers(const Level* __restrict jumps, size_t count, Level least,
-                                      uint8_t* __restrict marks) {
-  for (size_t i = 0; i < count; ++i) {
-    const auto size = std::max(jumps[i], static_cast<Level>(-jumps[i]));
-    marks[i] = static_cast<uint8_t>(size >= least) & static_cast<uint8_t>(size != kNoJump);
-  }
-}
 
 // The least number from `first` on for which `enough` holds, to within a sixteenth.
 template <typename Enough>
@@ -145,7 +85,7 @@ int scatter_of(std::span<const Level> jumps, size_t count, int around) {
 }
 
 // The factor by which the scatter of a small sample may easily be off.
-double luck_of(size_t count) { return 1 + 8.0 / static_cast<double>(count); }
+double luck_of(size_t count) { return 1 + kLeastSample / static_cast<double>(count); }
 
 size_t count_of(std::span<const Level> jumps) {
   return count_between(jumps, -kLargestJump, kLargestJump);
@@ -238,8 +178,7 @@ void Jumps::measure_scatter(std::span<const Level> levels, bool peers) {
   // With few ranks, single steps say too little, and all the jumps are pooled.
   int usual = kLeastScatter;
   if (total >= kAmpleSample * scatters.size() && !scatters.empty()) {
-    std::ranges::nth_element(scatters, scatters.begin() + std::ssize(scatters) / 4);
-    usual = scatters[scatters.size() / 4];
+    usual = quantile(std::move(scatters), kCalmQuantile);
   } else if (total >= kLeastSample) {
     usual = static_cast<int>(scatter_of(jumps_, count_of(jumps_), 0) * luck_of(total));
   }

@@ -14,6 +14,24 @@ int standing_of(int64_t height, int shift) {
 
 constexpr int kClearStanding = 9;  // From here on, heights are coded against what was expected.
 
+// These are part of the stored form, like the table above.
+// The first list's floor is expected to move by 2^-7 of itself.
+constexpr int kFirstScaleShift = 7;
+constexpr int kWidthBits = 6;  // Enough for the width of any floor.
+// The bits that a choice of the writer must save to be made where it is the unlikely one.
+constexpr int kSwitchBits = 3;
+constexpr uint32_t kEvenChance = 32'768;
+// With so many newcomers, the loads have been dealt anew.
+constexpr uint32_t kUpheavalNewcomers = 7;
+// A candidate is trusted from this many listings in a row.
+constexpr int kTrustedHits = 3;
+// The rows for which an absent candidate is remembered, if it was listed once or more often.
+constexpr int kPatienceWithNew = 3;
+constexpr int kPatienceWithKnown = 8;
+// A miss of this many times the usual is a surprise. The limit keeps that product in 64 bits.
+constexpr int64_t kSurprise = 16;
+constexpr int kMostSurpriseShift = 56;
+
 int bucket_of(uint32_t newcomers) {
   return newcomers == 0 ? 0 : newcomers < 3 ? 1 : newcomers < 6 ? 2 : 3;
 }
@@ -80,9 +98,10 @@ template <typename Coder>
 void ListCoder::code_floor(Coder& coder, ListModels& models, Row& row) {
   const uint64_t floor = Coder::kWrites ? row.given.back().ns : 0;
   if (count_ == 0) {
-    const auto width = static_cast<int>(coder.bits(width_of(floor), 6));
+    const auto width = static_cast<int>(coder.bits(width_of(floor), kWidthBits));
     floor_ = coder.bits(floor, width);
-    floor_scale_ = miss_scale_ = gap_scales_[0] = gap_scales_[1] = Scale(floor_ >> 7);
+    floor_scale_ = miss_scale_ = gap_scales_[0] = gap_scales_[1] =
+        Scale(floor_ >> kFirstScaleShift);
   } else {
     const uint64_t change =
         code_difference(coder, models.floor, floor - floor_, floor_scale_.shift());
@@ -110,7 +129,7 @@ bool ListCoder::floor_moved_alone(const Row& row, int64_t moved) const {
     const int shift = miss_scale_.shift();
     saved_bits += width_of(size_of(miss) >> shift) - width_of(size_of(miss + moved) >> shift);
   }
-  return saved_bits >= (floor_alone_.chance() < 32'768 ? 0 : 3);
+  return saved_bits >= (floor_alone_.chance() < kEvenChance ? 0 : kSwitchBits);
 }
 
 template <typename Coder>
@@ -129,7 +148,7 @@ void ListCoder::code_newcomer_count(Coder& coder, ListModels& models, Row& row) 
     }
   }
   models.last_newcomers = last_newcomers_ = row.newcomers;
-  row.upheaval = row.newcomers >= 7;
+  row.upheaval = row.newcomers >= kUpheavalNewcomers;
 }
 
 template <typename Coder>
@@ -162,7 +181,9 @@ void ListCoder::code_candidates(Coder& coder, ListModels& models, Row& row) {
       const int64_t capped =
           std::min(candidate.height, candidate.hits > 1 ? candidate.height >> 1 : 0);
       candidate.height = std::max(capped - (int64_t{1} << shift) / 2 - 1, -kMaxTallyNs);
-      const int patience = row.upheaval ? 0 : candidate.hits == 1 ? 3 : 8;
+      const int patience = row.upheaval          ? 0
+                           : candidate.hits == 1 ? kPatienceWithNew
+                                                 : kPatienceWithKnown;
       const bool stays = (++candidate.absences <= patience) & (waiting < kMostWaiting);
       candidates_[kept] = candidate;
       kept += stays;
@@ -216,16 +237,16 @@ inline void ListCoder::learn(Candidate& candidate, int64_t height, bool upheaval
   candidate.absences = 0;
   const int64_t miss = height - candidate.height;
   if (!upheaval) miss_scale_.update(std::abs(miss));
-  const int64_t surprise = int64_t{16} << std::min(miss_scale_.shift(), 56);
+  const int64_t surprise = kSurprise << std::min(miss_scale_.shift(), kMostSurpriseShift);
   const bool surprised = std::abs(miss) > surprise;
-  if (upheaval || (surprised && (miss < 0 || candidate.hits < 3))) {
+  if (upheaval || (surprised && (miss < 0 || candidate.hits < kTrustedHits))) {
     candidate.height = height;
     candidate.hits = upheaval ? 1 : 2;
   } else if (surprised) {  // A delay, most likely. A second one in a row is believed.
     candidate.hits = 2;
   } else {
-    candidate.height += miss >> (candidate.hits < 3 ? 1 : 2);
-    candidate.hits = std::min(candidate.hits + 1, 3);
+    candidate.height += miss >> (candidate.hits < kTrustedHits ? 1 : 2);
+    candidate.hits = std::min(candidate.hits + 1, kTrustedHits);
   }
 }
 

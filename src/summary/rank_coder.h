@@ -71,14 +71,15 @@ class RankCoder {
 
     uint64_t coded = 0;
     if (source == kRegular) {
-      coded = regulars_.renew(code_number(coder, regular_place_[upheaval], place, 3));
+      coded = regulars_.renew(code_number(coder, regular_place_[upheaval], place, kPlaceShift));
     } else if (source == kSeenOnce) {
-      coded = seen_once_.take(code_number(coder, once_place_[upheaval], place, 3));
+      coded = seen_once_.take(code_number(coder, once_place_[upheaval], place, kPlaceShift));
       regulars_.add(coded);
     } else {
       const uint64_t last = habit.last_rank;
-      coded = source == kNear ? last + code_difference(coder, distance_, rank - last, 2)
-                              : coder.bits(rank, width_of(ranks_ - 1));
+      coded = source == kNear
+                  ? last + code_difference(coder, distance_, rank - last, kDistanceShift)
+                  : coder.bits(rank, width_of(ranks_ - 1));
       require_sound(coded < ranks_);
       seen_once_.add(coded);
     }
@@ -87,10 +88,16 @@ class RankCoder {
   }
 
  private:
+  // Part of the stored form: the expected widths of a place among recent ranks and of a distance,
+  // and the fraction of all ranks within which one is near another.
+  static constexpr int kPlaceShift = 3;
+  static constexpr int kDistanceShift = 2;
+  static constexpr uint32_t kNearFraction = 64;
+
   Source locate(uint32_t rank, uint32_t last_rank, size_t& place) const {
     if (place = regulars_.find(rank); place < regulars_.size()) return kRegular;
     if (place = seen_once_.find(rank); place < seen_once_.size()) return kSeenOnce;
-    return size_of(uint64_t{rank} - last_rank) <= ranks_ / 64 ? kNear : kAnywhere;
+    return size_of(uint64_t{rank} - last_rank) <= ranks_ / kNearFraction ? kNear : kAnywhere;
   }
 
   uint32_t ranks_;

@@ -12,7 +12,7 @@ namespace {
 // A baseline is the median of this many points on one side.
 constexpr int kBaselinePoints = 5;
 // An edge is sharp if this many points on each side differ by this share of the stretch's height,
-// and so do two neighbours there. Beyond a short stretch, those two are allowed their noise.
+// and so do two neighbours there. Beyond a short stretch, both are allowed their noise.
 constexpr int kEdgePoints = 3;
 constexpr double kSharpShare = 0.7;
 constexpr int kShortPoints = 8;
@@ -117,7 +117,8 @@ std::optional<Stretch> RankSeries::stretch_from(int edge, int direction) const {
 
 RankSeries::Ends RankSeries::ends_of(const Stretch& stretch) const {
   Ends ends;
-  for (const auto& [edge, outwards] : {std::pair(stretch.first, -1), {stretch.last, 1}}) {
+  for (const int outwards : {-1, 1}) {
+    const int edge = outwards < 0 ? stretch.first : stretch.last;
     const std::optional<int> outside = level_from(edge + outwards, outwards, kEdgePoints);
     if (!outside) continue;
     const int inside = median_between(
@@ -127,7 +128,7 @@ RankSeries::Ends RankSeries::ends_of(const Stretch& stretch) const {
       if (std::min(i, i + outwards) >= 0 && std::max(i, i + outwards) < size())
         steepest = std::max(steepest, points[i].level - points[i + outwards].level);
     }
-    if (stretch.length() > kShortPoints) steepest += 2 * noise;
+    const int luck = stretch.length() > kShortPoints ? 2 * noise : 0;
     ++ends.seen;
     // The stretch may be only the upper part of a longer slope.
     const int inner = edge - outwards * std::min(kEdgePoints, stretch.length() - 1);
@@ -138,7 +139,8 @@ RankSeries::Ends RankSeries::ends_of(const Stretch& stretch) const {
     };
     const int slope = top - std::min(*outside, median_between(*this, beyond(kEdgePoints),
                                                               beyond(kEdgePoints + 2)));
-    if (inside - *outside < kSharpShare * stretch.height() || steepest < kSharpShare * slope)
+    if (inside - *outside + luck < kSharpShare * stretch.height() ||
+        steepest + luck < kSharpShare * slope)
       ++ends.gentle;
   }
   return ends;

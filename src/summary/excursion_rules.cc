@@ -1,0 +1,118 @@
+// Which stretches of a rank's series are excursions.
+#include <algorithm>
+#include <cmath>
+#include <numbers>
+
+#include "model/quantile.h"
+#include "summary/excursions.h"
+
+namespace laggard {
+namespace {
+
+// The least height in standard deviations of the rank's own noise: of one severe point, of one
+// mild point, and of however many.
+constexpr double kSevereDeviations = 4;
+constexpr double kMildDeviations = 7;
+constexpr double kLastingDeviations = 3;
+
+// A rank's own time is unchanged within this (28%).
+constexpr int kUnchanged = 180;
+// Loads wander, so more than one step must be this high (35%).
+constexpr int kLeastLastingHeight = 222;
+// A long stretch needs a point outside it for every so many inside.
+constexpr int kPointsPerBaselinePoint = 16;
+// Below this ratio, a rise of all regions with only one calm edge is more likely load.
+constexpr double kClearRatio = 1.5;
+
+}  // namespace
+
+// Some rises exist only against a common level that does not apply to the rank.
+void ExcursionFinder::raise_baseline(std::span<const Level> levels, const RankSeries& series,
+                                     Stretch& stretch) const {
+  const auto common_at = [&](int point) { return jumps_.steps()[series.points[point].row].common; };
+  const int middle = (stretch.first + stretch.last) / 2;
+  const int beside =
+      stretch.first > 0 ? stretch.first - 1 : std::min(stretch.last + 1, series.size() - 1);
+  const int fall = common_at(beside) - common_at(middle);
+  // The others did less, and this rank went on as before.
+  if (fall > 0 && (sheet_.ticks || std::abs(stretch.height() - fall) < kUnchanged))
+    stretch.baseline += fall;
+  if (!series.mixed) return;
+  // Its place among the ranks in steps of another kind says nothing of its place in this one.
+  const auto line = levels.subspan(series.points[middle].row * sheet_.ranks, sheet_.ranks);
+  const Level peers = quantile(std::vector(line.begin(), line.end()), 0.5);
+  stretch.baseline = std::max(stretch.baseline, peers - common_at(middle));
+}
+
+bool ExcursionFinder::stands_out(const RankSeries& series, const Stretch& stretch) const {
+  const uint32_t first_row = series.points[stretch.first].row;
+  if (stretch.height() < (stretch.length() > 1 ? kLeastLastingHeight : kLeastJump) ||
+      series.points[stretch.last].row - first_row >= kLongestStallSteps ||
+      (series.size() - stretch.length()) * kPointsPerBaselinePoint < stretch.length())
+    return false;
+  const bool severe = ratio_of(stretch.height()) >= sheet_.severe_ratio;
+  if (!is_severe(stretch) && stretch.length() <= kBriefPoints &&
+      stretch.height() < routine_jump_ + kLeastJump)
+    return false;
+  if (severe && stretch.length() <= kBriefPoints && series.towers(stretch)) return true;
+  // A jump is the difference of two noisy levels.
+  const double peers_noise = jumps_.usual_scatter() / std::numbers::sqrt2;
+  double noise = series.noise;
+  if (severe && series.size() < kPointsForNoise && jumps_.steps()[std::max(first_row, 1U)].sampled)
+    noise = peers_noise;
+  if (!severe) noise = std::max(noise, peers_noise);
+  const double deviations =
+      (severe ? kSevereDeviations : kMildDeviations) / std::sqrt(stretch.length());
+  if (stretch.height() < noise * std::max(deviations, kLastingDeviations)) return false;
+
+  // A severe stall may fade out, if it is brief.
+  const RankSeries::Ends ends = series.ends_of(stretch);
+  if (ends.gentle > 0 && (!severe || stretch.length() > kBriefPoints || ends.gentle == ends.seen))
+    return false;
+  return series.is_unusual(stretch, severe);
+}
+
+// A regrid gives a rank more of everything, until the next one.
+bool ExcursionFinder::is_new_load(uint32_t region, const RankSeries& series,
+                                  const Stretch& stretch) const {
+  const bool starts = stretch.first > 0;
+  const bool ends = stretch.last + 1 < series.size();
+  const uint32_t inside = series.points[starts ? stretch.first : stretch.last].row;
+  const uint32_t outside = series.points[starts ? stretch.first - 1 : stretch.last + 1].row;
+  const auto wide = [&] { return rank_wide(region, series.rank, inside, outside); };
+  // A region that skips steps cannot show how long the rise lasted, but the others can.
+  const uint32_t beside = starts ? inside - 1 : inside + 1;
+  if (beside != outside && sheet_.work_ns(region, beside, series.rank) == 0 &&
+      wide().value_or(false) && !rank_wide(region, series.rank, inside, beside).value_or(false))
+    return true;
+
+  const bool moved_before = series.reshuffled_beside(stretch.first, -1, stretch.height());
+  const bool moved_after = series.reshuffled_beside(stretch.last, 1, stretch.height());
+  if (!moved_before && !moved_after) return false;
+  const bool calm_edge = (starts && !moved_before) || (ends && !moved_after);
+  if (calm_edge) return ratio_of(stretch.height()) < kClearRatio && wide().value_or(true);
+  if (!is_severe(stretch)) return stretch.length() > 1 || wide().value_or(true);
+  return stretch.length() > 1 && wide().value_or(stretch.length() > kBriefPoints);
+}
+
+// Whether the rank's other work rose by half as much or more. Empty if it has none.
+std::optional<bool> ExcursionFinder::rank_wide(uint32_t region, uint32_t rank, size_t inside_row,
+                                               size_t outside_row) const {
+  double inside_ns = 0;
+  double outside_ns = 0;
+  for (size_t other = 0; other < sheet_.regions; ++other) {
+    const double inside = sheet_.work_ns(other, inside_row, rank);
+    const double outside = sheet_.work_ns(other, outside_row, rank);
+    // Regions that ran in only one of the two steps say nothing about load.
+    if (other == region || inside == 0 || outside == 0) continue;
+    inside_ns += inside;
+    outside_ns += outside;
+  }
+  if (outside_ns == 0) return std::nullopt;
+  const double before_ns = sheet_.work_ns(region, outside_row, rank);
+  const double rise =
+      before_ns > 0 ? sheet_.work_ns(region, inside_row, rank) / before_ns : kSevereRatio;
+  return inside_ns / outside_ns > std::sqrt(rise);
+}
+
+}  // namespace laggard
