@@ -18,8 +18,7 @@ class Peers {
     net::Time heard_at{};
   };
 
-  Peers(net::Io& io, uint32_t hosts)
-      : io_(io), patience_(kMissedReports * report_interval(hosts)) {}
+  Peers(net::Io& io, uint32_t hosts) : io_(io), hosts_(hosts) {}
 
   void note(const net::Address& from, wire::Report report) {
     report.clear_assignment();
@@ -54,10 +53,13 @@ class Peers {
   }
 
  private:
-  bool in_touch(const Peer& peer) const { return io_.now() - peer.heard_at < patience_; }
+  bool in_touch(const Peer& peer) const {
+    return io_.now() - peer.heard_at <
+           kMissedReports * report_interval(peer.report.watches() ? 1 : hosts_);
+  }
 
   net::Io& io_;
-  const net::Time patience_;
+  const uint32_t hosts_;
   std::map<net::Address, Peer> peers_;
 };
 

@@ -189,6 +189,7 @@ wire::Report Supervisor::own_report() const {
   report.set_supervisor(self_.address);
   report.set_host(self_.host);
   report.set_coordinates(self_.coordinates());
+  report.set_watches(watches());
   report.set_digest(digest_of(assignment()));
   report.mutable_missed()->Assign(missed_.begin(), missed_.end());
   report.set_processes(circumstances_.processes);

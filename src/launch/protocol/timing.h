@@ -18,8 +18,11 @@ using namespace std::chrono_literals;
 inline constexpr net::Time kHostTick = 100ms;
 // How often the stores' hosts ask each role and each other.
 inline constexpr net::Time kProbe = 500ms;
-// How often every other host reports, so that nobody gets over a thousand reports a second.
-inline net::Time report_interval(uint32_t hosts) { return std::max<net::Time>(1s, hosts * 1ms); }
+// How often every other host reports. A store's host may also have ranks, so in a large job it is
+// spared: it gets 250 reports a second up to 2,500 hosts.
+inline net::Time report_interval(uint32_t hosts) {
+  return std::clamp<net::Time>(hosts * 4ms, 1s, 10s);
+}
 // A host that has missed so many reports in a row is out of touch.
 inline constexpr int kMissedReports = 3;
 
