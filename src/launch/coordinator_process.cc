@@ -169,7 +169,11 @@ class CoordinatorProcess {
       say("no process recorded anything, so there is no trace; call laggard_init, or give --mpi "
           "for a program that uses MPI as a shared library");
     }
-    answer(launches);
+    try {
+      answer(launches);
+    } catch (const std::exception& error) {  // What follows matters more.
+      say("{}", error.what());
+    }
     for (const wire::Launch& launch : launches) {
       const wire::Outcome& outcome = launch.assignment().outcome();
       if (!outcome.trace().empty()) {
@@ -198,11 +202,7 @@ class CoordinatorProcess {
     if (!largest) return;
     const std::string& advice = options_.recording.advice_on_one_step;
     if (largest->steps() <= 1 && !advice.empty()) say_line(advice);
-    try {
-      std::fputs(analysis::short_answer(*largest).c_str(), stderr);
-    } catch (const std::exception& error) {
-      say("{}", error.what());
-    }
+    std::fputs(analysis::short_answer(*largest).c_str(), stderr);
   }
 
   // A saved window must be in two places. On one host, a second copy on the same disk adds nothing.

@@ -106,15 +106,20 @@ void Supervisor::follow_replacement() {
   const std::optional<uint32_t> store = replacement_place();
   if (!store) return;
   const wire::Place& replacement = assignment().replacements(*store);
-  if (confirmed_generation_ != replacement.generation() * kStores + *store) {
+  if (!replacement_may_start()) {
     if (!replacer_.replacement_is_confirmed(*store)) return;
-    confirmed_generation_ = replacement.generation() * kStores + *store;
+    confirmed_ = {*store, replacement.generation()};
     assign_duties();
   }
   if (!launch_.lasting_stores() && !(prober_ && prober_->is_ready(replacement.address()))) return;
   wire::Assignment news = assignment();
   *news.mutable_stores(*store) = replacement;
   learn(news);
+}
+
+bool Supervisor::replacement_may_start() const {
+  const std::optional<uint32_t> store = replacement_place();
+  return store && confirmed_ == std::pair(*store, assignment().replacements(*store).generation());
 }
 
 void Supervisor::advance() {
@@ -136,12 +141,8 @@ void Supervisor::advance() {
 }
 
 void Supervisor::assign_duties() {
-  const std::optional<uint32_t> store = replacement_place();
-  const bool replacement_may_start =
-      store &&
-      confirmed_generation_ == assignment().replacements(*store).generation() * kStores + *store;
   const std::vector<Duty> duties =
-      duties_of(launch_, self_.address, circumstances_.ring_set, replacement_may_start);
+      duties_of(launch_, self_.address, circumstances_.ring_set, replacement_may_start());
   std::vector<std::string> keys;
   keys.reserve(duties.size());
   for (const Duty& duty : duties) keys.push_back(duty.key);

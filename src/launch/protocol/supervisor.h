@@ -7,6 +7,8 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
+#include <vector>
 
 #include "launch/protocol/platform.h"
 #include "launch/protocol/replacer.h"
@@ -53,6 +55,7 @@ class Supervisor {
   void accept(const wire::Invitation& invitation);
   void advance();
   void notice_pause();
+  // Reports to the stores' hosts, and if this is one, watches.
   void report();
   void tell(const net::Address& to, bool with_assignment, bool is_answer);
   wire::Report own_report() const;
@@ -65,6 +68,7 @@ class Supervisor {
   net::Time alone_for() const;
   void watch();
   void follow_replacement();
+  bool replacement_may_start() const;
 
   // In supervisor_ending.cc.
   void notice_ending();
@@ -84,7 +88,7 @@ class Supervisor {
   Replacer replacer_;
   std::unique_ptr<Prober> prober_;
   std::vector<uint32_t> missed_;
-  std::optional<uint64_t> confirmed_generation_;  // Of this host's replacement.
+  std::pair<uint32_t, uint64_t> confirmed_;  // The store and generation of a replacement here.
   std::optional<std::vector<std::string>> assigned_;
   net::Cluster published_;
 
