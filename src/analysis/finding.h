@@ -35,6 +35,7 @@ struct Finding {
   std::vector<uint32_t> ranks = {};  // Rising. Empty if the cause is no particular ranks.
   std::string group = {};            // Of kSlowGroup.
   std::optional<size_t> column = {};
+  std::optional<size_t> top_column = {};  // If it is in no one region: where most of it is.
 
   When::Shape shape = When::Shape::kAlways;
   StepRange steps = {};  // From the first that it touched to the last.
@@ -53,6 +54,7 @@ struct Finding {
   std::optional<double> shared_ns = {};
   bool masked = false;  // It saves far more once later findings are fixed too.
 
+  bool is_interference() const { return kind == Kind::kCoreTaken || kind == Kind::kStopped; }
   double over_mean() const { return work_ns > 0 ? excess_ns / work_ns : 0; }
 };
 

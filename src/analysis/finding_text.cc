@@ -151,7 +151,10 @@ class Writer {
       case Kind::kPeriodicWork:
         break;
     }
-    return fmt::format("{} took {}{} {}.{}", who, longer(), in_region_, when(), why());
+    const std::string most =
+        finding_.top_column ? ", most of all in " + region_text(report_.trace, finding_.top_column)
+                            : "";
+    return fmt::format("{} took {}{} {}{}.{}", who, longer(), in_region_, when(), most, why());
   }
 
   std::string saving() const {

@@ -20,7 +20,7 @@ constexpr double kLargeSet = 0.25;
 constexpr double kIdlePeers = 2.5;
 
 // So many causes can be believed to hide each other. Any other must save this share of its excess.
-constexpr size_t kMostHidden = 5;
+constexpr ptrdiff_t kMostHidden = 5;
 constexpr double kClear = 0.4;
 
 std::map<uint32_t, double> weights_of(const Cause& cause) {
@@ -66,8 +66,7 @@ double dealt_ns(const Cause& cause) {
 
 bool is_worth_telling(const Replay& replay, const Finding& finding, double alone_ns) {
   // The scheduler's counts are facts, and mean that the timings are not the program's own.
-  if (finding.kind == Kind::kCoreTaken || finding.kind == Kind::kStopped)
-    alone_ns = finding.excess_ns * finding.touched_steps;
+  if (finding.is_interference()) alone_ns = finding.excess_ns * finding.touched_steps;
   return alone_ns >= kLeastSaving * replay.series.recorded_ns;
 }
 
@@ -104,13 +103,14 @@ void drop_teeth(Replay& replay, std::vector<Cause>& causes) {
 // A few causes may hide each other. Where many do, they are slices of a load that is uneven all
 // over, and is better told as that. Only those that matter in spite of the rest are causes then.
 void drop_slices(Replay& replay, std::vector<Cause>& causes) {
-  if (causes.size() <= kMostHidden) return;
+  if (std::ranges::count_if(
+          causes, [](const Cause& of) { return !of.finding.is_interference(); }) <= kMostHidden)
+    return;
   for (const Cause& cause : causes) replay.put_back(cause);
   std::vector<Cause> kept;
-  for (bool more = true; more && kept.size() < kMostHidden;) {
+  for (bool more = true; more;) {
     const auto clear = std::ranges::find_if(causes, [&](const Cause& of) {
-      const Finding& finding = of.finding;
-      return finding.kind == Kind::kCoreTaken || finding.kind == Kind::kStopped ||
+      return of.finding.is_interference() ||
              saving_ns(replay, of) >=
                  std::max(kClear * of.excess_ns, kLeastExcess * replay.series.recorded_ns);
     });
@@ -139,8 +139,10 @@ std::vector<Finding> price(Replay& replay, std::vector<Cause> causes) {
   for (const auto& [cause, alone_ns] : waiting) replay.put_back(*cause);
 
   std::vector<Finding> findings;
-  // Once work has been dealt out, the idle ranks are no yardstick for the later causes either.
-  bool dealing = false;
+  // Once work has been dealt out, the idle ranks are no yardstick for the later causes either, and
+  // ranks that have less than an even share are no cause at all.
+  std::optional<size_t> dealt;
+  double even_ns = 0;
   while (!waiting.empty()) {
     std::vector<double> savings;
     size_t best = 0;
@@ -150,8 +152,19 @@ std::vector<Finding> price(Replay& replay, std::vector<Cause> causes) {
       if (worth(i) > worth(best)) best = i;
     }
     replay.take_again(*waiting[best].first);
-    dealing |= can_only_be_dealt(replay, *waiting[best].first);
-    findings.push_back(priced(*waiting[best].first, savings[best], waiting[best].second, dealing));
+
+    const Cause& cause = *waiting[best].first;
+    const Finding finding = priced(cause, savings[best], waiting[best].second,
+                                   dealt.has_value() || can_only_be_dealt(replay, cause));
+    if (dealt && cause.peers > 0 && finding.work_ns + finding.excess_ns < even_ns) {
+      findings[*dealt].shared_ns = findings[*dealt].lost_ns += finding.lost_ns;
+    } else {
+      findings.push_back(finding);
+    }
+    if (!dealt && can_only_be_dealt(replay, cause)) {
+      dealt = findings.size() - 1;
+      even_ns = finding.work_ns + finding.excess_ns * finding.ranks.size() / cause.peers;
+    }
     waiting.erase(waiting.begin() + best);
   }
   return findings;

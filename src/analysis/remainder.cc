@@ -1,8 +1,10 @@
 // Describes the imbalance that is left when the causes are gone: what lasts, what moves, and noise.
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "analysis/causes.h"
+#include "analysis/levels.h"
 #include "analysis/pattern.h"
 #include "analysis/regrids.h"
 #include "analysis/statistics.h"
@@ -31,85 +33,6 @@ constexpr size_t kPairsCompared = 64;
 constexpr uint64_t kFrontStride = 8;
 constexpr size_t kFrontMovesPerReturn = 8;
 constexpr size_t kLeastFrontMoves = 6;
-
-// Each rank's lasting share over its group's mean, in each phase. It is learned from even and odd
-// planes apart, and each is applied to the others, so that noise does not explain itself.
-class Levels {
- public:
-  explicit Levels(const Replay& replay)
-      : replay_(replay), means_(replay.planes() * replay.phase_count() * replay.groups.size()) {
-    for_each_plane(replay.planes(), [&](size_t plane) {
-      for (size_t phase = 0; phase < replay.phase_count(); ++phase) {
-        for (size_t group = 0; group < replay.groups.size(); ++group)
-          means_[place(plane, phase, group)] =
-              mean(gather(replay.sums(plane, phase), replay.groups[group].ranks));
-      }
-    });
-    shares_.assign(2 * replay.phase_count(), std::vector<float>(replay.sample.ranks()));
-    for_each_plane(shares_.size(), [&](size_t i) { learn(i / 2, i % 2); });
-  }
-
-  // How long a step's phases would take if the ranks of each group were even.
-  double even_ns(size_t plane) const {
-    double ns = 0;
-    for (size_t phase = 0; phase < replay_.phase_count(); ++phase)
-      ns += std::ranges::max(
-          std::span(means_).subspan(place(plane, phase, 0), replay_.groups.size()));
-    return ns;
-  }
-
-  // A phase's sums without the lasting differences.
-  std::vector<float> levelled(size_t plane, size_t phase) const {
-    const std::span<const float> sums = replay_.sums(plane, phase);
-    std::vector<float> line(sums.begin(), sums.end());
-    const std::vector<float>& shares =
-        shares_[2 * phase + (plane + 1) % std::min<size_t>(replay_.planes(), 2)];
-    for (size_t group = 0; group < replay_.groups.size(); ++group) {
-      const auto mean_ns = static_cast<float>(means_[place(plane, phase, group)]);
-      for (const uint32_t rank : replay_.groups[group].ranks) line[rank] -= shares[rank] * mean_ns;
-    }
-    return line;
-  }
-
-  // Each rank's lasting excess in a step, summed over the phases in which it has one.
-  std::vector<double> excess_ns() const {
-    std::vector<double> excess(replay_.sample.ranks());
-    for (size_t phase = 0; phase < replay_.phase_count(); ++phase) {
-      for (size_t group = 0; group < replay_.groups.size(); ++group) {
-        const double mean_ns = replay_.over_run([&](size_t plane) {
-          return means_[place(plane, phase, group)];
-        }) / replay_.series.saved_steps;
-        for (const uint32_t rank : replay_.groups[group].ranks)
-          excess[rank] += std::max(shares_[2 * phase][rank] + shares_[2 * phase + 1][rank], 0.0F) /
-                          std::min<size_t>(replay_.planes(), 2) * mean_ns;
-      }
-    }
-    return excess;
-  }
-
- private:
-  size_t place(size_t plane, size_t phase, size_t group) const {
-    return (plane * replay_.phase_count() + phase) * replay_.groups.size() + group;
-  }
-
-  void learn(size_t phase, size_t parity) {
-    std::vector<double> totals(replay_.sample.ranks());
-    for (size_t plane = parity; plane < replay_.planes(); plane += 2) {
-      const std::span<const float> sums = replay_.sums(plane, phase);
-      for (size_t rank = 0; rank < sums.size(); ++rank)
-        totals[rank] += replay_.weights()[plane] * sums[rank];
-    }
-    for (const Peers& peers : replay_.groups) {
-      const double mean_ns = mean(pick(totals, peers.ranks));
-      for (const uint32_t rank : peers.ranks)
-        shares_[2 * phase + parity][rank] = mean_ns > 0 ? totals[rank] / mean_ns - 1 : 0;
-    }
-  }
-
-  const Replay& replay_;
-  std::vector<double> means_;
-  std::vector<std::vector<float>> shares_;  // By phase and parity.
-};
 
 std::optional<size_t> uneven_column(const Replay& replay, std::span<const uint32_t> ranks) {
   std::vector<double> excess(replay.sample.columns());
@@ -147,6 +70,7 @@ Finding lasting_finding(const Replay& replay, const Levels& levels, Finding find
 bool has_front(const Replay& replay) {
   size_t up = 0;
   size_t down = 0;
+  std::set<size_t> visited;
   std::optional<std::pair<uint64_t, size_t>> last;
   const std::vector<uint32_t> all = all_but({}, replay.sample.ranks());
   for (size_t plane = 0; plane < replay.planes(); ++plane) {
@@ -159,8 +83,10 @@ bool has_front(const Replay& replay) {
       down += slowest < last->second ? 1 : 0;
     }
     last = {step, slowest};
+    visited.insert(slowest);
   }
-  return up + down >= kLeastFrontMoves && std::min(up, down) * kFrontMovesPerReturn <= up + down;
+  return visited.size() >= kLeastFrontMoves && up + down >= kLeastFrontMoves &&
+         std::min(up, down) * kFrontMovesPerReturn <= up + down;
 }
 
 // Whether the ranks that are slow in one window tend to be slow in the next.
@@ -209,7 +135,11 @@ Remainder describe_remainder(const Replay& replay, std::optional<Finding> stalls
       ns += largest(levels.levelled(plane, phase));
     return ns;
   });
-  const double lasting_ns = all_ns - std::clamp(levelled_ns - even_ns - stalled_ns, 0.0, all_ns);
+  double lasting_ns = all_ns - std::clamp(levelled_ns - even_ns - stalled_ns, 0.0, all_ns);
+  // Where work comes in bursts, levelling saves little by itself. But no run is shorter than its
+  // heaviest rank's work, so if that is most of the loss, it is the first thing to fix.
+  if (const double heaviest_ns = levels.heaviest_ns(); 2 * heaviest_ns > all_ns)
+    lasting_ns = std::clamp(heaviest_ns, lasting_ns, all_ns);
   const double run_ns = replay.series.recorded_ns;
   const auto steps = static_cast<double>(replay.series.saved_steps);
   Finding finding = {.usual_ns = even_ns / steps, .work_ns = even_ns / steps};

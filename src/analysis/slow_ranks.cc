@@ -81,16 +81,36 @@ Location locate(const Replay& replay, const Candidate& found) {
   return {usual, excess};
 }
 
-void note_location(const Location& location, Finding& finding) {
+// The innermost region that holds most of the excess, with those inside it. The whole program would
+// say nothing, so then it is the main one after all.
+std::optional<size_t> enclosing_column(const query::Trace& trace, std::span<const double> excess,
+                                       size_t main) {
+  if (!trace.parent_of(main)) return main_column(excess);
+  for (size_t outer = main; const std::optional<size_t> next = trace.parent_of(outer);
+       outer = *next) {
+    double inside_ns = 0;
+    for (size_t column = 0; column < excess.size(); ++column) {
+      std::optional<size_t> at = column;
+      while (at && at != outer) at = trace.parent_of(*at);
+      inside_ns += at ? excess[column] : 0;
+    }
+    if (inside_ns >= kMainShare * sum(excess)) return outer;
+  }
+  return main;
+}
+
+void note_location(const query::Trace& trace, const Location& location, Finding& finding) {
   const std::vector<double>& excess = location.excess_ns;
   finding.work_ns = sum(location.usual_ns);
   finding.excess_ns = sum(excess);
   for (size_t column = 0; column < excess.size(); ++column)
     finding.usual_ns += excess[column] > 0 ? location.usual_ns[column] : 0;
   const bool everywhere = finding.usual_ns > kMainShareOfAll * finding.work_ns;
-  const auto main = std::ranges::max_element(excess);
-  if (*main >= (everywhere ? kMainShareOfAll : kMainShare) * finding.excess_ns)
-    finding.column = main - excess.begin();
+  const size_t main = std::ranges::max_element(excess) - excess.begin();
+  // Functions are told apart by samples, so there a program is always slower in several.
+  if (!everywhere || trace.parent_of(main) || excess[main] >= kMainShareOfAll * finding.excess_ns)
+    finding.column = enclosing_column(trace, excess, main);
+  if (finding.column != main) finding.top_column = main;
 }
 
 Kind kind_of(const Replay& replay, const Finding& finding) {
@@ -114,7 +134,7 @@ Cause take_away(Replay& replay, const Candidate& found) {
                  replay.groups[found.group].ranks.size(),
                  found.excess_ns};
   const Location location = locate(replay, found);
-  note_location(location, cause.finding);
+  note_location(replay.trace, location, cause.finding);
   replay.date(found.when, cause.removals[0], cause.finding);
   const Shape shape = found.when.shape;
   // In a tick, how much a rank works depends on how long the others keep it waiting.
@@ -155,8 +175,7 @@ bool are_one(const Cause& first, const Cause& second, std::span<const Cause> all
   const Finding& a = first.finding;
   const Finding& b = second.finding;
   const bool within = common_time(second, first) >= kSameTime;
-  if (a.kind == Kind::kCoreTaken || a.kind == Kind::kStopped)
-    return within && lies_in(second, first);
+  if (a.is_interference()) return within && lies_in(second, first);
   if (a.column != b.column && a.column && b.column) return false;
   if (a.ranks == b.ranks) return within || a.shape == b.shape;
   if (!within || common_time(first, second) < kSameTime) return false;

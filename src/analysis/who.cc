@@ -42,6 +42,11 @@ struct Background {
   double spread = 0;
 };
 
+// One rank, such as an idle master, is no yardstick for several.
+size_t fewest_others(size_t peers) {
+  return std::max<size_t>(std::lround((1 - kLargestShare) * peers), peers > 2 ? 2 : 1);
+}
+
 std::pair<std::vector<double>, std::vector<double>> low_and_high(std::span<const double> values) {
   const double split = best_split({values.begin(), values.end()});
   std::pair<std::vector<double>, std::vector<double>> parts;
@@ -53,7 +58,7 @@ std::pair<std::vector<double>, std::vector<double>> low_and_high(std::span<const
 Background first_background(std::span<const double> profile, double least_spread) {
   constexpr size_t kEnough = 2048;
   std::vector<double> few = thinned(profile, kEnough);
-  const double least_count = (1 - kLargestShare) * few.size();
+  const size_t least_count = fewest_others(few.size());
   Background background = {middle(few), std::max(spread(few), least_spread)};
   for (int depth = 0; depth < 2; ++depth) {
     auto [low, high] = low_and_high(few);
@@ -207,7 +212,7 @@ std::optional<Who> find_who(const query::Trace& trace, const Peers& peers,
       set = structure_around(set, patterns_for(trace, peers.ranks, lenient), excess, level)
                 .value_or(set);
     }
-    if (set.members.empty() || set.members.size() > kLargestShare * profile.size())
+    if (set.members.empty() || set.members.size() + fewest_others(profile.size()) > profile.size())
       return std::nullopt;
     const std::vector<double> rest = pick(profile, all_but(set.members, profile.size()));
     background.centre = middle(rest);
