@@ -194,15 +194,15 @@ class Search {
     if (!beyond_chance(peers, *who, *when, noise)) return std::nullopt;
 
     Removal removal = {who->ranks, {}};
-    Finding dated;
-    replay_.date(*when, removal, dated);
+    replay_.weigh(*when, removal);
     const std::vector<double> in_all = where ? excess_series(*who, std::nullopt) : excess;
     double excess_ns = 0;
     for (size_t i = 0; i < removal.planes.size(); ++i)
       excess_ns +=
           removal.weights[i] * std::max(excess[removal.planes[i]], in_all[removal.planes[i]]);
-    const bool brief = when->shape == Shape::kScattered ||
-                       dated.touched_steps < kBrief * replay_.series.saved_steps;
+    const bool brief =
+        when->shape == Shape::kScattered ||
+        mean(removal.weights) * removal.weights.size() < kBrief * replay_.series.saved_steps;
     if (excess_ns * std::ranges::max(who->shares) < kLeastSaving * replay_.series.recorded_ns ||
         (brief && !worse_than_others(group, *when)))
       return std::nullopt;

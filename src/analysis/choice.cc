@@ -17,6 +17,10 @@ namespace {
 constexpr size_t kMostMoments = 65'536;
 // Each stand-in is compared with every moment.
 constexpr size_t kMostStandIns = 192;
+constexpr size_t kLeastStandIns = 48;
+constexpr size_t kMostComparisons = 20'000'000;
+// A region with less of the run cannot hold a cause worth telling.
+constexpr double kLeastShareOfRun = 0.015;
 // A whole run apart counts like tallies that differ by this share of a step.
 constexpr float kDistanceOfTime = 0.03F;
 // Moments within this many times the usual distance of a stand-in differ from it only by noise.
@@ -36,12 +40,14 @@ class Chooser {
       const Moment& moment = series.moments[i];
       const auto add = [&](double ns) { features_.push_back(ns / moment.steps.count); };
       for (size_t column = 0; column < series.regions.size(); ++column) {
+        if (series.regions[column].max_ns < kLeastShareOfRun * series.recorded_ns) continue;
         add(series.loads_of(i)[column].mean_ns);
         if (!is_wait(trace, column)) add(series.loads_of(i)[column].imbalance_ns());
       }
       add(moment.work.imbalance_ns());
       features_.push_back(time_ns * i / series.moments.size());
       features_.resize((features_.size() + kLanes - 1) / kLanes * kLanes);
+      if (i == 0) features_.reserve(features_.size() * series.moments.size());
     }
     width_ = features_.size() / series.moments.size();
   }
@@ -137,7 +143,8 @@ Choice choose_moments(const query::Trace& trace, const Series& series, const Eff
     std::iota(all.begin(), all.end(), 0);
     return {all, all};
   }
-  const size_t count = std::min(most_planes, kMostStandIns);
+  const size_t count = std::min(most_planes, std::clamp(kMostComparisons / series.moments.size(),
+                                                        kLeastStandIns, kMostStandIns));
   const size_t most_blocks =
       std::max<size_t>(effort.decoded_values / plane_values / kBlockSteps, 1);
   Chooser chooser(trace, series);

@@ -99,8 +99,12 @@ class Writer {
         return fmt::format("{} got steadily slower{} {}, and at last took {}.", who, in_region_,
                            when(), longer());
       case Kind::kSlowGroup:
-        return fmt::format("{} ({}) took {}{} {}, and they waited for it.",
-                           printable(finding_.group), who, longer("the other groups"), in_region_,
+        return fmt::format("{} (rank{} {}) took {}{} {}, and they waited for it.",
+                           printable(finding_.group), finding_.ranks.size() == 1 ? "" : "s",
+                           ranks_text(finding_.ranks), longer("the other groups"),
+                           region_text(report_.trace, finding_.column) == printable(finding_.group)
+                               ? ""
+                               : in_region_,
                            when());
       case Kind::kSlowCommunication:
         return fmt::format("{} spent {}{} {}, though no slower rank kept them.", who, longer(),

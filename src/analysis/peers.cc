@@ -16,9 +16,10 @@ constexpr float kLeastCommonWork = 0.4F;
 constexpr size_t kMostKinds = 8;
 constexpr size_t kPlanesToCompare = 16;
 
-class Levels {
+// Where each rank does its work.
+class Habits {
  public:
-  Levels(const query::Trace& trace, const Sample& sample) {
+  Habits(const query::Trace& trace, const Sample& sample) {
     std::vector<uint32_t> planes(sample.planes());
     std::iota(planes.begin(), planes.end(), 0);
     planes = thinned<uint32_t>(planes, kPlanesToCompare);
@@ -43,9 +44,22 @@ class Levels {
     for (const auto& sums : sums_) sum += sums[rank];
     return sum;
   }
-  size_t main_column(uint32_t rank) const {
+  // The outermost region around a rank's main one in which none of `others` does much.
+  size_t own_column(const query::Trace& trace, uint32_t rank,
+                    std::span<const uint32_t> others) const {
     const auto most = std::ranges::max_element(sums_, {}, [&](auto& sums) { return sums[rank]; });
-    return columns_[most - sums_.begin()];
+    size_t own = columns_[most - sums_.begin()];
+    for (auto outer = trace.parent_of(own); outer; outer = trace.parent_of(*outer)) {
+      const auto works_there = [&](uint32_t other) {
+        float inside = 0;
+        for (size_t i = 0; i < columns_.size(); ++i)
+          inside += lies_within(trace, columns_[i], *outer) ? sums_[i][other] : 0;
+        return other != rank && inside > kLeastShareOfRegion * total(other);
+      };
+      if (std::ranges::any_of(others, works_there)) break;
+      own = *outer;
+    }
+    return own;
   }
 
  private:
@@ -60,7 +74,7 @@ class Levels {
   std::vector<std::vector<float>> sums_;
 };
 
-std::vector<Peers> split_by_regions(const query::Trace& trace, const Levels& levels,
+std::vector<Peers> split_by_regions(const query::Trace& trace, const Habits& habits,
                                     const Group& group) {
   const std::vector<uint32_t> ranks = rank_list(group.ranks);
   std::vector<Peers> kinds;
@@ -69,7 +83,7 @@ std::vector<Peers> split_by_regions(const query::Trace& trace, const Levels& lev
     size_t kind = kinds.size();
     float most = 0;
     for (size_t other = 0; other < examples.size(); ++other) {
-      const float likeness = levels.likeness(rank, examples[other]);
+      const float likeness = habits.likeness(rank, examples[other]);
       if (likeness > most) std::tie(most, kind) = std::pair(likeness, other);
     }
     if (kind == kMostKinds) return {{group.name, ranks, {}}};
@@ -79,12 +93,13 @@ std::vector<Peers> split_by_regions(const query::Trace& trace, const Levels& lev
     }
     kinds[kind].ranks.push_back(rank);
     // An idle rank is like any other, so it gives way to the first that works.
-    if (levels.total(examples[kind]) < kLeastShareOfRegion * levels.total(rank))
+    if (habits.total(examples[kind]) < kLeastShareOfRegion * habits.total(rank))
       examples[kind] = rank;
   }
   for (size_t i = 0; i < kinds.size(); ++i) {
-    kinds[i].name =
-        kinds.size() == 1 ? group.name : trace.regions()[levels.main_column(examples[i])].name;
+    kinds[i].name = kinds.size() == 1
+                        ? group.name
+                        : trace.regions()[habits.own_column(trace, examples[i], examples)].name;
   }
   return kinds;
 }
@@ -101,11 +116,11 @@ std::vector<uint32_t> rank_list(const std::vector<RankRange>& ranges) {
 
 std::vector<Peers> find_peers(const query::Trace& trace, const Sample& sample,
                               std::optional<size_t> only_group) {
-  const Levels levels(trace, sample);
+  const Habits habits(trace, sample);
   std::vector<Peers> all;
   for (size_t group = 0; group < trace.groups().size(); ++group) {
     if (only_group && group != only_group) continue;
-    for (Peers& peers : split_by_regions(trace, levels, trace.groups()[group])) {
+    for (Peers& peers : split_by_regions(trace, habits, trace.groups()[group])) {
       peers.few = thinned<uint32_t>(peers.ranks, kFewRanks);
       all.push_back(std::move(peers));
     }

@@ -14,6 +14,8 @@ using Kind = Finding::Kind;
 // Two causes of one size hide each other, so that neither saves anything first. This share of what
 // each would save alone breaks the tie.
 constexpr double kTieBreak = 0.01;
+// Ranks that lost their cores are named even if that cost only this share of the run.
+constexpr double kLeastOfInterference = 0.001;
 // Peers are no yardstick if they are nearly idle, while this share of them does this many times
 // their work. That work cannot vanish; it can only be dealt out.
 constexpr double kLargeSet = 0.25;
@@ -66,7 +68,8 @@ double dealt_ns(const Cause& cause) {
 
 bool is_worth_telling(const Replay& replay, const Finding& finding, double alone_ns) {
   // The scheduler's counts are facts, and mean that the timings are not the program's own.
-  if (finding.is_interference()) alone_ns = finding.excess_ns * finding.touched_steps;
+  if (finding.is_interference() && alone_ns > kLeastOfInterference * replay.series.recorded_ns)
+    alone_ns = finding.excess_ns * finding.touched_steps;
   return alone_ns >= kLeastSaving * replay.series.recorded_ns;
 }
 
@@ -87,6 +90,19 @@ Finding priced(const Cause& cause, double saved_ns, double alone_ns, bool dealin
   finding.shared_ns = std::max(saved_ns - dealt_ns(cause), 0.0);
   if (dealing) finding.lost_ns = *finding.shared_ns;
   return finding;
+}
+
+// Dealing work out evenly mends every lasting difference at once. Of the lighter ranks, only those
+// with more than an even share are to blame.
+void deal_too(const Finding& lighter, size_t peers, Finding& dealt) {
+  dealt.shared_ns = dealt.lost_ns += lighter.lost_ns;
+  std::vector<uint32_t> ranks;
+  std::ranges::set_union(dealt.ranks, lighter.ranks, std::back_inserter(ranks));
+  const double all_ns =
+      dealt.excess_ns * dealt.ranks.size() + lighter.excess_ns * lighter.ranks.size();
+  if (lighter.excess_ns < all_ns / peers) return;
+  dealt.excess_ns = all_ns / ranks.size();
+  dealt.ranks = std::move(ranks);
 }
 
 // Where imbalance grows between regrids, the ranks that suffer until the next one are no cause.
@@ -139,10 +155,8 @@ std::vector<Finding> price(Replay& replay, std::vector<Cause> causes) {
   for (const auto& [cause, alone_ns] : waiting) replay.put_back(*cause);
 
   std::vector<Finding> findings;
-  // Once work has been dealt out, the idle ranks are no yardstick for the later causes either, and
-  // ranks that have less than an even share are no cause at all.
+  // Once work has been dealt out, the idle ranks are no yardstick for the later causes either.
   std::optional<size_t> dealt;
-  double even_ns = 0;
   while (!waiting.empty()) {
     std::vector<double> savings;
     size_t best = 0;
@@ -156,15 +170,13 @@ std::vector<Finding> price(Replay& replay, std::vector<Cause> causes) {
     const Cause& cause = *waiting[best].first;
     const Finding finding = priced(cause, savings[best], waiting[best].second,
                                    dealt.has_value() || can_only_be_dealt(replay, cause));
-    if (dealt && cause.peers > 0 && finding.work_ns + finding.excess_ns < even_ns) {
-      findings[*dealt].shared_ns = findings[*dealt].lost_ns += finding.lost_ns;
+    if (dealt && cause.peers > 0 && finding.shape == When::Shape::kAlways &&
+        findings[*dealt].kind != Kind::kSlowGroup) {
+      deal_too(finding, cause.peers, findings[*dealt]);
     } else {
       findings.push_back(finding);
     }
-    if (!dealt && can_only_be_dealt(replay, cause)) {
-      dealt = findings.size() - 1;
-      even_ns = finding.work_ns + finding.excess_ns * finding.ranks.size() / cause.peers;
-    }
+    if (!dealt && can_only_be_dealt(replay, cause)) dealt = findings.size() - 1;
     waiting.erase(waiting.begin() + best);
   }
   return findings;

@@ -136,10 +136,10 @@ Remainder describe_remainder(const Replay& replay, std::optional<Finding> stalls
     return ns;
   });
   double lasting_ns = all_ns - std::clamp(levelled_ns - even_ns - stalled_ns, 0.0, all_ns);
-  // Where work comes in bursts, levelling saves little by itself. But no run is shorter than its
-  // heaviest rank's work, so if that is most of the loss, it is the first thing to fix.
-  if (const double heaviest_ns = levels.heaviest_ns(); 2 * heaviest_ns > all_ns)
-    lasting_ns = std::clamp(heaviest_ns, lasting_ns, all_ns);
+  // In ticks work comes in bursts, and levelling those shows little. But no run is shorter than its
+  // heaviest rank's work.
+  if (replay.series.moments.back().by_clock)
+    lasting_ns = std::clamp(levels.heaviest_ns(), lasting_ns, all_ns);
   const double run_ns = replay.series.recorded_ns;
   const auto steps = static_cast<double>(replay.series.saved_steps);
   Finding finding = {.usual_ns = even_ns / steps, .work_ns = even_ns / steps};

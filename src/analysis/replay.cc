@@ -162,12 +162,9 @@ void Replay::shift(const Cause& cause, float sign) {
   }
 }
 
-void Replay::date(const When& when, Removal& removal, Finding& finding) const {
+std::vector<double> Replay::weigh(const When& when, Removal& removal) const {
   removal.planes = when.members;
   removal.weights.assign(removal.planes.size(), 0);
-  finding.shape = when.shape;
-  finding.period = when.period;
-  finding.touched_steps = 0;
   std::vector<double> touched(series.moments.size());
   for (size_t i = 0; i < series.moments.size(); ++i) {
     const size_t plane = sample.plane_for(i);
@@ -182,15 +179,26 @@ void Replay::date(const When& when, Removal& removal, Finding& finding) const {
       if (!alike) continue;
     }
     removal.weights[found - removal.planes.begin()] += own.steps.count;
-    if (finding.touched_steps == 0) finding.steps.first = own.steps.first;
-    finding.steps.count = own.steps.end() - finding.steps.first;
-    finding.touched_steps += own.steps.count;
     touched[i] = 1;
   }
-  if (!sample.whole() &&
-      (when.shape == When::Shape::kScattered || when.shape == When::Shape::kPeriodic ||
-       when.shape == When::Shape::kSpell))
-    date_by_moments(series, touched, finding);
+  return touched;
+}
+
+void Replay::date(const When& when, Removal& removal, Finding& finding) const {
+  const std::vector<double> touched = weigh(when, removal);
+  finding.shape = when.shape;
+  finding.period = when.period;
+  finding.touched_steps = 0;
+  for (size_t i = 0; i < touched.size(); ++i) {
+    if (touched[i] == 0) continue;
+    const StepRange steps = series.moments[i].steps;
+    if (finding.touched_steps == 0) finding.steps.first = steps.first;
+    finding.steps.count = steps.end() - finding.steps.first;
+    finding.touched_steps += steps.count;
+  }
+  const bool has_edges = when.shape == When::Shape::kScattered ||
+                         when.shape == When::Shape::kPeriodic || when.shape == When::Shape::kSpell;
+  if (!sample.whole() && has_edges) date_by_moments(series, touched, finding);
 }
 
 void Replay::date(const When& when, Finding& finding) const {

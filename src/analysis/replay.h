@@ -74,7 +74,9 @@ class Replay {
   void put_back(const Cause& cause) { shift(cause, 1); }
   void take_again(const Cause& cause) { shift(cause, -1); }
 
-  // Fills in the weights, and the finding's steps from them.
+  // Fills in the planes and weights. Returns one for each moment that they stand for, else zero.
+  std::vector<double> weigh(const When& when, Removal& removal) const;
+  // The same, and the finding's steps from them.
   void date(const When& when, Removal& removal, Finding& finding) const;
   void date(const When& when, Finding& finding) const;
 

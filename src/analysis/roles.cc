@@ -70,9 +70,11 @@ class Judge {
     std::erase_if(lies, [&](const Lie& lie) {
       const Lie& work = total_lies_[lie.plane];
       const double early_ns = work.usual_ns - totals_[lie.plane][lie.highest];
-      const double beyond_ns = lie.above_ns - work.above_ns;
+      // The slowest rank of all may be a server, which is none of these peers.
+      const double beyond_ns = lie.above_ns - (largest(totals_[lie.plane]) - work.usual_ns);
       const bool own =
-          beyond_ns > kMatch * lie.above_ns || (unrelated && -beyond_ns > kMatch * lie.above_ns);
+          beyond_ns > kMatch * lie.above_ns ||
+          (unrelated && !series_.moments.back().by_clock && -beyond_ns > kMatch * lie.above_ns);
       return !own || early_ns > kMatch * lie.above_ns;
     });
     if (lies.size() < std::max(kSameRanks * lopsided, 2.0) || !matters(lies, &Lie::above_ns))

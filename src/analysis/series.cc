@@ -103,6 +103,12 @@ const Tallies& finest_tallies(const Summary& summary) {
   return summary.steps.rows() > 0 ? summary.steps : summary.windows;
 }
 
+bool lies_within(const query::Trace& trace, size_t column, size_t outer) {
+  std::optional<size_t> at = column;
+  while (at && at != outer) at = trace.parent_of(*at);
+  return at.has_value();
+}
+
 void Series::add_up() {
   saved_steps = 0;
   wall_ns = recorded_ns = 0;
@@ -123,9 +129,9 @@ Series read_series(const query::Trace& trace, StepRange steps,
   Series series;
   series.steps = whole_windows(trace, steps);
   series.regions.resize(trace.regions().size());
-  series.moments.reserve(trace.windows(steps).size());
-  series.loads.reserve(series.moments.capacity() * series.regions.size());
   const Range<size_t> blocks = trace.blocks(series.steps);
+  series.moments.reserve(blocks.count * kBlockSteps);
+  series.loads.reserve(series.moments.capacity() * series.regions.size());
   query::parallel_in_order(
       blocks.count,
       [&](size_t i) {

@@ -62,6 +62,9 @@ Series read_series(const query::Trace& trace, StepRange steps,
 // Those that Moment::tally_row refers to.
 const Tallies& finest_tallies(const Summary& summary);
 
+// Whether a region is `outer`, or nested in it at any depth.
+bool lies_within(const query::Trace& trace, size_t column, size_t outer);
+
 inline bool is_wait(const query::Trace& trace, size_t column) {
   return trace.regions()[column].kind == RegionKind::kWait;
 }

@@ -86,14 +86,11 @@ Location locate(const Replay& replay, const Candidate& found) {
 std::optional<size_t> enclosing_column(const query::Trace& trace, std::span<const double> excess,
                                        size_t main) {
   if (!trace.parent_of(main)) return main_column(excess);
-  for (size_t outer = main; const std::optional<size_t> next = trace.parent_of(outer);
-       outer = *next) {
+  for (std::optional<size_t> outer = main; outer && trace.parent_of(*outer);
+       outer = trace.parent_of(*outer)) {
     double inside_ns = 0;
-    for (size_t column = 0; column < excess.size(); ++column) {
-      std::optional<size_t> at = column;
-      while (at && at != outer) at = trace.parent_of(*at);
-      inside_ns += at ? excess[column] : 0;
-    }
+    for (size_t column = 0; column < excess.size(); ++column)
+      inside_ns += lies_within(trace, column, *outer) ? excess[column] : 0;
     if (inside_ns >= kMainShare * sum(excess)) return outer;
   }
   return main;
