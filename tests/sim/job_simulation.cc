@@ -1,5 +1,5 @@
 // One seed of a whole job: spare hosts are lost one after another amid other faults, and then the
-// application ends, in calm or in an outage.
+// application ends, in calm, at its time limit or in an outage.
 #include <spdlog/spdlog.h>
 
 #include "sim/job.h"
@@ -13,6 +13,7 @@ namespace {
 constexpr Time kTimeToRepair = 45s;
 constexpr Time kLongestFault = 20s;
 constexpr Time kOutageAcrossTheEnd = 70s;
+constexpr Time kKillWait = 30s;
 
 Scenario draw_scenario(Random& random, Time length) {
   using enum Scenario::Ending;
@@ -48,7 +49,11 @@ class JobTrial {
     while (!ended_at_ && scenario_.storm - world_.now() > kLongestFault + kTimeToRepair / 2)
       round();
     const bool outage = !ended_at_ && job_.coordinator() && random_.one_in(3);
-    outage ? outage_across_the_end() : brief_fault_at_the_end();
+    if (outage) {
+      outage_across_the_end();
+    } else {
+      random_.one_in(3) ? time_limit() : brief_fault_at_the_end();
+    }
 
     require(world_.run_until(scenario_.storm + 5min, [&] { return job_.written_at.has_value(); }),
             "no trace is written");
@@ -159,6 +164,16 @@ class JobTrial {
     world_.run_until(scenario_.storm - random_.between(0s, 3s),
                      [&] { return ended_at_.has_value(); });
     if (!ended_at_) strike(random_.spread(50ms, 6s));
+  }
+
+  // As under Slurm: the script dies with the coordinator, and every host gets SIGTERM.
+  void time_limit() {
+    world_.run_until(scenario_.storm, [&] { return ended_at_.has_value(); });
+    note("the job reaches its time limit");
+    job_.head.destroy();
+    for (JobHost& host : job_.hosts) host.supervisor->request_stop();
+    require(world_.run_until(world_.now() + kKillWait, [&] { return job_.written_at.has_value(); }),
+            "no trace is written before the job is killed");
   }
 
   void outage_across_the_end() {
