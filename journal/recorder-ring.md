@@ -56,8 +56,12 @@ These were weighed, not built:
 We compare the start time in `/proc`, once a second for each process, and say "died" only when sure.
 A process in another pid namespace is never declared dead; its steps become gaps at the deadline.
 
-## Known weakness
+## Stray writes
 
-Rows have no checksum. The agent checks every size and position, so a stray write cannot crash it,
-but one that hits only a value goes unseen. Cutting a ring file short while it is mapped raises
-SIGBUS on both sides, which is why the folder must be writable by its owner alone.
+At first rows had no checksum. A write that hit only a value went unseen, and 128 bytes that hit a
+header hid every later row. Now each piece has a checksum that also covers its position, so the
+reader can search for the next sound one, and what is left from an earlier lap never passes. With
+the times that [clock windows](clock-windows.md) need, a header grew from 32 to 64 bytes.
+
+Cutting a ring file short while it is mapped still raises SIGBUS on both sides, which is why the
+folder must be writable by its owner alone.

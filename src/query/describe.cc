@@ -177,6 +177,7 @@ Json describe_window(const Trace& trace, const Window& window) {
     line["cut"] = cut_name(trace.block(window.block).cut());
   } else {
     line["reason"] = window.gap->reason();
+    line["explanation"] = window.gap->explanation();
     line["missing_ranks"] = describe_ranks(window.gap->missing);
     line["more_missing"] = window.gap->more_missing;
   }

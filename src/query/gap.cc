@@ -32,7 +32,8 @@ GapWords words_for(const Gap& gap) {
     case format::Gap::UNCODABLE:
       return {"uncodable", "the encoder failed on it"};
     case format::Gap::RING_DAMAGED:
-      return {"ring_damaged", "a recorder's ring was overwritten or unreadable"};
+      // Programs that read release 1.0's reasons know this one, and the row did never arrive.
+      return {"missing", "a recorder's ring was overwritten or unreadable"};
     case format::Gap::RING_VERSION:
       return {"ring_version", "a process uses a recorder that this Laggard cannot read"};
     default:

@@ -197,7 +197,7 @@ void Trace::add_gap(uint64_t end_step, Gap gap) {
   uint64_t first_step = steps();
   if (end_step == first_step) return;
   if (!windows_.empty() && !windows_.back().saved() &&
-      windows_.back().gap->reason() == gap.reason()) {
+      windows_.back().gap->explanation() == gap.explanation()) {
     add_missing(gap, *windows_.back().gap, ranks());
     first_step = windows_.back().steps.first;
     windows_.pop_back();

@@ -70,7 +70,9 @@ class ProcessRing final : public Ring {
     status.pid = pid_;
     status.executable = names_.executable();
     status.group = names_.group();
-    if (state_ != nullptr && process_state_ != ProcessState::kFinished) locate(status);
+    // Rows that were handed in say nothing of where a process is, or of when it last made a call.
+    const bool hands_in = !has_clock() && pieces_.steps() > pieces_.start().step;
+    if (state_ != nullptr && !hands_in && !pieces_.finished()) locate(status);
     if (has_clock()) status.pace = pace();
     if (base_ns_ && process_state_ == ProcessState::kRunning) {
       status.run_clock_ns = process_->now_ns() + pieces_.start().drift_ns + *base_ns_;

@@ -10,9 +10,9 @@
 
 static int work, wait;
 
-static double now(void) {
+static double seconds_on(clockid_t clock) {
   struct timespec time;
-  clock_gettime(CLOCK_MONOTONIC, &time);
+  clock_gettime(clock, &time);
   return (double)time.tv_sec + (double)time.tv_nsec / 1e9;
 }
 
@@ -20,13 +20,13 @@ static double now(void) {
  * `turns_a_step` of them, or never if that is 0. */
 static void take_turns(int count, int ms, int turns_a_step) {
   const int turns = laggard_region("turns", LAGGARD_WORK);
-  const double start = now();
+  const double start = seconds_on(CLOCK_MONOTONIC);
   for (int turn = 1; turn <= count; ++turn) {
     laggard_begin(work);
     usleep(ms * 500);
     laggard_end(work);
     laggard_begin(wait);
-    const double left = start + turn * ms / 1e3 - now();
+    const double left = start + turn * ms / 1e3 - seconds_on(CLOCK_MONOTONIC);
     if (left > 0) usleep((useconds_t)(left * 1e6));
     laggard_end(wait);
     laggard_add(turns, 1000);
@@ -42,6 +42,21 @@ static void race(long steps) {
   }
 }
 
+static void sleep_until(double unix_seconds) {
+  const double left = unix_seconds - seconds_on(CLOCK_REALTIME);
+  if (left > 0) usleep((useconds_t)(left * 1e6));
+}
+
+/* From that time on: equal steps, a burst, equal steps again, and unequal ones. 50 s in all. */
+static void pass_seasons(double start, int is_ocean) {
+  sleep_until(start);
+  take_turns(800, 10, 10);
+  race(200000);
+  sleep_until(start + 12);
+  take_turns(2400, 10, 10);
+  take_turns(1400, 10, is_ocean ? 40 : 10);
+}
+
 static void hang(void) {
   laggard_begin(work);
   puts("hanging");
@@ -51,7 +66,8 @@ static void hang(void) {
 
 int main(int count, char** words) {
   const char* mode = words[1];
-  const int turns = count > 2 ? atoi(words[2]) * 100 : 200;
+  const double seconds = count > 2 ? atof(words[2]) : 2;
+  const int turns = strcmp(mode, "seasons") == 0 ? 0 : (int)(seconds * 100);
   laggard_init(LAGGARD_AUTO, LAGGARD_AUTO);
   const int second_half = 2 * laggard_rank() >= laggard_size();
   const int serves = strcmp(mode, "served") == 0 && laggard_rank() == laggard_size() - 1;
@@ -62,6 +78,7 @@ int main(int count, char** words) {
   if (strcmp(mode, "coupled") == 0) take_turns(turns, 10, is_ocean ? 4 : 1);
   if (strcmp(mode, "served") == 0) take_turns(turns, 10, !serves);
   if (strcmp(mode, "uneven") == 0) take_turns(turns, second_half ? 10 : 4, 1);
+  if (strcmp(mode, "seasons") == 0) pass_seasons(seconds, second_half);
   if (strcmp(mode, "parting") == 0) {
     take_turns(turns, 10, 1);
     take_turns(turns, 10, second_half ? 4 : 1);

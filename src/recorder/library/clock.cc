@@ -7,6 +7,7 @@
 
 #include "recorder/library/descriptor.h"
 #include "recorder/library/layout.h"
+#include "recorder/library/warm_up.h"
 
 namespace laggard {
 
@@ -25,7 +26,7 @@ ClockSource host_clock_source() {
   return clock_source_for(choice);
 }
 
-int64_t clock_ns(clockid_t clock) {
+LAGGARD_PUBLISHES int64_t clock_ns(clockid_t clock) {
   timespec now{};
   clock_gettime(clock, &now);
   return int64_t{now.tv_sec} * 1'000'000'000 + now.tv_nsec;
@@ -41,7 +42,7 @@ uint64_t monotonic_clock_identity() {
 }
 
 // An interruption between the two clocks' readings would skew the rate, so it tries again.
-Clock::Reading Clock::read_both() const {
+LAGGARD_PUBLISHES Clock::Reading Clock::read_both() const {
   if (source_ == ClockSource::kMonotonic) {
     const int64_t ns = ticks();
     return {ns, ns};
@@ -62,7 +63,7 @@ Clock::Reading Clock::read_both() const {
   return best;
 }
 
-double Clock::ns_a_tick(Reading from, Reading to) const {
+LAGGARD_PUBLISHES double Clock::ns_a_tick(Reading from, Reading to) const {
   if (source_ == ClockSource::kMonotonic) return 1;
   if (to.ticks <= from.ticks || to.ns <= from.ns) return 0;
   return static_cast<double>(to.ns - from.ns) / static_cast<double>(to.ticks - from.ticks);

@@ -5,9 +5,12 @@
 #define XXH_NO_XXH3
 #include <xxhash.h>
 
+#include "recorder/library/warm_up.h"
+
 namespace laggard {
 
-uint32_t checksum_of(const void* bytes, size_t size, uint64_t seed) {
+[[gnu::flatten]] LAGGARD_PUBLISHES uint32_t checksum_of(const void* bytes, size_t size,
+                                                        uint64_t seed) {
   return static_cast<uint32_t>(XXH64(bytes, size, seed));
 }
 

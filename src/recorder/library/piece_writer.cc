@@ -5,6 +5,8 @@
 #include <numeric>
 #include <utility>
 
+#include "recorder/library/warm_up.h"
+
 namespace laggard {
 namespace {
 
@@ -65,7 +67,19 @@ bool PieceWriter::hand_in(std::span<const int64_t> ns) {
   return true;
 }
 
-void PieceWriter::end_tick(Still still) {
+LAGGARD_PUBLISHES void PieceWriter::warm_up_publishing() const {
+  const size_t value_bytes = regions_.size() * sizeof(int64_t);
+  warm_up(ring_.header(), sizeof(RingHeader) + sizeof(RingState));
+  warm_up(ring_.next_place(), sizeof(PieceHeader) + value_bytes / 2);
+  warm_up_publishing_code();
+  warm_up(this, sizeof *this);
+  warm_up(ticks_, value_bytes);
+  warm_up(ticks_ + no_region_, 1);
+  warm_up(ns_, value_bytes);
+}
+
+LAGGARD_PUBLISHES void PieceWriter::end_tick(Still still) {
+  warm_up_publishing();
   if (ring_.has_room_for_tick(largest_piece_bytes())) {
     return publish(Reason::kTick, still, Lack::kNone);
   }
@@ -73,8 +87,9 @@ void PieceWriter::end_tick(Still still) {
 }
 
 // Without room, the step's end is passed over, and only the clock can still make use of its time.
-void PieceWriter::end_step(uint16_t region, Lack lack) {
+LAGGARD_PUBLISHES void PieceWriter::end_step(uint16_t region, Lack lack) {
   const Still still{region, book(region, clock_.ticks())};
+  if (open_.last_ticks >= deadline_ticks_) warm_up_publishing();
   if (!follows_ticks() || !ring_.is_wanted() ||
       ring_.has_room_for_step(largest_piece_bytes(), clock_cuts())) {
     return publish(Reason::kStep, still, lack);
@@ -93,7 +108,7 @@ void PieceWriter::finish(uint16_t region, bool ends_step) {
   ring_.finish();
 }
 
-bool PieceWriter::is_intact() const {
+LAGGARD_PUBLISHES bool PieceWriter::is_intact() const {
   const auto sum = [&](const int64_t* values) {
     return std::accumulate(values, values + regions_.size(), uint64_t{0});
   };
@@ -102,13 +117,13 @@ bool PieceWriter::is_intact() const {
          sum(ns_) == static_cast<uint64_t>(open_.added_ns);
 }
 
-void PieceWriter::convert_ticks(double ns_a_tick) {
+LAGGARD_PUBLISHES void PieceWriter::convert_ticks(double ns_a_tick) {
   for (size_t region = 0, end = regions_.size(); region < end; ++region) {
     ns_[region] += to_ns(ticks_[region], ns_a_tick);
   }
 }
 
-void PieceWriter::publish(Reason reason, Still still, Lack lack) {
+LAGGARD_PUBLISHES void PieceWriter::publish(Reason reason, Still still, Lack lack) {
   const Clock::Reading now = clock_.read_both();
   const int64_t begin_ns = start_.ns - start_.drift_ns;
   const double ns_a_tick = clock_.ns_a_tick({start_.ticks, begin_ns}, now);
@@ -148,18 +163,18 @@ void PieceWriter::publish(Reason reason, Still still, Lack lack) {
 }
 
 // Between two pieces, since the agent may already have read the open one.
-int64_t PieceWriter::take_drift() {
+LAGGARD_PUBLISHES int64_t PieceWriter::take_drift() {
   const int64_t drift_ns = state_.drift_ns.load(std::memory_order_relaxed);
   if (drift_ns <= start_.drift_ns || drift_ns - start_.drift_ns > kMostDriftAtOnceNs) return 0;
   return drift_ns - std::exchange(start_.drift_ns, drift_ns);
 }
 
-bool PieceWriter::is_too_fast(int64_t step_ns) const {
+LAGGARD_PUBLISHES bool PieceWriter::is_too_fast(int64_t step_ns) const {
   const auto rows = static_cast<int64_t>(state_.step_bytes / piece_bytes(regions_.size(), false));
   return step_ns < std::max(kShortestTickNs, kLeastRingNs / std::max<int64_t>(rows, 1));
 }
 
-void PieceWriter::note_pace(Reason reason, int64_t end_ns) {
+LAGGARD_PUBLISHES void PieceWriter::note_pace(Reason reason, int64_t end_ns) {
   const uint64_t marked_steps = ring_.steps() - (reason == Reason::kLastStep ? 1 : 0);
   if (marked_steps == start_.marked_steps) {
     ++start_.pieces_since_step;
@@ -178,14 +193,14 @@ void PieceWriter::note_pace(Reason reason, int64_t end_ns) {
   start_.pieces_since_step = 0;
 }
 
-uint32_t PieceWriter::next_tick_level(int64_t now_ns) const {
+LAGGARD_PUBLISHES uint32_t PieceWriter::next_tick_level(int64_t now_ns) const {
   const uint32_t asked = state_.asked_level.load(std::memory_order_relaxed) - 1;
   const uint32_t level = std::max(level_within((now_ns - start_.opened_ns) / kTicksOfAge),
                                   asked < kTickLevels ? asked : 0);
   return std::min(level + ring_.tick_doublings(), kTickLevels - 1);
 }
 
-void PieceWriter::start_piece(int64_t ns, int64_t unix_ns, Clock::Reading now) {
+LAGGARD_PUBLISHES void PieceWriter::start_piece(int64_t ns, int64_t unix_ns, Clock::Reading now) {
   std::fill_n(ticks_, regions_.size(), 0);
   std::fill_n(ns_, regions_.size(), 0);
   ticks_[no_region_] = open_.added_ns = 0;

@@ -62,6 +62,7 @@ class PieceWriter {
   bool follows_ticks() const { return state_.windows != Windows::kSteps; }
   bool clock_cuts() const { return state_.asked_level.load(std::memory_order_relaxed) != 0; }
   size_t largest_piece_bytes() const { return piece_bytes(regions_.size(), true); }
+  void warm_up_publishing() const;
   void end_tick(Still still);
   void publish(Reason reason, Still still, Lack lack);
   int64_t take_drift();

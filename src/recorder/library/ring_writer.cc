@@ -4,6 +4,8 @@
 #include <bit>
 #include <cstring>
 
+#include "recorder/library/warm_up.h"
+
 namespace laggard {
 namespace {
 
@@ -32,27 +34,28 @@ void write_values(const PieceHeader& piece, std::span<const int64_t> ns, char* p
 }  // namespace
 
 // The agent does not say what it freed, so take it that both kinds went in proportion.
-uint64_t RingWriter::used_by_ticks() const {
+LAGGARD_PUBLISHES uint64_t RingWriter::used_by_ticks() const {
   const uint64_t now_used = used();
   return now_used >= used_ ? used_by_ticks_ : used_by_ticks_ * now_used / used_;
 }
 
 // While the clock cuts, ends of steps are only kept for a way back to them.
-bool RingWriter::has_room_for_step(size_t bytes, bool clock_cuts) const {
+LAGGARD_PUBLISHES bool RingWriter::has_room_for_step(size_t bytes, bool clock_cuts) const {
   return has_room(2 * bytes) &&
          used() + bytes <= used_by_ticks() + (clock_cuts ? step_bytes_ / 2 : step_bytes_);
 }
 
-bool RingWriter::has_room_for_tick(size_t bytes) const {
+LAGGARD_PUBLISHES bool RingWriter::has_room_for_tick(size_t bytes) const {
   return has_room(2 * bytes) && used_by_ticks() + 2 * bytes <= ring_bytes_ - step_bytes_;
 }
 
-uint32_t RingWriter::tick_doublings() const {
+LAGGARD_PUBLISHES uint32_t RingWriter::tick_doublings() const {
   const uint64_t parts = used_by_ticks() * 2 * kDoublings / (ring_bytes_ - step_bytes_);
   return static_cast<uint32_t>(parts < kDoublings ? 0 : parts - kDoublings + 1);
 }
 
-bool RingWriter::append(PieceHeader piece, std::span<const int64_t> ns, bool for_tick) {
+LAGGARD_PUBLISHES bool RingWriter::append(PieceHeader piece, std::span<const int64_t> ns,
+                                          bool for_tick) {
   uint64_t bits = 0;
   for (const int64_t value : ns) bits |= static_cast<uint64_t>(value);
   if (bits > uint64_t{kMaxStepNs}) return false;
@@ -70,7 +73,7 @@ bool RingWriter::append(PieceHeader piece, std::span<const int64_t> ns, bool for
   const size_t bytes = piece.bytes();
   if (!has_room(bytes)) return true;
 
-  char* place = pieces_ + head_ % ring_bytes_;
+  char* place = next_place();
   std::memcpy(place, &piece, sizeof piece);
   write_values(piece, ns, place + sizeof piece);
   const uint32_t checksum = seal_of(place, bytes, head_);

@@ -19,6 +19,7 @@ class RingWriter {
 
   RingHeader* header() const { return header_; }
   uint64_t head() const { return head_; }
+  char* next_place() const { return pieces_ + head_ % ring_bytes_; }
   uint64_t steps() const { return steps_; }
   // Whether the agent has any use for the step in progress.
   bool is_wanted() const { return steps_ >= header_->released.load(std::memory_order_relaxed); }
