@@ -32,6 +32,14 @@ def test_noise_widens_windows_and_keeps_each_steps_lists(laggard, pattern):
     assert "--budget" in laggard("report", "t.lag").stdout
 
 
+def test_windows_widen_past_a_block_before_any_gap(laggard):
+    laggard("simulate", "--pattern", "noisy", "--ranks", 256, "--steps", 2000, "--budget", "30kB", "--verify",
+            "--out", "t.lag")
+    windows = laggard.json("windows", "t.lag")
+    assert all(window["state"] == "saved" for window in windows) and windows[0]["steps"] > 64
+    assert (laggard.folder / "t.lag").stat().st_size <= 30_000
+
+
 def test_lists_go_before_any_gap(laggard):
     windows, size = simulate(laggard, "--budget", "100kB")
     assert size <= 100_000

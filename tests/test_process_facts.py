@@ -1,11 +1,13 @@
 """What a trace and a live run say of real processes: groups, ends, disputes, whereabouts and interference."""
 
+import contextlib
 import os
 import shutil
 import signal
 
 import pytest
 from applications import PROGRAMS, RECORDER, as_ranks, build
+from processes import descendants_of
 
 
 @pytest.fixture(scope="module")
@@ -92,6 +94,20 @@ def test_a_hang_shows_live_and_in_the_trace(laggard, program, wait_until):
     info = laggard.json("info", "t.lag")[0]
     assert {region: ranks for (_, region), ranks in places_of(info).items()} == {"solve": [1], "reduce": [0, 2, 3]}
     assert info["saved_steps"] == 20
+
+
+def test_a_hung_run_that_is_killed_with_its_tracer_still_says_where_it_hung(laggard, program, stores, wait_until):
+    job = laggard.start("run", "--cluster", "cluster.json", "--run", "hung", "--", *as_ranks(program, 4),
+                        env={**os.environ, "SITUATION": "hang"})
+    wait_until(lambda: any(info["steps"] for info in laggard.json("info", "hung", "--cluster", "cluster.json",
+                                                                  status=None)))
+    victims = [job.pid, *descendants_of(job.pid)]
+    for number in (signal.SIGSTOP, signal.SIGKILL):
+        for pid in victims:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, number)
+    wait_until(lambda: stores("close", "hung", "--out", "t.lag", status=None).returncode == 0)
+    assert places_of(laggard.json("info", "t.lag")[0]) == {("running", "solve"): [1], ("running", "reduce"): [0, 2, 3]}
 
 
 def test_a_stopped_rank_shows_live_and_as_interference(laggard, program, package, wait_until):

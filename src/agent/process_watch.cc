@@ -28,6 +28,7 @@ bool is_spell(net::Time lost, net::Time length) {
 
 void ProcessWatch::look(const RingStatus& status, net::Time now) {
   if (ended_) return;
+  if (std::exchange(steps_, status.steps) != status.steps) stepped_at_ = now;
   ended_ = status.state != ProcessState::kRunning;
   if (ended_) return close_spell(status.steps, now);
   if (status.pid == 0 || (counts_ && now - sampled_at_ < kSamplePause)) return;
@@ -103,7 +104,11 @@ std::optional<wire::Observation> ProcessWatch::news(const RingStatus& status, ui
   observation.set_executable(std::string(status.executable));
   observation.set_threads(counts_ ? counts_->busy_threads() : 0);
   observation.set_stopped(stopped_);
-  observation.set_open_for_ms(std::max<int64_t>(status.open_for_ns, 0) / 1'000'000);
+  // A handle makes no call that its ring notes, but it has moved on whenever it ends a step.
+  net::Time stay(std::max<int64_t>(status.open_for_ns, 0));
+  if (status.pid == 0 && status.open_region < 0 && steps_ > 0)
+    stay = std::min(stay, now - stepped_at_);
+  observation.set_open_for_ms(stay / 1ms);
   if (status.open_region >= 0) {
     const std::vector<Region> table = unpack_regions(status.regions);
     if (std::cmp_less(status.open_region, table.size())) {

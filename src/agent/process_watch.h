@@ -39,6 +39,8 @@ class ProcessWatch {
   net::Time listed_at_{};
   bool stopped_ = false;
   bool ended_ = false;
+  uint64_t steps_ = 0;
+  net::Time stepped_at_{};
 
   // The time lost since `open_step_` began, which belongs to steps that have not all ended.
   uint64_t open_step_ = 0;

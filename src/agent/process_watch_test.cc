@@ -74,6 +74,14 @@ TEST_F(Watched, AStoppedProcessIsSeenWhereItIsAndItsStepKeepsTheTime) {
   EXPECT_NEAR(news().spells(0).stopped_us(), 3e6, 1e5);
 }
 
+TEST_F(Watched, AHandleThatEndsStepsIsNotStuck) {
+  status_.pid = 0;
+  status_.open_for_ns = 26'000'000'000;
+  pass(0ms, 0ms, 1);
+  pass(0ms, 0ms, 0);
+  EXPECT_EQ(news(false).open_for_ms(), 100);
+}
+
 TEST_F(Watched, ASpellIsSentOnceUnlessALeafMayLackIt) {
   pass(60ms, 0ms, 1);
   EXPECT_EQ(news().spells_size(), 1);

@@ -100,7 +100,8 @@ void add_progress(Status& status, const tree::wire::Status& root) {
              root.header().ranks(), progress.silent());
   const std::vector<Whereabouts> whereabouts = tree::whereabouts_of(progress);
   status.json["whereabouts"] = query::describe_whereabouts(whereabouts);
-  if (!whereabouts.empty()) status.say("now", "{}", query::whereabouts_text(whereabouts));
+  if (query::says_anything(whereabouts))
+    status.say("now", "{}", query::whereabouts_text(whereabouts));
   status.say("steps", "{} recorded, {} saved or marked as gaps, {} waiting", recorded,
              root.settled_steps(), lag);
   status.say("rings", "the fullest is {:.0f}% full, of {} rows", 100 * fill, progress.ring_rows());

@@ -15,6 +15,13 @@ Hosts hosts_of(const format::Placement& placement) {
   return hosts;
 }
 
+std::vector<Whereabouts> read_whereabouts(
+    const google::protobuf::RepeatedPtrField<format::Whereabouts>& messages, uint32_t ranks) {
+  std::vector<Whereabouts> all;
+  for (const format::Whereabouts& some : messages) all.push_back(format::from_message(some, ranks));
+  return all;
+}
+
 }  // namespace
 
 std::string_view Hosts::name_of(uint32_t rank) const {
@@ -35,9 +42,11 @@ void Processes::take(const format::Manifest& manifest, double saved_ns) {
   for (const format::Departure& departure : block.departures()) {
     departures_.push_back(format::from_message(departure, ranks_));
   }
-  for (const format::Whereabouts& whereabouts : manifest.end().whereabouts()) {
-    whereabouts_.push_back(format::from_message(whereabouts, ranks_));
-  }
+  if (manifest.has_block()) at_last_block_ = read_whereabouts(block.whereabouts(), ranks_);
+  if (!manifest.has_end()) return;
+  const bool closed_later = manifest.end().how() == format::End::CLOSED;
+  whereabouts_ =
+      closed_later ? at_last_block_ : read_whereabouts(manifest.end().whereabouts(), ranks_);
 }
 
 // Ranks may all do one job while they start up, and some may idle for a block. So the run's groups

@@ -50,6 +50,7 @@ class Processes {
   double longest_held_ns_ = 0;
   std::shared_ptr<const Groups> groups_;
   std::vector<Departure> departures_;
+  std::vector<Whereabouts> at_last_block_;
   std::vector<Whereabouts> whereabouts_;
 };
 

@@ -69,6 +69,12 @@ std::string whereabouts_text(std::vector<Whereabouts> all) {
   return fmt::format("{}", fmt::join(clauses, "; "));
 }
 
+bool says_anything(const std::vector<Whereabouts>& all) {
+  return std::ranges::any_of(all, [](const Whereabouts& some) {
+    return some.state != State::kRunning || !some.region.empty() || some.shortest_ms >= kNotableMs;
+  });
+}
+
 Json describe_whereabouts(const std::vector<Whereabouts>& all) {
   constexpr std::array kStates = {"running", "stopped", "dead", "finished"};
   Json list = Json::array();

@@ -14,6 +14,8 @@ namespace laggard::query {
 // "rank 1 has been in solve for 90.0 s; 511 ranks wait in MPI_Allreduce". The fewest come first,
 // since the ranks that differ are the ones to look at.
 std::string whereabouts_text(std::vector<Whereabouts> all);
+// False if all are running, in no region, and have only just been seen to move.
+bool says_anything(const std::vector<Whereabouts>& all);
 nlohmann::ordered_json describe_whereabouts(const std::vector<Whereabouts>& all);
 
 // "rank 1 finished after step 99"

@@ -4,6 +4,7 @@
 
 #include "format/first_record.h"
 #include "format/manifest.h"
+#include "format/process_facts.h"
 #include "format/record.h"
 #include "model/error.h"
 #include "summary/summary.h"
@@ -42,6 +43,8 @@ void BlockJob::start_manifest() {
   block.Clear();
   block.set_first_step(order_.steps.first);
   block.set_tick_us(order_.tick_us);
+  for (const Whereabouts& some : order_.whereabouts)
+    *block.add_whereabouts() = format::to_message(some);
   format::copy_header_if_due(header_, manifest_);
 }
 

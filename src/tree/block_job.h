@@ -5,9 +5,11 @@
 
 #include <string>
 #include <variant>
+#include <vector>
 
 #include "format/budget.h"
 #include "format/step_times.h"
+#include "model/process_facts.h"
 #include "model/range.h"
 #include "tree/tree.pb.h"
 
@@ -17,9 +19,10 @@ struct BlockOrder {
   StepRange steps;
   bool give_up_on_late_rows = false;
   bool is_last = false;
-  bool can_widen = false;  // A block of more steps could be ordered instead.
-  uint64_t tick_us = 0;    // Zero unless the clock cut these steps.
-  std::string cut{};       // For the ledger.
+  bool can_widen = false;                  // A block of more steps could be ordered instead.
+  uint64_t tick_us = 0;                    // Zero unless the clock cut these steps.
+  std::string cut{};                       // For the ledger.
+  std::vector<Whereabouts> whereabouts{};  // To keep, in case this is the last block that is saved.
 };
 
 class BlockJob {

@@ -139,6 +139,7 @@ void Root::start_block(BlockOrder order) {
     order.steps.count = 1;
     order.is_last = order.can_widen = false;
   }
+  order.whereabouts = whereabouts_if_hung(clock_.progress());
   job_ = std::make_shared<BlockJob>(*header_, ledger_, order);
   follow(job_->start());
 }

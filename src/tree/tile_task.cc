@@ -15,11 +15,17 @@
 namespace laggard::tree {
 namespace {
 
+// No real run comes near `most_ns`, but the summary and the codec rely on it.
+void add_up(std::span<int64_t> sums, std::span<const int64_t> more, int64_t most_ns) {
+  for (size_t i = 0; i < sums.size(); ++i) sums[i] = std::min(sums[i] + more[i], most_ns);
+}
+
 // Turns rows, which follow each process's own table, into a grid that follows the block's.
 class GridBuilder {
  public:
   GridBuilder(const TileView& tile, const BlockShape& shape) : tile_(tile), shape_(shape) {
-    for (const Region& region : shape.regions) region_named_.emplace(region.name, region_named_.size());
+    for (const Region& region : shape.regions)
+      region_named_.emplace(region.name, region_named_.size());
     for (const Process& process : tile.processes) {
       const auto [entry, is_new] = columns_by_table_.try_emplace(process.table.get());
       if (is_new && process.table) entry->second = columns_of(*process.table);
@@ -47,11 +53,7 @@ class GridBuilder {
       for (uint64_t step = window.first + 1; step < window.end(); ++step) {
         build_plane(step, one_step, 0);
         for (size_t region = 0; region < windows.regions(); ++region) {
-          const auto sums = windows.line(plane, region);
-          std::ranges::transform(sums, one_step.line(0, region), sums.begin(),
-                                 [](int64_t sum, int64_t ns) {
-                                   return std::min(sum + ns, kMaxStepNs * kBlockSteps);
-                                 });
+          add_up(windows.line(plane, region), one_step.line(0, region), kMaxStepNs * kBlockSteps);
         }
       }
     }
@@ -123,15 +125,12 @@ class GridBuilder {
     for (const auto& [column, region] : columns_[first]->folded) {
       if (column >= layout.regions) continue;
       copy_column(rows, layout, column, values.data());
-      const auto line = grid.line(plane, region).subspan(first, rows.size());
-      std::ranges::transform(line, values, line.begin(), [](int64_t sum, int64_t ns) {
-        return std::min(sum + ns, kMaxStepNs);
-      });
+      add_up(grid.line(plane, region).subspan(first, rows.size()), values, kMaxStepNs);
     }
   }
 
-  static void copy_column(std::span<const char* const> rows, const RowHeader& layout,
-                          size_t column, int64_t* line) {
+  static void copy_column(std::span<const char* const> rows, const RowHeader& layout, size_t column,
+                          int64_t* line) {
     layout.value_bytes == sizeof(uint32_t) ? copy_column<uint32_t>(rows, column, line)
                                            : copy_column<uint64_t>(rows, column, line);
   }

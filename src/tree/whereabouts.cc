@@ -95,6 +95,15 @@ std::vector<Whereabouts> whereabouts_of(const wire::Progress& progress) {
   return places;
 }
 
+std::vector<Whereabouts> whereabouts_if_hung(const wire::Progress& progress) {
+  // Half, since what the root knows of them is a few seconds old.
+  const auto is_stuck = [](const format::Whereabouts& place) {
+    return place.longest_ms() >= uint64_t{kHang / 2 / 1ms};
+  };
+  if (std::ranges::none_of(progress.whereabouts(), is_stuck)) return {};
+  return whereabouts_of(progress);
+}
+
 void note_whereabouts(const wire::Progress& progress, const format::Header& header,
                       format::Manifest& manifest) {
   const uint64_t other_bytes = manifest.ledger().bytes_before() + sizeof(format::RecordHeader);

@@ -17,6 +17,8 @@ void list_whereabouts(const TileBuffer& tile, net::Time now, wire::Progress& pro
 void join_whereabouts(wire::Progress& into, const wire::Progress& higher);
 
 std::vector<Whereabouts> whereabouts_of(const wire::Progress& progress);
+// Empty unless some process has stayed in one place for so long that the run may have hung.
+std::vector<Whereabouts> whereabouts_if_hung(const wire::Progress& progress);
 
 // Gives the manifest that ends a run as many of them as the budget has room for.
 void note_whereabouts(const wire::Progress& progress, const format::Header& header,
