@@ -41,6 +41,25 @@ least half as bad as the worst, up to 64.
 **Over mean** came from looking at measured LAMMPS timings. Whole steps there vary by far more than
 processes do, and the picture was vertical stripes.
 
+## Levels, and a first look
+
+Means of 64 or 1,024 ranks hid any rank that was slow but never among the ten slowest, unless the user
+asked for 40 s of decoding. Version 2 of the codec stores each rank's level in a block first, so a wide
+view now refines to those by itself: 3.7 s for the 12-hour run on 8 cores, and 84 MiB to keep. A level
+is a mean, so the exact lists and stalls still lie on top. Views that will soon have every value skip
+the levels.
+
+A million steps of 4 ranks need no tile, but with 40 regions their summaries take 1.7 s. Filling the
+picture from the left would have shown a tenth of the run in the first moment. We show one block for
+each column, which covers the whole run with real values, and say so under it.
+
+The report runs in the same process. In one TBB arena it would hold the workers until it was done, so it
+has an arena of lower priority. The price is that it waits for the levels: the answer of the 12-hour run
+comes after 4.7 s.
+
+An order of slowness that followed the view would reshuffle the rows at every pan, so it
+is fixed to the steps that were in view when it was chosen, and the link says which.
+
 ## Refinement without state
 
 A request for decoded cells answers with as many columns as are quick to decode, and the page asks
@@ -51,11 +70,16 @@ the latest view.
 
 ## Memory
 
-The caches are capped at 160 MiB of sketches and 192 MiB of tiles. One process over the whole run is
+The caches are capped at 160 MiB of sketches, and 176 MiB each of tiles and levels. One process over the whole run is
 675 tiles of one series, 169 MiB, and should stay cached while the user pans. We budgeted for those
 caches and forgot the decoder's output: a grid of 21 MB in a `thread_local` at each call site, on the
 workers and on the six request threads that join in. The server peaked at 919 MiB with 8 workers.
 With grids borrowed from one pool it peaked at 794 MiB with 12.
+
+With 256 regions a decoded tile is 128 MiB, so the number of workers cannot be the bound. Grids in use
+are now held to 256 MiB together, and the caches shrink to leave room for four. The peak at 8,192 ranks
+is 824 MiB. We then forgot that only two workers could decode, and still judged by eight what was quick:
+a pan took 409 ms and a region 14 s. The cost of a tile now counts the workers that it leaves idle.
 
 ## The bound on total work
 

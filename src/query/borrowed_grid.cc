@@ -7,6 +7,8 @@
 #include <mutex>
 #include <utility>
 
+#include "query/parallel.h"
+
 namespace laggard::query {
 namespace {
 
@@ -50,6 +52,11 @@ BorrowedGrid::~BorrowedGrid() { spare_grids().push(std::move(*this)); }
 size_t tile_bytes(const Trace& trace) {
   return sizeof(int64_t) * kBlockSteps * trace.regions().size() *
          std::min(trace.ranks(), trace.tiling().tile_ranks);
+}
+
+size_t tiles_that_fit(const Trace& trace) {
+  return std::clamp<size_t>(kMostGridBytes / std::max<size_t>(1, tile_bytes(trace)), 1,
+                            worker_count());
 }
 
 void with_tile(const Trace& trace, const BlockReader& reader, uint32_t tile,

@@ -20,6 +20,8 @@ class BorrowedGrid : public Grid {
 
 // The size of one of the trace's tiles, decoded. With 256 regions that is 128 MiB.
 size_t tile_bytes(const Trace& trace);
+// How many workers can be in with_tile() at once.
+size_t tiles_that_fit(const Trace& trace);
 
 // Decodes a tile into a grid that lasts until `use` returns. It first waits while such grids take
 // too much memory, so `use` must not spread work over the workers.

@@ -1,8 +1,6 @@
 #include "query/values.h"
 
 #include <fcntl.h>
-#include <oneapi/tbb/concurrent_queue.h>
-
 #include <algorithm>
 #include <limits>
 #include <memory>
@@ -18,33 +16,10 @@ namespace laggard::query {
 namespace {
 
 constexpr double kNan = std::numeric_limits<double>::quiet_NaN();
-constexpr size_t kMostTileBytes = size_t{400} << 20;
 constexpr size_t kGapRanksAtOnce = 1024;
 // Decoding a block this often still costs less than writing it to a file and reading it back.
 constexpr size_t kMostDecodings = 3;
 constexpr size_t kMostRowsReadBack = 16'384;
-
-// One of a few places for a decoded tile, held for a scope.
-class Seat {
- public:
-  explicit Seat(tbb::concurrent_bounded_queue<bool>& taken) : taken_(taken) { taken.push(true); }
-  Seat(const Seat&) = delete;
-  Seat& operator=(const Seat&) = delete;
-  ~Seat() {
-    bool any = false;
-    taken_.pop(any);
-  }
-
- private:
-  tbb::concurrent_bounded_queue<bool>& taken_;
-};
-
-// Fewer than the workers only if tiles are unusually large, as with 256 regions.
-size_t tiles_at_once(const Trace& trace) {
-  const size_t tile_bytes = size_t{kBlockSteps} * (trace.regions().size() + 1) *
-                            trace.tiling().ranks_of({0, 0}).count * sizeof(int64_t);
-  return std::max<size_t>(kMostTileBytes / tile_bytes, 1);
-}
 
 // The selected ranks that lie in one tile, and where they start among all that are selected.
 struct TileRanks {
@@ -141,16 +116,13 @@ void for_each_tile(const Trace& trace, const Selection& selection,
                    const std::function<void(const DecodedTile&)>& visit) {
   const Range<size_t> blocks = trace.blocks(selection.steps);
   const std::vector<uint32_t> tiles = selection.tiles(trace.tiling());
-  tbb::concurrent_bounded_queue<bool> seats;
-  seats.set_capacity(static_cast<ptrdiff_t>(tiles_at_once(trace)));
   parallel_for(blocks.count, [&](size_t block) {
     const BlockReader reader(trace, blocks.first + block);
     const auto windows = trace.windows(selection.steps.within(reader.block().steps()));
     parallel_for(tiles.size(), [&](size_t tile) {
-      const Seat seat(seats);
-      BorrowedGrid grid;
-      reader.decode_tile(tiles[tile], grid);
-      visit({reader, windows, grid});
+      with_tile(trace, reader, tiles[tile], [&](const Grid& grid) {
+        visit({reader, windows, grid});
+      });
     });
   });
 }

@@ -38,7 +38,11 @@ void decode(const query::Trace& trace, const query::BlockReader& reader, uint32_
 double decoding_cost(const query::Trace& trace, size_t block, size_t tiles, Depth depth) {
   if (tiles == 0) return 0;
   const BlockShape& shape = trace.block(block).shape;
-  const double share = depth_for(trace.block(block), depth) == Depth::kLevels ? kLevelsShare : 1;
+  // Whole tiles of many regions leave workers idle for want of memory.
+  const double share = depth_for(trace.block(block), depth) == Depth::kLevels
+                           ? kLevelsShare
+                           : static_cast<double>(query::worker_count()) /
+                                 static_cast<double>(query::tiles_that_fit(trace));
   const size_t values = shape.windows.size() * shape.regions.size() * tiles * tile_ranks(trace);
   return share * static_cast<double>(values) + summary_cost(trace, block);
 }

@@ -169,7 +169,7 @@ def test_a_killed_run_says_how_to_close_it_and_stays_browsable(page, live):
     assert not page.shown_text("#problem")
 
 
-def test_a_run_with_its_own_stores_is_seen_to_finish(laggard, page, wait_until):
+def test_a_stopped_rank_is_named_and_the_run_is_seen_to_finish(laggard, page, wait_until):
     ranks = f"for rank in 0 1; do PMI_SIZE=2 PMI_RANK=$rank '{BUILD}/stepper' 300 20 & echo $! >pid.$rank; done; wait"
     run = laggard.start("run", "--out", "t.lag", "--work-dir", "work", "--", "sh", "-c", ranks)
     wait_until(lambda: steps_done(laggard.folder, 2) > 0)
@@ -178,7 +178,7 @@ def test_a_run_with_its_own_stores_is_seen_to_finish(laggard, page, wait_until):
     cluster = ["--cluster", laggard.folder / "work" / "cluster.json"]
     wait_until(lambda: laggard("info", *cluster, status=None).returncode == 0)
     with serving(laggard, "view", *cluster) as viewer:
-        page.open(viewer.url).wait_for(lambda: page.text("#run-state") == "live")
+        page.open(viewer.url).wait_for(lambda: "rank 1 is stopped" in page.text("#whereabouts"))
         os.kill(second, signal.SIGCONT)
         laggard.finish(run)
         page.wait_for(lambda: page.text("#run-state") == "finished")

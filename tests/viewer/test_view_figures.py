@@ -9,12 +9,12 @@ from selenium.webdriver.support.select import Select
 
 from viewer_page import serving
 
-NS_OF_UNIT = {"ns": 1, "µs": 1e3, "ms": 1e6, "s": 1e9, "min": 6e10, "h": 3.6e12}
+NS_OF_UNIT = {"ns": 1, "µs": 1e3, "ms": 1e6, "s": 1e9, "h": 3.6e12}
 THREE_DIGITS = 0.0051
 
 
 def durations(text):
-    return [float(number) * NS_OF_UNIT[unit] for number, unit in re.findall(r"([\d.]+) (ns|µs|ms|s|min|h)\b", text)]
+    return [float(number) * NS_OF_UNIT[unit] for number, unit in re.findall(r"([\d.]+) (ns|µs|ms|s|h)\b", text)]
 
 
 def duration(text):

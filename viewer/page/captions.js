@@ -19,15 +19,15 @@ const total = (timeline, field) => timeline?.columns.reduce((sum, c) => sum + c[
 /** @param {Run} run */
 export function runFacts(run) {
   const over = run.ends_in_gap ? "more than " : ""; // Only saved steps have times.
+  const onlyTicks = run.steps > 0 && run.clock_steps === run.steps;
   const ticks = run.clock_steps ? ` (${whole(run.clock_steps)} cut by the clock)` : "";
+  const steps = onlyTicks ? counted(run.steps, "clock tick") : counted(run.steps, "step") + ticks;
   return [
     counted(run.ranks, "process", "processes") +
       (run.hosts ? ` on ${counted(run.hosts, "host")}` : ""),
     ...(run.groups.length > 1 ? [counted(run.groups.length, "group")] : []),
     counted(run.regions.length, "region"),
-    counted(run.steps, "step") +
-      ticks +
-      (run.elapsed_ms ? ` in ${over}${duration(run.elapsed_ms * 1e6)}` : ""),
+    steps + (run.elapsed_ms ? ` in ${over}${duration(run.elapsed_ms * 1e6)}` : ""),
     ...(run.gap_steps ? [`${whole(run.gap_steps)} in gaps`] : []),
   ].join(" · ");
 }
@@ -151,7 +151,7 @@ export function showHeatCaption(models) {
   const none = (field) => models.every(({ feeds }) => !total(feeds.totalWork.value, field));
   setTexts({ "heat-title": TITLES[MEASURES.indexOf(show)] });
   for (const measure of MEASURES) press(`show-${measure}`, show === measure);
-  byId("key-ring").hidden = models.every((m) => !m.feeds.heat.value?.head.stalls.length);
+  byId("key-ring").hidden = models.every((m) => m.ringed.length === 0);
   byId("key-gap").hidden = none("gap_steps");
   byId("key-widened").hidden = none("widened_steps");
 }

@@ -27,7 +27,8 @@ const unitOf = (ns) => UNITS.find(([size]) => Math.abs(ns) >= size) ?? [1, "ns"]
 export function duration(ns, digits = 3) {
   if (ns === 0) return "0";
   const [size, unit] = unitOf(ns);
-  return `${Number((ns / size).toPrecision(digits))} ${unit}`;
+  const number = ns / size;
+  return `${number >= 10 ** digits ? whole(number) : Number(number.toPrecision(digits))} ${unit}`;
 }
 
 /** @param {number} ns */

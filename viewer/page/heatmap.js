@@ -63,10 +63,10 @@ function paint(picture, scale) {
 
 /** Where the worst stalls in view are ringed.
  * @param {Plot} plot @param {Model} model */
-export function rings(plot, { feeds }) {
-  const lanes = feeds.lanes.value;
+export function rings(plot, model) {
+  const lanes = model.feeds.lanes.value;
   if (!lanes) return [];
-  return (feeds.heat.value?.head.stalls ?? []).map((stall) => ({
+  return model.ringed.map((stall) => ({
     stall,
     x: plot.x(stall.step + 0.5),
     y: plot.y(lanes.laneOfRank[stall.rank] + 0.5),

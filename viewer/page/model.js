@@ -193,6 +193,11 @@ export class Model {
     const steps = { first: finding.first_step, count: finding.steps };
     return { name: this.finding ? "this finding" : "first finding", ranks: finding.ranks, steps };
   }
+  /** The worst stalls in view. The index holds candidates, which the search may all take for noise. */
+  get ringed() {
+    const { heat, episodes } = this.feeds;
+    return episodes.value?.length === 0 ? [] : (heat.value?.head.stalls ?? []);
+  }
   /** The step that the side panel describes: hovered, else selected, else the worst in view. */
   get cursorStep() {
     const columns = this.timeline.value?.columns.filter((column) => column.saved_steps) ?? [];
