@@ -1,4 +1,4 @@
-// Sets pictures and timelines against the same figures worked out from the raw values.
+// Sets pictures, timelines, profiles and orders against the same figures worked out from the raw values.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -142,7 +142,7 @@ TEST_F(Charts, DecodedCellsHoldTheirWorstValueAndNameItsSource) {
   }
 }
 
-TEST_F(Charts, ASketchHasEachStepBinsTrueMaximumAndNothingAboveIt) {
+TEST_F(Charts, ASketchHasEachBinsTrueMaximumAndNothingAboveIt) {
   const StepBins columns{0, 50, 3};
   const LaneGrid lanes{.count = 30, .lanes_each = 10};
   const Picture sketch = paint(build().open(), kTotalWork, columns, lanes, Source::kSketch);
@@ -235,7 +235,7 @@ TEST_F(Charts, TotalsAreOfTheStepsInViewAndABinsMeanIsItsMean) {
 TEST_F(Charts, AWindowThatCannotBeSplitIsCountedWholeAndSaidSo) {
   const query::Trace trace = build({.window_steps = 8, .step_lists = false}).open();
   const Timeline timeline = make_timeline(trace, library_, kIce, {10, 10, 1});
-  EXPECT_EQ(timeline.steps, StepRange(8, 16));
+  EXPECT_EQ(timeline.steps, (StepRange{8, 16}));
   EXPECT_FALSE(timeline.exact);
 }
 

@@ -12,6 +12,7 @@ import { showPanels } from "./panels.js";
 import { Plot } from "./plot.js";
 import { listenToMinimap, Pointer } from "./pointer.js";
 import { probeHeatmap, probeImbalance, probeLengths } from "./probe.js";
+import { loadCharts, loadDetails } from "./queries.js";
 import { redrawing } from "./redraw.js";
 import { showRegions } from "./regions.js";
 
@@ -30,8 +31,8 @@ const pointers = [
 ];
 
 function draw() {
-  model.loadCharts(heatmap.measure());
-  model.loadDetails(heatmap);
+  loadCharts(model, heatmap.measure());
+  loadDetails(model, heatmap);
   showCaptions(model);
   showLegend(scaleOf(model), model.view.show);
   showAnswer(model);

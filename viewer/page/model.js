@@ -5,7 +5,7 @@ import { Feed } from "./feed.js";
 import { Lanes, Places } from "./lanes.js";
 import { laneCount, link, parseLink, WHOLE_RUN } from "./link.js";
 import { loadPicture } from "./picture.js";
-import { bins, clip, confine, spanText } from "./span.js";
+import { clip, confine } from "./span.js";
 
 /** @import {Columns, Episode, Gap, Profile, Query, Report, Run} from "./api.js" */
 /** @import {SavedStep, Timeline} from "./api.js" */
@@ -14,8 +14,6 @@ import { bins, clip, confine, spanText } from "./span.js";
 /** @import {Span} from "./span.js" */
 /** @typedef {Feed<Columns & {region?: ?number, group?: ?number}, Timeline>} TimelineFeed */
 
-const CELL_PIXELS = 3; // Large enough for one cell to catch the eye.
-const MOST_CELLS = 1024; // Along each axis.
 const POLL_MS = 2000;
 const SILENCE_MS = 5000; // A server that takes longer to describe the run is taken to be gone.
 
@@ -33,18 +31,6 @@ const NO_RUN = {
     whereabouts: [],
   },
 };
-
-/** @param {Span} span @param {number} pixels @returns {Columns} */
-function columnsOf(span, pixels) {
-  const { first, count, size } = bins(span, Math.min(MOST_CELLS, pixels / CELL_PIXELS));
-  return { first_step: first, columns: count, column_steps: size, steps: spanText(span) };
-}
-
-/** @param {Span} span @param {number} pixels */
-function rowsOf(span, pixels) {
-  const { first, count, size } = bins(span, Math.min(MOST_CELLS, pixels / CELL_PIXELS));
-  return { first_lane: first, rows: count, row_lanes: size, within: spanText(span) };
-}
 
 export class Model {
   run = NO_RUN;
@@ -271,53 +257,5 @@ export class Model {
     const ordered = view.ordered ?? this.allSteps;
     this.view = { ...view, ordered: view.order === "slowness" ? ordered : null };
     this.changed();
-  }
-
-  /** Asks for what the charts need. @param {{width: number, height: number}} heatPixels */
-  loadCharts({ width, height }) {
-    const { run, view, feeds, steps } = this;
-    if (run.steps === 0) return;
-    const { region, group, show, ordered } = view;
-    const across = columnsOf(steps, width);
-    const order = view.order === "hosts" ? { lanes: "hosts" } : { order: view.order };
-    const lanes = ordered
-      ? { ...order, group, region, ordered: spanText(ordered) }
-      : { ...order, group };
-    const down = rowsOf(this.lanes, height);
-    const placed = [run.hosts, run.groups];
-    feeds.lanes.want(lanes, {}, placed);
-    feeds.totalWork.want({ group }, across, run.regions.length);
-    feeds.region.want(region === null ? null : { region, group }, across);
-    // A group's means are worked out for the timeline, in stages that can be abandoned.
-    if (group !== null && show === "over-mean" && this.timeline.stale) return feeds.heat.want(null);
-    feeds.heat.want(
-      { region, show, ...lanes },
-      { ...across, ...down, all: this.decodeAll },
-      placed,
-    );
-  }
-
-  /** Asks for what the rest of the page needs. @param {{width: number}} heatPixels */
-  loadDetails({ width }) {
-    const { run, view, feeds, steps, cursorStep: step } = this;
-    if (run.steps === 0) return;
-    const { region, group, rank, who, finding } = view;
-    const oneRank = {
-      region,
-      show: "time",
-      all: true,
-      ...rowsOf({ first: rank ?? 0, count: 1 }, 1),
-    };
-    const oneStep = columnsOf({ first: view.step ?? 0, count: 1 }, 1);
-    feeds.wholeRun.want({}, columnsOf(this.allSteps, width));
-    feeds.process.want(rank === null ? null : oneRank, columnsOf(steps, width));
-    feeds.cell.want(rank === null || view.step === null ? null : { ...oneRank, ...oneStep });
-    feeds.step.want(step === null ? null : { region, group }, { step: step ?? 0 });
-    const chosen = rank !== null ? { rank, who } : this.finding ? { finding, group } : null;
-    feeds.profile.want(chosen, { steps: spanText(steps) }, this.finding?.text);
-    feeds.gaps.want({}, {}, run.gap_steps);
-    // These would compete with the first picture, and with each other, for the processors.
-    if (feeds.totalWork.shown) feeds.report.want({ group }, {}, [run.steps, run.state]);
-    if (feeds.report.shown || feeds.report.problem) feeds.episodes.want({ group }, {}, run.steps);
   }
 }

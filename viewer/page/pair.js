@@ -15,6 +15,7 @@ import { sharedScale } from "./palette.js";
 import { Plot } from "./plot.js";
 import { Pointer } from "./pointer.js";
 import { probeHeatmap, probeImbalance, probeLengths } from "./probe.js";
+import { loadCharts } from "./queries.js";
 import { redrawing } from "./redraw.js";
 
 /** @import {Diff, Query} from "./api.js" */
@@ -66,7 +67,7 @@ class Side {
       region: model.regionNamed(chosen.region),
       show: chosen.show,
     };
-    model.loadCharts(this.heatmap.measure());
+    loadCharts(model, this.heatmap.measure());
     if (this.lacksRegion) model.feeds.heat.want(null);
   }
 
