@@ -98,6 +98,7 @@ def test_fortran_names_threads_and_labels(tmp_path):
     assert totals["halo"] == {0: 500_000_000, 1: 500_000_000}
     assert +totals["x" * 255] == {1: 3}
     assert [window["label"] for window in trace.read("windows")] == [7001, 7002]
+    assert [group["name"] for group in trace.read("info")[0]["groups"]] == ["sea"]
 
 
 def test_fortran_module_is_standard(tmp_path):

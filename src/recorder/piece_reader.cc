@@ -102,6 +102,10 @@ void PieceReader::refresh() {
   const uint64_t count = steps & kStepBits;
   const bool is_sound = steps == (is_version_1() ? count : seal_steps(count));
   steps_ = std::max({steps_, start_.step, is_sound ? count : 0});
+  // The count is newer than the start, so they compare only if no other piece has started since.
+  const std::optional<PieceStart> start_now = start ? sound_start() : std::nullopt;
+  const bool compares = start_now && start_now->checksum == start_.checksum;
+  open_steps_ = compares ? steps_ - start_.step : 0;
   // Only a sound record of where it finished lets all after that count as zero.
   finished_ = is_version_1() ? finished == 1 : finished == RingHeader::kFinished && start;
 }

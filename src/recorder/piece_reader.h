@@ -35,6 +35,8 @@ class PieceReader {
   void refresh();
   bool finished() const { return finished_; }
   uint64_t steps() const { return steps_; }
+  // So many have ended since the open piece began, at the least.
+  uint64_t open_steps() const { return open_steps_; }
   uint64_t tail() const { return tail_; }
   // The last sound one that was seen. All zero in version 1.
   const PieceStart& start() const { return start_; }
@@ -65,6 +67,7 @@ class PieceReader {
   bool frees_ = false;
   bool finished_ = false;
   uint64_t steps_ = 0;
+  uint64_t open_steps_ = 0;
   uint64_t tail_;
   uint64_t head_;
   PieceStart start_{};

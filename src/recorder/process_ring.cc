@@ -196,7 +196,7 @@ class ProcessRing final : public Ring {
     const int64_t base_ns = base_ns_.value_or(0);
     // A process that runs may just be between counting a step and starting the next piece.
     const bool merges_now =
-        pieces_.steps() > start.step + (process_state_ == ProcessState::kRunning ? 1 : 0);
+        pieces_.open_steps() > (process_state_ == ProcessState::kRunning ? 1 : 0);
     Pace pace{.windows = windows_,
               .first_step_patience_ns = first_step_seconds_ * int64_t{1'000'000'000},
               .has_waits = names_.has_waits(),

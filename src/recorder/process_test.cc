@@ -121,6 +121,21 @@ TEST_F(ApplicationTest, SettingsComeByNameAndOnlyTheGroupMayComeLate) {
   EXPECT_EQ(ring->status().executable, "recorder_test");
 }
 
+TEST_F(ApplicationTest, FastStepsThatHaveRoomAreNeverTakenForMergedOnes) {
+  run([this] {
+    constexpr uint64_t kSteps = 200'000;
+    laggard_set("ring_bytes", "20000000");
+    laggard_init(0, 1);
+    const auto ring = only_ring();
+    const std::jthread agent([&] {
+      for (RingStatus status; status.steps < kSteps && !HasFailure(); status = ring->status()) {
+        EXPECT_FALSE(status.pace.too_fast);
+      }
+    });
+    for (uint64_t step = 0; step < kSteps; ++step) laggard_step();
+  });
+}
+
 TEST_F(ApplicationTest, EachLaunchMayHaveAFolderOfItsOwn) {
   for (const auto& [rank, size] : {std::pair(0, 1), {1, 2}, {0, 2}, {0, 2}}) {
     run([rank = rank, size = size] {

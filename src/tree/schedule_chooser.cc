@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "model/limits.h"
 #include "tree/timing.h"
 
 namespace laggard::tree {
@@ -16,6 +17,8 @@ constexpr uint64_t kLeastLead = 3;
 constexpr net::Time kLeastLeadTime = 100ms;
 // A lead counts if it is one in so many of the steps in which it arose.
 constexpr uint64_t kStepsForEachOfLead = 10;
+// So does one of a whole block and this long, however slowly it grows.
+constexpr net::Time kFarLead = 60s;
 // How long saving waits to see whether a lead grows, and over how long its growth is measured.
 constexpr net::Time kWatchLead = 5s;
 constexpr net::Time kLeadMemory = 10min;
@@ -122,8 +125,10 @@ bool ScheduleChooser::steps_have_parted(const Situation& at, uint64_t unsettled,
 
   const uint64_t gained = most.steps() - std::min(most.steps(), apart_sample_.most.steps());
   const uint64_t followed = fewest.steps() - std::min(fewest.steps(), apart_sample_.fewest);
-  const bool lead_grows =
-      gained >= followed + kLeastLead && (gained - followed) * kStepsForEachOfLead >= gained;
+  const uint64_t lead = most.steps() - fewest.steps();
+  const bool is_far = lead >= kBlockSteps && net::Time(most.usual_step_ns()) >= kFarLead / lead;
+  const bool lead_grows = gained >= followed + kLeastLead &&
+                          (is_far || (gained - followed) * kStepsForEachOfLead >= gained);
   // One that stands still after some steps is slow in one of them, which is what steps are for.
   return lead_grows && (fewest.steps() == 0 || (followed > 0 && !pace.never_waits()));
 }

@@ -6,6 +6,7 @@ program names
   character(len=400) :: padded
   integer :: ice, halo, step, status
 
+  call laggard_set("group   ", "sea  ")
   call laggard_init()
   padded = "sea ice"
   if (laggard_rank() == 0) then

@@ -108,6 +108,16 @@ void PieceWriter::finish(uint16_t region, bool ends_step) {
   ring_.finish();
 }
 
+// A stray write to the start's time would scale every value. The agent's copy is the second
+// witness.
+LAGGARD_PUBLISHES void PieceWriter::mend_start() {
+  const PieceStart& copy = open_.start;
+  if (copy.ns == start_.ns && copy.drift_ns == start_.drift_ns) return;
+  if (copy.checksum != seal_of(&copy, sizeof copy)) return;
+  start_.ns = copy.ns;
+  start_.drift_ns = copy.drift_ns;
+}
+
 LAGGARD_PUBLISHES bool PieceWriter::is_intact() const {
   const auto sum = [&](const int64_t* values) {
     return std::accumulate(values, values + regions_.size(), uint64_t{0});
@@ -124,6 +134,7 @@ LAGGARD_PUBLISHES void PieceWriter::convert_ticks(double ns_a_tick) {
 }
 
 LAGGARD_PUBLISHES void PieceWriter::publish(Reason reason, Still still, Lack lack) {
+  mend_start();
   const Clock::Reading now = clock_.read_both();
   const int64_t begin_ns = start_.ns - start_.drift_ns;
   const double ns_a_tick = clock_.ns_a_tick({start_.ticks, begin_ns}, now);

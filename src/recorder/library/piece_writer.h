@@ -66,6 +66,7 @@ class PieceWriter {
   void end_tick(Still still);
   void publish(Reason reason, Still still, Lack lack);
   int64_t take_drift();
+  void mend_start();
   bool is_intact() const;
   void convert_ticks(double ns_a_tick);
   bool is_too_fast(int64_t step_ns) const;

@@ -1,0 +1,98 @@
+// The pace that agents report, judged by the schedules that it leads to.
+#include "tree/schedule_chooser.h"
+
+#include <gtest/gtest.h>
+
+#include "agent/own_pace.h"
+#include "tree/pace.h"
+#include "tree/timing.h"
+
+namespace laggard::tree {
+namespace {
+
+// One process: it ends a step at that interval, up to `steps`, and then finishes.
+struct Rank {
+  net::Time step;
+  uint64_t steps = UINT64_MAX;
+  bool waits = true;
+};
+
+constexpr net::Time kNoStep = 1000h;
+constexpr int64_t kOpenedNs = tick_ns_at(kTickLevels - 1);
+
+RingStatus status_at(const Rank& rank, net::Time now) {
+  const uint64_t steps = std::min<uint64_t>(now / rank.step, rank.steps);
+  const int64_t step_end_ns = kOpenedNs + static_cast<int64_t>(steps) * rank.step.count();
+  const int64_t known_ns = steps == rank.steps ? step_end_ns : kOpenedNs + now.count();
+  RingStatus status;
+  status.state = steps == rank.steps ? ProcessState::kFinished : ProcessState::kRunning;
+  status.regions = "some";
+  status.pace = {.windows = Windows::kAuto,
+                 .first_step_patience_ns = 120s / 1ns,
+                 .has_waits = rank.waits,
+                 .opened_ns = kOpenedNs,
+                 .unreleased_ns = kOpenedNs,
+                 .last_step_end_ns = step_end_ns,
+                 .last_call_ns = known_ns,
+                 .known_ns = known_ns,
+                 .steps = steps,
+                 .usual_step_ns = steps > 1 ? rank.step.count() : 0};
+  return status;
+}
+
+// When the run turns to the clock, if it does within `length`. It saves all that it may.
+std::optional<net::Time> turns_to_clock(const std::vector<Rank>& ranks, net::Time length) {
+  ScheduleChooser chooser;
+  uint64_t settled = 0;
+  for (net::Time now = kHeartbeat; now <= length; now += kHeartbeat) {
+    wire::Progress progress;
+    progress.set_ring_rows(4096);
+    uint64_t whole = UINT64_MAX;
+    for (const Rank& rank : ranks) {
+      const RingStatus status = status_at(rank, now);
+      join_pace(*progress.mutable_pace(), pace_of(status));
+      if (status.state == ProcessState::kRunning) whole = std::min(whole, status.pace.steps);
+    }
+    const bool is_over = whole == UINT64_MAX;
+    const auto advice = chooser.advise(
+        {},
+        {.progress = progress, .settled = settled, .ranks = 2, .run_is_over = is_over, .now = now});
+    if (advice.change) return now;
+    if (is_over) break;
+    settled += (std::min(whole, advice.save_below) - settled) / 64 * 64;
+  }
+  return std::nullopt;
+}
+
+TEST(ScheduleChooserTest, EqualStepsStaySteps) {
+  EXPECT_FALSE(turns_to_clock({{1s}, {1s}}, 12h));
+  EXPECT_FALSE(turns_to_clock({{1ms}, {1ms}}, 10min));
+  EXPECT_FALSE(turns_to_clock({{100s}, {100s}}, 1h));
+}
+
+TEST(ScheduleChooserTest, ARankThatFinishesEarlyOrIsOnlySlowChangesNothing) {
+  EXPECT_FALSE(turns_to_clock({{5ms, 200}, {5ms, 100}}, 1min));
+  EXPECT_FALSE(turns_to_clock({{5ms, 200}, {9ms, 200}}, 1min));
+  EXPECT_FALSE(turns_to_clock({{50ms, 1000, false}, {90ms, 1000, false}}, 10min));
+}
+
+TEST(ScheduleChooserTest, UnequalStepsTurnToTheClockBeforeAnyIsSaved) {
+  EXPECT_EQ(turns_to_clock({{5ms, 200}, {20ms, 50}}, 1min), 1s);
+  EXPECT_LE(turns_to_clock({{5ms}, {20ms}}, 1min).value_or(kNoStep), 6s);
+  EXPECT_LE(turns_to_clock({{1s}, {4s}}, 1h).value_or(kNoStep), 15s);
+  EXPECT_LE(turns_to_clock({{1s}, {kNoStep, UINT64_MAX, false}}, 1h).value_or(kNoStep), 15s);
+}
+
+TEST(ScheduleChooserTest, StepsThatDifferALittleTurnToTheClockInTheEnd) {
+  EXPECT_TRUE(turns_to_clock({{900ms}, {1000ms}}, 10min));
+  EXPECT_TRUE(turns_to_clock({{990ms}, {1000ms}}, 3h));
+  EXPECT_TRUE(turns_to_clock({{5ms, UINT64_MAX, false}, {9ms, UINT64_MAX, false}}, 1min));
+}
+
+TEST(ScheduleChooserTest, NoStepsOrVeryShortOnesTurnToTheClock) {
+  EXPECT_EQ(turns_to_clock({{kNoStep}}, 1h), 121s);
+  EXPECT_LE(turns_to_clock({{100us}}, 1min).value_or(kNoStep), 5s);
+}
+
+}  // namespace
+}  // namespace laggard::tree
