@@ -37,7 +37,7 @@ def _laggard_start(path, sampling_at, taken_at, samples_at, samples, period):
         taken = 0
         usual_turn = None
         while True:
-            pause = period if shared[sampling_at] else 25 * period
+            pause = period if shared[sampling_at] else 10 * period
             due_ns = time.monotonic_ns() + int(pause * 1e9)
             time.sleep(pause)
             frames = sys._current_frames() if shared[sampling_at] else {}
@@ -57,7 +57,7 @@ def _laggard_start(path, sampling_at, taken_at, samples_at, samples, period):
             del frames
 
     _thread.start_new_thread(sample, ())
-_laggard_start(bytes.fromhex('%s'), %zu, %zu, %zu, %u, 0.01)
+_laggard_start(bytes.fromhex('%s'), %zu, %zu, %zu, %u, 0.02)
 del _laggard_start
 )";
 static_assert(sizeof(paths::PythonSample) == 8 + 120 + 64);

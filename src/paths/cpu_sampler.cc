@@ -14,8 +14,8 @@ namespace laggard::paths {
 namespace {
 
 constexpr uint32_t kStackBytes = 8 << 10;
-// What the kernel lets a user lock for each core. It lasts 0.4 s.
-constexpr size_t kBufferBytes = 512 << 10;
+// Half of what the kernel lets a user lock for each core. It lasts 0.7 s.
+constexpr size_t kBufferBytes = 256 << 10;
 
 // The kernel writes them in this order: frame pointer, stack pointer, instruction.
 #if defined(__x86_64__)

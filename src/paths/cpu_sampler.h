@@ -19,8 +19,9 @@ struct CpuSample {
 
 class CpuSampler {
  public:
-  // Of processor time. Not round, so as not to keep step with the program.
-  static constexpr int64_t kPeriodNs = 6'700'417;
+  // Of processor time. Not round, so as not to keep step with the program. In a virtual machine a
+  // sample can cost the thread over 100 microseconds.
+  static constexpr int64_t kPeriodNs = 21'701'417;
 
   // Sampling lasts as long as the object. Null where the kernel refuses it.
   static std::unique_ptr<CpuSampler> start(int thread);

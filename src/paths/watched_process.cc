@@ -23,7 +23,7 @@ constexpr int64_t kSamplingLagNs = 1'500'000'000;
 // A name that is small in the whole run still matters if it takes this much in one period.
 constexpr double kBurstNs = 60e6;
 // The first moments of a run say little of what will matter, so shares are of at least this long.
-constexpr int64_t kShortestRunNs = 4'000'000'000;
+constexpr int64_t kShortestRunNs = 10'000'000'000;
 // A process with no more columns than this has a region for each call, however small.
 constexpr size_t kFewColumns = 16;
 
@@ -238,8 +238,8 @@ Naming WatchedProcess::name_columns(int64_t now_ns, bool ended) {
     add_exception(episode, file_->columns[episode.column].purpose);
   }
   const Purpose purpose = file_->now.purpose;
-  if (collector_.open_visit()) {
-    add_exception(*collector_.open_visit(), {.before = purpose.before, .after = purpose.before});
+  if (const std::optional<Episode>& visit = collector_.open_visit()) {
+    add_exception(*visit, file_->columns[visit->column].purpose);
   } else if (purpose.activity == Activity::kCall && steady_since_ns_ < now_ns) {
     Name* call = name_of_call(purpose);
     names_.offer(*call, 1);

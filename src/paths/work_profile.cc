@@ -11,8 +11,8 @@ namespace {
 
 // Samples fall short of the time by chance, and by page faults. This much is taken to be all of it.
 constexpr double kFullCoverage = 0.8;
-// A column is known once it has had its share of this much sampling: 1,500 samples in all.
-constexpr double kEnoughNs = 10e9;
+// A column is known once it has had its share of this much sampling: 900 samples in all.
+constexpr double kEnoughNs = 20e9;
 // Smaller columns than this are not worth sampling for.
 constexpr double kSmallestShare = 0.03;
 // Work whose visits have changed in length by this factor may have changed in kind.
@@ -20,9 +20,9 @@ constexpr double kChange = 1.5;
 constexpr double kKeptAfterChange = 0.2;
 constexpr double kRecentNs = 4e9;
 
-// An episode lasts this many usual visits, and long enough for some twenty samples.
+// An episode lasts this many usual visits, and long enough for some ten samples.
 constexpr double kEpisodeFactor = 4;
-constexpr int64_t kShortestEpisodeNs = 150'000'000;
+constexpr int64_t kShortestEpisodeNs = 250'000'000;
 constexpr size_t kEpisodesKept = 32;
 
 }  // namespace

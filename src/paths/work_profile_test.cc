@@ -35,12 +35,12 @@ class WorkProfileTest : public testing::Test {
 };
 
 TEST_F(WorkProfileTest, SamplingStopsOnceTheWorkIsKnown) {
-  EXPECT_NEAR(run(3600, 50 * kMs, advect_), 10, 0.5);
+  EXPECT_NEAR(run(3600, 50 * kMs, advect_), 20, 0.5);
 }
 
 TEST_F(WorkProfileTest, SamplingResumesWhenTheWorkChanges) {
   run(60, 20 * kMs, advect_);
-  EXPECT_NEAR(run(60, 60 * kMs, melt_), 10, 5);
+  EXPECT_NEAR(run(60, 60 * kMs, melt_), 20, 8);
   EXPECT_GT(profile_.tally(0).shares(step_)[melt_], 0.75);
   EXPECT_FALSE(sampling_);
 }
