@@ -176,8 +176,18 @@ class Search {
            (when.level > range_ns || (!who.scattered && ranks >= kLeastStructure));
   }
 
-  // From a guess at when, finds who; and from them, when.
+  // A poor guess at when gives a rough idea of who, so the fit is repeated from the time that it
+  // found.
   std::optional<Candidate> grow(size_t group, Where where, const When& guess) const {
+    std::optional<Candidate> rough = fit(group, where, guess);
+    if (!rough || rough->when.members == guess.members || rough->when.shape == Shape::kSawtooth)
+      return rough;
+    std::optional<Candidate> better = fit(group, where, rough->when);
+    return better ? better : rough;
+  }
+
+  // From a guess at when, finds who; and from them, when.
+  std::optional<Candidate> fit(size_t group, Where where, const When& guess) const {
     const Peers& peers = replay_.groups[group];
     const bool lasting = guess.shape == Shape::kAlways;
     const std::vector<double> raised = contrast(peers, where, guess);

@@ -195,7 +195,7 @@ class Writer {
                          others);
     return fmt::format("{} a {} against {} for {}",
                        duration_text(finding_.usual_ns + finding_.excess_ns), unit_,
-                       finding_.usual_ns < 1 ? "none" : duration_text(finding_.usual_ns), others);
+                       finding_.usual_ns <= 1 ? "none" : duration_text(finding_.usual_ns), others);
   }
 
   // The scheduler's counts can rule one reason out.

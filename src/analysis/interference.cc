@@ -15,6 +15,9 @@ constexpr double kLeastShareOfStep = 0.15;
 // Ranks are hit together if each loses this share of what the worst does, in the same steps.
 constexpr double kShareOfWorst = 0.6;
 
+// Ranks differ from one time to another anyway, so the growth of their work is trusted only so far.
+constexpr double kDoubtOfGrowth = 1.5;
+
 // An Interference, over a series' moments.
 struct Spell {
   const Interference* of = nullptr;
@@ -123,6 +126,25 @@ class Search {
     return lost;
   }
 
+  // A rank that yields its core while it waits loses no work. So its work counts as lost only as
+  // far as it grew beside that of the ranks that were spared.
+  double most_share_of_work(uint32_t rank, const std::vector<bool>& hit) const {
+    std::vector<uint32_t> spared;
+    for (const Peers& peers : replay_.groups)
+      std::ranges::copy_if(peers.few, std::back_inserter(spared),
+                           [&](uint32_t of) { return !spent_[of]; });
+    std::array<double, 2> own_ns{};
+    std::array<double, 2> spared_ns{};
+    for (size_t plane = 0; plane < replay_.planes(); ++plane) {
+      const size_t then = hit[replay_.sample.moment_of(plane)] ? 1 : 0;
+      own_ns[then] += replay_.read(plane, std::nullopt, {&rank, 1})[0];
+      spared_ns[then] += mean(replay_.read(plane, std::nullopt, spared));
+    }
+    if (spared_ns[0] <= kLeastShareOfStep * spared_ns[1] || own_ns[1] * spared_ns[0] == 0) return 1;
+    return std::clamp(kDoubtOfGrowth * (1 - own_ns[0] * spared_ns[1] / (own_ns[1] * spared_ns[0])),
+                      0.0, 1.0);
+  }
+
   Cause take_away(Finding finding, uint32_t worst, const std::vector<bool>& hit,
                   std::span<const double> shares) {
     const Sample& sample = replay_.sample;
@@ -134,6 +156,7 @@ class Search {
       own_steps += replay_.moment(plane).steps.count;
     }
     if (removal.planes.empty()) finding.lost_ns = finding.excess_ns * finding.touched_steps;
+    const double most_of_work = most_share_of_work(worst, hit);
     std::vector<double> by_column(sample.columns());
     for (const size_t plane : removal.planes) {
       const double share = shares[sample.moment_of(plane)];
@@ -149,7 +172,8 @@ class Search {
     }
     finding.column = main_column(by_column);
     replay_.take_away(removal, [&](size_t plane, size_t, std::span<float> values) {
-      for (float& ns : values) ns *= static_cast<float>(1 - shares[sample.moment_of(plane)]);
+      for (float& ns : values)
+        ns *= static_cast<float>(1 - std::min(shares[sample.moment_of(plane)], most_of_work));
     });
     return {std::move(finding), {std::move(removal)}};
   }

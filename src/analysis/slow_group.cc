@@ -10,80 +10,98 @@ namespace {
 
 // A few servers are meant to be idle much of the time. Those that wait must be this share of all.
 constexpr double kLeastShareWaiting = 0.15;
-// Groups that work in different phases take turns: neither waits for being quicker.
+// Groups that work in different phases take turns: neither waits for being quicker. The others must
+// work this share of what the slow one does in a phase, over the whole run.
 constexpr double kLeastShareOfPhase = 0.02;
-
 // Either group is ahead in some steps by chance. Scattered steps must have this share of a step.
 constexpr double kLeastBurst = 0.3;
 constexpr size_t kPlanesForColumn = 16;
 
-double typical_ns(const Replay& replay, size_t plane, Where where, const Peers& peers) {
-  return middle(replay.read(plane, where, peers.few));
-}
-
-double slack_ns(const Replay& replay, size_t plane, const Peers& peers) {
-  double ns = 0;
-  for (const size_t column : replay.phases.slack) ns += typical_ns(replay, plane, column, peers);
-  return ns;
-}
-
-// How much longer this group takes than the next.
-double lead_over_next(const Replay& replay, const Peers& slow,
-                      const std::function<double(const Peers&)>& level) {
-  double next = 0;
-  for (const Peers& peers : replay.groups)
-    next = &peers == &slow ? next : std::max(next, level(peers));
-  const bool take_turns = replay.phase_count() > 1 && next < kLeastShareOfPhase * level(slow);
-  return take_turns ? 0 : std::max(level(slow) - next, 0.0);
-}
-
-double phase_ns(const Replay& replay, size_t plane, size_t phase, const Peers& peers) {
-  return middle(gather(replay.sums(plane, phase), peers.few));
-}
-
-std::vector<double> leads_by_phase(const Replay& replay, size_t plane, const Peers& slow) {
-  std::vector<double> leads;
-  for (size_t phase = 0; phase < replay.phase_count(); ++phase)
-    leads.push_back(lead_over_next(
-        replay, slow, [&](const Peers& of) { return phase_ns(replay, plane, phase, of); }));
-  return leads;
-}
-
-// As far as its total work, its phases and the others' waits all agree.
-double lead_ns(const Replay& replay, size_t plane, const Peers& slow) {
-  double lead = std::min(
-      lead_over_next(replay, slow,
-                     [&](const Peers& of) { return typical_ns(replay, plane, std::nullopt, of); }),
-      mean(leads_by_phase(replay, plane, slow)) * replay.phase_count());
-  for (const Peers& peers : replay.groups) {
-    if (&peers != &slow && !replay.phases.slack.empty())
-      lead = std::min(lead, slack_ns(replay, plane, peers));
-  }
-  return lead;
-}
-
-// Where the group's time rose when it fell behind, or else where it lies in the phases that it
-// leads.
-std::optional<size_t> column_of(const Replay& replay, const Peers& slow, const When& when) {
-  const std::vector<uint32_t> behind = thinned<uint32_t>(when.members, kPlanesForColumn);
-  std::vector<uint32_t> level =
-      thinned<uint32_t>(all_but(when.members, replay.planes()), kPlanesForColumn);
-  if (when.shape == When::Shape::kDrift) level = {0};
-  std::vector<double> by_column(replay.sample.columns());
-  for (size_t phase = 0; phase < replay.phase_count(); ++phase) {
-    for (const size_t column : replay.phases.columns[phase]) {
-      for (const size_t plane : behind) {
-        const double share = level.empty() ? leads_by_phase(replay, plane, slow)[phase] /
-                                                 std::max(phase_ns(replay, plane, phase, slow), 1.0)
-                                           : 1;
-        by_column[column] += share * typical_ns(replay, plane, column, slow) / behind.size();
-      }
-      for (const size_t plane : level)
-        by_column[column] -= typical_ns(replay, plane, column, slow) / level.size();
+// One group beside the others.
+class Race {
+ public:
+  Race(const Replay& replay, const Peers& slow) : replay_(replay), slow_(slow) {
+    for (size_t phase = 0; phase < replay.phase_count(); ++phase) {
+      const auto in_run = [&](const Peers& of) {
+        return replay.over_run([&](size_t plane) { return phase_ns(plane, phase, of); });
+      };
+      side_by_side_.push_back(next_ns(in_run) >= kLeastShareOfPhase * in_run(slow));
     }
   }
-  return main_column(by_column);
-}
+
+  double typical_ns(size_t plane, Where where, const Peers& peers) const {
+    return middle(replay_.read(plane, where, peers.few));
+  }
+
+  // How much longer it takes than the next, as far as its total work, its phases and the others'
+  // waits all agree.
+  double lead_ns(size_t plane) const {
+    const auto total = [&](const Peers& of) { return typical_ns(plane, std::nullopt, of); };
+    double lead = std::min(std::max(total(slow_) - next_ns(total), 0.0), leads_of_phases_ns(plane));
+    for (const Peers& peers : replay_.groups) {
+      if (&peers == &slow_ || replay_.phases.slack.empty()) continue;
+      double waited_ns = 0;
+      for (const size_t column : replay_.phases.slack)
+        waited_ns += mean(replay_.read(plane, column, peers.few));
+      lead = std::min(lead, waited_ns);
+    }
+    return lead;
+  }
+
+  // The share of its time in a phase that makes up that lead.
+  double share_to_lose(size_t plane, size_t phase) const {
+    return lead_ns(plane) / std::max(leads_of_phases_ns(plane), 1.0) * phase_lead_ns(plane, phase) /
+           std::max(phase_ns(plane, phase, slow_), 1.0);
+  }
+
+  // Where its time rose when it fell behind, or else where it lies in the phases that it leads.
+  std::optional<size_t> column(const When& when) const {
+    const std::vector<uint32_t> behind = thinned<uint32_t>(when.members, kPlanesForColumn);
+    std::vector<uint32_t> level =
+        thinned<uint32_t>(all_but(when.members, replay_.planes()), kPlanesForColumn);
+    if (when.shape == When::Shape::kDrift) level = {0};
+    if (replay_.series.moments.back().by_clock) level.clear();  // A tick is full either way.
+    std::vector<double> by_column(replay_.sample.columns());
+    for (const size_t column : replay_.phases.pace_columns()) {
+      for (const size_t plane : behind) {
+        const double share =
+            level.empty() ? share_to_lose(plane, replay_.phases.phase_of(column)) : 1;
+        by_column[column] += share * typical_ns(plane, column, slow_) / behind.size();
+      }
+      for (const size_t plane : level)
+        by_column[column] -= typical_ns(plane, column, slow_) / level.size();
+    }
+    return main_column(by_column);
+  }
+
+ private:
+  double phase_ns(size_t plane, size_t phase, const Peers& peers) const {
+    return middle(gather(replay_.sums(plane, phase), peers.few));
+  }
+
+  double next_ns(const std::function<double(const Peers&)>& level) const {
+    double next = 0;
+    for (const Peers& peers : replay_.groups)
+      next = &peers == &slow_ ? next : std::max(next, level(peers));
+    return next;
+  }
+
+  double phase_lead_ns(size_t plane, size_t phase) const {
+    const auto level = [&](const Peers& of) { return phase_ns(plane, phase, of); };
+    return side_by_side_[phase] ? std::max(level(slow_) - next_ns(level), 0.0) : 0;
+  }
+
+  double leads_of_phases_ns(size_t plane) const {
+    double ns = 0;
+    for (size_t phase = 0; phase < replay_.phase_count(); ++phase)
+      ns += phase_lead_ns(plane, phase);
+    return ns;
+  }
+
+  const Replay& replay_;
+  const Peers& slow_;
+  std::vector<bool> side_by_side_;  // By phase.
+};
 
 }  // namespace
 
@@ -91,44 +109,43 @@ std::optional<Cause> take_slow_group(Replay& replay) {
   size_t all_ranks = 0;
   for (const Peers& peers : replay.groups) all_ranks += peers.ranks.size();
   const Peers* slow = nullptr;
-  std::vector<double> lead;
-  double most_ns = kLeastExcess * replay.series.recorded_ns;
+  double most_ns = kLeastSaving * replay.series.recorded_ns;
   for (const Peers& peers : replay.groups) {
     const size_t waiting = all_ranks - peers.ranks.size();
     if (waiting < kLeastShareWaiting * all_ranks || (waiting < 2 && all_ranks > 2)) continue;
-    std::vector<double> own =
-        replay.by_plane([&](size_t plane) { return lead_ns(replay, plane, peers); });
-    const double ns = replay.over_run([&](size_t plane) { return own[plane]; });
-    if (ns > most_ns) std::tie(most_ns, slow, lead) = std::tuple(ns, &peers, std::move(own));
+    const Race race(replay, peers);
+    const double ns = replay.over_run([&](size_t plane) { return race.lead_ns(plane); });
+    if (ns > most_ns) std::tie(most_ns, slow) = std::pair(ns, &peers);
   }
-  const std::optional<When> when = find_when(lead, replay.weights(), replay.steps());
-  if (!when || (when->shape == When::Shape::kScattered &&
-                when->level < kLeastBurst * replay.series.recorded_ns / replay.series.saved_steps))
+  if (slow == nullptr) return std::nullopt;
+  const Race race(replay, *slow);
+  const std::optional<When> when =
+      find_when(replay.by_plane([&](size_t plane) { return race.lead_ns(plane); }),
+                replay.weights(), replay.steps());
+  const double step_ns = replay.series.recorded_ns / replay.series.saved_steps;
+  if (!when ||
+      when->level < (when->shape == When::Shape::kScattered ? kLeastBurst : kLeastExcess) * step_ns)
     return std::nullopt;
 
   Cause cause = {{.kind = Finding::Kind::kSlowGroup, .ranks = slow->ranks, .group = slow->name},
                  {{slow->ranks, {}}},
-                 all_ranks};
+                 all_ranks,
+                 most_ns};
   Finding& finding = cause.finding;
   replay.date(*when, cause.removals[0], finding);
   const std::vector<double> levels =
-      replay.by_plane([&](size_t plane) { return typical_ns(replay, plane, std::nullopt, *slow); });
+      replay.by_plane([&](size_t plane) { return race.typical_ns(plane, std::nullopt, *slow); });
+  finding.column = race.column(*when);
   finding.excess_ns = when->level;
   finding.work_ns = finding.usual_ns =
-      std::max(middle(pick(levels, when->members)) - when->level, 0.0);
-  finding.column = column_of(replay, *slow, *when);
-  cause.excess_ns = most_ns;
-  // Each phase gives up its part of the lead.
-  std::vector<std::vector<float>> factors(replay.planes());
-  for_each_plane(replay.planes(), [&](size_t plane) {
-    const std::vector<double> leads = leads_by_phase(replay, plane, *slow);
-    const double scale = lead[plane] / std::max(mean(leads) * leads.size(), 1.0);
-    for (size_t phase = 0; phase < leads.size(); ++phase)
-      factors[plane].push_back(1 - scale * leads[phase] /
-                                       std::max(phase_ns(replay, plane, phase, *slow), 1.0));
-  });
+      std::max(middle(pick(levels, when->members)) - when->level, 1.0);
+  std::vector<std::vector<double>> shares;
+  for (size_t phase = 0; phase < replay.phase_count(); ++phase)
+    shares.push_back(
+        replay.by_plane([&](size_t plane) { return race.share_to_lose(plane, phase); }));
   replay.take_away(cause.removals[0], [&](size_t plane, size_t column, std::span<float> values) {
-    for (float& ns : values) ns *= factors[plane][replay.phases.phase_of(column)];
+    for (float& ns : values)
+      ns *= static_cast<float>(1 - shares[replay.phases.phase_of(column)][plane]);
   });
   return cause;
 }

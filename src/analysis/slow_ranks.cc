@@ -174,7 +174,9 @@ bool are_one(const Cause& first, const Cause& second, std::span<const Cause> all
   const bool within = common_time(second, first) >= kSameTime;
   if (a.is_interference()) return within && lies_in(second, first);
   if (a.column != b.column && a.column && b.column) return false;
-  if (a.ranks == b.ranks) return within || a.shape == b.shape;
+  const bool meet =
+      a.steps.first <= b.steps.end() && b.steps.first <= a.steps.end() && a.period == b.period;
+  if (a.ranks == b.ranks) return within || a.shape == b.shape || (meet && a.column == b.column);
   if (!within || common_time(first, second) < kSameTime) return false;
   // Two causes hardly ever begin and end together.
   if (a.shape != Shape::kAlways && a.shape != Shape::kDrift && a.shape == b.shape &&
@@ -198,6 +200,18 @@ void join(Cause& first, Cause second) {
   if (first.finding.kind == second.finding.kind && size(second) > size(first))
     std::swap(first, second);
   first.finding.ranks = std::move(ranks);
+  Finding& kept = first.finding;
+  const Finding& other = second.finding;
+  if (kept.ranks == other.ranks && !kept.is_interference() &&
+      kept.steps.within(other.steps).count < other.steps.count / 2 + 1) {
+    const uint64_t from = std::min(kept.steps.first, other.steps.first);
+    const StepRange both = {from, std::max(kept.steps.end(), other.steps.end()) - from};
+    kept.touched_steps = std::min(kept.touched_steps + other.touched_steps, both.count);
+    kept.steps = both;
+    if (other.shape == Shape::kDrift) kept.shape = Shape::kDrift;
+    if (kept.shape == Shape::kSpell && kept.touched_steps < both.count)
+      kept.shape = Shape::kScattered;
+  }
   std::ranges::move(second.removals, std::back_inserter(first.removals));
 }
 
