@@ -7,6 +7,7 @@
 #include "analysis/noise.h"
 #include "analysis/pattern.h"
 #include "analysis/statistics.h"
+#include "analysis/structure.h"
 #include "analysis/suspects.h"
 #include "query/parallel.h"
 

@@ -2,7 +2,7 @@
 #include <algorithm>
 
 #include "analysis/figures.h"
-#include "analysis/who.h"
+#include "analysis/structure.h"
 #include "analysis/wording.h"
 
 namespace laggard::analysis {

@@ -4,6 +4,7 @@
 #include "analysis/candidate.h"
 #include "analysis/causes.h"
 #include "analysis/statistics.h"
+#include "analysis/structure.h"
 
 namespace laggard::analysis {
 namespace {

@@ -1,16 +1,12 @@
 #include "analysis/who.h"
 
-#include <fmt/ranges.h>
-
 #include <algorithm>
 #include <cmath>
-#include <set>
 
-#include "analysis/figures.h"
 #include "analysis/noise.h"
 #include "analysis/pattern.h"
 #include "analysis/statistics.h"
-#include "query/selection.h"
+#include "analysis/structure.h"
 
 namespace laggard::analysis {
 namespace {
@@ -19,8 +15,10 @@ using Shape = Pattern::Shape;
 
 // Two levels are apart if this many deviations lie between them.
 constexpr double kDeviationsApart = 5;
-// Decoded values are only good to a small share of the highest. Less is left for a later search.
-constexpr double kLeastShareOfHighest = 0.06;
+// Decoded values are only good to a small share of the highest, so less is left for a later search.
+// Among very many ranks their errors may still drown a small set, and then the second share is
+// tried.
+constexpr double kLeastSharesOfHighest[] = {0.06, 0.4};
 // Few ranks can agree by luck, so their spread is taken as at least this share of the least excess.
 constexpr double kLeastSpread = 0.2;
 // Beyond this share of the peers, the set is what is normal and the rest are idle.
@@ -35,7 +33,6 @@ constexpr double kLeastShareOfLevel = 0.4;
 constexpr double kLeastPart = 0.3;
 // Levels that differ by less than this share of the higher are one.
 constexpr double kSameLevel = 0.2;
-constexpr size_t kHostsNamed = 3;
 
 struct Background {
   double centre = 0;
@@ -68,22 +65,6 @@ Background first_background(std::span<const double> profile, double least_spread
     few = std::move(low);
   }
   return background;
-}
-
-// Each rank's host, and its place among that host's ranks. Empty if hosts tell no ranks apart.
-std::array<std::vector<uint32_t>, 2> placement_of(const query::Trace& trace,
-                                                  std::span<const uint32_t> ranks) {
-  const query::Hosts& hosts = trace.hosts();
-  if (hosts.names.size() < 2) return {};
-  std::vector<uint32_t> seen(hosts.names.size());
-  std::vector<uint32_t> places;
-  for (const uint32_t host : hosts.of_rank) places.push_back(seen[host]++);
-  std::array<std::vector<uint32_t>, 2> placement;
-  for (const uint32_t rank : ranks) {
-    placement[0].push_back(hosts.of_rank[rank]);
-    placement[1].push_back(places[rank]);
-  }
-  return placement;
 }
 
 // The best of each shape, the scattered one last.
@@ -142,48 +123,10 @@ double upper_share(const Pattern& set, std::span<const double> values, double up
   return static_cast<double>(high) / set.members.size();
 }
 
-std::string hosts_text(const query::Trace& trace, std::span<const uint32_t> hosts) {
-  std::vector<std::string> names;
-  for (const uint32_t host : hosts.first(std::min(hosts.size(), kHostsNamed)))
-    names.push_back(printable(trace.hosts().names[host]));
-  const std::string more =
-      hosts.size() > names.size() ? fmt::format(" and {} more", hosts.size() - names.size()) : "";
-  return fmt::format("{}{}", fmt::join(names, ", "), more);
-}
-
-// "ranks 0-15, 64-79, ... 192-207" for runs at a fixed distance, else "ranks 3, 8-11 and 20 more".
-std::string numbers_text(std::span<const uint32_t> ranks) {
-  std::vector<RankRange> runs = query::ranges_of(ranks);
-  bool even = runs.size() >= kLeastStructure;
-  for (size_t i = 1; even && i < runs.size(); ++i) {
-    even = runs[i].first - runs[i - 1].first == runs[1].first - runs[0].first &&
-           (runs[i].count == runs[0].count || i + 1 == runs.size());
-  }
-  if (!even) return fmt::format("rank{} {}", ranks.size() == 1 ? "" : "s", ranks_text(ranks));
-  if (runs[0].count == 1)
-    return fmt::format("one rank in {} ({}, {}, ... {})", runs[1].first - runs[0].first,
-                       runs[0].first, runs[1].first, runs.back().first);
-  return fmt::format("ranks {}, {}, ... {}", to_text(runs[0]), to_text(runs[1]),
-                     to_text(runs.back()));
-}
-
-// The classes of these ranks, if those have no other members.
-std::vector<uint32_t> whole_classes(std::span<const uint32_t> classes,
-                                    std::span<const uint32_t> ranks) {
-  if (classes.empty()) return {};
-  std::set<uint32_t> own;
-  for (const uint32_t rank : ranks) own.insert(classes[rank]);
-  const size_t members = std::ranges::count_if(classes, [&](auto of) { return own.contains(of); });
-  if (members != ranks.size() || members == classes.size()) return {};
-  return {own.begin(), own.end()};
-}
-
-}  // namespace
-
-std::optional<Who> find_who(const query::Trace& trace, const Peers& peers,
-                            std::span<const double> profile,
-                            const std::function<std::vector<double>()>& trait_of, double least_ns) {
-  if (profile.size() < 2) return std::nullopt;
+std::optional<Who> fit_who(const query::Trace& trace, const Peers& peers,
+                           std::span<const double> profile,
+                           const std::function<std::vector<double>()>& trait_of, double least_ns,
+                           double least_share_of_highest) {
   Background background = first_background(profile, kLeastSpread * least_ns);
   std::vector<double> excess(profile.size());
   const auto measure_excess = [&] {
@@ -191,7 +134,7 @@ std::optional<Who> find_who(const query::Trace& trace, const Peers& peers,
                            [&](double ns) { return ns - background.centre; });
   };
   measure_excess();
-  least_ns = std::max(least_ns, kLeastShareOfHighest * std::ranges::max(excess));
+  least_ns = std::max(least_ns, least_share_of_highest * std::ranges::max(excess));
   const double beyond_chance =
       std::max(chance_deviations(profile.size()) * background.spread, least_ns);
   std::vector<double> clear;
@@ -255,24 +198,16 @@ std::optional<Who> find_who(const query::Trace& trace, const Peers& peers,
   return who;
 }
 
-Structure structure_of(const query::Trace& trace, std::span<const uint32_t> ranks) {
-  const std::string numbers = numbers_text(ranks);
-  const auto [host_of, place_of] = placement_of(trace, all_but({}, trace.ranks()));
-  const std::vector<uint32_t> hosts = whole_classes(host_of, ranks);
-  if (!hosts.empty() && ranks.size() > hosts.size())
-    return {fmt::format("{} ({})", hosts_text(trace, hosts), numbers), hosts, true};
-  const std::vector<uint32_t> places = whole_classes(place_of, ranks);
-  if (!places.empty() && ranks.size() >= kLeastStructure) {
-    const std::string which =
-        places == std::vector<uint32_t>{0}
-            ? "the first rank of"
-            : fmt::format("place{} {} on", places.size() == 1 ? "" : "s", ranks_text(places));
-    return {fmt::format("{} each host (ranks {})", which, ranks_text(ranks, 2)), {}, true};
+}  // namespace
+
+std::optional<Who> find_who(const query::Trace& trace, const Peers& peers,
+                            std::span<const double> profile,
+                            const std::function<std::vector<double>()>& trait_of, double least_ns) {
+  if (profile.size() < 2) return std::nullopt;
+  for (const double share : kLeastSharesOfHighest) {
+    if (auto who = fit_who(trace, peers, profile, trait_of, least_ns, share)) return who;
   }
-  const auto on_first_host = [&](uint32_t rank) { return host_of[rank] == host_of[ranks[0]]; };
-  if (!host_of.empty() && !ranks.empty() && std::ranges::all_of(ranks, on_first_host))
-    return {fmt::format("{} on {}", numbers, printable(trace.hosts().name_of(ranks[0])))};
-  return {numbers};
+  return std::nullopt;
 }
 
 }  // namespace laggard::analysis

@@ -1,0 +1,30 @@
+// Says who some ranks are by their structure: hosts, places on hosts, ranges and strides. Pure
+// functions.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "query/trace.h"
+
+namespace laggard::analysis {
+
+// Fewer ranks fit some structure by accident.
+inline constexpr size_t kLeastStructure = 4;
+
+struct Structure {
+  std::string text;  // Such as "the first rank of each host (ranks 0, 32, ... 992)".
+  std::vector<uint32_t> hosts = {};  // If the ranks are just those of whole hosts.
+  bool placed = false;  // Whether where they run tells them from the rest, more than their numbers.
+};
+
+Structure structure_of(const query::Trace& trace, std::span<const uint32_t> ranks);
+
+// Each rank's host, and its place among that host's ranks. Empty if hosts tell no ranks apart.
+std::array<std::vector<uint32_t>, 2> placement_of(const query::Trace& trace,
+                                                  std::span<const uint32_t> ranks);
+
+}  // namespace laggard::analysis
