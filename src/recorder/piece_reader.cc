@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cstring>
-#include <numeric>
 #include <tuple>
 
 namespace laggard {
@@ -130,12 +129,9 @@ void PieceReader::close_open_piece(int64_t ns) {
   std::atomic_thread_fence(std::memory_order_acquire);
 
   const int64_t busy_ticks = ticks_since(start_, open.last_ticks);
-  const auto sum = [](const std::vector<int64_t>& all) {
-    return static_cast<int64_t>(std::accumulate(all.begin(), all.end(), uint64_t{0}));
-  };
   const bool is_sound = live.start.checksum == start_.checksum && ring_->head.load() == head_ &&
-                        sum(ticks) == busy_ticks && sum(values) == open.added_ns &&
-                        open.depth <= OpenPiece::kMaxDepth &&
+                        sum_of(ticks) == busy_ticks && open.is_adding == 0 &&
+                        sum_of(values) == open.added_ns && open.depth <= OpenPiece::kMaxDepth &&
                         open.stack[open.depth].region <= shape_.max_regions;
   const int64_t still_ns = ns - start_.ns - to_ns(busy_ticks, start_);
   if (!is_sound || still_ns < 0 || still_ns > kMaxStepNs) return;

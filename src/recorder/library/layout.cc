@@ -11,6 +11,7 @@ namespace laggard {
 
 [[gnu::flatten]] LAGGARD_PUBLISHES uint32_t checksum_of(const void* bytes, size_t size,
                                                         uint64_t seed) {
+  if (bytes == nullptr) __builtin_unreachable();
   return static_cast<uint32_t>(XXH64(bytes, size, seed));
 }
 

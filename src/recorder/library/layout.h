@@ -15,6 +15,7 @@
 #include <atomic>
 #include <cstdint>
 #include <cstdio>
+#include <span>
 
 #include "model/limits.h"
 #include "model/row.h"
@@ -143,10 +144,11 @@ struct OpenPiece {
   int64_t last_ticks;
   int64_t added_ns;
   uint32_t depth;
+  uint32_t is_adding;         // A call may have read the clock, and not yet added its time.
   Open stack[kMaxDepth + 1];  // The first takes the time outside every region.
 };
 
-struct RingState {
+struct RingState {  // NOLINT(clang-analyzer-optin.performance.Padding): by who writes what.
   static constexpr size_t kNameBytes = 64;
   // In `parents`, followed by one number for each region.
   enum Parent : uint16_t { kNotEntered, kNoOneParent, kFirstParent };
@@ -208,6 +210,13 @@ Part* part_of(RingHeader* ring, size_t offset) {
 }
 
 uint32_t checksum_of(const void* bytes, size_t size, uint64_t seed);
+
+// Wraps around, since a stray write may have left any values.
+inline int64_t sum_of(std::span<const int64_t> values) {
+  uint64_t sum = 0;
+  for (const int64_t value : values) sum += static_cast<uint64_t>(value);
+  return static_cast<int64_t>(sum);
+}
 
 // Of a record that begins with its own checksum.
 inline uint32_t seal_of(const void* record, size_t size, uint64_t seed = 0) {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <numeric>
 #include <utility>
 
 #include "recorder/library/warm_up.h"
@@ -119,12 +118,9 @@ LAGGARD_PUBLISHES void PieceWriter::mend_start() {
 }
 
 LAGGARD_PUBLISHES bool PieceWriter::is_intact() const {
-  const auto sum = [&](const int64_t* values) {
-    return std::accumulate(values, values + regions_.size(), uint64_t{0});
-  };
-  return sum(ticks_) + ticks_[no_region_] ==
-             static_cast<uint64_t>(open_.last_ticks) - start_.ticks &&
-         sum(ns_) == static_cast<uint64_t>(open_.added_ns);
+  const auto timed =
+      std::array{sum_of({ticks_, regions_.size()}), ticks_[no_region_], start_.ticks};
+  return sum_of(timed) == open_.last_ticks && sum_of({ns_, regions_.size()}) == open_.added_ns;
 }
 
 LAGGARD_PUBLISHES void PieceWriter::convert_ticks(double ns_a_tick) {

@@ -102,6 +102,7 @@ Recorder::Recorder(RingHeader* ring, const Options& options, const Clock& clock)
                 ring->shape.pieces_offset - ring->shape.table_offset},
                &ring->table_bytes),
       sum_steps_(options.sum_steps),
+      // NOLINTNEXTLINE(clang-analyzer-optin.cplusplus.UninitializedObject): the ring is all zero.
       pieces_(ring, regions_, clock, row_label_) {}
 
 int Recorder::set(const char* name, const char* value) {
@@ -135,11 +136,16 @@ void Recorder::end_other_than_innermost(int region) {
   open_.depth = level - 1;
 }
 
-// The added time belongs to the tick in which it is added.
+// The added time belongs to the tick in which it is added. However long the process is stopped
+// in here, the agent must not close that tick without it.
 int Recorder::add(int region, int64_t ns) {
   if (!regions_.has(region) || !pieces_.can_add(region, ns)) return LAGGARD_INVALID;
+  open_.is_adding = 1;
+  std::atomic_signal_fence(std::memory_order_seq_cst);
   if (state_.windows != Windows::kSteps) pieces_.charge(current(), ticks());
   pieces_.add(region, ns);
+  std::atomic_thread_fence(std::memory_order_release);
+  open_.is_adding = 0;
   fresh_ = true;
   return LAGGARD_OK;
 }
