@@ -54,6 +54,7 @@ def test_the_tarball_traces_an_mpi_program_on_glibc_2_28_without_root(laggard, p
     assert "version 2.28" in done.stdout
     laggard.path = prefix / "bin" / "laggard"
     assert [entry["ranks"][0] for entry in laggard.json("slowest", "job/t.lag", "--total")[:5]] == [1] * 5
+    assert any("main" in region["name"] for region in laggard.json("info", "job/t.lag")[0]["regions"])
 
 
 def test_programs_build_against_the_tarball_with_this_machines_compilers(prefix, tmp_path):
