@@ -7,7 +7,7 @@ no root, and their compilers and libraries come from modules of any age.
 |---|---|---|
 | Link the program statically (not built) | One file | conda-forge has no static Abseil or oneTBB, static glibc cannot resolve host names through NSS, and the Python reader must be a shared library anyway |
 | Build in a container of an old distribution (not built) | Familiar | Needs a container engine, and a C++20 compiler and all libraries built there |
-| conda-forge's compilers with its glibc 2.28 sysroot, and its libraries bundled (chosen) | The same build checks the newest compiler and libraries. 9 MB | Needs `micromamba` where the tarball is made |
+| conda-forge's compilers with its glibc 2.28 sysroot, and its libraries bundled (chosen) | The same build checks the newest compiler and libraries. 12 MB | Needs `micromamba` where the tarball is made |
 
 The bundled libraries get names of their own, such as `libstdc++-laggard.so.6`. The loader takes
 whatever library of a name is in the process already, and Python has usually loaded the system's

@@ -104,7 +104,7 @@ void pass_to_ranks(Launcher launcher, Arguments& command, Variables& variables) 
 std::string advice_on_unheard_ranks(Launcher launcher, bool hosts_were_launched) {
   if (hosts_were_launched) {
     return "each rank must run on one of the job's hosts, get the variables whose names start with "
-           "LAGGARD_ (and LD_PRELOAD, for --mpi), and record";
+           "LAGGARD_ as well as LD_PRELOAD, and record";
   }
   constexpr const char* kHostLauncher =
       "give --host-launcher a command that starts what follows it once on each host, such as "
