@@ -41,7 +41,7 @@ Score zfp_round_trip(const Scaled& block, double accuracy, std::vector<float>& d
 }  // namespace
 
 Scaled::Scaled(const Block& block, const Tallies& tallies)
-    : ranks(block.shape.tiling.ranks), windows(tallies.rows()), regions(tallies.regions()) {
+    : ranks(block.shape.tiling.ranks), windows(tallies.planes()), regions(tallies.regions()) {
   std::vector<float> tolerances(windows, 1);
   for (size_t window = 0; window < windows; ++window) {
     for (size_t region = 0; region < regions; ++region) {

@@ -30,7 +30,7 @@ size_t gaps(const BlockShape& shape, const Summary& summary, bool recent_ranks) 
   std::array<BitModel, kSlowest> known;
   std::vector<Column> columns(shape.regions.size() + 1);
   std::vector<BitModel> empty(columns.size());
-  for (size_t row = 0; row < summary.windows.rows(); ++row) {
+  for (size_t row = 0; row < summary.windows.planes(); ++row) {
     for (size_t index = 0; index < columns.size(); ++index) {
       const Tally& tally = summary.windows.at(row, index);
       Column& column = columns[index];

@@ -19,8 +19,8 @@ struct Chapter {
 
 class ChapterSearch {
  public:
-  // The rows and levels must outlive it.
-  ChapterSearch(const WindowRows& rows, const DecodedLevels& levels, const Chapter& chapter);
+  // The planes and levels must outlive it.
+  ChapterSearch(const WindowPlanes& planes, const DecodedLevels& levels, const Chapter& chapter);
 
   // By rank, column and step.
   std::vector<Spell> find_spells() const;
@@ -30,11 +30,11 @@ class ChapterSearch {
  private:
   bool swings(size_t column) const;
   void add_spells(const Excursion& excursion, std::vector<Spell>& spells) const;
-  int64_t least_usual_ns(const Spell& spell, size_t place, Range<size_t> rows) const;
-  bool is_proven(const Spell& spell, Range<size_t> rows) const;
-  bool stays_slow(const Spell& spell, size_t place, size_t row, int direction) const;
+  int64_t least_usual_ns(const Spell& spell, size_t place, Range<size_t> planes) const;
+  bool is_proven(const Spell& spell, Range<size_t> planes) const;
+  bool stays_slow(const Spell& spell, size_t place, size_t plane, int direction) const;
 
-  const WindowRows& rows_;
+  const WindowPlanes& planes_;
   const DecodedLevels& levels_;
   Chapter chapter_;
   Range<size_t> seen_;

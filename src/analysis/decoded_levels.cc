@@ -34,21 +34,22 @@ std::vector<DecodedLevels> split_by_group(const query::Trace& trace,
   return groups;
 }
 
-void copy_tile(Grid& grid, const WindowRows& rows, size_t first_row,
+void copy_tile(Grid& grid, const WindowPlanes& planes, size_t first_plane,
                std::span<DecodedLevels> groups) {
   const RankRange tile = grid.ranks();
   std::vector<Level> levels(tile.count);
   for (size_t column = 0; column < grid.regions(); ++column) {
-    for (size_t row = 0; row < grid.windows() && !groups[0].columns[column].empty(); ++row) {
-      const std::span<int64_t> line = grid.line(row, column);
-      if (const auto steps = static_cast<int64_t>(rows.steps(first_row + row).count); steps > 1) {
+    for (size_t plane = 0; plane < grid.windows() && !groups[0].columns[column].empty(); ++plane) {
+      const std::span<int64_t> line = grid.line(plane, column);
+      if (const auto steps = static_cast<int64_t>(planes.steps(first_plane + plane).count);
+          steps > 1) {
         for (int64_t& ns : line) ns /= steps;
       }
       take_levels(line, levels.data());
       for (DecodedLevels& group : groups) {
         const std::span ranks(std::ranges::lower_bound(group.ranks, tile.first),
                               std::ranges::lower_bound(group.ranks, tile.end()));
-        Level* into = group.columns[column].data() + (first_row + row) * group.ranks.size() +
+        Level* into = group.columns[column].data() + (first_plane + plane) * group.ranks.size() +
                       (ranks.data() - group.ranks.data());
         if (ranks.size() == tile.count) {
           std::ranges::copy(levels, into);
@@ -62,8 +63,8 @@ void copy_tile(Grid& grid, const WindowRows& rows, size_t first_row,
 
 }  // namespace
 
-WindowRows::WindowRows(const query::Trace& trace, Range<size_t> blocks,
-                       std::vector<Unreadable>& unreadable)
+WindowPlanes::WindowPlanes(const query::Trace& trace, Range<size_t> blocks,
+                           std::vector<Unreadable>& unreadable)
     : trace_(trace), sources_(blocks.count) {
   std::mutex mutex;
   query::parallel_for(blocks.count, [&](size_t i) {
@@ -76,58 +77,60 @@ WindowRows::WindowRows(const query::Trace& trace, Range<size_t> blocks,
   });
   std::erase_if(sources_, [](const Source& of) { return !of.reader; });
   for (Source& source : sources_) {
-    source.first_row = rows_.size();
-    uint32_t row = 0;
+    source.first_plane = planes_.size();
+    uint32_t plane = 0;
     for (const StepRange& steps : source.reader->block().shape.windows)
-      rows_.push_back({steps, source.reader.get(), row++});
+      planes_.push_back({steps, source.reader.get(), plane++});
   }
 }
 
-size_t WindowRows::row_of(uint64_t step) const {
-  return std::ranges::upper_bound(rows_, step, {}, [](const Row& of) { return of.steps.end(); }) -
-         rows_.begin();
+size_t WindowPlanes::plane_of(uint64_t step) const {
+  return std::ranges::upper_bound(planes_, step, {},
+                                  [](const Plane& of) { return of.steps.end(); }) -
+         planes_.begin();
 }
 
-double WindowRows::tolerance_ns(size_t row, size_t column) const {
-  return static_cast<double>(reader(row).tolerance_ns(rows_[row].row_in_block, column)) /
-         static_cast<double>(steps(row).count);
+double WindowPlanes::tolerance_ns(size_t plane, size_t column) const {
+  return static_cast<double>(reader(plane).tolerance_ns(planes_[plane].plane_in_block, column)) /
+         static_cast<double>(steps(plane).count);
 }
 
-double WindowRows::ordinary_ns(size_t row, size_t column) const {
-  const query::BlockReader& of = reader(row);
-  const Tally& tally = of.tally(of.summary().windows, rows_[row].row_in_block, column);
+double WindowPlanes::ordinary_ns(size_t plane, size_t column) const {
+  const query::BlockReader& of = reader(plane);
+  const Tally& tally = of.tally(of.summary().windows, planes_[plane].plane_in_block, column);
   const auto slowest = tally.slowest().first(std::min(tally.listed, trace_.ranks() / 2));
   __int128 sum_ns = tally.sum_ns;
   for (const RankValue& entry : slowest) sum_ns -= entry.ns;
   return static_cast<double>(sum_ns) /
-         static_cast<double>((trace_.ranks() - slowest.size()) * steps(row).count);
+         static_cast<double>((trace_.ranks() - slowest.size()) * steps(plane).count);
 }
 
-std::optional<int64_t> WindowRows::exact_ns(size_t row, size_t column, uint32_t rank) const {
-  const query::BlockReader& of = reader(row);
-  const auto list = of.tally(of.summary().windows, rows_[row].row_in_block, column).slowest();
+std::optional<int64_t> WindowPlanes::exact_ns(size_t plane, size_t column, uint32_t rank) const {
+  const query::BlockReader& of = reader(plane);
+  const auto list = of.tally(of.summary().windows, planes_[plane].plane_in_block, column).slowest();
   const auto entry = std::ranges::find(list, rank, &RankValue::rank);
   return entry != list.end() ? std::optional(entry->ns) : std::nullopt;
 }
 
-std::vector<DecodedLevels> decode_levels(const WindowRows& rows, std::span<const uint32_t> tiles,
+std::vector<DecodedLevels> decode_levels(const WindowPlanes& planes,
+                                         std::span<const uint32_t> tiles,
                                          std::vector<Unreadable>& unreadable) {
-  const std::vector<Region>& regions = rows.trace().regions();
-  std::vector<DecodedLevels> groups = split_by_group(rows.trace(), tiles);
+  const std::vector<Region>& regions = planes.trace().regions();
+  std::vector<DecodedLevels> groups = split_by_group(planes.trace(), tiles);
   for (DecodedLevels& group : groups) group.columns.resize(regions.size());
   query::parallel_for(regions.size(), [&](size_t column) {
     if (regions[column].kind == RegionKind::kWait) return;
     for (DecodedLevels& group : groups)
-      group.columns[column].resize(rows.size() * group.ranks.size());
+      group.columns[column].resize(planes.size() * group.ranks.size());
   });
 
   std::mutex mutex;
-  query::parallel_for(rows.sources().size() * tiles.size(), [&](size_t task) {
-    const WindowRows::Source& source = rows.sources()[task / tiles.size()];
+  query::parallel_for(planes.sources().size() * tiles.size(), [&](size_t task) {
+    const WindowPlanes::Source& source = planes.sources()[task / tiles.size()];
     try {
       query::BorrowedGrid grid;
       source.reader->decode_tile(tiles[task % tiles.size()], grid);
-      copy_tile(grid, rows, source.first_row, groups);
+      copy_tile(grid, planes, source.first_plane, groups);
     } catch (const Error& error) {
       const std::lock_guard lock(mutex);
       unreadable.push_back({source.reader->block().steps(), error.what()});

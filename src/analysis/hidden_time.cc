@@ -62,11 +62,11 @@ void for_each_row(const query::Trace& trace, const Bundle& bundle, auto visit) {
   for (const query::Window& window : trace.windows(bundle.steps)) {
     if (!window.saved()) continue;
     if (!trace.block(window.block).shape.step_lists) {
-      visit(window.block, window.row);
+      visit(window.block, window.plane);
       continue;
     }
     for (uint64_t i = 0; i < window.steps.count; ++i) {
-      if (bundle.steps.contains(window.steps.first + i)) visit(window.block, window.step_row + i);
+      if (bundle.steps.contains(window.steps.first + i)) visit(window.block, window.step_plane + i);
     }
   }
 }
@@ -77,7 +77,7 @@ Shrinking shrink(const query::Trace& trace, std::span<const Bundle> bundles) {
   for (size_t i = 0; i < bundles.size(); ++i) {
     for_each_row(trace, bundles[i], [&](uint32_t block, size_t row) {
       const Summary& summary = readers.try_emplace(block, trace, block).first->second.summary();
-      const Tallies& tallies = summary.steps.rows() > 0 ? summary.steps : summary.windows;
+      const Tallies& tallies = summary.steps.planes() > 0 ? summary.steps : summary.windows;
       for (size_t region = 0; region < tallies.regions(); ++region)
         after_ns[i] += Load::of(tallies.at(row, region), trace.ranks()).mean_ns;
     });
@@ -92,7 +92,7 @@ Shrinking shrink(const query::Trace& trace, std::span<const Bundle> bundles) {
       std::vector<double> work_ns;
       for_each_row(trace, bundles[i], [&](uint32_t block, size_t row) {
         const query::BlockReader& reader = readers.at(block);
-        const bool shared_out = reader.summary().steps.rows() > 0;
+        const bool shared_out = reader.summary().steps.planes() > 0;
         if (std::exchange(decoded, block) != block) {
           reader.decode_tile(tile, windows);
           if (shared_out) query::share_out_steps(trace, reader, windows, steps);

@@ -24,12 +24,12 @@ constexpr double kRoutineQuantile = 0.75;
 constexpr double kSwingRatio = 1.3;
 constexpr double kSwingShare = 0.2;
 
-Tick::Busy busy_rank(const query::Block& block, const Tallies& tallies, size_t row,
+Tick::Busy busy_rank(const query::Block& block, const Tallies& tallies, size_t plane,
                      RankValue work) {
   Tick::Busy busy = {.rank = work.rank, .work_ns = work.ns};
   for (size_t region = 0; region < tallies.regions(); ++region) {
     if (block.shape.regions[region].kind == RegionKind::kWait) continue;
-    for (const RankValue& entry : tallies.at(row, region).slowest()) {
+    for (const RankValue& entry : tallies.at(plane, region).slowest()) {
       if (entry.rank != work.rank) continue;
       Tick::Part& least = *std::ranges::min_element(busy.parts, {}, &Tick::Part::ns);
       if (entry.ns > least.ns) least = {block.columns[region], entry.ns};
@@ -72,17 +72,17 @@ Spell spell_of(std::span<const Tick> holdup, uint32_t rank) {
 std::vector<Tick> ticks_in(const query::Block& block, const Summary& summary) {
   const Tallies* tallies = step_tallies(block, summary);
   if (block.cut() != query::Cut::kClock || tallies == nullptr) return {};
-  std::vector<Tick> ticks(tallies->rows());
-  for (size_t row = 0; row < ticks.size(); ++row) {
-    Tick& tick = ticks[row];
-    tick.step = block.times[row].step;
-    auto others_ns = static_cast<double>(tallies->total_work(row).sum_ns);
-    for (const RankValue& entry : tallies->total_work(row).slowest()) {
+  std::vector<Tick> ticks(tallies->planes());
+  for (size_t plane = 0; plane < ticks.size(); ++plane) {
+    Tick& tick = ticks[plane];
+    tick.step = block.times[plane].step;
+    auto others_ns = static_cast<double>(tallies->total_work(plane).sum_ns);
+    for (const RankValue& entry : tallies->total_work(plane).slowest()) {
       // One rank is left to stand for the others.
       if (static_cast<double>(entry.ns) < kBusyShare * static_cast<double>(block.tick_ns) ||
           tick.busy.size() + 1 == block.shape.tiling.ranks)
         break;
-      tick.busy.push_back(busy_rank(block, *tallies, row, entry));
+      tick.busy.push_back(busy_rank(block, *tallies, plane, entry));
       others_ns -= static_cast<double>(entry.ns);
     }
     tick.others_ns = others_ns / static_cast<double>(block.shape.tiling.ranks - tick.busy.size());

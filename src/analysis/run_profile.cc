@@ -29,10 +29,10 @@ Piece read_piece(const query::Trace& trace, size_t index, StepRange selected) {
     return piece;
   }
   piece.regions.resize(block.columns.size());
-  const bool by_step = summary.steps.rows() > 0;
+  const bool by_step = summary.steps.planes() > 0;
   const Tallies& tallies = by_step ? summary.steps : summary.windows;
   auto time = block.times.begin();
-  for (size_t index = 0; index < tallies.rows(); ++index) {
+  for (size_t index = 0; index < tallies.planes(); ++index) {
     RunProfile::Row row = {by_step ? StepRange{time->step, 1} : block.shape.windows[index]};
     for (uint64_t i = 0; i < row.steps.count; ++i) row.wall_ns += (time++)->wall_ns;
     if (!selected.overlaps(row.steps)) continue;

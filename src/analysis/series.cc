@@ -61,7 +61,7 @@ void measure(const query::Trace& trace, const Tallies& tallies, Moment& moment,
 
 Piece piece_of(const query::Trace& trace, size_t index, const Summary& summary, StepRange steps) {
   const query::Block& block = trace.block(index);
-  const bool by_step = summary.steps.rows() > 0;
+  const bool by_step = summary.steps.planes() > 0;
   const size_t columns = trace.regions().size();
   Piece piece;
   uint32_t step_row = 0;
@@ -100,7 +100,7 @@ StepRange whole_windows(const query::Trace& trace, StepRange steps) {
 }  // namespace
 
 const Tallies& finest_tallies(const Summary& summary) {
-  return summary.steps.rows() > 0 ? summary.steps : summary.windows;
+  return summary.steps.planes() > 0 ? summary.steps : summary.windows;
 }
 
 bool lies_within(const query::Trace& trace, size_t column, size_t outer) {

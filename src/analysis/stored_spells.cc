@@ -25,10 +25,10 @@ double understatement(const query::Block& block, const Summary& summary, const S
   if ((peers && block.cut() == query::Cut::kSteps) || tallies == nullptr) return 1;
   std::vector<double> sums;
   double now = 0;
-  for (size_t row = 0; row < tallies->rows(); ++row) {
-    const auto sum = static_cast<double>(tallies->at(row, stall.region).sum_ns);
+  for (size_t plane = 0; plane < tallies->planes(); ++plane) {
+    const auto sum = static_cast<double>(tallies->at(plane, stall.region).sum_ns);
     sums.push_back(sum);
-    if (block.times[row].step == stall.step) now = sum;
+    if (block.times[plane].step == stall.step) now = sum;
   }
   if (block.cut() == query::Cut::kClock && swings_between_ticks(sums)) return INFINITY;
   std::erase(sums, 0);
@@ -46,7 +46,7 @@ double understatement(const query::Block& block, const Summary& summary, const S
 
 const Tallies* step_tallies(const query::Block& block, const Summary& summary) {
   if (!block.shape.widened()) return &summary.windows;
-  return summary.steps.rows() > 0 ? &summary.steps : nullptr;
+  return summary.steps.planes() > 0 ? &summary.steps : nullptr;
 }
 
 std::vector<Spell> spells_in(const query::Block& block, const Summary& summary) {
@@ -87,21 +87,21 @@ std::vector<Spell> join_spells(std::vector<Spell> spells) {
 BlockEnds::BlockEnds(const query::Block& block, const Summary& summary) {
   const Tallies* tallies = step_tallies(block, summary);
   if (tallies == nullptr) return;
-  const size_t last = tallies->rows() - 1;
+  const size_t last = tallies->planes() - 1;
   const size_t depth = std::min<size_t>(kLastingSteps, last);
-  const std::array rows = {size_t{0}, depth, last, last - depth};
-  lists_ = Tallies(rows.size(), tallies->regions());
-  for (size_t i = 0; i < rows.size(); ++i)
-    std::copy_n(&tallies->at(rows[i], 0), tallies->regions(), &lists_.at(i, 0));
+  const std::array planes = {size_t{0}, depth, last, last - depth};
+  lists_ = Tallies(planes.size(), tallies->regions());
+  for (size_t i = 0; i < planes.size(); ++i)
+    std::copy_n(&tallies->at(planes[i], 0), tallies->regions(), &lists_.at(i, 0));
 }
 
 bool BlockEnds::allows_end_of(const Spell& spell, const query::Block& block) const {
   const std::optional<size_t> region = block.region_of(spell.column);
   if (!region) return true;
-  const size_t first_row = block.steps().first > spell.steps.first ? 0 : 2;
-  bool known = lists_.rows() > 0;
-  for (size_t row = first_row; row < std::min(first_row + 2, lists_.rows()); ++row) {
-    const auto list = lists_.at(row, *region).slowest();
+  const size_t first_plane = block.steps().first > spell.steps.first ? 0 : 2;
+  bool known = lists_.planes() > 0;
+  for (size_t plane = first_plane; plane < std::min(first_plane + 2, lists_.planes()); ++plane) {
+    const auto list = lists_.at(plane, *region).slowest();
     const auto entry = std::ranges::find(list, spell.rank, &RankValue::rank);
     if (static_cast<double>((entry == list.end() ? list.back() : *entry).ns) < spell.halfway_ns())
       return true;

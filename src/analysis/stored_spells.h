@@ -13,7 +13,7 @@
 
 namespace laggard::analysis {
 
-// The tallies that have a row for each step, or null.
+// The tallies that have a plane for each step, or null.
 const Tallies* step_tallies(const query::Block& block, const Summary& summary);
 
 // The block's own spells, which may go on in its neighbours.
@@ -32,7 +32,7 @@ class BlockEnds {
   bool allows_end_of(const Spell& spell, const query::Block& block) const;
 
  private:
-  Tallies lists_;  // Two rows for the start, then two for the end. None if steps have no lists.
+  Tallies lists_;  // Two planes for the start, then two for the end. None if steps have no lists.
 };
 
 }  // namespace laggard::analysis

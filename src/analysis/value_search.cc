@@ -39,11 +39,11 @@ std::vector<Chapter> chapters_of(const query::Trace& trace, StepRange steps) {
 
 // Ranks are compared across as many tiles as fit, taken from all over the run so that a stall on
 // one part of it leaves some spared.
-std::vector<std::vector<uint32_t>> tile_sets(const query::Trace& trace, size_t rows,
+std::vector<std::vector<uint32_t>> tile_sets(const query::Trace& trace, size_t planes,
                                              const query::Selection& selection) {
   const Tiling tiling = trace.tiling();
   const size_t tile_levels =
-      rows * trace.regions().size() * std::min(tiling.tile_ranks, tiling.ranks);
+      planes * trace.regions().size() * std::min(tiling.tile_ranks, tiling.ranks);
   const size_t most_tiles = std::max<size_t>(kMostLevels / std::max<size_t>(tile_levels, 1), 2);
   std::vector<std::vector<uint32_t>> sets((tiling.tiles() + most_tiles - 1) / most_tiles);
   for (uint32_t tile = 0; tile < tiling.tiles(); ++tile) sets[tile % sets.size()].push_back(tile);
@@ -59,17 +59,17 @@ void search_chapters(const query::Trace& trace, std::span<const Chapter> chapter
                      std::span<uint8_t> refuted, ValueSearch& found) {
   const StepRange seen = {chapters[0].seen.first,
                           chapters.back().seen.end() - chapters[0].seen.first};
-  const WindowRows rows(trace, trace.blocks(seen), found.unreadable);
+  const WindowPlanes planes(trace, trace.blocks(seen), found.unreadable);
   std::vector<size_t> nearby;
   for (size_t i = 0; i < stored.size(); ++i) {
     if (seen.contains(stored[i].steps.first)) nearby.push_back(i);
   }
   for (const std::vector<uint32_t>& tiles : sets) {
-    const std::vector<DecodedLevels> groups = decode_levels(rows, tiles, found.unreadable);
+    const std::vector<DecodedLevels> groups = decode_levels(planes, tiles, found.unreadable);
     query::parallel_in_order(
         groups.size() * chapters.size(),
         [&](size_t task) {
-          const ChapterSearch search(rows, groups[task % groups.size()],
+          const ChapterSearch search(planes, groups[task % groups.size()],
                                      chapters[task / groups.size()]);
           std::vector<Spell> spells = search.find_spells();
           for (const size_t i : nearby) {
@@ -84,9 +84,9 @@ void search_chapters(const query::Trace& trace, std::span<const Chapter> chapter
 }
 
 ValueSearch search(const query::Trace& trace, std::span<const Chapter> chapters,
-                   size_t chapter_rows, const query::Selection& selection,
+                   size_t chapter_planes, const query::Selection& selection,
                    std::vector<Spell>& stored) {
-  const std::vector<std::vector<uint32_t>> sets = tile_sets(trace, chapter_rows, selection);
+  const std::vector<std::vector<uint32_t>> sets = tile_sets(trace, chapter_planes, selection);
   const size_t chapter_levels =
       kChapterWindows * std::max<size_t>(trace.regions().size(), 1) * trace.ranks();
   const size_t at_once = std::clamp<size_t>(kMostLevels / chapter_levels, 1, kMostChapters);

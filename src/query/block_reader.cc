@@ -50,19 +50,19 @@ BlockReader::BlockReader(const Trace& trace, size_t block)
   for (uint32_t rank = 0; rank < all_zero_.listed; ++rank) all_zero_.entries[rank].rank = rank;
 }
 
-const Tally& BlockReader::tally(const Tallies& tallies, size_t row, size_t column) const {
+const Tally& BlockReader::tally(const Tallies& tallies, size_t plane, size_t column) const {
   const std::optional<size_t> region = block_.region_of(column);
-  return region ? tallies.at(row, *region) : all_zero_;
+  return region ? tallies.at(plane, *region) : all_zero_;
 }
 
-int64_t BlockReader::tolerance_ns(size_t row, size_t column) const {
+int64_t BlockReader::tolerance_ns(size_t plane, size_t column) const {
   const std::optional<size_t> own = block_.region_of(column);
   if (!own) return 0;
   int64_t window_max = 0;
   for (size_t region = 0; region < block_.columns.size(); ++region) {
-    window_max = std::max(window_max, summary_.windows.at(row, region).max_ns());
+    window_max = std::max(window_max, summary_.windows.at(plane, region).max_ns());
   }
-  return block_.shape.bounds.tolerance(window_max, summary_.windows.at(row, *own).max_ns());
+  return block_.shape.bounds.tolerance(window_max, summary_.windows.at(plane, *own).max_ns());
 }
 
 const codec::BlockDecoder& BlockReader::decoder() const {
@@ -112,11 +112,11 @@ void BlockReader::decode_columns(Decode decode, uint32_t tile, Grid& windows) co
   windows.reshape(own.windows(), columns, own.ranks());
   for (size_t column = 0; column < columns; ++column) {
     const std::optional<size_t> region = block_.region_of(column);
-    for (size_t row = 0; row < own.windows(); ++row) {
+    for (size_t plane = 0; plane < own.windows(); ++plane) {
       if (region) {
-        std::ranges::copy(own.line(row, *region), windows.line(row, column).begin());
+        std::ranges::copy(own.line(plane, *region), windows.line(plane, column).begin());
       } else {
-        std::ranges::fill(windows.line(row, column), 0);
+        std::ranges::fill(windows.line(plane, column), 0);
       }
     }
   }

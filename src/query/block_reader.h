@@ -28,10 +28,10 @@ class BlockReader {
   const Block& block() const { return block_; }
   // Its regions are the block's own.
   const Summary& summary() const { return summary_; }
-  // One of the trace's columns in a row of summary().windows or summary().steps.
-  const Tally& tally(const Tallies& tallies, size_t row, size_t column) const;
+  // One of the trace's columns in a plane of summary().windows or summary().steps.
+  const Tally& tally(const Tallies& tallies, size_t plane, size_t column) const;
   // The most by which a decoded value of that window and column can differ from the true one.
-  int64_t tolerance_ns(size_t row, size_t column) const;
+  int64_t tolerance_ns(size_t plane, size_t column) const;
 
   // Fills `windows` with a plane for each of the block's windows, in the trace's columns.
   void decode_tile(uint32_t tile, Grid& windows) const;

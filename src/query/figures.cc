@@ -26,8 +26,8 @@ void add(Tally& tally, RankValue entry) {
 
 Summary empty_like(const Summary& whole) {
   Summary summary;
-  summary.windows = Tallies(whole.windows.rows(), whole.windows.regions());
-  summary.steps = Tallies(whole.steps.rows(), whole.steps.regions());
+  summary.windows = Tallies(whole.windows.planes(), whole.windows.regions());
+  summary.steps = Tallies(whole.steps.planes(), whole.steps.regions());
   return summary;
 }
 
@@ -35,7 +35,7 @@ Summary empty_like(const Summary& whole) {
 template <typename Visit>
 void for_each_pair(Summary& own, const Summary& other, Visit visit) {
   for (Tallies Summary::*part : {&Summary::windows, &Summary::steps}) {
-    for (size_t place = 0; place < (own.*part).rows(); ++place) {
+    for (size_t place = 0; place < (own.*part).planes(); ++place) {
       for (size_t region = 0; region <= (own.*part).regions(); ++region) {
         visit((own.*part).at(place, region), (other.*part).at(place, region));
       }
@@ -57,15 +57,15 @@ class TileTallier {
   Summary tally() {
     for (const Window& window : trace_.windows(reader_.block().steps())) {
       if (!window.saved()) continue;
-      tally_lines(part_.windows, window.row, [&](size_t region) { return line(window, region); });
-      if (part_.steps.rows() > 0) tally_steps(window);
+      tally_lines(part_.windows, window.plane, [&](size_t region) { return line(window, region); });
+      if (part_.steps.planes() > 0) tally_steps(window);
     }
     return std::move(part_);
   }
 
  private:
   std::span<const int64_t> line(const Window& window, size_t region) const {
-    return tile_.line(window.row, reader_.block().columns[region]);
+    return tile_.line(window.plane, reader_.block().columns[region]);
   }
 
   void tally_steps(const Window& window) {
@@ -74,7 +74,7 @@ class TileTallier {
       shares.emplace_back(reader_, window, column);
     std::vector<int64_t> ns(tile_.ranks().count);
     for (uint64_t i = 0; i < window.steps.count; ++i) {
-      tally_lines(part_.steps, window.step_row + i, [&](size_t region) {
+      tally_lines(part_.steps, window.step_plane + i, [&](size_t region) {
         shares[region].share_out(window.steps.first + i, tile_.ranks(), line(window, region), ns);
         return std::span<const int64_t>(ns);
       });

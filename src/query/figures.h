@@ -23,7 +23,7 @@ class Figures {
   const Summary& summary() const { return of_group_ ? *of_group_ : reader_.summary(); }
   // The steps' tallies if the block has them, else the windows'.
   const Tallies& finest() const {
-    return summary().steps.rows() > 0 ? summary().steps : summary().windows;
+    return summary().steps.planes() > 0 ? summary().steps : summary().windows;
   }
   // `tallies` are the summary's windows or its steps. With no column, it is that of total work.
   const Tally& tally(const Tallies& tallies, size_t place, std::optional<size_t> column) const;

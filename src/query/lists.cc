@@ -13,10 +13,10 @@ void for_each_list(const BlockReader& reader, const Window& window, const Select
   };
   const Summary& summary = reader.summary();
   const bool lists_steps = window.steps.count > 1 && reader.block().shape.step_lists;
-  visit_plane(window.steps, summary.windows, window.row, !lists_steps);
+  visit_plane(window.steps, summary.windows, window.plane, !lists_steps);
   const StepRange inside = lists_steps ? window.steps.within(selection.steps) : StepRange{};
   for (uint64_t step = inside.first; step < inside.end(); ++step) {
-    visit_plane({step, 1}, summary.steps, window.step_row + (step - window.steps.first), true);
+    visit_plane({step, 1}, summary.steps, window.step_plane + (step - window.steps.first), true);
   }
 }
 
@@ -29,8 +29,8 @@ void BlockLists::for_each(const Window& window, ListKind kind,
                           const std::function<void(const List&)>& visit) const {
   if (!group_) return for_each_list(figures_.reader(), window, selection_, kind, visit);
   const auto visit_list = [&](std::optional<size_t> column) {
-    visit({window.steps, column, figures_.tally(figures_.summary().windows, window.row, column),
-           figures_.tolerance_ns(window.row, column)});
+    visit({window.steps, column, figures_.tally(figures_.summary().windows, window.plane, column),
+           figures_.tolerance_ns(window.plane, column)});
   };
   if (kind == ListKind::kTotalWork) return visit_list(std::nullopt);
   for (const size_t column : selection_.columns) visit_list(column);

@@ -21,8 +21,8 @@ StepShares::StepShares(const BlockReader& reader, const Window& window, size_t c
   const Summary& summary = reader.summary();
   const bool keeps_lists = window.steps.count == 1 || reader.block().shape.step_lists;
   const auto tally_of = [&](size_t step) -> const Tally& {
-    return window.steps.count == 1 ? reader.tally(summary.windows, window.row, column)
-                                   : reader.tally(summary.steps, window.step_row + step, column);
+    return window.steps.count == 1 ? reader.tally(summary.windows, window.plane, column)
+                                   : reader.tally(summary.steps, window.step_plane + step, column);
   };
   if (keeps_lists) {
     double all_ns = 0;
@@ -84,8 +84,9 @@ void share_out_steps(const Trace& trace, const BlockReader& reader, const Grid& 
     for (size_t column = 0; window.saved() && column < windows.regions(); ++column) {
       const StepShares shares(reader, window, column);
       for (uint64_t i = 0; i < window.steps.count; ++i) {
-        shares.share_out(window.steps.first + i, windows.ranks(), windows.line(window.row, column),
-                         steps.line(window.step_row + i, column));
+        shares.share_out(window.steps.first + i, windows.ranks(),
+                         windows.line(window.plane, column),
+                         steps.line(window.step_plane + i, column));
       }
     }
   }

@@ -152,10 +152,10 @@ void Trace::take_block(const format::RecordHead& head, const format::Manifest& r
   Window window{.steps = {}, .gap = nullptr, .block = static_cast<uint32_t>(blocks_.size())};
   if (!saved.empty()) blocks_.push_back(block);
   const auto save_until = [&](uint64_t end) {
-    for (; window.row < saved.size() && saved[window.row].first < end; ++window.row) {
-      window.steps = saved[window.row];
+    for (; window.plane < saved.size() && saved[window.plane].first < end; ++window.plane) {
+      window.steps = saved[window.plane];
       windows_.push_back(window);
-      window.step_row += window.steps.count;
+      window.step_plane += window.steps.count;
     }
   };
   for (const format::Gap& gap : manifest.gaps()) {
@@ -267,7 +267,7 @@ std::span<const Window> Trace::windows(StepRange steps) const {
 }
 
 std::span<const StepTime> Trace::times(const Window& window) const {
-  return std::span(block(window.block).times).subspan(window.step_row, window.steps.count);
+  return std::span(block(window.block).times).subspan(window.step_plane, window.steps.count);
 }
 
 std::optional<Range<int64_t>> Trace::when(StepRange steps) const {

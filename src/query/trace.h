@@ -27,8 +27,8 @@ struct Window {
   StepRange steps;
   std::shared_ptr<const Gap> gap;  // Null if saved; the rest is for saved windows.
   uint32_t block = 0;              // Its place in Trace::block().
-  uint32_t row = 0;                // Its row in that block's windows, tallies and grids.
-  uint32_t step_row = 0;           // Its first step's row among that block's saved steps.
+  uint32_t plane = 0;              // Its plane in that block's windows, tallies and grids.
+  uint32_t step_plane = 0;         // Its first step's plane among that block's saved steps.
 
   bool saved() const { return gap == nullptr; }
 };

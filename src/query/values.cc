@@ -32,7 +32,7 @@ struct TileRanks {
   size_t place;
 };
 
-void copy_values(const Grid& grid, size_t row, std::span<const uint32_t> ranks,
+void copy_values(const Grid& grid, size_t plane, std::span<const uint32_t> ranks,
                  std::span<const size_t> columns, double* out) {
   // A few ranks at a time, so that their rows stay in the cache while the columns are filled in.
   constexpr size_t kRanksAtOnce = 32;
@@ -40,7 +40,7 @@ void copy_values(const Grid& grid, size_t row, std::span<const uint32_t> ranks,
   for (size_t first = 0; first < ranks.size(); first += kRanksAtOnce) {
     const size_t end = std::min(first + kRanksAtOnce, ranks.size());
     for (size_t c = 0; c < columns.size(); ++c) {
-      const std::span<const int64_t> line = grid.line(row, columns[c]);
+      const std::span<const int64_t> line = grid.line(plane, columns[c]);
       for (size_t r = first; r < end; ++r) {
         out[r * columns.size() + c] = static_cast<double>(line[ranks[r] - tile_first]);
       }
@@ -48,13 +48,13 @@ void copy_values(const Grid& grid, size_t row, std::span<const uint32_t> ranks,
   }
 }
 
-void write_errors(const BlockReader& reader, size_t row, std::span<const uint32_t> ranks,
+void write_errors(const BlockReader& reader, size_t plane, std::span<const uint32_t> ranks,
                   std::span<const size_t> columns, double* out) {
   for (size_t c = 0; c < columns.size(); ++c) {
-    const auto tolerance = static_cast<double>(reader.tolerance_ns(row, columns[c]));
+    const auto tolerance = static_cast<double>(reader.tolerance_ns(plane, columns[c]));
     for (size_t r = 0; r < ranks.size(); ++r) out[r * columns.size() + c] = tolerance;
     for (const RankValue& exact :
-         reader.tally(reader.summary().windows, row, columns[c]).slowest()) {
+         reader.tally(reader.summary().windows, plane, columns[c]).slowest()) {
       const auto found = std::ranges::lower_bound(ranks, exact.rank);
       if (found == ranks.end() || *found != exact.rank) continue;
       out[(found - ranks.begin()) * columns.size() + c] = 0;
@@ -66,8 +66,8 @@ void write_errors(const BlockReader& reader, size_t row, std::span<const uint32_
 std::span<const Window> next_batch(std::span<const Window> windows, size_t most) {
   if (windows.size() <= most) return windows;
   const Window& next = windows[most];
-  const bool can_stop_short = next.saved() && next.row < most;
-  return windows.first(can_stop_short ? most - next.row : most);
+  const bool can_stop_short = next.saved() && next.plane < most;
+  return windows.first(can_stop_short ? most - next.plane : most);
 }
 
 Selection narrowed(Selection selection, std::span<const Window> windows) {
@@ -102,7 +102,7 @@ void visit_by_way_of_a_file(const Trace& trace, const Selection& selection,
       const std::string bytes = file.read(offset, ns.size() * sizeof(double));
       std::ranges::copy(bytes, reinterpret_cast<char*>(ns.data()));
       error_ns.assign(with_errors ? ns.size() : 0, kNan);
-      if (reader) write_errors(*reader, window.row, some, selection.columns, error_ns.data());
+      if (reader) write_errors(*reader, window.plane, some, selection.columns, error_ns.data());
       visit({{&window, 1}, some, ns, error_ns});
       offset += bytes.size();
       ranks = ranks.subspan(some.size());
@@ -149,9 +149,9 @@ void read_values(const Trace& trace, const Selection& selection, std::span<doubl
     for (const Window& window : tile.windows) {
       if (!window.saved()) continue;
       const size_t first = (&window - windows.data()) * plane_size + own.place * columns.size();
-      copy_values(tile.grid, window.row, own.ranks, columns, &ns[first]);
+      copy_values(tile.grid, window.plane, own.ranks, columns, &ns[first]);
       if (error_ns.empty()) continue;
-      write_errors(tile.reader, window.row, own.ranks, columns, &error_ns[first]);
+      write_errors(tile.reader, window.plane, own.ranks, columns, &error_ns[first]);
     }
   });
 }
@@ -176,7 +176,7 @@ void for_each_run(const Trace& trace, const Selection& selection,
     std::vector<double> ns(own.ranks.size() * columns);
     for (const Window& window : tile.windows) {
       if (!window.saved()) continue;
-      copy_values(tile.grid, window.row, own.ranks, selection.columns, ns.data());
+      copy_values(tile.grid, window.plane, own.ranks, selection.columns, ns.data());
       visit(start_of(window, own.place), ns);
     }
   });

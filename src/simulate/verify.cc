@@ -50,14 +50,14 @@ LAGGARD_VECTORISED void add_line(std::span<const int64_t> line, int64_t* __restr
   for (size_t i = 0; i < line.size(); ++i) into[i] += line[i];
 }
 
-void transpose(std::span<const int64_t> rows, size_t regions, Lines& lines) {
+void transpose(std::span<const int64_t> planes, size_t regions, Lines& lines) {
   constexpr size_t kRanksInCache = 64;
-  const size_t ranks = rows.size() / regions;
+  const size_t ranks = planes.size() / regions;
   for (size_t first = 0; first < ranks; first += kRanksInCache) {
     const size_t end = std::min(first + kRanksInCache, ranks);
     for (size_t region = 0; region < regions; ++region) {
       int64_t* const line = lines[region].data();
-      for (size_t rank = first; rank < end; ++rank) line[rank] = rows[rank * regions + region];
+      for (size_t rank = first; rank < end; ++rank) line[rank] = planes[rank * regions + region];
     }
   }
 }
@@ -75,17 +75,17 @@ class TileCheck {
         regions_(shape_.regions.size()),
         tile_(tile),
         ranks_(shape_.tiling.ranks_of({0, tile})),
-        rows_(ranks_.count * regions_),
+        planes_(ranks_.count * regions_),
         step_(regions_ + 1, std::vector<int64_t>(ranks_.count)) {}
 
   TileFindings run() && {
     thread_local Grid decoded;
     reader_.decode_tile(tile_, decoded);
-    for (size_t row = 0; row < shape_.windows.size(); ++row) {
-      const Lines& truth = read_window(shape_.windows[row]);
-      steps_ = shape_.windows[row];
-      check_tallies(truth, reader_.summary().windows, row);
-      check_values(truth, decoded, row);
+    for (size_t plane = 0; plane < shape_.windows.size(); ++plane) {
+      const Lines& truth = read_window(shape_.windows[plane]);
+      steps_ = shape_.windows[plane];
+      check_tallies(truth, reader_.summary().windows, plane);
+      check_values(truth, decoded, plane);
     }
     return std::move(findings_);
   }
@@ -93,15 +93,15 @@ class TileCheck {
  private:
   void read_step(uint64_t step) {
     steps_ = {step, 1};
-    source_.read(step, ranks_, rows_);
-    transpose(rows_, regions_, step_);
+    source_.read(step, ranks_, planes_);
+    transpose(planes_, regions_, step_);
     std::ranges::fill(step_[regions_], 0);
     for (size_t region = 0; region < regions_; ++region) {
       if (shape_.regions[region].kind == RegionKind::kWait) continue;
       add_line(step_[region], step_[regions_].data());
     }
     if (shape_.widened() && shape_.step_lists) {
-      check_tallies(step_, reader_.summary().steps, next_step_row_++);
+      check_tallies(step_, reader_.summary().steps, next_step_plane_++);
     }
   }
 
@@ -116,9 +116,10 @@ class TileCheck {
     return window_;
   }
 
-  void check_tallies(const Lines& truth, const Tallies& tallies, size_t row) {
+  void check_tallies(const Lines& truth, const Tallies& tallies, size_t plane) {
     for (size_t region = 0; region <= regions_; ++region) {
-      const Tally& tally = region < regions_ ? tallies.at(row, region) : tallies.total_work(row);
+      const Tally& tally =
+          region < regions_ ? tallies.at(plane, region) : tallies.total_work(plane);
       const LineFacts facts = facts_of(truth[region]);
       findings_.sums.push_back(facts.sum);
       findings_.tallies.push_back(&tally);
@@ -155,18 +156,18 @@ class TileCheck {
   }
 
   // The maxima come from the lists, which the tiles check between them.
-  void check_values(const Lines& truth, const Grid& decoded, size_t row) {
+  void check_values(const Lines& truth, const Grid& decoded, size_t plane) {
     const Tallies& tallies = reader_.summary().windows;
     int64_t window_max = 0;
     for (size_t region = 0; region < regions_; ++region) {
-      window_max = std::max(window_max, tallies.at(row, region).max_ns());
+      window_max = std::max(window_max, tallies.at(plane, region).max_ns());
     }
     const auto within = [](int64_t error, int64_t max, uint32_t ppm) {
       return __int128{error} * 1'000'000 <= __int128{max} * ppm;
     };
     for (size_t region = 0; region < regions_; ++region) {
-      const Tally& tally = tallies.at(row, region);
-      const std::span<const int64_t> line = decoded.line(row, region);
+      const Tally& tally = tallies.at(plane, region);
+      const std::span<const int64_t> line = decoded.line(plane, region);
       const int64_t error = largest_difference(truth[region], line.data());
       const std::optional<uint32_t> region_ppm = shape_.bounds.region_ppm;
       if (!within(error, window_max,
@@ -198,11 +199,11 @@ class TileCheck {
   uint32_t tile_;
   RankRange ranks_;
 
-  std::vector<int64_t> rows_;
+  std::vector<int64_t> planes_;
   Lines step_;
   Lines window_;
   StepRange steps_;  // What is being checked.
-  size_t next_step_row_ = 0;
+  size_t next_step_plane_ = 0;
   TileFindings findings_;
 };
 

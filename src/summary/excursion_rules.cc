@@ -29,7 +29,9 @@ constexpr double kClearRatio = 1.5;
 // Some rises exist only against a common level that does not apply to the rank.
 void ExcursionFinder::raise_baseline(std::span<const Level> levels, const RankSeries& series,
                                      Stretch& stretch) const {
-  const auto common_at = [&](int point) { return jumps_.steps()[series.points[point].row].common; };
+  const auto common_at = [&](int point) {
+    return jumps_.steps()[series.points[point].plane].common;
+  };
   const int middle = (stretch.first + stretch.last) / 2;
   const int beside =
       stretch.first > 0 ? stretch.first - 1 : std::min(stretch.last + 1, series.size() - 1);
@@ -39,15 +41,15 @@ void ExcursionFinder::raise_baseline(std::span<const Level> levels, const RankSe
     stretch.baseline += fall;
   if (!series.mixed) return;
   // Its place among the ranks in steps of another kind says nothing of its place in this one.
-  const auto line = levels.subspan(series.points[middle].row * sheet_.ranks, sheet_.ranks);
+  const auto line = levels.subspan(series.points[middle].plane * sheet_.ranks, sheet_.ranks);
   const Level peers = quantile(std::vector(line.begin(), line.end()), 0.5);
   stretch.baseline = std::max(stretch.baseline, peers - common_at(middle));
 }
 
 bool ExcursionFinder::stands_out(const RankSeries& series, const Stretch& stretch) const {
-  const uint32_t first_row = series.points[stretch.first].row;
+  const uint32_t first_plane = series.points[stretch.first].plane;
   if (stretch.height() < (stretch.length() > 1 ? kLeastLastingHeight : kLeastJump) ||
-      series.points[stretch.last].row - first_row >= kLongestStallSteps ||
+      series.points[stretch.last].plane - first_plane >= kLongestStallSteps ||
       (series.size() - stretch.length()) * kPointsPerBaselinePoint < stretch.length())
     return false;
   const bool severe = ratio_of(stretch.height()) >= sheet_.severe_ratio;
@@ -58,7 +60,8 @@ bool ExcursionFinder::stands_out(const RankSeries& series, const Stretch& stretc
   // A jump is the difference of two noisy levels.
   const double peers_noise = jumps_.usual_scatter() / std::numbers::sqrt2;
   double noise = series.noise;
-  if (severe && series.size() < kPointsForNoise && jumps_.steps()[std::max(first_row, 1U)].sampled)
+  if (severe && series.size() < kPointsForNoise &&
+      jumps_.steps()[std::max(first_plane, 1U)].sampled)
     noise = peers_noise;
   if (!severe) noise = std::max(noise, peers_noise);
   const double deviations =
@@ -77,8 +80,8 @@ bool ExcursionFinder::is_new_load(uint32_t region, const RankSeries& series,
                                   const Stretch& stretch) const {
   const bool starts = stretch.first > 0;
   const bool ends = stretch.last + 1 < series.size();
-  const uint32_t inside = series.points[starts ? stretch.first : stretch.last].row;
-  const uint32_t outside = series.points[starts ? stretch.first - 1 : stretch.last + 1].row;
+  const uint32_t inside = series.points[starts ? stretch.first : stretch.last].plane;
+  const uint32_t outside = series.points[starts ? stretch.first - 1 : stretch.last + 1].plane;
   const auto wide = [&] { return rank_wide(region, series.rank, inside, outside); };
   // A region that skips steps cannot show how long the rise lasted, but the others can.
   const uint32_t beside = starts ? inside - 1 : inside + 1;
@@ -96,22 +99,22 @@ bool ExcursionFinder::is_new_load(uint32_t region, const RankSeries& series,
 }
 
 // Whether the rank's other work rose by half as much or more. Empty if it has none.
-std::optional<bool> ExcursionFinder::rank_wide(uint32_t region, uint32_t rank, size_t inside_row,
-                                               size_t outside_row) const {
+std::optional<bool> ExcursionFinder::rank_wide(uint32_t region, uint32_t rank, size_t inside_plane,
+                                               size_t outside_plane) const {
   double inside_ns = 0;
   double outside_ns = 0;
   for (size_t other = 0; other < sheet_.regions; ++other) {
-    const double inside = sheet_.work_ns(other, inside_row, rank);
-    const double outside = sheet_.work_ns(other, outside_row, rank);
+    const double inside = sheet_.work_ns(other, inside_plane, rank);
+    const double outside = sheet_.work_ns(other, outside_plane, rank);
     // Regions that ran in only one of the two steps say nothing about load.
     if (other == region || inside == 0 || outside == 0) continue;
     inside_ns += inside;
     outside_ns += outside;
   }
   if (outside_ns == 0) return std::nullopt;
-  const double before_ns = sheet_.work_ns(region, outside_row, rank);
+  const double before_ns = sheet_.work_ns(region, outside_plane, rank);
   const double rise =
-      before_ns > 0 ? sheet_.work_ns(region, inside_row, rank) / before_ns : kSevereRatio;
+      before_ns > 0 ? sheet_.work_ns(region, inside_plane, rank) / before_ns : kSevereRatio;
   return inside_ns / outside_ns > std::sqrt(rise);
 }
 

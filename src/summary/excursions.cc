@@ -33,31 +33,31 @@ constexpr size_t kWorkSamples = 128;
 
 bool stalled_together(const Excursion& a, const Excursion& b) {
   const uint32_t shared =
-      std::max(std::min(a.rows.end(), b.rows.end()), std::max(a.rows.first, b.rows.first)) -
-      std::max(a.rows.first, b.rows.first);
+      std::max(std::min(a.planes.end(), b.planes.end()), std::max(a.planes.first, b.planes.first)) -
+      std::max(a.planes.first, b.planes.first);
   const double likeness = (a.ns / a.usual_ns) / (b.ns / b.usual_ns);
-  return 3 * shared > 2 * std::max(a.rows.count, b.rows.count) && likeness < kLikeRatios &&
+  return 3 * shared > 2 * std::max(a.planes.count, b.planes.count) && likeness < kLikeRatios &&
          likeness > 1 / kLikeRatios;
 }
 
 }  // namespace
 
 ExcursionFinder::ExcursionFinder(Sheet sheet) : sheet_(std::move(sheet)) {
-  // Each row's median of three ranks, so that a stall does not count.
-  const size_t rows = std::min(sheet_.rows, kWorkSamples);
-  for (size_t i = 0; i < rows; ++i) {
+  // Each plane's median of three ranks, so that a stall does not count.
+  const size_t planes = std::min(sheet_.planes, kWorkSamples);
+  for (size_t i = 0; i < planes; ++i) {
     std::vector<double> work_ns(3);
     for (size_t j = 0; j < work_ns.size(); ++j) {
-      const size_t rank = (j * rows + i) * sheet_.ranks / (work_ns.size() * rows);
+      const size_t rank = (j * planes + i) * sheet_.ranks / (work_ns.size() * planes);
       for (size_t region = 0; region < sheet_.regions; ++region)
-        work_ns[j] += sheet_.work_ns(region, i * sheet_.rows / rows, rank);
+        work_ns[j] += sheet_.work_ns(region, i * sheet_.planes / planes, rank);
     }
-    step_work_ns_ += quantile(std::move(work_ns), 0.5) / static_cast<double>(rows);
+    step_work_ns_ += quantile(std::move(work_ns), 0.5) / static_cast<double>(planes);
   }
 }
 
 void ExcursionFinder::examine(uint32_t region, std::span<const Level> levels) {
-  if (sheet_.rows < kLeastPoints) return;
+  if (sheet_.planes < kLeastPoints) return;
   jumps_.measure(levels, sheet_.ranks, sheet_.peers);
   routine_jump_ = jumps_.routine_jump();
   const std::vector<Jumps::Step>& steps = jumps_.steps();
@@ -75,19 +75,19 @@ void ExcursionFinder::examine(uint32_t region, std::span<const Level> levels) {
 
   RankSeries series;
   const Jumps::Outlier* gathered_for = nullptr;
-  int64_t explained_row = -1;  // The last of the series' latest excursion.
+  int64_t explained_plane = -1;  // The last of the series' latest excursion.
   for (const Jumps::Outlier& jump : outliers) {
     if (gathered_for == nullptr || key_of(*gathered_for) != key_of(jump)) {
       gather(levels, jump, series);
       gathered_for = &jump;
-      explained_row = -1;
+      explained_plane = -1;
     }
-    if (series.size() < kLeastPoints || (!jump.up && explained_row == jump.high_step) ||
+    if (series.size() < kLeastPoints || (!jump.up && explained_plane == jump.high_step) ||
         (series.size() >= kPointsForNoise && jump.size < kEdgeDeviations * series.noise))
       continue;
 
     const auto edge = static_cast<int>(
-        std::ranges::lower_bound(series.points, jump.high_step, {}, &RankSeries::Point::row) -
+        std::ranges::lower_bound(series.points, jump.high_step, {}, &RankSeries::Point::plane) -
         series.points.begin());
     // Among steps of its own kind it may be the first or the last.
     const bool onwards = edge > 0 && (jump.up || edge + 1 == series.size());
@@ -95,7 +95,7 @@ void ExcursionFinder::examine(uint32_t region, std::span<const Level> levels) {
     if (!stretch) continue;
     raise_baseline(levels, series, *stretch);
     if (!stands_out(series, *stretch) || is_new_load(region, series, *stretch)) continue;
-    explained_row = series.points[stretch->last].row;
+    explained_plane = series.points[stretch->last].plane;
     add(region, series, *stretch);
   }
 }
@@ -143,14 +143,14 @@ void ExcursionFinder::gather(std::span<const Level> levels, const Jumps::Outlier
   series.rank = jump.rank;
   for (const int reach : {kUnlikeSteps, INT_MAX}) {
     series.points.clear();
-    for (uint32_t row = 0; row < steps.size(); ++row) {
-      const Level level = levels[row * sheet_.ranks + jump.rank];
-      if (level == 0 || std::abs(steps[row].common - steps[jump.high_step].common) > reach)
+    for (uint32_t plane = 0; plane < steps.size(); ++plane) {
+      const Level level = levels[plane * sheet_.ranks + jump.rank];
+      if (level == 0 || std::abs(steps[plane].common - steps[jump.high_step].common) > reach)
         continue;
       // Ranks also scatter from one kind of step to another.
       const int reshuffle =
-          std::abs(steps[row].together) <= kUnlikeSteps ? steps[row].reshuffle : 0;
-      series.points.push_back({level - steps[row].common, row, reshuffle});
+          std::abs(steps[plane].together) <= kUnlikeSteps ? steps[plane].reshuffle : 0;
+      series.points.push_back({level - steps[plane].common, plane, reshuffle});
     }
     series.mixed = reach == INT_MAX;
     if (series.size() >= kLeastPoints) break;
@@ -158,19 +158,19 @@ void ExcursionFinder::gather(std::span<const Level> levels, const Jumps::Outlier
   series.measure();
 }
 
-// It is split wherever the series leaves out a row.
+// It is split wherever the series leaves out a plane.
 void ExcursionFinder::add(uint32_t region, const RankSeries& series, const Stretch& stretch) {
   for (int point = stretch.first; point <= stretch.last; ++point) {
-    const uint32_t row = series.points[point].row;
-    if (point == stretch.first || found_.back().rows.end() != row)
+    const uint32_t plane = series.points[point].plane;
+    if (point == stretch.first || found_.back().planes.end() != plane)
       found_.push_back(
-          {.rank = series.rank, .region = region, .rows = {row, 0}, .usual_of_row = {}});
+          {.rank = series.rank, .region = region, .planes = {plane, 0}, .usual_of_plane = {}});
     Excursion& excursion = found_.back();
-    const double ns = sheet_.work_ns(region, row, series.rank);
+    const double ns = sheet_.work_ns(region, plane, series.rank);
     const double usual_ns =
         std::min(ns, ns / ratio_of(series.points[point].level - stretch.baseline));
-    ++excursion.rows.count;
-    excursion.usual_of_row.push_back(static_cast<float>(usual_ns));
+    ++excursion.planes.count;
+    excursion.usual_of_plane.push_back(static_cast<float>(usual_ns));
     excursion.ns += ns;
     excursion.usual_ns += usual_ns;
   }
@@ -201,8 +201,8 @@ void ExcursionFinder::join_regions(std::vector<Excursion>& own) const {
     }
     double work_ns = 0;
     for (size_t region = 0; region < sheet_.regions; ++region) {
-      for (uint32_t row = largest->rows.first; row < largest->rows.end(); ++row)
-        work_ns += sheet_.work_ns(region, row, largest->rank);
+      for (uint32_t plane = largest->planes.first; plane < largest->planes.end(); ++plane)
+        work_ns += sheet_.work_ns(region, plane, largest->rank);
     }
     if (joint_ns < kJointShare * work_ns) continue;
     largest->elsewhere_ns = elsewhere_ns;
@@ -213,8 +213,8 @@ void ExcursionFinder::join_regions(std::vector<Excursion>& own) const {
 std::vector<Excursion> ExcursionFinder::finish() && {
   // What may yet prove to be new load must not hide a stall on top of it.
   const auto doubtful = [&](const Excursion& of) {
-    return !matters(of) ||
-           (of.rows.count > kBriefPoints && (of.rows.first == 0 || of.rows.end() == sheet_.rows));
+    return !matters(of) || (of.planes.count > kBriefPoints &&
+                            (of.planes.first == 0 || of.planes.end() == sheet_.planes));
   };
   std::ranges::stable_sort(found_, {}, [&](const Excursion& of) {
     return std::tuple(of.rank, doubtful(of), -of.excess_ns());
@@ -224,7 +224,7 @@ std::vector<Excursion> ExcursionFinder::finish() && {
     std::vector<Excursion> own;
     for (const uint32_t rank = next->rank; next != found_.end() && next->rank == rank; ++next) {
       const auto covers = [&](const Excursion& of) {
-        return of.region == next->region && of.rows.overlaps(next->rows);
+        return of.region == next->region && of.planes.overlaps(next->planes);
       };
       if (std::ranges::none_of(own, covers)) own.push_back(std::move(*next));
     }

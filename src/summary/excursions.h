@@ -24,26 +24,26 @@ inline constexpr uint32_t kLongestStallSteps = 128;
 // noise cannot hide a threefold slowdown.
 inline constexpr double kSevereRatio = 2.3;
 
-// The values to search. A row is a step, or a window's mean step. Ranks are numbered from 0.
+// The values to search. A plane is a step, or a window's mean step. Ranks are numbered from 0.
 struct Sheet {
-  size_t rows = 0;
+  size_t planes = 0;
   size_t ranks = 0;
   size_t regions = 0;
   // Zero for a wait.
-  std::function<double(size_t region, size_t row, size_t rank)> work_ns;
+  std::function<double(size_t region, size_t plane, size_t rank)> work_ns;
   bool peers = true;  // The ranks are enough to tell what the whole run does together.
   // In noisy timings only the largest jumps are examined: one for every so many values.
   size_t values_per_jump = 1;
   double severe_ratio = kSevereRatio;  // Lower where errors can flatten a stall.
-  bool ticks = false;  // The clock cut the rows, so what others do not spend here goes elsewhere.
+  bool ticks = false;  // The clock cut the planes, so what others do not spend here goes elsewhere.
 };
 
 struct Excursion {  // NOLINT(bugprone-exception-escape): moving a small_vector does not throw.
   uint32_t rank = 0;
   uint32_t region = 0;
-  Range<uint32_t> rows;
-  boost::container::small_vector<float, 2> usual_of_row;
-  // These are summed over the rows.
+  Range<uint32_t> planes;
+  boost::container::small_vector<float, 2> usual_of_plane;
+  // These are summed over the planes.
   double ns = 0;
   double usual_ns = 0;
   double elsewhere_ns = 0;  // The excess in other regions that stalled with it.
@@ -55,13 +55,13 @@ class ExcursionFinder {
  public:
   explicit ExcursionFinder(Sheet sheet);
 
-  // `levels` holds a work region's lines, one row after another.
+  // `levels` holds a work region's lines, one plane after another.
   void examine(uint32_t region, std::span<const Level> levels);
   bool examined_all() const { return examined_all_; }
   // Adds what another finder of the same sheet has found in other regions.
   void take_from(const ExcursionFinder& other);
   // Regions that stalled together are joined, and what is too small to matter is left out. The rest
-  // may reach the first or last row, where only more rows can show whether it falls back.
+  // may reach the first or last plane, where only more planes can show whether it falls back.
   std::vector<Excursion> finish() &&;
 
  private:
@@ -79,14 +79,14 @@ class ExcursionFinder {
                       Stretch& stretch) const;
   bool stands_out(const RankSeries& series, const Stretch& stretch) const;
   bool is_new_load(uint32_t region, const RankSeries& series, const Stretch& stretch) const;
-  std::optional<bool> rank_wide(uint32_t region, uint32_t rank, size_t inside_row,
-                                size_t outside_row) const;
+  std::optional<bool> rank_wide(uint32_t region, uint32_t rank, size_t inside_plane,
+                                size_t outside_plane) const;
   void join_regions(std::vector<Excursion>& own) const;
   bool matters(const Excursion& excursion) const;
   void add(uint32_t region, const RankSeries& series, const Stretch& stretch);
 
   Sheet sheet_;
-  double step_work_ns_ = 0;  // A rank's work in an average row.
+  double step_work_ns_ = 0;  // A rank's work in an average plane.
   Jumps jumps_;
   int routine_jump_ = 0;
   bool examined_all_ = true;

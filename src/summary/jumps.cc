@@ -23,7 +23,7 @@ constexpr double kSharedDeviations = 2.5;
 // A change of this many times the scatter is not shared if one rank in kRanksPerSpared had no part.
 constexpr int kPlainDeviations = 5;
 constexpr size_t kRanksPerSpared = 16;
-// A bystander takes under an eighth of what a busy rank does, judged from about so many rows.
+// A bystander takes under an eighth of what a busy rank does, judged from about so many planes.
 constexpr double kBusyQuantile = 0.8;
 constexpr int kBystanderDepth = 3 * kLevelsPerDoubling;
 constexpr size_t kLevelSamples = 4;
@@ -117,9 +117,10 @@ void Jumps::measure(std::span<const Level> levels, size_t ranks, bool peers) {
 void Jumps::find_bystanders(std::span<const Level> levels) {
   // The lower of two levels, so that a stall does not count.
   std::vector<Level> usual(ranks_);
-  const size_t rows = steps_.size();
-  for (size_t row = 0; row < rows / 2; row += std::max<size_t>(rows / 2 / kLevelSamples, 1) | 1)
-    raise_to_lower(&levels[row * ranks_], &levels[(row + rows / 2) * ranks_], usual);
+  const size_t planes = steps_.size();
+  for (size_t plane = 0; plane < planes / 2;
+       plane += std::max<size_t>(planes / 2 / kLevelSamples, 1) | 1)
+    raise_to_lower(&levels[plane * ranks_], &levels[(plane + planes / 2) * ranks_], usual);
   const int least = quantile(usual, kBusyQuantile) - kBystanderDepth;
   bystanders_.clear();
   for (uint32_t rank = 0; rank < ranks_; ++rank) {

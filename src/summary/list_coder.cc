@@ -25,7 +25,7 @@ constexpr uint32_t kEvenChance = 32'768;
 constexpr uint32_t kUpheavalNewcomers = 7;
 // A candidate is trusted from this many listings in a row.
 constexpr int kTrustedHits = 3;
-// The rows for which an absent candidate is remembered, if it was listed once or more often.
+// The planes for which an absent candidate is remembered, if it was listed once or more often.
 constexpr int kPatienceWithNew = 3;
 constexpr int kPatienceWithKnown = 8;
 // A miss of this many times the usual is a surprise. The limit keeps that product in 64 bits.
@@ -52,7 +52,7 @@ void put_in_order(std::span<const RankValue> entries, std::span<RankValue> list)
 
 }  // namespace
 
-struct ListCoder::Row {
+struct ListCoder::Plane {
   std::span<const RankValue> given;  // In units. The writer's alone.
   size_t length = 0;
   uint32_t newcomers = 0;
@@ -78,25 +78,25 @@ struct ListCoder::Row {
 
 template <typename Coder>
 void ListCoder::code(Coder& coder, ListModels& models, int64_t unit_ns, std::span<RankValue> list) {
-  Row row = {.given = {}, .length = list.size()};
+  Plane plane = {.given = {}, .length = list.size()};
   if constexpr (Coder::kWrites) {
     for (RankValue& entry : list) entry.ns /= unit_ns;
-    row.given = list;
+    plane.given = list;
   }
-  code_floor(coder, models, row);
-  code_newcomer_count(coder, models, row);
-  code_candidates(coder, models, row);
-  code_newcomers(coder, models, row);
+  code_floor(coder, models, plane);
+  code_newcomer_count(coder, models, plane);
+  code_candidates(coder, models, plane);
+  code_newcomers(coder, models, plane);
 
-  require_sound(row.floor_taken);
-  put_in_order(std::span(row.heights).first(row.length), list);
+  require_sound(plane.floor_taken);
+  put_in_order(std::span(plane.heights).first(plane.length), list);
   require_sound((__int128{list[0].ns} + floor_) * unit_ns <= kMaxTallyNs);
   for (RankValue& entry : list) entry.ns = (entry.ns + static_cast<int64_t>(floor_)) * unit_ns;
 }
 
 template <typename Coder>
-void ListCoder::code_floor(Coder& coder, ListModels& models, Row& row) {
-  const uint64_t floor = Coder::kWrites ? row.given.back().ns : 0;
+void ListCoder::code_floor(Coder& coder, ListModels& models, Plane& plane) {
+  const uint64_t floor = Coder::kWrites ? plane.given.back().ns : 0;
   if (count_ == 0) {
     const auto width = static_cast<int>(coder.bits(width_of(floor), kWidthBits));
     floor_ = coder.bits(floor, width);
@@ -109,7 +109,7 @@ void ListCoder::code_floor(Coder& coder, ListModels& models, Row& row) {
     floor_ += change;
     require_sound(floor_ <= kMaxTallyNs);
     const auto moved = static_cast<int64_t>(change);
-    if (coder.bit(floor_alone_, Coder::kWrites && floor_moved_alone(row, moved))) {
+    if (coder.bit(floor_alone_, Coder::kWrites && floor_moved_alone(plane, moved))) {
       for (size_t i = 0; i < count_; ++i) {
         candidates_[i].height =
             std::clamp(candidates_[i].height - moved, -kMaxTallyNs, kMaxTallyNs);
@@ -120,12 +120,12 @@ void ListCoder::code_floor(Coder& coder, ListModels& models, Row& row) {
 }
 
 // A delayed rank pushes the last place up while the others stay. A slow step moves them all.
-bool ListCoder::floor_moved_alone(const Row& row, int64_t moved) const {
+bool ListCoder::floor_moved_alone(const Plane& plane, int64_t moved) const {
   int saved_bits = 0;
   for (size_t i = 0; i < count_; ++i) {
-    const size_t place = row.place_of(candidates_[i].rank);
-    if (place == row.length) continue;
-    const uint64_t miss = row.height_at(place) - candidates_[i].height;
+    const size_t place = plane.place_of(candidates_[i].rank);
+    if (place == plane.length) continue;
+    const uint64_t miss = plane.height_at(place) - candidates_[i].height;
     const int shift = miss_scale_.shift();
     saved_bits += width_of(size_of(miss) >> shift) - width_of(size_of(miss + moved) >> shift);
   }
@@ -133,29 +133,30 @@ bool ListCoder::floor_moved_alone(const Row& row, int64_t moved) const {
 }
 
 template <typename Coder>
-void ListCoder::code_newcomer_count(Coder& coder, ListModels& models, Row& row) {
+void ListCoder::code_newcomer_count(Coder& coder, ListModels& models, Plane& plane) {
   for (size_t i = 0; Coder::kWrites && i < count_; ++i) {
-    row.expected |= (1U << row.place_of(candidates_[i].rank)) & ((1U << row.length) - 1);
+    plane.expected |= (1U << plane.place_of(candidates_[i].rank)) & ((1U << plane.length) - 1);
   }
-  const size_t wanted = row.length - std::popcount(row.expected);
+  const size_t wanted = plane.length - std::popcount(plane.expected);
   if (count_ == 0) {
-    row.newcomers = row.length;
+    plane.newcomers = plane.length;
   } else {
     auto& more = models.more_newcomers[std::max(bucket_of(models.last_newcomers) - 1, 0)]
                                       [bucket_of(last_newcomers_)];
-    while (row.newcomers < row.length && coder.bit(more[row.newcomers], row.newcomers < wanted)) {
-      ++row.newcomers;
+    while (plane.newcomers < plane.length &&
+           coder.bit(more[plane.newcomers], plane.newcomers < wanted)) {
+      ++plane.newcomers;
     }
   }
-  models.last_newcomers = last_newcomers_ = row.newcomers;
-  row.upheaval = row.newcomers >= kUpheavalNewcomers;
+  models.last_newcomers = last_newcomers_ = plane.newcomers;
+  plane.upheaval = plane.newcomers >= kUpheavalNewcomers;
 }
 
 template <typename Coder>
-void ListCoder::code_candidates(Coder& coder, ListModels& models, Row& row) {
+void ListCoder::code_candidates(Coder& coder, ListModels& models, Plane& plane) {
   const int shift = miss_scale_.shift();
   const int count = static_cast<int>(count_);
-  int wanted = static_cast<int>(row.length - row.newcomers);
+  int wanted = static_cast<int>(plane.length - plane.newcomers);
   int likely = 0;  // The candidates still to come that are expected to be listed.
   for (int i = 0; i < count; ++i) likely += candidates_[i].height >= 0 ? 1 : 0;
 
@@ -164,24 +165,24 @@ void ListCoder::code_candidates(Coder& coder, ListModels& models, Row& row) {
   for (int i = 0; i < count; ++i) {
     Candidate candidate = candidates_[i];
     const int standing = standing_of(candidate.height, shift);
-    const size_t place = Coder::kWrites ? row.place_of(candidate.rank) : 0;
+    const size_t place = Coder::kWrites ? plane.place_of(candidate.rank) : 0;
     bool listed = wanted > 0;
     if (listed && wanted < count - i) {
       const int record = candidate.hits == 1 ? 0 : 1 + (candidate.absences == 0);
       const int room = std::clamp((wanted - likely + 5) / 2, 0, 4);
-      listed = coder.bit(models.listed[standing][record][room], place < row.length);
+      listed = coder.bit(models.listed[standing][record][room], place < plane.length);
     }
     likely -= candidate.height >= 0 ? 1 : 0;
     if (listed) {
       --wanted;
-      const uint64_t height = code_height(coder, models, row, candidate, standing, shift, place);
-      learn(candidate, row.add(candidate.rank, height), row.upheaval);
+      const uint64_t height = code_height(coder, models, plane, candidate, standing, shift, place);
+      learn(candidate, plane.add(candidate.rank, height), plane.upheaval);
       candidates_[kept++] = candidate;
     } else {
       const int64_t capped =
           std::min(candidate.height, candidate.hits > 1 ? candidate.height >> 1 : 0);
       candidate.height = std::max(capped - (int64_t{1} << shift) / 2 - 1, -kMaxTallyNs);
-      const int patience = row.upheaval          ? 0
+      const int patience = plane.upheaval        ? 0
                            : candidate.hits == 1 ? kPatienceWithNew
                                                  : kPatienceWithKnown;
       const bool stays = (++candidate.absences <= patience) & (waiting < kMostWaiting);
@@ -195,41 +196,42 @@ void ListCoder::code_candidates(Coder& coder, ListModels& models, Row& row) {
 }
 
 template <typename Coder>
-inline uint64_t ListCoder::code_height(Coder& coder, ListModels& models, const Row& row,
+inline uint64_t ListCoder::code_height(Coder& coder, ListModels& models, const Plane& plane,
                                        const Candidate& candidate, int standing, int shift,
                                        size_t place) {
-  const uint64_t height = row.height_at(place);
-  if (coder.bit(models.on_floor[row.floor_taken][standing], height == 0)) return 0;
+  const uint64_t height = plane.height_at(place);
+  if (coder.bit(models.on_floor[plane.floor_taken][standing], height == 0)) return 0;
   if (standing < kClearStanding) {
-    return 1 + code_number(coder, models.low_height[row.upheaval][standing], height - 1, shift + 2);
+    return 1 +
+           code_number(coder, models.low_height[plane.upheaval][standing], height - 1, shift + 2);
   }
-  SignedModel& model = models.miss[row.upheaval][candidate.hits - 1];
+  SignedModel& model = models.miss[plane.upheaval][candidate.hits - 1];
   return candidate.height + code_difference(coder, model, height - candidate.height, shift + 2);
 }
 
 // In rising order of height, each above the one before.
 template <typename Coder>
-void ListCoder::code_newcomers(Coder& coder, ListModels& models, Row& row) {
+void ListCoder::code_newcomers(Coder& coder, ListModels& models, Plane& plane) {
   uint64_t height = 0;
-  size_t place = row.given.size();
-  for (uint32_t left = row.newcomers; left > 0; --left) {
+  size_t place = plane.given.size();
+  for (uint32_t left = plane.newcomers; left > 0; --left) {
     uint32_t rank = 0;
     if constexpr (Coder::kWrites) {
-      while (row.expected >> --place & 1) continue;
-      rank = row.given[place].rank;
+      while (plane.expected >> --place & 1) continue;
+      rank = plane.given[place].rank;
     }
-    rank = models.ranks.code(coder, habit_, row.upheaval, rank);
+    rank = models.ranks.code(coder, habit_, plane.upheaval, rank);
     for (size_t i = 0; i < count_; ++i) require_sound(candidates_[i].rank != rank);
 
-    const uint64_t gap = row.height_at(place) - height;
-    if (row.floor_taken && !coder.bit(models.on_floor[1][ListModels::kStandings], gap == 0)) {
+    const uint64_t gap = plane.height_at(place) - height;
+    if (plane.floor_taken && !coder.bit(models.on_floor[1][ListModels::kStandings], gap == 0)) {
       Scale& scale = gap_scales_[left == 1];
-      NumberModel& model = models.gap[row.upheaval][left == 1][habit_.last_source];
+      NumberModel& model = models.gap[plane.upheaval][left == 1][habit_.last_source];
       const uint64_t step = 1 + code_number(coder, model, gap - 1, scale.shift());
       scale.update(step);
       height += step;
     }
-    candidates_[count_++] = {.height = row.add(rank, height), .rank = rank, .hits = 1};
+    candidates_[count_++] = {.height = plane.add(rank, height), .rank = rank, .hits = 1};
   }
 }
 

@@ -1,7 +1,7 @@
-// Codes one region's ten-slowest lists, row after row. A list is its last value and a set of ranks
-// with their heights above that, so its order costs nothing. Ranks that were listed lately are
-// candidates, each with an expected height. docs/summary-format.md gives every detail. One coder
-// belongs to one thread.
+// Codes one region's ten-slowest lists, plane after plane. A list is its last value and a set of
+// ranks with their heights above that, so its order costs nothing. Ranks that were listed lately
+// are candidates, each with an expected height. docs/summary-format.md gives every detail. One
+// coder belongs to one thread.
 #pragma once
 
 #include <array>
@@ -46,20 +46,20 @@ class ListCoder {
     uint16_t absences = 0;  // Lists missed in a row.
     uint16_t hits = 0;      // How well its height is known, from 1 to 3.
   };
-  struct Row;
+  struct Plane;
 
   template <typename Coder>
-  void code_floor(Coder& coder, ListModels& models, Row& row);
+  void code_floor(Coder& coder, ListModels& models, Plane& plane);
   template <typename Coder>
-  void code_newcomer_count(Coder& coder, ListModels& models, Row& row);
+  void code_newcomer_count(Coder& coder, ListModels& models, Plane& plane);
   template <typename Coder>
-  void code_candidates(Coder& coder, ListModels& models, Row& row);
+  void code_candidates(Coder& coder, ListModels& models, Plane& plane);
   template <typename Coder>
-  void code_newcomers(Coder& coder, ListModels& models, Row& row);
+  void code_newcomers(Coder& coder, ListModels& models, Plane& plane);
   template <typename Coder>
-  static uint64_t code_height(Coder& coder, ListModels& models, const Row& row,
+  static uint64_t code_height(Coder& coder, ListModels& models, const Plane& plane,
                               const Candidate& candidate, int standing, int shift, size_t place);
-  bool floor_moved_alone(const Row& row, int64_t moved) const;
+  bool floor_moved_alone(const Plane& plane, int64_t moved) const;
   void learn(Candidate& candidate, int64_t height, bool upheaval);
 
   std::array<Candidate, kMostWaiting + kSlowest + 1> candidates_;

@@ -15,9 +15,9 @@ class Packer {
   }
 
   void put(const Tallies& tallies) {
-    for (size_t row = 0; row < tallies.rows(); ++row) {
+    for (size_t plane = 0; plane < tallies.planes(); ++plane) {
       for (size_t column = 0; column <= tallies.regions(); ++column) {
-        const Tally& tally = tallies.at(row, column);
+        const Tally& tally = tallies.at(plane, column);
         put(tally.sum_ns);
         put(tally.listed);
         for (const RankValue& entry : tally.slowest()) {
@@ -35,11 +35,11 @@ class Unpacker {
  public:
   Unpacker(const BlockShape& shape, std::string_view bytes) : shape_(shape), rest_(bytes) {}
 
-  Tallies tallies(size_t rows) {
-    Tallies tallies(rows, shape_.regions.size());
-    for (size_t row = 0; row < rows; ++row) {
+  Tallies tallies(size_t planes) {
+    Tallies tallies(planes, shape_.regions.size());
+    for (size_t plane = 0; plane < planes; ++plane) {
       for (size_t column = 0; column <= tallies.regions(); ++column) {
-        Tally& tally = tallies.at(row, column);
+        Tally& tally = tallies.at(plane, column);
         tally.sum_ns = take<__int128>(__int128{kMaxTallyNs} * kMaxRanks);
         tally.listed = take<uint32_t>(kSlowest);
         for (uint32_t i = 0; i < tally.listed; ++i) tally.entries[i] = {rank(), value()};

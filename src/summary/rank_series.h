@@ -24,12 +24,12 @@ struct Stretch {
 struct RankSeries {
   struct Point {
     int level = 0;
-    uint32_t row = 0;
+    uint32_t plane = 0;
     int reshuffle = 0;  // As in Jumps::Step, since the point before.
   };
 
   uint32_t rank = 0;
-  std::vector<Point> points;  // The rows in which the rank ran the region.
+  std::vector<Point> points;  // The planes in which the rank ran the region.
   bool mixed = false;         // They are steps of very different lengths.
   int median = 0;
   int noise = 0;  // The standard deviation of a level.

@@ -82,27 +82,28 @@ class Visibility {
  public:
   Visibility(const BlockShape& shape, const Summary& summary)
       : shape_(shape), tallies_(summary.windows) {
-    for (size_t row = 0; row < tallies_.rows(); ++row) {
+    for (size_t plane = 0; plane < tallies_.planes(); ++plane) {
       int64_t most_ns = 0;
       for (size_t region = 0; region < tallies_.regions(); ++region)
-        most_ns = std::max(most_ns, tallies_.at(row, region).max_ns());
+        most_ns = std::max(most_ns, tallies_.at(plane, region).max_ns());
       window_maxima_.push_back(most_ns);
     }
   }
 
   bool shows(const Stall& stall) const {
     if (shape_.widened()) return false;
-    const size_t row = std::ranges::lower_bound(shape_.windows, stall.step, {}, &StepRange::first) -
-                       shape_.windows.begin();
-    if (row >= tallies_.rows()) return false;
+    const size_t plane =
+        std::ranges::lower_bound(shape_.windows, stall.step, {}, &StepRange::first) -
+        shape_.windows.begin();
+    if (plane >= tallies_.planes()) return false;
     const auto error_ns = [&](size_t at) -> int64_t {
       const Tally& tally = tallies_.at(at, stall.region);
       if (std::ranges::count(tally.slowest(), stall.rank, &RankValue::rank) > 0) return 0;
       return shape_.bounds.tolerance(window_maxima_[at], tally.max_ns());
     };
-    const int64_t beside_ns = std::max(error_ns(std::max<size_t>(row, 1) - 1),
-                                       error_ns(std::min(row + 1, tallies_.rows() - 1)));
-    return std::max(error_ns(row), beside_ns) <= stall.usual_ns / kUsualPerError;
+    const int64_t beside_ns = std::max(error_ns(std::max<size_t>(plane, 1) - 1),
+                                       error_ns(std::min(plane + 1, tallies_.planes() - 1)));
+    return std::max(error_ns(plane), beside_ns) <= stall.usual_ns / kUsualPerError;
   }
 
  private:
@@ -120,9 +121,9 @@ bool has_peers(const Tiling& tiling, RankRange tile) {
 }
 
 Sheet sheet_of(const BlockShape& shape, const Grid& steps) {
-  const auto work_ns = [&](size_t region, size_t row, size_t rank) {
+  const auto work_ns = [&](size_t region, size_t plane, size_t rank) {
     const bool work = shape.regions[region].kind == RegionKind::kWork;
-    return work ? static_cast<double>(steps.line(row, region)[rank]) : 0;
+    return work ? static_cast<double>(steps.line(plane, region)[rank]) : 0;
   };
   return {steps.windows(),
           steps.ranks().count,
@@ -134,22 +135,22 @@ Sheet sheet_of(const BlockShape& shape, const Grid& steps) {
 
 std::vector<Stall> stalls_of(const std::vector<Excursion>& excursions, const BlockShape& shape,
                              const Grid& steps) {
-  std::vector<uint64_t> step_of_row;
+  std::vector<uint64_t> step_of_plane;
   for (const StepRange& window : shape.windows) {
-    for (uint64_t step = window.first; step < window.end(); ++step) step_of_row.push_back(step);
+    for (uint64_t step = window.first; step < window.end(); ++step) step_of_plane.push_back(step);
   }
   std::vector<Stall> stalls;
   for (const Excursion& excursion : excursions) {
-    for (uint32_t row = excursion.rows.first; row < excursion.rows.end(); ++row) {
-      const int64_t ns = steps.line(row, excursion.region)[excursion.rank];
-      const double usual_ns = excursion.usual_of_row[row - excursion.rows.first];
+    for (uint32_t plane = excursion.planes.first; plane < excursion.planes.end(); ++plane) {
+      const int64_t ns = steps.line(plane, excursion.region)[excursion.rank];
+      const double usual_ns = excursion.usual_of_plane[plane - excursion.planes.first];
       stalls.push_back(
-          {.step = step_of_row[row],
+          {.step = step_of_plane[plane],
            .rank = steps.ranks().first + excursion.rank,
            .region = excursion.region,
            .ns = ns,
            .usual_ns = rounded_estimate(std::min(usual_ns, static_cast<double>(ns))),
-           .elsewhere_ns = rounded_estimate(excursion.elsewhere_ns / excursion.rows.count)});
+           .elsewhere_ns = rounded_estimate(excursion.elsewhere_ns / excursion.planes.count)});
     }
   }
   return stalls;

@@ -42,7 +42,7 @@ class SummaryCoder {
 
   void code(Summary& summary) {
     code_tallies(summary.steps, nullptr);
-    code_tallies(summary.windows, summary.steps.rows() > 0 ? &summary.steps : nullptr);
+    code_tallies(summary.windows, summary.steps.planes() > 0 ? &summary.steps : nullptr);
     code_stalls(summary.stalls, shape_.widened() ? summary.steps : summary.windows);
     // Version 1 did not say, but filled its room before it dropped any.
     summary.stalls_dropped = shape_.codec_version == 1
@@ -53,34 +53,34 @@ class SummaryCoder {
  private:
   // `steps`, if given, are those inside these windows, and fix their sums.
   void code_tallies(Tallies& tallies, const Tallies* steps) {
-    if (tallies.rows() == 0) return;
+    if (tallies.planes() == 0) return;
     std::vector<Column> columns(tallies.regions() + 1);
     for (size_t i = 0; i < columns.size(); ++i) code_column_head(tallies, i, columns[i]);
-    size_t step_row = 0;
-    for (size_t row = 0; row < tallies.rows(); ++row) {
-      const size_t step_end = steps != nullptr ? step_row + shape_.windows[row].count : 0;
+    size_t step_plane = 0;
+    for (size_t plane = 0; plane < tallies.planes(); ++plane) {
+      const size_t step_end = steps != nullptr ? step_plane + shape_.windows[plane].count : 0;
       __int128 work_ns = 0;
       for (size_t region = 0; region < tallies.regions(); ++region) {
-        Tally& tally = tallies.at(row, region);
+        Tally& tally = tallies.at(plane, region);
         if (steps != nullptr) tally.sum_ns = 0;
-        for (size_t i = step_row; i < step_end; ++i) tally.sum_ns += steps->at(i, region).sum_ns;
+        for (size_t i = step_plane; i < step_end; ++i) tally.sum_ns += steps->at(i, region).sum_ns;
         code_tally(columns[region], tally, steps != nullptr);
         if (shape_.regions[region].kind == RegionKind::kWork) work_ns += tally.sum_ns;
       }
-      step_row = step_end;
-      tallies.total_work(row).sum_ns = work_ns;
+      step_plane = step_end;
+      tallies.total_work(plane).sum_ns = work_ns;
       if (listed_ == shape_.tiling.ranks) {
-        add_up_work(tallies, row);
+        add_up_work(tallies, plane);
       } else {
-        code_tally(columns.back(), tallies.total_work(row), true);
+        code_tally(columns.back(), tallies.total_work(plane), true);
       }
     }
   }
 
   void code_column_head(const Tallies& tallies, size_t index, Column& column) {
     int64_t unit = 0;
-    for (size_t row = 0; Coder::kWrites && row < tallies.rows(); ++row) {
-      const Tally& tally = tallies.at(row, index);
+    for (size_t plane = 0; Coder::kWrites && plane < tallies.planes(); ++plane) {
+      const Tally& tally = tallies.at(plane, index);
       column.huge |= tally.sum_ns >> 63 != 0;
       if (unit == 1) continue;
       unit = std::gcd(unit, static_cast<int64_t>(tally.sum_ns & INT64_MAX));
@@ -139,32 +139,32 @@ class SummaryCoder {
   }
 
   // With ten ranks or fewer the regions' lists hold every value.
-  void add_up_work(Tallies& tallies, size_t row) const {
-    Tally& work = tallies.total_work(row);
+  void add_up_work(Tallies& tallies, size_t plane) const {
+    Tally& work = tallies.total_work(plane);
     work.listed = listed_;
     for (uint32_t rank = 0; rank < listed_; ++rank) work.entries[rank] = {rank, 0};
     for (size_t region = 0; region < tallies.regions(); ++region) {
       if (shape_.regions[region].kind != RegionKind::kWork) continue;
-      for (const RankValue& entry : tallies.at(row, region).slowest()) {
+      for (const RankValue& entry : tallies.at(plane, region).slowest()) {
         require_sound((work.entries[entry.rank].ns += entry.ns) <= kMaxTallyNs);
       }
     }
     std::ranges::sort(std::span(work.entries).first(listed_), slower);
   }
 
-  // `steps` has no rows if the block keeps no lists for its steps.
+  // `steps` has no planes if the block keeps no lists for its steps.
   void code_stalls(std::vector<Stall>& stalls, const Tallies& steps) {
     size_t next = 0;
-    size_t row = 0;
+    size_t plane = 0;
     for (const StepRange& window : shape_.windows) {
-      for (uint64_t step = window.first; step < window.end(); ++step, ++row) {
+      for (uint64_t step = window.first; step < window.end(); ++step, ++plane) {
         const size_t first = next;
         while (coder_.bit(more_stalls_[std::min<size_t>(next - first, 3)],
                           next < stalls.size() && stalls[next].step == step)) {
           require_sound(next < kMostStalls);
           if (!Coder::kWrites) stalls.push_back({.step = step});
           const Stall before = next > 0 ? stalls[next - 1] : Stall{};
-          code_stall(stalls[next], before, steps.rows() > 0 ? &steps.at(row, 0) : nullptr);
+          code_stall(stalls[next], before, steps.planes() > 0 ? &steps.at(plane, 0) : nullptr);
           require_sound(next == first || in_order(before, stalls[next]));
           ++next;
         }
@@ -237,9 +237,9 @@ class SummaryCoder {
 
 // Sums that are added up from others are coded apart from their lists, so they could disagree.
 void require_sums_fit_lists(const Tallies& tallies, uint32_t ranks) {
-  for (size_t row = 0; row < tallies.rows(); ++row) {
+  for (size_t plane = 0; plane < tallies.planes(); ++plane) {
     for (size_t region = 0; region <= tallies.regions(); ++region) {
-      const Tally& tally = tallies.at(row, region);
+      const Tally& tally = tallies.at(plane, region);
       require_sound(tally.max_ns() <= tally.sum_ns &&
                     tally.sum_ns <= __int128{tally.max_ns()} * ranks);
     }

@@ -15,27 +15,30 @@ Tallies tally_grid(const BlockShape& shape, const Grid& grid, ExcursionFinder* f
   LineTallier tallier(grid.ranks());
   Grid work(grid.windows(), 1, grid.ranks());
   std::vector<Level> levels(grid.windows() * ranks);
-  const auto levels_of = [&](size_t row) { return std::span(levels).subspan(row * ranks, ranks); };
+  const auto levels_of = [&](size_t plane) {
+    return std::span(levels).subspan(plane * ranks, ranks);
+  };
   for (uint32_t region = 0; region < grid.regions(); ++region) {
     const bool is_work = shape.regions[region].kind == RegionKind::kWork;
-    for (size_t row = 0; row < grid.windows(); ++row) {
-      const auto next = grid.line(std::min(row + 1, grid.windows() - 1), region);
-      tallies.at(row, region) = tallier.tally(grid.line(row, region), next, levels_of(row));
-      if (is_work) add_line(grid.line(row, region), work.line(row, 0));
+    for (size_t plane = 0; plane < grid.windows(); ++plane) {
+      const auto next = grid.line(std::min(plane + 1, grid.windows() - 1), region);
+      tallies.at(plane, region) = tallier.tally(grid.line(plane, region), next, levels_of(plane));
+      if (is_work) add_line(grid.line(plane, region), work.line(plane, 0));
     }
     if (is_work && finder != nullptr) finder->examine(region, levels);
   }
-  for (size_t row = 0; row < grid.windows(); ++row) {
-    tallies.total_work(row) = tallier.tally(work.line(row, 0), work.line(row, 0), levels_of(row));
+  for (size_t plane = 0; plane < grid.windows(); ++plane) {
+    tallies.total_work(plane) =
+        tallier.tally(work.line(plane, 0), work.line(plane, 0), levels_of(plane));
   }
   return tallies;
 }
 
 void merge_tallies(Tallies& into, const Tallies& other) {
-  for (size_t row = 0; row < into.rows(); ++row) {
+  for (size_t plane = 0; plane < into.planes(); ++plane) {
     for (size_t column = 0; column <= into.regions(); ++column) {
-      Tally& tally = into.at(row, column);
-      const Tally& more = other.at(row, column);
+      Tally& tally = into.at(plane, column);
+      const Tally& more = other.at(plane, column);
       std::array<RankValue, size_t{2} * kSlowest> both;
       std::ranges::merge(tally.slowest(), more.slowest(), both.begin(), slower);
       tally.sum_ns += more.sum_ns;

@@ -45,14 +45,16 @@ struct Tally {
 class Tallies {
  public:
   Tallies() = default;
-  Tallies(size_t rows, size_t regions) : regions_(regions), cells_(rows * (regions + 1)) {}
+  Tallies(size_t planes, size_t regions) : regions_(regions), cells_(planes * (regions + 1)) {}
 
-  size_t rows() const { return cells_.size() / (regions_ + 1); }
+  size_t planes() const { return cells_.size() / (regions_ + 1); }
   size_t regions() const { return regions_; }
-  Tally& at(size_t row, size_t region) { return cells_[row * (regions_ + 1) + region]; }
-  const Tally& at(size_t row, size_t region) const { return cells_[row * (regions_ + 1) + region]; }
-  Tally& total_work(size_t row) { return at(row, regions_); }
-  const Tally& total_work(size_t row) const { return at(row, regions_); }
+  Tally& at(size_t plane, size_t region) { return cells_[plane * (regions_ + 1) + region]; }
+  const Tally& at(size_t plane, size_t region) const {
+    return cells_[plane * (regions_ + 1) + region];
+  }
+  Tally& total_work(size_t plane) { return at(plane, regions_); }
+  const Tally& total_work(size_t plane) const { return at(plane, regions_); }
 
   bool operator==(const Tallies&) const = default;
 
@@ -79,7 +81,7 @@ uint32_t stall_limit(const BlockShape& shape);
 
 struct Summary {
   Tallies windows;
-  Tallies steps;  // Has rows only if the block is widened and keeps its step lists.
+  Tallies steps;  // Has planes only if the block is widened and keeps its step lists.
   // By step, rank and region. They are found for each step, widened or not.
   std::vector<Stall> stalls;
   bool stalls_dropped = false;  // There were more than it has room for.

@@ -51,15 +51,15 @@ Tally sorted_tally(std::span<const int64_t> line) {
 
 Tallies sorted_tallies(const Grid& grid) {
   Tallies tallies(grid.windows(), grid.regions());
-  for (size_t row = 0; row < grid.windows(); ++row) {
+  for (size_t plane = 0; plane < grid.windows(); ++plane) {
     std::vector<int64_t> work(grid.ranks().count);
     for (size_t region = 0; region < grid.regions(); ++region) {
-      tallies.at(row, region) = sorted_tally(grid.line(row, region));
+      tallies.at(plane, region) = sorted_tally(grid.line(plane, region));
       for (size_t rank = 0; rank < work.size(); ++rank) {
-        if (region != 1) work[rank] += grid.line(row, region)[rank];
+        if (region != 1) work[rank] += grid.line(plane, region)[rank];
       }
     }
-    tallies.total_work(row) = sorted_tally(work);
+    tallies.total_work(plane) = sorted_tally(work);
   }
   return tallies;
 }
@@ -185,9 +185,9 @@ TEST(Summary, CoarseTimersCostLess) {
 }
 
 void expect_sound(const BlockShape& shape, const Summary& summary) {
-  for (size_t row = 0; row < summary.windows.rows(); ++row) {
+  for (size_t plane = 0; plane < summary.windows.planes(); ++plane) {
     for (size_t column = 0; column <= shape.regions.size(); ++column) {
-      const auto list = summary.windows.at(row, column).slowest();
+      const auto list = summary.windows.at(plane, column).slowest();
       ASSERT_TRUE(std::ranges::is_sorted(list, slower) && list.back().ns >= 0);
       for (const RankValue& entry : list) {
         ASSERT_LT(entry.rank, shape.tiling.ranks);

@@ -90,10 +90,10 @@ json describe_saved(const query::Trace& trace, const query::Window& window, uint
   const query::BlockReader& reader = figures.reader();
   const Summary& summary = figures.summary();
   const size_t offset = step - window.steps.first;
-  const bool own_list = summary.steps.rows() > 0;
+  const bool own_list = summary.steps.planes() > 0;
   const StepRange steps = own_list ? StepRange{step, 1} : window.steps;
   const Tally& tally =
-      figures.tally(figures.finest(), own_list ? window.step_row + offset : window.row, series);
+      figures.tally(figures.finest(), own_list ? window.step_plane + offset : window.plane, series);
   std::vector<uint32_t> ranks;
   std::vector<int64_t> ns;
   for (const RankValue& entry : tally.slowest()) {

@@ -74,8 +74,8 @@ Sketch make_sketch(const query::Trace& trace, size_t block, Series series, Scope
   const std::vector<size_t> waits = columns_of_kind(trace, RegionKind::kWait);
   const auto list = [&](const Tallies& tallies, bool of_windows) {
     Listings listings;
-    listings.reserve(tallies.rows(), std::min(kSlowest, figures.ranks()));
-    for (size_t place = 0; place < tallies.rows(); ++place) {
+    listings.reserve(tallies.planes(), std::min(kSlowest, figures.ranks()));
+    for (size_t place = 0; place < tallies.planes(); ++place) {
       const Tally& tally = figures.tally(tallies, place, series);
       Listing listing{of_windows ? reader.block().shape.windows[place]
                                  : StepRange{reader.block().times[place].step, 1},
@@ -112,8 +112,8 @@ Sketch make_sketch(const query::Trace& trace, size_t block, Series series, Scope
 Plane make_plane(const query::Trace& trace, const query::BlockReader& reader, const Grid& decoded,
                  Series series, Depth depth) {
   const RankRange ranks = decoded.ranks();
-  const bool share_out = depth == Depth::kValues && reader.summary().steps.rows() > 0;
-  const size_t lines = share_out ? reader.summary().steps.rows() : decoded.windows();
+  const bool share_out = depth == Depth::kValues && reader.summary().steps.planes() > 0;
+  const size_t lines = share_out ? reader.summary().steps.planes() : decoded.windows();
   std::vector<int64_t> sums(lines * ranks.count);
   const auto add = [&](size_t line, std::span<const int64_t> ns) {
     int64_t* into = &sums[line * ranks.count];
@@ -127,8 +127,9 @@ Plane make_plane(const query::Trace& trace, const query::BlockReader& reader, co
       if (!window.saved()) continue;
       const query::StepShares shares(reader, window, column);
       for (uint64_t i = 0; i < window.steps.count; ++i) {
-        shares.share_out(window.steps.first + i, ranks, decoded.line(window.row, column), step_ns);
-        add(window.step_row + i, step_ns);
+        shares.share_out(window.steps.first + i, ranks, decoded.line(window.plane, column),
+                         step_ns);
+        add(window.step_plane + i, step_ns);
       }
     }
   }

@@ -64,7 +64,7 @@ class BlockSummer {
         if (depth == Depth::kLevels)
           return add_line(grid, 0, static_cast<double>(part_.saved_steps));
         for (const query::Window& window : windows_) {
-          if (window.saved()) add_line(grid, window.row, 1);
+          if (window.saved()) add_line(grid, window.plane, 1);
         }
       });
     });
@@ -76,7 +76,7 @@ class BlockSummer {
     part_.saved_steps += window.steps.count;
     for (size_t column = 0; column < part_.regions.size(); ++column) {
       RegionShare& share = part_.regions[column];
-      const Tally& tally = reader_.tally(reader_.summary().windows, window.row, column);
+      const Tally& tally = reader_.tally(reader_.summary().windows, window.plane, column);
       share.mean_ns += static_cast<double>(tally.sum_ns);
       if (cast_.everyone) {
         share.ns = share.mean_ns;
@@ -91,7 +91,7 @@ class BlockSummer {
         if (cast_.peers.has_rank(rank)) share.peers_ns += static_cast<double>(ns);
       }
       if (unlisted == 0) continue;
-      share.error_ns += static_cast<double>(unlisted) * reader_.tolerance_ns(window.row, column);
+      share.error_ns += static_cast<double>(unlisted) * reader_.tolerance_ns(window.plane, column);
     }
   }
 

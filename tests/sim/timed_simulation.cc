@@ -68,7 +68,7 @@ class TimedCheck {
         continue;
       }
       require(counts_.gap_steps == 0, "step {} is saved after a death", window.steps.first);
-      if (window.row == 0) reader.emplace(trace_, window.block);
+      if (window.plane == 0) reader.emplace(trace_, window.block);
       check_window(window, reader.value());
     }
     for (size_t rank = 0; finished && rank < processes_.size(); ++rank) {
@@ -95,7 +95,7 @@ class TimedCheck {
     for (size_t region = 0; region < kTimedRegions.size(); ++region) {
       const auto column = trace_.column_of(kTimedRegions[region]);
       if (!column) continue;
-      const Tally tally = reader.tally(reader.summary().windows, window.row, *column);
+      const Tally tally = reader.tally(reader.summary().windows, window.plane, *column);
       for (const RankValue& listed : tally.slowest()) values[listed.rank][region] = listed.ns;
     }
     return values;

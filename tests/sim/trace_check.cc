@@ -55,7 +55,7 @@ class TraceCheck {
         counts_.gap_steps += window.steps.count;
         continue;
       }
-      if (window.row == 0) decode(reader.emplace(trace_, window.block));
+      if (window.plane == 0) decode(reader.emplace(trace_, window.block));
       check_window(window, reader.value());
     }
     return counts_;
@@ -187,7 +187,7 @@ class TraceCheck {
       }
       for (const Grid& tile : tiles_) {
         uint32_t rank = tile.ranks().first;
-        for (const int64_t decoded : tile.line(window.row, *column)) {
+        for (const int64_t decoded : tile.line(window.plane, *column)) {
           require(std::abs(decoded - ns[rank]) <= allowed, "rank {} at step {} reads {}, not {}",
                   rank, window.steps.first, decoded, ns[rank]);
           ++rank;
@@ -201,13 +201,13 @@ class TraceCheck {
     require(scenario_.short_of_budget || (!shape.widened() && shape.bounds.region_ppm == 100'000),
             "step {} lost detail to an ample budget", window.steps.first);
     check_values(window, shape.bounds);
-    check_tallies(reader, reader.summary().windows, window.row, window.steps);
+    check_tallies(reader, reader.summary().windows, window.plane, window.steps);
     for (uint64_t i = 0; i < window.steps.count; ++i) {
       const uint64_t step = window.steps.first + i;
       require(trace_.times(window)[i].label == Application::label_of(step),
               "step {} has a wrong label", step);
       if (shape.widened() && shape.step_lists) {
-        check_tallies(reader, reader.summary().steps, window.step_row + i, {step, 1});
+        check_tallies(reader, reader.summary().steps, window.step_plane + i, {step, 1});
       }
     }
     counts_.saved_steps += window.steps.count;

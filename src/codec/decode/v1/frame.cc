@@ -39,7 +39,7 @@ Frame::Frame(const BlockShape& shape, const Tallies& tallies)
       lines_(windows_ * (shape.regions.size() + 1)),
       regions_(shape.regions.size() + 1) {
   if (!shape.tiling.valid() || windows_ > kBlockSteps || regions() > kMaxRegions ||
-      tallies.rows() != windows_ || tallies.regions() != regions()) {
+      tallies.planes() != windows_ || tallies.regions() != regions()) {
     malformed("the tallies do not fit the block");
   }
   for (size_t window = 0; window < windows_; ++window) {
