@@ -30,12 +30,16 @@ wire::Pace pace_of(const RingStatus& status) {
   count.set_usual_step_ns(own.usual_step_ns);
   wire::Pace::Count& fewest = runs ? *pace.mutable_fewest_running() : *pace.mutable_fewest_ended();
   fewest = count;
-  if (runs || own.steps == 0) fewest.set_at_ns(own.known_ns);
 
   const net::Time since_step(own.known_ns - own.last_step_end_ns);
   const net::Time longest_step(own.longest_step_ns);
   pace.set_long_tail(own.ticks_since_step >= kBusyTicks &&
                      since_step >= std::max(kLeastTail, kLongestStepsInATail * longest_step));
+  if (pace.long_tail()) pace.set_steps_before_tail(own.steps);
+  // One that died may have hung first, and then its steps ended when it did.
+  if (status.state != ProcessState::kDied || own.steps == 0 || pace.long_tail()) {
+    fewest.set_at_ns(own.known_ns);
+  }
   pace.set_stepless(runs &&
                     (own.steps == 0 ? since_step.count() >= own.first_step_patience_ns
                                     : pace.long_tail() && since_step >= kPatienceWithNextStep));

@@ -10,11 +10,12 @@
 namespace laggard::tree {
 namespace {
 
-// One process: it ends a step at that interval, up to `steps`, and then finishes.
+// One process: it ends a step at that interval, up to `steps`. It finishes after `tail` more.
 struct Rank {
   net::Time step;
   uint64_t steps = UINT64_MAX;
   bool waits = true;
+  net::Time tail{};
 };
 
 constexpr net::Time kNoStep = 1000h;
@@ -23,28 +24,33 @@ constexpr int64_t kOpenedNs = tick_ns_at(kTickLevels - 1);
 RingStatus status_at(const Rank& rank, net::Time now) {
   const uint64_t steps = std::min<uint64_t>(now / rank.step, rank.steps);
   const int64_t step_end_ns = kOpenedNs + static_cast<int64_t>(steps) * rank.step.count();
-  const int64_t known_ns = steps == rank.steps ? step_end_ns : kOpenedNs + now.count();
+  const int64_t end_ns = steps == rank.steps ? step_end_ns + rank.tail.count() : INT64_MAX;
+  const int64_t known_ns = std::min(end_ns, kOpenedNs + now.count());
   RingStatus status;
-  status.state = steps == rank.steps ? ProcessState::kFinished : ProcessState::kRunning;
+  status.state = known_ns == end_ns ? ProcessState::kFinished : ProcessState::kRunning;
   status.regions = "some";
-  status.pace = {.windows = Windows::kAuto,
-                 .first_step_patience_ns = 120s / 1ns,
-                 .has_waits = rank.waits,
-                 .opened_ns = kOpenedNs,
-                 .unreleased_ns = kOpenedNs,
-                 .last_step_end_ns = step_end_ns,
-                 .last_call_ns = known_ns,
-                 .known_ns = known_ns,
-                 .steps = steps,
-                 .usual_step_ns = steps > 1 ? rank.step.count() : 0};
+  status.pace = {
+      .windows = Windows::kAuto,
+      .first_step_patience_ns = 120s / 1ns,
+      .has_waits = rank.waits,
+      .opened_ns = kOpenedNs,
+      .unreleased_ns = kOpenedNs,
+      .last_step_end_ns = step_end_ns,
+      .last_call_ns = known_ns,
+      .known_ns = known_ns,
+      .steps = steps,
+      .usual_step_ns = steps > 1 ? rank.step.count() : 0,
+      .longest_step_ns = steps > 1 ? rank.step.count() : 0,
+      .ticks_since_step = static_cast<uint64_t>((known_ns - step_end_ns) / kShortestTickNs)};
   return status;
 }
 
 // When the run turns to the clock, if it does within `length`. It saves all that it may.
-std::optional<net::Time> turns_to_clock(const std::vector<Rank>& ranks, net::Time length) {
+std::optional<net::Time> turns_to_clock(const std::vector<Rank>& ranks, net::Time length,
+                                        net::Time first_heard = kHeartbeat) {
   ScheduleChooser chooser;
   uint64_t settled = 0;
-  for (net::Time now = kHeartbeat; now <= length; now += kHeartbeat) {
+  for (net::Time now = first_heard; now <= length; now += kHeartbeat) {
     wire::Progress progress;
     progress.set_ring_rows(4096);
     uint64_t whole = UINT64_MAX;
@@ -81,6 +87,12 @@ TEST(ScheduleChooserTest, UnequalStepsTurnToTheClockBeforeAnyIsSaved) {
   EXPECT_LE(turns_to_clock({{5ms}, {20ms}}, 1min).value_or(kNoStep), 6s);
   EXPECT_LE(turns_to_clock({{1s}, {4s}}, 1h).value_or(kNoStep), 15s);
   EXPECT_LE(turns_to_clock({{1s}, {kNoStep, UINT64_MAX, false}}, 1h).value_or(kNoStep), 15s);
+}
+
+TEST(ScheduleChooserTest, ARankThatGoesOnWithoutStepsHasNotFinishedEarly) {
+  const std::vector<Rank> ranks = {{20ms, 1650}, {20ms, 400, true, 25s}};
+  EXPECT_LE(turns_to_clock(ranks, 1min).value_or(kNoStep), 15s);
+  EXPECT_EQ(turns_to_clock(ranks, 1min, /*first_heard=*/1min), 1min);
 }
 
 TEST(ScheduleChooserTest, StepsThatDifferALittleTurnToTheClockInTheEnd) {

@@ -57,6 +57,10 @@ void join_pace(wire::Pace& into, const wire::Pace& other) {
     into.set_last_step_end_ns(other.last_step_end_ns());
   }
 
+  if (other.long_tail() &&
+      (!into.long_tail() || other.steps_before_tail() < into.steps_before_tail())) {
+    into.set_steps_before_tail(other.steps_before_tail());
+  }
   into.set_wants_clock(into.wants_clock() || other.wants_clock());
   into.set_too_fast(into.too_fast() || other.too_fast());
   into.set_never_waits(into.never_waits() || other.never_waits());

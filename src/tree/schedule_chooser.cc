@@ -85,7 +85,8 @@ ScheduleChooser::Advice ScheduleChooser::advise_on_steps(const Schedule& schedul
   if (!steps_have_ceased(at)) return {{}, wait ? at.settled : UINT64_MAX};
   // The steps that all have marked stay steps.
   const Count& fewest = pace.has_fewest_running() ? pace.fewest_running() : pace.most();
-  const uint64_t marked = schedule.steps_at({fewest.steps(), 0});
+  const uint64_t marked = schedule.steps_at(
+      {std::min(fewest.steps(), pace.long_tail() ? pace.steps_before_tail() : UINT64_MAX), 0});
   return marked > at.settled ? Advice{{}, marked, true} : to_clock;
 }
 
@@ -107,7 +108,8 @@ bool ScheduleChooser::steps_have_parted(const Situation& at, uint64_t unsettled,
                            pace.fewest_ended().steps() + unsettled >= most.steps() &&
                            is_ahead(most, pace.fewest_ended(), unsettled);
   const bool runs_apart = pace.has_fewest_running() && is_ahead(most, fewest, unsettled);
-  if (at.run_is_over) return ended_apart || (runs_apart && fewest.steps() == 0);
+  const bool has_left_steps = fewest.steps() == 0 || pace.long_tail();
+  if (at.run_is_over) return ended_apart || (runs_apart && has_left_steps);
   if (!runs_apart && !ended_apart) {
     apart_since_.reset();
     return false;
@@ -130,7 +132,7 @@ bool ScheduleChooser::steps_have_parted(const Situation& at, uint64_t unsettled,
   const bool lead_grows = gained >= followed + kLeastLead &&
                           (is_far || (gained - followed) * kStepsForEachOfLead >= gained);
   // One that stands still after some steps is slow in one of them, which is what steps are for.
-  return lead_grows && (fewest.steps() == 0 || (followed > 0 && !pace.never_waits()));
+  return lead_grows && (has_left_steps || (followed > 0 && !pace.never_waits()));
 }
 
 bool ScheduleChooser::steps_have_ceased(const Situation& at) {
