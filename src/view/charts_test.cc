@@ -1,4 +1,4 @@
-// Sets pictures, timelines, profiles and orders against the same figures worked out from the raw values.
+// Sets pictures, timelines, profiles and orders against figures worked out from the raw values.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
