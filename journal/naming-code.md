@@ -65,3 +65,30 @@ offsets for each version and leave to trace the process. So a thread written in 
 `sys._current_frames()`. At first it gave 0.00 s for a 4 ms function and 1.65 s for the script around
 it, and 2.4 s instead of 0.4 s for the function after the slow one: the thread waited 5 ms for its
 turn. With a turn of 0.1 ms while it samples, the four ranks had 0.39 to 0.45 s in that function.
+
+## The price of a sample
+
+We expected a few microseconds a sample, and began with 150 a second. On an otherwise idle virtual
+machine LAMMPS's loop of 8.6 s then took 1.8% longer (medians of seven runs in turn, 8.57 and 8.72 s).
+A loop that only reads the clock lost about 2% to interruptions: over 100 µs a sample, which we put
+down to the virtual timer. So the rate is 46 a second, for twenty seconds.
+
+## On real programs
+
+Four ranks on a shared, busy machine, with no flags. The balance is the report's.
+
+| Program | Made uneven by | Balance | Largest work region |
+|---|---|---|---|
+| LAMMPS, the slab | Atoms on ranks 0 and 1 | 0.37 | `PairLJCut::compute` |
+| The same, lists every 20 steps | | 0.36; its own timers give 0.36 | The same: 5.32 s on rank 0, where its own timer has 5.31 s |
+| GROMACS, six ranks, `-npme 2` | | Two groups | `nbnxm_kernel_ElecQSTab_VdwLJCombGeom_F_4xm`; `gather_f_bsplines` |
+| OpenFOAM's `icoFoam` | Half the cells on rank 1, so 0.50 | 0.50 | `DICPreconditioner::precondition` |
+| PETSc 3.18 and 3.25 | Half the rows on rank 2, so 0.50 | 0.49 and 0.53 | `MatMult_SeqAIJ` (3.25) |
+| Quantum ESPRESSO 6.7, stripped | Two of five k-points on rank 0, so 0.63 | 0.61 | `libfftw3 in pw.x+0x487790` |
+| mpi4py on MPICH 5 | One function on rank 2 | 0.48 | `count_pairs` |
+| A task farm whose master naps | Worker 3 | 0.37 | `task`; the master only waits |
+
+**What failed.** mpi4py on Open MPI 5 ended at its first `MPI_Allreduce_c`. It asks by a weak
+reference whether MPI has that call, and found ours. An indirect function that answers null would be
+the clean way, but the loader may call its resolver before our library is relocated. So `MPI_Init`
+clears such references in the objects that are loaded by then.

@@ -8,6 +8,7 @@
 #include <cstring>
 #include <span>
 
+#include "address.h"
 #include "next_symbol.h"
 
 namespace laggard::mpi {
@@ -38,7 +39,7 @@ template <typename Visit>
 void for_each_entry(const dl_phdr_info& object, ElfW(Sxword) tag, Visit visit) {
   for (const ElfW(Phdr) & segment : segments_of(object)) {
     if (segment.p_type != PT_DYNAMIC) continue;
-    const auto* entry = reinterpret_cast<const ElfW(Dyn)*>(object.dlpi_addr + segment.p_vaddr);
+    const auto* entry = pointer_at<const ElfW(Dyn)>(object.dlpi_addr + segment.p_vaddr);
     for (; entry->d_tag != DT_NULL; ++entry) {
       if (entry->d_tag == tag) visit(entry->d_un.d_val);
     }
@@ -52,7 +53,7 @@ const Entry* table_of(const dl_phdr_info& object, ElfW(Sxword) tag) {
   for_each_entry(object, tag, [&](ElfW(Addr) value) {
     address = value < object.dlpi_addr ? object.dlpi_addr + value : value;
   });
-  return reinterpret_cast<const Entry*>(address);
+  return pointer_at<const Entry>(address);
 }
 
 void clear_reference(const dl_phdr_info& object, void** reference) {
@@ -63,7 +64,7 @@ void clear_reference(const dl_phdr_info& object, void** reference) {
     return segment.p_type == PT_GNU_RELRO && address >= start &&
            address < page_of(start + segment.p_memsz);
   });
-  auto* page = reinterpret_cast<void*>(page_of(address));
+  auto* page = pointer_at<void>(page_of(address));
   if (read_only && mprotect(page, 1, PROT_READ | PROT_WRITE) != 0) return;
   *reference = nullptr;
   if (read_only) mprotect(page, 1, PROT_READ);
@@ -78,7 +79,7 @@ void hide_from_object(const dl_phdr_info& object) {
       const ElfW(Sym)& symbol = symbols[ELF64_R_SYM(relocation.r_info)];
       if (symbol.st_shndx != SHN_UNDEF || ELF64_ST_BIND(symbol.st_info) != STB_WEAK) continue;
       const char* name = names + symbol.st_name;
-      auto** reference = reinterpret_cast<void**>(object.dlpi_addr + relocation.r_offset);
+      auto** reference = pointer_at<void*>(object.dlpi_addr + relocation.r_offset);
       if (starts_with(name, "MPI_") && is_in_this_library(*reference) &&
           find_next_symbol(name) == nullptr) {
         clear_reference(object, reference);
@@ -91,7 +92,7 @@ int inspect_object(dl_phdr_info* object, size_t /*size*/, void* data) {
   if (std::strstr(object->dlpi_name, "/liblaggard_mpi.so") != nullptr) return 0;
   Findings& findings = *static_cast<Findings*>(data);
   for (const ElfW(Phdr) & segment : segments_of(*object)) {
-    const auto* bytes = reinterpret_cast<const char*>(object->dlpi_addr + segment.p_vaddr);
+    const auto* bytes = pointer_at<const char>(object->dlpi_addr + segment.p_vaddr);
     findings.recorders += segment.p_type == PT_NOTE && has_recorders_note(bytes, segment.p_memsz);
   }
   for_each_entry(*object, DT_NEEDED, [&](size_t offset) {

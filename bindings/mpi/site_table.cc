@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "address.h"
 #include "hash.h"
 
 namespace laggard::mpi {
@@ -35,7 +36,7 @@ bool SiteTable::matches(uint16_t site, const paths::Registers& caller) const {
   const uint32_t count = known.return_addresses.load(std::memory_order_acquire);
   if (count == 0) return true;
   const paths::ReturnAddress* first = &file_.return_addresses[known.first_return_address];
-  const auto* stack = reinterpret_cast<const paths::ReturnAddress*>(caller.sp);
+  const auto* stack = pointer_at<const paths::ReturnAddress>(caller.sp);
   return std::all_of(first, first + count, [&](const paths::ReturnAddress& expected) {
     return stack[expected.words_above_sp].pc == expected.pc;
   });
@@ -75,7 +76,7 @@ void SiteTable::try_to_copy_stack(uint16_t site, const paths::Registers& caller,
   copy.site = site;
   copy.bytes = static_cast<uint32_t>(bytes);
   // Not memcpy, which a sanitizer in the program would stop at the first guard zone.
-  const auto* stack = reinterpret_cast<const volatile uint64_t*>(caller.sp);
+  const auto* stack = pointer_at<const volatile uint64_t>(caller.sp);
   for (uint64_t word = 0; word < bytes / sizeof *stack; ++word) copy.stack[word] = stack[word];
   file_.stacks_copied.store(copied + 1, std::memory_order_release);
 }

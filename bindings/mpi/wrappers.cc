@@ -4,6 +4,7 @@
 #include <boost/preprocessor/cat.hpp>
 #include <boost/preprocessor/repetition/enum_params.hpp>
 
+#include "address.h"
 #include "next_symbol.h"
 #include "program.h"
 #include "session.h"
@@ -81,7 +82,7 @@ int as_poll(CallNumber number, Word found, const Registers& caller, Forward forw
   const bool skipped = timer != nullptr && timer->skip_poll();
   bool begun = !skipped && begin_call({number, /*is_poll=*/true, caller});
   const int result = as_outermost(caller, forward);
-  const bool in_vain = found != 0 && *reinterpret_cast<const int*>(found) == 0;
+  const bool in_vain = found != 0 && *pointer_at<const int>(found) == 0;
   if (skipped && !in_vain) begun = begin_call({number, /*is_poll=*/true, caller});
   if (begun) end_call(in_vain);
   return result;
@@ -126,9 +127,9 @@ int as_pcontrol(const Registers& caller, Forward forward) {
 #define WRAP(symbol, count, ...)                                                              \
   LAGGARD_NEXT_SYMBOL(next_##symbol, #symbol);                                                \
   extern "C" [[gnu::visibility("default")]] int symbol(BOOST_PP_ENUM_PARAMS(count, Word a)) { \
-    NextSymbol& next = next_##symbol;                                                         \
     const Registers caller = CALLER();                                                        \
-    const auto forward = [&] { return next(BOOST_PP_ENUM_PARAMS(count, a)); };                \
+    const auto forward = [&] { return next_##symbol(BOOST_PP_ENUM_PARAMS(count, a)); };       \
+    [[maybe_unused]] const NextSymbol& next = next_##symbol;                                  \
     return __VA_ARGS__;                                                                       \
   }
 

@@ -44,7 +44,7 @@ std::vector<std::string> scopes_of(std::string_view text) {
 
 std::string function_name(std::string_view symbol) {
   // Such as "step.constprop.0", "step._omp_fn.1" and "step@@VERSION".
-  const std::string plain(symbol.substr(0, symbol.find_first_of(".@", 1)));
+  std::string plain(symbol.substr(0, symbol.find_first_of(".@", 1)));
   constexpr std::string_view kModuleMark = "_MOD_";  // gfortran's
   if (const size_t mark = plain.find(kModuleMark); plain.starts_with("__") && mark != plain.npos) {
     return plain.substr(2, mark - 2) + "::" + plain.substr(mark + kModuleMark.size());

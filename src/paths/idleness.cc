@@ -21,8 +21,8 @@ double rounded_share(double part, double whole) {
 
 }  // namespace
 
-std::optional<SchedulerCounts> read_scheduler_counts(const std::filesystem::path& path) {
-  SchedulerCounts counts;
+std::optional<ThreadTimes> read_thread_times(const std::filesystem::path& path) {
+  ThreadTimes counts;
   std::ifstream file(path);
   file >> counts.running_ns >> counts.runnable_ns >> counts.slices;
   return file && counts.slices > 0 ? std::optional(counts) : std::nullopt;

@@ -8,19 +8,19 @@
 namespace laggard::paths {
 
 // A thread's schedstat file: see the kernel's sched-stats document.
-struct SchedulerCounts {
+struct ThreadTimes {
   double running_ns = 0;
   double runnable_ns = 0;  // Waiting for a core.
   double slices = 0;
 };
-std::optional<SchedulerCounts> read_scheduler_counts(const std::filesystem::path& path);
+std::optional<ThreadTimes> read_thread_times(const std::filesystem::path& path);
 
 class Idleness {
  public:
   // All but the last are totals since some start.
   struct Reading {
     double now_ns = 0;
-    SchedulerCounts scheduler;
+    ThreadTimes scheduler;
     double between_polls_ns = 0;
     double broken_spin_ns = 0;
     double in_calls_ns = 0;

@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 #include "model/error.h"
@@ -122,7 +123,7 @@ void WatchedProcess::note_use(int64_t now_ns) {
   looked_at_ns_ = now_ns;
 
   if (thread_folder_.empty()) return;
-  if (const auto counts = read_scheduler_counts(thread_folder_ / "schedstat")) {
+  if (const auto counts = read_thread_times(thread_folder_ / "schedstat")) {
     reading.scheduler = *counts;
     reading.broken_spin_ns = static_cast<double>(file_->broken_spin_ticks) * file_->ns_per_tick;
     reading.other_thread_waits = file_->other_threads_in_calls + file_->other_thread_polls > 0;

@@ -1,0 +1,59 @@
+#include "paths/program.h"
+
+#include <gmock/gmock.h>
+
+namespace laggard::paths {
+namespace {
+
+struct Copy {
+  Registers registers{};
+  std::vector<uint64_t> stack;
+};
+
+// As the MPI library's wrappers do it.
+[[gnu::noinline, gnu::no_sanitize_address]] void copy_callers_stack(Copy& copy, const void* end) {
+  copy.registers = {reinterpret_cast<uint64_t>(__builtin_return_address(0)) - 1,
+                    reinterpret_cast<uint64_t>(__builtin_dwarf_cfa()),
+                    *static_cast<const uint64_t*>(__builtin_frame_address(0))};
+  const auto* word = static_cast<const volatile uint64_t*>(__builtin_dwarf_cfa());
+  for (; word < end; ++word) copy.stack.push_back(uint64_t{*word});
+}
+
+volatile int after_the_call;  // Or the call would become a jump.
+
+// Only the frame pointer tells how large this frame is.
+[[gnu::noinline]] void with_array(Copy& copy, const void* end, size_t bytes) {
+  *static_cast<volatile char*>(__builtin_alloca(bytes)) = 0;
+  copy_callers_stack(copy, end);
+  after_the_call = 0;
+}
+
+[[gnu::noinline]] void plain(Copy& copy, const void* end) {
+  with_array(copy, end, 100 + after_the_call);
+  after_the_call = 0;
+}
+
+TEST(Program, UnwindsACopyOfAStackAsFarAsItGoes) {
+  Copy copy;
+  plain(copy, __builtin_frame_address(0));
+  MemoryMap map;
+  map.read("/proc/self/maps");
+  Program program;
+
+  std::vector<std::string> names{program.function_at(map, copy.registers.pc).name};
+  for (const ReturnAddress& caller : program.unwind(map, copy.registers, copy.stack)) {
+    names.push_back(program.function_at(map, uint64_t{caller.pc} - 1).name);
+    EXPECT_EQ(copy.stack.at(caller.words_above_sp) << 16, uint64_t{caller.pc} << 16);
+  }
+  EXPECT_THAT(names, testing::ElementsAre("paths::with_array", "paths::plain",
+                                          testing::EndsWith("::TestBody")));
+}
+
+TEST(Program, UnknownCodeCountsForNobody) {
+  Program program;
+  EXPECT_EQ(program.function_at({}, 0x1234).role, Role::kRuntime);
+  EXPECT_THAT(program.unwind({}, {0x1234, 0x8000, 0}, {}), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace laggard::paths
