@@ -58,6 +58,12 @@ trace was copied as soon as one store held the run's end, and the copy came from
 step and no end. The simulation's stand-in for the copying had waited for the end. It now checks the
 disks at that moment, which failed 14 of 50 jobs until two stores were required.
 
+The independent check found another. When a spare host dies with its daemon, Open MPI sends SIGTERM to
+all the others. A host that later took over a store asked at once whether all that it could hear had
+been terminated, before it had ever heard the coordinator, and ended the trace at 1,854 of 3,186 steps.
+The simulation had never signalled a busy host. Now a new watcher listens before it concludes anything, a
+launcher's signal is told from the batch system's, and a host forgets one that `run` did not get too.
+
 Two other failures were the checker's. It expected rows from a host that had drawn no rank, and from
 hosts that had ended the run properly while the coordinator was cut off.
 

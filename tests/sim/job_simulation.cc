@@ -95,6 +95,11 @@ class JobTrial {
 
   void round() {
     storming_ = true;
+    if (job_.coordinator() && random_.one_in(4)) {
+      note("every host gets SIGTERM, but the job goes on");
+      for (JobHost& host : job_.hosts) host.supervisor->request_stop();
+      world_.run_until(world_.now() + 2 * launch::kSignalReachesAll);
+    }
     JobHost& victim = living_host();
     if (!victim.has_ranks() && random_.percent(80)) {
       note(fmt::format("{} is lost", victim.name));

@@ -36,10 +36,9 @@ std::string read_secret(const std::filesystem::path& path) {
   }
 }
 
-bool got_sigterm(SignalCatcher& signals) {
-  // Others, such as a warning of the time limit, are meant for the application.
-  return std::ranges::count(signals.take(), SIGTERM, &SignalCatcher::Caught::number) > 0;
-}
+// A batch system sends SIGTERM to every process of the job, the supervisor too. A launcher that
+// gives up sends it only to the process that it started, which passes it on as this.
+constexpr int kLauncherStops = SIGQUIT;
 
 // Its process ends without destructors, which would wait for any role that is stuck in a disk.
 [[noreturn]] void supervise(const HostOptions& options, const std::string& secret, pid_t guard) {
@@ -70,7 +69,11 @@ bool got_sigterm(SignalCatcher& signals) {
   while (!loop.run_until(
       node, [&] { return node.done(); }, kHostTick)) {
     platform.tend();
-    if (got_sigterm(signals)) node.on_stop_request();
+    // Others, such as a warning of the time limit, are meant for the application.
+    for (const SignalCatcher::Caught caught : signals.take()) {
+      if (caught.number == SIGTERM) node.on_stop_request();
+      if (caught.number == kLauncherStops) node.on_launcher_stop();
+    }
     if (getppid() == guard || (new_guard && !new_guard->poll())) continue;
     HostOptions again = options;
     again.secret_file = "/dev/stdin";
@@ -110,7 +113,9 @@ void serve_host(const HostOptions& options) {
       Process supervisor = Process::fork_detached([&] { supervise(options, secret, guard); });
       while (!supervisor.poll()) {
         usleep(kProbe / 1us);  // Any signal cuts it short, such as that of the supervisor's end.
-        if (got_sigterm(signals)) supervisor.signal(SIGTERM);
+        for (const SignalCatcher::Caught caught : signals.take()) {
+          if (caught.number == SIGTERM) supervisor.signal(kLauncherStops);
+        }
       }
       if (supervisor.wait().clean()) return;
     } catch (const Error&) {  // The host is out of processes, perhaps only for now.

@@ -26,11 +26,20 @@ Arguments cluster_flags(const wire::Launch& launch) {
           fmt::format("--aggregators={}", fmt::join(cluster.aggregators, ","))};
 }
 
-// The files stay, so that no later launch takes the folder for its own.
-void empty_rings(const fs::path& folder) {
+// A ring's name stays, so that no later launch takes the folder for its own. It is replaced and not
+// cut short, which would kill any process that has it mapped after all.
+void free_ring_folder(const fs::path& folder, bool is_first) {
   std::error_code ignored;
+  std::vector<fs::path> rings;
   for (const fs::directory_entry& entry : fs::directory_iterator(folder, ignored)) {
-    if (entry.path().extension() == ".ring") fs::resize_file(entry, 0, ignored);
+    if (entry.path().extension() == ".ring") rings.push_back(entry);
+    // Every launch's path files begin in the first folder, so there they may be a later one's.
+    if (!is_first && entry.path().filename().string().starts_with("paths-"))
+      fs::remove(entry, ignored);
+  }
+  const fs::path empty = folder / "empty";
+  for (const fs::path& ring : rings) {
+    if (std::ofstream{empty}.is_open()) fs::rename(empty, ring, ignored);
   }
 }
 
@@ -201,7 +210,7 @@ void HostPlatform::tidy(const wire::Launch& launch, std::optional<uint32_t> ring
     RingSet& set = ring_sets_.at(*ring_set);
     has_kept_rows = set.has_kept_rows;
     set.finder.reset();
-    if (set.running.empty()) empty_rings(set.folder);
+    if (set.running.empty()) free_ring_folder(set.folder, *ring_set == 0);
   }
   // Hosts that share no disk must each see to their own.
   const bool has_store =

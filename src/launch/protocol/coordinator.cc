@@ -114,6 +114,7 @@ void Coordinator::welcome(const Host& host) {
   welcome.set_hosts(hosts_.size());
   welcome.set_application_ended(application_ended_at_.has_value());
   welcome.set_over(over_);
+  welcome.set_terminated(terminated_at_.has_value());
   post(io_, host.reply_to, message);
 }
 

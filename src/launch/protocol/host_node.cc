@@ -38,6 +38,9 @@ void HostNode::take_welcome(const wire::Welcome& welcome) {
   bool news = !welcome.launches().empty() || (welcome.application_ended() && !application_ended_);
   application_ended_ |= welcome.application_ended();
   over_ |= welcome.over();
+  for (std::optional<net::Time>* at : {&terminated_at_, &launcher_stopped_at_}) {
+    if (*at && !welcome.terminated() && io_.now() - **at >= kSignalReachesAll) at->reset();
+  }
   owners_.resize(std::max<size_t>(owners_.size(), welcome.owners_size()));
   for (int set = 0; set < welcome.owners_size(); ++set) {
     if (owners_[set] != 0 || welcome.owners(set) == 0) continue;
@@ -116,11 +119,13 @@ void HostNode::on_stop_request() {
   if (!terminated_at_) terminated_at_ = io_.now();
 }
 
+void HostNode::on_launcher_stop() { launcher_stopped_at_ = io_.now(); }
+
 bool HostNode::done() const {
   const auto is_finished = [](const auto& entry) { return entry.second.finished(); };
   if (!std::ranges::all_of(supervisors_, is_finished)) return false;
   net::Time patience = supervisors_.empty() ? kLeaveAlone : kLeaveWithoutCoordinator;
-  if (terminated_at_) patience = kMissedReports * hello_interval_;
+  if (terminated_at_ || launcher_stopped_at_) patience = kMissedReports * hello_interval_;
   return over_ || io_.now() - welcomed_at_ >= patience;
 }
 

@@ -22,6 +22,8 @@ class HostNode final : public net::Node {
   void on_tick() override;
   // It goes on, because the signal may be for this host alone, and the job may yet need it.
   void on_stop_request() override;
+  // The launcher wants its task to end, which says nothing about the application.
+  void on_launcher_stop();
   bool done() const override;
 
  private:
@@ -46,6 +48,7 @@ class HostNode final : public net::Node {
   bool application_ended_ = false;
   bool over_ = false;
   std::optional<net::Time> terminated_at_;
+  std::optional<net::Time> launcher_stopped_at_;
 };
 
 }  // namespace laggard::launch

@@ -168,7 +168,10 @@ void Supervisor::report() {
 }
 
 void Supervisor::watch() {
-  if (!prober_) prober_ = std::make_unique<Prober>(io_, launch_);
+  if (!prober_) {  // Until now it has heard only the stores' hosts.
+    prober_ = std::make_unique<Prober>(io_, launch_);
+    watching_since_ = coordinator_heard_at_ = running_at_ = io_.now();
+  }
   peers_.note(self_.address, own_report());
   prober_->probe(root_should_end());
   if (closed_at_ || assignment().ended() || assignment().abandoned()) return;

@@ -94,6 +94,7 @@ class Supervisor {
 
   net::Time awake_at_;
   net::Time report_at_;
+  net::Time watching_since_{};
   net::Time heard_at_;  // From anyone.
   net::Time coordinator_heard_at_;
   net::Time running_at_;  // When a process was last known to run, or none to have ended.

@@ -12,7 +12,9 @@ namespace laggard::launch {
 void Supervisor::notice_ending() {
   const net::Time now = io_.now();
   wire::Assignment news = assignment();
-  if (!self_.coordinates() && peers_.include_two_of(assignment())) {
+  const bool has_heard_all =
+      now - watching_since_ >= kMissedReports * report_interval(launch_.hosts());
+  if (!self_.coordinates() && has_heard_all && peers_.include_two_of(assignment())) {
     const auto any_are = [&](wire::Processes state) {
       return peers_.any([&](const wire::Report& report) { return report.processes() == state; });
     };
