@@ -129,7 +129,7 @@ Action define(CLI::App& app) {
   app.footer(
       "Examples:\n"
       "  laggard run --out run.lag -- mpirun -n 64 ./app input.nml\n"
-      "  laggard run --out run.lag --mpi-step MPI_Allreduce -- srun ./unmodified_app\n"
+      "  laggard run --mpi-step MPI_Allreduce -- srun ./app\n"
       "  laggard run --cluster stores.json --run tide-7 -- srun ./app");
   return [flags] { return perform(*flags); };
 }
