@@ -127,7 +127,8 @@ def test_a_store_that_never_starts_is_replaced(laggard, site, tmp_path, wait_unt
     (work / "store0").write_text("not a folder")
     (tmp_path / "go").touch()
     require_finished(laggard, command, 100)
-    assert replacements(tmp_path) == {"0-1": "n0"}
+    # The run can end before its replacement is on record, since the other two stores suffice once it has answered.
+    assert "takes place 0" in (work / "logs" / "host-n0.log").read_text()
 
 
 def test_a_store_can_restart_after_the_host_of_another_is_lost(laggard, site, tmp_path, wait_until):
