@@ -65,13 +65,15 @@ def test_figures_are_exact_and_waits_are_not_blamed(laggard, tmp_path):
 
 def test_the_report_fits_a_screen(tidewater):
     lines = tidewater[0]("report", "tidewater.lag").stdout.splitlines()
-    assert len(lines) <= 45 and max(map(len, lines)) <= 100
+    assert len(lines) <= 36 and max(map(len, lines)) <= 100
 
 
 def test_the_page_is_self_contained_and_replaces_no_file(tidewater):
     laggard, _ = tidewater
     laggard("report", "tidewater.lag", "--html", "page.html")
     page = (laggard.folder / "page.html").read_text()
+    (laggard.folder / "plain").touch()
+    assert (laggard.folder / "page.html").stat().st_mode == (laggard.folder / "plain").stat().st_mode
     assert "<svg" in page and not re.search(r"<script|src=|href=|https?:", page)
     assert laggard("report", "--html", "tidewater.lag").stdout == page
     assert laggard("report", "tidewater.lag", "--html", "--out", "-").stdout == page
@@ -98,6 +100,7 @@ def test_a_damaged_summary_is_named_and_the_rest_is_reported(tidewater, tmp_path
     done = laggard("report", tmp_path / "damaged.lag", "--json", status=1)
     assert json.loads(done.stdout)["unreadable"] == [{"first_step": 64, "steps": 64}]
     assert "64-127" in done.stderr
+    assert "This trace is damaged" in laggard("report", tmp_path / "damaged.lag", "--html", status=1).stdout
 
 
 def test_diff_shows_that_mending_a_host_helps(laggard):

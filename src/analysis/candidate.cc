@@ -154,11 +154,15 @@ class Search {
     std::vector<double> relative = excess;
     for (double& ns : relative) ns /= step_ns_;
     if (auto sawtooth = find_sawtooth(relative, replay_.steps())) return sawtooth;
+    std::optional<When> when =
+        when_raised(excess, !lasting, noise.of_mean(who.ranks.size(), 1) * std::sqrt(noise.memory));
     // If it is there even at rest, whatever comes on top of it at times is a cause of its own.
-    if (lasting && quantile(despiked(excess, 2), kRestQuantile) > kNeverAtRest * who.excess_ns)
+    const bool nearly_all = when && when->shape == Shape::kSpell &&
+                            when->members.size() > (1 - 2 * kRestQuantile) * excess.size();
+    if (lasting && !nearly_all &&
+        quantile(despiked(excess, 2), kRestQuantile) > kNeverAtRest * who.excess_ns)
       return When{Shape::kAlways, all_but({}, excess.size()), 0, median(excess)};
-    return when_raised(excess, !lasting,
-                       noise.of_mean(who.ranks.size(), 1) * std::sqrt(noise.memory));
+    return when;
   }
 
   // Ranks and steps that were picked one by one, for being high, must each stand out alone.

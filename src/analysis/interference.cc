@@ -18,6 +18,8 @@ constexpr double kShareOfWorst = 0.6;
 // Ranks differ from one time to another anyway, so the growth of their work is trusted only so far.
 constexpr double kDoubtOfGrowth = 1.5;
 
+constexpr double kShareOfMainSpell = 0.4;
+
 // An Interference, over a series' moments.
 struct Spell {
   const Interference* of = nullptr;
@@ -56,6 +58,17 @@ std::vector<Spell> spells_of(const query::Trace& trace, const Series& series) {
   return spells;
 }
 
+// A busy machine adds scraps before and after one long spell, which would blur when that was.
+void keep_main_spell(std::span<const double> shares, When& when) {
+  Pattern spell = best_range(evidence_for(shares, when.level, 0));
+  const auto lost = [&](std::span<const uint32_t> moments) {
+    return mean(pick(shares, moments)) * moments.size();
+  };
+  if (lost(spell.members) < kShareOfMainSpell * lost(when.members)) return;
+  when.shape = When::Shape::kSpell;
+  when.members = std::move(spell.members);
+}
+
 class Search {
  public:
   explicit Search(Replay& replay)
@@ -88,8 +101,9 @@ class Search {
       walls.push_back(moment.wall_ns);
       steps.push_back(moment.steps.first);
     }
-    const std::optional<When> when = find_when(shares, walls, steps);
+    std::optional<When> when = find_when(shares, walls, steps);
     if (!when) return std::nullopt;
+    if (when->shape == When::Shape::kScattered) keep_main_spell(shares, *when);
     std::vector<bool> hit(moments_.size());
     for (const size_t moment : when->members) hit[moment] = true;
     const std::vector<double> then = lost_by_rank(hit);

@@ -14,8 +14,8 @@ using Kind = Finding::Kind;
 // Two causes of one size hide each other, so that neither saves anything first. This share of what
 // each would save alone breaks the tie.
 constexpr double kTieBreak = 0.01;
-// Ranks that lost their cores are named even if that cost only this share of the run.
-constexpr double kLeastOfInterference = 0.001;
+// Ranks that lost their cores are named even if that cost nothing, from this share of the run on.
+constexpr double kNotableInterference = 0.03;
 // Peers are no yardstick if they are nearly idle, while this share of them does this many times
 // their work. That work cannot vanish; it can only be dealt out.
 constexpr double kLargeSet = 0.25;
@@ -68,8 +68,9 @@ double dealt_ns(const Cause& cause) {
 
 bool is_worth_telling(const Replay& replay, const Finding& finding, double alone_ns) {
   // The scheduler's counts are facts, and mean that the timings are not the program's own.
-  if (finding.is_interference() && alone_ns > kLeastOfInterference * replay.series.recorded_ns)
-    alone_ns = finding.excess_ns * finding.touched_steps;
+  if (finding.is_interference() &&
+      finding.excess_ns * finding.touched_steps >= kNotableInterference * replay.series.recorded_ns)
+    return true;
   return alone_ns >= kLeastSaving * replay.series.recorded_ns;
 }
 

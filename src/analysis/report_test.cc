@@ -147,6 +147,20 @@ TEST(Report, NamesALongSlowdown) {
   EXPECT_THAT(text, ::testing::ContainsRegex("Slow host: host0 .*700-759"));
 }
 
+TEST(Report, DatesACauseThatBeginsSoonAfterTheStart) {
+  Grid grid = kCalm.grid();
+  slow_down(grid, {8, 152}, {32, 32}, kAllWork, 1.4);
+  EXPECT_EQ(Case(grid).report.findings.at(0).steps, (StepRange{8, 152}));
+}
+
+TEST(Report, ShortensLongNamesInTablesBetweenCharacters) {
+  std::string name;
+  for (int i = 0; i < 100; ++i) name += "é";
+  const std::string text = to_terminal(Table{{"Region", "Time"}, "<>", {{name, "1 s"}}});
+  EXPECT_EQ(valid_utf8(text), text);
+  EXPECT_THAT(text, HasSubstr("é…é"));
+}
+
 TEST(Report, SeesADrift) {
   Grid grid = kCalm.grid();
   for (size_t step = 0; step < 160; ++step)
