@@ -1,40 +1,65 @@
-# Telling kinds of imbalance apart
+# Giving the right answer
 
 ## The problem
 
-"Load balance 0.70" does not say what to fix. An overloaded rank, a slow host, imbalance that grows
-until a regrid and a one-off stall need different remedies, and `report` has time to read the
-summaries but only a few tiles.
+"Load balance 0.70" does not say what to fix. The first report read total work and the ten slowest
+through a list of special cases: the lists named suspects, and one tile confirmed a slow host. It got
+16 of 52 generated runs right. A fixed slow set of more than ten ranks "kept changing", phases that
+cancel were called good, and one cause took all the cost. On the measured MITgcm run it never said
+that 77% of the time was spent in MPI.
 
-## What we chose
+## The model
 
-**Lists nominate, tiles confirm.** The ten slowest name the suspects. They cannot show that a whole
-host is slow: 32 ranks do not fit in ten places, and heavy parts of a mesh cover neighbouring ranks
-too. So one tile of two blocks is decoded for each of six hosts, and a host is slow only if the
-slowness stops at its edges. The other way was to store each host's sum for each block. It would
-find hosts that never reach the lists, but those hold nobody up, and leaves do not know the placement.
-We did not build it.
+1. **Phases** come from the waits. A wait and the regions before it add up to the same on all ranks,
+   and the phases' slowest times add up to the step.
+2. **A cause is who x where x when.** Ranks and steps are fitted by one function: a set is worth its
+   members' evidence less the cost of naming it. So hosts, strides, ranges and periods win over lists
+   even where noise hides single members, with no rule for each.
+3. **Its price** is the time saved by replaying the steps without it, after the causes above it.
+4. **The rest** is split into what lasts, what moves and noise.
 
-**Each second of loss goes to one cause.** Stalls are taken out first, then growth between regrids,
-then the steps in which a slow host or an overloaded rank was slowest. What remains is uneven load.
-This orders the causes, and it showed something we had not expected: on `tidewater` the planted
-stragglers cost under 0.1% of the loss, because 133 ms more seldom makes a rank the slowest when the
-slowest is already 300 ms over the mean.
+## Options
+
+| Question | Options | Choice and reason |
+|---|---|---|
+| What to decode of a 12-hour run | Each rank's level in every block; or whole steps of a few blocks | Whole steps. Levels at a tenth of the cost would still be 5.6 G values, over the 2 s by themselves, and a price needs single steps' noise: the slowest of 32,768 is four deviations over the mean. The exact tallies choose 57 steps in 7 blocks, and say which stands for each other step. We did not build the first |
+| Taking a cause out | Subtract what was measured in each step; or scale by one factor | One factor, with a cap. Measured amounts swallowed whatever another cause added to the same ranks. Ticks of the clock still use measured amounts, since a tick's work depends on the waiting in it |
+| The saving | The excess vanishes; or it is dealt out | Both are given. On `eddy.c` the first predicted 1.01 s and the second 0.76 s, for a true 0.73 s, so where the peers are nearly idle only the second is |
+| Phases | Fit the steps' lengths; or match regions to waits | Both. Steady steps fit many partitions alike, and the match fails where one wait region ends several phases |
+| A step inside a widened window | Share in proportion to the sums; or give each rank's distance from the mean to the steps whose ranks lay furthest apart | The second, so that a periodic set of over ten ranks stays in its own step. We did not measure the first here |
 
 ## Evidence
 
-On 32,768 ranks and fresh seeds the report led with the planted cause in every run of `slow-host`,
-`drift`, `front` and `hotspots` (`bench/stragglers.py`). On the measured kernel times, where nothing
-was planted, it found imbalance that climbs from 118% to 581% and falls every 16 steps; the raw
-values show the same.
+`bench/causes` plants up to three causes over phases, groups and noise, and knows what removing each
+saves. We tuned on seeds 1-500. These are 500 runs from seed 100,000:
+
+| Noise, windows | Causes worth 3% | Named | Also priced within 20% | Runs without a cause that got blame |
+|---|---|---|---|---|
+| Made up, 0.5 to 3% | 674 | 95.7% | 92.7% | 0 of 123 |
+| The same, windows of four steps | 675 | 94.2% | 90.7% | 0 of 123 |
+| Measured, MITgcm | 402 | 86.1% | 82.3% | 0 of 122 |
+| Measured, AMReX | 402 | 88.1% | 83.8% | 0 of 122 |
+| Measured, LAMMPS | 565 | 85.3% | 81.4% | 7 of 122 |
+
+The aim was 95% named and priced within 20%. Naming reaches it with made-up noise; pricing and measured
+noise do not. Most wrong prices that we looked at are of two causes on the same ranks, where the
+trace cannot say whether they add or multiply, or of a wrong phase in a run with two groups. Most
+misses under measured noise, which is 20% a step in MITgcm, are weak causes inside its range. A second
+generator, written apart from ours and with waits for neighbours, gave 184 of 188 named and 179 priced.
 
 ## Wrong turns
 
-- Load that is dealt anew at each regrid sometimes climbs three times in a row and then falls. That
-  read as growth in 3 of 12 small runs. Growth now needs sudden rises to be rare.
-- The region "that runs at the falls" was one that runs every second step. It must now run about as
-  seldom as the falls happen.
-- Four equal intervals made flapping noise in LAMMPS "periodic work every 2 steps". Few recurrences
-  must now span the run.
-- A rank that was three times slower for 100 steps was too long for a stall and too short for a lasting
-  burden, so no cause named it.
+- Noise was judged from one step to the next. Measured noise lingers (a correlation of 0.5 to 0.9),
+  and 16 of 52 runs without a cause got blame under that of the p4est solver. A cause must now exceed
+  what the peers' own noise gives over a spell of its length.
+- Sets were split by their ranks' total work, to part two causes that look alike in one region. That
+  cut up every cause that another overlapped. They are now split only by growth within the region.
+- The median of the peers looked safer than their middle half, and doubled the false findings under
+  skewed noise (19 to 44 in 200 runs).
+- On real runs with load that is uneven all over, the search found ten slices that each hid the next.
+  Past five causes, only those that matter in spite of the rest are kept.
+- The stages of a pipeline each wait in a place of their own, which read as slow links.
+- With ticks shorter than the program's step, the quick ranks were blamed for "periodic work".
+- An overload was joined to a lost core of the same rank, and vanished. A busy machine showed it.
+- From the first report: load that is dealt anew at each regrid sometimes climbs three times in a row
+  and then falls, so growth needs sudden rises to be rare.

@@ -241,6 +241,13 @@ TEST(Causes, ACoreTakenAwayIsToldFromMoreWork) {
               HasSubstr("No core was taken away"));
 }
 
+TEST(Causes, ALostCoreDoesNotHideAnOverloadOfTheSameRank) {
+  const Program program = Program(8, 64).add({"work"}, some({2, 1}, 1000, 300)).barrier();
+  const Interference spell = {{{2, 1}}, {0, 64}, 13'000'000'000};
+  EXPECT_THAT(Answer(program.trace(program.builder({}), {.interference = {spell}})).kinds(),
+              ElementsAre(Kind::kOverloaded, Kind::kCoreTaken));
+}
+
 TEST(Causes, TicksShorterThanAStepBlameOnlyTheSlowRank) {
   const auto work = [](size_t tick, uint32_t rank) { return rank == 2 || tick % 3 == 0 ? 9.5 : 0; };
   const Program program = Program(8, 400).add({"work"}, work).barrier();

@@ -55,7 +55,7 @@ struct Finding {
   bool masked = false;  // It saves far more once later findings are fixed too.
 
   bool is_interference() const { return kind == Kind::kCoreTaken || kind == Kind::kStopped; }
-  double over_mean() const { return work_ns > 0 ? excess_ns / work_ns : 0; }
+  double over_mean() const { return work_ns > 1 ? excess_ns / work_ns : 0; }
 };
 
 }  // namespace laggard::analysis

@@ -204,12 +204,12 @@ class Writer {
     for (size_t index = blocks.first; index < blocks.end(); ++index) {
       const query::Block& block = report_.trace.block(index);
       if (!block.scheduler_read || !report_.trace.has_clock() || block.more_interference) return "";
-      for (const Interference& spell : block.interference) {
+      for (const Interference& interval : block.interference) {
         const auto named = [&](RankRange ranks) {
           const auto first = std::ranges::lower_bound(finding_.ranks, ranks.first);
           return first != finding_.ranks.end() && ranks.contains(*first);
         };
-        if (spell.steps.overlaps(finding_.steps) && std::ranges::any_of(spell.ranks, named))
+        if (interval.steps.overlaps(finding_.steps) && std::ranges::any_of(interval.ranks, named))
           return "";
       }
     }

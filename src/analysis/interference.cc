@@ -21,15 +21,15 @@ constexpr double kDoubtOfGrowth = 1.5;
 constexpr double kShareOfMainSpell = 0.4;
 
 // An Interference, over a series' moments.
-struct Spell {
+struct Interval {
   const Interference* of = nullptr;
   Range<size_t> moments;
   double share = 0;  // Of their wall time.
 };
 
-std::vector<Spell> spells_of(const query::Trace& trace, const Series& series) {
-  std::vector<Spell> spells;
-  if (!trace.has_clock()) return spells;  // Then the processes only played the values.
+std::vector<Interval> intervals_of(const query::Trace& trace, const Series& series) {
+  std::vector<Interval> intervals;
+  if (!trace.has_clock()) return intervals;  // Then the processes only played the values.
   const auto place_of = [&](uint64_t step) -> size_t {
     return std::ranges::upper_bound(series.moments, step, {},
                                     [](const Moment& of) { return of.steps.end(); }) -
@@ -37,25 +37,25 @@ std::vector<Spell> spells_of(const query::Trace& trace, const Series& series) {
   };
   const Range<size_t> blocks = trace.blocks(series.steps);
   for (size_t block = blocks.first; block < blocks.end(); ++block) {
-    for (const Interference& spell : trace.block(block).interference) {
-      const size_t first = place_of(spell.steps.first);
+    for (const Interference& interval : trace.block(block).interference) {
+      const size_t first = place_of(interval.steps.first);
       size_t end = first;
       double wall_ns = 0;
       uint64_t steps = 0;
-      for (; end < series.moments.size() && series.moments[end].steps.overlaps(spell.steps);
+      for (; end < series.moments.size() && series.moments[end].steps.overlaps(interval.steps);
            ++end) {
         wall_ns += series.moments[end].wall_ns;
         steps += series.moments[end].steps.count;
       }
       // The selection may hold only a part of it.
       wall_ns *=
-          std::max(static_cast<double>(spell.steps.count) / std::max<uint64_t>(steps, 1), 1.0);
-      const double share = std::min((spell.off_core_ns + spell.stopped_ns) / wall_ns, 1.0);
+          std::max(static_cast<double>(interval.steps.count) / std::max<uint64_t>(steps, 1), 1.0);
+      const double share = std::min((interval.off_core_ns + interval.stopped_ns) / wall_ns, 1.0);
       if (wall_ns > 0 && share >= kLeastShareOfStep)
-        spells.push_back({&spell, {first, end - first}, share});
+        intervals.push_back({&interval, {first, end - first}, share});
     }
   }
-  return spells;
+  return intervals;
 }
 
 // A busy machine adds scraps before and after one long spell, which would blur when that was.
@@ -74,7 +74,7 @@ class Search {
   explicit Search(Replay& replay)
       : replay_(replay),
         moments_(replay.series.moments),
-        spells_(spells_of(replay.trace, replay.series)),
+        intervals_(intervals_of(replay.trace, replay.series)),
         spent_(replay.sample.ranks(), true) {
     for (const Peers& peers : replay.groups) {
       for (const uint32_t rank : peers.ranks) spent_[rank] = false;
@@ -82,18 +82,18 @@ class Search {
   }
 
   std::optional<Cause> take_next() {
-    if (spells_.empty()) return std::nullopt;
+    if (intervals_.empty()) return std::nullopt;
     const std::vector<double> in_all = lost_by_rank(std::vector(moments_.size(), true));
     const uint32_t worst = std::ranges::max_element(in_all) - in_all.begin();
     if (in_all[worst] < kLeastSaving * replay_.series.recorded_ns) return std::nullopt;
 
     std::vector<double> shares(moments_.size());
     double stopped_ns = 0;
-    for (const Spell& spell : spells_) {
+    for (const Interval& interval : intervals_) {
       const auto has_worst = [&](RankRange ranks) { return ranks.contains(worst); };
-      if (std::ranges::none_of(spell.of->ranks, has_worst)) continue;
-      std::fill_n(&shares[spell.moments.first], spell.moments.count, spell.share);
-      stopped_ns += spell.of->stopped_ns;
+      if (std::ranges::none_of(interval.of->ranks, has_worst)) continue;
+      std::fill_n(&shares[interval.moments.first], interval.moments.count, interval.share);
+      stopped_ns += interval.of->stopped_ns;
     }
     std::vector<double> walls;
     std::vector<uint64_t> steps;
@@ -131,11 +131,11 @@ class Search {
  private:
   std::vector<double> lost_by_rank(const std::vector<bool>& counted) const {
     std::vector<double> lost(spent_.size());
-    for (const Spell& spell : spells_) {
+    for (const Interval& interval : intervals_) {
       double ns = 0;
-      for (size_t i = spell.moments.first; i < spell.moments.end(); ++i)
-        ns += counted[i] ? spell.share * moments_[i].wall_ns : 0;
-      for (const uint32_t rank : rank_list(spell.of->ranks)) lost[rank] += spent_[rank] ? 0 : ns;
+      for (size_t i = interval.moments.first; i < interval.moments.end(); ++i)
+        ns += counted[i] ? interval.share * moments_[i].wall_ns : 0;
+      for (const uint32_t rank : rank_list(interval.of->ranks)) lost[rank] += spent_[rank] ? 0 : ns;
     }
     return lost;
   }
@@ -194,7 +194,7 @@ class Search {
 
   Replay& replay_;
   std::span<const Moment> moments_;
-  std::vector<Spell> spells_;
+  std::vector<Interval> intervals_;
   std::vector<bool> spent_;  // By rank: already in a cause, or not selected.
 };
 

@@ -36,6 +36,8 @@ constexpr double kVeryTime = 0.93;
 // A value gives up no more than this many times the excess, so that another cause keeps its own.
 // One that dwarfs the usual time varies more, and may give up more.
 constexpr double kMostOfOwn = 1.4;
+// What is left of a lost core is under this share of it.
+constexpr double kMostLeftOfCore = 0.5;
 // Sizes within these factors of each other are the same, or alike.
 constexpr double kSameSize = 1.1;
 constexpr double kLikeSize = 1.6;
@@ -99,7 +101,7 @@ std::optional<size_t> enclosing_column(const query::Trace& trace, std::span<cons
 
 void note_location(const query::Trace& trace, const Location& location, Finding& finding) {
   const std::vector<double>& excess = location.excess_ns;
-  finding.work_ns = sum(location.usual_ns);
+  finding.work_ns = std::max(sum(location.usual_ns), 1.0);
   finding.excess_ns = sum(excess);
   for (size_t column = 0; column < excess.size(); ++column)
     finding.usual_ns += excess[column] > 0 ? location.usual_ns[column] : 0;
@@ -173,7 +175,10 @@ bool are_one(const Cause& first, const Cause& second, std::span<const Cause> all
   const Finding& a = first.finding;
   const Finding& b = second.finding;
   const bool within = common_time(second, first) >= kSameTime;
-  if (a.is_interference()) return within && lies_in(second, first);
+  // A rank that has lost its core may well be overloaded too. Only a small rest is the same cause.
+  if (a.is_interference())
+    return within && lies_in(second, first) &&
+           second.excess_ns < kMostLeftOfCore * a.excess_ns * a.touched_steps;
   if (a.column != b.column && a.column && b.column) return false;
   const bool meet =
       a.steps.first <= b.steps.end() && b.steps.first <= a.steps.end() && a.period == b.period;
