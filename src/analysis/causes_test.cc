@@ -241,6 +241,19 @@ TEST(Causes, ACoreTakenAwayIsToldFromMoreWork) {
               HasSubstr("No core was taken away"));
 }
 
+TEST(Causes, AStopIsToldApartFromALostCoreOfTheSameRank) {
+  const auto work = [](size_t step, uint32_t rank) {
+    return rank != 2 ? 400 : step == 30 ? 5400 : 800;
+  };
+  const Program program = Program(8, 64).add({"work"}, work).barrier();
+  const std::vector<Interference> intervals = {{{{2, 1}}, {0, 30}, 15'000'000'000},
+                                               {{{2, 1}}, {30, 1}, 0, 5'000'000'000},
+                                               {{{2, 1}}, {31, 33}, 16'500'000'000}};
+  const Answer answer(program.trace(program.builder({}), {.interference = intervals}));
+  ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kCoreTaken, Kind::kStopped));
+  EXPECT_EQ(answer.report.findings[1].steps, (StepRange{30, 1}));
+}
+
 TEST(Causes, ALostCoreDoesNotHideAnOverloadOfTheSameRank) {
   const Program program = Program(8, 64).add({"work"}, some({2, 1}, 1000, 300)).barrier();
   const Interference spell = {{{2, 1}}, {0, 64}, 13'000'000'000};

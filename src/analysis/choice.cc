@@ -127,8 +127,12 @@ void choose_evenly(const Series& series, size_t count, size_t most_blocks, Choos
       continue;
     }
     const uint32_t block = series.moments[(i % places + 0.5) * moments / places].block;
-    const auto own = std::ranges::equal_range(series.moments, block, {}, &Moment::block);
-    chooser.choose(own.begin() - series.moments.begin() + static_cast<size_t>(share * own.size()));
+    const auto start_of = [&](uint32_t of) {
+      return std::ranges::lower_bound(series.moments, of, {}, &Moment::block) -
+             series.moments.begin();
+    };
+    chooser.choose(start_of(block) +
+                   static_cast<size_t>(share * (start_of(block + 1) - start_of(block))));
   }
 }
 

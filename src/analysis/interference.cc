@@ -27,7 +27,8 @@ struct Interval {
   double share = 0;  // Of their wall time.
 };
 
-std::vector<Interval> intervals_of(const query::Trace& trace, const Series& series) {
+std::vector<Interval> intervals_of(const query::Trace& trace, const Series& series,
+                                   Finding::Kind kind) {
   std::vector<Interval> intervals;
   if (!trace.has_clock()) return intervals;  // Then the processes only played the values.
   const auto place_of = [&](uint64_t step) -> size_t {
@@ -50,7 +51,9 @@ std::vector<Interval> intervals_of(const query::Trace& trace, const Series& seri
       // The selection may hold only a part of it.
       wall_ns *=
           std::max(static_cast<double>(interval.steps.count) / std::max<uint64_t>(steps, 1), 1.0);
-      const double share = std::min((interval.off_core_ns + interval.stopped_ns) / wall_ns, 1.0);
+      const double share = std::min(
+          (kind == Finding::Kind::kStopped ? interval.stopped_ns : interval.off_core_ns) / wall_ns,
+          1.0);
       if (wall_ns > 0 && share >= kLeastShareOfStep)
         intervals.push_back({&interval, {first, end - first}, share});
     }
@@ -71,11 +74,19 @@ void keep_main_spell(std::span<const double> shares, When& when) {
 
 class Search {
  public:
-  explicit Search(Replay& replay)
+  // `known` are causes whose steps are left alone.
+  Search(Replay& replay, Finding::Kind kind, std::span<const Cause> known)
       : replay_(replay),
+        kind_(kind),
         moments_(replay.series.moments),
-        intervals_(intervals_of(replay.trace, replay.series)),
+        intervals_(intervals_of(replay.trace, replay.series, kind)),
         spent_(replay.sample.ranks(), true) {
+    std::erase_if(intervals_, [&](const Interval& interval) {
+      const StepRange steps = interval.of->steps;
+      return std::ranges::any_of(known, [&](const Cause& of) {
+        return 2 * of.finding.steps.within(steps).count > steps.count;
+      });
+    });
     for (const Peers& peers : replay.groups) {
       for (const uint32_t rank : peers.ranks) spent_[rank] = false;
     }
@@ -88,12 +99,11 @@ class Search {
     if (in_all[worst] < kLeastSaving * replay_.series.recorded_ns) return std::nullopt;
 
     std::vector<double> shares(moments_.size());
-    double stopped_ns = 0;
+
     for (const Interval& interval : intervals_) {
       const auto has_worst = [&](RankRange ranks) { return ranks.contains(worst); };
       if (std::ranges::none_of(interval.of->ranks, has_worst)) continue;
       std::fill_n(&shares[interval.moments.first], interval.moments.count, interval.share);
-      stopped_ns += interval.of->stopped_ns;
     }
     std::vector<double> walls;
     std::vector<uint64_t> steps;
@@ -108,10 +118,7 @@ class Search {
     for (const size_t moment : when->members) hit[moment] = true;
     const std::vector<double> then = lost_by_rank(hit);
 
-    Finding finding = {
-        .kind = 2 * stopped_ns > then[worst] ? Finding::Kind::kStopped : Finding::Kind::kCoreTaken,
-        .shape = when->shape,
-        .period = when->period};
+    Finding finding = {.kind = kind_, .shape = when->shape, .period = when->period};
     for (uint32_t rank = 0; rank < then.size(); ++rank) {
       if (then[rank] < kShareOfWorst * then[worst]) continue;
       finding.ranks.push_back(rank);
@@ -193,6 +200,7 @@ class Search {
   }
 
   Replay& replay_;
+  Finding::Kind kind_;
   std::span<const Moment> moments_;
   std::vector<Interval> intervals_;
   std::vector<bool> spent_;  // By rank: already in a cause, or not selected.
@@ -202,11 +210,13 @@ class Search {
 
 std::vector<Cause> take_interference(Replay& replay) {
   std::vector<Cause> causes;
-  Search search(replay);
-  while (causes.size() < kMostSets) {
-    std::optional<Cause> cause = search.take_next();
-    if (!cause) break;
-    causes.push_back(std::move(*cause));
+  for (const Finding::Kind kind : {Finding::Kind::kStopped, Finding::Kind::kCoreTaken}) {
+    Search search(replay, kind, causes);
+    for (size_t sets = 0; sets < kMostSets; ++sets) {
+      std::optional<Cause> cause = search.take_next();
+      if (!cause) break;
+      causes.push_back(std::move(*cause));
+    }
   }
   return causes;
 }

@@ -173,6 +173,16 @@ class Judge {
   std::vector<Lie> total_lies_;
 };
 
+bool was_any_stopped(const query::Trace& trace, const Series& series) {
+  const Range<size_t> blocks = trace.blocks(series.steps);
+  double stopped_ns = 0;
+  for (size_t block = blocks.first; block < blocks.end(); ++block) {
+    for (const Interference& interference : trace.block(block).interference)
+      stopped_ns += interference.stopped_ns;
+  }
+  return stopped_ns > kLeastShareOfRun * series.recorded_ns;
+}
+
 }  // namespace
 
 Phases find_roles(const query::Trace& trace, const Series& series, const Sample& sample,
@@ -199,7 +209,9 @@ Phases find_roles(const query::Trace& trace, const Series& series, const Sample&
   });
   // Whoever is slow in a wait holds the others up in another. But where several waits have ranks of
   // their own, as in a pipeline, each rank merely waits in its own place.
-  if (lopsided_waits > kMostLopsided || used.size() < work.size() + 2) {
+  // And a stopped process keeps its neighbours waiting, with no work to show for it.
+  if (lopsided_waits > kMostLopsided || was_any_stopped(trace, series) ||
+      used.size() < work.size() + 2) {
     for (size_t i = 0; i < used.size(); ++i) paces[i] = paces[i] != 0 && !is_wait(trace, used[i]);
   }
   Phases phases = {{{}}, {}};

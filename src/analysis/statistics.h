@@ -74,7 +74,7 @@ inline double jitter(std::span<const double> series) {
 // For each place, the quantile of the lines' values there. It sorts many places at once, which is
 // several times quicker than selecting in each.
 inline std::vector<double> quantiles_across(std::vector<std::vector<float>>& lines, double share) {
-  const auto wanted = static_cast<size_t>(share * (lines.size() - 1) + 0.5);
+  const auto wanted = static_cast<size_t>(std::lround(share * (lines.size() - 1)));
   for (size_t low = 0; low <= wanted; ++low) {
     for (size_t other = low + 1; other < lines.size(); ++other) {
       float* a = lines[low].data();
