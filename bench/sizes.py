@@ -3,7 +3,7 @@
 
     bench/sizes.py --wait-regions 32-36 tidewater.npy quiet.npy
 
-A NAME.json beside NAME.npy with "regions" and "wait_regions" says which columns are waits.
+A NAME.json beside NAME.npy with "regions" and "wait_regions" says which columns are waits, by name or number.
 """
 
 import argparse
@@ -20,8 +20,9 @@ def waits_of(array: Path, default: str) -> str:
     described = array.with_suffix(".json")
     if not described.exists():
         return default
-    names = json.loads(described.read_text())
-    return ",".join(str(names["regions"].index(name)) for name in names["wait_regions"])
+    columns = json.loads(described.read_text())
+    waits = (columns["regions"].index(wait) if isinstance(wait, str) else wait for wait in columns["wait_regions"])
+    return ",".join(map(str, waits))
 
 
 def main() -> None:

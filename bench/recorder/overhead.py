@@ -1,12 +1,11 @@
 #!/usr/bin/python3
-"""Measures how much tracing disturbs an application. Takes about four minutes on a quiet machine.
+"""Measures how much tracing disturbs a program that does fixed work, in paired rounds.
 
-It uses every core that it may run on, so `taskset` makes it smaller. The aggregators and stores
-share those cores with the application, which is the worst placement.
+It uses every core that it may run on, so `taskset` makes it smaller. Without --spare-cores, the aggregators and
+stores share those cores with the application, which is the worst placement.
 """
 
 import argparse
-import itertools
 import json
 import os
 import subprocess
@@ -15,18 +14,18 @@ import time
 from pathlib import Path
 
 import numpy as np
-from numpy.typing import NDArray
+import psutil
 
-Array = NDArray[np.float64]
+from paired import Array, add_round_flags, application_cores, interval, random_signs, run_rounds
 
 STEP_MS = 100
 # The tracer's processes start beside the application. That is a cost for each run, not for each step.
 START_STEPS = 8
-MODES = ("plain", "traced", "control")
 
 
 class Bench:
-    def __init__(self, build: Path, scratch: Path) -> None:
+    def __init__(self, build: Path, scratch: Path, cores: list[int]) -> None:
+        self.on_its_cores = ["taskset", "--cpu-list", ",".join(map(str, cores))]
         self.laggard = str(build / "laggard")
         self.application = str(build / "busy_ranks")
         self.trace = scratch / "run.lag"
@@ -46,7 +45,7 @@ class Bench:
     def arrivals_ms(self, mode: str, steps: int, work: int) -> Array:
         """When each rank reached each step's barrier, and its wait for a core so far, as [step, rank, 2]."""
         pause_ms = 20 if mode == "control" else 0
-        command = [self.application, "work", str(steps), str(work), str(pause_ms), str(self.arrivals)]
+        command = self.on_its_cores + [self.application, "work", *map(str, (steps, work, pause_ms, self.arrivals))]
         subprocess.run(command if mode == "plain" else self.under_tracer() + command, check=True, capture_output=True)
         if mode != "plain":
             self.check_trace(steps)
@@ -69,8 +68,8 @@ class Bench:
 
 
 def find_agent(launcher: int) -> Path:
-    pid = int(subprocess.check_output(["pgrep", "--parent", str(launcher), "--full", " agent --"]))
-    return Path(f"/proc/{pid}")
+    children = psutil.Process(launcher).children(recursive=True)
+    return next(Path(f"/proc/{child.pid}") for child in children if child.cmdline()[1:2] == ["agent"])
 
 
 def processor_seconds(process: Path) -> float:
@@ -91,19 +90,11 @@ def lateness_ms(arrivals: Array) -> Array:
     return np.asarray(arrivals[1:, :, 0] - np.median(arrivals[1:, :, 0], axis=1, keepdims=True))
 
 
-def interval(differences: Array, unit: str) -> str:
-    """The mean with Hartigan's 95% interval, which assumes only that the noise is symmetric."""
-    subsets = np.array(list(itertools.product([0, 1], repeat=len(differences))))[1:]
-    means = np.sort(subsets @ differences / subsets.sum(axis=1))
-    outside = int(0.025 * 2 ** len(differences))
-    return f"{differences.mean():+.3f}{unit} (95% interval {means[outside - 1]:+.3f} to {means[-outside]:+.3f})"
-
-
 def pattern_p_value(differences: Array) -> float:
     """The chance of so large a shift in any one rank if the labels of each round's runs meant nothing."""
-    signs = np.array(list(itertools.product([1, -1], repeat=len(differences))))
+    signs = random_signs(len(differences))
     shifts = np.abs(signs @ differences).max(axis=1)
-    return float(np.mean(shifts >= shifts[0] * (1 - 1e-9)))
+    return float(np.mean(shifts >= np.abs(differences.sum(axis=0)).max() * (1 - 1e-9)))
 
 
 def compare(name: str, plain: list[Array], other: list[Array]) -> None:
@@ -123,36 +114,36 @@ def compare(name: str, plain: list[Array], other: list[Array]) -> None:
           f" p = {pattern_p_value(by_rank):.3f}")
 
 
-def measure_slowdown(bench: Bench, rounds: int, steps: int) -> None:
-    work = 50
+def measure_slowdown(bench: Bench, options: argparse.Namespace) -> None:
+    work, steps = 50, options.steps
     for _ in range(2):
         work = max(1, round(work * STEP_MS / step_ms(bench.arrivals_ms("plain", 10, work))))
-    runs: dict[str, list[Array]] = {mode: [] for mode in MODES}
-    for order in itertools.islice(itertools.cycle(itertools.permutations(MODES)), rounds):
-        for mode in order:
-            runs[mode].append(bench.arrivals_ms(mode, steps, work))
+    modes = ["plain", "traced", "control"] if options.control else ["plain", "traced"]
+    runs = run_rounds(options, modes, lambda mode: bench.arrivals_ms(mode, steps, work))
 
     ranks = runs["plain"][0].shape[1]
-    print(f"{ranks} busy ranks, 40 regions, {rounds} rounds of {steps} steps"
+    print(f"{ranks} busy ranks, 40 regions, {len(runs['plain'])} rounds of {steps} steps"
           f" of {np.mean([step_ms(run) for run in runs['plain']]):.1f} ms")
-    for mode in MODES:
+    for mode in modes:
         print(f"  {mode:8}", *(f"{step_ms(run):.1f}" for run in runs[mode]))
     compare("Traced, against untraced", runs["plain"], runs["traced"])
-    compare("Control (traced, and rank 0 pauses 20 ms a second), against untraced", runs["plain"], runs["control"])
+    if options.control:
+        compare("Control (traced, and rank 0 pauses 20 ms a second)", runs["plain"], runs["control"])
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--build", type=Path, default=Path("build"))
-    parser.add_argument("--rounds", type=int, default=8, choices=range(6, 17), metavar="6..16")
+    add_round_flags(parser)
+    parser.add_argument("--control", action="store_true", help="also time a known disturbance")
     parser.add_argument("--steps", type=int, default=74, help="steps in each run; over 64 includes saving a block")
-    parser.add_argument("--share-seconds", type=int, default=12, help="length of each processor-time run")
+    parser.add_argument("--share-seconds", type=int, help="measure the share of the processor instead, for so long")
     options = parser.parse_args()
     os.environ.pop("LAGGARD_RINGS", None)
 
     with tempfile.TemporaryDirectory() as scratch:
-        bench = Bench(options.build.resolve(), Path(scratch))
-        measure_slowdown(bench, options.rounds, options.steps)
+        bench = Bench(options.build.resolve(), Path(scratch), application_cores(options))
+        if not options.share_seconds:
+            return measure_slowdown(bench, options)
         for ranks in (32, 128):
             recorders, agent = bench.processor_share(ranks, options.share_seconds)
             print(f"{ranks} ranks a host, 1 step/s: recorders {100 * recorders:.3f}% and agent {100 * agent:.3f}%"
