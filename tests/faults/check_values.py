@@ -1,7 +1,6 @@
 """Checks a final trace against what the producers recorded: every value, list, sum and label, and each gap's cause."""
 
 import json
-import re
 import tempfile
 from dataclasses import dataclass
 from pathlib import Path
@@ -10,7 +9,7 @@ import numpy as np
 
 from check_history import WINDOW_ERROR, missing_ranks, steps_of
 from observer import end_of, objects
-from producer import FIRST_LABEL, REGIONS, WAIT_REGIONS
+from producer import CROWD, FIRST_LABEL, REGIONS, WAIT_REGIONS
 
 SLOWEST = 10
 
@@ -24,6 +23,7 @@ class Recorded:
     dead: np.ndarray  # By step and rank: the process had died, or died during this step.
     absent: np.ndarray  # By step and rank: it had died before this step.
     slept_in: list  # The steps in which a recording call went to sleep.
+    crowds: dict  # The step from which a rank has entered a crowd of regions, each as long as "mix".
 
 
 @dataclass
@@ -39,7 +39,7 @@ class Contents:
 def read_recordings(paths):
     hosts = [[json.loads(line) for line in path.read_text().split("\n")[:-1]] for path in paths]
     shape = max(sum("rows" in line for line in lines) for lines in hosts), sum(len(it[0]["ranks"]) for it in hosts)
-    recorded = Recorded(np.zeros((*shape, len(REGIONS)), np.int64), *np.zeros((3, *shape), bool), [])
+    recorded = Recorded(np.zeros((*shape, len(REGIONS)), np.int64), *np.zeros((3, *shape), bool), [], {})
     for lines in hosts:
         ranks, steps = lines[0]["ranks"], [line for line in lines if "rows" in line]
         for step, line in enumerate(steps):
@@ -49,6 +49,7 @@ def read_recordings(paths):
             recorded.dead[max(0, len(steps) - 1):, ranks] = True
             recorded.absent[len(steps):, ranks] = True
         recorded.slept_in += [line["slept_in"] for line in lines if "slept_in" in line]
+        recorded.crowds.update({ranks[0]: line["crowd"] for line in lines if "crowd" in line})
     return recorded
 
 
@@ -60,9 +61,19 @@ def read_contents(trace):
     return Contents([region["name"] for region in trace.info["regions"]], trace.windows, lists, planes)
 
 
-def column_of(region):
-    """The regions of a crowd, and those that they are folded into, are as empty as "idle"."""
-    return REGIONS.index("idle" if re.fullmatch(r"\d+\.\d+|other (work|waits)", region) else region)
+def values_of(window, regions, lists, recorded):
+    """By step, rank and the trace's region. Among crowds, a work region that is gone must be in "other work"."""
+    steps = steps_of(window)
+    named = dict(zip(REGIONS, np.moveaxis(recorded.values[steps], 2, 0)))
+    nothing = np.zeros_like(named["mix"])
+    for rank, first in recorded.crowds.items():
+        own = named["mix"] * np.outer(np.array(steps) >= first, np.arange(nothing.shape[1]) == rank)
+        named.update({f"{rank}.{number}": own for number in range(CROWD)})
+    if recorded.crowds:
+        folded = [name for name in named if name not in WAIT_REGIONS
+                  and not lists.get((steps[0], len(steps), name), {}).get("sum_ns")]
+        named["other work"] = sum((named.pop(name) for name in folded), nothing)
+    return np.stack([named.get(name, nothing) for name in regions], axis=2)
 
 
 def slowest(column):
@@ -98,7 +109,7 @@ def check_saved(window, plane, lists, regions, recorded):
         yield f"partial: {window} is saved without a process that had died"
     if window["label"] != FIRST_LABEL + first:
         yield f"label: wrong in {window}"
-    values = recorded.values[steps_of(window)][:, :, [column_of(name) for name in regions]]
+    values = values_of(window, regions, lists, recorded)
     yield from check_plane(window, values.sum(axis=0), plane)
     yield from check_lists(lists, regions, first, steps, values.sum(axis=0))
     if steps > 1 and window["step_lists"]:

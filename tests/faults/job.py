@@ -76,6 +76,8 @@ class Site:
 
 class Job:
     RANKS = 60
+    TILE_RANKS = 16
+    STATUS = EXIT_STATUS
     STEPS_PER_SECOND = 10
 
     def __init__(self, site, *flags, name="job", run="job", local=False, out=None):
@@ -90,12 +92,16 @@ class Job:
         (self.folder / "app").write_text(self._application(local))
         (self.folder / "launch").write_text(
             "".join(f'({shlex.join(site.on(host))} "$@"; :) &\n' for host in BUSY + SPARE) + "wait\n")
-        words = [trial.laggard, "run", "--out", self.trace, "--work-dir", self.work, "--tile-ranks=16", "--fan-in=2",
-                 "--block-steps=8", "--interface=eth0", "--ports=7100-7299", f"--run={run}", *flags,
-                 *([] if local else ["--host-launcher", f"sh {self.folder}/launch"]), "--", "sh", self.folder / "app"]
+        words = [trial.laggard, "run", "--out", self.trace, "--work-dir", self.work, f"--tile-ranks={self.TILE_RANKS}",
+                 "--fan-in=2", "--block-steps=8", "--interface=eth0", "--ports=7100-7299", f"--run={run}", *flags]
+        words = self._command(words, local)
         with open(self.folder / "said", "w") as said:
             self.command = subprocess.Popen([*site.on("head"), *map(str, words)], stdin=subprocess.DEVNULL,
                                             stdout=said, stderr=said, env={**os.environ, "TMPDIR": str(self.folder)})
+
+    def _command(self, run, local):
+        launcher = [] if local else ["--host-launcher", f"sh {self.folder}/launch"]
+        return [*run, *launcher, "--", "sh", self.folder / "app"]
 
     def _application(self, local):
         plan = {"library": str(self.trial.laggard.with_name("liblaggard.so")), "seed": self.trial.draw.getrandbits(32),
@@ -154,7 +160,7 @@ class Job:
 
     def wait(self):
         self.trial.wait_until("`run` returns", lambda: self.command.poll() is not None)
-        self.trial.require(self.command.returncode == EXIT_STATUS, f"status: `run` gave {self.command.returncode}")
+        self.trial.require(self.command.returncode == self.STATUS, f"status: `run` gave {self.command.returncode}")
 
     def finish(self):
         self.end_application()

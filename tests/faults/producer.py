@@ -2,7 +2,7 @@
 
 It writes each step to its recording before it gives it to the recorder. check_values.py reads that file. The
 driver sends `finish STEP`, `hold STEP` (stall before that step), `hold -1` (go on) or `crowd STEP` (from that step,
-name many empty regions that no other host has) on standard input. `split STEP` stalls half of the ranks in that step,
+enter many regions that no other host has) on standard input. `split STEP` stalls half of the ranks in that step,
 until `split -1`.
 """
 
@@ -59,7 +59,7 @@ class Rank:
     def crowd(self):
         for number in range(CROWD):
             assert self._library.laggard_recorder_region(self._handle, f"{self.rank}.{number}".encode(), 0) >= 0
-            self._columns.append(REGIONS.index("idle"))
+            self._columns.append(REGIONS.index("mix"))
 
     def has_room(self):
         return self._library.laggard_recorder_has_room(self._handle)
@@ -102,6 +102,7 @@ def play(plan, write):
                 rank.name(REGIONS.index("late"))
         if step == orders["crowd"]:
             ranks[0].crowd()
+            write(crowd=step)
         write(rows=values[plan["ranks"]].tolist(), full=[rank.rank for rank in ranks if not rank.has_room()])
         slept = sum(rank.record(values[rank.rank]) for rank in ranks[:len(ranks) // 2])
         while orders["split"] == step:

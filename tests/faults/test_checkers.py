@@ -8,12 +8,14 @@ import numpy as np
 import pytest
 
 import check_history
+import check_tallies
 import check_values
 from observer import digest
 from producer import FIRST_LABEL, REGIONS, WAIT_REGIONS, grid
 
 RANKS = 30
 STEPS = 8
+SECOND = 10**9
 
 
 def saved(first, steps=1):
@@ -179,3 +181,49 @@ def test_a_doctored_trace_fails(run, name):
     kind, doctor = VALUE_DOCTORS[name]
     doctor(*run)
     assert kind in kinds(check_values.breaches(*run))
+
+
+def sound_tallies():
+    """One rank's turns 0 and 1 are steps, 2 to 5 lie in three ticks, 6 in a gap and 7 in a last tick."""
+    turns = [check_tallies.Turn(min(turn, 2), 1 << turn, turn * SECOND, turn * SECOND, 1000, 1100) for turn in range(8)]
+    held = {0: [0], 1: [1], 2: [2], 3: [3, 4], 4: [5], 6: [7]}
+    windows = [{**saved(step), "label": step, "cut": "steps" if step < 2 else "clock", "wall_ns": SECOND,
+                "begin_ns": held[step][0] * SECOND} if step in held else gap(step, 1) for step in range(7)]
+    return SimpleNamespace(books=[check_tallies.Books(turns, True)], windows=windows, solves={0: {0: 8400}},
+                           tallies={step: {0: sum(1 << turn for turn in own)} for step, own in held.items()})
+
+
+def tallied(it, step, value):
+    it.tallies[step] = {0: value}
+    return it
+
+
+def without_gap(it):
+    it.windows[5] = {**it.windows[4], "first_step": 5}
+    return tallied(it, 5, 64)
+
+
+TALLY_DOCTORS = {
+    "a turn is counted twice": ("sum", lambda it: tallied(it, 2, 4 + 2)),
+    "a turn is lost at the change": ("sum", lambda it: tallied(it, 2, 0)),
+    "a nanosecond too many": ("sum", lambda it: tallied(it, 3, 8 + 16 + 1)),
+    "a turn is lost without a gap": ("sum", lambda it: tallied(without_gap(it), 5, 0)),
+    "the last turn is lost": ("silent loss", lambda it: tallied(without_gap(it), 6, 0)),
+    "a step holds the next one's turn": ("label", lambda it: tallied(tallied(it, 0, 1 + 2), 1, 0)),
+    "a tick holds turns far apart": (
+        "misplaced", lambda it: put(tallied(tallied(it, 3, 56), 4, 0).windows[3], wall_ns=0)),
+    "timed work is lost": ("sum", lambda it: put(without_gap(it), solves={0: {0: 7900}})),
+    "the run is too long": ("wrong time", lambda it: put(without_gap(it).windows[-1], begin_ns=60 * SECOND)),
+}
+
+
+def test_sound_tallies_pass():
+    assert check_tallies.breaches(**vars(sound_tallies())) == []
+    assert check_tallies.breaches(**vars(without_gap(sound_tallies()))) == []
+
+
+@pytest.mark.parametrize("name", TALLY_DOCTORS)
+def test_doctored_tallies_fail(name):
+    kind, doctor = TALLY_DOCTORS[name]
+    doctor(tallies := sound_tallies())
+    assert kind in kinds(check_tallies.breaches(**vars(tallies)))

@@ -99,7 +99,7 @@ def status_names_the_fault(trial):
             says("that nothing can be saved", lambda it: not it["can_save"])
             trial.command("status", "--cluster", run.file, status=1)
         trial.heal("an outage")
-    says("good health", lambda it: it["can_save"] and not it["absent_aggregators"])
+        says("good health", lambda it: it["can_save"] and not it["absent_aggregators"])
 
 
 @scenario

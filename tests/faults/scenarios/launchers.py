@@ -1,0 +1,86 @@
+"""Faults under `laggard run` with Slurm, Open MPI and MPICH, judged by the application's own books."""
+
+import signal
+import time
+from functools import partial
+
+from job import BUSY, SPARE
+from launched_job import HOSTS, NamedSite, TalliedJob, UnmodifiedJob
+from trial import SCENARIOS, scenario
+
+# As tally.c takes them. In the last, ranks part and meet again twice.
+SEASONS = {"steps": "a", "ticks": "n", "changes": "aeoaaoea"}
+
+
+def start(trial, launcher, kind, *flags, **options):
+    site = NamedSite(trial)
+    settings = ["LAGGARD_FIRST_STEP_SECONDS=3", *options.pop("settings", [])]
+    return site, TalliedJob(site, launcher, SEASONS[kind], *flags, settings=settings, **options).watched()
+
+
+def strike(trial, site, seconds, lengths):
+    deadline = time.time() + seconds
+    while time.time() < deadline:
+        host = trial.draw.choice(HOSTS)
+        role = trial.draw.choice(["host", "store", "aggregator", "aggregator", "agent", "agent"])
+        victims = [it for where in trial.draw.choice([[host], HOSTS]) for it in site.processes(role, host=where)]
+        kind, length = trial.draw.choice(["kill", "kill", "pause", "cut"]), trial.draw.choice(lengths)
+        trial.journal.add("fault", what=f"{kind} {role} {victims} on {host} for {length} s")
+        if kind == "kill":
+            site.send(victims[:1] if role == "host" else victims, signal.SIGKILL)
+        else:
+            with site.paused(victims) if kind == "pause" else site.cut_off(host):
+                trial.sleep(length)
+        trial.sleep(trial.draw.uniform(0, 2))
+
+
+def storm(trial, launcher, kind):
+    site, job = start(trial, launcher, kind, "--aggregator-count=3")
+    strike(trial, site, 60, [0.3, 2, 2, 5, 14])
+    job.saves_again()
+    job.finish()
+
+
+def spare_hosts_lost(trial, launcher, kind):
+    site, job = start(trial, launcher, kind)
+    for host in trial.draw.sample(SPARE, len(SPARE)):
+        trial.sleep(trial.draw.uniform(0, 5))
+        site.lose(host)
+        job.wait_for_repair(host)
+    trial.sleep(25)  # A launcher that lost a daemon may have sent SIGTERM everywhere, which takes 15 s to act.
+    job.finish()
+
+
+def completed_later(trial, launcher, kind):
+    """A host's rows cannot be had when `run` returns. They are a marked gap, until the command that it printed."""
+    site, job = start(trial, launcher, kind)
+    trial.sleep(trial.draw.uniform(0, 8))
+    with site.paused(site.processes(host="n1")):
+        job.says("cannot be heard")
+        trial.sleep(trial.draw.uniform(0, 8))
+        job.end_application()
+        job.wait()
+        job.check(job.trace, gaps=["missing"], state="interrupted")
+    trial.wait_until("the host has kept its rows", (job.folder / "job.rows" / "n1").exists)
+    job.check(job.complete())
+
+
+for launcher, kind, play in [
+        ("slurm", "changes", storm), ("openmpi", "ticks", storm), ("mpich", "steps", storm),
+        ("slurm", "ticks", spare_hosts_lost), ("openmpi", "steps", spare_hosts_lost),
+        ("mpich", "changes", spare_hosts_lost),
+        ("openmpi", "changes", completed_later), ("mpich", "ticks", completed_later)]:
+    SCENARIOS[f"{launcher}_{kind}_{play.__name__}"] = partial(play, launcher=launcher, kind=kind)
+
+
+@scenario
+def unmodified_program_loses_its_agents(trial):
+    """Agents name such a program's regions, so each new one must arrive at the names of the last."""
+    site = NamedSite(trial)
+    job = UnmodifiedJob(site, trial.draw.choice(["slurm", "openmpi", "mpich"])).watched()
+    for host in trial.each_of(BUSY, 2):
+        site.send(site.processes("agent", host=host), signal.SIGKILL)
+        trial.sleep(trial.draw.uniform(0.2, 3))
+    site.destroy("n1")
+    job.saves_again()
+    job.finish()
