@@ -48,7 +48,8 @@ the same tick, and drift goes in through the recorder's own stamps.
 
 By counts alone, a rank that is 80% slower and never waits looks like an ocean with a longer step.
 Under the clock both would be busy all the time, and the overload would vanish. So a lead switches a
-running program only if it grows and every rank has a wait region. A short run is decided at its
+running program only if it grows, and either every rank has a wait region or the two are plainly
+other components. A short run is decided at its
 end, where equal counts settle it; saving is held for 5 s to allow that. Counts arrive at different
 times, so a lead counts only beyond what the later count's time explains. The same test tells a rank
 that finished early from one with fewer, longer steps.

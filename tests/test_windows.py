@@ -71,6 +71,22 @@ def test_a_burst_of_fast_steps_loses_neither_itself_nor_the_slow_ones(tmp_path, 
     assert trace.read("info")[0]["steps"] < 100_000
 
 
+def test_a_thousand_steps_a_second_leave_no_gap(tmp_path, paces):
+    """On a busy machine the clock may take over, but it loses nothing either."""
+    assert_whole(Trace(tmp_path / "t.lag", ranks_of(paces, "brisk", 5)), 5000)
+
+
+def test_millions_of_dropped_steps_take_a_few_records(tmp_path, paces):
+    trace = Trace(tmp_path / "t.lag", ranks_of(paces, "burst", 1, size=1), LAGGARD_WINDOWS="steps",
+                  LAGGARD_RING_BYTES="20000")
+    [info] = trace.read("info")
+    assert info["steps"] == 1_000_100
+    assert {window["reason"] for window in trace.read("windows") if window["state"] == "gap"} == {"ring_full"}
+    assert trace.totals_ns()["turns"] == {0: info["saved_steps"] * TURN_NS}
+    # A record for each 64 dropped steps would take some 50 bytes.
+    assert info["bytes"] < 30 * info["saved_steps"] + 100_000
+
+
 @pytest.mark.parametrize("windows", ["steps", "clock"])
 def test_a_program_may_insist_on_one_kind(tmp_path, paces, windows):
     mode = "coupled" if windows == "steps" else "uneven"

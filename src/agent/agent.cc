@@ -196,6 +196,7 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
     batch.set_opened_unix_ns(status.opened_unix_ns);
     batch.set_recorded(status.steps);
     batch.set_state(static_cast<wire::Rows::State>(status.state));
+    batch.set_dropped_until(status.dropped_until);
     batch.set_unreadable(static_cast<uint32_t>(status.unreadable));
     if (auto seen = source.watch.news(status, plan_.released(), stream.in_step, io_.now())) {
       *batch.mutable_observation() = *std::move(seen);

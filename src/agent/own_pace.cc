@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "recorder/library/region_table.h"
 #include "tree/timing.h"
 
 namespace laggard::tree {
@@ -28,6 +29,8 @@ wire::Pace pace_of(const RingStatus& status) {
   count.set_steps(own.steps);
   count.set_at_ns(own.last_step_end_ns);
   count.set_usual_step_ns(own.usual_step_ns);
+  count.set_program(hash_of_name(status.executable) ^ hash_of_name(status.group));
+  count.set_entered(own.entered);
   wire::Pace::Count& fewest = runs ? *pace.mutable_fewest_running() : *pace.mutable_fewest_ended();
   fewest = count;
 

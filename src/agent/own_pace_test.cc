@@ -16,6 +16,7 @@ struct Rank {
   uint64_t steps = UINT64_MAX;
   bool waits = true;
   net::Time tail{};
+  uint64_t entered = 0b1;
 };
 
 constexpr net::Time kNoStep = 1000h;
@@ -33,6 +34,7 @@ RingStatus status_at(const Rank& rank, net::Time now) {
       .windows = Windows::kAuto,
       .first_step_patience_ns = 120s / 1ns,
       .has_waits = rank.waits,
+      .entered = rank.entered,
       .opened_ns = kOpenedNs,
       .unreleased_ns = kOpenedNs,
       .last_step_end_ns = step_end_ns,
@@ -93,6 +95,12 @@ TEST(ScheduleChooserTest, ARankThatGoesOnWithoutStepsHasNotFinishedEarly) {
   const std::vector<Rank> ranks = {{20ms, 1650}, {20ms, 400, true, 25s}};
   EXPECT_LE(turns_to_clock(ranks, 1min).value_or(kNoStep), 15s);
   EXPECT_EQ(turns_to_clock(ranks, 1min, /*first_heard=*/1min), 1min);
+}
+
+TEST(ScheduleChooserTest, ComponentsThatMarkNoWaitAreToldByTheirRegions) {
+  const Rank air{50ms, 1000, false, {}, 0b011};
+  EXPECT_LE(turns_to_clock({air, {200ms, 250, false, {}, 0b101}}, 1min).value_or(kNoStep), 6s);
+  EXPECT_FALSE(turns_to_clock({air, {200ms, 1000, false, {}, 0b111}}, 10min));
 }
 
 TEST(ScheduleChooserTest, StepsThatDifferALittleTurnToTheClockInTheEnd) {

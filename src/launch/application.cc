@@ -57,7 +57,7 @@ Prepared prepare(ApplicationOptions& options) {
   tracer.rings = RingFolder::fresh_path();
   Prepared prepared = prepare_run(recording, IfTaken::kRename);
   options.variables["LAGGARD_RINGS"] = tracer.rings;
-  options.variables["LAGGARD_LAUNCHES"] = "1";
+  options.variables["LAGGARD_LAUNCHES"] = std::string("1");
   add_users_settings(options.variables);
   pass_to_ranks(launcher, options.command, options.variables);
   return prepared;

@@ -64,6 +64,7 @@ class ProcessRing final : public Ring {
     status.state = process_state_;
     status.steps = steps();
     status.capacity_rows = capacity_rows();
+    status.dropped_until = dropped_until(status.capacity_rows);
     status.patient = shape_.patient != 0;
     status.regions = names_.packed_regions();
     status.opened_unix_ns = shape_.opened_unix_ns;
@@ -177,6 +178,16 @@ class ProcessRing final : public Ring {
     return (room - last_row) / (piece_bytes(regions, wide) - saving) + 1;
   }
 
+  // A ring with a clock merges steps instead, and one that is not overrun need not be searched.
+  uint64_t dropped_until(uint32_t capacity_rows) {
+    if (has_clock() || schedule_ != Schedule{} || pieces_.steps() <= released_ + capacity_rows) {
+      return 0;
+    }
+    const std::optional<Piece> oldest = pieces_.at(pieces_.tail());
+    if (oldest) return oldest->after_damage ? 0 : oldest->header.step;
+    return pieces_.ends_in_damage(pieces_.tail()) ? 0 : pieces_.steps();
+  }
+
   void locate(RingStatus& status) const {
     const OpenPiece& open = state_->open;
     const uint16_t region = open.stack[std::min(open.depth, OpenPiece::kMaxDepth)].region;
@@ -200,6 +211,7 @@ class ProcessRing final : public Ring {
     Pace pace{.windows = windows_,
               .first_step_patience_ns = first_step_seconds_ * int64_t{1'000'000'000},
               .has_waits = names_.has_waits(),
+              .entered = names_.entered(),
               .opened_ns = start.opened_ns + base_ns,
               .unreleased_ns = cutter_.unreleased_ns() + base_ns,
               .last_step_end_ns = start.last_step_end_ns + base_ns,

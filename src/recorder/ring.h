@@ -24,6 +24,7 @@ struct Pace {
   Windows windows = Windows::kSteps;  // With kSteps, the rest is not filled in.
   int64_t first_step_patience_ns = 0;
   bool has_waits = false;
+  uint64_t entered = 0;  // A bit for each region that it has begun, chosen by the region's name.
 
   int64_t opened_ns = 0;
   int64_t unreleased_ns = 0;     // Where its unreleased time begins.
@@ -49,6 +50,7 @@ struct RingStatus {
   std::string_view regions;    // See model/packed_regions.h. Covers every row below `steps`.
   int64_t opened_unix_ns = 0;  // Tells this ring from one of the same rank in another launch.
 
+  uint64_t dropped_until = 0;  // If not zero, all rows from released() up to here were dropped.
   uint64_t ready_steps = UINT64_MAX;  // Rows from here on will soon have better names.
   Lack unreadable = Lack::kNone;      // If the whole ring is, which also counts as having died.
   int64_t pid = 0;  // Zero for a handle, or if the number would mean another here.

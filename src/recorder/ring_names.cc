@@ -53,8 +53,12 @@ void RingNames::refresh() {
   if (state_ != nullptr) {
     group_ = text_of(state_->group);
     for (size_t region = 0; region < regions.size(); ++region) {
-      const size_t parent =
-          part_of<uint16_t>(ring_, offsets.parents)[region] - size_t{RingState::kFirstParent};
+      const uint16_t noted = part_of<uint16_t>(ring_, offsets.parents)[region];
+      const std::string& name = regions[region].name;
+      if (noted != RingState::kNotEntered) {
+        entered_ |= uint64_t{1} << checksum_of(name.data(), name.size(), 0) % 64;
+      }
+      const size_t parent = noted - size_t{RingState::kFirstParent};
       regions[region].parent = parent < regions.size() ? regions[parent].name : "";
     }
   }

@@ -18,6 +18,7 @@ class RingNames {
 
   size_t regions() const { return regions_; }
   bool has_waits() const { return has_waits_; }
+  uint64_t entered() const { return entered_; }
   const std::string& packed_regions() const { return packed_regions_; }
   const std::string& executable() const { return executable_; }
   const std::string& group() const { return group_; }
@@ -32,6 +33,7 @@ class RingNames {
   size_t known_table_bytes_ = 0;
   size_t regions_ = 0;
   bool has_waits_ = false;
+  uint64_t entered_ = 0;
   std::string packed_regions_;
   std::string executable_;
   std::string group_;

@@ -83,6 +83,13 @@ void merge_progress(wire::Progress& into, const wire::Progress& higher) {
   into.set_ring_rows(smaller_ring(into.ring_rows(), higher.ring_rows()));
   into.set_may_drop(into.may_drop() || higher.may_drop());
   into.set_flush_through(std::max(into.flush_through(), higher.flush_through()));
+  if (higher.dropped_until() > into.dropped_until()) {
+    into.set_dropped_until(higher.dropped_until());
+    into.clear_dropping();
+  }
+  if (higher.dropped_until() == into.dropped_until()) {
+    add_ranks(*into.mutable_dropping(), higher.dropping());
+  }
   join_pace(*into.mutable_pace(), higher.pace());
   join_whereabouts(into, higher);
 }

@@ -14,6 +14,8 @@ namespace {
 
 // A task can fail once or twice by chance, as when an aggregator restarts in the middle of it.
 constexpr int kMostFailedTries = 3;
+// A shorter gap goes through the tree block by block, which finds all the ranks that it lacks.
+constexpr uint64_t kLongGapSteps = uint64_t{16} * kBlockSteps;
 
 }  // namespace
 
@@ -120,6 +122,9 @@ void Root::start_next() {
   job_started_at_ = now;
   if (!header_) {
     if (ranks_heard_ != 0 || clock_.run_is_over(now)) append_header();
+  } else if (!exhausted_ &&
+             clock_.progress().dropped_until() >= ledger_.next_step() + kLongGapSteps) {
+    append_dropped_steps();
   } else if (const auto order = exhausted_ ? std::nullopt : clock_.due_block(now)) {
     start_block(*order);
   } else if (clock_.run_is_over(now) || header_->ranks() == 0) {
@@ -145,14 +150,25 @@ void Root::start_block(BlockOrder order) {
 }
 
 void Root::append_uncodable_step() {
+  spdlog::error("step {} cannot be coded, and is a gap", ledger_.next_step());
+  append_gap(ledger_.next_step() + 1, format::Gap::UNCODABLE, {});
+}
+
+void Root::append_dropped_steps() {
+  const wire::Progress& progress = clock_.progress();
+  append_gap(progress.dropped_until(), format::Gap::RING_FULL, progress.dropping());
+}
+
+void Root::append_gap(uint64_t end_step, format::Gap::Cause cause, const wire::Ranks& lacking) {
   const uint64_t step = ledger_.next_step();
-  spdlog::error("step {} cannot be coded, and is a gap", step);
-  format::Manifest manifest = manifest_at(step + 1);
+  format::Manifest manifest = manifest_at(end_step);
   manifest.mutable_block()->set_first_step(step);
   format::Gap& gap = *manifest.mutable_block()->add_gaps();
   gap.set_first_step(step);
-  gap.set_steps(1);
-  gap.set_cause(format::Gap::UNCODABLE);
+  gap.set_steps(end_step - step);
+  gap.set_cause(cause);
+  *gap.mutable_missing() = lacking.ranges();
+  gap.set_more_missing(lacking.more());
   follow(BlockJob::Record{manifest, {}});
 }
 

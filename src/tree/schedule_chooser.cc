@@ -50,6 +50,12 @@ bool is_ahead(const Count& most, const Count& fewest, uint64_t unsettled) {
          lead_ns > kSpeedUpThatIsChance * static_cast<double>(most.at_ns() - fewest.at_ns());
 }
 
+// One that only does more than the other, as the first rank often does, is no other component.
+bool are_other_components(const Count& one, const Count& other) {
+  return one.program() != other.program() ||
+         ((one.entered() & ~other.entered()) != 0 && (other.entered() & ~one.entered()) != 0);
+}
+
 // The mean from one count to a later one that is higher.
 net::Time step_between(const Count& from, const Count& to) {
   return net::Time(to.at_ns() - from.at_ns()) / static_cast<int64_t>(to.steps() - from.steps());
@@ -131,8 +137,9 @@ bool ScheduleChooser::steps_have_parted(const Situation& at, uint64_t unsettled,
   const bool is_far = lead >= kBlockSteps && net::Time(most.usual_step_ns()) >= kFarLead / lead;
   const bool lead_grows = gained >= followed + kLeastLead &&
                           (is_far || (gained - followed) * kStepsForEachOfLead >= gained);
+  const bool are_coupled = !pace.never_waits() || are_other_components(most, fewest);
   // One that stands still after some steps is slow in one of them, which is what steps are for.
-  return lead_grows && (has_left_steps || (followed > 0 && !pace.never_waits()));
+  return lead_grows && (has_left_steps || (followed > 0 && are_coupled));
 }
 
 bool ScheduleChooser::steps_have_ceased(const Situation& at) {

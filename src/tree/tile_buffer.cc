@@ -83,6 +83,7 @@ void TileBuffer::take(wire::Rows rows, net::Time now, wire::Credit& credit) {
       continue;
     }
     process->heard_at = now;
+    process->dropped_until = std::clamp(batch.dropped_until(), process->dropped_until, kNever - 1);
     if (process->state == wire::Rows::RUNNING && batch.recorded() >= process->recorded) {
       process->recorded = std::min(batch.recorded(), kNever - 1);
       process->state = batch.state();
@@ -199,6 +200,13 @@ wire::Progress TileBuffer::progress(net::Time now) const {
   progress.set_ring_rows(ring_rows_);
   progress.set_may_drop(may_drop_);
   progress.set_flush_through(flush_through_);
+  const uint64_t dropped_until =
+      std::ranges::max_element(processes_, {}, &Process::dropped_until)->dropped_until;
+  progress.set_dropped_until(dropped_until);
+  for (uint32_t place = 0; dropped_until > released_ && place < ranks_.count; ++place) {
+    if (processes_[place].dropped_until != dropped_until) continue;
+    add_ranks(*progress.mutable_dropping(), RankRange{ranks_.first + place, 1});
+  }
   for (const auto& [rank, pace] : paces_) join_pace(*progress.mutable_pace(), pace);
   const auto holds = [&](const Process& process) {
     return process.next_step == complete && process.owes_rows();

@@ -24,6 +24,7 @@ using RegionTable = std::vector<Region>;
 struct Process {
   uint64_t next_step = 0;  // Earlier steps have a row here, were dropped, or are settled.
   uint64_t recorded = 0;
+  uint64_t dropped_until = 0;
   wire::Rows::State state = wire::Rows::RUNNING;
   std::shared_ptr<const RegionTable> table;
   std::shared_ptr<const std::string> host;  // Null until it has been heard of.

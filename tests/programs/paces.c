@@ -83,6 +83,7 @@ int main(int count, char** words) {
     take_turns(turns, 10, 1);
     take_turns(turns, 10, second_half ? 4 : 1);
   }
+  if (strcmp(mode, "brisk") == 0) take_turns(10 * turns, 1, 1);
   if (strcmp(mode, "burst") == 0) {
     race(1000000);
     take_turns(turns, 10, 1);
