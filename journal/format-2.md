@@ -38,8 +38,8 @@ everyone's waiting into work, and the run would look balanced. The majority deci
 
 ## Interference
 
-A number for each rank and step would cost as much as a region. Only spells are kept, at most 16 a
-block, with like spells of different ranks joined. They are ranked by one rank's loss and not by the
+A number for each rank and step would cost as much as a region. Only intervals are kept, at most 16 a
+block, with like intervals of different ranks joined. They are ranked by one rank's loss and not by the
 sum over ranks, since one stopped rank holds up all.
 
 **Wrong guess.** The census first used a Protocol Buffers map. Its order differs from one process to

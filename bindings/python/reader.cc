@@ -104,20 +104,20 @@ std::string windows(const Trace& trace, const Selection& selection) {
 }
 
 std::string interference(const Trace& trace, const Selection& selection) {
-  auto spells = nlohmann::ordered_json::array();
+  auto intervals = nlohmann::ordered_json::array();
   const Range<size_t> blocks = trace.blocks(selection.steps);
   for (size_t block = blocks.first; block < blocks.end(); ++block) {
-    for (const Interference& spell : trace.block(block).interference) {
-      const Selection hit = {.ranks = overlap(spell.ranks, selection.ranks), .columns = {}};
-      if (hit.ranks.empty() || !spell.steps.overlaps(selection.steps)) continue;
-      spells.push_back({{"first_step", spell.steps.first},
-                        {"steps", spell.steps.count},
-                        {"ranks", hit.rank_list()},
-                        {"off_core_ns", spell.off_core_ns},
-                        {"stopped_ns", spell.stopped_ns}});
+    for (const Interference& interval : trace.block(block).interference) {
+      const Selection hit = {.ranks = overlap(interval.ranks, selection.ranks), .columns = {}};
+      if (hit.ranks.empty() || !interval.steps.overlaps(selection.steps)) continue;
+      intervals.push_back({{"first_step", interval.steps.first},
+                           {"steps", interval.steps.count},
+                           {"ranks", hit.rank_list()},
+                           {"off_core_ns", interval.off_core_ns},
+                           {"stopped_ns", interval.stopped_ns}});
     }
   }
-  return spells.dump();
+  return intervals.dump();
 }
 
 std::string entries(const Trace& trace, const Selection& selection, ListKind kind) {

@@ -14,13 +14,13 @@ using namespace std::chrono_literals;
 constexpr net::Time kSamplePause = 50ms;
 constexpr net::Time kListingPause = 1s;
 constexpr net::Time kNewsPause = 1s;
-// Every process waits a little for its core. Less than both of these is no spell.
+// Every process waits a little for its core. Less than both of these is no interval.
 constexpr net::Time kLeastLoss = 2ms;
 constexpr int kMostTimePerLoss = 20;
 // Enough for the steps of a few blocks. In a long outage the oldest go.
-constexpr size_t kMostSpells = 512;
+constexpr size_t kMostIntervals = 512;
 
-bool is_spell(net::Time lost, net::Time length) {
+bool is_interval(net::Time lost, net::Time length) {
   return lost >= kLeastLoss && lost * kMostTimePerLoss >= length;
 }
 
@@ -30,7 +30,7 @@ void ProcessWatch::look(const RingStatus& status, net::Time now) {
   if (ended_) return;
   if (std::exchange(steps_, status.steps) != status.steps) stepped_at_ = now;
   ended_ = status.state != ProcessState::kRunning;
-  if (ended_) return close_spell(status.steps, now);
+  if (ended_) return close_interval(status.steps, now);
   if (status.pid == 0 || (counts_ && now - sampled_at_ < kSamplePause)) return;
 
   const bool lists = !counts_ || now - listed_at_ >= kListingPause;
@@ -43,46 +43,46 @@ void ProcessWatch::look(const RingStatus& status, net::Time now) {
   const SchedulerCounts::Sample sample = counts_->read(lists);
   // A stop shows only after a whole interval without running, so the one in which it ends counts.
   const net::Time stopped = sample.stopped || stopped_ ? now - sampled_at_ : net::Time{};
-  if (is_spell(sample.off_core + stopped, now - sampled_at_)) {
-    if (losses_.size() == kMostSpells) losses_.pop_front();
+  if (is_interval(sample.off_core + stopped, now - sampled_at_)) {
+    if (losses_.size() == kMostIntervals) losses_.pop_front();
     losses_.push_back({sampled_at_, now, sample.off_core, stopped});
   }
   stopped_for_ += stopped;
   off_core_ += sample.off_core;
   stopped_ = sample.stopped;
   sampled_at_ = now;
-  close_spell(status.steps, now);
+  close_interval(status.steps, now);
 }
 
 void ProcessWatch::follow(const Schedule& schedule, net::Time clock_ahead, net::Time now) {
   const auto step_at = [&](net::Time time) {
     return schedule.steps_at({0, (time + clock_ahead).count()});
   };
-  spells_.clear();
+  intervals_.clear();
   off_core_ = stopped_for_ = {};
   told_through_ = 0;
   open_step_ = schedule.first_step;
   for (const Loss& loss : losses_) {
     if (!schedule.by_clock() || (loss.to + clock_ahead).count() <= schedule.begin.ns) continue;
-    if (step_at(loss.from) > open_step_) close_spell(step_at(loss.from), loss.from);
+    if (step_at(loss.from) > open_step_) close_interval(step_at(loss.from), loss.from);
     if (off_core_ + stopped_for_ == net::Time{}) opened_at_ = loss.from;
     off_core_ += loss.off_core;
     stopped_for_ += loss.stopped;
-    close_spell(step_at(loss.to), loss.to);
+    close_interval(step_at(loss.to), loss.to);
   }
-  close_spell(step_at(now), now);
+  close_interval(step_at(now), now);
 }
 
-void ProcessWatch::close_spell(uint64_t end_step, net::Time now) {
+void ProcessWatch::close_interval(uint64_t end_step, net::Time now) {
   if (end_step < open_step_) open_step_ = end_step;
   if (end_step == open_step_) return;
-  if (is_spell(off_core_ + stopped_for_, now - opened_at_)) {
-    if (spells_.size() == kMostSpells) spells_.pop_front();
-    wire::Observation::Spell& spell = spells_.emplace_back();
-    spell.set_first_step(open_step_);
-    spell.set_steps(end_step - open_step_);
-    spell.set_off_core_us(off_core_ / 1us);
-    spell.set_stopped_us(stopped_for_ / 1us);
+  if (is_interval(off_core_ + stopped_for_, now - opened_at_)) {
+    if (intervals_.size() == kMostIntervals) intervals_.pop_front();
+    wire::Observation::Interval& interval = intervals_.emplace_back();
+    interval.set_first_step(open_step_);
+    interval.set_steps(end_step - open_step_);
+    interval.set_off_core_us(off_core_ / 1us);
+    interval.set_stopped_us(stopped_for_ / 1us);
   }
   open_step_ = end_step;
   opened_at_ = now;
@@ -91,11 +91,12 @@ void ProcessWatch::close_spell(uint64_t end_step, net::Time now) {
 
 std::optional<wire::Observation> ProcessWatch::news(const RingStatus& status, uint64_t released,
                                                     bool leaf_is_current, net::Time now) {
-  std::erase_if(spells_,
-                [&](const auto& spell) { return spell.first_step() + spell.steps() <= released; });
+  std::erase_if(intervals_, [&](const auto& interval) {
+    return interval.first_step() + interval.steps() <= released;
+  });
   if (!leaf_is_current) told_through_ = 0;
-  const bool new_spell = !spells_.empty() && spells_.back().first_step() >= told_through_;
-  if (leaf_is_current && !new_spell && ended_ == told_ended_ && now - told_at_ < kNewsPause) {
+  const bool new_interval = !intervals_.empty() && intervals_.back().first_step() >= told_through_;
+  if (leaf_is_current && !new_interval && ended_ == told_ended_ && now - told_at_ < kNewsPause) {
     return std::nullopt;
   }
 
@@ -116,8 +117,8 @@ std::optional<wire::Observation> ProcessWatch::news(const RingStatus& status, ui
       observation.set_in_wait(table[status.open_region].kind == RegionKind::kWait);
     }
   }
-  for (const wire::Observation::Spell& spell : spells_) {
-    if (spell.first_step() >= told_through_) *observation.add_spells() = spell;
+  for (const wire::Observation::Interval& interval : intervals_) {
+    if (interval.first_step() >= told_through_) *observation.add_intervals() = interval;
   }
   told_through_ = open_step_;
   told_ended_ = ended_;

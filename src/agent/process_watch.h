@@ -31,7 +31,7 @@ class ProcessWatch {
     net::Time from, to, off_core, stopped;
   };
 
-  void close_spell(uint64_t end_step, net::Time now);
+  void close_interval(uint64_t end_step, net::Time now);
 
   std::filesystem::path proc_;
   std::optional<SchedulerCounts> counts_;
@@ -48,9 +48,10 @@ class ProcessWatch {
   net::Time off_core_{};
   net::Time stopped_for_{};
 
-  std::deque<Loss> losses_;  // The latest, by the clock, from which ticks get their spells later.
-  std::deque<wire::Observation::Spell> spells_;
-  uint64_t told_through_ = 0;  // The leaf has been sent the spells that start below this step.
+  std::deque<Loss>
+      losses_;  // The latest, by the clock, from which ticks get their intervals later.
+  std::deque<wire::Observation::Interval> intervals_;
+  uint64_t told_through_ = 0;  // The leaf has been sent the intervals that start below this step.
   bool told_ended_ = false;
   net::Time told_at_{};
 };

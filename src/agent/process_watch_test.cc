@@ -50,16 +50,16 @@ class Watched : public ::testing::Test {
   net::Time now_{}, ran_{}, waited_{}, idle_waited_{};
 };
 
-TEST_F(Watched, ABusyThreadsWaitIsASpellOfTheStepsThatItFellIn) {
+TEST_F(Watched, ABusyThreadsWaitIsAnIntervalOfTheStepsThatItFellIn) {
   for (int i = 0; i < 12; ++i) pass(1ms, 90ms, 1);
   pass(30ms, 0ms, 0);
   pass(20ms, 0ms, 2);
   const wire::Observation seen = news();
   EXPECT_EQ(seen.threads(), 2);
-  ASSERT_EQ(seen.spells_size(), 1);
-  EXPECT_EQ(seen.spells(0).first_step(), 12);
-  EXPECT_EQ(seen.spells(0).steps(), 2);
-  EXPECT_EQ(seen.spells(0).off_core_us(), 50'000);
+  ASSERT_EQ(seen.intervals_size(), 1);
+  EXPECT_EQ(seen.intervals(0).first_step(), 12);
+  EXPECT_EQ(seen.intervals(0).steps(), 2);
+  EXPECT_EQ(seen.intervals(0).off_core_us(), 50'000);
 }
 
 TEST_F(Watched, AStoppedProcessIsSeenWhereItIsAndItsStepKeepsTheTime) {
@@ -71,7 +71,7 @@ TEST_F(Watched, AStoppedProcessIsSeenWhereItIsAndItsStepKeepsTheTime) {
   EXPECT_EQ(seen.open_region(), "halo");
   EXPECT_EQ(seen.open_for_ms(), 3000);
   pass(0ms, 0ms, 1);
-  EXPECT_NEAR(news().spells(0).stopped_us(), 3e6, 1e5);
+  EXPECT_NEAR(news().intervals(0).stopped_us(), 3e6, 1e5);
 }
 
 TEST_F(Watched, AHandleThatEndsStepsIsNotStuck) {
@@ -82,12 +82,12 @@ TEST_F(Watched, AHandleThatEndsStepsIsNotStuck) {
   EXPECT_EQ(news(false).open_for_ms(), 100);
 }
 
-TEST_F(Watched, ASpellIsSentOnceUnlessALeafMayLackIt) {
+TEST_F(Watched, AnIntervalIsSentOnceUnlessALeafMayLackIt) {
   pass(60ms, 0ms, 1);
-  EXPECT_EQ(news().spells_size(), 1);
-  EXPECT_EQ(news().spells_size(), 0);
-  EXPECT_EQ(news(false).spells_size(), 1);
-  EXPECT_EQ(news(false, 1).spells_size(), 0);
+  EXPECT_EQ(news().intervals_size(), 1);
+  EXPECT_EQ(news().intervals_size(), 0);
+  EXPECT_EQ(news(false).intervals_size(), 1);
+  EXPECT_EQ(news(false, 1).intervals_size(), 0);
 }
 
 }  // namespace

@@ -42,7 +42,7 @@ void write_for_people(const query::List& list, std::string_view region, const En
   }
   if (list.error_ns != 0) slowest += fmt::format(" (each within {})", duration_text(list.error_ns));
   fmt::format_to(fmt::appender(text), kColumns, to_text(list.steps), when, region,
-                 duration_text(static_cast<double>(list.tally.sum_ns / ranks)), slowest);
+                 duration_text(static_cast<double>(list.tally.sum_ns) / ranks), slowest);
 }
 
 std::string when_as_json(const query::Trace& trace, StepRange steps, query::Cut cut) {

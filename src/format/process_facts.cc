@@ -61,13 +61,13 @@ laggard::Departure from_message(const Departure& message, uint32_t ranks) {
   return {from_runs(message.ranks(), ranks), message.step(), message.died()};
 }
 
-Interference to_message(const laggard::Interference& spell, uint64_t block_first_step) {
+Interference to_message(const laggard::Interference& interval, uint64_t block_first_step) {
   Interference message;
-  *message.mutable_ranks() = to_runs(spell.ranks);
-  message.set_steps_before(spell.steps.first - block_first_step);
-  message.set_steps(spell.steps.count);
-  message.set_off_core_us(spell.off_core_ns / 1000);
-  message.set_stopped_us(spell.stopped_ns / 1000);
+  *message.mutable_ranks() = to_runs(interval.ranks);
+  message.set_steps_before(interval.steps.first - block_first_step);
+  message.set_steps(interval.steps.count);
+  message.set_off_core_us(interval.off_core_ns / 1000);
+  message.set_stopped_us(interval.stopped_ns / 1000);
   return message;
 }
 

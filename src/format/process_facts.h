@@ -21,7 +21,7 @@ void append_runs(RankRuns& runs, const RankRuns& higher, uint32_t ranks);
 Departure to_message(const laggard::Departure& departure);
 laggard::Departure from_message(const Departure& message, uint32_t ranks);
 
-Interference to_message(const laggard::Interference& spell, uint64_t block_first_step);
+Interference to_message(const laggard::Interference& interval, uint64_t block_first_step);
 laggard::Interference from_message(const Interference& message, uint64_t block_first_step,
                                    uint32_t ranks);
 

@@ -32,7 +32,8 @@ struct Departure {
   bool operator==(const Departure&) const = default;
 };
 
-// A spell in which ranks could not run. The times are each rank's, on average, over all the steps.
+// An interval in which ranks could not run. The times are each rank's, on average, over all the
+// steps.
 struct Interference {
   std::vector<RankRange> ranks;
   StepRange steps;

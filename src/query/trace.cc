@@ -138,9 +138,9 @@ void Trace::take_block(const format::RecordHead& head, const format::Manifest& r
         static_cast<int64_t>(std::min<uint64_t>(manifest.tick_us(), kMaxStepNs)) * 1000;
     take_calls(manifest, *block);
     block->scheduler_read = manifest.scheduler_read();
-    for (const format::Interference& spell : manifest.interference()) {
-      block->interference.push_back(format::from_message(spell, manifest.first_step(), ranks()));
-      require(spell.steps() > 0 && block->interference.back().steps.end() <= next_step, head);
+    for (const format::Interference& interval : manifest.interference()) {
+      block->interference.push_back(format::from_message(interval, manifest.first_step(), ranks()));
+      require(interval.steps() > 0 && block->interference.back().steps.end() <= next_step, head);
     }
     block->more_interference = manifest.more_interference();
   }
@@ -271,26 +271,31 @@ std::span<const StepTime> Trace::times(const Window& window) const {
 }
 
 std::optional<Range<int64_t>> Trace::when(StepRange steps) const {
-  const std::span<const Window> found = windows(steps);
-  if (!has_clock() || found.empty()) return std::nullopt;
-  const auto ends_before = [](uint64_t step) {
-    return [step](const auto& block) { return block->steps().end() <= step; };
-  };
-  const auto next_saved = [&](uint64_t step) -> const StepTime* {
-    const auto block = std::ranges::partition_point(blocks_, ends_before(step));
-    if (block == blocks_.end()) return nullptr;
-    return &*std::ranges::lower_bound((*block)->times, step, {}, &StepTime::step);
-  };
-  const StepTime* last = next_saved(steps.end() - 1);
-  if (!last) return std::nullopt;
-  const int64_t end_ns = last->step < steps.end() ? last->end_ns : last->begin_ns();
+  if (!has_clock() || steps.count == 0) return std::nullopt;
+  const auto first = span_of(steps.first), last = span_of(steps.end() - 1);
+  if (!first || !last) return std::nullopt;
+  return Range<int64_t>{first->first, std::max<int64_t>(last->end() - first->first, 0)};
+}
 
-  const auto earlier = std::span(windows_).first(found.data() - windows_.data());
-  const auto before = std::find_if(earlier.rbegin(), earlier.rend(), std::mem_fn(&Window::saved));
-  const int64_t begin_ns = found.front().saved()      ? time_of(steps.first).begin_ns()
-                           : before != earlier.rend() ? times(*before).back().end_ns
-                                                      : 0;
-  return Range<int64_t>{begin_ns, std::max<int64_t>(end_ns - begin_ns, 0)};
+std::optional<Range<int64_t>> Trace::span_of(uint64_t step) const {
+  const auto block = std::ranges::partition_point(
+      blocks_, [&](const auto& earlier) { return earlier->steps().end() <= step; });
+  if (block == blocks_.end()) return std::nullopt;
+  const std::vector<StepTime>& times = (*block)->times;
+  const auto next = std::ranges::lower_bound(times, step, {}, &StepTime::step);
+  if (next->step == step) return Range<int64_t>{next->begin_ns(), next->wall_ns};
+
+  const StepTime* before = next != times.begin()      ? &next[-1]
+                           : block != blocks_.begin() ? &block[-1]->times.back()
+                                                      : nullptr;
+  const uint64_t first_lost = before ? before->step + 1 : 0;
+  const int64_t from_ns = before ? before->end_ns : 0;
+  const __int128 lost_ns = std::max<int64_t>(next->begin_ns() - from_ns, 0);
+  const auto begin_of = [&](uint64_t lost) {
+    return from_ns +
+           static_cast<int64_t>(lost_ns * (lost - first_lost) / (next->step - first_lost));
+  };
+  return Range<int64_t>{begin_of(step), begin_of(step + 1) - begin_of(step)};
 }
 
 Range<size_t> Trace::blocks(StepRange steps) const {

@@ -64,7 +64,7 @@ struct Block {
   std::vector<Calls> calls;     // For each of shape.regions. Empty if unknown.
   bool scheduler_read = false;  // Unless so, nothing is known of interference.
   std::vector<Interference> interference;
-  bool more_interference = false;  // Milder spells were left out.
+  bool more_interference = false;  // Milder intervals were left out.
 
   Cut cut() const { return tick_ns == 0 ? Cut::kSteps : Cut::kClock; }
   // From its first saved step to its last.
@@ -132,8 +132,8 @@ class Trace {
     return times(window)[step - window.steps.first];
   }
 
-  // When saved steps or a gap ran, in nanoseconds since the run's start. A gap lasts from one saved
-  // step to the next. Empty without a clock, and for a gap that no saved step follows.
+  // When these steps ran, in nanoseconds since the run's start. The steps of gaps share the time
+  // between saved ones evenly. Empty without a clock, and for a gap that no saved step follows.
   std::optional<Range<int64_t>> when(StepRange steps) const;
 
   size_t block_count() const { return blocks_.size(); }
@@ -149,6 +149,7 @@ class Trace {
                   bool records_lost);
   std::vector<StepTime> read_times(const format::Manifest& manifest, const BlockShape& shape) const;
   void take_calls(const format::Block& manifest, Block& block);
+  std::optional<Range<int64_t>> span_of(uint64_t step) const;
   void add_gap(uint64_t end_step, Gap gap);
   std::vector<uint32_t> add_columns(const SharedRegions& regions);
 

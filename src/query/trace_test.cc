@@ -114,5 +114,19 @@ TEST(Selection, ReadsWhatUsersType) {
   EXPECT_THROW(select(trace, {"", "", {"e"}}), Error);
 }
 
+TEST(TraceTimes, AdjacentGapsShareTheTimeBetweenSavedSteps) {
+  constexpr int64_t kSecond = 1'000'000'000;
+  const Grid step = testing::uneven_grid(1, 1, 4);
+  TraceBuilder builder({.ranks = 4});
+  builder.add_gap(2).add_steps({{"a"}}, step).add_gap(3).add_gap(5, format::Gap::MISSING);
+  const Trace trace = builder.add_steps({{"a"}}, step).add_gap(4).open();
+  for (const Window& window : trace.windows({0, 12})) {
+    EXPECT_EQ(trace.when(window.steps),
+              (Range<int64_t>{static_cast<int64_t>(window.steps.first) * kSecond,
+                              static_cast<int64_t>(window.steps.count) * kSecond}));
+  }
+  EXPECT_EQ(trace.when({12, 4}), std::nullopt);
+}
+
 }  // namespace
 }  // namespace laggard::query

@@ -146,23 +146,23 @@ TEST(BlockJob, KeepsTheFewestCallsAndTheShortestOfEachWait) {
   EXPECT_EQ(trace.block(1).calls.at(0).shortest_ns, 895);
 }
 
-void add_spell(FakeProcess& process, StepRange steps, uint64_t off_core_ms,
-               uint64_t stopped_ms = 0) {
-  wire::Observation::Spell& spell = *process.observation.add_spells();
-  spell.set_first_step(steps.first);
-  spell.set_steps(steps.count);
-  spell.set_off_core_us(off_core_ms * 1000);
-  spell.set_stopped_us(stopped_ms * 1000);
+void add_interval(FakeProcess& process, StepRange steps, uint64_t off_core_ms,
+                  uint64_t stopped_ms = 0) {
+  wire::Observation::Interval& interval = *process.observation.add_intervals();
+  interval.set_first_step(steps.first);
+  interval.set_steps(steps.count);
+  interval.set_off_core_us(off_core_ms * 1000);
+  interval.set_stopped_us(stopped_ms * 1000);
 }
 
-TEST(BlockJob, JoinsLikeSpellsOfInterferenceAndSplitsThemAtBlocks) {
+TEST(BlockJob, JoinsLikeIntervalsOfInterferenceAndSplitsThemAtBlocks) {
   auto ranks = ranks_of(12, steady({{{"a"}, 5}}));
   for (FakeProcess& rank : ranks) rank.observation.set_threads(2);
   for (const int rank : {3, 4, 11}) {
-    add_spell(ranks[rank], {10, 2}, 100);
-    add_spell(ranks[rank], {12, 8}, 400);
+    add_interval(ranks[rank], {10, 2}, 100);
+    add_interval(ranks[rank], {12, 8}, 400);
   }
-  add_spell(ranks[7], {11, 1}, 0, 5000);
+  add_interval(ranks[7], {11, 1}, 0, 5000);
   RowsToTrace run(ranks);
   run.add_block(16);
   run.add_block(16);
@@ -178,7 +178,7 @@ TEST(BlockJob, JoinsLikeSpellsOfInterferenceAndSplitsThemAtBlocks) {
 
 TEST(BlockJob, KeepsTheWorstInterferenceAndSaysThatThereWasMore) {
   auto ranks = ranks_of(20, steady({{{"a"}, 5}}));
-  for (uint64_t rank = 0; rank < 20; ++rank) add_spell(ranks[rank], {3 * rank, 1}, 10 + rank);
+  for (uint64_t rank = 0; rank < 20; ++rank) add_interval(ranks[rank], {3 * rank, 1}, 10 + rank);
   RowsToTrace run(ranks);
   run.add_block(64);
   const query::Trace trace = run.open();

@@ -1,5 +1,5 @@
-// Boils the spells in which processes could not run down to a short list for each block: like
-// spells of different ranks become one, and the mildest make way. Pure functions.
+// Boils the intervals in which processes could not run down to a short list for each block: like
+// intervals of different ranks become one, and the mildest make way. Pure functions.
 #pragma once
 
 #include "tree/tile_buffer.h"

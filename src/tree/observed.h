@@ -13,25 +13,25 @@ namespace laggard::tree {
 
 class Observed {
  public:
-  struct Spell {
+  struct Interval {
     StepRange steps;
     int64_t off_core_ns = 0;
     int64_t stopped_ns = 0;
   };
 
-  // Forgets the spells that end before `released`.
+  // Forgets the intervals that end before `released`.
   void take(wire::Observation observation, uint64_t released);
 
-  // All its fields are empty until there is one. Its spells are in spells().
+  // All its fields are empty until there is one. Its intervals are in intervals().
   const wire::Observation& latest() const {
     return latest_ ? *latest_ : wire::Observation::default_instance();
   }
   // In order, and apart from each other.
-  const std::vector<Spell>& spells() const { return spells_; }
+  const std::vector<Interval>& intervals() const { return intervals_; }
 
  private:
   std::shared_ptr<const wire::Observation> latest_;
-  std::vector<Spell> spells_;
+  std::vector<Interval> intervals_;
 };
 
 }  // namespace laggard::tree

@@ -69,9 +69,9 @@ void describe_block(format::Block& block, StepRange span, const BlockOptions& op
     if (gap.overlaps(span)) describe_gap(*block.add_gaps(), gap.within(span), format::Gap::MISSING);
   }
   block.set_scheduler_read(options.scheduler_read || !options.interference.empty());
-  for (const Interference& spell : options.interference) {
-    if (!span.contains(spell.steps.first)) continue;
-    *block.add_interference() = format::to_message(spell, span.first);
+  for (const Interference& interval : options.interference) {
+    if (!span.contains(interval.steps.first)) continue;
+    *block.add_interference() = format::to_message(interval, span.first);
   }
 }
 

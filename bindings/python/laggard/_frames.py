@@ -51,9 +51,9 @@ def windows(records: NDArray[Any], gaps: list[dict[str, Any]], window_error: flo
     return pd.DataFrame(_where(records, None) | columns, copy=False)
 
 
-def interference(spells: list[dict[str, Any]]) -> pd.DataFrame:
+def interference(intervals: list[dict[str, Any]]) -> pd.DataFrame:
     types = {"first_step": "int64", "steps": "int64", "ranks": "object", "off_core_ns": "int64", "stopped_ns": "int64"}
-    return pd.DataFrame(spells, columns=list(types)).astype(types)
+    return pd.DataFrame(intervals, columns=list(types)).astype(types)
 
 
 def stragglers(records: NDArray[Any], regions: list[str], hosts: list[str]) -> pd.DataFrame:

@@ -218,7 +218,7 @@ class Trace:
         return _frames.region_tree(snapshot.info["regions"], own_ns, own_ns @ _nesting(snapshot))
 
     def interference(self, steps: Steps = None, ranks: Ranks = None, *, group: Group = None) -> pd.DataFrame:
-        """A row for each spell in which ranks had no core or were stopped, with each one's mean loss."""
+        """A row for each interval in which ranks had no core or were stopped, with each one's mean loss."""
         from . import _frames
 
         snapshot = self._snapshot
