@@ -42,7 +42,8 @@ SchedulerCounts::Sample SchedulerCounts::read(bool all_threads) {
     if (space == end || std::from_chars(space + 1, end, now.waited_ns).ec != std::errc{}) continue;
     ran |= now.ran_ns > thread.ran_ns;
     if (!first_ && now.ran_ns >= least_ns) {
-      sample.off_core = std::max(sample.off_core, std::chrono::nanoseconds(now.waited_ns - thread.waited_ns));
+      sample.off_core =
+          std::max(sample.off_core, std::chrono::nanoseconds(now.waited_ns - thread.waited_ns));
     }
     thread = now;
   }
@@ -70,7 +71,8 @@ int64_t SchedulerCounts::least_busy_ns() const {
 
 uint32_t SchedulerCounts::busy_threads() const {
   const int64_t least_ns = least_busy_ns();
-  return std::ranges::count_if(threads_, [&](const auto& entry) { return entry.second.ran_ns > least_ns; });
+  return std::ranges::count_if(threads_,
+                               [&](const auto& entry) { return entry.second.ran_ns > least_ns; });
 }
 
 // The state follows the command's name, which is in brackets and may hold any character.

@@ -37,6 +37,7 @@ def windows(records: NDArray[Any], gaps: list[dict[str, Any]], window_error: flo
     columns = {
         "state": _texts(["gap", "saved"], saved),
         "reason": of_gaps("reason"),
+        "explanation": of_gaps("explanation"),
         "window_error": np.where(saved, window_error, np.nan),
         "region_error": np.where(records["region_ppm"] > 0, records["region_ppm"] / 1e6, np.nan),
         "step_lists": pd.arrays.BooleanArray(records["step_lists"], ~saved),
