@@ -16,15 +16,15 @@ using paths::Purpose;
 namespace {
 
 constexpr auto kRelaxed = std::memory_order_relaxed;
-constexpr int16_t kNoColumn = ColumnTable::kNoColumn;
+constexpr int16_t kNoMeter = MeterTable::kNoMeter;
 
 // Polls that follow each other this closely have no work between them worth the name.
 constexpr double kSpinGapNs = 1000;
 // A spin's first call is timed, then every second, every fourth and so on, up to this.
 constexpr uint32_t kLongestSkip = 63;
 // Leaves a program that names its own regions most of the room.
-constexpr uint32_t kColumnsBesideOwnRegions = 64;
-constexpr uint32_t kColumnsAlone = 240;
+constexpr uint32_t kMetersBesideOwnRegions = 64;
+constexpr uint32_t kMetersAlone = 240;
 
 }  // namespace
 
@@ -34,9 +34,9 @@ CallTimer::CallTimer(paths::PathFile& file, const Settings& settings)
       spin_gap_ticks_(static_cast<int64_t>(kSpinGapNs / file.ns_per_tick)),
       logged_visit_ticks_(static_cast<int64_t>(paths::kShortestLoggedVisitNs / file.ns_per_tick)),
       sites_(file, settings.stack_start, settings.stack_end),
-      columns_(file, settings.file_name, times_work_ ? kColumnsAlone : kColumnsBesideOwnRegions) {
-  for (auto& columns : column_after_) std::ranges::fill(columns, kNoColumn);
-  if (times_work_) switch_to({}, columns_.shared_column(Activity::kWork), laggard_ticks());
+      meters_(file, settings.file_name, times_work_ ? kMetersAlone : kMetersBesideOwnRegions) {
+  for (auto& meters : meter_after_) std::ranges::fill(meters, kNoMeter);
+  if (times_work_) switch_to({}, meters_.shared_meter(Activity::kWork), laggard_ticks());
 }
 
 bool CallTimer::enter(const Call& call) {
@@ -54,7 +54,7 @@ bool CallTimer::enter(const Call& call) {
   if (ends_spin(call, now)) begin_call(call, now);
   // The agent gives the time of a long call to the open region, before the call has ended.
   if (within != kNoRegion) {
-    begun_region_ = columns_.region(columns_.column_for(*call_account_));
+    begun_region_ = meters_.region(meters_.meter_for(*call_account_));
     laggard_begin_lasting(begun_region_);
   }
   return true;
@@ -72,8 +72,8 @@ void CallTimer::begin_call(const Call& call, int64_t now) {
   }
 
   const Purpose purpose{Activity::kCall, call.number, within_, kNoSite, sites_.first_alike(site_)};
-  call_account_ = &columns_.account(purpose);
-  switch_to(purpose, columns_.column_for(*call_account_), now);
+  call_account_ = &meters_.account(purpose);
+  switch_to(purpose, meters_.meter_for(*call_account_), now);
 }
 
 // If the program is still spinning, the call before this one just goes on.
@@ -89,9 +89,9 @@ bool CallTimer::ends_spin(const Call& call, int64_t now) {
   if (!spins && skipped == 0) return true;
 
   const int64_t spun_ticks = spins ? ticks : std::min(ticks, polling_ticks);
-  const int16_t column = columns_.book(*call_account_, spun_ticks, now);
-  past_region_ = columns_.region(column);
-  switch_to(call_account_->purpose, column, changed_at_ + spun_ticks);
+  const int16_t meter = meters_.book(*call_account_, spun_ticks, now);
+  past_region_ = meters_.region(meter);
+  switch_to(call_account_->purpose, meter, changed_at_ + spun_ticks);
   if (spins) {
     skip_length_ = std::min(2 * skip_length + 1, kLongestSkip);
   } else if (call.is_poll) {
@@ -104,15 +104,15 @@ bool CallTimer::ends_spin(const Call& call, int64_t now) {
 void CallTimer::leave(bool polled_in_vain) {
   const int64_t now = laggard_ticks();
   poll_ticks_ = now - changed_at_;
-  past_region_ = columns_.region(columns_.book(*call_account_, poll_ticks_, now));
+  past_region_ = meters_.region(meters_.book(*call_account_, poll_ticks_, now));
   polled_in_vain_ = polled_in_vain;
   if (!polled_in_vain || poll_ticks_ > 2 * spin_gap_ticks_) skip_length_ = 0;
   polls_to_skip_ = skip_length_;
 
-  int16_t next = kNoColumn;
+  int16_t next = kNoMeter;
   if (times_work_) {
-    if (site_ != kNoSite) next = column_after_[polled_in_vain][site_];
-    if (next == kNoColumn) next = columns_.shared_column(Activity::kWork);
+    if (site_ != kNoSite) next = meter_after_[polled_in_vain][site_];
+    if (next == kNoMeter) next = meters_.shared_meter(Activity::kWork);
   }
   switch_to({.before = site_}, next, now);
   if (within_ != kNoRegion) laggard_end(begun_region_);
@@ -122,35 +122,35 @@ void CallTimer::finish(const paths::Registers& caller) {
   const int64_t now = laggard_ticks();
   if (now == 0 || !times_work_ || laggard_innermost() >= 0) return;
   book_work({.before = site_, .after = sites_.find(caller, site_)}, caller, now);
-  switch_to({}, kNoColumn, now);
+  switch_to({}, kNoMeter, now);
 }
 
 void CallTimer::book_work(Purpose purpose, const paths::Registers& caller, int64_t now) {
   const int64_t ticks = now - changed_at_;
-  ColumnTable::Account& account = columns_.account(purpose);
-  const int16_t column = columns_.book(account, ticks, now);
-  past_region_ = columns_.region(column);
-  sites_.copy_stack(purpose.after, caller, /*matters=*/account.column != kNoColumn);
-  if (purpose.before != kNoSite) column_after_[polled_in_vain_][purpose.before] = column;
+  MeterTable::Account& account = meters_.account(purpose);
+  const int16_t meter = meters_.book(account, ticks, now);
+  past_region_ = meters_.region(meter);
+  sites_.copy_stack(purpose.after, caller, /*matters=*/account.meter != kNoMeter);
+  if (purpose.before != kNoSite) meter_after_[polled_in_vain_][purpose.before] = meter;
   if (ticks >= logged_visit_ticks_ && file_.sampling.load(kRelaxed) != 0) {
-    log_visit(column, ticks);
+    log_visit(meter, ticks);
   }
 }
 
-void CallTimer::log_visit(int16_t column, int64_t ticks) {
+void CallTimer::log_visit(int16_t meter, int64_t ticks) {
   const uint64_t logged = file_.visits_logged.load(kRelaxed);
   file_.visits[logged % paths::kVisits] = {
       .end_ns = clock_ns(CLOCK_MONOTONIC),
       .ns = static_cast<int64_t>(static_cast<double>(ticks) * file_.ns_per_tick),
-      .column = static_cast<uint16_t>(column)};
+      .meter = static_cast<uint16_t>(meter)};
   file_.visits_logged.store(logged + 1, std::memory_order_release);
 }
 
-void CallTimer::switch_to(Purpose purpose, int16_t column, int64_t now) {
-  laggard_switch(past_region_, times_work_ ? columns_.region(column) : -1, now);
+void CallTimer::switch_to(Purpose purpose, int16_t meter, int64_t now) {
+  laggard_switch(past_region_, times_work_ ? meters_.region(meter) : -1, now);
   changed_at_ = now;
   file_.now.purpose.store(purpose, kRelaxed);
-  file_.now.column.store(static_cast<uint32_t>(column), kRelaxed);
+  file_.now.meter.store(static_cast<uint32_t>(meter), kRelaxed);
   file_.now.changes.store(file_.now.changes.load(kRelaxed) + 1, kRelaxed);
 }
 

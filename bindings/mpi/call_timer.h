@@ -2,7 +2,7 @@
 // system call, waits for no lock and allocates nothing. The recording thread only.
 #pragma once
 
-#include "column_table.h"
+#include "meter_table.h"
 #include "site_table.h"
 
 namespace laggard::mpi {
@@ -43,8 +43,8 @@ class CallTimer {
   bool ends_spin(const Call& call, int64_t now);
   void begin_call(const Call& call, int64_t now);
   void book_work(paths::Purpose purpose, const paths::Registers& caller, int64_t now);
-  void log_visit(int16_t column, int64_t ticks);
-  void switch_to(paths::Purpose purpose, int16_t column, int64_t now);
+  void log_visit(int16_t meter, int64_t ticks);
+  void switch_to(paths::Purpose purpose, int16_t meter, int64_t now);
 
   paths::PathFile& file_;
   const bool times_work_;
@@ -56,7 +56,7 @@ class CallTimer {
   int begun_region_ = -1;
   uint16_t site_ = paths::kNoSite;
   int16_t within_ = paths::kNoRegion;
-  ColumnTable::Account* call_account_ = nullptr;
+  MeterTable::Account* call_account_ = nullptr;
 
   bool polled_in_vain_ = false;
   int64_t poll_ticks_ = 0;  // How long the last timed call took.
@@ -64,10 +64,10 @@ class CallTimer {
   uint32_t polls_to_skip_ = 0;
 
   SiteTable sites_;
-  ColumnTable columns_;
-  // The column of the work that last followed each site, by whether it had polled in vain: a guess
+  MeterTable meters_;
+  // The meter of the work that last followed each site, by whether it had polled in vain: a guess
   // at the work that is under way.
-  int16_t column_after_[2][paths::kMaxSites];
+  int16_t meter_after_[2][paths::kMaxSites];
 };
 
 }  // namespace laggard::mpi

@@ -45,7 +45,7 @@ class SiteTable {
   uint64_t stack_end_;
   Links links_[paths::kMaxSites] = {};
   uint16_t buckets_[1 << kBucketBits];
-  uint16_t site_of_pc_[1 << kBucketBits];  // A collision only makes two columns of one name.
+  uint16_t site_of_pc_[1 << kBucketBits];  // A collision only makes two meters of one name.
 };
 
 }  // namespace laggard::mpi

@@ -6,6 +6,8 @@
 #include <filesystem>
 #include <map>
 
+#include "recorder/thread_times.h"
+
 namespace laggard::tree {
 
 class SchedulerCounts {
@@ -25,17 +27,12 @@ class SchedulerCounts {
   uint32_t busy_threads() const;
 
  private:
-  struct Thread {
-    int64_t ran_ns = 0;
-    int64_t waited_ns = 0;
-  };
-
   void find_threads();
   int64_t least_busy_ns() const;
   bool is_stopped() const;
 
   std::filesystem::path folder_;
-  std::map<std::filesystem::path, Thread> threads_;  // By the file of each one's counts.
+  std::map<std::filesystem::path, ThreadTimes> threads_;  // By each one's folder.
   bool first_ = true;
 };
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <fstream>
 #include <utility>
 
 namespace laggard::paths {
@@ -20,13 +19,6 @@ double rounded_share(double part, double whole) {
 }
 
 }  // namespace
-
-std::optional<ThreadTimes> read_thread_times(const std::filesystem::path& path) {
-  ThreadTimes counts;
-  std::ifstream file(path);
-  file >> counts.running_ns >> counts.runnable_ns >> counts.slices;
-  return file && counts.slices > 0 ? std::optional(counts) : std::nullopt;
-}
 
 void Idleness::note(const Reading& reading) {
   const Reading last = std::exchange(last_, reading).value_or(reading);

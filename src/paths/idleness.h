@@ -2,18 +2,11 @@
 // do that itself without a system call. Plain arithmetic.
 #pragma once
 
-#include <filesystem>
 #include <optional>
 
-namespace laggard::paths {
+#include "recorder/thread_times.h"
 
-// A thread's schedstat file: see the kernel's sched-stats document.
-struct ThreadTimes {
-  double running_ns = 0;
-  double runnable_ns = 0;  // Waiting for a core.
-  double slices = 0;
-};
-std::optional<ThreadTimes> read_thread_times(const std::filesystem::path& path);
+namespace laggard::paths {
 
 class Idleness {
  public:

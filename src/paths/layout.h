@@ -2,7 +2,7 @@
 // share nothing else. Needs no library, so the MPI library can include it.
 //
 // A *site* is one call path that leads to an MPI call. A *stretch* is the work between two sites.
-// The process books time in *columns*: regions of its ring whose names hold only a number. The
+// The process books time in *meters*: regions of its ring whose names hold only a number. The
 // agent finds out what each stands for, and turns them into regions that people can read.
 //
 // Every list only grows or goes round. Its writer fills an entry before it counts it.
@@ -18,8 +18,8 @@ namespace laggard::paths {
 
 inline constexpr uint64_t kPathFileMagic = 0x314854415047414c;  // "LAGPATH1"
 
-// A column's region is called kColumnMark, the path file's name and the column's number.
-inline constexpr char kColumnMark = '\x01';
+// A meter's region is called kMeterMark, the path file's name and the meter's number.
+inline constexpr char kMeterMark = '\x01';
 inline constexpr char kPathFileTemplate[] = "paths-XXXXXX";
 inline constexpr uint32_t kPathFileNameBytes = sizeof kPathFileTemplate - 1;
 // Beside the path file are the process's copies of /proc/PID/maps, for when it has gone, and what
@@ -87,7 +87,7 @@ inline constexpr uint8_t kNoCall = UINT8_MAX;
 inline constexpr int16_t kNoRegion = -1;
 static_assert(sizeof kCallNames / sizeof *kCallNames < kNoCall);
 
-// What some time was spent on. With no call, region or site: all that is too small for a column.
+// What some time was spent on. With no call, region or site: all that is too small for a meter.
 struct alignas(8) Purpose {
   Activity activity = Activity::kWork;
   uint8_t call = kNoCall;
@@ -98,7 +98,7 @@ struct alignas(8) Purpose {
   bool operator==(const Purpose&) const = default;
 };
 
-struct Column {
+struct Meter {
   Purpose purpose;
   std::atomic<int64_t> ticks;
   std::atomic<int64_t> visits;
@@ -109,7 +109,7 @@ struct Column {
 struct Visit {
   int64_t end_ns;  // On CLOCK_MONOTONIC.
   int64_t ns;
-  uint16_t column;
+  uint16_t meter;
 };
 
 // python_sampler.cc writes these, from Python.
@@ -123,7 +123,7 @@ struct PythonSample {
 struct Whereabouts {
   std::atomic<uint64_t> changes;
   std::atomic<Purpose> purpose;
-  std::atomic<uint32_t> column;  // The one that the recorder takes to be open.
+  std::atomic<uint32_t> meter;  // The one that the recorder takes to be open.
 };
 
 struct PathFile {
@@ -138,7 +138,7 @@ struct PathFile {
   std::atomic<int64_t> broken_spin_ticks;  // The part of kBetweenPolls that lay amid fast polls.
   std::atomic<uint64_t> visits_logged;
   std::atomic<uint32_t> sites_used;
-  std::atomic<uint32_t> columns_used;
+  std::atomic<uint32_t> meters_used;
   std::atomic<uint32_t> stacks_copied;
   std::atomic<uint32_t> is_python;
 
@@ -152,7 +152,7 @@ struct PathFile {
   std::atomic<uint32_t> stacks_unwound;
   uint32_t return_addresses_used;
 
-  Column columns[kMaxRegions];
+  Meter meters[kMaxRegions];
   Site sites[kMaxSites];
   ReturnAddress return_addresses[kMaxReturnAddresses];
   Visit visits[kVisits];

@@ -39,7 +39,7 @@ class NamedRing final : public Ring {
 
   RingStatus status() override {
     RingStatus status = ring_->status();
-    if (!named_ && status.regions.size() != plain_bytes_) look_for_columns(status);
+    if (!named_ && status.regions.size() != plain_bytes_) look_for_meters(status);
     if (named_) {
       learn_names(status);
       hold_back(status);
@@ -95,10 +95,10 @@ class NamedRing final : public Ring {
     Schedule schedule{};
   };
 
-  void look_for_columns(const RingStatus& status) {
+  void look_for_meters(const RingStatus& status) {
     plain_bytes_ = status.regions.size();
     for (const Region& region : unpack_regions(status.regions)) {
-      const std::optional<ColumnName> name = column_named(region);
+      const std::optional<MeterName> name = meter_named(region);
       if (!name) continue;
       const fs::path path_file = *folder_ / name->path_file;
       fetch_from_first_launch(path_file);
@@ -121,7 +121,7 @@ class NamedRing final : public Ring {
     const std::vector<Region> regions = unpack_regions(status.regions);
     exchange.own_regions = regions;
     for (Region& region : exchange.own_regions) {
-      if (column_named(region)) region.name.clear();
+      if (meter_named(region)) region.name.clear();
     }
     lock.unlock();
 
@@ -138,7 +138,7 @@ class NamedRing final : public Ring {
     const Translator& translator = named_->translator;
     if (status.open_region < 0) return;
     status.open_region = translator.main_region(status.open_region);
-    // A call that is made for the first time has no column of its own yet.
+    // A call that is made for the first time has no meter of its own yet.
     const std::optional<uint16_t> call = named_->naming->stuck_in;
     if (call && translator.regions()[status.open_region].name == kOtherWaits) {
       status.open_region = translator.place_of(*call);
@@ -162,8 +162,8 @@ class NamedRing final : public Ring {
   const std::unique_ptr<Ring> ring_;
   const std::shared_ptr<const fs::path> folder_;
   const std::shared_ptr<Namer> namer_;
-  size_t plain_bytes_ = 0;        // Of the regions when they last had no column.
-  std::unique_ptr<Named> named_;  // Null until the ring has a column.
+  size_t plain_bytes_ = 0;        // Of the regions when they last had no meter.
+  std::unique_ptr<Named> named_;  // Null until the ring has a meter.
 };
 
 class NamedRingFinder final : public RingFinder {

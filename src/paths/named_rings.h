@@ -1,6 +1,6 @@
 // Gives the agent rings whose regions are named after the program's code. The MPI library books
-// time in numbered columns (see layout.h); these rings show what the columns stand for. Rings
-// without columns pass through unchanged. One thread at a time, for the finder and all its rings.
+// time in numbered meters (see layout.h); these rings show what the meters stand for. Rings
+// without meters pass through unchanged. One thread at a time, for the finder and all its rings.
 #pragma once
 
 #include <filesystem>

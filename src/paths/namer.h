@@ -1,4 +1,4 @@
-// The agent's thread that watches the processes of its host and names their columns. Reading a
+// The agent's thread that watches the processes of its host and names their meters. Reading a
 // large library's symbols can take a second, for which the agent's own thread must not stop. Any
 // thread.
 #pragma once
@@ -17,7 +17,7 @@ namespace laggard::paths {
 // What passes between one process's ring and the namer.
 struct Exchange {
   std::mutex mutex;
-  std::vector<Region> own_regions;  // Under the ring's numbers, with the columns nameless.
+  std::vector<Region> own_regions;  // Under the ring's numbers, with the meters nameless.
   bool ended = false;
   std::shared_ptr<const Naming> naming;  // Null at first.
 };

@@ -1,4 +1,4 @@
-// What the columns of one process stand for. Plain data, which never changes once it is handed
+// What the meters of one process stand for. Plain data, which never changes once it is handed
 // over.
 #pragma once
 
@@ -26,16 +26,16 @@ inline void add_calls(RegionCalls& sum, const RegionCalls& more) {
 }
 
 struct Naming {
-  // In its time, a column is split in another way.
+  // In its time, a meter is split in another way.
   struct Exception {
-    uint16_t column;
+    uint16_t meter;
     int64_t begin_unix_ns;
     int64_t end_unix_ns;
     Split split;
   };
 
   std::shared_ptr<const std::vector<Region>> regions;  // Shared by the processes of the host.
-  std::vector<Split> columns;
+  std::vector<Split> meters;
   std::vector<Exception> exceptions;
   std::vector<RegionCalls> calls;      // For each region, since the start.
   std::optional<uint16_t> stuck_in{};  // The call that has lasted since the look before.

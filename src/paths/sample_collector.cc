@@ -85,7 +85,7 @@ Tally SampleCollector::tally_up_to(int64_t begin_ns, int64_t end_ns, double shar
 void SampleCollector::collect(int64_t now_ns, int64_t steady_since_ns, double share_on_core,
                               bool may_sample) {
   const Purpose purpose = file_.now.purpose;
-  const auto open_column = static_cast<uint16_t>(file_.now.column % kMaxRegions);
+  const auto open_meter = static_cast<uint16_t>(file_.now.meter % kMaxRegions);
   const bool works_on = steady_since_ns < now_ns && purpose.activity == Activity::kWork;
 
   if (sampling_) {
@@ -96,14 +96,14 @@ void SampleCollector::collect(int64_t now_ns, int64_t steady_since_ns, double sh
     for (; visits_read_ < logged; ++visits_read_) {
       const Visit visit = file_.visits[visits_read_ % kVisits];
       if (visit.end_ns > settled_ns) break;
-      if (visit.ns <= 0 || visit.column >= kMaxRegions) continue;
+      if (visit.ns <= 0 || visit.meter >= kMaxRegions) continue;
       Tally tally = tally_up_to(visit.end_ns - visit.ns, visit.end_ns, share_on_core);
       if (open_visit_) tally.add(std::exchange(open_visit_, {})->tally);
       const int64_t watched_ns = std::clamp<int64_t>(visit.end_ns - started_ns_, 1, visit.ns);
-      profile_.add_visit(visit.column, visit.end_ns, visit.ns, watched_ns, tally);
+      profile_.add_visit(visit.meter, visit.end_ns, visit.ns, watched_ns, tally);
     }
     if (works_on && visits_read_ == logged) {
-      if (!open_visit_) open_visit_ = {open_column, file_.opened_ns, INT64_MAX, {}};
+      if (!open_visit_) open_visit_ = {open_meter, file_.opened_ns, INT64_MAX, {}};
       open_visit_->begin_ns = steady_since_ns;
       open_visit_->tally.add(tally_up_to(steady_since_ns, now_ns - kSampleDelayNs, share_on_core));
     }
@@ -113,7 +113,7 @@ void SampleCollector::collect(int64_t now_ns, int64_t steady_since_ns, double sh
   }
 
   const bool just_begun = started_ns_ == 0 || now_ns - started_ns_ < kShortestSamplingNs;
-  const bool unusual = works_on && profile_.is_unusual(open_column, now_ns - steady_since_ns);
+  const bool unusual = works_on && profile_.is_unusual(open_meter, now_ns - steady_since_ns);
   const bool wanted = profile_.wants_samples(sampling_) || just_begun || unusual ||
                       (open_visit_ && visits_read_ < file_.visits_logged);
   if (may_sample && wanted && !sampling_ && !refused_) {

@@ -20,7 +20,7 @@ class SampleCollector {
 
   bool is_sampling() const { return sampling_; }
   // The visit that is under way, if it has lasted since the last look and has been sampled.
-  const std::optional<Episode>& open_visit() const { return open_visit_; }
+  const std::optional<LongVisit>& open_visit() const { return open_visit_; }
 
  private:
   struct Sample {
@@ -50,7 +50,7 @@ class SampleCollector {
   uint64_t visits_read_ = 0;
   uint64_t python_samples_read_ = 0;
   int64_t last_python_sample_ns_ = 0;
-  std::optional<Episode> open_visit_;
+  std::optional<LongVisit> open_visit_;
 };
 
 }  // namespace laggard::paths

@@ -26,12 +26,12 @@ void share_out(int64_t ns, const Split& split, std::span<int64_t> named) {
 
 }  // namespace
 
-std::optional<ColumnName> column_named(const Region& region) {
+std::optional<MeterName> meter_named(const Region& region) {
   const std::string& name = region.name;
-  if (name.size() <= 1 + kPathFileNameBytes || name[0] != kColumnMark) return {};
-  ColumnName column{name.substr(1, kPathFileNameBytes), 0};
-  std::from_chars(&name[1 + kPathFileNameBytes], name.data() + name.size(), column.column);
-  return column;
+  if (name.size() <= 1 + kPathFileNameBytes || name[0] != kMeterMark) return {};
+  MeterName meter{name.substr(1, kPathFileNameBytes), 0};
+  std::from_chars(&name[1 + kPathFileNameBytes], name.data() + name.size(), meter.meter);
+  return meter;
 }
 
 Translator::Translator(std::vector<Region> regions) : regions_(std::move(regions)) {
@@ -69,17 +69,17 @@ void Translator::learn(std::span<const Region> ring_regions, const Naming& namin
   splits_.clear();
   exceptions_.clear();
   for (const Region& region : ring_regions) {
-    const std::optional<ColumnName> name = column_named(region);
-    if (!name || name->column >= naming.columns.size()) {
+    const std::optional<MeterName> name = meter_named(region);
+    if (!name || name->meter >= naming.meters.size()) {
       splits_.push_back({{place(name ? other(region.kind) : region), 1}});
       continue;
     }
-    for (const auto& [column, begin_unix_ns, end_unix_ns, split] : naming.exceptions) {
-      if (column != name->column) continue;
+    for (const auto& [meter, begin_unix_ns, end_unix_ns, split] : naming.exceptions) {
+      if (meter != name->meter) continue;
       exceptions_.push_back(
           {static_cast<uint16_t>(splits_.size()), begin_unix_ns, end_unix_ns, placed(split)});
     }
-    splits_.push_back(placed(naming.columns[name->column]));
+    splits_.push_back(placed(naming.meters[name->meter]));
   }
 }
 
@@ -90,13 +90,13 @@ uint16_t Translator::main_region(uint32_t ring_region) const {
 void Translator::translate_values(std::span<int64_t> ns, const RowHeader& row,
                                   std::span<int64_t> named) const {
   for (const Naming::Exception& exception : exceptions_) {
-    if (exception.column >= ns.size()) continue;
+    if (exception.meter >= ns.size()) continue;
     const int64_t overlap_ns = std::min(row.end_unix_ns, exception.end_unix_ns) -
                                std::max(row.end_unix_ns - row.wall_ns, exception.begin_unix_ns);
-    const int64_t taken_ns = std::min(overlap_ns, ns[exception.column]);
+    const int64_t taken_ns = std::min(overlap_ns, ns[exception.meter]);
     if (taken_ns <= 0) continue;
     share_out(taken_ns, exception.split, named);
-    ns[exception.column] -= taken_ns;
+    ns[exception.meter] -= taken_ns;
   }
   for (size_t region = 0; region < ns.size(); ++region) {
     if (ns[region] != 0) share_out(ns[region], splits_[region], named);

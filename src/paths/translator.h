@@ -1,4 +1,4 @@
-// Turns the rows of a ring that has columns into rows of named regions. Each row keeps its total to
+// Turns the rows of a ring that has meters into rows of named regions. Each row keeps its total to
 // the nanosecond. One thread at a time.
 #pragma once
 
@@ -11,19 +11,19 @@
 
 namespace laggard::paths {
 
-// The path file and the number that a region's name holds, if it is a column.
-struct ColumnName {
+// The path file and the number that a region's name holds, if it is a meter.
+struct MeterName {
   std::string path_file;
-  uint32_t column;
+  uint32_t meter;
 };
-std::optional<ColumnName> column_named(const Region& region);
+std::optional<MeterName> meter_named(const Region& region);
 
 class Translator {
  public:
   // `regions` are those that have been sent for this ring so far. They keep their places.
   explicit Translator(std::vector<Region> regions);
 
-  // Columns that `naming` does not know count as other work or other waits.
+  // Meters that `naming` does not know count as other work or other waits.
   void learn(std::span<const Region> ring_regions, const Naming& naming);
 
   // Only ever grows.
@@ -43,7 +43,7 @@ class Translator {
   std::vector<Region> regions_;
   std::map<std::pair<std::string, RegionKind>, uint16_t> places_;
   std::vector<uint16_t> named_places_;
-  // In these, columns are the ring's regions, and the shares' regions are places.
+  // In these, meters are the ring's regions, and the shares' regions are places.
   std::vector<Split> splits_;
   std::vector<Naming::Exception> exceptions_;
 };

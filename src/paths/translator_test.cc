@@ -12,14 +12,14 @@ namespace {
 
 using testing::ElementsAre;
 
-Region column(int number, RegionKind kind = RegionKind::kWork) {
-  return {kColumnMark + std::string(kPathFileTemplate) + std::to_string(number), kind};
+Region meter(int number, RegionKind kind = RegionKind::kWork) {
+  return {kMeterMark + std::string(kPathFileTemplate) + std::to_string(number), kind};
 }
 
-Naming naming_of(std::vector<Region> regions, std::vector<Split> columns) {
+Naming naming_of(std::vector<Region> regions, std::vector<Split> meters) {
   Naming naming;
   naming.regions = std::make_shared<std::vector<Region>>(std::move(regions));
-  naming.columns = std::move(columns);
+  naming.meters = std::move(meters);
   return naming;
 }
 
@@ -44,25 +44,25 @@ std::vector<int64_t> translated(const Translator& translator, const std::vector<
   return values;
 }
 
-TEST(Translator, SplitsAndMergesColumnsWithoutLosingANanosecond) {
+TEST(Translator, SplitsAndMergesMetersWithoutLosingANanosecond) {
   Translator translator({});
-  translator.learn(std::vector{column(0), Region{"own"}, column(1)},
+  translator.learn(std::vector{meter(0), Region{"own"}, meter(1)},
                    naming_of({{"a"}, {"b"}}, {{{0, 0.25}, {1, 0.75}}, {{0, 1}}}));
   EXPECT_THAT(translator.regions(), ElementsAre(Region{"a"}, Region{"b"}, Region{"own"}));
   EXPECT_THAT(translated(translator, {1001, 7, 5'000'000'000}), ElementsAre(5'000'000'250, 751, 7));
   EXPECT_EQ(translator.main_region(0), 1);
 }
 
-TEST(Translator, UnnamedColumnsKeepTheirKind) {
+TEST(Translator, UnnamedMetersKeepTheirKind) {
   Translator translator({});
-  translator.learn(std::vector{column(0), column(1, RegionKind::kWait), column(2)}, {});
+  translator.learn(std::vector{meter(0), meter(1, RegionKind::kWait), meter(2)}, {});
   EXPECT_EQ(translator.regions()[1].kind, RegionKind::kWait);
   EXPECT_THAT(translated(translator, {1, 20, 300}), ElementsAre(301, 20));
 }
 
 TEST(Translator, RegionsThatAnEarlierAgentSentKeepTheirPlaces) {
   Translator translator({{"b"}, {"gone"}});
-  translator.learn(std::vector{column(0), column(1)},
+  translator.learn(std::vector{meter(0), meter(1)},
                    naming_of({{"a"}, {"b"}}, {{{0, 1}}, {{1, 1}}}));
   EXPECT_THAT(translated(translator, {1, 2}), ElementsAre(2, 0, 1));
 }
@@ -71,7 +71,7 @@ TEST(Translator, AnExceptionHoldsOnlyInItsTime) {
   Naming naming = naming_of({{"step"}, {"checkpoint"}}, {{{0, 1}}});
   naming.exceptions = {{0, 1050, 1500, {{1, 1}}}};
   Translator translator({});
-  translator.learn(std::vector{column(0)}, naming);
+  translator.learn(std::vector{meter(0)}, naming);
   EXPECT_THAT(translated(translator, {100}, 1000), ElementsAre(100, 0));
   EXPECT_THAT(translated(translator, {100}, 1100), ElementsAre(50, 50));
   EXPECT_THAT(translated(translator, {100}, 1200), ElementsAre(0, 100));
@@ -81,7 +81,7 @@ TEST(Translator, PastTheLimitRegionsFold) {
   std::vector<Region> sent;
   for (uint32_t i = 0; i < kMaxRegions - 2; ++i) sent.push_back({std::to_string(i)});
   Translator translator(sent);
-  translator.learn(std::vector{column(0), column(1, RegionKind::kWait)},
+  translator.learn(std::vector{meter(0), meter(1, RegionKind::kWait)},
                    naming_of({{"a"}, {"b", RegionKind::kWait}}, {{{0, 1}}, {{1, 1}}}));
   const std::vector<int64_t> ns = translated(translator, {1, 2});
   EXPECT_EQ(ns.size(), kMaxRegions);

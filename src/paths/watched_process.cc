@@ -25,8 +25,8 @@ constexpr int64_t kSamplingLagNs = 1'500'000'000;
 constexpr double kBurstNs = 60e6;
 // The first moments of a run say little of what will matter, so shares are of at least this long.
 constexpr int64_t kShortestRunNs = 10'000'000'000;
-// A process with no more columns than this has a region for each call, however small.
-constexpr size_t kFewColumns = 16;
+// A process with no more meters than this has a region for each call, however small.
+constexpr size_t kFewMeters = 16;
 
 constexpr char kPythonCode[] = "Python code";
 constexpr char kOtherThreads[] = "MPI on other threads";
@@ -97,7 +97,7 @@ std::optional<Naming> WatchedProcess::look(std::vector<Region> own_regions, bool
   if (now_ns - named_at_ns_ < kNamingPeriodNs && sampling == was_sampling && !ended) return {};
 
   if (was_sampling) write_note(profile_path_, profile_.save());
-  Naming naming = name_columns(now_ns, ended);
+  Naming naming = name_meters(now_ns, ended);
   naming.good_through_ns = ended ? INT64_MAX : now_ns - (sampling ? kSamplingLagNs : 0);
   return naming;
 }
@@ -105,25 +105,25 @@ std::optional<Naming> WatchedProcess::look(std::vector<Region> own_regions, bool
 void WatchedProcess::note_use(int64_t now_ns) {
   Idleness::Reading reading;
   reading.now_ns = static_cast<double>(now_ns);
-  uses_.resize(std::min(file_->columns_used.load(std::memory_order_acquire), kMaxRegions));
+  uses_.resize(std::min(file_->meters_used.load(std::memory_order_acquire), kMaxRegions));
   for (size_t number = 0; number < uses_.size(); ++number) {
-    const Column& column = file_->columns[number];
+    const Meter& meter = file_->meters[number];
     Use& use = uses_[number];
     const Use last = use;
-    use.ns = static_cast<double>(column.ticks) * file_->ns_per_tick;
-    use.visits = static_cast<double>(column.visits);
-    if (column.purpose.activity == Activity::kCall) {
+    use.ns = static_cast<double>(meter.ticks) * file_->ns_per_tick;
+    use.visits = static_cast<double>(meter.visits);
+    if (meter.purpose.activity == Activity::kCall) {
       reading.in_calls_ns += use.ns;
       continue;
     }
-    if (column.purpose.activity == Activity::kBetweenPolls) reading.between_polls_ns += use.ns;
+    if (meter.purpose.activity == Activity::kBetweenPolls) reading.between_polls_ns += use.ns;
     if (looked_at_ns_ != 0) profile_.note_use(number, use.ns - last.ns, use.visits - last.visits);
   }
   if (looked_at_ns_ != 0) profile_.note_time(static_cast<double>(now_ns - looked_at_ns_));
   looked_at_ns_ = now_ns;
 
   if (thread_folder_.empty()) return;
-  if (const auto counts = read_thread_times(thread_folder_ / "schedstat")) {
+  if (const auto counts = read_thread_times(thread_folder_)) {
     reading.scheduler = *counts;
     reading.broken_spin_ns = static_cast<double>(file_->broken_spin_ticks) * file_->ns_per_tick;
     reading.other_thread_waits = file_->other_threads_in_calls + file_->other_thread_polls > 0;
@@ -141,15 +141,15 @@ Name* WatchedProcess::name_of_call(const Purpose& purpose) {
   if (file_->is_python != 0 || purpose.after >= kMaxSites) {
     return names_.intern({{call, RegionKind::kWait}});
   }
-  // Its column is for all paths to one instruction. The work that leads there shows the main one.
+  // Its meter is for all paths to one instruction. The work that leads there shows the main one.
   Name name = paths_.name_of_call(call, purpose.after);
-  for (size_t column = 0; column < uses_.size(); ++column) {
-    const Purpose work = file_->columns[column].purpose;
+  for (size_t meter = 0; meter < uses_.size(); ++meter) {
+    const Purpose work = file_->meters[meter].purpose;
     if (work.activity != Activity::kCall && work.after < kMaxSites &&
         file_->sites[work.after].pc == file_->sites[purpose.after].pc &&
-        uses_[column].ns > name.seen_ns) {
+        uses_[meter].ns > name.seen_ns) {
       name = paths_.name_of_call(call, work.after);
-      name.seen_ns = uses_[column].ns;
+      name.seen_ns = uses_[meter].ns;
     }
   }
   return names_.intern(std::move(name));
@@ -175,20 +175,20 @@ WatchedProcess::Shares WatchedProcess::shares_of(const Purpose& purpose, const T
   return shares;
 }
 
-void WatchedProcess::offer_names(const std::vector<Shares>& columns, int64_t now_ns, bool ended) {
+void WatchedProcess::offer_names(const std::vector<Shares>& meters, int64_t now_ns, bool ended) {
   std::map<Name*, Use> uses;
-  for (size_t column = 0; column < columns.size(); ++column) {
-    Shares shares = columns[column];
+  for (size_t meter = 0; meter < meters.size(); ++meter) {
+    Shares shares = meters[meter];
     // The function of a stretch counts all the time in it, however little is its own.
-    if (const Purpose purpose = file_->columns[column].purpose;
+    if (const Purpose purpose = file_->meters[meter].purpose;
         purpose.activity == Activity::kWork && purpose.after != kNoSite && file_->is_python == 0) {
-      shares[name_of_work(purpose, uses_[column].ns)] = 1;
+      shares[name_of_work(purpose, uses_[meter].ns)] = 1;
     }
     for (const auto& [name, share] : shares) {
-      uses[name].ns += share * uses_[column].ns;
-      uses[name].named_ns += share * uses_[column].named_ns;
+      uses[name].ns += share * uses_[meter].ns;
+      uses[name].named_ns += share * uses_[meter].named_ns;
     }
-    uses_[column].named_ns = uses_[column].ns;
+    uses_[meter].named_ns = uses_[meter].ns;
   }
 
   const auto elapsed_ns =
@@ -199,19 +199,19 @@ void WatchedProcess::offer_names(const std::vector<Shares>& columns, int64_t now
     double share = std::max(use.ns / elapsed_ns, recent_ns >= kBurstNs ? recent_ns / period_ns : 0);
     const bool is_under_own_region = !name->region.parent.empty();
     if (name->region.kind == RegionKind::kWait &&
-        (columns.size() <= kFewColumns || is_under_own_region)) {
+        (meters.size() <= kFewMeters || is_under_own_region)) {
       share = 1;
     }
     names_.offer(*name, std::min(share, 1.0));
   }
 }
 
-Naming WatchedProcess::name_columns(int64_t now_ns, bool ended) {
-  std::vector<Shares> columns;
-  for (size_t column = 0; column < uses_.size(); ++column) {
-    columns.push_back(shares_of(file_->columns[column].purpose, profile_.tally(column)));
+Naming WatchedProcess::name_meters(int64_t now_ns, bool ended) {
+  std::vector<Shares> meters;
+  for (size_t meter = 0; meter < uses_.size(); ++meter) {
+    meters.push_back(shares_of(file_->meters[meter].purpose, profile_.tally(meter)));
   }
-  offer_names(columns, now_ns, ended);
+  offer_names(meters, now_ns, ended);
   named_at_ns_ = now_ns;
 
   const auto split_of = [&](const Shares& shares) {
@@ -222,41 +222,40 @@ Naming WatchedProcess::name_columns(int64_t now_ns, bool ended) {
     return split;
   };
   Naming naming;
-  for (const Shares& shares : columns) naming.columns.push_back(split_of(shares));
+  for (const Shares& shares : meters) naming.meters.push_back(split_of(shares));
 
   const int64_t unix_offset_ns = clock_ns(CLOCK_REALTIME) - clock_ns(CLOCK_MONOTONIC);
-  const auto add_exception = [&](const Episode& episode, const Purpose& purpose) {
-    const Shares shares = shares_of(purpose, episode.tally);
-    const int64_t end_ns = std::min(episode.end_ns, now_ns);
+  const auto add_exception = [&](const LongVisit& visit, const Purpose& purpose) {
+    const Shares shares = shares_of(purpose, visit.tally);
+    const int64_t end_ns = std::min(visit.end_ns, now_ns);
     for (const auto& [name, part] : shares) {
-      if (part * static_cast<double>(end_ns - episode.begin_ns) >= kBurstNs)
+      if (part * static_cast<double>(end_ns - visit.begin_ns) >= kBurstNs)
         names_.offer(*name, part);
     }
-    naming.exceptions.push_back({episode.column, episode.begin_ns + unix_offset_ns,
-                                 end_ns + unix_offset_ns, split_of(shares)});
+    naming.exceptions.push_back(
+        {visit.meter, visit.begin_ns + unix_offset_ns, end_ns + unix_offset_ns, split_of(shares)});
   };
-  for (const Episode& episode : profile_.episodes()) {
-    add_exception(episode, file_->columns[episode.column].purpose);
+  for (const LongVisit& visit : profile_.long_visits()) {
+    add_exception(visit, file_->meters[visit.meter].purpose);
   }
   const Purpose purpose = file_->now.purpose;
-  if (const std::optional<Episode>& visit = collector_.open_visit()) {
-    add_exception(*visit, file_->columns[visit->column].purpose);
+  if (const std::optional<LongVisit>& visit = collector_.open_visit()) {
+    add_exception(*visit, file_->meters[visit->meter].purpose);
   } else if (purpose.activity == Activity::kCall && steady_since_ns_ < now_ns) {
     Name* call = name_of_call(purpose);
     names_.offer(*call, 1);
     naming.stuck_in = names_.number_of(*call);
-    add_exception({static_cast<uint16_t>(file_->now.column), steady_since_ns_, now_ns, {}},
-                  purpose);
+    add_exception({static_cast<uint16_t>(file_->now.meter), steady_since_ns_, now_ns, {}}, purpose);
   }
 
   naming.regions = names_.regions();
   naming.calls.resize(naming.regions->size());
-  for (size_t number = 0; number < columns.size(); ++number) {
-    const Column& column = file_->columns[number];
-    if (column.purpose.activity != Activity::kCall || column.visits == 0) continue;
-    const double shortest_ns = static_cast<double>(column.shortest_ticks) * file_->ns_per_tick;
-    add_calls(naming.calls[naming.columns[number].front().region],
-              {static_cast<uint64_t>(column.visits), static_cast<int64_t>(shortest_ns)});
+  for (size_t number = 0; number < meters.size(); ++number) {
+    const Meter& meter = file_->meters[number];
+    if (meter.purpose.activity != Activity::kCall || meter.visits == 0) continue;
+    const double shortest_ns = static_cast<double>(meter.shortest_ticks) * file_->ns_per_tick;
+    add_calls(naming.calls[naming.meters[number].front().region],
+              {static_cast<uint64_t>(meter.visits), static_cast<int64_t>(shortest_ns)});
   }
   return naming;
 }

@@ -1,4 +1,4 @@
-// Follows one process through its path file, and names its columns. All that it learns is in that
+// Follows one process through its path file, and names its meters. All that it learns is in that
 // file or beside it, so an agent that starts later gives the same names. One thread at a time.
 #pragma once
 
@@ -16,7 +16,7 @@ class WatchedProcess {
   WatchedProcess(const std::filesystem::path& path, Programs& programs, Names& names);
 
   // Call it about ten times a second. `own_regions` are those of the ring, under their numbers,
-  // with the columns nameless. Gives a new Naming when one is due.
+  // with the meters nameless. Gives a new Naming when one is due.
   std::optional<Naming> look(std::vector<Region> own_regions, bool ended);
 
  private:
@@ -35,8 +35,8 @@ class WatchedProcess {
   Name* name_of_call(const Purpose& purpose);
   Name* name_of_work(const Purpose& purpose, double ns);
   Shares shares_of(const Purpose& purpose, const Tally& tally);
-  void offer_names(const std::vector<Shares>& columns, int64_t now_ns, bool ended);
-  Naming name_columns(int64_t now_ns, bool ended);
+  void offer_names(const std::vector<Shares>& meters, int64_t now_ns, bool ended);
+  Naming name_meters(int64_t now_ns, bool ended);
 
   const Mapped file_;
   const std::filesystem::path profile_path_;

@@ -11,19 +11,19 @@ namespace {
 
 // Samples fall short of the time by chance, and by page faults. This much is taken to be all of it.
 constexpr double kFullCoverage = 0.8;
-// A column is known once it has had its share of this much sampling: 900 samples in all.
+// A meter is known once it has had its share of this much sampling: 900 samples in all.
 constexpr double kEnoughNs = 20e9;
-// Smaller columns than this are not worth sampling for.
+// Smaller meters than this are not worth sampling for.
 constexpr double kSmallestShare = 0.03;
 // Work whose visits have changed in length by this factor may have changed in kind.
 constexpr double kChange = 1.5;
 constexpr double kKeptAfterChange = 0.2;
 constexpr double kRecentNs = 4e9;
 
-// An episode lasts this many usual visits, and long enough for some ten samples.
-constexpr double kEpisodeFactor = 4;
-constexpr int64_t kShortestEpisodeNs = 250'000'000;
-constexpr size_t kEpisodesKept = 32;
+// A long visit lasts this many usual visits, and long enough for some ten samples.
+constexpr double kLongVisitFactor = 4;
+constexpr int64_t kShortestLongVisitNs = 250'000'000;
+constexpr size_t kLongVisitsKept = 32;
 
 }  // namespace
 
@@ -43,53 +43,53 @@ std::map<Name*, double> Tally::shares(Name* rest) const {
 }
 
 bool WorkProfile::is_unusual(uint16_t number, int64_t visit_ns) const {
-  const Column& column = columns_[number];
-  return visit_ns >= kShortestEpisodeNs && static_cast<double>(visit_ns) * column.watched_visits >=
-                                               kEpisodeFactor * column.watched_ns;
+  const Meter& meter = meters_[number];
+  return visit_ns >= kShortestLongVisitNs && static_cast<double>(visit_ns) * meter.watched_visits >=
+                                                 kLongVisitFactor * meter.watched_ns;
 }
 
 void WorkProfile::add_visit(uint16_t number, int64_t end_ns, int64_t ns, int64_t watched_ns,
                             const Tally& tally) {
-  Column& column = columns_[number];
+  Meter& meter = meters_[number];
   if (is_unusual(number, ns)) {
-    if (episodes_.size() == kEpisodesKept) episodes_.pop_front();
-    episodes_.push_back({number, end_ns - ns, end_ns, tally});
-    if (column.watched_visits > 0) return;
+    if (long_visits_.size() == kLongVisitsKept) long_visits_.pop_front();
+    long_visits_.push_back({number, end_ns - ns, end_ns, tally});
+    if (meter.watched_visits > 0) return;
   }
-  column.tally.add(tally);
-  column.watched_ns += static_cast<double>(watched_ns);
-  column.watched_visits += static_cast<double>(watched_ns) / static_cast<double>(ns);
+  meter.tally.add(tally);
+  meter.watched_ns += static_cast<double>(watched_ns);
+  meter.watched_visits += static_cast<double>(watched_ns) / static_cast<double>(ns);
 }
 
-void WorkProfile::note_use(uint16_t column, double ns, double visits) {
-  columns_[column].recent_ns += ns;
-  columns_[column].recent_visits += visits;
+void WorkProfile::note_use(uint16_t meter, double ns, double visits) {
+  meters_[meter].recent_ns += ns;
+  meters_[meter].recent_visits += visits;
 }
 
 void WorkProfile::note_time(double ns) {
   const double kept = std::exp(-ns / kRecentNs);
   recent_ns_ = (recent_ns_ + ns) * kept;
-  for (Column& column : columns_) {
-    column.recent_ns *= kept;
-    column.recent_visits *= kept;
+  for (Meter& meter : meters_) {
+    meter.recent_ns *= kept;
+    meter.recent_visits *= kept;
   }
 }
 
 bool WorkProfile::wants_samples(bool sampling) {
   bool wanted = false;
-  for (Column& column : columns_) {
-    const double share = std::min(1.0, column.recent_ns / recent_ns_);
-    const double visit_ns = column.recent_ns / column.recent_visits;
+  for (Meter& meter : meters_) {
+    const double share = std::min(1.0, meter.recent_ns / recent_ns_);
+    const double visit_ns = meter.recent_ns / meter.recent_visits;
     if (!(share >= kSmallestShare && visit_ns >= 2 * kShortestLoggedVisitNs)) continue;
 
-    const double change = visit_ns * column.watched_visits / column.watched_ns;
+    const double change = visit_ns * meter.watched_visits / meter.watched_ns;
     if (!sampling && (change > kChange || change < 1 / kChange)) {
-      for (auto& [name, ns] : column.tally.ns) ns *= kKeptAfterChange;
-      column.tally.expected_ns *= kKeptAfterChange;
-      column.watched_ns *= kKeptAfterChange;
-      column.watched_visits *= kKeptAfterChange;
+      for (auto& [name, ns] : meter.tally.ns) ns *= kKeptAfterChange;
+      meter.tally.expected_ns *= kKeptAfterChange;
+      meter.watched_ns *= kKeptAfterChange;
+      meter.watched_visits *= kKeptAfterChange;
     }
-    wanted |= column.watched_ns < share * kEnoughNs * (sampling ? 1 : 0.5);
+    wanted |= meter.watched_ns < share * kEnoughNs * (sampling ? 1 : 0.5);
   }
   return wanted;
 }
@@ -97,16 +97,16 @@ bool WorkProfile::wants_samples(bool sampling) {
 // Names may hold any bytes, which a binary form of JSON keeps.
 std::string WorkProfile::save() const {
   auto saved = nlohmann::json::array();
-  for (size_t number = 0; number < columns_.size(); ++number) {
-    const Column& column = columns_[number];
-    if (column.watched_visits == 0) continue;
+  for (size_t number = 0; number < meters_.size(); ++number) {
+    const Meter& meter = meters_[number];
+    if (meter.watched_visits == 0) continue;
     auto samples = nlohmann::json::array();
-    for (const auto& [name, ns] : column.tally.ns) {
+    for (const auto& [name, ns] : meter.tally.ns) {
       const Region& region = name->region;
       samples.push_back({region.name, region.source, name->callers, ns});
     }
     saved.push_back(
-        {number, column.tally.expected_ns, column.watched_ns, column.watched_visits, samples});
+        {number, meter.tally.expected_ns, meter.watched_ns, meter.watched_visits, samples});
   }
   std::string bytes;
   nlohmann::json::to_cbor(saved, bytes);
@@ -116,13 +116,13 @@ std::string WorkProfile::save() const {
 void WorkProfile::load(const std::string& bytes, Names& names) {
   if (bytes.empty()) return;
   for (const nlohmann::json& entry : nlohmann::json::from_cbor(bytes)) {
-    Column& column = columns_.at(entry.at(0));
-    column.tally.expected_ns = entry.at(1);
-    column.watched_ns = entry.at(2);
-    column.watched_visits = entry.at(3);
+    Meter& meter = meters_.at(entry.at(0));
+    meter.tally.expected_ns = entry.at(1);
+    meter.watched_ns = entry.at(2);
+    meter.watched_visits = entry.at(3);
     for (const nlohmann::json& sample : entry.at(4)) {
       const Region region{.name = sample.at(0), .source = sample.at(1)};
-      column.tally.ns[names.intern({region, sample.at(2)})] = sample.at(3);
+      meter.tally.ns[names.intern({region, sample.at(2)})] = sample.at(3);
     }
   }
 }

@@ -1,4 +1,4 @@
-// What samples say of one process: which functions share the time of each column, and whether more
+// What samples say of one process: which functions share the time of each meter, and whether more
 // samples are needed. One thread at a time.
 #pragma once
 
@@ -23,8 +23,8 @@ struct Tally {
 
 // A visit that took far longer than usual, such as one that wrote a checkpoint. It is split by its
 // own samples, and says nothing of other visits.
-struct Episode {
-  uint16_t column;
+struct LongVisit {
+  uint16_t meter;
   int64_t begin_ns;  // On CLOCK_MONOTONIC.
   int64_t end_ns;
   Tally tally;
@@ -33,26 +33,26 @@ struct Episode {
 class WorkProfile {
  public:
   // A visit of `ns` that has ended, of which `watched_ns` were sampled.
-  void add_visit(uint16_t column, int64_t end_ns, int64_t ns, int64_t watched_ns,
+  void add_visit(uint16_t meter, int64_t end_ns, int64_t ns, int64_t watched_ns,
                  const Tally& tally);
-  bool is_unusual(uint16_t column, int64_t visit_ns) const;
+  bool is_unusual(uint16_t meter, int64_t visit_ns) const;
 
-  // Call both at each look: what each column took since the last one, and how long ago that was.
-  void note_use(uint16_t column, double ns, double visits);
+  // Call both at each look: what each meter took since the last one, and how long ago that was.
+  void note_use(uint16_t meter, double ns, double visits);
   void note_time(double ns);
 
   // Whether sampling should go on or, if it has stopped, begin again.
   bool wants_samples(bool sampling);
 
-  const Tally& tally(uint16_t column) const { return columns_[column].tally; }
-  const std::deque<Episode>& episodes() const { return episodes_; }
+  const Tally& tally(uint16_t meter) const { return meters_[meter].tally; }
+  const std::deque<LongVisit>& long_visits() const { return long_visits_; }
 
   // For the agent that follows this one.
   std::string save() const;
   void load(const std::string& bytes, Names& names);
 
  private:
-  struct Column {
+  struct Meter {
     Tally tally;
     double watched_ns = 0;
     double watched_visits = 0;
@@ -60,9 +60,9 @@ class WorkProfile {
     double recent_visits = 0;
   };
 
-  std::array<Column, kMaxRegions> columns_;
+  std::array<Meter, kMaxRegions> meters_;
   double recent_ns_ = 0;
-  std::deque<Episode> episodes_;
+  std::deque<LongVisit> long_visits_;
 };
 
 }  // namespace laggard::paths

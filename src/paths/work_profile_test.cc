@@ -9,7 +9,7 @@ constexpr int64_t kMs = 1'000'000;
 
 class WorkProfileTest : public testing::Test {
  protected:
-  // Runs one column's visits back to back, sampling while the profile asks. Gives the seconds of
+  // Runs one meter's visits back to back, sampling while the profile asks. Gives the seconds of
   // that.
   double run(int seconds, int64_t visit_ns, Name* function) {
     double sampled_seconds = 0;
@@ -49,8 +49,8 @@ TEST_F(WorkProfileTest, OneLongVisitSaysNothingOfTheOthers) {
   run(1, 20 * kMs, advect_);
   profile_.add_visit(0, 9000 * kMs, 5000 * kMs, 5000 * kMs, {{{melt_, 5e9}}, 5e9});
   EXPECT_EQ(profile_.tally(0).shares(step_)[advect_], 1);
-  ASSERT_EQ(profile_.episodes().size(), 1);
-  EXPECT_EQ(profile_.episodes()[0].begin_ns, 4000 * kMs);
+  ASSERT_EQ(profile_.long_visits().size(), 1);
+  EXPECT_EQ(profile_.long_visits()[0].begin_ns, 4000 * kMs);
 }
 
 TEST_F(WorkProfileTest, TimeWithoutSamplesGoesToTheStretch) {

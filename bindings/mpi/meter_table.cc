@@ -1,0 +1,97 @@
+#include "meter_table.h"
+
+#include <algorithm>
+#include <charconv>
+#include <iterator>
+#include <tuple>
+
+#include "laggard/tool.h"
+
+namespace laggard::mpi {
+namespace {
+
+constexpr auto kRelaxed = std::memory_order_relaxed;
+
+// A purpose must take its price within about this long, so that what is steadily small never does.
+constexpr double kEpochNs = 8e9;
+// The first tenth of the meters cost nothing, so that a small program is named in full. Then the
+// price grows evenly in ratio from the first to the last: a tenth of an epoch.
+constexpr uint32_t kFreeShare = 10;
+constexpr double kFirstPriceNs = 200e3;
+constexpr uint32_t kPriceDoublings = 12;
+
+constexpr uint32_t kLongestSearch = 8;
+
+}  // namespace
+
+MeterTable::MeterTable(paths::PathFile& file, const char* file_name, uint32_t most_meters)
+    : file_(file),
+      file_name_(file_name),
+      most_meters_(most_meters),
+      epoch_shift_(static_cast<int>(
+          std::bit_width(static_cast<uint64_t>(kEpochNs / file.ns_per_tick * 2 / 3)))) {}
+
+// When all nearby places are taken, the account that has earned the least of late gives way.
+MeterTable::Account& MeterTable::search(paths::Purpose purpose) {
+  const auto worth = [](const Account& account) {
+    return std::tuple(account.meter != kNoMeter, account.used, account.epoch, account.ticks);
+  };
+  const uint32_t start = hash(std::bit_cast<uint64_t>(purpose), kAccountBits);
+  Account* poorest = &accounts_[start];
+  for (uint32_t step = 0; step < kLongestSearch; ++step) {
+    Account& account = accounts_[(start + step) % std::size(accounts_)];
+    if (account.used && account.purpose == purpose) return account;
+    if (worth(account) < worth(*poorest)) poorest = &account;
+  }
+  return *poorest = {.purpose = purpose, .used = true};
+}
+
+int16_t MeterTable::shared_meter(paths::Activity activity) {
+  int16_t& meter = shared_meters_[static_cast<int>(activity)];
+  if (meter == kNoMeter) meter = add_meter({.activity = activity});
+  return meter;
+}
+
+int16_t MeterTable::book(Account& account, int64_t ticks, int64_t now) {
+  if (account.meter == kNoMeter && earns_meter(account, ticks, now)) [[unlikely]] {
+    account.meter = add_meter(account.purpose);
+  }
+  const int16_t number = meter_for(account);
+  if (number == kNoMeter) return number;
+  paths::Meter& meter = file_.meters[number];
+  meter.ticks.store(meter.ticks.load(kRelaxed) + ticks, kRelaxed);
+  meter.visits.store(meter.visits.load(kRelaxed) + 1, kRelaxed);
+  meter.shortest_ticks.store(std::min(meter.shortest_ticks.load(kRelaxed), ticks), kRelaxed);
+  return number;
+}
+
+bool MeterTable::earns_meter(Account& account, int64_t ticks, int64_t now) const {
+  const auto epoch = static_cast<uint32_t>(now >> epoch_shift_);
+  account.ticks = (account.epoch == epoch ? account.ticks : 0) + ticks;
+  account.epoch = epoch;
+  return account.ticks >= price_ticks_ &&
+         file_.meters_used.load(kRelaxed) + std::size(shared_meters_) < most_meters_;
+}
+
+int16_t MeterTable::add_meter(paths::Purpose purpose) {
+  const uint32_t meter = file_.meters_used.load(kRelaxed);
+  file_.meters[meter].purpose = purpose;
+  file_.meters[meter].shortest_ticks.store(INT64_MAX, kRelaxed);
+
+  char name[paths::kPathFileNameBytes + sizeof "?255"] = {paths::kMeterMark};
+  std::to_chars(std::copy_n(file_name_, paths::kPathFileNameBytes, name + 1), std::end(name),
+                meter);
+  const bool is_call = purpose.activity == paths::Activity::kCall;
+  const int region = laggard_try_region(name, is_call ? LAGGARD_WAIT : LAGGARD_WORK);
+  if (region < 0) return kNoMeter;
+  regions_[meter] = static_cast<int16_t>(region);
+  file_.meters_used.store(meter + 1, std::memory_order_release);
+
+  if (meter >= most_meters_ / kFreeShare) {
+    price_ticks_ = static_cast<int64_t>(kFirstPriceNs / file_.ns_per_tick)
+                   << (kPriceDoublings * meter / most_meters_);
+  }
+  return static_cast<int16_t>(meter);
+}
+
+}  // namespace laggard::mpi
