@@ -151,4 +151,4 @@ def test_p4est_example_is_imbalanced_until_it_repartitions(tmp_path):
 
     assert share_of_rank_0(fixed) > 0.5 > share_of_rank_0(repartitioned)
     assert re.search(r"[Rr]anks? 0\b", call(LAGGARD, "report", fixed.path).stdout)
-    assert "vertical mixing" in call(LAGGARD, "diff", "--top", 100, fixed.path, repartitioned.path).stdout
+    assert "vertical mixing" in call(LAGGARD, "diff", fixed.path, repartitioned.path).stdout

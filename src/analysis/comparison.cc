@@ -113,8 +113,15 @@ std::vector<RegionChange> match_regions(const std::array<RunProfile, 2>& runs) {
       found->step_loads[side] = {load.max_ns / steps, load.mean_ns / steps};
     }
   }
-  std::ranges::stable_sort(regions, std::greater{},
-                           [](const RegionChange& of) { return std::abs(of.change_ns()); });
+  // Work that was only dealt out differently has the same mean, but its slowest process shows it.
+  const bool knows_slowest = !runs[0].coarse && !runs[1].coarse;
+  std::ranges::stable_sort(regions, std::greater{}, [&](const RegionChange& of) {
+    const auto slowest_ns = [&](size_t side) {
+      return of.step_loads[side].value_or(Load{}).max_ns * static_cast<double>(runs[side].steps());
+    };
+    const bool counts = knows_slowest && of.region.kind == RegionKind::kWork;
+    return std::max(std::abs(of.change_ns()), counts ? std::abs(slowest_ns(1) - slowest_ns(0)) : 0);
+  });
   return regions;
 }
 

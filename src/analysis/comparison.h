@@ -56,8 +56,9 @@ struct Comparison {
   std::array<double, 2> hidden_ns = {};  // The part of it that is estimated for widened windows.
   // An average step. Empty unless a step means the same in both runs.
   std::optional<TimeChange> step;
-  std::vector<RegionChange> regions;  // The largest change first.
-  TimeChange outside;                 // Time in no region, and waiting that none recorded.
+  // The largest change first: of the mean process or, for work, of the slowest.
+  std::vector<RegionChange> regions;
+  TimeChange outside;  // Time in no region, and waiting that none recorded.
 };
 
 // The verdict and its figures, in a sentence or two.

@@ -58,6 +58,17 @@ TEST(Diff, TheRegionsChangesAddUpToTheTotal) {
   EXPECT_THAT(text, HasSubstr("16 processes against 32"));
 }
 
+TEST(Diff, WorkThatWasOnlyEvenedOutLeadsTheList) {
+  Grid before = kCalm.grid();
+  slow_down(before, {0, 160}, {0, 8}, {2, 1}, 2.5);
+  slow_down(before, {0, 160}, {8, 24}, {2, 1}, 0.5);
+  slow_down(before, {0, 160}, {0, 32}, {1, 1}, 1.1);
+  const Comparison changed = compare(trace_of(before), trace_of(kCalm.grid()));
+  EXPECT_EQ(changed.regions[0].region.name, "work2");
+  EXPECT_EQ(changed.regions[1].region.name, "work1");
+  EXPECT_LT(std::abs(changed.regions[0].change_ns()), std::abs(changed.regions[1].change_ns()));
+}
+
 TEST(Diff, MoreAndShorterStepsAreJudgedByTheirTotal) {
   const Comparison changed =
       compare(trace_of(scaled(kCalm, 30, 1)), trace_of(scaled(kCalm, 170, 0.4)));
