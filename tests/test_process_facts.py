@@ -2,12 +2,14 @@
 
 import contextlib
 import os
+import re
 import shutil
 import signal
+from pathlib import Path
 
 import pytest
 from applications import PROGRAMS, RECORDER, as_ranks, build
-from processes import descendants_of
+from processes import descendants_of, roles_of
 
 
 @pytest.fixture(scope="module")
@@ -118,3 +120,28 @@ def test_a_stopped_rank_shows_live_and_as_interference(laggard, program, package
     stops = package.open(laggard.folder / "t.lag").interference().query("stopped_ns > 0")
     assert stops["ranks"].tolist() == [[3]]
     assert 20 in range(stops["first_step"].iloc[0], stops["first_step"].iloc[0] + stops["steps"].iloc[0])
+
+
+def test_a_stop_before_the_tree_has_formed_is_kept(laggard, program, package, stores, wait_until):
+    def status_of(pid, field):
+        with contextlib.suppress(OSError):
+            return re.search(rf"^{field}:\s*(\w+)", Path(f"/proc/{pid}/status").read_text(), re.MULTILINE)[1]
+
+    def a_rank_is_stopped():
+        return any(status_of(pid, "State") == "T" for pid in descendants_of(job.pid))
+
+    stores.await_three_copies()
+    for store in stores.processes.values():
+        store.send_signal(signal.SIGSTOP)
+    job = laggard.start("run", "--cluster", "cluster.json", "--out", "t.lag", "--", *as_ranks(program, 4),
+                        env={**os.environ, "SITUATION": "stop", "LAGGARD_WINDOWS": "steps"})
+    wait_until(a_rank_is_stopped)
+    agent = wait_until(lambda: roles_of(job.pid, "agent"))[0]
+    naps = int(status_of(agent, "voluntary_ctxt_switches"))
+    wait_until(lambda: int(status_of(agent, "voluntary_ctxt_switches")) > naps + 50)
+    (laggard.folder / "go_on").touch()
+    wait_until(lambda: not a_rank_is_stopped())
+    for store in stores.processes.values():
+        store.send_signal(signal.SIGCONT)
+    laggard.finish(job)
+    assert package.open(laggard.folder / "t.lag").interference().query("stopped_ns > 0")["ranks"].tolist() == [[3]]

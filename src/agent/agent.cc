@@ -43,9 +43,11 @@ void Agent::on_message(const net::Address&, net::Channel channel, std::string_vi
 void Agent::on_tick() {
   for (auto& ring : finder_->find_new()) {
     if (newcomers_.empty()) hello_pause_ = kFirstHelloPause;
-    newcomers_.push_back(std::move(ring));
+    newcomers_.push_back({std::move(ring)});
   }
   adopt_rings();
+  // The tree may be slow to form, and the scheduler's counts do not say when a loss was.
+  for (Source& source : newcomers_) source.watch.look(source.ring->status(), io_.now());
   for (auto& [tile, stream] : streams_) poll(tile, stream);
   look_for_plan();
 }
@@ -58,7 +60,9 @@ void Agent::on_stop_request() {
 
 void Agent::flush_all_steps() {
   flush_through_ = 0;
-  for (auto& ring : newcomers_) flush_through_ = std::max(flush_through_, ring->status().steps);
+  for (Source& source : newcomers_) {
+    flush_through_ = std::max(flush_through_, source.ring->status().steps);
+  }
   for (auto& [tile, stream] : streams_) {
     for (Source& source : stream.sources) {
       flush_through_ = std::max(flush_through_, source.ring->status().steps);
@@ -83,7 +87,8 @@ bool Agent::done() const {
 
 void Agent::adopt_rings() {
   if (!plan_.has_tree() || !plan_.clock().is_known()) return;
-  for (auto& ring : std::exchange(newcomers_, {})) {
+  for (Source& source : std::exchange(newcomers_, {})) {
+    Ring* ring = source.ring.get();
     // If every role has restarted, only the rings still know the run's clock: to within a tick.
     if (const auto ns = ring->status().run_clock_ns) {
       plan_.clock().hear(*ns - kShortestTickNs, io_.now());
@@ -97,9 +102,10 @@ void Agent::adopt_rings() {
                     status.rank, status.ranks, cluster_.run);
       continue;
     }
+    if (schedule_.by_clock()) source.watch.follow(schedule_, clock_ahead(), io_.now());
     ring->release(plan_.released());
     Stream& stream = streams_[plan_.tiling().tile_of(status.rank)];
-    stream.sources.push_back({std::move(ring)});
+    stream.sources.push_back(std::move(source));
     stream.leaf.reset();
   }
 }
@@ -110,7 +116,7 @@ void Agent::recut() {
     stream.leaf.reset();
     for (Source& source : stream.sources) {
       source.ring->follow(schedule_, run_clock_ns());
-      source.watch.follow(schedule_, net::Time(run_clock_ns()) - io_.now(), io_.now());
+      source.watch.follow(schedule_, clock_ahead(), io_.now());
       if (source.next_step != kNever) source.next_step = 0;
     }
   }
@@ -255,7 +261,7 @@ void Agent::look_for_plan() {
     if (stream.leaf && is_unreachable(stream)) hello.set_unreachable(*stream.leaf);
   }
   if (!lost) return;
-  if (!newcomers_.empty()) hello.set_ranks(newcomers_.front()->status().ranks);
+  if (!newcomers_.empty()) hello.set_ranks(newcomers_.front().ring->status().ranks);
 
   // It keeps to a few aggregators while one of them answers, so as not to connect to every one.
   if (++unanswered_hellos_ > kContacts) {

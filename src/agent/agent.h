@@ -54,6 +54,7 @@ class Agent : public net::Node {
   void recut();
   void flush_all_steps();
   int64_t run_clock_ns() const { return plan_.clock().ns_at(io_.now()); }
+  net::Time clock_ahead() const { return net::Time(run_clock_ns()) - io_.now(); }
   void follow_plan(Plan::Change change);
   void poll(uint32_t tile, Stream& stream);
   wire::Rows gather_rows(Stream& stream, std::span<const RingStatus> statuses) const;
@@ -68,8 +69,8 @@ class Agent : public net::Node {
   const std::string host_;
   const std::unique_ptr<RingFinder> finder_;
   Plan plan_;
-  Schedule schedule_;                             // The plan's, once the rings follow it.
-  std::vector<std::unique_ptr<Ring>> newcomers_;  // Found before the tiles were known.
+  Schedule schedule_;              // The plan's, once the rings follow it.
+  std::vector<Source> newcomers_;  // Found before the tiles were known.
   std::map<uint32_t, Stream> streams_;
   uint64_t last_serial_;
 
