@@ -54,35 +54,53 @@ std::pair<Value, size_t> most_common(std::span<const Value> values) {
   return *std::ranges::max_element(counts, {}, [](const auto& of) { return of.second; });
 }
 
-// Keeps the members that are spaced by multiples of one stride, if three quarters are.
-std::optional<Draft> spaced_among(const Members& members) {
-  if (members.size() < kLeastSpaced) return std::nullopt;
-  std::vector<uint32_t> strides;
-  for (size_t i = 1; i < members.size(); ++i)
-    strides.push_back(members[i]->rank - members[i - 1]->rank);
-  if (members.size() >= kLeastSampled) {
+// Ranks or steps that lie multiples of a stride apart.
+struct Spacing {
+  uint64_t stride = 0;
+  uint64_t offset = 0;
+
+  bool has(uint64_t place) const { return place % stride == offset; }
+};
+
+// The spacing that three quarters of some places have, if any. They may lack many of its places.
+std::optional<Spacing> spacing_of(std::vector<uint64_t> places) {
+  std::ranges::sort(places);
+  places.erase(std::unique(places.begin(), places.end()), places.end());
+  if (places.size() < kLeastSpaced) return std::nullopt;
+  std::vector<uint64_t> strides;
+  for (size_t i = 1; i < places.size(); ++i) strides.push_back(places[i] - places[i - 1]);
+  if (places.size() >= kLeastSampled) {
     for (size_t i = 0; i + 2 < strides.size(); ++i)
       strides[i] = std::gcd(strides[i], std::gcd(strides[i + 1], strides[i + 2]));
     strides.resize(strides.size() - 2);
   }
-  const auto [stride, times] = most_common<uint32_t>(strides);
-  if (stride < 2 || (members.size() < kLeastSampled && times < strides.size())) return std::nullopt;
-  std::vector<uint32_t> offsets;
-  for (const Spell* spell : members) offsets.push_back(spell->rank % stride);
-  const auto [offset, count] = most_common<uint32_t>(offsets);
-  if (count < std::min(members.size(), kLeastSampled) || 4 * count < 3 * members.size())
+  const auto [stride, times] = most_common<uint64_t>(strides);
+  if (stride < 2 || (places.size() < kLeastSampled && times < strides.size())) return std::nullopt;
+  for (uint64_t& place : places) place %= stride;
+  const auto [offset, count] = most_common<uint64_t>(places);
+  if (count < std::min(places.size(), kLeastSampled) || 4 * count < 3 * places.size())
     return std::nullopt;
-  Draft draft = {.members = {}, .stride = stride};
-  for (const Spell* spell : members) {
-    if (spell->rank % stride == offset) draft.members.push_back(spell);
-  }
+  return Spacing{stride, offset};
+}
+
+std::vector<uint64_t> ranks_of(const Members& spells) {
+  std::vector<uint64_t> ranks(spells.size());
+  std::ranges::transform(spells, ranks.begin(), &Spell::rank);
+  return ranks;
+}
+
+// Keeps the members that are evenly spaced, if most are.
+std::optional<Draft> spaced_among(const Members& members) {
+  const std::optional<Spacing> spacing = spacing_of(ranks_of(members));
+  if (!spacing) return std::nullopt;
+  Draft draft = {.members = {}, .stride = static_cast<uint32_t>(spacing->stride)};
+  std::ranges::copy_if(members, std::back_inserter(draft.members),
+                       [&](const Spell* of) { return spacing->has(of->rank); });
   return draft;
 }
 
-// Takes out the spells that are like the middle one, if they are too many or too regular for
-// chance.
-std::optional<Draft> take_crowd(Members& spells, size_t crowd_size) {
-  if (spells.size() < kLeastSpaced) return std::nullopt;
+// Those that are like the middle one, in their order. Not for no spells.
+Members typical_among(const Members& spells) {
   Members like = spells;
   const auto middle = like.begin() + std::ssize(like) / 2;
   std::ranges::nth_element(like, middle, {}, &Spell::ratio);
@@ -90,6 +108,42 @@ std::optional<Draft> take_crowd(Members& spells, size_t crowd_size) {
   like.clear();
   std::ranges::copy_if(spells, std::back_inserter(like),
                        [&](const Spell* of) { return alike(*of, typical); });
+  return like;
+}
+
+// Output by very many ranks overfills the blocks, which keep a few of them each time: too few to
+// show their spacing, except over all steps together. `spells` are one region's, by step.
+std::vector<Draft> take_sampled_output(Members& spells) {
+  if (spells.size() < kCrowd) return {};
+  Members like = typical_among(spells);
+  std::vector<uint64_t> steps(like.size());
+  std::ranges::transform(like, steps.begin(), [](const Spell* of) { return of->steps.first; });
+  const std::optional<Spacing> when = spacing_of(std::move(steps));
+  const std::optional<Spacing> who = when ? spacing_of(ranks_of(like)) : std::nullopt;
+  if (!when || !who) return {};
+  std::vector<Draft> drafts;
+  Members rest;
+  auto next = like.begin();
+  for (const Spell* spell : spells) {
+    const bool typical = next != like.end() && *next == spell;
+    next += typical ? 1 : 0;
+    if (!typical || !when->has(spell->steps.first) || !who->has(spell->rank)) {
+      rest.push_back(spell);
+    } else if (drafts.empty() || drafts.back().first_step() != spell->steps.first) {
+      drafts.push_back({{spell}, static_cast<uint32_t>(who->stride), when->stride});
+    } else {
+      drafts.back().members.push_back(spell);
+    }
+  }
+  spells = std::move(rest);
+  return drafts;
+}
+
+// Takes out the spells that are like the middle one, if they are too many or too regular for
+// chance.
+std::optional<Draft> take_crowd(Members& spells, size_t crowd_size) {
+  if (spells.size() < kLeastSpaced) return std::nullopt;
+  const Members like = typical_among(spells);
   std::optional<Draft> crowd = spaced_among(like);
   if (!crowd && like.size() < crowd_size) return std::nullopt;
   if (!crowd) crowd = {like};
@@ -126,7 +180,7 @@ void draft_episodes(const query::Hosts& hosts, Members spells, size_t crowd_size
 }
 
 // How many of `spells`, which are by step, start in the median step.
-size_t usual_starts(std::span<const Spell* const> spells, StepRange searched) {
+size_t usual_starts(const Members& spells, StepRange searched) {
   if (2 * spells.size() < searched.count) return 0;
   std::vector<size_t> starts(searched.count);
   for (const Spell* spell : spells) {
@@ -135,12 +189,12 @@ size_t usual_starts(std::span<const Spell* const> spells, StepRange searched) {
   return quantile(std::move(starts), 0.5);
 }
 
-// `spells` are one region's. The drafts come roughly in order of step.
-std::vector<Draft> draft_region(const query::Hosts& hosts, std::vector<const Spell*>& spells,
-                                StepRange searched) {
-  std::ranges::stable_sort(spells, {}, [](const Spell* of) { return of->steps.first; });
+// `spells` are one region's.
+std::vector<Draft> draft_region(const query::Hosts& hosts, Members& spells, StepRange searched) {
+  std::ranges::stable_sort(spells, {},
+                           [](const Spell* of) { return std::pair(of->steps.first, of->rank); });
+  std::vector<Draft> drafts = take_sampled_output(spells);
   const size_t crowd_size = kCrowd + kCrowdOverChance * usual_starts(spells, searched);
-  std::vector<Draft> drafts;
   std::vector<Members> open;  // Spells that share most of their steps with the first.
   const auto close_before = [&](uint64_t step) {
     const auto ended = std::stable_partition(
@@ -237,7 +291,7 @@ void sort_worst_first(std::vector<Episode>& episodes) {
 
 void list_episodes(const query::Trace& trace, const std::vector<Spell>& spells, StepRange searched,
                    const query::Selection& selection, Stragglers& found) {
-  std::vector<std::vector<const Spell*>> by_column(trace.regions().size());
+  std::vector<Members> by_column(trace.regions().size());
   for (const Spell& spell : spells) by_column[spell.column].push_back(&spell);
   query::parallel_in_order(
       selection.columns.size(),

@@ -146,6 +146,27 @@ TEST(Stragglers, PeriodicOutputIsSetAside) {
   }
 }
 
+TEST(Stragglers, OutputThatOverfillsTheBlocksIsSetAside) {
+  for (const size_t period : {4, 6}) {
+    Grid grid = Model{.ranks = 256, .steps = 200, .spread = 0.01}.grid();
+    for (size_t step = 3; step < 200; step += period) {
+      for (uint32_t rank = 0; rank < 256; rank += 2)
+        slow_down(grid, {step, 1}, {rank, 1}, {1, 1}, 8);
+    }
+    slow_down(grid, {42, 1}, {77, 1}, {0, 1}, 3);
+    EXPECT_THAT(episodes_of(grid), ElementsAre(is({42, 1}, {77, 1})));
+  }
+}
+
+TEST(Stragglers, TwoStepsAreEnough) {
+  for (const uint64_t step : {0, 1}) {
+    Grid grid = Model{.ranks = 256, .steps = 2, .spread = 0.01}.grid();
+    EXPECT_THAT(episodes_of(grid), IsEmpty());
+    slow_down(grid, {step, 1}, {77, 1}, {0, 1}, 3);
+    EXPECT_THAT(episodes_of(grid), ElementsAre(is({step, 1}, {77, 1})));
+  }
+}
+
 TEST(Stragglers, PeriodicStallsAreListedWhateverTheirSize) {
   for (const RankRange ranks : {RankRange{77, 1}, {32, 32}}) {
     for (const double factor : {3, 6, 50}) {

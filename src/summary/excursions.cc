@@ -22,7 +22,7 @@ constexpr size_t kAlwaysExamined = 160;
 
 // A jump under this many standard deviations of the rank's own noise is the edge of nothing.
 constexpr int kEdgeDeviations = 2;
-// Fewer points than this show no usual time.
+// Fewer points than this show no usual time, unless the sheet has no more.
 constexpr int kLeastPoints = 3;
 // Regions stalled together if their ratios are within this of each other, and are one event from
 // this share of the rank's work.
@@ -57,7 +57,8 @@ ExcursionFinder::ExcursionFinder(Sheet sheet) : sheet_(std::move(sheet)) {
 }
 
 void ExcursionFinder::examine(uint32_t region, std::span<const Level> levels) {
-  if (sheet_.planes < kLeastPoints) return;
+  if (sheet_.planes < 2) return;
+  const int least_points = static_cast<int>(std::min<size_t>(sheet_.planes, kLeastPoints));
   jumps_.measure(levels, sheet_.ranks, sheet_.peers);
   routine_jump_ = jumps_.routine_jump();
   const std::vector<Jumps::Step>& steps = jumps_.steps();
@@ -82,7 +83,7 @@ void ExcursionFinder::examine(uint32_t region, std::span<const Level> levels) {
       gathered_for = &jump;
       explained_plane = -1;
     }
-    if (series.size() < kLeastPoints || (!jump.up && explained_plane == jump.high_step) ||
+    if (series.size() < least_points || (!jump.up && explained_plane == jump.high_step) ||
         (series.size() >= kPointsForNoise && jump.size < kEdgeDeviations * series.noise))
       continue;
 
