@@ -66,10 +66,18 @@ that finished early from one with fewer, longer steps.
   simulated runs, 8 had gaps: steps merged just before a death, or just before the way back to steps.
   Two more cut equal steps by the clock after a node's clock had jumped by seconds. That is a poor
   choice and not a wrong value, so the checker now allows it after a jump.
+- **That a rank's last step says when it stopped.** A rank that went on for 25 s without steps was
+  taken to have finished early, and its tail was saved as one step. Its finish counts now, and
+  starts a new wait. A rank that was killed says less: it might have reached the same count.
+- **That the start of a piece and the count of steps could be read one after the other.** Under load
+  the count ran ahead, and equal steps of 1 ms looked merged. The simulation has one thread, and
+  could not show it; a run of 120,000 steps did.
 - **That a call is fast if it does little.** The end of a region of 12 ms now publishes a piece, and
   by then its code has left the caches. On a shared virtual machine with a load of 30 it took 8.5 µs
   in the median, against 2.3 µs for the same call without a piece and 0.4 µs for a warm one. Putting
   that code in one section and prefetching it with its data brought it to 6.0 µs. The 95th
-  percentile went from 10-13 µs to 8-10 µs, so on such a machine the margin is thin.
+  percentile went from 10-13 µs to 8-10 µs, so the margin is thin. On a virtual machine that ran
+  nothing else the median was 5.5 to 6.2 µs, the same after 20 ms and after 1 s, and the worst of 200
+  calls took 8 to 21 µs.
 - **That a bound would catch a damaged count of steps.** One flipped byte gave 2^40 steps, all of them
   gaps. The count now carries a check of its own.

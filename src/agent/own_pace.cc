@@ -30,6 +30,8 @@ wire::Pace pace_of(const RingStatus& status) {
   count.set_at_ns(own.last_step_end_ns);
   count.set_usual_step_ns(own.usual_step_ns);
   count.set_program(hash_of_name(status.executable) ^ hash_of_name(status.group));
+  count.set_born_ns(own.opened_ns + own.drift_ns);
+  count.set_died(status.state == ProcessState::kDied);
   count.set_entered(own.entered);
   wire::Pace::Count& fewest = runs ? *pace.mutable_fewest_running() : *pace.mutable_fewest_ended();
   fewest = count;

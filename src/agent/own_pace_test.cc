@@ -17,6 +17,8 @@ struct Rank {
   bool waits = true;
   net::Time tail{};
   uint64_t entered = 0b1;
+  bool calls_in_tail = true;
+  ProcessState end = ProcessState::kFinished;
 };
 
 constexpr net::Time kNoStep = 1000h;
@@ -28,7 +30,7 @@ RingStatus status_at(const Rank& rank, net::Time now) {
   const int64_t end_ns = steps == rank.steps ? step_end_ns + rank.tail.count() : INT64_MAX;
   const int64_t known_ns = std::min(end_ns, kOpenedNs + now.count());
   RingStatus status;
-  status.state = known_ns == end_ns ? ProcessState::kFinished : ProcessState::kRunning;
+  status.state = known_ns == end_ns ? rank.end : ProcessState::kRunning;
   status.regions = "some";
   status.pace = {
       .windows = Windows::kAuto,
@@ -43,7 +45,9 @@ RingStatus status_at(const Rank& rank, net::Time now) {
       .steps = steps,
       .usual_step_ns = steps > 1 ? rank.step.count() : 0,
       .longest_step_ns = steps > 1 ? rank.step.count() : 0,
-      .ticks_since_step = static_cast<uint64_t>((known_ns - step_end_ns) / kShortestTickNs)};
+      .ticks_since_step = !rank.calls_in_tail
+                              ? 0
+                              : static_cast<uint64_t>((known_ns - step_end_ns) / kShortestTickNs)};
   return status;
 }
 
@@ -67,6 +71,11 @@ std::optional<net::Time> turns_to_clock(const std::vector<Rank>& ranks, net::Tim
         {.progress = progress, .settled = settled, .ranks = 2, .run_is_over = is_over, .now = now});
     if (advice.change) return now;
     if (is_over) break;
+    // A rank that finishes makes one last step of its tail. Only the others' end would show that.
+    const bool saves_tail = std::ranges::any_of(ranks, [&](const Rank& rank) {
+      return rank.tail > 1s && std::min(whole, advice.save_below) > rank.steps;
+    });
+    if (saves_tail) break;
     settled += (std::min(whole, advice.save_below) - settled) / 64 * 64;
   }
   return std::nullopt;
@@ -95,12 +104,25 @@ TEST(ScheduleChooserTest, ARankThatGoesOnWithoutStepsHasNotFinishedEarly) {
   const std::vector<Rank> ranks = {{20ms, 1650}, {20ms, 400, true, 25s}};
   EXPECT_LE(turns_to_clock(ranks, 1min).value_or(kNoStep), 15s);
   EXPECT_EQ(turns_to_clock(ranks, 1min, /*first_heard=*/1min), 1min);
+  // It is in one region, outlasts the watch on its lead, and finishes a little before the other.
+  EXPECT_TRUE(turns_to_clock({{20ms, 780}, {20ms, 400, true, 7s, 0b1, false}}, 1min));
 }
 
 TEST(ScheduleChooserTest, ComponentsThatMarkNoWaitAreToldByTheirRegions) {
   const Rank air{50ms, 1000, false, {}, 0b011};
   EXPECT_LE(turns_to_clock({air, {200ms, 250, false, {}, 0b101}}, 1min).value_or(kNoStep), 6s);
   EXPECT_FALSE(turns_to_clock({air, {200ms, 1000, false, {}, 0b111}}, 10min));
+}
+
+TEST(ScheduleChooserTest, KilledRanksAreJudgedAsRunningOnesAre) {
+  const auto killed = [](net::Time step, bool waits) {
+    return Rank{.step = step,
+                .steps = static_cast<uint64_t>(2s / step),
+                .waits = waits,
+                .end = ProcessState::kDied};
+  };
+  EXPECT_FALSE(turns_to_clock({killed(20ms, false), killed(40ms, false)}, 1min));
+  EXPECT_TRUE(turns_to_clock({killed(20ms, true), killed(40ms, true)}, 1min));
 }
 
 TEST(ScheduleChooserTest, StepsThatDifferALittleTurnToTheClockInTheEnd) {

@@ -213,6 +213,7 @@ class ProcessRing final : public Ring {
               .has_waits = names_.has_waits(),
               .entered = names_.entered(),
               .opened_ns = start.opened_ns + base_ns,
+              .drift_ns = start.drift_ns,
               .unreleased_ns = cutter_.unreleased_ns() + base_ns,
               .last_step_end_ns = start.last_step_end_ns + base_ns,
               .last_call_ns = std::min(pieces_.last_call_ns(), seen_ns()) + base_ns,

@@ -27,6 +27,7 @@ struct Pace {
   uint64_t entered = 0;  // A bit for each region that it has begun, chosen by the region's name.
 
   int64_t opened_ns = 0;
+  int64_t drift_ns = 0;          // How far its clock has been put forward since.
   int64_t unreleased_ns = 0;     // Where its unreleased time begins.
   int64_t last_step_end_ns = 0;  // Or `opened_ns`.
   int64_t last_call_ns = 0;

@@ -44,16 +44,33 @@ constexpr uint32_t kLevelsToShorten = 2;
 bool is_ahead(const Count& most, const Count& fewest, uint64_t unsettled) {
   const uint64_t lead = most.steps() - std::min(most.steps(), fewest.steps());
   const double lead_ns = static_cast<double>(lead) * static_cast<double>(most.usual_step_ns());
+  // A host that first heard the run's clock from a late message is wrong about it for a while.
+  const int64_t later_ns =
+      most.at_ns() - fewest.at_ns() + std::max<int64_t>(fewest.born_ns() - most.born_ns(), 0);
   constexpr double kSpeedUpThatIsChance = 1.5;
   return lead >= kLeastLead && lead * kStepsForEachOfLead >= unsettled &&
          lead_ns >= kLeastLeadTime / 1ns &&
-         lead_ns > kSpeedUpThatIsChance * static_cast<double>(most.at_ns() - fewest.at_ns());
+         lead_ns > kSpeedUpThatIsChance * static_cast<double>(later_ns);
 }
 
 // One that only does more than the other, as the first rank often does, is no other component.
 bool are_other_components(const Count& one, const Count& other) {
   return one.program() != other.program() ||
          ((one.entered() & ~other.entered()) != 0 && (other.entered() & ~one.entered()) != 0);
+}
+
+// Whether a growing lead means other steps, and not just a slower process.
+bool are_coupled(const wire::Pace& pace, const Count& fewest) {
+  return !pace.never_waits() || are_other_components(pace.most(), fewest);
+}
+
+bool has_left_steps(const wire::Pace& pace, const Count& fewest) {
+  return fewest.steps() == 0 || pace.long_tail();
+}
+
+// Saving cannot wait for so long that the rings fill.
+bool is_watching(net::Time since, const ScheduleChooser::Situation& at, uint64_t unsettled) {
+  return at.now - since < kWatchLead && unsettled <= at.progress.ring_rows() / 2;
 }
 
 // The mean from one count to a later one that is higher.
@@ -70,7 +87,7 @@ ScheduleChooser::Advice ScheduleChooser::advise(const Schedule& schedule, const 
       schedule.by_clock() ? advise_on_clock(schedule, at) : advise_on_steps(schedule, at);
   if (advice.change) {
     rate_since_ = common_since_ = std::nullopt;
-    apart_since_ = stepless_since_ = std::nullopt;
+    apart_since_ = ended_apart_since_ = stepless_since_ = std::nullopt;
     hurries_ = 0;
   }
   return advice;
@@ -87,7 +104,9 @@ ScheduleChooser::Advice ScheduleChooser::advise_on_steps(const Schedule& schedul
   const uint64_t settled_steps = schedule.mark_of(at.settled).own_steps;
   const uint64_t unsettled = pace.most().steps() - std::min(pace.most().steps(), settled_steps);
   bool wait = false;
-  if (steps_stay_too_fast(at) || steps_have_parted(at, unsettled, wait)) return to_clock;
+  if (steps_stay_too_fast(at) || one_has_ended_apart(at, unsettled, wait) ||
+      steps_have_parted(at, unsettled, wait))
+    return to_clock;
   if (!steps_have_ceased(at)) return {{}, wait ? at.settled : UINT64_MAX};
   // The steps that all have marked stay steps.
   const Count& fewest = pace.has_fewest_running() ? pace.fewest_running() : pace.most();
@@ -104,19 +123,33 @@ bool ScheduleChooser::steps_stay_too_fast(const Situation& at) {
          step_between(before->most, most) < kShortestLastingStep;
 }
 
+// The time that the others go on for may yet show that a rank with fewer steps just finished early.
+bool ScheduleChooser::one_has_ended_apart(const Situation& at, uint64_t unsettled, bool& wait) {
+  const wire::Pace& pace = at.progress.pace();
+  const Count& fewest = pace.fewest_ended();
+  // One that was killed might have gone on to the same count.
+  const bool count_tells =
+      !fewest.died() || are_coupled(pace, fewest) || has_left_steps(pace, fewest);
+  if (!pace.has_fewest_ended() || !count_tells ||
+      fewest.steps() + unsettled < pace.most().steps() ||
+      !is_ahead(pace.most(), fewest, unsettled)) {
+    ended_apart_since_.reset();
+    return false;
+  }
+  if (!ended_apart_since_) ended_apart_since_ = at.now;
+  wait = !at.run_is_over && is_watching(*ended_apart_since_, at, unsettled);
+  return !wait;
+}
+
 // Processes with equal steps also drift apart, if they never wait for each other. Then the clock
 // would show them all as busy, and only their steps tell the slow ones.
 bool ScheduleChooser::steps_have_parted(const Situation& at, uint64_t unsettled, bool& wait) {
   const wire::Pace& pace = at.progress.pace();
   const Count& most = pace.most();
   const Count& fewest = pace.fewest_running();
-  const bool ended_apart = pace.has_fewest_ended() &&
-                           pace.fewest_ended().steps() + unsettled >= most.steps() &&
-                           is_ahead(most, pace.fewest_ended(), unsettled);
   const bool runs_apart = pace.has_fewest_running() && is_ahead(most, fewest, unsettled);
-  const bool has_left_steps = fewest.steps() == 0 || pace.long_tail();
-  if (at.run_is_over) return ended_apart || (runs_apart && has_left_steps);
-  if (!runs_apart && !ended_apart) {
+  if (at.run_is_over) return runs_apart && has_left_steps(pace, fewest);
+  if (!runs_apart) {
     apart_since_.reset();
     return false;
   }
@@ -125,11 +158,11 @@ bool ScheduleChooser::steps_have_parted(const Situation& at, uint64_t unsettled,
   }
   if (!apart_since_) apart_since_ = at.now;
 
-  const uint64_t half_ring = at.progress.ring_rows() / 2;
-  const bool has_watched = at.now - *apart_since_ >= kWatchLead || unsettled > half_ring;
-  wait = !has_watched;
-  if (!runs_apart || !has_watched) return false;
-  if (most.steps() - fewest.steps() > half_ring) return true;
+  if (is_watching(*apart_since_, at, unsettled)) {
+    wait = true;
+    return false;
+  }
+  if (most.steps() - fewest.steps() > at.progress.ring_rows() / 2) return true;
 
   const uint64_t gained = most.steps() - std::min(most.steps(), apart_sample_.most.steps());
   const uint64_t followed = fewest.steps() - std::min(fewest.steps(), apart_sample_.fewest);
@@ -137,9 +170,9 @@ bool ScheduleChooser::steps_have_parted(const Situation& at, uint64_t unsettled,
   const bool is_far = lead >= kBlockSteps && net::Time(most.usual_step_ns()) >= kFarLead / lead;
   const bool lead_grows = gained >= followed + kLeastLead &&
                           (is_far || (gained - followed) * kStepsForEachOfLead >= gained);
-  const bool are_coupled = !pace.never_waits() || are_other_components(most, fewest);
   // One that stands still after some steps is slow in one of them, which is what steps are for.
-  return lead_grows && (has_left_steps || (followed > 0 && are_coupled));
+  return lead_grows &&
+         (has_left_steps(pace, fewest) || (followed > 0 && are_coupled(pace, fewest)));
 }
 
 bool ScheduleChooser::steps_have_ceased(const Situation& at) {

@@ -43,6 +43,8 @@ class ScheduleChooser {
   Advice advise_on_steps(const Schedule& schedule, const Situation& at);
   Advice advise_on_clock(const Schedule& schedule, const Situation& at);
   bool steps_stay_too_fast(const Situation& at);
+  // These two set `wait` while they cannot tell.
+  bool one_has_ended_apart(const Situation& at, uint64_t unsettled, bool& wait);
   bool steps_have_parted(const Situation& at, uint64_t unsettled, bool& wait);
   bool steps_have_ceased(const Situation& at);
   bool steps_are_common_again(const Situation& at);
@@ -53,6 +55,7 @@ class ScheduleChooser {
   std::optional<Sample> rate_since_;
   std::optional<net::Time> apart_since_;
   Sample apart_sample_;
+  std::optional<net::Time> ended_apart_since_;
   std::optional<net::Time> stepless_since_;
   std::optional<Sample> common_since_;
   int hurries_ = 0;
