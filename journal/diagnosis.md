@@ -40,12 +40,20 @@ saves. We tuned on seeds 1-500. These are 500 runs from seed 100,000:
 | Measured, MITgcm | 402 | 86.1% | 82.3% | 0 of 122 |
 | Measured, AMReX | 402 | 88.1% | 83.8% | 0 of 122 |
 | Measured, LAMMPS | 565 | 85.3% | 81.4% | 7 of 122 |
+| Measured, the p4est solver (200 runs) | 150 | 82.7% | 74.7% | 8 of 50 |
+| Made up, 32,768 ranks (100 runs from seed 40,000) | 128 | 93.0% | 89.1% | 0 of 27 |
 
 The aim was 95% named and priced within 20%. Naming reaches it with made-up noise; pricing and measured
 noise do not. Most wrong prices that we looked at are of two causes on the same ranks, where the
 trace cannot say whether they add or multiply, or of a wrong phase in a run with two groups. Most
 misses under measured noise, which is 20% a step in MITgcm, are weak causes inside its range. A second
-generator, written apart from ours and with waits for neighbours, gave 184 of 188 named and 179 priced.
+generator, written apart from ours and with waits for neighbours, gave 126 of 128 named and priced on fresh seeds.
+
+`bench/predictions.py` makes three real fixes. In six runs on an idle machine the prediction was off
+by -2 to +8% for `eddy.c`, and by -13 to +5% for a core shared with a busy loop. For LAMMPS's
+`fix balance` it was off by -13 to +8% in five, and by -54% in one, whose first finding was a drift of
+rank 0 alone. We have not reproduced that one. Two others called the overload periodic, so a short
+period in ticks now counts as always; that change has not been measured on the idle machine.
 
 ## Wrong turns
 

@@ -20,6 +20,7 @@ constexpr double kLeastRange = 0.03;
 constexpr double kMuchWaiting = 0.1;
 // Ranks never finish at quite the same time. Within this share of the steps, that is no news.
 constexpr double kLastStretch = 0.05;
+constexpr double kLeastCoreHours = 0.1;
 constexpr size_t kMostListed = 3;
 
 bool saw_waits(const Report& report) {
@@ -57,12 +58,14 @@ std::string balance_text(const Report& report) {
   const bool good = work.balance() >= kGoodBalance && saw_waits(report) &&
                     std::ranges::all_of(report.findings, small) &&
                     report.account.work_ns >= kPoorBalance * report.series.wall_ns;
-  return fmt::format(" Load balance is {:.2f}{}, and imbalance cost {} ({} core-hours).",
-                     work.balance(),
+  return fmt::format(" Load balance is {:.2f}{}, and imbalance cost {}{}.", work.balance(),
                      work.balance() < kPoorBalance ? ", which is poor"
                      : good                        ? ", which is good"
                                                    : "",
-                     duration_text(work.imbalance_ns()), number_text(report.core_hours_lost()));
+                     duration_text(work.imbalance_ns()),
+                     report.core_hours_lost() < kLeastCoreHours
+                         ? ""
+                         : fmt::format(" ({} core-hours)", number_text(report.core_hours_lost())));
 }
 
 std::string waiting_text(const Report& report) {

@@ -30,6 +30,7 @@ constexpr double kNeverAtRest = 0.7;
 constexpr double kHeavyTails = 1.5;
 // The range of noise ends this many deviations short of what is beyond chance.
 constexpr double kWithinRange = 0.5;
+constexpr uint64_t kLongestBeat = 16;  // In ticks.
 // A cause that touches less than this share of the steps, or scattered ones, must make them worse
 // than most others by this factor. Otherwise somebody is always that slow, and it was merely these
 // ranks' turn.
@@ -156,6 +157,10 @@ class Search {
     if (auto sawtooth = find_sawtooth(relative, replay_.steps())) return sawtooth;
     std::optional<When> when =
         when_raised(excess, !lasting, noise.of_mean(who.ranks.size(), 1) * std::sqrt(noise.memory));
+    // A short period in ticks is the beat of the program's steps against the clock.
+    if (when && when->shape == Shape::kPeriodic && replay_.moment(when->members.back()).by_clock &&
+        when->members.size() > kBrief * excess.size() && when->period <= kLongestBeat)
+      return When{Shape::kAlways, all_but({}, excess.size()), 0, mean(excess)};
     // If it is there even at rest, whatever comes on top of it at times is a cause of its own.
     const bool nearly_all = when && when->shape == Shape::kSpell &&
                             when->members.size() > (1 - 2 * kRestQuantile) * excess.size();

@@ -53,11 +53,13 @@ Noise measure_noise(const Replay& replay, Where where, std::span<const uint32_t>
       differences[k].push_back((values[k] - values[(k + 1) % few.size()]) / std::numbers::sqrt2);
   }
   std::vector<Noise> all;
+  all.reserve(differences.size());
   for (std::vector<double>& series : differences) all.push_back(noise_of(std::move(series)));
   // The quieter ones, since a pair is spoilt if either has a cause of its own.
   std::ranges::sort(all, {}, &Noise::step_ns);
   all.resize((all.size() + 1) / 2);
   std::vector<double> memories;
+  memories.reserve(all.size());
   for (const Noise& noise : all) memories.push_back(noise.memory);
   return {all[all.size() * 2 / 3].step_ns, mean(memories)};
 }

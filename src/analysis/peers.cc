@@ -135,6 +135,7 @@ void narrow_to(const query::Trace& trace, const Group& group, Sample& sample, Se
   for_each_plane(sample.planes(), [&](size_t plane) {
     Moment& moment = moments[plane];
     std::vector<RankValue> totals;
+    totals.reserve(ranks.size());
     for (const uint32_t rank : ranks) totals.push_back({rank, 0});
     double furthest_ns = 0;
     for (size_t column = 0; column < sample.columns(); ++column) {

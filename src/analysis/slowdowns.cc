@@ -88,6 +88,7 @@ std::optional<Finding> find_slowdown(const Replay& replay, const std::vector<dou
   const double rest_ns = middle(pick(raised, usual));
   Finding finding = {.kind = Finding::Kind::kSlowdown, .excess_ns = when->level - rest_ns};
   std::vector<double> steps;
+  steps.reserve(usual.size());
   for (const size_t plane : usual) steps.push_back(step_ns(replay, plane));
   finding.usual_ns = finding.work_ns = middle(steps);
   if (finding.excess_ns < std::max(kLeastSlowdown * finding.work_ns, kLeastDeviations * noise))

@@ -69,11 +69,12 @@ std::array<std::vector<uint32_t>, 2> placement_of(const query::Trace& trace,
 
 Structure structure_of(const query::Trace& trace, std::span<const uint32_t> ranks) {
   const std::string numbers = numbers_text(ranks);
-  const auto [host_of, place_of] = placement_of(trace, all_but({}, trace.ranks()));
+  const auto placement = placement_of(trace, all_but({}, trace.ranks()));
+  const std::vector<uint32_t>& host_of = placement[0];
   const std::vector<uint32_t> hosts = whole_classes(host_of, ranks);
   if (!hosts.empty() && ranks.size() > hosts.size())
     return {fmt::format("{} ({})", hosts_text(trace, hosts), numbers), hosts, true};
-  const std::vector<uint32_t> places = whole_classes(place_of, ranks);
+  const std::vector<uint32_t> places = whole_classes(placement[1], ranks);
   if (!places.empty() && ranks.size() >= kLeastStructure) {
     const std::string which =
         places == std::vector<uint32_t>{0}

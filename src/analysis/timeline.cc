@@ -80,6 +80,7 @@ std::optional<Change> find_change(const Series& series) {
   const std::vector<Moment>& moments = series.moments;
   if (moments.size() < 2 * kLeastMoments) return std::nullopt;
   std::vector<double> values;
+  values.reserve(moments.size());
   for (const Moment& moment : moments) values.push_back(over_mean(series, moment));
   values = despiked(values, 1);
   auto [part, explained] = stretch_above(values, best_split(values));

@@ -80,7 +80,7 @@ std::vector<Pattern> patterns_for(const query::Trace& trace, std::span<const uin
 
 // Two causes of like size look like one scattered set. Then the one with a structure goes first.
 Pattern simplest_set(std::vector<Pattern> patterns, std::span<const double> evidence) {
-  const Pattern best = best_of(patterns);
+  Pattern best = best_of(patterns);
   if (best.shape != Shape::kScattered) return best;
   patterns.pop_back();
   std::erase_if(patterns, [&](const Pattern& of) {
@@ -89,7 +89,8 @@ Pattern simplest_set(std::vector<Pattern> patterns, std::span<const double> evid
     return of.members.size() < kLeastStructure || doubtful > std::ssize(of.members) / 16 ||
            of.members.size() < kLeastShareOfStructure * best.members.size();
   });
-  return patterns.empty() ? best : best_of(std::move(patterns));
+  if (patterns.empty()) return best;
+  return best_of(std::move(patterns));
 }
 
 // Noise lifts some of a structure's ranks clear of the rest, and not others. This is the structure
