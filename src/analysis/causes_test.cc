@@ -261,6 +261,16 @@ TEST(Causes, ALostCoreDoesNotHideAnOverloadOfTheSameRank) {
               ElementsAre(Kind::kOverloaded, Kind::kCoreTaken));
 }
 
+TEST(Causes, ALostCoreIsPrintedHoweverLittleItCost) {
+  const Program program = Program(8, 64).add({"work"}, some({2, 1}, 1000, 300)).barrier();
+  const Interference spell = {{{5, 1}}, {20, 20}, 10'000'000'000};
+  const Answer answer(program.trace(program.builder({}), {.interference = {spell}}));
+  ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kOverloaded, Kind::kCoreTaken));
+  const std::string text = to_terminal(to_document(answer.report, "t", 1), &answer.report.timeline);
+  EXPECT_THAT(text, HasSubstr("Core taken away: rank 5"));
+  EXPECT_THAT(text, Not(HasSubstr("more finding")));
+}
+
 TEST(Causes, TicksShorterThanAStepBlameOnlyTheSlowRank) {
   const auto work = [](size_t tick, uint32_t rank) { return rank == 2 || tick % 3 == 0 ? 9.5 : 0; };
   const Program program = Program(8, 400).add({"work"}, work).barrier();

@@ -31,12 +31,19 @@ Section causes(const Report& report, size_t rows) {
   }
   double rest_ns = 0;
   for (size_t i = 0; i < report.findings.size(); ++i) {
-    if (i < shown) section.lines.push_back(describe(report, report.findings[i]).sentences);
-    rest_ns += i < shown ? 0 : report.findings[i].lost_ns;
+    const Finding& finding = report.findings[i];
+    // However little it cost, this tells that the machine and not the program was at fault.
+    const bool is_first_interference =
+        finding.is_interference() &&
+        &*std::ranges::find(report.findings, finding.kind, &Finding::kind) == &finding;
+    if (i < shown || is_first_interference) {
+      section.lines.push_back(describe(report, finding).sentences);
+    } else {
+      rest_ns += finding.lost_ns;
+    }
   }
-  if (shown < report.findings.size()) {
-    section.lines.push_back(fmt::format("{} would save {}.",
-                                        count_text(report.findings.size() - shown, "more finding"),
+  if (const size_t hidden = report.findings.size() - section.lines.size(); hidden > 0) {
+    section.lines.push_back(fmt::format("{} would save {}.", count_text(hidden, "more finding"),
                                         duration_text(rest_ns)));
   }
   return section;
