@@ -36,7 +36,7 @@ th { color: var(--soft); font-weight: 500; overflow-wrap: normal; } td { min-wid
 .number { text-align: right; } td.number { white-space: nowrap; }
 svg { display: block; width: 100%; fill: currentColor; } rect { fill: currentColor; }
 svg { shape-rendering: crispEdges; border-bottom: 1px solid var(--rule); }
-.scale { border-top: 1px solid var(--rule); }
+.scale { border-bottom: 1px solid var(--rule); }
 small { display: flex; flex-wrap: wrap; gap: 0 1rem; color: var(--soft); margin-top: .25rem; }
 .ends { justify-content: space-between; }
 @media (max-width: 40rem) {
