@@ -152,6 +152,17 @@ def test_the_trace_goes_on_when_the_command_is_killed(laggard, tmp_path, wait_un
     wait_until(lambda: not rings.exists() and not any(map(words_of, hosts)))
 
 
+def test_a_coordinator_that_dies_before_the_ranks_start_is_restarted(laggard, wait_until):
+    process = laggard.start("run", "--out", "t.lag", "--", "sh", "-c", f"cat; {steppers(laggard, 9, 0)}",
+                            stdin=subprocess.PIPE)
+    hosts = wait_until(lambda: len(found := roles_of(process.pid, "host")) == 2 and found)
+    [coordinator] = roles_of(process.pid, "run")
+    os.kill(coordinator, signal.SIGKILL)
+    assert "restarting it" in laggard.finish(process).stderr
+    require_steps(laggard, "t.lag", RANKS, 9)
+    wait_until(lambda: not any(map(words_of, hosts)))
+
+
 def test_either_process_of_a_host_restarts_the_other(laggard, tmp_path, wait_until):
     process = start_endless(laggard, wait_until)
     guard, supervisor = roles_of(process.pid, "host")

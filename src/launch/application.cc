@@ -7,6 +7,8 @@
 #include <array>
 #include <csignal>
 #include <cstring>
+#include <functional>
+#include <utility>
 
 #include "format/file.h"
 #include "launch/host/ring_folder.h"
@@ -14,6 +16,8 @@
 #include "launch/process/signals.h"
 #include "launch/protocol/timing.h"
 #include "launch/site/environment.h"
+#include "launch/site/interface.h"
+#include "launch/site/listening.h"
 #include "launch/site/site.h"
 #include "model/error.h"
 
@@ -26,6 +30,7 @@ using Clock = std::chrono::steady_clock;
 constexpr const char* kUsualTrace = "trace.lag";
 // Someone who presses Ctrl-C twice at the application still wants the trace.
 constexpr auto kDeafToCtrlC = 1s;
+constexpr int kMostCoordinators = 4;
 
 void step_aside(fs::path& path) {
   const fs::path free = first_free(path);
@@ -40,7 +45,7 @@ void add_users_settings(Variables& variables) {
 }
 
 // Changes the command and its variables so that its processes record.
-Prepared prepare(ApplicationOptions& options) {
+Prepared prepare(ApplicationOptions& options, std::optional<ReservedPort>& port) {
   TracerOptions& tracer = options.tracer;
   RecordingOptions& recording = tracer.recording;
   if (recording.out.empty() && recording.owns_stores()) recording.out = first_free(kUsualTrace);
@@ -52,8 +57,15 @@ Prepared prepare(ApplicationOptions& options) {
   const Launcher launcher = launcher_of(options.command);
   if (tracer.host_launcher.empty()) {
     tracer.host_launcher = once_on_each_host(launcher, options.command);
+    if (!tracer.host_launcher.empty()) {
+      tracer.launcher_for = std::bind_front(once_on, launcher, options.command);
+    }
   }
-  tracer.advice_on_unheard_ranks = advice_on_unheard_ranks(launcher, !tracer.host_launcher.empty());
+  const bool alone = tracer.host_launcher.empty();
+  port.emplace(alone ? kLoopback : listening_on(tracer.interface).ip_address,
+               PortRange::parse(tracer.ports));
+  tracer.address = port->address();
+  tracer.advice_on_unheard_ranks = advice_on_unheard_ranks(launcher, !alone);
   tracer.rings = RingFolder::fresh_path();
   Prepared prepared = prepare_run(recording, IfTaken::kRename);
   options.variables["LAGGARD_RINGS"] = tracer.rings;
@@ -67,19 +79,15 @@ Prepared prepare(ApplicationOptions& options) {
 // process, so that a coordinator that is stuck cannot keep the user's own pipes open.
 class CoordinatorChild {
  public:
-  CoordinatorChild(const TracerOptions& options, const Prepared& prepared, pid_t application) {
-    std::array<int, 2> ends{};
-    if (pipe2(ends.data(), O_CLOEXEC) != 0) throw Error("no pipe: {}", std::strerror(errno));
-    messages_ = ends[0];
-    process_.emplace(
-        Process::fork_detached([&] { coordinate(options, prepared, application); }, ends[1]));
-    close(ends[1]);
+  CoordinatorChild(const TracerOptions& options, const Prepared& prepared, pid_t application)
+      : coordinate_([=] { coordinate(options, prepared, application); }) {
+    start();
   }
   CoordinatorChild(const CoordinatorChild&) = delete;
   CoordinatorChild& operator=(const CoordinatorChild&) = delete;
   ~CoordinatorChild() {
     close(messages_);
-    process_->let_go();
+    if (process_) process_->let_go();
   }
 
   // Passes on its messages for up to a tick. Any signal cuts that short, such as that of the
@@ -91,17 +99,42 @@ class CoordinatorChild {
     text.resize(std::max<ssize_t>(read(messages_, text.data(), text.size()), 0));
     died_ = text.empty();
     done_ = std::erase(text, kLastByte) > 0;
+    has_assigned_ |= std::erase(text, kAssignedByte) > 0;
     std::fputs(text.c_str(), stderr);
-    if (died_) say("the tracer's first contact has died; the hosts go on without it");
+    if (!died_) return;
+    const bool again = !has_assigned_ && starts_ < kMostCoordinators;
+    say("the tracer's coordinator has died; {}",
+        again ? "restarting it" : "the hosts go on without it");
+    if (again) start();
   }
 
-  void terminate() const { process_->signal(SIGTERM); }
+  void terminate() const {
+    if (process_) process_->signal(SIGTERM);
+  }
   bool done() const { return done_; }
   bool died() const { return died_; }
 
  private:
+  void start() {
+    ++starts_;
+    std::array<int, 2> ends{};
+    try {
+      if (pipe2(ends.data(), O_CLOEXEC) != 0) throw Error("no pipe: {}", std::strerror(errno));
+      process_.emplace(Process::fork_detached(coordinate_, ends[1]));
+    } catch (const Error& error) {
+      done_ = true;
+      return say("{}; running without a trace", error.what());
+    }
+    close(std::exchange(messages_, ends[0]));
+    close(ends[1]);
+    died_ = false;
+  }
+
+  const std::function<void()> coordinate_;
   std::optional<Process> process_;
   int messages_ = -1;
+  int starts_ = 0;
+  bool has_assigned_ = false;
   bool done_ = false;
   bool died_ = false;
 };
@@ -111,7 +144,7 @@ class Application {
   explicit Application(ApplicationOptions options) {
     std::optional<Prepared> prepared;
     try {
-      prepared = prepare(options);
+      prepared = prepare(options, port_);
     } catch (const std::exception& error) {
       if (!in_batch_job()) throw;
       say("{}; running without a trace", error.what());
@@ -121,11 +154,7 @@ class Application {
     if (!prepared) return;
     out_ = options.tracer.recording.out;
     folder_ = prepared->folder.path;
-    try {
-      coordinator_.emplace(options.tracer, *prepared, process_->id());
-    } catch (const std::exception& error) {
-      say("{}; running without a trace", error.what());
-    }
+    coordinator_.emplace(options.tracer, *prepared, process_->id());
   }
 
   int run() {
@@ -163,6 +192,7 @@ class Application {
   }
 
   SignalCatcher signals_;
+  std::optional<ReservedPort> port_;  // The coordinator's, which outlasts it.
   std::optional<Process> process_;
   std::optional<CoordinatorChild> coordinator_;
   fs::path out_;

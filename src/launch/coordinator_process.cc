@@ -14,9 +14,7 @@
 #include "launch/process/console.h"
 #include "launch/process/signals.h"
 #include "launch/protocol/coordinator.h"
-#include "launch/site/interface.h"
 #include "launch/site/launchers.h"
-#include "launch/site/listening.h"
 #include "query/trace.h"
 
 namespace laggard::launch {
@@ -50,7 +48,8 @@ CoordinatorOptions coordinator_options(const TracerOptions& options, const Prepa
           .tile_ranks = options.tile_ranks,
           .aggregator_count = recording.aggregator_count,
           .launched = options.host_launcher.empty() ? 1U : 0U,
-          .advice_on_unheard_ranks = options.advice_on_unheard_ranks};
+          .advice_on_unheard_ranks = options.advice_on_unheard_ranks,
+          .before_assigning = [] { std::fputc(kAssignedByte, stderr); }};
 }
 
 class CoordinatorProcess {
@@ -59,19 +58,19 @@ class CoordinatorProcess {
       : options_(options),
         folder_(prepared.folder),
         secret_(net::read_secret_file(prepared.cluster.secret_file)),
-        port_(
-            options.host_launcher.empty() ? kLoopback : listening_on(options.interface).ip_address,
-            PortRange::parse(options.ports)),
         loop_({.secret = secret_,
-               .listen = port_.address(),
+               .listen = options.address,
                .tick = kHostTick,
                .worker_threads = HostPlatform::kThreads}),
         platform_(loop_, "", secret_, nullptr, {}),
         launcher_log_(platform_.writer().log_for(folder_.logs() / "hosts.log")),
         launchers_(
-            join(options.host_launcher,
-                 host_command({loop_.listening_address(), prepared.cluster.secret_file,
-                               options.rings, folder_.logs(), options.interface, options.ports})),
+            [&options](const Arguments& hosts) {
+              return hosts.empty() || !options.launcher_for ? options.host_launcher
+                                                            : options.launcher_for(hosts);
+            },
+            host_command({loop_.listening_address(), prepared.cluster.secret_file, options.rings,
+                          folder_.logs(), options.interface, options.ports}),
             launcher_log_),
         coordinator_(loop_, platform_,
                      coordinator_options(options, prepared, loop_.listening_address())) {}
@@ -93,12 +92,22 @@ class CoordinatorProcess {
       loop_.run_until(
           coordinator_, [&] { return coordinator_.over(); }, advise_at ? kQuickTick : kHostTick);
       platform_.tend();
-      launchers_.tend(coordinator_.misses_a_busy_host(), loop_.now());
+      launchers_.tend(coordinator_.missed_hosts(), loop_.now());
       if (!hosts_may_come()) return platform_.flush(coordinator_);
     }
+    // The user hears first, because a host that hangs is slow to leave and `run` may not wait.
+    loop_.run_until(
+        coordinator_, [] { return false; }, kQuickTick);
+    const std::vector<wire::Launch> launches = coordinator_.launches();
+    report(launches);
+    const auto is_verified = [](const wire::Launch& launch) {
+      return launch.assignment().outcome().verified();
+    };
+    // Otherwise some host may have yet to keep its rows, and must not die with its launcher.
+    if (!std::ranges::all_of(launches, is_verified)) return platform_.flush(coordinator_);
     dismiss_hosts();
     platform_.flush(coordinator_);
-    report();
+    if (coordinator_.host_count() > 0) shrink_folder(launches);
   }
 
  private:
@@ -160,14 +169,13 @@ class CoordinatorProcess {
     return is_beside ? out.parent_path() / trace.filename() : trace;
   }
 
-  void report() {
-    const std::vector<wire::Launch> launches = coordinator_.launches();
+  void report(const std::vector<wire::Launch>& launches) const {
     if (coordinator_.host_count() == 0) {
       return say("the agents did not start, so there is no trace; see {}", folder_.logs().string());
     }
     if (launches.empty()) {
-      say("no process recorded anything, so there is no trace; call laggard_init, or give --mpi "
-          "for a program that uses MPI as a shared library");
+      say("no process recorded anything, so there is no trace; the program must call laggard_init, "
+          "or use MPI as a shared library under a launcher (give --mpi for a single process)");
     }
     try {
       answer(launches);
@@ -186,7 +194,6 @@ class CoordinatorProcess {
       }
       if (!outcome.problem().empty()) say_line(outcome.problem());
     }
-    shrink_folder(launches);
   }
 
   // For the launch with the most to say, which in a script is seldom its set-up tool.
@@ -207,10 +214,7 @@ class CoordinatorProcess {
 
   // A saved window must be in two places. On one host, a second copy on the same disk adds nothing.
   void shrink_folder(const std::vector<wire::Launch>& launches) const {
-    const bool all_verified = std::ranges::all_of(launches, [](const wire::Launch& launch) {
-      return launch.assignment().outcome().verified();
-    });
-    if (!options_.recording.work_folder.empty() || !all_verified) return;
+    if (!options_.recording.work_folder.empty()) return;
     std::error_code ignored;
     if (launches.empty() || coordinator_.host_count() == 1 || !options_.recording.owns_stores()) {
       fs::remove_all(folder_.path, ignored);
@@ -227,7 +231,6 @@ class CoordinatorProcess {
   const WorkFolder folder_;
   SignalCatcher signals_;
   const std::string secret_;
-  const ReservedPort port_;
   net::EventLoop loop_;
   HostPlatform platform_;
   const fs::path launcher_log_;

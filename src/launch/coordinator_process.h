@@ -20,11 +20,16 @@ struct TracerOptions {
   std::function<Arguments()> settings;
   std::filesystem::path rings;
   Arguments host_launcher;  // Starts what follows it once on each host. Empty for this host alone.
+  // The same for at least the given hosts. If empty, `host_launcher` does that too.
+  std::function<Arguments(const Arguments& hosts)> launcher_for;
+  net::Address address;  // The coordinator's.
   std::string interface;
   std::string ports;  // As PortRange::parse takes them.
   std::string advice_on_unheard_ranks;
 };
 
+// Among its messages, this tells that the hosts have a launch, so that no other can take its place.
+inline constexpr char kAssignedByte = '\1';
 // The last byte of its messages, which tells that it has done all that it will.
 inline constexpr char kLastByte = '\0';
 

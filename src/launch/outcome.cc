@@ -103,7 +103,9 @@ class TraceWriter {
     const bool lacks_rows = !trace.windows().empty() && !trace.windows().back().saved() &&
                             trace.windows().back().gap->cause == format::Gap::MISSING;
     if (lacks_rows || trace.state() == "closed") {
-      throw Error("the trace lacks its last steps, because some hosts' rows have not come");
+      throw Error(
+          "the trace lacks its last steps, because some hosts' rows have not come. They keep them "
+          "when they can, unless the job has ended by then");
     }
   }
 

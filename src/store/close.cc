@@ -107,7 +107,8 @@ std::string choose_run(const std::vector<std::unique_ptr<Disk>>& disks, const st
 class Holdings {
  public:
   Holdings(const std::vector<fs::path>& folders, InUse in_use) {
-    for (const fs::path& folder : folders) disks.push_back(open_data_folder_to_read(folder, in_use));
+    for (const fs::path& folder : folders)
+      disks.push_back(open_data_folder_to_read(folder, in_use));
   }
 
   void load(const std::string& run) {
@@ -197,7 +198,8 @@ Closed close_from_folders(const std::vector<fs::path>& folders, std::string run,
   Holdings holdings(folders, in_use);
   run = choose_run(holdings.disks, run);
   holdings.load(run);
-  if (holdings.furthest.records() == 0) throw Error("these folders hold nothing saved of run {}", run);
+  if (holdings.furthest.records() == 0)
+    throw Error("these folders hold nothing saved of run {}", run);
 
   format::NewFile file(out);
   const format::RecordHead last =

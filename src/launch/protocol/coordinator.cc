@@ -110,7 +110,9 @@ void Coordinator::welcome(const Host& host) {
       *welcome.add_launches() = assigned;
     }
   }
-  welcome.mutable_owners()->Assign(host.owners.begin(), host.owners.end());
+  for (const uint32_t owner : host.owners) {
+    welcome.add_owners(owner != 0 && launches_[owner - 1].supervisor ? owner : 0);
+  }
   welcome.set_hosts(hosts_.size());
   welcome.set_application_ended(application_ended_at_.has_value());
   welcome.set_over(over_);
@@ -188,12 +190,15 @@ bool Coordinator::is_in_touch(const Host& host) const {
   return io_.now() - host.heard_at < kMissedReports * report_interval(hosts_.size());
 }
 
-bool Coordinator::misses_a_busy_host() const {
-  return std::ranges::any_of(launches_, [&](const Launch& launch) {
-    const auto is_missed = [&](const auto& entry) { return !is_in_touch(hosts_.at(entry.first)); };
-    return launch.supervisor && !launch.supervisor->finished() &&
-           std::ranges::any_of(launch.rings_by_host, is_missed);
-  });
+std::vector<std::string> Coordinator::missed_hosts() const {
+  std::set<std::string> missed;
+  for (const Launch& launch : launches_) {
+    if (!launch.supervisor || launch.supervisor->finished()) continue;
+    for (const auto& [name, rings] : launch.rings_by_host) {
+      if (!is_in_touch(hosts_.at(name))) missed.insert(name);
+    }
+  }
+  return {missed.begin(), missed.end()};
 }
 
 void Coordinator::assign(uint32_t number) {
@@ -240,6 +245,7 @@ void Coordinator::assign(uint32_t number) {
     platform_.say(fmt::format("stores share the host {}, so losing it can lose the trace",
                               printable(store_hosts.back())));
   }
+  options_.before_assigning();
   launch.supervisor.emplace(io_, platform_, Identity{"", options_.address, options_.address},
                             std::move(assigned));
   welcome_all();

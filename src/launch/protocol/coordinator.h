@@ -4,6 +4,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -25,6 +26,8 @@ struct CoordinatorOptions {
   uint32_t aggregator_count = 0;  // If zero, it follows from the launch's size.
   uint32_t launched = 0;          // How many hosts there are, or zero if only they can tell.
   std::string advice_on_unheard_ranks;
+  // Until then the hosts have been told nothing, and another coordinator could start afresh.
+  std::function<void()> before_assigning = [] {};
 };
 
 class Coordinator final : public net::Node {
@@ -41,8 +44,8 @@ class Coordinator final : public net::Node {
   bool over() const { return over_; }
   size_t host_count() const { return hosts_.size(); }
   bool has_rings() const { return !launches_.empty(); }
-  // Whether a host with rows yet to be saved is out of touch.
-  bool misses_a_busy_host() const;
+  // Those with rows yet to be saved that are out of touch.
+  std::vector<std::string> missed_hosts() const;
   // Those that were assigned.
   std::vector<wire::Launch> launches() const;
 

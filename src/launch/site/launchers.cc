@@ -8,14 +8,15 @@
 
 namespace laggard::launch {
 
-Launchers::Launchers(Arguments command, std::filesystem::path log)
-    : command_(std::move(command)),
+Launchers::Launchers(Launcher launcher, Arguments host_command, std::filesystem::path log)
+    : launcher_(std::move(launcher)),
+      command_(std::move(host_command)),
       log_(std::move(log)),
-      first_(Process::start_detached(command_, "/dev/null", log_)) {}
+      first_(Process::start_detached(join(launcher_({}), command_), "/dev/null", log_)) {}
 
-void Launchers::tend(bool misses_a_busy_host, net::Time now) {
+void Launchers::tend(const Arguments& missed_hosts, net::Time now) {
   std::erase_if(revivers_, [](Process& reviver) { return reviver.poll().has_value(); });
-  if (!misses_a_busy_host) {
+  if (missed_hosts.empty()) {
     missed_since_.reset();
     patience_ = kRevive;
     return;
@@ -24,14 +25,15 @@ void Launchers::tend(bool misses_a_busy_host, net::Time now) {
   if (now - *missed_since_ < patience_) return;
   patience_ *= 3;
   try {
-    revivers_.push_back(Process::start_detached(join(command_, {"--revive"}), "/dev/null", log_));
+    revivers_.push_back(Process::start_detached(
+        join(join(launcher_(missed_hosts), command_), {"--revive"}), "/dev/null", log_));
   } catch (const Error& error) {
     say("{}", error.what());
   }
 }
 
 bool Launchers::all_have_ended() {
-  tend(false, {});
+  tend({}, {});
   return first_.poll() && revivers_.empty();
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <list>
 #include <optional>
 
@@ -13,16 +14,20 @@ namespace laggard::launch {
 
 class Launchers {
  public:
-  // Starts the first. All write to `log`.
-  Launchers(Arguments command, std::filesystem::path log);
+  // Gives the words that start what follows them on at least those hosts, or on all if given none.
+  using Launcher = std::function<Arguments(const Arguments& hosts)>;
+
+  // Starts `host_command` on all hosts. Every launcher writes to `log`.
+  Launchers(Launcher launcher, Arguments host_command, std::filesystem::path log);
 
   // Call it on every tick.
-  void tend(bool misses_a_busy_host, net::Time now);
+  void tend(const Arguments& missed_hosts, net::Time now);
   const std::optional<Ending>& first_ending() { return first_.poll(); }
   bool all_have_ended();
   void terminate() const;
 
  private:
+  const Launcher launcher_;
   const Arguments command_;
   const std::filesystem::path log_;
   Process first_;

@@ -166,6 +166,15 @@ Arguments second_mpirun(Launcher launcher, const Arguments& command, bool job_na
   return has_hosts ? join(words, dialect.once_a_host) : Arguments();
 }
 
+Arguments open_mpi_on(Launcher launcher, const Arguments& command, const Arguments& hosts) {
+  const Dialect dialect = dialect_of(launcher);
+  Arguments words = {command.front(), "--host", fmt::format("{}", fmt::join(hosts, ","))};
+  for (const LauncherOption& option : launcher_options(command, dialect.syntax)) {
+    if (is_one_of(option, dialect.reaching_hosts)) words = join(words, option.words);
+  }
+  return join(words, dialect.once_a_host);
+}
+
 void pass_through_mpirun(Launcher launcher, Arguments& command, Variables& variables) {
   const std::vector<LauncherOption> options =
       launcher_options(command, dialect_of(launcher).syntax);

@@ -14,6 +14,9 @@ Launcher kind_of_mpirun(const std::string& program);
 // process on each. Empty if neither it, nor its variables, nor the job name any hosts.
 Arguments second_mpirun(Launcher launcher, const Arguments& command, bool job_names_hosts);
 
+// The same for Open MPI, on `hosts` in the place of those that it names.
+Arguments open_mpi_on(Launcher launcher, const Arguments& command, const Arguments& hosts);
+
 void pass_through_mpirun(Launcher launcher, Arguments& command, Variables& variables);
 
 }  // namespace laggard::launch

@@ -88,6 +88,13 @@ Arguments once_on_each_host(Launcher launcher, const Arguments& command) {
   return words;
 }
 
+Arguments once_on(Launcher launcher, const Arguments& command, const Arguments& hosts) {
+  const bool is_open_mpi = launcher == Launcher::kOpenMpi || launcher == Launcher::kPrte;
+  return is_open_mpi && !in_slurm_job() && !in_flux_instance()
+             ? open_mpi_on(launcher, command, hosts)
+             : once_on_each_host(launcher, command);
+}
+
 uint32_t launched_count() {
   const auto name = std::ranges::find_if(kCountVariables, is_set);
   return name == kCountVariables.end() ? 0 : std::atoi(variable(*name).c_str());

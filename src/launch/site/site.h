@@ -34,6 +34,9 @@ Launcher launcher_of(const Arguments& command);
 // would get hosts that nobody can know yet.
 Arguments once_on_each_host(Launcher launcher, const Arguments& command);
 
+// The same for at least `hosts`, when others may be dead. Open MPI starts nothing if any is.
+Arguments once_on(Launcher launcher, const Arguments& command, const Arguments& hosts);
+
 // In a process that those words started, the number of such processes. Zero if unknown.
 uint32_t launched_count();
 
