@@ -22,6 +22,12 @@ def steppers(laggard, steps, pause_ms):
     return f"for rank in $(seq 0 {RANKS - 1}); do {each} & done; wait"
 
 
+def host_processes(pid):
+    """The two of `laggard host`. A role looks like a third between its fork and its start."""
+    found = roles_of(pid, "host")
+    return found if len(found) == 2 else []
+
+
 def start_endless(laggard, wait_until, prelude=""):
     process = laggard.start("run", "--out", "t.lag", "--", "sh", "-c", prelude + steppers(laggard, 10**6, 20))
     wait_until(lambda: steps_done(laggard.folder, RANKS) > 5 and roles_of(process.pid, "agent"))
@@ -138,7 +144,7 @@ def test_the_trace_goes_on_when_the_command_is_killed(laggard, tmp_path, wait_un
     process = start_endless(laggard, wait_until)
     rings, ranks = rings_of(process.pid), [pid for pid, words in descendants_of(process.pid).items()
                                            if words[0].endswith("stepper")]
-    hosts = roles_of(process.pid, "host")
+    hosts = wait_until(lambda: host_processes(process.pid))
     for victim in [process.pid] + roles_of(process.pid, "run") * with_coordinator:
         os.kill(victim, signal.SIGKILL)
     done = steps_done(tmp_path, RANKS)
@@ -155,7 +161,7 @@ def test_the_trace_goes_on_when_the_command_is_killed(laggard, tmp_path, wait_un
 def test_a_coordinator_that_dies_before_the_ranks_start_is_restarted(laggard, wait_until):
     process = laggard.start("run", "--out", "t.lag", "--", "sh", "-c", f"cat; {steppers(laggard, 9, 0)}",
                             stdin=subprocess.PIPE)
-    hosts = wait_until(lambda: len(found := roles_of(process.pid, "host")) == 2 and found)
+    hosts = wait_until(lambda: host_processes(process.pid))
     [coordinator] = roles_of(process.pid, "run")
     os.kill(coordinator, signal.SIGKILL)
     assert "restarting it" in laggard.finish(process).stderr
@@ -165,11 +171,12 @@ def test_a_coordinator_that_dies_before_the_ranks_start_is_restarted(laggard, wa
 
 def test_either_process_of_a_host_restarts_the_other(laggard, tmp_path, wait_until):
     process = start_endless(laggard, wait_until)
-    guard, supervisor = roles_of(process.pid, "host")
+    guard, supervisor = wait_until(lambda: host_processes(process.pid))
     os.kill(supervisor, signal.SIGKILL)
-    [supervisor] = wait_until(lambda: set(roles_of(guard, "host")) - {supervisor} if roles_of(guard, "agent") else [])
+    wait_until(lambda: not words_of(supervisor))
+    _, supervisor = wait_until(lambda: roles_of(guard, "agent") and host_processes(process.pid))
     os.kill(guard, signal.SIGKILL)
-    wait_until(lambda: len(roles_of(supervisor, "host")) == 2)
+    wait_until(lambda: host_processes(supervisor))
     os.kill(supervisor, signal.SIGKILL)
     done = steps_done(tmp_path, RANKS)
     wait_until(lambda: steps_done(tmp_path, RANKS) > done + 10)
