@@ -1,10 +1,11 @@
 #include "launch/process/reserved_port.h"
 
-#include <fcntl.h>
+#include <sys/socket.h>
+#include <unistd.h>
 
-#include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/lexical_cast.hpp>
+#include <cstring>
 #include <regex>
 
 #include "model/error.h"
@@ -17,13 +18,14 @@ using boost::asio::ip::tcp;
 // A host offers 19 at a time, and keeps those that its roles have had.
 constexpr int kFewestPorts = 64;
 
+// Not one of Asio's, whose context would be of no use in a fork that has closed its descriptors.
 struct ReservedPort::Socket {
-  static boost::asio::io_context& context() {
-    static boost::asio::io_context shared;
-    return shared;
-  }
+  explicit Socket(int family) : descriptor(socket(family, SOCK_STREAM | SOCK_CLOEXEC, 0)) {}
+  Socket(const Socket&) = delete;
+  Socket& operator=(const Socket&) = delete;
+  ~Socket() { close(descriptor); }
 
-  tcp::socket bound{context()};
+  const int descriptor;
 };
 
 PortRange PortRange::parse(const std::string& text) {
@@ -40,21 +42,22 @@ PortRange PortRange::parse(const std::string& text) {
               kFewestPorts);
 }
 
-ReservedPort::ReservedPort(const std::string& ip_address, PortRange range)
-    : socket_(std::make_shared<Socket>()) {
-  tcp::endpoint place(boost::asio::ip::make_address(ip_address), 0);
-  tcp::socket& socket = socket_->bound;
-  socket.open(place.protocol());
-  fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
-  boost::system::error_code failure;
-  for (uint32_t port = range.first; port <= range.last; ++port) {
-    place.port(port);
-    if (!socket.bind(place, failure)) break;
+ReservedPort::ReservedPort(const std::string& ip_address, PortRange range) {
+  tcp::endpoint place(boost::asio::ip::make_address(ip_address), range.first);
+  socket_ = std::make_shared<Socket>(place.protocol().family());
+  const int bound = socket_->descriptor;
+  while (bind(bound, place.data(), place.size()) != 0) {
+    if (place.port() == range.last) {
+      throw Error("no port is free at {}: {}", ip_address, std::strerror(errno));
+    }
+    place.port(place.port() + 1);
   }
-  if (failure) throw Error("no port is free at {}: {}", ip_address, failure.message());
   // Only now, or it could have taken a port that another job has reserved.
-  socket.set_option(tcp::socket::reuse_address(true));
-  address_ = boost::lexical_cast<std::string>(socket.local_endpoint());
+  const int on = 1;
+  setsockopt(bound, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+  auto size = static_cast<socklen_t>(place.size());
+  getsockname(bound, place.data(), &size);
+  address_ = boost::lexical_cast<std::string>(place);
 }
 
 }  // namespace laggard::launch
