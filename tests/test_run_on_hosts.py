@@ -132,8 +132,9 @@ def test_a_store_that_never_starts_is_replaced(laggard, site, tmp_path, wait_unt
 
 
 def test_a_store_can_restart_after_the_host_of_another_is_lost(laggard, site, tmp_path, wait_until):
+    # The stores leave as soon as the ranks have finished, so those must outlast the replacement.
     command = site.start(f"{laggard} run --out t.lag -- {mpirun(site, 'openmpi', 'n0,n1,n2,n3', 2)} "
-                         f"sh -c '{stepper(laggard, 100)}; until [ -e go ]; do sleep 0.1; done'", tmp_path)
+                         f"sh -c '{stepper(laggard, 100, 300)}; until [ -e go ]; do sleep 0.1; done'", tmp_path)
     wait_until(lambda: serving_stores(laggard, site, tmp_path) == 3)
     lose(site, "n2")
     site.on("n3", "kill -KILL $(pgrep --ns $$ --nslist uts --full 'laggard stor[e]')")
