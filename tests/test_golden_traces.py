@@ -1,4 +1,4 @@
-"""Traces that version 1 wrote must give the same answers forever. traces/golden/README.md says what each holds."""
+"""Traces of each released format must give the same answers forever. traces/golden/README.md says what each holds."""
 
 import hashlib
 import json
