@@ -30,13 +30,13 @@ its nearest public one.
 
 ## From thousands of paths to 256 regions
 
-The process cannot name a path, and the ring has 256 columns.
+The process cannot name a path, and the ring has room for 256 meters.
 
 - A second ring with a sparse row for each of the recorder's would have to follow every cut of steps
   and ticks. Wider rows would make each publishing slower, and the ring's reach shorter. Neither was built.
-- Chosen: a stretch or call gets a column once it has taken a price in time within about eight
-  seconds, and the price doubles with every twenty columns given. The time of a stretch is booked when
-  it ends, so a long first visit pays at once. The rest shares one column, which is sampled like any
+- Chosen: a stretch or call gets a meter once it has taken a price in time within about eight
+  seconds, and the price doubles with every twenty meters given. The time of a stretch is booked when
+  it ends, so a long first visit pays at once. The rest shares one meter, which is sampled like any
   other. So even a program with 20,000 paths before its main loop gets its function named.
 - Waits are keyed by the calling instruction alone, since their name holds no more.
 
@@ -85,6 +85,7 @@ Four ranks on a shared, busy machine, with no flags. The balance is the report's
 | OpenFOAM's `icoFoam` | Half the cells on rank 1, so 0.50 | 0.50 | `DICPreconditioner::precondition` |
 | PETSc 3.18 and 3.25 | Half the rows on rank 2, so 0.50 | 0.49 and 0.53 | `MatMult_SeqAIJ` (3.25) |
 | Quantum ESPRESSO 6.7, stripped | Two of five k-points on rank 0, so 0.63 | 0.61 | `libfftw3 in pw.x+0x487790` |
+| Quantum ESPRESSO 7 | The same, with 64 bands | 0.62 | Rank 0 in `vloc_psi_k_acc_`, most of all `libfftw3 in fft_scalar_fftw3::cfft3ds` |
 | mpi4py on MPICH 5 | One function on rank 2 | 0.48 | `count_pairs` |
 | A task farm whose master naps | Worker 3 | 0.37 | `task`; the master only waits |
 
@@ -92,3 +93,38 @@ Four ranks on a shared, busy machine, with no flags. The balance is the report's
 reference whether MPI has that call, and found ours. An indirect function that answers null would be
 the clean way, but the loader may call its resolver before our library is relocated. So `MPI_Init`
 clears such references in the objects that are loaded by then.
+
+GROMACS's log gave imbalances of 6.8, 8.0, 8.1, 8.8 and 12.7% in five runs: balances of 0.94, 0.93,
+0.93, 0.92 and 0.89. The report gave 0.91, 0.88, 0.88, 0.89 and 0.82 for the same ranks, so four are
+within 0.05. Ours is always lower, perhaps because GROMACS counts only the forces.
+
+## A lost core and a stop
+
+Ranks were pinned, at nice -20, on a machine whose 32 cores had a load of 55 to 145. The victim changed
+from run to run, so some stops were in MPI and some in work. A run counts if a finding has the cause,
+that rank alone, and both ends within 0.5 s.
+
+| Program | 5 s stop | 3 s busy loop | Again | Again, a scheduling group for each rank |
+|---|---|---|---|---|
+| LAMMPS | 10 | 5 | 4 | 7 |
+| LAMMPS, lists every 20 steps | 10 | 10 | 4 | 6 |
+| GROMACS | 10 | 9 | 7 | 9 |
+| OpenFOAM | 10 | 9 | 9 | 8 |
+| Quantum ESPRESSO 7 | 10 | 8 | 4 | 8 |
+| mpi4py on Open MPI | 10 | 10 | 4 | 7 |
+| mpi4py on MPICH 5 | 10 | 10 | 10 | Not run |
+| PETSc on MPICH 5 | 10 | 10 | 10 | Not run |
+| The task farm | 10 | 9 | 10 | Not run |
+
+Each figure is of ten runs, so the busy loop misses ten of ten. Other jobs took those cores too, and the
+finding then covers more ranks or a longer time. Where no other rank lost 0.5 s, 159 of 165 runs counted;
+elsewhere 28 of 75. The report cannot pick one spell out of such a background.
+
+**Wrong guesses.** We expected nice -20 to keep other jobs off, but the kernel first shares a core among
+process sessions. And a stop that GROMACS's report lacked was not dropped from the block's list: the
+trace held it.
+
+The runs showed two faults, now mended. The agent watched no process until the tree had formed, so with
+slow stores the report said "No core was taken away" of a rank that had lost one. And a cheap lost core
+could fall below the findings that are printed. One remains: in Quantum ESPRESSO a lost core was priced
+at 48 ms, and 841 ms in the same seconds were called stalls.
