@@ -25,3 +25,19 @@ Pieces of 2 MiB, one at a time to each store. A usual record is then one piece, 
 reaches 82% of the link's rate without any window. It also bounds the queues: a store that stops
 answering is sent one piece and then only heartbeats. The store names the size in its status, which
 lets the simulation run the same code with pieces of 300 bytes.
+
+## Catching up
+
+One of 100,000 simulated seeds (5007282) missed the 15 s in which saving must resume. A store had been
+away for 131 s while another was replaced, so nothing could be saved until it had caught up, and that
+took 15.1 s. It asked for one piece's worth of records, synced them, and asked again.
+
+Now a read spans eight pieces, which still travel one at a time. Any change moves a seed's random
+draws, so we compared by switching only at the moment of healing, after the same 300 s of faults:
+
+| Pieces for each sync | 1 | 4 | 8 | 16 |
+|---|---|---|---|---|
+| Seconds until saving resumed | 15.1 | 11.2 | 9.5 | 8.7 |
+
+Eight is 16 MB in memory for each run that is copied. Fetching during the write would gain more, but
+would need a second record in flight in the replica, where the log's safety lies.

@@ -11,6 +11,8 @@ namespace {
 
 // Bounds the time that one read holds a worker when records are tiny.
 constexpr int kMostRecordsPerRead = 4096;
+// A store that catches up syncs once for each read, so a read spans several pieces.
+constexpr uint64_t kPiecesPerRead = 8;
 
 }  // namespace
 
@@ -136,7 +138,7 @@ Data RunFiles::read(const Read& read, uint64_t most_bytes) const {
     return data;
   }
   data.set_total(read.kind() == Read::RECORDS
-                     ? span_of_records(read.offset(), read.end(), most_bytes)
+                     ? span_of_records(read.offset(), read.end(), kPiecesPerRead * most_bytes)
                      : read.end() - read.offset());
   data.set_data(disk_.read(log_, read.offset(), std::min(data.total(), most_bytes)));
   return data;
