@@ -138,8 +138,9 @@ void Coordinator::on_tick() {
   if (terminated_at_ && io_.now() - *terminated_at_ >= kGraceAfterSigterm) on_application_end();
   for (uint32_t number = 1; number <= launches_.size(); ++number) {
     Launch& launch = launches_[number - 1];
+    const net::Time patience = application_ended_at_ ? kRingsAppear : kLateRingsAppear;
     const bool has_rings =
-        launch.set.rings() >= launch.set.ranks() || io_.now() - launch.grew_at >= kRingsAppear;
+        launch.set.rings() >= launch.set.ranks() || io_.now() - launch.grew_at >= patience;
     if (!launch.supervisor && is_traceable(number) && has_rings && hosts_have_joined())
       assign(number);
     if (!launch.supervisor) continue;

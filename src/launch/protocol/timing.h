@@ -26,6 +26,9 @@ inline net::Time report_interval(uint32_t hosts) {
 // A host that has missed so many reports in a row is out of touch.
 inline constexpr int kMissedReports = 3;
 
+// While the application runs, a host without rings may only be late. Taken for a spare one, it
+// would get the heaviest roles beside its ranks.
+inline constexpr net::Time kLateRingsAppear = 5s;
 // First contact. The first assignment waits so long for the next host's first rings, for the next
 // host if the launcher has said how many there are, for one if it has not, and for the first.
 inline constexpr net::Time kRingsAppear = 1500ms;
