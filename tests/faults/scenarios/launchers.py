@@ -8,6 +8,7 @@ from job import BUSY, SPARE
 from launched_job import HOSTS, NamedSite, TalliedJob, UnmodifiedJob
 from trial import SCENARIOS, scenario
 
+LAUNCHERS = ["slurm", "openmpi", "mpich"]
 # As tally.c takes them. In the last, ranks part and meet again twice.
 SEASONS = {"steps": "a", "ticks": "n", "changes": "aeoaaoea"}
 
@@ -65,19 +66,28 @@ def completed_later(trial, launcher, kind):
     job.check(job.complete())
 
 
-for launcher, kind, play in [
-        ("slurm", "changes", storm), ("openmpi", "ticks", storm), ("mpich", "steps", storm),
-        ("slurm", "ticks", spare_hosts_lost), ("openmpi", "steps", spare_hosts_lost),
-        ("mpich", "changes", spare_hosts_lost),
-        ("openmpi", "changes", completed_later), ("mpich", "ticks", completed_later)]:
-    SCENARIOS[f"{launcher}_{kind}_{play.__name__}"] = partial(play, launcher=launcher, kind=kind)
+for play, kinds in [(storm, ["changes", "ticks", "steps"]), (spare_hosts_lost, ["ticks", "steps", "changes"]),
+                    (completed_later, ["steps", "changes", "ticks"])]:
+    for launcher, kind in zip(LAUNCHERS, kinds):
+        SCENARIOS[f"{launcher}_{kind}_{play.__name__}"] = partial(play, launcher=launcher, kind=kind)
+
+
+@scenario
+def openmpi_revives_a_host_after_losing_another(trial):
+    """The launcher must run again, and now cannot reach all of its hosts."""
+    site, job = start(trial, "openmpi", "steps")
+    site.lose("n4")
+    job.wait_for_repair("n4")
+    site.destroy("n0")
+    job.saves_again()
+    job.finish()
 
 
 @scenario
 def unmodified_program_loses_its_agents(trial):
     """Agents name such a program's regions, so each new one must arrive at the names of the last."""
     site = NamedSite(trial)
-    job = UnmodifiedJob(site, trial.draw.choice(["slurm", "openmpi", "mpich"])).watched()
+    job = UnmodifiedJob(site, trial.draw.choice(LAUNCHERS)).watched()
     for host in trial.each_of(BUSY, 2):
         site.send(site.processes("agent", host=host), signal.SIGKILL)
         trial.sleep(trial.draw.uniform(0.2, 3))
