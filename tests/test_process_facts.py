@@ -10,6 +10,9 @@ from pathlib import Path
 import pytest
 from applications import PROGRAMS, RECORDER, as_ranks, build
 from processes import descendants_of, roles_of
+from under_test import unsanitized
+
+pytestmark = unsanitized
 
 
 @pytest.fixture(scope="module")
