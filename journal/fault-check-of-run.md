@@ -75,3 +75,13 @@ A second pass with fresh seeds held in 146 of 147 scenarios. It and an older che
 - Two tests of the stall finder had dropped cases. Replaying those through the last release and this one showed two real
   losses: dense periodic output gave 188 episodes where there was one, and a trace of two steps had no stalls. Both are
   found again.
+
+## The sleeping calls, explained
+
+Fourteen scenarios then failed in the same way, in one run beside three builds. A loop that only writes to shared memory,
+with no Laggard in it, slept 0 times in 15 s on that machine. While we had the kernel compact memory it slept 29 to 68
+times in 4 s, with at least as many minor faults. A thread that touches a page on the move waits for it, and locking the
+page does not help where `vm.compact_unevictable_allowed` is 1, the default. So the check was blaming the recorder for the
+kernel. It now lets a sleep pass only if the same call had a minor fault for each, and the kernel's counts of moved pages
+rose since the step before. Any other sleep is still a breach. A review found that a major fault could hide behind a minor one,
+which is mended. What remains is a real sleep in a call that also has a minor fault, during such a burst.

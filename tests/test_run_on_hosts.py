@@ -238,7 +238,9 @@ def test_a_requeued_job_is_a_new_run_and_overwrites_nothing(laggard, slurm, tmp_
 
 def test_each_step_of_a_script_gets_its_own_trace(laggard, slurm, tmp_path, wait_until):
     launches = [("-N1 -n1", 1, 3), ("-w n0,n1 -N2 -n4", 4, 20), ("-w n1,n2 -N2 -n4", 4, 30)]
-    script = "; ".join(f"srun {where} {stepper(laggard, steps)}" for where, _, steps in launches)
+    first, *rest = (f"srun {where} {stepper(laggard, steps)}" for where, _, steps in launches)
+    # Launches are numbered as they are heard of, and the first could end before the tracer is up.
+    script = "; ".join([first, "until [ -e t.lag ]; do sleep 0.1; done", *rest])
     submit(slurm, tmp_path, "-N3 --ntasks-per-node=2", f"{laggard} run --out t.lag -- sh -c '{script}'")
     wait_for_jobs(slurm, wait_until)
     for name, (_, ranks, steps) in zip(["t.lag", "t.launch2.lag", "t.launch3.lag"], launches):

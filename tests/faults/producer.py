@@ -39,6 +39,12 @@ def grid(seed, step, ranks):
     return np.stack(columns, axis=1).astype(np.int64)
 
 
+def pages_moved():
+    """Rises while the kernel compacts memory. Any code that touches a page on the move sleeps until it has arrived."""
+    with open("/proc/vmstat") as counts:
+        return sum(int(line.split()[1]) for line in counts if line.startswith(("compact_isolated", "pgmigrate_")))
+
+
 class Rank:
     def __init__(self, library, plan, rank):
         self._library, self.rank, self._handle, self._columns = library, rank, ctypes.c_void_p(), []
@@ -64,14 +70,19 @@ class Rank:
     def has_room(self):
         return self._library.laggard_recorder_has_room(self._handle)
 
-    def record(self, values):
-        """Returns how often the call went to sleep."""
+    def record(self, values, moved_before):
+        """Returns whether the call went to sleep, other than in a fault on a page that the kernel was moving."""
         row = (ctypes.c_int64 * len(self._columns))(*values[self._columns])
-        before = resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw
+        before = resource.getrusage(resource.RUSAGE_THREAD)
         result = self._library.laggard_recorder_row(self._handle, row, ctypes.c_size_t(len(row)))
-        slept = resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw - before
+        after = resource.getrusage(resource.RUSAGE_THREAD)
         assert result == 0, result
-        return slept
+        sleeps = after.ru_nvcsw - before.ru_nvcsw
+        in_minor_faults = sleeps <= after.ru_minflt - before.ru_minflt and after.ru_majflt == before.ru_majflt
+        if sleeps > 0 and in_minor_faults and pages_moved() != moved_before:
+            print(f"rank {self.rank} slept in a fault while the kernel moved pages", file=sys.stderr, flush=True)
+            return False
+        return sleeps > 0
 
     def close(self):
         self._library.laggard_recorder_close(self._handle)
@@ -95,7 +106,9 @@ def play(plan, write):
     ranks = [Rank(library, plan, rank) for rank in plan["ranks"]]
     write(ranks=plan["ranks"])
     step, orders = 0, {"finish": plan["steps"], "hold": -1, "crowd": -1, "split": -1}
+    moved_now = pages_moved()
     while obey(orders, step, due=plan["start"] + (step + 1) / plan["steps_per_second"]):
+        moved_before, moved_now = moved_now, pages_moved()
         values = grid(plan["seed"], step, plan["size"])
         if step == LATE_STEP:
             for rank in ranks:
@@ -104,10 +117,10 @@ def play(plan, write):
             ranks[0].crowd()
             write(crowd=step)
         write(rows=values[plan["ranks"]].tolist(), full=[rank.rank for rank in ranks if not rank.has_room()])
-        slept = sum(rank.record(values[rank.rank]) for rank in ranks[:len(ranks) // 2])
+        slept = sum(rank.record(values[rank.rank], moved_before) for rank in ranks[:len(ranks) // 2])
         while orders["split"] == step:
             take_order(orders)
-        if slept + sum(rank.record(values[rank.rank]) for rank in ranks[len(ranks) // 2:]):
+        if slept + sum(rank.record(values[rank.rank], moved_before) for rank in ranks[len(ranks) // 2:]):
             write(slept_in=step)
         step += 1
     write(finished=True)

@@ -145,7 +145,9 @@ def test_a_live_run_is_followed_to_its_end(laggard, page, live):
     page.press("f")
     wait_for_more()
     page.wait_for(lambda: page.link()["steps"].endswith(f"-{steps_saved(page) - 1}"))
-    assert "rank" in page.hover(0.95, 0.5)
+    # A slow server never catches up with the run, so the page need not come to rest.
+    page.mouse_at(0.5, 0.5, page.mouse_at(0, 0)).perform()
+    page.wait_for(lambda: "rank" in page.text("#tooltip"))
 
     run.send_signal(signal.SIGINT)
     laggard.finish(run, status=130)

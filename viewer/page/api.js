@@ -52,7 +52,9 @@ async function getBytes(path, query, signal) {
   const pairs = Object.entries(query)
     .filter(([, value]) => value !== "" && value !== null)
     .map(([key, value]) => [key, String(value)]);
-  const fail = () => Promise.reject(new Error(NO_ANSWER));
+  const fail = () => {
+    throw new Error(NO_ANSWER);
+  };
   const response = await fetch(`${path}?${new URLSearchParams(pairs)}`, { signal }).catch(fail);
   const bytes = await response.arrayBuffer().catch(fail);
   if (!response.ok) throw new Error(new TextDecoder().decode(bytes));
