@@ -55,5 +55,5 @@ def test_arguments_agree_with_the_header(tmp_path, mpi):
     lines = [line.replace(f"({name},", f"({form},") for line, name in LINES for form in (name, f"{name}_c")
              if form in declared]
     assert len(lines) > 150
-    (tmp_path / "declared.inc").write_text("\n".join(lines) + "\n")
-    call(f"mpicxx.{mpi}", "-fsyntax-only", f"-I{tmp_path}", PROGRAMS / "mpi_arguments.cc")
+    (tmp_path / "declared.cc").write_text("\n".join(lines) + "\n")
+    call(f"mpicxx.{mpi}", "-fsyntax-only", "-include", PROGRAMS / "mpi_arguments.cc", tmp_path / "declared.cc")

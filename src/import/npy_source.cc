@@ -170,7 +170,7 @@ class NpySource : public Source {
     Extent extent;
     for (size_t index = 0; index < array_.data.size() / sizeof(Value);) {
       const size_t step = index / step_stride % array_.steps;
-      const bool in_gap = !has_step(step);
+      const bool in_gap = !NpySource::has_step(step);
       for (const size_t end = index + step_stride; index < end; ++index) {
         const auto value = static_cast<double>(at(index));
         if (in_gap && std::isnan(value)) continue;

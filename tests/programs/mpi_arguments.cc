@@ -32,4 +32,3 @@ struct Arguments<int(Types...)> {
 #define POLL(Name, name, arguments, found) \
   WAIT(Name, name, arguments, 0, ONE)      \
   static_assert(std::is_same_v<Arguments<decltype(MPI_##Name)>::At<found>, int*>);
-#include "declared.inc"

@@ -6,7 +6,7 @@ int MPI_Init(int* argc, char*** argv);
 __attribute__((weak)) int MPI_Barrier(int communicator);
 __attribute__((weak)) int MPI_Allreduce_c(void);
 
-static __attribute__((noipa)) void tell(void) {
+static __attribute__((noinline)) void tell(void) {
   printf("%d %d\n", MPI_Barrier != NULL, MPI_Allreduce_c != NULL);
 }
 

@@ -8,7 +8,10 @@
 
 enum { kSteps = 40, kMs = 1000000 };
 
-static int is(const char* situation) { return strcmp(getenv("SITUATION"), situation) == 0; }
+static int is(const char* situation) {
+  const char* const given = getenv("SITUATION");
+  return given != NULL && strcmp(given, situation) == 0;
+}
 
 static void add(const char* name, int kind, int ms) {
   laggard_add(laggard_region(name, kind), (int64_t)ms * kMs);
