@@ -1,6 +1,6 @@
 // Compiles only if the MPI library's list of calls agrees with this MPI's own declarations. The
-// test writes declared.inc: the lines of that list which this MPI has, with large counts as calls
-// apart.
+// test includes this file before the lines of that list which this MPI has, with large counts as
+// calls apart.
 #include <mpi.h>
 
 #include <tuple>

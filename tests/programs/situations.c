@@ -61,7 +61,9 @@ static void take_step(int rank, int step) {
 }
 
 int main(void) {
-  const int rank = atoi(getenv("PMI_RANK"));
+  const char* const given_rank = getenv("PMI_RANK");
+  if (given_rank == NULL) return 2;
+  const int rank = atoi(given_rank);
   if (is("named")) laggard_set("group", rank % 2 ? "ice" : "land");
   laggard_init(rank, 4);
   for (int step = 0; step < (is("early") && rank == 1 ? kSteps / 2 : kSteps); ++step) {

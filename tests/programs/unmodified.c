@@ -22,7 +22,7 @@ static inline __attribute__((always_inline)) void compute(double ms) {
 
 static double my_ms(void) { return rank == 1 ? kLongMs : kShortMs; }
 
-static APART void advect(void) { compute(kLongMs / 2); }
+static APART void advect(void) { compute(kLongMs / 2.0); }
 static APART void melt_ice(void) { compute(my_ms()); }
 static APART void write_checkpoint(void) { compute(1500); }
 static APART void sum_up(void) {
