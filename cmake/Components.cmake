@@ -1,15 +1,22 @@
 # The code that protoc writes, which is all that a linter needs of a build.
 add_custom_target(messages)
 
-# laggard_component(NAME LIBRARY...) builds the current folder as the static library laggard_NAME,
-# with its .proto files, and the *_test.cc files beside them as the program NAME_test.
+# laggard_component(NAME LIBRARY...) builds the current folder and those in it as the static
+# library laggard_NAME, with its .proto files, and their *_test.cc files as the program NAME_test.
+# It leaves out folders that have a CMakeLists.txt of their own.
 function(laggard_component name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
-  file(GLOB tests CONFIGURE_DEPENDS *_test.cc)
-  file(GLOB protos CONFIGURE_DEPENDS *.proto)
+  set(here RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} CONFIGURE_DEPENDS)
+  file(GLOB_RECURSE sources ${here} *.cc *.h)
+  file(GLOB others ${here} */CMakeLists.txt)
+  foreach(other ${others})
+    cmake_path(GET other PARENT_PATH folder)
+    list(FILTER sources EXCLUDE REGEX "^${folder}/")
+  endforeach()
+  set(tests ${sources})
+  list(FILTER tests INCLUDE REGEX "_test\\.cc$")
   list(FILTER sources EXCLUDE REGEX "_test\\.cc$")
-  file(GLOB headers CONFIGURE_DEPENDS *.h)
-  add_library(laggard_${name} STATIC ${sources} ${headers})
+  file(GLOB protos CONFIGURE_DEPENDS *.proto)
+  add_library(laggard_${name} STATIC ${sources})
   set_target_properties(laggard_${name} PROPERTIES LINKER_LANGUAGE CXX)
 
   foreach(proto ${protos})

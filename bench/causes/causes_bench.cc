@@ -6,8 +6,8 @@
 
 #include <iostream>
 
-#include "analysis/report.h"
-#include "analysis/statistics.h"
+#include "analysis/common/statistics.h"
+#include "analysis/report/report.h"
 #include "import/replay.h"
 #include "query/parallel.h"
 #include "support/planted_run.h"

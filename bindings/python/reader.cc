@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <limits>
 
-#include "analysis/report.h"
+#include "analysis/report/report.h"
 #include "model/error.h"
 #include "model/text.h"
 #include "query/describe.h"

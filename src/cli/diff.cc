@@ -1,6 +1,6 @@
 #include <nlohmann/json.hpp>
 
-#include "analysis/comparison.h"
+#include "analysis/diff/comparison.h"
 #include "cli/command.h"
 #include "cli/output.h"
 #include "cli/trace_flags.h"

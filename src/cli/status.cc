@@ -2,7 +2,7 @@
 #include <future>
 #include <nlohmann/json.hpp>
 
-#include "analysis/lost_detail.h"
+#include "analysis/common/lost_detail.h"
 #include "cli/cluster_flags.h"
 #include "cli/command.h"
 #include "model/error.h"

@@ -1,8 +1,8 @@
-#include "analysis/stragglers.h"
+#include "analysis/stalls/stragglers.h"
 
 #include <cmath>
 
-#include "analysis/figures.h"
+#include "analysis/common/figures.h"
 #include "cli/command.h"
 #include "cli/output.h"
 #include "cli/trace_flags.h"

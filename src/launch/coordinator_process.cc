@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <csignal>
 
-#include "analysis/report.h"
+#include "analysis/report/report.h"
 #include "format/file.h"
 #include "launch/host/host.h"
 #include "launch/host/host_platform.h"

@@ -4,7 +4,7 @@
 
 #include <utility>
 
-#include "analysis/report.h"
+#include "analysis/report/report.h"
 #include "model/text.h"
 #include "view/details.h"
 #include "view/page.h"

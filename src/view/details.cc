@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "analysis/stragglers.h"
+#include "analysis/stalls/stragglers.h"
 #include "model/error.h"
 #include "model/text.h"
 #include "query/describe.h"

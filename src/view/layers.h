@@ -8,7 +8,7 @@
 #include <span>
 #include <vector>
 
-#include "analysis/load.h"
+#include "analysis/common/load.h"
 #include "codec/codec.h"
 #include "view/decoding.h"
 

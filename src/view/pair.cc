@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "analysis/comparison.h"
+#include "analysis/diff/comparison.h"
 #include "model/text.h"
 #include "query/describe.h"
 #include "view/page.h"

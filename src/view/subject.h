@@ -4,7 +4,7 @@
 #include <cstddef>
 #include <optional>
 
-#include "analysis/load.h"
+#include "analysis/common/load.h"
 #include "query/figures.h"
 
 namespace laggard::view {

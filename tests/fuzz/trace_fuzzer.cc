@@ -8,7 +8,7 @@
 #include <cstdlib>
 #include <random>
 
-#include "analysis/report.h"
+#include "analysis/report/report.h"
 #include "format/file_log.h"
 #include "model/error.h"
 #include "query/describe.h"

@@ -1,0 +1,23 @@
+// Where a run's wall time went, for an average process. The parts are the POP centre's: useful
+// work, load balance, serialisation and transfer. Uses all workers.
+#pragma once
+
+#include "analysis/causes/replay.h"
+
+namespace laggard::analysis {
+
+// The five times add up to the wall time.
+struct Account {
+  double work_ns = 0;
+  double imbalance_ns = 0;      // Waiting for the processes with the most work.
+  double turns_ns = 0;          // Waiting because processes take turns, or their phases cancel.
+  double communication_ns = 0;  // The rest of the waiting.
+  double untimed_ns = 0;        // In no region.
+  // So much of the communication may be turns that the trace cannot see.
+  double doubtful_ns = 0;
+};
+
+// Before anything is taken out of the replay.
+Account take_account(const Replay& replay);
+
+}  // namespace laggard::analysis

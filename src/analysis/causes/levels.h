@@ -1,0 +1,41 @@
+// Each rank's lasting share over its group's mean, in each phase of a replay. It is learned from
+// even and odd planes apart, and each is applied to the others, so that noise does not explain
+// itself. Learning uses all workers; after that any thread may read it.
+#pragma once
+
+#include <vector>
+
+#include "analysis/causes/replay.h"
+
+namespace laggard::analysis {
+
+class Levels {
+ public:
+  explicit Levels(const Replay& replay);
+
+  // How long a step's phases would take if the ranks of each group were even.
+  double even_ns(size_t plane) const;
+  // A phase's sums without the lasting differences.
+  std::vector<float> levelled(size_t plane, size_t phase) const;
+  // Each rank's lasting excess in a step, summed over the phases in which it has one.
+  std::vector<double> excess_ns() const;
+  // By how much each phase's heaviest rank exceeds the mean over the whole run.
+  double heaviest_ns() const;
+
+ private:
+  size_t place(size_t plane, size_t phase, size_t group) const {
+    return (plane * replay_.phase_count() + phase) * replay_.groups.size() + group;
+  }
+  // A run of one plane has no other half.
+  const std::vector<float>& shares(size_t phase, size_t parity) const {
+    return shares_[2 * phase + (replay_.planes() > 1 ? parity % 2 : 0)];
+  }
+  double mean_over_run_ns(size_t phase, size_t group) const;
+  void learn(size_t phase, size_t parity);
+
+  const Replay& replay_;
+  std::vector<double> means_;
+  std::vector<std::vector<float>> shares_;  // By phase and parity.
+};
+
+}  // namespace laggard::analysis

@@ -1,0 +1,94 @@
+// Plays a sample's steps through its phases, so that a cause can be taken away and the time saved
+// be read off. Its methods use all workers; the const ones may run on several threads at once.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "analysis/causes/finding.h"
+#include "analysis/sample/phases.h"
+
+namespace laggard::analysis {
+
+// One column, or with none, all that set the pace.
+using Where = std::optional<size_t>;
+
+// Time that was taken out of some ranks in some planes.
+struct Removal {
+  std::vector<uint32_t> ranks;
+  std::vector<uint32_t> planes;
+  std::vector<double> weights = {};  // For each of `planes`, the steps that it stands for here.
+  std::vector<float> ns = {};        // By place in `planes`, phase, and place in `ranks`.
+};
+
+// A finding before it is priced.
+struct Cause {
+  Finding finding;
+  std::vector<Removal> removals;
+  size_t peers = 0;      // How many ranks could share the extra work. Zero if it is not work.
+  double excess_ns = 0;  // Of one of its ranks, over the whole run.
+};
+
+class Replay {
+ public:
+  // They must all outlive it. Taking away changes the sample's values.
+  Replay(const query::Trace& trace, const Series& series, Sample& sample,
+         const std::vector<Peers>& groups, const Phases& phases);
+
+  const query::Trace& trace;
+  const Series& series;
+  const Sample& sample;
+  const std::vector<Peers>& groups;
+  const Phases& phases;
+
+  size_t planes() const { return sample.planes(); }
+  size_t phase_count() const { return phases.columns.size(); }
+  const Moment& moment(size_t plane) const { return series.moments[sample.moment_of(plane)]; }
+  // For each plane.
+  std::span<const uint64_t> steps() const { return steps_; }
+  std::span<const double> weights() const { return weights_; }
+  std::vector<double> by_plane(const std::function<double(size_t plane)>& figure) const;
+  // The sum over the run of a figure for one step.
+  double over_run(const std::function<double(size_t plane)>& figure) const;
+
+  // These leave out what has been taken away.
+  std::span<const float> sums(size_t plane, size_t phase) const;
+  std::vector<float> read(size_t plane, Where where, std::span<const uint32_t> ranks) const;
+  double paced_ns(size_t plane) const;
+
+  // What the phases did not explain of a step, before anything was taken away.
+  double unpaced_ns(size_t plane) const { return unpaced_ns_[plane]; }
+
+  // Multiplies the values of the removal's ranks in its planes, and notes what that took.
+  using Scale = std::function<void(size_t plane, size_t column, std::span<float> values)>;
+  void take_away(Removal& removal, const Scale& scale);
+  // Gives one plane another's values, as if its step had been like that one.
+  void copy_plane(size_t from, size_t to);
+
+  // Averages each tick with those within `reach` of it.
+  void blur_ticks(size_t reach);
+
+  // These two change the sums alone, for pricing.
+  void put_back(const Cause& cause) { shift(cause, 1); }
+  void take_again(const Cause& cause) { shift(cause, -1); }
+
+  // Fills in the planes and weights. Returns one for each moment that they stand for, else zero.
+  std::vector<double> weigh(const When& when, Removal& removal) const;
+  // The same, and the finding's steps from them.
+  void date(const When& when, Removal& removal, Finding& finding) const;
+  void date(const When& when, Finding& finding) const;
+
+ private:
+  std::span<float> own_sums(size_t plane, size_t phase);
+  void shift(const Cause& cause, float sign);
+
+  Sample& values_;
+  std::vector<uint64_t> steps_;
+  std::vector<double> weights_;
+  std::unique_ptr<float[]> sums_;
+  std::vector<double> unpaced_ns_;
+};
+
+}  // namespace laggard::analysis

@@ -1,0 +1,153 @@
+// Finds a group that keeps the other groups waiting.
+#include <algorithm>
+
+#include "analysis/causes/causes.h"
+#include "analysis/common/pattern.h"
+#include "analysis/common/statistics.h"
+
+namespace laggard::analysis {
+namespace {
+
+// A few servers are meant to be idle much of the time. Those that wait must be this share of all.
+constexpr double kLeastShareWaiting = 0.15;
+// Groups that work in different phases take turns: neither waits for being quicker. The others must
+// work this share of what the slow one does in a phase, over the whole run.
+constexpr double kLeastShareOfPhase = 0.02;
+// Either group is ahead in some steps by chance. Scattered steps must have this share of a step.
+constexpr double kLeastBurst = 0.3;
+constexpr size_t kPlanesForColumn = 16;
+
+// One group beside the others.
+class Race {
+ public:
+  Race(const Replay& replay, const Peers& slow) : replay_(replay), slow_(slow) {
+    for (size_t phase = 0; phase < replay.phase_count(); ++phase) {
+      const auto in_run = [&](const Peers& of) {
+        return replay.over_run([&](size_t plane) { return phase_ns(plane, phase, of); });
+      };
+      side_by_side_.push_back(next_ns(in_run) >= kLeastShareOfPhase * in_run(slow));
+    }
+  }
+
+  double typical_ns(size_t plane, Where where, const Peers& peers) const {
+    return middle(replay_.read(plane, where, peers.few));
+  }
+
+  // How much longer it takes than the next, as far as its total work, its phases and the others'
+  // waits all agree.
+  double lead_ns(size_t plane) const {
+    const auto total = [&](const Peers& of) { return typical_ns(plane, std::nullopt, of); };
+    double lead = std::min(std::max(total(slow_) - next_ns(total), 0.0), leads_of_phases_ns(plane));
+    for (const Peers& peers : replay_.groups) {
+      if (&peers == &slow_ || replay_.phases.slack.empty()) continue;
+      double waited_ns = 0;
+      for (const size_t column : replay_.phases.slack)
+        waited_ns += mean(replay_.read(plane, column, peers.few));
+      lead = std::min(lead, waited_ns);
+    }
+    return lead;
+  }
+
+  // The share of its time in a phase that makes up that lead.
+  double share_to_lose(size_t plane, size_t phase) const {
+    return lead_ns(plane) / std::max(leads_of_phases_ns(plane), 1.0) * phase_lead_ns(plane, phase) /
+           std::max(phase_ns(plane, phase, slow_), 1.0);
+  }
+
+  // Where its time rose when it fell behind, or else where it lies in the phases that it leads.
+  std::optional<size_t> column(const When& when) const {
+    const std::vector<uint32_t> behind = thinned<uint32_t>(when.members, kPlanesForColumn);
+    std::vector<uint32_t> level =
+        thinned<uint32_t>(all_but(when.members, replay_.planes()), kPlanesForColumn);
+    if (when.shape == When::Shape::kDrift) level = {0};
+    if (replay_.series.moments.back().by_clock) level.clear();  // A tick is full either way.
+    std::vector<double> by_column(replay_.sample.columns());
+    for (const size_t column : replay_.phases.pace_columns()) {
+      for (const size_t plane : behind) {
+        const double share =
+            level.empty() ? share_to_lose(plane, replay_.phases.phase_of(column)) : 1;
+        by_column[column] += share * typical_ns(plane, column, slow_) / behind.size();
+      }
+      for (const size_t plane : level)
+        by_column[column] -= typical_ns(plane, column, slow_) / level.size();
+    }
+    return main_column(by_column);
+  }
+
+ private:
+  double phase_ns(size_t plane, size_t phase, const Peers& peers) const {
+    return middle(gather(replay_.sums(plane, phase), peers.few));
+  }
+
+  double next_ns(const std::function<double(const Peers&)>& level) const {
+    double next = 0;
+    for (const Peers& peers : replay_.groups)
+      next = &peers == &slow_ ? next : std::max(next, level(peers));
+    return next;
+  }
+
+  double phase_lead_ns(size_t plane, size_t phase) const {
+    const auto level = [&](const Peers& of) { return phase_ns(plane, phase, of); };
+    return side_by_side_[phase] ? std::max(level(slow_) - next_ns(level), 0.0) : 0;
+  }
+
+  double leads_of_phases_ns(size_t plane) const {
+    double ns = 0;
+    for (size_t phase = 0; phase < replay_.phase_count(); ++phase)
+      ns += phase_lead_ns(plane, phase);
+    return ns;
+  }
+
+  const Replay& replay_;
+  const Peers& slow_;
+  std::vector<bool> side_by_side_;  // By phase.
+};
+
+}  // namespace
+
+std::optional<Cause> take_slow_group(Replay& replay) {
+  size_t all_ranks = 0;
+  for (const Peers& peers : replay.groups) all_ranks += peers.ranks.size();
+  const Peers* slow = nullptr;
+  double most_ns = kLeastSaving * replay.series.recorded_ns;
+  for (const Peers& peers : replay.groups) {
+    const size_t waiting = all_ranks - peers.ranks.size();
+    if (waiting < kLeastShareWaiting * all_ranks || (waiting < 2 && all_ranks > 2)) continue;
+    const Race race(replay, peers);
+    const double ns = replay.over_run([&](size_t plane) { return race.lead_ns(plane); });
+    if (ns > most_ns) std::tie(most_ns, slow) = std::pair(ns, &peers);
+  }
+  if (slow == nullptr) return std::nullopt;
+  const Race race(replay, *slow);
+  const std::optional<When> when =
+      find_when(replay.by_plane([&](size_t plane) { return race.lead_ns(plane); }),
+                replay.weights(), replay.steps());
+  const double step_ns = replay.series.recorded_ns / replay.series.saved_steps;
+  if (!when ||
+      when->level < (when->shape == When::Shape::kScattered ? kLeastBurst : kLeastExcess) * step_ns)
+    return std::nullopt;
+
+  Cause cause = {{.kind = Finding::Kind::kSlowGroup, .ranks = slow->ranks, .group = slow->name},
+                 {{slow->ranks, {}}},
+                 all_ranks,
+                 most_ns};
+  Finding& finding = cause.finding;
+  replay.date(*when, cause.removals[0], finding);
+  const std::vector<double> levels =
+      replay.by_plane([&](size_t plane) { return race.typical_ns(plane, std::nullopt, *slow); });
+  finding.column = race.column(*when);
+  finding.excess_ns = when->level;
+  finding.work_ns = finding.usual_ns =
+      std::max(middle(pick(levels, when->members)) - when->level, 1.0);
+  std::vector<std::vector<double>> shares;
+  for (size_t phase = 0; phase < replay.phase_count(); ++phase)
+    shares.push_back(
+        replay.by_plane([&](size_t plane) { return race.share_to_lose(plane, phase); }));
+  replay.take_away(cause.removals[0], [&](size_t plane, size_t column, std::span<float> values) {
+    for (float& ns : values)
+      ns *= static_cast<float>(1 - shares[replay.phases.phase_of(column)][plane]);
+  });
+  return cause;
+}
+
+}  // namespace laggard::analysis

@@ -1,0 +1,177 @@
+// Finds times at which all ranks were slower. No rank stands out then, so the yardstick is the rest
+// of the run.
+#include <algorithm>
+
+#include "analysis/causes/causes.h"
+#include "analysis/causes/suspects.h"
+#include "analysis/common/pattern.h"
+#include "analysis/common/statistics.h"
+
+namespace laggard::analysis {
+namespace {
+
+using Shape = When::Shape;
+
+// Only steps that are as a rule within this share of each other have a usual length.
+constexpr double kRegular = 0.25;
+constexpr size_t kLeastPlanes = 8;
+// A long step takes this many times the usual, and this share of its excess is common to all ranks.
+constexpr double kLongStep = 2;
+constexpr double kCommonShare = 0.2;
+// More long steps than this are part of what the program does, as output is.
+constexpr size_t kMostLongSteps = 2;
+// A slowdown adds this share of a step, and this many deviations.
+constexpr double kLeastSlowdown = 0.08;
+constexpr double kLeastDeviations = 5;
+// A run that is slower for more than this share at its start has become quicker, which is no loss.
+constexpr double kLongestStart = 0.25;
+constexpr double kRestQuantile = 0.1;
+constexpr size_t kReachOfSpikes = 2;
+
+double step_ns(const Replay& replay, size_t plane) {
+  return replay.moment(plane).recorded_ns / replay.moment(plane).steps.count;
+}
+
+// What a typical rank of the slowest group works.
+double level_ns(const Replay& replay, size_t plane) {
+  double ns = 0;
+  for (const Peers& peers : replay.groups)
+    ns = std::max(ns, middle(replay.read(plane, std::nullopt, peers.few)));
+  return ns;
+}
+
+// What every rank waits, with no slower rank to account for it.
+double common_wait_ns(const Replay& replay, size_t plane) {
+  return std::clamp(replay.unpaced_ns(plane), 0.0,
+                    least_slack_ns(replay.sample, plane, replay.groups, replay.phases));
+}
+
+bool is_known(std::span<const Cause> known, uint32_t plane) {
+  return std::ranges::any_of(known, [&](const Cause& cause) {
+    return std::ranges::binary_search(cause.removals[0].planes, plane);
+  });
+}
+
+// Where all ranks took longer in the planes `slow` than in the planes `usual`.
+std::optional<size_t> risen_column(const Replay& replay, std::span<const size_t> columns,
+                                   std::span<const uint32_t> slow,
+                                   std::span<const uint32_t> usual) {
+  std::vector<double> rise(replay.sample.columns());
+  const auto level = [&](size_t column, std::span<const uint32_t> planes) {
+    std::vector<double> levels;
+    for (const size_t plane : thinned(planes, kLeastPlanes * 2)) {
+      double& ns = levels.emplace_back();
+      for (const Peers& peers : replay.groups)
+        ns = std::max(ns, middle(replay.read(plane, column, peers.few)));
+    }
+    return middle(levels);
+  };
+  for (const size_t column : columns) rise[column] = level(column, slow) - level(column, usual);
+  return main_column(rise);
+}
+
+std::optional<Finding> find_slowdown(const Replay& replay, const std::vector<double>& series,
+                                     std::span<const size_t> columns) {
+  std::vector<double> raised = despiked(series, kReachOfSpikes);
+  const double noise = jitter(series);
+  const double lowest = quantile(raised, kRestQuantile);
+  for (double& ns : raised) ns -= lowest;
+  const std::optional<When> when = find_when(raised, replay.weights(), replay.steps());
+  if (!when || (when->shape != Shape::kSpell && when->shape != Shape::kDrift)) return std::nullopt;
+  const std::vector<uint32_t>& slow = when->members;
+  if (when->shape == Shape::kSpell && slow.front() == 0 &&
+      slow.size() > kLongestStart * raised.size())
+    return std::nullopt;
+
+  std::vector<uint32_t> usual = all_but(slow, raised.size());
+  if (usual.size() < kLeastPlanes / 2) usual = all_but({}, kLeastPlanes / 2);
+  const double rest_ns = middle(pick(raised, usual));
+  Finding finding = {.kind = Finding::Kind::kSlowdown, .excess_ns = when->level - rest_ns};
+  std::vector<double> steps;
+  steps.reserve(usual.size());
+  for (const size_t plane : usual) steps.push_back(step_ns(replay, plane));
+  finding.usual_ns = finding.work_ns = middle(steps);
+  if (finding.excess_ns < std::max(kLeastSlowdown * finding.work_ns, kLeastDeviations * noise))
+    return std::nullopt;
+  replay.date(*when, finding);
+  for (const size_t plane : slow)
+    finding.lost_ns += replay.weights()[plane] * (raised[plane] - rest_ns);
+  if (replay.moment(slow.front()).by_clock) {
+    // A tick cannot grow. What is lost is the share of the usual work that was not done.
+    finding.lost_ns /= std::max(1 - (lowest + rest_ns) / finding.work_ns, kLeastSlowdown);
+    finding.lost_ns = std::min(finding.lost_ns, finding.work_ns * finding.touched_steps);
+  }
+  finding.column = risen_column(replay, columns, std::span(slow).subspan(slow.size() / 2), usual);
+  if (finding.lost_ns < kLeastExcess * replay.series.recorded_ns) return std::nullopt;
+  return finding;
+}
+
+}  // namespace
+
+std::vector<Finding> take_long_steps(Replay& replay, std::span<const Cause> known) {
+  const std::vector<double> steps =
+      replay.by_plane([&](size_t plane) { return step_ns(replay, plane); });
+  if (steps.size() < kLeastPlanes || jitter(steps) > kRegular * median(steps)) return {};
+  const std::vector<double> usual = despiked(steps, kReachOfSpikes);
+  const auto common_ns = [&](size_t plane) {
+    double ns = 0;
+    for (const Peers& peers : replay.groups)
+      ns = std::max(ns, yardstick_ns(replay, plane, std::nullopt, peers));
+    return ns + common_wait_ns(replay, plane);
+  };
+  std::vector<std::pair<uint32_t, uint32_t>> found;  // Each with a usual plane nearby.
+  for (uint32_t plane = 0; plane < steps.size(); ++plane) {
+    if (steps[plane] < kLongStep * usual[plane] || is_known(known, plane)) continue;
+    const auto from = steps.begin() + (plane - std::min<size_t>(plane, 2 * kReachOfSpikes));
+    const uint32_t other = std::find(from, steps.end(), usual[plane]) - steps.begin();
+    if (common_ns(plane) - common_ns(other) < kCommonShare * (steps[plane] - usual[plane]))
+      continue;
+    found.emplace_back(plane, other);
+    if (found.size() > kMostLongSteps ||
+        replay.weights()[plane] > kMostLongSteps * replay.moment(plane).steps.count)
+      return {};
+  }
+  std::vector<Finding> findings;
+  for (const auto& [plane, other] : found) {
+    Finding finding = {.kind = Finding::Kind::kSlowdown,
+                       .excess_ns = steps[plane] - usual[plane],
+                       .usual_ns = usual[plane],
+                       .work_ns = usual[plane]};
+    replay.date({Shape::kSpell, {plane}}, finding);
+    finding.lost_ns = finding.excess_ns * finding.touched_steps;
+    if (finding.lost_ns < kLeastSaving * replay.series.recorded_ns) continue;
+    const bool waited =
+        2 * (common_wait_ns(replay, plane) - common_wait_ns(replay, other)) > finding.excess_ns;
+    finding.column =
+        risen_column(replay, waited ? replay.phases.slack : replay.phases.pace_columns(),
+                     {&plane, 1}, {&other, 1});
+    replay.copy_plane(other, plane);
+    findings.push_back(std::move(finding));
+  }
+  return findings;
+}
+
+std::vector<Finding> find_slowdowns(const Replay& replay, std::span<const Cause> known) {
+  std::vector<Finding> findings;
+  if (replay.planes() < kLeastPlanes) return findings;
+  const auto look_at = [&](double (*figure)(const Replay&, size_t),
+                           std::span<const size_t> columns) {
+    std::vector<double> series =
+        replay.by_plane([&](size_t plane) { return figure(replay, plane); });
+    const double usual_ns = quantile(series, kRestQuantile);
+    for (uint32_t plane = 0; plane < series.size(); ++plane) {
+      if (is_known(known, plane)) series[plane] = usual_ns;
+    }
+    if (auto found = find_slowdown(replay, series, columns)) findings.push_back(std::move(*found));
+  };
+  const auto by_clock = [&](bool is) {
+    return std::ranges::all_of(replay.series.moments,
+                               [&](const Moment& of) { return of.by_clock == is; });
+  };
+  // More work in a tick is no slowdown, and steps cannot be compared with ticks.
+  if (by_clock(false)) look_at(level_ns, replay.phases.pace_columns());
+  if (by_clock(false) || by_clock(true)) look_at(common_wait_ns, replay.phases.slack);
+  return findings;
+}
+
+}  // namespace laggard::analysis

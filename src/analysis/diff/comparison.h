@@ -1,0 +1,69 @@
+// Did a change help? Compares the time that two runs took, and splits the difference among their
+// regions, matched by name. docs/diff.md has the rules. Plain data; comparing uses all workers.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include <array>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "analysis/common/document.h"
+#include "analysis/diff/run_profile.h"
+
+namespace laggard::analysis {
+
+// A time in run A and in run B.
+struct TimeChange {
+  std::array<double, 2> ns = {};
+  double noise_ns = 0;  // A difference up to this is no change.
+
+  double change_ns() const { return ns[1] - ns[0]; }
+  // Of B against A: "faster", "slower" or "same".
+  std::string_view verdict() const;
+};
+
+struct RegionChange {
+  Region region;
+  // The mean process's time in the whole run. These add up to the total, with `outside`.
+  std::array<double, 2> total_ns = {};
+  // In an average saved step. Empty for a run that has no such region.
+  std::array<std::optional<Load>, 2> step_loads = {};
+
+  double change_ns() const { return total_ns[1] - total_ns[0]; }
+};
+
+struct ComparedRun {
+  const query::Trace& trace;
+  query::Selection selection;
+  std::string name;
+};
+
+struct Comparison {
+  // Throws Error if either run has no saved step.
+  Comparison(const ComparedRun& a, const ComparedRun& b);
+
+  // A run that was cut short has no total worth comparing, so then a step decides.
+  bool decided_by_step() const { return step && (runs[0].cut_short || runs[1].cut_short); }
+  std::string_view verdict() const { return (decided_by_step() ? *step : total).verdict(); }
+  // Whether the totals rest on no estimate for gaps or widened windows.
+  bool exact() const;
+
+  std::array<RunProfile, 2> runs;
+  bool by_wall_clock = false;  // If not, the time is what the regions recorded.
+  TimeChange total;
+  std::array<double, 2> hidden_ns = {};  // The part of it that is estimated for widened windows.
+  // An average step. Empty unless a step means the same in both runs.
+  std::optional<TimeChange> step;
+  // The largest change first: of the mean process or, for work, of the slowest.
+  std::vector<RegionChange> regions;
+  TimeChange outside;  // Time in no region, and waiting that none recorded.
+};
+
+// The verdict and its figures, in a sentence or two.
+std::string describe_verdict(const Comparison& comparison);
+Document to_document(const Comparison& comparison, size_t rows);
+nlohmann::ordered_json to_json(const Comparison& comparison);
+
+}  // namespace laggard::analysis

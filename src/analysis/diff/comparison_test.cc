@@ -1,0 +1,162 @@
+#include "analysis/diff/comparison.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "model/error.h"
+#include "support/summaries.h"
+#include "support/trace_builder.h"
+
+namespace laggard::analysis {
+namespace {
+
+using ::testing::HasSubstr;
+using Model = testing::Run;
+using testing::slow_down;
+
+constexpr Range<size_t> kAllWork = {0, Model::kWork};
+constexpr Model kCalm = {.ranks = 32, .steps = 160, .spread = 0.01};
+
+query::Trace trace_of(const Grid& grid, const query::BlockOptions& options = {},
+                      format::End::How how = format::End::FINISHED,
+                      const std::vector<Region>& regions = Model::regions()) {
+  return query::TraceBuilder({.ranks = grid.ranks().count, .tile_ranks = 16}, 32,
+                             {.has_clock = false})
+      .add_steps(regions, grid, options)
+      .end(how)
+      .open();
+}
+
+Comparison compare(const query::Trace& a, const query::Trace& b) {
+  return {{a, query::Selection::all(a), "a"}, {b, query::Selection::all(b), "b"}};
+}
+
+Grid scaled(Model model, size_t steps, double factor, uint64_t seed = 1) {
+  model.steps = steps;
+  model.seed = seed;
+  Grid grid = model.grid();
+  slow_down(grid, {0, steps}, {0, model.ranks}, {0, grid.regions()}, factor);
+  return grid;
+}
+
+TEST(Diff, TheRegionsChangesAddUpToTheTotal) {
+  Grid before = kCalm.grid();
+  slow_down(before, {0, 160}, {0, 32}, {1, 1}, 3);
+  std::vector<Region> renamed = Model::regions();
+  renamed[4].name = "new";
+  const Comparison changed =
+      compare(trace_of(before), trace_of(Model{.ranks = 16, .steps = 160, .spread = 0.01}.grid(),
+                                         {}, format::End::FINISHED, renamed));
+  EXPECT_EQ(changed.verdict(), "faster");
+  EXPECT_EQ(changed.regions[0].region.name, "work1");
+  EXPECT_NEAR(changed.regions[0].change_ns(), -160 * 120e6, 160 * 2e6);
+  double sum_ns = changed.outside.change_ns();
+  for (const RegionChange& region : changed.regions) sum_ns += region.change_ns();
+  EXPECT_NEAR(sum_ns, changed.total.change_ns(), 2);
+  const std::string text = to_terminal(to_document(changed, 20), nullptr);
+  EXPECT_THAT(text, HasSubstr("gone"));
+  EXPECT_THAT(text, HasSubstr("16 processes against 32"));
+}
+
+TEST(Diff, WorkThatWasOnlyEvenedOutLeadsTheList) {
+  Grid before = kCalm.grid();
+  slow_down(before, {0, 160}, {0, 8}, {2, 1}, 2.5);
+  slow_down(before, {0, 160}, {8, 24}, {2, 1}, 0.5);
+  slow_down(before, {0, 160}, {0, 32}, {1, 1}, 1.1);
+  const Comparison changed = compare(trace_of(before), trace_of(kCalm.grid()));
+  EXPECT_EQ(changed.regions[0].region.name, "work2");
+  EXPECT_EQ(changed.regions[1].region.name, "work1");
+  EXPECT_LT(std::abs(changed.regions[0].change_ns()), std::abs(changed.regions[1].change_ns()));
+}
+
+TEST(Diff, MoreAndShorterStepsAreJudgedByTheirTotal) {
+  const Comparison changed =
+      compare(trace_of(scaled(kCalm, 30, 1)), trace_of(scaled(kCalm, 170, 0.4)));
+  EXPECT_EQ(changed.verdict(), "slower");
+  EXPECT_FALSE(changed.step);
+  EXPECT_THAT(describe_verdict(changed), HasSubstr("steps are not compared"));
+}
+
+TEST(Diff, ALongerRunOfLikeStepsIsAlsoComparedByStep) {
+  const Comparison changed = compare(trace_of(scaled(kCalm, 80, 1)), trace_of(kCalm.grid()));
+  EXPECT_EQ(changed.verdict(), "slower");
+  EXPECT_EQ(changed.step.value_or(changed.total).verdict(), "same");
+}
+
+TEST(Diff, ARunThatWasCutShortIsNotFasterForThat) {
+  const query::Trace killed = trace_of(scaled(kCalm, 40, 1.5), {}, format::End::INTERRUPTED);
+  EXPECT_EQ(compare(trace_of(kCalm.grid()), killed).verdict(), "slower");
+}
+
+TEST(Diff, GapsSaveNoTime) {
+  const Comparison same =
+      compare(trace_of(kCalm.grid()), trace_of(kCalm.grid(), {.gaps = {{20, 30}}}));
+  EXPECT_EQ(same.verdict(), "same");
+  EXPECT_FALSE(same.exact());
+}
+
+TEST(Diff, EqualTimingsAtTwoBudgetsAreTheSame) {
+  Grid grid = kCalm.grid();
+  slow_down(grid, {0, 160}, {0, 32}, {Model::kWait, 1}, 0);
+  for (uint32_t step = 0; step < 160; ++step)
+    slow_down(grid, {step, 1}, {step % 32, 1}, kAllWork, 1.5);
+  Grid slower = grid;
+  slow_down(slower, {0, 160}, {0, 32}, kAllWork, 1.05);
+  const query::BlockOptions wide = {.window_steps = 16, .step_lists = false};
+  for (const query::BlockOptions& narrow :
+       {query::BlockOptions{}, {.window_steps = 2, .step_lists = false}, {.window_steps = 32}}) {
+    const Comparison same = compare(trace_of(grid, narrow), trace_of(grid, wide));
+    if (narrow.window_steps < wide.window_steps) {
+      EXPECT_EQ(compare(trace_of(slower, wide), trace_of(grid, narrow)).verdict(), "faster");
+    }
+    EXPECT_EQ(same.verdict(), "same") << narrow.window_steps;
+    EXPECT_FALSE(same.exact());
+  }
+}
+
+TEST(Diff, TellsNoiseFromASmallChangeDespiteAWarmUp) {
+  const auto run = [](uint64_t seed, double factor) {
+    Grid grid = scaled({.ranks = 16, .spread = 0.01, .noise = 0.05}, 160, factor, seed);
+    slow_down(grid, {0, 1}, {0, 16}, kAllWork, 50);
+    return trace_of(grid);
+  };
+  for (uint64_t seed = 2; seed < 8; ++seed) {
+    EXPECT_EQ(compare(run(1, 1), run(seed, 1)).verdict(), "same") << seed;
+    EXPECT_EQ(compare(run(1, 1), run(seed, 1.05)).verdict(), "slower") << seed;
+  }
+}
+
+TEST(Diff, TheWallClockCountsTimeThatNoRegionRecorded) {
+  const auto run = [](int64_t wall_ns) {
+    return query::TraceBuilder({.ranks = 32})
+        .add_steps(Model::regions(), kCalm.grid(), {.wall_ns = std::vector(kCalm.steps, wall_ns)})
+        .end()
+        .open();
+  };
+  const Comparison changed = compare(run(2'000'000'000), run(3'000'000'000));
+  EXPECT_EQ(changed.verdict(), "slower");
+  EXPECT_NEAR(changed.outside.change_ns(), 160e9, 1e6);
+}
+
+TEST(Diff, SaysWhenCoresWereTakenAway) {
+  const auto run = [](int64_t wall_ns, int64_t off_core_ns) {
+    return query::TraceBuilder({.ranks = 32})
+        .add_steps(Model::regions(), kCalm.grid(),
+                   {.wall_ns = std::vector(kCalm.steps, wall_ns),
+                    .interference = {{{{0, 16}}, {0, 64}, off_core_ns}}})
+        .end()
+        .open();
+  };
+  EXPECT_THAT(
+      describe_verdict(compare(run(1'000'000'000, 2'000'000), run(1'100'000'000, 20'000'000'000))),
+      HasSubstr("off its core for 10.0 s against 1.00 ms"));
+}
+
+TEST(Diff, RefusesAnEmptyRun) {
+  EXPECT_THROW(
+      compare(trace_of(kCalm.grid()), query::TraceBuilder({.ranks = 4}).add_gap(9).end().open()),
+      Error);
+}
+
+}  // namespace
+}  // namespace laggard::analysis

@@ -1,0 +1,108 @@
+#include "analysis/diff/run_profile.h"
+
+#include <optional>
+
+#include "model/error.h"
+#include "model/text.h"
+#include "query/block_reader.h"
+#include "query/parallel.h"
+
+namespace laggard::analysis {
+namespace {
+
+// What one block adds.
+struct Piece {
+  std::optional<std::string> complaint;
+  std::vector<RunProfile::Row> rows;
+  Load work;
+  std::vector<Load> regions;
+};
+
+Piece read_piece(const query::Trace& trace, size_t index, StepRange selected) {
+  const query::Block& block = trace.block(index);
+  Piece piece;
+  Summary summary;
+  try {
+    summary = query::read_summary(trace, index);
+  } catch (const Error& error) {
+    piece.complaint = error.what();
+    return piece;
+  }
+  piece.regions.resize(block.columns.size());
+  const bool by_step = summary.steps.planes() > 0;
+  const Tallies& tallies = by_step ? summary.steps : summary.windows;
+  auto time = block.times.begin();
+  for (size_t index = 0; index < tallies.planes(); ++index) {
+    RunProfile::Row row = {by_step ? StepRange{time->step, 1} : block.shape.windows[index]};
+    for (uint64_t i = 0; i < row.steps.count; ++i) row.wall_ns += (time++)->wall_ns;
+    if (!selected.overlaps(row.steps)) continue;
+    for (size_t region = 0; region < tallies.regions(); ++region) {
+      const Load load = Load::of(tallies.at(index, region), trace.ranks());
+      piece.regions[region] += load;
+      row.recorded_ns += load.mean_ns;
+    }
+    const Load work = Load::of(tallies.total_work(index), trace.ranks());
+    piece.work += work;
+    row.work_ns = work.mean_ns;
+    row.recorded_ns = std::max(row.recorded_ns, work.max_ns);
+    piece.rows.push_back(row);
+  }
+  return piece;
+}
+
+}  // namespace
+
+RunProfile::RunProfile(const query::Trace& trace, const query::Selection& selection,
+                       std::string name)
+    : name(std::move(name)),
+      ranks(trace.ranks()),
+      // Format 1 does not say whether its clock was the application's or that of a replay.
+      has_wall_clock(trace.has_clock() && trace.format_version() > 1) {
+  const StepRange selected = {
+      selection.steps.first,
+      std::min(selection.steps.count,
+               trace.steps() - std::min(trace.steps(), selection.steps.first))};
+  cut_short = trace.state() != "finished" && selection.steps.count > selected.count;
+  const Range<size_t> blocks = trace.blocks(selected);
+  std::vector<Load> by_column(trace.regions().size());
+  query::parallel_in_order(
+      blocks.count, [&](size_t i) { return read_piece(trace, blocks.first + i, selected); },
+      [&](size_t i, const Piece& piece) {
+        const query::Block& block = trace.block(blocks.first + i);
+        if (piece.complaint) return unreadable.push_back({block.steps(), *piece.complaint});
+        counts_steps &= block.cut() == query::Cut::kSteps;
+        work += piece.work;
+        for (const Interference& spell : block.interference) {
+          if (selected.overlaps(spell.steps))
+            off_core_ns += static_cast<double>(spell.off_core_ns + spell.stopped_ns) *
+                           count_of(spell.ranks) / ranks;
+        }
+        for (size_t region = 0; region < piece.regions.size(); ++region)
+          by_column[block.columns[region]] += piece.regions[region];
+        rows.insert(rows.end(), piece.rows.begin(), piece.rows.end());
+      });
+  if (rows.empty() && !unreadable.empty())
+    throw Error("{}: {}", printable(this->name), unreadable[0].complaint);
+  if (rows.empty()) throw Error("{} has no saved step to compare", printable(this->name));
+
+  uint64_t next = rows[0].steps.first;
+  for (const Row& row : rows) {
+    if (row.steps.first > next) {
+      inner_gap_steps += row.steps.first - next;
+      inner_gap_ns += trace.time_of(row.steps.first).begin_ns() - trace.time_of(next - 1).end_ns;
+    }
+    next = row.steps.end();
+    saved_steps += row.steps.count;
+    coarse |= row.steps.count > 1;
+  }
+  gap_steps = std::max(selected.end(), rows.back().steps.end()) -
+              std::min(selected.first, rows.front().steps.first) - saved_steps;
+  gaps = describe_gaps(trace, selected, unreadable);
+  for (const Load& load : by_column) all_regions_ns += load.mean_ns;
+  for (const size_t column : selection.columns) {
+    if (by_column[column].max_ns > 0)
+      regions.emplace_back(trace.regions()[column], by_column[column]);
+  }
+}
+
+}  // namespace laggard::analysis

@@ -1,0 +1,55 @@
+// Where one run's time went, from its exact sums: what `diff` compares. Plain data; taking a
+// profile uses all workers.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "analysis/common/coverage.h"
+#include "analysis/common/load.h"
+#include "query/selection.h"
+#include "query/trace.h"
+
+namespace laggard::analysis {
+
+struct RunProfile {
+  // A step, or a widened window that kept no lists for its steps.
+  struct Row {
+    StepRange steps;
+    // The slowest process's work, or the mean of work and waits together if that is more.
+    double recorded_ns = 0;
+    double wall_ns = 0;
+    double work_ns = 0;  // The mean.
+  };
+
+  // Throws Error if no selected step is saved.
+  RunProfile(const query::Trace& trace, const query::Selection& selection, std::string name);
+
+  uint64_t steps() const { return saved_steps + gap_steps; }
+  // A sum over the saved steps, with the gaps filled by their mean.
+  double with_gaps(double ns) const { return ns / saved_steps * steps(); }
+
+  std::string name;
+  uint32_t ranks = 0;
+  uint64_t saved_steps = 0;
+  uint64_t gap_steps = 0;  // Unreadable ones too.
+  bool has_wall_clock = false;
+  bool counts_steps = true;  // If not, the clock cut some of them.
+  bool cut_short = false;    // The selection reaches the end of a run that did not finish.
+  bool coarse = false;       // Some rows are whole windows, whose slowest times are too low.
+
+  // These are summed over the saved steps.
+  Load work;
+  std::vector<std::pair<Region, Load>> regions;  // The selected ones that ran.
+  double all_regions_ns = 0;                     // The mean of all work and waits.
+  double off_core_ns = 0;  // The mean time without a core or stopped, as far as it is known.
+  std::vector<Row> rows;
+  // The gaps between rows, whose length the wall clock knows.
+  uint64_t inner_gap_steps = 0;
+  double inner_gap_ns = 0;
+
+  std::vector<Unreadable> unreadable;
+  std::vector<std::string> gaps;  // In words.
+};
+
+}  // namespace laggard::analysis

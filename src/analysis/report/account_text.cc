@@ -1,0 +1,203 @@
+// Where the time went, in words, and what a reader must know besides.
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "analysis/common/figures.h"
+#include "analysis/report/wording.h"
+#include "query/whereabouts.h"
+
+namespace laggard::analysis {
+namespace {
+
+// The POP centre's thresholds.
+constexpr double kPoorBalance = 0.8;
+constexpr double kGoodBalance = 0.95;
+// Parts under this share of the wall time are left out of the sentence, and so are ranges.
+constexpr double kLeastPart = 0.005;
+constexpr double kLeastRange = 0.03;
+// Waiting beyond the imbalance is worth placing from this share of the wall time on.
+constexpr double kMuchWaiting = 0.1;
+// Ranks never finish at quite the same time. Within this share of the steps, that is no news.
+constexpr double kLastStretch = 0.05;
+constexpr double kLeastCoreHours = 0.1;
+constexpr size_t kMostListed = 3;
+
+bool saw_waits(const Report& report) {
+  for (size_t column = 0; column < report.series.regions.size(); ++column) {
+    if (is_wait(report.trace, column) && report.series.regions[column].max_ns > 0) return true;
+  }
+  return false;
+}
+
+std::string share_text(const Report& report, const AccountPart& part) {
+  const double wall_ns = report.series.wall_ns;
+  return fmt::format("{} {}", percent_text(part.ns / wall_ns), part.label);
+}
+
+std::string balance_text(const Report& report) {
+  const Load& work = report.series.work;
+  if (report.rank_count == 1) return "";
+  if (!report.groups.empty()) {
+    std::vector<std::string> each;
+    for (const GroupLoad& group :
+         std::span(report.groups).first(std::min(report.groups.size(), kMostListed))) {
+      each.push_back(group.ranks.size() == 1
+                         ? fmt::format("{} is rank {} alone", printable(group.name), group.ranks[0])
+                         : fmt::format("{:.2f} in {} (ranks {})", group.work.balance(),
+                                       printable(group.name), ranks_text(group.ranks, 2)));
+    }
+    return fmt::format(" There are {}. Load balance is {:.2f} over all; {}{}.",
+                       count_text(report.groups.size(), "group"), work.balance(),
+                       fmt::join(each, "; "), each.size() < report.groups.size() ? "; ..." : "");
+  }
+  // A balance of total work is no all-clear while much else is lost, or cannot be seen.
+  const auto small = [&](const Finding& of) {
+    return of.lost_ns < (1 - kGoodBalance) * report.series.wall_ns;
+  };
+  const bool good = work.balance() >= kGoodBalance && saw_waits(report) &&
+                    std::ranges::all_of(report.findings, small) &&
+                    report.account.work_ns >= kPoorBalance * report.series.wall_ns;
+  return fmt::format(" Load balance is {:.2f}{}, and imbalance cost {}{}.", work.balance(),
+                     work.balance() < kPoorBalance ? ", which is poor"
+                     : good                        ? ", which is good"
+                                                   : "",
+                     duration_text(work.imbalance_ns()),
+                     report.core_hours_lost() < kLeastCoreHours
+                         ? ""
+                         : fmt::format(" ({} core-hours)", number_text(report.core_hours_lost())));
+}
+
+std::string waiting_text(const Report& report) {
+  const Series& series = report.series;
+  std::vector<size_t> waits;
+  double all_ns = 0;
+  for (size_t column = 0; column < series.regions.size(); ++column) {
+    if (!is_wait(report.trace, column) || series.regions[column].mean_ns == 0) continue;
+    waits.push_back(column);
+    all_ns += series.regions[column].mean_ns;
+  }
+  std::ranges::stable_sort(waits, std::greater{},
+                           [&](size_t of) { return series.regions[of].mean_ns; });
+  std::vector<std::string> places;
+  for (const size_t column : std::span(waits).first(std::min(waits.size(), kMostListed))) {
+    const double share = series.regions[column].mean_ns / series.wall_ns;
+    if (share >= kLeastRange || places.empty())
+      places.push_back(
+          fmt::format("{} in {}", percent_text(share), region_text(report.trace, column)));
+  }
+  return fmt::format("Processes waited for {} of the run: {}.",
+                     percent_text(all_ns / series.wall_ns), fmt::join(places, ", "));
+}
+
+std::string names_text(const query::Trace& trace, std::span<const size_t> columns) {
+  std::vector<std::string> names;
+  for (const size_t column : columns.first(std::min(columns.size(), kMostListed)))
+    names.push_back(region_text(trace, column));
+  return fmt::format("{}{}", fmt::join(names, ", "),
+                     names.size() < columns.size() ? " and others" : "");
+}
+
+void add_branches(const std::vector<std::vector<Branch>>& children, size_t parent, size_t depth,
+                  std::vector<Branch>& tree) {
+  for (Branch branch : children[parent]) {
+    branch.depth = depth;
+    tree.push_back(branch);
+    add_branches(children, branch.column, depth + 1, tree);
+  }
+}
+
+}  // namespace
+
+std::vector<AccountPart> parts_of(const Report& report) {
+  const Account& of = report.account;
+  const bool doubtful = of.doubtful_ns >= kMuchWaiting * report.series.wall_ns;
+  return {{"work", "work", of.work_ns, of.work_ns, of.work_ns},
+          {"imbalance", "waiting for heavier processes", of.imbalance_ns, of.imbalance_ns,
+           of.imbalance_ns},
+          {"turns", "waiting as they take turns", of.turns_ns, of.turns_ns,
+           of.turns_ns + of.doubtful_ns},
+          {"communication", doubtful ? "communication or turns too short to see" : "communication",
+           of.communication_ns, of.communication_ns - of.doubtful_ns, of.communication_ns},
+          {"untimed", "outside any region", of.untimed_ns, of.untimed_ns, of.untimed_ns}};
+}
+
+std::string headline(const Report& report) {
+  const Series& series = report.series;
+  if (series.saved_steps == 0) return "No step has been saved here, so there is nothing to report.";
+  if (series.work.max_ns == 0)
+    return "No time was recorded in any work region, and waiting alone blames nobody.";
+  std::vector<std::string> shares;
+  for (const AccountPart& part : parts_of(report)) {
+    if (part.ns >= kLeastPart * series.wall_ns) shares.push_back(share_text(report, part));
+  }
+  const bool all_of_it = series.saved_steps == report.trace.steps();
+  return fmt::format("{} took {}: {}.{}", all_of_it ? "The run" : "These steps",
+                     duration_text(series.wall_ns), fmt::join(shares, ", "), balance_text(report));
+}
+
+std::vector<std::string> notes(const Report& report) {
+  const query::Trace& trace = report.trace;
+  const Account& account = report.account;
+  const double wall_ns = report.series.wall_ns;
+  std::vector<std::string> found;
+  if (!trace.whereabouts().empty())
+    found.push_back(fmt::format("At the end, {}.", query::whereabouts_text(trace.whereabouts())));
+  std::vector<std::string> departures;
+  for (const Departure& departure : trace.departures()) {
+    const StepRange steps = report.series.steps;
+    const bool notable = departure.died
+                             ? trace.whereabouts().empty()
+                             : departure.step + kLastStretch * steps.count + 1 < steps.end();
+    if (notable && departure.step < steps.end() && departures.size() <= kMostListed)
+      departures.push_back(departures.size() < kMostListed ? query::departure_text(departure)
+                                                           : "others followed");
+  }
+  if (!departures.empty())
+    found.push_back(fmt::format("Before the end, {}. The rest are compared among themselves.",
+                                fmt::join(departures, "; ")));
+
+  if (report.series.work.max_ns > 0 && trace.ranks() > 1 && !saw_waits(report)) {
+    found.emplace_back(
+        "No wait was recorded, so the run's communication was not seen. If processes waited inside "
+        "their work regions, the imbalance is greater than it looks.");
+  } else if (account.turns_ns + account.communication_ns > kMuchWaiting * wall_ns) {
+    std::string& text = found.emplace_back(waiting_text(report));
+    const double least_ns = account.communication_ns - account.doubtful_ns;
+    if (account.doubtful_ns >= kLeastRange * wall_ns && least_ns >= kLeastPart * wall_ns)
+      text += fmt::format(" Communication itself took {} to {}.", percent_text(least_ns / wall_ns),
+                          percent_text(account.communication_ns / wall_ns));
+  }
+  if (!report.hiding_columns.empty())
+    found.push_back(
+        fmt::format("Processes wait for each other inside {}, which counts as work above.",
+                    names_text(trace, report.hiding_columns)));
+  std::vector<size_t> disputed;
+  for (size_t column = 0; column < trace.regions().size(); ++column) {
+    if (trace.regions()[column].kind_disputed) disputed.push_back(column);
+  }
+  if (!disputed.empty())
+    found.push_back(fmt::format(
+        "Some processes marked {} as a wait and others as work. It counts as work on all.",
+        names_text(trace, disputed)));
+  return found;
+}
+
+std::vector<Branch> region_tree(const query::Trace& trace, const Series& series) {
+  const size_t top = series.regions.size();
+  std::vector<double> inclusive(top);
+  for (size_t column = 0; column < top; ++column) {
+    for (std::optional<size_t> at = column; at; at = trace.parent_of(*at))
+      inclusive[*at] += series.regions[column].mean_ns;
+  }
+  std::vector<std::vector<Branch>> children(top + 1);
+  for (size_t column = 0; column < top; ++column)
+    children[trace.parent_of(column).value_or(top)].push_back({column, 0, inclusive[column]});
+  for (std::vector<Branch>& siblings : children)
+    std::ranges::stable_sort(siblings, std::greater{}, &Branch::inclusive_ns);
+  std::vector<Branch> tree;
+  add_branches(children, top, 0, tree);
+  return tree;
+}
+
+}  // namespace laggard::analysis

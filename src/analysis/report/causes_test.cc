@@ -1,0 +1,325 @@
+// What the report concludes, on runs whose causes are known.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <nlohmann/json.hpp>
+
+#include <random>
+
+#include "analysis/report/wording.h"
+#include "support/planted_run.h"
+
+namespace laggard::analysis {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+using ::testing::Not;
+using Kind = Finding::Kind;
+
+constexpr double kMs = 1e6;
+constexpr size_t kSteps = 128;
+
+// A program of `ranks` processes, written region by region in milliseconds.
+class Program {
+ public:
+  using Times = std::function<double(size_t step, uint32_t rank)>;
+
+  explicit Program(uint32_t ranks, size_t steps = kSteps)
+      : ranks_(ranks), steps_(steps), clocks_(steps * ranks) {}
+
+  Program& add(Region region, const Times& ms) {
+    std::vector<double>& values = column(std::move(region));
+    for (size_t i = 0; i < values.size(); ++i) {
+      const double ns =
+          kMs * ms(i / ranks_, i % ranks_) * (0.98 + 0.04 * random_() / std::mt19937::max());
+      values[i] += ns;
+      clocks_[i] += ns;
+    }
+    return *this;
+  }
+
+  Program& barrier(Region region = {"barrier", RegionKind::kWait}) {
+    std::vector<double>& values = column(std::move(region));
+    for (size_t first = 0; first < values.size(); first += ranks_) {
+      const double end = std::ranges::max(std::span(clocks_).subspan(first, ranks_)) + 0.2 * kMs;
+      for (size_t i = first; i < first + ranks_; ++i)
+        values[i] += end - std::exchange(clocks_[i], end);
+    }
+    return *this;
+  }
+
+  query::Trace trace(query::TraceBuilder builder, const query::BlockOptions& options = {}) const {
+    Grid grid(steps_, regions_.size(), {0, ranks_});
+    for (size_t step = 0; step < steps_; ++step) {
+      for (size_t i = 0; i < regions_.size(); ++i)
+        std::copy_n(&values_[i][step * ranks_], ranks_, grid.line(step, i).begin());
+    }
+    return builder.add_steps(regions_, grid, options).end().open();
+  }
+  query::TraceBuilder builder(query::RunOptions options = {.has_clock = false}) const {
+    return query::TraceBuilder({.ranks = ranks_}, 8, options);
+  }
+  query::Trace trace() const { return trace(builder()); }
+
+ private:
+  std::vector<double>& column(Region region) {
+    const size_t place = std::ranges::find(regions_, region) - regions_.begin();
+    if (place == regions_.size()) {
+      regions_.push_back(std::move(region));
+      values_.emplace_back(clocks_.size());
+    }
+    return values_[place];
+  }
+
+  uint32_t ranks_;
+  size_t steps_;
+  std::mt19937 random_;
+  std::vector<double> clocks_;
+  std::vector<Region> regions_;
+  std::vector<std::vector<double>> values_;
+};
+
+Program::Times all(double ms) {
+  return [=](size_t, uint32_t) { return ms; };
+}
+
+Program::Times some(RankRange ranks, double their_ms, double other_ms) {
+  return [=](size_t, uint32_t rank) { return ranks.contains(rank) ? their_ms : other_ms; };
+}
+
+struct Answer {
+  explicit Answer(query::Trace read, const query::SelectionText& selection = {},
+                  const Effort& effort = {})
+      : trace(std::move(read)), report(trace, query::select(trace, selection), effort) {}
+
+  std::vector<Kind> kinds() const {
+    std::vector<Kind> kinds;
+    for (const Finding& finding : report.findings) kinds.push_back(finding.kind);
+    return kinds;
+  }
+  std::string text(size_t finding = 0) const {
+    return describe(report, report.findings.at(finding)).sentences;
+  }
+  double saved_ms_a_step(size_t finding = 0) const {
+    return report.findings.at(finding).lost_ns / report.series.saved_steps / kMs;
+  }
+
+  query::Trace trace;
+  Report report;
+};
+
+TEST(Causes, PhasesThatCancelAreTurnsAndEachIsNamed) {
+  const Answer answer(Program(64)
+                          .add({"particles"}, some({0, 16}, 80, 20))
+                          .barrier()
+                          .add({"fields"}, some({48, 16}, 80, 20))
+                          .barrier()
+                          .trace());
+  ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kSlowHost, Kind::kSlowHost));
+  EXPECT_NEAR(answer.saved_ms_a_step(0), 60, 3);
+  EXPECT_NEAR(answer.saved_ms_a_step(1), 60, 3);
+  const Account& account = answer.report.account;
+  EXPECT_NEAR(account.turns_ns / kSteps, 60 * kMs, 3 * kMs);
+  EXPECT_NEAR(account.work_ns + account.imbalance_ns + account.turns_ns + account.communication_ns +
+                  account.untimed_ns,
+              answer.report.series.wall_ns, 1);
+}
+
+TEST(Causes, TheSecondIsPricedWithTheFirstFixed) {
+  const Answer answer(Program(64)
+                          .add({"solve"}, some({16, 8}, 140, 100))
+                          .add({"chemistry"}, some({41, 3}, 42, 10))
+                          .barrier()
+                          .trace());
+  ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kSlowHost, Kind::kOverloaded));
+  EXPECT_THAT(answer.text(0),
+              HasSubstr("host2 (ranks 16-23) took 40% longer than the others in solve"));
+  EXPECT_NEAR(answer.saved_ms_a_step(0), 9, 2);
+  EXPECT_NEAR(answer.saved_ms_a_step(1), 31, 2);
+}
+
+TEST(Causes, HostsThatAreUnknownAreNotBlamed) {
+  const Program program = Program(64).add({"solve"}, some({16, 8}, 140, 100)).barrier();
+  const Answer answer(program.trace(program.builder({.has_clock = false, .has_hosts = false})));
+  ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kOverloaded));
+  EXPECT_TRUE(to_json(answer.report)["findings"][0]["host"].is_null());
+}
+
+TEST(Causes, APlaceOnEachHostAndAPeriodAreNamedInWidenedWindowsToo) {
+  const auto output = [](size_t step, uint32_t rank) {
+    return step % 6 == 5 && rank % 8 == 0 ? 300 : 0;
+  };
+  const Program program = Program(256).add({"solve"}, all(100)).add({"output"}, output).barrier();
+  for (const uint32_t window_steps : {1, 4}) {
+    const Answer answer(program.trace(program.builder(), {.window_steps = window_steps}));
+    ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kPeriodicWork));
+    EXPECT_THAT(answer.text(), HasSubstr("the first rank of each host"));
+    EXPECT_THAT(answer.text(), HasSubstr("in output every 6 steps from step 5"));
+    EXPECT_NEAR(answer.saved_ms_a_step(), 49, 3);
+  }
+}
+
+TEST(Causes, ASlowLinkIsBlamedThoughItIsAWait) {
+  const Answer answer(Program(64)
+                          .add({"solve"}, all(100))
+                          .add({"halo", RegionKind::kWait}, some({40, 8}, 75, 3))
+                          .barrier()
+                          .trace());
+  ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kSlowCommunication));
+  EXPECT_THAT(answer.text(), HasSubstr("host5"));
+  EXPECT_NEAR(answer.saved_ms_a_step(), 72, 4);
+}
+
+TEST(Causes, WaitingHiddenInWorkDoesNotHideTheSlowRank) {
+  const Answer answer(Program(16)
+                          .add({"load"}, some({11, 1}, 60, 10))
+                          .barrier({"backward"})
+                          .add({"backward"}, all(8))
+                          .trace());
+  ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kOverloaded));
+  EXPECT_THAT(answer.report.findings[0].ranks, ElementsAre(11));
+  EXPECT_THAT(notes(answer.report), ::testing::Contains(HasSubstr("inside backward")));
+}
+
+TEST(Causes, ASlowdownOfAllRanksAndASlowFirstStepAreFound) {
+  const auto history = [](size_t step, uint32_t) { return 10 + 2.0 * step; };
+  const Answer growing(
+      Program(32).add({"solve"}, all(100)).add({"history"}, history).barrier().trace());
+  ASSERT_THAT(growing.kinds(), ElementsAre(Kind::kSlowdown));
+  EXPECT_THAT(growing.text(), HasSubstr("steadily slower in history"));
+
+  const auto solve = [](size_t step, uint32_t rank) {
+    return step == 0 ? 5000 + 100 * rank : rank == 7 ? 130 : 100;
+  };
+  const Answer start(Program(32).add({"solve"}, solve).barrier().trace());
+  ASSERT_THAT(start.kinds(), ElementsAre(Kind::kSlowdown, Kind::kOverloaded));
+  EXPECT_EQ(start.report.findings[0].steps, (StepRange{0, 1}));
+}
+
+TEST(Causes, GroupsAreComparedAmongThemselvesAndCanBeSelected) {
+  const auto coupled = [](double ocean_ms) {
+    const Program program = Program(32)
+                                .add({"air"}, some({0, 20}, 200, 0))
+                                .add({"sea"}, some({20, 12}, ocean_ms, 0))
+                                .barrier();
+    return program.trace(
+        program.builder().set_groups({{"air", {{0, 20}}}, {"sea", {{20, 12}}}}, 4));
+  };
+  EXPECT_THAT(Answer(coupled(200)).kinds(), IsEmpty());
+  const Answer uneven(coupled(100));
+  ASSERT_THAT(uneven.kinds(), ElementsAre(Kind::kSlowGroup));
+  EXPECT_EQ(uneven.report.findings[0].ranks.size(), 20U);
+  EXPECT_EQ(uneven.report.cores, 128U);
+  const Answer sea(coupled(100), {.steps = "", .ranks = "", .regions = {}, .group = "sea"});
+  EXPECT_THAT(sea.kinds(), IsEmpty());
+  EXPECT_GT(sea.report.series.work.balance(), 0.95);
+}
+
+TEST(Causes, ARankThatFinishedMakesNoOtherOverloaded) {
+  const auto work = [](size_t step, uint32_t rank) { return rank < 2 && step >= 40 ? 0 : 50; };
+  const Program program = Program(4).add({"work"}, work);
+  const Answer answer(program.trace(program.builder().depart({{{0, 2}}, 40})));
+  EXPECT_THAT(answer.kinds(), IsEmpty());
+  EXPECT_GT(answer.report.series.work.balance(), 0.95);
+  EXPECT_THAT(notes(answer.report), ElementsAre(HasSubstr("finished after step 39"),
+                                                HasSubstr("communication was not seen")));
+  EXPECT_THAT(headline(answer.report), Not(HasSubstr("good")));
+}
+
+TEST(Causes, ACoreTakenAwayIsToldFromMoreWork) {
+  const auto work = [](size_t step, uint32_t rank) {
+    return rank == 2 && step >= 20 && step < 50 ? 1000 : 500;
+  };
+  const Program program = Program(4).add({"work"}, work).barrier();
+  const Interference spell = {{{2, 1}}, {20, 30}, 15'000'000'000};
+  const Answer taken(program.trace(program.builder({}), {.interference = {spell}}));
+  ASSERT_THAT(taken.kinds(), ElementsAre(Kind::kCoreTaken));
+  EXPECT_EQ(taken.report.findings[0].steps, spell.steps);
+  EXPECT_NEAR(taken.report.findings[0].lost_ns, 15e9, 1e9);
+  EXPECT_THAT(Answer(program.trace(program.builder({}), {.scheduler_read = true})).text(),
+              HasSubstr("No core was taken away"));
+}
+
+TEST(Causes, AStopIsToldApartFromALostCoreOfTheSameRank) {
+  const auto work = [](size_t step, uint32_t rank) {
+    return rank != 2 ? 400 : step == 30 ? 5400 : 800;
+  };
+  const Program program = Program(8, 64).add({"work"}, work).barrier();
+  const std::vector<Interference> intervals = {{{{2, 1}}, {0, 30}, 15'000'000'000},
+                                               {{{2, 1}}, {30, 1}, 0, 5'000'000'000},
+                                               {{{2, 1}}, {31, 33}, 16'500'000'000}};
+  const Answer answer(program.trace(program.builder({}), {.interference = intervals}));
+  ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kCoreTaken, Kind::kStopped));
+  EXPECT_EQ(answer.report.findings[1].steps, (StepRange{30, 1}));
+}
+
+TEST(Causes, ALostCoreDoesNotHideAnOverloadOfTheSameRank) {
+  const Program program = Program(8, 64).add({"work"}, some({2, 1}, 1000, 300)).barrier();
+  const Interference spell = {{{2, 1}}, {0, 64}, 13'000'000'000};
+  EXPECT_THAT(Answer(program.trace(program.builder({}), {.interference = {spell}})).kinds(),
+              ElementsAre(Kind::kOverloaded, Kind::kCoreTaken));
+}
+
+TEST(Causes, ALostCoreIsPrintedHoweverLittleItCost) {
+  const Program program = Program(8, 64).add({"work"}, some({2, 1}, 1000, 300)).barrier();
+  const Interference spell = {{{5, 1}}, {20, 20}, 10'000'000'000};
+  const Answer answer(program.trace(program.builder({}), {.interference = {spell}}));
+  ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kOverloaded, Kind::kCoreTaken));
+  const std::string text = to_terminal(to_document(answer.report, "t", 1), &answer.report.timeline);
+  EXPECT_THAT(text, HasSubstr("Core taken away: rank 5"));
+  EXPECT_THAT(text, Not(HasSubstr("more finding")));
+}
+
+TEST(Causes, TicksShorterThanAStepBlameOnlyTheSlowRank) {
+  const auto work = [](size_t tick, uint32_t rank) { return rank == 2 || tick % 3 == 0 ? 9.5 : 0; };
+  const Program program = Program(8, 400).add({"work"}, work).barrier();
+  const Answer answer(program.trace(program.builder({}), {.tick_ns = 10'000'000}));
+  ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kOverloaded));
+  EXPECT_THAT(answer.report.findings[0].ranks, ElementsAre(2));
+  EXPECT_NEAR(answer.saved_ms_a_step(), 6.3, 0.5);
+}
+
+TEST(Causes, TiesBlameNobody) {
+  std::mt19937 random;
+  Grid grid(kSteps, 1, {0, 64});
+
+  for (size_t step = 0; step < kSteps; ++step)
+    std::ranges::generate(grid.line(step, 0), [&] { return 10'000'000 * (random() % 2); });
+  EXPECT_THAT(Answer(query::TraceBuilder({.ranks = 64}).add_steps({{"solve"}}, grid).end().open())
+                  .report.ranks,
+              IsEmpty());
+}
+
+TEST(Causes, ARunTooLargeToDecodeIsAnsweredFromASample) {
+  const auto solve = [](size_t step, uint32_t rank) {
+    return rank / 8 == 3 && step >= 700 && step < 1100 ? 160 : 100;
+  };
+  const auto output = [](size_t step, uint32_t rank) {
+    return rank == 0 && step % 50 == 9 ? 900 : 0;
+  };
+  const Program program = Program(64, 2000).add({"solve"}, solve).add({"output"}, output).barrier();
+  const Answer answer(program.trace(), {}, {.decoded_values = 100'000, .held_values = 16'000});
+  EXPECT_LE(answer.report.decoded_moments, 50U);
+  ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kPeriodicWork, Kind::kSlowHost));
+  EXPECT_EQ(answer.report.findings[0].period, 50U);
+  EXPECT_EQ(answer.report.findings[1].steps, (StepRange{700, 400}));
+  EXPECT_NEAR(answer.saved_ms_a_step(1), 12, 1);
+}
+
+// bench/causes marks many more.
+TEST(Causes, PlantedOnesAreNamedAndPricedAndTheInnocentAreNotBlamed) {
+  testing::Marks all;
+  for (uint64_t seed = 1; seed <= 60; ++seed) {
+    const testing::PlantedRun run(seed, {.ranks = 64});
+    const testing::Marks marks = run.mark(to_json(Answer(run.build().open()).report));
+    all.causes += marks.causes;
+    all.priced += marks.priced;
+    EXPECT_TRUE(!run.causes().empty() || marks.false_findings == 0) << seed;
+  }
+  EXPECT_GT(all.causes, 50);
+  EXPECT_GE(all.priced, 0.85 * all.causes);
+}
+
+}  // namespace
+}  // namespace laggard::analysis

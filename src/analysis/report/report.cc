@@ -1,0 +1,112 @@
+#include "analysis/report/report.h"
+
+#include <algorithm>
+
+#include "analysis/causes/causes.h"
+#include "analysis/causes/regrids.h"
+#include "analysis/common/statistics.h"
+#include "analysis/sample/ticks.h"
+
+namespace laggard::analysis {
+namespace {
+
+std::vector<size_t> costliest_columns(const query::Trace& trace, const Series& series) {
+  std::vector<size_t> columns;
+  for (size_t column = 0; column < series.regions.size(); ++column) {
+    if (!is_wait(trace, column) && series.regions[column].max_ns > 0) columns.push_back(column);
+  }
+  std::ranges::stable_sort(columns, std::greater{},
+                           [&](size_t of) { return series.regions[of].imbalance_ns(); });
+  return columns;
+}
+
+GroupLoad load_of(const Replay& replay, const Peers& peers) {
+  const auto totals = [&](size_t plane) { return replay.read(plane, std::nullopt, peers.ranks); };
+  return {peers.name,
+          peers.ranks,
+          {replay.over_run([&](size_t plane) { return largest(totals(plane)); }),
+           replay.over_run([&](size_t plane) { return mean(totals(plane)); })}};
+}
+
+// Findings that no other can hide go wherever their cost puts them.
+void insert_by_cost(std::vector<Finding>& findings, std::span<const Finding> more) {
+  for (const Finding& finding : more) {
+    const auto larger = [&](const Finding& of) { return of.lost_ns >= finding.lost_ns; };
+    findings.insert(std::find_if(findings.rbegin(), findings.rend(), larger).base(), finding);
+  }
+}
+
+void explain(Report& report, Replay& replay) {
+  std::vector<Cause> causes = take_interference(replay);
+  const std::vector<Finding> long_steps = take_long_steps(replay, causes);
+  const size_t interferences = causes.size();
+  const size_t reach = replay.sample.whole() ? reach_of_steps(report.series) : 0;
+  if (reach > 0) replay.blur_ticks(reach);
+  take_slow_ranks(replay, causes);
+  if (std::optional<Cause> group = take_slow_group(replay)) causes.push_back(std::move(*group));
+  const std::vector<Finding> slowdowns =
+      find_slowdowns(replay, std::span(causes).first(interferences));
+
+  report.findings = price(replay, std::move(causes));
+  insert_by_cost(report.findings, long_steps);
+  insert_by_cost(report.findings, slowdowns);
+  // In ticks that short, a stall is the program's own rhythm.
+  const Remainder remainder = describe_remainder(
+      replay, reach > 0 ? std::nullopt
+                        : price_stalls(report.series, report.stragglers.episodes, report.findings));
+  insert_by_cost(report.findings, remainder.findings);
+  report.unexplained_ns = remainder.unexplained_ns;
+  for (Finding& finding : report.findings) find_regrid(report.series, finding);
+}
+
+void decode_and_explain(Report& report, const Effort& effort) {
+  const query::Trace& trace = report.trace;
+  Sample sample(trace, report.series, effort);
+  if (report.group) narrow_to(trace, trace.groups()[*report.group], sample, report.series);
+  report.decoded_moments = sample.planes();
+  if (report.series.work.max_ns == 0) return;
+
+  const std::vector<Peers> groups = find_peers(trace, sample, report.group);
+  stand_in_for_finished(trace, report.series, groups, sample);
+  const Peers& largest_group =
+      *std::ranges::max_element(groups, {}, [](const Peers& of) { return of.ranks.size(); });
+  Phases phases = find_roles(trace, report.series, sample, largest_group);
+  split_phases(report.series, sample, groups, phases);
+  for (const size_t column : phases.slack) {
+    if (!is_wait(trace, column)) report.hiding_columns.push_back(column);
+  }
+  Replay replay(trace, report.series, sample, groups, phases);
+  report.account = take_account(replay);
+  if (groups.size() > 1) {
+    for (const Peers& peers : groups) report.groups.push_back(load_of(replay, peers));
+  }
+  explain(report, replay);
+}
+
+}  // namespace
+
+Report::Report(const query::Trace& trace, const query::Selection& selection, const Effort& effort)
+    : trace(trace), group(selection.group) {
+  for (const uint32_t rank : rank_list(selection.peers(trace))) {
+    ++rank_count;
+    cores += trace.threads_of(rank);
+  }
+  StragglerSearch search(trace, selection);
+  series = read_series(trace, selection.steps,
+                       [&](size_t block, const Summary& summary) { search.add(block, summary); });
+  stragglers = std::move(search).finish();
+  decode_and_explain(*this, effort);
+
+  columns = costliest_columns(trace, series);
+  std::erase_if(columns, [&](size_t column) { return !selection.has_column(column); });
+  timeline = draw_up_timeline(trace, series);
+  change = find_change(series);
+  ranks = find_culprits(trace, series, Unit::kRank);
+  std::erase_if(ranks, [&](const Culprit& rank) { return !selection.has_rank(rank.id); });
+  hosts = find_culprits(trace, series, Unit::kHost);
+  const Range<size_t> blocks = trace.blocks(series.steps);
+  for (size_t i = blocks.first; i < blocks.end(); ++i)
+    unbalanced_calls += trace.block(i).unbalanced_calls;
+}
+
+}  // namespace laggard::analysis

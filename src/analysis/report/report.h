@@ -1,0 +1,68 @@
+// Who fell behind, where and when, and what fixing it would save: the figures of `laggard report`.
+// The trace must outlive a report. Making one uses all workers.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "analysis/causes/account.h"
+#include "analysis/causes/culprits.h"
+#include "analysis/causes/finding.h"
+#include "analysis/common/document.h"
+#include "analysis/common/series.h"
+#include "analysis/common/timeline.h"
+#include "analysis/stalls/stragglers.h"
+
+namespace laggard::analysis {
+
+// The figures of ranks that do the same job, from decoded values.
+struct GroupLoad {
+  std::string name;
+  std::vector<uint32_t> ranks;
+  Load work;
+};
+
+// The selection's steps and group narrow everything. Its regions and ranks narrow the tables;
+// totals and findings stay those of all.
+struct Report {
+  Report(const query::Trace& trace, const query::Selection& selection, const Effort& effort = {});
+
+  double core_hours_lost() const { return series.work.imbalance_ns() * cores / 3.6e12; }
+  uint64_t gap_steps() const { return series.steps.count - series.saved_steps; }
+
+  const query::Trace& trace;
+  std::optional<size_t> group;
+  uint32_t rank_count = 0;
+  uint64_t cores = 0;  // One for each thread of those ranks.
+  Series series;
+  size_t decoded_moments = 0;
+
+  Account account;
+  std::vector<Finding> findings;  // In the order in which to fix them.
+  double unexplained_ns = 0;      // Imbalance that is in no finding.
+  std::vector<GroupLoad> groups;
+  std::vector<size_t> hiding_columns;  // Work regions in which ranks wait for each other.
+
+  std::vector<size_t> columns;  // The work regions that ran, the costliest first.
+  Timeline timeline;
+  std::optional<Change> change;
+  std::vector<Culprit> ranks;
+  std::vector<Culprit> hosts;
+  Stragglers stragglers;
+  uint64_t unbalanced_calls = 0;  // In the blocks that hold the selected steps.
+};
+
+// A few whole lines for a terminal: where the time went, and the first findings.
+std::string short_answer(const query::Trace& trace);
+
+// `name` is what the user called the trace, and `rows` the length of its tables.
+Document to_document(const Report& report, std::string_view name, size_t rows);
+nlohmann::ordered_json to_json(const Report& report);
+
+// One page with no scripts, which loads nothing.
+std::string to_html(const Document& document, const Report& report);
+
+}  // namespace laggard::analysis

@@ -1,0 +1,266 @@
+// Lays a report out in sections.
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "analysis/common/figures.h"
+#include "analysis/common/lost_detail.h"
+#include "analysis/report/wording.h"
+
+namespace laggard::analysis {
+namespace {
+
+constexpr size_t kShortAnswerFindings = 3;
+// Findings beyond a table's length are shown all the same if they save this share of the wall time.
+constexpr double kLargeSaving = 0.05;
+// Less of the wall time than this is not mentioned as unexplained, or shown in the tree.
+constexpr double kLeastMentioned = 0.01;
+
+Section opening(const Report& report) {
+  Section section = {"", {headline(report)}};
+  std::ranges::copy(notes(report), std::back_inserter(section.lines));
+  return section;
+}
+
+Section causes(const Report& report, size_t rows) {
+  Section section = {.title = "What to fix, in this order", .bullets = true};
+  const double wall_ns = report.series.wall_ns;
+  size_t shown = std::min(rows, report.findings.size());
+  for (size_t i = shown; i < std::min(2 * rows, report.findings.size()); ++i) {
+    if (report.findings[i].lost_ns >= kLargeSaving * wall_ns) shown = i + 1;
+  }
+  double rest_ns = 0;
+  for (size_t i = 0; i < report.findings.size(); ++i) {
+    const Finding& finding = report.findings[i];
+    // However little it cost, this tells that the machine and not the program was at fault.
+    const bool is_first_interference =
+        finding.is_interference() &&
+        &*std::ranges::find(report.findings, finding.kind, &Finding::kind) == &finding;
+    if (i < shown || is_first_interference) {
+      section.lines.push_back(describe(report, finding).sentences);
+    } else {
+      rest_ns += finding.lost_ns;
+    }
+  }
+  if (const size_t hidden = report.findings.size() - section.lines.size(); hidden > 0) {
+    section.lines.push_back(fmt::format("{} would save {}.", count_text(hidden, "more finding"),
+                                        duration_text(rest_ns)));
+  }
+  return section;
+}
+
+// What the findings leave, or that there are none.
+Section rest(const Report& report) {
+  const double share = report.unexplained_ns / report.series.wall_ns;
+  std::vector<std::string> sentences;
+  if (report.findings.empty() && report.rank_count > 1)
+    sentences.emplace_back("No process or host stands out.");
+  if (share >= kLeastMentioned) {
+    sentences.push_back(fmt::format("{} {} ({}) of imbalance has no pattern that the trace shows.",
+                                    report.findings.empty() ? "The" : "A further",
+                                    duration_text(report.unexplained_ns), percent_text(share)));
+  }
+  if (sentences.empty()) return {};
+  return {"", {fmt::format("{}", fmt::join(sentences, " "))}};
+}
+
+Section stalls(const Report& report, size_t rows) {
+  std::vector<Episode> apart;
+  for (const Episode& episode : report.stragglers.episodes) {
+    if (apart.size() < rows && !is_explained(episode, report.findings)) apart.push_back(episode);
+  }
+  return {"Worst stalls", {}, episode_table(report.trace, apart, rows)};
+}
+
+Section spare(int order, Section section) {
+  section.spare = order;
+  return section;
+}
+
+Section regions(const Report& report, size_t rows) {
+  Section section = {
+      "Where",
+      {},
+      {{"Work region", "Imbalance time", "Load balance", "Imbalance", "Mean a step"}, "<>>>>"}};
+  for (const size_t column :
+       std::span(report.columns).first(std::min(rows, report.columns.size()))) {
+    const Load& load = report.series.regions[column];
+    section.table.rows.push_back(
+        {region_text(report.trace, column), duration_text(load.imbalance_ns()),
+         fmt::format("{:.2f}", load.balance()), percent_text(load.over_mean()),
+         duration_text(load.mean_ns / report.series.saved_steps)});
+  }
+  return section;
+}
+
+// Empty if no region lies inside another.
+Section tree(const Report& report, size_t rows) {
+  Section section = {
+      "Regions and those inside them", {}, {{"Region", "In all", "Itself", "Source"}, "<>><"}};
+  const std::vector<Branch> branches = region_tree(report.trace, report.series);
+  if (std::ranges::all_of(branches, [](const Branch& of) { return of.depth == 0; })) return section;
+  const double wall_ns = report.series.wall_ns;
+  std::vector<double> times = {kLeastMentioned * wall_ns};
+  for (const Branch& branch : branches) times.push_back(branch.inclusive_ns);
+  std::ranges::sort(times, std::greater{});
+  const double least_ns =
+      std::max(times[std::min(rows, times.size()) - 1], kLeastMentioned * wall_ns);
+  bool any_source = false;
+  for (const Branch& branch : branches) {
+    if (branch.inclusive_ns < least_ns || section.table.rows.size() == rows) continue;
+    const Region& region = report.trace.regions()[branch.column];
+    any_source |= !region.source.empty();
+    section.table.rows.push_back(
+        {fmt::format("{:{}}{}", "", 2 * branch.depth, printable(region.name)),
+         percent_text(branch.inclusive_ns / wall_ns),
+         percent_text(report.series.regions[branch.column].mean_ns / wall_ns),
+         printable(region.source)});
+  }
+  if (!any_source) section.table.heads.back().clear();
+  return section;
+}
+
+Section timeline(const Report& report) {
+  Section section = {.title = "When (the slowest process's work over the mean)", .timeline = true};
+  if (!report.change) {
+    section.lines.push_back(fmt::format("No lasting change: {} on average.",
+                                        percent_text(report.series.work.over_mean())));
+    return section;
+  }
+  const auto& [step, until, before, after] = *report.change;
+  const int64_t label = report.trace.time_of(step).label;
+  const bool own_label =
+      label != static_cast<int64_t>(step) && !report.series.moments.back().by_clock;
+  const std::string labelled =
+      own_label ? fmt::format(", from the application's step {}", label) : "";
+  section.lines.push_back(
+      until ? fmt::format("It was worse in {}{}: {} then, and {} otherwise.",
+                          span_text(report.trace, {step, *until - step}), labelled,
+                          percent_text(after.over_mean()), percent_text(before.over_mean()))
+            : fmt::format("It got {} around {}{}: {} before, {} after.",
+                          after.over_mean() > before.over_mean() ? "worse" : "better",
+                          span_text(report.trace, {step, 1}), labelled,
+                          percent_text(before.over_mean()), percent_text(after.over_mean())));
+  return section;
+}
+
+Section culprits(const Report& report, size_t rows) {
+  const query::Hosts& hosts = report.trace.hosts();
+  Section section = {
+      "Who was the slowest",
+      {},
+      {{"Rank", hosts.names.empty() ? "" : "Host", "Slowest in", "Others waited", "Mostly in"},
+       "><>><"}};
+  const auto share = [&](const Culprit& of) {
+    return percent_text(static_cast<double>(of.slowest_steps) / report.series.saved_steps);
+  };
+  for (const Culprit& rank : std::span(report.ranks).first(std::min(rows, report.ranks.size()))) {
+    if (rank.slowest_steps == 0) break;
+    section.table.rows.push_back({std::to_string(rank.id), printable(hosts.name_of(rank.id)),
+                                  share(rank), duration_text(rank.lost_ns),
+                                  region_text(report.trace, rank.column)});
+  }
+  std::vector<std::string> each;
+  for (const Culprit& host : std::span(report.hosts).first(std::min(rows, report.hosts.size()))) {
+    if (host.slowest_steps == 0 || hosts.names.size() == 1) break;
+    each.push_back(fmt::format("{} {} ({} of steps)", printable(hosts.names[host.id]),
+                               duration_text(host.lost_ns), share(host)));
+  }
+  if (!each.empty()) section.lines.push_back(fmt::format("By host: {}.", fmt::join(each, ", ")));
+  return section;
+}
+
+std::string exactness_text(const Report& report) {
+  const size_t moments = report.series.moments.size();
+  const std::string sample = report.decoded_moments == moments
+                                 ? ""
+                                 : fmt::format(" of {} steps, which stand for the others",
+                                               count_text(report.decoded_moments));
+  return fmt::format(
+      "{} estimates, from decoded values{}.",
+      report.group
+          ? "A group's figures are"
+          : "Work and imbalance are exact. Findings, savings and the split of other waiting are",
+      sample);
+}
+
+Section coverage(const Report& report) {
+  const query::Trace& trace = report.trace;
+  const Series& series = report.series;
+  Section section = {"What the trace holds", describe_gaps(trace, series.steps, series.unreadable)};
+  if (std::string given_up = describe_lost_detail(trace); !given_up.empty())
+    section.lines.push_back(std::move(given_up));
+  if (section.lines.empty()) section.lines.emplace_back("Every step, at full detail.");
+  if (const auto tick = std::ranges::find(series.moments, true, &Moment::by_clock);
+      tick != series.moments.end()) {
+    section.lines.push_back(fmt::format(
+        "{} is a tick of the clock, of {}. Imbalance that moves faster shows only as waiting.",
+        tick == series.moments.begin() ? "A step here"
+                                       : fmt::format("From step {} on, a step", tick->steps.first),
+        duration_text(trace.block(tick->block).tick_ns)));
+  }
+  if (series.moments.size() < series.saved_steps)
+    section.lines.emplace_back(
+        "Where steps lost their lists, the true imbalance is at least what is shown.");
+  if (trace.steps() == 1 && trace.ended() && trace.end()->how() == format::End::FINISHED &&
+      !series.moments.empty() && !series.moments[0].by_clock) {
+    section.lines.emplace_back(
+        "The whole run is one step, which hides when anything happened: end steps with "
+        "laggard_step, or with a collective that `run --mpi-step` names.");
+  }
+  if (report.unbalanced_calls > 0) {
+    section.lines.push_back(
+        fmt::format("Unbalanced calls: {} (a begin without an end, or the reverse), so some time "
+                    "may be booked to the wrong region.",
+                    count_text(report.unbalanced_calls)));
+  }
+  if (series.saved_steps > 0) section.lines.back().append(" ").append(exactness_text(report));
+  return section;
+}
+
+std::string title(const Report& report, std::string_view name) {
+  const query::Trace& trace = report.trace;
+  const StepRange steps = report.series.steps;
+  std::string processes = count_text(report.rank_count, "process");
+  if (report.group) {
+    processes += " in group " + printable(trace.groups()[*report.group].name);
+  } else if (!trace.hosts().names.empty()) {
+    processes += " on " + count_text(trace.hosts().names.size(), "host");
+  }
+  return fmt::format(
+      "{}: {}, {}, {}", printable(name), processes, count_text(trace.regions().size(), "region"),
+      steps.count == trace.steps() || steps.count == 0 ? count_text(steps.count, "step")
+                                                       : steps_text(steps));
+}
+
+}  // namespace
+
+std::string short_answer(const query::Trace& trace) {
+  Report report(trace, query::Selection::all(trace));
+  while (!report.findings.empty() &&
+         report.findings.back().lost_ns < kLeastMentioned * report.series.wall_ns &&
+         report.findings.back().ranks.empty())
+    report.findings.pop_back();
+  std::string text = to_terminal(opening(report));
+  if (report.series.work.max_ns == 0 || report.rank_count == 1) return text;
+  Section first = causes(report, kShortAnswerFindings);
+  first.title.clear();
+  return text + to_terminal(first) + (report.findings.empty() ? to_terminal(rest(report)) : "");
+}
+
+Document to_document(const Report& report, std::string_view name, size_t rows) {
+  Document document = {title(report, name), {opening(report)}};
+  if (report.series.work.max_ns > 0) {
+    for (const Section& section :
+         {causes(report, rows), rest(report), spare(1, regions(report, rows)),
+          spare(2, tree(report, 2 * rows)), timeline(report), spare(4, culprits(report, rows)),
+          spare(3, stalls(report, rows))}) {
+      if (!section.lines.empty() || !section.table.rows.empty())
+        document.sections.push_back(section);
+    }
+  }
+  document.sections.push_back(coverage(report));
+  return document;
+}
+
+}  // namespace laggard::analysis

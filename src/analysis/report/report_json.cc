@@ -1,0 +1,184 @@
+// A report as one JSON object. docs/reading.md describes its fields.
+#include <nlohmann/json.hpp>
+
+#include <algorithm>
+#include <cmath>
+
+#include "analysis/common/lost_detail.h"
+#include "analysis/report/wording.h"
+#include "model/text.h"
+#include "query/whereabouts.h"
+
+namespace laggard::analysis {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr size_t kJsonRows = 20;
+
+template <typename Value>
+Json or_null(bool known, const Value& value) {
+  return known ? Json(value) : Json();
+}
+
+Json region_name(const query::Trace& trace, std::optional<size_t> column) {
+  return column ? Json(valid_utf8(trace.regions()[*column].name)) : Json();
+}
+
+Json with_load(Json json, const Load& load) {
+  json["max_ns"] = std::round(load.max_ns);
+  json["mean_ns"] = std::round(load.mean_ns);
+  json["imbalance_ns"] = std::round(load.imbalance_ns());
+  json["load_balance"] = load.balance();
+  json["percent_imbalance"] = 100 * load.over_mean();
+  return json;
+}
+
+template <typename Item, typename Convert>
+Json array_of(const std::vector<Item>& items, Convert convert, size_t most = SIZE_MAX) {
+  Json array = Json::array();
+  for (size_t i = 0; i < std::min(items.size(), most); ++i) array.push_back(convert(items[i]));
+  return array;
+}
+
+Json finding_json(const Report& report, const Finding& finding) {
+  const FindingText text = describe(report, finding);
+  return {{"kind", text.kind},
+          {"title", text.title},
+          {"first_step", finding.steps.first},
+          {"steps", finding.steps.count},
+          {"touched_steps", finding.touched_steps},
+          {"period", or_null(finding.period != 0, finding.period)},
+          {"when", text.when},
+          {"ranks", finding.ranks},
+          {"host", text.host ? Json(valid_utf8(report.trace.hosts().names[*text.host])) : Json()},
+          {"who", text.who},
+          {"region",
+           region_name(report.trace, finding.column ? finding.column : finding.regrid_column)},
+          {"percent_over_mean", 100 * finding.over_mean()},
+          {"lost_ns", std::round(finding.lost_ns)},
+          {"dealt_out_ns", finding.shared_ns ? Json(std::round(*finding.shared_ns)) : Json()},
+          {"text", text.sentences}};
+}
+
+Json with_blame(Json json, const Culprit& culprit) {
+  json["slowest_steps"] = culprit.slowest_steps;
+  json["listed_steps"] = culprit.listed_steps;
+  json["lost_ns"] = std::round(culprit.lost_ns);
+  return json;
+}
+
+Json budget_json(const query::Trace& trace) {
+  const LostDetail found = find_lost_detail(trace);
+  return {
+      {"budget_bytes", trace.header().budget_bytes()},
+      {"stored_bytes", trace.stored_bytes()},
+      {"loosened_steps", found.steps.loosened},
+      {"widened_steps", found.steps.widened},
+      {"unlisted_steps", found.steps.unlisted},
+      {"gap_steps", found.budget_gap_steps},
+      {"needed_budget_bytes", or_null(found.needed_budget_bytes != 0, found.needed_budget_bytes)},
+      {"text", describe_lost_detail(trace)}};
+}
+
+Json change_json(const std::optional<Change>& change) {
+  if (!change) return {};
+  return {{"step", change->step},
+          {"until_step", change->until ? Json(*change->until) : Json()},
+          {"percent_imbalance_before", 100 * change->before.over_mean()},
+          {"percent_imbalance_after", 100 * change->after.over_mean()}};
+}
+
+void add_answer(const Report& report, Json& json) {
+  json["wall_ns"] = std::round(report.series.wall_ns);
+  json["headline"] = headline(report);
+  json["account"] = array_of(parts_of(report), [](const AccountPart& part) {
+    return Json{{"part", part.name},
+                {"label", part.label},
+                {"ns", std::round(part.ns)},
+                {"least_ns", std::round(part.least_ns)},
+                {"most_ns", std::round(part.most_ns)}};
+  });
+  json["findings"] =
+      array_of(report.findings, [&](const Finding& of) { return finding_json(report, of); });
+  json["unexplained_ns"] = std::round(report.unexplained_ns);
+  json["notes"] = notes(report);
+  json["groups"] = array_of(report.groups, [](const GroupLoad& of) {
+    return with_load({{"name", valid_utf8(of.name)},
+                      {"ranks", query::describe_ranks(query::ranges_of(of.ranks))}},
+                     of.work);
+  });
+  json["whereabouts"] = query::describe_whereabouts(report.trace.whereabouts());
+}
+
+void add_tables(const Report& report, Json& json) {
+  const query::Trace& trace = report.trace;
+  json["regions"] = array_of(report.columns, [&](size_t column) {
+    return with_load({{"name", region_name(trace, column)}}, report.series.regions[column]);
+  });
+  json["tree"] = array_of(region_tree(trace, report.series), [&](const Branch& of) {
+    return Json{{"name", region_name(trace, of.column)},
+                {"parent", region_name(trace, trace.parent_of(of.column))},
+                {"kind", query::kind_name(trace.regions()[of.column].kind)},
+                {"mean_ns", std::round(report.series.regions[of.column].mean_ns)},
+                {"inclusive_ns", std::round(of.inclusive_ns)}};
+  });
+  json["change"] = change_json(report.change);
+  json["processes"] = array_of(
+      report.ranks,
+      [&](const Culprit& of) {
+        const std::string_view host = trace.hosts().name_of(of.id);
+        return with_blame({{"rank", of.id},
+                           {"host", or_null(!host.empty(), valid_utf8(host))},
+                           {"region", region_name(trace, of.column)}},
+                          of);
+      },
+      kJsonRows);
+  json["hosts"] = array_of(
+      report.hosts,
+      [&](const Culprit& of) {
+        return with_blame({{"host", valid_utf8(trace.hosts().names[of.id])}}, of);
+      },
+      kJsonRows);
+  json["episode_count"] = report.stragglers.episodes.size();
+  json["episodes"] = array_of(
+      report.stragglers.episodes,
+      [&](const Episode& of) { return Json::parse(to_json_line(trace, of)); }, kJsonRows);
+}
+
+void add_coverage(const Report& report, Json& json) {
+  const query::Trace& trace = report.trace;
+  json["decoded_windows"] = report.decoded_moments;
+  json["gaps"] = Json::array();
+  for (const query::Window& window : trace.windows(report.series.steps)) {
+    if (!window.saved()) json["gaps"].push_back(query::describe_window(trace, window));
+  }
+  json["unreadable"] = array_of(report.series.unreadable, [](const Unreadable& part) {
+    return Json{{"first_step", part.steps.first}, {"steps", part.steps.count}};
+  });
+  json["damage"] = array_of(list_damage(trace, report.series.unreadable), valid_utf8);
+  json["unbalanced_calls"] = report.unbalanced_calls;
+  json["budget"] = budget_json(trace);
+}
+
+}  // namespace
+
+Json to_json(const Report& report) {
+  const query::Trace& trace = report.trace;
+  const Series& series = report.series;
+  Json json = with_load({{"run", valid_utf8(trace.header().run())},
+                         {"state", trace.state()},
+                         {"ranks", report.rank_count},
+                         {"first_step", series.steps.first},
+                         {"steps", series.steps.count},
+                         {"saved_steps", series.saved_steps},
+                         {"gap_steps", report.gap_steps()}},
+                        series.work);
+  json["core_hours_lost"] = report.core_hours_lost();
+  add_answer(report, json);
+  add_tables(report, json);
+  add_coverage(report, json);
+  return json;
+}
+
+}  // namespace laggard::analysis

@@ -1,0 +1,56 @@
+// A report's sentences, which the terminal, the web page and the JSON share. All text is already
+// printable. Pure functions.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "analysis/report/report.h"
+
+namespace laggard::analysis {
+
+struct FindingText {
+  std::string_view kind;  // For JSON.
+  std::string_view title;
+  std::string who;  // Empty if no ranks are named.
+  std::optional<uint32_t> host;
+  std::string when;
+  std::string sentences;  // All of it, with the title and the saving.
+};
+
+FindingText describe(const Report& report, const Finding& finding);
+
+struct AccountPart {
+  std::string_view name;  // For JSON.
+  std::string_view label;
+  double ns = 0;
+  double least_ns = 0;
+  double most_ns = 0;
+};
+
+std::vector<AccountPart> parts_of(const Report& report);
+
+// The wall time and where it went, then the load balance.
+std::string headline(const Report& report);
+
+// What else a reader must know to take the figures rightly: how the run ended, who left early, and
+// what was not seen.
+std::vector<std::string> notes(const Report& report);
+
+// "step 7", "steps 7-26 (0:07.000 to 0:27.000)", or for ticks of the clock their times alone.
+std::string span_text(const query::Trace& trace, StepRange steps);
+// Empty for none.
+std::string region_text(const query::Trace& trace, std::optional<size_t> column);
+
+// A region with those inside it. Times are means over the ranks, summed over the run.
+struct Branch {
+  size_t column = 0;
+  size_t depth = 0;
+  double inclusive_ns = 0;
+};
+
+// Each region before those inside it, and among siblings the longest first.
+std::vector<Branch> region_tree(const query::Trace& trace, const Series& series);
+
+}  // namespace laggard::analysis

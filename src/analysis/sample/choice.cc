@@ -1,0 +1,161 @@
+#include "analysis/sample/choice.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <numbers>
+#include <numeric>
+#include <set>
+
+#include "analysis/common/statistics.h"
+#include "query/parallel.h"
+
+namespace laggard::analysis {
+namespace {
+
+// Each decoded moment costs time in every fit, however few values it has.
+constexpr size_t kMostMoments = 65'536;
+// Each stand-in is compared with every moment.
+constexpr size_t kMostStandIns = 192;
+constexpr size_t kLeastStandIns = 48;
+constexpr size_t kMostComparisons = 20'000'000;
+// A region with less of the run cannot hold a cause worth telling.
+constexpr double kLeastShareOfRun = 0.015;
+// A whole run apart counts like tallies that differ by this share of a step.
+constexpr float kDistanceOfTime = 0.03F;
+// Moments within this many times the usual distance of a stand-in differ from it only by noise.
+constexpr double kNoiseDistances = 1.5;
+// Besides its columns, a plane needs room for its phases' sums and what is taken from them.
+constexpr size_t kWorkingColumns = 2;
+constexpr size_t kMomentsAtOnce = 2048;
+
+class Chooser {
+ public:
+  Chooser(const query::Trace& trace, const Series& series)
+      : series_(series),
+        distances_(series.moments.size(), std::numeric_limits<float>::max()),
+        nearest_(series.moments.size()) {
+    const double time_ns = kDistanceOfTime * series.recorded_ns / series.saved_steps;
+    for (size_t i = 0; i < series.moments.size(); ++i) {
+      const Moment& moment = series.moments[i];
+      const auto add = [&](double ns) { features_.push_back(ns / moment.steps.count); };
+      for (size_t column = 0; column < series.regions.size(); ++column) {
+        if (series.regions[column].max_ns < kLeastShareOfRun * series.recorded_ns) continue;
+        add(series.loads_of(i)[column].mean_ns);
+        if (!is_wait(trace, column)) add(series.loads_of(i)[column].imbalance_ns());
+      }
+      add(moment.work.imbalance_ns());
+      features_.push_back(time_ns * i / series.moments.size());
+      features_.resize((features_.size() + kLanes - 1) / kLanes * kLanes);
+      if (i == 0) features_.reserve(features_.size() * series.moments.size());
+    }
+    width_ = features_.size() / series.moments.size();
+  }
+
+  size_t count() const { return chosen_.size(); }
+  size_t block_count() const { return blocks_.size(); }
+
+  void choose(uint32_t moment) {
+    if (!chosen_.insert(moment).second) return;
+    blocks_.insert(series_.moments[moment].block);
+    query::parallel_for((distances_.size() - 1) / kMomentsAtOnce + 1, [&](size_t part) {
+      const size_t end = std::min((part + 1) * kMomentsAtOnce, distances_.size());
+      for (size_t other = part * kMomentsAtOnce; other < end; ++other) {
+        const float found = distance(moment, other);
+        if (found >= distances_[other] && other != moment) continue;
+        distances_[other] = found;
+        nearest_[other] = moment;
+      }
+    });
+  }
+
+  // Draws a moment, each as likely as the time that its stand-in accounts for wrongly.
+  void choose_unlike_the_others(bool in_any_block, size_t draw) {
+    const double noise = kNoiseDistances * median(thinned<float>(distances_, kMomentsAtOnce));
+    std::vector<double> running(distances_.size());
+    double sum = 0;
+    for (size_t i = 0; i < distances_.size(); ++i) {
+      const Moment& moment = series_.moments[i];
+      if (distances_[i] > noise && (in_any_block || blocks_.contains(moment.block)))
+        sum += (distances_[i] - noise) * moment.steps.count;
+      running[i] = sum;
+    }
+    const double share = std::fmod((draw + 1) * std::numbers::phi, 1);
+    if (sum > 0) choose(std::ranges::lower_bound(running, share * sum) - running.begin());
+  }
+
+  Choice finish() const {
+    Choice choice = {{chosen_.begin(), chosen_.end()}, {}};
+    for (const uint32_t moment : nearest_) {
+      choice.stand_ins.push_back(std::ranges::lower_bound(choice.moments, moment) -
+                                 choice.moments.begin());
+    }
+    return choice;
+  }
+
+ private:
+  static constexpr size_t kLanes = 8;  // Separate sums, so that the compiler may use vectors.
+
+  float distance(size_t a, size_t b) const {
+    std::array<float, kLanes> sums{};
+    for (size_t i = 0; i < width_; i += kLanes) {
+      for (size_t lane = 0; lane < kLanes; ++lane)
+        sums[lane] += std::abs(features_[a * width_ + i + lane] - features_[b * width_ + i + lane]);
+    }
+    return std::accumulate(sums.begin(), sums.end(), 0.0F);
+  }
+
+  const Series& series_;
+  std::vector<float> features_;
+  size_t width_ = 0;
+  std::vector<float> distances_;
+  std::vector<uint32_t> nearest_;
+  std::set<uint32_t> chosen_;
+  std::set<uint32_t> blocks_;
+};
+
+// Half of the moments are spread evenly over half of the blocks, or all if they can be afforded.
+void choose_evenly(const Series& series, size_t count, size_t most_blocks, Chooser& chooser) {
+  const size_t moments = series.moments.size();
+  const size_t blocks = series.moments.back().block - series.moments.front().block + 1;
+  const size_t places = std::min(count, blocks <= most_blocks ? count : (most_blocks + 1) / 2);
+  for (size_t i = 0; i < count; ++i) {
+    // Golden strides, so that no period of the program's is met always in the same phase.
+    const double share = std::fmod((i + 1) * std::numbers::phi, 1);
+    if (places == count && blocks <= most_blocks) {
+      chooser.choose((i + share) * moments / count);
+      continue;
+    }
+    const uint32_t block = series.moments[(i % places + 0.5) * moments / places].block;
+    const auto start_of = [&](uint32_t of) {
+      return std::ranges::lower_bound(series.moments, of, {}, &Moment::block) -
+             series.moments.begin();
+    };
+    chooser.choose(start_of(block) +
+                   static_cast<size_t>(share * (start_of(block + 1) - start_of(block))));
+  }
+}
+
+}  // namespace
+
+Choice choose_moments(const query::Trace& trace, const Series& series, const Effort& effort) {
+  const size_t plane_values = std::max<size_t>(trace.ranks() * series.regions.size(), 1);
+  const size_t most_planes =
+      std::max<size_t>(effort.held_values / (plane_values + kWorkingColumns * trace.ranks()), 2);
+  if (series.moments.size() <= std::min(most_planes, kMostMoments)) {
+    std::vector<uint32_t> all(series.moments.size());
+    std::iota(all.begin(), all.end(), 0);
+    return {all, all};
+  }
+  const size_t count = std::min(most_planes, std::clamp(kMostComparisons / series.moments.size(),
+                                                        kLeastStandIns, kMostStandIns));
+  const size_t most_blocks =
+      std::max<size_t>(effort.decoded_values / plane_values / kBlockSteps, 1);
+  Chooser chooser(trace, series);
+  choose_evenly(series, count / 2, most_blocks, chooser);
+  for (size_t draw = chooser.count(); draw < count; ++draw)
+    chooser.choose_unlike_the_others(chooser.block_count() < most_blocks, draw);
+  return chooser.finish();
+}
+
+}  // namespace laggard::analysis

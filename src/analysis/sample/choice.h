@@ -1,0 +1,27 @@
+// Chooses the moments to decode. A run too large to decode whole is stood for by some of its
+// moments: each of the others by the one whose exact tallies are most like its own. Uses all
+// workers.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "analysis/common/series.h"
+
+namespace laggard::analysis {
+
+// What a report may spend on decoded values.
+struct Effort {
+  size_t decoded_values = 600'000'000;  // About a third of a second on eight cores.
+  size_t held_values = 80'000'000;      // Four bytes each.
+};
+
+struct Choice {
+  std::vector<uint32_t> moments;    // Rising.
+  std::vector<uint32_t> stand_ins;  // For each of the series' moments, a place in `moments`.
+};
+
+Choice choose_moments(const query::Trace& trace, const Series& series, const Effort& effort);
+
+}  // namespace laggard::analysis

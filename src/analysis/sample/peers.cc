@@ -1,0 +1,205 @@
+#include "analysis/sample/peers.h"
+
+#include <algorithm>
+
+#include "analysis/common/statistics.h"
+
+namespace laggard::analysis {
+namespace {
+
+// A rank works in a region if it takes this share of what another takes there. Less may be a zero
+// that was decoded within its tolerance.
+constexpr float kLeastShareOfRegion = 0.04F;
+// Ranks are alike if either does this share of its work in regions that the other works in.
+constexpr float kLeastCommonWork = 0.4F;
+// With more kinds than this, regions are tasks rather than jobs.
+constexpr size_t kMostKinds = 8;
+constexpr size_t kPlanesToCompare = 16;
+
+// Where each rank does its work.
+class Habits {
+ public:
+  Habits(const query::Trace& trace, const Sample& sample) {
+    std::vector<uint32_t> planes(sample.planes());
+    std::iota(planes.begin(), planes.end(), 0);
+    planes = thinned<uint32_t>(planes, kPlanesToCompare);
+    for (size_t column = 0; column < sample.columns(); ++column) {
+      if (!is_wait(trace, column)) columns_.push_back(column);
+    }
+    sums_.assign(columns_.size(), std::vector<float>(sample.ranks()));
+    for_each_plane(columns_.size(), [&](size_t i) {
+      for (const size_t plane : planes)
+        std::ranges::transform(sums_[i], sample.line(plane, columns_[i]), sums_[i].begin(),
+                               std::plus{});
+    });
+  }
+
+  // Zero if they are not alike.
+  float likeness(uint32_t a, uint32_t b) const {
+    const auto [less, more] = std::minmax({covered(a, b), covered(b, a)});
+    return more < kLeastCommonWork ? 0 : more + less;
+  }
+  float total(uint32_t rank) const {
+    float sum = 0;
+    for (const auto& sums : sums_) sum += sums[rank];
+    return sum;
+  }
+  // The outermost region around a rank's main one in which none of `others` does much.
+  size_t own_column(const query::Trace& trace, uint32_t rank,
+                    std::span<const uint32_t> others) const {
+    const auto most = std::ranges::max_element(sums_, {}, [&](auto& sums) { return sums[rank]; });
+    size_t own = columns_[most - sums_.begin()];
+    for (auto outer = trace.parent_of(own); outer; outer = trace.parent_of(*outer)) {
+      const auto works_there = [&](uint32_t other) {
+        float inside = 0;
+        for (size_t i = 0; i < columns_.size(); ++i)
+          inside += lies_within(trace, columns_[i], *outer) ? sums_[i][other] : 0;
+        return other != rank && inside > kLeastShareOfRegion * total(other);
+      };
+      if (std::ranges::any_of(others, works_there)) break;
+      own = *outer;
+    }
+    return own;
+  }
+
+ private:
+  float covered(uint32_t rank, uint32_t by) const {
+    float common = 0;
+    for (const auto& sums : sums_)
+      common += sums[by] >= kLeastShareOfRegion * sums[rank] ? sums[rank] : 0;
+    return common == total(rank) ? 1 : common / total(rank);
+  }
+
+  std::vector<size_t> columns_;
+  std::vector<std::vector<float>> sums_;
+};
+
+std::vector<Peers> split_by_regions(const query::Trace& trace, const Habits& habits,
+                                    const Group& group) {
+  const std::vector<uint32_t> ranks = rank_list(group.ranks);
+  std::vector<Peers> kinds;
+  std::vector<uint32_t> examples;
+  for (const uint32_t rank : ranks) {
+    size_t kind = kinds.size();
+    float most = 0;
+    for (size_t other = 0; other < examples.size(); ++other) {
+      const float likeness = habits.likeness(rank, examples[other]);
+      if (likeness > most) std::tie(most, kind) = std::pair(likeness, other);
+    }
+    if (kind == kMostKinds) return {{group.name, ranks, {}}};
+    if (kind == kinds.size()) {
+      kinds.emplace_back();
+      examples.push_back(rank);
+    }
+    kinds[kind].ranks.push_back(rank);
+    // An idle rank is like any other, so it gives way to the first that works.
+    if (habits.total(examples[kind]) < kLeastShareOfRegion * habits.total(rank))
+      examples[kind] = rank;
+  }
+  for (size_t i = 0; i < kinds.size(); ++i) {
+    kinds[i].name = kinds.size() == 1
+                        ? group.name
+                        : trace.regions()[habits.own_column(trace, examples[i], examples)].name;
+  }
+  return kinds;
+}
+
+}  // namespace
+
+std::vector<uint32_t> rank_list(const std::vector<RankRange>& ranges) {
+  std::vector<uint32_t> ranks;
+  for (const RankRange& range : ranges) {
+    for (uint32_t rank = range.first; rank < range.end(); ++rank) ranks.push_back(rank);
+  }
+  return ranks;
+}
+
+std::vector<Peers> find_peers(const query::Trace& trace, const Sample& sample,
+                              std::optional<size_t> only_group) {
+  const Habits habits(trace, sample);
+  std::vector<Peers> all;
+  for (size_t group = 0; group < trace.groups().size(); ++group) {
+    if (only_group && group != only_group) continue;
+    for (Peers& peers : split_by_regions(trace, habits, trace.groups()[group])) {
+      peers.few = thinned<uint32_t>(peers.ranks, kFewRanks);
+      all.push_back(std::move(peers));
+    }
+  }
+  return all;
+}
+
+void narrow_to(const query::Trace& trace, const Group& group, Sample& sample, Series& series) {
+  const std::vector<uint32_t> ranks = rank_list(group.ranks);
+  std::vector<Moment> moments(sample.planes());
+  std::vector<std::vector<Load>> loads(sample.planes());
+  for_each_plane(sample.planes(), [&](size_t plane) {
+    Moment& moment = moments[plane];
+    std::vector<RankValue> totals;
+    totals.reserve(ranks.size());
+    for (const uint32_t rank : ranks) totals.push_back({rank, 0});
+    double furthest_ns = 0;
+    for (size_t column = 0; column < sample.columns(); ++column) {
+      const std::span<float> line = sample.line(plane, column);
+      const std::vector<float> own = gather(line, ranks);
+      std::ranges::fill(line, 0.0F);
+      for (size_t i = 0; i < ranks.size(); ++i) line[ranks[i]] = own[i];
+      const Load& load = loads[plane].emplace_back(Load{std::ranges::max(own), mean(own)});
+      moment.recorded_ns += load.mean_ns;
+      if (is_wait(trace, column)) continue;
+      for (size_t i = 0; i < ranks.size(); ++i) totals[i].ns += std::llround(own[i]);
+      moment.work.mean_ns += load.mean_ns;
+      if (load.imbalance_ns() > furthest_ns) moment.slowest_column = column;
+      furthest_ns = std::max(furthest_ns, load.imbalance_ns());
+    }
+    moment.listed =
+        std::ranges::partial_sort_copy(totals, moment.entries, slower).out - moment.entries.begin();
+    moment.work.max_ns = std::max<double>(moment.entries[0].ns, moment.work.mean_ns);
+  });
+  for (size_t i = 0; i < series.moments.size(); ++i) {
+    Moment& moment = series.moments[i];
+    const Moment& own = moments[sample.plane_for(i)];
+    const auto steps = static_cast<double>(moment.steps.count);
+    const auto all_steps = [&](const Load& of) {
+      return Load{of.max_ns * steps, of.mean_ns * steps};
+    };
+    moment.work = all_steps(own.work);
+    moment.running_ranks = ranks.size();
+    moment.recorded_ns = std::max(own.recorded_ns * steps, moment.work.max_ns);
+    moment.wall_ns = std::max(moment.wall_ns, moment.recorded_ns);
+    moment.slowest_column = own.slowest_column;
+    moment.listed = own.listed;
+    moment.entries = own.entries;
+    for (RankValue& entry : moment.entries) entry.ns *= static_cast<int64_t>(moment.steps.count);
+    std::ranges::transform(loads[sample.plane_for(i)], &series.loads[i * sample.columns()],
+                           all_steps);
+  }
+  series.add_up();
+}
+
+void stand_in_for_finished(const query::Trace& trace, const Series& series,
+                           const std::vector<Peers>& groups, Sample& sample) {
+  if (trace.departures().empty()) return;
+  std::vector<uint64_t> last_steps(sample.ranks(), UINT64_MAX);
+  for (const Departure& departure : trace.departures()) {
+    for (const uint32_t rank : rank_list(departure.ranks)) last_steps[rank] = departure.step;
+  }
+  for_each_plane(sample.planes(), [&](size_t plane) {
+    const Moment& moment = series.moments[sample.moment_of(plane)];
+    // A tick in which a rank finishes is only partly filled.
+    const uint64_t end = moment.steps.end() + (moment.by_clock ? 1 : 0);
+    for (const Peers& peers : groups) {
+      std::vector<uint32_t> running;
+      std::vector<uint32_t> gone;
+      for (const uint32_t rank : peers.ranks)
+        (last_steps[rank] < end ? gone : running).push_back(rank);
+      running = thinned<uint32_t>(running, kFewRanks);
+      for (size_t column = 0; !gone.empty() && column < sample.columns(); ++column) {
+        const std::span<float> line = sample.line(plane, column);
+        const auto usual_ns = static_cast<float>(median(gather(line, running)));
+        for (const uint32_t rank : gone) line[rank] = running.empty() ? line[rank] : usual_ns;
+      }
+    }
+  });
+}
+
+}  // namespace laggard::analysis

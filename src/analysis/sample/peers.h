@@ -1,0 +1,37 @@
+// Which ranks can be compared with each other. Callable from any thread.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "analysis/sample/sample.h"
+
+namespace laggard::analysis {
+
+// Ranks that do the same job.
+struct Peers {
+  std::string name;
+  std::vector<uint32_t> ranks;  // Rising.
+  std::vector<uint32_t> few;    // Enough of them to tell what they typically take.
+};
+
+inline constexpr size_t kFewRanks = 192;
+
+// The trace's groups, or `only_group` of them. Each is split further if its ranks do their work in
+// different regions.
+std::vector<Peers> find_peers(const query::Trace& trace, const Sample& sample,
+                              std::optional<size_t> only_group);
+
+// Zeroes all other ranks, and takes the series' figures from these alone, so that they are no
+// longer exact.
+void narrow_to(const query::Trace& trace, const Group& group, Sample& sample, Series& series);
+
+// Gives ranks that had finished their peers' usual values, so that they are neither a yardstick nor
+// a cause.
+void stand_in_for_finished(const query::Trace& trace, const Series& series,
+                           const std::vector<Peers>& groups, Sample& sample);
+
+std::vector<uint32_t> rank_list(const std::vector<RankRange>& ranges);
+
+}  // namespace laggard::analysis

@@ -1,0 +1,57 @@
+// The decoded values that a report works from: a plane of all ranks and columns for each chosen
+// moment. Values are those of one step, however many the moment has. Threads may use different
+// planes at once; decoding uses all workers.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "analysis/common/series.h"
+#include "analysis/sample/choice.h"
+
+namespace laggard::analysis {
+
+class Sample {
+ public:
+  // Tiles that cannot be read are added to the series' `unreadable`, and their blocks left out.
+  Sample(const query::Trace& trace, Series& series, const Effort& effort);
+
+  size_t planes() const { return choice_.moments.size(); }
+  size_t columns() const { return columns_; }
+  uint32_t ranks() const { return ranks_; }
+  // Whether every moment has a plane of its own.
+  bool whole() const { return planes() == choice_.stand_ins.size(); }
+
+  size_t moment_of(size_t plane) const { return choice_.moments[plane]; }
+  size_t plane_for(size_t moment) const { return choice_.stand_ins[moment]; }
+  // The steps that a plane stands for.
+  double weight(size_t plane) const { return weights_[plane]; }
+
+  // One value for each rank.
+  std::span<float> line(size_t plane, size_t column) {
+    return {&values_[(plane * columns_ + column) * ranks_], ranks_};
+  }
+  std::span<const float> line(size_t plane, size_t column) const {
+    return {&values_[(plane * columns_ + column) * ranks_], ranks_};
+  }
+  void add_up(size_t plane, std::span<const size_t> columns, std::span<float> sums) const;
+
+ private:
+  std::vector<Unreadable> decode(const query::Trace& trace, const Series& series);
+
+  uint32_t ranks_;
+  size_t columns_;
+  Choice choice_;
+  std::vector<double> weights_;
+  std::unique_ptr<float[]> values_;  // Not a vector: the workers are the first to touch its pages.
+};
+
+// The values of some ranks.
+std::vector<float> gather(std::span<const float> line, std::span<const uint32_t> ranks);
+
+// Calls `visit` once for each plane below `planes`, on all workers.
+void for_each_plane(size_t planes, const std::function<void(size_t)>& visit);
+
+}  // namespace laggard::analysis

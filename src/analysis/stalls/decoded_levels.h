@@ -1,0 +1,75 @@
+// The decoded work of some ranks over consecutive blocks, as levels of each window's mean step.
+// Immutable once made, which uses all workers.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "analysis/common/coverage.h"
+#include "query/block_reader.h"
+#include "summary/levels.h"
+
+namespace laggard::analysis {
+
+// The saved windows of those blocks that can be read, as planes.
+class WindowPlanes {
+ public:
+  WindowPlanes(const query::Trace& trace, Range<size_t> blocks,
+               std::vector<Unreadable>& unreadable);
+
+  const query::Trace& trace() const { return trace_; }
+  size_t size() const { return planes_.size(); }
+  StepRange steps(size_t plane) const { return planes_[plane].steps; }
+  const query::BlockReader& reader(size_t plane) const { return *planes_[plane].reader; }
+  // The first plane that ends after `step`.
+  size_t plane_of(uint64_t step) const;
+  // The most by which a decoded mean step can be wrong.
+  double tolerance_ns(size_t plane, size_t column) const;
+  // The exact mean step of the ranks, without the slowest half or ten of them.
+  double ordinary_ns(size_t plane, size_t column) const;
+  // The whole window's, if the rank is among its slowest.
+  std::optional<int64_t> exact_ns(size_t plane, size_t column, uint32_t rank) const;
+
+  // Each reader, and its first plane.
+  struct Source {
+    std::unique_ptr<const query::BlockReader> reader;
+    size_t first_plane = 0;
+  };
+  std::span<const Source> sources() const { return sources_; }
+
+ private:
+  struct Plane {
+    StepRange steps;
+    const query::BlockReader* reader;
+    uint32_t plane_in_block;
+  };
+
+  const query::Trace& trace_;
+  std::vector<Source> sources_;
+  std::vector<Plane> planes_;
+};
+
+// Ranks that can be compared with each other.
+struct DecodedLevels {
+  std::vector<uint32_t> ranks;  // Rising.
+  // For each column, a line for each plane. Empty for a wait.
+  std::vector<std::vector<Level>> columns;
+
+  std::span<const Level> lines(size_t column, Range<size_t> planes) const {
+    return std::span(columns[column])
+        .subspan(planes.first * ranks.size(), planes.count * ranks.size());
+  }
+  double ns(size_t column, size_t plane, size_t place) const {
+    return columns[column].empty() ? 0 : ns_of(columns[column][plane * ranks.size() + place]);
+  }
+};
+
+// One for each group that has enough ranks in `tiles`, which rise; the others join the largest.
+// A tile that cannot be read stays zero.
+std::vector<DecodedLevels> decode_levels(const WindowPlanes& planes,
+                                         std::span<const uint32_t> tiles,
+                                         std::vector<Unreadable>& unreadable);
+
+}  // namespace laggard::analysis

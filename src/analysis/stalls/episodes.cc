@@ -1,0 +1,317 @@
+#include "analysis/stalls/episodes.h"
+
+#include <algorithm>
+#include <map>
+#include <numeric>
+#include <tuple>
+
+#include "model/quantile.h"
+#include "query/parallel.h"
+
+namespace laggard::analysis {
+namespace {
+
+// So many ranks do not stall alike at once by chance, wherever they run: this number, and this
+// multiple of those that stall in an ordinary step.
+constexpr size_t kCrowd = 16;
+constexpr size_t kCrowdOverChance = 3;
+// Evenly spaced ranks are a pattern from three. With some missing, it takes more.
+constexpr size_t kLeastSpaced = 3;
+constexpr size_t kLeastSampled = 8;
+// From this share of a group's ranks, the group as a whole had more to do.
+constexpr double kWholeGroup = 0.9;
+// So many equal intervals are a period wherever they lie. Fewer must span most of the run.
+constexpr size_t kSureIntervals = 6;
+
+using Members = boost::container::small_vector<const Spell*, 2>;
+
+// An episode in the making.
+struct Draft {          // NOLINT(bugprone-exception-escape): moving a small_vector does not throw.
+  Members members;      // By rank.
+  uint32_t stride = 0;  // If over 1, its ranks are spaced by multiples of this.
+  uint64_t period = 0;
+
+  uint64_t first_step() const { return members[0]->steps.first; }
+  // The same for each time that something recurs.
+  std::pair<uint32_t, uint32_t> who() const {
+    return {stride, stride > 1 ? members[0]->rank % stride : members[0]->rank};
+  }
+  // Programs leave their output to the first rank, or to one in every so many.
+  bool writes() const { return stride > 1 || (members.size() == 1 && members[0]->rank == 0); }
+};
+
+// Ranks with different loads share the ratio of a slowdown, and the excess of a pause.
+bool alike(const Spell& a, const Spell& b) {
+  const auto [less_ns, more_ns] = std::minmax({a.excess_ns(), b.excess_ns()});
+  return a.has_ratio_like(b) ||
+         static_cast<double>(more_ns) < kLikeness * static_cast<double>(less_ns);
+}
+
+template <typename Value>
+std::pair<Value, size_t> most_common(std::span<const Value> values) {
+  std::map<Value, size_t> counts;
+  for (const Value& value : values) ++counts[value];
+  return *std::ranges::max_element(counts, {}, [](const auto& of) { return of.second; });
+}
+
+// Ranks or steps that lie multiples of a stride apart.
+struct Spacing {
+  uint64_t stride = 0;
+  uint64_t offset = 0;
+
+  bool has(uint64_t place) const { return place % stride == offset; }
+};
+
+// The spacing that three quarters of some places have, if any. They may lack many of its places.
+std::optional<Spacing> spacing_of(std::vector<uint64_t> places) {
+  std::ranges::sort(places);
+  places.erase(std::unique(places.begin(), places.end()), places.end());
+  if (places.size() < kLeastSpaced) return std::nullopt;
+  std::vector<uint64_t> strides;
+  for (size_t i = 1; i < places.size(); ++i) strides.push_back(places[i] - places[i - 1]);
+  if (places.size() >= kLeastSampled) {
+    for (size_t i = 0; i + 2 < strides.size(); ++i)
+      strides[i] = std::gcd(strides[i], std::gcd(strides[i + 1], strides[i + 2]));
+    strides.resize(strides.size() - 2);
+  }
+  const auto [stride, times] = most_common<uint64_t>(strides);
+  if (stride < 2 || (places.size() < kLeastSampled && times < strides.size())) return std::nullopt;
+  for (uint64_t& place : places) place %= stride;
+  const auto [offset, count] = most_common<uint64_t>(places);
+  if (count < std::min(places.size(), kLeastSampled) || 4 * count < 3 * places.size())
+    return std::nullopt;
+  return Spacing{stride, offset};
+}
+
+std::vector<uint64_t> ranks_of(const Members& spells) {
+  std::vector<uint64_t> ranks(spells.size());
+  std::ranges::transform(spells, ranks.begin(), &Spell::rank);
+  return ranks;
+}
+
+// Keeps the members that are evenly spaced, if most are.
+std::optional<Draft> spaced_among(const Members& members) {
+  const std::optional<Spacing> spacing = spacing_of(ranks_of(members));
+  if (!spacing) return std::nullopt;
+  Draft draft = {.members = {}, .stride = static_cast<uint32_t>(spacing->stride)};
+  std::ranges::copy_if(members, std::back_inserter(draft.members),
+                       [&](const Spell* of) { return spacing->has(of->rank); });
+  return draft;
+}
+
+// Those that are like the middle one, in their order. Not for no spells.
+Members typical_among(const Members& spells) {
+  Members like = spells;
+  const auto middle = like.begin() + std::ssize(like) / 2;
+  std::ranges::nth_element(like, middle, {}, &Spell::ratio);
+  const Spell& typical = **middle;
+  like.clear();
+  std::ranges::copy_if(spells, std::back_inserter(like),
+                       [&](const Spell* of) { return alike(*of, typical); });
+  return like;
+}
+
+// Output by very many ranks overfills the blocks, which keep a few of them each time: too few to
+// show their spacing, except over all steps together. `spells` are one region's, by step.
+std::vector<Draft> take_sampled_output(Members& spells) {
+  if (spells.size() < kCrowd) return {};
+  Members like = typical_among(spells);
+  std::vector<uint64_t> steps(like.size());
+  std::ranges::transform(like, steps.begin(), [](const Spell* of) { return of->steps.first; });
+  const std::optional<Spacing> when = spacing_of(std::move(steps));
+  const std::optional<Spacing> who = when ? spacing_of(ranks_of(like)) : std::nullopt;
+  if (!when || !who) return {};
+  std::vector<Draft> drafts;
+  Members rest;
+  auto next = like.begin();
+  for (const Spell* spell : spells) {
+    const bool typical = next != like.end() && *next == spell;
+    next += typical ? 1 : 0;
+    if (!typical || !when->has(spell->steps.first) || !who->has(spell->rank)) {
+      rest.push_back(spell);
+    } else if (drafts.empty() || drafts.back().first_step() != spell->steps.first) {
+      drafts.push_back({{spell}, static_cast<uint32_t>(who->stride), when->stride});
+    } else {
+      drafts.back().members.push_back(spell);
+    }
+  }
+  spells = std::move(rest);
+  return drafts;
+}
+
+// Takes out the spells that are like the middle one, if they are too many or too regular for
+// chance.
+std::optional<Draft> take_crowd(Members& spells, size_t crowd_size) {
+  if (spells.size() < kLeastSpaced) return std::nullopt;
+  const Members like = typical_among(spells);
+  std::optional<Draft> crowd = spaced_among(like);
+  if (!crowd && like.size() < crowd_size) return std::nullopt;
+  if (!crowd) crowd = {like};
+  Members rest;
+  std::ranges::set_difference(spells, crowd->members, std::back_inserter(rest), {}, &Spell::rank,
+                              &Spell::rank);
+  spells = std::move(rest);
+  return crowd;
+}
+
+// `spells` are of one region and about the same steps. Besides crowds, ranks are joined if they
+// share a host or, where hosts are unknown, follow each other.
+void draft_episodes(const query::Hosts& hosts, Members spells, size_t crowd_size,
+                    std::vector<Draft>& drafts) {
+  std::ranges::stable_sort(spells, {}, &Spell::rank);
+  while (std::optional<Draft> crowd = take_crowd(spells, crowd_size))
+    drafts.push_back(std::move(*crowd));
+  const auto host_of = [&](const Spell* of) {
+    return hosts.of_rank.empty() ? 0 : hosts.of_rank[of->rank];
+  };
+  std::ranges::stable_sort(spells, {}, host_of);
+  auto first_nearby = std::ssize(drafts);
+  const Spell* before = nullptr;
+  for (const Spell* spell : spells) {
+    const bool nearby =
+        before != nullptr && (hosts.of_rank.empty() ? before->rank + 1 == spell->rank
+                                                    : host_of(before) == host_of(spell));
+    if (!nearby) first_nearby = std::ssize(drafts);
+    before = spell;
+    const auto like = std::find_if(drafts.begin() + first_nearby, drafts.end(),
+                                   [&](const Draft& of) { return alike(*of.members[0], *spell); });
+    (like != drafts.end() ? *like : drafts.emplace_back()).members.push_back(spell);
+  }
+}
+
+// How many of `spells`, which are by step, start in the median step.
+size_t usual_starts(const Members& spells, StepRange searched) {
+  if (2 * spells.size() < searched.count) return 0;
+  std::vector<size_t> starts(searched.count);
+  for (const Spell* spell : spells) {
+    if (searched.contains(spell->steps.first)) ++starts[spell->steps.first - searched.first];
+  }
+  return quantile(std::move(starts), 0.5);
+}
+
+// `spells` are one region's.
+std::vector<Draft> draft_region(const query::Hosts& hosts, Members& spells, StepRange searched) {
+  std::ranges::stable_sort(spells, {},
+                           [](const Spell* of) { return std::pair(of->steps.first, of->rank); });
+  std::vector<Draft> drafts = take_sampled_output(spells);
+  const size_t crowd_size = kCrowd + kCrowdOverChance * usual_starts(spells, searched);
+  std::vector<Members> open;  // Spells that share most of their steps with the first.
+  const auto close_before = [&](uint64_t step) {
+    const auto ended = std::stable_partition(
+        open.begin(), open.end(), [&](const Members& of) { return of[0]->steps.end() > step; });
+    for (Members& members : std::span(ended, open.end()))
+      draft_episodes(hosts, std::move(members), crowd_size, drafts);
+    open.erase(ended, open.end());
+  };
+  uint64_t step = 0;
+  for (const Spell* spell : spells) {
+    if (std::exchange(step, spell->steps.first) != spell->steps.first) close_before(step);
+    const auto same = std::ranges::find_if(open, [&](const Members& of) {
+      const uint64_t shared = std::min(of[0]->steps.end(), spell->steps.end()) - step;
+      return 3 * shared > 2 * std::max(of[0]->steps.count, spell->steps.count);
+    });
+    (same != open.end() ? *same : open.emplace_back()).push_back(spell);
+  }
+  close_before(UINT64_MAX);
+  return drafts;
+}
+
+bool is_whole_group(const query::Trace& trace, const Draft& draft) {
+  if (trace.groups().size() < 2 || draft.members.size() < 2) return false;
+  std::map<size_t, size_t> counts;
+  for (const Spell* spell : draft.members) ++counts[trace.group_of(spell->rank)];
+  return std::ranges::all_of(counts, [&](const auto& of) {
+    return static_cast<double>(of.second) >= kWholeGroup * count_of(trace.groups()[of.first].ranks);
+  });
+}
+
+// `series` are by step, and of the same ranks and region.
+void mark_period(std::span<Draft> series, StepRange searched) {
+  if (series.size() < 3) return;
+  std::vector<uint64_t> intervals;
+  for (size_t i = 1; i < series.size(); ++i)
+    intervals.push_back(series[i].first_step() - series[i - 1].first_step());
+  const auto [period, count] = most_common<uint64_t>(intervals);
+  const bool spans = count >= kSureIntervals || (count + 2) * period >= searched.count;
+  if (period == 0 || count < 2 || !spans || 2 * count < intervals.size()) return;
+  const auto has = [&](uint64_t step) {
+    return std::ranges::binary_search(series, step, {}, &Draft::first_step);
+  };
+  for (Draft& draft : series) {
+    const uint64_t step = draft.first_step();
+    if (has(step + period) || has(step - period) || has(step + 2 * period) ||
+        has(step - 2 * period))
+      draft.period = period;
+  }
+}
+
+void mark_periods(std::vector<Draft>& drafts, StepRange searched) {
+  std::ranges::stable_sort(drafts, {},
+                           [](const Draft& of) { return std::pair(of.who(), of.first_step()); });
+  for (auto first = drafts.begin(); first != drafts.end();) {
+    const auto end = std::find_if(first, drafts.end(),
+                                  [&](const Draft& of) { return of.who() != first->who(); });
+    mark_period({first, end}, searched);
+    first = end;
+  }
+}
+
+// Without ranks if none is selected.
+Episode episode_of(const Draft& draft, const query::Selection& selection) {
+  Episode episode = {
+      .steps = {}, .ranks = {}, .column = draft.members[0]->column, .period = draft.period};
+  for (const Spell* spell : draft.members) {
+    if (!selection.has_rank(spell->rank) || !selection.steps.overlaps(spell->steps)) continue;
+    episode.ranks.push_back(spell->rank);
+    episode.all_ranks_excess_ns += spell->excess_ns();
+    if (episode.ranks.size() > 1 && spell->excess_ns() <= episode.excess_ns()) continue;
+    episode.steps = spell->steps;
+    episode.worst_rank = spell->rank;
+    episode.ns = spell->ns;
+    episode.usual_ns = spell->usual_ns;
+    episode.elsewhere_ns = spell->elsewhere_ns;
+    episode.exact = spell->exact;
+  }
+  return episode;
+}
+
+void sort_worst_first(std::vector<Episode>& episodes) {
+  // Sorting keys is several times quicker than moving episodes about.
+  std::vector<std::pair<int64_t, size_t>> order;
+  order.reserve(episodes.size());
+  for (const Episode& episode : episodes) order.emplace_back(-episode.excess_ns(), order.size());
+  std::ranges::sort(order);
+  std::vector<Episode> sorted;
+  sorted.reserve(episodes.size());
+  for (const auto& [key, place] : order) sorted.push_back(std::move(episodes[place]));
+  episodes = std::move(sorted);
+}
+
+}  // namespace
+
+void list_episodes(const query::Trace& trace, const std::vector<Spell>& spells, StepRange searched,
+                   const query::Selection& selection, Stragglers& found) {
+  std::vector<Members> by_column(trace.regions().size());
+  for (const Spell& spell : spells) by_column[spell.column].push_back(&spell);
+  query::parallel_in_order(
+      selection.columns.size(),
+      [&](size_t i) {
+        std::vector<Draft> drafts =
+            draft_region(trace.hosts(), by_column[selection.columns[i]], searched);
+        std::erase_if(drafts, [&](const Draft& draft) { return is_whole_group(trace, draft); });
+        mark_periods(drafts, searched);
+        return drafts;
+      },
+      [&](size_t, const std::vector<Draft>& drafts) {
+        for (const Draft& draft : drafts) {
+          Episode episode = episode_of(draft, selection);
+          if (episode.ranks.empty()) continue;
+          (draft.period != 0 && draft.writes() ? found.periodic : found.episodes)
+              .push_back(std::move(episode));
+        }
+      });
+  sort_worst_first(found.episodes);
+  sort_worst_first(found.periodic);
+}
+
+}  // namespace laggard::analysis

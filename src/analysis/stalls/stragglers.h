@@ -1,0 +1,95 @@
+// Lists the times that processes took far longer than they usually do. The writer's stalls are
+// judged again, and the decoded values searched for more; docs/stragglers.md has the rules.
+// Searching uses all workers.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "analysis/common/coverage.h"
+#include "analysis/common/document.h"
+#include "analysis/stalls/spell.h"
+#include "query/selection.h"
+#include "summary/summary.h"
+
+namespace laggard::analysis {
+
+struct Episode {  // NOLINT(bugprone-exception-escape): moving a small_vector does not throw.
+  StepRange steps;
+  boost::container::small_vector<uint32_t, 2> ranks;  // Rising.
+  size_t column = 0;
+  // The steps and these are of the rank that was hit worst. Ranks stall side by side, so this
+  // excess is the most by which the episode can have delayed the run.
+  uint32_t worst_rank = 0;
+  int64_t ns = 0;
+  int64_t usual_ns = 0;
+  int64_t elsewhere_ns = 0;
+  bool exact = true;  // Whether `ns` is. The others are always estimates.
+  int64_t all_ranks_excess_ns = 0;
+  uint64_t period = 0;  // The steps from one recurrence to the next, if it is periodic.
+
+  int64_t excess_ns() const { return ns - usual_ns + elsewhere_ns; }
+  std::span<const uint32_t> rank_span() const { return {ranks.data(), ranks.size()}; }
+};
+
+// Each list has the worst first.
+struct Stragglers {
+  std::vector<Episode> episodes;
+  // Rank 0 or evenly spaced ranks at even intervals, as writers of output are.
+  std::vector<Episode> periodic;
+  std::vector<Unreadable> unreadable;
+  // Of the selected blocks' steps: those whose values were not searched, and those in which the
+  // writer had more stalls than room.
+  uint64_t unsearched_steps = 0;
+  uint64_t overfull_steps = 0;
+};
+
+// About three seconds of one core. In a selection with more values, the lists say where to look.
+inline constexpr double kUsualSearchValues = 5e8;
+
+// For a caller that reads the blocks' summaries anyway. The trace must outlive it.
+class StragglerSearch {
+ public:
+  StragglerSearch(const query::Trace& trace, query::Selection selection,
+                  double most_values = kUsualSearchValues);
+  ~StragglerSearch();
+
+  // From any thread and in any order, but once for a block.
+  void add(size_t block, const Summary& summary);
+  // Reads whatever else it needs.
+  Stragglers finish() &&;
+
+ private:
+  struct Digest;
+
+  void read_the_rest(std::vector<Unreadable>& unreadable);
+  std::vector<Range<size_t>> leads_to_follow();
+  bool may_end(const Spell& spell) const;
+
+  const query::Trace& trace_;
+  query::Selection selection_;
+  double most_values_;
+  bool whole_ = false;  // All selected values will be searched.
+  Range<size_t> blocks_;
+  std::vector<Digest> digests_;
+};
+
+inline Stragglers find_stragglers(const query::Trace& trace, const query::Selection& selection,
+                                  double most_values = kUsualSearchValues) {
+  return StragglerSearch(trace, selection, most_values).finish();
+}
+
+// Whether the trace ends before the episode does, so that it may be a lasting change.
+bool is_ongoing(const query::Trace& trace, const Episode& episode);
+
+// At most `most` rows, and one for each periodic series.
+Table episode_table(const query::Trace& trace, std::span<const Episode> episodes, size_t most);
+// A sentence for each way in which the list may be incomplete.
+std::vector<std::string> describe_limits(const Stragglers& found);
+std::string to_json_line(const query::Trace& trace, const Episode& episode);
+
+}  // namespace laggard::analysis

@@ -1,0 +1,282 @@
+#include "analysis/stalls/stragglers.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "model/text.h"
+#include "support/summaries.h"
+#include "support/trace_builder.h"
+
+namespace laggard::analysis {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+using Model = testing::Run;
+using testing::slow_down;
+
+constexpr Range<size_t> kAllWork = {0, Model::kWork};
+constexpr Model kCalm = {.ranks = 128, .steps = 160, .spread = 0.01};
+constexpr double kStoredOnly = 0;
+
+query::TraceBuilder builder_for(const Grid& grid) {
+  return query::TraceBuilder({.ranks = grid.ranks().count, .tile_ranks = 256});
+}
+
+query::Trace trace_of(const Grid& grid, const query::BlockOptions& options = {}) {
+  return builder_for(grid).add_steps(Model::regions(), grid, options).end().open();
+}
+
+Stragglers search(const query::Trace& trace, double most_values = kUsualSearchValues) {
+  return find_stragglers(trace, query::Selection::all(trace), most_values);
+}
+
+// Also checks each one's time against the truth.
+std::vector<Episode> episodes_of(const Grid& grid, const query::BlockOptions& options = {},
+                                 double most_values = kUsualSearchValues) {
+  const query::Trace trace = trace_of(grid, options);
+  std::vector<Episode> episodes = search(trace, most_values).episodes;
+  for (const Episode& episode : episodes) {
+    int64_t ns = 0;
+    for (uint64_t step = episode.steps.first; step < episode.steps.end(); ++step)
+      ns += grid.line(step, episode.column)[episode.worst_rank];
+    EXPECT_NEAR(episode.ns, ns, episode.exact ? 0 : 0.1 * ns);
+  }
+  return episodes;
+}
+
+MATCHER_P2(Is, steps, ranks, "") {
+  return arg.steps == steps && arg.ranks.size() == ranks.count && arg.ranks[0] == ranks.first;
+}
+
+auto is(StepRange steps, RankRange ranks) { return Is(steps, ranks); }
+
+TEST(Stragglers, MergeStepsAcrossBlocksAndRanksOfAHost) {
+  Grid grid = kCalm.grid();
+  slow_down(grid, {62, 4}, {32, 8}, {1, 1}, 3);
+  slow_down(grid, {63, 1}, {100, 1}, {1, 1}, 3);
+  for (const uint32_t window_steps : {1, 8}) {
+    for (const double most_values : {kUsualSearchValues, kStoredOnly}) {
+      const std::vector<Episode> found =
+          episodes_of(grid, {.window_steps = window_steps}, most_values);
+      ASSERT_THAT(found, ElementsAre(is({62, 4}, {32, 8}), is({63, 1}, {100, 1})));
+      EXPECT_NEAR(found[0].excess_ns(), 4 * 120e6, 25e6);
+      EXPECT_TRUE(found[0].exact);
+    }
+  }
+}
+
+TEST(Stragglers, LongMildSpellsAreListedWherever) {
+  for (const StepRange steps : {StepRange{70, 48}, {41, 48}, {64, 48}, {16, 48}, {33, 110}}) {
+    for (const Range<size_t> regions : {kAllWork, {1, 1}}) {
+      Grid grid = Model{.ranks = 64, .steps = 200, .spread = 0.05, .noise = 0.04}.grid();
+      slow_down(grid, steps, {9, 1}, regions, 1.8);
+      EXPECT_THAT(episodes_of(grid), ElementsAre(is(steps, {9, 1})));
+    }
+  }
+}
+
+TEST(Stragglers, ACrowdIsListedWholeThoughItFillsTilesAndTheBlocksRoom) {
+  for (const RankRange ranks : {RankRange{256, 256}, {30, 256}, {100, 128}, {0, 450}}) {
+    Grid grid = Model{.ranks = 512, .steps = 128, .spread = 0.03}.grid();
+    slow_down(grid, {25, 10}, ranks, {0, 1}, 2.5);
+    slow_down(grid, {50, 1}, {7, 1}, {5, 1}, 3);
+    const std::vector<Episode> found = episodes_of(grid);
+    EXPECT_THAT(found, ElementsAre(is({25, 10}, ranks), is({50, 1}, {7, 1})));
+  }
+}
+
+TEST(Stragglers, InALargeTraceTheListsSayWhereToLook) {
+  Grid grid = Model{.ranks = 512, .steps = 448, .spread = 0.03}.grid();
+  slow_down(grid, {280, 3}, {256, 256}, {0, 1}, 3);
+  const query::Trace trace = trace_of(grid);
+  const Stragglers found = search(trace, 512 * 7 * 64);
+  EXPECT_THAT(found.episodes, ElementsAre(is({280, 3}, {256, 256})));
+  EXPECT_EQ(found.unsearched_steps, 384U);
+  EXPECT_THAT(describe_limits(found), ElementsAre(HasSubstr("--thorough")));
+}
+
+TEST(Stragglers, NewLoadIsNoneAtABlocksEdgeOrTheRunsEnd) {
+  Grid grid = kCalm.grid();
+  slow_down(grid, {62, 98}, {5, 1}, {0, 1}, 3);
+  slow_down(grid, {150, 10}, {70, 1}, kAllWork, 2);
+  EXPECT_THAT(episodes_of(grid, {}, kStoredOnly), IsEmpty());
+  slow_down(grid, {0, 160}, {50, 1}, {1, 1}, 0.25);  // Too light for the lists to show it.
+  slow_down(grid, {0, 66}, {50, 1}, {1, 1}, 3);
+  EXPECT_THAT(episodes_of(grid), IsEmpty());
+  EXPECT_THAT(episodes_of(grid, {.window_steps = 4}), IsEmpty());
+}
+
+TEST(Stragglers, OneInTheLastStepMayGoOn) {
+  Grid grid = kCalm.grid();
+  slow_down(grid, {159, 1}, {5, 1}, {0, 1}, 3);
+  const query::Trace trace = trace_of(grid);
+  const Stragglers found = search(trace);
+  ASSERT_THAT(found.episodes, ElementsAre(is({159, 1}, {5, 1})));
+  EXPECT_THAT(to_json_line(trace, found.episodes[0]), HasSubstr("\"ongoing\":true"));
+}
+
+TEST(Stragglers, BlocksOfOneStepAreSearchedTogether) {
+  Grid grid = Model{.ranks = 32, .steps = 12}.grid();
+  slow_down(grid, {6, 1}, {20, 1}, {2, 1}, 3);
+  query::TraceBuilder builder = builder_for(grid);
+  for (size_t step = 0; step < grid.windows(); ++step) {
+    Grid plane(1, grid.regions(), grid.ranks());
+    for (size_t region = 0; region < grid.regions(); ++region)
+      std::ranges::copy(grid.line(step, region), plane.line(0, region).begin());
+    builder.add_steps(Model::regions(), plane);
+  }
+  EXPECT_THAT(search(builder.end().open()).episodes, ElementsAre(is({6, 1}, {20, 1})));
+}
+
+TEST(Stragglers, PeriodicOutputIsSetAside) {
+  Grid grid = kCalm.grid();
+  for (size_t step = 5; step < 160; step += 25) slow_down(grid, {step, 1}, {0, 1}, {2, 1}, 8);
+  for (size_t step = 5; step < 160; step += 10) {
+    for (uint32_t rank = 1; rank < 128; rank += 2) slow_down(grid, {step, 1}, {rank, 1}, {1, 1}, 3);
+  }
+  slow_down(grid, {42, 1}, {0, 1}, {2, 1}, 3);
+  for (const double most_values : {kUsualSearchValues, kStoredOnly}) {
+    const Stragglers found = search(trace_of(grid), most_values);
+    EXPECT_THAT(found.episodes, ElementsAre(is({42, 1}, {0, 1})));
+    EXPECT_EQ(found.periodic.size(), 7U + 16U);
+  }
+}
+
+TEST(Stragglers, OutputThatOverfillsTheBlocksIsSetAside) {
+  for (const size_t period : {4, 6}) {
+    Grid grid = Model{.ranks = 256, .steps = 200, .spread = 0.01}.grid();
+    for (size_t step = 3; step < 200; step += period) {
+      for (uint32_t rank = 0; rank < 256; rank += 2)
+        slow_down(grid, {step, 1}, {rank, 1}, {1, 1}, 8);
+    }
+    slow_down(grid, {42, 1}, {77, 1}, {0, 1}, 3);
+    EXPECT_THAT(episodes_of(grid), ElementsAre(is({42, 1}, {77, 1})));
+  }
+}
+
+TEST(Stragglers, TwoStepsAreEnough) {
+  for (const uint64_t step : {0, 1}) {
+    Grid grid = Model{.ranks = 256, .steps = 2, .spread = 0.01}.grid();
+    EXPECT_THAT(episodes_of(grid), IsEmpty());
+    slow_down(grid, {step, 1}, {77, 1}, {0, 1}, 3);
+    EXPECT_THAT(episodes_of(grid), ElementsAre(is({step, 1}, {77, 1})));
+  }
+}
+
+TEST(Stragglers, PeriodicStallsAreListedWhateverTheirSize) {
+  for (const RankRange ranks : {RankRange{77, 1}, {32, 32}}) {
+    for (const double factor : {3, 6, 50}) {
+      Grid grid = kCalm.grid();
+      for (size_t step = 5; step < 160; step += 25)
+        slow_down(grid, {step, 1}, ranks, {2, 1}, factor);
+      const query::Trace trace = trace_of(grid);
+      const Stragglers found = search(trace);
+      ASSERT_EQ(found.episodes.size(), 7U);
+      EXPECT_EQ(found.episodes[0].period, 25U);
+      EXPECT_EQ(episode_table(trace, found.episodes, 20).rows.size(), 1U);
+    }
+  }
+}
+
+TEST(Stragglers, ASmallLastTileIsNotBlamedForAStepThatAllShare) {
+  Grid grid = Model{.ranks = 259, .spread = 0.01}.grid();
+  slow_down(grid, {20, 1}, {0, 259}, {1, 1}, 3);
+  slow_down(grid, {40, 1}, {256, 3}, {1, 1}, 3);
+  EXPECT_THAT(episodes_of(grid), ElementsAre(is({40, 1}, {256, 3})));
+}
+
+TEST(Stragglers, StepsAreComparedWithOthersOfTheirLength) {
+  for (const uint64_t seed : {1, 2, 3}) {
+    Grid grid = Model{.ranks = 16, .steps = 120, .spread = 0.01, .seed = seed}.grid();
+    std::mt19937_64 random(seed);
+    std::lognormal_distribution<double> noise(0, 0.5);
+    for (size_t step = 0; step < 120; ++step) {
+      for (uint32_t rank = 0; rank < 16 && step % 3 != 0; ++rank)
+        slow_down(grid, {step, 1}, {rank, 1}, kAllWork, 1e-5 * noise(random));
+    }
+    slow_down(grid, {60, 1}, {3, 1}, {1, 1}, 3);
+    const std::vector<Episode> found = episodes_of(grid);
+    ASSERT_THAT(found, ElementsAre(is({60, 1}, {3, 1})));
+    EXPECT_NEAR(found[0].excess_ns(), 120e6, 10e6);
+  }
+}
+
+TEST(Stragglers, IdleRanksDoNotMakeTheOthersRhythmAStall) {
+  Grid grid = Model{.ranks = 16, .steps = 100, .spread = 0.01}.grid();
+  slow_down(grid, {0, 100}, {10, 6}, {1, 1}, 0.01);
+  for (const size_t step : {7, 30, 31, 58, 80}) slow_down(grid, {step, 1}, {0, 10}, {1, 1}, 3);
+  EXPECT_THAT(episodes_of(grid), IsEmpty());
+}
+
+TEST(Stragglers, EachGroupHasItsOwnRhythm) {
+  Grid grid = kCalm.grid();
+  for (const size_t step : {7, 30, 58, 80, 133}) slow_down(grid, {step, 1}, {96, 32}, {1, 1}, 3);
+  slow_down(grid, {58, 1}, {100, 1}, {1, 1}, 3);
+  const query::Trace trace = builder_for(grid)
+                                 .set_groups({{"air", {{0, 96}}}, {"sea", {{96, 32}}}})
+                                 .add_steps(Model::regions(), grid)
+                                 .end()
+                                 .open();
+  const Stragglers found = search(trace);
+  ASSERT_THAT(found.episodes, ElementsAre(is({58, 1}, {100, 1})));
+  EXPECT_NEAR(found.episodes[0].excess_ns(), 360e6, 30e6);
+}
+
+TEST(Stragglers, ACoarseTimersTickIsNone) {
+  Grid grid(200, 7, {0, 64});
+  std::mt19937_64 random(1);
+  for (size_t step = 0; step < 200; ++step) {
+    for (int64_t& ns : grid.line(step, 0)) ns = random() % 20 == 0 ? 20'000'000 : 10'000'000;
+  }
+  for (const size_t step : {89, 91}) grid.line(step, 0)[5] = 10'000'000;
+  grid.line(90, 0)[5] = 40'000'000;
+  EXPECT_THAT(episodes_of(grid), ElementsAre(is({90, 1}, {5, 1})));
+}
+
+// Ranks work, then wait for the slowest, and the clock cuts that into ticks of 100 ms.
+Grid ticks_of(double work_ms, double heavy_share, double stall_ms) {
+  constexpr size_t kTicks = 300;
+  Grid grid(kTicks, 7, {0, 16});
+  const auto spend = [&](uint32_t rank, size_t region, double from_ms, double to_ms) {
+    for (auto tick = static_cast<size_t>(from_ms / 100); tick < kTicks && tick * 100.0 < to_ms;
+         ++tick)
+      grid.line(tick, region)[rank] += std::llround(
+          1e6 * (std::min(to_ms, tick * 100.0 + 100) - std::max(from_ms, tick * 100.0)));
+  };
+  std::mt19937_64 random(1);
+  std::normal_distribution<double> noise(1, 0.02);
+  for (double now_ms = 0; now_ms < kTicks * 100;) {
+    std::array<double, 16> ends_ms{};
+    for (double& end_ms : ends_ms) end_ms = now_ms + work_ms * noise(random);
+    ends_ms[2] += work_ms * heavy_share;
+    if (now_ms > 15'000) ends_ms[11] += std::exchange(stall_ms, 0);
+    const double next_ms = std::ranges::max(ends_ms) + work_ms / 50;
+    for (uint32_t rank = 0; rank < 16; ++rank) {
+      spend(rank, 1, now_ms, ends_ms[rank]);
+      spend(rank, Model::kWait, ends_ms[rank], next_ms);
+    }
+    now_ms = next_ms;
+  }
+  return grid;
+}
+
+TEST(Stragglers, WhereTheClockCutsAStallIsTheTimeThatOthersWaited) {
+  const query::BlockOptions clock = {.tick_ns = 100'000'000};
+  for (const double work_ms : {3, 70, 330}) {
+    for (const double heavy_share : {0.0, 0.8}) {
+      SCOPED_TRACE(::testing::Message() << work_ms << " ms, " << heavy_share);
+      EXPECT_THAT(episodes_of(ticks_of(work_ms, heavy_share, 0), clock), IsEmpty());
+      const std::vector<Episode> found = episodes_of(ticks_of(work_ms, heavy_share, 2000), clock);
+      ASSERT_EQ(found.size(), 1U);
+      EXPECT_THAT(found[0].ranks, ElementsAre(11));
+      EXPECT_NEAR(found[0].excess_ns(), 2e9, 0.35e9);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace laggard::analysis
