@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 #include "model/error.h"
 #include "model/limits.h"
@@ -104,17 +105,28 @@ BlockShape shape_of(const Header& header, const Block& block, uint64_t next_step
   require(header.window_error_ppm() <= 1'000'000 && block.region_error_ppm() <= 1'000'000);
   shape.bounds = {header.window_error_ppm(), std::nullopt};
   if (block.region_error_ppm() != 0) shape.bounds.region_ppm = block.region_error_ppm();
+  shape.bounds.own_ppm = {block.own_error_ppm().begin(), block.own_error_ppm().end()};
+  require(shape.bounds.own_ppm.empty() || shape.bounds.own_ppm.size() == shape.regions.size());
+  for (const uint32_t ppm : shape.bounds.own_ppm) {
+    require(ppm <= shape.bounds.region_ppm.value_or(1'000'000));
+  }
   shape.step_lists = block.step_lists();
   shape.codec_version = std::max(block.codec_version(), 1U);
   require(shape.codec_version <= kCodecVersion);
   const uint64_t most_steps = shape.step_lists ? kBlockSteps : kMaxWideBlockSteps;
 
   uint64_t step = block.first_step();
+  const auto width_up_to = [&](uint64_t end) -> uint64_t {
+    if (block.window_widths().empty()) return std::min<uint64_t>(block.window_steps(), end - step);
+    const int window = static_cast<int>(shape.windows.size());
+    return window < block.window_widths_size() ? block.window_widths(window) : 0;
+  };
   const auto save_until = [&](uint64_t end) {
     require(step <= end && end <= next_step);
-    require(step == end || (block.window_steps() > 0 && end - block.first_step() <= most_steps));
+    require(step == end || end - block.first_step() <= most_steps);
     while (step < end) {
-      shape.windows.push_back({step, std::min<uint64_t>(block.window_steps(), end - step)});
+      shape.windows.push_back({step, width_up_to(end)});
+      require(shape.windows.back().count > 0 && shape.windows.back().end() <= end);
       step = shape.windows.back().end();
     }
   };
@@ -124,7 +136,8 @@ BlockShape shape_of(const Header& header, const Block& block, uint64_t next_step
     step += gap.steps();
   }
   save_until(next_step);
-  require(shape.windows.size() <= kBlockSteps);
+  require(shape.windows.size() <= kBlockSteps &&
+          std::cmp_greater_equal(shape.windows.size(), block.window_widths_size()));
   return shape;
 }
 

@@ -14,9 +14,10 @@ int64_t share(int64_t maximum, uint32_t ppm) {
 
 }  // namespace
 
-int64_t ErrorBounds::tolerance(int64_t window_max, int64_t region_max) const {
+int64_t ErrorBounds::tolerance(size_t region, int64_t window_max, int64_t region_max) const {
   const int64_t by_window = share(window_max, window_ppm);
-  return region_ppm ? std::min(by_window, share(region_max, *region_ppm)) : by_window;
+  const std::optional<uint32_t> ppm = ppm_of(region);
+  return ppm ? std::min(by_window, share(region_max, *ppm)) : by_window;
 }
 
 size_t BlockShape::saved_steps() const {

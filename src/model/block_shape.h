@@ -56,10 +56,15 @@ class SharedRegions {
 // Parts per million, so that tolerances are the same integers everywhere.
 struct ErrorBounds {
   uint32_t window_ppm = 20'000;                  // Of the window's maximum.
-  std::optional<uint32_t> region_ppm = 100'000;  // Of the region's maximum in that window.
+  std::optional<uint32_t> region_ppm = 100'000;  // Of any region's maximum in that window.
+  // Empty, or for each region a tighter bound that the budget let it keep, or else zero.
+  std::vector<uint32_t> own_ppm{};
 
+  std::optional<uint32_t> ppm_of(size_t region) const {
+    return region < own_ppm.size() && own_ppm[region] != 0 ? own_ppm[region] : region_ppm;
+  }
   // The largest error that both bounds allow.
-  int64_t tolerance(int64_t window_max, int64_t region_max) const;
+  int64_t tolerance(size_t region, int64_t window_max, int64_t region_max) const;
   bool operator==(const ErrorBounds&) const = default;
 };
 

@@ -62,7 +62,7 @@ int64_t BlockReader::tolerance_ns(size_t plane, size_t column) const {
   for (size_t region = 0; region < block_.columns.size(); ++region) {
     window_max = std::max(window_max, summary_.windows.at(plane, region).max_ns());
   }
-  return block_.shape.bounds.tolerance(window_max, summary_.windows.at(plane, *own).max_ns());
+  return block_.shape.bounds.tolerance(*own, window_max, summary_.windows.at(plane, *own).max_ns());
 }
 
 const codec::BlockDecoder& BlockReader::decoder() const {

@@ -169,7 +169,7 @@ class TileCheck {
       const Tally& tally = tallies.at(plane, region);
       const std::span<const int64_t> line = decoded.line(plane, region);
       const int64_t error = largest_difference(truth[region], line.data());
-      const std::optional<uint32_t> region_ppm = shape_.bounds.region_ppm;
+      const std::optional<uint32_t> region_ppm = shape_.bounds.ppm_of(region);
       if (!within(error, window_max,
                   std::min(shape_.bounds.window_ppm, ErrorBounds{}.window_ppm)) ||
           (region_ppm && !within(error, tally.max_ns(), *region_ppm))) {

@@ -99,7 +99,7 @@ class Visibility {
     const auto error_ns = [&](size_t at) -> int64_t {
       const Tally& tally = tallies_.at(at, stall.region);
       if (std::ranges::count(tally.slowest(), stall.rank, &RankValue::rank) > 0) return 0;
-      return shape_.bounds.tolerance(window_maxima_[at], tally.max_ns());
+      return shape_.bounds.tolerance(stall.region, window_maxima_[at], tally.max_ns());
     };
     const int64_t beside_ns = std::max(error_ns(std::max<size_t>(plane, 1) - 1),
                                        error_ns(std::min(plane + 1, tallies_.planes() - 1)));

@@ -51,7 +51,8 @@ class SummaryCoder {
   }
 
  private:
-  // `steps`, if given, are those inside these windows, and fix their sums.
+  // `steps`, if given, are those inside these windows, and fix their sums. They are all that
+  // there is to say about a window of one step, though version 1 repeats its lists.
   void code_tallies(Tallies& tallies, const Tallies* steps) {
     if (tallies.planes() == 0) return;
     std::vector<Column> columns(tallies.regions() + 1);
@@ -59,6 +60,10 @@ class SummaryCoder {
     size_t step_plane = 0;
     for (size_t plane = 0; plane < tallies.planes(); ++plane) {
       const size_t step_end = steps != nullptr ? step_plane + shape_.windows[plane].count : 0;
+      if (step_end == step_plane + 1 && shape_.codec_version > 1) {
+        std::copy_n(&steps->at(step_plane++, 0), columns.size(), &tallies.at(plane, 0));
+        continue;
+      }
       __int128 work_ns = 0;
       for (size_t region = 0; region < tallies.regions(); ++region) {
         Tally& tally = tallies.at(plane, region);

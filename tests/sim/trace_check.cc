@@ -173,7 +173,7 @@ class TraceCheck {
     check_tally(tallies.total_work(row), work, steps.first);
   }
 
-  void check_values(const query::Window& window, const ErrorBounds& bounds) const {
+  void check_values(const query::Window& window, const query::Block& block) const {
     const Truth truth = truth_of(window.steps);
     int64_t window_max = 0;
     for (const Values& ns : truth) window_max = std::max(window_max, std::ranges::max(ns));
@@ -182,8 +182,8 @@ class TraceCheck {
       if (!column) continue;
       const std::vector<int64_t> ns = region_of(truth, region);
       double allowed = 0.02 * window_max;
-      if (bounds.region_ppm) {
-        allowed = std::min(allowed, *bounds.region_ppm / 1e6 * std::ranges::max(ns) * (1 + 1e-12));
+      if (const auto ppm = block.shape.bounds.ppm_of(block.region_of(*column).value_or(0))) {
+        allowed = std::min(allowed, *ppm / 1e6 * std::ranges::max(ns) * (1 + 1e-12));
       }
       for (const Grid& tile : tiles_) {
         uint32_t rank = tile.ranks().first;
@@ -200,7 +200,7 @@ class TraceCheck {
     const BlockShape& shape = reader.block().shape;
     require(scenario_.short_of_budget || (!shape.widened() && shape.bounds.region_ppm == 100'000),
             "step {} lost detail to an ample budget", window.steps.first);
-    check_values(window, shape.bounds);
+    check_values(window, reader.block());
     check_tallies(reader, reader.summary().windows, window.plane, window.steps);
     for (uint64_t i = 0; i < window.steps.count; ++i) {
       const uint64_t step = window.steps.first + i;

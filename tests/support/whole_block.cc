@@ -46,7 +46,7 @@ std::string find_broken_promise(const BlockShape& shape, const Tallies& tallies,
     }
     for (size_t region = 0; region < truth.regions(); ++region) {
       const Tally& tally = tallies.at(window, region);
-      const int64_t tolerance = shape.bounds.tolerance(window_max, tally.max_ns());
+      const int64_t tolerance = shape.bounds.tolerance(region, window_max, tally.max_ns());
       const int64_t tenth = tally.slowest().back().ns;
       const auto want = truth.line(window, region);
       const auto got = decoded.line(window, region);

@@ -53,7 +53,7 @@ Frame::Frame(const BlockShape& shape, const Tallies& tallies)
       const int64_t region_max = tallies.at(window, region).max_ns();
       LineFacts& line = lines_[region * windows_ + window];
       line.tolerance_ns =
-          std::clamp<int64_t>(shape.bounds.tolerance(window_max, region_max), 0, window_max);
+          std::clamp<int64_t>(shape.bounds.tolerance(region, window_max, region_max), 0, window_max);
     }
     LineFacts& total = lines_[total_work() * windows_ + window];
     total = read_tally(tallies.total_work(window), shape.tiling.ranks, kMaxWindowNs * kMaxRegions);

@@ -85,8 +85,8 @@ class RegionCoder {
       }
       return {.tick_ns = tick_ns_};
     }
-    // Only work is blamed, and a block without the bound for each region has no bytes to spare.
-    if (shape.regions[region].kind != RegionKind::kWork || !shape.bounds.region_ppm) return {};
+    // Only work is blamed, and a region that gave up its own bound has no bytes to spare.
+    if (shape.regions[region].kind != RegionKind::kWork || !shape.bounds.ppm_of(region)) return {};
     const int guard = pass_.choices.guard(region);
     const int coarser = channel.number(guard_, kMaxGuard - guard, kMaxGuard);
     return {.guard = kMaxGuard - coarser};
