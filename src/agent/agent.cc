@@ -6,6 +6,7 @@
 
 #include "agent/own_pace.h"
 #include "tree/merge.h"
+#include "tree/row_packing.h"
 
 namespace laggard::tree {
 namespace {
@@ -184,7 +185,8 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
   rows.set_flush_through(flush_through_);
   *rows.mutable_schedule() = to_wire(schedule_);
   rows.mutable_pace()->set_sent_ns(run_clock_ns());
-  std::string& data = *rows.mutable_data();
+  std::string data;
+  std::vector<size_t> ends;
   const uint64_t share =
       stream.in_step ? std::max<uint64_t>(1, kRowsPerMessage / statuses.size()) : 0;
 
@@ -210,17 +212,18 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
     }
     batch.set_first_step(source.next_step);
     batch.set_steps(std::min(share, steps_to_send(source, status)));
+    if (batch.steps() > 0)
+      source.ring->read(source.next_step, source.next_step + batch.steps(), data);
+    ends.push_back(data.size());
+    if (i == 0) data.reserve(data.size() * statuses.size());
     if (batch.steps() == 0) continue;
 
-    const size_t before = data.size();
-    source.ring->read(source.next_step, source.next_step + batch.steps(), data);
-    batch.set_bytes(data.size() - before);
-    if (before == 0) data.reserve(data.size() * statuses.size());
     if (rows.tables().empty() || *rows.tables().rbegin() != status.regions) {
       rows.add_tables(std::string(status.regions));
     }
     batch.set_table(rows.tables_size() - 1);
   }
+  pack_rows(data, ends, rows);
   return rows;
 }
 

@@ -1,8 +1,9 @@
 #include "tree/census.h"
 
 #include <algorithm>
-#include <cstring>
+#include <array>
 #include <map>
+#include <numeric>
 #include <unordered_map>
 
 #include "format/process_facts.h"
@@ -27,15 +28,6 @@ void add_length(wire::Census::Step& step, int64_t wall_ns) {
   step.set_longest_ns(std::max(step.longest_ns(), wall_ns));
 }
 
-void add_row(wire::Census::Step& step, const RowHeader& header, const Process& process) {
-  const auto since_open_ns = static_cast<uint64_t>(header.end_unix_ns) - process.opened_unix_ns;
-  if (!step.has_label()) step.set_label(header.label);
-  step.set_end_unix_ns(std::max(step.end_unix_ns(), header.end_unix_ns));
-  step.set_since_open_ns(std::max(step.since_open_ns(), static_cast<int64_t>(since_open_ns)));
-  step.set_unbalanced_calls(step.unbalanced_calls() + header.unbalanced);
-  add_length(step, header.wall_ns);
-}
-
 void join_step(wire::Census::Step& into, const wire::Census::Step& higher) {
   add_lack(into, higher.lack());
   add_ranks(*into.mutable_lacking(), higher.lacking());
@@ -47,22 +39,88 @@ void join_step(wire::Census::Step& into, const wire::Census::Step& higher) {
   add_length(into, higher.longest_ns());
 }
 
-template <typename Value>
-void add_values(const char* row, std::span<double> totals) {
-  row += sizeof(RowHeader);
-  for (size_t place = 0; place < totals.size(); ++place) {
-    Value value;
-    std::memcpy(&value, row + place * sizeof value, sizeof value);
-    totals[place] += static_cast<double>(value);
-  }
-}
+// Goes through a tile's rows, step by step.
+class RowCount {
+ public:
+  explicit RowCount(const TileView& tile)
+      : tile_(tile), regions_(tile.ranks.count), last_labels_(tile.ranks.count, 1) {}
 
-void add_values(const char* row, const RowHeader& header, RankTotals& totals) {
-  if (totals.size() < header.regions) totals.resize(header.regions);
-  const auto used = std::span(totals).first(header.regions);
-  header.value_bytes == sizeof(uint32_t) ? add_values<uint32_t>(row, used)
-                                         : add_values<int64_t>(row, used);
-}
+  void count_step(uint64_t step, wire::Census::Step& found) {
+    for (const RowRun& run : tile_.runs_of(step)) {
+      if (run.slab) {
+        add_fields(run, found);
+        add_values(run);
+        continue;
+      }
+      for (uint32_t place = run.places.first; place < run.places.end(); ++place) {
+        const format::Gap::Cause cause = tile_.processes[place].why_no_row(step);
+        if (cause == format::Gap::UNKNOWN) continue;
+        add_lack(found, cause);
+        add_ranks(*found.mutable_lacking(), {tile_.ranks.first + place, 1});
+      }
+    }
+  }
+
+  std::vector<RankTotals> totals() const {
+    std::vector<RankTotals> totals(tile_.ranks.count);
+    for (size_t place = 0; place < totals.size(); ++place) {
+      totals[place].resize(std::min<size_t>(regions_[place], sums_.size()));
+      for (size_t region = 0; region < totals[place].size(); ++region) {
+        totals[place][region] = static_cast<double>(sums_[region][place]);
+      }
+    }
+    return totals;
+  }
+
+  // Under `by_clock`, a row's label is the number of steps that its process had marked.
+  std::vector<bool> marks_steps(bool by_clock) const {
+    std::vector<bool> marks;
+    marks.reserve(last_labels_.size());
+    for (const int64_t label : last_labels_) marks.push_back(!by_clock || label > 0);
+    return marks;
+  }
+
+ private:
+  std::span<const int64_t> read(const RowRun& run, Field field) {
+    const std::span<int64_t> values(column_.data(), run.places.count);
+    run.field(field).copy_to(values);
+    return values;
+  }
+
+  void add_fields(const RowRun& run, wire::Census::Step& step) {
+    const uint32_t first = run.places.first;
+    run.field(Field::kLabel).copy_to({&last_labels_[first], run.places.count});
+    if (!step.has_label()) step.set_label(last_labels_[first]);
+    for (uint32_t place = first; const int64_t regions : read(run, Field::kRegions)) {
+      regions_[place] = std::max(regions_[place], regions);
+      ++place;
+    }
+    for (uint32_t place = first; const int64_t end_ns : read(run, Field::kEndUnixNs)) {
+      const auto since_ns = static_cast<uint64_t>(end_ns) - tile_.processes[place++].opened_unix_ns;
+      step.set_end_unix_ns(std::max(step.end_unix_ns(), end_ns));
+      step.set_since_open_ns(std::max(step.since_open_ns(), static_cast<int64_t>(since_ns)));
+    }
+    for (const int64_t wall_ns : read(run, Field::kWallNs)) add_length(step, wall_ns);
+    const std::span<const int64_t> unbalanced = read(run, Field::kUnbalanced);
+    step.set_unbalanced_calls(
+        std::accumulate(unbalanced.begin(), unbalanced.end(), step.unbalanced_calls()));
+  }
+
+  void add_values(const RowRun& run) {
+    while (sums_.size() < run.slab.regions()) sums_.emplace_back(tile_.ranks.count);
+    Column column = run.values();
+    for (size_t region = 0; region < run.slab.regions(); ++region, column = column.next()) {
+      column.add_to({&sums_[region][run.places.first], run.places.count});
+    }
+  }
+
+  const TileView& tile_;
+  std::vector<std::vector<int64_t>> sums_;  // By place in a rank's own table, and by rank.
+  // For each rank.
+  std::vector<int64_t> regions_;
+  std::vector<int64_t> last_labels_;
+  std::array<int64_t, kSlabRows> column_{};
+};
 
 void list_departures(const TileView& tile, wire::Census& census) {
   std::map<std::pair<uint64_t, bool>, std::vector<RankRange>> departures;
@@ -133,23 +191,13 @@ format::Placement join_placements(std::span<const wire::Result> children) {
 
 wire::Census take_census(const wire::Task& task, const TileView& tile) {
   wire::Census census;
-  std::vector<RankTotals> totals(tile.ranks.count);
+  RowCount count(tile);
   for (uint64_t step = tile.steps.first; step < tile.steps.end(); ++step) {
-    wire::Census::Step& found = *census.add_steps();
-    const auto rows = tile.rows_of(step);
-    for (uint32_t place = 0; place < rows.size(); ++place) {
-      if (rows[place]) {
-        const RowHeader header = header_of(rows[place]);
-        add_row(found, header, tile.processes[place]);
-        add_values(rows[place], header, totals[place]);
-      } else if (const auto cause = tile.processes[place].why_no_row(step)) {
-        add_lack(found, cause);
-        add_ranks(*found.mutable_lacking(), {tile.ranks.first + place, 1});
-      }
-    }
+    count.count_step(step, *census.add_steps());
   }
+  const std::vector<RankTotals> totals = count.totals();
   list_regions(tile, totals, census);
-  list_cohorts(tile, totals, task.block().tick_us() != 0, census);
+  list_cohorts(tile, totals, count.marks_steps(task.block().tick_us() != 0), census);
   list_departures(tile, census);
   list_interference(tile, census);
   if (task.census().with_placement()) *census.mutable_placement() = list_hosts(tile);

@@ -52,13 +52,6 @@ std::string_view main_region_of(const RegionTable* table, const RankTotals& tota
   return name;
 }
 
-bool has_marked_steps(const TileView& tile, uint32_t place) {
-  for (uint64_t step = tile.steps.end(); step-- > tile.steps.first;) {
-    if (const char* row = tile.rows_of(step)[place]) return header_of(row).label > 0;
-  }
-  return true;
-}
-
 // Ranks that do one job, with the cohort that has the most of them first.
 struct Job {
   std::vector<const Cohort*> cohorts;
@@ -150,8 +143,8 @@ std::vector<std::string> name_jobs(const std::vector<Job>& jobs) {
 
 }  // namespace
 
-void list_cohorts(const TileView& tile, std::span<const RankTotals> totals, bool by_clock,
-                  wire::Census& census) {
+void list_cohorts(const TileView& tile, std::span<const RankTotals> totals,
+                  const std::vector<bool>& marks_steps, wire::Census& census) {
   struct Members {
     std::vector<RankRange> ranks;
     std::unordered_map<const RegionTable*, RankTotals> totals;
@@ -160,9 +153,8 @@ void list_cohorts(const TileView& tile, std::span<const RankTotals> totals, bool
   for (uint32_t place = 0; place < tile.ranks.count; ++place) {
     const RegionTable* table = tile.processes[place].table.get();
     const wire::Observation& seen = tile.processes[place].observed.latest();
-    Members& members =
-        cohorts[{seen.group(), seen.executable(), std::max(seen.threads(), 1U),
-                 !by_clock || has_marked_steps(tile, place), main_region_of(table, totals[place])}];
+    Members& members = cohorts[{seen.group(), seen.executable(), std::max(seen.threads(), 1U),
+                                marks_steps[place], main_region_of(table, totals[place])}];
     members.ranks.push_back({tile.ranks.first + place, 1});
     RankTotals& sums = members.totals[table];
     sums.resize(std::max(sums.size(), totals[place].size()));

@@ -9,9 +9,8 @@
 
 namespace laggard::tree {
 
-// Under `by_clock`, a row's label is the number of steps that its process had marked.
-void list_cohorts(const TileView& tile, std::span<const RankTotals> totals, bool by_clock,
-                  wire::Census& census);
+void list_cohorts(const TileView& tile, std::span<const RankTotals> totals,
+                  const std::vector<bool>& marks_steps, wire::Census& census);
 // `higher` is of later ranks in a run of `ranks`.
 void join_cohorts(wire::Census& into, const wire::Census& higher, uint32_t ranks);
 

@@ -1,11 +1,12 @@
 #include "tree/tile_buffer.h"
 
 #include <algorithm>
-#include <cstring>
+#include <array>
 
 #include "model/packed_regions.h"
 #include "tree/merge.h"
 #include "tree/plan.h"
+#include "tree/row_packing.h"
 #include "tree/timing.h"
 
 namespace laggard::tree {
@@ -24,15 +25,35 @@ format::Gap::Cause cause_of(Lack lack) {
   }
 }
 
-bool values_are_in_range(const RowHeader& header, const char* row) {
-  if (header.value_bytes != sizeof(uint64_t)) return header.value_bytes == sizeof(uint32_t);
-  for (size_t region = 0; region < header.regions; ++region) {
-    uint64_t value;
-    std::memcpy(&value, row + sizeof header + region * sizeof value, sizeof value);
-    if (value > uint64_t{kMaxStepNs}) return false;
+// What a leaf must know of each of a slab's rows before it keeps it.
+struct RowChecks {
+  explicit RowChecks(Slab slab) {  // NOLINT(*-member-init): filled as far as used.
+    slab.field(Field::kRegions).copy_to({regions.data(), slab.rows()});
+    slab.field(Field::kLack).copy_to({lacks.data(), slab.rows()});
+    Column column = slab.values();
+    for (size_t region = 0; region < slab.regions(); ++region, column = column.next()) {
+      if (!column.is_within(kMaxStepNs)) mark_impossible(column, slab.rows());
+    }
   }
-  return true;
-}
+
+  void mark_impossible(Column column, size_t rows) {
+    std::vector<int64_t> values(rows);
+    column.copy_to(values);
+    for (size_t row = 0; row < rows; ++row) {
+      if (values[row] < 0 || values[row] > kMaxStepNs)
+        lacks[row] = static_cast<int>(Lack::kDamaged);
+    }
+  }
+
+  Lack lack_of(size_t row, const RegionTable* table) const {
+    const bool has_names = table != nullptr && static_cast<uint64_t>(regions[row]) <= table->size();
+    const auto lack = static_cast<Lack>(lacks[row]);
+    return lack == Lack::kNone && !has_names ? Lack::kDamaged : lack;
+  }
+
+  std::array<int64_t, kSlabRows> regions;
+  std::array<int64_t, kSlabRows> lacks;
+};
 
 }  // namespace
 
@@ -72,16 +93,11 @@ void TileBuffer::take(wire::Rows rows, net::Time now, wire::Credit& credit) {
   std::vector<std::shared_ptr<const RegionTable>> tables;
   for (const std::string& bytes : rows.tables()) tables.push_back(table_for(bytes));
 
-  Parcel parcel{std::make_shared<const std::string>(std::move(*rows.mutable_data()))};
-  std::string_view rest = *parcel.data;
+  std::vector<Process*> senders;
+  senders.reserve(rows.batches_size());
   for (const wire::Rows::Batch& batch : rows.batches()) {
-    const std::string_view data = rest.substr(0, batch.bytes());
-    rest.remove_prefix(data.size());
-    Process* process = claim(batch, host);
-    if (!process) {
-      credit.add_next_steps(kNever);
-      continue;
-    }
+    Process* process = senders.emplace_back(claim(batch, host));
+    if (!process) continue;
     process->heard_at = now;
     process->dropped_until = std::clamp(batch.dropped_until(), process->dropped_until, kNever - 1);
     if (process->state == wire::Rows::RUNNING && batch.recorded() >= process->recorded) {
@@ -95,13 +111,11 @@ void TileBuffer::take(wire::Rows rows, net::Time now, wire::Credit& credit) {
     if (batch.steps() > 0 && batch.table() < tables.size()) {
       const auto& table = tables[batch.table()];
       if (!process->table || table->size() >= process->table->size()) process->table = table;
-      if (take_rows(batch, data, *process)) {
-        parcel.end_step = std::max(parcel.end_step, process->next_step);
-      }
     }
-    credit.add_next_steps(process->next_step);
   }
-  if (parcel.end_step != 0) parcels_.push_back(std::move(parcel));
+  take_rows(rows, senders);
+  for (const Process* process : senders)
+    credit.add_next_steps(process ? process->next_step : kNever);
   if (credit.next_steps().empty() || credit.next_steps(0) == kNever) return;
   wire::Pace& pace = paces_[rows.batches(0).rank()];
   if (rows.pace().sent_ns() >= pace.sent_ns()) pace = rows.pace();
@@ -118,7 +132,7 @@ Process* TileBuffer::claim(const wire::Rows::Batch& batch,
     return process.opened_unix_ns == batch.opened_unix_ns() ? &process : nullptr;
   }
   if (process.host) {
-    for (uint64_t step = 0; step < credit_steps_; ++step) slots_of(step)[place] = nullptr;
+    for (uint64_t step = 0; step < credit_steps_; ++step) slots_of(step)[place] = {};
   }
   process = {};
   process.next_step = released_;
@@ -127,26 +141,27 @@ Process* TileBuffer::claim(const wire::Rows::Batch& batch,
   return &process;
 }
 
-bool TileBuffer::take_rows(const wire::Rows::Batch& batch, std::string_view data,
-                           Process& process) {
-  if (batch.first_step() > process.next_step) return false;
-  const uint64_t end = std::min(batch.first_step() + batch.steps(), released_ + credit_steps_);
-  bool kept = false;
-  while (data.size() >= sizeof(RowHeader)) {
-    const RowHeader header = header_of(data.data());
-    if (header.row_bytes() > data.size()) break;
-    if (header.step >= process.next_step && header.step < end) {
-      if (header.regions <= process.table->size() && values_are_in_range(header, data.data())) {
-        slots_of(header.step)[batch.rank() - ranks_.first] = data.data();
-        kept = true;
-      } else {
-        process.lacks[header.step] = header.lack;
+void TileBuffer::take_rows(wire::Rows& rows, std::span<Process* const> senders) {
+  Parcel parcel{std::make_shared<const std::string>(std::move(*rows.mutable_slabs()))};
+  RowOrder order(rows);
+  for (std::string_view rest = *parcel.data; const std::optional<Slab> slab = Slab::take(rest);) {
+    const RowChecks checks(*slab);
+    for (uint32_t row = 0, end = slab->rows(); row < end; ++row) {
+      const std::optional<RowOrder::Place> place = order.next();
+      Process* const process = place ? senders[place->batch] : nullptr;
+      if (!process || place->step != process->next_step || place->step >= released_ + credit_steps_)
+        continue;
+      ++process->next_step;
+      const Lack lack = checks.lack_of(row, process->table.get());
+      if (lack == Lack::kNone) {
+        slots_of(place->step)[process - processes_.data()] = {*slab, row};
+        parcel.end_step = std::max(parcel.end_step, process->next_step);
+      } else if (lack != Lack::kDropped) {
+        process->lacks[place->step] = lack;
       }
     }
-    data.remove_prefix(header.row_bytes());
   }
-  process.next_step = std::max(process.next_step, end);
-  return kept;
+  if (parcel.end_step != 0) parcels_.push_back(std::move(parcel));
 }
 
 // Processes mostly have the same table, and sharing it lets a leaf treat their rows alike.
@@ -162,7 +177,7 @@ std::shared_ptr<const RegionTable> TileBuffer::table_for(const std::string& byte
 void TileBuffer::release(uint64_t step) {
   if (step <= released_) return;
   for (uint64_t old = released_; old < std::min(step, released_ + credit_steps_); ++old) {
-    std::fill_n(slots_of(old), ranks_.count, nullptr);
+    std::fill_n(slots_of(old), ranks_.count, Slot{});
   }
   released_ = step;
   for (Process& process : processes_) {
@@ -228,11 +243,18 @@ std::optional<TileView> TileBuffer::view(StepRange steps) const {
     return std::nullopt;
   }
   TileView view{
-      .ranks = ranks_, .steps = steps, .processes = processes_, .rows = {}, .storage = {}};
-  view.rows.reserve(steps.count * ranks_.count);
+      .ranks = ranks_, .steps = steps, .processes = processes_, .runs = {}, .storage = {}};
   for (uint64_t step = steps.first; step < steps.end(); ++step) {
-    const auto first = slots_.begin() + slot_offset(step);
-    view.rows.insert(view.rows.end(), first, first + ranks_.count);
+    std::vector<RowRun>& runs = view.runs.emplace_back();
+    const Slot* const slots = &slots_[slot_offset(step)];
+    for (uint32_t first = 0, end = 0; first < ranks_.count; first = end) {
+      const auto [slab, row] = slots[first];
+      while (end < ranks_.count && slots[end].slab == slab &&
+             (!slab || slots[end].row == row + (end - first))) {
+        ++end;
+      }
+      runs.push_back({{first, end - first}, slab, row});
+    }
   }
   for (const Parcel& parcel : parcels_) view.storage.push_back(parcel.data);
   return view;

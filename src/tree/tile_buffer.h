@@ -2,7 +2,6 @@
 // changes nothing. One thread; a TileView may go to another.
 #pragma once
 
-#include <cstring>
 #include <deque>
 #include <map>
 #include <memory>
@@ -15,6 +14,7 @@
 #include "net/node.h"
 #include "tree/observed.h"
 #include "tree/plan.h"
+#include "tree/slab.h"
 
 namespace laggard::tree {
 
@@ -42,24 +42,26 @@ struct Process {
 // A digest of the rings that the rows come from. Those of neighbouring tiles add up.
 uint64_t launch_of(std::span<const Process> processes);
 
+// Neighbouring ranks whose rows of one step lie side by side in one slab, or that have none.
+struct RowRun {
+  RankRange places;  // In the tile.
+  Slab slab;
+  uint32_t first_row = 0;
+
+  Column field(Field field) const { return slab.field(field, first_row); }
+  Column values() const { return slab.values(first_row); }
+};
+
 // Some steps of a tile, frozen.
 struct TileView {
   RankRange ranks;
   StepRange steps;
   std::vector<Process> processes;
-  std::vector<const char*> rows;  // By step and rank; null where there is none. Already checked.
+  std::vector<std::vector<RowRun>> runs;  // Each step's cover all ranks. Already checked.
   std::vector<std::shared_ptr<const std::string>> storage;
 
-  std::span<const char* const> rows_of(uint64_t step) const {
-    return {rows.data() + (step - steps.first) * ranks.count, ranks.count};
-  }
+  std::span<const RowRun> runs_of(uint64_t step) const { return runs[step - steps.first]; }
 };
-
-inline RowHeader header_of(const char* row) {
-  RowHeader header;
-  std::memcpy(&header, row, sizeof header);
-  return header;
-}
 
 class TileBuffer {
  public:
@@ -85,13 +87,17 @@ class TileBuffer {
     std::shared_ptr<const std::string> data;
     uint64_t end_step = 0;
   };
+  struct Slot {
+    Slab slab;  // None if there is no row.
+    uint32_t row = 0;
+  };
 
   // Null if the rank is not this tile's, or belongs to another ring.
   Process* claim(const wire::Rows::Batch& batch, const std::shared_ptr<const std::string>& host);
-  // Returns whether it kept any row.
-  bool take_rows(const wire::Rows::Batch& batch, std::string_view data, Process& process);
+  // `senders` has each batch's process, or null.
+  void take_rows(wire::Rows& rows, std::span<Process* const> senders);
   std::shared_ptr<const RegionTable> table_for(const std::string& bytes);
-  const char** slots_of(uint64_t step) { return &slots_[slot_offset(step)]; }
+  Slot* slots_of(uint64_t step) { return &slots_[slot_offset(step)]; }
   size_t slot_offset(uint64_t step) const;
 
   RankRange ranks_;
@@ -99,7 +105,7 @@ class TileBuffer {
   uint64_t credit_steps_;
   uint64_t released_;
   std::vector<Process> processes_;
-  std::vector<const char*> slots_;
+  std::vector<Slot> slots_;
   std::deque<Parcel> parcels_;
   std::map<std::string, std::shared_ptr<const RegionTable>> tables_;
   std::map<uint32_t, wire::Pace> paces_;  // Each agent's latest, by its first rank here.

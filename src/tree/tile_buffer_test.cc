@@ -8,6 +8,7 @@
 #include "summary/summary.h"
 #include "tree/plan.h"
 #include "tree/region_census.h"
+#include "tree/row_packing.h"
 #include "tree/tile_task.h"
 
 namespace laggard::tree {
@@ -33,20 +34,21 @@ class TileBufferTest : public testing::Test {
 
     std::string& table = *rows.add_tables();
     for (const char name : offer.regions) table += {'\0', '\1', name};
+    std::string data;
     for (const auto& [step, values] : offer.rows) {
       const RowHeader header{step, 0,           0, 0, static_cast<uint16_t>(values.size()),
                              8,    Lack::kNone, 0};
-      rows.mutable_data()->append(reinterpret_cast<const char*>(&header), sizeof header);
-      rows.mutable_data()->append(reinterpret_cast<const char*>(values.data()), 8 * values.size());
+      data.append(reinterpret_cast<const char*>(&header), sizeof header);
+      data.append(reinterpret_cast<const char*>(values.data()), 8 * values.size());
     }
     wire::Rows::Batch& batch = *rows.add_batches();
     batch.set_rank(offer.rank);
     batch.set_opened_unix_ns(offer.opened_unix_ns);
     batch.set_first_step(offer.steps.first);
     batch.set_steps(offer.steps.count);
-    batch.set_bytes(rows.data().size());
     batch.set_recorded(offer.steps.end());
     batch.set_state(offer.state);
+    pack_rows(data, std::array{data.size()}, rows);
     wire::Credit credit;
     tile_.take(rows, {}, credit);
     return credit.next_steps(0);

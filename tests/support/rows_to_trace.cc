@@ -4,8 +4,10 @@
 
 #include "format/file_log.h"
 #include "format/manifest.h"
+#include "model/packed_regions.h"
 #include "tree/merge.h"
 #include "tree/plan.h"
+#include "tree/row_packing.h"
 #include "tree/tile_task.h"
 
 namespace laggard::testing {
@@ -74,24 +76,38 @@ tree::wire::Result RowsToTrace::answer(tree::wire::Task task, TreeNode node) con
 }
 
 tree::TileView RowsToTrace::view(RankRange ranks, StepRange steps) const {
-  tree::TileView view;
-  view.ranks = ranks;
-  view.steps = steps;
-  view.rows.resize(steps.count * ranks.count);
-  for (uint32_t place = 0; place < ranks.count; ++place) {
-    const FakeProcess& fake = processes[ranks.first + place];
-    tree::Process& process = view.processes.emplace_back();
-    process.next_step = process.recorded = fake.finishes_after.value_or(steps.end());
-    if (fake.finishes_after) process.state = tree::wire::Rows::FINISHED;
-    process.table = std::make_shared<tree::RegionTable>(fake.regions);
-    process.opened_unix_ns = kOpenedUnixNs + fake.clock_error_ns;
-    process.observed.take(fake.observation, steps.first);
-    for (uint64_t step = steps.first; step < std::min(steps.end(), process.recorded); ++step) {
-      view.storage.push_back(std::make_shared<std::string>(make_row(fake, step)));
-      view.rows[(step - steps.first) * ranks.count + place] = view.storage.back()->data();
-    }
+  tree::wire::Rows rows;
+  std::string data;
+  std::vector<size_t> ends;
+  for (uint32_t rank = ranks.first; rank < ranks.end(); ++rank) {
+    const FakeProcess& fake = processes[rank];
+    tree::wire::Rows::Batch& batch = *rows.add_batches();
+    batch.set_rank(rank);
+    batch.set_recorded(fake.finishes_after.value_or(steps.end()));
+    if (fake.finishes_after) batch.set_state(tree::wire::Rows::FINISHED);
+    batch.set_table(rows.tables_size());
+    rows.add_tables(pack_regions(fake.regions));
+    batch.set_opened_unix_ns(kOpenedUnixNs + fake.clock_error_ns);
+    *batch.mutable_observation() = fake.observation;
+    const StepRange recorded = steps.within({0, batch.recorded()});
+    batch.set_first_step(recorded.first);
+    batch.set_steps(recorded.count);
+    for (uint64_t step = recorded.first; step < recorded.end(); ++step)
+      data += make_row(fake, step);
+    ends.push_back(data.size());
   }
-  return view;
+  tree::pack_rows(data, ends, rows);
+
+  tree::wire::Plan settled;
+  settled.set_version(1);
+  settled.set_released(steps.first);
+  settled.set_widest_block_steps(steps.count);
+  tree::Plan plan(1);
+  plan.learn(settled);
+  tree::TileBuffer tile(ranks, plan);
+  tree::wire::Credit credit;
+  tile.take(std::move(rows), {}, credit);
+  return tile.view(steps).value();
 }
 
 void RowsToTrace::append(const format::Manifest& manifest, std::string_view body) {
