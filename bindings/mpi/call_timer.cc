@@ -54,7 +54,7 @@ bool CallTimer::enter(const Call& call) {
   if (ends_spin(call, now)) begin_call(call, now);
   // The agent gives the time of a long call to the open region, before the call has ended.
   if (within != kNoRegion) {
-    begun_region_ = meters_.region(meters_.meter_for(*call_account_));
+    begun_region_ = meters_.region(meters_.meter_for(*call_bid_));
     laggard_begin_lasting(begun_region_);
   }
   return true;
@@ -72,8 +72,8 @@ void CallTimer::begin_call(const Call& call, int64_t now) {
   }
 
   const Purpose purpose{Activity::kCall, call.number, within_, kNoSite, sites_.first_alike(site_)};
-  call_account_ = &meters_.account(purpose);
-  switch_to(purpose, meters_.meter_for(*call_account_), now);
+  call_bid_ = &meters_.bid_of(purpose);
+  switch_to(purpose, meters_.meter_for(*call_bid_), now);
 }
 
 // If the program is still spinning, the call before this one just goes on.
@@ -89,9 +89,9 @@ bool CallTimer::ends_spin(const Call& call, int64_t now) {
   if (!spins && skipped == 0) return true;
 
   const int64_t spun_ticks = spins ? ticks : std::min(ticks, polling_ticks);
-  const int16_t meter = meters_.book(*call_account_, spun_ticks, now);
+  const int16_t meter = meters_.book(*call_bid_, spun_ticks, now);
   past_region_ = meters_.region(meter);
-  switch_to(call_account_->purpose, meter, changed_at_ + spun_ticks);
+  switch_to(call_bid_->purpose, meter, changed_at_ + spun_ticks);
   if (spins) {
     skip_length_ = std::min(2 * skip_length + 1, kLongestSkip);
   } else if (call.is_poll) {
@@ -104,7 +104,7 @@ bool CallTimer::ends_spin(const Call& call, int64_t now) {
 void CallTimer::leave(bool polled_in_vain) {
   const int64_t now = laggard_ticks();
   poll_ticks_ = now - changed_at_;
-  past_region_ = meters_.region(meters_.book(*call_account_, poll_ticks_, now));
+  past_region_ = meters_.region(meters_.book(*call_bid_, poll_ticks_, now));
   polled_in_vain_ = polled_in_vain;
   if (!polled_in_vain || poll_ticks_ > 2 * spin_gap_ticks_) skip_length_ = 0;
   polls_to_skip_ = skip_length_;
@@ -127,10 +127,10 @@ void CallTimer::finish(const paths::Registers& caller) {
 
 void CallTimer::book_work(Purpose purpose, const paths::Registers& caller, int64_t now) {
   const int64_t ticks = now - changed_at_;
-  MeterTable::Account& account = meters_.account(purpose);
-  const int16_t meter = meters_.book(account, ticks, now);
+  MeterTable::Bid& bid = meters_.bid_of(purpose);
+  const int16_t meter = meters_.book(bid, ticks, now);
   past_region_ = meters_.region(meter);
-  sites_.copy_stack(purpose.after, caller, /*matters=*/account.meter != kNoMeter);
+  sites_.copy_stack(purpose.after, caller, /*matters=*/bid.meter != kNoMeter);
   if (purpose.before != kNoSite) meter_after_[polled_in_vain_][purpose.before] = meter;
   if (ticks >= logged_visit_ticks_ && file_.sampling.load(kRelaxed) != 0) {
     log_visit(meter, ticks);

@@ -56,7 +56,7 @@ class CallTimer {
   int begun_region_ = -1;
   uint16_t site_ = paths::kNoSite;
   int16_t within_ = paths::kNoRegion;
-  MeterTable::Account* call_account_ = nullptr;
+  MeterTable::Bid* call_bid_ = nullptr;
 
   bool polled_in_vain_ = false;
   int64_t poll_ticks_ = 0;  // How long the last timed call took.

@@ -31,17 +31,17 @@ MeterTable::MeterTable(paths::PathFile& file, const char* file_name, uint32_t mo
       epoch_shift_(static_cast<int>(
           std::bit_width(static_cast<uint64_t>(kEpochNs / file.ns_per_tick * 2 / 3)))) {}
 
-// When all nearby places are taken, the account that has earned the least of late gives way.
-MeterTable::Account& MeterTable::search(paths::Purpose purpose) {
-  const auto worth = [](const Account& account) {
-    return std::tuple(account.meter != kNoMeter, account.used, account.epoch, account.ticks);
+// When all nearby places are taken, the bid that has offered the least of late gives way.
+MeterTable::Bid& MeterTable::search(paths::Purpose purpose) {
+  const auto worth = [](const Bid& bid) {
+    return std::tuple(bid.meter != kNoMeter, bid.used, bid.epoch, bid.ticks);
   };
-  const uint32_t start = hash(std::bit_cast<uint64_t>(purpose), kAccountBits);
-  Account* poorest = &accounts_[start];
+  const uint32_t start = hash(std::bit_cast<uint64_t>(purpose), kBidBits);
+  Bid* poorest = &bids_[start];
   for (uint32_t step = 0; step < kLongestSearch; ++step) {
-    Account& account = accounts_[(start + step) % std::size(accounts_)];
-    if (account.used && account.purpose == purpose) return account;
-    if (worth(account) < worth(*poorest)) poorest = &account;
+    Bid& bid = bids_[(start + step) % std::size(bids_)];
+    if (bid.used && bid.purpose == purpose) return bid;
+    if (worth(bid) < worth(*poorest)) poorest = &bid;
   }
   return *poorest = {.purpose = purpose, .used = true};
 }
@@ -52,11 +52,11 @@ int16_t MeterTable::shared_meter(paths::Activity activity) {
   return meter;
 }
 
-int16_t MeterTable::book(Account& account, int64_t ticks, int64_t now) {
-  if (account.meter == kNoMeter && earns_meter(account, ticks, now)) [[unlikely]] {
-    account.meter = add_meter(account.purpose);
+int16_t MeterTable::book(Bid& bid, int64_t ticks, int64_t now) {
+  if (bid.meter == kNoMeter && earns_meter(bid, ticks, now)) [[unlikely]] {
+    bid.meter = add_meter(bid.purpose);
   }
-  const int16_t number = meter_for(account);
+  const int16_t number = meter_for(bid);
   if (number == kNoMeter) return number;
   paths::Meter& meter = file_.meters[number];
   meter.ticks.store(meter.ticks.load(kRelaxed) + ticks, kRelaxed);
@@ -65,11 +65,11 @@ int16_t MeterTable::book(Account& account, int64_t ticks, int64_t now) {
   return number;
 }
 
-bool MeterTable::earns_meter(Account& account, int64_t ticks, int64_t now) const {
+bool MeterTable::earns_meter(Bid& bid, int64_t ticks, int64_t now) const {
   const auto epoch = static_cast<uint32_t>(now >> epoch_shift_);
-  account.ticks = (account.epoch == epoch ? account.ticks : 0) + ticks;
-  account.epoch = epoch;
-  return account.ticks >= price_ticks_ &&
+  bid.ticks = (bid.epoch == epoch ? bid.ticks : 0) + ticks;
+  bid.epoch = epoch;
+  return bid.ticks >= price_ticks_ &&
          file_.meters_used.load(kRelaxed) + std::size(shared_meters_) < most_meters_;
 }
 

@@ -14,8 +14,8 @@ class MeterTable {
  public:
   static constexpr int16_t kNoMeter = -1;
 
-  // The time of one purpose, until it has earned a meter.
-  struct Account {
+  // The time that one purpose offers for a meter, until it has earned one.
+  struct Bid {
     paths::Purpose purpose;
     int16_t meter = kNoMeter;
     bool used = false;
@@ -25,28 +25,28 @@ class MeterTable {
 
   MeterTable(paths::PathFile& file, const char* file_name, uint32_t most_meters);
 
-  Account& account(paths::Purpose purpose) {
-    Account& account = accounts_[hash(std::bit_cast<uint64_t>(purpose), kAccountBits)];
-    return account.used && account.purpose == purpose ? account : search(purpose);
+  Bid& bid_of(paths::Purpose purpose) {
+    Bid& bid = bids_[hash(std::bit_cast<uint64_t>(purpose), kBidBits)];
+    return bid.used && bid.purpose == purpose ? bid : search(purpose);
   }
 
-  // The account's own meter, or else the one that small purposes like it share.
-  int16_t meter_for(const Account& account) {
-    return account.meter != kNoMeter ? account.meter : shared_meter(account.purpose.activity);
+  // The bid's own meter, or else the one that small purposes like it share.
+  int16_t meter_for(const Bid& bid) {
+    return bid.meter != kNoMeter ? bid.meter : shared_meter(bid.purpose.activity);
   }
   int16_t shared_meter(paths::Activity activity);
 
   // Counts a visit that ended `now`, and returns the meter that its time belongs in.
-  int16_t book(Account& account, int64_t ticks, int64_t now);
+  int16_t book(Bid& bid, int64_t ticks, int64_t now);
 
   // The recorder's number for a meter.
   int region(int16_t meter) const { return meter == kNoMeter ? -1 : regions_[meter]; }
 
  private:
-  static constexpr int kAccountBits = 13;
+  static constexpr int kBidBits = 13;
 
-  Account& search(paths::Purpose purpose);
-  bool earns_meter(Account& account, int64_t ticks, int64_t now) const;
+  Bid& search(paths::Purpose purpose);
+  bool earns_meter(Bid& bid, int64_t ticks, int64_t now) const;
   int16_t add_meter(paths::Purpose purpose);
 
   paths::PathFile& file_;
@@ -56,7 +56,7 @@ class MeterTable {
   int64_t price_ticks_ = 0;
   int16_t shared_meters_[3] = {kNoMeter, kNoMeter, kNoMeter};
   int16_t regions_[kMaxRegions] = {};
-  Account accounts_[1 << kAccountBits];
+  Bid bids_[1 << kBidBits];
 };
 
 }  // namespace laggard::mpi

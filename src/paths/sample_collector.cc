@@ -66,20 +66,21 @@ void SampleCollector::take_samples(int64_t now_ns) {
 }
 
 // Samples before `begin_ns` fell in calls, or in visits too short to log.
-Tally SampleCollector::tally_up_to(int64_t begin_ns, int64_t end_ns, double share_on_core) {
-  Tally tally;
+SampledTime SampleCollector::sampled_up_to(int64_t begin_ns, int64_t end_ns, double share_on_core) {
+  SampledTime sampled;
   begin_ns = std::max(begin_ns, watched_from_ns_);
   for (; !samples_.empty() && samples_.front().at_ns <= end_ns; samples_.pop_front()) {
     const Sample& sample = samples_.front();
     if (sample.at_ns < begin_ns) continue;
-    tally.ns[sample.name != nullptr ? sample.name : paths_.name_of_sample(sample.cpu)] += sample.ns;
+    sampled.ns[sample.name != nullptr ? sample.name : paths_.name_of_sample(sample.cpu)] +=
+        sample.ns;
   }
   // Python's sampler sees a function that sleeps, too, so there is no other time.
   if (sampler_ != nullptr && begin_ns < end_ns) {
-    tally.expected_ns = static_cast<double>(end_ns - begin_ns) * share_on_core;
+    sampled.expected_ns = static_cast<double>(end_ns - begin_ns) * share_on_core;
   }
   watched_from_ns_ = std::max(watched_from_ns_, end_ns);
-  return tally;
+  return sampled;
 }
 
 void SampleCollector::collect(int64_t now_ns, int64_t steady_since_ns, double share_on_core,
@@ -97,15 +98,16 @@ void SampleCollector::collect(int64_t now_ns, int64_t steady_since_ns, double sh
       const Visit visit = file_.visits[visits_read_ % kVisits];
       if (visit.end_ns > settled_ns) break;
       if (visit.ns <= 0 || visit.meter >= kMaxRegions) continue;
-      Tally tally = tally_up_to(visit.end_ns - visit.ns, visit.end_ns, share_on_core);
-      if (open_visit_) tally.add(std::exchange(open_visit_, {})->tally);
+      SampledTime sampled = sampled_up_to(visit.end_ns - visit.ns, visit.end_ns, share_on_core);
+      if (open_visit_) sampled.add(std::exchange(open_visit_, {})->sampled);
       const int64_t watched_ns = std::clamp<int64_t>(visit.end_ns - started_ns_, 1, visit.ns);
-      profile_.add_visit(visit.meter, visit.end_ns, visit.ns, watched_ns, tally);
+      profile_.add_visit(visit.meter, visit.end_ns, visit.ns, watched_ns, sampled);
     }
     if (works_on && visits_read_ == logged) {
       if (!open_visit_) open_visit_ = {open_meter, file_.opened_ns, INT64_MAX, {}};
       open_visit_->begin_ns = steady_since_ns;
-      open_visit_->tally.add(tally_up_to(steady_since_ns, now_ns - kSampleDelayNs, share_on_core));
+      open_visit_->sampled.add(
+          sampled_up_to(steady_since_ns, now_ns - kSampleDelayNs, share_on_core));
     }
     while (!samples_.empty() && samples_.front().at_ns < now_ns - kShortestSamplingNs) {
       samples_.pop_front();

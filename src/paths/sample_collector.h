@@ -34,7 +34,7 @@ class SampleCollector {
   void stop();
   void take_samples(int64_t now_ns);
   void take_python_samples();
-  Tally tally_up_to(int64_t begin_ns, int64_t end_ns, double share_on_core);
+  SampledTime sampled_up_to(int64_t begin_ns, int64_t end_ns, double share_on_core);
 
   PathFile& file_;
   CallPaths& paths_;
@@ -45,7 +45,7 @@ class SampleCollector {
   bool refused_ = false;
   std::unique_ptr<CpuSampler> sampler_;
   int64_t started_ns_ = 0;
-  int64_t watched_from_ns_ = 0;  // Later time has all its samples, and has not been tallied.
+  int64_t watched_from_ns_ = 0;  // Later time has all its samples, and has not been credited.
   std::deque<Sample> samples_;
   uint64_t visits_read_ = 0;
   uint64_t python_samples_read_ = 0;

@@ -163,9 +163,10 @@ Name* WatchedProcess::name_of_work(const Purpose& purpose, double ns) {
   return names_.intern(std::move(name));
 }
 
-WatchedProcess::Shares WatchedProcess::shares_of(const Purpose& purpose, const Tally& tally) {
+WatchedProcess::Shares WatchedProcess::shares_of(const Purpose& purpose,
+                                                 const SampledTime& sampled) {
   if (purpose.activity == Activity::kCall) return {{name_of_call(purpose), 1}};
-  Shares shares = tally.shares(name_of_work(purpose, 0));
+  Shares shares = sampled.shares(name_of_work(purpose, 0));
   if (purpose.activity == Activity::kBetweenPolls) {
     give_part(shares, name_of_call(purpose), idleness_.share_of_naps());
   } else {
@@ -209,7 +210,7 @@ void WatchedProcess::offer_names(const std::vector<Shares>& meters, int64_t now_
 Naming WatchedProcess::name_meters(int64_t now_ns, bool ended) {
   std::vector<Shares> meters;
   for (size_t meter = 0; meter < uses_.size(); ++meter) {
-    meters.push_back(shares_of(file_->meters[meter].purpose, profile_.tally(meter)));
+    meters.push_back(shares_of(file_->meters[meter].purpose, profile_.sampled(meter)));
   }
   offer_names(meters, now_ns, ended);
   named_at_ns_ = now_ns;
@@ -226,7 +227,7 @@ Naming WatchedProcess::name_meters(int64_t now_ns, bool ended) {
 
   const int64_t unix_offset_ns = clock_ns(CLOCK_REALTIME) - clock_ns(CLOCK_MONOTONIC);
   const auto add_exception = [&](const LongVisit& visit, const Purpose& purpose) {
-    const Shares shares = shares_of(purpose, visit.tally);
+    const Shares shares = shares_of(purpose, visit.sampled);
     const int64_t end_ns = std::min(visit.end_ns, now_ns);
     for (const auto& [name, part] : shares) {
       if (part * static_cast<double>(end_ns - visit.begin_ns) >= kBurstNs)

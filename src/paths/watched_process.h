@@ -34,7 +34,7 @@ class WatchedProcess {
   void note_use(int64_t now_ns);
   Name* name_of_call(const Purpose& purpose);
   Name* name_of_work(const Purpose& purpose, double ns);
-  Shares shares_of(const Purpose& purpose, const Tally& tally);
+  Shares shares_of(const Purpose& purpose, const SampledTime& sampled);
   void offer_names(const std::vector<Shares>& meters, int64_t now_ns, bool ended);
   Naming name_meters(int64_t now_ns, bool ended);
 

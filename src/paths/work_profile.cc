@@ -27,12 +27,12 @@ constexpr size_t kLongVisitsKept = 32;
 
 }  // namespace
 
-void Tally::add(const Tally& other) {
+void SampledTime::add(const SampledTime& other) {
   for (const auto& [name, time] : other.ns) ns[name] += time;
   expected_ns += other.expected_ns;
 }
 
-std::map<Name*, double> Tally::shares(Name* rest) const {
+std::map<Name*, double> SampledTime::shares(Name* rest) const {
   double sampled_ns = 0;
   for (const auto& [name, time] : ns) sampled_ns += time;
   const double whole_ns = std::max({sampled_ns, kFullCoverage * expected_ns, 1.0});
@@ -49,14 +49,14 @@ bool WorkProfile::is_unusual(uint16_t number, int64_t visit_ns) const {
 }
 
 void WorkProfile::add_visit(uint16_t number, int64_t end_ns, int64_t ns, int64_t watched_ns,
-                            const Tally& tally) {
+                            const SampledTime& sampled) {
   Meter& meter = meters_[number];
   if (is_unusual(number, ns)) {
     if (long_visits_.size() == kLongVisitsKept) long_visits_.pop_front();
-    long_visits_.push_back({number, end_ns - ns, end_ns, tally});
+    long_visits_.push_back({number, end_ns - ns, end_ns, sampled});
     if (meter.watched_visits > 0) return;
   }
-  meter.tally.add(tally);
+  meter.sampled.add(sampled);
   meter.watched_ns += static_cast<double>(watched_ns);
   meter.watched_visits += static_cast<double>(watched_ns) / static_cast<double>(ns);
 }
@@ -84,8 +84,8 @@ bool WorkProfile::wants_samples(bool sampling) {
 
     const double change = visit_ns * meter.watched_visits / meter.watched_ns;
     if (!sampling && (change > kChange || change < 1 / kChange)) {
-      for (auto& [name, ns] : meter.tally.ns) ns *= kKeptAfterChange;
-      meter.tally.expected_ns *= kKeptAfterChange;
+      for (auto& [name, ns] : meter.sampled.ns) ns *= kKeptAfterChange;
+      meter.sampled.expected_ns *= kKeptAfterChange;
       meter.watched_ns *= kKeptAfterChange;
       meter.watched_visits *= kKeptAfterChange;
     }
@@ -101,12 +101,12 @@ std::string WorkProfile::save() const {
     const Meter& meter = meters_[number];
     if (meter.watched_visits == 0) continue;
     auto samples = nlohmann::json::array();
-    for (const auto& [name, ns] : meter.tally.ns) {
+    for (const auto& [name, ns] : meter.sampled.ns) {
       const Region& region = name->region;
       samples.push_back({region.name, region.source, name->callers, ns});
     }
     saved.push_back(
-        {number, meter.tally.expected_ns, meter.watched_ns, meter.watched_visits, samples});
+        {number, meter.sampled.expected_ns, meter.watched_ns, meter.watched_visits, samples});
   }
   std::string bytes;
   nlohmann::json::to_cbor(saved, bytes);
@@ -117,12 +117,12 @@ void WorkProfile::load(const std::string& bytes, Names& names) {
   if (bytes.empty()) return;
   for (const nlohmann::json& entry : nlohmann::json::from_cbor(bytes)) {
     Meter& meter = meters_.at(entry.at(0));
-    meter.tally.expected_ns = entry.at(1);
+    meter.sampled.expected_ns = entry.at(1);
     meter.watched_ns = entry.at(2);
     meter.watched_visits = entry.at(3);
     for (const nlohmann::json& sample : entry.at(4)) {
       const Region region{.name = sample.at(0), .source = sample.at(1)};
-      meter.tally.ns[names.intern({region, sample.at(2)})] = sample.at(3);
+      meter.sampled.ns[names.intern({region, sample.at(2)})] = sample.at(3);
     }
   }
 }

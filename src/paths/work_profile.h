@@ -12,11 +12,11 @@
 namespace laggard::paths {
 
 // The samples of one or more visits.
-struct Tally {
+struct SampledTime {
   std::map<Name*, double> ns;  // The time that the samples stand for.
   double expected_ns = 0;      // What they would stand for if the code had run all the time.
 
-  void add(const Tally& other);
+  void add(const SampledTime& other);
   // They add up to 1. Time that no sample shows, asleep or in the kernel, goes to `rest`.
   std::map<Name*, double> shares(Name* rest) const;
 };
@@ -27,14 +27,14 @@ struct LongVisit {
   uint16_t meter;
   int64_t begin_ns;  // On CLOCK_MONOTONIC.
   int64_t end_ns;
-  Tally tally;
+  SampledTime sampled;
 };
 
 class WorkProfile {
  public:
   // A visit of `ns` that has ended, of which `watched_ns` were sampled.
   void add_visit(uint16_t meter, int64_t end_ns, int64_t ns, int64_t watched_ns,
-                 const Tally& tally);
+                 const SampledTime& sampled);
   bool is_unusual(uint16_t meter, int64_t visit_ns) const;
 
   // Call both at each look: what each meter took since the last one, and how long ago that was.
@@ -44,7 +44,7 @@ class WorkProfile {
   // Whether sampling should go on or, if it has stopped, begin again.
   bool wants_samples(bool sampling);
 
-  const Tally& tally(uint16_t meter) const { return meters_[meter].tally; }
+  const SampledTime& sampled(uint16_t meter) const { return meters_[meter].sampled; }
   const std::deque<LongVisit>& long_visits() const { return long_visits_; }
 
   // For the agent that follows this one.
@@ -53,7 +53,7 @@ class WorkProfile {
 
  private:
   struct Meter {
-    Tally tally;
+    SampledTime sampled;
     double watched_ns = 0;
     double watched_visits = 0;
     double recent_ns = 0;

@@ -41,22 +41,22 @@ TEST_F(WorkProfileTest, SamplingStopsOnceTheWorkIsKnown) {
 TEST_F(WorkProfileTest, SamplingResumesWhenTheWorkChanges) {
   run(60, 20 * kMs, advect_);
   EXPECT_NEAR(run(60, 60 * kMs, melt_), 20, 8);
-  EXPECT_GT(profile_.tally(0).shares(step_)[melt_], 0.75);
+  EXPECT_GT(profile_.sampled(0).shares(step_)[melt_], 0.75);
   EXPECT_FALSE(sampling_);
 }
 
 TEST_F(WorkProfileTest, OneLongVisitSaysNothingOfTheOthers) {
   run(1, 20 * kMs, advect_);
   profile_.add_visit(0, 9000 * kMs, 5000 * kMs, 5000 * kMs, {{{melt_, 5e9}}, 5e9});
-  EXPECT_EQ(profile_.tally(0).shares(step_)[advect_], 1);
+  EXPECT_EQ(profile_.sampled(0).shares(step_)[advect_], 1);
   ASSERT_EQ(profile_.long_visits().size(), 1);
   EXPECT_EQ(profile_.long_visits()[0].begin_ns, 4000 * kMs);
 }
 
 TEST_F(WorkProfileTest, TimeWithoutSamplesGoesToTheStretch) {
-  EXPECT_EQ(Tally{}.shares(step_)[step_], 1);
-  EXPECT_EQ((Tally{{{advect_, 90}}, 100}.shares(step_)[advect_]), 1);
-  EXPECT_DOUBLE_EQ((Tally{{{advect_, 20}}, 100}.shares(step_)[step_]), 0.75);
+  EXPECT_EQ(SampledTime{}.shares(step_)[step_], 1);
+  EXPECT_EQ((SampledTime{{{advect_, 90}}, 100}.shares(step_)[advect_]), 1);
+  EXPECT_DOUBLE_EQ((SampledTime{{{advect_, 20}}, 100}.shares(step_)[step_]), 0.75);
 }
 
 TEST_F(WorkProfileTest, AnotherAgentGoesOnFromWhatWasSaved) {
@@ -64,8 +64,8 @@ TEST_F(WorkProfileTest, AnotherAgentGoesOnFromWhatWasSaved) {
   Names names;
   WorkProfile profile;
   profile.load(profile_.save(), names);
-  ASSERT_EQ(profile.tally(0).ns.size(), 1);
-  const Name& name = *profile.tally(0).ns.begin()->first;
+  ASSERT_EQ(profile.sampled(0).ns.size(), 1);
+  const Name& name = *profile.sampled(0).ns.begin()->first;
   EXPECT_EQ(name.region, melt_->region);
   EXPECT_EQ(name.callers, melt_->callers);
   EXPECT_EQ(profile.save(), profile_.save());
