@@ -91,6 +91,7 @@ void start_python_sampler(const OwnPathFile& file) {
   const int lock = python<int()>("PyGILState_Ensure")();
   // A program that merely embeds Python is in no Python function.
   if (python<void*()>("PyEval_GetFrame")() != nullptr) {
+    file.contents().sampling = true;  // The agent may take a while to ask for it.
     file.contents().is_python =
         python<int(const char*, void*)>("PyRun_SimpleStringFlags")(script, nullptr) == 0;
   }

@@ -1,5 +1,7 @@
 #include "agent/scheduler_counts.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <fstream>
 #include <string>
@@ -14,46 +16,56 @@ constexpr int64_t kBusyRatio = 10;
 }  // namespace
 
 SchedulerCounts::Sample SchedulerCounts::read(bool all_threads) {
-  if (all_threads) find_threads();
+  if (all_threads && !knows_all_threads()) find_threads();
   const int64_t least_ns = least_busy_ns();
   Sample sample;
   bool ran = false;
   for (auto& [folder, thread] : threads_) {
-    if (!all_threads && thread.running_ns < least_ns) continue;
-    const std::optional<ThreadTimes> now = read_thread_times(folder);
+    if (!all_threads && thread.times.running_ns < least_ns) continue;
+    const std::optional<ThreadTimes> now = thread.file.read();
+    thread.gone = !now;
     if (!now) continue;
-    ran |= now->running_ns > thread.running_ns;
+    ran |= now->running_ns > thread.times.running_ns;
     if (!first_ && now->running_ns >= least_ns) {
-      const std::chrono::nanoseconds waited(now->runnable_ns - thread.runnable_ns);
+      const std::chrono::nanoseconds waited(now->runnable_ns - thread.times.runnable_ns);
       sample.off_core = std::max(sample.off_core, waited);
     }
-    thread = *now;
+    thread.times = *now;
   }
   first_ = false;
   sample.stopped = !ran && is_stopped();
   return sample;
 }
 
+// A folder has two links, and one more for each folder in it. That is quicker to ask than a list.
+bool SchedulerCounts::knows_all_threads() const {
+  struct stat tasks {};
+  return stat((folder_ / "task").c_str(), &tasks) == 0 && tasks.st_nlink == threads_.size() + 2 &&
+         std::ranges::none_of(threads_, [](const auto& entry) { return entry.second.gone; });
+}
+
 void SchedulerCounts::find_threads() {
-  std::map<std::filesystem::path, ThreadTimes> found;
+  std::map<std::filesystem::path, Thread> found;
   std::error_code gone;
   for (std::filesystem::directory_iterator task(folder_ / "task", gone), end; !gone && task != end;
        task.increment(gone)) {
-    found[task->path()] = threads_[task->path()];
+    found.insert(threads_.extract(task->path()));
+    found.try_emplace(task->path(), Thread{ThreadTimesFile(task->path())});
   }
   if (!found.empty()) threads_ = std::move(found);
 }
 
 int64_t SchedulerCounts::least_busy_ns() const {
   int64_t most_ns = 0;
-  for (const auto& [folder, thread] : threads_) most_ns = std::max(most_ns, thread.running_ns);
+  for (const auto& [folder, thread] : threads_)
+    most_ns = std::max(most_ns, thread.times.running_ns);
   return most_ns / kBusyRatio;
 }
 
 uint32_t SchedulerCounts::busy_threads() const {
   const int64_t least_ns = least_busy_ns();
   return std::ranges::count_if(
-      threads_, [&](const auto& entry) { return entry.second.running_ns > least_ns; });
+      threads_, [&](const auto& entry) { return entry.second.times.running_ns > least_ns; });
 }
 
 // The state follows the command's name, which is in brackets and may hold any character.

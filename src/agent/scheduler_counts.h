@@ -27,12 +27,19 @@ class SchedulerCounts {
   uint32_t busy_threads() const;
 
  private:
+  struct Thread {
+    ThreadTimesFile file;
+    ThreadTimes times{};
+    bool gone = false;
+  };
+
+  bool knows_all_threads() const;
   void find_threads();
   int64_t least_busy_ns() const;
   bool is_stopped() const;
 
   std::filesystem::path folder_;
-  std::map<std::filesystem::path, ThreadTimes> threads_;  // By each one's folder.
+  std::map<std::filesystem::path, Thread> threads_;  // By each one's folder.
   bool first_ = true;
 };
 

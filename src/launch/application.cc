@@ -19,6 +19,7 @@
 #include "launch/site/interface.h"
 #include "launch/site/listening.h"
 #include "launch/site/site.h"
+#include "model/beat.h"
 #include "model/error.h"
 
 namespace laggard::launch {
@@ -94,7 +95,9 @@ class CoordinatorChild {
   // application's end.
   void listen() {
     pollfd waiting = {.fd = done_ || died_ ? -1 : messages_, .events = POLLIN, .revents = 0};
-    if (poll(&waiting, 1, kHostTick / 1ms) <= 0) return;
+    if (poll(&waiting, 1,
+             std::chrono::ceil<std::chrono::milliseconds>(time_to_beat(kHostTick)) / 1ms) <= 0)
+      return;
     std::string text(PIPE_BUF, '\0');
     text.resize(std::max<ssize_t>(read(messages_, text.data(), text.size()), 0));
     died_ = text.empty();

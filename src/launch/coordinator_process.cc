@@ -15,6 +15,7 @@
 #include "launch/process/signals.h"
 #include "launch/protocol/coordinator.h"
 #include "launch/site/launchers.h"
+#include "model/beat.h"
 #include "query/trace.h"
 
 namespace laggard::launch {
@@ -90,7 +91,8 @@ class CoordinatorProcess {
         if (caught.number == SIGTERM) coordinator_.on_stop_request();
       }
       loop_.run_until(
-          coordinator_, [&] { return coordinator_.over(); }, advise_at ? kQuickTick : kHostTick);
+          coordinator_, [&] { return coordinator_.over(); },
+          advise_at ? kQuickTick : time_to_beat(kHostTick));
       platform_.tend();
       launchers_.tend(coordinator_.missed_hosts(), loop_.now());
       if (!hosts_may_come()) return platform_.flush(coordinator_);

@@ -156,11 +156,16 @@ Name CallPaths::name_of_stretch(uint16_t before, uint16_t after) {
   return name_of_frame(stack, innermost_shared(stack, stack_of(before)));
 }
 
+bool CallPaths::needs_stack(const Registers& registers) {
+  know_code_at(registers.pc);
+  return !sampled_.contains({&program_.function_at(map_, registers.pc), registers.sp});
+}
+
 Name* CallPaths::name_of_sample(const CpuSample& sample) {
   const Registers& registers = sample.registers;
   know_code_at(registers.pc);
   const Function& running = program_.function_at(map_, registers.pc);
-  if (sampled_.size() == kMostSampledStacks) sampled_.clear();
+  if (sampled_.size() >= kMostSampledStacks && !sample.stack.empty()) sampled_.clear();
   // Unwinding is slow, and a function at the same depth nearly always has the same caller.
   const auto [entry, is_new] = sampled_.try_emplace({&running, registers.sp});
   Sampled& sampled = entry->second;

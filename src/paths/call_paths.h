@@ -31,6 +31,8 @@ class CallPaths {
   Name name_of_stretch(uint16_t before, uint16_t after);
   // The function that was running. It depends on the sample alone, so it is alike on all ranks.
   Name* name_of_sample(const CpuSample& sample);
+  // Whether name_of_sample() would need the stack of a sample with these.
+  bool needs_stack(const Registers& registers);
 
  private:
   struct Frame {

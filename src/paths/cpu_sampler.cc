@@ -3,6 +3,7 @@
 
 #include <asm/perf_regs.h>
 #include <linux/perf_event.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 
@@ -33,7 +34,7 @@ size_t mapped_bytes() { return getpagesize() + kBufferBytes; }
 
 }  // namespace
 
-std::unique_ptr<CpuSampler> CpuSampler::start(int thread) {
+std::unique_ptr<CpuSampler> CpuSampler::prepare(int thread) {
   perf_event_attr settings{};
   settings.size = sizeof settings;
   settings.type = PERF_TYPE_SOFTWARE;
@@ -43,6 +44,7 @@ std::unique_ptr<CpuSampler> CpuSampler::start(int thread) {
   settings.sample_regs_user = kRegisters;
   settings.sample_stack_user = kStackBytes;
   settings.exclude_kernel = settings.exclude_hv = 1;  // So it needs no privilege.
+  settings.disabled = 1;
   settings.use_clockid = 1;
   settings.clockid = CLOCK_MONOTONIC;
   const auto event = static_cast<int>(
@@ -58,7 +60,10 @@ CpuSampler::CpuSampler(int descriptor, void* buffer) : event_(descriptor), buffe
 
 CpuSampler::~CpuSampler() { munmap(buffer_, mapped_bytes()); }
 
-bool CpuSampler::take(std::vector<CpuSample>& samples) {
+void CpuSampler::start() { ioctl(event_.get(), PERF_EVENT_IOC_ENABLE, 0); }
+
+bool CpuSampler::take(std::vector<CpuSample>& samples,
+                      const std::function<bool(const Registers&)>& needs_stack) {
   auto* page = static_cast<perf_event_mmap_page*>(buffer_);
   const auto* words = static_cast<const uint64_t*>(buffer_) + getpagesize() / sizeof(uint64_t);
   const uint64_t head = std::atomic_ref(page->data_head).load(std::memory_order_acquire);
@@ -71,7 +76,9 @@ bool CpuSampler::take(std::vector<CpuSample>& samples) {
     const auto header = std::bit_cast<perf_event_header>(word(kHeader));
     if (header.type == PERF_RECORD_SAMPLE && header.size == kRecordBytes) {
       CpuSample sample{static_cast<int64_t>(word(kTime)), {word(kPc), word(kSp), word(kFp)}, {}};
-      sample.stack.resize(word(kStack + kStackBytes / sizeof(uint64_t)) / sizeof(uint64_t));
+      if (needs_stack(sample.registers)) {
+        sample.stack.resize(word(kStack + kStackBytes / sizeof(uint64_t)) / sizeof(uint64_t));
+      }
       for (size_t i = 0; i < sample.stack.size(); ++i) sample.stack[i] = word(kStack + i);
       samples.push_back(std::move(sample));
     }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -20,16 +21,21 @@ struct CpuSample {
 class CpuSampler {
  public:
   // Of processor time. Not round, so as not to keep step with the program. In a virtual machine a
-  // sample can cost the thread over 100 microseconds.
+  // sample costs the thread about 20 microseconds.
   static constexpr int64_t kPeriodNs = 21'701'417;
 
-  // Sampling lasts as long as the object. Null where the kernel refuses it.
-  static std::unique_ptr<CpuSampler> start(int thread);
+  // Null where the kernel refuses it.
+  static std::unique_ptr<CpuSampler> prepare(int thread);
   CpuSampler(int descriptor, void* buffer);
   ~CpuSampler();
 
-  // Appends the samples since the last call. False if some were lost.
-  bool take(std::vector<CpuSample>& samples);
+  // Takes a few microseconds. Sampling then lasts as long as the object.
+  void start();
+
+  // Appends the samples since the last call, with only the stacks that are needed. False if some
+  // samples were lost.
+  bool take(std::vector<CpuSample>& samples,
+            const std::function<bool(const Registers&)>& needs_stack);
 
  private:
   Descriptor event_;

@@ -14,16 +14,16 @@ class MemoryMap {
     uint64_t start;
     uint64_t end;
     uint64_t file_offset;
-    std::string file;
+    std::string file;  // Empty for code that the kernel or the process made.
   };
 
   // Adds the code that a file in the form of /proc/PID/maps lists, if it can be read.
   void read(const std::filesystem::path& path);
 
-  // Null if no file's code lies there.
+  // Null if no code lies there.
   const Mapping* find(uint64_t address) const;
   // The file of the lowest code, which is the program's own. Empty if none is known.
-  std::string program() const { return by_end_.empty() ? "" : by_end_.begin()->second.file; }
+  std::string program() const;
 
  private:
   std::map<uint64_t, Mapping> by_end_;

@@ -113,16 +113,19 @@ class NamedRing final : public Ring {
     Named& named = *named_;
     Exchange& exchange = *named.exchange;
     std::unique_lock lock(exchange.mutex);
-    exchange.ended = status.state != ProcessState::kRunning;
+    if (status.state != ProcessState::kRunning && !std::exchange(exchange.ended, true)) {
+      namer_->hurry();
+    }
     const bool is_renamed = exchange.naming && exchange.naming != named.naming;
     if (!is_renamed && status.regions == named.ring_regions) return;
     if (is_renamed) named.naming = exchange.naming;
     named.ring_regions = status.regions;
     const std::vector<Region> regions = unpack_regions(status.regions);
-    exchange.own_regions = regions;
-    for (Region& region : exchange.own_regions) {
+    std::vector<Region> own_regions = regions;
+    for (Region& region : own_regions) {
       if (meter_named(region)) region.name.clear();
     }
+    exchange.own_regions = std::make_shared<std::vector<Region>>(std::move(own_regions));
     lock.unlock();
 
     named.translator.learn(regions, *named.naming);

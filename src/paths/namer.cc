@@ -2,26 +2,37 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <list>
 #include <utility>
 
+#include "model/beat.h"
 #include "paths/watched_process.h"
 
 namespace laggard::paths {
 namespace {
 
-constexpr std::chrono::milliseconds kLookPeriod(50);
+constexpr std::chrono::milliseconds kLookPeriod(100);
+// While a process has more to tell than its file holds in the usual period.
+constexpr std::chrono::milliseconds kShortLookPeriod(25);
+
+struct Watch {
+  std::filesystem::path path_file;
+  std::shared_ptr<Exchange> exchange;
+  std::optional<WatchedProcess> process;
+};
 
 // Returns whether the watch is over. A process that cannot be watched keeps its last names.
-bool look(std::optional<WatchedProcess>& process, const std::filesystem::path& path_file,
-          Exchange& exchange, Programs& programs, Names& names) {
+bool look(Watch& watch, Programs& programs, Names& names) {
+  std::optional<WatchedProcess>& process = watch.process;
+  Exchange& exchange = *watch.exchange;
   std::unique_lock lock(exchange.mutex);
-  std::vector<Region> own_regions = exchange.own_regions;
+  OwnRegions own_regions = exchange.own_regions;
   const bool ended = exchange.ended;
   std::optional<Naming> naming;
   try {
     lock.unlock();
-    if (!process) process.emplace(path_file, programs, names);
+    if (!process) process.emplace(watch.path_file, programs, names);
     naming = process->look(std::move(own_regions), ended);
     lock.lock();
   } catch (const std::exception& error) {
@@ -32,6 +43,16 @@ bool look(std::optional<WatchedProcess>& process, const std::filesystem::path& p
   }
   if (naming) exchange.naming = std::make_shared<const Naming>(std::move(*naming));
   return exchange.naming && exchange.naming->is_final();
+}
+
+// Each sample interrupts its process. Samplers that start on a beat stay in step with each other.
+void start_samplers(std::list<Watch>& watches) {
+  const auto awaits_start = [](const Watch& watch) { return watch.process->awaits_sampling(); };
+  if (std::ranges::none_of(watches, awaits_start)) return;
+  std::this_thread::sleep_for(time_to_beat(std::chrono::nanoseconds(CpuSampler::kPeriodNs)));
+  for (Watch& watch : watches) {
+    if (awaits_start(watch)) watch.process->start_sampling();
+  }
 }
 
 }  // namespace
@@ -50,29 +71,35 @@ void Namer::watch(const std::filesystem::path& path_file, std::shared_ptr<Exchan
   const std::lock_guard lock(mutex_);
   requests_.push_back({path_file, std::move(exchange)});
   if (!thread_.joinable()) thread_ = std::thread([this] { run(); });
+  hurried_ = true;
+  changed_.notify_one();
+}
+
+void Namer::hurry() {
+  const std::lock_guard lock(mutex_);
+  hurried_ = true;
   changed_.notify_one();
 }
 
 void Namer::run() {
-  struct Watch {
-    Request request;
-    std::optional<WatchedProcess> process;
-  };
   Programs programs;
   Names names;
   std::list<Watch> watches;
   for (std::unique_lock lock(mutex_); !stopping_;) {
+    hurried_ = false;
     for (Request& request : std::exchange(requests_, {})) {
-      watches.emplace_back().request = std::move(request);
+      Watch& watch = watches.emplace_back();
+      watch.path_file = std::move(request.path_file);
+      watch.exchange = std::move(request.exchange);
     }
     lock.unlock();
-    for (auto watch = watches.begin(); watch != watches.end();) {
-      const auto& [path_file, exchange] = watch->request;
-      const bool over = look(watch->process, path_file, *exchange, programs, names);
-      watch = over ? watches.erase(watch) : std::next(watch);
-    }
+    watches.remove_if([&](Watch& watch) { return look(watch, programs, names); });
+    start_samplers(watches);
+    const bool is_behind =
+        std::ranges::any_of(watches, [](const Watch& watch) { return watch.process->is_behind(); });
     lock.lock();
-    changed_.wait_for(lock, kLookPeriod, [&] { return stopping_ || !requests_.empty(); });
+    changed_.wait_for(lock, time_to_beat(is_behind ? kShortLookPeriod : kLookPeriod),
+                      [&] { return stopping_ || hurried_; });
   }
 }
 

@@ -17,7 +17,7 @@ namespace laggard::paths {
 // What passes between one process's ring and the namer.
 struct Exchange {
   std::mutex mutex;
-  std::vector<Region> own_regions;  // Under the ring's numbers, with the meters nameless.
+  OwnRegions own_regions = std::make_shared<std::vector<Region>>();
   bool ended = false;
   std::shared_ptr<const Naming> naming;  // Null at first.
 };
@@ -29,6 +29,8 @@ class Namer {
 
   // Watches until the exchange says that the process has ended.
   void watch(const std::filesystem::path& path_file, std::shared_ptr<Exchange> exchange);
+  // Looks now, and not on the next beat.
+  void hurry();
 
  private:
   struct Request {
@@ -41,6 +43,7 @@ class Namer {
   std::mutex mutex_;
   std::condition_variable changed_;
   std::vector<Request> requests_;
+  bool hurried_ = false;
   bool stopping_ = false;
   std::thread thread_;  // Started with the first request.
 };

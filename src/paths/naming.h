@@ -12,6 +12,9 @@
 
 namespace laggard::paths {
 
+// Those of a ring, under its numbers, with the meters nameless.
+using OwnRegions = std::shared_ptr<const std::vector<Region>>;
+
 struct Share {
   uint16_t region;  // Among Naming::regions.
   float part;

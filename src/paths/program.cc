@@ -18,6 +18,11 @@ namespace {
 constexpr uint64_t kFileSpacing = uint64_t{1} << 33;
 constexpr uint64_t kAddressMask = (uint64_t{1} << 48) - 1;  // Arm may sign a return address.
 
+// Bounds the search for a path that is known. Real codes had up to 48 to one MPI call.
+constexpr size_t kPathsOfFunction = 128;
+// A shorter one may come from a sample in a prologue, and would match stacks that go further.
+constexpr size_t kShortestKeptPath = 3;
+
 #if defined(__x86_64__)
 constexpr int kStackRegister = 7;
 constexpr int kFrameRegister = 6;
@@ -90,15 +95,13 @@ struct Program::File {
 
 // What elfutils' callbacks work on. It sees every address of code as a location in the Dwfl.
 struct Program::Unwinding {
-  struct Read {
-    uint64_t word;
-    uint64_t location;
-  };
-
   static bool read_word(Dwfl* /*dwfl*/, Dwarf_Addr address, Dwarf_Word* value, void* self) {
     auto& state = *static_cast<Unwinding*>(self);
     const uint64_t word = (address - state.registers.sp) / sizeof(uint64_t);
-    if (word >= state.stack.size()) return false;
+    if (word >= state.stack.size()) {
+      state.path.missing_word = std::min(state.path.missing_word, word);
+      return false;
+    }
     const uint64_t location = state.program->locate(*state.map, state.stack[word] & kAddressMask);
     *value = location != 0 ? location : state.stack[word];
     if (location != 0) state.reads.push_back({word, location});
@@ -126,10 +129,10 @@ struct Program::Unwinding {
     Dwarf_Addr location = 0;
     dwfl_frame_pc(frame, &location, nullptr);
     const auto reads = std::exchange(state.reads, {});
-    const auto read = std::ranges::find(reads, location, &Read::location);
+    const auto read = std::ranges::find(reads, location, &Return::location);
     if (read == reads.end()) return DWARF_CB_ABORT;
-    state.found.push_back({state.stack[read->word] & kAddressMask, read->word & UINT16_MAX});
-    return state.found.size() < kMaxFrames ? DWARF_CB_OK : DWARF_CB_ABORT;
+    state.path.returns.push_back(*read);
+    return state.path.returns.size() < kMaxFrames ? DWARF_CB_OK : DWARF_CB_ABORT;
   }
 
   static constexpr Dwfl_Thread_Callbacks kCallbacks{next_thread,   get_thread, read_word,
@@ -140,8 +143,8 @@ struct Program::Unwinding {
   Registers registers{};
   std::span<const uint64_t> stack{};
   bool past_first_frame = false;
-  std::vector<Read> reads{};
-  std::vector<ReturnAddress> found{};
+  std::vector<Return> reads{};
+  Path path{};
 };
 
 Program::Program() : dwfl_(dwfl_begin(&kLocalFiles)), unwinding_(std::make_unique<Unwinding>()) {
@@ -167,7 +170,7 @@ const Program::File& Program::open(const std::string& path) {
 
 uint64_t Program::locate(const MemoryMap& map, uint64_t address) {
   const MemoryMap::Mapping* mapping = map.find(address);
-  if (mapping == nullptr) return 0;
+  if (mapping == nullptr || mapping->file.empty()) return 0;
   const File& file = open(mapping->file);
   const uint64_t offset = address - mapping->start + mapping->file_offset;
   for (const GElf_Phdr& segment : file.segments) {
@@ -179,10 +182,31 @@ uint64_t Program::locate(const MemoryMap& map, uint64_t address) {
 
 std::vector<ReturnAddress> Program::unwind(const MemoryMap& map, const Registers& registers,
                                            std::span<const uint64_t> stack) {
-  *unwinding_ = {this, &map, {locate(map, registers.pc), registers.sp, registers.fp}, stack};
-  if (unwinding_->registers.pc == 0) return {};
+  const uint64_t location = locate(map, registers.pc);
+  if (location == 0) return {};
+  std::deque<Path>& paths = paths_[&function_at(map, registers.pc)];
+  for (const Path& path : paths) {
+    if (auto callers = follow(path, map, stack)) return *std::move(callers);
+  }
+
+  *unwinding_ = {this, &map, {location, registers.sp, registers.fp}, stack};
   dwfl_getthread_frames(dwfl_, 1, Unwinding::on_frame, &*unwinding_);
-  return std::move(unwinding_->found);
+  if (unwinding_->path.returns.size() >= kShortestKeptPath) {
+    if (paths.size() == kPathsOfFunction) paths.pop_back();
+    paths.push_front(unwinding_->path);
+  }
+  return follow(unwinding_->path, map, stack).value_or(std::vector<ReturnAddress>{});
+}
+
+std::optional<std::vector<ReturnAddress>> Program::follow(const Path& path, const MemoryMap& map,
+                                                          std::span<const uint64_t> stack) {
+  if (path.missing_word < stack.size()) return {};
+  std::vector<ReturnAddress> callers;
+  for (const auto& [word, location] : path.returns) {
+    if (word >= stack.size() || locate(map, stack[word] & kAddressMask) != location) return {};
+    callers.push_back({stack[word] & kAddressMask, word & UINT16_MAX});
+  }
+  return callers;
 }
 
 const Function& Program::function_at(const MemoryMap& map, uint64_t address) {
@@ -201,17 +225,19 @@ const Function& Program::function_at(const MemoryMap& map, uint64_t address) {
   const auto is_file = [&](std::string_view library) { return file.starts_with(library); };
   if (std::ranges::any_of(kRuntimeLibraries, is_file)) function.role = Role::kRuntime;
   if (std::ranges::any_of(kMathematicalLibraries, is_file)) function.role = Role::kMathematics;
-  GElf_Off offset = 0;
-  GElf_Sym symbol;
-  const char* name =
-      dwfl_module_addrinfo(module, location, &offset, &symbol, nullptr, nullptr, nullptr);
-  function.has_symbol = name != nullptr && offset < symbol.st_size;
-  uint64_t start = location - offset;
+  // Nothing is named after a run-time library, whose symbols may lie in a large compressed file.
+  const Symbols::Symbol* symbol =
+      function.role == Role::kRuntime
+          ? nullptr
+          : symbols_.try_emplace(module, module).first->second.find(location);
+  function.has_symbol = symbol != nullptr;
+  uint64_t start = 0;
   uint64_t end = 0;
   if (function.has_symbol) {
-    function.name = function_name(name);
+    function.name = function_name(symbol->name);
     if (function.name == "_start") function.role = Role::kRuntime;
-    end = start + symbol.st_size;
+    start = symbol->start;
+    end = symbol->end;
   } else {
     Dwarf_Addr bias = 0;
     Elf* elf = dwfl_module_getelf(module, &bias);
@@ -221,7 +247,7 @@ const Function& Program::function_at(const MemoryMap& map, uint64_t address) {
     end += bias;
   }
   // The inner names of such a library mean nothing to its users.
-  const bool is_public = function.has_symbol && GELF_ST_BIND(symbol.st_info) != STB_LOCAL;
+  const bool is_public = function.has_symbol && symbol->is_public;
   if (function.role == Role::kMathematics && !is_public)
     function.name = file.substr(0, file.find('.'));
   if (function.role == Role::kProgram) function.source = source_of(start);

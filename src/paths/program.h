@@ -3,8 +3,10 @@
 // at a time.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <unordered_map>
@@ -12,6 +14,7 @@
 
 #include "paths/layout.h"
 #include "paths/memory_map.h"
+#include "paths/symbols.h"
 
 struct Dwfl;
 
@@ -54,7 +57,19 @@ class Program {
     uint64_t start;
     Function function;
   };
+  // A return address in terms that hold for every process of the program.
+  struct Return {
+    uint64_t word;
+    uint64_t location;
+  };
+  struct Path {
+    std::vector<Return> returns;
+    uint64_t missing_word = UINT64_MAX;  // A longer copy of the stack would have led further.
+  };
 
+  // The return addresses of `stack`, if it holds that path.
+  std::optional<std::vector<ReturnAddress>> follow(const Path& path, const MemoryMap& map,
+                                                   std::span<const uint64_t> stack);
   // Where that byte of a process lies in `dwfl_`. Zero if it is not known code.
   uint64_t locate(const MemoryMap& map, uint64_t address);
   const File& open(const std::string& path);
@@ -63,6 +78,9 @@ class Program {
   Dwfl* dwfl_;
   std::unique_ptr<Unwinding> unwinding_;
   std::map<std::string, std::unique_ptr<File>> files_;
+  std::map<Dwfl_Module*, Symbols> symbols_;
+  // By their innermost function. Most processes take the same ones, and unwinding is slow.
+  std::unordered_map<const Function*, std::deque<Path>> paths_;
   std::map<uint64_t, Extent> functions_by_end_;
   std::unordered_map<uint64_t, Function> inlined_;
 };

@@ -33,6 +33,11 @@ volatile int after_the_call;  // Or the call would become a jump.
   after_the_call = 0;
 }
 
+[[gnu::noinline]] void below(int frames, Copy& copy, const void* end) {
+  frames > 0 ? below(frames - 1, copy, end) : plain(copy, end);
+  after_the_call = 0;
+}
+
 TEST(Program, UnwindsACopyOfAStackAsFarAsItGoes) {
   Copy copy;
   plain(copy, __builtin_frame_address(0));
@@ -47,6 +52,25 @@ TEST(Program, UnwindsACopyOfAStackAsFarAsItGoes) {
   }
   EXPECT_THAT(names, testing::ElementsAre("paths::with_array", "paths::plain",
                                           testing::EndsWith("::TestBody")));
+}
+
+TEST(Program, AKnownPathStandsOnlyForStacksThatHoldIt) {
+  MemoryMap map;
+  map.read("/proc/self/maps");
+  Program program;
+  const auto callers = [&](const Copy& copy, size_t words) {
+    return program.unwind(map, copy.registers, std::span(copy.stack).first(words)).size();
+  };
+  Copy shallow;
+  Copy deep;
+  below(3, shallow, __builtin_frame_address(0));
+  below(9, deep, __builtin_frame_address(0));
+
+  const std::vector<ReturnAddress> all = Program().unwind(map, deep.registers, deep.stack);
+  EXPECT_EQ(callers(deep, all.at(5).words_above_sp), 5);
+  EXPECT_EQ(callers(deep, deep.stack.size()), 12);
+  EXPECT_EQ(callers(shallow, shallow.stack.size()), 6);
+  EXPECT_EQ(callers(deep, deep.stack.size()), 12);
 }
 
 TEST(Program, UnknownCodeCountsForNobody) {

@@ -4,6 +4,8 @@
 #include <cstring>
 #include <utility>
 
+#include "recorder/library/clock.h"
+
 namespace laggard::paths {
 namespace {
 
@@ -25,20 +27,32 @@ SampleCollector::SampleCollector(PathFile& file, CallPaths& paths, Names& names,
                                  WorkProfile& profile)
     : file_(file), paths_(paths), names_(names), profile_(profile) {}
 
-void SampleCollector::start(int64_t now_ns) {
+void SampleCollector::prepare(int64_t now_ns) {
   if (file_.is_python == 0) {
-    sampler_ = CpuSampler::start(file_.thread);
+    sampler_ = CpuSampler::prepare(file_.thread);
     refused_ = sampler_ == nullptr;
     if (refused_) return;
   }
-  visits_read_ = file_.visits_logged;
-  python_samples_read_ = file_.python_samples_taken;
+  // Python samples itself from its start.
+  if (sampler_ == nullptr && started_ns_ == 0 && file_.sampling != 0 &&
+      file_.python_samples_taken < kPythonSamples) {
+    now_ns = file_.opened_ns;
+  } else {
+    visits_read_ = file_.visits_logged;
+    python_samples_read_ = file_.python_samples_taken;
+  }
   started_ns_ = watched_from_ns_ = last_python_sample_ns_ = now_ns;
   file_.sampling = sampling_ = true;
 }
 
+void SampleCollector::start() {
+  sampler_->start();
+  started_ = true;
+  started_ns_ = watched_from_ns_ = clock_ns(CLOCK_MONOTONIC);
+}
+
 void SampleCollector::stop() {
-  file_.sampling = sampling_ = false;
+  file_.sampling = sampling_ = started_ = false;
   sampler_.reset();
   samples_.clear();
 }
@@ -59,7 +73,8 @@ void SampleCollector::take_python_samples() {
 void SampleCollector::take_samples(int64_t now_ns) {
   if (sampler_ == nullptr) return take_python_samples();
   std::vector<CpuSample> taken;
-  if (!sampler_->take(taken)) watched_from_ns_ = now_ns;
+  const auto needs_stack = [&](const Registers& at) { return paths_.needs_stack(at); };
+  if (!sampler_->take(taken, needs_stack)) watched_from_ns_ = now_ns;
   for (CpuSample& sample : taken) {
     samples_.push_back({sample.at_ns, CpuSampler::kPeriodNs, nullptr, std::move(sample)});
   }
@@ -92,12 +107,12 @@ void SampleCollector::collect(int64_t now_ns, int64_t steady_since_ns, double sh
   if (sampling_) {
     const uint64_t logged = file_.visits_logged.load(std::memory_order_acquire);
     take_samples(now_ns);
-    visits_read_ = std::max(visits_read_, logged - std::min<uint64_t>(logged, kVisits / 2));
+    visits_read_ = std::max(visits_read_, logged - std::min<uint64_t>(logged, kVisits * 7 / 8));
     const int64_t settled_ns = may_sample ? now_ns - kSampleDelayNs : INT64_MAX;
     for (; visits_read_ < logged; ++visits_read_) {
       const Visit visit = file_.visits[visits_read_ % kVisits];
       if (visit.end_ns > settled_ns) break;
-      if (visit.ns <= 0 || visit.meter >= kMaxRegions) continue;
+      if (visit.end_ns <= started_ns_ || visit.ns <= 0 || visit.meter >= kMaxRegions) continue;
       SampledTime sampled = sampled_up_to(visit.end_ns - visit.ns, visit.end_ns, share_on_core);
       if (open_visit_) sampled.add(std::exchange(open_visit_, {})->sampled);
       const int64_t watched_ns = std::clamp<int64_t>(visit.end_ns - started_ns_, 1, visit.ns);
@@ -119,8 +134,8 @@ void SampleCollector::collect(int64_t now_ns, int64_t steady_since_ns, double sh
   const bool wanted = profile_.wants_samples(sampling_) || just_begun || unusual ||
                       (open_visit_ && visits_read_ < file_.visits_logged);
   if (may_sample && wanted && !sampling_ && !refused_) {
-    start(now_ns);
-  } else if (sampling_ && !(may_sample && wanted)) {
+    prepare(now_ns);
+  } else if ((sampling_ || file_.sampling != 0) && !(may_sample && wanted)) {
     stop();
     if (may_sample) open_visit_.reset();
   }

@@ -18,6 +18,11 @@ class SampleCollector {
   // call. `may_sample` false ends sampling.
   void collect(int64_t now_ns, int64_t steady_since_ns, double share_on_core, bool may_sample);
 
+  // Sampling that collect() has prepared begins with start(), so that the samples of all processes
+  // can come at the same moments.
+  bool awaits_start() const { return sampling_ && sampler_ != nullptr && !started_; }
+  void start();
+
   bool is_sampling() const { return sampling_; }
   // The visit that is under way, if it has lasted since the last look and has been sampled.
   const std::optional<LongVisit>& open_visit() const { return open_visit_; }
@@ -30,7 +35,7 @@ class SampleCollector {
     CpuSample cpu;  // Otherwise this.
   };
 
-  void start(int64_t now_ns);
+  void prepare(int64_t now_ns);
   void stop();
   void take_samples(int64_t now_ns);
   void take_python_samples();
@@ -42,6 +47,7 @@ class SampleCollector {
   WorkProfile& profile_;
 
   bool sampling_ = false;
+  bool started_ = false;
   bool refused_ = false;
   std::unique_ptr<CpuSampler> sampler_;
   int64_t started_ns_ = 0;

@@ -18,7 +18,11 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int64_t kNamingPeriodNs = 300'000'000;
+// The short period holds while a process has new meters, or stays in one place.
+constexpr int64_t kShortNamingPeriodNs = 290'000'000;
+constexpr int64_t kNamingPeriodNs = 990'000'000;
+// If the agent dies, the next one lacks the samples of so long.
+constexpr int64_t kSavingPeriodNs = 4'000'000'000;
 // While samples come in, a row waits this long for those that follow it.
 constexpr int64_t kSamplingLagNs = 1'500'000'000;
 // A name that is small in the whole run still matters if it takes this much in one period.
@@ -78,28 +82,43 @@ WatchedProcess::WatchedProcess(const fs::path& path, Programs& programs, Names& 
   profile_.load(read_note(profile_path_), names);
 }
 
-std::optional<Naming> WatchedProcess::look(std::vector<Region> own_regions, bool ended) {
+std::optional<Naming> WatchedProcess::look(OwnRegions own_regions, bool ended) {
   own_regions_ = std::move(own_regions);
   const int64_t now_ns = clock_ns(CLOCK_MONOTONIC);
-  if (const uint64_t changes = file_->now.changes; std::exchange(changes_, changes) != changes) {
-    steady_since_ns_ = now_ns;
-  }
+  note_pace(now_ns);
   note_use(now_ns);
   paths_.unwind_new_sites();
 
   // The visits of a program with regions of its own take in those regions' time.
   const bool has_own_regions =
-      std::ranges::any_of(own_regions_, [](const Region& region) { return !region.name.empty(); });
+      std::ranges::any_of(*own_regions_, [](const Region& region) { return !region.name.empty(); });
   const bool was_sampling = collector_.is_sampling();
   collector_.collect(now_ns, steady_since_ns_, idleness_.share_on_core(),
                      !ended && !has_own_regions && !thread_folder_.empty());
   const bool sampling = collector_.is_sampling();
-  if (now_ns - named_at_ns_ < kNamingPeriodNs && sampling == was_sampling && !ended) return {};
+  if (!is_naming_due(now_ns) && sampling == was_sampling && !ended) return {};
 
-  if (was_sampling) write_note(profile_path_, profile_.save());
+  if (was_sampling && (!sampling || now_ns - saved_at_ns_ >= kSavingPeriodNs)) {
+    write_note(profile_path_, profile_.save());
+    saved_at_ns_ = now_ns;
+  }
   Naming naming = name_meters(now_ns, ended);
   naming.good_through_ns = ended ? INT64_MAX : now_ns - (sampling ? kSamplingLagNs : 0);
   return naming;
+}
+
+void WatchedProcess::note_pace(int64_t now_ns) {
+  if (const uint64_t changes = file_->now.changes; std::exchange(changes_, changes) != changes) {
+    steady_since_ns_ = now_ns;
+  }
+  const uint64_t logged = file_->visits_logged;
+  is_behind_ = logged - std::exchange(visits_logged_, logged) > kVisits / 4 ||
+               file_->stacks_copied - file_->stacks_unwound >= kStackCopies / 2;
+}
+
+bool WatchedProcess::is_naming_due(int64_t now_ns) const {
+  const bool is_urgent = uses_.size() != named_meters_ || steady_since_ns_ < now_ns;
+  return now_ns - named_at_ns_ >= (is_urgent ? kShortNamingPeriodNs : kNamingPeriodNs);
 }
 
 void WatchedProcess::note_use(int64_t now_ns) {
@@ -123,7 +142,7 @@ void WatchedProcess::note_use(int64_t now_ns) {
   looked_at_ns_ = now_ns;
 
   if (thread_folder_.empty()) return;
-  if (const auto counts = read_thread_times(thread_folder_)) {
+  if (const auto counts = thread_times_.read()) {
     reading.scheduler = *counts;
     reading.broken_spin_ns = static_cast<double>(file_->broken_spin_ticks) * file_->ns_per_tick;
     reading.other_thread_waits = file_->other_threads_in_calls + file_->other_thread_polls > 0;
@@ -134,7 +153,7 @@ void WatchedProcess::note_use(int64_t now_ns) {
 Name* WatchedProcess::name_of_call(const Purpose& purpose) {
   if (purpose.call >= std::size(kCallNames)) return names_.other(RegionKind::kWait);
   const char* call = kCallNames[purpose.call];
-  if (const Region* own = own_region(purpose, own_regions_)) {
+  if (const Region* own = own_region(purpose, *own_regions_)) {
     return names_.intern(
         {{fmt::format("{} in {}", call, own->name), RegionKind::kWait, own->name}});
   }
@@ -156,7 +175,7 @@ Name* WatchedProcess::name_of_call(const Purpose& purpose) {
 }
 
 Name* WatchedProcess::name_of_work(const Purpose& purpose, double ns) {
-  if (const Region* own = own_region(purpose, own_regions_)) return names_.intern({*own});
+  if (const Region* own = own_region(purpose, *own_regions_)) return names_.intern({*own});
   if (file_->is_python != 0) return names_.intern({{kPythonCode}});
   Name name = paths_.name_of_stretch(purpose.before, purpose.after);
   name.seen_ns = ns;
@@ -214,6 +233,7 @@ Naming WatchedProcess::name_meters(int64_t now_ns, bool ended) {
   }
   offer_names(meters, now_ns, ended);
   named_at_ns_ = now_ns;
+  named_meters_ = meters.size();
 
   const auto split_of = [&](const Shares& shares) {
     Split split;

@@ -15,9 +15,14 @@ class WatchedProcess {
   // Throws Error if the file is missing or damaged.
   WatchedProcess(const std::filesystem::path& path, Programs& programs, Names& names);
 
-  // Call it about ten times a second. `own_regions` are those of the ring, under their numbers,
-  // with the meters nameless. Gives a new Naming when one is due.
-  std::optional<Naming> look(std::vector<Region> own_regions, bool ended);
+  // Call it about ten times a second. Gives a new Naming when one is due.
+  std::optional<Naming> look(OwnRegions own_regions, bool ended);
+  // Whether the process filled its room for stacks or visits so fast that looks should be closer.
+  bool is_behind() const { return is_behind_; }
+
+  // See SampleCollector::start().
+  bool awaits_sampling() const { return collector_.awaits_start(); }
+  void start_sampling() { collector_.start(); }
 
  private:
   using Shares = std::map<Name*, double>;
@@ -31,6 +36,8 @@ class WatchedProcess {
 
   static Mapped map(const std::filesystem::path& path);
 
+  void note_pace(int64_t now_ns);
+  bool is_naming_due(int64_t now_ns) const;
   void note_use(int64_t now_ns);
   Name* name_of_call(const Purpose& purpose);
   Name* name_of_work(const Purpose& purpose, double ns);
@@ -41,16 +48,21 @@ class WatchedProcess {
   const Mapped file_;
   const std::filesystem::path profile_path_;
   const std::filesystem::path thread_folder_;  // In /proc. Empty if the process is out of reach.
+  ThreadTimesFile thread_times_{thread_folder_};
   Names& names_;
   CallPaths paths_;
   WorkProfile profile_;
   SampleCollector collector_;
   Idleness idleness_;
 
-  std::vector<Region> own_regions_;
+  OwnRegions own_regions_;
   std::vector<Use> uses_;
   int64_t looked_at_ns_ = 0;
   int64_t named_at_ns_;
+  size_t named_meters_ = 0;
+  int64_t saved_at_ns_ = 0;
+  uint64_t visits_logged_ = 0;
+  bool is_behind_ = false;
   uint64_t changes_ = UINT64_MAX;
   int64_t steady_since_ns_ = 0;
 };

@@ -42,6 +42,11 @@ std::map<Name*, double> SampledTime::shares(Name* rest) const {
   return shares;
 }
 
+WorkProfile::Meter& WorkProfile::meter_at(uint16_t number) {
+  meters_used_ = std::max<size_t>(meters_used_, number + 1);
+  return meters_[number];
+}
+
 bool WorkProfile::is_unusual(uint16_t number, int64_t visit_ns) const {
   const Meter& meter = meters_[number];
   return visit_ns >= kShortestLongVisitNs && static_cast<double>(visit_ns) * meter.watched_visits >=
@@ -62,14 +67,14 @@ void WorkProfile::add_visit(uint16_t number, int64_t end_ns, int64_t ns, int64_t
 }
 
 void WorkProfile::note_use(uint16_t meter, double ns, double visits) {
-  meters_[meter].recent_ns += ns;
-  meters_[meter].recent_visits += visits;
+  meter_at(meter).recent_ns += ns;
+  meter_at(meter).recent_visits += visits;
 }
 
 void WorkProfile::note_time(double ns) {
   const double kept = std::exp(-ns / kRecentNs);
   recent_ns_ = (recent_ns_ + ns) * kept;
-  for (Meter& meter : meters_) {
+  for (Meter& meter : used_meters()) {
     meter.recent_ns *= kept;
     meter.recent_visits *= kept;
   }
@@ -77,7 +82,7 @@ void WorkProfile::note_time(double ns) {
 
 bool WorkProfile::wants_samples(bool sampling) {
   bool wanted = false;
-  for (Meter& meter : meters_) {
+  for (Meter& meter : used_meters()) {
     const double share = std::min(1.0, meter.recent_ns / recent_ns_);
     const double visit_ns = meter.recent_ns / meter.recent_visits;
     if (!(share >= kSmallestShare && visit_ns >= 2 * kShortestLoggedVisitNs)) continue;

@@ -5,6 +5,7 @@
 #include <array>
 #include <deque>
 #include <map>
+#include <span>
 #include <string>
 
 #include "paths/names.h"
@@ -60,7 +61,11 @@ class WorkProfile {
     double recent_visits = 0;
   };
 
+  Meter& meter_at(uint16_t number);
+  std::span<Meter> used_meters() { return {meters_.data(), meters_used_}; }
+
   std::array<Meter, kMaxRegions> meters_;
+  size_t meters_used_ = 0;
   double recent_ns_ = 0;
   std::deque<LongVisit> long_visits_;
 };

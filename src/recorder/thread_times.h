@@ -1,9 +1,12 @@
-// What the kernel's scheduler has counted for one thread. Any thread may call it.
+// What the kernel's scheduler has counted for one thread. One thread at a time.
 #pragma once
 
 #include <cstdint>
 #include <filesystem>
+#include <memory>
 #include <optional>
+
+#include "recorder/library/descriptor.h"
 
 namespace laggard {
 
@@ -14,8 +17,17 @@ struct ThreadTimes {
   int64_t slices = 0;
 };
 
-// `folder` is the thread's own, such as /proc/1234/task/1235. Empty if the thread has gone, or the
-// kernel keeps no counts.
-std::optional<ThreadTimes> read_thread_times(const std::filesystem::path& folder);
+class ThreadTimesFile {
+ public:
+  // `folder` is the thread's own, such as /proc/1234/task/1235.
+  explicit ThreadTimesFile(const std::filesystem::path& folder) : path_(folder / "schedstat") {}
+
+  // Empty if the thread has gone, or the kernel keeps no counts.
+  std::optional<ThreadTimes> read();
+
+ private:
+  std::string path_;
+  std::unique_ptr<Descriptor> kept_;
+};
 
 }  // namespace laggard

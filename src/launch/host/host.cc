@@ -13,6 +13,7 @@
 #include "launch/site/interface.h"
 #include "launch/site/listening.h"
 #include "launch/site/site.h"
+#include "model/beat.h"
 #include "model/error.h"
 
 namespace laggard::launch {
@@ -67,7 +68,7 @@ constexpr int kLauncherStops = SIGQUIT;
 
   std::optional<Process> new_guard;
   while (!loop.run_until(
-      node, [&] { return node.done(); }, kHostTick)) {
+      node, [&] { return node.done(); }, time_to_beat(kHostTick))) {
     platform.tend();
     // Others, such as a warning of the time limit, are meant for the application.
     for (const SignalCatcher::Caught caught : signals.take()) {
@@ -112,7 +113,8 @@ void serve_host(const HostOptions& options) {
     try {
       Process supervisor = Process::fork_detached([&] { supervise(options, secret, guard); });
       while (!supervisor.poll()) {
-        usleep(kProbe / 1us);  // Any signal cuts it short, such as that of the supervisor's end.
+        usleep(time_to_beat(kProbe) /
+               1us);  // Any signal cuts it short, such as that of the supervisor's end.
         for (const SignalCatcher::Caught caught : signals.take()) {
           if (caught.number == SIGTERM) supervisor.signal(kLauncherStops);
         }
