@@ -51,6 +51,7 @@ def places_now(laggard):
 @pytest.mark.parametrize("situation, groups", [
     ("plain", {"all": [0, 1, 2, 3]}),
     ("coupled", {"atm": [0, 1, 2], "ocn": [3]}),
+    ("nested", {"atm": [0, 1, 2], "ocn": [3]}),
     ("named", {"land": [0, 2], "ice": [1, 3]}),
 ])
 def test_groups_come_from_names_or_from_work(laggard, program, situation, groups):

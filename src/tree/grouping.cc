@@ -52,6 +52,16 @@ std::string_view main_region_of(const RegionTable* table, const RankTotals& tota
   return name;
 }
 
+// Parents may go round in a circle.
+void list_regions_around_main(const RegionTable& table, Cohort& cohort) {
+  std::set<std::string_view> seen{cohort.main_region()};
+  for (auto region = std::ranges::find(table, cohort.main_region(), &Region::name);
+       region != table.end() && !region->parent.empty() && seen.insert(region->parent).second;
+       region = std::ranges::find(table, region->parent, &Region::name)) {
+    cohort.add_around_main(region->parent);
+  }
+}
+
 // Ranks that do one job, with the cohort that has the most of them first.
 struct Job {
   std::vector<const Cohort*> cohorts;
@@ -115,6 +125,20 @@ std::vector<Job> find_jobs(const wire::Census& census, uint32_t ranks) {
   return jobs;
 }
 
+// The outermost region that holds this job's main one and no other job's.
+std::string own_region_of(const Job& job, const std::vector<Job>& jobs) {
+  std::string name = job.first().main_region();
+  for (const std::string& outer : job.first().around_main()) {
+    const auto lies_in_it = [&](const Job& other) {
+      return &other != &job && (other.first().main_region() == outer ||
+                                std::ranges::count(other.first().around_main(), outer) > 0);
+    };
+    if (std::ranges::any_of(jobs, lies_in_it)) break;
+    name = outer;
+  }
+  return name;
+}
+
 // By whatever tells them apart. Given names are never changed.
 std::vector<std::string> name_jobs(const std::vector<Job>& jobs) {
   std::map<std::string_view, size_t> jobs_of_executable;
@@ -131,7 +155,7 @@ std::vector<std::string> name_jobs(const std::vector<Job>& jobs) {
       continue;
     }
     std::string stem = std::filesystem::path(cohort.executable()).filename();
-    if (jobs_of_executable[cohort.executable()] > 1) stem = cohort.main_region();
+    if (jobs_of_executable[cohort.executable()] > 1) stem = own_region_of(job, jobs);
     if (stem.empty() || (job.is_server && taken.contains(stem)))
       stem = job.is_server ? "servers" : "others";
     std::string name = stem;
@@ -169,8 +193,12 @@ void list_cohorts(const TileView& tile, std::span<const RankTotals> totals,
     cohort.set_threads(threads);
     cohort.set_marks_steps(marks_steps);
     cohort.set_main_region(std::string(main_region));
+    const uint32_t first_place = members.ranks.front().first - tile.ranks.first;
     *cohort.mutable_ranks() = format::to_runs(merged(std::move(members.ranks)));
     if (!group.empty() || cohorts.size() > kMaxRegions) continue;  // Then no one will ask.
+    if (const auto& table = tile.processes[first_place].table) {
+      list_regions_around_main(*table, cohort);
+    }
     Times times;
     for (const auto& [table, sums] : members.totals) {
       for (size_t place = 0; place < sums.size(); ++place) {

@@ -46,6 +46,11 @@ static void take_step(int rank, int step) {
   if (is("coupled")) {
     add(rank < 3 ? "atm" : "ocn", LAGGARD_WORK, 50);
     if (rank == 0 && step % 10 == 0) add("output", LAGGARD_WORK, 9000);
+  } else if (is("nested")) {
+    const char* const names[] = {"model", rank < 3 ? "atm" : "ocn", rank < 3 ? "rain" : "tides"};
+    for (int i = 0; i < 3; ++i) laggard_begin(laggard_region(names[i], LAGGARD_WORK));
+    add(names[2], LAGGARD_WORK, 50000);
+    for (int i = 3; i-- > 0;) laggard_end(laggard_region(names[i], LAGGARD_WORK));
   } else {
     const int marks_a_wait = is("kinds") && rank == 0;
     add("solve", marks_a_wait ? LAGGARD_WAIT : LAGGARD_WORK, marks_a_wait ? 90 : 50);
