@@ -25,10 +25,9 @@ def test_a_sufficient_budget_gives_nothing_up(laggard):
 @pytest.mark.parametrize("pattern", ["noisy", "incompressible"])
 def test_noise_widens_windows_and_keeps_each_steps_lists(laggard, pattern):
     windows, size = simulate(laggard, "--budget", "140MB", "--expected-steps", 43200, pattern=pattern)
-    assert size <= 140e6 * 256 / 43200
+    assert 0.95 * 0.9 <= size / (140e6 * 256 / 43200) <= 1
     assert all(window["state"] == "saved" and window["step_lists"] for window in windows)
     assert any(window["steps"] > 1 for window in windows)
-    assert all(window["region_error"] is None for window in windows if window["steps"] > 1)
     assert "--budget" in laggard("report", "t.lag").stdout
 
 
@@ -91,4 +90,23 @@ def test_noise_in_small_regions_costs_only_their_bound(laggard):
     values[:, :, 0] = 500_000_000
     np.save(laggard.folder / "in.npy", values)
     laggard("replay", "in.npy", "--budget", "40kB", "--verify", "--out", "t.lag")
-    assert {(w["steps"], w["region_error"]) for w in laggard.json("windows", "t.lag")} == {(1, None)}
+    windows = laggard.json("windows", "t.lag")
+    assert len(windows) == 64 and all((window["region_error"] or 1) > 0.25 for window in windows)
+
+
+def test_quiet_regions_keep_their_bound_while_noisy_ones_give_way(laggard):
+    random = np.random.default_rng(4)
+    values = random.integers(100_000, size=(256, 1024, 6))
+    values[:, :, 0] = random.integers(400_000_000, 500_000_000, size=(256, 1024))
+    values[:, :, 4:] = np.arange(1024)[:, None] // 128 * 10_000 + values[:, :, 4:] // 100
+    np.save(laggard.folder / "in.npy", values)
+    laggard("replay", "in.npy", "--budget", "90kB", "--out", "t.lag")
+    assert 0.95 * 0.9 <= (laggard.folder / "t.lag").stat().st_size / 90e3 <= 1
+    laggard("export", "t.lag", "--out", "out.npy")
+    windows = laggard.json("windows", "t.lag")
+    assert len({window["steps"] for window in windows}) > 1
+    for window, plane in zip(windows, np.load(laggard.folder / "out.npy"), strict=True):
+        truth = values[window["first_step"]:][:window["steps"]].sum(axis=0)
+        bounds = np.array([bound or 1 for bound in window["region_errors"]])
+        assert (bounds[4:] == 0.1).all() and bounds.max() == (window["region_error"] or 1) > 0.25
+        assert (np.abs(plane - truth) <= np.minimum(bounds * truth.max(axis=0), 0.02 * truth.max())).all()

@@ -1,6 +1,8 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
+#include <algorithm>
+
 #include "cli/command.h"
 #include "cli/output.h"
 #include "cli/window_printer.h"
@@ -24,6 +26,10 @@ std::string line_for_people(const query::Trace& trace, const query::Window& wind
   std::string state =
       fmt::format("saved, within {:g}% of the window's maximum", bounds.window_ppm / 1e4);
   if (bounds.region_ppm) state += fmt::format(", {:g}% of the region's", *bounds.region_ppm / 1e4);
+  if (const auto kept = std::ranges::count(bounds.own_ppm, trace.header().region_error_ppm())) {
+    state += fmt::format("; {} of {} regions keep {:g}%", kept, bounds.own_ppm.size(),
+                         trace.header().region_error_ppm() / 1e4);
+  }
   if (!query::has_step_lists(trace, window)) state += "; no lists for single steps";
   const auto times = trace.times(window);
   return fmt::format(kColumns, to_text(window.steps), begin, length,

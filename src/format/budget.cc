@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "model/block_shape.h"
-
 namespace laggard::format {
 namespace {
 
@@ -15,9 +13,6 @@ constexpr double kHeadStartOfTimedPlan = 0.05;
 // slowly over half a day, so it is always ahead of a run that planned for those 12 hours.
 constexpr double kHeadStartWithoutPlan = 0.3;
 constexpr double kSecondsWithoutPlan = 12 * 3600;
-constexpr uint32_t kLooseRegionErrorPpm = 250'000;
-// Doubling a window has been seen to save 2.3 times. See journal/budget-ladder.md.
-constexpr double kBestGainOfARung = 4;
 
 double plan_elapsed(const Header& header, uint64_t steps, int64_t elapsed_ms) {
   if (header.expected_steps() != 0) return static_cast<double>(steps) / header.expected_steps();
@@ -59,31 +54,6 @@ BlockRoom room_for(const Header& header, const Ledger& ledger, bool is_last_bloc
       unpaced ? room.cap_bytes
               : std::min(room.cap_bytes, left_of(paced + borrowed, ledger.bytes_before()));
   return room;
-}
-
-std::vector<Rung> ladder_for(const Header& header, uint32_t steps) {
-  if (steps > kBlockSteps) return {{0, steps, false}};
-  std::vector<Rung> ladder = {{header.region_error_ppm()}};
-  for (const uint32_t looser : {*ErrorBounds{}.region_ppm, kLooseRegionErrorPpm}) {
-    if (looser > header.region_error_ppm()) ladder.push_back({looser});
-  }
-  ladder.push_back({0});
-  uint32_t width = 1;
-  while (width < steps) ladder.push_back({0, width *= 2});
-  if (width > 1) ladder.push_back({0, width, false});
-  return ladder;
-}
-
-size_t next_rung(const std::vector<Rung>& ladder, size_t rung, uint64_t bytes, uint64_t allowed) {
-  double hoped_bytes = bytes;
-  while (++rung + 1 < ladder.size()) {
-    hoped_bytes /= kBestGainOfARung;
-    // There is no limit to what this rung may save, if the noise is in small regions.
-    const bool drops_region_bound =
-        ladder[rung].region_error_ppm == 0 && ladder[rung].window_steps == 1;
-    if (hoped_bytes <= allowed || drops_region_bound) break;
-  }
-  return rung;
 }
 
 }  // namespace laggard::format

@@ -66,21 +66,5 @@ TEST(Budget, OnlyARunOfUnknownStepsBorrowsFromLaterToAvoidAGap) {
   EXPECT_NEAR(room.last_resort_bytes, 335e6, 1);
 }
 
-TEST(Budget, TheLadderLoosensThenWidensThenDropsLists) {
-  const std::vector<Rung> ladder = ladder_for(header_of_plan(1000), 5);
-  std::vector<std::tuple<uint32_t, uint32_t, bool>> rungs;
-  rungs.reserve(ladder.size());
-  for (const Rung& rung : ladder) {
-    rungs.emplace_back(rung.region_error_ppm, rung.window_steps, rung.step_lists);
-  }
-  const decltype(rungs) expected = {{100'000, 1, true}, {250'000, 1, true}, {0, 1, true},
-                                    {0, 2, true},       {0, 4, true},       {0, 8, true},
-                                    {0, 8, false}};
-  EXPECT_EQ(rungs, expected);
-  EXPECT_EQ(next_rung(ladder, 0, 110, 100), 1);
-  EXPECT_EQ(next_rung(ladder, 0, 1'000'000'000, 100), 2);
-  EXPECT_EQ(next_rung(ladder, 2, 1'000'000'000, 100), ladder.size() - 1);
-}
-
 }  // namespace
 }  // namespace laggard::format

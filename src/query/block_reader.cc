@@ -58,11 +58,9 @@ const Tally& BlockReader::tally(const Tallies& tallies, size_t plane, size_t col
 int64_t BlockReader::tolerance_ns(size_t plane, size_t column) const {
   const std::optional<size_t> own = block_.region_of(column);
   if (!own) return 0;
-  int64_t window_max = 0;
-  for (size_t region = 0; region < block_.columns.size(); ++region) {
-    window_max = std::max(window_max, summary_.windows.at(plane, region).max_ns());
-  }
-  return block_.shape.bounds.tolerance(*own, window_max, summary_.windows.at(plane, *own).max_ns());
+  const Tallies& tallies = summary_.windows;
+  return block_.shape.bounds.tolerance(*own, tallies.max_ns(plane),
+                                       tallies.at(plane, *own).max_ns());
 }
 
 const codec::BlockDecoder& BlockReader::decoder() const {

@@ -75,6 +75,16 @@ Json describe_cuts(const Trace& trace) {
   return cuts;
 }
 
+// By column. A region that the block lacks is exactly zero, which keeps any bound.
+Json describe_bounds(const Trace& trace, size_t index) {
+  const Block& block = trace.block(index);
+  Json bounds(trace.regions().size(), share_or_null(trace.header().region_error_ppm()));
+  for (size_t region = 0; region < block.columns.size(); ++region) {
+    bounds[block.columns[region]] = share_or_null(block.shape.bounds.ppm_of(region).value_or(0));
+  }
+  return bounds;
+}
+
 }  // namespace
 
 StepCounts count_steps(const Trace& trace) {
@@ -171,6 +181,7 @@ Json describe_window(const Trace& trace, const Window& window) {
     const ErrorBounds& bounds = trace.block(window.block).shape.bounds;
     line["window_error"] = bounds.window_ppm / 1e6;
     line["region_error"] = share_or_null(bounds.region_ppm.value_or(0));
+    if (!bounds.own_ppm.empty()) line["region_errors"] = describe_bounds(trace, window.block);
     line["step_lists"] = has_step_lists(trace, window);
     line["label"] = trace.times(window).front().label;
     line["end_unix_ms"] = trace.has_clock() ? Json(trace.times(window).back().end_unix_ms) : Json();

@@ -83,10 +83,7 @@ class Visibility {
   Visibility(const BlockShape& shape, const Summary& summary)
       : shape_(shape), tallies_(summary.windows) {
     for (size_t plane = 0; plane < tallies_.planes(); ++plane) {
-      int64_t most_ns = 0;
-      for (size_t region = 0; region < tallies_.regions(); ++region)
-        most_ns = std::max(most_ns, tallies_.at(plane, region).max_ns());
-      window_maxima_.push_back(most_ns);
+      window_maxima_.push_back(tallies_.max_ns(plane));
     }
   }
 

@@ -50,6 +50,14 @@ void merge_tallies(Tallies& into, const Tallies& other) {
 
 }  // namespace
 
+int64_t Tallies::max_ns(size_t plane) const {
+  int64_t most_ns = 0;
+  for (size_t region = 0; region < regions_; ++region) {
+    most_ns = std::max(most_ns, at(plane, region).max_ns());
+  }
+  return most_ns;
+}
+
 Summary summarize_tile(const BlockShape& shape, const Grid& steps, const Grid& windows) {
   Summary summary;
   summary.most_stalls = stall_limit(shape);

@@ -55,6 +55,8 @@ class Tallies {
   }
   Tally& total_work(size_t plane) { return at(plane, regions_); }
   const Tally& total_work(size_t plane) const { return at(plane, regions_); }
+  // The plane's largest value in any region.
+  int64_t max_ns(size_t plane) const;
 
   bool operator==(const Tallies&) const = default;
 

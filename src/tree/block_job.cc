@@ -9,10 +9,23 @@
 #include "model/error.h"
 #include "summary/summary.h"
 #include "tree/block_manifest.h"
+#include "tree/fitting/noise.h"
 
 namespace laggard::tree {
 
 using format::Gap;
+
+namespace {
+
+// A run that is over its budget still tries full detail this often, to say what that would cost.
+constexpr uint64_t kStepsBetweenFullTries = uint64_t{32} * kBlockSteps;
+// What a block leaves unspent goes to the next, so the search need not be exact: it may leave this
+// share of the trace so far, but no more than the second share of its own room.
+constexpr double kSlackOfTrace = 0.04;
+constexpr double kSlackOfRoom = 0.2;
+constexpr double kManifestBytesPerSection = 11;
+
+}  // namespace
 
 uint64_t BlockJob::Record::bytes() const {
   return sizeof(format::RecordHeader) + manifest.ByteSizeLong() + body.size();
@@ -32,6 +45,9 @@ wire::Task BlockJob::start() {
 wire::Task BlockJob::start_shorter(uint64_t steps) {
   order_.steps.count = steps;
   order_.is_last = order_.can_widen = false;
+  summary_.reset();
+  full_detail_.reset();
+  fitting_.reset();
   return start();
 }
 
@@ -61,8 +77,10 @@ wire::Task BlockJob::task() const {
 
 BlockJob::Next BlockJob::take(wire::Result result) {
   if (result.has_census()) return take_census(std::move(*result.mutable_census()), result.launch());
-  if (ladder_.empty() || result.launch() != manifest_.ledger().launch()) return Failure{};
+  if (times_.empty() || result.launch() != manifest_.ledger().launch()) return Failure{};
   if (result.has_summary()) return take_summary(result.summary());
+  if (!summary_) return Failure{};
+  if (result.has_noise() && !fitting_) return take_noise(result.noise());
   if (result.has_coded()) return take_coding(result.coded());
   return Failure{};
 }
@@ -88,44 +106,89 @@ BlockJob::Next BlockJob::take_census(wire::Census census, uint64_t launch) {
   }
   describe_processes(header_, census_, manifest_);
   block.set_codec_version(kCodecVersion);
-  ladder_ = format::ladder_for(header_, order_.steps.count);
-  return attempt(0);
+  // A wide block is ordered only when nothing finer fits.
+  return attempt(is_wide() ? least_detail(order_.steps.count) : full_detail(header_));
 }
 
-BlockJob::Next BlockJob::attempt(size_t rung) {
-  format::Block& block = *manifest_.mutable_block();
-  const bool same_windows = block.window_steps() == ladder_[rung].window_steps &&
-                            block.step_lists() == ladder_[rung].step_lists;
-  rung_ = rung;
-  block.set_region_error_ppm(ladder_[rung].region_error_ppm);
-  block.set_window_steps(ladder_[rung].window_steps);
-  block.set_step_lists(ladder_[rung].step_lists);
-  format::write_times(times_, format::shape_of(header_, block, order_.steps.end()), block);
-  if (same_windows) return encoding();
+BlockShape BlockJob::shape() const {
+  return format::shape_of(header_, manifest_.block(), order_.steps.end());
+}
+
+BlockJob::Next BlockJob::attempt(const Rung& rung) {
+  rung.write_to(*manifest_.mutable_block());
+  const BlockShape now = shape();
+  format::write_times(times_, now, *manifest_.mutable_block());
+  if (summary_ && summary_->windows == now.windows && summary_->step_lists == now.step_lists) {
+    return encoding();
+  }
   wire::Task request = task();
   request.mutable_summarize();
   return request;
 }
 
 BlockJob::Next BlockJob::take_summary(const std::string& packed) {
-  const BlockShape shape = format::shape_of(header_, manifest_.block(), order_.steps.end());
-  stored_summary_ = encode_summary(shape, unpack_summary(shape, packed));
-  packed_summary_ = packed;
-  // Only the first attempt goes on regardless, to measure what full detail would take.
-  if (rung_ > 0 && stored_summary_.size() > allowed_bytes())
-    return try_coarser(stored_summary_.size());
-  return encoding();
+  const BlockShape now = shape();
+  summary_ = {now.windows, now.step_lists, packed,
+              encode_summary(now, unpack_summary(now, packed))};
+  if (!fitting_) return expects_to_miss() ? noise_measuring() : encoding();
+  // Only full detail goes on regardless, to measure what it would take.
+  if (fitting_->rung == 0 || summary_->stored.size() <= allowed_bytes()) return encoding();
+  const auto value_bytes =
+      static_cast<uint64_t>(fitting_->search.ladder()[fitting_->rung].value_bytes);
+  return take_miss(value_bytes, summary_->stored.size() + value_bytes);
+}
+
+bool BlockJob::expects_to_miss() const {
+  return ledger_before_.noise_scale() > 0 && !is_wide() &&
+         order_.steps.first / kStepsBetweenFullTries == order_.steps.end() / kStepsBetweenFullTries;
+}
+
+wire::Task BlockJob::noise_measuring() const {
+  wire::Task request = task();
+  request.mutable_measure_noise()->set_summary(summary_->packed);
+  return request;
+}
+
+BlockJob::Next BlockJob::take_noise(const wire::Noise& noise) {
+  Measured block;
+  block.shape = shape();
+  block.tallies = unpack_summary(block.shape, summary_->packed).windows;
+  block.noise = no_noise(block.shape);
+  add_noise(block.noise, noise);
+  block.summary_bytes = summary_->stored.size();
+  block.manifest_bytes =
+      Record{manifest_, {}}.bytes() + kManifestBytesPerSection * block.shape.tiling.tiles();
+
+  const double noise_bytes = block.noise_bytes();
+  const double scale =
+      full_detail_ ? (full_detail_->value_bytes + 1) / noise_bytes : ledger_before_.noise_scale();
+  const uint64_t room = room_.paced_bytes;
+  const double slack_bytes =
+      std::min(kSlackOfTrace * (room + (order_.is_last ? 0 : ledger_before_.bytes_before())),
+               kSlackOfRoom * room);
+  fitting_ = {RungSearch(ladder_for(block, scale), room - slack_bytes, room), scale, noise_bytes};
+  if (full_detail_) fitting_->search.note(0, full_detail_->bytes, false);
+  return search_on();
+}
+
+BlockJob::Next BlockJob::search_on() {
+  const std::optional<size_t> rung = fitting_->search.next();
+  if (!rung) return fitting_->best ? std::move(*fitting_->best) : give_up();
+  fitting_->rung = *rung;
+  return attempt(fitting_->search.ladder()[*rung]);
 }
 
 wire::Task BlockJob::encoding() const {
   wire::Task encode = task();
-  encode.mutable_encode()->set_summary(packed_summary_);
+  encode.mutable_encode()->set_summary(summary_->packed);
   encode.mutable_encode()->set_byte_limit(allowed_bytes());
   return encode;
 }
 
 uint64_t BlockJob::allowed_bytes() const {
-  const bool last_resort = rung_ + 1 == ladder_.size() && !can_widen();
+  const bool coarsest =
+      is_wide() || (fitting_ && fitting_->rung + 1 == fitting_->search.ladder().size());
+  const bool last_resort = coarsest && !can_widen();
   return std::min<uint64_t>(last_resort ? room_.last_resort_bytes : room_.paced_bytes,
                             kMaxBlockBytes);
 }
@@ -133,7 +196,7 @@ uint64_t BlockJob::allowed_bytes() const {
 BlockJob::Next BlockJob::take_coding(const wire::Coded& coded) {
   const Tiling tiling = format::tiling_of(header_);
   std::vector<std::string_view> sections(format::section_of(tiling, tiling.top()) + 1);
-  sections[0] = stored_summary_;
+  sections[0] = summary_->stored;
   for (const wire::Coded::Section& section : coded.sections()) {
     if (section.place() == 0 || section.place() >= sections.size()) return Failure{};
     sections[section.place()] = section.stored();
@@ -144,43 +207,67 @@ BlockJob::Next BlockJob::take_coding(const wire::Coded& coded) {
     record.manifest.mutable_block()->add_section_bytes(section.size());
     record.manifest.mutable_block()->add_section_checksums(format::checksum(section));
   }
-  if (order_.steps.count > kBlockSteps) {
-    // Full detail was not tried. Each step would have cost about as much as this one window.
-    record.manifest.mutable_block()->set_full_detail_bytes(
-        (stored_summary_.size() + coded.bytes()) * times_.size());
-  }
-  const uint64_t body_bytes = stored_summary_.size() + coded.bytes();
+  note_cost(coded.bytes(), record.manifest);
+  const uint64_t body_bytes = summary_->stored.size() + coded.bytes();
   const uint64_t bytes = record.bytes() + body_bytes;
-  if (bytes > allowed_bytes()) return try_coarser(bytes);
+  if (bytes > allowed_bytes()) return take_miss(coded.bytes(), bytes);
 
   record.body.reserve(body_bytes);
   for (const std::string_view section : sections) record.body += section;
   if (record.body.size() != body_bytes) return Failure{};
   // What blocks leave unspent adds up, so narrower ones are tried again as soon as they could fit.
-  if (order_.steps.count > kBlockSteps) {
+  if (is_wide()) {
     const uint64_t halves = 2 * bytes <= allowed_bytes() ? 2 : 1;
     record.next_steps = std::max<uint64_t>(order_.steps.count / halves, kBlockSteps);
   }
-  return record;
+  if (!fitting_) return record;
+  fitting_->best = std::move(record);
+  fitting_->search.note(fitting_->rung, bytes, true);
+  return search_on();
 }
 
-BlockJob::Next BlockJob::try_coarser(uint64_t bytes) {
+// For users, what full detail would have taken. For the next block, where to start its search.
+void BlockJob::note_cost(uint64_t value_bytes, format::Manifest& manifest) const {
+  format::Ledger& ledger = *manifest.mutable_ledger();
+  if (!fitting_ || fitting_->rung == 0) {
+    ledger.clear_noise_scale();
+    ledger.clear_full_detail_scale();
+    // Each step of a wide block would have cost about as much as its one window.
+    const uint64_t body_bytes = summary_->stored.size() + value_bytes;
+    manifest.mutable_block()->set_full_detail_bytes(is_wide() ? body_bytes * times_.size() : 0);
+    return;
+  }
+  const std::vector<Rung>& ladder = fitting_->search.ladder();
+  ledger.set_noise_scale(fitting_->scale * (value_bytes + 1) / ladder[fitting_->rung].value_bytes);
+  if (full_detail_) ledger.set_full_detail_scale(full_detail_->value_bytes / fitting_->noise_bytes);
+  manifest.mutable_block()->set_full_detail_bytes(full_detail_bytes());
+}
+
+uint64_t BlockJob::full_detail_bytes() const {
+  if (full_detail_) return full_detail_->bytes;
+  if (!fitting_) return 0;
+  return fitting_->search.ladder()[0].other_bytes +
+         ledger_before_.full_detail_scale() * fitting_->noise_bytes;
+}
+
+BlockJob::Next BlockJob::take_miss(uint64_t value_bytes, uint64_t bytes) {
   // Within the budget but too large for one record: fewer steps lose nothing.
   if (bytes <= room_.paced_bytes && order_.steps.count > 1) {
     return start_shorter(std::max<uint64_t>(1, order_.steps.count * 0.8 * kMaxBlockBytes / bytes));
   }
-  format::Block& block = *manifest_.mutable_block();
-  if (rung_ == 0) block.set_full_detail_bytes(bytes);
-  if (rung_ + 1 < ladder_.size()) {
-    return attempt(format::next_rung(ladder_, rung_, bytes, room_.paced_bytes));
-  }
+  if (!fitting_ || fitting_->rung == 0) full_detail_ = {value_bytes, bytes};
+  if (!fitting_) return is_wide() ? give_up() : noise_measuring();
+  fitting_->search.note(fitting_->rung, bytes, false);
+  return search_on();
+}
+
+BlockJob::Next BlockJob::give_up() {
   if (can_widen()) {
     return TooNarrow{std::min<uint64_t>(2 * order_.steps.count, kMaxWideBlockSteps)};
   }
-  const uint64_t full_detail_bytes = block.full_detail_bytes();
   start_manifest();
-  describe_gaps(census_, Gap::BUDGET, block);
-  block.set_full_detail_bytes(full_detail_bytes);
+  describe_gaps(census_, Gap::BUDGET, *manifest_.mutable_block());
+  manifest_.mutable_block()->set_full_detail_bytes(full_detail_bytes());
   return Record{manifest_, {}, std::max<uint64_t>(order_.steps.count, kBlockSteps)};
 }
 

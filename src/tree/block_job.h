@@ -1,8 +1,9 @@
-// The root's way from some steps to one record: a census, then a summary and an encoding for each
-// rung of the budget's ladder until one fits. It only turns results into tasks. One thread at a
-// time.
+// The root's way from some steps to one record: a census, a summary and an encoding. If that does
+// not fit the budget, or the last block did not, it measures the noise and tries rungs of the
+// ladder that follows from it. It only turns results into tasks. One thread at a time.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <variant>
 #include <vector>
@@ -11,6 +12,7 @@
 #include "format/step_times.h"
 #include "model/process_facts.h"
 #include "model/range.h"
+#include "tree/fitting/rung_search.h"
 #include "tree/tree.pb.h"
 
 namespace laggard::tree {
@@ -52,10 +54,19 @@ class BlockJob {
  private:
   Next take_census(wire::Census census, uint64_t launch);
   Next take_summary(const std::string& packed);
+  Next take_noise(const wire::Noise& noise);
   Next take_coding(const wire::Coded& coded);
-  Next attempt(size_t rung);
-  Next try_coarser(uint64_t bytes);
+  Next attempt(const Rung& rung);
+  Next take_miss(uint64_t value_bytes, uint64_t bytes);
+  Next search_on();
+  Next give_up();
   wire::Task encoding() const;
+  wire::Task noise_measuring() const;
+  void note_cost(uint64_t value_bytes, format::Manifest& manifest) const;
+  uint64_t full_detail_bytes() const;
+  BlockShape shape() const;
+  bool is_wide() const { return order_.steps.count > kBlockSteps; }
+  bool expects_to_miss() const;
   wire::Task start_shorter(uint64_t steps);
   void start_manifest();
   wire::Task task() const;
@@ -70,10 +81,28 @@ class BlockJob {
   format::Manifest manifest_;
   std::vector<format::StepTime> times_;
   format::BlockRoom room_;
-  std::vector<format::Rung> ladder_;
-  size_t rung_ = 0;
-  std::string stored_summary_;
-  std::string packed_summary_;
+
+  // The summary of the attempt at hand. Those with the same windows share one.
+  struct Summarized {
+    std::vector<StepRange> windows;
+    bool step_lists = true;
+    std::string packed, stored;
+  };
+  std::optional<Summarized> summary_;
+
+  // Sizes at full detail: of the values and of the record.
+  struct FullDetail {
+    uint64_t value_bytes = 0, bytes = 0;
+  };
+  std::optional<FullDetail> full_detail_;  // Once that has been too large.
+  struct Fitting {
+    RungSearch search;
+    double scale;  // That the ladder was built with.
+    double noise_bytes;
+    size_t rung = 0;
+    std::optional<Record> best{};
+  };
+  std::optional<Fitting> fitting_;
 };
 
 }  // namespace laggard::tree

@@ -6,6 +6,7 @@
 #include "format/manifest.h"
 #include "summary/summary.h"
 #include "tree/census.h"
+#include "tree/fitting/noise.h"
 #include "tree/plan.h"
 #include "tree/whereabouts.h"
 
@@ -20,6 +21,12 @@ std::string join_summaries(const BlockShape& shape, std::span<const wire::Result
     merge_summary(shape, joined, unpack_summary(shape, child.summary()));
   }
   return pack_summary(joined);
+}
+
+wire::Noise join_noise(const BlockShape& shape, std::span<const wire::Result> children) {
+  wire::Noise joined = no_noise(shape);
+  for (const wire::Result& child : children) add_noise(joined, child.noise());
+  return joined;
 }
 
 wire::Coded join_codings(const BlockShape& shape, const wire::Task& task,
@@ -112,6 +119,7 @@ wire::Result join_results(const wire::Task& task, std::span<wire::Result> childr
   }
   const BlockShape shape = format::shape_of(task.header(), task.block(), task.end_step());
   if (task.has_summarize()) result.set_summary(join_summaries(shape, children));
+  if (task.has_measure_noise()) *result.mutable_noise() = join_noise(shape, children);
   if (task.has_encode()) *result.mutable_coded() = join_codings(shape, task, children);
   return result;
 }

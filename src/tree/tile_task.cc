@@ -5,6 +5,7 @@
 #include "model/error.h"
 #include "summary/summary.h"
 #include "tree/census.h"
+#include "tree/fitting/noise.h"
 #include "tree/grid_builder.h"
 #include "tree/merge.h"
 
@@ -32,6 +33,10 @@ wire::Result do_tile_task(const wire::Task& task, const TileView& tile) {
   const Grid& windows = shape.widened() ? widened : steps;
 
   if (task.has_summarize()) result.set_summary(pack_summary(summarize_tile(shape, steps, windows)));
+  if (task.has_measure_noise()) {
+    const Summary summary = unpack_summary(shape, task.measure_noise().summary());
+    *result.mutable_noise() = measure_noise(shape, summary.windows, steps);
+  }
   if (task.has_encode()) {
     const Summary summary = unpack_summary(shape, task.encode().summary());
     add_coding(*result.mutable_coded(), task, codec::encode_tile(shape, summary.windows, windows));

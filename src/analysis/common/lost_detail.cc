@@ -68,7 +68,7 @@ std::string describe_lost_detail(const query::Trace& trace) {
   const auto add = [&](uint64_t steps, std::string_view what) {
     if (steps > 0) parts.push_back(fmt::format("{} {}", count_text(steps, "step"), what));
   };
-  add(found.steps.loosened, "kept small regions less precisely");
+  add(found.steps.loosened, "kept noisy regions less precisely");
   add(found.steps.widened,
       fmt::format("were summed into windows of up to {}", found.widest_window));
   add(found.steps.unlisted, "lost their own ten-slowest lists");

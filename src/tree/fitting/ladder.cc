@@ -1,0 +1,240 @@
+#include "tree/fitting/ladder.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "tree/fitting/noise.h"
+#include "tree/fitting/widening.h"
+
+namespace laggard::tree {
+namespace {
+
+// No region's bound passes this unless this bound for all is too dear.
+constexpr uint32_t kLoosePpm = 250'000;
+// Rungs between a region's notches lie this share of the block apart, at multiples of this bound.
+constexpr double kRungShare = 0.015;
+constexpr uint32_t kFinestPpm = 1'000;
+// The cheapest bounds, which together take this share of a block, stay even when windows widen.
+constexpr double kSparedShare = 0.03;
+// A bound is worth as many bytes as this power of its region's size, so small regions go first.
+constexpr double kSizePower = 0.5;
+// Summing steps evens out their noise, so a window costs this power of its steps, times one step.
+constexpr double kWidthPower = -0.1;
+// What a region takes in a tile even without noise.
+constexpr double kQuietRegionBytes = 8;
+
+// The first, if the bound that was asked for is looser still.
+size_t notch_of_loose(const std::vector<uint32_t>& notches) {
+  return (std::ranges::find(notches, kLoosePpm) - notches.begin()) % notches.size();
+}
+
+class LadderBuilder {
+ public:
+  LadderBuilder(const Measured& block, double scale)
+      : block_(block),
+        scale_(scale),
+        notches_(notches_from(block.shape.bounds.region_ppm.value_or(0))),
+        loose_notch_(notch_of_loose(notches_)),
+        regions_(block.shape.regions.size()),
+        steps_(static_cast<double>(block.shape.windows.size())) {}
+
+  std::vector<Rung> build() && {
+    Notches notches(regions_, 0);
+    const Notches none(regions_, notches_.size() - 1);
+    add(single_steps(notches));
+    end_kind();
+    const std::vector<Loosening> all = loosenings();
+    for (const bool past_loose : {false, true}) {
+      for (const Loosening& loosening : all) {
+        if (loosening.passes_loose == past_loose) loosen(loosening, notches);
+      }
+      if (!past_loose) add(single_steps(Notches(regions_, loose_notch_)));
+      end_kind();
+    }
+    add_widenings(notches, true);
+    add_widenings(none, true);
+    end_kind();
+    add_widenings(none, false);
+    end_with_least_detail();
+    return std::move(ladder_);
+  }
+
+  double value_bytes_at_full_detail() const { return value_bytes(Notches(regions_, 0)); }
+
+ private:
+  using Notches = std::vector<size_t>;  // Each region's place in `notches_`.
+
+  // One region's bound becomes one notch looser.
+  struct Loosening {
+    size_t region;
+    bool passes_loose;
+    double cost_bytes;  // Of the bound that it had, over having none.
+    double saved_bytes;
+  };
+
+  double figure(const google::protobuf::RepeatedField<float>& bytes, size_t region,
+                size_t notch) const {
+    return scale_ * bytes[static_cast<int>(region * notches_.size() + notch)];
+  }
+  double sum_of(const google::protobuf::RepeatedField<float>& bytes, const Notches& notches) const {
+    double sum = 0;
+    for (size_t region = 0; region < regions_; ++region)
+      sum += figure(bytes, region, notches[region]);
+    return sum;
+  }
+  double step_bytes(const Notches& notches) const {
+    return sum_of(block_.noise.step_bytes(), notches);
+  }
+  // What no widening saves.
+  double level_bytes(const Notches& notches) const {
+    return sum_of(block_.noise.level_bytes(), notches) +
+           scale_ * kQuietRegionBytes * (regions_ + 1) * block_.shape.tiling.tiles();
+  }
+  double value_bytes(const Notches& notches) const {
+    return step_bytes(notches) + level_bytes(notches);
+  }
+
+  std::vector<Loosening> loosenings() const {
+    std::vector<Loosening> all;
+    std::vector<double> worth(regions_);
+    for (size_t region = 0; region < regions_; ++region) {
+      const auto bytes_at = [&](size_t notch) {
+        return figure(block_.noise.step_bytes(), region, notch) +
+               figure(block_.noise.level_bytes(), region, notch);
+      };
+      for (size_t notch = 1; notch < notches_.size(); ++notch) {
+        all.push_back({region, notch > loose_notch_,
+                       bytes_at(notch - 1) - bytes_at(notches_.size() - 1),
+                       bytes_at(notch - 1) - bytes_at(notch)});
+      }
+      worth[region] = std::pow(size_of(region), kSizePower);
+    }
+
+    std::ranges::stable_sort(all, std::greater{}, &Loosening::cost_bytes);
+    const Notches none(regions_, notches_.size() - 1);
+    double spare_bytes = kSparedShare * (block_.summary_bytes + value_bytes(none));
+    while (!all.empty() && (spare_bytes -= all.back().saved_bytes) >= 0) all.pop_back();
+    std::ranges::stable_sort(all, std::greater{}, [&](const Loosening& one) {
+      return one.cost_bytes / worth[one.region];
+    });
+    return all;
+  }
+
+  double size_of(size_t region) const {
+    double sum_ns = 1;
+    for (size_t step = 0; step < block_.tallies.planes(); ++step) {
+      sum_ns += static_cast<double>(block_.tallies.at(step, region).max_ns());
+    }
+    return sum_ns;
+  }
+
+  Rung rung_of(const Notches& notches) const {
+    Rung rung = {.other_bytes = block_.manifest_bytes};
+    for (const size_t notch : notches) rung.region_ppm.push_back(notches_[notch]);
+    return rung;
+  }
+
+  Rung single_steps(const Notches& notches) const {
+    Rung rung = rung_of(notches);
+    rung.value_bytes = value_bytes(notches);
+    rung.other_bytes += block_.summary_bytes;
+    return rung;
+  }
+
+  // Where one region is much of the block, bounds between its notches make further rungs.
+  void loosen(const Loosening& loosening, Notches& notches) {
+    Rung between = single_steps(notches);
+    const uint32_t next_ppm = notches_[++notches[loosening.region]];
+    uint32_t& ppm = between.region_ppm[loosening.region];
+    const double bytes_per_ppm = loosening.saved_bytes / (1.0 * next_ppm - ppm);
+    while ((ppm += kFinestPpm) < next_ppm) {
+      between.value_bytes -= bytes_per_ppm * kFinestPpm;
+      if (between.bytes() < (1 - kRungShare) * ladder_.back().bytes()) add(between);
+    }
+    add(single_steps(notches));
+  }
+
+  void add_widenings(const Notches& notches, bool step_lists) {
+    const double one_step_bytes = step_bytes(notches) / steps_;
+    const auto values_of = [&](uint32_t width) {
+      return one_step_bytes * std::pow(width, kWidthPower);
+    };
+    // A window has lists of its own, unless they are those of its only step.
+    const auto lists_of = [&](uint32_t width) {
+      return block_.summary_bytes / steps_ * (step_lists && width > 1 ? width + 1 : 1);
+    };
+    const auto bytes_of = [&](uint32_t width) { return values_of(width) + lists_of(width); };
+    for (Widening& widening : widenings_of(block_.shape, block_.noise, bytes_of)) {
+      Rung rung = rung_of(notches);
+      rung.value_bytes = level_bytes(notches);
+      for (const uint32_t width : widening.widths) {
+        rung.value_bytes += values_of(width);
+        rung.other_bytes += lists_of(width);
+      }
+      if (widening.widths.size() < block_.shape.windows.size()) {
+        rung.widths = std::move(widening.widths);
+        rung.step_lists = step_lists;
+      }
+      add(std::move(rung));
+    }
+  }
+
+  // Whatever the estimates say, it is tried before the block becomes a gap.
+  void end_with_least_detail() {
+    const std::vector<StepRange>& steps = block_.shape.windows;
+    Rung least = least_detail(steps.back().end() - steps.front().first);
+    least.value_bytes = ladder_.back().value_bytes;
+    least.other_bytes = ladder_.back().other_bytes;
+    if (!ladder_.back().step_lists) ladder_.pop_back();
+    ladder_.push_back(std::move(least));
+  }
+
+  void add(Rung rung) {
+    if (ladder_.empty() || rung.bytes() + 1 < ladder_.back().bytes()) {
+      ladder_.push_back(std::move(rung));
+    }
+  }
+  void end_kind() { ladder_.back().last_of_kind = true; }
+
+  const Measured& block_;
+  double scale_;
+  std::vector<uint32_t> notches_;
+  size_t loose_notch_;
+  size_t regions_;
+  double steps_;
+  std::vector<Rung> ladder_;
+};
+
+}  // namespace
+
+void Rung::write_to(format::Block& block) const {
+  const bool all_bounded = std::ranges::count(region_ppm, 0U) == 0;
+  const uint32_t loosest_ppm = all_bounded ? std::ranges::max(region_ppm) : 0;
+  block.set_region_error_ppm(loosest_ppm);
+  block.clear_own_error_ppm();
+  if (std::ranges::any_of(region_ppm, [&](uint32_t ppm) { return ppm != loosest_ppm; })) {
+    for (const uint32_t ppm : region_ppm) block.add_own_error_ppm(ppm == loosest_ppm ? 0 : ppm);
+  }
+  block.set_window_steps(widths.empty() ? window_steps : 0);
+  block.mutable_window_widths()->Assign(widths.begin(), widths.end());
+  block.set_step_lists(step_lists);
+}
+
+Rung full_detail(const format::Header& header) {
+  return {.region_ppm = {header.region_error_ppm()}};
+}
+
+Rung least_detail(uint32_t steps) {
+  return {.region_ppm = {0}, .window_steps = steps, .step_lists = steps == 1};
+}
+
+double Measured::noise_bytes() const {
+  return LadderBuilder(*this, 1).value_bytes_at_full_detail();
+}
+
+std::vector<Rung> ladder_for(const Measured& block, double scale) {
+  return LadderBuilder(block, scale).build();
+}
+
+}  // namespace laggard::tree
