@@ -14,6 +14,8 @@ namespace {
 // Under a megabyte at 40 regions, so that no message holds up a leaf or a link for long.
 constexpr uint64_t kRowsPerMessage = 4096;
 constexpr uint32_t kContacts = 4;
+// An agent that is itself starved gets few answers from anyone, and accuses nobody.
+constexpr uint32_t kAnswersBeforeAccusing = 3;
 
 }  // namespace
 
@@ -26,7 +28,7 @@ Agent::Agent(net::Io& io, net::Cluster cluster, std::string host,
       plan_(cluster_.aggregators.size()),
       last_serial_(io.random() >> 1),
       first_contact_(io.random() % cluster_.aggregators.size()),
-      hello_sent_at_(io.now() - kHeartbeat),
+      hello_sent_at_(io.now() - kHelloPause),
       heard_at_(io.now() - kSuspicion),
       in_touch_since_(io.now()) {}
 
@@ -35,7 +37,10 @@ void Agent::on_message(const net::Address&, net::Channel channel, std::string_vi
   if (!message) return;
   if (io_.now() - heard_at_ >= kSuspicion) in_touch_since_ = io_.now();
   heard_at_ = io_.now();
-  if (!message->has_credit()) unanswered_hellos_ = 0;
+  if (!message->has_credit() && std::exchange(unanswered_hellos_, 0) > 0 && !streams_.empty()) {
+    hello_pause_ = kHeartbeat;  // That aggregator will pass on any new plan by itself.
+    for (auto& [tile, stream] : streams_) ++stream.hellos_answered;
+  }
   plan_.clock().hear(message->run_clock_ns(), io_.now());
   follow_plan(plan_.learn(message->plan()));
   if (message->has_credit()) take_credit(message->credit());
@@ -68,7 +73,7 @@ void Agent::flush_all_steps() {
     for (Source& source : stream.sources) {
       flush_through_ = std::max(flush_through_, source.ring->status().steps);
     }
-    stream.sent_at -= kAgentHeartbeat;
+    stream.due_at = net::kAtOnce;
   }
 }
 
@@ -142,35 +147,62 @@ void Agent::poll(uint32_t tile, Stream& stream) {
     stream.leaf = leaf;
     stream.in_step = false;
     stream.waiting_since.reset();
-    stream.sent_at = now - kAgentHeartbeat;
+    stream.due_at = net::kAtOnce;
   }
-  const bool due = now - stream.sent_at >= kAgentHeartbeat;
+  const bool due = now >= stream.due_at;
   if (stream.waiting_since) stream.in_step = false;
   const auto has_credit = [&](const Source& source) { return source.next_step < credit_end(); };
   if (!due && !(stream.in_step && std::ranges::any_of(stream.sources, has_credit))) return;
 
   std::vector<RingStatus> statuses;
   statuses.reserve(stream.sources.size());
-  bool news = false;
   for (Source& source : stream.sources) {
     if (due || schedule_.by_clock()) source.ring->follow(schedule_, run_clock_ns());
     const RingStatus& status = statuses.emplace_back(source.ring->status());
     source.watch.look(status, now);
     source.next_step = std::max(source.next_step, source.ring->released());
-    news |= steps_to_send(source, status) > 0 || status.state != source.told_state;
+    if (due) source.watch.renew();
   }
-  if (!due && !news) return;
+  if (!due && !is_urgent(stream, statuses)) return;
 
   // A repeat keeps its serial, so that a slow answer still counts.
   if (!stream.waiting_since) {
     stream.serial = ++last_serial_;
     stream.waiting_since = now;
+    stream.hellos_answered = 0;
   }
-  stream.sent_at = now;
+  // All agents are due at the same moments, so a leaf wakes once for many, and their ranks, which
+  // wait for each other, are disturbed once.
+  if (due) stream.due_at = now + kAgentHeartbeat - net::Time(run_clock_ns()) % kAgentHeartbeat;
   wire::Message message;
   *message.mutable_rows() = gather_rows(stream, statuses);
   message.mutable_rows()->set_tile(tile);
+  stream.had_rows = std::ranges::any_of(message.rows().batches(), &wire::Rows::Batch::steps);
   post(io_, cluster_.aggregators[leaf], cluster_.run, plan_, std::move(message));
+}
+
+// The rings hold the rows anyway, so they wait for the next heartbeat unless the tree may be
+// waiting for them.
+bool Agent::is_urgent(const Stream& stream, std::span<const RingStatus> statuses) const {
+  uint64_t rows = 0, sent = kNever, ready = kNever, small_ring_block = kNever;
+  bool has_backlog = false;
+  for (size_t i = 0; i < statuses.size(); ++i) {
+    const Source& source = stream.sources[i];
+    const RingStatus& status = statuses[i];
+    if (status.state != source.told_state) return true;
+    const uint64_t steps = steps_to_send(source, status);
+    rows += steps;
+    has_backlog |= steps > 0 && source.next_step < source.told_steps;
+    if (status.state != ProcessState::kRunning) continue;
+    sent = std::min(sent, source.next_step);
+    ready = std::min(ready, source.next_step + steps);
+    small_ring_block = std::min<uint64_t>(small_ring_block, status.capacity_rows / 2);
+  }
+  if (has_backlog || rows >= kRowsPerMessage) return true;
+  if (ready == sent) return false;
+  // Steps that are longer than a heartbeat go as they end, or they would look like a hang.
+  return !stream.had_rows || plan_.block_start(ready) > sent ||
+         small_ring_block < plan_.block_steps();
 }
 
 uint64_t Agent::steps_to_send(const Source& source, const RingStatus& status) const {
@@ -261,7 +293,10 @@ void Agent::look_for_plan() {
   bool lost = streams_.empty();
   for (const auto& [tile, stream] : streams_) {
     lost |= stream.leaf_lost_root || now - stream.waiting_since.value_or(now) >= kLeafPatience;
-    if (stream.leaf && is_unreachable(stream)) hello.set_unreachable(*stream.leaf);
+    if (const auto ms = unreachable_for(stream) / 1ms; ms > hello.unreachable_ms()) {
+      hello.set_unreachable(*stream.leaf);
+      hello.set_unreachable_ms(std::min<int64_t>(ms, UINT32_MAX));
+    }
   }
   if (!lost) return;
   if (!newcomers_.empty()) hello.set_ranks(newcomers_.front().ring->status().ranks);
@@ -273,17 +308,18 @@ void Agent::look_for_plan() {
   }
   const uint32_t contact = first_contact_ + hellos_++ % kContacts;
   hello_sent_at_ = now;
-  hello_pause_ = std::min(kHeartbeat, 2 * hello_pause_);
+  hello_pause_ = std::min(kHelloPause, 2 * hello_pause_);
   post(io_, cluster_.aggregators[contact % cluster_.aggregators.size()], cluster_.run, plan_,
        std::move(message));
 }
 
-// An agent that was itself cut off blames nobody until all its connections could have come back.
-bool Agent::is_unreachable(const Stream& stream) const {
+// An agent that has just started, or was itself cut off, blames nobody until all its connections
+// could have opened.
+net::Time Agent::unreachable_for(const Stream& stream) const {
   const net::Time now = io_.now();
-  if (!stream.waiting_since || now - *stream.waiting_since < kSuspicion) return false;
-  return now - heard_at_ < kLeafPatience &&
-         (in_touch_since_ <= *stream.waiting_since || now - in_touch_since_ >= kReconnection);
+  const bool others_answer = stream.hellos_answered >= kAnswersBeforeAccusing &&
+                             now - heard_at_ < kOverdue && now - in_touch_since_ >= kReconnection;
+  return stream.leaf && stream.waiting_since && others_answer ? now - *stream.waiting_since : 0s;
 }
 
 }  // namespace laggard::tree

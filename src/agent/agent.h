@@ -46,8 +46,10 @@ class Agent : public net::Node {
     uint64_t serial = 0;
     bool in_step = false;  // The leaf has answered, so rows are worth sending.
     bool leaf_lost_root = false;
-    net::Time sent_at{};
+    bool had_rows = false;  // In the last message.
+    net::Time due_at = net::kAtOnce;
     std::optional<net::Time> waiting_since;
+    uint32_t hellos_answered = 0;  // By others, while it was waiting.
   };
 
   void adopt_rings();
@@ -57,12 +59,13 @@ class Agent : public net::Node {
   net::Time clock_ahead() const { return net::Time(run_clock_ns()) - io_.now(); }
   void follow_plan(Plan::Change change);
   void poll(uint32_t tile, Stream& stream);
+  bool is_urgent(const Stream& stream, std::span<const RingStatus> statuses) const;
   wire::Rows gather_rows(Stream& stream, std::span<const RingStatus> statuses) const;
   uint64_t credit_end() const { return plan_.released() + plan_.credit_steps(); }
   uint64_t steps_to_send(const Source& source, const RingStatus& status) const;
   void take_credit(const wire::Credit& credit);
   void look_for_plan();
-  bool is_unreachable(const Stream& stream) const;
+  net::Time unreachable_for(const Stream& stream) const;
 
   net::Io& io_;
   const net::Cluster cluster_;
@@ -78,7 +81,7 @@ class Agent : public net::Node {
   uint32_t hellos_ = 0;
   uint32_t unanswered_hellos_ = 0;
   net::Time hello_sent_at_;
-  net::Time hello_pause_ = kHeartbeat;
+  net::Time hello_pause_ = kHelloPause;
   net::Time heard_at_;
   net::Time in_touch_since_;
 

@@ -13,7 +13,6 @@ using namespace std::chrono_literals;
 // A sample costs a few microseconds for each thread.
 constexpr net::Time kSamplePause = 50ms;
 constexpr net::Time kListingPause = 1s;
-constexpr net::Time kNewsPause = 1s;
 // Every process waits a little for its core. Less than both of these is no interval.
 constexpr net::Time kLeastLoss = 2ms;
 constexpr int kMostTimePerLoss = 20;
@@ -96,7 +95,7 @@ std::optional<wire::Observation> ProcessWatch::news(const RingStatus& status, ui
   });
   if (!leaf_is_current) told_through_ = 0;
   const bool new_interval = !intervals_.empty() && intervals_.back().first_step() >= told_through_;
-  if (leaf_is_current && !new_interval && ended_ == told_ended_ && now - told_at_ < kNewsPause) {
+  if (leaf_is_current && !new_interval && ended_ == told_ended_ && !is_stale_) {
     return std::nullopt;
   }
 
@@ -122,7 +121,7 @@ std::optional<wire::Observation> ProcessWatch::news(const RingStatus& status, ui
   }
   told_through_ = open_step_;
   told_ended_ = ended_;
-  told_at_ = now;
+  is_stale_ = false;
   return observation;
 }
 

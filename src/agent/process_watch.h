@@ -23,6 +23,8 @@ class ProcessWatch {
   // about the steps from `released` on.
   std::optional<wire::Observation> news(const RingStatus& status, uint64_t released,
                                         bool leaf_is_current, net::Time now);
+  // The next news will say where the process is, even if there is nothing else.
+  void renew() { is_stale_ = true; }
   // The steps are now cut by `schedule`. The run's clock is `clock_ahead` of the times given here.
   void follow(const Schedule& schedule, net::Time clock_ahead, net::Time now);
 
@@ -53,7 +55,7 @@ class ProcessWatch {
   std::deque<wire::Observation::Interval> intervals_;
   uint64_t told_through_ = 0;  // The leaf has been sent the intervals that start below this step.
   bool told_ended_ = false;
-  net::Time told_at_{};
+  bool is_stale_ = true;
 };
 
 void add_calls(const std::vector<RegionCalls>& calls, wire::Observation& observation);

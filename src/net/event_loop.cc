@@ -8,6 +8,7 @@
 #include <random>
 #include <unordered_map>
 
+#include "model/beat.h"
 #include "model/error.h"
 #include "net/cluster.h"
 #include "net/link.h"
@@ -24,6 +25,8 @@ using namespace std::chrono_literals;
 
 constexpr char kInboundMark = '#';
 constexpr Time kRedialDelay = 100ms;
+
+Time steady_now() { return Clock::now().time_since_epoch(); }
 
 // A leaf has a connection for each host, and the usual soft limit is 1,024.
 void allow_many_connections() {
@@ -53,19 +56,27 @@ class EventLoop::Impl final : public Link::Owner {
     return found == failures_.end() ? "" : found->second;
   }
 
+  // A node that was starved reads its messages before it judges anyone's silence, for one tick at
+  // most.
   bool run_until(Node& node, const std::function<bool()>& finished, Time timeout) {
     node_ = &node;
-    Clock::time_point next_tick = Clock::now();
-    const auto deadline = next_tick + std::min<Time>(timeout, std::chrono::years(100));
+    const Time deadline = steady_now() + std::min<Time>(timeout, std::chrono::years(100));
+    if (finished()) return true;
+    Time next_beat = tick();
+    std::optional<Time> overdue_since;
     while (!finished()) {
-      const auto now = Clock::now();
+      const Time now = steady_now();
       if (now >= deadline) return false;
-      if (now >= next_tick) {
-        node.on_tick();
-        next_tick = Clock::now() + tick_;
-      } else {
-        context_.run_one_until(std::min(next_tick, deadline));
+      const Time tick_at = beat_from(next_beat, std::min(node.idle_until(), deadline));
+      if (now < tick_at) {
+        overdue_since.reset();
+        context_.run_one_until(Clock::time_point(std::min(tick_at, deadline)));
+        continue;
       }
+      if (!overdue_since) overdue_since = now;
+      if (now - *overdue_since < tick_ && context_.poll_one() > 0) continue;
+      overdue_since.reset();
+      next_beat = tick();
     }
     return true;
   }
@@ -99,6 +110,18 @@ class EventLoop::Impl final : public Link::Owner {
   uint64_t random() { return random_(); }
 
  private:
+  // Returns the earliest time for the next.
+  Time tick() {
+    node_->on_tick();
+    return steady_now() + time_to_beat(tick_);
+  }
+
+  // The first beat from `next_beat` on that is not before `time`.
+  Time beat_from(Time next_beat, Time time) const {
+    if (time <= next_beat) return next_beat;
+    return next_beat + (time - next_beat + tick_ - 1ns) / tick_ * tick_;
+  }
+
   void on_frame(const Address& peer, Channel channel, std::string_view message) override {
     node_->on_message(peer, channel, message);
   }
@@ -166,7 +189,7 @@ bool EventLoop::run_until(Node& node, const std::function<bool()>& finished, Tim
 
 void EventLoop::serve(Node& node) { impl_->serve(node); }
 
-Time EventLoop::now() { return Clock::now().time_since_epoch(); }
+Time EventLoop::now() { return steady_now(); }
 
 uint64_t EventLoop::random() { return impl_->random(); }
 

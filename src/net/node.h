@@ -13,6 +13,8 @@ namespace laggard::net {
 
 // Since an arbitrary start. It decides when to try, never what is true.
 using Time = std::chrono::nanoseconds;
+inline constexpr Time kAtOnce = Time::min();
+inline constexpr Time kNoDeadline = Time::max();
 
 // "host:port" of a listening node, or an opaque name for a peer that has connected to this one.
 using Address = std::string;
@@ -49,8 +51,10 @@ class Node {
   // A reply sent to `from` reaches the sender. For a peer that this node dialled, `from` is the
   // address that it dialled; otherwise it says nothing about who the sender is.
   virtual void on_message(const Address& from, Channel channel, std::string_view message) = 0;
-  // Called at the start, and then at a steady interval.
+  // Called at the start, and then at a steady interval, after the messages that have arrived.
   virtual void on_tick() = 0;
+  // It needs no tick before this time. Asked after every event, so it must be cheap.
+  virtual Time idle_until() const { return kAtOnce; }
   // SIGTERM or SIGINT: finish what can be finished soon, then report done().
   virtual void on_stop_request() {}
   virtual bool done() const { return false; }

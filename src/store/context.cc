@@ -44,8 +44,10 @@ void Context::write(std::function<void()> work, std::function<void(bool)> done) 
   });
 }
 
-std::string Context::disk_problem() const {
-  return io.now() - write_failed_at_ < 4 * kDiskRetry ? write_failure_ : "";
+bool Context::retries_a_write() const {
+  return !write_failure_.empty() && io.now() - write_failed_at_ < 4 * kDiskRetry;
 }
+
+std::string Context::disk_problem() const { return retries_a_write() ? write_failure_ : ""; }
 
 }  // namespace laggard::store

@@ -39,6 +39,7 @@ class Context {
   void write(std::function<void()> work, std::function<void(bool)> done);
   // Why writes have been failing just now. Empty if they have not.
   std::string disk_problem() const;
+  bool retries_a_write() const;
 
   void stop() { stopping_ = true; }
   bool stopped() const { return stopping_ && jobs_ == 0; }

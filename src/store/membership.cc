@@ -10,7 +10,9 @@ namespace laggard::store {
 namespace {
 
 constexpr net::Time kJoiningInterval = std::chrono::milliseconds(100);
-constexpr net::Time kGossipInterval = std::chrono::milliseconds(500);
+constexpr net::Time kRecoveringInterval = std::chrono::milliseconds(500);
+// A root tells every store of each record, so gossip only mends what that has missed.
+constexpr net::Time kGossipInterval = std::chrono::seconds(2);
 
 SlotFile roster_file(Disk& disk) { return {disk, ".", "roster"}; }
 
@@ -169,10 +171,12 @@ void Membership::on_tick() {
 }
 
 void Membership::announce() {
-  announce_at_ = context_.io.now() + (joined_ ? kGossipInterval : kJoiningInterval);
+  announce_at_ = context_.io.now() + (!joined_     ? kJoiningInterval
+                                      : recovered_ ? kGossipInterval
+                                                   : kRecoveringInterval);
   const Directory& directory = context_.directory;
   for (const uint32_t peer : others_) {
-    send_gossip(directory.address(peer), !confirmed(peer));
+    send_gossip(directory.address(peer), !confirmed(peer) || !recovered_);
     // The address on this disk may be older than the one in the cluster file.
     if (!confirmed(peer) && directory.configured_address(peer) != directory.address(peer)) {
       send_gossip(directory.configured_address(peer), true);

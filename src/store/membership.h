@@ -36,6 +36,7 @@ class Membership {
   // Call once the holdings have been taken, and on every tick.
   void advance();
   void on_tick();
+  net::Time idle_until() const { return announce_at_; }
 
   // Notes on disk that every run is recovered, for `laggard close`.
   void on_recovered();

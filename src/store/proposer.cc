@@ -16,7 +16,10 @@ namespace {
 
 using std::chrono::milliseconds;
 
-constexpr net::Time kHeartbeat = milliseconds(100);
+// A tick asks each store again after so long.
+constexpr net::Time kRetry = milliseconds(100);
+// The longest between two asks: a little over the tree's heartbeat, so that they share a wake-up.
+constexpr net::Time kIdleHeartbeat = milliseconds(600);
 // Stores that are only just starting are asked on every tick for this long.
 constexpr net::Time kEagerness = milliseconds(500);
 constexpr uint64_t kLongestBackoffMs = 200;
@@ -196,9 +199,9 @@ struct Proposer::State {
 
   bool out_of_touch() const {
     const auto heard = [this](const Status& status) {
-      return io.now() - links[status.index()].heard_at < kLease;
+      return io.now() - links[status.index()].heard_at < patience;
     };
-    return io.now() - phase_since >= kLease && !quorum.two(heard);
+    return io.now() - phase_since >= patience && !quorum.two(heard);
   }
 
   void read_ends() {
@@ -215,7 +218,7 @@ struct Proposer::State {
         return;
       case Phase::kPolling: {
         const auto vacant = [this](const Status& status) {
-          return !status.led() && io.now() - links[status.index()].heard_at < 2 * kHeartbeat;
+          return !status.led() && io.now() - links[status.index()].heard_at < 2 * kRetry;
         };
         if (io.now() >= prepare_after && quorum.two(vacant)) prepare();
         return;
@@ -246,7 +249,7 @@ struct Proposer::State {
   }
 
   void advance() {
-    if (phase > Phase::kPolling && (fenced() || out_of_touch())) lose();
+    if (phase > Phase::kPolling && fenced()) lose();
     for (Phase before = Phase::kIdle; before < phase;) {
       before = phase;
       step();
@@ -260,6 +263,7 @@ struct Proposer::State {
   Fetcher fetcher;
   std::array<Link, kStores> links;
 
+  net::Time patience = kLease;
   Phase phase = Phase::kIdle;
   net::Time phase_since{};
   net::Time prepare_after{};
@@ -291,15 +295,40 @@ void Proposer::on_message(const net::Address& from, std::string_view message) {
 void Proposer::on_tick() {
   State& state = *state_;
   state.fetcher.on_tick();
+  if (state.phase > Phase::kPolling && state.out_of_touch()) state.lose();
   state.advance();
   if (state.phase == Phase::kIdle) return;
   const net::Time now = state.io.now();
   const bool eager = state.phase == Phase::kPolling && now - state.phase_since < kEagerness;
   for (uint32_t store = 0; store < kStores; ++store) {
-    if (now - state.links[store].asked_at >= kHeartbeat || (eager && !state.quorum.status(store))) {
+    if (now - state.links[store].asked_at >= kRetry || (eager && !state.quorum.status(store))) {
       state.ask(store, state.intent());
     }
   }
+}
+
+net::Time Proposer::idle_until() const {
+  const State& state = *state_;
+  if (state.phase == Phase::kIdle) return net::kNoDeadline;
+  if (state.phase != Phase::kLeading) return net::kAtOnce;
+  const net::Time asked_at = std::ranges::min(state.links, {}, &Link::asked_at).asked_at;
+  const bool is_idle = !state.appending && heard_at() >= asked_at;
+  return asked_at + (is_idle ? kIdleHeartbeat : kRetry);
+}
+
+net::Time Proposer::heard_at() const {
+  std::array links = state_->links;
+  std::ranges::sort(links, std::greater{}, &Link::heard_at);
+  return links[1].heard_at;
+}
+
+void Proposer::set_patience(net::Time patience) { state_->patience = patience; }
+
+void Proposer::discount_pause(net::Time pause) {
+  // A candidate needs recent word that the stores have no leader.
+  if (state_->phase <= Phase::kPolling) return;
+  for (Link& link : state_->links) link.heard_at += pause;
+  state_->phase_since += pause;
 }
 
 void Proposer::campaign() {

@@ -23,12 +23,20 @@ class Proposer {
 
   void on_message(const net::Address& from, std::string_view message);
   void on_tick();
+  // As in net::Node. A leader with nothing to append needs only a few ticks in each lease.
+  net::Time idle_until() const;
+  // When it last had word from two stores.
+  net::Time heard_at() const;
+  // How long it goes on without two stores, if not for a lease.
+  void set_patience(net::Time patience);
+  // After a pause of this process, in which it could hear no store.
+  void discount_pause(net::Time pause);
 
   // Keeps trying to lead until it does or resign() is called. Stores that have heard from a leader
   // within the last 1.5 s turn it down without harm to that leader.
   void campaign();
   void resign();
-  // Falls back to kIdle once fenced, or after 1.5 s without two stores.
+  // Falls back to kIdle once fenced, or when its patience with the stores is over.
   Role role() const;
 
   // The rest is for a leader. It starts with every earlier record saved.

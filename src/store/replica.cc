@@ -100,10 +100,13 @@ const Vote* Replica::vote_owed() const {
   return nullptr;
 }
 
+// During a write it cannot tell, and the store asks again afterwards.
+bool Replica::is_behind() const {
+  return !writing_ && (chosen_.records() > state_.committed().records() || vote_owed() != nullptr);
+}
+
 bool Replica::wants_copy() const {
-  if (writing_ || copying() || context_.io.now() < std::max(copy_after_, write_after_))
-    return false;
-  return chosen_.records() > state_.committed().records() || vote_owed() != nullptr;
+  return is_behind() && !copying() && context_.io.now() >= std::max(copy_after_, write_after_);
 }
 
 void Replica::start_copy() {

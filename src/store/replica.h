@@ -38,6 +38,7 @@ class Replica {
   bool recovered() const;
 
   // Copying from peers. The store decides when, so that only a few runs copy at once.
+  bool is_behind() const;
   bool wants_copy() const;
   void start_copy();
   bool copying() const { return fetcher_.busy() || copied_.has_value(); }

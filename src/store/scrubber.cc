@@ -29,6 +29,11 @@ void Scrubber::on_tick() {
   advance();
 }
 
+net::Time Scrubber::idle_until() const {
+  if (step_ == Step::kOnDisk) return net::kNoDeadline;
+  return step_ == Step::kWaiting ? resume_at_ : net::kAtOnce;
+}
+
 bool Scrubber::on_data(const net::Address& from, Data& data) {
   return fetcher_.on_data(from, data);
 }

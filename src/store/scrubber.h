@@ -19,6 +19,7 @@ class Scrubber {
   Scrubber(Context& context, Replicas& replicas);
 
   void on_tick();
+  net::Time idle_until() const;
   bool on_data(const net::Address& from, Data& data);
 
   uint64_t damaged_records() const { return damaged_.size(); }

@@ -64,11 +64,19 @@ void Store::on_tick() {
   if (retirement()) return context_.stop();
   membership_.on_tick();
   for (auto& [run, replica] : replicas_) replica.on_tick();
+  some_behind_ = false;
   start_copies();
   scrubber_.on_tick();
   std::erase_if(watches_,
                 [&](const auto& entry) { return entry.second.until < context_.io.now(); });
   note_recovery();
+}
+
+net::Time Store::idle_until() const {
+  if (retirement() || !was_serving_ || some_behind_ || context_.retries_a_write()) {
+    return net::kAtOnce;
+  }
+  return std::min(membership_.idle_until(), scrubber_.idle_until());
 }
 
 void Store::note_recovery() {
@@ -129,6 +137,7 @@ void Store::on_read(const net::Address& from, Read read) {
   if (!replica || read.offset() >= read.end()) return send_data(from, read.id(), {});
   replica->learn_chosen(read.chosen());
   replica->advance();
+  some_behind_ |= replica->is_behind();
 
   const RunState& state = replica->state();
   const uint64_t committed_bytes = state.committed().bytes();
@@ -180,6 +189,7 @@ void Store::on_data(const net::Address& from, Data& data) {
 
 // A run with a leader never waits its turn, since its next save may depend on this store.
 void Store::start_copy(const std::string& run, Replica& replica) {
+  some_behind_ |= replica.is_behind();
   if (!replica.wants_copy()) return;
   std::erase_if(copying_, [](const auto& entry) { return !entry.second->copying(); });
   if (!replica.led() && copying_.size() >= kMostIdleRunsCopying) return;

@@ -24,6 +24,7 @@ class Store : public net::Node {
 
   void on_message(const net::Address& from, net::Channel channel, std::string_view bytes) override;
   void on_tick() override;
+  net::Time idle_until() const override;
   void on_stop_request() override { context_.stop(); }
   bool done() const override { return context_.stopped(); }
 
@@ -74,6 +75,7 @@ class Store : public net::Node {
   uint32_t running_reads_ = 0;
   std::map<std::string, Replica*> copying_;
   std::string last_to_copy_;
+  bool some_behind_ = false;  // A run may have something to copy.
   bool was_serving_ = false;
 };
 

@@ -22,13 +22,15 @@ Aggregator::Aggregator(net::Io& io, net::Cluster cluster, uint32_t index,
       nodes_(io, *this, plan_, index),
       log_(io, cluster_.stores, cluster_.run),
       election_(log_, failure_timeout_, index, io.now()),
-      awake_at_(io.now()) {}
+      due_at_(io.now()) {}
 
 void Aggregator::on_message(const net::Address& from, net::Channel channel,
                             std::string_view bytes) {
   notice_pause();
   if (channel == net::Channel::kStore) {
+    const net::Time heard_at = log_.heard_at();
     log_.on_message(from, bytes);
+    if (root_) failure_timeout_.note_delay(log_.heard_at() - heard_at - kHeartbeat, io_.now());
   } else if (auto message = open_message(channel, bytes, cluster_.run)) {
     plan_.clock().hear(message->run_clock_ns(), io_.now());
     dispatch(from, std::move(*message));
@@ -38,25 +40,47 @@ void Aggregator::on_message(const net::Address& from, net::Channel channel,
 
 void Aggregator::on_tick() {
   notice_pause();
+  const net::Time now = io_.now();
+  log_.set_patience(failure_timeout_.for_load(now));
   log_.on_tick();
   follow_election();
+  if (root_) root_->on_tick();
   consider_leadership();
-  nodes_.on_tick();
-  if (root_ && io_.now() >= heartbeat_at_) send_heartbeats();
+  if (misses_root()) nodes_.on_heartbeat();
+  if (flush_again_at_ && now >= *flush_again_at_) {
+    flush_again_at_.reset();
+    flush_through_ = std::max(flush_through_, nodes_.recorded_steps());
+  }
+  if (root_ && now >= heartbeat_at_) send_heartbeats();
   settle();
 }
 
+// While all is well, the root wakes for each heartbeat, and the others only for messages.
+net::Time Aggregator::idle_until() const {
+  if (leave_at_) return net::kAtOnce;
+  const net::Time own =
+      root_ ? std::min(heartbeat_at_, root_->idle_until()) : root_heard_at_ + kOverdue;
+  return std::min(own, log_.idle_until());
+}
+
+bool Aggregator::misses_root() const { return !root_ && io_.now() - root_heard_at_ >= kOverdue; }
+
 // A process that was stopped or starved must not take its own deafness for the others' silence.
 void Aggregator::notice_pause() {
-  const net::Time pause = io_.now() - std::exchange(awake_at_, io_.now());
-  if (pause < kPause) return;
+  const net::Time now = io_.now();
+  const net::Time pause = now - std::exchange(due_at_, now);
+  if (pause < kLate) return;
+  failure_timeout_.note_delay(pause, now);
+  log_.discount_pause(pause);
   election_.discount_pause(pause);
   nodes_.discount_pause();
   if (root_) root_->discount_pause(pause);
 }
 
 void Aggregator::on_stop_request() {
+  notice_pause();
   stopping_ = true;
+  flush_again_at_ = io_.now() + kAgentHeartbeat + kLate;  // For the rows that agents are holding.
   flush_through_ = nodes_.recorded_steps();
   if (!leave_at_) leave_at_ = io_.now() + kStopPatience;
   reply_to_root();
@@ -81,18 +105,19 @@ void Aggregator::dispatch(const net::Address& from, wire::Message message) {
     case wire::Message::kHello:
       return take_hello(from, message.hello());
     case wire::Message::kRows:
-      agents_[from] = io_.now();
+      listeners_[from] = io_.now();
       *reply.mutable_credit() = nodes_.take_rows(std::move(*message.mutable_rows()));
-      reply.mutable_credit()->set_lost_root(io_.now() - root_heard_at_ > kPause);
+      reply.mutable_credit()->set_lost_root(misses_root());
       return to_peer(from, std::move(reply));
     case wire::Message::kHeartbeat:
-      return take_heartbeat(message.plan());
+      return take_heartbeat(message.heartbeat(), message.plan());
     case wire::Message::kHeartbeatReply:
       if (!same_owners || !failure_timeout_.is_calm(io_.now()))
         message.mutable_heartbeat_reply()->clear_suspects();
       if (root_) root_->take_reply(message.heartbeat_reply());
       return;
     case wire::Message::kAsk:
+      if (message.ask().follows()) listeners_[from] = io_.now();
       if (root_) *reply.mutable_status() = root_->take_request(message.ask());
       return to_peer(from, std::move(reply));
     case wire::Message::kProgress:
@@ -114,8 +139,10 @@ void Aggregator::dispatch(const net::Address& from, wire::Message message) {
 }
 
 void Aggregator::take_hello(const net::Address& from, const wire::Hello& hello) {
-  agents_[from] = io_.now();
-  if (hello.has_unreachable()) suspect_ = hello.unreachable();
+  listeners_[from] = io_.now();
+  if (hello.unreachable_ms() * 1ms >= failure_timeout_.suspicion(io_.now())) {
+    suspect_ = hello.unreachable();
+  }
   if (ranks_heard_ == 0 && hello.ranks() != 0) {
     ranks_heard_ = hello.ranks();
     reply_to_root();
@@ -123,11 +150,18 @@ void Aggregator::take_hello(const net::Address& from, const wire::Hello& hello) 
   to_peer(from, {});
 }
 
-void Aggregator::take_heartbeat(const wire::Plan& plan) {
+void Aggregator::take_heartbeat(const wire::Heartbeat& heartbeat, const wire::Plan& plan) {
   if (plan.epoch() != plan_.wire().epoch()) return;
-  root_heard_at_ = io_.now();
-  if (!root_) election_.heard_root(plan.root(), io_.now());
+  const net::Time now = io_.now();
+  const net::Time silence = now - std::exchange(root_heard_at_, now);
+  const bool same_root = std::exchange(epoch_heard_, plan.epoch()) == plan.epoch();
+  if (!root_) {
+    if (same_root) failure_timeout_.note_delay(silence - kHeartbeat, now);
+    failure_timeout_.adopt(heartbeat.timeout_ms() * 1ms, now);
+    election_.heard_root(plan.root(), now);
+  }
   reply_to_root();
+  nodes_.on_heartbeat();
 }
 
 void Aggregator::reply_to_root() {
@@ -139,7 +173,8 @@ void Aggregator::reply_to_root() {
   reply.set_flush_through(flush_through_);
   if (const auto suspect = std::exchange(suspect_, {})) reply.add_suspects(*suspect);
   // Either end may be at fault, and finding out which would take as long again.
-  if (const auto child = nodes_.missed_child(); child && !root_) {
+  if (const auto child = nodes_.missed_child(failure_timeout_.suspicion(io_.now()));
+      child && !root_) {
     reply.add_suspects(*child);
     reply.add_suspects(index_);
   }
@@ -155,15 +190,16 @@ void Aggregator::learn(const wire::Plan& plan) {
   if (!change.owners && !change.settled) return;
   failure_timeout_.note(change, io_.now());
   if (root_) send_heartbeats();
-  tell_agents();
+  tell_listeners();
   if (change.owners) suspect_.reset();
   if (change.settled && plan_.ended()) leave_at_ = io_.now() + kLinger;
   nodes_.follow_plan(change);
 }
 
-void Aggregator::tell_agents() {
-  std::erase_if(agents_, [&](const auto& agent) { return io_.now() - agent.second > kSilence; });
-  for (const auto& [agent, heard_at] : agents_) to_peer(agent, {});
+void Aggregator::tell_listeners() {
+  const net::Time now = io_.now();
+  std::erase_if(listeners_, [&](const auto& entry) { return now - entry.second > kSilence; });
+  for (const auto& [listener, heard_at] : listeners_) to_peer(listener, {});
 }
 
 // Messages to this aggregator itself wait until the event that caused them has been handled.
@@ -172,15 +208,16 @@ void Aggregator::settle() {
     follow_election();
     if (root_) {
       plan_.clock().start(io_.now());
-      root_->advance(failure_timeout_.at(io_.now()));
+      root_->advance();
       learn(wire::Plan(root_->plan()));
       LAGGARD_CHECK(!root_ || plan_.wire().epoch() == log_.epoch());
     }
-    if (to_self_.empty()) return;
+    if (to_self_.empty()) break;
     wire::Message message = std::move(to_self_.front());
     to_self_.pop_front();
     dispatch(cluster_.aggregators[index_], std::move(message));
   }
+  due_at_ = std::max(due_at_, idle_until());
 }
 
 void Aggregator::follow_election() {
@@ -192,8 +229,8 @@ void Aggregator::follow_election() {
   }
   if (leads && !root_) {
     spdlog::info("now the root, in epoch {}", log_.epoch());
-    root_ = std::make_shared<Root>(io_, static_cast<Outbox&>(*this), log_, cluster_, settings_,
-                                   index_, plan_.wire());
+    root_ = std::make_shared<Root>(io_, static_cast<Outbox&>(*this), log_, failure_timeout_,
+                                   cluster_, settings_, index_, plan_.wire());
     election_.won(io_.now());
   }
 }
@@ -205,10 +242,10 @@ void Aggregator::consider_leadership() {
 }
 
 void Aggregator::send_heartbeats() {
-  heartbeat_at_ = io_.now() + kHeartbeat;
+  heartbeat_at_ = (io_.now() / kHeartbeat + 1) * kHeartbeat;
   for (uint32_t index = 0; index < cluster_.aggregators.size(); ++index) {
     wire::Message message;
-    message.mutable_heartbeat();
+    message.mutable_heartbeat()->set_timeout_ms(failure_timeout_.for_load(io_.now()) / 1ms);
     to_aggregator(index, std::move(message));
   }
 }

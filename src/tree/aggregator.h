@@ -23,6 +23,7 @@ class Aggregator final : public net::Node, private Outbox {
 
   void on_message(const net::Address& from, net::Channel channel, std::string_view bytes) override;
   void on_tick() override;
+  net::Time idle_until() const override;
   void on_stop_request() override;
   bool done() const override;
 
@@ -35,12 +36,13 @@ class Aggregator final : public net::Node, private Outbox {
   void to_peer(const net::Address& peer, wire::Message message);
   void dispatch(const net::Address& from, wire::Message message);
   void take_hello(const net::Address& from, const wire::Hello& hello);
-  void take_heartbeat(const wire::Plan& plan);
+  void take_heartbeat(const wire::Heartbeat& heartbeat, const wire::Plan& plan);
   void reply_to_root();
   void learn(const wire::Plan& plan);
-  void tell_agents();
+  void tell_listeners();
   void notice_pause();
   void settle();
+  bool misses_root() const;
   void follow_election();
   void consider_leadership();
   void send_heartbeats();
@@ -56,11 +58,13 @@ class Aggregator final : public net::Node, private Outbox {
   Election election_;
   std::shared_ptr<Root> root_;
   std::deque<wire::Message> to_self_;
-  std::map<net::Address, net::Time> agents_;  // Those heard of late, which get news at once.
+  // Agents and commands that were heard of late, which get each new plan at once.
+  std::map<net::Address, net::Time> listeners_;
 
-  net::Time awake_at_;
+  net::Time due_at_;  // When the next event comes at the latest, if this process can run.
   net::Time heartbeat_at_{};
   net::Time root_heard_at_{};
+  uint64_t epoch_heard_ = 0;
 
   // For the next reply to the root.
   uint32_t ranks_heard_ = 0;
@@ -68,6 +72,7 @@ class Aggregator final : public net::Node, private Outbox {
   uint64_t flush_through_ = 0;
 
   std::optional<net::Time> leave_at_;
+  std::optional<net::Time> flush_again_at_;
   bool stopping_ = false;
 };
 

@@ -21,6 +21,8 @@ void BlockClock::observe(const wire::Progress& progress, net::Time now) {
   const uint64_t recorded = std::max(progress_.recorded(), cut_off ? 0 : progress.recorded());
   // `complete` also rises when a gap is marked, which is no sign of life.
   const uint64_t complete = std::min(progress.complete(), recorded);
+  in_outage_ |= progress_.silent() > 0 && most_complete_ > 0 && now - moved_at_ >= kHang;
+  if (progress.silent() == 0 && std::exchange(in_outage_, false)) held_up_end_ = recorded;
   if (complete > std::max(most_complete_, settled_)) moved_at_ = now;
   most_complete_ = std::max(most_complete_, complete);
   if (recorded > progress_.recorded()) {
@@ -74,7 +76,7 @@ void BlockClock::review_schedule(uint32_t ranks, net::Time now) {
   if (!advice.change->by_clock() || !schedule_.by_clock()) least_block_steps_ = 0;
   schedule_ = *advice.change;
   progress_ = no_progress({0, ranks});
-  most_complete_ = flush_through_ = 0;
+  most_complete_ = flush_through_ = held_up_end_ = 0;
   sightings_.clear();
   moved_at_ = now;
 }
@@ -98,13 +100,21 @@ uint64_t BlockClock::most_block_steps() const {
                               std::clamp<uint64_t>(fits_a_leaf, kBlockSteps, kMaxWideBlockSteps));
 }
 
+uint64_t BlockClock::full_block_steps() const {
+  return std::min(most_block_steps(),
+                  std::max<uint64_t>(least_block_steps_, settings_.block_steps));
+}
+
+bool BlockClock::has_time_for_moves(net::Time now) const {
+  return progress_.recorded() <= settled_ + full_block_steps() / 2 || now - moved_at_ >= kHang;
+}
+
 std::optional<BlockOrder> BlockClock::due_block(net::Time now) const {
   // The step that leads back from the clock is of neither kind, so it is a block of its own.
   const bool leads_back = !schedule_.by_clock() && !schedule_.is_own(settled_);
   const uint64_t most_steps = leads_back ? 1 : most_block_steps();
   const uint64_t least_end = settled_ + std::min(least_block_steps_, most_steps);
-  const uint64_t full_end =
-      std::max(least_end, settled_ + std::min<uint64_t>(most_steps, settings_.block_steps));
+  const uint64_t full_end = settled_ + std::min(most_steps, full_block_steps());
   const uint64_t whole_end = std::min(progress_.complete(), progress_.recorded());
   const uint64_t overdue = overdue_end(now);
   const uint64_t end = std::min({std::max(whole_end, overdue), full_end, save_below_});
@@ -115,11 +125,12 @@ std::optional<BlockOrder> BlockClock::due_block(net::Time now) const {
   const bool catching_up = progress_.recorded() >= full_end && now - moved_at_ < kStall;
   const bool is_old = seen_before(now, settings_.block_seconds) > settled_ && !catching_up;
   const bool may_hang = progress_.may_drop() && now - moved_at_ >= kHang;
+  // The outage closed a block early, and the rest of its steps should not wait for a whole new one.
+  const bool was_held_up = held_up_end_ > settled_ && end >= held_up_end_;
+  const bool may_be_short = (is_old || may_hang || was_held_up) && end >= least_end;
   const bool cannot_wait = overdue > settled_ || flush_through_ > settled_ ||
                            (told_to_end_at_ && now - *told_to_end_at_ > kFailure);
-  if (end < full_end && !is_last && !cannot_wait && !((is_old || may_hang) && end >= least_end)) {
-    return std::nullopt;
-  }
+  if (end < full_end && !is_last && !cannot_wait && !may_be_short) return std::nullopt;
 
   BlockOrder order{{settled_, end - settled_}, end > whole_end, is_last};
   const bool has_more = !is_last && end >= least_end && (!cannot_wait || end < whole_end);

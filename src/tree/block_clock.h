@@ -40,6 +40,10 @@ class BlockClock {
 
   const wire::Progress& progress() const { return progress_; }
   std::optional<BlockOrder> due_block(net::Time now) const;
+  // How many steps the next block has, unless something closes it early.
+  uint64_t full_block_steps() const;
+  // Whether a tile that moved now would have its rows again well before they are needed.
+  bool has_time_for_moves(net::Time now) const;
   // Whether no step will be recorded beyond progress().recorded().
   bool run_is_over(net::Time now) const;
 
@@ -72,6 +76,8 @@ class BlockClock {
   net::Time active_at_;  // When a running rank was last in touch, or none had ended.
   std::deque<Sighting> sightings_;
   uint64_t flush_through_ = 0;
+  bool in_outage_ = false;    // A silent agent has held everything up for as long as a hang would.
+  uint64_t held_up_end_ = 0;  // Of the steps that were recorded when the last outage ended.
   std::optional<net::Time> told_to_end_at_;
 };
 

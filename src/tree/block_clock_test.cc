@@ -34,6 +34,21 @@ TEST_F(BlockClockTest, ClosesAFullBlockAtOnceAndAShortOneAtItsTimeLimit) {
   EXPECT_FALSE(clock_.due_block(121s)->give_up_on_late_rows);
 }
 
+TEST_F(BlockClockTest, SavesWhatASilentAgentHeldUpAsSoonAsItHasArrived) {
+  clock_.observe(running(63, 63), 1s);
+  clock_.observe(running(63, 70, 1), 8s);
+  EXPECT_EQ(clock_.due_block(8s)->steps, (StepRange{0, 63}));
+  clock_.settle(63);
+  clock_.observe(running(63, 74, 1), 12s);
+  clock_.observe(running(67, 74), 13s);
+  EXPECT_FALSE(clock_.due_block(13s));
+  clock_.observe(running(75, 75), 14s);
+  EXPECT_EQ(clock_.due_block(14s)->steps, (StepRange{63, 12}));
+  clock_.settle(75);
+  clock_.observe(running(77, 77), 15s);
+  EXPECT_FALSE(clock_.due_block(15s));
+}
+
 TEST_F(BlockClockTest, SavesWhatIsWholeSoonAfterAHang) {
   clock_.observe(running(20, 21), 1s);
   EXPECT_FALSE(clock_.due_block(3s));

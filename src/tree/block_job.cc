@@ -68,9 +68,21 @@ wire::Task BlockJob::task() const {
   wire::Task task;
   *task.mutable_header() = header_;
   *task.mutable_block() = manifest_.block();
-  task.mutable_block()->clear_placement();
-  task.mutable_block()->clear_profiles();
-  task.mutable_block()->clear_departures();
+  // No node needs these. Some differ after a tile has moved, and leaves would not know the task
+  // again.
+  format::Block& block = *task.mutable_block();
+  block.clear_placement();
+  block.clear_profiles();
+  block.clear_departures();
+  block.clear_whereabouts();
+  block.clear_interference();
+  block.clear_more_interference();
+  block.clear_scheduler_read();
+  block.clear_fewest_calls();
+  block.clear_shortest_call_ns();
+  block.clear_labels();
+  block.clear_wall_us();
+  block.clear_begin_us();
   task.set_end_step(order_.steps.end());
   return task;
 }

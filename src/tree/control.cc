@@ -8,6 +8,7 @@ namespace laggard::tree {
 namespace {
 
 constexpr net::Time kTick = 10ms;
+constexpr net::Time kSearchPause = 125ms;
 
 // Asks the root for its status again and again, and other aggregators in turn when it is silent.
 class RootWatcher : public net::Node {
@@ -30,10 +31,12 @@ class RootWatcher : public net::Node {
 
   void on_tick() override {
     const net::Time now = loop_.now();
-    if (!ending_ && latest_ && now - asked_at_ < kHeartbeat / 2) return;
+    if (!ending_ && latest_ &&
+        now - asked_at_ < (asked_at_ > answered_at_ ? kSearchPause : kHeartbeat))
+      return;
     asked_at_ = now;
     ask(plan_.wire().root());
-    if (now - answered_at_ > kHeartbeat && now - searched_at_ > kHeartbeat / 2) {
+    if (now - answered_at_ > (latest_ ? kOverdue : kLate) && now - searched_at_ > kSearchPause) {
       searched_at_ = now;
       ask(++contact_ % cluster_.aggregators.size());
     }
@@ -50,6 +53,7 @@ class RootWatcher : public net::Node {
   void ask(uint32_t aggregator) {
     wire::Message message;
     message.mutable_ask()->set_end_run(ending_);
+    message.mutable_ask()->set_follows(true);
     post(loop_, cluster_.aggregators[aggregator], cluster_.run, plan_, std::move(message));
   }
 

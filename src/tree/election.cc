@@ -26,7 +26,7 @@ void Election::heard_root(uint32_t root, net::Time now) {
   campaign_at_ = now + campaign_delay(now);
   stepped_down_in_vain_ = stepped_down_in_vain_ && root == index_;
   // A campaign that may already have fenced the root gets the time to win, or neither would lead.
-  if (log_.role() == Role::kCampaigning && !concede_at_) concede_at_ = now + kPause;
+  if (log_.role() == Role::kCampaigning && !concede_at_) concede_at_ = now + kGrace;
 }
 
 void Election::follow(bool run_has_ended, net::Time now) {
@@ -49,7 +49,7 @@ void Election::lead(bool isolated, bool hears_most, bool run_has_ended, net::Tim
   }
   if (!isolated_since_) isolated_since_ = now;
   // If nobody took over the last time, the others are dead, and a poor root is better than none.
-  const bool too_long = now - *isolated_since_ >= kPause + timeout_.at(now) - kFailure;
+  const bool too_long = now - *isolated_since_ >= kGrace + timeout_.at(now) - kFailure;
   if (!too_long || stepped_down_in_vain_ || run_has_ended) return;
   stepped_down_in_vain_ = true;
   log_.resign();

@@ -1,8 +1,7 @@
 // How long to wait before taking silence for failure. A failover is itself work, so on starved
-// machines it can cause the next: the wait grows while plans keep changing and nothing is saved.
+// machines it does harm and can cause the next. The wait therefore grows with the delays of those
+// that turn out to be alive, and while plans keep changing and nothing is saved. One thread.
 #pragma once
-
-#include <algorithm>
 
 #include "tree/plan.h"
 #include "tree/timing.h"
@@ -11,28 +10,25 @@ namespace laggard::tree {
 
 class FailureTimeout {
  public:
-  void note(Plan::Change change, net::Time now) {
-    changes_ = change.settled ? 0 : changes(now) + 1;
-    changed_at_ = now;
-  }
+  void note(Plan::Change change, net::Time now);
+  // A heartbeat, a reply to one, or this process's own wake-up came so much later than was due.
+  void note_delay(net::Time delay, net::Time now);
+  // Takes on the root's for_load(), since the root sees the delays of all.
+  void adopt(net::Time for_load, net::Time now);
 
-  bool is_calm(net::Time now) const { return changes(now) <= kUsualChanges; }
-  net::Time at(net::Time now) const {
-    return kFailure * (1 << std::clamp(changes(now) - kUsualChanges, 0, kMostDoublings));
-  }
+  net::Time at(net::Time now) const;
+  net::Time for_load(net::Time now) const;
+  // The like of kSuspicion.
+  net::Time suspicion(net::Time now) const { return for_load(now) + kSuspicion - kFailure; }
+  bool is_calm(net::Time now) const;
 
  private:
-  // One failure, even of several nodes together, and its healing.
-  static constexpr int kUsualChanges = 4;
-  static constexpr int kMostDoublings = 3;
-
-  int changes(net::Time now) const {
-    const net::Time quiet = changes_ > kUsualChanges ? kExclusion : kStall;
-    return now - changed_at_ < quiet ? changes_ : 0;
-  }
+  int changes(net::Time now) const;
 
   int changes_ = 0;
   net::Time changed_at_{};
+  net::Time stretched_{};
+  net::Time stretched_at_{};
 };
 
 }  // namespace laggard::tree

@@ -5,65 +5,84 @@
 namespace laggard::tree {
 namespace {
 
-constexpr net::Time kLongAgo = 1h;
 constexpr net::Time kFirstProbation = 5s;
 constexpr int kMostReturns = 7;
 constexpr net::Time kForgetReturns = 10min;
+// Several that are late at once more likely share a load than a failure.
+constexpr net::Time kPatienceWithSeveral = 1s;
 
 }  // namespace
 
 Liveness::Liveness(uint32_t aggregators, uint32_t self, const wire::Plan& inherited, net::Time now)
-    : self_(self),
-      heard_at_(aggregators, now),
-      benched_until_(aggregators, now),
-      returns_(aggregators),
-      changed_at_(now) {
+    : self_(self), changed_at_(now) {
   // Whatever took the old root may have taken others, and the failover has already cost time.
-  if (inherited.epoch() != 0) std::ranges::fill(heard_at_, now - kFailure / 2);
+  const net::Time patience = inherited.epoch() == 0 ? kFirstContact : kFailure / 2;
+  peers_.assign(aggregators, {.heard_at = now + patience - kFailure,
+                              .unsuspected_until = now + kSettling,
+                              .benched_until = now});
   for (const uint32_t aggregator : inherited.absent()) {
-    if (aggregator < aggregators) heard_at_[aggregator] = now - kLongAgo;
+    if (aggregator < aggregators) peers_[aggregator].given_up = true;
   }
-  if (inherited.epoch() != 0) heard_at_[inherited.root()] = now - kLongAgo;
+  if (inherited.epoch() != 0) peers_[inherited.root()].given_up = true;
 }
 
-void Liveness::heard_from(uint32_t aggregator, net::Time now) {
-  if (aggregator >= heard_at_.size()) return;
+net::Time Liveness::heard_from(uint32_t aggregator, net::Time now) {
+  if (aggregator >= peers_.size()) return {};
+  Peer& peer = peers_[aggregator];
   // One that keeps coming and going would have its tiles sent back and forth for ever.
   if (!hears(aggregator, now)) {
-    Returns& returns = returns_[aggregator];
-    if (now - returns.last_at > kForgetReturns) returns.count = 0;
-    if (returns.count > 0) bench(aggregator, now + kFirstProbation * (1 << (returns.count - 1)));
-    returns = {std::min(returns.count + 1, kMostReturns), now};
+    if (now - peer.returned_at > kForgetReturns) peer.returns = 0;
+    if (peer.returns > 0) {
+      peer.benched_until =
+          std::max(peer.benched_until, now + kFirstProbation * (1 << (peer.returns - 1)));
+    }
+    peer.returns = std::min(peer.returns + 1, kMostReturns);
+    peer.returned_at = now;
   }
-  heard_at_[aggregator] = now;
+  const net::Time delay = peer.has_replied ? now - peer.heard_at - kHeartbeat : net::Time{};
+  // If it is slow to answer the root, that explains why it is slow to answer others.
+  if (delay > kHeartbeat + kLate) {
+    peer.unsuspected_until = std::max(peer.unsuspected_until, now + kSuspicion);
+  }
+  peer.heard_at = std::max(peer.heard_at, now);  // A first word does not show a link both ways.
+  peer.has_replied = true;
+  peer.given_up = false;
+  return delay;
 }
 
 void Liveness::suspect(uint32_t aggregator, net::Time now) {
-  if (aggregator < heard_at_.size() && hears(aggregator, now)) bench(aggregator, now + kExclusion);
-}
-
-void Liveness::bench(uint32_t aggregator, net::Time until) {
-  benched_until_[aggregator] = std::max(benched_until_[aggregator], until);
+  if (aggregator >= peers_.size()) return;
+  Peer& peer = peers_[aggregator];
+  if (hears(aggregator, now) && !is_overdue(aggregator, now) && now >= peer.unsuspected_until) {
+    peer.benched_until = std::max(peer.benched_until, now + kExclusion);
+  }
 }
 
 void Liveness::discount_pause(net::Time pause) {
-  for (net::Time& heard_at : heard_at_) heard_at += pause;
+  for (Peer& peer : peers_) peer.heard_at += pause;
 }
 
 bool Liveness::hears(uint32_t aggregator, net::Time now) const {
-  return aggregator == self_ || now - heard_at_[aggregator] < timeout_;
+  const Peer& peer = peers_[aggregator];
+  const net::Time timeout = timeout_ + (overdue_ > 1 ? kPatienceWithSeveral : 0s);
+  return aggregator == self_ || (!peer.given_up && now - peer.heard_at < timeout);
+}
+
+bool Liveness::is_overdue(uint32_t aggregator, net::Time now) const {
+  const Peer& peer = peers_[aggregator];
+  return aggregator != self_ && !peer.given_up && now - peer.heard_at >= kOverdue;
 }
 
 std::vector<uint32_t> Liveness::unfit(net::Time now, bool with_benched) const {
   std::vector<uint32_t> absent;
-  for (uint32_t aggregator = 0; aggregator < heard_at_.size(); ++aggregator) {
-    if (!hears(aggregator, now) || (with_benched && now < benched_until_[aggregator])) {
+  for (uint32_t aggregator = 0; aggregator < peers_.size(); ++aggregator) {
+    if (!hears(aggregator, now) || (with_benched && now < peers_[aggregator].benched_until)) {
       absent.push_back(aggregator);
     }
   }
-  if (absent.size() == heard_at_.size()) {  // Someone must work: the one suspected longest ago.
+  if (absent.size() == peers_.size()) {  // Someone must work: the one suspected longest ago.
     const auto turn = [&](uint32_t index) {
-      return std::pair(!hears(index, now), benched_until_[index]);
+      return std::pair(!hears(index, now), peers_[index].benched_until);
     };
     absent.erase(std::ranges::min_element(absent, {}, turn));
   }
@@ -74,18 +93,21 @@ std::vector<uint32_t> Liveness::unfit(net::Time now, bool with_benched) const {
 // seemed to fail in turn. Past the limit, tiles stay where they are and their rows wait in the
 // rings.
 bool Liveness::can_spare(size_t aggregators, uint32_t tiles) const {
-  const size_t usual_tiles = (tiles + heard_at_.size() - 1) / heard_at_.size();
-  const size_t left = heard_at_.size() - aggregators;
+  const size_t usual_tiles = (tiles + peers_.size() - 1) / peers_.size();
+  const size_t left = peers_.size() - aggregators;
   // Whoever gives each aggregator more than that has the memory for it, and for a failure.
   return tiles <=
          left * (usual_tiles > kTilesInAGigabyte / 2 ? 2 * usual_tiles : kTilesInAGigabyte);
 }
 
 std::vector<uint32_t> Liveness::review(std::vector<uint32_t> absent, uint32_t tiles,
-                                       bool between_blocks, net::Time now) {
-  // Only a reply brings one back, not a longer timeout.
-  for (uint32_t aggregator = 0; aggregator < heard_at_.size(); ++aggregator) {
-    if (!hears(aggregator, now)) heard_at_[aggregator] = now - kLongAgo;
+                                       bool good_moment, net::Time now) {
+  overdue_ = 0;
+  for (uint32_t aggregator = 0; aggregator < peers_.size(); ++aggregator) {
+    overdue_ += is_overdue(aggregator, now);
+  }
+  for (uint32_t aggregator = 0; aggregator < peers_.size(); ++aggregator) {
+    peers_[aggregator].given_up = !hears(aggregator, now);
   }
   std::vector<uint32_t> wanted = unfit(now, true);
   if (!can_spare(wanted.size(), tiles)) wanted = unfit(now, false);
@@ -96,17 +118,19 @@ std::vector<uint32_t> Liveness::review(std::vector<uint32_t> absent, uint32_t ti
   }
   const bool only_returns = std::ranges::includes(absent, wanted);
   const bool too_many = !can_spare(absent.size(), tiles);
-  if (only_returns && !too_many && (!between_blocks || now - changed_at_ < kFailure)) return absent;
-  if (wanted != absent) changed_at_ = now;
+  if (only_returns && !too_many && (!good_moment || now - changed_at_ < kFailure)) return absent;
+  if (wanted == absent) return absent;
+  changed_at_ = now;
+  for (Peer& peer : peers_) peer.unsuspected_until = now + kSettling;
   return wanted;
 }
 
 bool Liveness::hears_most(net::Time now) const {
   size_t heard = 0;
-  for (uint32_t aggregator = 0; aggregator < heard_at_.size(); ++aggregator) {
+  for (uint32_t aggregator = 0; aggregator < peers_.size(); ++aggregator) {
     heard += hears(aggregator, now);
   }
-  return 2 * heard > heard_at_.size();
+  return 2 * heard > peers_.size();
 }
 
 }  // namespace laggard::tree

@@ -18,34 +18,41 @@ class Liveness {
   Liveness(uint32_t aggregators, uint32_t self, const wire::Plan& inherited, net::Time now);
 
   void set_timeout(net::Time timeout) { timeout_ = timeout; }
-  void heard_from(uint32_t aggregator, net::Time now);
+  // Returns how much later than a heartbeat this came after its last reply.
+  net::Time heard_from(uint32_t aggregator, net::Time now);
   // Leaves it without nodes for a while, because it and some other cannot reach each other.
   void suspect(uint32_t aggregator, net::Time now);
   // After a pause of this process, in which it could hear nobody.
   void discount_pause(net::Time pause);
 
-  // Who should be absent from the plan, given who is. A change costs resends and the block in
-  // progress, so aggregators come back only `between_blocks`, and together.
-  std::vector<uint32_t> review(std::vector<uint32_t> absent, uint32_t tiles, bool between_blocks,
+  // Who should be absent from the plan, given who is. A change costs resends, so aggregators come
+  // back only at a `good_moment`, and together.
+  std::vector<uint32_t> review(std::vector<uint32_t> absent, uint32_t tiles, bool good_moment,
                                net::Time now);
+  // Whether the last review found a reply overdue, so that the next should come soon.
+  bool awaits_reply() const { return overdue_ > 0; }
   bool hears_most(net::Time now) const;
 
  private:
-  struct Returns {
-    int count = 0;
-    net::Time last_at{};
+  struct Peer {
+    net::Time heard_at{};
+    bool has_replied = false;
+    bool given_up = false;  // Only a reply brings it back, not a longer timeout.
+    net::Time unsuspected_until{};
+    net::Time benched_until{};
+    int returns = 0;
+    net::Time returned_at{};
   };
 
-  void bench(uint32_t aggregator, net::Time until);
   bool hears(uint32_t aggregator, net::Time now) const;
+  bool is_overdue(uint32_t aggregator, net::Time now) const;
   std::vector<uint32_t> unfit(net::Time now, bool with_benched) const;
   bool can_spare(size_t aggregators, uint32_t tiles) const;
 
   uint32_t self_;
   net::Time timeout_ = kFailure;
-  std::vector<net::Time> heard_at_;
-  std::vector<net::Time> benched_until_;
-  std::vector<Returns> returns_;
+  std::vector<Peer> peers_;
+  uint32_t overdue_ = 0;
   net::Time changed_at_;
 };
 

@@ -11,8 +11,11 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
+// A first root that starts then has only the usual patience left at zero.
+constexpr net::Time kEarly = kFailure - kFirstContact;
+
 TEST(Liveness, DropsTheSilentAtOnceAndTakesThemBackBetweenBlocks) {
-  Liveness liveness(3, 0, {}, 0s);
+  Liveness liveness(3, 0, {}, kEarly);
   liveness.heard_from(1, 1s);
   EXPECT_THAT(liveness.review({}, 8, false, kFailure), ElementsAre(2));
   liveness.heard_from(1, 4s);
@@ -22,7 +25,7 @@ TEST(Liveness, DropsTheSilentAtOnceAndTakesThemBackBetweenBlocks) {
 }
 
 TEST(Liveness, KeepsOneThatFlapsOutForLongerEachTime) {
-  Liveness liveness(2, 0, {}, 0s);
+  Liveness liveness(2, 0, {}, kEarly);
   for (const net::Time at : {2s, 4s, 6s}) liveness.heard_from(1, at);
   for (net::Time at = 7s; at <= 16s; at += 1s) {
     liveness.heard_from(1, at);
@@ -36,13 +39,42 @@ TEST(Liveness, NeverPilesMoreTilesOnSurvivorsThanTheyCanHold) {
   EXPECT_EQ(liveness.review({}, 32, true, 10s).size(), 63);
 }
 
-TEST(Liveness, BenchesSuspectsButNeverEveryone) {
+TEST(Liveness, WaitsLongerForAFirstReplyAndForSeveralAtOnce) {
+  Liveness liveness(4, 0, {}, 0s);
+  for (const uint32_t aggregator : {1, 2}) liveness.heard_from(aggregator, 3s);
+  EXPECT_THAT(liveness.review({}, 8, true, 3s), IsEmpty());
+  liveness.heard_from(3, 3s);
+  EXPECT_THAT(liveness.review({}, 8, true, 5s), IsEmpty());
+  EXPECT_THAT(liveness.review({}, 8, true, 5500ms), ElementsAre(1, 2, 3));
+}
+
+TEST(Liveness, BenchesSuspectsOnceNodesHaveSettledButNeverEveryone) {
   Liveness liveness(3, 0, {}, 0s);
-  liveness.suspect(1, 1s);
-  liveness.suspect(2, 1s);
-  EXPECT_THAT(liveness.review({}, 8, true, 1s), ElementsAre(1, 2));
-  liveness.suspect(0, 1100ms);
-  EXPECT_THAT(liveness.review({1, 2}, 8, true, 1100ms), ElementsAre(0, 2));
+  std::vector<uint32_t> absent;
+  for (net::Time now = 0s; now <= 2 * kSettling; now += kHeartbeat) {
+    for (const uint32_t aggregator : {1, 2}) {
+      liveness.heard_from(aggregator, now);
+      if (now <= kSettling) liveness.suspect(aggregator, now);
+    }
+    absent = liveness.review(absent, 8, true, now);
+    EXPECT_EQ(absent.size(), now < kSettling ? 0 : 2);
+  }
+  liveness.suspect(0, 2 * kSettling);
+  EXPECT_THAT(liveness.review(absent, 8, true, 2 * kSettling), ElementsAre(0, 2));
+}
+
+TEST(FailureTimeout, GrowsWithRepeatedDelaysAndForgetsThem) {
+  FailureTimeout timeout;
+  timeout.note_delay(200ms, 1s);
+  timeout.note_delay(10s, 2s);
+  EXPECT_EQ(timeout.at(2s), kFailure);
+  timeout.note_delay(1500ms, 3s);
+  timeout.note_delay(1500ms, 3s);
+  EXPECT_EQ(timeout.at(3s), kFailure + 1s);
+  for (net::Time now = 4s; now <= 9s; now += 1s) timeout.note_delay(1500ms, now);
+  EXPECT_EQ(timeout.at(9s), 5s);
+  EXPECT_GT(timeout.at(70s), 3s);
+  EXPECT_EQ(timeout.at(5min), kFailure);
 }
 
 TEST(FailureTimeout, StretchesTheTimeoutOnlyWhileChangesSaveNothing) {

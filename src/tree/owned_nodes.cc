@@ -11,17 +11,24 @@
 #include "tree/whereabouts.h"
 
 namespace laggard::tree {
+namespace {
+
+// Reports that come within this time belong to one wave.
+constexpr net::Time kWaveTime = kHeartbeat / 2;
+
+}  // namespace
 
 void OwnedNodes::follow_plan(Plan::Change change) {
   if (change.owners) reassign();
   for (auto& [node, owned] : nodes_) {
     if (owned.tile) owned.tile->release(plan_.released());
-    report(node, owned, change.owners);
+    owned.answers.forget_steps_below(plan_.released());
+    owned.tile&& change.owners ? report_wave(node, owned) : report_milestone(node, owned);
   }
 }
 
-// Tiles that stay keep their rows, unless those are now cut otherwise. Everything else belongs to
-// the old plan, and is forgotten.
+// Tiles that stay keep their rows and answers, unless the rows are now cut otherwise. Everything
+// else belongs to the old plan, and is forgotten.
 void OwnedNodes::reassign() {
   auto old = std::exchange(nodes_, {});
   if (!plan_.has_tree()) return;
@@ -32,11 +39,14 @@ void OwnedNodes::reassign() {
       const TreeNode node{level, index};
       if (plan_.owner(node) != self_) continue;
       OwnedNode& owned = nodes_[node];
+      owned.reported.complete = plan_.released();
+      owned.wave_at = io_.now() - kWaveTime;
       for (const TreeNode child : tiling.children(node)) {
         owned.children.push_back({child, no_progress(tiling.ranks_of(child)), io_.now(), {}});
       }
       if (level == 0 && same_tiles && old.contains(node) && old[node].tile->suits(plan_)) {
         owned.tile = std::move(old[node].tile);
+        owned.answers = std::move(old[node].answers);
       } else if (level == 0) {
         owned.tile.emplace(tiling.ranks_of(node), plan_);
       }
@@ -44,10 +54,11 @@ void OwnedNodes::reassign() {
   }
 }
 
-void OwnedNodes::on_tick() {
+// An inner node reports when all its children have, so here only if one of them has not.
+void OwnedNodes::on_heartbeat() {
   const net::Time now = io_.now();
   for (auto& [node, owned] : nodes_) {
-    if (now - owned.reported_at >= kHeartbeat) report(node, owned, true);
+    if (now - owned.wave_at >= (owned.tile ? kWaveTime : kOverdue)) report_wave(node, owned);
     if (owned.gathering && now - owned.asked_at >= kTaskRetry) ask_children(owned);
   }
 }
@@ -57,10 +68,19 @@ wire::Credit OwnedNodes::take_rows(wire::Rows rows) {
   credit.set_tile(rows.tile());
   credit.set_serial(rows.serial());
   const auto found = nodes_.find({0, rows.tile()});
-  if (found != nodes_.end()) {
-    OwnedNode& owned = found->second;
-    owned.tile->take(std::move(rows), io_.now(), credit);
-    report(found->first, owned, false);
+  if (found == nodes_.end()) return credit;
+  OwnedNode& owned = found->second;
+  const bool may_end =
+      rows.flush_through() > plan_.released() || owned.reported.flush_through > 0 ||
+      std::ranges::any_of(rows.batches(),
+                          [](const auto& batch) { return batch.state() != wire::Rows::RUNNING; });
+  owned.tile->take(std::move(rows), io_.now(), credit);
+  // Finding the milestone means looking at every rank of the tile.
+  const auto is_in_later_block = [&](uint64_t step) {
+    return plan_.block_start(step) > owned.reported.complete;
+  };
+  if (may_end || std::ranges::any_of(credit.next_steps(), is_in_later_block)) {
+    report_milestone(found->first, owned);
   }
   return credit;
 }
@@ -69,10 +89,16 @@ void OwnedNodes::take_progress(const wire::Progress& progress) {
   const TreeNode node = node_of(progress.node());
   Child* child = find_child(node);
   if (!child) return;
+  const net::Time now = io_.now();
   child->progress = progress;
-  child->heard_at = io_.now();
+  child->heard_at = now;
   const TreeNode parent = tiling_.parent(node);
-  report(parent, nodes_.at(parent), false);
+  OwnedNode& owned = nodes_.at(parent);
+  const bool wave_has_come = now - owned.wave_at >= kWaveTime &&
+                             std::ranges::all_of(owned.children, [&](const Child& each) {
+                               return each.progress.has_node() && now - each.heard_at < kWaveTime;
+                             });
+  wave_has_come ? report_wave(parent, owned) : report_milestone(parent, owned);
 }
 
 OwnedNodes::Child* OwnedNodes::find_child(TreeNode node) {
@@ -83,52 +109,102 @@ OwnedNodes::Child* OwnedNodes::find_child(TreeNode node) {
   return child == children.end() ? nullptr : &*child;
 }
 
-void OwnedNodes::report(TreeNode node, OwnedNode& owned, bool even_if_unchanged) {
+OwnedNodes::Milestone OwnedNodes::milestone_of(const OwnedNode& owned) const {
+  Milestone milestone{.complete = kNever, .all_ended = true};
+  const auto add = [&](const wire::Progress& progress) {
+    milestone.complete = std::min(milestone.complete, progress.complete());
+    milestone.all_ended &= progress.running() == 0;
+    if (progress.flush_through() > plan_.released()) {
+      milestone.flush_through = std::max(milestone.flush_through, progress.flush_through());
+    }
+  };
+  if (owned.tile) add(owned.tile->progress(io_.now()));
+  for (const Child& child : owned.children) add(child.progress);
+  if (!milestone.all_ended && milestone.flush_through == 0) {
+    milestone.complete = plan_.block_start(milestone.complete);
+  }
+  return milestone;
+}
+
+void OwnedNodes::report_milestone(TreeNode node, OwnedNode& owned) {
+  const Milestone milestone = milestone_of(owned);
+  if (std::exchange(owned.reported, milestone) != milestone) report(node, owned);
+}
+
+void OwnedNodes::report_wave(TreeNode node, OwnedNode& owned) {
+  owned.wave_at = io_.now();
+  owned.reported = milestone_of(owned);
+  report(node, owned);
+}
+
+void OwnedNodes::report(TreeNode node, OwnedNode& owned) {
   wire::Message message;
   wire::Progress& progress = *message.mutable_progress();
   progress = owned.tile ? owned.tile->progress(io_.now()) : owned.children.front().progress;
   for (size_t i = 1; i < owned.children.size(); ++i) {
     merge_progress(progress, owned.children[i].progress);
   }
-  const std::pair news(progress.complete(), progress.running() == 0);
-  if (std::exchange(owned.reported, news) == news && !even_if_unchanged) return;
-  owned.reported_at = io_.now();
   if (owned.tile) list_whereabouts(*owned.tile, io_.now(), progress);
   *progress.mutable_node() = to_wire(node);
+  progress.set_working_on(owned.gathering || (owned.answer && !*owned.answer) ? owned.job : 0);
   to_parent(node, std::move(message));
 }
 
 void OwnedNodes::take_task(wire::Task task) {
+  if (format::tiling_of(task.header()) != tiling_) return;
   const TreeNode node = node_of(task.node());
-  const auto found = nodes_.find(node);
-  if (found == nodes_.end() || format::tiling_of(task.header()) != tiling_) return;
-  OwnedNode& owned = found->second;
-  if (task.job() == owned.job && owned.result) answer(node, owned, *owned.result);
-  if (task.job() <= owned.job) return;
+  const uint64_t job = task.job();
+  const auto siblings = std::move(*task.mutable_siblings());
+  task.clear_siblings();
+  task.clear_job();
+  for (const uint32_t index : siblings) start_task({node.level, index}, job, task);
+  start_task(node, job, std::move(task));
+}
 
-  owned.job = task.job();
-  owned.result.reset();
+void OwnedNodes::start_task(TreeNode node, uint64_t job, wire::Task task) {
+  const auto found = nodes_.find(node);
+  if (found == nodes_.end()) return;
+  OwnedNode& owned = found->second;
+  if (job == owned.job) send_answer(node, owned);
+  if (job <= owned.job) return;
+
+  owned.job = job;
+  *task.mutable_node() = to_wire(node);
   if (!owned.tile) {
     for (Child& child : owned.children) child.result.reset();
+    owned.answer.reset();
     owned.gathering = std::move(task);
     return ask_children(owned);
   }
+  const TileAnswers::Found kept = owned.answers.find(task, *owned.tile);
+  owned.answer = kept.answer;
+  if (!kept.is_new) return send_answer(node, owned);
   const uint64_t first = task.block().first_step();
   auto view = owned.tile->view({first, task.end_step() - first});
-  if (!view) return answer(node, owned, {});
+  if (!view) return fail(node, owned);
   compute(node,
           [task = std::move(task), view = std::move(*view)] { return do_tile_task(task, view); });
 }
 
+// A task may be large, so each aggregator gets one copy, and none for a child that is at work on
+// it.
 void OwnedNodes::ask_children(OwnedNode& owned) {
   owned.asked_at = io_.now();
+  std::map<uint32_t, wire::Message> messages;
   for (const Child& child : owned.children) {
-    if (child.result) continue;
-    wire::Message message;
-    *message.mutable_task() = *owned.gathering;
-    *message.mutable_task()->mutable_node() = to_wire(child.node);
-    outbox_.to_aggregator(plan_.owner(child.node), std::move(message));
+    if (child.result || child.progress.working_on() == owned.job) continue;
+    const auto [entry, is_new] = messages.try_emplace(plan_.owner(child.node));
+    wire::Task& task = *entry->second.mutable_task();
+    if (is_new) {
+      task = *owned.gathering;
+      task.set_job(owned.job);
+      *task.mutable_node() = to_wire(child.node);
+    } else {
+      task.add_siblings(child.node.index);
+    }
   }
+  for (auto& [aggregator, message] : messages)
+    outbox_.to_aggregator(aggregator, std::move(message));
 }
 
 // A parent joins exactly one result from each child, and its children partition its ranks.
@@ -138,7 +214,7 @@ void OwnedNodes::take_result(wire::Result result) {
   const TreeNode node = tiling_.parent(child->node);
   OwnedNode& owned = nodes_.at(node);
   if (!owned.gathering || result.job() != owned.job) return;
-  if (result.outcome_case() == wire::Result::OUTCOME_NOT_SET) return answer(node, owned, {});
+  if (result.outcome_case() == wire::Result::OUTCOME_NOT_SET) return fail(node, owned);
   child->result = std::move(result);
 
   uint64_t coded_bytes = 0;
@@ -156,6 +232,7 @@ void OwnedNodes::take_result(wire::Result result) {
 
   std::vector<wire::Result> results;
   for (Child& each : owned.children) results.push_back(*std::exchange(each.result, {}));
+  owned.answer = std::make_shared<Answer>();
   compute(node, [task = *std::exchange(owned.gathering, {}),
                  results = std::move(results)]() mutable { return join_results(task, results); });
 }
@@ -170,20 +247,34 @@ void OwnedNodes::compute(TreeNode node, std::function<wire::Result()> work) {
           spdlog::warn("a block must start again: {}", error.what());
         }
       },
-      [this, result, node, plan = plan_.wire(), job = nodes_.at(node).job] {
-        if (!plan_.has_same_owners(plan) || nodes_.at(node).job != job) return;
-        answer(node, nodes_.at(node), std::move(*result));
+      [this, result, node, answer = nodes_.at(node).answer] {
+        *answer = std::move(*result);
+        const auto found = nodes_.find(node);
+        if (found != nodes_.end() && found->second.answer == answer)
+          send_answer(node, found->second);
       });
 }
 
-void OwnedNodes::answer(TreeNode node, OwnedNode& owned, wire::Result result) {
+void OwnedNodes::fail(TreeNode node, OwnedNode& owned) {
+  owned.gathering.reset();
+  if (!owned.answer) owned.answer = std::make_shared<Answer>();
+  owned.answer->emplace();
+  send_answer(node, owned);
+}
+
+// Does nothing until there is one.
+void OwnedNodes::send_answer(TreeNode node, OwnedNode& owned) {
+  if (!owned.answer || !*owned.answer) return;
+  wire::Message message;
+  wire::Result& result = *message.mutable_result();
+  // The top node's result cannot be lost on its way, and is by far the largest.
+  if (node == tiling_.top()) {
+    result = std::move(**std::exchange(owned.answer, nullptr));
+  } else {
+    result = **owned.answer;
+  }
   *result.mutable_node() = to_wire(node);
   result.set_job(owned.job);
-  owned.gathering.reset();
-  // The top node's result cannot be lost on its way, and is by far the largest.
-  if (node != tiling_.top()) owned.result = result;
-  wire::Message message;
-  *message.mutable_result() = std::move(result);
   to_parent(node, std::move(message));
 }
 
@@ -193,10 +284,10 @@ void OwnedNodes::to_parent(TreeNode node, wire::Message message) {
   outbox_.to_aggregator(to, std::move(message));
 }
 
-std::optional<uint32_t> OwnedNodes::missed_child() const {
+std::optional<uint32_t> OwnedNodes::missed_child(net::Time patience) const {
   for (const auto& [node, owned] : nodes_) {
     for (const Child& child : owned.children) {
-      if (io_.now() - child.heard_at > kSuspicion) return plan_.owner(child.node);
+      if (io_.now() - child.heard_at > patience) return plan_.owner(child.node);
     }
   }
   return std::nullopt;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "tree/plan.h"
+#include "tree/tile_answers.h"
 #include "tree/tile_buffer.h"
 
 namespace laggard::tree {
@@ -29,15 +30,16 @@ class OwnedNodes {
       : io_(io), outbox_(outbox), plan_(plan), self_(self) {}
 
   void follow_plan(Plan::Change change);
-  void on_tick();
+  // Reports progress and repeats lost tasks. Without a root, call it as if there were heartbeats.
+  void on_heartbeat();
   wire::Credit take_rows(wire::Rows rows);
   // The next three must come from a sender with the same owners in its plan.
   void take_progress(const wire::Progress& progress);
   void take_task(wire::Task task);
   void take_result(wire::Result result);
 
-  // The aggregator of a child that a node here has not heard from for a long time.
-  std::optional<uint32_t> missed_child() const;
+  // The aggregator of a child that a node here has not heard from for so long.
+  std::optional<uint32_t> missed_child(net::Time patience) const;
   // After a pause of this process, in which it could hear nobody.
   void discount_pause();
   // By the rank that is furthest on, of those under the nodes here.
@@ -51,25 +53,40 @@ class OwnedNodes {
     std::optional<wire::Result> result;
   };
 
+  // The part of a node's progress that the root may be waiting for, so that it goes up at once.
+  struct Milestone {
+    uint64_t complete = 0;
+    uint64_t flush_through = 0;
+    bool all_ended = false;
+
+    bool operator==(const Milestone&) const = default;
+  };
+
   struct OwnedNode {
-    std::optional<TileBuffer> tile;      // Of a leaf.
-    std::vector<Child> children;         // Of an inner node.
-    std::pair<uint64_t, bool> reported;  // `complete`, and whether all ranks had ended.
-    net::Time reported_at{};
+    std::optional<TileBuffer> tile;  // Of a leaf, as is the next.
+    TileAnswers answers;
+    std::vector<Child> children;  // Of an inner node.
+    Milestone reported;
+    net::Time wave_at{};  // When it last reported without a milestone.
 
     // The latest task. `gathering` holds it until the children have answered.
     uint64_t job = 0;
     std::optional<wire::Task> gathering;
     net::Time asked_at{};
-    std::optional<wire::Result> result;
+    std::shared_ptr<Answer> answer;
   };
 
   void reassign();
   Child* find_child(TreeNode node);
-  void report(TreeNode node, OwnedNode& owned, bool even_if_unchanged);
+  Milestone milestone_of(const OwnedNode& owned) const;
+  void report_milestone(TreeNode node, OwnedNode& owned);
+  void report_wave(TreeNode node, OwnedNode& owned);
+  void report(TreeNode node, OwnedNode& owned);
+  void start_task(TreeNode node, uint64_t job, wire::Task task);
   void ask_children(OwnedNode& owned);
   void compute(TreeNode node, std::function<wire::Result()> work);
-  void answer(TreeNode node, OwnedNode& owned, wire::Result result);
+  void fail(TreeNode node, OwnedNode& owned);
+  void send_answer(TreeNode node, OwnedNode& owned);
   void to_parent(TreeNode node, wire::Message message);
 
   net::Io& io_;

@@ -30,6 +30,7 @@ Plan::Change Plan::learn(const wire::Plan& other) {
       if (!std::ranges::binary_search(plan_.absent(), aggregator)) present_.push_back(aggregator);
     }
   }
+  if (change.settled) plan_.set_block_steps(other.block_steps());
   plan_.set_released(released);
   plan_.set_saved_through(saved_through);
   plan_.set_ended(ended);
@@ -43,6 +44,10 @@ bool Plan::is_valid(const wire::Plan& other) const {
           Tiling{other.ranks(), other.tile_ranks(), other.fan_in()}.valid()) &&
          static_cast<uint32_t>(absent.size()) < aggregators_ &&
          std::ranges::adjacent_find(absent, std::greater_equal{}) == absent.end();
+}
+
+uint64_t Plan::block_start(uint64_t step) const {
+  return step <= released() ? released() : step - (step - released()) % block_steps();
 }
 
 bool Plan::has_same_owners(const wire::Plan& other) const {

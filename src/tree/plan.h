@@ -48,6 +48,10 @@ class Plan {
     return uint64_t{2} * std::clamp(plan_.widest_block_steps(), kBlockSteps, kMaxWideBlockSteps);
   }
 
+  // The last step up to `step` at which a block will probably begin. Nothing waits for other steps.
+  uint64_t block_start(uint64_t step) const;
+  uint64_t block_steps() const { return std::max(plan_.block_steps(), 1U); }
+
   // It travels with the plan.
   RunClock& clock() { return clock_; }
   const RunClock& clock() const { return clock_; }

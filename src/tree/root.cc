@@ -19,11 +19,13 @@ constexpr uint64_t kLongGapSteps = uint64_t{16} * kBlockSteps;
 
 }  // namespace
 
-Root::Root(net::Io& io, Outbox& outbox, store::Proposer& log, const net::Cluster& cluster,
-           const RunSettings& settings, uint32_t self, const wire::Plan& inherited)
+Root::Root(net::Io& io, Outbox& outbox, store::Proposer& log, FailureTimeout& timeout,
+           const net::Cluster& cluster, const RunSettings& settings, uint32_t self,
+           const wire::Plan& inherited)
     : io_(io),
       outbox_(outbox),
       log_(log),
+      timeout_(timeout),
       run_(cluster.run),
       settings_(settings),
       liveness_(cluster.aggregators.size(), self, inherited, io.now()),
@@ -33,6 +35,7 @@ Root::Root(net::Io& io, Outbox& outbox, store::Proposer& log, const net::Cluster
   read_log();
   clock_.resume(ledger_);
   *plan_.mutable_schedule() = to_wire(clock_.schedule());
+  update_owners(false);
 }
 
 void Root::read_log() {
@@ -55,8 +58,7 @@ void Root::read_log() {
   plan_.set_ended(last.has_end());
 }
 
-void Root::advance(net::Time failure_timeout) {
-  liveness_.set_timeout(failure_timeout);
+void Root::advance() {
   if (appending_ && !log_.appending()) {
     appending_ = false;
     const uint64_t first = ledger_.next_step(), bytes = ledger_.bytes_before();
@@ -71,17 +73,25 @@ void Root::advance(net::Time failure_timeout) {
           (io_.now() - job_started_at_) / 1ms,
           ledger_.start_unix_ms() + format::elapsed_ms(ledger_));
     }
+    update_owners(true);
   }
-  update_owners();
+  if (retry_at_ && io_.now() >= *retry_at_) retry_at_.reset();
   if (!appending_ && !job_ && plan_.ranks() != 0 && !exhausted_ && !plan_.ended())
     update_schedule();
-  if (!appending_ && !job_ && !plan_.ended() && io_.now() >= next_job_at_) start_next();
+  if (!appending_ && !job_ && !plan_.ended() && !retry_at_) start_next();
+  plan_.set_block_steps(clock_.full_block_steps());
 }
 
-void Root::update_owners() {
+net::Time Root::idle_until() const {
+  return liveness_.awaits_reply() ? net::kAtOnce : retry_at_.value_or(net::kNoDeadline);
+}
+
+void Root::update_owners(bool just_settled) {
+  liveness_.set_timeout(timeout_.at(io_.now()));
+  const bool good_moment = !job_ && (just_settled || clock_.has_time_for_moves(io_.now()));
   const Tiling tiling = header_ ? format::tiling_of(*header_) : Tiling{};
   const std::vector<uint32_t> absent = liveness_.review(
-      {plan_.absent().begin(), plan_.absent().end()}, tiling.tiles(), !job_, io_.now());
+      {plan_.absent().begin(), plan_.absent().end()}, tiling.tiles(), good_moment, io_.now());
   if (std::ranges::equal(absent, plan_.absent()) && tiling.ranks == plan_.ranks()) return;
   if (!std::ranges::equal(absent, plan_.absent()))
     spdlog::info("absent aggregators: [{}]", fmt::join(absent, ", "));
@@ -109,7 +119,8 @@ void Root::update_schedule() {
   announce_new_plan();
 }
 
-// Nodes forget their children's progress when the plan changes, so the root does too.
+// Nodes forget their children's progress when the plan changes, so the root does too. It starts the
+// block again, and the leaves that stay answer from memory.
 void Root::announce_new_plan() {
   plan_.set_version(plan_.version() + 1);
   job_.reset();
@@ -207,7 +218,7 @@ void Root::follow(BlockJob::Next next) {
   }
   const auto* record = std::get_if<BlockJob::Record>(&next);
   if (!record) {
-    next_job_at_ = io_.now() + kHeartbeat;
+    retry_at_ = io_.now() + kBlockRetry;
   } else if (ledger_.bytes_before() + record->bytes() + format::kReservedBytes <=
              header_->budget_bytes()) {
     clock_.widen_to(record->next_steps > kBlockSteps ? record->next_steps : 0);
@@ -267,7 +278,7 @@ void Root::append(const format::Manifest& manifest, std::string_view body) {
 }
 
 void Root::take_reply(const wire::HeartbeatReply& reply) {
-  liveness_.heard_from(reply.aggregator(), io_.now());
+  timeout_.note_delay(liveness_.heard_from(reply.aggregator(), io_.now()), io_.now());
   for (const uint32_t suspect : reply.suspects()) liveness_.suspect(suspect, io_.now());
   if (ranks_heard_ == 0 && reply.ranks() <= kMaxRanks) ranks_heard_ = reply.ranks();
   clock_.flush_through(reply.flush_through());

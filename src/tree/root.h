@@ -9,6 +9,7 @@
 #include "store/proposer.h"
 #include "tree/block_clock.h"
 #include "tree/block_job.h"
+#include "tree/failure_timeout.h"
 #include "tree/liveness.h"
 #include "tree/owned_nodes.h"
 
@@ -16,11 +17,16 @@ namespace laggard::tree {
 
 class Root : public std::enable_shared_from_this<Root> {
  public:
-  Root(net::Io& io, Outbox& outbox, store::Proposer& log, const net::Cluster& cluster,
-       const RunSettings& settings, uint32_t self, const wire::Plan& inherited);
+  Root(net::Io& io, Outbox& outbox, store::Proposer& log, FailureTimeout& timeout,
+       const net::Cluster& cluster, const RunSettings& settings, uint32_t self,
+       const wire::Plan& inherited);
 
   // Does whatever has become due. Call it after every event, and then follow plan().
-  void advance(net::Time failure_timeout);
+  void advance();
+  // Silence is judged only here, when the messages that had arrived have been read.
+  void on_tick() { update_owners(false); }
+  // Besides this, a tick with each heartbeat is enough.
+  net::Time idle_until() const;
   const wire::Plan& plan() const { return plan_; }
 
   void take_reply(const wire::HeartbeatReply& reply);
@@ -35,7 +41,7 @@ class Root : public std::enable_shared_from_this<Root> {
 
  private:
   void read_log();
-  void update_owners();
+  void update_owners(bool just_settled);
   void update_schedule();
   void announce_new_plan();
   void start_next();
@@ -52,6 +58,7 @@ class Root : public std::enable_shared_from_this<Root> {
   net::Io& io_;
   Outbox& outbox_;
   store::Proposer& log_;
+  FailureTimeout& timeout_;
   const std::string run_;
   const RunSettings settings_;
   wire::Plan plan_;
@@ -72,7 +79,7 @@ class Root : public std::enable_shared_from_this<Root> {
   int failed_tries_ = 0;  // At coding the steps that come next.
   uint64_t one_by_one_until_ = 0;
   net::Time job_started_at_{};
-  net::Time next_job_at_{};
+  std::optional<net::Time> retry_at_;
 };
 
 }  // namespace laggard::tree

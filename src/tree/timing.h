@@ -10,25 +10,38 @@ namespace laggard::tree {
 
 using namespace std::chrono_literals;
 
-// How often an aggregator looks at its timers. Each wake-up may take a core from the application.
+// How closely an aggregator keeps its deadlines. It wakes only for those, since each wake-up may
+// take a core from the application.
 inline constexpr net::Time kAggregatorTick = 50ms;
-// The root to aggregators, nodes to their parents, and an agent in search of a plan.
-inline constexpr net::Time kHeartbeat = 250ms;
+// The root to aggregators. Each starts a wave of progress from the leaves up.
+inline constexpr net::Time kHeartbeat = 500ms;
+// An agent in search of a plan, until some aggregator answers.
+inline constexpr net::Time kHelloPause = 250ms;
 inline constexpr net::Time kFirstHelloPause = 2ms;
-// Longer, because there are thousands of agents. Rows count as a heartbeat.
-inline constexpr net::Time kAgentHeartbeat = 1200ms;
+// An agent's rows wait so long, unless a block needs them. With kHeartbeat and a poll, it bounds
+// the age of what `status` shows. Two fit into kSilence.
+inline constexpr net::Time kAgentHeartbeat = 1400ms;
 inline constexpr net::Time kTaskRetry = 1s;
+inline constexpr net::Time kBlockRetry = 250ms;
 
-// A process that has not run for this long was paused.
-inline constexpr net::Time kPause = 500ms;
+// Nothing is so late on a machine with cores to spare.
+inline constexpr net::Time kLate = 250ms;
+inline constexpr net::Time kOverdue = kHeartbeat + kLate;
 // An agent asks another aggregator for the plan.
 inline constexpr net::Time kLeafPatience = 600ms;
-// The root moves a silent aggregator's nodes, and aggregators replace a silent root.
+// The root moves a silent aggregator's nodes, and aggregators replace a silent root. Under load it
+// is longer: see failure_timeout.h.
 inline constexpr net::Time kFailure = 1500ms;
+// The same for one that has never been heard. First connections can take seconds in a large job.
+inline constexpr net::Time kFirstContact = 4s;
 // Between one group of aggregators' campaign and the next one's.
 inline constexpr net::Time kCampaignStagger = 100ms;
+// For a campaign to finish, and for an isolated root to hear its tree again.
+inline constexpr net::Time kGrace = 500ms;
 // Long enough that the root would have acted on a plain failure: the cut must be partial.
 inline constexpr net::Time kSuspicion = 2500ms;
+// After nodes have moved, new connections open and rows crowd the links, so nobody is suspected.
+inline constexpr net::Time kSettling = 5s;
 // How long connections may take to come back after a cut has healed.
 inline constexpr net::Time kReconnection = 8s;
 // How long a suspected aggregator goes without nodes.

@@ -24,10 +24,14 @@ void add_to(Whereabouts& into, const Whereabouts& more) {
   into.longest_ms = std::max(into.longest_ms, more.longest_ms);
 }
 
-void add_place(std::vector<Whereabouts>& places, Whereabouts more) {
-  const auto same = std::ranges::find_if(places, [&](const Whereabouts& place) {
-    return place.state == more.state && place.wait == more.wait && place.region == more.region;
+auto find_place(std::vector<Whereabouts>& places, State state, bool wait, std::string_view region) {
+  return std::ranges::find_if(places, [&](const Whereabouts& place) {
+    return place.state == state && place.wait == wait && place.region == region;
   });
+}
+
+void add_place(std::vector<Whereabouts>& places, Whereabouts more) {
+  const auto same = find_place(places, more.state, more.wait, more.region);
   same == places.end() ? places.push_back(std::move(more)) : add_to(*same, more);
 }
 
@@ -52,18 +56,29 @@ void keep_most_telling(std::vector<Whereabouts> places, wire::Progress& progress
   }
 }
 
-Whereabouts place_of(const Process& process, uint32_t rank) {
-  if (process.state == wire::Rows::FINISHED) return {{{rank, 1}}, 1, State::kFinished};
-  const wire::Observation& seen = process.observed.latest();
+// Ranks come in rising order. This runs for every rank with each heartbeat, so it allocates little.
+void add_process(std::vector<Whereabouts>& places, const Process& process, uint32_t rank) {
+  const bool finished = process.state == wire::Rows::FINISHED;
+  const wire::Observation& seen =
+      finished ? wire::Observation::default_instance() : process.observed.latest();
   const State living = seen.stopped() ? State::kStopped : State::kRunning;
+  const State state = finished                            ? State::kFinished
+                      : process.state == wire::Rows::DIED ? State::kDead
+                                                          : living;
   const auto stay_ms = static_cast<int64_t>(seen.open_for_ms());
-  return {.ranks = {{rank, 1}},
-          .count = 1,
-          .state = process.state == wire::Rows::DIED ? State::kDead : living,
-          .region = seen.open_region(),
-          .wait = seen.in_wait(),
-          .shortest_ms = stay_ms,
-          .longest_ms = stay_ms};
+  const auto same = find_place(places, state, seen.in_wait(), seen.open_region());
+  if (same == places.end()) {
+    places.push_back({{{rank, 1}}, 1, state, seen.open_region(), seen.in_wait(), stay_ms, stay_ms});
+    return;
+  }
+  if (same->ranks.back().end() == rank) {
+    ++same->ranks.back().count;
+  } else if (same->ranks.size() < kMostRanges) {
+    same->ranks.push_back({rank, 1});
+  }
+  ++same->count;
+  same->shortest_ms = std::min(same->shortest_ms, stay_ms);
+  same->longest_ms = std::max(same->longest_ms, stay_ms);
 }
 
 }  // namespace
@@ -74,9 +89,8 @@ void list_whereabouts(const TileBuffer& tile, net::Time now, wire::Progress& pro
   for (uint32_t i = 0; i < ranks.count; ++i) {
     const Process& process = tile.processes()[i];
     const bool in_touch = process.host && now - process.heard_at <= kSilence;
-    if (in_touch || process.state != wire::Rows::RUNNING) {
-      add_place(places, place_of(process, ranks.first + i));
-    }
+    if (in_touch || process.state != wire::Rows::RUNNING)
+      add_process(places, process, ranks.first + i);
   }
   keep_most_telling(std::move(places), progress);
 }

@@ -37,6 +37,7 @@ void Machine::send(const net::Address& to, net::Channel channel, net::Bytes mess
 }
 
 void Machine::offload(std::function<void()> work, std::function<void()> done) {
+  ++offloads;
   const auto later = [this](std::function<void()> event) {
     const Weather& weather = world_.weather;
     world_.after(
@@ -66,7 +67,7 @@ void Machine::start() {
 
 void Machine::tick() {
   world_.after(tick_, [this, life = life_] { run(life, [this] { tick(); }); });
-  node_->on_tick();
+  if (now() >= node_->idle_until()) node_->on_tick();
 }
 
 void Machine::run(uint64_t life, std::function<void()> event) {

@@ -52,6 +52,7 @@ class Machine final : public net::Io {
   bool loses_power_on_halt = false;
   bool restarts_after_exit = true;
   std::function<void()> after_event;
+  uint64_t offloads = 0;
 
   // For World: calls `event` on the process, unless that has died since its life `life` began.
   void run(uint64_t life, std::function<void()> event);

@@ -1,0 +1,134 @@
+// When the tree must not fail over, and what it may cost when it does.
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include "sim/deployment.h"
+#include "tree/plan.h"
+
+namespace laggard::sim {
+namespace {
+
+Scenario eight_tiles(uint64_t blocks) {
+  Scenario scenario;
+  scenario.ranks = 16;
+  scenario.hosts = 4;
+  scenario.aggregators = 4;
+  scenario.ring_rows = 1000;
+  scenario.settings.block_steps = 16;
+  scenario.steps = blocks * scenario.settings.block_steps;
+  scenario.step_time = 1s;
+  scenario.tick = 50ms;
+  scenario.piece_bytes = 1'000'000;
+  scenario.settings.tile_ranks = 2;
+  scenario.settings.fan_in = 4;
+  return scenario;
+}
+
+// A run whose messages to and from aggregators are overheard.
+struct Watched {
+  Watched(uint64_t seed, uint64_t blocks) : world(seed, false), scenario(eight_tiles(blocks)) {
+    spdlog::set_level(spdlog::level::off);
+    world.on_delivery = [this](const Delivery& delivery) {
+      const auto message =
+          tree::open_message(delivery.channel, *delivery.message, deployment.cluster.run);
+      if (!message) return;
+      const bool had_tree = plan.has_tree();
+      failovers += plan.learn(message->plan()).owners && had_tree;
+      on_message(*message);
+    };
+  }
+
+  bool ends() {
+    return world.run_until(5min, [&] { return deployment.run_history.ended(); });
+  }
+
+  // Until `end`, the machine runs only for a moment between pauses of up to `longest`.
+  void starve(Machine& machine, Time longest, Time end) {
+    if (world.now() >= end) return;
+    const Time pause = world.random.between(1ms, longest);
+    machine.pause(pause);
+    world.after(pause + 1ms, [=, this, &machine] { starve(machine, longest, end); });
+  }
+
+  int tiles_of(uint32_t aggregator) const {
+    int tiles = 0;
+    for (uint32_t tile = 0; tile < plan.tiling().tiles(); ++tile) {
+      tiles += plan.owner({0, tile}) == aggregator;
+    }
+    return tiles;
+  }
+
+  World world;
+  const Scenario scenario;
+  Deployment deployment{world, scenario};
+  tree::Plan plan{scenario.aggregators};
+  int failovers = 0;
+  std::function<void(const tree::wire::Message&)> on_message = [](const auto&) {};
+};
+
+constexpr uint64_t kSeeds = 10;
+
+TEST(Failover, NeverComesOfALoadThatStarvesEveryMachine) {
+  for (uint64_t seed = 0; seed < kSeeds; ++seed) {
+    Watched run(seed, 4);
+    for (const Time start : {15s, 31s, 47s}) {
+      run.world.after(start, [&] {
+        for (Machine& machine : run.world.machines()) run.starve(machine, 2s, run.world.now() + 8s);
+      });
+    }
+    ASSERT_TRUE(run.ends());
+    EXPECT_EQ(run.failovers, 0) << "seed " << seed;
+  }
+}
+
+TEST(Failover, NeverComesOfAPauseOfAllMachines) {
+  for (uint64_t seed = 0; seed < kSeeds; ++seed) {
+    Watched run(seed, 2);
+    run.world.after(run.world.random.between(10s, 20s), [&] {
+      for (Machine& machine : run.world.machines())
+        machine.pause(run.world.random.between(9s, 9100ms));
+    });
+    ASSERT_TRUE(run.ends());
+    EXPECT_EQ(run.failovers, 0) << "seed " << seed;
+  }
+}
+
+TEST(Failover, NeverComesOfSlowFirstConnections) {
+  for (uint64_t seed = 0; seed < kSeeds; ++seed) {
+    Watched run(seed, 2);
+    for (const Machine& from : run.world.machines()) {
+      const Time longest = from.address().starts_with("agent") ? 7s : 3s;
+      for (const Machine* to : run.deployment.aggregators) {
+        if (!from.disk) run.world.cut(from, *to, run.world.random.between(0s, longest), true);
+      }
+    }
+    ASSERT_TRUE(run.ends());
+    EXPECT_EQ(run.failovers, 0) << "seed " << seed;
+  }
+}
+
+TEST(Failover, CostsOnlyTheWorkOfTheTilesThatMove) {
+  constexpr uint32_t kLeafOnly = 3;
+  Watched calm(1, 1);
+  ASSERT_TRUE(calm.ends());
+  const uint64_t jobs_a_tile =
+      calm.deployment.aggregators[kLeafOnly]->offloads / calm.tiles_of(kLeafOnly);
+
+  for (const uint32_t victim : {0, 1, 2}) {
+    Watched run(1, 1);
+    bool struck = false;
+    run.on_message = [&](const tree::wire::Message& message) {
+      if (!message.result().has_coded() || std::exchange(struck, true)) return;
+      run.deployment.aggregators[victim]->crash(1h);
+    };
+    ASSERT_TRUE(run.ends());
+    ASSERT_GT(run.failovers, 0);
+    ASSERT_NE(run.plan.owner({1, 0}), kLeafOnly);
+    ASSERT_NE(run.plan.owner({1, 1}), kLeafOnly);
+    EXPECT_EQ(run.deployment.aggregators[kLeafOnly]->offloads,
+              jobs_a_tile * run.tiles_of(kLeafOnly));
+  }
+}
+
+}  // namespace
+}  // namespace laggard::sim
