@@ -130,6 +130,23 @@ TEST(BlockJob, TimesStepsByTheLastRankToEndThemThoughHostsClocksDisagree) {
   }
 }
 
+TEST(BlockJob, CountsAPauseOnceThoughItFallsInAStepForSomeAndTheFirstTickForOthers) {
+  constexpr int64_t kPauseNs = 50'000 * kMs;
+  for (const uint64_t paused_step_of_the_rest : {3, 4}) {
+    auto ranks = ranks_of(6, steady({{{"a"}, 5}}));
+    for (uint64_t rank = 0; rank < 6; ++rank) {
+      ranks[rank].paused_step = rank < 3 ? paused_step_of_the_rest : 4;
+      ranks[rank].pause_ns = kPauseNs;
+    }
+    RowsToTrace run(ranks);
+    tree::BlockOrder by_clock;
+    by_clock.tick_us = ranks[0].step_ns / 1000;
+    run.add_block(4);
+    run.add_block(4, by_clock);
+    EXPECT_EQ(run.open().elapsed_ns(), 8 * ranks[0].step_ns + kPauseNs);
+  }
+}
+
 TEST(BlockJob, KeepsTheFewestCallsAndTheShortestOfEachWait) {
   RowsToTrace run(ranks_of(6, steady({{{"reduce", RegionKind::kWait}, 5}})));
   for (const uint64_t calls : {100, 250}) {

@@ -52,10 +52,11 @@ uint32_t digest_of(format::Profiles profiles) {
 }
 
 // A step ends when its last rank ends it. That moves on by no less than the shortest length that a
-// rank measured, and no more than the longest, whatever happens to a host's calendar.
-int64_t measured_length_ns(const wire::Census::Step& step, int64_t begin_ns, bool by_clock) {
+// rank measured, and no more than the longest, whatever happens to a host's calendar. So it is with
+// the first tick too, which begins earlier for the ranks that were ahead.
+int64_t measured_length_ns(const wire::Census::Step& step, int64_t begin_ns, int64_t tick_ns) {
   const int64_t longest_ns = std::clamp<int64_t>(step.longest_ns(), 0, kMaxStepNs);
-  if (by_clock) return longest_ns;  // A process's last tick is cut short.
+  if (longest_ns == tick_ns) return longest_ns;  // A process's last tick is cut short.
   const int64_t end_ns = std::clamp<int64_t>(step.since_open_ns(), 0, kLongestNs);
   return std::clamp(end_ns - begin_ns, std::clamp<int64_t>(step.shortest_ns(), 0, longest_ns),
                     longest_ns);
@@ -112,12 +113,13 @@ void describe_processes(const format::Header& header, const wire::Census& census
 std::vector<format::StepTime> time_steps(const wire::Census& census, const format::Block& block,
                                          format::Ledger& ledger) {
   std::vector<format::StepTime> times;
+  const auto tick_ns = static_cast<int64_t>(block.tick_us()) * 1000;
   int64_t elapsed_ns = static_cast<int64_t>(ledger.elapsed_us()) * 1000;
   for (int i = 0; i < census.steps_size(); ++i) {
     const wire::Census::Step& found = census.steps(i);
     if (found.lack() != Gap::UNKNOWN) continue;
     const uint64_t step = block.first_step() + i, skipped = step - ledger.saved_through();
-    const int64_t measured_ns = measured_length_ns(found, elapsed_ns, block.tick_us() != 0);
+    const int64_t measured_ns = measured_length_ns(found, elapsed_ns, tick_ns);
     const bool adds_up = measured_ns > 0 && skipped == 0;
     if (ledger.start_unix_ms() == 0) {
       const int64_t since_start_ns = adds_up ? measured_ns : found.since_open_ns();

@@ -35,14 +35,14 @@ class Site:
     def on(self, host):
         return ["nsenter", f"--target={self._holders[host].pid}", "--net", "--uts", "--mount"]
 
-    def processes(self, *words, host=None):
-        """Laggard's processes that have all those words on their command line, oldest first."""
+    def processes(self, *words, host=None, program=None):
+        """The processes of Laggard, or of `program`, that have all those words on their command line, oldest first."""
         found = []
         for entry in Path("/proc").glob("[0-9]*"):
             with suppress(OSError):
                 line = (entry / "cmdline").read_text().split("\0")
                 here = not host or (entry / "ns/uts").samefile(f"/proc/{self._holders[host].pid}/ns/uts")
-                if here and line[0] == str(self.trial.laggard) and set(words) <= set(line):
+                if here and line[0] == str(program or self.trial.laggard) and set(words) <= set(line):
                     found.append(int(entry.name))
         return sorted(found)
 

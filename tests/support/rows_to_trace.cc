@@ -21,7 +21,8 @@ std::string make_row(const FakeProcess& process, uint64_t step) {
   header.step = step;
   header.label = process.marks_steps ? ended : 0;
   header.end_unix_ns = kOpenedUnixNs + process.clock_error_ns + ended * process.step_ns;
-  header.wall_ns = process.step_ns;
+  if (step >= process.paused_step) header.end_unix_ns += process.pause_ns;
+  header.wall_ns = process.step_ns + (step == process.paused_step ? process.pause_ns : 0);
   header.regions = process.regions.size();
   header.value_bytes = sizeof(int64_t);
   std::string row(header.row_bytes(), '\0');

@@ -22,6 +22,8 @@ struct FakeProcess {
   bool marks_steps = true;
   int64_t step_ns = 250'000'000;
   int64_t clock_error_ns = 0;  // Of its host's calendar.
+  uint64_t paused_step = 0;    // It is longer by `pause_ns`.
+  int64_t pause_ns = 0;
 };
 
 // Tiles have four ranks.

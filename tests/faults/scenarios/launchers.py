@@ -84,6 +84,19 @@ def openmpi_revives_a_host_after_losing_another(trial):
 
 
 @scenario
+def suspended_as_the_ranks_part(trial):
+    """The odd ranks are in one long step, and the even ones far ahead. The trace must have the pause once."""
+    site = NamedSite(trial)
+    job = TalliedJob(site, "mpich", "aeo").watched()
+    trial.sleep(max(0, job.start_time + trial.draw.uniform(9, 12) - time.time()))
+    ranks = site.processes(program=job.folder / "tally")
+    with site.paused(site.processes() + ranks):
+        trial.sleep(12)
+    job.saves_again()
+    job.finish()
+
+
+@scenario
 def unmodified_program_loses_its_agents(trial):
     """Agents name such a program's regions, so each new one must arrive at the names of the last."""
     site = NamedSite(trial)
