@@ -36,7 +36,7 @@ most 69 ms further apart than its length, and in nearly all runs under 20 ms. Th
 | The same without any fault, in 1 of 12 runs | The finish of the ranks without steps was heard before that of the others |
 | Under Open MPI, a busy host's tracer was never started again once another host was gone | The new `mpirun` failed on the lost host |
 | `run` returned without the command that completes the trace, in 1 of 3 runs | The trace was still being completed when its time ran out |
-| Under Slurm, that command could never work | `run` ended its side step, which killed the late host before it kept its rows. The end of a batch job still does, and the manual says so |
+| Under Slurm, that command could never work | `run` ended its side step, which killed the late host before it kept its rows. For the end of a batch job, see [who runs what](who-runs-what.md) |
 | Adjacent gaps each showed the time of all of them | The reader knew only the saved steps on either side |
 
 Three of the seven needed a real launcher, and none was in the log protocol.
@@ -45,10 +45,12 @@ A second pass with fresh seeds held in 146 of 147 scenarios. It and an older che
 
 - **Fixed.** A host whose ranks started 1.9 s after the others was taken for a spare one, and got a store and the root. The
   first assignment now waits 5 s for missing rings, and not 1.5 s. A scenario with a host 3 s late failed before and passes
-  now. It is not in the suite, since a busy machine can make any host late.
-- **Open.** A whole job was suspended for 50 s just after its ranks had parted. The pause fell into a step for half of the
+  now. The seeded simulation has such hosts, since a busy machine can make any real one late.
+- **Fixed.** A whole job was suspended for 50 s just after its ranks had parted. The pause fell into a step for half of the
   ranks, and into the first tick for the others. Every value was right, but a trace's length is the sum of its windows'
-  lengths, so 85 s read as 138 s.
+  lengths, so 85 s read as 138 s. A step's length was already how far it moved the last rank's end, while a tick's was the
+  longest of any rank. That is wrong for the first tick, by the whole lead of the ranks that were ahead: the other 3 s.
+  Only a tick of exactly the planned length now takes that short cut. We first looked in the reader, which cannot know.
 - **Not explained for certain.** Within 17 s, five recording calls slept once each, in three unrelated scenarios. Memory was
   plentiful, and the kernel had been moving pages to compact it. A process that touches such a page sleeps, whether it
   is the ring's or Python's, and the check cannot tell which. The check stays as it is.
@@ -85,3 +87,19 @@ page does not help where `vm.compact_unevictable_allowed` is 1, the default. So 
 kernel. It now lets a sleep pass only if the same call had a minor fault for each, and the kernel's counts of moved pages
 rose since the step before. Any other sleep is still a breach. A review found that a major fault could hide behind a minor one,
 which is mended. What remains is a real sleep in a call that also has a minor fault, during such a burst.
+
+## A hang in `MPI_Finalize`
+
+`unmodified_program_loses_its_agents` once hung under MPICH on a loaded machine, after every rank had written its times.
+The same program hangs without Laggard: three ranks on one core, with MPICH 4.0.2 and `UCX_TLS=tcp,self`.
+
+| The program's end | Hung |
+|---|---|
+| As it was | 37 of 360 |
+| One rank sleeps up to 0.2 s before `MPI_Finalize`, on many cores (our first guess) | 0 of 15 |
+| One rank polls in MPI for 0.1 s first, on many cores | 3 of 3 |
+| Each waits outside MPI until all have left their last call (chosen) | 0 of 300 |
+
+That fits [MPICH's pull request 6596](https://github.com/pmodels/mpich/pull/6596): a rank in the launcher's barrier no longer
+answers another's disconnect. We took no stack of the one hang. Laggard closes its recorder before it forwards the call, and
+sends nothing, so it can only shift the timing.

@@ -9,7 +9,7 @@
 #include <stdio.h>
 #include <unistd.h>
 
-enum { kWorkUs = 20000 };
+enum { kWorkUs = 20000, kBetweenLooksUs = 1000 };
 
 static double advect_seconds, mpi_seconds;
 
@@ -26,6 +26,22 @@ static __attribute__((noinline)) int agree(int stop) {
   return stop;
 }
 
+static const char* times_of(int rank) {
+  static char name[32];
+  snprintf(name, sizeof name, "%d.times", rank);
+  return name;
+}
+
+/* MPICH 4.0 over UCX and TCP can hang if one rank enters MPI_Finalize while another is still in its
+ * last call. So each waits, outside MPI, for the others' files. */
+static void wait_for_all_times(void) {
+  int size = 0;
+  MPI_Comm_size(MPI_COMM_WORLD, &size);
+  for (int rank = 0; rank < size; ++rank) {
+    while (access(times_of(rank), F_OK) != 0) usleep(kBetweenLooksUs);
+  }
+}
+
 int main(int count, char** words) {
   int rank = 0;
   MPI_Init(&count, &words);
@@ -33,11 +49,10 @@ int main(int count, char** words) {
   if (count != 2 || chdir(words[1]) != 0) return 2;
   do advect(rank);
   while (!agree(access("last_turn", F_OK) == 0));
-  char name[32];
-  snprintf(name, sizeof name, "%d.times", rank);
-  FILE* const times = fopen(name, "w");
+  FILE* const times = fopen(times_of(rank), "w");
   fprintf(times, "%f %f\n", advect_seconds, mpi_seconds);
   fclose(times);
+  wait_for_all_times();
   MPI_Finalize();
   return 0;
 }
