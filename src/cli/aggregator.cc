@@ -26,12 +26,13 @@ int run_aggregator(const Flags& flags) {
                 cluster.aggregators.size());
   }
   tree::check_budget(flags.run.settings);
+  tree::CrashGuard guard(cluster.run + ' ' + cluster.aggregators[flags.index]);
   net::EventLoop loop(
       {.secret = net::read_secret_file(cluster.secret_file),
        .listen = flags.listen.empty() ? cluster.aggregators[flags.index] : flags.listen,
        .tick = tree::kAggregatorTick,
        .worker_threads = flags.threads});
-  tree::Aggregator aggregator(loop, cluster, flags.index, flags.run.settings);
+  tree::Aggregator aggregator(loop, cluster, flags.index, flags.run.settings, &guard);
   loop.serve(aggregator);
   return 0;
 }

@@ -13,11 +13,12 @@ using Role = store::Proposer::Role;
 }  // namespace
 
 Aggregator::Aggregator(net::Io& io, net::Cluster cluster, uint32_t index,
-                       const RunSettings& settings)
+                       const RunSettings& settings, CrashGuard* guard)
     : io_(io),
       cluster_(std::move(cluster)),
       index_(index),
       settings_(settings),
+      guard_(guard),
       plan_(cluster_.aggregators.size()),
       nodes_(io, *this, plan_, index),
       log_(io, cluster_.stores, cluster_.run),
@@ -261,6 +262,8 @@ void Aggregator::to_peer(const net::Address& peer, wire::Message message) {
 }
 
 void Aggregator::offload(std::function<void()> work, std::function<void()> done) {
+  if (guard_)
+    work = std::bind_front(&CrashGuard::perform, guard_, std::move(work), plan_.released());
   io_.offload(std::move(work), [this, done = std::move(done)] {
     notice_pause();
     follow_election();

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "store/proposer.h"
+#include "tree/crash_guard.h"
 #include "tree/election.h"
 #include "tree/failure_timeout.h"
 #include "tree/owned_nodes.h"
@@ -18,8 +19,9 @@ namespace laggard::tree {
 
 class Aggregator final : public net::Node, private Outbox {
  public:
-  // `index` is its place in `cluster.aggregators`.
-  Aggregator(net::Io& io, net::Cluster cluster, uint32_t index, const RunSettings& settings);
+  // `index` is its place in `cluster.aggregators`. Only a real process can have a `guard`.
+  Aggregator(net::Io& io, net::Cluster cluster, uint32_t index, const RunSettings& settings,
+             CrashGuard* guard = nullptr);
 
   void on_message(const net::Address& from, net::Channel channel, std::string_view bytes) override;
   void on_tick() override;
@@ -51,6 +53,7 @@ class Aggregator final : public net::Node, private Outbox {
   const net::Cluster cluster_;
   const uint32_t index_;
   const RunSettings settings_;
+  CrashGuard* const guard_;
   Plan plan_;
   FailureTimeout failure_timeout_;
   OwnedNodes nodes_;
