@@ -79,3 +79,39 @@ hosts that had ended the run properly while the coordinator was cut off.
 
 Four ranks took 75 threads, 48 of them the idle pools of three stores, and `ulimit -u 64` counts
 threads. Pools now grow on demand, and numeric addresses skip the resolver and its thread.
+
+## A coordinator's successor
+
+Once it had assigned a launch the coordinator was not restarted, since a fresh one would give the script's next launch
+the number 1 again. Every later launch was then lost.
+
+| Option | Why not |
+|---|---|
+| Ask the hosts what they know | The only host that heard of a launch may be cut off, and two launches then get one number |
+| A file in the working folder | That is the disk that may be full or hang |
+| Notes in a file in the memory of `run`, written before any host is told (chosen) | They die with `run`, but then nobody would start a successor |
+
+A note may be out of date, because assignments merge. The simulation kills and restarts the coordinator among its other faults.
+
+## The order of launches
+
+Launches were numbered as they were heard of, and a test had been made to wait between them. Worse, MPICH gives a launch no
+name, so two of one size on different hosts could be paired wrongly if both came before the tracer was up.
+
+| Option | Why not |
+|---|---|
+| A counter in the shared folder | The recorder would touch a disk that may hang |
+| The hosts' calendars | They were up to 20 minutes apart in our own checks |
+| Wait a fixed time for earlier launches | It delays every run on one host, and is too short on a busy machine |
+| Each host's own clock, set against the coordinator's by its quickest hello, and a roll call (chosen) | Two launches closer than a message's delay may still swap, as may one on a host that is silent for 1.5 s |
+
+## Rows and the end of a batch job
+
+A host kept its rows only when the run was abandoned, or after 15 s of hearing nobody, and `run` returned at about 35 s.
+A host that was cut off 25 s after the application therefore died with its rows. Hosts now keep them 15 s into the ending.
+We first kept the rule of hearing nobody beside that, and a new check failed 5 of 500 simulated jobs: a host with two of
+the three stores never counts as alone. The coordinator's silence replaced it. That leaves hosts that hang, for which `run`
+waits in a batch job. The price is 20 s more of the allocation when a node with ranks is really dead.
+
+A host that stayed stopped for all that time still kept its rows, in one try on Slurm 22.05 without cgroups: the job's end sent it
+SIGCONT, and it found the coordinator long silent. We do not count on that.

@@ -3,6 +3,8 @@
 import contextlib
 import fcntl
 import os
+import shlex
+import shutil
 import signal
 import subprocess
 import sys
@@ -12,6 +14,7 @@ import pytest
 
 from processes import descendants_of, rings_of, roles_of, words_of
 from stepper import require_steps, steps_done
+from under_test import SOURCE, unsanitized
 
 RANKS = 3
 
@@ -28,8 +31,14 @@ def host_processes(pid):
     return found if len(found) == 2 else []
 
 
-def start_endless(laggard, wait_until, prelude=""):
-    process = laggard.start("run", "--out", "t.lag", "--", "sh", "-c", prelude + steppers(laggard, 10**6, 20))
+def live_windows(laggard):
+    files = list(laggard.folder.glob("t.lag.work-*/cluster.json"))
+    return laggard.json("windows", "--cluster", *files, status=None) if files else []
+
+
+def start_endless(laggard, wait_until, *flags, prelude="", **options):
+    process = laggard.start("run", "--out", "t.lag", *flags, "--", "sh", "-c", prelude + steppers(laggard, 10**6, 20),
+                            **options)
     wait_until(lambda: steps_done(laggard.folder, RANKS) > 5 and roles_of(process.pid, "agent"))
     return process
 
@@ -37,7 +46,7 @@ def start_endless(laggard, wait_until, prelude=""):
 def test_the_example_names_the_rank_that_it_slows(laggard):
     ranks = f"for rank in 0 1 2 3; do '{laggard.path.parent}/minimal' $rank 4 & done; wait"
     said = laggard("run", "--out", "t.lag", "--", "sh", "-c", ranks).stderr
-    assert "stores share the host" in said
+    assert "share the host" not in said
     lists = laggard.json("slowest", "t.lag", "--steps", "20-29", "--regions", "solve")
     assert len(lists) == 10
     assert all(entry["ns"][entry["ranks"].index(2)] >= 59_000_000 for entry in lists)
@@ -167,6 +176,56 @@ def test_a_coordinator_that_dies_before_the_ranks_start_is_restarted(laggard, wa
     assert "restarting it" in laggard.finish(process).stderr
     require_steps(laggard, "t.lag", RANKS, 9)
     wait_until(lambda: not any(map(words_of, hosts)))
+
+
+def test_launches_before_and_after_the_coordinators_death_are_all_traced(laggard, tmp_path, wait_until):
+    script = f"{steppers(laggard, 5, 0)}; {steppers(laggard, 150, 20)}; cat; {steppers(laggard, 9, 0)}"
+    process = laggard.start("run", "--out", "t.lag", "--", "sh", "-c", script, stdin=subprocess.PIPE)
+    wait_until(lambda: list(tmp_path.glob("t.lag.work-*/launch2/cluster.json")))
+    [coordinator] = roles_of(process.pid, "run")
+    os.kill(coordinator, signal.SIGKILL)
+    said = laggard.finish(process).stderr
+    for name, steps in [("t.lag", 5), ("t.launch2.lag", 150), ("t.launch3.lag", 9)]:
+        assert f"wrote {name}" in said and len(laggard.json("windows", name)) == steps
+        require_steps(laggard, name, RANKS, steps)
+
+
+def test_run_says_how_to_complete_the_trace_if_the_coordinator_cannot(laggard, tmp_path, wait_until):
+    process = start_endless(laggard, wait_until, "--block-steps=4")
+    wait_until(lambda: live_windows(laggard))
+    rings, tracer = rings_of(process.pid), descendants_of(process.pid)
+    for pid in tracer:
+        if tracer[pid][0] == str(laggard):
+            os.kill(pid, signal.SIGSTOP)
+    os.killpg(process.pid, signal.SIGTERM)
+    wait_until(lambda: process.poll() is not None or os.killpg(process.pid, signal.SIGINT))
+    said = laggard.finish(process, status=143).stderr
+    for pid in tracer:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: not any(map(words_of, tracer)))
+    shutil.rmtree(rings)
+    laggard(*shlex.split(said.split("To complete it, run:\n")[1])[1:])
+    require_steps(laggard, "t.lag", RANKS, 1)
+
+
+@unsanitized
+def test_an_encoder_that_crashes_costs_only_the_steps_that_it_crashes_on(laggard, tmp_path, wait_until):
+    poison, library = tmp_path / "poison", tmp_path / "poison.so"
+    subprocess.run(["cc", "-shared", "-fPIC", SOURCE / "tests/stepper/poison.c", "-o", library], check=True)
+    process = start_endless(laggard, wait_until, "--block-steps=4", env=os.environ | {"LD_PRELOAD": str(library)})
+    wait_until(lambda: live_windows(laggard))
+    poison.touch()
+    wait_until(lambda: any(window["state"] == "gap" for window in live_windows(laggard)))
+    poison.unlink()
+    done = steps_done(tmp_path, RANKS)
+    wait_until(lambda: steps_done(tmp_path, RANKS) > done + 5)
+    os.killpg(process.pid, signal.SIGTERM)
+    assert "the encoder failed on it" in laggard.finish(process, status=143).stderr
+    windows = laggard.json("windows", "t.lag")
+    assert {window["reason"] for window in windows if window["state"] == "gap" and window["first_step"] <= done} == {
+        "uncodable"}
+    assert any(window["state"] == "saved" and window["first_step"] == done for window in windows)
 
 
 def test_either_process_of_a_host_restarts_the_other(laggard, tmp_path, wait_until):

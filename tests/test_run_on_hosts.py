@@ -1,6 +1,7 @@
 """run over several hosts, started by Open MPI, MPICH and Slurm."""
 
 import json
+import shlex
 
 import pytest
 
@@ -87,7 +88,7 @@ def test_a_failing_application_keeps_its_status_and_its_steps(laggard, site, tmp
     said = site.run(f"{laggard} run --out t.lag --interface eth0 -- {mpirun(site, flavour, 'n0,n1', 2)} {failing}",
                     tmp_path, status=9)
     require_steps(laggard, "t.lag", 2, steps_done(tmp_path, 2))
-    assert "stores share the host" in said and site.leftovers() == []
+    assert "stores share the host n1" in said and site.leftovers() == []
 
 
 def test_the_hosts_write_the_trace_if_the_command_is_killed(laggard, site, tmp_path, wait_until):
@@ -238,15 +239,26 @@ def test_a_requeued_job_is_a_new_run_and_overwrites_nothing(laggard, slurm, tmp_
 
 def test_each_step_of_a_script_gets_its_own_trace(laggard, slurm, tmp_path, wait_until):
     launches = [("-N1 -n1", 1, 3), ("-w n0,n1 -N2 -n4", 4, 20), ("-w n1,n2 -N2 -n4", 4, 30)]
-    first, *rest = (f"srun {where} {stepper(laggard, steps)}" for where, _, steps in launches)
-    # Launches are numbered as they are heard of, and the first could end before the tracer is up.
-    script = "; ".join([first, "until [ -e t.lag ]; do sleep 0.1; done", *rest])
+    script = "; ".join(f"srun {where} {stepper(laggard, steps)}" for where, _, steps in launches)
     submit(slurm, tmp_path, "-N3 --ntasks-per-node=2", f"{laggard} run --out t.lag -- sh -c '{script}'")
     wait_for_jobs(slurm, wait_until)
     for name, (_, ranks, steps) in zip(["t.lag", "t.launch2.lag", "t.launch3.lag"], launches):
         require_steps(laggard, name, ranks, steps)
         assert len(laggard.json("windows", name)) == steps
     assert slurm.leftovers() == []
+
+
+def test_a_late_host_has_its_rows_on_disk_before_a_batch_job_ends(laggard, slurm, tmp_path, wait_until):
+    submit(slurm, tmp_path, "-N3 -n3", f"{laggard} run --out t.lag -- srun {stepper(laggard, 10**6, 50)}")
+    wait_until(lambda: serving_stores(laggard, slurm, tmp_path) == 3)
+    slurm.on("n1", "kill -STOP $(pgrep --ns $$ --nslist uts --exact laggard)")
+    slurm.run("kill $(pgrep --exact stepper)")
+    output = tmp_path / "job.out"
+    wait_until(lambda: "waiting for the rows of n1" in output.read_text())
+    slurm.on("n1", "kill -CONT $(pgrep --ns $$ --nslist uts --exact laggard)")
+    wait_for_jobs(slurm, wait_until)
+    laggard(*shlex.split(output.read_text().split("To complete it, run:\n")[1].splitlines()[0])[1:])
+    require_steps(laggard, "t.2.lag", 3, steps_done(tmp_path, 3))
 
 
 def test_a_job_runs_untraced_rather_than_not_at_all(laggard, slurm, tmp_path, wait_until):

@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 #include <cstring>
@@ -12,6 +13,8 @@
 
 #include "format/file.h"
 #include "launch/host/ring_folder.h"
+#include "launch/launch_notes.h"
+#include "launch/outcome.h"
 #include "launch/process/console.h"
 #include "launch/process/signals.h"
 #include "launch/protocol/timing.h"
@@ -31,7 +34,9 @@ using Clock = std::chrono::steady_clock;
 constexpr const char* kUsualTrace = "trace.lag";
 // Someone who presses Ctrl-C twice at the application still wants the trace.
 constexpr auto kDeafToCtrlC = 1s;
-constexpr int kMostCoordinators = 4;
+// So many coordinators in a row may die soon after their start, before no other is tried.
+constexpr int kMostQuickDeaths = 8;
+constexpr auto kQuickDeath = 2s;
 
 void step_aside(fs::path& path) {
   const fs::path free = first_free(path);
@@ -81,7 +86,7 @@ Prepared prepare(ApplicationOptions& options, std::optional<ReservedPort>& port)
 class CoordinatorChild {
  public:
   CoordinatorChild(const TracerOptions& options, const Prepared& prepared, pid_t application)
-      : coordinate_([=] { coordinate(options, prepared, application); }) {
+      : coordinate_(std::bind_front(coordinate, options, prepared)), application_(application) {
     start();
   }
   CoordinatorChild(const CoordinatorChild&) = delete;
@@ -102,45 +107,67 @@ class CoordinatorChild {
     text.resize(std::max<ssize_t>(read(messages_, text.data(), text.size()), 0));
     died_ = text.empty();
     done_ = std::erase(text, kLastByte) > 0;
-    has_assigned_ |= std::erase(text, kAssignedByte) > 0;
     std::fputs(text.c_str(), stderr);
     if (!died_) return;
-    const bool again = !has_assigned_ && starts_ < kMostCoordinators;
+    quick_deaths_ = Clock::now() - started_at_ < kQuickDeath ? quick_deaths_ + 1 : 0;
+    const bool again = quick_deaths_ < kMostQuickDeaths;
     say("the tracer's coordinator has died; {}",
-        again ? "restarting it" : "the hosts go on without it");
+        again ? "restarting it" : "the hosts go on without it, but later launches are untraced");
     if (again) start();
   }
 
-  void terminate() const {
+  void terminate() {
+    terminated_ = true;
     if (process_) process_->signal(SIGTERM);
   }
   bool done() const { return done_; }
   bool died() const { return died_; }
 
+  // Those that it has assigned, as it last knew them.
+  std::vector<wire::Launch> launches() {
+    std::vector<wire::Launch> assigned;
+    for (const wire::LaunchNote& note : notes_.latest()) {
+      if (note.has_assigned()) assigned.push_back(note.assigned());
+    }
+    return assigned;
+  }
+
  private:
   void start() {
-    ++starts_;
+    process_.reset();  // Which waits until the last one has given up its port.
+    started_at_ = Clock::now();
     std::array<int, 2> ends{};
     try {
       if (pipe2(ends.data(), O_CLOEXEC) != 0) throw Error("no pipe: {}", std::strerror(errno));
-      process_.emplace(Process::fork_detached(coordinate_, ends[1]));
+      const JobSoFar job{application_, terminated_, notes_.latest()};
+      process_.emplace(
+          Process::fork_detached([&] { coordinate_(job); }, ends[1], notes_.new_file()));
     } catch (const Error& error) {
-      done_ = true;
-      return say("{}; running without a trace", error.what());
+      died_ = true;
+      return say("{}; any launch from now on is untraced", error.what());
     }
     close(std::exchange(messages_, ends[0]));
     close(ends[1]);
     died_ = false;
   }
 
-  const std::function<void()> coordinate_;
+  const std::function<void(const JobSoFar&)> coordinate_;
+  const pid_t application_;
+  LaunchNotes notes_;
   std::optional<Process> process_;
   int messages_ = -1;
-  int starts_ = 0;
-  bool has_assigned_ = false;
+  Clock::time_point started_at_;
+  int quick_deaths_ = 0;
+  bool terminated_ = false;
   bool done_ = false;
   bool died_ = false;
 };
+
+// Without the coordinator, only the disk can tell.
+bool is_written(const wire::Launch& launch) {
+  return launch.assignment().has_outcome() ||
+         (!launch.out().empty() && format::has_appeared(launch.out()));
+}
 
 class Application {
  public:
@@ -155,7 +182,6 @@ class Application {
     }
     process_.emplace(Process::start_application(options.command, options.variables));
     if (!prepared) return;
-    out_ = options.tracer.recording.out;
     folder_ = prepared->folder.path;
     coordinator_.emplace(options.tracer, *prepared, process_->id());
   }
@@ -184,13 +210,27 @@ class Application {
   void wait_for_trace() {
     const Clock::time_point ended = Clock::now();
     while (!coordinator_->done()) {
-      if (coordinator_->died() && (out_.empty() || format::has_appeared(out_))) return;
+      if (coordinator_->died() && std::ranges::all_of(coordinator_->launches(), is_written)) break;
       const bool interrupted = pass_on_signals() && Clock::now() > ended + kDeafToCtrlC;
       if (interrupted || Clock::now() > ended + kLatestReturn) {
-        return say("the trace is not written yet; that goes on in the background, with {}",
-                   folder_.string());
+        say("the tracer has not finished; it goes on in the background, with {}", folder_.string());
+        break;
       }
       coordinator_->listen();
+    }
+    advise();
+  }
+
+  // On what the coordinator has not. The job may be killed as soon as this process returns.
+  void advise() {
+    for (const wire::Launch& launch : coordinator_->launches()) {
+      const wire::Assignment& assignment = launch.assignment();
+      if (!assignment.outcome().problem().empty() && !coordinator_->done()) {
+        say_line(assignment.outcome().problem());
+      } else if (!assignment.has_outcome() && !(coordinator_->died() && is_written(launch))) {
+        say("the run {} may be left unfinished. {}", launch.run(),
+            how_to_complete(launch, launch.out()));
+      }
     }
   }
 
@@ -198,7 +238,6 @@ class Application {
   std::optional<ReservedPort> port_;  // The coordinator's, which outlasts it.
   std::optional<Process> process_;
   std::optional<CoordinatorChild> coordinator_;
-  fs::path out_;
   fs::path folder_;
 };
 

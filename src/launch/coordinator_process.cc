@@ -1,5 +1,6 @@
 #include "launch/coordinator_process.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -10,12 +11,14 @@
 #include "format/file.h"
 #include "launch/host/host.h"
 #include "launch/host/host_platform.h"
-#include "launch/outcome.h"
+#include "launch/launch_notes.h"
 #include "launch/process/console.h"
 #include "launch/process/signals.h"
 #include "launch/protocol/coordinator.h"
 #include "launch/site/launchers.h"
+#include "launch/site/site.h"
 #include "model/beat.h"
+#include "model/text.h"
 #include "query/trace.h"
 
 namespace laggard::launch {
@@ -28,9 +31,10 @@ constexpr net::Time kQuickTick = 10ms;
 constexpr net::Time kLauncherExits = 3s;
 // For the hosts to hear that the job is over, if there is no launcher left to tell when they have.
 constexpr net::Time kHostsLeave = 300ms;
+constexpr size_t kMostHostsNamed = 8;
 
 CoordinatorOptions coordinator_options(const TracerOptions& options, const Prepared& prepared,
-                                       net::Address address) {
+                                       const JobSoFar& job, net::Address address) {
   const RecordingOptions& recording = options.recording;
   wire::Launch first;
   first.set_run(prepared.cluster.run);
@@ -50,12 +54,13 @@ CoordinatorOptions coordinator_options(const TracerOptions& options, const Prepa
           .aggregator_count = recording.aggregator_count,
           .launched = options.host_launcher.empty() ? 1U : 0U,
           .advice_on_unheard_ranks = options.advice_on_unheard_ranks,
-          .before_assigning = [] { std::fputc(kAssignedByte, stderr); }};
+          .remember = std::bind_front(LaunchNotes::add, STDOUT_FILENO),
+          .recalled = job.launches};
 }
 
 class CoordinatorProcess {
  public:
-  CoordinatorProcess(const TracerOptions& options, const Prepared& prepared)
+  CoordinatorProcess(const TracerOptions& options, const Prepared& prepared, const JobSoFar& job)
       : options_(options),
         folder_(prepared.folder),
         secret_(net::read_secret_file(prepared.cluster.secret_file)),
@@ -74,25 +79,23 @@ class CoordinatorProcess {
                           folder_.logs(), options.interface, options.ports}),
             launcher_log_),
         coordinator_(loop_, platform_,
-                     coordinator_options(options, prepared, loop_.listening_address())) {}
+                     coordinator_options(options, prepared, job, loop_.listening_address())) {
+    if (job.terminated) coordinator_.on_stop_request();
+  }
 
   void serve(pid_t application) {
-    std::optional<net::Time> advise_at;
+    std::optional<net::Time> ended_at;
     while (!coordinator_.over()) {
-      if (!advise_at && kill(application, 0) != 0 && errno == ESRCH) {
+      if (!ended_at && kill(application, 0) != 0 && errno == ESRCH) {
         coordinator_.on_application_end();
-        advise_at = loop_.now() + kLatestAdvice;
-      }
-      if (advise_at && loop_.now() >= *advise_at) {
-        advise();
-        advise_at = net::Time::max();
+        ended_at = loop_.now();
       }
       for (const SignalCatcher::Caught caught : signals_.take()) {
         if (caught.number == SIGTERM) coordinator_.on_stop_request();
       }
       loop_.run_until(
           coordinator_, [&] { return coordinator_.over(); },
-          advise_at ? kQuickTick : time_to_beat(kHostTick));
+          ended_at ? kQuickTick : time_to_beat(kHostTick));
       platform_.tend();
       launchers_.tend(coordinator_.missed_hosts(), loop_.now());
       if (!hosts_may_come()) return platform_.flush(coordinator_);
@@ -106,24 +109,38 @@ class CoordinatorProcess {
       return launch.assignment().outcome().verified();
     };
     // Otherwise some host may have yet to keep its rows, and must not die with its launcher.
-    if (!std::ranges::all_of(launches, is_verified)) return platform_.flush(coordinator_);
+    if (!std::ranges::all_of(launches, is_verified)) {
+      if (ended_at && in_batch_job()) wait_for_rows(*ended_at + kLatestRows);
+      return platform_.flush(coordinator_);
+    }
     dismiss_hosts();
     platform_.flush(coordinator_);
     if (coordinator_.host_count() > 0) shrink_folder(launches);
   }
 
  private:
-  // `run` is about to return, and the job may then be killed.
-  void advise() const {
-    for (const wire::Launch& launch : coordinator_.launches()) {
-      const wire::Assignment& assignment = launch.assignment();
-      if (assignment.has_outcome()) {
-        if (!assignment.outcome().problem().empty()) say_line(assignment.outcome().problem());
-      } else {
-        say("the run {} may be left unfinished. {}", launch.run(),
-            how_to_complete(launch, launch.out()));
+  // The job may end as soon as `run` returns, and the hosts' memory goes with it.
+  void wait_for_rows(net::Time deadline) {
+    const auto all_are_kept = [&] { return coordinator_.hosts_with_unsaved_rows().empty(); };
+    if (loop_.run_until(coordinator_, all_are_kept, kProbe)) return;
+    say("waiting for the rows of {}", late_hosts());
+    while (!all_are_kept()) {
+      if (loop_.now() >= deadline) {
+        return say("the rows of {} may not be on disk, and would be lost with the job",
+                   late_hosts());
       }
+      loop_.run_until(coordinator_, all_are_kept, kHostTick);
+      launchers_.tend(coordinator_.missed_hosts(), loop_.now());
     }
+    say("every host has answered, so the trace can be completed now");
+  }
+
+  std::string late_hosts() const {
+    std::vector<std::string> names = coordinator_.hosts_with_unsaved_rows();
+    const size_t others = names.size() - std::min(names.size(), kMostHostsNamed);
+    names.resize(names.size() - others);
+    if (others > 0) names.push_back(fmt::format("and {} more", others));
+    return printable(fmt::format("{}", fmt::join(names, ", ")));
   }
 
   bool hosts_may_come() {
@@ -245,11 +262,11 @@ class CoordinatorProcess {
 }  // namespace
 
 // It ends without destructors, which would wait for any thread that is stuck in a disk.
-void coordinate(const TracerOptions& options, const Prepared& prepared, pid_t application) {
+void coordinate(const TracerOptions& options, const Prepared& prepared, const JobSoFar& job) {
   spdlog::set_level(spdlog::level::off);
   std::optional<CoordinatorProcess> process;
   try {
-    process.emplace(options, prepared).serve(application);
+    process.emplace(options, prepared, job).serve(job.application);
   } catch (const std::exception& error) {
     say("{}", error.what());
   }

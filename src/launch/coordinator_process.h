@@ -7,7 +7,9 @@
 
 #include <functional>
 #include <string>
+#include <vector>
 
+#include "launch/launch.pb.h"
 #include "launch/process/shell_words.h"
 #include "launch/recording.h"
 
@@ -28,13 +30,18 @@ struct TracerOptions {
   std::string advice_on_unheard_ranks;
 };
 
-// Among its messages, this tells that the hosts have a launch, so that no other can take its place.
-inline constexpr char kAssignedByte = '\1';
+// How the job stands when a coordinator starts.
+struct JobSoFar {
+  pid_t application = 0;  // The user's command.
+  bool terminated = false;
+  std::vector<wire::LaunchNote> launches;
+};
+
 // The last byte of its messages, which tells that it has done all that it will.
 inline constexpr char kLastByte = '\0';
 
-// Ends the process when the job is over. `application` is the user's command.
+// Ends the process when the job is over. Its standard output takes its notes on the launches.
 [[noreturn]] void coordinate(const TracerOptions& options, const Prepared& prepared,
-                             pid_t application);
+                             const JobSoFar& job);
 
 }  // namespace laggard::launch

@@ -105,7 +105,7 @@ class TraceWriter {
     if (lacks_rows || trace.state() == "closed") {
       throw Error(
           "the trace lacks its last steps, because some hosts' rows have not come. They keep them "
-          "when they can, unless the job has ended by then");
+          "on disk when they can");
     }
   }
 

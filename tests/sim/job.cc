@@ -52,6 +52,7 @@ std::vector<Machine*> JobHost::processes() const {
 net::Address JobHost::reserve_address() { return fmt::format("{}:{}", name, ++ports_); }
 
 std::vector<launch::Platform::Rings> JobHost::look_at_rings() {
+  if (job_.world.now() < rings_appear_at) return {};
   Rings rings;
   for (const Process& process : job_.application.processes()) {
     if (process.host != ring_host || !process.started) continue;
@@ -175,7 +176,14 @@ Job::Job(World& world, const Scenario& scenario, uint32_t spare_hosts)
     options.first.set_run(kRun);
     options.tile_ranks = this->scenario.settings.tile_ranks;
     options.aggregator_count = this->scenario.aggregators;
-    return std::make_unique<launch::Coordinator>(machine, head, options);
+    options.remember = [this](const launch::wire::LaunchNote& note) {
+      notes = {note};
+      if (note.has_assigned() && !first_assignment) first_assignment = note.assigned().assignment();
+    };
+    options.recalled = notes;
+    auto coordinator = std::make_unique<launch::Coordinator>(machine, head, options);
+    if (application.stopped()) coordinator->on_application_end();
+    return coordinator;
   });
   host_of[head.supervisor] = &head;
   head.supervisor->start();

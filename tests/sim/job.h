@@ -50,6 +50,7 @@ class JobHost final : public launch::Platform {
   Machine* supervisor = nullptr;
   launch::wire::Memory memory;
   Time cut_until{};
+  Time rings_appear_at{};
   bool destroyed = false;
   bool has_kept_rows = false;
 
@@ -74,7 +75,7 @@ class Job {
  public:
   Job(World& world, const Scenario& scenario, uint32_t spare_hosts);
 
-  // Null once it is dead.
+  // Null while it is dead.
   launch::Coordinator* coordinator() const;
   // All that the living hosts know together. Empty until the launch is assigned.
   std::optional<launch::wire::Assignment> assignment() const;
@@ -93,6 +94,8 @@ class Job {
   std::map<const Machine*, JobHost*> host_of;
   std::vector<MemoryDisk*> disks;
 
+  std::vector<launch::wire::LaunchNote> notes;  // The coordinator's.
+  std::optional<launch::wire::Assignment> first_assignment;
   std::optional<Time> written_at;
   bool abandoned = false;  // When the trace was written.
 

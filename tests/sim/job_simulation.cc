@@ -2,6 +2,7 @@
 // application ends, in calm, at its time limit or in an outage.
 #include <spdlog/spdlog.h>
 
+#include "launch/protocol/layout.h"
 #include "sim/job.h"
 #include "sim/simulation.h"
 #include "sim/violation.h"
@@ -14,6 +15,8 @@ constexpr Time kTimeToRepair = 45s;
 constexpr Time kLongestFault = 20s;
 constexpr Time kOutageAcrossTheEnd = 70s;
 constexpr Time kKillWait = 30s;
+// The manual allows 5 s after the others' start, which here is within the first half second.
+constexpr Time kLatestRings = 4500ms;
 
 Scenario draw_scenario(Random& random, Time length) {
   using enum Scenario::Ending;
@@ -43,8 +46,10 @@ class JobTrial {
   }
 
   Outcome run() {
+    if (random_.one_in(2)) living_host().rings_appear_at = random_.between(0s, kLatestRings);
     require(world_.run_until(15s, [&] { return job_.is_repaired() || job_.written_at; }),
             "the roles do not start");
+    check_first_assignment();
     watch_application();
     while (!ended_at_ && scenario_.storm - world_.now() > kLongestFault + kTimeToRepair / 2)
       round();
@@ -75,6 +80,16 @@ class JobTrial {
   void note(const std::string& text) {
     world_.label_log("nemesis");
     spdlog::info(text);
+  }
+
+  void check_first_assignment() {
+    launch::Allocation allocation;
+    for (JobHost& host : job_.hosts) {
+      (host.has_ranks() ? allocation.busy : allocation.spare).push_back(host.name);
+    }
+    require(std::ranges::equal(job_.first_assignment->stores(), launch::place_stores(allocation),
+                               {}, &launch::wire::Place::host),
+            "a host whose ranks start late is taken for a spare one");
   }
 
   void watch_application() {
@@ -136,7 +151,7 @@ class JobTrial {
     const auto tell = [&](const std::string& who, const char* what) {
       note(fmt::format("{} {} ({} ms)", who, what, length / 1ms));
     };
-    switch (random_.below(8)) {
+    switch (random_.below(9)) {
       case 0:
         tell(host.name, "loses its supervisor");
         return host.kill_supervisor();
@@ -159,6 +174,10 @@ class JobTrial {
         if (host.has_ranks()) return;
         tell(host.name, "gets SIGTERM");
         return host.supervisor->request_stop();
+      case 6:
+        if (!job_.coordinator()) return;
+        tell(job_.head.name, "is killed, and started again");
+        return job_.head.kill_supervisor();
       default:
         tell(host.name, "is cut off");
         host.cut_until = std::max(host.cut_until, world_.now() + length);
@@ -191,9 +210,21 @@ class JobTrial {
       host.cut_until = world_.now() + length;
     }
     world_.run_until(world_.now() + 1min, [&] { return ended_at_.has_value(); });
+    if (random_.one_in(2)) {
+      world_.run_until(*ended_at_ + random_.between(15s, launch::kAbandon));
+      JobHost& host = living_host();
+      note(fmt::format("{} is cut off too", host.name));
+      host.cut_until = world_.now() + length;
+    }
     world_.run_until(*ended_at_ + launch::kLatestReturn,
                      [&] { return job_.written_at.has_value(); });
     require(job_.written_at.has_value(), "no trace is written within a minute of the application");
+    // A process that hangs may yet record, so its host keeps nothing until it is told to.
+    const auto is_safe = [&](JobHost& host) {
+      return !host.has_ranks() || host.has_kept_rows || host.look_at_rings().front().running;
+    };
+    require(job_.assignment()->ended() || std::ranges::all_of(job_.hosts, is_safe),
+            "the trace is written before some host has kept its rows");
   }
 
   // History has checked that each row was saved before it was freed, so the rest are in the rings.

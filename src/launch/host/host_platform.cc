@@ -26,6 +26,13 @@ Arguments cluster_flags(const wire::Launch& launch) {
           fmt::format("--aggregators={}", fmt::join(cluster.aggregators, ","))};
 }
 
+// Zero if it cannot be told.
+net::Time age_of(Ring& ring) {
+  const net::Time opened(ring.status().opened_unix_ns);
+  const net::Time now = std::chrono::system_clock::now().time_since_epoch();
+  return opened > net::Time::zero() && opened < now ? now - opened : net::Time::zero();
+}
+
 // A ring's name stays, so that no later launch takes the folder for its own. It is replaced and not
 // cut short, which would kill any process that has it mapped after all.
 void free_ring_folder(const fs::path& folder, bool is_first) {
@@ -112,7 +119,10 @@ std::vector<Platform::Rings> HostPlatform::look_at_rings() {
   for (RingSet& set : ring_sets_) {
     try {
       for (auto& ring : set.finder ? set.finder->find_new() : decltype(set.running)()) {
-        if (set.seen.set.rings() == 0) set.seen.set.set_name(launch_name(set.folder));
+        if (set.seen.set.rings() == 0) {
+          set.seen.set.set_name(launch_name(set.folder));
+          set.seen.set.set_began_ns((loop_.now() - age_of(*ring)).count());
+        }
         set.seen.set.set_ranks(ring->status().ranks);
         set.seen.set.set_rings(set.seen.set.rings() + 1);
         set.running.push_back(std::move(ring));

@@ -64,15 +64,20 @@ pid_t fork_dependent() {
   _exit(0);
 }
 
-void redirect(const std::filesystem::path& input, int output) {
+void redirect(const std::filesystem::path& input, int output, int messages) {
   dup2(open(input.c_str(), O_RDONLY), STDIN_FILENO);
-  dup2(output, STDERR_FILENO);
-  dup2(STDERR_FILENO, STDOUT_FILENO);
+  dup2(messages, STDERR_FILENO);
+  dup2(output, STDOUT_FILENO);
   close_descriptors_from(STDERR_FILENO + 1);
 }
 
 int open_log(const std::filesystem::path& log) {
   return open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600);
+}
+
+void redirect(const std::filesystem::path& input, const std::filesystem::path& log) {
+  const int output = open_log(log);
+  redirect(input, output, output);
 }
 
 }  // namespace
@@ -86,7 +91,7 @@ Process Process::start_helper(const Arguments& command, const std::filesystem::p
                               const std::filesystem::path& log, OnSigterm on_sigterm) {
   if (const pid_t id = fork_dependent(); id != 0) return Process(id);
   if (on_sigterm == OnSigterm::kCarryOn) block_all_signals();
-  redirect(input, open_log(log));
+  redirect(input, log);
   execute(command);
 }
 
@@ -94,14 +99,15 @@ Process Process::start_detached(const Arguments& command, const std::filesystem:
                                 const std::filesystem::path& log) {
   if (const pid_t id = fork_or_throw(); id != 0) return Process(id);
   setsid();
-  redirect(input, open_log(log));
+  redirect(input, log);
   execute(command);
 }
 
-Process Process::fork_detached(const std::function<void()>& work, int messages) {
+Process Process::fork_detached(const std::function<void()>& work, int messages,
+                               const std::filesystem::path& output) {
   if (const pid_t id = fork_or_throw(); id != 0) return Process(id);
   setsid();
-  redirect(kNowhere, messages >= 0 ? messages : open_log(kNowhere));
+  redirect(kNowhere, open_log(output), messages >= 0 ? messages : open_log(kNowhere));
   perform(work);
 }
 

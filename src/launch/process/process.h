@@ -39,8 +39,9 @@ class Process {
   static Process start_detached(const Arguments& command, const std::filesystem::path& input,
                                 const std::filesystem::path& log);
   // Likewise, but it has none of this process's descriptors, and writes its messages to `messages`,
-  // or to nowhere if that is negative.
-  static Process fork_detached(const std::function<void()>& work, int messages = -1);
+  // or to nowhere if that is negative. Its standard output is added to `output`.
+  static Process fork_detached(const std::function<void()>& work, int messages = -1,
+                               const std::filesystem::path& output = "/dev/null");
   // The user's command outlives it too, and shares the terminal and all descriptors.
   static Process start_application(const Arguments& command, const Variables& variables);
 

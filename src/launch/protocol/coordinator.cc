@@ -35,7 +35,46 @@ wire::Launch later_launch(wire::Launch launch, uint32_t number) {
 }  // namespace
 
 Coordinator::Coordinator(net::Io& io, Platform& platform, CoordinatorOptions options)
-    : io_(io), platform_(platform), options_(std::move(options)), joined_at_(io.now()) {}
+    : io_(io), platform_(platform), options_(std::move(options)), joined_at_(io.now()) {
+  for (const wire::LaunchNote& note : options_.recalled) recall(note);
+}
+
+// What has become of the assignment since, it hears from the hosts.
+void Coordinator::recall(const wire::LaunchNote& note) {
+  Launch& launch = launches_.emplace_back();
+  launch.set = note.set();
+  launch.grew_at = io_.now();
+  for (const wire::LaunchNote::Member& member : note.members()) {
+    launch.members[member.host()] = member;
+    Host& host = hosts_[member.host()];
+    host.heard_at = io_.now();
+    host.owners.resize(std::max<size_t>(host.owners.size(), member.ring_set() + 1));
+    host.owners[member.ring_set()] = launches_.size();
+  }
+  if (!note.has_assigned()) return;
+  launched_ = std::max(launched_, note.assigned().hosts());
+  const wire::Assignment& assignment = note.assigned().assignment();
+  for (uint32_t place = 0; place < place_count(assignment); ++place) {
+    taken_.insert(latest_in(assignment, place).address());
+  }
+  launch.supervisor.emplace(io_, platform_, Identity{"", options_.address, options_.address},
+                            note.assigned());
+}
+
+void Coordinator::remember() {
+  for (uint32_t number = 1; number <= launches_.size(); ++number) {
+    Launch& launch = launches_[number - 1];
+    const std::pair state(launch.set.rings(),
+                          launch.supervisor ? digest_of(launch.supervisor->assignment()) : 0);
+    if (std::exchange(launch.remembered, state) == state) continue;
+    wire::LaunchNote note;
+    note.set_number(number);
+    *note.mutable_set() = launch.set;
+    for (const auto& [name, member] : launch.members) *note.add_members() = member;
+    if (launch.supervisor) *note.mutable_assigned() = launch.supervisor->launch();
+    options_.remember(note);
+  }
+}
 
 void Coordinator::on_message(const net::Address& from, net::Channel channel,
                              std::string_view bytes) {
@@ -61,21 +100,69 @@ void Coordinator::take_hello(const net::Address& from, wire::Hello hello) {
       complaints_.insert(hello.complaint()).second) {
     platform_.say(printable(fmt::format("on {}, {}", name, hello.complaint())));
   }
-  host.owners.resize(std::max<size_t>(host.owners.size(), hello.ring_sets_size()));
-  for (int index = 0; index < hello.ring_sets_size(); ++index) {
-    const wire::RingSet& set = hello.ring_sets(index);
-    if (set.ranks() == 0 || set.ranks() > kMaxRanks) continue;
-    if (host.owners[index] == 0) host.owners[index] = owner_for(name, set);
-    Launch& launch = launches_[host.owners[index] - 1];
-    uint32_t& rings = launch.rings_by_host[name];
-    if (set.rings() <= rings) continue;
-    launch.set.set_rings(launch.set.rings() + set.rings() - std::exchange(rings, set.rings()));
-    launch.grew_at = io_.now();
-  }
-  host.hello = std::move(hello);
   host.reply_to = from;
   host.heard_at = io_.now();
+  host.clock.hear(net::Time(hello.clock_ns()), io_.now());
+  host.hello = std::move(hello);
+  host.owners.resize(std::max<size_t>(host.owners.size(), host.hello.ring_sets_size()));
+  for (int index = 0; index < host.hello.ring_sets_size(); ++index) {
+    if (host.owners[index] != 0) count_rings(name, index);
+  }
   welcome(host);
+}
+
+void Coordinator::count_rings(const std::string& name, uint32_t index) {
+  const Host& host = hosts_.at(name);
+  const uint32_t rings = host.hello.ring_sets(index).rings();
+  Launch& launch = launches_[host.owners[index] - 1];
+  wire::LaunchNote::Member& member = launch.members[name];
+  member.set_host(name);
+  member.set_ring_set(index);
+  if (rings <= member.rings()) return;
+  launch.set.set_rings(launch.set.rings() + rings - member.rings());
+  launch.grew_at = io_.now();
+  member.set_rings(rings);
+}
+
+// The earliest comes first.
+std::vector<Coordinator::Stray> Coordinator::strays() const {
+  std::vector<Stray> found;
+  for (const auto& [name, host] : hosts_) {
+    net::Time began_at = net::Time::min();  // A host's folders are in order, whatever its calendar.
+    for (int index = 0; index < host.hello.ring_sets_size(); ++index) {
+      const wire::RingSet& set = host.hello.ring_sets(index);
+      if (host.owners[index] != 0 || set.ranks() == 0 || set.ranks() > kMaxRanks) continue;
+      began_at = std::max(began_at, host.clock.ours(net::Time(set.began_ns())));
+      found.push_back({began_at, name, static_cast<uint32_t>(index)});
+    }
+  }
+  std::ranges::sort(found);
+  return found;
+}
+
+// Ring sets are placed in the order of their starts, and not as they are heard of. So each waits
+// until every host has looked since for earlier ones.
+void Coordinator::place_strays() {
+  if (!hosts_have_joined()) return;
+  net::Time known_until = net::Time::max();
+  if (!roll_called_at_ || io_.now() - *roll_called_at_ < kRollCall) {
+    for (const auto& [name, host] : hosts_) {
+      if (is_in_touch(host)) known_until = std::min(known_until, host.looked_at());
+    }
+  }
+  for (const Stray& stray : strays()) {
+    if (stray.began_at > known_until) {
+      if (!roll_called_at_) roll_called_at_ = io_.now();
+      for (const auto& [name, host] : hosts_) {
+        if (host.looked_at() < stray.began_at) welcome(host, true);
+      }
+      return;
+    }
+    roll_called_at_.reset();
+    Host& host = hosts_.at(stray.host);
+    host.owners[stray.index] = owner_for(stray.host, host.hello.ring_sets(stray.index));
+    count_rings(stray.host, stray.index);
+  }
 }
 
 // Two launches may have the same name and size, but the first has all its rings before the second.
@@ -83,7 +170,7 @@ uint32_t Coordinator::owner_for(const std::string& host, const wire::RingSet& se
   for (uint32_t index = 0; index < launches_.size(); ++index) {
     const Launch& launch = launches_[index];
     if (launch.set.name() == set.name() && launch.set.ranks() == set.ranks() &&
-        launch.set.rings() < set.ranks() && !launch.rings_by_host.contains(host)) {
+        launch.set.rings() < set.ranks() && !launch.members.contains(host)) {
       return index + 1;
     }
   }
@@ -100,7 +187,8 @@ bool Coordinator::is_traceable(uint32_t number) const {
   return number == 1 || options_.aggregators.empty();
 }
 
-void Coordinator::welcome(const Host& host) {
+void Coordinator::welcome(const Host& host, bool wants_hello) {
+  if (host.reply_to.empty()) return;  // It is only recalled.
   wire::Message message;
   wire::Welcome& welcome = *message.mutable_welcome();
   for (const Launch& launch : launches_) {
@@ -117,6 +205,7 @@ void Coordinator::welcome(const Host& host) {
   welcome.set_application_ended(application_ended_at_.has_value());
   welcome.set_over(over_);
   welcome.set_terminated(terminated_at_.has_value());
+  welcome.set_wants_hello(wants_hello);
   post(io_, host.reply_to, message);
 }
 
@@ -136,6 +225,7 @@ void Coordinator::on_application_end() {
 
 void Coordinator::on_tick() {
   if (terminated_at_ && io_.now() - *terminated_at_ >= kGraceAfterSigterm) on_application_end();
+  place_strays();
   for (uint32_t number = 1; number <= launches_.size(); ++number) {
     Launch& launch = launches_[number - 1];
     const net::Time patience = application_ended_at_ ? kRingsAppear : kLateRingsAppear;
@@ -159,12 +249,14 @@ void Coordinator::on_tick() {
       platform_.say(number == 1 ? warning : fmt::format("launch {}: {}", number, warning));
     }
   }
+  remember();
   advance();
 }
 
 // Each host has looked at its rings since the application ended, or is not waited for.
 bool Coordinator::all_rings_are_known(bool even_of_silent_hosts) const {
-  return hosts_have_joined() && std::ranges::all_of(hosts_, [&](const auto& entry) {
+  return hosts_have_joined() && strays().empty() &&
+         std::ranges::all_of(hosts_, [&](const auto& entry) {
            return entry.second.hello.is_final() ||
                   !(even_of_silent_hosts || is_in_touch(entry.second));
          });
@@ -191,15 +283,27 @@ bool Coordinator::is_in_touch(const Host& host) const {
   return io_.now() - host.heard_at < kMissedReports * report_interval(hosts_.size());
 }
 
-std::vector<std::string> Coordinator::missed_hosts() const {
-  std::set<std::string> missed;
+std::vector<std::string> Coordinator::hosts_with_unsaved_rows() const {
+  std::set<std::string> names;
   for (const Launch& launch : launches_) {
-    if (!launch.supervisor || launch.supervisor->finished()) continue;
-    for (const auto& [name, rings] : launch.rings_by_host) {
-      if (!is_in_touch(hosts_.at(name))) missed.insert(name);
+    if (!launch.supervisor) continue;
+    const wire::Assignment& assignment = launch.supervisor->assignment();
+    if (assignment.ended() || assignment.outcome().verified()) continue;
+    for (const auto& [name, member] : launch.members) {
+      const wire::Hello& hello = hosts_.at(name).hello;
+      const wire::Report* report = launch.supervisor->peers().last_report_of(hello.supervisor());
+      const bool is_done = lists(hello.finished(), launch.supervisor->launch().number());
+      if (!is_done && !(assignment.abandoned() && report && report->rows_kept()))
+        names.insert(name);
     }
   }
-  return {missed.begin(), missed.end()};
+  return {names.begin(), names.end()};
+}
+
+std::vector<std::string> Coordinator::missed_hosts() const {
+  std::vector<std::string> names = hosts_with_unsaved_rows();
+  std::erase_if(names, [&](const std::string& name) { return is_in_touch(hosts_.at(name)); });
+  return names;
 }
 
 void Coordinator::assign(uint32_t number) {
@@ -210,12 +314,12 @@ void Coordinator::assign(uint32_t number) {
     const Host& host = entry.second;
     if (!is_in_touch(host)) continue;
     // A host offers enough for one launch, and offers more once it has heard of that one.
-    const auto is_free = [&](const net::Address& offer) { return !host.taken.contains(offer); };
+    const auto is_free = [&](const net::Address& offer) { return !taken_.contains(offer); };
     if (std::ranges::count_if(host.hello.offers(), is_free) < kStores + kMaxAggregatorsOnHost) {
       if (io_.now() - launch.grew_at < kRingsAppear) return;
       continue;
     }
-    (launch.rings_by_host.contains(name) ? allocation.busy : allocation.spare).push_back(name);
+    (launch.members.contains(name) ? allocation.busy : allocation.spare).push_back(name);
   }
   if (allocation.busy.empty() && allocation.spare.empty()) return;
 
@@ -242,23 +346,26 @@ void Coordinator::assign(uint32_t number) {
   if (number == 1 && hosts_.size() < launched_) {
     platform_.say(fmt::format("only {} of {} hosts have reported", hosts_.size(), launched_));
   }
-  if (number == 1 && !assigned.lasting_stores() && hosts_.size() < kStores) {
-    platform_.say(fmt::format("stores share the host {}, so losing it can lose the trace",
-                              printable(store_hosts.back())));
+  // With only one host, there is nowhere else for them.
+  if (number == 1 && !assigned.lasting_stores() && hosts_.size() == kStores - 1) {
+    platform_.say(fmt::format(
+        "two of the three stores share the host {}, so saving stops if it is lost; a third host in "
+        "the job avoids that",
+        printable(store_hosts.back())));
   }
-  options_.before_assigning();
   launch.supervisor.emplace(io_, platform_, Identity{"", options_.address, options_.address},
                             std::move(assigned));
+  remember();
   welcome_all();
 }
 
 wire::Place Coordinator::take_offer(const std::string& name) {
-  Host& host = hosts_.at(name);
+  const Host& host = hosts_.at(name);
   wire::Place place;
   place.set_supervisor(host.hello.supervisor());
   place.set_host(name);
   for (const net::Address& offer : host.hello.offers()) {
-    if (!host.taken.insert(offer).second) continue;
+    if (!taken_.insert(offer).second) continue;
     place.set_address(offer);
     break;
   }

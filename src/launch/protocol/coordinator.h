@@ -11,6 +11,7 @@
 #include <string>
 #include <vector>
 
+#include "launch/protocol/host_clock.h"
 #include "launch/protocol/supervisor.h"
 #include "launch/protocol/warnings.h"
 
@@ -26,8 +27,10 @@ struct CoordinatorOptions {
   uint32_t aggregator_count = 0;  // If zero, it follows from the launch's size.
   uint32_t launched = 0;          // How many hosts there are, or zero if only they can tell.
   std::string advice_on_unheard_ranks;
-  // Until then the hosts have been told nothing, and another coordinator could start afresh.
-  std::function<void()> before_assigning = [] {};
+  // Gets a launch's note whenever that changes, before any host hears of the launch.
+  std::function<void(const wire::LaunchNote&)> remember = [](const wire::LaunchNote&) {};
+  // The latest note of each launch that earlier coordinators knew, in order.
+  std::vector<wire::LaunchNote> recalled;
 };
 
 class Coordinator final : public net::Node {
@@ -43,9 +46,11 @@ class Coordinator final : public net::Node {
   // There will be no further launch, and each has its outcome. The hosts leave when they hear it.
   bool over() const { return over_; }
   size_t host_count() const { return hosts_.size(); }
-  bool has_rings() const { return !launches_.empty(); }
-  // Those with rows yet to be saved that are out of touch.
+  bool has_rings() const { return !launches_.empty() || !strays().empty(); }
+  // Those that are out of touch, and whose rings may hold the only copy of some rows.
   std::vector<std::string> missed_hosts() const;
+  // Those whose rings may.
+  std::vector<std::string> hosts_with_unsaved_rows() const;
   // Those that were assigned.
   std::vector<wire::Launch> launches() const;
 
@@ -54,21 +59,38 @@ class Coordinator final : public net::Node {
     wire::Hello hello;
     net::Address reply_to;
     net::Time heard_at{};
+    HostClock clock;
     std::vector<uint32_t> owners;  // The launch of each ring set, or zero.
-    std::set<net::Address> taken;  // Of its offers.
+
+    net::Time looked_at() const { return clock.ours(net::Time(hello.clock_ns())); }
+  };
+
+  // A ring set that is in no launch yet.
+  struct Stray {
+    net::Time began_at;
+    std::string host;
+    uint32_t index;
+
+    auto operator<=>(const Stray&) const = default;
   };
 
   struct Launch {
     wire::RingSet set;  // Its `rings` are those of all hosts.
-    std::map<std::string, uint32_t> rings_by_host;
+    std::map<std::string, wire::LaunchNote::Member> members;
     net::Time grew_at{};
     std::optional<Supervisor> supervisor;
     Warnings warnings;
+    std::optional<std::pair<uint32_t, uint64_t>> remembered;  // Its rings and its digest then.
   };
 
+  void recall(const wire::LaunchNote& note);
+  void remember();
   void take_hello(const net::Address& from, wire::Hello hello);
+  void count_rings(const std::string& name, uint32_t index);
+  std::vector<Stray> strays() const;
+  void place_strays();
   uint32_t owner_for(const std::string& host, const wire::RingSet& set);
-  void welcome(const Host& host);
+  void welcome(const Host& host, bool wants_hello = false);
   void welcome_all();
   bool hosts_have_joined() const;
   bool all_rings_are_known(bool even_of_silent_hosts) const;
@@ -83,9 +105,11 @@ class Coordinator final : public net::Node {
   const CoordinatorOptions options_;
   std::map<std::string, Host> hosts_;  // By name.
   std::deque<Launch> launches_;        // Launch 1 comes first.
+  std::set<net::Address> taken_;       // Of the hosts' offers.
   std::set<std::string> complaints_;
   uint32_t launched_ = options_.launched;
-  net::Time joined_at_;  // When the last host did, or else when this began.
+  net::Time joined_at_;                      // When the last host did, or else when this began.
+  std::optional<net::Time> roll_called_at_;  // While it waits for word from some hosts.
   std::optional<net::Time> terminated_at_;
   std::optional<net::Time> application_ended_at_;
   bool over_ = false;

@@ -48,7 +48,8 @@ void HostNode::take_welcome(const wire::Welcome& welcome) {
     news = true;
   }
   for (const wire::Launch& launch : welcome.launches()) join(launch);
-  if (news) on_tick();
+  if (welcome.wants_hello()) last_hello_.clear();
+  if (news || welcome.wants_hello()) on_tick();
 }
 
 void HostNode::join(const wire::Launch& launch) {
@@ -66,6 +67,7 @@ void HostNode::on_tick() {
   for (auto& [number, supervisor] : supervisors_) {
     Circumstances circumstances;
     circumstances.terminated_at = terminated_at_;
+    circumstances.welcomed_at = welcomed_at_;
     const size_t set = std::ranges::find(owners_, number) - owners_.begin();
     if (set < std::min(owners_.size(), rings.size())) {
       circumstances.ring_set = set;
@@ -100,6 +102,7 @@ void HostNode::say_hello(const std::vector<Platform::Rings>& rings) {
   if (bytes == last_hello_ && io_.now() - hello_at_ < hello_interval_) return;
   last_hello_ = std::move(bytes);
   hello_at_ = io_.now();
+  hello.set_clock_ns(hello_at_.count());
   post(io_, self_.coordinator, message);
 }
 

@@ -32,6 +32,12 @@ class Peers {
     return peer != peers_.end() && in_touch(peer->second) ? &peer->second.report : nullptr;
   }
 
+  // However old. Null if it has never reported.
+  const wire::Report* last_report_of(const net::Address& supervisor) const {
+    const auto peer = peers_.find(supervisor);
+    return peer != peers_.end() ? &peer->second.report : nullptr;
+  }
+
   std::vector<const Peer*> in_touch() const {
     std::vector<const Peer*> found;
     for (const auto& [supervisor, peer] : peers_) {

@@ -135,7 +135,7 @@ void Supervisor::advance() {
     }
     published_ = cluster;
   }
-  keep_rows();
+  if (should_keep_rows()) keep_rows();
   if (should_write()) write_trace();
   finish();
 }

@@ -28,6 +28,7 @@ struct Circumstances {
   std::optional<uint32_t> ring_set;
   wire::Processes processes = wire::NONE;
   std::optional<net::Time> terminated_at;  // When it got SIGTERM.
+  net::Time welcomed_at{};                 // When the coordinator last answered it.
 };
 
 class Supervisor {
@@ -43,6 +44,7 @@ class Supervisor {
 
   const wire::Launch& launch() const { return launch_; }
   const wire::Assignment& assignment() const { return launch_.assignment(); }
+  const Peers& peers() const { return peers_; }
   // Null on a host that does not watch.
   const Prober* prober() const { return prober_.get(); }
   // It has nothing left to do, but still answers.
@@ -74,6 +76,7 @@ class Supervisor {
   void notice_ending();
   bool root_should_end() const;
   bool should_abandon() const;
+  bool should_keep_rows() const;
   void keep_rows();
   bool should_write() const;
   void write_trace();

@@ -55,10 +55,14 @@ bool Supervisor::should_abandon() const {
           prober_->standstill() >= kStandstill);
 }
 
+bool Supervisor::should_keep_rows() const {
+  if (rows_ != Work::kNotBegun || !circumstances_.ring_set || assignment().ended()) return false;
+  if (assignment().abandoned()) return true;
+  const net::Time since = std::min(circumstances_.welcomed_at, ending_at_.value_or(io_.now()));
+  return circumstances_.processes == wire::ENDED && io_.now() - since >= kKeepRows;
+}
+
 void Supervisor::keep_rows() {
-  if (rows_ != Work::kNotBegun || !circumstances_.ring_set || assignment().ended()) return;
-  const bool stranded = circumstances_.processes == wire::ENDED && alone_for() >= kKeepRowsAlone;
-  if (!assignment().abandoned() && !stranded) return;
   rows_ = Work::kBegun;
   platform_.keep_rows(launch_, *circumstances_.ring_set, [this] {
     rows_ = Work::kDone;

@@ -35,6 +35,8 @@ inline constexpr net::Time kRingsAppear = 1500ms;
 inline constexpr net::Time kCountedHostsJoin = 10s;
 inline constexpr net::Time kUncountedHostsJoin = 1500ms;
 inline constexpr net::Time kFirstHostJoins = 20s;
+// A new launch waits so long for each host to say whether it has an earlier one.
+inline constexpr net::Time kRollCall = 1500ms;
 
 // A role that has been silent so long is replaced. It outlasts a restart and a reconnection.
 inline constexpr net::Time kVacancy = 10s;
@@ -65,13 +67,15 @@ inline constexpr net::Time kStandstill = 5s;
 // and before any does if it is not.
 inline constexpr net::Time kBetweenWriters = 3s;
 inline constexpr net::Time kCoordinatorWrites = 60s;
+// In a batch job, whose end kills them, the coordinator waits so long for hosts to keep their rows.
+inline constexpr net::Time kLatestRows = 55s;
 // `laggard run` returns so long after its application at the latest, having said what to do.
-inline constexpr net::Time kLatestAdvice = 55s;
 inline constexpr net::Time kLatestReturn = 57s;
 
-// A host that hears nobody keeps the rows of its ended processes after the first, and leaves after
-// the second.
-inline constexpr net::Time kKeepRowsAlone = 15s;
+// A host keeps the rows of its ended processes once the run has been ending, or the coordinator
+// silent, for so long. They are then on disk before kAbandon, wherever the network is cut.
+inline constexpr net::Time kKeepRows = 15s;
+// A host that hears nobody leaves.
 inline constexpr net::Time kLeaveAlone = 30min;
 // A host with nothing left to do leaves once the coordinator has been silent so long.
 inline constexpr net::Time kLeaveWithoutCoordinator = 60s;
