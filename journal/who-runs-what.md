@@ -113,5 +113,9 @@ We first kept the rule of hearing nobody beside that, and a new check failed 5 o
 the three stores never counts as alone. The coordinator's silence replaced it. That leaves hosts that hang, for which `run`
 waits in a batch job. The price is 20 s more of the allocation when a node with ranks is really dead.
 
+The new test then found a loss in its second run. A trace counted as whole unless its very last window was `missing`. When one
+rank had died a step before another, that window said `process_died`, and the kept rows of the steps before it were removed.
+Now the kept rings must cover every rank, unless the run finished.
+
 A host that stayed stopped for all that time still kept its rows, in one try on Slurm 22.05 without cgroups: the job's end sent it
 SIGCONT, and it found the coordinator long silent. We do not count on that.

@@ -250,11 +250,14 @@ def test_each_step_of_a_script_gets_its_own_trace(laggard, slurm, tmp_path, wait
 
 def test_a_late_host_has_its_rows_on_disk_before_a_batch_job_ends(laggard, slurm, tmp_path, wait_until):
     submit(slurm, tmp_path, "-N3 -n3", f"{laggard} run --out t.lag -- srun {stepper(laggard, 10**6, 50)}")
-    wait_until(lambda: serving_stores(laggard, slurm, tmp_path) == 3)
+    wait_until(lambda: serving_stores(laggard, slurm, tmp_path) == 3 and steps_done(tmp_path, 3))
     slurm.on("n1", "kill -STOP $(pgrep --ns $$ --nslist uts --exact laggard)")
-    slurm.run("kill $(pgrep --exact stepper)")
+    # The last steps are then lost to that rank's death, which must not hide that others can be had.
+    slurm.on("n2", "kill -STOP $(pgrep --ns $$ --nslist uts --exact stepper)")
+    wait_until(lambda: steps_done(tmp_path, 1) > steps_done(tmp_path, 3) + 2)
+    slurm.run("kill -KILL $(pgrep --exact stepper)")
     output = tmp_path / "job.out"
-    wait_until(lambda: "waiting for the rows of n1" in output.read_text())
+    wait_until(lambda: "waiting for the rows of n1" in output.read_text() or not slurm.run("squeue --noheader"))
     slurm.on("n1", "kill -CONT $(pgrep --ns $$ --nslist uts --exact laggard)")
     wait_for_jobs(slurm, wait_until)
     laggard(*shlex.split(output.read_text().split("To complete it, run:\n")[1].splitlines()[0])[1:])

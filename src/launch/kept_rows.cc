@@ -110,6 +110,17 @@ void discard_kept_rows(const wire::Launch& launch, const std::string& host) {
   fs::remove(launch.spare_folder(), ignored);
 }
 
+size_t count_kept_rings(const std::vector<fs::path>& rows) {
+  size_t rings = 0;
+  for (const fs::path& host : hosts_in(rows)) {
+    std::error_code discarded;
+    for (const fs::directory_entry& entry : fs::directory_iterator(host, discarded)) {
+      rings += entry.path().extension() == ".ring";
+    }
+  }
+  return rings;
+}
+
 void complete_run(const Completion& completion) {
   const std::vector<fs::path> hosts = hosts_in(completion.rows);
   std::vector<fs::path> folders = completion.folders;

@@ -24,6 +24,9 @@ std::string keep_rows_on_disk(const wire::Launch& launch, const std::string& hos
 // Those of all hosts if `host` is empty. Does not throw.
 void discard_kept_rows(const wire::Launch& launch, const std::string& host);
 
+// How many ranks have rows in those folders.
+size_t count_kept_rings(const std::vector<std::filesystem::path>& rows);
+
 // Any of the folders may be absent.
 struct Completion {
   std::vector<std::filesystem::path> rows;

@@ -1,6 +1,7 @@
 #include "launch/outcome.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "launch/kept_rows.h"
 #include "launch/protocol/assignment.h"
@@ -27,6 +28,17 @@ std::vector<fs::path> store_folders_of(const wire::Launch& launch) {
   return folders;
 }
 
+// Another host may have written it, before the last rows came. The very last step may have another
+// cause, such as a rank's death.
+bool ends_in_missing_rows(const query::Trace& trace) {
+  const auto& windows = trace.windows();
+  const auto last_saved =
+      std::find_if(windows.rbegin(), windows.rend(), std::mem_fn(&query::Window::saved));
+  return std::any_of(windows.rbegin(), last_saved, [](const query::Window& window) {
+    return window.gap->cause == format::Gap::MISSING;
+  });
+}
+
 class TraceWriter {
  public:
   TraceWriter(const wire::Launch& launch, const fs::path& secret_file)
@@ -37,8 +49,10 @@ class TraceWriter {
   wire::Outcome write() const {
     wire::Outcome outcome;
     try {
+      const size_t kept_rings =
+          launch_.assignment().ended() ? 0 : count_kept_rings(rows_folders_of(launch_));
       write_somewhere(outcome);
-      if (!outcome.trace().empty()) check(query::Trace::open_file(outcome.trace()));
+      if (!outcome.trace().empty()) check(query::Trace::open_file(outcome.trace()), kept_rings);
       outcome.set_verified(true);
       discard_kept_rows(launch_, "");
     } catch (const std::exception& error) {
@@ -94,14 +108,14 @@ class TraceWriter {
                   .out = out});
   }
 
-  void check(const query::Trace& trace) const {
+  void check(const query::Trace& trace, size_t kept_rings) const {
     const std::vector<std::string> damage = query::find_damage(trace, query::Depth::kChecksums);
     if (!damage.empty()) throw Error("the trace was damaged as it was written: {}", damage.front());
     if (!trace.ended()) throw Error("the trace was copied without its end");
     if (launch_.assignment().ended() || launch_.lasting_stores()) return;
     // Those rows may yet come, from a host that was cut off.
-    const bool lacks_rows = !trace.windows().empty() && !trace.windows().back().saved() &&
-                            trace.windows().back().gap->cause == format::Gap::MISSING;
+    const bool lacks_rows =
+        (trace.state() != "finished" && kept_rings < trace.ranks()) || ends_in_missing_rows(trace);
     if (lacks_rows || trace.state() == "closed") {
       throw Error(
           "the trace lacks its last steps, because some hosts' rows have not come. They keep them "
