@@ -61,6 +61,21 @@ def test_the_exit_status_is_the_applications(laggard, ending, status):
     require_steps(laggard, "t.lag", RANKS, 9)
 
 
+@unsanitized
+def test_a_program_may_load_its_own_copy_of_the_library(laggard, tmp_path):
+    shutil.copy(laggard.path.with_name("liblaggard.so"), tmp_path / "own.so")
+    program = """
+import ctypes
+own = ctypes.CDLL("./own.so")
+own.laggard_init(0, 1)
+for step in range(5):
+    own.laggard_add(own.laggard_region(b"work", 0), ctypes.c_int64(1_000_000 + step))
+    own.laggard_step()
+"""
+    laggard("run", "--out", "t.lag", "--", sys.executable, "-c", program)
+    require_steps(laggard, "t.lag", 1, 5)
+
+
 def test_arguments_and_streams_pass_through_untouched(laggard, tmp_path):
     (tmp_path / "input").write_text("typed\n")
     words = ["--out", "a b", "", "[x,y]", "--", "--help", "report", "$HOME"]

@@ -3,6 +3,8 @@ file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_library(laggard_shared SHARED ${sources})
 add_library(laggard_static STATIC ${sources})
 laggard_in_application(laggard_shared EXPORTS exports.map)
+# A program may load a copy of its own beside the preloaded one, and each must call only itself.
+target_link_options(laggard_shared PRIVATE LINKER:-Bsymbolic-functions)
 laggard_compile_as_recorder(laggard_static)
 add_library(Laggard::laggard ALIAS laggard_shared)
 add_library(Laggard::static ALIAS laggard_static)
