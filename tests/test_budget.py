@@ -110,3 +110,15 @@ def test_quiet_regions_keep_their_bound_while_noisy_ones_give_way(laggard):
         bounds = np.array([bound or 1 for bound in window["region_errors"]])
         assert (bounds[4:] == 0.1).all() and bounds.max() == (window["region_error"] or 1) > 0.25
         assert (np.abs(plane - truth) <= np.minimum(bounds * truth.max(axis=0), 0.02 * truth.max())).all()
+
+
+def test_single_steps_follow_their_sums_inside_widened_windows(laggard):
+    random = np.random.default_rng(5)
+    values = random.uniform(1e8, 2e8, (1, 600, 2)) * random.uniform(1, 3, (64, 1, 2))
+    values = (values * random.normal(1, 0.04, values.shape)).astype(np.int64)
+    np.save(laggard.folder / "in.npy", values)
+    laggard("replay", "in.npy", "--budget", "12kB", "--out", "t.lag")
+    assert len(laggard.json("windows", "t.lag")) < 32
+    assert "--each-step" in laggard("export", "t.lag", "--out", "windows.npy").stderr
+    laggard("export", "t.lag", "--each-step", "--out", "steps.npy")
+    assert np.std(np.load(laggard.folder / "steps.npy") / values) < 0.05

@@ -131,3 +131,24 @@ def test_stragglers_and_the_report_match_the_command_line(package, laggard):
     assert trace.stragglers().to_dict("records") == laggard.json("stragglers", "t.lag")
     assert 110 in trace.stragglers(slice(100, None))["first_step"].tolist()
     assert trace.report() == laggard.json("report", "t.lag")[0]
+
+
+@pytest.mark.parametrize("kind", ["widened", "gaps", "coupled"])
+def test_each_step_has_a_plane_with_honest_errors(package, laggard, samples, kind):
+    trace = package.open(samples / f"{kind}.lag")
+    values, errors = trace.values(each_step=True), trace.errors(each_step=True)
+    laggard("export", samples / f"{kind}.lag", "--each-step", "--out", "steps.npy")
+    np.testing.assert_array_equal(np.load(laggard.folder / "steps.npy"), values)
+    rows = pd.read_csv(io.StringIO(laggard("export", samples / f"{kind}.lag", "--each-step", "--steps", "5-10",
+                                           "--ranks", "7", "--regions", "0").stdout))
+    np.testing.assert_array_equal(rows[["first_step", "ns", "error_ns"]].T,
+                                  [range(5, 11), values[5:11, 7, 0], errors[5:11, 7, 0]])
+    np.testing.assert_array_equal(trace.values(6, 7, each_step=True), values[6, 7])
+
+    windows = trace.windows()
+    saved = np.repeat(windows["state"] == "saved", windows["steps"]).to_numpy()
+    assert len(values) == trace.steps and np.isnan(values[~saved]).all()
+    truth = np.fromfile(samples / f"{kind}.truth", np.int64).reshape(-1, *values.shape[:0:-1]).transpose(0, 2, 1)
+    saved = np.flatnonzero(saved)
+    assert (np.abs(values[saved] - truth[saved]) <= errors[saved]).all()
+    assert ((errors[:5] == 0).sum(axis=1) >= 10).any()

@@ -243,6 +243,15 @@ laggard_reader_result laggard_reader_reopen(const laggard_reader_trace* trace,
   });
 }
 
+laggard_reader_result laggard_reader_by_step(const laggard_reader_trace* trace,
+                                             const laggard_reader_selection* selection,
+                                             laggard_reader_trace** opened) {
+  return answer([&] {
+    *opened = new laggard_reader_trace{trace->by_step({selection->first_step, selection->steps})};
+    return "";
+  });
+}
+
 void laggard_reader_close(laggard_reader_trace* trace) { delete trace; }
 
 laggard_reader_result laggard_reader_info(const laggard_reader_trace* trace) {

@@ -88,6 +88,10 @@ laggard_reader_result laggard_reader_open(const char* name, const char* cluster_
 // Opens a second trace with all that has been saved by now.
 laggard_reader_result laggard_reader_reopen(const laggard_reader_trace* trace,
                                             laggard_reader_trace** opened);
+// Opens a second trace in which each selected step is a window, for its values alone.
+laggard_reader_result laggard_reader_by_step(const laggard_reader_trace* trace,
+                                             const laggard_reader_selection* selection,
+                                             laggard_reader_trace** opened);
 void laggard_reader_close(laggard_reader_trace* trace);
 
 // These answer in JSON.

@@ -32,6 +32,7 @@ struct Flags {
   std::string format;
   std::filesystem::path out = "-";
   bool times = false;
+  bool each_step = false;
 };
 
 const Format& choose_format(const Flags& flags) {
@@ -78,6 +79,14 @@ void tell_what_was_written(const Flags& flags, const query::Trace& trace,
       "Each region's ten slowest are exact; the rest are within {:g}% of their window's maximum.\n",
       printable(flags.out.string()), windows.size(), windows.size() - saved, selection.rank_count(),
       selection.columns.size(), query::cuts_text(trace), trace.header().window_error_ppm() / 1e4);
+  const auto is_widened = [&](const query::Window& window) {
+    return window.saved() && trace.block(window.block).whole(window).steps.count > 1;
+  };
+  if (std::ranges::any_of(windows, is_widened)) {
+    fmt::print(stderr, "The budget summed some steps into windows. {}\n",
+               flags.each_step ? "That bound holds for their sums; the single steps are estimates."
+                               : "--each-step estimates the single steps.");
+  }
 }
 
 // Makes a pipe or a device such as /dev/null the standard output. Writing there replaces nothing.
@@ -95,8 +104,9 @@ int run(const Flags& flags) {
   if (flags.times && format.name == "npy") {
     throw Error("npy holds only values; `laggard windows --json` has the time of each plane");
   }
-  const query::Trace trace = flags.trace.open();
+  query::Trace trace = flags.trace.open();
   const query::Selection selection = flags.trace.selection(trace);
+  if (flags.each_step) trace = trace.by_step(selection.steps);
   if (goes_to_stdout(flags.out)) {
     if (format.name == "npy" && isatty(STDOUT_FILENO) != 0)
       throw Error("npy is binary: give --out");
@@ -125,6 +135,8 @@ Action define(CLI::App& app) {
       ->type_name("FILE");
   app.add_flag("--times", flags->times,
                "In csv and jsonl, add each window's cut, beginning and length");
+  app.add_flag("--each-step", flags->each_step,
+               "Give single steps, as estimates where the budget summed them into windows");
   app.footer(
       "Examples:\n"
       "  laggard export run.lag --ranks 17 --out rank17.csv\n"

@@ -48,6 +48,9 @@ BlockReader::BlockReader(const Trace& trace, size_t block)
     : trace_(trace), block_(trace.block(block)), summary_(read_summary(trace, block)) {
   all_zero_.listed = std::min(kSlowest, trace.ranks());
   for (uint32_t rank = 0; rank < all_zero_.listed; ++rank) all_zero_.entries[rank].rank = rank;
+  for (size_t plane = 0; plane < summary_.windows.planes(); ++plane) {
+    maxima_ns_.push_back(summary_.windows.max_ns(plane));
+  }
 }
 
 const Tally& BlockReader::tally(const Tallies& tallies, size_t plane, size_t column) const {
@@ -58,9 +61,8 @@ const Tally& BlockReader::tally(const Tallies& tallies, size_t plane, size_t col
 int64_t BlockReader::tolerance_ns(size_t plane, size_t column) const {
   const std::optional<size_t> own = block_.region_of(column);
   if (!own) return 0;
-  const Tallies& tallies = summary_.windows;
-  return block_.shape.bounds.tolerance(*own, tallies.max_ns(plane),
-                                       tallies.at(plane, *own).max_ns());
+  return block_.shape.bounds.tolerance(*own, maxima_ns_[plane],
+                                       summary_.windows.at(plane, *own).max_ns());
 }
 
 const codec::BlockDecoder& BlockReader::decoder() const {

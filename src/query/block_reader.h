@@ -52,6 +52,7 @@ class BlockReader {
   const Block& block_;
   Summary summary_;
   Tally all_zero_;
+  std::vector<int64_t> maxima_ns_;  // Of each window.
   mutable std::mutex decoder_mutex_;
   mutable std::unique_ptr<const codec::BlockDecoder> decoder_;
 };

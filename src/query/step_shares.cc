@@ -1,7 +1,6 @@
 #include "query/step_shares.h"
 
 #include <algorithm>
-#include <limits>
 
 namespace laggard::query {
 namespace {
@@ -17,7 +16,8 @@ double unlisted_ns(const Tally& tally) {
 StepShares::StepShares(const BlockReader& reader, const Window& window, size_t column)
     : first_step_(window.steps.first),
       steps_(window.steps.count,
-             {1.0 / static_cast<double>(window.steps.count), std::numeric_limits<int64_t>::max()}) {
+             {1.0 / static_cast<double>(window.steps.count),
+              reader.tally(reader.summary().windows, window.plane, column).max_ns()}) {
   const Summary& summary = reader.summary();
   const bool keeps_lists = window.steps.count == 1 || reader.block().shape.step_lists;
   const auto tally_of = [&](size_t step) -> const Tally& {
@@ -75,6 +75,10 @@ void StepShares::share_out(uint64_t step, RankRange ranks, std::span<const int64
 bool StepShares::is_exact(uint64_t step, uint32_t rank) const {
   const auto found = listed_.find(rank);
   return found != listed_.end() && found->second.ns_of_step.contains(step);
+}
+
+int64_t StepShares::error_ns(uint64_t step, uint32_t rank, int64_t ns) const {
+  return is_exact(step, rank) ? 0 : std::max(ns, steps_[step - first_step_].most_ns - ns);
 }
 
 void share_out_steps(const Trace& trace, const BlockReader& reader, const Grid& windows,

@@ -15,6 +15,7 @@ namespace {
 
 // Beyond any run, and low enough that no sum of steps overflows.
 constexpr uint64_t kMostSteps = uint64_t{1} << 62;
+constexpr uint64_t kMostSingleSteps = 50'000'000;  // Their windows take 2.4 GB.
 constexpr size_t kMostColumns = 32 * kMaxRegions;
 
 void require(bool holds, const format::RecordHead& head) {
@@ -52,6 +53,13 @@ StepRange Block::steps() const {
   return {shape.windows.front().first, shape.windows.back().end() - shape.windows.front().first};
 }
 
+Window Block::whole(const Window& window) const {
+  Window whole = window;
+  whole.steps = shape.windows[window.plane];
+  whole.step_plane -= window.steps.first - whole.steps.first;
+  return whole;
+}
+
 std::optional<size_t> Block::region_of(size_t column) const {
   if (column < columns.size() && columns[column] == column) return column;
   const auto found = std::ranges::find(columns, column);
@@ -72,6 +80,29 @@ bool Trace::refresh() {
   const std::vector<format::RecordHead> heads = source_->heads(next_record_);
   for (const format::RecordHead& head : heads) take(head);
   return !heads.empty();
+}
+
+Trace Trace::by_step(StepRange steps) const {
+  steps = steps.within({0, this->steps()});
+  if (steps.count > kMostSingleSteps) {
+    throw Error("{} steps are too many to take one by one; select at most {}", steps.count,
+                kMostSingleSteps);
+  }
+  Trace split = *this;
+  split.windows_.clear();
+  for (Window window : windows_) {
+    for (const uint64_t end = window.steps.end(); window.steps.first < end;) {
+      const uint64_t first = window.steps.first;
+      const uint64_t next = first < steps.first   ? steps.first
+                            : first < steps.end() ? first + 1
+                                                  : end;
+      window.steps.count = std::min(next, end) - first;
+      split.windows_.push_back(window);
+      window.step_plane += window.steps.count;
+      window.steps.first += window.steps.count;
+    }
+  }
+  return split;
 }
 
 void Trace::take(const format::RecordHead& head) {

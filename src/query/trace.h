@@ -69,6 +69,8 @@ struct Block {
   Cut cut() const { return tick_ns == 0 ? Cut::kSteps : Cut::kClock; }
   // From its first saved step to its last.
   StepRange steps() const;
+  // The stored window that `window` is, or in Trace::by_step() a part of.
+  Window whole(const Window& window) const;
   // The place in shape.regions of one of the trace's columns. Empty if that is all zero here.
   std::optional<size_t> region_of(size_t column) const;
 };
@@ -82,6 +84,11 @@ class Trace {
   // Takes in what was saved since, and returns whether there was any. Columns, blocks and windows
   // keep their places; only a gap at the very end may grow.
   bool refresh();
+
+  // A copy for query/values.h and the exports, in which each of `steps` is a window or a gap of its
+  // own. Their values are then shared out from the stored windows'. Throws Error if they are too
+  // many.
+  Trace by_step(StepRange steps) const;
 
   const format::Header& header() const { return header_; }
   // That of its newest record.

@@ -11,6 +11,7 @@
 #include "query/borrowed_grid.h"
 #include "query/lists.h"
 #include "query/parallel.h"
+#include "query/row_writer.h"
 
 namespace laggard::query {
 namespace {
@@ -32,42 +33,15 @@ struct TileRanks {
   size_t place;
 };
 
-void copy_values(const Grid& grid, size_t plane, std::span<const uint32_t> ranks,
-                 std::span<const size_t> columns, double* out) {
-  // A few ranks at a time, so that their rows stay in the cache while the columns are filled in.
-  constexpr size_t kRanksAtOnce = 32;
-  const uint32_t tile_first = grid.ranks().first;
-  for (size_t first = 0; first < ranks.size(); first += kRanksAtOnce) {
-    const size_t end = std::min(first + kRanksAtOnce, ranks.size());
-    for (size_t c = 0; c < columns.size(); ++c) {
-      const std::span<const int64_t> line = grid.line(plane, columns[c]);
-      for (size_t r = first; r < end; ++r) {
-        out[r * columns.size() + c] = static_cast<double>(line[ranks[r] - tile_first]);
-      }
-    }
-  }
-}
-
-void write_errors(const BlockReader& reader, size_t plane, std::span<const uint32_t> ranks,
-                  std::span<const size_t> columns, double* out) {
-  for (size_t c = 0; c < columns.size(); ++c) {
-    const auto tolerance = static_cast<double>(reader.tolerance_ns(plane, columns[c]));
-    for (size_t r = 0; r < ranks.size(); ++r) out[r * columns.size() + c] = tolerance;
-    for (const RankValue& exact :
-         reader.tally(reader.summary().windows, plane, columns[c]).slowest()) {
-      const auto found = std::ranges::lower_bound(ranks, exact.rank);
-      if (found == ranks.end() || *found != exact.rank) continue;
-      out[(found - ranks.begin()) * columns.size() + c] = 0;
-    }
-  }
-}
-
 // Up to `most` leading windows. Stops short of cutting a block, which would be decoded twice.
 std::span<const Window> next_batch(std::span<const Window> windows, size_t most) {
   if (windows.size() <= most) return windows;
   const Window& next = windows[most];
-  const bool can_stop_short = next.saved() && next.plane < most;
-  return windows.first(can_stop_short ? most - next.plane : most);
+  const auto is_earlier = [&](const Window& window) {
+    return !window.saved() || !next.saved() || window.block != next.block;
+  };
+  const auto first_of_block = std::ranges::find_if_not(windows.first(most), is_earlier);
+  return windows.first(first_of_block == windows.begin() ? most : first_of_block - windows.begin());
 }
 
 Selection narrowed(Selection selection, std::span<const Window> windows) {
@@ -90,7 +64,10 @@ void visit_by_way_of_a_file(const Trace& trace, const Selection& selection,
   });
 
   std::optional<BlockReader> reader;
-  if (with_errors && windows[0].saved()) reader.emplace(trace, windows[0].block);
+  std::optional<RowWriter> rows;
+  if (with_errors && windows[0].saved()) {
+    rows.emplace(reader.emplace(trace, windows[0].block), selection.columns);
+  }
   const std::vector<uint32_t> all_ranks = selection.rank_list();
   const size_t rows_at_once = std::min(most_rows, kMostRowsReadBack);
   std::vector<double> ns, error_ns;
@@ -102,7 +79,7 @@ void visit_by_way_of_a_file(const Trace& trace, const Selection& selection,
       const std::string bytes = file.read(offset, ns.size() * sizeof(double));
       std::ranges::copy(bytes, reinterpret_cast<char*>(ns.data()));
       error_ns.assign(with_errors ? ns.size() : 0, kNan);
-      if (reader) write_errors(*reader, window.plane, some, selection.columns, error_ns.data());
+      if (rows) rows->write_errors(window, some, ns.data(), error_ns.data());
       visit({{&window, 1}, some, ns, error_ns});
       offset += bytes.size();
       ranks = ranks.subspan(some.size());
@@ -146,12 +123,12 @@ void read_values(const Trace& trace, const Selection& selection, std::span<doubl
   }
   for_each_tile(trace, selection, [&](const DecodedTile& tile) {
     const TileRanks own(ranks, tile.grid.ranks());
+    RowWriter rows(tile.reader, columns);
     for (const Window& window : tile.windows) {
       if (!window.saved()) continue;
       const size_t first = (&window - windows.data()) * plane_size + own.place * columns.size();
-      copy_values(tile.grid, window.plane, own.ranks, columns, &ns[first]);
-      if (error_ns.empty()) continue;
-      write_errors(tile.reader, window.plane, own.ranks, columns, &error_ns[first]);
+      rows.write_values(window, tile.grid, own.ranks, &ns[first]);
+      if (!error_ns.empty()) rows.write_errors(window, own.ranks, &ns[first], &error_ns[first]);
     }
   });
 }
@@ -174,9 +151,10 @@ void for_each_run(const Trace& trace, const Selection& selection,
   for_each_tile(trace, selection, [&](const DecodedTile& tile) {
     const TileRanks own(ranks, tile.grid.ranks());
     std::vector<double> ns(own.ranks.size() * columns);
+    RowWriter rows(tile.reader, selection.columns);
     for (const Window& window : tile.windows) {
       if (!window.saved()) continue;
-      copy_values(tile.grid, window.plane, own.ranks, selection.columns, ns.data());
+      rows.write_values(window, tile.grid, own.ranks, ns.data());
       visit(start_of(window, own.place), ns);
     }
   });

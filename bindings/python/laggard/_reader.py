@@ -72,13 +72,20 @@ def _call(name: str, *arguments: object) -> Any:
     return memory
 
 
+class _Handle(ctypes.c_void_p):
+    """One of the reader's traces, which is closed when nothing refers to it any more."""
+
+    def __init__(self, opener: str, *arguments: object) -> None:
+        super().__init__()
+        _call(opener, *arguments, ctypes.byref(self))
+        weakref.finalize(self, _library.laggard_reader_close, ctypes.c_void_p(self.value)).atexit = False
+
+
 class Snapshot:
     """A trace as it was at one moment."""
 
     def __init__(self, opener: str, *arguments: object) -> None:
-        self._handle = ctypes.c_void_p()
-        _call(opener, *arguments, ctypes.byref(self._handle))
-        weakref.finalize(self, _library.laggard_reader_close, self._handle).atexit = False
+        self._handle = _Handle(opener, *arguments)
         self.info: dict[str, Any] = self.json("info")
         self.regions: list[str] = [region["name"] for region in self.info["regions"]]
         self.groups: dict[str, NDArray[np.int64]] = {
@@ -99,10 +106,12 @@ class Snapshot:
     def records(self, name: str, dtype: np.dtype[Any], selection: Selection, *flags: bool) -> NDArray[Any]:
         return np.frombuffer(_call(name, self._handle, ctypes.byref(selection), *map(ctypes.c_bool, flags)), dtype)
 
-    def values(self, selection: Selection, errors: bool) -> NDArray[np.float64]:
-        """The values by window, rank and column, or else their errors."""
-        ns = np.empty((self.json("window_count", selection), selection.rank_count, selection.column_count))
+    def values(self, selection: Selection, errors: bool, each_step: bool) -> NDArray[np.float64]:
+        """The values by window or step, rank and column, or else their errors."""
+        handle = _Handle("by_step", self._handle, ctypes.byref(selection)) if each_step else self._handle
+        planes = int(_call("window_count", handle, ctypes.byref(selection)).raw)
+        ns = np.empty((planes, selection.rank_count, selection.column_count))
         error_ns = np.empty_like(ns) if errors else None
         targets = [None if array is None else ctypes.c_void_p(array.ctypes.data) for array in (ns, error_ns)]
-        _call("values", self._handle, ctypes.byref(selection), ctypes.c_size_t(ns.size), *targets)
+        _call("values", handle, ctypes.byref(selection), ctypes.c_size_t(ns.size), *targets)
         return ns if error_ns is None else error_ns

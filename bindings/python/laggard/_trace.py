@@ -62,14 +62,14 @@ def _nesting(snapshot: Snapshot) -> NDArray[np.float64]:
 
 
 def _array(
-    snapshot: Snapshot, steps: Steps, ranks: Ranks, regions: Regions, group: Group, inclusive: bool, errors: bool
+    snapshot: Snapshot, steps: Steps, ranks: Ranks, regions: Regions, group: Group, inclusive: bool, **what: bool
 ) -> NDArray[np.float64]:
     if inclusive:
         nesting = _nesting(snapshot)[:, columns_of(regions, snapshot.regions)]
         inner = np.flatnonzero(nesting.any(axis=1))
-        values = snapshot.values(_select(snapshot, steps, ranks, inner, group), errors) @ nesting[inner]
+        values = snapshot.values(_select(snapshot, steps, ranks, inner, group), **what) @ nesting[inner]
     else:
-        values = snapshot.values(_select(snapshot, steps, ranks, regions, group), errors)
+        values = snapshot.values(_select(snapshot, steps, ranks, regions, group), **what)
     wanted = _ranks(snapshot, ranks, group_of(group, list(snapshot.groups)))
     if np.any(np.diff(wanted) <= 0):
         values = values[:, np.unique(wanted, return_inverse=True)[1]]
@@ -144,12 +144,14 @@ class Trace:
         *,
         group: Group = None,
         inclusive: bool = False,
+        each_step: bool = False,
     ) -> NDArray[np.float64]:
         """An array by window, rank and region: one plane for each row of windows(steps), all NaN for a gap.
 
-        With `inclusive`, each region's time includes that of the regions inside it.
+        With `inclusive`, each region's time includes that of the regions inside it. With `each_step`, there is a
+        plane for each step instead, which is an estimate where the budget summed steps into a window.
         """
-        return _array(self._snapshot, steps, ranks, regions, group, inclusive, errors=False)
+        return _array(self._snapshot, steps, ranks, regions, group, inclusive, errors=False, each_step=each_step)
 
     def errors(
         self,
@@ -159,9 +161,10 @@ class Trace:
         *,
         group: Group = None,
         inclusive: bool = False,
+        each_step: bool = False,
     ) -> NDArray[np.float64]:
         """The most by which each of values() can be off: zero where it is exact."""
-        return _array(self._snapshot, steps, ranks, regions, group, inclusive, errors=True)
+        return _array(self._snapshot, steps, ranks, regions, group, inclusive, errors=True, each_step=each_step)
 
     def __getitem__(self, key: Steps | tuple[Steps, Ranks] | tuple[Steps, Ranks, Regions]) -> NDArray[np.float64]:
         """trace[steps, ranks, regions] is trace.values(steps, ranks, regions)."""
