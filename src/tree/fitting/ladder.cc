@@ -165,7 +165,9 @@ class LadderBuilder {
       return block_.summary_bytes / steps_ * (step_lists && width > 1 ? width + 1 : 1);
     };
     const auto bytes_of = [&](uint32_t width) { return values_of(width) + lists_of(width); };
-    for (Widening& widening : widenings_of(block_.shape, block_.noise, bytes_of)) {
+    const wire::Noise noise =
+        step_lists ? block_.noise : without_sums(block_.noise, block_.shape, block_.tallies);
+    for (Widening& widening : widenings_of(block_.shape, noise, bytes_of)) {
       Rung rung = rung_of(notches);
       rung.value_bytes = level_bytes(notches);
       for (const uint32_t width : widening.widths) {

@@ -174,6 +174,21 @@ wire::Noise measure_noise(const BlockShape& shape, const Tallies& tallies, const
   return noise;
 }
 
+wire::Noise without_sums(wire::Noise noise, const BlockShape& shape, const Tallies& tallies) {
+  for (size_t later = 0; later < tallies.planes(); ++later) {
+    for (size_t step = 0; step < later; ++step) {
+      const auto max_ns =
+          static_cast<double>(std::min(tallies.max_ns(step), tallies.max_ns(later)) + 1);
+      float& unlikeness = noise.mutable_unlikeness()->at(pair_of(step, later));
+      for (size_t region = 0; region < tallies.regions(); ++region) {
+        const __int128 more_ns = tallies.at(later, region).sum_ns - tallies.at(step, region).sum_ns;
+        unlikeness += std::pow(static_cast<double>(more_ns) / max_ns, 2) / shape.tiling.ranks;
+      }
+    }
+  }
+  return noise;
+}
+
 wire::Noise no_noise(const BlockShape& shape) {
   const size_t notches = notches_from(shape.bounds.region_ppm.value_or(0)).size();
   wire::Noise noise;

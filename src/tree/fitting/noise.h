@@ -23,6 +23,9 @@ wire::Noise no_noise(const BlockShape& shape);
 // Throws Error unless `more` is of the same block.
 void add_noise(wire::Noise& sum, const wire::Noise& more);
 
+// For windows that keep no sums of their steps, which then differ by those too.
+wire::Noise without_sums(wire::Noise noise, const BlockShape& shape, const Tallies& tallies);
+
 // Where Noise.unlikeness has two saved steps, by their places in the block.
 inline int pair_of(size_t earlier, size_t later) {
   return static_cast<int>(later * (later - 1) / 2 + earlier);
