@@ -42,7 +42,8 @@ def test_windows_widen_past_a_block_before_any_gap(laggard):
 def test_lists_go_before_any_gap(laggard):
     windows, size = simulate(laggard, "--budget", "100kB")
     assert size <= 100_000
-    assert all(window["state"] == "saved" and not window["step_lists"] for window in windows)
+    assert all(window["state"] == "saved" and window["step_lists"] == (window["steps"] == 1) for window in windows)
+    assert len(windows) < 128
 
 
 @pytest.mark.parametrize("budget", [7_000, 20_000, 300_000])
