@@ -3,7 +3,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <atomic>
+#include <random>
 #include <thread>
 
 #include "model/error.h"
@@ -58,6 +60,25 @@ TEST(EventLoop, CarriesEmptySmallAndLargeMessagesInOrder) {
   EchoServer server("secret");
   EventLoop client({.secret = "secret", .listen = {}});
   const std::vector<std::string> sent = {"", "hello", std::string(5'000'000, 'x'), "after"};
+  for (const std::string& text : sent) say(client, server.address(), text);
+  Inbox inbox;
+  ASSERT_TRUE(client.run_until(
+      inbox, [&] { return inbox.messages.size() == sent.size(); }, kPatience));
+  EXPECT_TRUE(inbox.messages == sent);
+}
+
+TEST(EventLoop, CarriesMessagesThatEndAnywhereInARecordOrAWrite) {
+  EchoServer server("secret");
+  EventLoop client({.secret = "secret", .listen = {}});
+  std::mt19937 random(1);
+  std::vector<std::string> sent;
+  for (int bits = 0; bits <= 19; ++bits) {
+    for (int more = -6; more <= 6; ++more) {
+      std::string& text = sent.emplace_back(std::max((1 << bits) + more, 0), '\0');
+      std::ranges::generate(text, [&] { return static_cast<char>(random()); });
+    }
+  }
+  std::ranges::shuffle(sent, random);
   for (const std::string& text : sent) say(client, server.address(), text);
   Inbox inbox;
   ASSERT_TRUE(client.run_until(

@@ -2,9 +2,9 @@
 
 #include <netinet/tcp.h>
 
+#include <algorithm>
 #include <array>
 #include <boost/asio/connect.hpp>
-#include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
 
 #include "model/error.h"
@@ -23,6 +23,10 @@ constexpr size_t kMaxQueuedBytes = 2 * kMaxMessageBytes;
 // Roles that start together dial each other before all of them listen.
 constexpr int kQuickRedials = 6;
 constexpr Time kFirstRedialDelay = 2ms;
+// Each call of the kernel costs as much as moving 20 KB. So much still fits in a core's own cache.
+constexpr size_t kMostBytesAtOnce = size_t{256} << 10;
+// An idle link reads into this much, and a shorter message shares a record with its neighbours.
+constexpr size_t kSmallBytes = size_t{8} << 10;
 
 void tune(asio::ip::tcp::socket& socket) {
   const auto set = [&](int level, int option, int value) {
@@ -39,18 +43,33 @@ void tune(asio::ip::tcp::socket& socket) {
 
 template <typename Next>
 auto Link::then(Next next) {
-  return [self = shared_from_this(), next](const error_code& error, auto&&...) {
+  return [self = shared_from_this(), next](const error_code& error, auto... results) {
     if (error) return self->fail(error.message());
-    if (!self->broken_) next();
+    if (!self->broken_) next(results...);
   };
+}
+
+template <typename Step>
+bool Link::attempt(Step step) {
+  try {
+    return step();
+  } catch (const Error& error) {
+    // The alert tells the peer why, if it can go at once.
+    error_code ignored;
+    socket_.non_blocking(true, ignored);
+    if (writing_.empty()) socket_.write_some(asio::buffer(session_.outgoing()), ignored);
+    fail(error.what());
+    return false;
+  }
 }
 
 Link::Link(Owner& owner, Address peer, asio::ip::tcp::socket socket, Tls& tls)
     : owner_(owner),
       peer_(std::move(peer)),
-      stream_(std::move(socket), tls.context()),
-      resolver_(stream_.get_executor()),
-      timer_(stream_.get_executor()) {}
+      socket_(std::move(socket)),
+      session_(tls),
+      resolver_(socket_.get_executor()),
+      timer_(socket_.get_executor()) {}
 
 void Link::dial(Time delay) {
   if (delay > Time::zero() && quick_redials_ == 0) quick_redials_ = kQuickRedials;
@@ -60,7 +79,7 @@ void Link::dial(Time delay) {
 
 void Link::accept() {
   limit_opening_time();
-  handshake(asio::ssl::stream_base::server);
+  start(TlsSession::Side::kAccepting);
 }
 
 void Link::connect() {
@@ -77,22 +96,20 @@ void Link::connect() {
       return dial(kFirstRedialDelay * (1 << quick_redials_++));
     }
     if (error) return fail(error.message());
-    // No authority is trusted, so a server that offers a certificate instead of the key is refused.
-    stream_.set_verify_mode(asio::ssl::verify_peer);
-    handshake(asio::ssl::stream_base::client);
+    start(TlsSession::Side::kDialling);
   };
   // The resolver would start a thread even for an address that is a number.
   error_code is_a_name;
   const asio::ip::address number = asio::ip::make_address(place.host, is_a_name);
   if (!is_a_name) {
-    return asio::async_connect(stream_.lowest_layer(),
-                               std::array{asio::ip::tcp::endpoint(number, place.port)}, connected);
+    return asio::async_connect(socket_, std::array{asio::ip::tcp::endpoint(number, place.port)},
+                               connected);
   }
   resolver_.async_resolve(place.host, std::to_string(place.port),
                           asio::ip::resolver_base::numeric_service,
                           [this, connected](const error_code& error, const auto& endpoints) {
                             if (error || broken_) return fail(error.message());
-                            asio::async_connect(stream_.lowest_layer(), endpoints, connected);
+                            asio::async_connect(socket_, endpoints, connected);
                           });
 }
 
@@ -103,34 +120,57 @@ void Link::limit_opening_time() {
   });
 }
 
-void Link::handshake(asio::ssl::stream_base::handshake_type side) {
-  tune(stream_.next_layer());
-  stream_.async_handshake(side, [this, self = shared_from_this()](const error_code& error) {
-    if (error.category() == asio::error::get_ssl_category()) {
-      return fail("it does not share this secret");
-    }
-    if (error || broken_) return fail(error.message());
+void Link::start(TlsSession::Side side) {
+  tune(socket_);
+  session_.start(side);
+  take({});
+}
+
+void Link::read_next() {
+  const bool is_large = incoming_ && incoming_header_.bytes - filled_ > kSmallBytes;
+  const size_t room = is_large ? kMostBytesAtOnce : kSmallBytes;
+  if (std::exchange(received_room_, room) != room) {
+    received_ = std::make_unique_for_overwrite<char[]>(room);
+  }
+  socket_.async_read_some(asio::buffer(received_.get(), room), then([this](size_t bytes) {
+                            take({received_.get(), bytes});
+                          }));
+}
+
+void Link::take(std::string_view bytes) {
+  session_.receive(bytes);
+  if (!open_ && attempt([this] { return session_.shake_hands(); })) {
     open_ = true;
     timer_.cancel();
-    read_header();
-    if (!queue_.empty()) write_next();
+  }
+  if (open_) take_frames();
+  if (broken_) return;
+  write_next();
+  read_next();
+}
+
+// Returns whether all `bytes` are there.
+bool Link::fill(void* place, size_t bytes) {
+  return attempt([&] {
+    while (filled_ < bytes) {
+      const size_t more = session_.read({static_cast<char*>(place) + filled_, bytes - filled_});
+      if (more == 0) return false;
+      filled_ += more;
+    }
+    filled_ = 0;
+    return true;
   });
 }
 
-void Link::read_header() {
-  asio::async_read(stream_, asio::buffer(&incoming_header_, sizeof incoming_header_),
-                   then([this] { read_message(); }));
-}
-
-void Link::read_message() {
-  const size_t bytes = incoming_header_.bytes;
-  if (bytes > kMaxMessageBytes) return fail("it sent a message over the size limit");
-  incoming_ = std::make_unique_for_overwrite<char[]>(bytes);
-  asio::async_read(stream_, asio::buffer(incoming_.get(), bytes), then([this, bytes] {
-                     const auto message = std::move(incoming_);
-                     owner_.on_frame(peer_, incoming_header_.channel, {message.get(), bytes});
-                     read_header();
-                   }));
+void Link::take_frames() {
+  while (!broken_ && (incoming_ || fill(&incoming_header_, sizeof incoming_header_))) {
+    const size_t bytes = incoming_header_.bytes;
+    if (bytes > kMaxMessageBytes) return fail("it sent a message over the size limit");
+    if (!incoming_) incoming_ = std::make_unique_for_overwrite<char[]>(bytes);
+    if (!fill(incoming_.get(), bytes)) return;
+    const auto message = std::move(incoming_);
+    owner_.on_frame(peer_, incoming_header_.channel, {message.get(), bytes});
+  }
 }
 
 void Link::send(Channel channel, Bytes message) {
@@ -140,25 +180,51 @@ void Link::send(Channel channel, Bytes message) {
     return;
   }
   queued_bytes_ += bytes;
-  queue_.push_back({{static_cast<uint32_t>(bytes), channel}, std::move(message)});
-  if (open_ && queue_.size() == 1) write_next();
+  queue_.push_back({channel, std::move(message)});
+  if (open_) write_next();
 }
 
 void Link::write_next() {
-  const Outgoing& frame = queue_.front();
-  const std::array<asio::const_buffer, 2> parts = {asio::buffer(&frame.header, sizeof frame.header),
-                                                   asio::buffer(*frame.message)};
-  asio::async_write(stream_, parts, then([this] {
-                      queued_bytes_ -= queue_.front().message->size();
-                      queue_.pop_front();
-                      if (!queue_.empty()) write_next();
+  if (!writing_.empty() || broken_) return;
+  if (open_) encrypt_queue();
+  std::swap(writing_, session_.outgoing());
+  if (writing_.empty()) {  // An idle link keeps no memory for large messages.
+    writing_.shrink_to_fit();
+    return session_.outgoing().shrink_to_fit();
+  }
+  asio::async_write(socket_, asio::buffer(writing_), then([this](size_t) {
+                      writing_.clear();
+                      write_next();
                     }));
+}
+
+void Link::encrypt_queue() {
+  std::string small;
+  while (!queue_.empty() && session_.outgoing().size() + small.size() < kMostBytesAtOnce) {
+    const auto& [channel, message] = queue_.front();
+    if (encrypted_ == 0) {
+      const FrameHeader header{static_cast<uint32_t>(message->size()), channel};
+      small.append(reinterpret_cast<const char*>(&header), sizeof header);
+    }
+    const auto part = std::string_view(*message).substr(encrypted_, kMostBytesAtOnce);
+    if (part.size() <= kSmallBytes) {
+      small += part;
+    } else {
+      session_.write(std::exchange(small, {}));
+      session_.write(part);
+    }
+    encrypted_ += part.size();
+    if (encrypted_ < message->size()) continue;
+    queued_bytes_ -= std::exchange(encrypted_, 0);
+    queue_.pop_front();
+  }
+  session_.write(small);
 }
 
 void Link::fail(const std::string& why) {
   if (std::exchange(broken_, true)) return;
   error_code ignored;
-  stream_.lowest_layer().close(ignored);
+  socket_.close(ignored);
   timer_.cancel();
   owner_.on_broken(peer_, why);
 }

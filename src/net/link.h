@@ -5,7 +5,6 @@
 #include <utility>  // Boost 1.74's Asio needs it and does not include it.
 
 #include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/ssl/stream.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <deque>
 #include <memory>
@@ -46,35 +45,48 @@ class Link : public std::enable_shared_from_this<Link> {
 #pragma pack(pop)
 
   struct Outgoing {
-    FrameHeader header;
+    Channel channel;
     Bytes message;
   };
 
   // A completion handler that keeps the link alive, and breaks it on an error.
   template <typename Next>
   auto then(Next next);
+  // Runs a step of TLS, and breaks the link if it throws.
+  template <typename Step>
+  bool attempt(Step step);
 
   void connect();
   void limit_opening_time();
-  void handshake(boost::asio::ssl::stream_base::handshake_type side);
-  void read_header();
-  void read_message();
+  void start(TlsSession::Side side);
+  void read_next();
+  void take(std::string_view bytes);
+  bool fill(void* place, size_t bytes);
+  void take_frames();
   void write_next();
+  void encrypt_queue();
   void fail(const std::string& why);
 
   Owner& owner_;
   const Address peer_;
-  boost::asio::ssl::stream<boost::asio::ip::tcp::socket> stream_;
+  boost::asio::ip::tcp::socket socket_;
+  TlsSession session_;
   boost::asio::ip::tcp::resolver resolver_;
   boost::asio::steady_timer timer_;
   int quick_redials_ = 0;
   bool open_ = false;
   bool broken_ = false;
 
+  std::unique_ptr<char[]> received_;
+  size_t received_room_ = 0;
   FrameHeader incoming_header_{};
-  std::unique_ptr<char[]> incoming_;
+  std::unique_ptr<char[]> incoming_;  // Null until the header is whole.
+  size_t filled_ = 0;                 // Of whichever of those two is arriving.
+
   std::deque<Outgoing> queue_;
   size_t queued_bytes_ = 0;
+  size_t encrypted_ = 0;  // Of the first message in the queue.
+  std::string writing_;   // Empty unless a write is under way.
 };
 
 }  // namespace laggard::net
