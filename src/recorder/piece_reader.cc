@@ -4,6 +4,8 @@
 #include <cstring>
 #include <tuple>
 
+#include "recorder/library/warm_up.h"
+
 namespace laggard {
 namespace {
 
@@ -164,6 +166,11 @@ std::optional<Piece> PieceReader::at(uint64_t position) {
   }
   if (piece) piece->after_damage = place != position;
   return piece;
+}
+
+void PieceReader::prefetch(uint64_t position, uint64_t bytes) const {
+  constexpr size_t kLineBytes = 64;  // A piece begins anywhere in its first line.
+  if (position < head_) warm_up(place_of(position), bytes + kLineBytes);
 }
 
 const char* PieceReader::place_of(uint64_t position) const {

@@ -49,6 +49,8 @@ class PieceReader {
 
   // The first sound piece from `position` on. After the last comes the open one, if it was closed.
   std::optional<Piece> at(uint64_t position);
+  // Starts to fetch a piece, which is in the recorder's cache or in none.
+  void prefetch(uint64_t position, uint64_t bytes) const;
   // Whether damage lies between `position` and the end. Needs at(position) to be empty.
   bool ends_in_damage(uint64_t position) const { return position < head_; }
 

@@ -72,6 +72,9 @@ class Sum {
 void RowCutter::seek(Mark mark) {
   if (mark.own_steps < passed_.own_steps || mark.ns < passed_.ns) position_ = pieces_.tail();
   position_ = std::max(position_, pieces_.tail());
+  if (const Bookmark near = bookmark_for(mark.own_steps); near.own_step <= mark.own_steps) {
+    position_ = std::max(position_, near.position);
+  }
   passed_ = mark;
   for (auto piece = pieces_.at(position_);
        piece && lies_before(piece->header, mark) && piece->end_position != UINT64_MAX;
@@ -109,7 +112,9 @@ void RowCutter::cut_step(uint64_t step, uint64_t own_step, size_t regions, std::
       continue;
     }
     position_ = position;
+    pieces_.prefetch(position, header.bytes());
     passed_.own_steps = own_step + 1;
+    if ((own_step + 1) % kBookmarkSteps == 0) bookmark_for(own_step + 1) = {own_step + 1, position};
     if (header.begins_step != 0 && header.coding == PieceHeader::kNarrow &&
         sum.row.lack == Lack::kNone && header.count <= regions) [[likely]] {
       sum.row.regions = header.count;

@@ -3,6 +3,7 @@
 // here are on the ring's clock. One thread at a time.
 #pragma once
 
+#include <array>
 #include <string>
 
 #include "recorder/piece_reader.h"
@@ -27,6 +28,16 @@ class RowCutter {
   int64_t unreleased_ns();
 
  private:
+  // The pieces before `position` are all of earlier steps.
+  struct Bookmark {
+    uint64_t own_step = 0;
+    uint64_t position = 0;
+  };
+  static constexpr uint64_t kBookmarkSteps = 16;
+
+  Bookmark& bookmark_for(uint64_t own_step) {
+    return bookmarks_[own_step / kBookmarkSteps % bookmarks_.size()];
+  }
   // Moves to the first piece that is not wholly before `mark`.
   void seek(Mark mark);
 
@@ -34,6 +45,8 @@ class RowCutter {
   // The pieces before `position_` all lie before `passed_`.
   uint64_t position_;
   Mark passed_{0, INT64_MIN};
+  // For the two blocks that were read last, so that freeing one need not read it again.
+  std::array<Bookmark, 2 * kBlockSteps / kBookmarkSteps + 1> bookmarks_;
 };
 
 }  // namespace laggard

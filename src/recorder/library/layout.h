@@ -209,6 +209,9 @@ Part* part_of(RingHeader* ring, size_t offset) {
   return reinterpret_cast<Part*>(reinterpret_cast<char*>(ring) + offset);
 }
 
+// Multiplying by this spreads a number over the high bits.
+inline constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
+
 uint32_t checksum_of(const void* bytes, size_t size, uint64_t seed);
 
 // Wraps around, since a stray write may have left any values.
@@ -225,10 +228,7 @@ inline uint32_t seal_of(const void* record, size_t size, uint64_t seed = 0) {
 
 // Since version 2, the top of the count of steps tells it from what a stray write leaves.
 inline constexpr uint64_t kStepBits = (uint64_t{1} << 48) - 1;
-inline uint64_t seal_steps(uint64_t steps) {
-  constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
-  return steps | (steps * kGoldenRatio & ~kStepBits);
-}
+inline uint64_t seal_steps(uint64_t steps) { return steps | (steps * kGoldenRatio & ~kStepBits); }
 
 inline size_t piece_bytes(uint32_t regions, bool wide) {
   PieceHeader piece{};
