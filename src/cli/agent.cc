@@ -1,6 +1,5 @@
 #include "agent/agent.h"
 
-#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include <atomic>
@@ -8,6 +7,7 @@
 
 #include "cli/cluster_flags.h"
 #include "cli/command.h"
+#include "cli/freed_memory.h"
 #include "net/event_loop.h"
 #include "paths/named_rings.h"
 #include "store/client.h"
@@ -63,11 +63,7 @@ class EndAwareAgent final : public tree::Agent {
 };
 
 int run_agent(const Flags& flags) {
-  // Otherwise each large message's memory goes back to the kernel, and is faulted in again.
-  constexpr int kKeptBytes = 16 << 20;
-  mallopt(M_MMAP_THRESHOLD, kKeptBytes);
-  mallopt(M_TRIM_THRESHOLD, kKeptBytes);
-
+  keep_freed_memory(16 << 20);  // A few messages.
   const net::Cluster cluster = flags.cluster.cluster_with_run();
   net::EventLoop loop({.secret = net::read_secret_file(cluster.secret_file),
                        .listen = {},

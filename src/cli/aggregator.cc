@@ -2,6 +2,7 @@
 
 #include "cli/cluster_flags.h"
 #include "cli/command.h"
+#include "cli/freed_memory.h"
 #include "cli/run_flags.h"
 #include "launch/process/process.h"
 #include "model/error.h"
@@ -27,6 +28,7 @@ int run_aggregator(const Flags& flags) {
   }
   tree::check_budget(flags.run.settings);
   tree::CrashGuard guard(cluster.run + ' ' + cluster.aggregators[flags.index]);
+  keep_freed_memory(256 << 20);  // A block of 16 tiles, with room to spare.
   net::EventLoop loop(
       {.secret = net::read_secret_file(cluster.secret_file),
        .listen = flags.listen.empty() ? cluster.aggregators[flags.index] : flags.listen,
