@@ -12,7 +12,7 @@ namespace laggard::tree {
 namespace {
 
 // Under a megabyte at 40 regions, so that no message holds up a leaf or a link for long.
-constexpr uint64_t kRowsPerMessage = 4096;
+constexpr uint64_t kRowsPerMessage = 16384;
 constexpr uint32_t kContacts = 4;
 // An agent that is itself starved gets few answers from anyone, and accuses nobody.
 constexpr uint32_t kAnswersBeforeAccusing = 3;
@@ -217,8 +217,6 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
   rows.set_flush_through(flush_through_);
   *rows.mutable_schedule() = to_wire(schedule_);
   rows.mutable_pace()->set_sent_ns(run_clock_ns());
-  std::string data;
-  std::vector<size_t> ends;
   const uint64_t share =
       stream.in_step ? std::max<uint64_t>(1, kRowsPerMessage / statuses.size()) : 0;
 
@@ -244,10 +242,6 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
     }
     batch.set_first_step(source.next_step);
     batch.set_steps(std::min(share, steps_to_send(source, status)));
-    if (batch.steps() > 0)
-      source.ring->read(source.next_step, source.next_step + batch.steps(), data);
-    ends.push_back(data.size());
-    if (i == 0) data.reserve(data.size() * statuses.size());
     if (batch.steps() == 0) continue;
 
     if (rows.tables().empty() || *rows.tables().rbegin() != status.regions) {
@@ -255,7 +249,10 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
     }
     batch.set_table(rows.tables_size() - 1);
   }
-  pack_rows(data, ends, rows);
+  const auto read = [&](RowOrder::Place place, std::string& into) {
+    stream.sources[place.batch].ring->read(place.step, place.step + 1, into);
+  };
+  pack_rows(read, rows);
   return rows;
 }
 

@@ -25,7 +25,7 @@ struct Coded {
 };
 
 // `tallies` are those of the block's windows over all ranks. They fix the tolerances.
-Coded encode_tile(const BlockShape& shape, const Tallies& tallies, const Grid& windows);
+Coded encode_tile(const BlockShape& shape, const Tallies& tallies, const GridSource& windows);
 Coded encode_inner(const BlockShape& shape, const Tallies& tallies, TreeNode node,
                    std::span<const std::string> children_coarse);
 

@@ -13,6 +13,8 @@
 #include <span>
 #include <vector>
 
+#include "model/huge_pages.h"
+
 namespace laggard::codec {
 
 enum class InstructionSet { kBaseline, kAvx2, kAvx512 };
@@ -137,7 +139,7 @@ class Lines {
   void reshape(size_t count, size_t length) {
     length_ = length;
     stride_ = (length + 15) / 16 | 1;  // Odd, so that lines do not compete for the same cache sets.
-    if (chunks_.size() < count * stride_) chunks_.resize(count * stride_);
+    if (chunks_.size() < count * stride_) resize_on_huge_pages(chunks_, count * stride_);
   }
   Line operator[](size_t index) {
     return {reinterpret_cast<float*>(chunks_.data() + index * stride_), length_};

@@ -11,22 +11,23 @@ namespace {
 
 constexpr size_t kMostWorkers = 12;
 
-thread_local bool is_in_background = false;
+thread_local bool has_own_arena = false;
 
 // Tells each thread while it is in an arena, so that nested loops stay there.
-class BackgroundMarker final : public tbb::task_scheduler_observer {
+class ArenaMarker final : public tbb::task_scheduler_observer {
  public:
-  explicit BackgroundMarker(tbb::task_arena& arena) : task_scheduler_observer(arena) { observe(); }
+  explicit ArenaMarker(tbb::task_arena& arena) : task_scheduler_observer(arena) { observe(); }
+  ~ArenaMarker() override { observe(false); }
 
-  void on_scheduler_entry(bool /*is_worker*/) override { is_in_background = true; }
-  void on_scheduler_exit(bool /*is_worker*/) override { is_in_background = false; }
+  void on_scheduler_entry(bool /*is_worker*/) override { has_own_arena = true; }
+  void on_scheduler_exit(bool /*is_worker*/) override { has_own_arena = false; }
 };
 
 // Isolated, so that a thread that waits in a nested loop never starts an outer task, which would
 // reuse the buffers of the one that it is in.
 void run_on_workers(const std::function<void()>& work) {
   static tbb::task_arena arena(static_cast<int>(worker_count()));
-  if (is_in_background) return tbb::this_task_arena::isolate(work);
+  if (has_own_arena) return tbb::this_task_arena::isolate(work);
   arena.execute([&] { tbb::this_task_arena::isolate(work); });
 }
 
@@ -43,7 +44,14 @@ void parallel_for(size_t count, const std::function<void(size_t)>& task) {
 
 void in_background(const std::function<void()>& work) {
   static tbb::task_arena arena(static_cast<int>(worker_count()), 1, tbb::task_arena::priority::low);
-  static const BackgroundMarker marker(arena);
+  static const ArenaMarker marker(arena);
+  arena.execute(work);
+}
+
+void on_all_cores(size_t most_workers, const std::function<void()>& work) {
+  tbb::task_arena arena(
+      static_cast<int>(std::clamp<size_t>(most_workers, 1, tbb::info::default_concurrency())));
+  const ArenaMarker marker(arena);
   arena.execute(work);
 }
 

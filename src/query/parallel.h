@@ -20,6 +20,9 @@ void parallel_for(size_t count, const std::function<void(size_t)>& task);
 // Runs `work`, whose loops get the workers only while no other caller wants them.
 void in_background(const std::function<void()>& work);
 
+// Runs `work`, whose loops get all cores, but at most `most_workers`.
+void on_all_cores(size_t most_workers, const std::function<void()>& work);
+
 // Calls `start` for several indexes at once, and `finish` for one at a time in rising order. Index
 // i + `in_flight` starts only after index i has finished.
 void parallel_pipeline(size_t count, size_t in_flight, const std::function<void(size_t)>& start,

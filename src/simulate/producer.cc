@@ -14,8 +14,10 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-// Ranks computed at once. Their rows fit in a core's own cache.
-constexpr uint32_t kSliceRanks = 2048;
+// Ranks computed at once. Fewer would spend more on their neighbours' halos.
+constexpr uint32_t kSliceRanks = 1024;
+constexpr uint64_t kMostStepsAtOnce = 8;
+constexpr uint64_t kTurnsInARing = 4;
 constexpr auto kRoomPoll = std::chrono::milliseconds(1);
 
 laggard_recorder* open_recorder(const Source& source, uint32_t rank, const Production& production) {
@@ -58,9 +60,11 @@ class Producer {
   std::chrono::nanoseconds play(const std::function<StartTime()>& agree_on_start) {
     const StartTime start = agree_on_start();
     start_ = Clock::now() + (start - StartTime::clock::now());
-    for (uint64_t step = 0; step < source_.steps(); ++step) {
+    const uint64_t at_once = steps_at_once();
+    for (uint64_t step = 0; step < source_.steps(); step += at_once) {
       for (uint32_t first = ranks_.first; first < ranks_.end(); first += kSliceRanks) {
-        play_slice(step, {first, std::min(kSliceRanks, ranks_.end() - first)});
+        play_slice({step, std::min(at_once, source_.steps() - step)},
+                   {first, std::min(kSliceRanks, ranks_.end() - first)});
       }
     }
     for (laggard_recorder* recorder : recorders_) laggard_recorder_close(recorder);
@@ -68,24 +72,43 @@ class Producer {
   }
 
  private:
-  void play_slice(uint64_t step, RankRange slice) {
+  // A recorder's state and ring have left the caches by its next turn, so each turn does several
+  // steps. A rank that waits for room holds up the others, so that is a small part of a ring.
+  uint64_t steps_at_once() const {
+    if (!production_.patient()) return 1;
+    const uint64_t row_bytes =
+        laggard_ring_bytes(1, source_.regions().size(), source_.largest_ns());
+    return std::clamp<uint64_t>(production_.ring_bytes / row_bytes / kTurnsInARing, 1,
+                                kMostStepsAtOnce);
+  }
+
+  void play_slice(StepRange steps, RankRange slice) {
     const size_t regions = source_.regions().size();
-    rows_.resize(slice.count * regions);
-    const bool known = source_.has_step(step);
-    if (known) source_.read(step, slice, rows_);
-    const int64_t label = source_.label(step);
-    if (!production_.patient()) wait_for_turn(step, slice);
-    for (uint32_t i = 0; i < slice.count; ++i) {
-      laggard_recorder* const recorder = recorders_[slice.first - ranks_.first + i];
-      while (production_.patient() && laggard_recorder_has_room(recorder) == 0) {
-        std::this_thread::sleep_for(kRoomPoll);
+    const size_t plane = slice.count * regions;
+    rows_.resize(steps.count * plane);
+    for (uint64_t i = 0; i < steps.count; ++i) {
+      if (!source_.has_step(steps.first + i)) continue;
+      source_.read(steps.first + i, slice, std::span(rows_).subspan(i * plane, plane));
+    }
+    if (!production_.patient()) wait_for_turn(steps.first, slice);
+    for (uint32_t place = 0; place < slice.count; ++place) {
+      for (uint64_t i = 0; i < steps.count; ++i) {
+        record(slice.first + place, steps.first + i,
+               {&rows_[i * plane + place * regions], regions});
       }
-      laggard_recorder_label(recorder, label);
-      if (!known) {
-        laggard_recorder_skip(recorder);
-      } else if (laggard_recorder_row(recorder, &rows_[i * regions], regions) != LAGGARD_OK) {
-        throw Error("the recorder refused step {} of rank {}", step, slice.first + i);
-      }
+    }
+  }
+
+  void record(uint32_t rank, uint64_t step, std::span<const int64_t> row) {
+    laggard_recorder* const recorder = recorders_[rank - ranks_.first];
+    while (production_.patient() && laggard_recorder_has_room(recorder) == 0) {
+      std::this_thread::sleep_for(kRoomPoll);
+    }
+    laggard_recorder_label(recorder, source_.label(step));
+    if (!source_.has_step(step)) {
+      laggard_recorder_skip(recorder);
+    } else if (laggard_recorder_row(recorder, row.data(), row.size()) != LAGGARD_OK) {
+      throw Error("the recorder refused step {} of rank {}", step, rank);
     }
   }
 

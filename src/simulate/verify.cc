@@ -10,10 +10,15 @@
 #include "model/text.h"
 #include "model/vectorised.h"
 #include "query/block_reader.h"
+#include "query/borrowed_grid.h"
 #include "query/parallel.h"
 
 namespace laggard::simulate {
 namespace {
+
+constexpr size_t kMostDecodedBytes = size_t{1} << 30;
+// Enough that workers need not wait while one of them opens a block.
+constexpr size_t kMostTilesInFlight = 128;
 
 // The true values of one step or window of a tile: a line for each region, then one of total work.
 using Lines = std::vector<std::vector<int64_t>>;
@@ -281,7 +286,10 @@ Verified verify(const Source& source, const query::Trace& trace,
     blocks[task / tiles].reader.reset();
     checked_up_to(block.steps().end());
   };
-  query::parallel_in_order(blocks.size() * tiles, check_tile, take_findings);
+  const size_t workers = kMostDecodedBytes / std::max<size_t>(query::tile_bytes(trace), 1);
+  query::on_all_cores(workers, [&] {
+    query::parallel_in_order(blocks.size() * tiles, check_tile, take_findings, kMostTilesInFlight);
+  });
   return verified;
 }
 

@@ -12,24 +12,16 @@ namespace {
 
 constexpr size_t kGroups = 64;
 
-// A tile is far larger than the caches and its lines lie apart, so the next one is fetched bit by
-// bit on the way. Empty, with the levels undefined, if a value is too large for this quick way.
+// Empty, with the levels undefined, if a value is too large for this quick way.
 LAGGARD_VECTORISED std::optional<__int128> sum_and_level(const int64_t* __restrict line,
-                                                         size_t count, const int64_t* next,
-                                                         Level* __restrict levels) {
+                                                         size_t count, Level* __restrict levels) {
   uint64_t sum = 0;
   uint64_t all_bits = 0;
-  const auto take = [&](size_t i) {
+  for (size_t i = 0; i < count; ++i) {
     sum += line[i];
     all_bits |= line[i];
     levels[i] = static_cast<Level>(rough_level_of(line[i]));
-  };
-  size_t done = 0;
-  for (; done + kGroups <= count; done += kGroups) {
-    for (size_t i = 0; i < kGroups; i += 8) __builtin_prefetch(next + done + i, 0, 2);
-    for (size_t i = 0; i < kGroups; ++i) take(done + i);
   }
-  for (; done < count; ++done) take(done);
   if (all_bits > std::min<uint64_t>(kMostLevelledNs, UINT64_MAX / (count + 1))) return std::nullopt;
   for (size_t i = 0; i < count; ++i) levels[i] = refine_level(levels[i]);
   return sum;
@@ -78,10 +70,9 @@ void offer(Tally& tally, RankValue entry) {
 
 }  // namespace
 
-Tally LineTallier::tally(std::span<const int64_t> line, std::span<const int64_t> next,
-                         std::span<Level> levels) {
+Tally LineTallier::tally(std::span<const int64_t> line, std::span<Level> levels) {
   Tally tally;
-  if (const auto sum = sum_and_level(line.data(), line.size(), next.data(), levels.data())) {
+  if (const auto sum = sum_and_level(line.data(), line.size(), levels.data())) {
     tally.sum_ns = *sum;
   } else {
     tally.sum_ns = std::accumulate(line.begin(), line.end(), __int128{0});

@@ -15,9 +15,8 @@ class LineTallier {
  public:
   explicit LineTallier(RankRange ranks) : ranks_(ranks), marks_(ranks.count) {}
 
-  // Also writes each value's level, and starts to fetch the line that comes `next`.
-  Tally tally(std::span<const int64_t> line, std::span<const int64_t> next,
-              std::span<Level> levels);
+  // Also writes each value's level.
+  Tally tally(std::span<const int64_t> line, std::span<Level> levels);
 
  private:
   RankRange ranks_;

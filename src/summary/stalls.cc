@@ -117,10 +117,10 @@ bool has_peers(const Tiling& tiling, RankRange tile) {
   return tile.count >= std::min({tiling.ranks, tiling.tile_ranks, kLeastPeers});
 }
 
-Sheet sheet_of(const BlockShape& shape, const Grid& steps) {
+Sheet sheet_of(const BlockShape& shape, const GridSource& steps) {
   const auto work_ns = [&](size_t region, size_t plane, size_t rank) {
     const bool work = shape.regions[region].kind == RegionKind::kWork;
-    return work ? static_cast<double>(steps.line(plane, region)[rank]) : 0;
+    return work ? static_cast<double>(steps.at(plane, region, rank)) : 0;
   };
   return {steps.windows(),
           steps.ranks().count,
@@ -131,7 +131,7 @@ Sheet sheet_of(const BlockShape& shape, const Grid& steps) {
 }
 
 std::vector<Stall> stalls_of(const std::vector<Excursion>& excursions, const BlockShape& shape,
-                             const Grid& steps) {
+                             const GridSource& steps) {
   std::vector<uint64_t> step_of_plane;
   for (const StepRange& window : shape.windows) {
     for (uint64_t step = window.first; step < window.end(); ++step) step_of_plane.push_back(step);
@@ -139,7 +139,7 @@ std::vector<Stall> stalls_of(const std::vector<Excursion>& excursions, const Blo
   std::vector<Stall> stalls;
   for (const Excursion& excursion : excursions) {
     for (uint32_t plane = excursion.planes.first; plane < excursion.planes.end(); ++plane) {
-      const int64_t ns = steps.line(plane, excursion.region)[excursion.rank];
+      const int64_t ns = steps.at(plane, excursion.region, excursion.rank);
       const double usual_ns = excursion.usual_of_plane[plane - excursion.planes.first];
       stalls.push_back(
           {.step = step_of_plane[plane],

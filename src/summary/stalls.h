@@ -18,10 +18,10 @@ inline constexpr uint32_t kMostStalls = 4096;
 bool has_peers(const Tiling& tiling, RankRange tile);
 
 // `steps` has a plane for each saved step. Both must outlive the sheet.
-Sheet sheet_of(const BlockShape& shape, const Grid& steps);
+Sheet sheet_of(const BlockShape& shape, const GridSource& steps);
 // One for each step of the excursions that were found in that sheet.
 std::vector<Stall> stalls_of(const std::vector<Excursion>& excursions, const BlockShape& shape,
-                             const Grid& steps);
+                             const GridSource& steps);
 
 // Sorts its stalls, drops those beyond its limit, and notes if there were any. A rank's
 // consecutive steps stay or go together, and no crowd of ranks pushes out another's worst.

@@ -9,11 +9,12 @@ namespace laggard {
 namespace {
 
 // Goes region by region, so that the finder sees each one's levels while they are in the cache.
-Tallies tally_grid(const BlockShape& shape, const Grid& grid, ExcursionFinder* finder) {
+Tallies tally_grid(const BlockShape& shape, const GridSource& grid, ExcursionFinder* finder) {
   const size_t ranks = grid.ranks().count;
   Tallies tallies(grid.windows(), grid.regions());
   LineTallier tallier(grid.ranks());
   Grid work(grid.windows(), 1, grid.ranks());
+  std::vector<int64_t> line(ranks);
   std::vector<Level> levels(grid.windows() * ranks);
   const auto levels_of = [&](size_t plane) {
     return std::span(levels).subspan(plane * ranks, ranks);
@@ -21,15 +22,15 @@ Tallies tally_grid(const BlockShape& shape, const Grid& grid, ExcursionFinder* f
   for (uint32_t region = 0; region < grid.regions(); ++region) {
     const bool is_work = shape.regions[region].kind == RegionKind::kWork;
     for (size_t plane = 0; plane < grid.windows(); ++plane) {
-      const auto next = grid.line(std::min(plane + 1, grid.windows() - 1), region);
-      tallies.at(plane, region) = tallier.tally(grid.line(plane, region), next, levels_of(plane));
-      if (is_work) add_line(grid.line(plane, region), work.line(plane, 0));
+      grid.read(plane, region, 0, line);
+      if (plane + 1 < grid.windows()) grid.prefetch(plane + 1, region);
+      tallies.at(plane, region) = tallier.tally(line, levels_of(plane));
+      if (is_work) add_line(line, work.line(plane, 0));
     }
     if (is_work && finder != nullptr) finder->examine(region, levels);
   }
   for (size_t plane = 0; plane < grid.windows(); ++plane) {
-    tallies.total_work(plane) =
-        tallier.tally(work.line(plane, 0), work.line(plane, 0), levels_of(plane));
+    tallies.total_work(plane) = tallier.tally(work.line(plane, 0), levels_of(plane));
   }
   return tallies;
 }
@@ -58,7 +59,8 @@ int64_t Tallies::max_ns(size_t plane) const {
   return most_ns;
 }
 
-Summary summarize_tile(const BlockShape& shape, const Grid& steps, const Grid& windows) {
+Summary summarize_tile(const BlockShape& shape, const GridSource& steps,
+                       const GridSource& windows) {
   Summary summary;
   summary.most_stalls = stall_limit(shape);
   if (shape.wide()) {

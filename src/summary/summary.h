@@ -94,7 +94,7 @@ struct Summary {
 
 // `steps` has a plane for each saved step and `windows` one for each window; they are the same grid
 // unless the block is widened.
-Summary summarize_tile(const BlockShape& shape, const Grid& steps, const Grid& windows);
+Summary summarize_tile(const BlockShape& shape, const GridSource& steps, const GridSource& windows);
 // The two must cover different ranks.
 void merge_summary(const BlockShape& shape, Summary& into, const Summary& other);
 

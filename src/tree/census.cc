@@ -83,13 +83,13 @@ class RowCount {
  private:
   std::span<const int64_t> read(const RowRun& run, Field field) {
     const std::span<int64_t> values(column_.data(), run.places.count);
-    run.field(field).copy_to(values);
+    run.slab.field(field).copy_to(values, run.first_row);
     return values;
   }
 
   void add_fields(const RowRun& run, wire::Census::Step& step) {
     const uint32_t first = run.places.first;
-    run.field(Field::kLabel).copy_to({&last_labels_[first], run.places.count});
+    std::ranges::copy(read(run, Field::kLabel), &last_labels_[first]);
     if (!step.has_label()) step.set_label(last_labels_[first]);
     for (uint32_t place = first; const int64_t regions : read(run, Field::kRegions)) {
       regions_[place] = std::max(regions_[place], regions);
@@ -108,9 +108,9 @@ class RowCount {
 
   void add_values(const RowRun& run) {
     while (sums_.size() < run.slab.regions()) sums_.emplace_back(tile_.ranks.count);
-    Column column = run.values();
-    for (size_t region = 0; region < run.slab.regions(); ++region, column = column.next()) {
-      column.add_to({&sums_[region][run.places.first], run.places.count});
+    for (size_t region = 0; region < run.slab.regions(); ++region) {
+      run.slab.values(region).add_to({&sums_[region][run.places.first], run.places.count},
+                                     run.first_row);
     }
   }
 

@@ -1,26 +1,11 @@
 #include "tree/row_packing.h"
 
 #include <algorithm>
-#include <cstring>
 
 #include "model/row.h"
 #include "tree/slab.h"
 
 namespace laggard::tree {
-namespace {
-
-// Null if the row of `step` was dropped.
-const char* take_row(std::string_view& rows, uint64_t step) {
-  RowHeader header{};
-  if (rows.empty()) return nullptr;
-  std::memcpy(&header, rows.data(), sizeof header);
-  if (header.step != step) return nullptr;
-  const char* const row = rows.data();
-  rows.remove_prefix(header.row_bytes());
-  return row;
-}
-
-}  // namespace
 
 RowOrder::RowOrder(const wire::Rows& message) {
   batches_.reserve(message.batches_size());
@@ -41,23 +26,26 @@ void RowOrder::start_round() {
   std::erase_if(batches_, [this](const Batch& batch) { return batch.steps == round_; });
 }
 
-void pack_rows(std::string_view rows, std::span<const size_t> ends, wire::Rows& message) {
-  std::vector<std::string_view> unpacked;
-  unpacked.reserve(ends.size());
-  for (size_t begin = 0; const size_t end : ends) {
-    unpacked.push_back(rows.substr(begin, end - begin));
-    begin = end;
-  }
+void pack_rows(const RowReader& read, wire::Rows& message) {
+  RowHeader dropped{};
+  dropped.lack = Lack::kDropped;
+  size_t rows_left = 0;
+  for (const wire::Rows::Batch& batch : message.batches()) rows_left += batch.steps();
   std::string& slabs = *message.mutable_slabs();
-  slabs.reserve(rows.size());
-  std::vector<const char*> slab;
-  for (RowOrder order(message); const auto place = order.next();) {
-    slab.push_back(take_row(unpacked[place->batch], place->step));
-    if (slab.size() < kSlabRows) continue;
-    append_slab(slab, slabs);
-    slab.clear();
+  std::string rows;
+  std::vector<size_t> starts;
+  for (RowOrder order(message); rows_left > 0; rows_left -= starts.size()) {
+    rows.clear();
+    starts.resize(std::min<size_t>(rows_left, kSlabRows));
+    for (size_t& start : starts) {
+      start = rows.size();
+      read(order.next().value(), rows);
+      if (rows.size() == start)
+        rows.append(reinterpret_cast<const char*>(&dropped), sizeof dropped);
+    }
+    if (slabs.empty()) slabs.reserve(rows.size() / starts.size() * rows_left);
+    append_slab(rows, starts, slabs);
   }
-  if (!slab.empty()) append_slab(slab, slabs);
 }
 
 }  // namespace laggard::tree

@@ -3,9 +3,9 @@
 // side. Pure functions, and objects for one thread.
 #pragma once
 
+#include <functional>
 #include <optional>
-#include <span>
-#include <string_view>
+#include <string>
 #include <vector>
 
 #include "tree/rows.pb.h"
@@ -44,8 +44,10 @@ class RowOrder {
   uint32_t round_ = 0;
 };
 
-// Fills in the slabs of `message`, whose batches are complete. `rows` has the rows of one batch
-// after another, as in model/row.h, and `ends` says where each batch's end.
-void pack_rows(std::string_view rows, std::span<const size_t> ends, wire::Rows& message);
+// Appends a row as in model/row.h, or nothing if it was dropped.
+using RowReader = std::function<void(RowOrder::Place, std::string& rows)>;
+
+// Fills in the slabs of `message`, whose batches are complete.
+void pack_rows(const RowReader& read, wire::Rows& message);
 
 }  // namespace laggard::tree

@@ -14,10 +14,13 @@ namespace {
 
 static_assert(std::endian::native == std::endian::little);
 
-struct SlabHeader {
-  uint16_t rows;
-  uint16_t regions;
-};
+constexpr size_t kFields = static_cast<size_t>(Field::kUnbalanced) + 1;
+constexpr size_t kBasesAt = 2 * sizeof(uint16_t);
+constexpr size_t kWidthsAt = kBasesAt + kFields * sizeof(uint64_t);
+
+constexpr size_t head_bytes(size_t regions) {
+  return kWidthsAt + (kFields + regions) * sizeof(uint16_t);
+}
 
 template <typename Number>
 [[gnu::always_inline]] inline Number load(const char* bytes, size_t index = 0) {
@@ -26,185 +29,224 @@ template <typename Number>
   return number;
 }
 
-size_t bytes_for(uint64_t number) { return (std::bit_width(number) + 7) / 8; }
-
-// Calls visit(Part{}, bytes of the parts before) for each part of an offset.
-template <typename Visit>
-[[gnu::always_inline]] inline void for_parts(size_t offset_bytes, Visit visit) {
-  if ((offset_bytes & 8) != 0) visit(uint64_t{}, size_t{0});
-  if ((offset_bytes & 4) != 0) visit(uint32_t{}, size_t{0});
-  if ((offset_bytes & 2) != 0) visit(uint16_t{}, offset_bytes & 4);
-  if ((offset_bytes & 1) != 0) visit(uint8_t{}, offset_bytes & 6);
+template <typename Number>
+[[gnu::always_inline]] inline void store(char* bytes, size_t index, Number number) {
+  std::memcpy(bytes + index * sizeof number, &number, sizeof number);
 }
 
-// Returns the column's end.
+// The larger parts come first.
+template <typename Part>
+constexpr size_t bytes_before(size_t width) {
+  return width & ~(2 * sizeof(Part) - 1) & (sizeof(uint64_t) - 1);
+}
+
+template <typename Part, typename Value>
+[[gnu::always_inline]] inline void write_part(std::span<const Value> values, size_t width,
+                                              char* __restrict parts) {
+  if ((width & sizeof(Part)) == 0) return;
+  const size_t before = bytes_before<Part>(width);
+  for (size_t i = 0; i < values.size(); ++i) {
+    store(parts + before * values.size(), i, static_cast<Part>(values[i] >> (8 * before)));
+  }
+}
+
+// Returns the column's width.
 template <typename Value>
-[[gnu::always_inline]] inline char* write_column(const Value* __restrict values, size_t rows,
-                                                 char* __restrict column) {
-  Value least = values[0];
-  Value most = values[0];
-  for (size_t i = 0; i < rows; ++i) {
-    const Value value = values[i];  // std::min of a reference into the array is not vectorised.
-    least = std::min(least, value);
-    most = std::max(most, value);
+[[gnu::always_inline]] inline size_t write_parts(std::span<const Value> values, char* parts) {
+  Value bits = 0;
+  for (const Value value : values) bits |= value;
+  const size_t width = (std::bit_width(bits) + 7) / 8;
+  write_part<uint64_t>(values, width, parts);
+  write_part<uint32_t>(values, width, parts);
+  write_part<uint16_t>(values, width, parts);
+  write_part<uint8_t>(values, width, parts);
+  return width;
+}
+
+LAGGARD_VECTORISED size_t write_narrow(std::span<const uint32_t> values, char* parts) {
+  return write_parts(values, parts);
+}
+
+LAGGARD_VECTORISED size_t write_wide(std::span<const uint64_t> values, char* parts) {
+  return write_parts(values, parts);
+}
+
+// Returns the least of `values`.
+LAGGARD_VECTORISED uint64_t subtract_least(std::span<uint64_t> values) {
+  uint64_t least = UINT64_MAX;
+  for (const uint64_t value : values) least = std::min(least, value);
+  for (uint64_t& value : values) value -= least;
+  return least;
+}
+
+template <typename Part, size_t kWidth, typename Value>
+[[gnu::always_inline]] inline void add_part(Value& value, const Column& column, size_t row) {
+  if constexpr ((kWidth & sizeof(Part)) != 0) {
+    constexpr size_t kBefore = bytes_before<Part>(kWidth);
+    value |= Value{load<Part>(column.parts + kBefore * column.rows, row)} << (8 * kBefore);
   }
-  const size_t base_bytes = bytes_for(least);
-  const size_t offset_bytes = bytes_for(most - least);
-  *column = static_cast<char>(base_bytes << 4 | offset_bytes);
-  std::memcpy(column + 1, &least, sizeof least);
-  char* const offsets = column + 1 + base_bytes;
-  for_parts(
-      offset_bytes, [&](auto part, size_t before) __attribute__((always_inline)) {
-        for (size_t i = 0; i < rows; ++i) {
-          part = static_cast<decltype(part)>((values[i] - least) >> (8 * before));
-          std::memcpy(offsets + before * rows + i * sizeof part, &part, sizeof part);
-        }
-      });
-  return offsets + offset_bytes * rows;
 }
 
-LAGGARD_VECTORISED char* write_narrow_column(const uint32_t* values, size_t rows, char* column) {
-  return write_column(values, rows, column);
-}
-
-LAGGARD_VECTORISED char* write_wide_column(const uint64_t* values, size_t rows, char* column) {
-  return write_column(values, rows, column);
-}
-
-// A column's rows from `first` on.
-struct Offsets {
-  const char* parts;
-  size_t bytes;
-  size_t rows;
-  size_t first;
-  uint64_t base;
-};
-
-// One loop for each size, so that `out` is written once.
-template <bool kAdds, size_t kBytes = 0>
-[[gnu::always_inline]] inline void widen(const Offsets from, int64_t* __restrict out,
-                                         size_t count) {
-  if constexpr (kBytes < sizeof(uint64_t)) {
-    if (from.bytes != kBytes) return widen<kAdds, kBytes + 1>(from, out, count);
+// A loop for each width, so that `sums` are written once.
+template <size_t kWidth = 0>
+[[gnu::always_inline]] inline void add_parts(const Column column, size_t first,
+                                             int64_t* __restrict sums, size_t count) {
+  if constexpr (kWidth < sizeof(uint64_t)) {
+    if (column.width != kWidth) return add_parts<kWidth + 1>(column, first, sums, count);
   }
-  using Offset = std::conditional_t<kBytes <= sizeof(uint32_t), uint32_t, uint64_t>;
   for (size_t i = 0; i < count; ++i) {
-    Offset offset = 0;
-    for_parts(
-        kBytes, [&](auto part, size_t before) __attribute__((always_inline)) {
-          part = load<decltype(part)>(from.parts + before * from.rows, from.first + i);
-          offset |= static_cast<Offset>(static_cast<Offset>(part) << (8 * before));
-        });
-    out[i] = static_cast<int64_t>((kAdds ? out[i] : 0) + from.base + offset);
+    std::conditional_t<kWidth <= sizeof(uint32_t), uint32_t, uint64_t> value = 0;
+    add_part<uint64_t, kWidth>(value, column, first + i);
+    add_part<uint32_t, kWidth>(value, column, first + i);
+    add_part<uint16_t, kWidth>(value, column, first + i);
+    add_part<uint8_t, kWidth>(value, column, first + i);
+    sums[i] = static_cast<int64_t>(sums[i] + column.base + value);
   }
 }
 
-LAGGARD_VECTORISED void copy_offsets(const Offsets& from, std::span<int64_t> values) {
-  widen<false>(from, values.data(), values.size());
+LAGGARD_VECTORISED void add_column(const Column& column, size_t first, std::span<int64_t> sums) {
+  add_parts(column, first, sums.data(), sums.size());
 }
 
-LAGGARD_VECTORISED void add_offsets(const Offsets& from, std::span<int64_t> sums) {
-  widen<true>(from, sums.data(), sums.size());
-}
-
-uint64_t value_of(const RowHeader& header, const char* row, size_t region) {
+uint64_t value_of(const char* row, size_t region) {
+  const auto header = load<RowHeader>(row);
   if (region >= header.regions) return 0;
   return header.value_bytes == sizeof(uint32_t) ? load<uint32_t>(row + sizeof header, region)
                                                 : load<uint64_t>(row + sizeof header, region);
 }
 
+class SlabWriter {
+ public:
+  // NOLINTNEXTLINE(*-member-init): the arrays are filled as far as they are used.
+  SlabWriter(std::string_view rows, std::span<const size_t> starts, std::string& data)
+      : rows_(rows.data()), starts_(starts), data_(data), start_(data.size()) {}
+
+  void write() && {
+    uint16_t regions = 0;
+    uint16_t narrow_regions = kMaxRegions;  // All rows have so many values of four bytes.
+    for (const size_t start : starts_) {
+      const auto header = load<RowHeader>(rows_ + start);
+      regions = std::max(regions, header.regions);
+      narrow_regions =
+          header.value_bytes == sizeof(uint32_t) ? std::min(narrow_regions, header.regions) : 0;
+    }
+    data_.resize(start_ + head_bytes(regions));
+    store(&data_[start_], 0, static_cast<uint16_t>(starts_.size()));
+    store(&data_[start_], 1, regions);
+    write_field(&RowHeader::regions);
+    write_field(&RowHeader::lack);
+    write_field(&RowHeader::label);
+    write_field(&RowHeader::end_unix_ns);
+    write_field(&RowHeader::wall_ns);
+    write_field(&RowHeader::unbalanced);
+    for (size_t region = 0; region < regions; ++region) {
+      region < narrow_regions ? write_narrow_region(region) : write_any_region(region);
+    }
+  }
+
+ private:
+  template <typename Number>
+  void write_field(Number RowHeader::*field) {
+    const std::span values(wide_.data(), starts_.size());
+    for (size_t i = 0; i < values.size(); ++i) {
+      values[i] = static_cast<uint64_t>(load<RowHeader>(rows_ + starts_[i]).*field);
+    }
+    store(&data_[start_ + kBasesAt], columns_, subtract_least(values));
+    append_column(write_wide(values, parts_.data()));
+  }
+
+  void write_narrow_region(size_t region) {
+    const std::span values(narrow_.data(), starts_.size());
+#pragma GCC unroll 8
+    for (size_t i = 0; i < values.size(); ++i) {
+      values[i] = load<uint32_t>(rows_ + starts_[i] + sizeof(RowHeader), region);
+    }
+    append_column(write_narrow(values, parts_.data()));
+  }
+
+  void write_any_region(size_t region) {
+    const std::span values(wide_.data(), starts_.size());
+    for (size_t i = 0; i < values.size(); ++i) values[i] = value_of(rows_ + starts_[i], region);
+    append_column(write_wide(values, parts_.data()));
+  }
+
+  void append_column(size_t width) {
+    data_.append(parts_.data(), width * starts_.size());
+    width_ += width;
+    store(&data_[start_ + kWidthsAt], columns_++, width_);
+  }
+
+  const char* const rows_;
+  const std::span<const size_t> starts_;
+  std::string& data_;
+  const size_t start_;
+  size_t columns_ = 0;
+  uint16_t width_ = 0;
+  alignas(64) std::array<uint64_t, kSlabRows> wide_;
+  alignas(64) std::array<uint32_t, kSlabRows> narrow_;
+  alignas(64) std::array<char, kSlabRows * sizeof(uint64_t)> parts_;
+};
+
 }  // namespace
 
-void append_slab(std::span<const char* const> rows, std::string& data) {
-  RowHeader dropped{};
-  dropped.lack = Lack::kDropped;
-  // NOLINTBEGIN(*-member-init): filled as far as they are used.
-  std::array<RowHeader, kSlabRows> headers;
-  std::array<uint64_t, kSlabRows> wide;
-  std::array<uint32_t, kSlabRows> narrow;
-  std::array<char, 1 + (1 + kSlabRows) * sizeof(uint64_t)> column;
-  // NOLINTEND(*-member-init)
-
-  SlabHeader slab{.rows = static_cast<uint16_t>(rows.size()), .regions = 0};
-  uint16_t narrow_regions = kMaxRegions;  // All rows have so many values of four bytes.
-  for (size_t i = 0; i < rows.size(); ++i) {
-    const RowHeader& header = headers[i] = rows[i] ? load<RowHeader>(rows[i]) : dropped;
-    slab.regions = std::max(slab.regions, header.regions);
-    narrow_regions =
-        header.value_bytes == sizeof(uint32_t) ? std::min(narrow_regions, header.regions) : 0;
-  }
-  data.append(reinterpret_cast<const char*>(&slab), sizeof slab);
-
-  const auto append_column = [&](auto value_of_row) {
-    for (size_t i = 0; i < rows.size(); ++i) wide[i] = static_cast<uint64_t>(value_of_row(i));
-    data.append(column.data(),
-                write_wide_column(wide.data(), rows.size(), column.data()) - column.data());
-  };
-  append_column([&](size_t i) { return headers[i].regions; });
-  append_column([&](size_t i) { return headers[i].lack; });
-  append_column([&](size_t i) { return headers[i].label; });
-  append_column([&](size_t i) { return headers[i].end_unix_ns; });
-  append_column([&](size_t i) { return headers[i].wall_ns; });
-  append_column([&](size_t i) { return headers[i].unbalanced; });
-  for (size_t region = 0; region < slab.regions; ++region) {
-    if (region >= narrow_regions) {
-      append_column([&](size_t i) { return value_of(headers[i], rows[i], region); });
-      continue;
-    }
-    for (size_t i = 0; i < rows.size(); ++i) {
-      narrow[i] = load<uint32_t>(rows[i] + sizeof(RowHeader), region);
-    }
-    data.append(column.data(),
-                write_narrow_column(narrow.data(), rows.size(), column.data()) - column.data());
-  }
+void append_slab(std::string_view rows, std::span<const size_t> starts, std::string& data) {
+  SlabWriter(rows, starts, data).write();
 }
 
-uint64_t Column::base() const {
-  uint64_t base = 0;
-  for (size_t i = base_bytes(); i > 0; --i) base = base << 8 | static_cast<uint8_t>(bytes_[i]);
-  return base;
+void Column::add_to(std::span<int64_t> sums, uint32_t first) const {
+  if (width != 0 || base != 0) add_column(*this, first, sums);
 }
 
-void Column::copy_to(std::span<int64_t> values) const {
-  copy_offsets({offsets(), offset_bytes(), slab_rows_, first_row_, base()}, values);
+void Column::copy_to(std::span<int64_t> values, uint32_t first) const {
+  std::ranges::fill(values, 0);
+  add_to(values, first);
 }
 
-void Column::add_to(std::span<int64_t> sums) const {
-  add_offsets({offsets(), offset_bytes(), slab_rows_, first_row_, base()}, sums);
-}
-
-bool Column::is_within(int64_t most) const {
-  return base() + (static_cast<unsigned __int128>(1) << (8 * offset_bytes())) - 1 <=
-         static_cast<uint64_t>(most);
+void Column::prefetch() const {
+  constexpr size_t kLineBytes = 64;
+  for (size_t at = 0; at < size_t{width} * rows; at += kLineBytes) __builtin_prefetch(parts + at);
 }
 
 std::optional<Slab> Slab::take(std::string_view& data) {
-  if (data.size() < sizeof(SlabHeader)) return std::nullopt;
+  if (data.size() < kBasesAt) return std::nullopt;
   const Slab slab(data.data());
-  if (slab.rows() == 0 || slab.rows() > kSlabRows || slab.regions() > kMaxRegions) {
+  if (slab.rows() == 0 || slab.rows() > kSlabRows || slab.regions() > kMaxRegions ||
+      data.size() < head_bytes(slab.regions())) {
     return std::nullopt;
   }
-  std::string_view rest = data.substr(sizeof(SlabHeader));
-  for (size_t i = 0; i < static_cast<size_t>(Field::kCount) + slab.regions(); ++i) {
-    const Column column(rest.data(), slab.rows(), 0);
-    if (rest.empty() || std::max(column.base_bytes(), column.offset_bytes()) > sizeof(uint64_t) ||
-        column.size() > rest.size()) {
-      return std::nullopt;
-    }
-    rest.remove_prefix(column.size());
+  const size_t columns = kFields + slab.regions();
+  for (size_t i = 0; i < columns; ++i) {
+    if (slab.width_before(i + 1) - slab.width_before(i) > sizeof(uint64_t)) return std::nullopt;
   }
-  data = rest;
+  const size_t bytes =
+      head_bytes(slab.regions()) + size_t{slab.width_before(columns)} * slab.rows();
+  if (bytes > data.size()) return std::nullopt;
+  data.remove_prefix(bytes);
   return slab;
 }
 
-uint32_t Slab::rows() const { return load<SlabHeader>(bytes_).rows; }
+uint32_t Slab::rows() const { return load<uint16_t>(bytes_, 0); }
 
-uint32_t Slab::regions() const { return load<SlabHeader>(bytes_).regions; }
+uint32_t Slab::regions() const { return load<uint16_t>(bytes_, 1); }
 
-Column Slab::field(Field field, uint32_t first_row) const {
-  Column column(bytes_ + sizeof(SlabHeader), rows(), first_row);
-  for (int i = 0; i < static_cast<int>(field); ++i) column = column.next();
-  return column;
+Column Slab::field(Field field) const {
+  Column values = column(static_cast<size_t>(field));
+  values.base = load<uint64_t>(bytes_ + kBasesAt, static_cast<size_t>(field));
+  return values;
+}
+
+Column Slab::values(size_t region) const {
+  return region < regions() ? column(kFields + region) : Column{};
+}
+
+uint32_t Slab::width_before(size_t column) const {
+  return column == 0 ? 0 : load<uint16_t>(bytes_ + kWidthsAt, column - 1);
+}
+
+Column Slab::column(size_t index) const {
+  return {.parts = bytes_ + head_bytes(regions()) + size_t{width_before(index)} * rows(),
+          .rows = rows(),
+          .width = width_before(index + 1) - width_before(index)};
 }
 
 }  // namespace laggard::tree

@@ -1,13 +1,16 @@
 // A slab is a few hundred rows turned into columns, as they cross the wire and lie in a leaf. So a
-// leaf gets a line of its grid by widening one column, and no value takes more bytes than the
-// others of its region need. Pure functions, and objects for one thread.
+// line of the grid is a few columns widened, and no value takes more bytes than the others of its
+// region need. Pure functions, and objects for any thread.
 //
-//   slab:    uint16 rows, uint16 regions, a column for each Field and then for each region
-//   column:  a byte with the sizes of the base (high half) and of an offset (low half), the base,
-//            and each row's offset from it
+// There is a column for each Field, and then for each region. All numbers are little-endian.
 //
-// Offsets are split into parts of 8, 4, 2 and 1 bytes, low bits first, and each part of all rows is
-// one array. Everything is little-endian.
+//   uint16 rows, uint16 regions
+//   uint64 for each field:   its base, which is left out of its column's values
+//   uint16 for each column:  its width in bytes, and that of those before it
+//   the columns
+//
+// A column's values are split into parts of 8, 4, 2 and 1 bytes, low bits first. Each part of all
+// rows is one array, which any vector unit can widen.
 #pragma once
 
 #include <cstdint>
@@ -16,43 +19,27 @@
 #include <string>
 #include <string_view>
 
-#include "model/range.h"
-
 namespace laggard::tree {
 
 // So many rows stay in the first-level cache while their columns are gathered.
 inline constexpr uint32_t kSlabRows = 256;
 
 // Those of RowHeader, in the order of their columns.
-enum class Field : uint8_t { kRegions, kLack, kLabel, kEndUnixNs, kWallNs, kUnbalanced, kCount };
+enum class Field : uint8_t { kRegions, kLack, kLabel, kEndUnixNs, kWallNs, kUnbalanced };
 
-// Each of `rows` is laid out as in model/row.h, or null if it was dropped. At most kSlabRows.
-void append_slab(std::span<const char* const> rows, std::string& data);
+// A row as in model/row.h begins at each of `starts`, of which there are at most kSlabRows.
+void append_slab(std::string_view rows, std::span<const size_t> starts, std::string& data);
 
-// One column of some of a slab's rows. Each span has a place for each of those.
-class Column {
- public:
-  Column(const char* bytes, uint32_t slab_rows, uint32_t first_row)
-      : bytes_(bytes), slab_rows_(slab_rows), first_row_(first_row) {}
+struct Column {
+  const char* parts = nullptr;
+  uint64_t base = 0;
+  uint32_t rows = 0;
+  uint32_t width = 0;
 
-  void copy_to(std::span<int64_t> values) const;
-  void add_to(std::span<int64_t> sums) const;
-  // Whether all values surely lie from zero to `most`, by the column's sizes alone.
-  bool is_within(int64_t most) const;
-  Column next() const { return {bytes_ + size(), slab_rows_, first_row_}; }
-
- private:
-  friend class Slab;
-
-  size_t base_bytes() const { return static_cast<uint8_t>(*bytes_) >> 4; }
-  size_t offset_bytes() const { return *bytes_ & 15; }
-  size_t size() const { return 1 + base_bytes() + offset_bytes() * slab_rows_; }
-  uint64_t base() const;
-  const char* offsets() const { return bytes_ + 1 + base_bytes(); }
-
-  const char* bytes_;
-  uint32_t slab_rows_;
-  uint32_t first_row_;
+  // These take a value from each row from `first` on. Sums wrap around.
+  void add_to(std::span<int64_t> sums, uint32_t first) const;
+  void copy_to(std::span<int64_t> values, uint32_t first = 0) const;
+  void prefetch() const;
 };
 
 // Points into the bytes that it was taken from.
@@ -66,14 +53,16 @@ class Slab {
   bool operator==(const Slab&) const = default;
 
   uint32_t rows() const;
-  // The most that a row has. The others are filled up with zeros.
+  // The most that a row has. Its values in any further region are zero.
   uint32_t regions() const;
-  Column field(Field field, uint32_t first_row = 0) const;
-  // That of the first region. The others follow it.
-  Column values(uint32_t first_row = 0) const { return field(Field::kCount, first_row); }
+  Column field(Field field) const;
+  Column values(size_t region) const;
 
  private:
   explicit Slab(const char* bytes) : bytes_(bytes) {}
+
+  uint32_t width_before(size_t column) const;
+  Column column(size_t index) const;
 
   const char* bytes_ = nullptr;
 };

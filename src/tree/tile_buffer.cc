@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 
 #include "model/packed_regions.h"
 #include "tree/merge.h"
@@ -30,16 +31,16 @@ struct RowChecks {
   explicit RowChecks(Slab slab) {  // NOLINT(*-member-init): filled as far as used.
     slab.field(Field::kRegions).copy_to({regions.data(), slab.rows()});
     slab.field(Field::kLack).copy_to({lacks.data(), slab.rows()});
-    Column column = slab.values();
-    for (size_t region = 0; region < slab.regions(); ++region, column = column.next()) {
-      if (!column.is_within(kMaxStepNs)) mark_impossible(column, slab.rows());
+    for (size_t region = 0; region < slab.regions(); ++region) {
+      const Column column = slab.values(region);
+      if (8 * column.width > std::bit_width(uint64_t{kMaxStepNs})) mark_impossible(column);
     }
   }
 
-  void mark_impossible(Column column, size_t rows) {
-    std::vector<int64_t> values(rows);
+  void mark_impossible(const Column& column) {
+    std::vector<int64_t> values(column.rows);
     column.copy_to(values);
-    for (size_t row = 0; row < rows; ++row) {
+    for (size_t row = 0; row < values.size(); ++row) {
       if (values[row] < 0 || values[row] > kMaxStepNs)
         lacks[row] = static_cast<int>(Lack::kDamaged);
     }

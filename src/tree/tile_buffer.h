@@ -47,9 +47,6 @@ struct RowRun {
   RankRange places;  // In the tile.
   Slab slab;
   uint32_t first_row = 0;
-
-  Column field(Field field) const { return slab.field(field, first_row); }
-  Column values() const { return slab.values(first_row); }
 };
 
 // Some steps of a tile, frozen.

@@ -34,13 +34,14 @@ class TileBufferTest : public testing::Test {
 
     std::string& table = *rows.add_tables();
     for (const char name : offer.regions) table += {'\0', '\1', name};
-    std::string data;
-    for (const auto& [step, values] : offer.rows) {
+    const auto read = [&](RowOrder::Place place, std::string& data) {
+      if (!offer.rows.contains(place.step)) return;
+      const auto& [step, values] = *offer.rows.find(place.step);
       const RowHeader header{step, 0,           0, 0, static_cast<uint16_t>(values.size()),
                              8,    Lack::kNone, 0};
       data.append(reinterpret_cast<const char*>(&header), sizeof header);
       data.append(reinterpret_cast<const char*>(values.data()), 8 * values.size());
-    }
+    };
     wire::Rows::Batch& batch = *rows.add_batches();
     batch.set_rank(offer.rank);
     batch.set_opened_unix_ns(offer.opened_unix_ns);
@@ -48,7 +49,7 @@ class TileBufferTest : public testing::Test {
     batch.set_steps(offer.steps.count);
     batch.set_recorded(offer.steps.end());
     batch.set_state(offer.state);
-    pack_rows(data, std::array{data.size()}, rows);
+    pack_rows(read, rows);
     wire::Credit credit;
     tile_.take(rows, {}, credit);
     return credit.next_steps(0);

@@ -6,10 +6,21 @@
 #include "summary/summary.h"
 #include "tree/census.h"
 #include "tree/fitting/noise.h"
-#include "tree/grid_builder.h"
 #include "tree/merge.h"
+#include "tree/tile_grid.h"
 
 namespace laggard::tree {
+namespace {
+
+std::vector<StepRange> single_steps(const BlockShape& shape) {
+  std::vector<StepRange> steps;
+  for (const StepRange window : shape.windows) {
+    for (uint64_t step = window.first; step < window.end(); ++step) steps.push_back({step, 1});
+  }
+  return steps;
+}
+
+}  // namespace
 
 wire::Result do_tile_task(const wire::Task& task, const TileView& tile) {
   wire::Result result;
@@ -19,18 +30,10 @@ wire::Result do_tile_task(const wire::Task& task, const TileView& tile) {
     return result;
   }
 
-  // One pair for each thread, not for each tile: a grid is twice the size of its rows.
-  thread_local Grid steps, widened;
   const BlockShape shape = format::shape_of(task.header(), task.block(), task.end_step());
   if (shape.windows.empty()) throw Error("a block without windows has nothing to code");
-  const GridBuilder builder(tile, shape);
-  if (shape.wide()) {
-    builder.build_windows(steps, widened);
-  } else {
-    builder.build_steps(steps);
-    if (shape.widened()) sum_into_windows(steps, shape, widened);
-  }
-  const Grid& windows = shape.widened() ? widened : steps;
+  const TileGrid steps(tile, shape.regions, single_steps(shape));
+  const TileGrid windows(tile, shape.regions, shape.windows);
 
   if (task.has_summarize()) result.set_summary(pack_summary(summarize_tile(shape, steps, windows)));
   if (task.has_measure_noise()) {

@@ -78,8 +78,6 @@ tree::wire::Result RowsToTrace::answer(tree::wire::Task task, TreeNode node) con
 
 tree::TileView RowsToTrace::view(RankRange ranks, StepRange steps) const {
   tree::wire::Rows rows;
-  std::string data;
-  std::vector<size_t> ends;
   for (uint32_t rank = ranks.first; rank < ranks.end(); ++rank) {
     const FakeProcess& fake = processes[rank];
     tree::wire::Rows::Batch& batch = *rows.add_batches();
@@ -93,11 +91,11 @@ tree::TileView RowsToTrace::view(RankRange ranks, StepRange steps) const {
     const StepRange recorded = steps.within({0, batch.recorded()});
     batch.set_first_step(recorded.first);
     batch.set_steps(recorded.count);
-    for (uint64_t step = recorded.first; step < recorded.end(); ++step)
-      data += make_row(fake, step);
-    ends.push_back(data.size());
   }
-  tree::pack_rows(data, ends, rows);
+  const auto read = [&](tree::RowOrder::Place place, std::string& into) {
+    into += make_row(processes[ranks.first + place.batch], place.step);
+  };
+  tree::pack_rows(read, rows);
 
   tree::wire::Plan settled;
   settled.set_version(1);

@@ -14,7 +14,6 @@ void find_corrections(const Pass& pass, const TileSource& source, const Place& p
   const LineFacts& line = pass.tile.frame.line(window, region);
   const ConstLine predicted = pass.planes.predicted[window];
   const ConstLine values = source.capped(window, region);
-  const auto exact = source.exact(window, region);
   const auto ceiling_ns = static_cast<float>(line.ceiling_ns);
   const Lattice lattice(line, place.grain);
   const Allowance allowance = lattice.allowance();
@@ -23,7 +22,8 @@ void find_corrections(const Pass& pass, const TileSource& source, const Place& p
   const auto decide = [&](uint32_t at) {
     const uint32_t rank = pass.tile.ranks.first + at;
     if (values[at] == ceiling_ns && std::ranges::count(listed, rank, &RankValue::rank) > 0) return;
-    const int64_t value_ns = std::clamp<int64_t>(exact[at], 0, line.ceiling_ns);
+    const int64_t value_ns =
+        std::clamp<int64_t>(source.exact(window, region, at), 0, line.ceiling_ns);
     const int64_t strides = lattice.strides_to(lattice.origin(predicted[at]), value_ns);
     if (strides != 0) corrections.push_back({at, strides});
   };

@@ -65,7 +65,7 @@ class TileWriter final : LevelChoices {
 
 }  // namespace
 
-Coded encode_tile(const BlockShape& shape, const Tallies& tallies, const Grid& windows) {
+Coded encode_tile(const BlockShape& shape, const Tallies& tallies, const GridSource& windows) {
   const Frame frame(shape, tallies);
   thread_local TileSource source;
   Bands bands = source.load(shape, frame, windows);

@@ -35,13 +35,14 @@ void convert(std::span<const int64_t> exact, float ceiling_ns, Line capped, floa
 
 }  // namespace
 
-Bands TileSource::load(const BlockShape& shape, const Frame& frame, const Grid& windows) {
+Bands TileSource::load(const BlockShape& shape, const Frame& frame, const GridSource& windows) {
   if (windows.windows() != frame.windows() || windows.regions() != frame.regions() ||
       windows.ranks().count == 0) {
     throw Error("a tile's values do not fit their block");
   }
   grid_ = &windows;
   const uint32_t ranks = windows.ranks().count;
+  exact_.resize(ranks);
   lines_.reshape(frame.regions() * frame.windows(), ranks);
   total_.reshape(1, ranks);
   levels_.reshape(frame.regions(), ranks);

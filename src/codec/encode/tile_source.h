@@ -13,10 +13,15 @@ namespace laggard::codec {
 class TileSource {
  public:
   // Keeps a pointer to `windows`, and returns the tile's coarse band.
-  Bands load(const BlockShape& shape, const Frame& frame, const Grid& windows);
+  Bands load(const BlockShape& shape, const Frame& frame, const GridSource& windows);
 
+  // It lasts until the next call.
   std::span<const int64_t> exact(size_t window, size_t region) const {
-    return grid_->line(window, region);
+    grid_->read(window, region, 0, exact_);
+    return exact_;
+  }
+  int64_t exact(size_t window, size_t region, uint32_t place) const {
+    return grid_->at(window, region, place);
   }
   // Capped at tenth place. Only for a live line.
   ConstLine capped(size_t window, size_t region) const {
@@ -35,7 +40,8 @@ class TileSource {
  private:
   void measure_noise(const Frame& frame, size_t region, std::span<const float> means_ns);
 
-  const Grid* grid_ = nullptr;
+  const GridSource* grid_ = nullptr;
+  mutable std::vector<int64_t> exact_;
   Lines lines_;
   Lines levels_;
   Lines total_;

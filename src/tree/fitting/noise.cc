@@ -58,11 +58,12 @@ class Misses {
 // One region's values for the sampled ranks, as each one's level times each step's mean, and a
 // rest. A reader who shares out a window by its steps' sums misses just that rest.
 struct Sample {
-  Sample(const BlockShape& shape, const Tallies& tallies, const Grid& steps, size_t region,
+  Sample(const BlockShape& shape, const Tallies& tallies, const GridSource& steps, size_t region,
          std::span<const uint32_t> places)
       : levels_ns(places.size()), rests_ns(places.size()) {
     Series means_ns{};
     float mean_ns = 0;
+    std::vector<int64_t> line(steps.ranks().count);
     for (size_t step = 0; step < steps.windows(); ++step) {
       // The lists hold whatever lies above tenth place.
       const Tally& tally = tallies.at(step, region);
@@ -71,8 +72,9 @@ struct Sample {
       for (const RankValue& listed : tally.slowest()) sum_ns -= listed.ns - ceiling_ns;
       means_ns[step] = static_cast<float>(sum_ns) / shape.tiling.ranks;
       mean_ns += means_ns[step] / steps.windows();
+      steps.read(step, region, 0, line);
       for (size_t i = 0; i < places.size(); ++i) {
-        rests_ns[i][step] = std::min(steps.line(step, region)[places[i]], ceiling_ns);
+        rests_ns[i][step] = std::min(line[places[i]], ceiling_ns);
         levels_ns[i] += rests_ns[i][step] / steps.windows();
       }
     }
@@ -140,7 +142,8 @@ std::vector<uint32_t> notches_from(uint32_t asked_ppm) {
   return notches;
 }
 
-wire::Noise measure_noise(const BlockShape& shape, const Tallies& tallies, const Grid& steps) {
+wire::Noise measure_noise(const BlockShape& shape, const Tallies& tallies,
+                          const GridSource& steps) {
   if (shape.widened()) throw Error("noise is measured in single steps");
   const std::vector<uint32_t> places = sample_of(steps.ranks().count);
   const double weight = static_cast<double>(steps.ranks().count) / places.size();

@@ -16,7 +16,7 @@ namespace laggard::tree {
 std::vector<uint32_t> notches_from(uint32_t asked_ppm);
 
 // `shape` has full detail, and `tallies` are those of all ranks.
-wire::Noise measure_noise(const BlockShape& shape, const Tallies& tallies, const Grid& steps);
+wire::Noise measure_noise(const BlockShape& shape, const Tallies& tallies, const GridSource& steps);
 
 // The noise of no ranks, to add others to.
 wire::Noise no_noise(const BlockShape& shape);
