@@ -11,8 +11,8 @@
 namespace laggard::tree {
 namespace {
 
-// Under a megabyte at 40 regions, so that no message holds up a leaf or a link for long.
-constexpr uint64_t kRowsPerMessage = 16384;
+// About a megabyte at 40 regions, so that no message holds up a leaf or a link for long.
+constexpr uint64_t kRowsPerMessage = 8192;
 constexpr uint32_t kContacts = 4;
 // An agent that is itself starved gets few answers from anyone, and accuses nobody.
 constexpr uint32_t kAnswersBeforeAccusing = 3;
