@@ -46,7 +46,7 @@ class JobTrial {
   }
 
   Outcome run() {
-    if (random_.one_in(2)) living_host().rings_appear_at = random_.between(0s, kLatestRings);
+    if (random_.one_in(2)) job_.hosts[0].rings_appear_at = random_.between(2s, kLatestRings);
     require(world_.run_until(15s, [&] { return job_.is_repaired() || job_.written_at; }),
             "the roles do not start");
     check_first_assignment();

@@ -83,13 +83,7 @@ class Coordinator final : public net::Node {
     std::optional<std::pair<uint32_t, uint64_t>> remembered;  // Its rings and its digest then.
   };
 
-  void recall(const wire::LaunchNote& note);
-  void remember();
   void take_hello(const net::Address& from, wire::Hello hello);
-  void count_rings(const std::string& name, uint32_t index);
-  std::vector<Stray> strays() const;
-  void place_strays();
-  uint32_t owner_for(const std::string& host, const wire::RingSet& set);
   void welcome(const Host& host, bool wants_hello = false);
   void welcome_all();
   bool hosts_have_joined() const;
@@ -99,6 +93,14 @@ class Coordinator final : public net::Node {
   void assign(uint32_t number);
   wire::Place take_offer(const std::string& host);
   void advance();
+
+  // In coordinator_launches.cc.
+  void count_rings(const std::string& name, uint32_t index);
+  std::vector<Stray> strays() const;
+  void place_strays();
+  uint32_t owner_for(const std::string& host, const wire::RingSet& set);
+  void recall(const wire::LaunchNote& note);
+  void remember();
 
   net::Io& io_;
   Platform& platform_;
