@@ -70,8 +70,6 @@ class Coordinator final : public net::Node {
     net::Time began_at;
     std::string host;
     uint32_t index;
-
-    auto operator<=>(const Stray&) const = default;
   };
 
   struct Launch {

@@ -32,7 +32,7 @@ std::vector<Coordinator::Stray> Coordinator::strays() const {
       found.push_back({began_at, name, static_cast<uint32_t>(index)});
     }
   }
-  std::ranges::sort(found);
+  std::ranges::stable_sort(found, {}, &Stray::began_at);
   return found;
 }
 
