@@ -35,7 +35,10 @@ Agent::Agent(net::Io& io, net::Cluster cluster, std::string host,
 void Agent::on_message(const net::Address&, net::Channel channel, std::string_view bytes) {
   const auto message = open_message(channel, bytes, cluster_.run);
   if (!message) return;
-  if (io_.now() - heard_at_ >= kSuspicion) in_touch_since_ = io_.now();
+  if (io_.now() - heard_at_ >= kSuspicion) {
+    in_touch_since_ = io_.now();
+    for (auto& [tile, stream] : streams_) stream.due_at = net::kAtOnce;
+  }
   heard_at_ = io_.now();
   if (!message->has_credit() && std::exchange(unanswered_hellos_, 0) > 0 && !streams_.empty()) {
     hello_pause_ = kHeartbeat;  // That aggregator will pass on any new plan by itself.
@@ -133,6 +136,7 @@ void Agent::follow_plan(Plan::Change change) {
   if (change.owners && plan_.schedule() != schedule_) recut();
   if (change.owners) adopt_rings();
   if (!change.owners && !change.settled) return;
+  block_sent_at_.reset();
   for (auto& [tile, stream] : streams_) {
     for (Source& source : stream.sources) source.ring->release(plan_.released());
     poll(tile, stream);
@@ -273,6 +277,9 @@ void Agent::take_credit(const wire::Credit& credit) {
                     cluster_.run);
     }
     source.next_step = credit.next_steps(i);
+    if (!block_sent_at_ && plan_.block_start(source.next_step) > plan_.released()) {
+      block_sent_at_ = io_.now();
+    }
   }
   // Only a backlog goes at once. Fresh rows wait for the next poll, which keeps the load even.
   const bool backlog = std::ranges::any_of(
@@ -287,7 +294,9 @@ void Agent::look_for_plan() {
 
   wire::Message message;
   wire::Hello& hello = *message.mutable_hello();
-  bool lost = streams_.empty();
+  // A leaf that fails with the block's rows in hand leaves no message unanswered.
+  const net::Time unsaved_for = now - block_sent_at_.value_or(now);
+  bool lost = streams_.empty() || (unsaved_for >= kSavePatience && unsaved_for < kSuspicion);
   for (const auto& [tile, stream] : streams_) {
     lost |= stream.leaf_lost_root || now - stream.waiting_since.value_or(now) >= kLeafPatience;
     if (const auto ms = unreachable_for(stream) / 1ms; ms > hello.unreachable_ms()) {

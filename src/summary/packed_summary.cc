@@ -1,4 +1,6 @@
-// The form that travels between aggregators: fixed-width little-endian fields, copied as they are.
+// The form that travels between aggregators: little-endian fields, copied as they are. Lists are
+// most of it, so each has only as many bytes for a rank and a value as its largest need.
+#include <bit>
 #include <cstring>
 
 #include "model/error.h"
@@ -19,13 +21,30 @@ class Packer {
       for (size_t column = 0; column <= tallies.regions(); ++column) {
         const Tally& tally = tallies.at(plane, column);
         put(tally.sum_ns);
-        put(tally.listed);
-        for (const RankValue& entry : tally.slowest()) {
-          put(entry.rank);
-          put(entry.ns);
-        }
+        put_list(tally.slowest());
       }
     }
+  }
+
+  void put_list(std::span<const RankValue> list) {
+    uint64_t ranks = 0, values = 0;
+    for (const RankValue& entry : list) {
+      ranks |= entry.rank;
+      values |= entry.ns;
+    }
+    const size_t rank_bytes = (std::bit_width(ranks) + 7) / 8;
+    const size_t value_bytes = (std::bit_width(values) + 7) / 8;
+    // Each field is copied whole, and the next overwrites its zeros.
+    char packed[3 + kSlowest * sizeof(RankValue)];
+    char* end = packed;
+    for (const size_t count : {list.size(), rank_bytes, value_bytes})
+      *end++ = static_cast<char>(count);
+    for (const RankValue& entry : list) {
+      std::memcpy(end, &entry.rank, sizeof entry.rank);
+      std::memcpy(end + rank_bytes, &entry.ns, sizeof entry.ns);
+      end += rank_bytes + value_bytes;
+    }
+    bytes.append(packed, end);
   }
 
   std::string bytes;
@@ -41,8 +60,12 @@ class Unpacker {
       for (size_t column = 0; column <= tallies.regions(); ++column) {
         Tally& tally = tallies.at(plane, column);
         tally.sum_ns = take<__int128>(__int128{kMaxTallyNs} * kMaxRanks);
-        tally.listed = take<uint32_t>(kSlowest);
-        for (uint32_t i = 0; i < tally.listed; ++i) tally.entries[i] = {rank(), value()};
+        tally.listed = take<uint8_t>(kSlowest);
+        const size_t rank_bytes = take<uint8_t>(sizeof(uint32_t));
+        const size_t value_bytes = take<uint8_t>(sizeof(int64_t));
+        for (uint32_t i = 0; i < tally.listed; ++i) {
+          tally.entries[i] = {rank(rank_bytes), value(value_bytes)};
+        }
       }
     }
     return tallies;
@@ -67,17 +90,24 @@ class Unpacker {
 
  private:
   template <typename Field>
-  Field take(Field most) {
-    if (rest_.size() < sizeof(Field)) throw Error("a packed summary is cut short");
-    Field field;
-    std::memcpy(&field, rest_.data(), sizeof field);
-    rest_.remove_prefix(sizeof field);
+  Field take(Field most, size_t bytes = sizeof(Field)) {
+    if (rest_.size() < bytes) throw Error("a packed summary is cut short");
+    Field field = 0;
+    if (rest_.size() < sizeof field) {
+      std::memcpy(&field, rest_.data(), bytes);
+    } else {  // A copy of a fixed size is several times as fast.
+      std::memcpy(&field, rest_.data(), sizeof field);
+      if (bytes < sizeof field) field &= (Field{1} << 8 * bytes) - 1;
+    }
+    rest_.remove_prefix(bytes);
     if (field < Field{0} || field > most) throw Error("a packed summary has a field out of range");
     return field;
   }
 
-  uint32_t rank() { return take<uint32_t>(shape_.tiling.ranks - 1); }
-  int64_t value() { return take<int64_t>(kMaxTallyNs); }
+  uint32_t rank(size_t bytes = sizeof(uint32_t)) {
+    return take<uint32_t>(shape_.tiling.ranks - 1, bytes);
+  }
+  int64_t value(size_t bytes = sizeof(int64_t)) { return take<int64_t>(kMaxTallyNs, bytes); }
 
   const BlockShape& shape_;
   std::string_view rest_;

@@ -27,8 +27,10 @@ inline constexpr net::Time kBlockRetry = 250ms;
 // Nothing is so late on a machine with cores to spare.
 inline constexpr net::Time kLate = 250ms;
 inline constexpr net::Time kOverdue = kHeartbeat + kLate;
-// An agent asks another aggregator for the plan.
+// An agent asks another aggregator for the plan, if its leaf has not answered for so long, or a
+// block has not been saved.
 inline constexpr net::Time kLeafPatience = 600ms;
+inline constexpr net::Time kSavePatience = 1s;
 // The root moves a silent aggregator's nodes, and aggregators replace a silent root. Under load it
 // is longer: see failure_timeout.h.
 inline constexpr net::Time kFailure = 1500ms;
