@@ -149,7 +149,7 @@ void Agent::poll(uint32_t tile, Stream& stream) {
   const uint32_t leaf = plan_.owner({0, tile});
   if (stream.leaf != leaf) {
     stream.leaf = leaf;
-    stream.in_step = false;
+    stream.in_step = stream.leaf_has_answered = false;
     stream.waiting_since.reset();
     stream.due_at = net::kAtOnce;
   }
@@ -266,6 +266,7 @@ void Agent::take_credit(const wire::Credit& credit) {
   Stream& stream = found->second;
   if (!stream.waiting_since || credit.serial() != stream.serial) return;
   stream.waiting_since.reset();
+  stream.leaf_has_answered = true;
   stream.leaf_lost_root = credit.lost_root();
   stream.in_step = credit.next_steps_size() == std::ssize(stream.sources);
   if (!stream.in_step) return;
@@ -325,7 +326,8 @@ net::Time Agent::unreachable_for(const Stream& stream) const {
   const net::Time now = io_.now();
   const bool others_answer = stream.hellos_answered >= kAnswersBeforeAccusing &&
                              now - heard_at_ < kOverdue && now - in_touch_since_ >= kReconnection;
-  return stream.leaf && stream.waiting_since && others_answer ? now - *stream.waiting_since : 0s;
+  if (!stream.leaf || !stream.waiting_since || !others_answer) return 0s;
+  return now - *stream.waiting_since - (stream.leaf_has_answered ? 0s : kOpening);
 }
 
 }  // namespace laggard::tree

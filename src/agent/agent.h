@@ -44,7 +44,8 @@ class Agent : public net::Node {
     std::vector<Source> sources;
     std::optional<uint32_t> leaf;
     uint64_t serial = 0;
-    bool in_step = false;  // The leaf has answered, so rows are worth sending.
+    bool in_step = false;  // The leaf has answered the last message, so rows are worth sending.
+    bool leaf_has_answered = false;
     bool leaf_lost_root = false;
     bool had_rows = false;  // In the last message.
     net::Time due_at = net::kAtOnce;

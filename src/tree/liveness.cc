@@ -1,5 +1,7 @@
 #include "tree/liveness.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace laggard::tree {
@@ -54,6 +56,8 @@ void Liveness::suspect(uint32_t aggregator, net::Time now) {
   if (aggregator >= peers_.size()) return;
   Peer& peer = peers_[aggregator];
   if (hears(aggregator, now) && !is_overdue(aggregator, now) && now >= peer.unsuspected_until) {
+    if (now >= peer.benched_until)
+      spdlog::info("aggregator {} is at one end of a broken link", aggregator);
     peer.benched_until = std::max(peer.benched_until, now + kExclusion);
   }
 }

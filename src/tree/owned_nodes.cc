@@ -287,7 +287,8 @@ void OwnedNodes::to_parent(TreeNode node, wire::Message message) {
 std::optional<uint32_t> OwnedNodes::missed_child(net::Time patience) const {
   for (const auto& [node, owned] : nodes_) {
     for (const Child& child : owned.children) {
-      if (io_.now() - child.heard_at > patience) return plan_.owner(child.node);
+      const net::Time opening = child.progress.has_node() ? 0s : kOpening;
+      if (io_.now() - child.heard_at > patience + opening) return plan_.owner(child.node);
     }
   }
   return std::nullopt;

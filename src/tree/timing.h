@@ -42,10 +42,12 @@ inline constexpr net::Time kCampaignStagger = 100ms;
 inline constexpr net::Time kGrace = 500ms;
 // Long enough that the root would have acted on a plain failure: the cut must be partial.
 inline constexpr net::Time kSuspicion = 2500ms;
-// After nodes have moved, new connections open and rows crowd the links, so nobody is suspected.
+// After nodes have moved, rows crowd the links, so nobody is suspected.
 inline constexpr net::Time kSettling = 5s;
-// How long connections may take to come back after a cut has healed.
+// How long a connection may take to open in a large job, or to come back after a cut has healed.
 inline constexpr net::Time kReconnection = 8s;
+// So much of a silence does not count, if the other end has yet to answer for the first time.
+inline constexpr net::Time kOpening = kReconnection - kSuspicion;
 // How long a suspected aggregator goes without nodes.
 inline constexpr net::Time kExclusion = 30s;
 

@@ -97,8 +97,9 @@ TEST(Failover, NeverComesOfSlowFirstConnections) {
   for (uint64_t seed = 0; seed < kSeeds; ++seed) {
     Watched run(seed, 2);
     for (const Machine& from : run.world.machines()) {
-      const Time longest = from.address().starts_with("agent") ? 7s : 3s;
       for (const Machine* to : run.deployment.aggregators) {
+        const Machine* root = run.deployment.aggregators[0];
+        const Time longest = &from == root || to == root ? 3s : 7s;
         if (!from.disk) run.world.cut(from, *to, run.world.random.between(0s, longest), true);
       }
     }
