@@ -141,8 +141,9 @@ void Aggregator::dispatch(const net::Address& from, wire::Message message) {
 
 void Aggregator::take_hello(const net::Address& from, const wire::Hello& hello) {
   listeners_[from] = io_.now();
-  if (hello.unreachable_ms() * 1ms >= failure_timeout_.suspicion(io_.now())) {
+  if (!suspect_ && hello.unreachable_ms() * 1ms >= failure_timeout_.suspicion(io_.now())) {
     suspect_ = hello.unreachable();
+    reply_to_root();
   }
   if (ranks_heard_ == 0 && hello.ranks() != 0) {
     ranks_heard_ = hello.ranks();
@@ -162,6 +163,7 @@ void Aggregator::take_heartbeat(const wire::Heartbeat& heartbeat, const wire::Pl
     election_.heard_root(plan.root(), now);
   }
   reply_to_root();
+  suspect_.reset();
   nodes_.on_heartbeat();
 }
 
@@ -172,7 +174,7 @@ void Aggregator::reply_to_root() {
   reply.set_aggregator(index_);
   reply.set_ranks(ranks_heard_);
   reply.set_flush_through(flush_through_);
-  if (const auto suspect = std::exchange(suspect_, {})) reply.add_suspects(*suspect);
+  if (suspect_) reply.add_suspects(*suspect_);
   // Either end may be at fault, and finding out which would take as long again.
   if (const auto child = nodes_.missed_child(failure_timeout_.suspicion(io_.now()));
       child && !root_) {
