@@ -1,4 +1,4 @@
-"""Runs the decoder that docs/codec-format.md prints on stored blocks, so that the page stays exact."""
+"""Runs the decoder that docs/codec-format.md and codec-stepwise.md print, so that the pages stay exact."""
 
 import collections
 import io
@@ -58,7 +58,8 @@ def page_for(laggard, trace, **given):
     page = dict(given, ranks=info["ranks"], R=len(regions), W=len(windows), region_bound=True, tally=tally,
                 waits={r for r, region in enumerate(regions) if region["kind"] == "wait"}, tolerance=tolerance,
                 np=np, F=np.float32, Fields=types.SimpleNamespace, Counter=collections.Counter, require=require)
-    for listing in re.findall(r"```python\n(.*?)```", (SOURCE / "docs/codec-format.md").read_text(), re.S):
+    text = (SOURCE / "docs/codec-format.md").read_text() + (SOURCE / "docs/codec-stepwise.md").read_text()
+    for listing in re.findall(r"```python\n(.*?)```", text, re.S):
         exec(listing, page)
     return page
 
@@ -82,6 +83,23 @@ def test_the_page_decodes_a_golden_block_of_version_1(laggard):
     trace = GOLDEN / "tidewater.lag"
     values, _ = decode(page_for(laggard, trace, version=1, tile_ranks=256, fan_in=2), trace)
     assert np.array_equal(values, exported(laggard, trace))
+
+
+def test_the_page_decodes_a_golden_block_in_the_wavelet_mode(laggard):
+    trace = GOLDEN / "tidewater-2.lag"
+    values, _ = decode(page_for(laggard, trace, version=2, tile_ranks=256, fan_in=2), trace)
+    assert first_sections(trace.read_bytes())[1][0] == 0
+    assert np.array_equal(values, exported(laggard, trace))
+
+
+def test_the_page_decodes_a_golden_block_in_the_stepwise_mode(laggard):
+    trace = GOLDEN / "stepwise-2.lag"
+    page = page_for(laggard, trace, version=2, tile_ranks=1024, fan_in=16)
+    values, (levels,) = decode(page, trace)
+    assert np.array_equal(values, exported(laggard, trace))
+    assert {"share", "raised", "farther", "rest", "corrections"} <= {name[0] for name in page["stream"].models}
+    errors = abs(np.array(levels) - values.sum(axis=0).T).max(axis=1)
+    assert all(errors <= [2.01 * sum(it.T) for it in page["facts"][:-1]])
 
 
 def test_the_page_decodes_version_2_with_teams_ticks_and_light_ranks(laggard, tmp_path):

@@ -2,6 +2,7 @@
 // checks every value, and prints sizes and speeds beside those of ZFP and zstd.
 #include <CLI/CLI.hpp>
 
+#include "codec/lanes.h"
 #include "import/replay.h"
 #include "model/error.h"
 #include "peers.h"
@@ -16,6 +17,7 @@ struct Options {
   uint32_t tile_ranks = Tiling{}.tile_ranks;
   uint32_t block_steps = kBlockSteps;
   ErrorBounds bounds;
+  std::optional<codec::Mode> mode;
   int zstd_level = 9;
   bool alone = false;
 };
@@ -27,15 +29,16 @@ struct Ours {
   double summary_seconds = 0;
   double overview_seconds = 0;
   double levels_seconds = 0;
+  Grid decoded;  // Kept from block to block, as readers do.
 };
 
-Tallies run_ours(const Block& block, Ours& ours) {
+Tallies run_ours(const Block& block, std::optional<codec::Mode> mode, Ours& ours) {
   Summary summary;
   timed(ours.summary_seconds, [&] { summary = codec::summarize_block(block.shape, block.tiles); });
   ours.summary_bytes += encode_summary(block.shape, summary).size();
   codec::Sections sections;
   timed(ours.tiles.encode_seconds,
-        [&] { sections = codec::encode_block(block.shape, summary.windows, block.tiles); });
+        [&] { sections = codec::encode_block(block.shape, summary.windows, block.tiles, mode); });
   for (const std::string& section : sections.tiles) ours.tiles.bytes += section.size();
   for (const std::string& section : sections.inner) ours.inner_bytes += section.size();
 
@@ -43,7 +46,7 @@ Tallies run_ours(const Block& block, Ours& ours) {
   timed(ours.overview_seconds, [&] {
     decoder.emplace(block.shape, summary.windows, sections.inner).total_work_overview();
   });
-  Grid decoded;
+  Grid& decoded = ours.decoded;
   Grid levels;
   for (uint32_t tile = 0; tile < block.tiles.size(); ++tile) {
     timed(ours.tiles.decode_seconds,
@@ -67,7 +70,7 @@ void run(const Options& options) {
   double blocks = 0;
   for (uint64_t step = 0; step < source->steps(); step += options.block_steps, ++blocks) {
     block.read(*source, step, options.block_steps);
-    const Tallies tallies = run_ours(block, ours);
+    const Tallies tallies = run_ours(block, options.mode, ours);
     if (options.alone) continue;
     const Scaled scaled(block, tallies);
     run_zfp(scaled, zfp);
@@ -101,6 +104,7 @@ void run(const Options& options) {
 }  // namespace laggard::bench
 
 int main(int argc, char** argv) try {
+  using namespace laggard::codec;
   laggard::bench::Options options;
   CLI::App app("Measures the codec's size and speed on one core");
   app.option_defaults()->always_capture_default();
@@ -109,6 +113,13 @@ int main(int argc, char** argv) try {
   app.add_option("--tile-ranks", options.tile_ranks)->check(CLI::Range(1, 8192));
   app.add_option("--block-steps", options.block_steps)->check(CLI::Range(1U, laggard::kBlockSteps));
   app.add_option("--window-ppm", options.bounds.window_ppm, "The bound, of the window's maximum");
+  app.add_flag_callback(
+      "--wavelet", [&] { options.mode = Mode::kWavelet; }, "For every tile");
+  app.add_flag_callback(
+      "--stepwise", [&] { options.mode = Mode::kStepwise; }, "For every tile");
+  app.add_flag_callback(
+      "--avx2", [] { instruction_set = std::min(best_instruction_set(), InstructionSet::kAvx2); },
+      "Use nothing wider");
   app.add_option("--zstd-level", options.zstd_level);
   app.add_flag("--alone", options.alone, "Leave out ZFP and zstd");
   CLI11_PARSE(app, argc, argv);

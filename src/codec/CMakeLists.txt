@@ -4,3 +4,15 @@ laggard_component(codec laggard_summary)
 # the compiler may vectorise comparisons, which changes no result.
 target_compile_options(laggard_codec PUBLIC -ffp-contract=off -fopenmp-simd
                                      PRIVATE -fno-trapping-math -fno-math-errno)
+
+# Each wider instruction set has its own copy of the packed code.
+if(CMAKE_SYSTEM_PROCESSOR MATCHES "x86_64|AMD64")
+  file(GLOB packed CONFIGURE_DEPENDS decode/v2/stepwise/packed/*.cc)
+  foreach(floats 8 16)
+    add_library(laggard_packed_${floats} OBJECT ${packed})
+    target_link_libraries(laggard_packed_${floats} PRIVATE laggard_summary)
+    target_compile_definitions(laggard_packed_${floats} PRIVATE LAGGARD_PACK=${floats})
+    target_compile_options(laggard_packed_${floats} PRIVATE $<TARGET_PROPERTY:laggard_codec,COMPILE_OPTIONS>)
+    target_sources(laggard_codec PRIVATE $<TARGET_OBJECTS:laggard_packed_${floats}>)
+  endforeach()
+endif()

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -24,8 +25,16 @@ struct Coded {
   std::string coarse;  // Coefficients for the parent to continue on. Empty at the top.
 };
 
-// `tallies` are those of the block's windows over all ranks. They fix the tolerances.
-Coded encode_tile(const BlockShape& shape, const Tallies& tallies, const GridSource& windows);
+// The two ways to code a tile.
+enum class Mode : char {
+  kWavelet,   // A transform of the whole tile, for structure that lasts.
+  kStepwise,  // A prediction of each line from those before it, for noise.
+};
+
+// `tallies` are those of the block's windows over all ranks. They fix the tolerances. Only
+// tests and benchmarks need to give a mode.
+Coded encode_tile(const BlockShape& shape, const Tallies& tallies, const GridSource& windows,
+                  std::optional<Mode> mode = {});
 Coded encode_inner(const BlockShape& shape, const Tallies& tallies, TreeNode node,
                    std::span<const std::string> children_coarse);
 

@@ -92,6 +92,7 @@ constexpr Awkward kAwkward[] = {
     {"IdleRanks", VALUE {
        return draw(3, seed, rank / 4) ? 0 : 70'000'000 + draw(9'000'000, window, region, rank); }},
     {"CoarseTimer", VALUE { return 10'000'000 * draw(3, seed, window, region, rank); }},
+    {"SharedMachines", VALUE { return shared_machines(window + seed, region, rank); }},
     {"MovingFront", VALUE { return (rank / 8 == window ? 9 : 1) * 1'000'000 * (region + 1); }},
 };
 // clang-format on
@@ -109,7 +110,9 @@ TEST_P(AwkwardGrids, KeepEveryPromiseInAnyShape) {
     BlockShape shape = shape_of(kTilings[seed % 7], windows, regions, draw(regions + 1, seed, 3));
     shape.bounds = kBounds[seed % 5];
     for (size_t i = windows / 2; i < windows; ++i) shape.windows[i].first += seed % 2;  // A gap.
-    expect_promises(TestBlock(shape, std::bind_front(GetParam().value, seed)));
+    for (const Mode mode : kModes) {
+      expect_promises(TestBlock(shape, std::bind_front(GetParam().value, seed), mode));
+    }
   }
 }
 
@@ -118,10 +121,12 @@ INSTANTIATE_TEST_SUITE_P(Codec, AwkwardGrids, testing::ValuesIn(kAwkward),
 
 TEST(Codec, TakesNoRegionsAndTheMostRegions) {
   for (const size_t regions : {size_t{0}, size_t{kMaxRegions}}) {
-    expect_promises(TestBlock(shape_of({50, 32, 2}, 5, regions, regions / 8),
-                              [](size_t window, size_t region, uint32_t rank) {
-                                return kLargestNs - draw(kLargestNs, window / 2, region, rank);
-                              }));
+    const auto value = [](size_t window, size_t region, uint32_t rank) {
+      return kLargestNs - draw(kLargestNs, window / 2, region, rank);
+    };
+    for (const Mode mode : kModes) {
+      expect_promises(TestBlock(shape_of({50, 32, 2}, 5, regions, regions / 8), value, mode));
+    }
   }
 }
 
@@ -141,6 +146,33 @@ TEST(Codec, StoresACoarseTimersTicksExactlyInAboutTheirEntropy) {
   EXPECT_LT(8.0 * block.bytes() / (1024 * 64 * 2), 1.15);
 }
 
+TEST(Codec, TakesTheSmallerModeForEachTile) {
+  const BlockShape shape = shape_of({600, 300, 2}, 64, Stencil::kRegions, Stencil::kWaits);
+  const Stencil stencil(600, 64, 1, 10'000);
+  const auto value = [&](size_t window, size_t region, uint32_t rank) {
+    return rank < 300 ? stencil(window, region, rank)
+                      : 4 * shared_machines(window + 100 * region, 0, rank);
+  };
+  const TestBlock chosen(shape, value);
+  const TestBlock wavelet(shape, value, Mode::kWavelet);
+  const TestBlock stepwise(shape, value, Mode::kStepwise);
+  expect_promises(chosen);
+  EXPECT_TRUE(chosen.sections.tiles[0] == wavelet.sections.tiles[0]);
+  EXPECT_TRUE(chosen.sections.tiles[1] == stepwise.sections.tiles[1]);
+  EXPECT_LT(wavelet.sections.tiles[0].size(), stepwise.sections.tiles[0].size());
+  EXPECT_LT(stepwise.sections.tiles[1].size(), wavelet.sections.tiles[1].size());
+}
+
+TEST(Codec, StoresCopiesOfANoisyRegionForLittle) {
+  const auto bytes = [](size_t regions) {
+    const auto value = [](size_t window, size_t, uint32_t rank) {
+      return shared_machines(window, 0, rank);
+    };
+    return TestBlock(shape_of({500, 1024, 2}, 64, regions), value, Mode::kStepwise).bytes();
+  };
+  EXPECT_LT(bytes(30), 15 * bytes(1));
+}
+
 TEST(Codec, RefusesSectionsThatDoNotFitTheTree) {
   const TestBlock block(shape_of({40, 8, 2}, 4, 2),
                         [](size_t, size_t, uint32_t rank) { return rank; });
@@ -156,9 +188,12 @@ TEST(Codec, RefusesSectionsThatDoNotFitTheTree) {
 }
 
 // Checksums catch damage before the codec sees it. Past them, it must still stay in its range.
-TEST(Codec, DamagedBytesThrowOrGiveValuesInRange) {
+class EachMode : public testing::TestWithParam<Mode> {};
+INSTANTIATE_TEST_SUITE_P(Codec, EachMode, testing::ValuesIn(kModes));
+
+TEST_P(EachMode, DamagedBytesThrowOrGiveValuesInRange) {
   const TestBlock block(shape_of({200, 128, 2}, 20, Stencil::kRegions, Stencil::kWaits),
-                        Stencil(200, 20, 2, 30'000));
+                        Stencil(200, 20, 2, 30'000), GetParam());
   int refused = 0;
   for (uint64_t seed = 0; seed < 1000; ++seed) {
     Sections sections = block.sections;

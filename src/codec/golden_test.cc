@@ -13,6 +13,11 @@ constexpr const char* kPath = LAGGARD_SOURCE_DIR "/src/codec/golden.bin";
 constexpr uint64_t kChecksums[] = {1597738651898267055U, 661277534259884224U, 3309026834631906847U,
                                    8112086766140058249U};
 
+constexpr const char* kStepwisePath = LAGGARD_SOURCE_DIR "/src/codec/golden_stepwise.bin";
+constexpr uint64_t kStepwiseChecksums[] = {2527803950803387226U, 5518483117740400021U,
+                                           5153124105943357339U, 3364888617897090553U,
+                                           2086274303249864538U, 5882834581078727361U};
+
 // Six work regions and two waits, each of which takes another way through the codec.
 int64_t medley(size_t window, size_t region, uint32_t rank) {
   const int64_t load = 1000 + draw(900, window / 9, rank / 3);
@@ -35,20 +40,33 @@ int64_t medley(size_t window, size_t region, uint32_t rank) {
   return values[region];
 }
 
-std::vector<TestBlock> golden_blocks() {
+std::vector<TestBlock> golden_blocks(std::optional<Mode> mode) {
   std::vector<TestBlock> blocks;
   blocks.emplace_back(shape_of({333, 256, 2}, 30, Stencil::kRegions, Stencil::kWaits),
-                      Stencil(333, 30, 7, 40'000));
-  blocks.emplace_back(shape_of({200, 75, 2}, 20, 8, 2), medley);
+                      Stencil(333, 30, 7, 40'000), mode);
+  blocks.emplace_back(shape_of({200, 75, 2}, 20, 8, 2), medley, mode);
   blocks.emplace_back(
-      shape_of({101, 1024, 2}, 6, 2), [](size_t window, size_t region, uint32_t rank) {
+      shape_of({101, 1024, 2}, 6, 2),
+      [](size_t window, size_t region, uint32_t rank) {
         return (region + 1) * (rank + 20 * window) * (rank + 9) * (rank + 3) + 17;  // Smooth.
-      });
-  blocks.emplace_back(shape_of({13, 2, 3}, 3, 8, 2), medley);
+      },
+      mode);
+  blocks.emplace_back(shape_of({13, 2, 3}, 3, 8, 2), medley, mode);
   return blocks;
 }
 
-// The file holds every section of every block, each after its length and a space.
+std::vector<TestBlock> stepwise_blocks() {
+  std::vector<TestBlock> blocks = golden_blocks(Mode::kStepwise);
+  blocks.emplace_back(shape_of({150, 1024, 2}, 64, 7, 2), shared_machines, Mode::kStepwise);
+  // Such leaps overflow the models' floats.
+  const auto leaps = [](size_t window, size_t region, uint32_t rank) {
+    return draw(draw(2, window) ? kMaxStepNs : 9, window, region, rank);
+  };
+  blocks.emplace_back(shape_of({30, 1024, 2}, 20, 3, 1), leaps, Mode::kStepwise);
+  return blocks;
+}
+
+// A file holds every section of every block, each after its length and a space.
 template <typename Visit>
 void for_each_section(std::vector<TestBlock>& blocks, Visit visit) {
   for (TestBlock& block : blocks) {
@@ -79,10 +97,9 @@ void with_each_instruction_set(Check check) {
   }
 }
 
-TEST(Golden, StoredBytesDecodeToTheSameValues) {
-  std::vector<TestBlock> blocks = golden_blocks();
-  for (TestBlock& block : blocks) block.shape.codec_version = 1;
-  std::ifstream in(kPath, std::ios::binary);
+void expect_stored_values(std::vector<TestBlock> blocks, const char* path,
+                          std::span<const uint64_t> checksums) {
+  std::ifstream in(path, std::ios::binary);
   for_each_section(blocks, [&](std::string& bytes) {
     size_t size = 0;
     (in >> size).ignore();
@@ -93,7 +110,7 @@ TEST(Golden, StoredBytesDecodeToTheSameValues) {
   with_each_instruction_set([&] {
     for (size_t i = 0; i < blocks.size(); ++i) {
       const std::vector<Grid> decoded = blocks[i].decode();
-      EXPECT_EQ(checksum(decoded), kChecksums[i]);
+      EXPECT_EQ(checksum(decoded), checksums[i]);
       EXPECT_EQ(
           find_broken_promise(blocks[i].shape, blocks[i].tallies, blocks[i].tiles[0], decoded[0]),
           "");
@@ -101,11 +118,27 @@ TEST(Golden, StoredBytesDecodeToTheSameValues) {
   });
 }
 
+TEST(Golden, StoredBytesDecodeToTheSameValues) {
+  std::vector<TestBlock> blocks = golden_blocks(Mode::kWavelet);
+  for (TestBlock& block : blocks) block.shape.codec_version = 1;
+  expect_stored_values(std::move(blocks), kPath, kChecksums);
+}
+
+TEST(Golden, StepwiseBytesDecodeToTheSameValues) {
+  expect_stored_values(stepwise_blocks(), kStepwisePath, kStepwiseChecksums);
+}
+
 // So a tile that moves to another machine is coded the same again.
 TEST(Golden, EveryInstructionSetWritesTheSameBytes) {
-  const std::vector<TestBlock> best = golden_blocks();
+  const auto write = [] {
+    std::vector<TestBlock> blocks = stepwise_blocks();
+    std::ranges::move(golden_blocks(Mode::kWavelet), std::back_inserter(blocks));
+    std::ranges::move(golden_blocks(std::nullopt), std::back_inserter(blocks));
+    return blocks;
+  };
+  const std::vector<TestBlock> best = write();
   with_each_instruction_set([&] {
-    const std::vector<TestBlock> again = golden_blocks();
+    const std::vector<TestBlock> again = write();
     for (size_t i = 0; i < best.size(); ++i) {
       EXPECT_TRUE(again[i].sections.tiles == best[i].sections.tiles);
       EXPECT_TRUE(again[i].sections.inner == best[i].sections.inner);

@@ -53,12 +53,14 @@ TEST(Signal, EveryPlantedStragglerShowsAndNoOther) {
       {0, 3, 0},      {31, 3, 2047},  // At the block's.
   };
   for (uint32_t rank = 1008; rank < 1040; ++rank) planted.emplace(25, 1, rank);  // More than ten.
-  for (uint64_t seed = 0; seed < 10; ++seed) {
-    const TestBlock block(shape_of({kRanks, 1024, 16}, kWindows, std::size(kRegionNs)),
-                          [&](size_t window, size_t region, uint32_t rank) {
-                            const int64_t factor = planted.contains({window, region, rank}) ? 3 : 1;
-                            return factor * usual_ns(seed, window, region, rank);
-                          });
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    const TestBlock block(
+        shape_of({kRanks, 1024, 16}, kWindows, std::size(kRegionNs)),
+        [&](size_t window, size_t region, uint32_t rank) {
+          const int64_t factor = planted.contains({window, region, rank}) ? 3 : 1;
+          return factor * usual_ns(seed, window, region, rank);
+        },
+        kModes[seed / 10]);
     ASSERT_EQ(stragglers_in(block.tiles, 1.8), planted);
     // Errors of a quarter can turn 3 into 1.8, and the largest change of load, 1.35, into 2.25.
     const std::vector<Grid> decoded = block.decode();

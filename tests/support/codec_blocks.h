@@ -35,7 +35,8 @@ inline BlockShape shape_of(Tiling tiling, size_t windows, size_t regions, size_t
 }
 
 struct TestBlock {
-  TestBlock(BlockShape block_shape, const ValueAt& value) : shape(std::move(block_shape)) {
+  TestBlock(BlockShape block_shape, const ValueAt& value, std::optional<Mode> mode = {})
+      : shape(std::move(block_shape)) {
     for (uint32_t tile = 0; tile < shape.tiling.tiles(); ++tile) {
       const RankRange ranks = shape.tiling.ranks_of({0, tile});
       Grid& grid = tiles.emplace_back(shape.windows.size(), shape.regions.size(), ranks);
@@ -47,7 +48,7 @@ struct TestBlock {
       }
     }
     tallies = summarize_block(shape, tiles).windows;
-    sections = encode_block(shape, tallies, tiles);
+    sections = encode_block(shape, tallies, tiles, mode);
   }
 
   std::vector<Grid> decode() const {
@@ -71,6 +72,27 @@ struct TestBlock {
   Tallies tallies;
   Sections sections;
 };
+
+inline constexpr Mode kModes[] = {Mode::kWavelet, Mode::kStepwise};
+
+// Timings as shared machines give them. Hosts of six ranks differ in speed and have slow spells,
+// and each value has a long tail of its own. Region 1 runs every other step, a few ranks have
+// little to do in region 2, and from region 5 on the ranks wait, most where their neighbourhood is
+// early.
+inline int64_t shared_machines(size_t window, size_t region, uint32_t rank) {
+  const auto tail = [](int64_t most, auto... keys) {
+    const int64_t even = draw(1000, keys...);
+    return most * even * even * even / 1'000'000'000;
+  };
+  const int64_t slowness = 1000 + draw(500, rank / 6) +
+                           tail(600, 1, (window + rank / 6) / 5, rank / 6) +
+                           tail(400, 2, window, rank);
+  if (region >= 5) return 9000 * (2600 - slowness + draw(900, region, window, rank / 20));
+  if (region == 1 && window % 2 == 1) return 0;
+  if (region == 2)
+    return (rank % 40 == 3 ? 20 * (1 + 2 * (window == 7)) : 2000 + draw(300, window, rank)) * 900;
+  return (slowness + tail(700, region, window, rank)) * (20'000 >> 2 * region);
+}
 
 // A small stencil code: two phases of three work regions, each ended by a wait for the ranks
 // 1 and 9 away, then a wait for everyone. Loads change every 12 windows.

@@ -14,12 +14,12 @@ Summary summarize_block(const BlockShape& shape, std::span<const Grid> tiles) {
   return summary;
 }
 
-Sections encode_block(const BlockShape& shape, const Tallies& tallies,
-                      std::span<const Grid> tiles) {
+Sections encode_block(const BlockShape& shape, const Tallies& tallies, std::span<const Grid> tiles,
+                      std::optional<Mode> mode) {
   Sections sections;
   std::vector<std::string> coarse;
   for (const Grid& tile : tiles) {
-    Coded coded = encode_tile(shape, tallies, tile);
+    Coded coded = encode_tile(shape, tallies, tile, mode);
     sections.tiles.push_back(std::move(coded.stored));
     coarse.push_back(std::move(coded.coarse));
   }

@@ -18,7 +18,8 @@ struct Sections {
   std::vector<std::string> inner;  // In the order that BlockDecoder takes.
 };
 
-Sections encode_block(const BlockShape& shape, const Tallies& tallies, std::span<const Grid> tiles);
+Sections encode_block(const BlockShape& shape, const Tallies& tallies, std::span<const Grid> tiles,
+                      std::optional<Mode> mode = {});
 
 // Describes the first decoded value that breaks a promise, or returns nothing.
 std::string find_broken_promise(const BlockShape& shape, const Tallies& tallies, const Grid& truth,

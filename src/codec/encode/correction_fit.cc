@@ -8,19 +8,17 @@ constexpr float kFloatError = 0x1p-20F;  // Relative, and ample for the few oper
 }  // namespace
 
 // Floats clear nearly all values, with a margin for their rounding. Integers decide the rest.
-void find_corrections(const Pass& pass, const TileSource& source, const Place& place, size_t window,
-                      Symbols& corrections) {
-  const size_t region = place.region;
-  const LineFacts& line = pass.tile.frame.line(window, region);
-  const ConstLine predicted = pass.planes.predicted[window];
+void find_corrections(const Tile& tile, const TileSource& source, size_t window, size_t region,
+                      Grain grain, ConstLine predicted, Symbols& corrections) {
+  const LineFacts& line = tile.frame.line(window, region);
   const ConstLine values = source.capped(window, region);
   const auto ceiling_ns = static_cast<float>(line.ceiling_ns);
-  const Lattice lattice(line, place.grain);
+  const Lattice lattice(line, grain);
   const Allowance allowance = lattice.allowance();
   const float margin_ns = (ceiling_ns + allowance.tolerance_ns) * kFloatError + 2;
-  const auto listed = pass.tile.tallies.at(window, region).slowest();
+  const auto listed = tile.tallies.at(window, region).slowest();
   const auto decide = [&](uint32_t at) {
-    const uint32_t rank = pass.tile.ranks.first + at;
+    const uint32_t rank = tile.ranks.first + at;
     if (values[at] == ceiling_ns && std::ranges::count(listed, rank, &RankValue::rank) > 0) return;
     const int64_t value_ns =
         std::clamp<int64_t>(source.exact(window, region, at), 0, line.ceiling_ns);

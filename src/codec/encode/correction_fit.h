@@ -8,8 +8,8 @@
 namespace laggard::codec {
 
 // Appends a correction for every value that is out of bounds.
-void find_corrections(const Pass& pass, const TileSource& source, const Place& place, size_t window,
-                      Symbols& corrections);
+void find_corrections(const Tile& tile, const TileSource& source, size_t window, size_t region,
+                      Grain grain, ConstLine predicted, Symbols& corrections);
 void find_level_corrections(ConstLine level, ConstLine predicted, float step_ns,
                             Symbols& corrections);
 

@@ -1,5 +1,6 @@
 // Writes today's version: the reader's own walk through a tile, with the fits as its choices.
 #include "codec/codec.h"
+#include "codec/decode/v2/modes.h"
 #include "codec/decode/v2/tile.h"
 #include "codec/encode/arrival_fit.h"
 #include "codec/encode/basis_fit.h"
@@ -7,7 +8,9 @@
 #include "codec/encode/factor_fit.h"
 #include "codec/encode/grain_fit.h"
 #include "codec/encode/lifting.h"
+#include "codec/encode/mode_fit.h"
 #include "codec/encode/offset_fit.h"
+#include "codec/encode/stepwise_fit.h"
 #include "codec/encode/wait_fit.h"
 
 namespace laggard::codec {
@@ -36,14 +39,15 @@ class TileWriter final : LevelChoices {
                          Symbols& corrections) override {
     find_level_corrections(source_.level(region), predicted, step_ns, corrections);
   }
-  int64_t tick_ns(size_t region) override { return find_tick(pass_, source_, region); }
+  int64_t tick_ns(size_t region) override { return find_tick(tile_, source_, region); }
   int guard(size_t region) override { return choose_guard(pass_, source_, region); }
   Offsets offsets(const Place& place, std::span<const size_t> windows,
                   ConstLine previous) override {
     return fit_offsets(pass_, source_, place, windows, previous);
   }
   void corrections(const Place& place, size_t window, Symbols& corrections) override {
-    find_corrections(pass_, source_, place, window, corrections);
+    find_corrections(tile_, source_, window, place.region, place.grain,
+                     pass_.planes.predicted[window], corrections);
   }
   int epoch_step() override { return ArrivalFit::kEpochStep; }
   int window_step(size_t phase) override { return arrivals_->window_step(phase); }
@@ -63,14 +67,26 @@ class TileWriter final : LevelChoices {
   std::optional<ArrivalFit> arrivals_;
 };
 
+std::string write_tile(Mode mode, const Tile& tile, const TileSource& source) {
+  return static_cast<char>(mode) + (mode == Mode::kWavelet ? TileWriter(tile, source).write()
+                                                           : encode_stepwise(tile, source));
+}
+
 }  // namespace
 
-Coded encode_tile(const BlockShape& shape, const Tallies& tallies, const GridSource& windows) {
+Coded encode_tile(const BlockShape& shape, const Tallies& tallies, const GridSource& windows,
+                  std::optional<Mode> mode) {
   const Frame frame(shape, tallies);
   thread_local TileSource source;
   Bands bands = source.load(shape, frame, windows);
   const Tile tile{shape, tallies, frame, windows.ranks(), tile_means(frame, bands, 0)};
-  return {TileWriter(tile, source).write(), pack_bands(frame, std::move(bands))};
+  if (!mode) mode = choose_mode(tile, source);
+  std::string stored = write_tile(mode.value_or(Mode::kWavelet), tile, source);
+  if (!mode) {
+    std::string other = write_tile(Mode::kStepwise, tile, source);
+    if (other.size() < stored.size()) stored = std::move(other);
+  }
+  return {std::move(stored), pack_bands(frame, std::move(bands))};
 }
 
 Coded encode_inner(const BlockShape& shape, const Tallies& tallies, TreeNode node,

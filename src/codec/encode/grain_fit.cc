@@ -8,12 +8,13 @@ namespace {
 constexpr size_t kGuardSamples = 5;          // Windows.
 constexpr float kAffordableMisses = 0.001F;  // The share of values that a guard may add to them.
 constexpr float kLeastSteadyShare = 0.1F;    // Of a correction's cost, for an error that stays.
+constexpr float kHeldShare = 0.7F;  // Of the allowance, as a held value is already a little off.
 
 }  // namespace
 
 // A fine timer shows within a few values. A coarse one has to hold for every value.
-int64_t find_tick(const Pass& pass, const TileSource& source, size_t region) {
-  const RegionFacts& facts = pass.tile.frame.region(region);
+int64_t find_tick(const Tile& tile, const TileSource& source, size_t region) {
+  const RegionFacts& facts = tile.frame.region(region);
   const auto least_ns = static_cast<int64_t>(facts.unit_ns / 2) + 2;
   int64_t tick_ns = 0;
   for (const size_t window : facts.live_windows) {
@@ -54,6 +55,38 @@ int choose_guard(const Pass& pass, const TileSource& source, size_t region) {
   const float affordable = misses(0) + samples.size() * (1 + kAffordableMisses * pass.ranks());
   int guard = kMaxGuard;
   while (guard > 0 && misses(guard) > affordable) --guard;
+  return guard;
+}
+
+// There a small value is predicted by the one before it.
+int choose_stepwise_guard(const Tile& tile, const TileSource& source, size_t region) {
+  const Frame& frame = tile.frame;
+  const auto& live = frame.region(region).live_windows;
+  if (live.empty() || tile.shape.regions[region].kind != RegionKind::kWork ||
+      !tile.shape.bounds.ppm_of(region))
+    return 0;
+  const auto samples = spread(live.size(), kGuardSamples);
+  const auto misses = [&](int guard) {
+    float count = 0;
+    for (const size_t position : samples) {
+      const size_t window = live[position];
+      const size_t other = live[position > 0 ? position - 1 : live.size() > 1];
+      const ConstLine values = source.capped(window, region);
+      const ConstLine before = source.capped(other, region);
+      const float gain = frame.scale_ns(window, region) / frame.scale_ns(other, region);
+      const Allowance allowance = Lattice(frame.line(window, region), {.guard = guard}).allowance();
+      count += sum_lanes(values.size(), [=](size_t i) {
+        const float allowed = allowance(values[i]);
+        const bool jumps =
+            other == window || std::abs(values[i] - gain * before[i]) > kHeldShare * allowed;
+        return jumps & (allowed < allowance.tolerance_ns) ? 1.0F : 0.0F;
+      });
+    }
+    return count;
+  };
+  const float affordable = samples.size() * (1 + kAffordableMisses * tile.ranks.count);
+  int guard = 0;
+  while (guard < kMaxGuard && misses(guard + 1) <= affordable) ++guard;
   return guard;
 }
 

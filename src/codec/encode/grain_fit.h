@@ -9,7 +9,8 @@
 namespace laggard::codec {
 
 // Zero unless the values lie on a grid that is coarse beside their tolerance.
-int64_t find_tick(const Pass& pass, const TileSource& source, size_t region);
+int64_t find_tick(const Tile& tile, const TileSource& source, size_t region);
 int choose_guard(const Pass& pass, const TileSource& source, size_t region);
+int choose_stepwise_guard(const Tile& tile, const TileSource& source, size_t region);
 
 }  // namespace laggard::codec

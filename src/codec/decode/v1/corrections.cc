@@ -28,7 +28,9 @@ void CorrectionCoder::code(const Place& place) {
       std::ranges::fill(pass_.planes.predicted[window], 0);
     }
     if (place.on_clock) advance_clock(window, place);
-    if (out_) write_out(window, place);
+    if (out_ == nullptr) continue;
+    write_line(pass_.tile, window, place.region, place.grain, pass_.planes.predicted[window],
+               corrections_, *out_);
   }
 }
 
@@ -83,13 +85,12 @@ void CorrectionCoder::advance_clock(size_t window, const Place& place) {
   }
 }
 
-void CorrectionCoder::write_out(size_t window, const Place& place) {
-  const size_t region = place.region;
-  const LineFacts line = pass_.tile.frame.line(window, region);
-  const ConstLine predicted = pass_.planes.predicted[window];
-  const Lattice lattice(line, place.grain);
-  const std::span out = out_->line(window, region);
-  if (place.grain.tick_ns == 0 && line.ceiling_ns < 1 << 30) {
+void write_line(const Tile& tile, size_t window, size_t region, Grain grain, ConstLine predicted,
+                const Symbols& corrections, Grid& windows) {
+  const LineFacts line = tile.frame.line(window, region);
+  const Lattice lattice(line, grain);
+  const std::span out = windows.line(window, region);
+  if (grain.tick_ns == 0 && line.ceiling_ns < 1 << 30) {
     // The same as below in narrow integers, which vectorise everywhere.
     const auto ceiling_ns = static_cast<int32_t>(line.ceiling_ns);
     const auto rounded_ns = static_cast<float>(ceiling_ns);
@@ -102,11 +103,11 @@ void CorrectionCoder::write_out(size_t window, const Place& place) {
       out[i] = std::clamp<int64_t>(lattice.origin(predicted[i]), 0, line.ceiling_ns);
     });
   }
-  for (const auto [at, strides] : corrections_) {
+  for (const auto [at, strides] : corrections) {
     out[at] = lattice.stride(lattice.origin(predicted[at]), strides);
   }
-  const RankRange ranks = pass_.tile.ranks;
-  for (const auto [rank, ns] : pass_.tile.tallies.at(window, region).slowest()) {
+  const RankRange ranks = tile.ranks;
+  for (const auto [rank, ns] : tile.tallies.at(window, region).slowest()) {
     if (ranks.contains(rank)) out[rank - ranks.first] = ns;
   }
 }

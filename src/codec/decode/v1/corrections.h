@@ -18,7 +18,6 @@ class CorrectionCoder {
   void describe(size_t window, const Place& place, Hints& hints) const;
   void mark_corrected(size_t window);
   void advance_clock(size_t window, const Place& place);
-  void write_out(size_t window, const Place& place);
 
   const Pass& pass_;
   Grid* out_;
@@ -26,5 +25,10 @@ class CorrectionCoder {
   History history_;
   Symbols corrections_;
 };
+
+// Sets a line of `windows` to its prediction, moved by its corrections, with the listed values
+// exact.
+void write_line(const Tile& tile, size_t window, size_t region, Grain grain, ConstLine predicted,
+                const Symbols& corrections, Grid& windows);
 
 }  // namespace laggard::codec

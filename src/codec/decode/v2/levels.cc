@@ -8,31 +8,9 @@
 namespace laggard::codec {
 namespace {
 
-// A correction's step, in sums of the region's tolerances. A level is within half of that. A wait
-// that follows from the clocks is predicted less well before they are refined.
-constexpr float kStep = 2;
+// A wait that follows from the clocks is predicted less well before they are refined.
 constexpr float kStepOfPhaseWait = 6;
 constexpr float kLeastStep = 0x1p-12F;  // Of the sum of the ceilings: floats could do no better.
-
-// Sums over a region's live windows in some set.
-struct Totals {
-  float mean_ns = 0;
-  float scale_ns = 0;
-  float ceiling_ns = 0;
-  float tolerance_ns = 0;
-};
-
-Totals totals_of(const Tile& tile, size_t region, WindowSet windows) {
-  Totals totals;
-  for (const size_t window : tile.frame.region(region).live_windows) {
-    if ((windows >> window & 1) == 0) continue;
-    totals.mean_ns += tile.mean_ns(window, region);
-    totals.scale_ns += tile.frame.scale_ns(window, region);
-    totals.ceiling_ns += tile.frame.line(window, region).ceiling_ns;
-    totals.tolerance_ns += tile.frame.line(window, region).tolerance_ns;
-  }
-  return totals;
-}
 
 // Predicts each epoch as if it were one window, and adds the epochs up.
 class LevelPredictor {
@@ -84,7 +62,7 @@ class LevelPredictor {
   }
 
   void add_from_factors(size_t region, WindowSet epoch) {
-    const Totals totals = totals_of(pass_.tile, region, epoch);
+    const LevelTotals totals = level_totals(pass_.tile, region, epoch);
     if (totals.ceiling_ns == 0) return;
     mix_factors(
         causes_.loadings[region], [](size_t k) { return scratch_[kFactors + k]; },
@@ -93,7 +71,7 @@ class LevelPredictor {
   }
 
   void add_from_clock(const Phase& phase, WindowSet epoch) {
-    const Totals totals = totals_of(pass_.tile, phase.wait, epoch);
+    const LevelTotals totals = level_totals(pass_.tile, phase.wait, epoch);
     const Line wait = scratch_[kPattern];
     predict_wait(scratch_[kClock], phase, phase.softness_units() * totals.scale_ns, wait);
     const float shift_ns = totals.mean_ns - phase.share() * (sum(wait) / wait.size());
@@ -116,9 +94,27 @@ class LevelPredictor {
   static inline thread_local Lines scratch_;
 };
 
+}  // namespace
+
+LevelTotals level_totals(const Tile& tile, size_t region, WindowSet windows) {
+  LevelTotals totals;
+  for (const size_t window : tile.frame.region(region).live_windows) {
+    if ((windows >> window & 1) == 0) continue;
+    totals.mean_ns += tile.mean_ns(window, region);
+    totals.scale_ns += tile.frame.scale_ns(window, region);
+    totals.ceiling_ns += tile.frame.line(window, region).ceiling_ns;
+    totals.tolerance_ns += tile.frame.line(window, region).tolerance_ns;
+  }
+  return totals;
+}
+
+float LevelTotals::step_ns(float tolerances) const {
+  return tolerances * tolerance_ns + kLeastStep * ceiling_ns;
+}
+
 // The lists give back what the ceilings cut off.
-void write_out(const Tile& tile, size_t region, ConstLine capped, float ceiling_ns,
-               std::span<int64_t> out) {
+void write_level(const Tile& tile, size_t region, ConstLine capped, float ceiling_ns,
+                 std::span<int64_t> out) {
   for_lanes(out.size(),
             [=](size_t i) { out[i] = static_cast<int64_t>(between(capped[i], 0, ceiling_ns)); });
   for (size_t window = 0; window < tile.frame.windows(); ++window) {
@@ -129,8 +125,6 @@ void write_out(const Tile& tile, size_t region, ConstLine capped, float ceiling_
   }
 }
 
-}  // namespace
-
 void code_levels(const Pass& pass, const Causes& causes, LevelChoices& choices, Grid* out) {
   const Tile& tile = pass.tile;
   // The corrections' odds do not depend on the predictions, so a reader of values can skip those.
@@ -140,10 +134,9 @@ void code_levels(const Pass& pass, const Causes& causes, LevelChoices& choices, 
   History history;
   history.clear(pass.ranks());
   for (size_t region = 0; region < tile.frame.regions(); ++region) {
-    const Totals totals = totals_of(tile, region, all_windows(tile.frame.windows()));
+    const LevelTotals totals = level_totals(tile, region, all_windows(tile.frame.windows()));
     const bool ends_phase = std::ranges::count(causes.phases, region, &Phase::wait) > 0;
-    const float step_ns = (ends_phase ? kStepOfPhaseWait : kStep) * totals.tolerance_ns +
-                          kLeastStep * totals.ceiling_ns;
+    const float step_ns = totals.step_ns(ends_phase ? kStepOfPhaseWait : kLevelStep);
     Symbols corrections;
     if (totals.ceiling_ns > 0) {
       if (predictor)
@@ -157,7 +150,7 @@ void code_levels(const Pass& pass, const Causes& causes, LevelChoices& choices, 
     if (out == nullptr) continue;
     const Line level = predictor->level(region);
     for (const auto [at, steps] : corrections) level[at] += steps * step_ns;
-    write_out(tile, region, level, totals.ceiling_ns, out->line(0, region));
+    write_level(tile, region, level, totals.ceiling_ns, out->line(0, region));
   }
 }
 

@@ -9,6 +9,24 @@
 
 namespace laggard::codec {
 
+// A correction's step, in sums of the region's tolerances. A level is within half of that.
+inline constexpr float kLevelStep = 2;
+
+// Sums over a region's live windows in some set.
+struct LevelTotals {
+  float mean_ns = 0;
+  float scale_ns = 0;
+  float ceiling_ns = 0;
+  float tolerance_ns = 0;
+
+  float step_ns(float tolerances) const;
+};
+
+LevelTotals level_totals(const Tile& tile, size_t region, WindowSet windows);
+// Turns levels of values capped at tenth place into those of the values themselves.
+void write_level(const Tile& tile, size_t region, ConstLine capped, float ceiling_ns,
+                 std::span<int64_t> out);
+
 // What a tile's predictions start from, beside the factors in its pass.
 struct Causes {
   std::vector<Phase> phases;

@@ -1,0 +1,36 @@
+#include "codec/decode/v2/stepwise/cells.h"
+
+namespace laggard::codec {
+namespace {
+
+// The powers of a line's mean, and of the distance from there to tenth place, in its scale.
+constexpr float kPowerOfWorkMean = 0.7F;
+constexpr float kPowerOfWaitMean = 0.25F;
+constexpr float kPowerOfSpread = 0.3F;
+constexpr float kMostOctaves = 6;        // From the region's typical scale.
+constexpr float kLeastScale = 0x1p-16F;  // Of the ceiling, so that no pattern is huge.
+
+}  // namespace
+
+Scales::Scales(const BlockShape& shape, const Frame& frame) : ns_(frame.regions() * kBlockSteps) {
+  for (size_t region = 0; region < frame.regions(); ++region) {
+    const RegionFacts& facts = frame.region(region);
+    const bool work = shape.regions[region].kind == RegionKind::kWork;
+    std::array<float, kBlockSteps> octaves;
+    float total = 0;
+    for (const size_t window : facts.live_windows) {
+      const LineFacts& line = frame.line(window, region);
+      octaves[window] = (work ? kPowerOfWorkMean : kPowerOfWaitMean) * rough_log(line.mean_ns + 1) +
+                        kPowerOfSpread * rough_log(line.ceiling_ns - line.mean_ns + 1);
+      total += octaves[window];
+    }
+    for (const size_t window : facts.live_windows) {
+      const float above = octaves[window] - total / facts.live_windows.size();
+      ns_[region * kBlockSteps + window] =
+          greater(2 * facts.unit_ns * rough_power(between(above, -kMostOctaves, kMostOctaves)),
+                  kLeastScale * frame.line(window, region).ceiling_ns);
+    }
+  }
+}
+
+}  // namespace laggard::codec

@@ -1,0 +1,58 @@
+#include "codec/decode/v2/stepwise/levels.h"
+
+#include "codec/decode/v2/levels.h"
+
+namespace laggard::codec {
+namespace {
+
+constexpr int64_t kMostSteps = 1 << 21;
+constexpr float kMostPattern = 0x1p24F;
+
+}  // namespace
+
+LevelFrame LevelCoder::frame(size_t region) const {
+  const LevelTotals totals = level_totals(tile_, region, all_windows(tile_.frame.windows()));
+  const float scale_ns = scales_.sum_ns(region);
+  return {totals.mean_ns, scale_ns, totals.ceiling_ns, totals.step_ns(kLevelStep) / scale_ns};
+}
+
+LevelCoder::LevelCoder(const Tile& tile, const Scales& scales, Channel& channel)
+    : tile_(tile), scales_(scales), channel_(channel) {
+  patterns_.reshape(tile.frame.regions(), tile.ranks.count);
+}
+
+void LevelCoder::code_plan(size_t region, LevelPlan& plan) {
+  plan.parents.resize(
+      channel_.number(parents_, plan.parents.size(), region > 0 ? kMostLevelParents : 0));
+  for (LevelPlan::Parent& parent : plan.parents) {
+    parent.region = region - 1 - channel_.number(distance_, region - 1 - parent.region, region - 1);
+    parent.share = channel_.signed_number(share_, parent.share, kMostLevelShare);
+  }
+  plan.left_share = channel_.signed_number(left_share_, plan.left_share, 1 / kLevelShare);
+  plan.step = 1 + channel_.number(step_, plan.step - 1, kLevelStepParts - 1);
+}
+
+void LevelCoder::code(size_t region, LevelPlan plan, ConstLine wanted) {
+  code_plan(region, plan);
+  const Line pattern = patterns_[region];
+  for (const auto [parent, share] : plan.parents) {
+    add_scaled(pattern, share * kLevelShare, patterns_[parent]);
+  }
+  const float step = frame(region).longest_step * plan.step / kLevelStepParts;
+  const float per_step = 1 / step;
+  const float left_share = plan.left_share * kLevelShare;
+  float missed = 0;
+  uint32_t recent = 16;  // The mean size of the last few numbers, in 32nds.
+  for (size_t i = 0; i < pattern.size(); ++i) {
+    missed *= left_share;
+    const float exact = wanted.empty() ? 0 : (wanted[i] - pattern[i] - missed) * per_step;
+    const int64_t steps = channel_.signed_number(
+        steps_[std::min<size_t>(width_of(recent / 2), kSizes - 1)],
+        static_cast<int64_t>(nearest(between(exact, -kMostSteps, kMostSteps))), kMostSteps);
+    recent += 4 * std::abs(steps) - (recent + 7) / 8;
+    missed = (missed + kTrace) + steps * step;
+    pattern[i] = between(pattern[i] + missed, -kMostPattern, kMostPattern);
+  }
+}
+
+}  // namespace laggard::codec

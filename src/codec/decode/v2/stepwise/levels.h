@@ -1,0 +1,61 @@
+// The start of a stepwise section: each rank's level in each region, the lowest band of the
+// transform in time. A reader of levels stops after it, and all predictions start from it. For one
+// thread.
+#pragma once
+
+#include <vector>
+
+#include "codec/decode/v1/channel.h"
+#include "codec/decode/v1/tile.h"
+#include "codec/decode/v2/stepwise/cells.h"
+
+namespace laggard::codec {
+
+inline constexpr size_t kMostLevelParents = 3;
+inline constexpr float kLevelShare = 1.0F / 16;  // The unit of all shares below.
+inline constexpr int kMostLevelShare = 1023;
+inline constexpr int kLevelStepParts = 16;
+
+// How one region's levels follow from those before them.
+struct LevelPlan {
+  struct Parent {
+    size_t region = 0;
+    int share = 0;
+  };
+  std::vector<Parent> parents;  // Earlier regions.
+  int left_share = 0;           // Of what the parents missed at the rank before.
+  int step = kLevelStepParts;   // In these parts of the longest step that keeps the bound.
+};
+
+// The unit of a region's pattern: a level is `mean_ns + pattern * scale_ns`.
+struct LevelFrame {
+  float mean_ns = 0;
+  float scale_ns = 0;
+  float ceiling_ns = 0;
+  float longest_step = 0;  // In units of the pattern.
+};
+
+class LevelCoder {
+ public:
+  LevelCoder(const Tile& tile, const Scales& scales, Channel& channel);
+
+  LevelFrame frame(size_t region) const;
+
+  // For each region with a live window, in order. A reader passes an empty plan and no `wanted`.
+  void code(size_t region, LevelPlan plan, ConstLine wanted);
+  ConstLine pattern(size_t region) const { return patterns_[region]; }
+
+ private:
+  static constexpr size_t kSizes = 8;
+
+  void code_plan(size_t region, LevelPlan& plan);
+
+  const Tile& tile_;
+  const Scales& scales_;
+  Channel& channel_;
+  Lines patterns_;
+  NumberModel parents_, distance_, share_, left_share_, step_;
+  NumberModel steps_[kSizes];
+};
+
+}  // namespace laggard::codec
