@@ -163,6 +163,17 @@ TEST(Codec, TakesTheSmallerModeForEachTile) {
   EXPECT_LT(stepwise.sections.tiles[1].size(), wavelet.sections.tiles[1].size());
 }
 
+TEST(Codec, KeepsTheWaveletForNoiseThatHidesRegrids) {
+  const BlockShape shape = shape_of({300, 300, 2}, 64, 12);
+  const auto value = [](size_t window, size_t region, uint32_t rank) {
+    const int64_t even = draw(100, window, region, rank);
+    return (700 + draw(800, window / 20, rank)) * (100'000 + even * even * even / 20);
+  };
+  const size_t bytes = TestBlock(shape, value).bytes();
+  EXPECT_EQ(bytes, TestBlock(shape, value, Mode::kWavelet).bytes());
+  EXPECT_LT(bytes, TestBlock(shape, value, Mode::kStepwise).bytes());
+}
+
 TEST(Codec, StoresCopiesOfANoisyRegionForLittle) {
   const auto bytes = [](size_t regions) {
     const auto value = [](size_t window, size_t, uint32_t rank) {

@@ -8,12 +8,9 @@
 namespace laggard::codec {
 namespace {
 
-constexpr size_t kRun = 4;      // Windows in a row that a sample looks at.
-constexpr size_t kSamples = 4;  // For each region.
+constexpr size_t kSamples = 4;  // Windows of each region.
 // In tolerances: a spike or a dip stands out this far from both its neighbours in time.
 constexpr float kStandsOut = 0.7F;
-// A step is a change of a tolerance, beside which the changes before and after it are this small.
-constexpr float kCalmBesideAStep = 0.4F;
 
 // Noise is the share of values that are spikes or dips. Below the first, the wavelet mode wins.
 // Above the second the two tie, and the stepwise mode is faster.
@@ -23,33 +20,33 @@ constexpr float kAllNoise = 0.4F;
 constexpr float kMostDips = 0.85F;
 // In a small tile the lists take the spikes, and factors have too few ranks to pay for themselves.
 constexpr uint32_t kSmallTile = 48;
-// It may lose where loads move, or with little to learn from.
-constexpr float kMostSteps = 0.3F;  // Of the spikes and dips.
+// It may lose with little to learn from, or where regrids count for this much of the noise.
 constexpr size_t kLeastWindows = 40;
 constexpr float kLeastEvents = 1000;
+constexpr float kMostRegridEnergy = 0.25F;
+constexpr float kSudden = 10;  // A regrid changes loads by this many times the usual energy.
 
 // Counts, scaled up from the sample to the tile.
 struct Events {
   float values = 0;
   float spikes = 0;
   float dips = 0;
-  float steps = 0;
 };
 
+// In the middle one of three windows.
 void count_events(const Tile& tile, const TileSource& source, size_t region,
-                  std::span<const uint8_t> run, float weight, Events& events) {
-  const float per_tolerance =
-      tile.frame.scale_ns(run[2], region) / (tile.frame.line(run[2], region).tolerance_ns + 1);
+                  std::span<const uint8_t> windows, float weight, Events& events) {
+  const float per_tolerance = tile.frame.scale_ns(windows[1], region) /
+                              (tile.frame.line(windows[1], region).tolerance_ns + 1);
   const auto line = [&](size_t window) {
     return [values = source.capped(window, region), mean_ns = tile.mean_ns(window, region),
             factor = per_tolerance / tile.frame.scale_ns(window, region)](size_t i) {
       return (values[i] - mean_ns) * factor;
     };
   };
-  const auto early = line(run[0]);
-  const auto before = line(run[1]);
-  const auto now = line(run[2]);
-  const auto after = line(run[3]);
+  const auto before = line(windows[0]);
+  const auto now = line(windows[1]);
+  const auto after = line(windows[2]);
   const auto count = [&](auto test) {
     return weight * sum_lanes(tile.ranks.count, [=](size_t i) { return test(i) ? 1.0F : 0.0F; });
   };
@@ -57,10 +54,6 @@ void count_events(const Tile& tile, const TileSource& source, size_t region,
   events.spikes +=
       count([=](size_t i) { return now(i) > greater(before(i), after(i)) + kStandsOut; });
   events.dips += count([=](size_t i) { return now(i) < lesser(before(i), after(i)) - kStandsOut; });
-  events.steps += count([=](size_t i) {
-    const float beside = std::abs(before(i) - early(i)) + std::abs(after(i) - now(i));
-    return std::abs(now(i) - before(i)) > greater(beside * (1 / kCalmBesideAStep), 1);
-  });
 }
 
 // Each region is sampled at other windows, so that no period of the run can hide.
@@ -69,15 +62,53 @@ Events sample_events(const Tile& tile, const TileSource& source, bool with_waits
   for (size_t region = 0; region < tile.frame.regions(); ++region) {
     const std::span live = tile.frame.region(region).live_windows;
     const bool work = tile.shape.regions[region].kind == RegionKind::kWork;
-    if (live.size() < kRun || !(work || with_waits)) continue;
-    const size_t starts = live.size() - kRun + 1;
+    if (live.size() < 3 || !(work || with_waits)) continue;
+    const size_t starts = live.size() - 2;
     const auto samples = spread(starts, kSamples);
     for (const size_t start : samples) {
-      count_events(tile, source, region, live.subspan((start + region) % starts, kRun),
+      count_events(tile, source, region, live.subspan((start + region) % starts, 3),
                    1.0F * live.size() / samples.size(), events);
     }
   }
   return events;
+}
+
+// How much the ranks' loads change for good in a few windows, as at a regrid: the mean square for
+// each window, in tolerances. The mean over the regions has little of their noise, and noise adds
+// nothing to a change times the longer change around it.
+float regrid_energy(const Tile& tile, const TileSource& source) {
+  const Frame& frame = tile.frame;
+  thread_local Lines loads;
+  loads.reshape(frame.windows(), tile.ranks.count);
+  std::vector<size_t> regions;
+  for (size_t region = 0; region < frame.regions(); ++region) {
+    const bool always = frame.region(region).live_windows.size() == frame.windows();
+    if (always && tile.shape.regions[region].kind == RegionKind::kWork) regions.push_back(region);
+  }
+  std::vector<Term> terms;
+  std::vector<float> energies;
+  for (size_t window = 0; window < frame.windows(); ++window) {
+    float mean = 0;
+    terms.clear();
+    for (const size_t region : regions) {
+      terms.push_back(
+          {1 / (frame.scale_ns(window, region) * regions.size()), source.capped(window, region)});
+      mean += terms.back().factor * tile.mean_ns(window, region);
+    }
+    std::ranges::fill(loads[window], -mean);
+    add_terms(loads[window], terms);
+    if (window < 3) continue;
+    const auto lasting = [early = loads[window - 3], before = loads[window - 2],
+                          now = loads[window - 1], after = loads[window]](size_t i) {
+      return (now[i] - before[i]) * (after[i] - early[i]);
+    };
+    energies.push_back(sum_lanes(tile.ranks.count, lasting) / tile.ranks.count);
+  }
+  std::vector<float> sorted = energies;
+  const float usual = kSudden * greater(quantile(sorted, 0.5), 0);
+  float sudden = 0;
+  for (const float energy : energies) sudden += greater(energy - usual, 0);
+  return sudden / frame.windows();
 }
 
 bool has_ticks(const Tile& tile, const TileSource& source) {
@@ -99,9 +130,10 @@ std::optional<Mode> choose_mode(const Tile& tile, const TileSource& source) {
   if (has_ticks(tile, source)) return std::nullopt;
   if (noise > kAllNoise * events.values) return Mode::kStepwise;
   if (!fit_phases(tile, source).empty()) return Mode::kWavelet;
-  const bool even = !small && events.dips > kMostDips * events.spikes;
-  const bool little = tile.frame.windows() < kLeastWindows || noise < kLeastEvents;
-  if (even || little || events.steps > kMostSteps * noise) return std::nullopt;
+  if (tile.frame.windows() < kLeastWindows || noise < kLeastEvents) return std::nullopt;
+  if (small) return Mode::kStepwise;
+  if (events.dips > kMostDips * events.spikes) return std::nullopt;
+  if (regrid_energy(tile, source) * events.values > kMostRegridEnergy * noise) return std::nullopt;
   return Mode::kStepwise;
 }
 
