@@ -12,12 +12,12 @@ constexpr size_t kSamples = 4;  // Windows of each region.
 // In tolerances: a spike or a dip stands out this far from both its neighbours in time.
 constexpr float kStandsOut = 0.7F;
 
-// Noise is the share of values that are spikes or dips. Below the first, the wavelet mode wins.
-// Above the second the two tie, and the stepwise mode is faster.
+// Noise is the share of values that are spikes or dips. With less than this, the wavelet mode wins.
 constexpr float kLeastNoise = 0.015F;
-constexpr float kAllNoise = 0.4F;
-// Between them it wins on the noise of real machines, which has fewer dips than spikes.
+// The stepwise mode wins on the noise of real machines, which has fewer dips than spikes. On even
+// noise it may lose, but where nearly all is noise the two tie, and it is the faster.
 constexpr float kMostDips = 0.85F;
+constexpr float kAllNoise = 0.4F;
 // In a small tile the lists take the spikes, and factors have too few ranks to pay for themselves.
 constexpr uint32_t kSmallTile = 48;
 // It may lose with little to learn from, or where regrids count for this much of the noise.
@@ -128,11 +128,11 @@ std::optional<Mode> choose_mode(const Tile& tile, const TileSource& source) {
   const float noise = events.spikes + events.dips;
   if (noise <= kLeastNoise * events.values) return Mode::kWavelet;
   if (has_ticks(tile, source)) return std::nullopt;
-  if (noise > kAllNoise * events.values) return Mode::kStepwise;
   if (!fit_phases(tile, source).empty()) return Mode::kWavelet;
   if (tile.frame.windows() < kLeastWindows || noise < kLeastEvents) return std::nullopt;
   if (small) return Mode::kStepwise;
-  if (events.dips > kMostDips * events.spikes) return std::nullopt;
+  const bool even = events.dips > kMostDips * events.spikes;
+  if (even && noise < kAllNoise * events.values) return std::nullopt;
   if (regrid_energy(tile, source) * events.values > kMostRegridEnergy * noise) return std::nullopt;
   return Mode::kStepwise;
 }
