@@ -96,12 +96,12 @@ class CoordinatorChild {
     if (process_) process_->let_go();
   }
 
-  // Passes on its messages for up to a tick. Any signal cuts that short, such as that of the
+  // Passes on its messages for a while. Any signal cuts that short, such as that of the
   // application's end.
   void listen() {
     pollfd waiting = {.fd = done_ || died_ ? -1 : messages_, .events = POLLIN, .revents = 0};
     if (poll(&waiting, 1,
-             std::chrono::ceil<std::chrono::milliseconds>(time_to_beat(kHostTick)) / 1ms) <= 0)
+             std::chrono::ceil<std::chrono::milliseconds>(time_to_beat(kProbe)) / 1ms) <= 0)
       return;
     std::string text(PIPE_BUF, '\0');
     text.resize(std::max<ssize_t>(read(messages_, text.data(), text.size()), 0));

@@ -35,10 +35,11 @@ void CallPaths::know_code_at(uint64_t address) {
   map_.read(live_maps_);
 }
 
-void CallPaths::unwind_new_sites() {
+bool CallPaths::unwind_new_sites() {
   map_is_fresh_ = false;
   const uint32_t copied = file_.stacks_copied.load(std::memory_order_acquire);
-  for (uint32_t next = file_.stacks_unwound; copied - next - 1 < kStackCopies; ++next) {
+  const uint32_t unwound = file_.stacks_unwound;
+  for (uint32_t next = unwound; copied - next - 1 < kStackCopies; ++next) {
     const StackCopy& copy = file_.stacks[next % kStackCopies];
     const auto number = static_cast<uint16_t>(copy.site % kMaxSites);
     Registers registers = copy.registers;
@@ -58,6 +59,7 @@ void CallPaths::unwind_new_sites() {
     }
     file_.stacks_unwound.store(next + 1, std::memory_order_release);
   }
+  return copied != unwound;
 }
 
 CallPaths::Stack CallPaths::stack_from(uint64_t address, uint64_t sp,

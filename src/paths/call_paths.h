@@ -21,8 +21,9 @@ class CallPaths {
   CallPaths(PathFile& file, std::filesystem::path saved_maps, std::filesystem::path live_maps,
             Programs& programs, Names& names);
 
-  // Unwinds the copies that are waiting, and gives the process each site's return addresses.
-  void unwind_new_sites();
+  // Unwinds the copies that are waiting, and gives the process each site's return addresses. False
+  // if there were none.
+  bool unwind_new_sites();
 
   // "MPI_Wait in exchange", after the function that made the call.
   Name name_of_call(const char* call, uint16_t site);

@@ -27,13 +27,13 @@ bool look(Watch& watch, Programs& programs, Names& names) {
   std::optional<WatchedProcess>& process = watch.process;
   Exchange& exchange = *watch.exchange;
   std::unique_lock lock(exchange.mutex);
-  OwnRegions own_regions = exchange.own_regions;
+  const OwnRegions own_regions = exchange.own_regions;
   const bool ended = exchange.ended;
   std::optional<Naming> naming;
   try {
     lock.unlock();
     if (!process) process.emplace(watch.path_file, programs, names);
-    naming = process->look(std::move(own_regions), ended);
+    naming = process->look(own_regions, ended);
     lock.lock();
   } catch (const std::exception& error) {
     spdlog::warn("cannot name the code of a process: {}", error.what());

@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <bit>
 #include <iterator>
 #include <utility>
 
@@ -18,9 +19,13 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// The short period holds while a process has new meters, or stays in one place.
+// The period grows with a process's age, unless it has new meters or stays in one place.
+constexpr int64_t kNamingsOfAge = 3;
 constexpr int64_t kShortNamingPeriodNs = 290'000'000;
-constexpr int64_t kNamingPeriodNs = 990'000'000;
+constexpr int64_t kNamingPeriodNs = 1'990'000'000;
+// Nothing of a process is in the agent's caches, so taking its samples in batches costs far less.
+// Their buffer lasts for 0.7 s.
+constexpr int64_t kCollectingPeriodNs = 390'000'000;
 // If the agent dies, the next one lacks the samples of so long.
 constexpr int64_t kSavingPeriodNs = 4'000'000'000;
 // While samples come in, a row waits this long for those that follow it.
@@ -82,12 +87,13 @@ WatchedProcess::WatchedProcess(const fs::path& path, Programs& programs, Names& 
   profile_.load(read_note(profile_path_), names);
 }
 
-std::optional<Naming> WatchedProcess::look(OwnRegions own_regions, bool ended) {
-  own_regions_ = std::move(own_regions);
+std::optional<Naming> WatchedProcess::look(const OwnRegions& own_regions, bool ended) {
+  if (std::exchange(own_regions_, own_regions) != own_regions) own_names_.clear();
   const int64_t now_ns = clock_ns(CLOCK_MONOTONIC);
   note_pace(now_ns);
+  if (!ended && !is_collecting_due(now_ns)) return {};
   note_use(now_ns);
-  paths_.unwind_new_sites();
+  if (paths_.unwind_new_sites()) own_names_.clear();
 
   // The visits of a program with regions of its own take in those regions' time.
   const bool has_own_regions =
@@ -111,14 +117,22 @@ void WatchedProcess::note_pace(int64_t now_ns) {
   if (const uint64_t changes = file_->now.changes; std::exchange(changes_, changes) != changes) {
     steady_since_ns_ = now_ns;
   }
-  const uint64_t logged = file_->visits_logged;
-  is_behind_ = logged - std::exchange(visits_logged_, logged) > kVisits / 4 ||
+  is_behind_ = file_->visits_logged - visits_logged_ > kVisits / 4 ||
                file_->stacks_copied - file_->stacks_unwound >= kStackCopies / 2;
+}
+
+bool WatchedProcess::is_collecting_due(int64_t now_ns) const {
+  return now_ns - looked_at_ns_ >= kCollectingPeriodNs || is_behind_ || steady_since_ns_ < now_ns ||
+         collector_.open_visit() || file_->stacks_copied != file_->stacks_unwound ||
+         file_->meters_used != named_meters_ ||
+         file_->other_threads_in_calls + file_->other_thread_polls > 0;
 }
 
 bool WatchedProcess::is_naming_due(int64_t now_ns) const {
   const bool is_urgent = uses_.size() != named_meters_ || steady_since_ns_ < now_ns;
-  return now_ns - named_at_ns_ >= (is_urgent ? kShortNamingPeriodNs : kNamingPeriodNs);
+  const int64_t usual_ns = std::clamp((now_ns - file_->opened_ns) / kNamingsOfAge,
+                                      kShortNamingPeriodNs, kNamingPeriodNs);
+  return now_ns - named_at_ns_ >= (is_urgent ? kShortNamingPeriodNs : usual_ns);
 }
 
 void WatchedProcess::note_use(int64_t now_ns) {
@@ -140,6 +154,7 @@ void WatchedProcess::note_use(int64_t now_ns) {
   }
   if (looked_at_ns_ != 0) profile_.note_time(static_cast<double>(now_ns - looked_at_ns_));
   looked_at_ns_ = now_ns;
+  visits_logged_ = file_->visits_logged;
 
   if (thread_folder_.empty()) return;
   if (const auto counts = thread_times_.read()) {
@@ -182,15 +197,23 @@ Name* WatchedProcess::name_of_work(const Purpose& purpose, double ns) {
   return names_.intern(std::move(name));
 }
 
+Name* WatchedProcess::own_name(const Purpose& purpose, double ns) {
+  Name*& name = own_names_[std::bit_cast<uint64_t>(purpose)];
+  if (name == nullptr) {
+    name = purpose.activity == Activity::kWork ? name_of_work(purpose, ns) : name_of_call(purpose);
+  }
+  return name;
+}
+
 WatchedProcess::Shares WatchedProcess::shares_of(const Purpose& purpose,
                                                  const SampledTime& sampled) {
-  if (purpose.activity == Activity::kCall) return {{name_of_call(purpose), 1}};
-  Shares shares = sampled.shares(name_of_work(purpose, 0));
+  if (purpose.activity == Activity::kCall) return {{own_name(purpose), 1}};
+  Shares shares = sampled.shares(purpose.activity == Activity::kWork ? own_name(purpose)
+                                                                     : name_of_work(purpose, 0));
   if (purpose.activity == Activity::kBetweenPolls) {
-    give_part(shares, name_of_call(purpose), idleness_.share_of_naps());
-  } else {
-    give_part(shares, names_.intern({{kOtherThreads, RegionKind::kWait}}),
-              idleness_.share_behind_other_threads());
+    give_part(shares, own_name(purpose), idleness_.share_of_naps());
+  } else if (const double part = idleness_.share_behind_other_threads(); part > 0) {
+    give_part(shares, names_.intern({{kOtherThreads, RegionKind::kWait}}), part);
   }
   return shares;
 }
@@ -202,7 +225,7 @@ void WatchedProcess::offer_names(const std::vector<Shares>& meters, int64_t now_
     // The function of a stretch counts all the time in it, however little is its own.
     if (const Purpose purpose = file_->meters[meter].purpose;
         purpose.activity == Activity::kWork && purpose.after != kNoSite && file_->is_python == 0) {
-      shares[name_of_work(purpose, uses_[meter].ns)] = 1;
+      shares[own_name(purpose)] = 1;
     }
     for (const auto& [name, share] : shares) {
       uses[name].ns += share * uses_[meter].ns;
@@ -227,8 +250,14 @@ void WatchedProcess::offer_names(const std::vector<Shares>& meters, int64_t now_
 }
 
 Naming WatchedProcess::name_meters(int64_t now_ns, bool ended) {
+  // A name's callers are those of its longest path, which may have changed.
+  if (ended || now_ns - file_->opened_ns >= 2 * own_names_age_ns_) {
+    own_names_.clear();
+    own_names_age_ns_ = now_ns - file_->opened_ns;
+  }
   std::vector<Shares> meters;
   for (size_t meter = 0; meter < uses_.size(); ++meter) {
+    own_name(file_->meters[meter].purpose, uses_[meter].ns);
     meters.push_back(shares_of(file_->meters[meter].purpose, profile_.sampled(meter)));
   }
   offer_names(meters, now_ns, ended);

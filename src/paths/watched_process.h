@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <unordered_map>
 
 #include "paths/idleness.h"
 #include "paths/naming.h"
@@ -16,7 +17,7 @@ class WatchedProcess {
   WatchedProcess(const std::filesystem::path& path, Programs& programs, Names& names);
 
   // Call it about ten times a second. Gives a new Naming when one is due.
-  std::optional<Naming> look(OwnRegions own_regions, bool ended);
+  std::optional<Naming> look(const OwnRegions& own_regions, bool ended);
   // Whether the process filled its room for stacks or visits so fast that looks should be closer.
   bool is_behind() const { return is_behind_; }
 
@@ -37,10 +38,13 @@ class WatchedProcess {
   static Mapped map(const std::filesystem::path& path);
 
   void note_pace(int64_t now_ns);
+  bool is_collecting_due(int64_t now_ns) const;
   bool is_naming_due(int64_t now_ns) const;
   void note_use(int64_t now_ns);
   Name* name_of_call(const Purpose& purpose);
   Name* name_of_work(const Purpose& purpose, double ns);
+  // That of the stretch or the call, without samples. `ns` is the time that it has taken.
+  Name* own_name(const Purpose& purpose, double ns = 0);
   Shares shares_of(const Purpose& purpose, const SampledTime& sampled);
   void offer_names(const std::vector<Shares>& meters, int64_t now_ns, bool ended);
   Naming name_meters(int64_t now_ns, bool ended);
@@ -56,6 +60,8 @@ class WatchedProcess {
   Idleness idleness_;
 
   OwnRegions own_regions_;
+  std::unordered_map<uint64_t, Name*> own_names_;  // By purpose.
+  int64_t own_names_age_ns_ = 0;                   // The process's, when they were last forgotten.
   std::vector<Use> uses_;
   int64_t looked_at_ns_ = 0;
   int64_t named_at_ns_;

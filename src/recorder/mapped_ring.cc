@@ -45,12 +45,7 @@ class KernelProbe final : public ProcessProbe {
   KernelProbe(const ProcessId& process, int64_t ahead_ns)
       : process_(process),
         ahead_ns_(ahead_ns),
-        is_visible_(process.pid_namespace == this_process().pid_namespace) {
-    if (!is_visible_ || process.pid <= 0) return;
-    handle_.emplace(static_cast<int>(syscall(SYS_pidfd_open, process.pid, 0)));
-    // By now the number may be another process's.
-    if (!can_keep_open(*handle_) || laggard::has_ended(process)) handle_.reset();
-  }
+        is_visible_(process.pid_namespace == this_process().pid_namespace) {}
 
   int64_t now_ns() override { return clock_ns(CLOCK_MONOTONIC) + ahead_ns_; }
 
@@ -68,8 +63,13 @@ class KernelProbe final : public ProcessProbe {
 
  private:
   // A handle answers in a twentieth of the time that /proc takes.
-  bool ask_kernel() const {
-    if (!handle_) return laggard::has_ended(process_);
+  bool ask_kernel() {
+    if (alive_ns_ == 0 && is_visible_) {
+      handle_.emplace(static_cast<int>(syscall(SYS_pidfd_open, process_.pid, 0)));
+      if (!can_keep_open(*handle_)) handle_.reset();
+    }
+    // At first /proc must say that the number is still this process's.
+    if (alive_ns_ == 0 || !handle_) return laggard::has_ended(process_);
     pollfd end{.fd = handle_->get(), .events = POLLIN, .revents = 0};
     return poll(&end, 1, 0) > 0;
   }

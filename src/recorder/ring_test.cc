@@ -1,6 +1,8 @@
 #include <fcntl.h>
 #include <sys/wait.h>
 
+#include <sys/resource.h>
+
 #include <csignal>
 #include <fstream>
 #include <map>
@@ -9,6 +11,7 @@
 #include <utility>
 
 #include "recorder/library/layout.h"
+#include "recorder/thread_times.h"
 #include "support/rings.h"
 
 namespace laggard {
@@ -127,6 +130,20 @@ TEST_F(RingTest, ReaderSeesWholeRowsWhileTheRecorderRuns) {
     }
     ring->release(first = status.steps);
   }
+}
+
+TEST_F(RingTest, WatchingKeepsNoDescriptorWhenTheyAreScarce) {
+  rlimit usual{};
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const int lowest_free = Descriptor(dup(0)).get();
+  const rlimit scarce{.rlim_cur = static_cast<rlim_t>(lowest_free) + 2, .rlim_max = usual.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &scarce);
+  ThreadTimesFile file("/proc/thread-self");
+  const bool is_read = file.read() && file.read();
+  const int free_now = Descriptor(dup(0)).get();
+  setrlimit(RLIMIT_NOFILE, &usual);
+  EXPECT_EQ(is_read, std::filesystem::exists("/proc/thread-self/schedstat"));
+  EXPECT_EQ(free_now, lowest_free);
 }
 
 TEST_F(RingTest, FinderReportsEachRingOnceAndKeepsNoDescriptor) {

@@ -9,8 +9,12 @@
 namespace laggard {
 namespace {
 
-// Ticks double as the process ages, so that a run of any length has a thousand or more.
+// Ticks double as the process ages, so that a run of any length has hundreds or more.
 constexpr int64_t kTicksOfAge = 1000;
+// They double sooner until a block of them lasts five seconds. Saving a block takes the tracer over
+// 10 ms however small it is, which a host without a spare core takes from the application.
+constexpr int64_t kEarlyTicksOfAge = 128;
+constexpr uint32_t kLastEarlyLevel = 3;
 // The usual step follows about so many of the latest.
 constexpr uint64_t kUsualOfSteps = 64;
 // Steps that fill the ring sooner than this are too fast for it even when nothing fails.
@@ -202,14 +206,19 @@ LAGGARD_PUBLISHES void PieceWriter::note_pace(Reason reason, int64_t end_ns) {
 
 LAGGARD_PUBLISHES uint32_t PieceWriter::next_tick_level(int64_t now_ns) const {
   const uint32_t asked = state_.asked_level.load(std::memory_order_relaxed) - 1;
-  const uint32_t level = std::max(level_within((now_ns - start_.opened_ns) / kTicksOfAge),
-                                  asked < kTickLevels ? asked : 0);
+  const int64_t age_ns = now_ns - start_.opened_ns;
+  const uint32_t level =
+      std::max({level_within(age_ns / kTicksOfAge),
+                std::min(level_within(age_ns / kEarlyTicksOfAge), kLastEarlyLevel),
+                asked < kTickLevels ? asked : 0});
   return std::min(level + ring_.tick_doublings(), kTickLevels - 1);
 }
 
 LAGGARD_PUBLISHES void PieceWriter::start_piece(int64_t ns, int64_t unix_ns, Clock::Reading now) {
-  std::fill_n(ticks_, regions_.size(), 0);
-  std::fill_n(ns_, regions_.size(), 0);
+  for (size_t region = 0, end = regions_.size(); region < end; ++region) {
+    store_in_loop(ticks_[region], 0);
+    store_in_loop(ns_[region], 0);
+  }
   ticks_[no_region_] = open_.added_ns = 0;
   unbalanced_ = 0;
 

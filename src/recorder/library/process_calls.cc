@@ -10,6 +10,7 @@
 #include "laggard/laggard.h"
 #include "laggard/tool.h"
 #include "recorder/library/ring_file.h"
+#include "recorder/library/warm_up.h"
 
 namespace laggard {
 namespace {
@@ -141,7 +142,7 @@ int laggard_region(const char* name, int kind) {
   return region;
 }
 
-void laggard_begin(int region) {
+LAGGARD_PUBLISHES void laggard_begin(int region) {
   if (recording != nullptr) recording->begin(region, /*lasting=*/false);
 }
 
@@ -149,7 +150,7 @@ void laggard_begin_lasting(int region) {
   if (recording != nullptr) recording->begin(region, /*lasting=*/true);
 }
 
-void laggard_end(int region) {
+LAGGARD_PUBLISHES void laggard_end(int region) {
   if (recording != nullptr) recording->end(region);
 }
 
@@ -170,7 +171,7 @@ void laggard_label(int64_t label) {
   if (recording != nullptr) recording->set_label(label);
 }
 
-void laggard_step(void) {
+LAGGARD_PUBLISHES void laggard_step(void) {
   if (laggard::Recorder* recorder = laggard::recording_for_step()) recorder->step(/*within=*/false);
 }
 
@@ -190,7 +191,7 @@ void laggard_finish(void) {
 
 int64_t laggard_ticks(void) { return recording != nullptr ? recording->ticks() : 0; }
 
-void laggard_switch(int past, int next, int64_t ticks) {
+LAGGARD_PUBLISHES void laggard_switch(int past, int next, int64_t ticks) {
   if (recording != nullptr) recording->switch_outside(past, next, ticks);
 }
 

@@ -18,7 +18,8 @@ constexpr uint64_t kDoublings = 16;
 
 void write_values(const PieceHeader& piece, std::span<const int64_t> ns, char* place) {
   if (piece.coding == PieceHeader::kWide) {
-    std::memcpy(place, ns.data(), ns.size_bytes());
+    auto* values = reinterpret_cast<int64_t*>(place);
+    for (size_t i = 0; i < ns.size(); ++i) store_in_loop(values[i], ns[i]);
   } else if (piece.coding == PieceHeader::kNarrow) {
     auto* values = reinterpret_cast<uint32_t*>(place);
     for (size_t i = 0; i < ns.size(); ++i) values[i] = static_cast<uint32_t>(ns[i]);

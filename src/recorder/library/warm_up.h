@@ -4,6 +4,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 
 #define LAGGARD_PUBLISHES [[gnu::section("laggard_publishing")]]
 
@@ -20,6 +21,11 @@ namespace laggard {
   for (size_t at = 0; at < bytes; at += kLineBytes) {
     __builtin_prefetch(static_cast<const char*>(begin) + at);
   }
+}
+
+// A plain loop would become a call of memset or memcpy, whose cold code takes a microsecond each.
+[[gnu::always_inline]] inline void store_in_loop(int64_t& place, int64_t value) {
+  static_cast<volatile int64_t&>(place) = value;
 }
 
 [[gnu::always_inline]] inline void warm_up_publishing_code() {
