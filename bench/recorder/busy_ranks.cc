@@ -4,8 +4,9 @@
 //     busy_ranks sleep STEPS RANKS                ranks that sleep through one-second steps
 //
 // `work` does ROUNDS of arithmetic in each region, pauses rank 0 in every tenth step, and writes
-// the arrivals at the barrier to OUT as Arrival[steps][ranks]. `sleep` prints "ready" after the
-// first step, and in the end the nanoseconds that all ranks spent in the recorder.
+// the arrivals at the barrier to OUT as Arrival[steps][ranks]. It prints its first and last step.
+// `sleep` prints "ready" after the first step, and in the end the nanoseconds that all ranks spent
+// in the recorder.
 #include <sched.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
@@ -115,6 +116,8 @@ void work(int steps, int rounds, int pause_ms, const char* out) {
       for (++*arrived; *arrived < (step + 1) * ranks;) continue;
       laggard_end(kBarrierRegion);
       laggard_step();
+      if (rank == 0 && (step == 0 || step == steps - 1))
+        std::printf("step %d\n", step), std::fflush(stdout);
     }
   });
   std::ofstream(out).write(reinterpret_cast<char*>(arrivals), sizeof(Arrival) * steps * ranks);

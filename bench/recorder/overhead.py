@@ -6,7 +6,6 @@ stores share those cores with the application, which is the worst placement.
 """
 
 import argparse
-import json
 import os
 import subprocess
 import tempfile
@@ -16,7 +15,8 @@ from pathlib import Path
 import numpy as np
 import psutil
 
-from paired import Array, add_round_flags, application_cores, interval, random_signs, run_rounds
+from paired import (Array, add_round_flags, application_cores, check_traced, interval, on_cores, random_signs,
+                    run_rounds, under_tracer)
 
 STEP_MS = 100
 # The tracer's processes start beside the application. That is a cost for each run, not for each step.
@@ -25,35 +25,25 @@ START_STEPS = 8
 
 class Bench:
     def __init__(self, build: Path, scratch: Path, cores: list[int]) -> None:
-        self.on_its_cores = ["taskset", "--cpu-list", ",".join(map(str, cores))]
-        self.laggard = str(build / "laggard")
+        self.on_its_cores = on_cores(cores)
+        self.laggard = build / "laggard"
         self.application = str(build / "busy_ranks")
         self.trace = scratch / "run.lag"
         self.arrivals = scratch / "arrivals"
-
-    def under_tracer(self) -> list[str]:
-        self.trace.unlink(missing_ok=True)
-        return [self.laggard, "run", "--out", str(self.trace), "--"]
-
-    def check_trace(self, steps: int) -> None:
-        """A tracer that saved nothing would disturb nothing."""
-        lines = subprocess.check_output([self.laggard, "windows", str(self.trace), "--json"]).splitlines()
-        saved = sum(window["steps"] for window in map(json.loads, lines) if window["state"] == "saved")
-        if saved != steps:
-            raise SystemExit(f"only {saved} of {steps} steps were saved")
 
     def arrivals_ms(self, mode: str, steps: int, work: int) -> Array:
         """When each rank reached each step's barrier, and its wait for a core so far, as [step, rank, 2]."""
         pause_ms = 20 if mode == "control" else 0
         command = self.on_its_cores + [self.application, "work", *map(str, (steps, work, pause_ms, self.arrivals))]
-        subprocess.run(command if mode == "plain" else self.under_tracer() + command, check=True, capture_output=True)
+        tracer = [] if mode == "plain" else under_tracer(self.laggard, self.trace)
+        subprocess.run(tracer + command, check=True, capture_output=True)
         if mode != "plain":
-            self.check_trace(steps)
+            check_traced(self.laggard, self.trace, steps)
         return np.fromfile(self.arrivals, np.int64).reshape(steps, -1, 2) / 1e6
 
     def processor_share(self, ranks: int, steps: int) -> tuple[float, float]:
         """The recorders' and the agent's processor time, in cores, at one step a second."""
-        command = self.under_tracer() + [self.application, "sleep", str(steps), str(ranks)]
+        command = under_tracer(self.laggard, self.trace) + [self.application, "sleep", str(steps), str(ranks)]
         with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as run:
             assert run.stdout is not None
             run.stdout.readline()
@@ -63,7 +53,7 @@ class Bench:
             agent_cores = (processor_seconds(agent) - before) / (steps - 2)
             recorder_cores = int(run.stdout.readline()) / 1e9 / steps
             run.communicate()
-        self.check_trace(steps)
+        check_traced(self.laggard, self.trace, steps)
         return recorder_cores, agent_cores
 
 

@@ -2,7 +2,9 @@
 
 import argparse
 import itertools
+import json
 import os
+import subprocess
 from collections.abc import Callable
 from pathlib import Path
 
@@ -23,6 +25,22 @@ def add_round_flags(parser: argparse.ArgumentParser) -> None:
 
 def application_cores(options: argparse.Namespace) -> list[int]:
     return sorted(os.sched_getaffinity(0))[options.spare_cores:]
+
+
+def on_cores(cores: list[int]) -> list[str]:
+    return ["taskset", "--cpu-list", ",".join(map(str, cores))]
+
+
+def under_tracer(laggard: Path, trace: Path) -> list[str]:
+    trace.unlink(missing_ok=True)
+    return [str(laggard), "run", "--out", str(trace), "--"]
+
+
+def check_traced(laggard: Path, trace: Path, least_steps: int = 1) -> None:
+    """A tracer that saved nothing would disturb nothing."""
+    info = json.loads(subprocess.check_output([laggard, "info", trace, "--json"]))
+    if info["steps"] < least_steps or info["gap_steps"]:
+        raise SystemExit("the run was not traced in full")
 
 
 def run_rounds(options: argparse.Namespace, modes: list[str], run: Callable[[str], Array]) -> dict[str, list[Array]]:
