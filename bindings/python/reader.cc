@@ -19,7 +19,7 @@ struct laggard_reader_trace : laggard::query::Trace {};
 namespace laggard::query {
 namespace {
 
-constexpr size_t kMostPiecesAhead = 1024;
+constexpr double kRoomToSpare = 1.05;
 
 struct Answer : laggard_reader_answer {
   std::string storage;
@@ -59,7 +59,8 @@ int16_t column_number(std::optional<size_t> column) {
 // Joins the records that `write` makes of each single gap and each block's saved windows.
 template <typename Write>
 std::string gather(const Trace& trace, const Selection& selection, Write write) {
-  const auto pieces = split_by_block(trace.windows(selection.steps));
+  const std::span<const Window> windows = trace.windows(selection.steps);
+  const auto pieces = split_by_block(windows);
   std::string records;
   parallel_in_order(
       pieces.size(),
@@ -71,8 +72,8 @@ std::string gather(const Trace& trace, const Selection& selection, Write write) 
       [&](size_t piece, const std::string& part) {
         // Room for the rest too, since growing by doubling would hold hundreds of megabytes twice.
         if (records.size() + part.size() > records.capacity()) {
-          records.reserve(records.size() +
-                          part.size() * std::min(pieces.size() - piece, kMostPiecesAhead));
+          const auto done = static_cast<double>(&pieces[piece].back() + 1 - windows.data());
+          records.reserve(kRoomToSpare * (records.size() + part.size()) * windows.size() / done);
         }
         records += part;
       });
@@ -150,6 +151,20 @@ laggard_reader_tally tally_record(StepRange steps, std::optional<size_t> column,
           .max_ns = tally ? static_cast<double>(tally->max_ns()) : kNan,
           .slowest_rank = tally ? tally->entries[0].rank : kNan,
           .column = column_number(column)};
+}
+
+std::string sums(const Trace& trace, const Selection& selection) {
+  return gather(trace, selection, [&](std::span<const Window> windows, std::string& records) {
+    if (!windows[0].saved()) return;
+    std::vector<double> sums_ns(trace.regions().size());
+    const BlockLists lists(trace, windows[0].block, selection);
+    for (const Window& window : windows) {
+      lists.for_each(window, ListKind::kRegions, [&](const List& list) {
+        if (list.finest) sums_ns[*list.column] += static_cast<double>(list.tally.sum_ns);
+      });
+    }
+    records = bytes_of(sums_ns);
+  });
 }
 
 std::string tallies(const Trace& trace, const Selection& selection, ListKind kind) {
@@ -315,11 +330,16 @@ laggard_reader_result laggard_reader_tallies(const laggard_reader_trace* trace,
   return answer([&] { return tallies(*trace, selection_of(*selection), list_kind(total_work)); });
 }
 
+laggard_reader_result laggard_reader_sums(const laggard_reader_trace* trace,
+                                          const laggard_reader_selection* selection) {
+  return answer([&] { return sums(*trace, selection_of(*selection)); });
+}
+
 laggard_reader_result laggard_reader_values(const laggard_reader_trace* trace,
                                             const laggard_reader_selection* selection, size_t count,
-                                            double* ns, double* error_ns) {
+                                            double* ns, bool errors) {
   return answer([&] {
-    read_values(*trace, selection_of(*selection), {ns, count}, {error_ns, error_ns ? count : 0});
+    read_values(*trace, selection_of(*selection), {ns, count}, {ns, errors ? count : 0});
     return "";
   });
 }

@@ -118,8 +118,12 @@ laggard_reader_result laggard_reader_tallies(const laggard_reader_trace* trace,
 laggard_reader_result laggard_reader_stragglers(const laggard_reader_trace* trace,
                                                 const laggard_reader_selection* selection);
 
-// Fills `count` values by window, rank and column, and as many errors unless `error_ns` is null.
+// For each block, a double for each column: its sum over the selected steps.
+laggard_reader_result laggard_reader_sums(const laggard_reader_trace* trace,
+                                          const laggard_reader_selection* selection);
+
+// Fills `count` values by window, rank and column, or else their errors.
 laggard_reader_result laggard_reader_values(const laggard_reader_trace* trace,
                                             const laggard_reader_selection* selection, size_t count,
-                                            double* ns, double* error_ns);
+                                            double* ns, bool errors);
 }

@@ -1,5 +1,6 @@
 #include "query/export.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
@@ -18,6 +19,9 @@
 
 namespace laggard::cli {
 namespace {
+
+// The most that Linux allows by default. A larger pipe wakes both of its ends less often.
+constexpr int kPipeBytes = 1 << 20;
 
 struct Format {
   std::string_view name;
@@ -110,6 +114,7 @@ int run(const Flags& flags) {
   if (goes_to_stdout(flags.out)) {
     if (format.name == "npy" && isatty(STDOUT_FILENO) != 0)
       throw Error("npy is binary: give --out");
+    fcntl(STDOUT_FILENO, F_SETPIPE_SZ, kPipeBytes);  // Only a pipe takes it, and it need not.
     write(flags, trace, selection, write_stdout);
     return 0;
   }

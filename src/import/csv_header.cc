@@ -130,7 +130,7 @@ Candidate best_candidate(std::string_view text, const Choices& choices) {
       candidate.header.line = row.line;
       candidate.header.cells.assign(row.cells.begin(), row.cells.end());
       for (int role = 0; role < kRoles; ++role)
-        candidate.places[role] = find_role(row.cells, Role(role), choices);
+        candidate.places[role] = find_role(candidate.header.cells, Role(role), choices);
       if (candidate.roles_found() > best.roles_found()) best = std::move(candidate);
       return best.roles_found() < kRequiredRoles && row.line < kLastHeaderLine;
     };

@@ -1,8 +1,7 @@
 #include "import/csv_rows.h"
 
 #include <algorithm>
-#include <boost/algorithm/string/trim.hpp>
-#include <boost/spirit/home/x3.hpp>
+#include <deque>
 #include <vector>
 
 #include "model/error.h"
@@ -10,58 +9,101 @@
 namespace laggard::importer {
 namespace {
 
-namespace x3 = boost::spirit::x3;
-
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 constexpr size_t kMostRowBytes = size_t{1} << 20;
 
 bool is_blank(char c) { return c == ' ' || c == '\t'; }
 
+std::string_view trimmed(std::string_view cell) {
+  while (!cell.empty() && is_blank(cell.front())) cell.remove_prefix(1);
+  while (!cell.empty() && is_blank(cell.back())) cell.remove_suffix(1);
+  return cell;
+}
+
 // RFC 4180, and as people write it: blanks may surround a cell, and a quote that neither opens nor
-// closes one is text. Returns the bytes of the first row with its line end, or zero if it has none.
-size_t parse_row(std::string_view text, char delimiter, std::vector<std::string>& cells) {
-  const auto blanks = x3::omit[*(x3::char_(" \t") - delimiter)];
-  const auto cell_end = x3::lit(delimiter) | x3::eol | x3::eoi;
-  const auto closing = '"' >> blanks >> &cell_end;
-  const auto quoted = '"' >> *(('"' >> x3::char_('"')) | (x3::char_ - closing)) >> closing;
-  const auto bare = !x3::lit('"') >> *(x3::char_ - cell_end);
-  const auto cell = x3::rule<class Cell, std::string>() = blanks >> (quoted | bare);
+// closes one is text. A line ends with LF, CR or both.
+class RowParser {
+ public:
+  explicit RowParser(char delimiter) : delimiter_(delimiter) {}
 
-  cells.clear();
-  const char* at = text.begin();
-  if (!x3::parse(at, text.end(), cell % delimiter >> (x3::eol | x3::eoi), cells)) return 0;
-  return at - text.begin();
-}
-
-// A line ends with LF, CR or both.
-uint64_t count_lines(std::string_view row) {
-  uint64_t lines = 1;
-  for (size_t at = 0; at + 1 < row.size(); ++at) {
-    lines += row[at] == '\n' || (row[at] == '\r' && row[at + 1] != '\n');
+  // Returns the bytes of the first row with its line end, or zero if a quote is never closed.
+  size_t parse(std::string_view text) {
+    end_ = text.data() + text.size();
+    cells.clear();
+    if (!rewritten_.empty()) rewritten_.clear();
+    const char* at = text.data();
+    for (;; ++at) {
+      at = past_blanks(at);
+      at = at != end_ && *at == '"' ? take_quoted(at + 1) : take_bare(at);
+      if (at == nullptr) return 0;
+      if (at == end_ || *at != delimiter_) break;
+    }
+    ++line;
+    if (at != end_ && *at == '\r') ++at;
+    if (at != end_ && *at == '\n') ++at;
+    return at - text.data();
   }
-  return lines;
-}
+
+  std::vector<std::string_view> cells;
+  uint64_t line = 0;  // Where the last row ended.
+
+ private:
+  bool ends_cell(const char* at) const {
+    return at == end_ || *at == delimiter_ || *at == '\n' || *at == '\r';
+  }
+  const char* past_blanks(const char* at) const {
+    while (at != end_ && is_blank(*at) && *at != delimiter_) ++at;
+    return at;
+  }
+
+  // These two return the cell's end.
+  const char* take_bare(const char* first) {
+    const char* at = first;
+    while (!ends_cell(at)) ++at;
+    cells.emplace_back(first, at);
+    return at;
+  }
+  const char* take_quoted(const char* first) {
+    std::string* text = nullptr;  // Only if there are doubled quotes: all before `first`.
+    for (const char* at = first; at != end_; ++at) {
+      const char next = at + 1 == end_ ? '\0' : at[1];
+      line += *at == '\n' || (*at == '\r' && next != '\n');
+      if (*at != '"') continue;
+      if (next == '"') {
+        if (text == nullptr) text = &rewritten_.emplace_back();
+        text->append(first, ++at);
+        first = at + 1;
+      } else if (const char* after = past_blanks(at + 1); ends_cell(after)) {
+        cells.push_back(text ? text->append(first, at) : std::string_view(first, at));
+        return after;
+      }
+    }
+    return nullptr;
+  }
+
+  char delimiter_;
+  const char* end_ = nullptr;
+  std::deque<std::string> rewritten_;
+};
 
 }  // namespace
 
 void for_each_csv_row(std::string_view text, char delimiter,
                       const std::function<bool(const CsvRow&)>& visit, Blanks blanks) {
-  std::vector<std::string> cells;
-  for (uint64_t line = 0;;) {
+  for (RowParser parser(delimiter);;) {
     // Joined files have a mark at the start of each.
     if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
     if (text.empty()) return;
-    const size_t bytes = parse_row(text.substr(0, kMostRowBytes), delimiter, cells);
+    const uint64_t first_line = parser.line + 1;
+    const size_t bytes = parser.parse(text.substr(0, kMostRowBytes));
     if (bytes == 0 || bytes == kMostRowBytes) {
-      throw Error("line {}: a quote is never closed, or the row is too long", line + 1);
+      throw Error("line {}: a quote is never closed, or the row is too long", first_line);
     }
-    line += count_lines(text.substr(0, bytes));
     text.remove_prefix(bytes);
-    for (std::string& cell : cells) {
-      if (blanks == Blanks::kTrim) boost::trim_if(cell, is_blank);
-    }
-    if (std::ranges::all_of(cells, &std::string::empty)) continue;
-    if (!visit({line, cells})) return;
+    if (blanks == Blanks::kTrim)
+      std::ranges::transform(parser.cells, parser.cells.begin(), trimmed);
+    if (std::ranges::all_of(parser.cells, &std::string_view::empty)) continue;
+    if (!visit({parser.line, parser.cells})) return;
   }
 }
 

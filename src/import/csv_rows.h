@@ -4,14 +4,13 @@
 #include <cstdint>
 #include <functional>
 #include <span>
-#include <string>
 #include <string_view>
 
 namespace laggard::importer {
 
 struct CsvRow {
-  uint64_t line = 0;                   // Where it ends, from 1.
-  std::span<const std::string> cells;  // Without their quotes.
+  uint64_t line = 0;                        // Where it ends, from 1.
+  std::span<const std::string_view> cells;  // Without their quotes. They last for the visit.
 };
 
 // Whether blanks at the ends of a cell are part of it. Only those inside quotes are sure to be

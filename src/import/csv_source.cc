@@ -83,7 +83,7 @@ class CsvSource final : public Source {
 
   void add_up_calls(const std::string& several_threads, const ReplayOptions& options) {
     const auto place = [](const CsvTiming& t) { return std::tie(t.label, t.rank, t.region); };
-    std::ranges::stable_sort(timings_, {}, place);
+    if (!std::ranges::is_sorted(timings_, {}, place)) std::ranges::stable_sort(timings_, {}, place);
     std::string example;
     size_t kept = 0;
     for (const CsvTiming& timing : timings_) {
@@ -153,7 +153,10 @@ class CsvSource final : public Source {
   }
 
   void lay_out_windows(std::map<int64_t, CsvWindow> windows, const ReplayOptions& options) {
-    for (const CsvTiming& timing : timings_) windows.try_emplace(windows.end(), timing.label);
+    for (auto at = timings_.begin(); at != timings_.end();
+         at = std::ranges::upper_bound(at, timings_.end(), at->label, {}, &CsvTiming::label)) {
+      windows.try_emplace(windows.end(), at->label);
+    }
     uint64_t widened_steps = 0;
     for (const auto& [label, window] : windows) {
       if (!windows_.empty() && label <= this->label(steps() - 1))
@@ -203,7 +206,7 @@ class CsvSource final : public Source {
   }
 
   std::vector<Region> regions_;
-  std::vector<CsvTiming> timings_;  // By step, rank and region.
+  CsvTimings timings_;  // By step, rank and region.
   std::vector<Window> windows_;
   uint32_t ranks_ = 0;
   int64_t largest_ns_ = 0;

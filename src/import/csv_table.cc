@@ -3,6 +3,7 @@
 #include <boost/algorithm/string.hpp>
 
 #include <algorithm>
+#include <cctype>
 #include <cmath>
 #include <unordered_map>
 
@@ -30,6 +31,7 @@ class Reading {
  public:
   Reading(std::string_view text, const CsvHeader& header, char mark)
       : header_(header), mark_(mark) {
+    table_.timings.reserve(std::ranges::count(text, '\n'));
     try {
       for_each_csv_row(
           text, header.delimiter,
@@ -65,7 +67,7 @@ class Reading {
   }
 
  private:
-  using Cells = std::span<const std::string>;
+  using Cells = std::span<const std::string_view>;
 
   template <typename... Args>
   [[noreturn]] void fail(fmt::format_string<Args...> text, Args&&... args) const {
@@ -76,8 +78,7 @@ class Reading {
     return place && *place < cells.size() ? cells[*place] : std::string_view();
   }
 
-  std::string name_in(Cells cells, std::optional<size_t> place) const {
-    const std::string_view text = cell(cells, place);
+  std::string name_of(std::string_view text) const {
     return header_.exported() ? bytes_of_csv_text(text) : std::string(text);
   }
 
@@ -90,7 +91,7 @@ class Reading {
   void take(Cells cells) {
     if (is_comment(cells) || std::ranges::equal(cells, header_.cells)) return;
     const Cells extra = cells.subspan(std::min(cells.size(), header_.cells.size()));
-    if (!std::ranges::all_of(extra, &std::string::empty)) {
+    if (!std::ranges::all_of(extra, &std::string_view::empty)) {
       fail("the row has {} cells, but the header has {}; a cell with a '{}' in it needs quotes",
            cells.size(), header_.cells.size(), header_.delimiter);
     }
@@ -103,10 +104,10 @@ class Reading {
     table_.timings.push_back(
         {.label = label,
          .rank = rank,
-         .region = region(name_in(cells, header_.region), cell(cells, header_.kind)),
+         .region = region(cell(cells, header_.region), cell(cells, header_.kind)),
          .ns = time(cell(cells, header_.time), cell(cells, header_.unit)),
          .line = line_});
-    if (header_.host) take_host(rank, name_in(cells, header_.host));
+    if (header_.host) take_host(rank, cell(cells, header_.host));
     if (!header_.thread) return;
     if (table_.timings.size() == 1) first_thread_ = cell(cells, header_.thread);
     if (first_thread_ != cell(cells, header_.thread))
@@ -116,12 +117,18 @@ class Reading {
   void take_window(int64_t label, std::string_view steps, bool gap) {
     CsvWindow window = {.gap = gap};
     if (header_.exported()) window.steps = whole(steps, "number of steps", 1, kLongestGapSteps);
-    if (table_.windows.try_emplace(label, window).first->second != window)
+    if (last_window_ == nullptr || last_window_->first != label)
+      last_window_ = &*table_.windows.try_emplace(label, window).first;
+    if (last_window_->second != window)
       fail("an earlier row gives another length or state for the window at step {}", label);
   }
 
   // A column called "node" may hold those of a mesh or a call tree, so a flaw only rules it out.
-  void take_host(uint32_t rank, std::string_view name) {
+  void take_host(uint32_t rank, std::string_view text) {
+    if (rank == last_host_.first && text == last_host_.second) return;
+    last_host_.first = rank;
+    last_host_.second = text;
+    const std::string name = name_of(text);
     if (name.empty() || !table_.doubt_on_hosts.empty()) return;
     try {
       const uint32_t host = table_.hosts.place_of(name);
@@ -137,7 +144,8 @@ class Reading {
     if (text.empty()) fail("the {} is missing", role);
     const std::optional<CsvNumber> read = parse_csv_number(text, mark_);
     if (!read) fail("the {} '{}' is not a number", role, printable(text.substr(0, 60)));
-    if (first_ambiguity_.empty() && text.find_first_of(".,") != std::string_view::npos &&
+    if (first_ambiguity_.empty() &&
+        std::ranges::any_of(text, [](char c) { return c == '.' || c == ','; }) &&
         parse_csv_number(text, mark_ == '.' ? ',' : '.')) {
       first_ambiguity_ = fmt::format("line {}: '{}'", line_, printable(text));
     }
@@ -172,17 +180,27 @@ class Reading {
     return read.value * unit_ns.value_or(1);
   }
 
-  uint32_t region(std::string_view name, std::string_view kind) {
-    const auto [found, added] = columns_.try_emplace(std::string(name), table_.regions.size());
+  uint32_t region(std::string_view text, std::string_view kind) {
+    // Most files go through their regions in turn.
+    const uint32_t next = last_region_ + 1 < spellings_.size() ? last_region_ + 1 : 0;
+    last_region_ = next < spellings_.size() && text == spellings_[next] ? next : find_region(text);
+    if (std::ranges::equal(kind, std::string_view("wait"), {},
+                           [](unsigned char c) { return std::tolower(c); }))
+      table_.regions[last_region_].kind = RegionKind::kWait;
+    return last_region_;
+  }
+
+  uint32_t find_region(std::string_view text) {
+    const auto [found, added] = columns_.try_emplace(name_of(text), table_.regions.size());
     if (added) {
+      const std::string& name = found->first;
       if (name.empty()) fail("the region is missing");
       if (!header_.exported() && !is_utf8(name))
         fail("the region '{}' is not UTF-8; save the file as UTF-8", printable(name));
       if (table_.regions.size() == kMaxRegions) fail("there are more than {} regions", kMaxRegions);
-      table_.regions.push_back({found->first});
+      table_.regions.push_back({name});
+      spellings_.emplace_back(text);
     }
-    if (boost::iequals(kind, "wait", std::locale::classic()))
-      table_.regions[found->second].kind = RegionKind::kWait;
     return found->second;
   }
 
@@ -202,6 +220,11 @@ class Reading {
   const char mark_;
   CsvTable table_;
   std::unordered_map<std::string, uint32_t> columns_;
+  std::vector<std::string> spellings_;  // Of each region, in its first cell.
+  // What the row before had, which saves looking it up.
+  uint32_t last_region_ = 0;
+  const std::pair<const int64_t, CsvWindow>* last_window_ = nullptr;
+  std::pair<uint32_t, std::string> last_host_;  // Its rank and cell.
   uint64_t line_ = 0;
   std::string first_thread_;
   std::string failure_;

@@ -36,7 +36,7 @@ query::Hosts read_host_file(const std::filesystem::path& path, uint32_t ranks) {
     HostNames names;
     std::vector<uint32_t> of_rank;
     for_each_csv_row(text.view(), ',', [&](const CsvRow& row) {
-      const std::string& name = row.cells[0];
+      const std::string_view name = row.cells[0];
       if (name.starts_with('#')) return true;
       if (row.cells.size() > 1 || name.find_first_of(" \t") != std::string::npos)
         throw Error("line {} must hold one rank's host and nothing else", row.line);

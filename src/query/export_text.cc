@@ -1,9 +1,9 @@
 // CSV and JSON Lines hold the same records: one for each value, and one for each gap.
-#include <fmt/compile.h>
 #include <fmt/format.h>
 #include <boost/algorithm/string/replace.hpp>
 
 #include <algorithm>
+#include <charconv>
 
 #include "model/text.h"
 #include "query/describe.h"
@@ -15,11 +15,14 @@ namespace laggard::query {
 namespace {
 
 constexpr size_t kValuesPerTask = 8192;
+constexpr size_t kMostDigits = 20;  // With a sign, of 64 bits.
 
-// A value's line is its row's text, its column's text, the value, `between`, its error and its end.
+// A value's line is its window's text, its rank, its host's and its column's text, the value,
+// `between`, its error and its end.
 struct Dialect {
   std::string (*quote)(std::string_view name);
-  std::string_view row;     // First step, steps, rank, host.
+  std::string_view window;  // First step, steps. The rank follows.
+  std::string_view host;
   std::string_view column;  // Region, kind.
   std::string_view between;
   std::string_view end;    // The times, if any.
@@ -35,7 +38,8 @@ std::string csv_cell(std::string_view name) {
 }
 
 constexpr Dialect kCsv = {.quote = csv_cell,
-                          .row = "{},{},{},{},",
+                          .window = "{},{},",
+                          .host = ",{},",
                           .column = "{},{},",
                           .between = ",",
                           .end = ",{}\n",
@@ -44,7 +48,8 @@ constexpr Dialect kCsv = {.quote = csv_cell,
                           .gap = "{},{},,,,,,,{}{}\n"};
 
 constexpr Dialect kJsonLines = {.quote = json_string,
-                                .row = R"({{"first_step":{},"steps":{},"rank":{},"host":{},)",
+                                .window = R"({{"first_step":{},"steps":{},"rank":)",
+                                .host = R"(,"host":{},)",
                                 .column = R"("region":{},"kind":"{}","ns":)",
                                 .between = R"(,"error_ns":)",
                                 .end = "{}}}\n",
@@ -60,11 +65,16 @@ class LineWriter {
         dialect_(dialect),
         with_times_(with_times),
         first_rank_(selection.ranks.at(0).first) {
-    for (const std::string& host : trace.hosts().names) hosts_.push_back(dialect.quote(host));
+    const auto add_host = [&](std::string_view name) {
+      hosts_.push_back(fmt::format(fmt::runtime(dialect.host), dialect.quote(name)));
+    };
+    std::ranges::for_each(trace.hosts().names, add_host);
+    if (hosts_.empty()) add_host("");
     for (const size_t column : selection.columns) {
       const Region& region = trace.regions()[column];
       columns_.push_back(fmt::format(fmt::runtime(dialect.column), dialect.quote(region.name),
                                      kind_name(region.kind)));
+      column_bytes_ += columns_.back().size();
     }
   }
 
@@ -73,17 +83,11 @@ class LineWriter {
     const size_t rows_per_task = kValuesPerTask / (columns_.size() + 1) + 1;
     parallel_in_order((rows + rows_per_task - 1) / rows_per_task,
                       [&](size_t task) {
-                        fmt::memory_buffer text;
-                        const size_t first = task * rows_per_task;
-                        for (size_t row = first; row < std::min(rows, first + rows_per_task);
-                             ++row) {
-                          write_row(slab, row, text);
-                        }
-                        return text;
+                        return text_of(
+                            slab,
+                            Range<size_t>{task * rows_per_task, rows_per_task}.within({0, rows}));
                       },
-                      [&](size_t, const fmt::memory_buffer& text) {
-                        output({text.data(), text.size()});
-                      });
+                      [&](size_t, const std::string& text) { output(text); });
   }
 
  private:
@@ -97,25 +101,55 @@ class LineWriter {
                        when ? std::to_string(when->count) : none);
   }
 
-  void write_row(const Slab& slab, size_t row, fmt::memory_buffer& text) const {
-    const Window& window = slab.windows[row / slab.ranks.size()];
-    const uint32_t rank = slab.ranks[row % slab.ranks.size()];
-    if (!window.saved()) {
-      if (rank != first_rank_) return;
-      fmt::format_to(fmt::appender(text), fmt::runtime(dialect_.gap), window.steps.first,
-                     window.steps.count, window.gap->reason(), times_of(window));
-      return;
+  std::string text_of(const Slab& slab, Range<size_t> rows) const {
+    std::string text;
+    for (size_t row = rows.first; row < rows.end();) {
+      const size_t plane = row / slab.ranks.size();
+      const Window& window = slab.windows[plane];
+      const size_t end_row = std::min(rows.end(), (plane + 1) * slab.ranks.size());
+      if (window.saved()) {
+        write_rows(slab, window, {row, end_row - row}, text);
+      } else if (slab.ranks[row % slab.ranks.size()] == first_rank_) {
+        text += fmt::format(fmt::runtime(dialect_.gap), window.steps.first, window.steps.count,
+                            window.gap->reason(), times_of(window));
+      }
+      row = end_row;
     }
+    return text;
+  }
+
+  void write_rows(const Slab& slab, const Window& window, Range<size_t> rows,
+                  std::string& text) const {
     const std::string start =
-        fmt::format(fmt::runtime(dialect_.row), window.steps.first, window.steps.count, rank,
-                    hosts_.empty() ? dialect_.quote("") : hosts_[trace_.hosts().of_rank[rank]]);
+        fmt::format(fmt::runtime(dialect_.window), window.steps.first, window.steps.count);
     const std::string end = fmt::format(fmt::runtime(dialect_.end), times_of(window));
-    size_t at = row * columns_.size();
-    for (const std::string& column : columns_) {
-      fmt::format_to(fmt::appender(text), FMT_COMPILE("{}{}{}{}{}{}"), start, column,
-                     static_cast<int64_t>(slab.ns[at]), dialect_.between,
-                     static_cast<int64_t>(slab.error_ns[at]), end);
-      ++at;
+    std::string row_start;
+    for (size_t row = rows.first; row < rows.end(); ++row) {
+      const uint32_t rank = slab.ranks[row % slab.ranks.size()];
+      const std::vector<uint32_t>& host_of = trace_.hosts().of_rank;
+      row_start.assign(start)
+          .append(std::to_string(rank))
+          .append(hosts_[host_of.empty() ? 0 : host_of[rank]]);
+      // Formatting is several times quicker into room that is known to be there.
+      const size_t line_bytes =
+          row_start.size() + 2 * kMostDigits + dialect_.between.size() + end.size();
+      const size_t size = text.size();
+      text.resize(size + columns_.size() * line_bytes + column_bytes_);
+      char* out = &text[size];
+      const auto put = [&](std::string_view part) { out = std::ranges::copy(part, out).out; };
+      const auto put_ns = [&](double ns) {
+        out = std::to_chars(out, out + kMostDigits, static_cast<int64_t>(ns)).ptr;
+      };
+      for (size_t column = 0, at = row * columns_.size(); column < columns_.size();
+           ++column, ++at) {
+        put(row_start);
+        put(columns_[column]);
+        put_ns(slab.ns[at]);
+        put(dialect_.between);
+        put_ns(slab.error_ns[at]);
+        put(end);
+      }
+      text.resize(out - text.data());
     }
   }
 
@@ -125,6 +159,7 @@ class LineWriter {
   uint32_t first_rank_;
   std::vector<std::string> hosts_;
   std::vector<std::string> columns_;
+  size_t column_bytes_ = 0;  // Of all of them.
 };
 
 void export_lines(const Trace& trace, const Selection& selection, const Dialect& dialect,

@@ -18,7 +18,7 @@ class RowWriter {
 
   void write_values(const Window& window, const Grid& tile, std::span<const uint32_t> ranks,
                     double* ns);
-  // The most by which each of `ns` can be off: zero where it is exact.
+  // The most by which each of `ns` can be off: zero where it is exact. The two may be one.
   void write_errors(const Window& window, std::span<const uint32_t> ranks, const double* ns,
                     double* error_ns);
 

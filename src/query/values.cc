@@ -20,7 +20,8 @@ constexpr double kNan = std::numeric_limits<double>::quiet_NaN();
 constexpr size_t kGapRanksAtOnce = 1024;
 // Decoding a block this often still costs less than writing it to a file and reading it back.
 constexpr size_t kMostDecodings = 3;
-constexpr size_t kMostRowsReadBack = 16'384;
+// At a time. A larger buffer would get fresh pages each time, which cost more than the reading.
+constexpr size_t kMostValuesReadBack = 500'000;
 
 // The selected ranks that lie in one tile, and where they start among all that are selected.
 struct TileRanks {
@@ -52,13 +53,10 @@ Selection narrowed(Selection selection, std::span<const Window> windows) {
 
 // A tile decodes all its windows at once, but slabs go window by window. When too few windows fit
 // in memory, one block's values wait in a temporary file.
-void visit_by_way_of_a_file(const Trace& trace, const Selection& selection,
-                            std::span<const Window> windows, bool with_errors,
-                            const std::function<void(const Slab&)>& visit, size_t most_rows) {
-  const std::filesystem::path path = std::filesystem::temp_directory_path() /
-                                     fmt::format("laggard-export-{:x}", std::random_device{}());
-  const format::File file(path, O_RDWR | O_CREAT | O_EXCL);
-  std::filesystem::remove(path);
+void visit_by_way_of_a_file(const format::File& file, const Trace& trace,
+                            const Selection& selection, std::span<const Window> windows,
+                            bool with_errors, const std::function<void(const Slab&)>& visit,
+                            size_t most_rows) {
   for_each_run(trace, narrowed(selection, windows), [&](size_t first, std::span<const double> ns) {
     file.write(first * sizeof(double), bytes_of(ns));
   });
@@ -69,7 +67,8 @@ void visit_by_way_of_a_file(const Trace& trace, const Selection& selection,
     rows.emplace(reader.emplace(trace, windows[0].block), selection.columns);
   }
   const std::vector<uint32_t> all_ranks = selection.rank_list();
-  const size_t rows_at_once = std::min(most_rows, kMostRowsReadBack);
+  const size_t rows_at_once =
+      std::min(most_rows, kMostValuesReadBack / (selection.columns.size() + 1));
   std::vector<double> ns, error_ns;
   uint64_t offset = 0;
   for (const Window& window : windows) {
@@ -170,8 +169,12 @@ void for_each_slab(const Trace& trace, const Selection& selection, bool with_err
   const size_t most_windows = most_rows / std::max<size_t>(ranks.size(), 1);
   if (ranks.empty()) return;
   if (most_windows < std::min<size_t>(windows.size(), kBlockSteps / kMostDecodings)) {
+    const std::filesystem::path path = std::filesystem::temp_directory_path() /
+                                       fmt::format("laggard-export-{:x}", std::random_device{}());
+    const format::File file(path, O_RDWR | O_CREAT | O_EXCL);
+    std::filesystem::remove(path);
     for (const std::span<const Window> block : split_by_block(windows)) {
-      visit_by_way_of_a_file(trace, selection, block, with_errors, visit, most_rows);
+      visit_by_way_of_a_file(file, trace, selection, block, with_errors, visit, most_rows);
     }
     return;
   }

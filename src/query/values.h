@@ -21,7 +21,8 @@ void for_each_tile(const Trace& trace, const Selection& selection,
                    const std::function<void(const DecodedTile&)>& visit);
 
 // Fills `ns`, indexed by selected window, rank and column, with NaN for gaps. `error_ns`, unless it
-// is empty, gets the most by which each value can be off: zero where it is exact.
+// is empty, gets the most by which each value can be off: zero where it is exact. If the two
+// are one array, it is left with the errors.
 void read_values(const Trace& trace, const Selection& selection, std::span<double> ns,
                  std::span<double> error_ns = {});
 

@@ -111,7 +111,6 @@ class Snapshot:
         handle = _Handle("by_step", self._handle, ctypes.byref(selection)) if each_step else self._handle
         planes = int(_call("window_count", handle, ctypes.byref(selection)).raw)
         ns = np.empty((planes, selection.rank_count, selection.column_count))
-        error_ns = np.empty_like(ns) if errors else None
-        targets = [None if array is None else ctypes.c_void_p(array.ctypes.data) for array in (ns, error_ns)]
-        _call("values", handle, ctypes.byref(selection), ctypes.c_size_t(ns.size), *targets)
-        return ns if error_ns is None else error_ns
+        _call("values", handle, ctypes.byref(selection), ctypes.c_size_t(ns.size), ctypes.c_void_p(ns.ctypes.data),
+              ctypes.c_bool(errors))
+        return ns

@@ -215,9 +215,9 @@ class Trace:
         from . import _frames
 
         snapshot = self._snapshot
-        tallies = snapshot.records("tallies", TALLY, _select(snapshot, steps, group=group), False)
-        sums_ns = np.bincount(tallies["column"], np.nan_to_num(tallies["sum_ns"]), len(snapshot.regions))
-        own_ns = sums_ns / _peers(snapshot, group)
+        sums_ns = snapshot.records("sums", np.dtype(np.float64), _select(snapshot, steps, group=group))
+        own_ns = sums_ns.reshape(-1, max(len(snapshot.regions), 1)).sum(axis=0)[:len(snapshot.regions)]
+        own_ns /= _peers(snapshot, group)
         return _frames.region_tree(snapshot.info["regions"], own_ns, own_ns @ _nesting(snapshot))
 
     def interference(self, steps: Steps = None, ranks: Ranks = None, *, group: Group = None) -> pd.DataFrame:
