@@ -38,7 +38,7 @@ def measure(laggard: str, timings: str, truth: NDArray[Any], flags: list[str], s
     widths = [window["steps"] for window in windows]
     squares = [np.mean(((plane - true) / max(true.max(), 1)) ** 2)
                for plane, true in zip(single_steps(laggard, trace, widths), truth)]
-    bounds = [window.get("region_errors", [window.get("region_error")]) for window in windows]
+    bounds = [window.get("region_errors", {"": window.get("region_error")}).values() for window in windows]
     kept = np.average([np.mean([bound == 0.1 for bound in own]) for own in bounds], weights=widths)
     loosest = max(window.get("region_error") or np.inf for window in windows)
     listed = np.average([window.get("step_lists", False) for window in windows], weights=widths)

@@ -108,7 +108,7 @@ def test_quiet_regions_keep_their_bound_while_noisy_ones_give_way(laggard):
     assert len({window["steps"] for window in windows}) > 1
     for window, plane in zip(windows, np.load(laggard.folder / "out.npy"), strict=True):
         truth = values[window["first_step"]:][:window["steps"]].sum(axis=0)
-        bounds = np.array([bound or 1 for bound in window["region_errors"]])
+        bounds = np.array([bound or 1 for bound in window["region_errors"].values()])
         assert (bounds[4:] == 0.1).all() and bounds.max() == (window["region_error"] or 1) > 0.25
         assert (np.abs(plane - truth) <= np.minimum(bounds * truth.max(axis=0), 0.02 * truth.max())).all()
 

@@ -75,12 +75,12 @@ Json describe_cuts(const Trace& trace) {
   return cuts;
 }
 
-// By column. A region that the block lacks is exactly zero, which keeps any bound.
-Json describe_bounds(const Trace& trace, size_t index) {
-  const Block& block = trace.block(index);
-  Json bounds(trace.regions().size(), share_or_null(trace.header().region_error_ppm()));
-  for (size_t region = 0; region < block.columns.size(); ++region) {
-    bounds[block.columns[region]] = share_or_null(block.shape.bounds.ppm_of(region).value_or(0));
+// By name, since a saved window must read the same when later blocks add columns.
+Json describe_bounds(const BlockShape& shape) {
+  Json::object_t bounds;
+  for (size_t region = 0; region < shape.regions.size(); ++region) {
+    bounds.emplace_back(valid_utf8(shape.regions[region].name),
+                        share_or_null(shape.bounds.ppm_of(region).value_or(0)));
   }
   return bounds;
 }
@@ -181,7 +181,8 @@ Json describe_window(const Trace& trace, const Window& window) {
     const ErrorBounds& bounds = trace.block(window.block).shape.bounds;
     line["window_error"] = bounds.window_ppm / 1e6;
     line["region_error"] = share_or_null(bounds.region_ppm.value_or(0));
-    if (!bounds.own_ppm.empty()) line["region_errors"] = describe_bounds(trace, window.block);
+    if (!bounds.own_ppm.empty())
+      line["region_errors"] = describe_bounds(trace.block(window.block).shape);
     line["step_lists"] = has_step_lists(trace, window);
     line["label"] = trace.times(window).front().label;
     line["end_unix_ms"] = trace.has_clock() ? Json(trace.times(window).back().end_unix_ms) : Json();
