@@ -95,8 +95,8 @@ A note may be out of date, because assignments merge. The simulation kills and r
 
 ## The order of launches
 
-Launches were numbered as they were heard of, and a test had been made to wait between them. Worse, MPICH gives a launch no
-name, so two of one size on different hosts could be paired wrongly if both came before the tracer was up.
+Launches were numbered as they were heard of, and a test had been made to wait between them. Worse, two
+of one size and without a name could be paired wrongly if both came before the tracer was up.
 
 | Option | Why not |
 |---|---|
@@ -104,6 +104,11 @@ name, so two of one size on different hosts could be paired wrongly if both came
 | The hosts' calendars | They were up to 20 minutes apart in our own checks |
 | Wait a fixed time for earlier launches | It delays every run on one host, and is too short on a busy machine |
 | Each host's own clock, set against the coordinator's by its quickest hello, and a roll call (chosen) | Two launches closer than a message's delay may still swap, as may one on a host that is silent for 1.5 s |
+
+Scripts of five launches on random pairs of hosts then failed 5 of 5 times under MPICH, and never under Slurm or Open MPI.
+MPICH's variables do not name a launch, so a host that had rank 0 of one and rank 1 of the next put both in one folder, and the trace
+mixed them without a word. Naming the folder after the host's own proxy would split a launch that lists a host twice. The
+name is now the port of `mpiexec`, from the proxy's command line. Under a launcher that offers no name at all, such launches still mix.
 
 ## Rows and the end of a batch job
 

@@ -91,6 +91,17 @@ def test_a_failing_application_keeps_its_status_and_its_steps(laggard, site, tmp
     assert "stores share the host n1" in said and site.leftovers() == []
 
 
+def test_launches_of_mpich_stay_apart_when_their_ranks_change_hosts(laggard, site, tmp_path):
+    launches = {"t.lag": ("n0,n1", 3), "t.launch2.lag": ("n1,n0", 4), "t.launch3.lag": ("n2,n0", 5)}
+    script = "; ".join(f"{mpirun(site, 'mpich', hosts, 2)} {stepper(laggard, steps)}"
+                       for hosts, steps in launches.values())
+    site.run(f"{laggard} run --out t.lag --host-launcher '{mpirun(site, 'mpich', 'n0,n1,n2', 3)}' -- sh -c '{script}'",
+             tmp_path)
+    for name, (_, steps) in launches.items():
+        require_steps(laggard, name, 2, steps)
+        assert len(laggard.json("windows", name)) == steps
+
+
 def test_the_hosts_write_the_trace_if_the_command_is_killed(laggard, site, tmp_path, wait_until):
     launch = mpirun(site, "openmpi", "n0,n1,n2", 3)
     site.run(f"{laggard} run --out t.lag -- {launch} {stepper(laggard, 300)} > said 2>&1 & echo $! > pid", tmp_path)

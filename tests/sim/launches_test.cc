@@ -63,7 +63,7 @@ class Script {
     coordinator->start();
   }
 
-  // As under MPICH, nothing but its size tells it from the others.
+  // Nothing but its size tells it from the others.
   void launch(uint32_t number) {
     const uint32_t ranks = world.random.between(1, 2), first = world.random.below(kHosts);
     for (uint32_t rank = 0; rank < ranks; ++rank) {

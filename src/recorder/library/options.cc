@@ -7,6 +7,8 @@
 #include <cstring>
 #include <string_view>
 
+#include "recorder/library/hydra.h"
+
 namespace laggard {
 namespace {
 
@@ -24,7 +26,7 @@ constexpr Launcher kLaunchers[] = {{"OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZ
                                    {"PMIX_RANK", "LAGGARD_RANKS"},
                                    {"SLURM_PROCID", "SLURM_STEP_NUM_TASKS"}};
 
-// What tells one launch of a job from the next, innermost first. MPICH's mpirun sets none.
+// What tells one launch of a job from the next, innermost first.
 constexpr const char* kLaunchVariables[] = {"PMIX_NAMESPACE", "PALS_APID", "FLUX_JOB_ID",
                                             "SLURM_STEP_ID"};
 
@@ -99,13 +101,24 @@ bool read_rank_and_size(int32_t& rank, int32_t& size) {
   return true;
 }
 
+// Null under any other launcher.
+const char* name_hydra_launch(char (&name)[16]) {
+  int socket = -1;
+  if (variable("PMI_FD") == nullptr || !parse(variable("PMI_FD"), socket)) return nullptr;
+  const int port = hydra_control_port(socket);
+  std::snprintf(name, sizeof name, "port%d", port);
+  return port != 0 ? name : nullptr;
+}
+
 // Several launches may join in one run, if the program numbers their ranks itself. Then the
 // launcher's size is not the run's, and its name for the launch says nothing.
 void name_launch(Options& options) {
   int32_t rank = 0;
   int32_t size = 0;
   const char* job = nullptr;
+  char port[16] = {};
   if (read_rank_and_size(rank, size) && size == options.size) {
+    job = name_hydra_launch(port);
     for (const char* name : kLaunchVariables) job = job != nullptr ? job : variable(name);
   }
   std::snprintf(options.launch, sizeof options.launch, "%d-%s", options.size,

@@ -1,0 +1,34 @@
+#include "recorder/library/hydra.h"
+
+#include <fcntl.h>
+#include <sys/socket.h>
+
+#include <cstdio>
+#include <cstdlib>
+#include <cstring>
+
+#include "recorder/library/descriptor.h"
+
+namespace laggard {
+
+// The proxy that started the host's ranks has "--control-port HOST:PORT" on its command line.
+int hydra_control_port(int pmi_socket) {
+  ucred proxy{};
+  socklen_t size = sizeof proxy;
+  if (getsockopt(pmi_socket, SOL_SOCKET, SO_PEERCRED, &proxy, &size) != 0) return 0;
+  char path[48];
+  std::snprintf(path, sizeof path, "/proc/%d/cmdline", proxy.pid);
+  const Descriptor file(open(path, O_RDONLY | O_CLOEXEC));
+  char words[4096] = {};
+  const ssize_t bytes = read(file.get(), words, sizeof words - 1);
+  const char* previous = "";
+  for (ssize_t offset = 0; offset < bytes; offset += std::strlen(previous) + 1) {
+    const char* colon = std::strrchr(words + offset, ':');
+    if (colon != nullptr && std::strcmp(previous, "--control-port") == 0)
+      return std::atoi(colon + 1);
+    previous = words + offset;
+  }
+  return 0;
+}
+
+}  // namespace laggard
