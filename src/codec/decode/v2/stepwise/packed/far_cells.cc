@@ -6,7 +6,9 @@ namespace {
 // An entry of the list has a place, then a context, then the room in half cells.
 constexpr int kContextShift = 16;
 constexpr int kRoomShift = 24;
-constexpr float kLeastOdds = 0.125F;  // Of a miss. Likelihoods go up from here in octaves.
+// Likelihoods count the quarter octaves by which the origin's cell is less than certain.
+constexpr int kQuarterOctave = 21;
+constexpr float kLeastHit = 0.2F;
 constexpr uint32_t kHabitParts = 6;  // A region's habit is how many of these of its flags said yes.
 
 }  // namespace
@@ -17,15 +19,9 @@ void FarCells::code(const LineInHand& in_hand, size_t pass) {
   int32_t* end = list_.data();
   for (size_t i = pass * layout_.pass; i < (pass + 1) * layout_.pass; i += kPack) {
     const Floats cell = load(line.cell + i);
-    const Floats origin_ns = load(line.origin_ns + i);
-    const Floats room =
-        (cell > 0 ? line.cells.top_ns - origin_ns : origin_ns - line.cells.reach_ns) * line.per_ns;
-    // Rounding can put a writer's value just past the room. A correction will fetch it.
-    const Floats most = to_floats(to_ints(between(room, 0, kMostCells))) + 1;
-    store(line.cell + i, lesser(greater(cell, -most), most));
-    const Floats miss = load(line.up + i) + load(line.down + i);
-    const Ints likelihood =
-        (Ints(greater(miss / (1 - miss), kLeastOdds)) - std::bit_cast<int32_t>(kLeastOdds)) >> 23;
+    const Floats room = line.room(cell, load(line.origin_ns + i));
+    const Floats hit = greater(1 - (load(line.up + i) + load(line.down + i)), kLeastHit);
+    const Ints likelihood = (std::bit_cast<int32_t>(1.0F) - Ints(hit)) >> kQuarterOctave;
     const Ints context = (cell > 0 ? likelihood + kLikelihoods : likelihood) * kRooms;
     const Ints halves = to_ints(between(room + room, 0, 2 * kCounted + kRooms)) - 2;
     keep(cell != 0 ? ~halves : 0,

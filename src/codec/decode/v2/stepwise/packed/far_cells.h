@@ -24,7 +24,7 @@ class FarCells {
   // The contexts of those flags: how much room is left, how likely a miss was, and the region's
   // habit.
   static constexpr int kRooms = 4;
-  static constexpr int kLikelihoods = 8;
+  static constexpr int kLikelihoods = 10;
   static constexpr int kHabits = 4;
   static constexpr int kSizes = 20;
 

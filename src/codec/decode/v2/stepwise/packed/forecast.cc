@@ -10,8 +10,6 @@ constexpr std::array kPastOfWait = {0.0F, 0.0F, -0.1F, 0.1F, 0.3F, 0.0F};
 constexpr std::array kNeighbours = {0.17F, 0.08F, 0.0F};
 constexpr float kStiffness = 24;
 
-// A surprise is left out while it adds less than this to a prediction's mean square.
-constexpr float kLeastEffect = 0.00015F;
 // An origin this close to the top one moves there, so that no value can lie above its cell.
 constexpr float kSnap = 0.12F;
 
@@ -34,34 +32,19 @@ constexpr float kNudge = 0.02F;
 constexpr float kCurvatureOfChance = 8;
 constexpr float kLeastCurvature = 0.01F;
 constexpr float kMostPull = 1.5F;
-// Surprising ranks have more curvature than the mean, which is all that their steps are told.
-constexpr float kSurpriseCurvature = 1.5F;
-constexpr float kMostExplained = 3;  // Times what there is to explain, before steps shrink.
 
-// The rates of the running means, and limits in units of the pattern.
+// The rates of the running means, and a limit in units of the pattern.
 constexpr float kUsualRate = 0.25F;
 constexpr float kPaceRate = 0.05F;
 constexpr float kMostPace = 1;
-constexpr float kMostSurprise = 3;
 
-constexpr size_t kLinesOfRegion = 4;
+constexpr size_t kLinesOfRegion = 3;
 constexpr size_t kSharedLines = 7;
 
 // The pass's own place in `missed_`.
 size_t start_of(const Layout& layout, size_t pass) {
   return kLanes + pass * (layout.pass + kLanes);
 }
-
-struct EightProducts {
-  static constexpr size_t kCount = 8;
-  void add(size_t i, Floats* sums) const {
-#pragma GCC unroll 8
-    for (size_t k = 0; k < kCount; ++k) sums[k] += load(line + i) * load(others[k] + i);
-  }
-
-  const float* line;
-  const float* const* others;
-};
 
 struct Means {
   void add(size_t i, Floats* sums) const {
@@ -74,38 +57,15 @@ struct Means {
   const float* real;
 };
 
-// Updates a region's lines, and adds up the squares of its surprises.
-struct Update {
-  void add(size_t i, Floats* sums) const {
-    const Floats scale = load(real + i) * per_scale;
-    const Floats above = load(estimate + i) - mean_estimate;
-    const Floats now = above * scale - load(level + i);
-    const Floats surprise = between((above - (load(expected + i) - mean_expected)) * scale,
-                                    -kMostSurprise, kMostSurprise);
-    store(last + i, now);
-    store(usual + i, load(usual + i) + kUsualRate * (now - load(usual + i)) + kTrace);
-    store(pace + i, load(pace + i) +
-                        pace_rate * (between(now, -kMostPace, kMostPace) - load(pace + i)) +
-                        kTrace);
-    store(surprises + i, surprise);
-    sums[0] += surprise * surprise;
-  }
-
-  const float *real, *estimate, *expected, *level;
-  float *last, *usual, *pace, *surprises;
-  float mean_estimate, mean_expected, per_scale, pace_rate;
-};
-
 }  // namespace
 
 Forecast::Forecast(const Tile& tile, const Layout& layout, const LevelCoder& levels)
-    : layout_(layout), energies_(tile.frame.regions()) {
+    : layout_(layout), surprises_(tile.frame.regions(), layout) {
   const size_t count = tile.frame.regions();
   thread_local Lines memory;
   Shelf shelf(memory, kLinesOfRegion * count + kSharedLines, start_of(layout, kPasses));
   for (float** line : {&pace_, &expected_, &missed_, &near_, &far_, &gap_, &estimate_})
     *line = shelf.next();
-  for (size_t region = 0; region < count; ++region) surprises_.push_back(shelf.next());
   for (size_t region = 0; region < count; ++region) {
     const bool work = tile.shape.regions[region].kind == RegionKind::kWork;
     const NeighbourModel neighbours(kNeighbours, kStiffness);
@@ -114,9 +74,7 @@ Forecast::Forecast(const Tile& tile, const Layout& layout, const LevelCoder& lev
                         shelf.next(),
                         PastModel(work ? kPastOfWork : kPastOfWait, kStiffness),
                         {neighbours, neighbours, neighbours},
-                        work ? kRiseOfWork : kRiseOfWait,
-                        std::vector<float>(count),
-                        std::vector<float>(count)});
+                        work ? kRiseOfWork : kRiseOfWait});
     layout.deal(levels.pattern(region).data(), regions_.back().level);
   }
 }
@@ -126,27 +84,15 @@ Forecast::PastModel::Row Forecast::factors_of(const LineInHand& line) {
 }
 
 void Forecast::begin(const LineInHand& line) {
+  surprises_.predict(line, expected_);
   const Region& own = regions_[line.region];
   const PastModel::Row past = own.past.times(factors_of(line));
-  float factors[4 + kMaxRegions];
-  const float* lines[4 + kMaxRegions];
-  std::ranges::copy(std::array{line.scale + past[2], past[3], past[4], past[5]}, factors);
-  std::ranges::copy(std::array{own.level, own.last, own.usual, pace_}, lines);
-  size_t used = 4;
-  for (size_t other = 0; other < regions_.size(); ++other) {
-    const float factor = factors[used] = line.scale * own.weights[other];
-    lines[used] = surprises_[other];
-    used += factor * factor * energies_[other] > kLeastEffect * layout_.ranks;
-  }
-  const Floats base = all(line.mean + past[0] + past[1]);
-  for (size_t i = 0; i < layout_.length; i += 4 * kPack) {
-    Floats sums[4] = {base, base, base, base};
-    for (size_t term = 0; term < used; ++term) {
-#pragma GCC unroll 4
-      for (size_t k = 0; k < 4; ++k) sums[k] += factors[term] * load(lines[term] + i + k * kPack);
-    }
-#pragma GCC unroll 4
-    for (size_t k = 0; k < 4; ++k) store(expected_ + i + k * kPack, sums[k]);
+  const float base = line.mean + past[0] + past[1];
+  const float of_level = line.scale + past[2];
+  for (size_t i = 0; i < layout_.length; i += kPack) {
+    store(expected_ + i,
+          (base + of_level * load(own.level + i) + past[3] * load(own.last + i)) +
+              (load(expected_ + i) + past[4] * load(own.usual + i) + past[5] * load(pace_ + i)));
   }
 }
 
@@ -200,7 +146,8 @@ void Forecast::observe(const LineInHand& in_hand, size_t pass, float* middles_ns
     const Floats estimate = load(line.open + i) > 0
                                 ? between(cell == 0 ? stayed : moved, 0, line.ceiling)
                                 : line.ceiling * real;
-    store(middles_ns + i, load(line.origin_ns + i) + cell * line.cells.width_ns);
+    const Floats middle_ns = load(line.origin_ns + i) + cell * line.cells.width_ns;
+    store(middles_ns + i, load(line.open + i) > 0 ? middle_ns : all(line.cells.ceiling_ns));
     store(estimate_ + i, estimate);
     store(missed + j, estimate - load(expected_ + i) * real);
   }
@@ -235,56 +182,30 @@ void Forecast::learn(const LineInHand& in_hand, int nudge) {
     own.neighbours[pass - 1].learn({1, 1, 1}, {near_ + first, far_ + first, gap_ + first},
                                    {line.pull + first, line.curvature + first, layout_.pass});
   }
-  learn_surprises(line, curvature);
+  surprises_.learn(line, curvature);
 }
 
-// Surprises have little in common, so each weight takes a step of its own. Where they do, they seem
-// to explain more than there is, and all steps shrink.
-void Forecast::learn_surprises(const LineInHand& line, float curvature) {
-  constexpr size_t kAtOnce = EightProducts::kCount;
-  uint32_t others[kMaxRegions + 1];
-  const float* lines[kMaxRegions + kAtOnce];
-  float pulls[kMaxRegions + kAtOnce];
-  size_t count = 0;
-  for (size_t other = 0; other < regions_.size(); ++other) {
-    others[count] = other;
-    lines[count] = surprises_[other];
-    count += energies_[other] > kTrace && other != line.region;
-  }
-  std::fill_n(&lines[count], kAtOnce, line.pull);
-  for (size_t first = 0; first <= count; first += kAtOnce) {
-    const Sums<kAtOnce> sums(layout_.length, EightProducts{line.pull, &lines[first]});
-    for (size_t k = 0; k < kAtOnce; ++k) pulls[first + k] = sums[k];
-  }
-  float explained = kTrace;
-  for (size_t k = 0; k < count; ++k) explained += pulls[k] * pulls[k] / energies_[others[k]];
-  const float rate = line.scale * lesser(kMostExplained * pulls[count] / explained, 1);
-  const float each = kSurpriseCurvature * curvature / layout_.ranks * line.scale * line.scale;
-  Region& own = regions_[line.region];
-  for (size_t k = 0; k < count; ++k) {
-    float& known = own.curvatures[others[k]];
-    float& weight = own.weights[others[k]];
-    known = known * kKept + each * energies_[others[k]];
-    weight = between(weight + rate * pulls[k] / (known + kStiffness), -kMostWeight, kMostWeight);
-  }
-}
-
-void Forecast::remember(const LineInHand& line) {
+// What a whole line was off by is no part of a rank's pattern.
+void Forecast::remember(const LineInHand& in_hand) {
+  const LineInHand line = in_hand;
   const Region& own = regions_[line.region];
   const Sums<2> sums(layout_.length, Means{estimate_, expected_, line.real});
-  const Update update{line.real,
-                      estimate_,
-                      expected_,
-                      own.level,
-                      own.last,
-                      own.usual,
-                      pace_,
-                      surprises_[line.region],
-                      sums[0] / layout_.ranks,
-                      sums[1] / layout_.ranks,
-                      1 / line.scale,
-                      line.work ? kPaceRate : 0};
-  energies_[line.region] = Sums<1>(layout_.length, update)[0];
+  const float mean_estimate = sums[0] / layout_.ranks;
+  const float mean_expected = sums[1] / layout_.ranks;
+  const float per_scale = 1 / line.scale;
+  const float pace_rate = line.work ? kPaceRate : 0;
+  for (size_t i = 0; i < layout_.length; i += kPack) {
+    const Floats to_pattern = load(line.real + i) * per_scale;
+    const Floats above = load(estimate_ + i) - mean_estimate;
+    const Floats now = above * to_pattern - load(own.level + i);
+    const Floats usual = load(own.usual + i);
+    const Floats pace = load(pace_ + i);
+    store(own.last + i, now);
+    store(own.usual + i, usual + kUsualRate * (now - usual) + kTrace);
+    store(pace_ + i, pace + pace_rate * (between(now, -kMostPace, kMostPace) - pace) + kTrace);
+    store(expected_ + i, (above - (load(expected_ + i) - mean_expected)) * to_pattern);
+  }
+  surprises_.note(line.region, expected_);
 }
 
 LAGGARD_PACKED_END

@@ -8,6 +8,7 @@
 #include "codec/decode/v2/stepwise/levels.h"
 #include "codec/decode/v2/stepwise/packed/line.h"
 #include "codec/decode/v2/stepwise/packed/regression.h"
+#include "codec/decode/v2/stepwise/packed/surprises.h"
 
 LAGGARD_PACKED_BEGIN
 
@@ -16,7 +17,7 @@ class Forecast {
   Forecast(const Tile& tile, const Layout& layout, const LevelCoder& levels);
 
   // For a line that is not coded.
-  void skip(size_t region) { energies_[region] = 0; }
+  void skip(size_t region) { surprises_.forget(region); }
 
   // The steps for any other line, in order. The middle two are for each pass.
   void begin(const LineInHand& line);
@@ -37,24 +38,20 @@ class Forecast {
     float* usual;  // and a running mean of that.
     PastModel past;
     std::array<NeighbourModel, kPasses - 1> neighbours;
-    float rise;                  // How much a value above its prediction pulls, against one below.
-    std::vector<float> weights;  // Of each region's surprise,
-    std::vector<float> curvatures;  // and how well each is known.
+    float rise;  // How much a value above its prediction pulls, against one below.
   };
 
   static PastModel::Row factors_of(const LineInHand& line);
-  void learn_surprises(const LineInHand& line, float curvature);
 
   Layout layout_;
   std::vector<Region> regions_;
-  std::vector<float*> surprises_;  // By region: its latest line less its prediction,
-  std::vector<float> energies_;    // and that line's sum of squares, or 0 if it was not coded.
-  float* pace_;                    // A running mean of `last` over all work.
-  float* expected_;                // The prediction without the neighbours,
-  float* missed_;                  // and the estimate less that. There are zeros around each pass.
-  float* near_;                    // What the nearest two known ranks missed by,
-  float* far_;                     // the next two,
-  float* gap_;                     // and how far the first two differ.
+  Surprises surprises_;
+  float* pace_;      // A running mean of `last` over all work.
+  float* expected_;  // The prediction without the neighbours,
+  float* missed_;    // and the estimate less that. There are zeros around each pass.
+  float* near_;      // What the nearest two known ranks missed by,
+  float* far_;       // the next two,
+  float* gap_;       // and how far the first two differ.
   float* estimate_;
 };
 

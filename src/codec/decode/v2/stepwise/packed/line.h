@@ -69,6 +69,11 @@ class Shelf {
 
 // Numbers are in cells, unless their names say otherwise.
 struct LineInHand {
+  // How far the origin could move up, where `side` is positive, or else down.
+  Floats room(Floats side, Floats origin) const {
+    return (side > 0 ? cells.top_ns - origin : origin - cells.reach_ns) * per_ns;
+  }
+
   size_t region = 0;
   bool work = false;
   int count = 0;  // Of the region's lines that were coded before this one.

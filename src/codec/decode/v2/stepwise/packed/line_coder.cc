@@ -66,7 +66,7 @@ class PackedLineCoder final : public LineCoder {
         counts_(tile.frame.regions()) {
     if (!channel.writing()) reader_.emplace(signs, layout_.pass);
     thread_local Lines memory;
-    Shelf shelf(memory, kOwnLines, layout_.length);
+    Shelf shelf(memory, kOwnLines, layout_.length + 1);
     for (float** line : {&line_.real, &line_.open, &line_.predicted, &line_.unrest,
                          &line_.origin_ns, &line_.up, &line_.down, &line_.cell, &line_.pull,
                          &line_.curvature, &truth_ns_, &middles_ns_, &in_order_}) {
@@ -112,7 +112,14 @@ class PackedLineCoder final : public LineCoder {
 
  private:
   void code_cells(size_t window) {
-    set_listed(window, 0);
+    // Listed ranks of other tiles go to a place past the line, which saves a branch.
+    std::array<uint32_t, kSlowest> listed;
+    const Tally& tally = tile_.tallies.at(window, line_.region);
+    for (size_t k = 0; k < kSlowest; ++k) {
+      const uint32_t rank = tally.slowest()[k].rank - tile_.ranks.first;
+      listed[k] = rank < layout_.ranks ? layout_.place_of(rank) : layout_.length;
+      line_.open[listed[k]] = 0;
+    }
     forecast_.begin(line_);
     chances_.begin(line_);
     for (size_t pass = 0; pass < kPasses; ++pass) {
@@ -126,14 +133,7 @@ class PackedLineCoder final : public LineCoder {
     if (kChanceLessons.due(line_.count)) chances_.learn(line_);
     forecast_.remember(line_);
     chances_.remember(line_);
-    set_listed(window, 1);
-  }
-
-  void set_listed(size_t window, float open) {
-    for (const RankValue& entry : tile_.tallies.at(window, line_.region).slowest()) {
-      if (tile_.ranks.contains(entry.rank))
-        line_.open[layout_.place_of(entry.rank - tile_.ranks.first)] = open;
-    }
+    for (const uint32_t place : listed) line_.open[place] = 1;
   }
 
   void code_signs(size_t pass) {
@@ -142,9 +142,13 @@ class PackedLineCoder final : public LineCoder {
     if (reader_) return reader_->read(chances, line_.cell + first);
     const LineInHand line = line_;
     for (size_t i = first; i < first + layout_.pass; i += kPack) {
-      const Floats cell = nearest((load(truth_ns_ + i) - load(line.origin_ns + i)) * line.per_ns);
-      const Floats chance = cell > 0 ? load(line.up + i) : load(line.down + i);
-      store(line.cell + i, chance > 0 ? between(cell, -kMostCells, kMostCells) : all(0));
+      const Floats origin_ns = load(line.origin_ns + i);
+      const Floats cell = nearest((load(truth_ns_ + i) - origin_ns) * line.per_ns);
+      // Rounding can put a value just past the room. A correction will fetch it.
+      const Floats room = line.room(cell, origin_ns);
+      const Floats most =
+          (to_floats(to_ints(between(room, 0, kMostCells))) + 1) * load(line.open + i);
+      store(line.cell + i, room > 0 ? lesser(greater(cell, -most), most) : all(0));
     }
     writer_.write(chances, line_.cell + first);
   }

@@ -57,6 +57,8 @@ inline constexpr size_t kLanes = 16;
 
 using Floats = float __attribute__((vector_size(4 * kPack)));
 using Ints = int32_t __attribute__((vector_size(4 * kPack)));
+using Shorts = int16_t __attribute__((vector_size(4 * kPack)));
+using UnsignedShorts = uint16_t __attribute__((vector_size(4 * kPack)));
 using Words = uint32_t __attribute__((vector_size(4 * kPack)));
 
 template <typename Pack = Floats, typename Element>
@@ -82,6 +84,8 @@ inline Ints to_ints(Floats pack) { return __builtin_convertvector(pack, Ints); }
 // lesser and greater are as for single floats. Of the elements whose `test` is negative, `keep`
 // writes those of `pack` to the start of `to`, and `take` gives each the next word, and others 0.
 // Both advance their pointer, and may touch a whole pack's worth of memory.
+// `rounded_product` is the nearest to a * b / 2^15, and `pair_products` adds up neighbouring
+// products.
 #if LAGGARD_PACK == 16
 inline Floats lesser(Floats a, Floats b) { return _mm512_maskz_min_ps(0xFFFF, a, b); }
 inline Floats greater(Floats a, Floats b) { return _mm512_maskz_max_ps(0xFFFF, a, b); }
@@ -95,6 +99,15 @@ inline Words take(Ints test, const uint16_t*& from) {
   const __m512i next = _mm512_maskz_cvtepu16_epi32(0xFFFF, load<__m256i>(from));
   from += __builtin_popcount(mask);
   return Words(_mm512_maskz_expand_epi32(mask, next));
+}
+inline Shorts rounded_product(Shorts a, Shorts b) {
+  return Shorts(_mm512_mulhrs_epi16(__m512i(a), __m512i(b)));
+}
+inline Ints pair_products(Shorts a, Shorts b) {
+  return Ints(_mm512_madd_epi16(__m512i(a), __m512i(b)));
+}
+inline Ints widened(const int16_t* from) {
+  return Ints(_mm512_maskz_cvtepi16_epi32(0xFFFF, load<__m256i>(from)));
 }
 #elif LAGGARD_PACK == 8
 // For each mask of eight bits, a byte for each element: where it comes from.
@@ -130,6 +143,15 @@ inline Words take(Ints test, const uint16_t*& from) {
   from += __builtin_popcount(mask);
   return Words(shuffled(next, kShuffles.taken[mask])) & Words(test >> 31);
 }
+inline Shorts rounded_product(Shorts a, Shorts b) {
+  return Shorts(_mm256_mulhrs_epi16(__m256i(a), __m256i(b)));
+}
+inline Ints pair_products(Shorts a, Shorts b) {
+  return Ints(_mm256_madd_epi16(__m256i(a), __m256i(b)));
+}
+inline Ints widened(const int16_t* from) {
+  return Ints(_mm256_cvtepi16_epi32(load<__m128i>(from)));
+}
 #else
 inline Floats lesser(Floats a, Floats b) { return a < b ? a : b; }
 inline Floats greater(Floats a, Floats b) { return a > b ? a : b; }
@@ -147,6 +169,17 @@ inline Words take(Ints test, const uint16_t*& from) {
   }
   return pack & Words(test >> 31);
 }
+inline Ints even_of(Shorts pack) { return Ints(Words(pack) << 16) >> 16; }
+inline Ints odd_of(Shorts pack) { return Ints(pack) >> 16; }
+inline Shorts rounded_product(Shorts a, Shorts b) {
+  const auto even = Words(even_of(a) * even_of(b) + (1 << 14));
+  const auto odd = Words(odd_of(a) * odd_of(b) + (1 << 14));
+  return Shorts((even << 1 >> 16) | (odd >> 15 << 16));
+}
+inline Ints pair_products(Shorts a, Shorts b) {
+  return even_of(a) * even_of(b) + odd_of(a) * odd_of(b);
+}
+inline Ints widened(const int16_t* from) { return Ints{from[0], from[1], from[2], from[3]}; }
 #endif
 
 inline Floats lesser(Floats a, float b) { return lesser(a, all(b)); }

@@ -5,6 +5,25 @@
 
 LAGGARD_PACKED_BEGIN
 
+// Folds a pack in halves, down to four elements.
+template <typename Pack>
+auto fold(Pack pack) {
+  if constexpr (sizeof pack == 64) {
+    return fold(__builtin_shufflevector(pack, pack, 0, 1, 2, 3, 4, 5, 6, 7) +
+                __builtin_shufflevector(pack, pack, 8, 9, 10, 11, 12, 13, 14, 15));
+  } else if constexpr (sizeof pack == 32) {
+    return __builtin_shufflevector(pack, pack, 0, 1, 2, 3) +
+           __builtin_shufflevector(pack, pack, 4, 5, 6, 7);
+  } else {
+    return pack;
+  }
+}
+
+inline int32_t total(Ints pack) {
+  const auto four = fold(pack);
+  return four[0] + four[1] + four[2] + four[3];
+}
+
 // kCount sums, each in kLanes interleaved parts that are folded in halves at the end.
 template <size_t kCount>
 class Sums {
@@ -36,20 +55,6 @@ class Sums {
  private:
   using Four = float __attribute__((vector_size(16)));
 
-  static Four fold(Floats pack) {
-#if LAGGARD_PACK == 16
-    const auto eight = __builtin_shufflevector(pack, pack, 0, 1, 2, 3, 4, 5, 6, 7) +
-                       __builtin_shufflevector(pack, pack, 8, 9, 10, 11, 12, 13, 14, 15);
-#elif LAGGARD_PACK == 8
-    const Floats eight = pack;
-#endif
-#if LAGGARD_PACK == 4
-    return pack;
-#else
-    return __builtin_shufflevector(eight, eight, 0, 1, 2, 3) +
-           __builtin_shufflevector(eight, eight, 4, 5, 6, 7);
-#endif
-  }
   static Four fold_two(const Floats* sums, size_t first) {
     const Four a = fold(sums[std::min(first, kCount - 1)]);
     const Four b = fold(sums[std::min(first + 1, kCount - 1)]);
