@@ -45,6 +45,7 @@ class Replica {
 
   void rewrite_state() { rewrite_ = true; }
   void describe(Status& status) const;
+  bool writing() const { return writing_; }
   bool led() const { return context_.io.now() < led_until_; }
   const RunState& state() const { return state_; }
   const std::string& vote_record() const { return *vote_record_; }

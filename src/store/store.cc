@@ -92,6 +92,7 @@ void Store::on_ask(const net::Address& from, Ask& ask) {
   Replica* replica = find(run);
   const bool changes = ask.intent() != Ask::LOOK || ask.chosen().records() > 0;
   if (!replica && changes && replicas_.size() < kMaxRuns) replica = find_or_add(run);
+  const bool was_writing = replica && replica->writing();
   if (replica) {
     replica->learn_chosen(ask.chosen());
     if (ready(replica)) replica->on_ask(ask);
@@ -99,7 +100,10 @@ void Store::on_ask(const net::Address& from, Ask& ask) {
     start_copy(run, *replica);
   }
   if (watches_.size() < kMostWatches || watches_.contains({run, from})) {
-    watches_[{run, from}] = {ask.serial(), context_.io.now() + kWatchTime};
+    watches_[{run, from}] = {ask.serial(), context_.io.now() + kWatchTime,
+                             changes || !ready(replica)};
+    // The status after the write is the answer. If the disk is slow, the client asks again.
+    if (changes && replica && replica->writing() && !was_writing) return;
   }
   send_status(from, run, ask.serial());
 }
@@ -119,9 +123,11 @@ void Store::send_status(const net::Address& to, const std::string& run, uint64_t
 }
 
 void Store::notify(const std::string& run) {
+  const bool ended = replicas_.at(run).state().committed().ended();
   for (auto entry = watches_.lower_bound({run, ""});
        entry != watches_.end() && entry->first.first == run; ++entry) {
-    send_status(entry->first.second, run, entry->second.serial);
+    if (entry->second.awaits_change || ended)
+      send_status(entry->first.second, run, entry->second.serial);
   }
 }
 

@@ -34,10 +34,12 @@ class Store : public net::Node {
   const std::optional<std::string>& retirement() const { return membership_.retirement(); }
 
  private:
-  // A client that hears of each change to a run for a while.
+  // A client that hears of changes to a run for a while.
   struct Watch {
     uint64_t serial = 0;
     net::Time until{};
+    // One that only looked at a serving store waits for nothing but the run's end.
+    bool awaits_change = false;
   };
   struct QueuedRead {
     net::Address from;

@@ -192,11 +192,17 @@ void Aggregator::learn(const wire::Plan& plan) {
   }
   if (!change.owners && !change.settled) return;
   failure_timeout_.note(change, io_.now());
-  if (root_) send_heartbeats();
+  if (root_) change.owners ? send_heartbeats() : tell_aggregators();
   tell_listeners();
   if (change.owners) suspect_.reset();
   if (change.settled && plan_.ended()) leave_at_ = io_.now() + kLinger;
   nodes_.follow_plan(change);
+}
+
+void Aggregator::tell_aggregators() {
+  for (uint32_t index = 0; index < cluster_.aggregators.size(); ++index) {
+    if (index != index_) to_aggregator(index, {});
+  }
 }
 
 void Aggregator::tell_listeners() {

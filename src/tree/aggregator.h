@@ -41,6 +41,7 @@ class Aggregator final : public net::Node, private Outbox {
   void take_heartbeat(const wire::Heartbeat& heartbeat, const wire::Plan& plan);
   void reply_to_root();
   void learn(const wire::Plan& plan);
+  void tell_aggregators();
   void tell_listeners();
   void notice_pause();
   void settle();

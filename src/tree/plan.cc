@@ -55,12 +55,13 @@ bool Plan::has_same_owners(const wire::Plan& other) const {
 }
 
 // Each node has a home, and leaves it only while that aggregator is absent. Nodes are dealt out
-// from aggregator 1, because aggregator 0 starts as the root.
+// from aggregator 1, because aggregator 0 starts as the root. A run's only tile is at home with the
+// root, which saves a message each way for every task.
 uint32_t Plan::owner(TreeNode node) const {
   LAGGARD_CHECK(has_tree() && !present_.empty());
   if (node == tiling().top()) return plan_.root();
   const size_t place = format::section_of(tiling(), node);
-  const uint32_t home = place % aggregators_;
+  const uint32_t home = tiling().tiles() == 1 ? plan_.root() : place % aggregators_;
   if (!std::ranges::binary_search(plan_.absent(), home)) return home;
   return present_[(home + place / aggregators_) % present_.size()];
 }
