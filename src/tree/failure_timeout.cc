@@ -11,7 +11,8 @@ constexpr int kMostDoublings = 3;
 
 // The next delay may be this many times the worst so far.
 constexpr int kSafetyFactor = 3;
-// One delay may have been a pause or a cut, so it adds no more than this. Load brings many.
+// A lone delay may have been a pause or a cut, and all such together add only this. Load brings one
+// after another, and each of those adds as much again.
 constexpr net::Time kLargestStretch = 1s;
 constexpr net::Time kLongestForLoad = 8s;
 // Load comes back with each block, so it is remembered over a few.
@@ -26,10 +27,14 @@ void FailureTimeout::note(Plan::Change change, net::Time now) {
 
 void FailureTimeout::note_delay(net::Time delay, net::Time now) {
   const net::Time present = for_load(now);
-  const bool was_outage = delay > 2 * present;
-  const bool same_cause = present > kFailure && now - stretched_at_ < kLate;
-  if (was_outage || same_cause) return;
-  adopt(std::min(kHeartbeat + kSafetyFactor * delay, present + kLargestStretch), now);
+  if (delay < kLate || delay > present) return;  // The latter was an outage.
+  const bool same_cause = delayed_at_ && now - *delayed_at_ < kLate;
+  if (!same_cause) {
+    const bool follows_another = delayed_at_ && now - delay - *delayed_at_ < kFailure;
+    ceiling_ = (follows_another ? present : kFailure) + kLargestStretch;
+    delayed_at_ = now;
+  }
+  adopt(std::min(kHeartbeat + kSafetyFactor * delay, ceiling_), now);
 }
 
 void FailureTimeout::adopt(net::Time for_load, net::Time now) {

@@ -3,6 +3,8 @@
 // that turn out to be alive, and while plans keep changing and nothing is saved. One thread.
 #pragma once
 
+#include <optional>
+
 #include "tree/plan.h"
 #include "tree/timing.h"
 
@@ -29,6 +31,8 @@ class FailureTimeout {
   net::Time changed_at_{};
   net::Time stretched_{};
   net::Time stretched_at_{};
+  std::optional<net::Time> delayed_at_;
+  net::Time ceiling_{};  // For the delays that ended then.
 };
 
 }  // namespace laggard::tree

@@ -41,7 +41,8 @@ net::Time Liveness::heard_from(uint32_t aggregator, net::Time now) {
     peer.returns = std::min(peer.returns + 1, kMostReturns);
     peer.returned_at = now;
   }
-  const net::Time delay = peer.has_replied ? now - peer.heard_at - kHeartbeat : net::Time{};
+  const bool was_present = peer.has_replied && !peer.given_up;
+  const net::Time delay = was_present ? now - peer.heard_at - kHeartbeat : net::Time{};
   // If it is slow to answer the root, that explains why it is slow to answer others.
   if (delay > kHeartbeat + kLate) {
     peer.unsuspected_until = std::max(peer.unsuspected_until, now + kSuspicion);

@@ -18,7 +18,7 @@ class Liveness {
   Liveness(uint32_t aggregators, uint32_t self, const wire::Plan& inherited, net::Time now);
 
   void set_timeout(net::Time timeout) { timeout_ = timeout; }
-  // Returns how much later than a heartbeat this came after its last reply.
+  // Returns how much later than a heartbeat this came after its last reply, unless it was absent.
   net::Time heard_from(uint32_t aggregator, net::Time now);
   // Leaves it without nodes for a while, because it and some other cannot reach each other.
   void suspect(uint32_t aggregator, net::Time now);

@@ -63,18 +63,23 @@ TEST(Liveness, BenchesSuspectsOnceNodesHaveSettledButNeverEveryone) {
   EXPECT_THAT(liveness.review(absent, 8, true, 2 * kSettling), ElementsAre(0, 2));
 }
 
-TEST(FailureTimeout, GrowsWithRepeatedDelaysAndForgetsThem) {
+TEST(FailureTimeout, GrowsWithDelaysThatFollowEachOtherAndForgetsThem) {
   FailureTimeout timeout;
   timeout.note_delay(200ms, 1s);
-  timeout.note_delay(10s, 2s);
+  timeout.note_delay(2s, 2s);
   EXPECT_EQ(timeout.at(2s), kFailure);
-  timeout.note_delay(1500ms, 3s);
-  timeout.note_delay(1500ms, 3s);
-  EXPECT_EQ(timeout.at(3s), kFailure + 1s);
-  for (net::Time now = 4s; now <= 9s; now += 1s) timeout.note_delay(1500ms, now);
+  for (net::Time now = 3s; now <= 9s; now += 1s) timeout.note_delay(1500ms, now);
   EXPECT_EQ(timeout.at(9s), 5s);
   EXPECT_GT(timeout.at(70s), 3s);
   EXPECT_EQ(timeout.at(5min), kFailure);
+}
+
+TEST(FailureTimeout, GrowsOnlyOnceWithShortFaults) {
+  FailureTimeout timeout;
+  for (net::Time now = 5s; now <= 60s; now += 5s) {
+    for (int peer = 0; peer < 3; ++peer) timeout.note_delay(1500ms, now);
+  }
+  EXPECT_EQ(timeout.at(60s), kFailure + 1s);
 }
 
 TEST(FailureTimeout, StretchesTheTimeoutOnlyWhileChangesSaveNothing) {

@@ -108,6 +108,19 @@ TEST(Failover, NeverComesOfSlowFirstConnections) {
   }
 }
 
+TEST(Failover, IsNoSlowerAfterManyOthers) {
+  Watched run(1, 8);
+  for (uint32_t turn = 0; turn < 9; ++turn) {
+    run.world.run_until(run.world.now() + 10s);
+    const uint32_t victim = 1 + turn % 3;
+    const auto is_absent = [&] { return run.tiles_of(victim) == 0; };
+    ASSERT_TRUE(run.world.run_until(run.world.now() + 20s, [&] { return !is_absent(); }));
+    run.deployment.aggregators[victim]->pause(1h);
+    ASSERT_TRUE(run.world.run_until(run.world.now() + 2s, is_absent)) << "turn " << turn;
+    run.deployment.aggregators[victim]->revive();
+  }
+}
+
 TEST(Failover, CostsOnlyTheWorkOfTheTilesThatMove) {
   constexpr uint32_t kLeafOnly = 3;
   Watched calm(1, 1);
