@@ -179,7 +179,7 @@ BlockJob::Next BlockJob::take_noise(const wire::Noise& noise) {
       std::min(kSlackOfTrace * (room + (order_.is_last ? 0 : ledger_before_.bytes_before())),
                kSlackOfRoom * room);
   fitting_ = {RungSearch(ladder_for(block, scale), room - slack_bytes, room), scale, noise_bytes};
-  if (full_detail_) fitting_->search.note(0, full_detail_->bytes, false);
+  if (full_detail_) fitting_->search.note(0, full_detail_->value_bytes, full_detail_->bytes, false);
   return search_on();
 }
 
@@ -234,7 +234,7 @@ BlockJob::Next BlockJob::take_coding(const wire::Coded& coded) {
   }
   if (!fitting_) return record;
   fitting_->best = std::move(record);
-  fitting_->search.note(fitting_->rung, bytes, true);
+  fitting_->search.note(fitting_->rung, coded.bytes(), bytes, true);
   return search_on();
 }
 
@@ -269,7 +269,7 @@ BlockJob::Next BlockJob::take_miss(uint64_t value_bytes, uint64_t bytes) {
   }
   if (!fitting_ || fitting_->rung == 0) full_detail_ = {value_bytes, bytes};
   if (!fitting_) return is_wide() ? give_up() : noise_measuring();
-  fitting_->search.note(fitting_->rung, bytes, false);
+  fitting_->search.note(fitting_->rung, value_bytes, bytes, false);
   return search_on();
 }
 

@@ -93,8 +93,9 @@ Outcome search(const std::vector<Rung>& ladder, uint64_t most_bytes, const auto&
   RungSearch search(ladder, most_bytes * 96 / 100, most_bytes);
   Outcome outcome;
   for (; const std::optional<size_t> rung = search.next(); ++outcome.attempts) {
-    const double bytes = bytes_of(ladder[*rung].bytes());
-    search.note(*rung, bytes, bytes <= most_bytes);
+    const double value_bytes = bytes_of(ladder[*rung].value_bytes);
+    const double bytes = value_bytes + ladder[*rung].other_bytes;
+    search.note(*rung, value_bytes, bytes, bytes <= most_bytes);
     if (bytes <= most_bytes) outcome.bytes = bytes;
   }
   return outcome;
@@ -108,11 +109,18 @@ TEST(RungSearch, SpendsItsRoomInFewAttemptsThoughTheEstimatesAreOff) {
     EXPECT_LE(right.attempts, 2);
     for (const double power : {0.9, 1.05}) {
       const Outcome off = search(ladder, most_bytes, [&](double b) { return std::pow(b, power); });
-      const double full_detail = std::pow(ladder[0].bytes(), power);
+      const double full_detail = std::pow(ladder[0].value_bytes, power) + ladder[0].other_bytes;
       EXPECT_GT(off.bytes, std::min(0.95 * most_bytes, full_detail - 1));
       EXPECT_LE(off.attempts, 4);
     }
   }
+}
+
+TEST(RungSearch, KeepsTheStepsListsIfAnyRungWithThemFits) {
+  const std::vector<Rung> ladder = ladder_for(measured_block(), 1000);
+  const auto least = std::ranges::partition_point(ladder, &Rung::step_lists) - 1;
+  const auto most_bytes = static_cast<uint64_t>(least->other_bytes) + 10;
+  EXPECT_EQ(RungSearch(ladder, most_bytes / 2, most_bytes).next(), least - ladder.begin());
 }
 
 TEST(RungSearch, TriesTheLastRungBeforeItGivesUp) {
@@ -120,7 +128,7 @@ TEST(RungSearch, TriesTheLastRungBeforeItGivesUp) {
   RungSearch search(ladder, 19'000, 20'000);
   std::vector<size_t> tried;
   while (const std::optional<size_t> rung = search.next()) {
-    search.note(tried.emplace_back(*rung), 20'001, false);
+    search.note(tried.emplace_back(*rung), 15'000, 20'001, false);
   }
   EXPECT_EQ(tried.back(), ladder.size() - 1);
   EXPECT_LE(tried.size(), 12);

@@ -19,22 +19,26 @@ class RungSearch {
   // Finer than any attempt that fitted, and coarser than any that did not. Empty if the search is
   // over.
   std::optional<size_t> next() const;
-  void note(size_t rung, uint64_t bytes, bool fits);
+  // The record took `bytes`, of which `value_bytes` were values.
+  void note(size_t rung, uint64_t value_bytes, uint64_t bytes, bool fits);
 
  private:
   struct Attempt {
     size_t rung;
+    double value_bytes;
     double bytes;
   };
 
+  bool is_worth_a_try(size_t rung) const;
   double expected_bytes(size_t rung) const;
+  double expected_value_bytes(size_t rung) const;
 
   std::vector<Rung> ladder_;
   double enough_bytes_;
   double most_bytes_;
   std::optional<Attempt> too_large_;  // The coarsest that was.
   std::optional<Attempt> fitting_;    // The finest that was.
-  int attempts_ = 0;
+  std::vector<Attempt> attempts_;
 };
 
 }  // namespace laggard::tree

@@ -52,8 +52,8 @@ Frame::Frame(const BlockShape& shape, const Tallies& tallies)
     for (size_t region = 0; region < regions(); ++region) {
       const int64_t region_max = tallies.at(window, region).max_ns();
       LineFacts& line = lines_[region * windows_ + window];
-      line.tolerance_ns =
-          std::clamp<int64_t>(shape.bounds.tolerance(region, window_max, region_max), 0, window_max);
+      line.tolerance_ns = std::clamp<int64_t>(
+          shape.bounds.tolerance(region, window_max, region_max), 0, window_max);
     }
     LineFacts& total = lines_[total_work() * windows_ + window];
     total = read_tally(tallies.total_work(window), shape.tiling.ranks, kMaxWindowNs * kMaxRegions);
