@@ -55,7 +55,7 @@ class LadderBuilder {
     add_widenings(notches, true);
     add_widenings(none, true);
     end_kind();
-    add_widenings(none, false);
+    add_widenings(notches, false);
     end_with_least_detail();
     return std::move(ladder_);
   }
