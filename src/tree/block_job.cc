@@ -17,12 +17,7 @@ using format::Gap;
 
 namespace {
 
-// A run that is over its budget still tries full detail this often, to say what that would cost.
-constexpr uint64_t kStepsBetweenFullTries = uint64_t{32} * kBlockSteps;
-// What a block leaves unspent goes to the next, so the search need not be exact: it may leave this
-// share of the trace so far, but no more than the second share of its own room.
-constexpr double kSlackOfTrace = 0.04;
-constexpr double kSlackOfRoom = 0.2;
+// A size and a checksum.
 constexpr double kManifestBytesPerSection = 11;
 
 }  // namespace
@@ -46,8 +41,9 @@ wire::Task BlockJob::start_shorter(uint64_t steps) {
   order_.steps.count = steps;
   order_.is_last = order_.can_widen = false;
   summary_.reset();
-  full_detail_.reset();
-  fitting_.reset();
+  first_miss_.reset();
+  fit_.reset();
+  best_.reset();
   return start();
 }
 
@@ -92,7 +88,7 @@ BlockJob::Next BlockJob::take(wire::Result result) {
   if (times_.empty() || result.launch() != manifest_.ledger().launch()) return Failure{};
   if (result.has_summary()) return take_summary(result.summary());
   if (!summary_) return Failure{};
-  if (result.has_noise() && !fitting_) return take_noise(result.noise());
+  if (result.has_noise() && !fit_) return take_noise(result.noise());
   if (result.has_coded()) return take_coding(result.coded());
   return Failure{};
 }
@@ -142,17 +138,14 @@ BlockJob::Next BlockJob::take_summary(const std::string& packed) {
   const BlockShape now = shape();
   summary_ = {now.windows, now.step_lists, packed,
               encode_summary(now, unpack_summary(now, packed))};
-  if (!fitting_) return expects_to_miss() ? noise_measuring() : encoding();
+  if (!fit_) {
+    return !is_wide() && expects_to_miss(ledger_before_, order_.steps) ? noise_measuring()
+                                                                       : encoding();
+  }
   // Only full detail goes on regardless, to measure what it would take.
-  if (fitting_->rung == 0 || summary_->stored.size() <= allowed_bytes()) return encoding();
-  const auto value_bytes =
-      static_cast<uint64_t>(fitting_->search.ladder()[fitting_->rung].value_bytes);
-  return take_miss(value_bytes, summary_->stored.size() + value_bytes);
-}
-
-bool BlockJob::expects_to_miss() const {
-  return ledger_before_.noise_scale() > 0 && !is_wide() &&
-         order_.steps.first / kStepsBetweenFullTries == order_.steps.end() / kStepsBetweenFullTries;
+  if (fit_->at_full_detail() || summary_->stored.size() <= allowed_bytes()) return encoding();
+  const auto value_bytes = static_cast<uint64_t>(fit_->rung().value_bytes);
+  return take_miss({value_bytes, summary_->stored.size() + value_bytes});
 }
 
 wire::Task BlockJob::noise_measuring() const {
@@ -170,24 +163,13 @@ BlockJob::Next BlockJob::take_noise(const wire::Noise& noise) {
   block.summary_bytes = summary_->stored.size();
   block.manifest_bytes =
       Record{manifest_, {}}.bytes() + kManifestBytesPerSection * block.shape.tiling.tiles();
-
-  const double noise_bytes = block.noise_bytes();
-  const double scale =
-      full_detail_ ? (full_detail_->value_bytes + 1) / noise_bytes : ledger_before_.noise_scale();
-  const uint64_t room = room_.paced_bytes;
-  const double slack_bytes =
-      std::min(kSlackOfTrace * (room + (order_.is_last ? 0 : ledger_before_.bytes_before())),
-               kSlackOfRoom * room);
-  fitting_ = {RungSearch(ladder_for(block, scale), room - slack_bytes, room), scale, noise_bytes};
-  if (full_detail_) fitting_->search.note(0, full_detail_->value_bytes, full_detail_->bytes, false);
+  fit_.emplace(block, first_miss_, ledger_before_, room_.paced_bytes, order_.is_last);
   return search_on();
 }
 
 BlockJob::Next BlockJob::search_on() {
-  const std::optional<size_t> rung = fitting_->search.next();
-  if (!rung) return fitting_->best ? std::move(*fitting_->best) : give_up();
-  fitting_->rung = *rung;
-  return attempt(fitting_->search.ladder()[*rung]);
+  if (fit_->advance()) return attempt(fit_->rung());
+  return best_ ? *std::move(best_) : give_up();
 }
 
 wire::Task BlockJob::encoding() const {
@@ -198,9 +180,7 @@ wire::Task BlockJob::encoding() const {
 }
 
 uint64_t BlockJob::allowed_bytes() const {
-  const bool coarsest =
-      is_wide() || (fitting_ && fitting_->rung + 1 == fitting_->search.ladder().size());
-  const bool last_resort = coarsest && !can_widen();
+  const bool last_resort = (fit_ ? fit_->at_least_detail() : is_wide()) && !can_widen();
   return std::min<uint64_t>(last_resort ? room_.last_resort_bytes : room_.paced_bytes,
                             kMaxBlockBytes);
 }
@@ -222,7 +202,7 @@ BlockJob::Next BlockJob::take_coding(const wire::Coded& coded) {
   note_cost(coded.bytes(), record.manifest);
   const uint64_t body_bytes = summary_->stored.size() + coded.bytes();
   const uint64_t bytes = record.bytes() + body_bytes;
-  if (bytes > allowed_bytes()) return take_miss(coded.bytes(), bytes);
+  if (bytes > allowed_bytes()) return take_miss({coded.bytes(), bytes});
 
   record.body.reserve(body_bytes);
   for (const std::string_view section : sections) record.body += section;
@@ -232,45 +212,39 @@ BlockJob::Next BlockJob::take_coding(const wire::Coded& coded) {
     const uint64_t halves = 2 * bytes <= allowed_bytes() ? 2 : 1;
     record.next_steps = std::max<uint64_t>(order_.steps.count / halves, kBlockSteps);
   }
-  if (!fitting_) return record;
-  fitting_->best = std::move(record);
-  fitting_->search.note(fitting_->rung, coded.bytes(), bytes, true);
+  if (!fit_) return record;
+  best_ = std::move(record);
+  fit_->note({coded.bytes(), bytes}, true);
   return search_on();
 }
 
 // For users, what full detail would have taken. For the next block, where to start its search.
 void BlockJob::note_cost(uint64_t value_bytes, format::Manifest& manifest) const {
+  format::Block& block = *manifest.mutable_block();
   format::Ledger& ledger = *manifest.mutable_ledger();
-  if (!fitting_ || fitting_->rung == 0) {
-    ledger.clear_noise_scale();
-    ledger.clear_full_detail_scale();
-    // Each step of a wide block would have cost about as much as its one window.
-    const uint64_t body_bytes = summary_->stored.size() + value_bytes;
-    manifest.mutable_block()->set_full_detail_bytes(is_wide() ? body_bytes * times_.size() : 0);
-    return;
+  if (fit_ && !fit_->at_full_detail()) {
+    block.set_full_detail_bytes(fit_->full_detail_bytes());
+    return fit_->write_scales(value_bytes, ledger);
   }
-  const std::vector<Rung>& ladder = fitting_->search.ladder();
-  ledger.set_noise_scale(fitting_->scale * (value_bytes + 1) / ladder[fitting_->rung].value_bytes);
-  if (full_detail_) ledger.set_full_detail_scale(full_detail_->value_bytes / fitting_->noise_bytes);
-  manifest.mutable_block()->set_full_detail_bytes(full_detail_bytes());
+  ledger.clear_noise_scale();
+  ledger.clear_full_detail_scale();
+  // Each step would have cost about as much as the one window.
+  if (is_wide())
+    block.set_full_detail_bytes((summary_->stored.size() + value_bytes) * times_.size());
 }
 
-uint64_t BlockJob::full_detail_bytes() const {
-  if (full_detail_) return full_detail_->bytes;
-  if (!fitting_) return 0;
-  return fitting_->search.ladder()[0].other_bytes +
-         ledger_before_.full_detail_scale() * fitting_->noise_bytes;
-}
-
-BlockJob::Next BlockJob::take_miss(uint64_t value_bytes, uint64_t bytes) {
+BlockJob::Next BlockJob::take_miss(RecordSize size) {
   // Within the budget but too large for one record: fewer steps lose nothing.
-  if (bytes <= room_.paced_bytes && order_.steps.count > 1) {
-    return start_shorter(std::max<uint64_t>(1, order_.steps.count * 0.8 * kMaxBlockBytes / bytes));
+  if (size.bytes <= room_.paced_bytes && order_.steps.count > 1) {
+    return start_shorter(
+        std::max<uint64_t>(1, order_.steps.count * 0.8 * kMaxBlockBytes / size.bytes));
   }
-  if (!fitting_ || fitting_->rung == 0) full_detail_ = {value_bytes, bytes};
-  if (!fitting_) return is_wide() ? give_up() : noise_measuring();
-  fitting_->search.note(fitting_->rung, value_bytes, bytes, false);
-  return search_on();
+  if (fit_) {
+    fit_->note(size, false);
+    return search_on();
+  }
+  first_miss_ = size;
+  return is_wide() ? give_up() : noise_measuring();
 }
 
 BlockJob::Next BlockJob::give_up() {
@@ -279,7 +253,8 @@ BlockJob::Next BlockJob::give_up() {
   }
   start_manifest();
   describe_gaps(census_, Gap::BUDGET, *manifest_.mutable_block());
-  manifest_.mutable_block()->set_full_detail_bytes(full_detail_bytes());
+  manifest_.mutable_block()->set_full_detail_bytes(fit_ ? fit_->full_detail_bytes()
+                                                        : first_miss_.value_or(RecordSize{}).bytes);
   return Record{manifest_, {}, std::max<uint64_t>(order_.steps.count, kBlockSteps)};
 }
 

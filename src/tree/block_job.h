@@ -12,7 +12,7 @@
 #include "format/step_times.h"
 #include "model/process_facts.h"
 #include "model/range.h"
-#include "tree/fitting/rung_search.h"
+#include "tree/fitting/budget_fit.h"
 #include "tree/tree.pb.h"
 
 namespace laggard::tree {
@@ -57,16 +57,14 @@ class BlockJob {
   Next take_noise(const wire::Noise& noise);
   Next take_coding(const wire::Coded& coded);
   Next attempt(const Rung& rung);
-  Next take_miss(uint64_t value_bytes, uint64_t bytes);
+  Next take_miss(RecordSize size);
   Next search_on();
   Next give_up();
   wire::Task encoding() const;
   wire::Task noise_measuring() const;
   void note_cost(uint64_t value_bytes, format::Manifest& manifest) const;
-  uint64_t full_detail_bytes() const;
   BlockShape shape() const;
   bool is_wide() const { return order_.steps.count > kBlockSteps; }
-  bool expects_to_miss() const;
   wire::Task start_shorter(uint64_t steps);
   void start_manifest();
   wire::Task task() const;
@@ -90,19 +88,9 @@ class BlockJob {
   };
   std::optional<Summarized> summary_;
 
-  // Sizes at full detail: of the values and of the record.
-  struct FullDetail {
-    uint64_t value_bytes = 0, bytes = 0;
-  };
-  std::optional<FullDetail> full_detail_;  // Once that has been too large.
-  struct Fitting {
-    RungSearch search;
-    double scale;  // That the ladder was built with.
-    double noise_bytes;
-    size_t rung = 0;
-    std::optional<Record> best{};
-  };
-  std::optional<Fitting> fitting_;
+  std::optional<RecordSize> first_miss_;  // Before the noise was measured.
+  std::optional<BudgetFit> fit_;
+  std::optional<Record> best_;  // The finest that has fitted.
 };
 
 }  // namespace laggard::tree

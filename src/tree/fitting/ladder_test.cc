@@ -95,7 +95,8 @@ Outcome search(const std::vector<Rung>& ladder, uint64_t most_bytes, const auto&
   for (; const std::optional<size_t> rung = search.next(); ++outcome.attempts) {
     const double value_bytes = bytes_of(ladder[*rung].value_bytes);
     const double bytes = value_bytes + ladder[*rung].other_bytes;
-    search.note(*rung, value_bytes, bytes, bytes <= most_bytes);
+    search.note(*rung, {static_cast<uint64_t>(value_bytes), static_cast<uint64_t>(bytes)},
+                bytes <= most_bytes);
     if (bytes <= most_bytes) outcome.bytes = bytes;
   }
   return outcome;
@@ -128,7 +129,7 @@ TEST(RungSearch, TriesTheLastRungBeforeItGivesUp) {
   RungSearch search(ladder, 19'000, 20'000);
   std::vector<size_t> tried;
   while (const std::optional<size_t> rung = search.next()) {
-    search.note(tried.emplace_back(*rung), 15'000, 20'001, false);
+    search.note(tried.emplace_back(*rung), {15'000, 20'001}, false);
   }
   EXPECT_EQ(tried.back(), ladder.size() - 1);
   EXPECT_LE(tried.size(), 12);

@@ -42,8 +42,9 @@ std::optional<size_t> RungSearch::next() const {
   return std::nullopt;
 }
 
-void RungSearch::note(size_t rung, uint64_t value_bytes, uint64_t bytes, bool fits) {
-  attempts_.push_back({rung, static_cast<double>(value_bytes + 1), static_cast<double>(bytes)});
+void RungSearch::note(size_t rung, RecordSize size, bool fits) {
+  attempts_.push_back(
+      {rung, static_cast<double>(size.value_bytes + 1), static_cast<double>(size.bytes)});
   (fits ? fitting_ : too_large_) = attempts_.back();
 }
 

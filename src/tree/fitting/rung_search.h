@@ -10,6 +10,11 @@
 
 namespace laggard::tree {
 
+struct RecordSize {
+  uint64_t value_bytes = 0;
+  uint64_t bytes = 0;  // In all.
+};
+
 class RungSearch {
  public:
   // An attempt fits in `most_bytes`, and ends the search if it takes `enough_bytes`.
@@ -19,8 +24,7 @@ class RungSearch {
   // Finer than any attempt that fitted, and coarser than any that did not. Empty if the search is
   // over.
   std::optional<size_t> next() const;
-  // The record took `bytes`, of which `value_bytes` were values.
-  void note(size_t rung, uint64_t value_bytes, uint64_t bytes, bool fits);
+  void note(size_t rung, RecordSize size, bool fits);
 
  private:
   struct Attempt {
