@@ -155,12 +155,13 @@ void PieceReader::close_open_piece(int64_t ns) {
 
 std::optional<Piece> PieceReader::at(uint64_t position) {
   uint64_t place = position == damage_begin_ ? std::max(position, damage_end_) : position;
-  std::optional<Piece> piece;
-  while (place < head_ && !(piece = exactly_at(place))) {
+  std::optional<Piece> piece(std::in_place);
+  while (place < head_ && !(is_version_1() ? read_version_1(place, *piece) : read(place, *piece))) {
     // Without a checksum, nothing tells where the next row begins.
     place = is_version_1() ? head_ : place + kAlignment;
   }
   if (place != position) std::tie(damage_begin_, damage_end_) = std::pair(position, place);
+  if (place >= head_) piece.reset();
   if (!piece && open_) {
     piece = Piece{*open_, reinterpret_cast<const char*>(open_ns_.data()), UINT64_MAX};
   }
@@ -177,25 +178,23 @@ const char* PieceReader::place_of(uint64_t position) const {
   return part_of<char>(ring_, shape_.pieces_offset + position % shape_.ring_bytes);
 }
 
-std::optional<Piece> PieceReader::exactly_at(uint64_t position) const {
-  if (is_version_1()) return version_1_row_at(position);
-  Piece piece;
-  std::memcpy(&piece.header, place_of(position), sizeof piece.header);
+bool PieceReader::read(uint64_t position, Piece& piece) const {
+  const char* const place = place_of(position);
+  std::memcpy(&piece.header, place, sizeof piece.header);
   const size_t bytes = piece.header.bytes();
-  if (piece.header.count > shape_.max_regions || bytes > head_ - position) return std::nullopt;
+  if (piece.header.count > shape_.max_regions || bytes > head_ - position) return false;
   std::memcpy(copied, &piece.header, sizeof piece.header);
-  std::memcpy(copied + sizeof piece.header, place_of(position) + sizeof piece.header,
+  std::memcpy(copied + sizeof piece.header, place + sizeof piece.header,
               bytes - sizeof piece.header);
-  if (piece.header.checksum != seal_of(copied, bytes, position)) return std::nullopt;
+  if (piece.header.checksum != seal_of(copied, bytes, position)) return false;
   piece.values = copied + sizeof piece.header;
   piece.end_position = position + bytes;
-  return piece;
+  return true;
 }
 
-std::optional<Piece> PieceReader::version_1_row_at(uint64_t position) const {
+bool PieceReader::read_version_1(uint64_t position, Piece& piece) const {
   Version1Row row{};
   std::memcpy(&row, place_of(position), sizeof row);
-  Piece piece;
   piece.header.unbalanced = row.unbalanced;
   piece.header.step = row.step;
   piece.header.label = row.label;
@@ -207,11 +206,11 @@ std::optional<Piece> PieceReader::version_1_row_at(uint64_t position) const {
   piece.end_position = position + sizeof row + value_bytes;
   if (row.step > ring_->steps.load() || row.regions > shape_.max_regions ||
       (row.value_bytes != 4 && row.value_bytes != 8) || piece.end_position > head_) {
-    return std::nullopt;
+    return false;
   }
   std::memcpy(copied, place_of(position) + sizeof row, value_bytes);
   piece.values = copied;
-  return piece;
+  return true;
 }
 
 void PieceReader::free_up_to(uint64_t position) {

@@ -61,8 +61,9 @@ class PieceReader {
   bool is_version_1() const { return shape_.magic == kVersion1Magic; }
   std::optional<PieceStart> sound_start() const;
   const char* place_of(uint64_t position) const;
-  std::optional<Piece> exactly_at(uint64_t position) const;
-  std::optional<Piece> version_1_row_at(uint64_t position) const;
+  // These two return whether a sound piece begins right there.
+  bool read(uint64_t position, Piece& piece) const;
+  bool read_version_1(uint64_t position, Piece& piece) const;
 
   RingHeader* ring_;
   RingShape shape_;

@@ -107,8 +107,10 @@ class RowCount {
   }
 
   void add_values(const RowRun& run) {
+    constexpr size_t kRegionsAhead = 3;
     while (sums_.size() < run.slab.regions()) sums_.emplace_back(tile_.ranks.count);
     for (size_t region = 0; region < run.slab.regions(); ++region) {
+      if (run.first_row == 0) run.slab.values(region + kRegionsAhead).prefetch();
       run.slab.values(region).add_to({&sums_[region][run.places.first], run.places.count},
                                      run.first_row);
     }

@@ -15,6 +15,8 @@ namespace {
 static_assert(std::endian::native == std::endian::little);
 
 constexpr size_t kFields = static_cast<size_t>(Field::kUnbalanced) + 1;
+// Of each row, that is a cache line.
+constexpr size_t kRegionsAtOnce = 16;
 constexpr size_t kBasesAt = 2 * sizeof(uint16_t);
 constexpr size_t kWidthsAt = kBasesAt + kFields * sizeof(uint64_t);
 
@@ -108,11 +110,34 @@ LAGGARD_VECTORISED void add_column(const Column& column, size_t first, std::span
   add_parts(column, first, sums.data(), sums.size());
 }
 
+// In the order of Field.
+std::array<uint64_t, kFields> fields_of(const RowHeader& header) {
+  return {header.regions,
+          static_cast<uint64_t>(header.lack),
+          static_cast<uint64_t>(header.label),
+          static_cast<uint64_t>(header.end_unix_ns),
+          static_cast<uint64_t>(header.wall_ns),
+          header.unbalanced};
+}
+
 uint64_t value_of(const char* row, size_t region) {
   const auto header = load<RowHeader>(row);
   if (region >= header.regions) return 0;
   return header.value_bytes == sizeof(uint32_t) ? load<uint32_t>(row + sizeof header, region)
                                                 : load<uint64_t>(row + sizeof header, region);
+}
+
+using Quad = uint32_t __attribute__((vector_size(16)));
+
+std::array<Quad, 4> transposed(const std::array<Quad, 4>& rows) {
+  const Quad low_01 = __builtin_shufflevector(rows[0], rows[1], 0, 4, 1, 5);
+  const Quad high_01 = __builtin_shufflevector(rows[0], rows[1], 2, 6, 3, 7);
+  const Quad low_23 = __builtin_shufflevector(rows[2], rows[3], 0, 4, 1, 5);
+  const Quad high_23 = __builtin_shufflevector(rows[2], rows[3], 2, 6, 3, 7);
+  return {__builtin_shufflevector(low_01, low_23, 0, 1, 4, 5),
+          __builtin_shufflevector(low_01, low_23, 2, 3, 6, 7),
+          __builtin_shufflevector(high_01, high_23, 0, 1, 4, 5),
+          __builtin_shufflevector(high_01, high_23, 2, 3, 6, 7)};
 }
 
 class SlabWriter {
@@ -124,8 +149,10 @@ class SlabWriter {
   void write() && {
     uint16_t regions = 0;
     uint16_t narrow_regions = kMaxRegions;  // All rows have so many values of four bytes.
-    for (const size_t start : starts_) {
-      const auto header = load<RowHeader>(rows_ + start);
+    for (size_t i = 0; i < starts_.size(); ++i) {
+      const auto header = load<RowHeader>(rows_ + starts_[i]);
+      const std::array<uint64_t, kFields> fields = fields_of(header);
+      for (size_t field = 0; field < kFields; ++field) wide_[field][i] = fields[field];
       regions = std::max(regions, header.regions);
       narrow_regions =
           header.value_bytes == sizeof(uint32_t) ? std::min(narrow_regions, header.regions) : 0;
@@ -133,39 +160,43 @@ class SlabWriter {
     data_.resize(start_ + head_bytes(regions));
     store(&data_[start_], 0, static_cast<uint16_t>(starts_.size()));
     store(&data_[start_], 1, regions);
-    write_field(&RowHeader::regions);
-    write_field(&RowHeader::lack);
-    write_field(&RowHeader::label);
-    write_field(&RowHeader::end_unix_ns);
-    write_field(&RowHeader::wall_ns);
-    write_field(&RowHeader::unbalanced);
-    for (size_t region = 0; region < regions; ++region) {
-      region < narrow_regions ? write_narrow_region(region) : write_any_region(region);
+    for (auto& field : wide_) write_field({field.data(), starts_.size()});
+    size_t region = 0;
+    while (const size_t count = std::min(kRegionsAtOnce, (narrow_regions - region) / 4 * 4)) {
+      write_narrow_regions(region, count);
+      region += count;
     }
+    for (; region < regions; ++region) write_any_region(region);
   }
 
  private:
-  template <typename Number>
-  void write_field(Number RowHeader::*field) {
-    const std::span values(wide_.data(), starts_.size());
-    for (size_t i = 0; i < values.size(); ++i) {
-      values[i] = static_cast<uint64_t>(load<RowHeader>(rows_ + starts_[i]).*field);
-    }
+  void write_field(std::span<uint64_t> values) {
     store(&data_[start_ + kBasesAt], columns_, subtract_least(values));
     append_column(write_wide(values, parts_.data()));
   }
 
-  void write_narrow_region(size_t region) {
-    const std::span values(narrow_.data(), starts_.size());
-#pragma GCC unroll 8
-    for (size_t i = 0; i < values.size(); ++i) {
-      values[i] = load<uint32_t>(rows_ + starts_[i] + sizeof(RowHeader), region);
+  // Turns four rows by four regions at a time. `count` is a multiple of four.
+  void write_narrow_regions(size_t first, size_t count) {
+    const char* const values = rows_ + sizeof(RowHeader) + first * sizeof(uint32_t);
+    const size_t last_row = starts_.size() - 1;
+    for (size_t row = 0; row <= last_row; row += 4) {
+      std::array<const char*, 4> four;  // NOLINT(*-member-init)
+      for (size_t i = 0; i < 4; ++i) four[i] = values + starts_[std::min(row + i, last_row)];
+      for (size_t quad = 0; quad < count / 4; ++quad) {
+        const auto columns = transposed({load<Quad>(four[0], quad), load<Quad>(four[1], quad),
+                                         load<Quad>(four[2], quad), load<Quad>(four[3], quad)});
+        for (size_t i = 0; i < 4; ++i) {
+          std::memcpy(&narrow_[4 * quad + i][row], &columns[i], sizeof(Quad));
+        }
+      }
     }
-    append_column(write_narrow(values, parts_.data()));
+    for (size_t i = 0; i < count; ++i) {
+      append_column(write_narrow({narrow_[i].data(), starts_.size()}, parts_.data()));
+    }
   }
 
   void write_any_region(size_t region) {
-    const std::span values(wide_.data(), starts_.size());
+    const std::span values(wide_[0].data(), starts_.size());
     for (size_t i = 0; i < values.size(); ++i) values[i] = value_of(rows_ + starts_[i], region);
     append_column(write_wide(values, parts_.data()));
   }
@@ -182,8 +213,8 @@ class SlabWriter {
   const size_t start_;
   size_t columns_ = 0;
   uint16_t width_ = 0;
-  alignas(64) std::array<uint64_t, kSlabRows> wide_;
-  alignas(64) std::array<uint32_t, kSlabRows> narrow_;
+  alignas(64) std::array<std::array<uint64_t, kSlabRows>, kFields> wide_;
+  alignas(64) std::array<std::array<uint32_t, kSlabRows>, kRegionsAtOnce> narrow_;
   alignas(64) std::array<char, kSlabRows * sizeof(uint64_t)> parts_;
 };
 

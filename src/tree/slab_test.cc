@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <numeric>
 #include <random>
 
 #include "model/row.h"
@@ -60,6 +61,28 @@ TEST(Slab, KeepsAnyPartOfAColumnOfAnyWidthInThatManyBytes) {
       Values sums = {5};
       slab.values(0).add_to(sums, 3);
       EXPECT_EQ(sums[0], static_cast<int64_t>(uint64_t{5} + values[3]));
+    }
+  }
+}
+
+TEST(Slab, TurnsAnyNumberOfRowsAndRegions) {
+  RowHeader header{};
+  header.value_bytes = 4;
+  for (const int64_t regions : {0, 3, 4, 16, 39, 256}) {
+    for (const int64_t count : {1, 3, 4, 5, 255, 256}) {
+      std::vector<std::string> rows;
+      for (int64_t row = 0; row < count; ++row) {
+        Values values(regions);
+        std::iota(values.begin(), values.end(), 1000 * row);
+        rows.push_back(make_row(header, values));
+      }
+      const std::string data = pack(rows);
+      std::string_view rest = data;
+      const Slab slab = Slab::take(rest).value();
+      for (int64_t region = 0; region < regions; ++region) {
+        const Values column = read(slab.values(region), count);
+        for (int64_t row = 0; row < count; ++row) ASSERT_EQ(column[row], 1000 * row + region);
+      }
     }
   }
 }

@@ -56,6 +56,7 @@ Bands TileSource::load(const BlockShape& shape, const Frame& frame, const GridSo
       const float share = shape.regions[region].kind == RegionKind::kWork ? 1 : 0;
       const Line line = lines_[window * frame.regions() + region];
       const auto to_floats = facts.max_ns <= INT32_MAX ? convert<int32_t> : convert<int64_t>;
+      if (region + 1 < frame.regions()) windows.prefetch(window, region + 1);
       if (facts.max_ns > 0) {
         to_floats(exact(window, region), facts.ceiling_ns, line, share, total_[0]);
       }

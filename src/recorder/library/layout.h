@@ -15,6 +15,7 @@
 #include <atomic>
 #include <cstdint>
 #include <cstdio>
+#include <cstring>
 #include <span>
 
 #include "model/limits.h"
@@ -221,9 +222,13 @@ inline int64_t sum_of(std::span<const int64_t> values) {
   return static_cast<int64_t>(sum);
 }
 
-// Of a record that begins with its own checksum.
+// Of a record that begins with its own checksum. The record has mostly just been written, and words
+// that straddle two stores could not be read until those had reached the cache.
 inline uint32_t seal_of(const void* record, size_t size, uint64_t seed = 0) {
-  return checksum_of(static_cast<const char*>(record) + 4, size - 4, seed);
+  uint64_t first_word = 0;
+  std::memcpy(&first_word, record, sizeof first_word);
+  return checksum_of(static_cast<const char*>(record) + sizeof first_word, size - sizeof first_word,
+                     seed ^ (first_word >> 32 << 32));
 }
 
 // Since version 2, the top of the count of steps tells it from what a stray write leaves.
