@@ -49,7 +49,7 @@ Action define(CLI::App& app) {
       ->type_name("HOST:PORT");
   app.add_option("--threads", flags->threads, "Tiles to code at once [4, or the cores]")
       ->type_name("N")
-      ->transform(whole_number(1, 256));
+      ->transform(whole_number(0, 256));
   flags->cluster.add_to(app);
   flags->run.add_to(app);
   app.footer(

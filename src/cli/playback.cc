@@ -122,6 +122,7 @@ launch::SimulationOptions Playback::options_for(const Source& source) {
 
   launch::SimulationOptions options = options_;
   options.recording = recording_.options();
+  options.recording.can_be_repeated = replayed && options_.steps_per_second == 0;
   options.settings = recording_.run().as_arguments();
   options.tile_ranks = settings.tile_ranks;
   options.budget_bytes = settings.budget_bytes;

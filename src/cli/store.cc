@@ -20,6 +20,7 @@ struct Flags {
   std::string listen;
   std::string replace_at;
   bool replace_alone = false;
+  bool scratch = false;
   uint64_t scrub_mb_per_second = store::StoreOptions{}.scrub_bytes_per_second / 1'000'000;
 };
 
@@ -41,8 +42,9 @@ int serve(const Flags& flags) {
   net::EventLoop loop({.secret = net::read_secret_file(cluster.secret_file),
                        .listen = flags.listen.empty() ? options.stores[flags.index] : flags.listen,
                        .tick = kTick,
-                       .worker_threads = store::kStoreThreads});
-  const std::unique_ptr<store::Disk> disk = store::open_data_folder(flags.data);
+                       .worker_threads = flags.scratch ? 0 : store::kStoreThreads});
+  const std::unique_ptr<store::Disk> disk = store::open_data_folder(
+      flags.data, flags.scratch ? store::Keeping::kScratch : store::Keeping::kLasting);
   store::Store store(loop, *disk, options);
   loop.serve(store);
   if (store.retirement()) {
@@ -72,6 +74,7 @@ Action define(CLI::App& app) {
                  "How fast to read the logs in search of damage")
       ->capture_default_str()
       ->transform(whole_number(1, 100'000));
+  app.add_flag("--scratch", flags->scratch)->group("");  // For `replay` alone, so not in the help.
   flags->cluster.add_to(app);
   app.footer(
       "Examples:\n"

@@ -147,8 +147,11 @@ void Recording::start_here(uint32_t aggregator_count, const Arguments& settings)
   if (options_.owns_stores()) cluster_.stores = reserve(kStores);
   if (options_.owns_aggregators()) cluster_.aggregators = reserve(aggregator_count);
   folder_.write_cluster_file(cluster_);
+  Arguments store_flags = cluster_flags();
+  if (options_.can_be_repeated && options_.work_folder.empty())
+    store_flags.emplace_back("--scratch");
   for (uint32_t index = 0; index < kStores && options_.owns_stores(); ++index) {
-    stores_.start(folder_.store(cluster_flags(), index));
+    stores_.start(folder_.store(store_flags, index));
   }
   for (uint32_t index = 0; index < aggregator_count && options_.owns_aggregators(); ++index) {
     aggregators_.start(folder_.aggregator(join(cluster_flags(), settings), index));

@@ -23,6 +23,8 @@ struct RecordingOptions {
   std::optional<net::Cluster> cluster;
   uint32_t aggregator_count = 0;   // If zero, it follows from the run's size.
   std::string advice_on_one_step;  // Said if the trace has no more steps than that.
+  // The values are in a file, so its own stores need not outlast a power loss.
+  bool can_be_repeated = false;
 
   bool owns_stores() const { return !cluster; }
   bool owns_aggregators() const { return !cluster || cluster->aggregators.empty(); }

@@ -15,6 +15,10 @@ Workers::~Workers() {
 }
 
 void Workers::add(std::function<void()> work, std::function<void()> done) {
+  if (most_threads_ == 0) {
+    work();
+    return done();
+  }
   const std::lock_guard lock(mutex_);
   queue_.push_back({std::move(work), std::move(done)});
   news_.notify_one();

@@ -13,6 +13,7 @@ namespace laggard::net {
 
 class Workers {
  public:
+  // With none, add() does the work itself, which for tiny jobs is quicker than waking a thread.
   explicit Workers(unsigned most_threads) : most_threads_(most_threads) {}
   // Waits for the work that has begun, and drops the rest.
   ~Workers();

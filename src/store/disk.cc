@@ -20,7 +20,9 @@ using format::File;
 // Files are opened for each call, so descriptors do not grow with the number of runs.
 class Folder : public Disk {
  public:
-  Folder(const fs::path& root, std::optional<FolderLock::Use> use) : root_(root) {
+  Folder(const fs::path& root, std::optional<FolderLock::Use> use,
+         Keeping keeping = Keeping::kLasting)
+      : root_(root), keeping_(keeping) {
     if (use) lock_.emplace(root, *use);
   }
 
@@ -63,6 +65,7 @@ class Folder : public Disk {
   }
 
   void sync(const std::string& path) override {
+    if (keeping_ == Keeping::kScratch) return;
     File file(root_ / path, O_RDONLY);
     file.sync();
     file.close();
@@ -70,6 +73,7 @@ class Folder : public Disk {
 
  private:
   fs::path root_;
+  Keeping keeping_;
   std::optional<FolderLock> lock_;
 };
 
@@ -83,12 +87,12 @@ bool make_private_folder(const fs::path& folder) {
 
 }  // namespace
 
-std::unique_ptr<Disk> open_data_folder(const fs::path& folder) {
+std::unique_ptr<Disk> open_data_folder(const fs::path& folder, Keeping keeping) {
   const fs::path parent = (fs::absolute(folder) / "").parent_path().parent_path();
   std::error_code reported_below;
   fs::create_directories(parent, reported_below);
   if (make_private_folder(folder)) File(parent, O_RDONLY).sync();
-  auto disk = std::make_unique<Folder>(folder, FolderLock::Use::kWriting);
+  auto disk = std::make_unique<Folder>(folder, FolderLock::Use::kWriting, keeping);
   make_private_folder(folder / kRunsFolder);
   return disk;
 }

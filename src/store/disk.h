@@ -32,8 +32,11 @@ class Disk {
 
 inline constexpr const char* kRunsFolder = "runs";
 
+// A scratch folder is never synced, so what it holds outlasts any process but not a power loss.
+enum class Keeping { kLasting, kScratch };
 // Creates the folder if need be, private to its owner, and locks it against any other use.
-std::unique_ptr<Disk> open_data_folder(const std::filesystem::path& folder);
+std::unique_ptr<Disk> open_data_folder(const std::filesystem::path& folder,
+                                       Keeping keeping = Keeping::kLasting);
 // What to do if a store is using the folder. Reading is safe, since committed bytes never change,
 // but the run may go on past what was read.
 enum class InUse { kRefuse, kRead };

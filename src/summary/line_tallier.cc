@@ -78,6 +78,10 @@ Tally LineTallier::tally(std::span<const int64_t> line, std::span<Level> levels)
     tally.sum_ns = std::accumulate(line.begin(), line.end(), __int128{0});
     std::ranges::transform(line, levels.begin(), level_of);
   }
+  if (line.size() < kGroups) {
+    for (uint32_t i = 0; i < line.size(); ++i) offer(tally, {ranks_.first + i, line[i]});
+    return tally;
+  }
   mark_from(levels.data(), levels.size(), std::max<Level>(entry_level(levels), 1), marks_.data());
   for_each_marked(marks_, [&](uint32_t i) { offer(tally, {ranks_.first + i, line[i]}); });
   for (uint32_t i = 0; i < line.size() && tally.listed < kSlowest; ++i) {

@@ -29,6 +29,9 @@ constexpr uint64_t kPatientRingRows = 3 * kBlockSteps;
 constexpr uint64_t kPacedRingRows = 1024;
 constexpr uint64_t kUsualRingMemory = uint64_t{8} << 30;
 constexpr uint64_t kRingOverheadBytes = 8192;
+// A block of such steps is coded in a few milliseconds, and waking threads for it would cost as
+// much.
+constexpr uint64_t kMostValuesInTinySteps = 1024;
 
 constexpr auto kPatienceWithFailure = 15s;
 constexpr auto kShortPatience = 3s;
@@ -80,7 +83,7 @@ class Simulation {
   }
 
   Simulated run() {
-    if (recording_) recording_->start_here(aggregator_count(), options_.settings);
+    if (recording_) recording_->start_here(aggregator_count(), aggregator_flags());
     if (own_rings_) start_agents();
     start_producers();
     if (!recording_) {
@@ -102,8 +105,17 @@ class Simulation {
 
   uint32_t aggregator_count() const {
     const uint32_t tiles = (source_.ranks() - 1) / options_.tile_ranks + 1;
+    // A second one would only stand by, and a rank that waits for room loses nothing in a restart.
+    if (tiles == 1 && patient()) return 1;
     const uint32_t for_speed = std::min(tiles, patient() ? usable_cores() / 2 : 3);
     return std::max(aggregators_for(tiles), for_speed);
+  }
+
+  Arguments aggregator_flags() const {
+    const bool is_tiny = patient() && options_.recording.aggregator_count == 0 &&
+                         aggregator_count() == 1 &&
+                         source_.ranks() * source_.regions().size() <= kMostValuesInTinySteps;
+    return is_tiny ? join(options_.settings, {"--threads", "0"}) : options_.settings;
   }
 
   fs::path ring_folder(uint32_t rank) const {
@@ -188,7 +200,7 @@ class Simulation {
     std::optional<Progress> shown(std::in_place, "played", source_.steps());
     const auto decide = [&](const tree::RunProgress& news) {
       stall_.note(news);
-      shown->update(news.recorded_steps);
+      shown->update(std::max(news.recorded_steps, news.settled_steps));
       if (!tend()) return tree::Watch::kLeave;
       return status_ == 0 ? tree::Watch::kGoOn : tree::Watch::kEndRun;
     };

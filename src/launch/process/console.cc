@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <string>
 
 namespace laggard::launch {
@@ -28,6 +29,7 @@ Progress::Progress(std::string_view verb, uint64_t total_steps)
 Progress::~Progress() { replace_progress(""); }
 
 void Progress::update(uint64_t steps) {
+  steps = steps_ = std::max(steps_, steps);
   const Clock::time_point now = Clock::now();
   if (now - shown_ < (terminal_ ? 500ms : 10s)) return;
   shown_ = now;

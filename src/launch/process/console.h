@@ -26,6 +26,7 @@ class Progress {
   Progress& operator=(const Progress&) = delete;
   ~Progress();
 
+  // It never goes back, although a new root knows of no steps at first.
   void update(uint64_t steps);
 
  private:
@@ -33,6 +34,7 @@ class Progress {
 
   std::string_view verb_;
   uint64_t total_steps_;
+  uint64_t steps_ = 0;
   bool terminal_;
   Clock::time_point start_ = Clock::now();
   Clock::time_point shown_ = start_;
