@@ -11,11 +11,17 @@
 namespace laggard::tree {
 namespace {
 
-// About a megabyte at 40 regions, so that no message holds up a leaf or a link for long.
-constexpr uint64_t kRowsPerMessage = 8192;
+// About a megabyte, so that no message holds up a leaf or a link for long.
+constexpr uint64_t kUsualRowsPerMessage = 8192;
+// Forty regions take less. Larger rows go in smaller numbers.
+constexpr uint64_t kUsualRowBytes = 160;
 constexpr uint32_t kContacts = 4;
 // An agent that is itself starved gets few answers from anyone, and accuses nobody.
 constexpr uint32_t kAnswersBeforeAccusing = 3;
+
+uint64_t in_proportion(uint64_t usual_rows, uint64_t row_bytes) {
+  return usual_rows * kUsualRowBytes / std::max(row_bytes, kUsualRowBytes);
+}
 
 }  // namespace
 
@@ -155,7 +161,9 @@ void Agent::poll(uint32_t tile, Stream& stream) {
   }
   const bool due = now >= stream.due_at;
   if (stream.waiting_since) stream.in_step = false;
-  const auto has_credit = [&](const Source& source) { return source.next_step < credit_end(); };
+  const auto has_credit = [&](const Source& source) {
+    return source.next_step < credit_end(stream);
+  };
   if (!due && !(stream.in_step && std::ranges::any_of(stream.sources, has_credit))) return;
 
   std::vector<RingStatus> statuses;
@@ -194,7 +202,7 @@ bool Agent::is_urgent(const Stream& stream, std::span<const RingStatus> statuses
     const Source& source = stream.sources[i];
     const RingStatus& status = statuses[i];
     if (status.state != source.told_state) return true;
-    const uint64_t steps = steps_to_send(source, status);
+    const uint64_t steps = steps_to_send(stream, source, status);
     rows += steps;
     has_backlog |= steps > 0 && source.next_step < source.told_steps;
     if (status.state != ProcessState::kRunning) continue;
@@ -202,15 +210,23 @@ bool Agent::is_urgent(const Stream& stream, std::span<const RingStatus> statuses
     ready = std::min(ready, source.next_step + steps);
     small_ring_block = std::min<uint64_t>(small_ring_block, status.capacity_rows / 2);
   }
-  if (has_backlog || rows >= kRowsPerMessage) return true;
+  if (has_backlog || rows >= in_proportion(kUsualRowsPerMessage, stream.row_bytes)) return true;
   if (ready == sent) return false;
   // Steps that are longer than a heartbeat go as they end, or they would look like a hang.
   return !stream.had_rows || plan_.block_start(ready) > sent ||
          small_ring_block < plan_.block_steps();
 }
 
-uint64_t Agent::steps_to_send(const Source& source, const RingStatus& status) const {
-  const uint64_t end = std::min({status.steps, status.ready_steps, credit_end()});
+// The second block of the credit only keeps the link busy while the first is coded, which is not
+// worth doubling a leaf's memory for large rows.
+uint64_t Agent::credit_end(const Stream& stream) const {
+  const uint64_t block_steps = plan_.credit_steps() / 2;
+  return plan_.released() + block_steps + in_proportion(block_steps, stream.row_bytes);
+}
+
+uint64_t Agent::steps_to_send(const Stream& stream, const Source& source,
+                              const RingStatus& status) const {
+  const uint64_t end = std::min({status.steps, status.ready_steps, credit_end(stream)});
   return end - std::min(end, source.next_step);
 }
 
@@ -222,7 +238,9 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
   *rows.mutable_schedule() = to_wire(schedule_);
   rows.mutable_pace()->set_sent_ns(run_clock_ns());
   const uint64_t share =
-      stream.in_step ? std::max<uint64_t>(1, kRowsPerMessage / statuses.size()) : 0;
+      stream.in_step ? std::max<uint64_t>(1, in_proportion(kUsualRowsPerMessage, stream.row_bytes) /
+                                                 statuses.size())
+                     : 0;
 
   for (size_t i = 0; i < statuses.size(); ++i) {
     Source& source = stream.sources[i];
@@ -245,7 +263,7 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
       add_calls(source.ring->calls(), *batch.mutable_observation());
     }
     batch.set_first_step(source.next_step);
-    batch.set_steps(std::min(share, steps_to_send(source, status)));
+    batch.set_steps(std::min(share, steps_to_send(stream, source, status)));
     if (batch.steps() == 0) continue;
 
     if (rows.tables().empty() || *rows.tables().rbegin() != status.regions) {
@@ -256,7 +274,7 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
   const auto read = [&](RowOrder::Place place, std::string& into) {
     stream.sources[place.batch].ring->read(place.step, place.step + 1, into);
   };
-  pack_rows(read, rows);
+  if (const size_t count = pack_rows(read, rows)) stream.row_bytes = rows.slabs().size() / count;
   return rows;
 }
 

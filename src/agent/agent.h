@@ -50,7 +50,8 @@ class Agent : public net::Node {
     bool had_rows = false;  // In the last message.
     net::Time due_at = net::kAtOnce;
     std::optional<net::Time> waiting_since;
-    uint32_t hellos_answered = 0;  // By others, while it was waiting.
+    uint32_t hellos_answered = 0;                         // By others, while it was waiting.
+    uint64_t row_bytes = kMaxRegions * sizeof(uint32_t);  // In the last message that had any.
   };
 
   void adopt_rings();
@@ -62,8 +63,9 @@ class Agent : public net::Node {
   void poll(uint32_t tile, Stream& stream);
   bool is_urgent(const Stream& stream, std::span<const RingStatus> statuses) const;
   wire::Rows gather_rows(Stream& stream, std::span<const RingStatus> statuses) const;
-  uint64_t credit_end() const { return plan_.released() + plan_.credit_steps(); }
-  uint64_t steps_to_send(const Source& source, const RingStatus& status) const;
+  uint64_t credit_end(const Stream& stream) const;
+  uint64_t steps_to_send(const Stream& stream, const Source& source,
+                         const RingStatus& status) const;
   void take_credit(const wire::Credit& credit);
   void look_for_plan();
   net::Time unreachable_for(const Stream& stream) const;

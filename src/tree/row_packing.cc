@@ -26,15 +26,16 @@ void RowOrder::start_round() {
   std::erase_if(batches_, [this](const Batch& batch) { return batch.steps == round_; });
 }
 
-void pack_rows(const RowReader& read, wire::Rows& message) {
+size_t pack_rows(const RowReader& read, wire::Rows& message) {
   RowHeader dropped{};
   dropped.lack = Lack::kDropped;
-  size_t rows_left = 0;
-  for (const wire::Rows::Batch& batch : message.batches()) rows_left += batch.steps();
+  size_t count = 0;
+  for (const wire::Rows::Batch& batch : message.batches()) count += batch.steps();
   std::string& slabs = *message.mutable_slabs();
   std::string rows;
   std::vector<size_t> starts;
-  for (RowOrder order(message); rows_left > 0; rows_left -= starts.size()) {
+  RowOrder order(message);
+  for (size_t rows_left = count; rows_left > 0; rows_left -= starts.size()) {
     rows.clear();
     starts.resize(std::min<size_t>(rows_left, kSlabRows));
     for (size_t& start : starts) {
@@ -46,6 +47,7 @@ void pack_rows(const RowReader& read, wire::Rows& message) {
     if (slabs.empty()) slabs.reserve(rows.size() / starts.size() * rows_left);
     append_slab(rows, starts, slabs);
   }
+  return count;
 }
 
 }  // namespace laggard::tree

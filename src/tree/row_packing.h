@@ -47,7 +47,7 @@ class RowOrder {
 // Appends a row as in model/row.h, or nothing if it was dropped.
 using RowReader = std::function<void(RowOrder::Place, std::string& rows)>;
 
-// Fills in the slabs of `message`, whose batches are complete.
-void pack_rows(const RowReader& read, wire::Rows& message);
+// Fills in the slabs of `message`, whose batches are complete. Returns the number of rows.
+size_t pack_rows(const RowReader& read, wire::Rows& message);
 
 }  // namespace laggard::tree
