@@ -174,6 +174,21 @@ TEST(Codec, KeepsTheWaveletForNoiseThatHidesRegrids) {
   EXPECT_LT(bytes, TestBlock(shape, value, Mode::kStepwise).bytes());
 }
 
+TEST(Codec, ShowsNoTimeInANoisyRegionThatARankNeverEntered) {
+  const auto absent = [](size_t region, uint32_t rank) { return rank / 50 % 3 == region % 3; };
+  const auto value = [&](size_t window, size_t region, uint32_t rank) {
+    return absent(region, rank) ? 0 : shared_machines(window, region, rank);
+  };
+  const TestBlock block(shape_of({300, 300, 2}, 20, 7, 2), value, Mode::kStepwise);
+  expect_promises(block);
+  const Grid decoded = block.decode()[0];
+  for (size_t line = 0; line < 20 * 7; ++line) {
+    for (uint32_t rank = 0; rank < 300; ++rank) {
+      ASSERT_FALSE(absent(line % 7, rank) && decoded.line(line / 7, line % 7)[rank] != 0);
+    }
+  }
+}
+
 TEST(Codec, StoresCopiesOfANoisyRegionForLittle) {
   const auto bytes = [](size_t regions) {
     const auto value = [](size_t window, size_t, uint32_t rank) {

@@ -16,7 +16,7 @@ constexpr uint64_t kChecksums[] = {1597738651898267055U, 661277534259884224U, 33
 constexpr const char* kStepwisePath = LAGGARD_SOURCE_DIR "/src/codec/golden_stepwise.bin";
 constexpr uint64_t kStepwiseChecksums[] = {538566192545640954U,  2196912671959701431U,
                                            305258226091032854U,  3364888617897090553U,
-                                           1152114934176099063U, 1989285330066604758U};
+                                           4231496987558544300U, 1989285330066604758U};
 
 // Six work regions and two waits, each of which takes another way through the codec.
 int64_t medley(size_t window, size_t region, uint32_t rank) {

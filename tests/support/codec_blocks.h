@@ -76,9 +76,9 @@ struct TestBlock {
 inline constexpr Mode kModes[] = {Mode::kWavelet, Mode::kStepwise};
 
 // Timings as shared machines give them. Hosts of six ranks differ in speed and have slow spells,
-// and each value has a long tail of its own. Region 1 runs every other step, a few ranks have
-// little to do in region 2, and from region 5 on the ranks wait, most where their neighbourhood is
-// early.
+// and each value has a long tail of its own. Region 1 runs every other step and not on all ranks, a
+// few ranks have little to do in region 2, and from region 5 on the ranks wait, most where their
+// neighbourhood is early.
 inline int64_t shared_machines(size_t window, size_t region, uint32_t rank) {
   const auto tail = [](int64_t most, auto... keys) {
     const int64_t even = draw(1000, keys...);
@@ -88,7 +88,7 @@ inline int64_t shared_machines(size_t window, size_t region, uint32_t rank) {
                            tail(600, 1, (window + rank / 6) / 5, rank / 6) +
                            tail(400, 2, window, rank);
   if (region >= 5) return 9000 * (2600 - slowness + draw(900, region, window, rank / 20));
-  if (region == 1 && window % 2 == 1) return 0;
+  if (region == 1 && (window % 2 == 1 || rank % 16 == 0)) return 0;
   if (region == 2)
     return (rank % 40 == 3 ? 20 * (1 + 2 * (window == 7)) : 2000 + draw(300, window, rank)) * 900;
   return (slowness + tail(700, region, window, rank)) * (20'000 >> 2 * region);

@@ -32,6 +32,7 @@ class StepwiseFit final : public StepwiseChoices {
     pattern = pattern_;
 
     LevelPlan plan;
+    plan.sums = level;
     plan.step = level_step(region, frame);
     const float step = frame.longest_step * plan.step / kLevelStepParts;
     const float rounding = pattern.size() * step * step * kRoundingVariance;

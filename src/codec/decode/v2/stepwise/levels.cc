@@ -19,6 +19,7 @@ LevelFrame LevelCoder::frame(size_t region) const {
 LevelCoder::LevelCoder(const Tile& tile, const Scales& scales, Channel& channel)
     : tile_(tile), scales_(scales), channel_(channel) {
   patterns_.reshape(tile.frame.regions(), tile.ranks.count);
+  presence_.reshape(tile.frame.regions(), tile.ranks.count);
 }
 
 void LevelCoder::code_plan(size_t region, LevelPlan& plan) {
@@ -32,18 +33,37 @@ void LevelCoder::code_plan(size_t region, LevelPlan& plan) {
   plan.step = 1 + channel_.number(step_, plan.step - 1, kLevelStepParts - 1);
 }
 
+void LevelCoder::code_presence(size_t region, ConstLine sums) {
+  const Line presence = presence_[region];
+  std::ranges::fill(presence, 1);
+  if (!channel_.bit(any_absent_, std::ranges::count(sums, 0) > 0)) return;
+  const ConstLine earlier = presence_[std::exchange(last_with_absent_, region)];
+  bool present = true;
+  for (size_t i = 0; i < presence.size(); ++i) {
+    present = channel_.bit(present_[present][earlier[i] > 0], !sums.empty() && sums[i] != 0);
+    presence[i] = present;
+  }
+}
+
 void LevelCoder::code(size_t region, LevelPlan plan, ConstLine wanted) {
   code_plan(region, plan);
+  code_presence(region, plan.sums);
   const Line pattern = patterns_[region];
   for (const auto [parent, share] : plan.parents) {
     add_scaled(pattern, share * kLevelShare, patterns_[parent]);
   }
-  const float step = frame(region).longest_step * plan.step / kLevelStepParts;
+  const LevelFrame level = frame(region);
+  const ConstLine presence = presence_[region];
+  const float step = level.longest_step * plan.step / kLevelStepParts;
   const float per_step = 1 / step;
   const float left_share = plan.left_share * kLevelShare;
   float missed = 0;
   uint32_t recent = 16;  // The mean size of the last few numbers, in 32nds.
   for (size_t i = 0; i < pattern.size(); ++i) {
+    if (presence[i] == 0) {
+      pattern[i] = -level.mean_ns / level.scale_ns;
+      continue;
+    }
     missed *= left_share;
     const float exact = wanted.empty() ? 0 : (wanted[i] - pattern[i] - missed) * per_step;
     const int64_t steps = channel_.signed_number(

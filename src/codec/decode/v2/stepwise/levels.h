@@ -24,6 +24,7 @@ struct LevelPlan {
   };
   std::vector<Parent> parents;  // Earlier regions.
   int left_share = 0;           // Of what the parents missed at the rank before.
+  ConstLine sums;               // Zero for a rank that spent no time in the region.
   int step = kLevelStepParts;   // In these parts of the longest step that keeps the bound.
 };
 
@@ -44,16 +45,23 @@ class LevelCoder {
   // For each region with a live window, in order. A reader passes an empty plan and no `wanted`.
   void code(size_t region, LevelPlan plan, ConstLine wanted);
   ConstLine pattern(size_t region) const { return patterns_[region]; }
+  // 0 for a rank that is absent from the region, whose values are then exactly zero, and else 1.
+  ConstLine presence(size_t region) const { return presence_[region]; }
 
  private:
   static constexpr size_t kSizes = 8;
 
   void code_plan(size_t region, LevelPlan& plan);
+  void code_presence(size_t region, ConstLine sums);
 
   const Tile& tile_;
   const Scales& scales_;
   Channel& channel_;
   Lines patterns_;
+  Lines presence_;
+  size_t last_with_absent_ = 0;
+  Flag any_absent_;
+  Flag present_[2][2];
   NumberModel parents_, distance_, share_, left_share_, step_;
   NumberModel steps_[kSizes];
 };

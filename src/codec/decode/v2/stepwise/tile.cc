@@ -85,7 +85,9 @@ void read_stepwise_levels(const Tile& tile, std::string_view stored, Grid& sums)
   for (size_t region = 0; region < tile.frame.regions(); ++region) {
     const LevelFrame level = levels.frame(region);
     const ConstLine pattern = levels.pattern(region);
-    fill(capped, [=](size_t i) { return level.mean_ns + level.scale_ns * pattern[i]; });
+    const ConstLine presence = levels.presence(region);
+    fill(capped,
+         [=](size_t i) { return (level.mean_ns + level.scale_ns * pattern[i]) * presence[i]; });
     write_level(tile, region, capped, level.ceiling_ns, sums.line(0, region));
   }
 }

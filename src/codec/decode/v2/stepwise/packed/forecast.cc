@@ -147,7 +147,7 @@ void Forecast::observe(const LineInHand& in_hand, size_t pass, float* middles_ns
                                 ? between(cell == 0 ? stayed : moved, 0, line.ceiling)
                                 : line.ceiling * real;
     const Floats middle_ns = load(line.origin_ns + i) + cell * line.cells.width_ns;
-    store(middles_ns + i, load(line.open + i) > 0 ? middle_ns : all(line.cells.ceiling_ns));
+    store(middles_ns + i, load(line.open + i) > 0 ? middle_ns : line.cells.ceiling_ns * real);
     store(estimate_ + i, estimate);
     store(missed + j, estimate - load(expected_ + i) * real);
   }
@@ -197,7 +197,7 @@ void Forecast::remember(const LineInHand& in_hand) {
   for (size_t i = 0; i < layout_.length; i += kPack) {
     const Floats to_pattern = load(line.real + i) * per_scale;
     const Floats above = load(estimate_ + i) - mean_estimate;
-    const Floats now = above * to_pattern - load(own.level + i);
+    const Floats now = above * to_pattern - load(own.level + i) * load(line.real + i);
     const Floats usual = load(own.usual + i);
     const Floats pace = load(pace_ + i);
     store(own.last + i, now);

@@ -83,8 +83,8 @@ struct LineInHand {
   float ceiling = 0;
   float scale = 0;  // Of the region's pattern.
 
-  float* real;  // 0 in the padding, and 1 elsewhere.
-  float* open;  // The same, and 0 for a listed value.
+  const float* real;  // 0 in the padding and for an absent rank, and 1 elsewhere.
+  float* open;        // The same, and 0 for a listed value.
   float* predicted;
   float* unrest;     // How far the nearest neighbours were from their predictions.
   float* origin_ns;  // The middle of the cell that is most likely.

@@ -26,7 +26,7 @@ constexpr float kEdgeWidth = 0.15F;
 constexpr float kSureVariances = 2;
 constexpr float kBitsOfAFartherCell = 2;
 
-constexpr size_t kOwnLines = 13;
+constexpr size_t kOwnLines = 12;
 
 // For a writer, who alone sees where in its cell a value lies: the bits that higher origins would
 // save, judging by the values near the edges of cells. The second sum is the variance of that.
@@ -66,14 +66,14 @@ class PackedLineCoder final : public LineCoder {
         counts_(tile.frame.regions()) {
     if (!channel.writing()) reader_.emplace(signs, layout_.pass);
     thread_local Lines memory;
-    Shelf shelf(memory, kOwnLines, layout_.length + 1);
-    for (float** line : {&line_.real, &line_.open, &line_.predicted, &line_.unrest,
-                         &line_.origin_ns, &line_.up, &line_.down, &line_.cell, &line_.pull,
-                         &line_.curvature, &truth_ns_, &middles_ns_, &in_order_}) {
+    Shelf shelf(memory, kOwnLines + tile.frame.regions(), layout_.length + 1);
+    for (float** line :
+         {&line_.open, &line_.predicted, &line_.unrest, &line_.origin_ns, &line_.up, &line_.down,
+          &line_.cell, &line_.pull, &line_.curvature, &truth_ns_, &middles_ns_, &in_order_}) {
       *line = shelf.next();
     }
-    for (size_t rank = 0; rank < layout_.ranks; ++rank) {
-      line_.real[layout_.place_of(rank)] = line_.open[layout_.place_of(rank)] = 1;
+    for (size_t region = 0; region < tile.frame.regions(); ++region) {
+      layout_.deal(levels.presence(region).data(), reals_.emplace_back(shelf.next()));
     }
   }
 
@@ -84,12 +84,15 @@ class PackedLineCoder final : public LineCoder {
     if (cells.one()) {
       forecast_.skip(region);
       const float* pattern = levels_.pattern(region).data();
+      const float* presence = levels_.presence(region).data();
       for (size_t i = 0; i < layout_.ranks; i += kPack) {
         store(in_order_ + i,
-              between(mean_ns + scale_ns * load(pattern + i), cells.top_ns, cells.reach_ns));
+              between(mean_ns + scale_ns * load(pattern + i), cells.top_ns, cells.reach_ns) *
+                  load(presence + i));
       }
     } else {
       line_.region = region;
+      line_.real = reals_[region];
       line_.work = tile_.shape.regions[region].kind == RegionKind::kWork;
       line_.count = counts_[region]++;
       line_.cells = cells;
@@ -112,13 +115,11 @@ class PackedLineCoder final : public LineCoder {
 
  private:
   void code_cells(size_t window) {
-    // Listed ranks of other tiles go to a place past the line, which saves a branch.
-    std::array<uint32_t, kSlowest> listed;
-    const Tally& tally = tile_.tallies.at(window, line_.region);
-    for (size_t k = 0; k < kSlowest; ++k) {
-      const uint32_t rank = tally.slowest()[k].rank - tile_.ranks.first;
-      listed[k] = rank < layout_.ranks ? layout_.place_of(rank) : layout_.length;
-      line_.open[listed[k]] = 0;
+    std::copy_n(line_.real, layout_.length, line_.open);
+    for (const RankValue& entry : tile_.tallies.at(window, line_.region).slowest()) {
+      // A rank of another tile goes to a place past the line, which saves a branch.
+      const uint32_t rank = entry.rank - tile_.ranks.first;
+      line_.open[rank < layout_.ranks ? layout_.place_of(rank) : layout_.length] = 0;
     }
     forecast_.begin(line_);
     chances_.begin(line_);
@@ -133,7 +134,6 @@ class PackedLineCoder final : public LineCoder {
     if (kChanceLessons.due(line_.count)) chances_.learn(line_);
     forecast_.remember(line_);
     chances_.remember(line_);
-    for (const uint32_t place : listed) line_.open[place] = 1;
   }
 
   void code_signs(size_t pass) {
@@ -175,6 +175,7 @@ class PackedLineCoder final : public LineCoder {
   std::optional<SignReader> reader_;
   Flag nudged_, raised_;
   std::vector<int> counts_;
+  std::vector<float*> reals_;
   LineInHand line_{};
   float *truth_ns_, *middles_ns_, *in_order_;
 };
