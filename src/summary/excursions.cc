@@ -74,6 +74,7 @@ void ExcursionFinder::examine(uint32_t region, std::span<const Level> levels) {
   std::ranges::sort(outliers, {},
                     [&](const Jumps::Outlier& of) { return std::pair(key_of(of), of.step); });
 
+  const size_t first_found = found_.size();
   RankSeries series;
   const Jumps::Outlier* gathered_for = nullptr;
   int64_t explained_plane = -1;  // The last of the series' latest excursion.
@@ -99,6 +100,7 @@ void ExcursionFinder::examine(uint32_t region, std::span<const Level> levels) {
     explained_plane = series.points[stretch->last].plane;
     add(region, series, *stretch);
   }
+  add_lone_spikes(region, levels, first_found);
 }
 
 // Most outliers are small delays, which this turns away before their series is gathered.
@@ -161,6 +163,11 @@ void ExcursionFinder::gather(std::span<const Level> levels, const Jumps::Outlier
 
 // It is split wherever the series leaves out a plane.
 void ExcursionFinder::add(uint32_t region, const RankSeries& series, const Stretch& stretch) {
+  bool lone = stretch.length() <= kBriefPoints;
+  for (int point = 0; lone && point < series.size(); ++point) {
+    lone = (point >= stretch.first && point <= stretch.last) ||
+           series.points[point].level <= stretch.level - kLoneHeight;
+  }
   for (int point = stretch.first; point <= stretch.last; ++point) {
     const uint32_t plane = series.points[point].plane;
     if (point == stretch.first || found_.back().planes.end() != plane)
@@ -170,6 +177,7 @@ void ExcursionFinder::add(uint32_t region, const RankSeries& series, const Stret
     const double ns = sheet_.work_ns(region, plane, series.rank);
     const double usual_ns =
         std::min(ns, ns / ratio_of(series.points[point].level - stretch.baseline));
+    excursion.lone = lone;
     ++excursion.planes.count;
     excursion.usual_of_plane.push_back(static_cast<float>(usual_ns));
     excursion.ns += ns;

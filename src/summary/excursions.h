@@ -47,6 +47,7 @@ struct Excursion {  // NOLINT(bugprone-exception-escape): moving a small_vector 
   double ns = 0;
   double usual_ns = 0;
   double elsewhere_ns = 0;  // The excess in other regions that stalled with it.
+  bool lone = false;  // It is brief, and far above all of its rank's other planes in the region.
 
   double excess_ns() const { return ns - usual_ns + elsewhere_ns; }
 };
@@ -71,6 +72,9 @@ class ExcursionFinder {
   // Up to this length an excursion is brief. New load lasts longer.
   static constexpr int kBriefPoints = 4;
 
+  // A lone excursion is this much higher than its rank ever is otherwise (1.4 times).
+  static constexpr int kLoneHeight = 249;
+
   static bool is_severe(const Stretch& stretch) { return stretch.height() >= kSevereHeight; }
 
   std::vector<Jumps::Outlier> choose_jumps(std::span<const Level> levels);
@@ -81,6 +85,8 @@ class ExcursionFinder {
   bool is_new_load(uint32_t region, const RankSeries& series, const Stretch& stretch) const;
   std::optional<bool> rank_wide(uint32_t region, uint32_t rank, size_t inside_plane,
                                 size_t outside_plane) const;
+  void add_lone_spikes(uint32_t region, std::span<const Level> levels, size_t first_found);
+  std::optional<int> spike_height(std::span<const Level> levels, size_t rank, size_t plane) const;
   void join_regions(std::vector<Excursion>& own) const;
   bool matters(const Excursion& excursion) const;
   void add(uint32_t region, const RankSeries& series, const Stretch& stretch);

@@ -24,6 +24,12 @@ constexpr size_t kValuesPerJump = 256;
 constexpr size_t kRoomPerWorst = 4;
 // They do if they are right to this fraction of the usual time.
 constexpr int64_t kUsualPerError = 4;
+// A stall that stands out from its own rank's noise may be lost among other ranks' larger ones.
+// With those of up to so many steps, a block holds this many times its limit.
+constexpr size_t kLongestLone = 3;
+constexpr uint32_t kRoomWithLone = 5;
+// A reader finds a stall that keeps this ratio to its usual time whatever the errors are.
+constexpr int64_t kProvenRatio = 3;
 // Ranks that start to stall in one step and region are a crowd. Each crowd keeps this many
 // stalls before any keeps more.
 constexpr size_t kCrowdShare = 16;
@@ -87,12 +93,31 @@ class Visibility {
     }
   }
 
+  // With about its true times.
   bool shows(const Stall& stall) const {
-    if (shape_.widened()) return false;
+    const std::optional<Errors> errors = errors_of(stall);
+    return errors && std::max(errors->own_ns, errors->beside_ns) <= stall.usual_ns / kUsualPerError;
+  }
+
+  // At least that there was one.
+  bool proves(const Stall& stall) const {
+    const std::optional<Errors> errors = errors_of(stall);
+    return shows(stall) || (errors && (stall.ns - errors->own_ns) / kProvenRatio >=
+                                          stall.usual_ns + errors->beside_ns);
+  }
+
+ private:
+  struct Errors {
+    int64_t own_ns = 0;
+    int64_t beside_ns = 0;  // In the steps before and after.
+  };
+
+  std::optional<Errors> errors_of(const Stall& stall) const {
+    if (shape_.widened()) return std::nullopt;
     const size_t plane =
         std::ranges::lower_bound(shape_.windows, stall.step, {}, &StepRange::first) -
         shape_.windows.begin();
-    if (plane >= tallies_.planes()) return false;
+    if (plane >= tallies_.planes()) return std::nullopt;
     const auto error_ns = [&](size_t at) -> int64_t {
       const Tally& tally = tallies_.at(at, stall.region);
       if (std::ranges::count(tally.slowest(), stall.rank, &RankValue::rank) > 0) return 0;
@@ -100,10 +125,9 @@ class Visibility {
     };
     const int64_t beside_ns = std::max(error_ns(std::max<size_t>(plane, 1) - 1),
                                        error_ns(std::min(plane + 1, tallies_.planes() - 1)));
-    return std::max(error_ns(plane), beside_ns) <= stall.usual_ns / kUsualPerError;
+    return Errors{error_ns(plane), beside_ns};
   }
 
- private:
   const BlockShape& shape_;
   const Tallies& tallies_;
   std::vector<int64_t> window_maxima_;
@@ -130,13 +154,14 @@ Sheet sheet_of(const BlockShape& shape, const GridSource& steps) {
           kValuesPerJump};
 }
 
-std::vector<Stall> stalls_of(const std::vector<Excursion>& excursions, const BlockShape& shape,
-                             const GridSource& steps) {
+void set_stalls(const std::vector<Excursion>& excursions, const BlockShape& shape,
+                const GridSource& steps, Summary& summary) {
   std::vector<uint64_t> step_of_plane;
   for (const StepRange& window : shape.windows) {
     for (uint64_t step = window.first; step < window.end(); ++step) step_of_plane.push_back(step);
   }
-  std::vector<Stall> stalls;
+  std::vector<Stall>& stalls = summary.stalls;
+  std::vector<Stall> recurring;
   for (const Excursion& excursion : excursions) {
     for (uint32_t plane = excursion.planes.first; plane < excursion.planes.end(); ++plane) {
       const int64_t ns = steps.at(plane, excursion.region, excursion.rank);
@@ -148,9 +173,12 @@ std::vector<Stall> stalls_of(const std::vector<Excursion>& excursions, const Blo
            .ns = ns,
            .usual_ns = rounded_estimate(std::min(usual_ns, static_cast<double>(ns))),
            .elsewhere_ns = rounded_estimate(excursion.elsewhere_ns / excursion.planes.count)});
+      if (!excursion.lone && excursion.planes.count <= kLongestLone)
+        recurring.push_back(stalls.back());
     }
   }
-  return stalls;
+  std::ranges::sort(recurring);
+  keep_worst_stalls(shape, summary, recurring);
 }
 
 uint32_t stall_limit(const BlockShape& shape) {
@@ -160,7 +188,8 @@ uint32_t stall_limit(const BlockShape& shape) {
   return each_step * std::max<uint32_t>(shape.saved_steps(), kLeastRoomSteps);
 }
 
-void keep_worst_stalls(const BlockShape& shape, Summary& summary) {
+void keep_worst_stalls(const BlockShape& shape, Summary& summary,
+                       std::span<const Stall> recurring) {
   if (summary.stalls.size() > summary.most_stalls) {
     std::vector<Streak> streaks = streaks_of(summary.stalls);
     sort_by_claim(streaks);
@@ -169,7 +198,7 @@ void keep_worst_stalls(const BlockShape& shape, Summary& summary) {
     // The worst come first. After them, the room is better spent on what only the writer can see.
     for (const bool choosy : {true, false}) {
       std::erase_if(streaks, [&](const Streak& streak) {
-        if (kept.size() + streak.stalls.size() > summary.most_stalls) return true;
+        if (kept.size() + streak.stalls.size() > summary.most_stalls) return false;
         if (choosy && kept.size() >= summary.most_stalls / kRoomPerWorst &&
             visibility.shows(streak.stalls[0]))
           return false;
@@ -177,8 +206,17 @@ void keep_worst_stalls(const BlockShape& shape, Summary& summary) {
         return true;
       });
     }
+    // A widened block is short of bytes already.
+    const size_t most =
+        shape.widened() ? 0 : std::min(kRoomWithLone * summary.most_stalls, kMostStalls);
+    for (const Streak& streak : streaks) {
+      if (kept.size() + streak.stalls.size() <= most && streak.stalls.size() <= kLongestLone &&
+          !std::ranges::binary_search(recurring, streak.stalls[0]) &&
+          !visibility.proves(streak.stalls[0]))
+        kept.insert(kept.end(), streak.stalls.begin(), streak.stalls.end());
+    }
+    summary.stalls_dropped |= kept.size() < summary.stalls.size();
     summary.stalls = std::move(kept);
-    summary.stalls_dropped = true;
   }
   std::ranges::sort(summary.stalls);
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "summary/excursions.h"
@@ -19,13 +20,17 @@ bool has_peers(const Tiling& tiling, RankRange tile);
 
 // `steps` has a plane for each saved step. Both must outlive the sheet.
 Sheet sheet_of(const BlockShape& shape, const GridSource& steps);
-// One for each step of the excursions that were found in that sheet.
-std::vector<Stall> stalls_of(const std::vector<Excursion>& excursions, const BlockShape& shape,
-                             const GridSource& steps);
+// Gives the summary a stall for each step of the excursions that were found in that sheet, as far
+// as it has room.
+void set_stalls(const std::vector<Excursion>& excursions, const BlockShape& shape,
+                const GridSource& steps, Summary& summary);
 
 // Sorts its stalls, drops those beyond its limit, and notes if there were any. A rank's
-// consecutive steps stay or go together, and no crowd of ranks pushes out another's worst.
-void keep_worst_stalls(const BlockShape& shape, Summary& summary);
+// consecutive steps stay or go together, and no crowd of ranks pushes out another's worst. Brief
+// ones that the decoded values would lose have room beyond the limit, unless they are among
+// `recurring`, which are sorted.
+void keep_worst_stalls(const BlockShape& shape, Summary& summary,
+                       std::span<const Stall> recurring = {});
 
 // Estimates are stored to seven significant bits, as these numbers, which rise with them.
 uint32_t estimate_code(int64_t ns);

@@ -197,6 +197,19 @@ TEST(Stalls, ACrowdLosesWholeRanksAndTheBlockSaysSo) {
   EXPECT_FALSE(summary_of(Model{}.grid()).stalls_dropped);
 }
 
+TEST(Stalls, OneThatTowersOnItsRankIsKeptAmongFarLargerOnes) {
+  Grid grid = Model{.regrid_every = 100}.grid();
+  // Most ranks spike again and again, which fills the room and widens the error bound.
+  for (uint32_t i = 0; i < 200 * 8; ++i)
+    slow_down(grid, {(i / 200 * 8 + i % 200 * 3) % 64, 1}, {i % 200, 1}, {2, 1}, 200);
+  std::vector<Place> planted;
+  for (uint32_t rank = 200; rank < 256; ++rank) {
+    slow_down(grid, {rank - 196, 1}, {rank, 1}, {2, 1}, 3);
+    planted.emplace_back(rank - 196, rank, 2);
+  }
+  EXPECT_THAT(places_of(stored_stalls(grid)), ::testing::IsSupersetOf(planted));
+}
+
 TEST(Stalls, TheWorstOutlastAFlood) {
   Grid grid = Model{.ranks = 1024}.grid();
   for (uint32_t i = 0; i < 4000; ++i)

@@ -76,8 +76,7 @@ Summary summarize_tile(const BlockShape& shape, const GridSource& steps,
     summary.windows = std::move(of_steps);
   }
   summary.stalls_dropped = !finder.examined_all();
-  summary.stalls = stalls_of(std::move(finder).finish(), shape, steps);
-  keep_worst_stalls(shape, summary);
+  set_stalls(std::move(finder).finish(), shape, steps, summary);
   return summary;
 }
 
