@@ -71,6 +71,7 @@ int run(int argc, char** argv) {
   testing::Marks all;
   int innocent = 0;
   int blamed = 0;
+  int blamed_rightly = 0;
   query::parallel_in_order(
       runs,
       [&](size_t i) {
@@ -90,16 +91,19 @@ int run(int argc, char** argv) {
         all.priced += result.marks.priced;
         all.false_findings += result.marks.false_findings;
         innocent += result.innocent ? 1 : 0;
-        blamed += result.innocent && result.marks.false_findings > 0 ? 1 : 0;
+        if (result.innocent && result.marks.false_findings > 0) {
+          ++blamed;
+          blamed_rightly += result.marks.held_by_noise == result.marks.false_findings ? 1 : 0;
+        }
         if (verbose && !result.marks.remarks.empty())
           fmt::print("seed {}: {}\n  {}", first_seed + i, result.marks.remarks, result.text);
       },
       at_once);
   fmt::print(
       "{} runs, {} causes worth 3%: {:.1f}% named, {:.1f}% also priced within 20%. {} false "
-      "findings; {} of {} runs without a cause got blame.\n",
+      "findings; {} of {} runs without a cause got blame, {} for what their noise does hold.\n",
       runs, all.causes, 100.0 * all.named / all.causes, 100.0 * all.priced / all.causes,
-      all.false_findings, blamed, innocent);
+      all.false_findings, blamed, innocent, blamed_rightly);
   return 0;
 }
 

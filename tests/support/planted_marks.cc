@@ -50,6 +50,31 @@ bool PlantedRun::matches(const Json& finding, const PlantedCause& cause, std::st
   return true;
 }
 
+double PlantedRun::saving_in_noise(const Json& finding) const {
+  const std::vector<uint32_t> named = finding["ranks"];
+  if (named.empty()) return 0;
+  const RankRange group =
+      *std::ranges::find_if(groups_, [&](RankRange of) { return of.contains(named[0]); });
+  std::vector<uint32_t> peers;
+  for (uint32_t rank = group.first; rank < group.end(); ++rank) {
+    if (!std::ranges::binary_search(named, rank)) peers.push_back(rank);
+  }
+  if (peers.empty()) return 0;
+  PlantedRun calm = *this;
+  const size_t first = finding["first_step"];
+  const size_t columns = link_column() + 1;
+  for (const uint32_t rank : named) {
+    const uint32_t peer = peers[calm.below(peers.size())];
+    for (size_t column = 0; column < columns; ++column) {
+      for (size_t step = first; step < first + finding["steps"].get<size_t>(); ++step) {
+        float* line = &calm.values_[(step * columns + column) * options_.ranks];
+        line[rank] = line[peer];
+      }
+    }
+  }
+  return 1 - calm.play(0, nullptr) / play(0, nullptr);
+}
+
 Marks PlantedRun::mark(const Json& report) const {
   std::map<unsigned, double> walls;
   const auto wall_ns = [&](unsigned removed) {
@@ -71,8 +96,11 @@ Marks PlantedRun::mark(const Json& report) const {
     if (cause == causes_.size()) {
       const bool blames = finding["kind"] != "uneven_load" &&
                           (finding["kind"] != "stalls" || !finding["ranks"].empty());
-      marks.false_findings += blames ? 1 : 0;
-      if (blames) marks.remarks += fmt::format("false finding of {:.3f}; ", said);
+      if (!blames) continue;
+      ++marks.false_findings;
+      const double held = causes_.empty() ? saving_in_noise(finding) : 0;
+      marks.held_by_noise += held >= kWorthNaming ? 1 : 0;
+      marks.remarks += fmt::format("false finding of {:.3f}, the noise holds {:.3f}; ", said, held);
       continue;
     }
     const double truth = saving(removed, cause);

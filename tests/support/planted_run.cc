@@ -227,6 +227,10 @@ std::string PlantedRun::description() const {
       "{:.3f}\n",
       options_.ranks, ranks_per_host_, groups_.size(), steps_, work_.size(), phases_,
       shared_wait_ ? " with one wait" : "", noise_, spread_);
+  text += "  regions, as phase/first rank:";
+  for (const WorkRegion& region : work_)
+    text += fmt::format(" {}/{}", region.phase, region.ranks.first);
+  text += "\n";
   for (const PlantedCause& cause : causes_) {
     const auto first = std::ranges::find_if(cause.strength, [](float of) { return of > 0; });
     text += fmt::format("  planted: {} ({} from {}) in {}, {} from {} (period {}), by {:.2f}\n",

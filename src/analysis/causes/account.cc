@@ -24,8 +24,11 @@ double least_transfer_ns(const query::Trace& trace, const Series& series) {
   return ns;
 }
 
-// The waiting of one step that the phases explain, or that no wait's quickest rank had.
-double least_turns_ns(const Replay& replay, size_t plane, std::span<const uint32_t> ranks) {
+}  // namespace
+
+// The waiting that the phases explain, or that no wait's quickest rank had.
+double least_turns_ns(const Replay& replay, size_t plane) {
+  const std::vector<uint32_t> ranks = all_but({}, replay.sample.ranks());
   const Moment& moment = replay.moment(plane);
   const double waited_ns = (moment.recorded_ns - moment.work.max_ns) / moment.steps.count;
   double most_transfer_ns = least_slack_ns(replay.sample, plane, replay.groups, replay.phases);
@@ -40,15 +43,12 @@ double least_turns_ns(const Replay& replay, size_t plane, std::span<const uint32
   return std::clamp(std::max(between_phases_ns, waited_ns - most_transfer_ns), 0.0, waited_ns);
 }
 
-}  // namespace
-
 Account take_account(const Replay& replay) {
   const Series& series = replay.series;
   const double waited_ns = std::max(series.recorded_ns - series.work.max_ns, 0.0);
   const double transfer_ns = std::min(least_transfer_ns(replay.trace, series), waited_ns);
-  const std::vector<uint32_t> ranks = all_but({}, replay.sample.ranks());
   const double turns_ns =
-      std::min(replay.over_run([&](size_t plane) { return least_turns_ns(replay, plane, ranks); }),
+      std::min(replay.over_run([&](size_t plane) { return least_turns_ns(replay, plane); }),
                waited_ns - transfer_ns);
   return {.work_ns = series.work.mean_ns,
           .imbalance_ns = series.work.imbalance_ns(),
@@ -56,6 +56,15 @@ Account take_account(const Replay& replay) {
           .communication_ns = waited_ns - turns_ns,
           .untimed_ns = std::max(series.wall_ns - series.recorded_ns, 0.0),
           .doubtful_ns = waited_ns - turns_ns - transfer_ns};
+}
+
+void book_held(const Cause& cause, Account& account) {
+  const double turns_ns = std::min(cause.held_as_turns_ns, account.turns_ns);
+  const double rest_ns = std::min(cause.held_ns - turns_ns, account.communication_ns);
+  account.turns_ns -= turns_ns;
+  account.communication_ns -= rest_ns;
+  account.doubtful_ns = std::max(account.doubtful_ns - rest_ns, 0.0);
+  account.held_ns += turns_ns + rest_ns;
 }
 
 }  // namespace laggard::analysis

@@ -2,16 +2,17 @@
 // work, load balance, serialisation and transfer. Uses all workers.
 #pragma once
 
-#include "analysis/causes/replay.h"
+#include "analysis/sample/replay.h"
 
 namespace laggard::analysis {
 
-// The five times add up to the wall time.
+// The six times add up to the wall time.
 struct Account {
   double work_ns = 0;
   double imbalance_ns = 0;      // Waiting for the processes with the most work.
   double turns_ns = 0;          // Waiting because processes take turns, or their phases cancel.
   double communication_ns = 0;  // The rest of the waiting.
+  double held_ns = 0;           // Waiting for a process that could not run, and was in a wait too.
   double untimed_ns = 0;        // In no region.
   // So much of the communication may be turns that the trace cannot see.
   double doubtful_ns = 0;
@@ -19,5 +20,11 @@ struct Account {
 
 // Before anything is taken out of the replay.
 Account take_account(const Replay& replay);
+
+// How much of one step's waiting counts as turns in that account.
+double least_turns_ns(const Replay& replay, size_t plane);
+
+// Moves what a cause held all ranks up in their waits to a part of its own.
+void book_held(const Cause& cause, Account& account);
 
 }  // namespace laggard::analysis

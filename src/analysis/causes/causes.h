@@ -4,14 +4,9 @@
 
 #include <vector>
 
-#include "analysis/causes/replay.h"
+#include "analysis/sample/replay.h"
 
 namespace laggard::analysis {
-
-// A cause that would save less of the recorded time than this is not worth a reader's attention.
-inline constexpr double kLeastSaving = 0.02;
-// Work this far over the peers' holds them up. Less is within most machines' noise.
-inline constexpr double kLeastExcess = 0.03;
 
 // Ranks that could not run, as the scheduler counted.
 std::vector<Cause> take_interference(Replay& replay);
@@ -22,11 +17,13 @@ std::vector<Finding> take_long_steps(Replay& replay, std::span<const Cause> know
 std::vector<Finding> find_slowdowns(const Replay& replay, std::span<const Cause> known);
 
 // Sets of ranks that stand out from their peers in some regions at some times, the largest first.
-// One that continues a cause in `causes` is joined to it.
 void take_slow_ranks(Replay& replay, std::vector<Cause>& causes);
 
 // A group that the others wait for.
 std::optional<Cause> take_slow_group(Replay& replay);
+
+// Joins those that a reader would take for one, such as two fits of the same ranks.
+void join_causes(const Replay& replay, std::vector<Cause>& causes);
 
 // The findings in the order in which to fix them. Those that would save too little are put back,
 // and the rest stay taken away.
@@ -40,6 +37,9 @@ struct Remainder {
 
 // `stalls` is what the episodes that no cause explains would cost by themselves.
 Remainder describe_remainder(const Replay& replay, std::optional<Finding> stalls);
+
+// What to call some ranks' excess.
+Finding::Kind kind_of(const Replay& replay, const Finding& finding);
 
 // The column that has most of these times, if one has.
 std::optional<size_t> main_column(std::span<const double> ns_by_column);

@@ -87,7 +87,8 @@ bool is_explained(const Episode& episode, std::span<const Finding> findings) {
     if (of.ranks.empty())
       return of.kind == Finding::Kind::kSlowdown && of.steps.count <= episode.steps.count;
     return std::ranges::binary_search(of.ranks, episode.worst_rank) &&
-           (of.shape != When::Shape::kAlways || of.kind == Finding::Kind::kSlowGroup);
+           (of.shape != When::Shape::kAlways || of.kind == Finding::Kind::kSlowGroup ||
+            of.is_interference());
   });
 }
 
@@ -97,7 +98,12 @@ std::optional<Finding> price_stalls(const Series& series, std::span<const Episod
   std::map<uint32_t, size_t> counts;
   std::vector<StepRange> touched;
   for (const Episode& episode : episodes) {
-    if (is_explained(episode, findings)) continue;
+    // In ticks, a rank that is always slow seems to stall at the end of each long step.
+    const auto is_slow = [&](const Finding& of) {
+      return series.moments.back().by_clock && !of.is_interference() &&
+             std::ranges::binary_search(of.ranks, episode.worst_rank);
+    };
+    if (is_explained(episode, findings) || std::ranges::any_of(findings, is_slow)) continue;
     const double ns = cost_ns(series, episode);
     if (ns <= 0) continue;
     stalls.lost_ns += ns;

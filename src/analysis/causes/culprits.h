@@ -6,7 +6,7 @@
 #include <span>
 #include <vector>
 
-#include "analysis/causes/finding.h"
+#include "analysis/common/finding.h"
 #include "analysis/common/series.h"
 #include "analysis/stalls/stragglers.h"
 

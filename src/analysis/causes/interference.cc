@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <map>
 
+#include "analysis/causes/account.h"
 #include "analysis/causes/causes.h"
 #include "analysis/common/pattern.h"
 #include "analysis/common/statistics.h"
@@ -179,6 +180,8 @@ class Search {
     if (removal.planes.empty()) finding.lost_ns = finding.excess_ns * finding.touched_steps;
     const double most_of_work = most_share_of_work(worst, hit);
     std::vector<double> by_column(sample.columns());
+    double held_ns = 0;
+    double as_turns_ns = 0;
     for (const size_t plane : removal.planes) {
       const double share = shares[sample.moment_of(plane)];
       const double weight = removal.weights.emplace_back(replay_.moment(plane).steps.count *
@@ -189,14 +192,43 @@ class Search {
       double waited_ns = 0;
       for (const size_t column : replay_.phases.slack)
         waited_ns += sample.line(plane, column)[worst];
-      finding.lost_ns += weight * std::clamp(replay_.unpaced_ns(plane), 0.0, share * waited_ns);
+      const double ns = std::clamp(replay_.unpaced_ns(plane), 0.0, share * waited_ns);
+      held_ns += weight * ns;
+      as_turns_ns += weight * std::min(ns, least_turns_ns(replay_, plane));
     }
+    finding.lost_ns += held_ns;
     finding.column = main_column(by_column);
     replay_.take_away(removal, [&](size_t plane, size_t, std::span<float> values) {
       for (float& ns : values)
         ns *= static_cast<float>(1 - std::min(shares[sample.moment_of(plane)], most_of_work));
     });
-    return {std::move(finding), {std::move(removal)}};
+    if (kind_ == Finding::Kind::kStopped) set_standstill_aside(removal, finding);
+    return {.finding = std::move(finding),
+            .removals = {std::move(removal)},
+            .held_ns = held_ns,
+            .held_as_turns_ns = as_turns_ns};
+  }
+
+  // Ticks in which all waited for a stopped rank say nothing about the program, and would put a
+  // hole in every lasting cause. What was taken from them is settled at once.
+  void set_standstill_aside(Removal& removal, Finding& finding) {
+    std::vector<uint32_t> idle;
+    for (size_t place = 0; place < removal.planes.size(); ++place) {
+      const Moment& moment = replay_.moment(removal.planes[place]);
+      if (!moment.by_clock || replay_.paced_ns(removal.planes[place]) >
+                                  kLeastShareOfStep * moment.wall_ns / moment.steps.count)
+        continue;
+      idle.push_back(removal.planes[place]);
+      for (size_t phase = 0; phase < replay_.phase_count(); ++phase) {
+        const std::span<float> taken =
+            std::span(removal.ns)
+                .subspan((place * replay_.phase_count() + phase) * removal.ranks.size(),
+                         removal.ranks.size());
+        finding.lost_ns += removal.weights[place] * largest(taken);
+        std::ranges::fill(taken, 0.0F);
+      }
+    }
+    replay_.set_aside(idle);
   }
 
   Replay& replay_;

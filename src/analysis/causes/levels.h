@@ -5,7 +5,7 @@
 
 #include <vector>
 
-#include "analysis/causes/replay.h"
+#include "analysis/sample/replay.h"
 
 namespace laggard::analysis {
 

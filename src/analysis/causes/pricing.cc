@@ -2,9 +2,12 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
+#include <utility>
 
 #include "analysis/causes/causes.h"
+#include "analysis/causes/levels.h"
 #include "analysis/causes/regrids.h"
+#include "analysis/common/statistics.h"
 
 namespace laggard::analysis {
 namespace {
@@ -16,14 +19,21 @@ using Kind = Finding::Kind;
 constexpr double kTieBreak = 0.01;
 // Ranks that lost their cores are named even if that cost nothing, from this share of the run on.
 constexpr double kNotableInterference = 0.03;
+// A cause that noise might just have made must save this share of the run.
+constexpr double kLeastIfUnsure = 0.03;
 // Peers are no yardstick if they are nearly idle, while this share of them does this many times
 // their work. That work cannot vanish; it can only be dealt out.
 constexpr double kLargeSet = 0.25;
 constexpr double kIdlePeers = 2.5;
 
-// So many causes can be believed to hide each other. Any other must save this share of its excess.
+// So many causes can be believed to hide each other, and the second number if they leave this share
+// of the run uneven all the same. Among more, a cause must save this share of its excess.
 constexpr ptrdiff_t kMostHidden = 5;
+constexpr ptrdiff_t kMostAmongRest = 3;
+constexpr double kLargeRest = 0.1;
 constexpr double kClear = 0.4;
+// Where such a rest is left, one that is not sure must also save this share of that.
+constexpr double kShareOfRest = 0.5;
 
 std::map<uint32_t, double> weights_of(const Cause& cause) {
   std::map<uint32_t, double> weights;
@@ -53,58 +63,73 @@ double saving_ns(Replay& replay, const Cause& cause) {
   return std::max(before_ns - after_ns, 0.0) + cause.finding.lost_ns;
 }
 
-// Each peer's share of what was taken away.
-double dealt_ns(const Cause& cause) {
-  double ns = 0;
-  for (const Removal& removal : cause.removals) {
-    const size_t each = removal.ns.size() / removal.planes.size();
-    for (size_t i = 0; i < removal.planes.size(); ++i) {
-      const auto own = std::span(removal.ns).subspan(i * each, each);
-      ns += removal.weights[i] * std::accumulate(own.begin(), own.end(), 0.0);
-    }
-  }
-  return ns / cause.peers;
-}
-
-bool is_worth_telling(const Replay& replay, const Finding& finding, double alone_ns) {
+bool is_worth_telling(const Replay& replay, const Cause& cause, double alone_ns) {
+  const Finding& finding = cause.finding;
   // The scheduler's counts are facts, and mean that the timings are not the program's own.
   if (finding.is_interference() &&
       finding.excess_ns * finding.touched_steps >= kNotableInterference * replay.series.recorded_ns)
     return true;
-  return alone_ns >= kLeastSaving * replay.series.recorded_ns;
+  return alone_ns >= (cause.sure ? kLeastSaving : kLeastIfUnsure) * replay.series.recorded_ns;
+}
+
+bool lasts(const Replay& replay, const Finding& finding) {
+  return finding.shape != When::Shape::kPeriodic &&
+         2 * finding.touched_steps > replay.counted_steps();
 }
 
 bool can_only_be_dealt(const Replay& replay, const Cause& cause) {
   const Finding& finding = cause.finding;
-  const size_t count = finding.ranks.size();
-  return cause.peers > 0 && count >= kLargeSet * cause.peers &&
-         finding.shape != When::Shape::kPeriodic &&
-         2 * finding.touched_steps > replay.series.saved_steps &&
+  return cause.peers > 0 && finding.ranks.size() >= kLargeSet * cause.peers &&
+         lasts(replay, finding) &&
          finding.work_ns + finding.excess_ns > kIdlePeers * finding.work_ns;
 }
 
-Finding priced(const Cause& cause, double saved_ns, double alone_ns, bool dealing) {
-  Finding finding = cause.finding;
-  finding.lost_ns = saved_ns;
-  finding.masked = alone_ns > 2 * saved_ns;
-  if (cause.peers == 0) return finding;
-  finding.shared_ns = std::max(saved_ns - dealt_ns(cause), 0.0);
-  if (dealing) finding.lost_ns = *finding.shared_ns;
-  return finding;
-}
+// Lists findings as they are priced.
+class Bill {
+ public:
+  explicit Bill(const Replay& replay) : replay_(replay) {}
 
-// Dealing work out evenly mends every lasting difference at once. Of the lighter ranks, only those
-// with more than an even share are to blame.
-void deal_too(const Finding& lighter, size_t peers, Finding& dealt) {
-  dealt.shared_ns = dealt.lost_ns += lighter.lost_ns;
-  std::vector<uint32_t> ranks;
-  std::ranges::set_union(dealt.ranks, lighter.ranks, std::back_inserter(ranks));
-  const double all_ns =
-      dealt.excess_ns * dealt.ranks.size() + lighter.excess_ns * lighter.ranks.size();
-  if (lighter.excess_ns < all_ns / peers) return;
-  dealt.excess_ns = all_ns / ranks.size();
-  dealt.ranks = std::move(ranks);
-}
+  void add(const Cause& cause, double saved_ns, double alone_ns) {
+    Finding finding = cause.finding;
+    finding.lost_ns = saved_ns;
+    if (finding
+            .is_interference())  // Whatever was joined to it, its steps cannot take less than none.
+      finding.lost_ns = std::min(saved_ns, finding.work_ns * finding.touched_steps);
+    finding.masked = alone_ns > 2 * saved_ns;
+    if (cause.peers == 0) return findings_.push_back(finding);
+    std::vector<double> by_rank(replay_.sample.ranks());
+    cause.add_by_rank(by_rank);
+    const double shared_ns = saved_ns - sum(by_rank) / cause.peers;
+    const bool of_ranks = finding.kind != Kind::kSlowGroup;
+    if (dealt_ && of_ranks && lasts(replay_, finding) &&
+        findings_[*dealt_].kind != Kind::kSlowGroup) {
+      // Dealing work out evenly mends every lasting difference at once.
+      Finding& dealt = findings_[*dealt_];
+      dealt.shared_ns = dealt.lost_ns = std::max(dealt.lost_ns + shared_ns, 0.0);
+      cause.add_by_rank(dealt_by_rank_);
+      return name_the_heavier(dealt_by_rank_, cause.peers, dealt);
+    }
+    finding.shared_ns = std::max(shared_ns, 0.0);
+    if (of_ranks) name_the_heavier(by_rank, cause.peers, finding);
+    if (!dealt_ && can_only_be_dealt(replay_, cause)) {
+      dealt_ = findings_.size();
+      dealt_by_rank_ = std::move(by_rank);
+    }
+    if (dealt_) finding.lost_ns = *finding.shared_ns;
+    if (!dealt_ || finding.lost_ns >= kLeastSaving * replay_.series.recorded_ns ||
+        dealt_ == findings_.size())
+      findings_.push_back(finding);
+  }
+
+  std::vector<Finding> findings() && { return std::move(findings_); }
+
+ private:
+  const Replay& replay_;
+  std::vector<Finding> findings_;
+  // Once work has been dealt out, the idle ranks are no yardstick for the later causes either.
+  std::optional<size_t> dealt_;
+  std::vector<double> dealt_by_rank_;
+};
 
 // Where imbalance grows between regrids, the ranks that suffer until the next one are no cause.
 void drop_teeth(Replay& replay, std::vector<Cause>& causes) {
@@ -120,16 +145,24 @@ void drop_teeth(Replay& replay, std::vector<Cause>& causes) {
 // A few causes may hide each other. Where many do, they are slices of a load that is uneven all
 // over, and is better told as that. Only those that matter in spite of the rest are causes then.
 void drop_slices(Replay& replay, std::vector<Cause>& causes) {
-  if (std::ranges::count_if(
-          causes, [](const Cause& of) { return !of.finding.is_interference(); }) <= kMostHidden)
-    return;
+  const auto count =
+      std::ranges::count_if(causes, [](const Cause& of) { return !of.finding.is_interference(); });
+  if (count <= kMostAmongRest) return;
+  const Levels levels(replay);
+  const double rest_ns =
+      replay.over_run([&](size_t plane) { return replay.paced_ns(plane) - levels.even_ns(plane); });
+  const bool large_rest = rest_ns > kLargeRest * replay.series.recorded_ns;
+  if (count <= kMostHidden && !large_rest) return;
+  const auto least_ns = [&](const Cause& of) {
+    if (count <= kMostHidden && of.sure) return 0.0;
+    return std::max({kClear * of.excess_ns, kLeastExcess * replay.series.recorded_ns,
+                     large_rest && !of.sure ? kShareOfRest * rest_ns : 0});
+  };
   for (const Cause& cause : causes) replay.put_back(cause);
   std::vector<Cause> kept;
   for (bool more = true; more;) {
     const auto clear = std::ranges::find_if(causes, [&](const Cause& of) {
-      return of.finding.is_interference() ||
-             saving_ns(replay, of) >=
-                 std::max(kClear * of.excess_ns, kLeastExcess * replay.series.recorded_ns);
+      return of.finding.is_interference() || saving_ns(replay, of) >= least_ns(of);
     });
     more = clear != causes.end();
     if (!more) break;
@@ -146,18 +179,21 @@ std::vector<Finding> price(Replay& replay, std::vector<Cause> causes) {
   drop_teeth(replay, causes);
   drop_slices(replay, causes);
   std::vector<std::pair<const Cause*, double>> waiting;  // With what each would save alone.
-  for (const Cause& cause : causes) {
-    replay.put_back(cause);
-    const double alone_ns = saving_ns(replay, cause);
-    if (!is_worth_telling(replay, cause.finding, alone_ns)) continue;
-    replay.take_again(cause);
-    waiting.emplace_back(&cause, alone_ns);
+  for (const Cause& cause : causes) waiting.emplace_back(&cause, 0);
+  // One that is put back may hide those that were judged before it.
+  for (size_t before = 0; std::exchange(before, waiting.size()) != waiting.size();) {
+    for (auto next = waiting.begin(); next != waiting.end();) {
+      auto& [cause, alone_ns] = *next;
+      replay.put_back(*cause);
+      alone_ns = saving_ns(replay, *cause);
+      const bool kept = is_worth_telling(replay, *cause, alone_ns);
+      if (kept) replay.take_again(*cause);
+      next = kept ? next + 1 : waiting.erase(next);
+    }
   }
   for (const auto& [cause, alone_ns] : waiting) replay.put_back(*cause);
 
-  std::vector<Finding> findings;
-  // Once work has been dealt out, the idle ranks are no yardstick for the later causes either.
-  std::optional<size_t> dealt;
+  Bill bill(replay);
   while (!waiting.empty()) {
     std::vector<double> savings;
     size_t best = 0;
@@ -167,20 +203,10 @@ std::vector<Finding> price(Replay& replay, std::vector<Cause> causes) {
       if (worth(i) > worth(best)) best = i;
     }
     replay.take_again(*waiting[best].first);
-
-    const Cause& cause = *waiting[best].first;
-    const Finding finding = priced(cause, savings[best], waiting[best].second,
-                                   dealt.has_value() || can_only_be_dealt(replay, cause));
-    if (dealt && cause.peers > 0 && finding.shape == When::Shape::kAlways &&
-        findings[*dealt].kind != Kind::kSlowGroup) {
-      deal_too(finding, cause.peers, findings[*dealt]);
-    } else {
-      findings.push_back(finding);
-    }
-    if (!dealt && can_only_be_dealt(replay, cause)) dealt = findings.size() - 1;
+    bill.add(*waiting[best].first, savings[best], waiting[best].second);
     waiting.erase(waiting.begin() + best);
   }
-  return findings;
+  return std::move(bill).findings();
 }
 
 }  // namespace laggard::analysis

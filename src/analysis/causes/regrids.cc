@@ -33,7 +33,7 @@ void find_regrid(const Series& series, Finding& finding) {
   for (size_t column = 0; column < series.regions.size(); ++column) {
     std::vector<uint32_t> runs;
     for (uint32_t i = 0; i < moments.size(); ++i) {
-      if (series.loads_of(i)[column].max_ns > 0) runs.push_back(i);
+      if (series.load_of(i, column).max_ns > 0) runs.push_back(i);
     }
     if (runs.size() < kLeastRegrids || 2 * runs.size() > moments.size()) continue;
     const auto period =

@@ -4,7 +4,7 @@
 
 #include <optional>
 
-#include "analysis/causes/finding.h"
+#include "analysis/common/finding.h"
 #include "analysis/common/series.h"
 
 namespace laggard::analysis {

@@ -20,6 +20,8 @@ using Kind = Finding::Kind;
 constexpr double kLeastLasting = 0.05;
 constexpr double kLeastWithShape = 0.05;
 constexpr double kLeastShapeless = 0.10;
+// Stalls in this share of the steps, and less than half of a large remainder, are just its peaks.
+constexpr double kOftenStalled = 0.3;
 // Of a large remainder, a lasting part of this share is told too.
 constexpr double kNotablePart = 0.1;
 // Ranks this far over the mean are overloaded, even if others follow close behind.
@@ -126,6 +128,11 @@ Remainder describe_remainder(const Replay& replay, std::optional<Finding> stalls
   const double even_ns = replay.over_run([&](size_t plane) { return levels.even_ns(plane); });
   const double uneven_ns = std::max(
       replay.over_run([&](size_t plane) { return replay.paced_ns(plane); }) - even_ns, 0.0);
+  const double run_ns = replay.series.recorded_ns;
+  const auto steps = static_cast<double>(replay.series.saved_steps);
+  if (stalls && stalls->ranks.empty() && stalls->touched_steps > kOftenStalled * steps &&
+      uneven_ns > std::max(2 * stalls->lost_ns, kLeastShapeless * run_ns))
+    stalls.reset();
   if (stalls) stalls->lost_ns = std::min(stalls->lost_ns, uneven_ns);
   const double stalled_ns = stalls ? stalls->lost_ns : 0;
   const double all_ns = uneven_ns - stalled_ns;
@@ -140,8 +147,6 @@ Remainder describe_remainder(const Replay& replay, std::optional<Finding> stalls
   // heaviest rank's work.
   if (replay.series.moments.back().by_clock)
     lasting_ns = std::clamp(levels.heaviest_ns(), lasting_ns, all_ns);
-  const double run_ns = replay.series.recorded_ns;
-  const auto steps = static_cast<double>(replay.series.saved_steps);
   Finding finding = {.usual_ns = even_ns / steps, .work_ns = even_ns / steps};
   replay.date({When::Shape::kAlways, all_but({}, replay.planes())}, finding);
 

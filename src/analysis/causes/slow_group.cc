@@ -4,6 +4,7 @@
 #include "analysis/causes/causes.h"
 #include "analysis/common/pattern.h"
 #include "analysis/common/statistics.h"
+#include "analysis/fit/course.h"
 
 namespace laggard::analysis {
 namespace {
@@ -15,6 +16,9 @@ constexpr double kLeastShareWaiting = 0.15;
 constexpr double kLeastShareOfPhase = 0.02;
 // Either group is ahead in some steps by chance. Scattered steps must have this share of a step.
 constexpr double kLeastBurst = 0.3;
+constexpr double kLeastNoiseOfLead = 0.01;  // As a share of a step.
+// A lead of so many times its changes from step to step is far beyond noise.
+constexpr double kSureDeviations = 5;
 constexpr size_t kPlanesForColumn = 16;
 
 // One group beside the others.
@@ -119,26 +123,28 @@ std::optional<Cause> take_slow_group(Replay& replay) {
   }
   if (slow == nullptr) return std::nullopt;
   const Race race(replay, *slow);
-  const std::optional<When> when =
-      find_when(replay.by_plane([&](size_t plane) { return race.lead_ns(plane); }),
-                replay.weights(), replay.steps());
   const double step_ns = replay.series.recorded_ns / replay.series.saved_steps;
-  if (!when ||
-      when->level < (when->shape == When::Shape::kScattered ? kLeastBurst : kLeastExcess) * step_ns)
+  const std::vector<double> leads =
+      replay.by_plane([&](size_t plane) { return race.lead_ns(plane) / step_ns; });
+  When when =
+      fit_course(replay, leads, white_noise(replay.planes(), kLeastNoiseOfLead), true, 1).when;
+  if (when.level < (when.shape == When::Shape::kScattered ? kLeastBurst : kLeastExcess))
     return std::nullopt;
+  when.level *= step_ns;
 
   Cause cause = {{.kind = Finding::Kind::kSlowGroup, .ranks = slow->ranks, .group = slow->name},
                  {{slow->ranks, {}}},
                  all_ranks,
-                 most_ns};
+                 most_ns,
+                 when.level > kSureDeviations * jitter(leads) * step_ns};
   Finding& finding = cause.finding;
-  replay.date(*when, cause.removals[0], finding);
+  replay.date(when, cause.removals[0], finding);
   const std::vector<double> levels =
       replay.by_plane([&](size_t plane) { return race.typical_ns(plane, std::nullopt, *slow); });
-  finding.column = race.column(*when);
-  finding.excess_ns = when->level;
+  finding.column = race.column(when);
+  finding.excess_ns = when.level;
   finding.work_ns = finding.usual_ns =
-      std::max(middle(pick(levels, when->members)) - when->level, 1.0);
+      std::max(middle(pick(levels, when.members)) - when.level, 1.0);
   std::vector<std::vector<double>> shares;
   for (size_t phase = 0; phase < replay.phase_count(); ++phase)
     shares.push_back(

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "analysis/causes/causes.h"
-#include "analysis/causes/suspects.h"
 #include "analysis/common/pattern.h"
 #include "analysis/common/statistics.h"
 
@@ -18,6 +17,10 @@ constexpr size_t kLeastPlanes = 8;
 // A long step takes this many times the usual, and this share of its excess is common to all ranks.
 constexpr double kLongStep = 2;
 constexpr double kCommonShare = 0.2;
+// Less will do if it is so many times their own usual time.
+constexpr double kFarLonger = 4;
+constexpr double kCommonShareIfFar = 0.07;
+constexpr double kLargeGroup = 0.3;  // As a share of the largest.
 // More long steps than this are part of what the program does, as output is.
 constexpr size_t kMostLongSteps = 2;
 // A slowdown adds this share of a step, and this many deviations.
@@ -44,6 +47,23 @@ double level_ns(const Replay& replay, size_t plane) {
 double common_wait_ns(const Replay& replay, size_t plane) {
   return std::clamp(replay.unpaced_ns(plane), 0.0,
                     least_slack_ns(replay.sample, plane, replay.groups, replay.phases));
+}
+
+// Whether even the quicker ranks of each large group had a part in what makes a step longer than a
+// usual one.
+bool is_long_for_all(const Replay& replay, size_t plane, size_t usual) {
+  const double longer_ns = step_ns(replay, plane) - step_ns(replay, usual);
+  size_t most_ranks = 0;
+  for (const Peers& peers : replay.groups) most_ranks = std::max(most_ranks, peers.ranks.size());
+  return std::ranges::all_of(replay.groups, [&](const Peers& peers) {
+    const auto common_ns = [&](size_t of) {
+      return replay.yardstick_ns(of, std::nullopt, peers) + common_wait_ns(replay, of);
+    };
+    const double share =
+        common_ns(plane) > kFarLonger * common_ns(usual) ? kCommonShareIfFar : kCommonShare;
+    return peers.ranks.size() < kLargeGroup * most_ranks ||
+           common_ns(plane) - common_ns(usual) >= share * longer_ns;
+  });
 }
 
 bool is_known(std::span<const Cause> known, uint32_t plane) {
@@ -111,21 +131,17 @@ std::optional<Finding> find_slowdown(const Replay& replay, const std::vector<dou
 std::vector<Finding> take_long_steps(Replay& replay, std::span<const Cause> known) {
   const std::vector<double> steps =
       replay.by_plane([&](size_t plane) { return step_ns(replay, plane); });
-  if (steps.size() < kLeastPlanes || jitter(steps) > kRegular * median(steps)) return {};
+  if (steps.size() < kLeastPlanes) return {};
+  std::vector<double> changes;
+  for (size_t i = 1; i < steps.size(); ++i) changes.push_back(std::abs(steps[i] - steps[i - 1]));
+  if (median(changes) > kRegular * median(steps)) return {};
   const std::vector<double> usual = despiked(steps, kReachOfSpikes);
-  const auto common_ns = [&](size_t plane) {
-    double ns = 0;
-    for (const Peers& peers : replay.groups)
-      ns = std::max(ns, yardstick_ns(replay, plane, std::nullopt, peers));
-    return ns + common_wait_ns(replay, plane);
-  };
   std::vector<std::pair<uint32_t, uint32_t>> found;  // Each with a usual plane nearby.
   for (uint32_t plane = 0; plane < steps.size(); ++plane) {
     if (steps[plane] < kLongStep * usual[plane] || is_known(known, plane)) continue;
     const auto from = steps.begin() + (plane - std::min<size_t>(plane, 2 * kReachOfSpikes));
     const uint32_t other = std::find(from, steps.end(), usual[plane]) - steps.begin();
-    if (common_ns(plane) - common_ns(other) < kCommonShare * (steps[plane] - usual[plane]))
-      continue;
+    if (!is_long_for_all(replay, plane, other)) continue;
     found.emplace_back(plane, other);
     if (found.size() > kMostLongSteps ||
         replay.weights()[plane] > kMostLongSteps * replay.moment(plane).steps.count)

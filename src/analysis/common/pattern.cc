@@ -7,6 +7,8 @@
 #include <tuple>
 #include <utility>
 
+#include "model/range.h"
+
 namespace laggard::analysis {
 namespace {
 
@@ -52,6 +54,30 @@ uint64_t usual_distance(const Pattern& scattered, std::span<const uint64_t> numb
   }
   if (counts.empty()) return 0;
   return std::ranges::max_element(counts, {}, [](const auto& of) { return of.second; })->first;
+}
+
+// The places of consecutive numbers.
+std::vector<Range<size_t>> runs_of(std::span<const uint64_t> numbers) {
+  std::vector<Range<size_t>> runs;
+  for (size_t i = 0; i < numbers.size(); ++i) {
+    if (i == 0 || numbers[i] != numbers[i - 1] + 1) runs.push_back({i, 0});
+    ++runs.back().count;
+  }
+  return runs;
+}
+
+// The sum of the evidence at each place in a period.
+std::vector<double> folded(std::span<const double> evidence, std::span<const uint64_t> numbers,
+                           std::span<const Range<size_t>> runs, uint64_t period) {
+  std::vector<double> sums(period);
+  for (const Range<size_t> run : runs) {
+    for (size_t i = run.first, place = numbers[i] % period; i < run.end(); place = 0) {
+      const size_t count = std::min<size_t>(period - place, run.end() - i);
+      for (size_t k = 0; k < count; ++k) sums[place + k] += evidence[i + k];
+      i += count;
+    }
+  }
+  return sums;
 }
 
 }  // namespace
@@ -104,25 +130,43 @@ Pattern best_periodic(std::span<const double> evidence, std::span<const uint64_t
   std::vector<uint64_t> periods(kLongestPeriodTried - 1);
   std::iota(periods.begin(), periods.end(), 2);
   periods.push_back(usual_distance(scattered, numbers));
-  const auto classes_for = [&](uint32_t period) {
-    std::vector<uint32_t> classes(numbers.size());
-    for (size_t i = 0; i < numbers.size(); ++i) {
-      const bool follows = i > 0 && numbers[i] == numbers[i - 1] + 1 && classes[i - 1] + 1 < period;
-      classes[i] = follows ? classes[i - 1] + 1 : numbers[i] % period;
-    }
-    return classes;
-  };
-  Pattern best;
+  const std::vector<Range<size_t>> runs = runs_of(numbers);
+  std::multimap<double, std::pair<uint64_t, std::vector<bool>>, std::greater<>> by_score;
+  // A short period is folded from the sums of its double, so the long ones go first.
+  std::map<uint64_t, std::vector<double>> sums;
+  std::ranges::sort(periods, std::greater{});
   for (const uint64_t period : periods) {
     if (period < 2 || period > (numbers.back() - numbers.front()) / (kLeastRepeats - 1)) continue;
-    Pattern pattern = best_classes(evidence, classes_for(period), Pattern::Shape::kPeriodic);
-    pattern.period = period;
-    pattern.score -= std::log(period);
-    if (pattern.score <= best.score) continue;
-    const uint64_t span = numbers[pattern.members.back()] - numbers[pattern.members.front()];
-    if (span >= (kLeastRepeats - 1) * period) best = std::move(pattern);
+    std::vector<double>& own = sums[period];
+    if (const auto twice = sums.find(2 * period); twice != sums.end()) {
+      own.resize(period);
+      for (size_t i = 0; i < period; ++i) own[i] = twice->second[i] + twice->second[period + i];
+    } else {
+      own = folded(evidence, numbers, runs, period);
+    }
+    Chosen chosen = choose_classes(own);
+    by_score.emplace(chosen.score - std::log(period), std::pair(period, std::move(chosen.classes)));
   }
-  return best;
+  for (const auto& [score, choice] : by_score) {
+    if (score <= 0) break;
+    const auto& [period, classes] = choice;
+    std::vector<uint32_t> members;
+    for (const Range<size_t> run : runs) {
+      for (size_t i = run.first, place = numbers[i] % period; i < run.end(); ++i) {
+        if (classes[place]) members.push_back(i);
+        place = place + 1 < period ? place + 1 : 0;
+      }
+    }
+    if (numbers[members.back()] - numbers[members.front()] >= (kLeastRepeats - 1) * period)
+      return {Pattern::Shape::kPeriodic, std::move(members), period, score};
+  }
+  return {};
+}
+
+double cost_of(const Pattern& pattern, std::span<const double> evidence) {
+  double held = 0;
+  for (const uint32_t i : pattern.members) held += evidence[i];
+  return held - pattern.score;
 }
 
 Pattern best_of(std::vector<Pattern> patterns) {

@@ -30,6 +30,9 @@ Pattern best_classes(std::span<const double> evidence, std::span<const uint32_t>
 Pattern best_periodic(std::span<const double> evidence, std::span<const uint64_t> numbers,
                       const Pattern& scattered);
 
+// What naming a pattern that was fitted to this evidence cost.
+double cost_of(const Pattern& pattern, std::span<const double> evidence);
+
 // The first of those with the highest score.
 Pattern best_of(std::vector<Pattern> patterns);
 

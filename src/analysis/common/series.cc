@@ -17,7 +17,8 @@ constexpr size_t kMostUnreadable = 16;
 struct Piece {
   std::optional<std::string> complaint;
   std::vector<Moment> moments;
-  std::vector<Load> loads;
+  std::vector<RoughLoad> loads;
+  std::vector<Load> sums;
 };
 
 uint32_t running_ranks(const query::Trace& trace, uint64_t step) {
@@ -64,6 +65,8 @@ Piece piece_of(const query::Trace& trace, size_t index, const Summary& summary, 
   const bool by_step = summary.steps.planes() > 0;
   const size_t columns = trace.regions().size();
   Piece piece;
+  piece.sums.resize(columns);
+  std::vector<Load> loads(columns);
   uint32_t step_row = 0;
   for (uint32_t row = 0; row < block.shape.windows.size(); ++row) {
     const StepRange window = block.shape.windows[row];
@@ -79,8 +82,11 @@ Piece piece_of(const query::Trace& trace, size_t index, const Summary& summary, 
       moment.by_clock = block.cut() == query::Cut::kClock;
       for (const query::StepTime& time : std::span(block.times).subspan(step_row, length))
         moment.wall_ns += has_real_clock(trace) ? time.wall_ns : 0;
-      piece.loads.resize(piece.loads.size() + columns);
-      measure(trace, finest_tallies(summary), moment, std::span(piece.loads).last(columns));
+      measure(trace, finest_tallies(summary), moment, loads);
+      for (size_t column = 0; column < columns; ++column) {
+        piece.loads.emplace_back(loads[column]);
+        piece.sums[column] += loads[column];
+      }
     }
   }
   return piece;
@@ -119,8 +125,9 @@ void Series::add_up() {
     wall_ns += moments[i].wall_ns;
     recorded_ns += moments[i].recorded_ns;
     work += moments[i].work;
-    for (size_t column = 0; column < regions.size(); ++column)
-      regions[column] += loads_of(i)[column];
+  }
+  for (const auto& [block, sums] : block_loads) {
+    for (size_t column = 0; column < sums.size(); ++column) regions[column] += sums[column];
   }
 }
 
@@ -140,12 +147,13 @@ Series read_series(const query::Trace& trace, StepRange steps,
           visit(blocks.first + i, summary);
           return piece_of(trace, blocks.first + i, summary, series.steps);
         } catch (const Error& error) {
-          return Piece{error.what(), {}, {}};
+          return Piece{error.what(), {}, {}, {}};
         }
       },
       [&](size_t i, const Piece& piece) {
         series.moments.insert(series.moments.end(), piece.moments.begin(), piece.moments.end());
         series.loads.insert(series.loads.end(), piece.loads.begin(), piece.loads.end());
+        series.block_loads.emplace(blocks.first + i, piece.sums);
         if (!piece.complaint) return;
         if (series.unreadable.size() == kMostUnreadable) throw Error("{}", *piece.complaint);
         series.unreadable.push_back({trace.block(blocks.first + i).steps(), *piece.complaint});

@@ -5,6 +5,7 @@
 #include <array>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <optional>
 #include <span>
 #include <vector>
@@ -36,11 +37,25 @@ struct Moment {
   std::span<const RankValue> slowest() const { return {entries.data(), listed}; }
 };
 
+// A Load to seven digits, in half the room.
+struct RoughLoad {
+  RoughLoad() = default;
+  explicit RoughLoad(const Load& load)
+      : mean_ns(static_cast<float>(load.mean_ns)),
+        imbalance_ns(static_cast<float>(load.imbalance_ns())) {}
+
+  Load load() const { return {static_cast<double>(mean_ns) + imbalance_ns, mean_ns}; }
+
+  float mean_ns = 0;
+  float imbalance_ns = 0;
+};
+
 struct Series {
   StepRange steps;  // Whole windows, gaps included.
   uint64_t saved_steps = 0;
   std::vector<Moment> moments;
-  std::vector<Load> loads;  // By moment, then by column.
+  std::vector<RoughLoad> loads;                       // By moment, then by column.
+  std::map<uint32_t, std::vector<Load>> block_loads;  // Their exact sums, by column.
   std::vector<Unreadable> unreadable;
   // Sums over all moments.
   double wall_ns = 0;
@@ -48,8 +63,8 @@ struct Series {
   Load work;
   std::vector<Load> regions;  // By column.
 
-  std::span<const Load> loads_of(size_t moment) const {
-    return std::span(loads).subspan(moment * regions.size(), regions.size());
+  Load load_of(size_t moment, size_t column) const {
+    return loads[moment * regions.size() + column].load();
   }
   void add_up();
 };

@@ -13,6 +13,13 @@
 
 namespace laggard::analysis {
 
+// Normal values' standard deviation, over their median distance from the centre.
+inline constexpr double kDeviationsPerMedian = 1.4826;
+
+inline double sum(std::span<const double> values) {
+  return std::accumulate(values.begin(), values.end(), 0.0);
+}
+
 // Zero for no values, as are the others.
 template <typename Values>
 double median(const Values& values) {
@@ -47,7 +54,6 @@ double middle(std::vector<Value> values) {
 // The standard deviation that normal values would have, judged without the outliers.
 template <typename Value>
 double spread(std::vector<Value> values) {
-  constexpr double kDeviationsPerMedian = 1.4826;
   const auto centre = static_cast<Value>(middle(values));
   for (Value& value : values) value = std::abs(value - centre);
   return kDeviationsPerMedian * median(values);
@@ -71,10 +77,10 @@ inline double jitter(std::span<const double> series) {
   return spread(std::move(changes)) / std::numbers::sqrt2;
 }
 
-// For each place, the quantile of the lines' values there. It sorts many places at once, which is
+// For each place, the median of the lines' values there. It sorts many places at once, which is
 // several times quicker than selecting in each.
-inline std::vector<double> quantiles_across(std::vector<std::vector<float>>& lines, double share) {
-  const auto wanted = static_cast<size_t>(std::lround(share * (lines.size() - 1)));
+inline std::vector<float> medians_across(std::vector<std::vector<float>>& lines) {
+  const size_t wanted = lines.size() / 2;
   for (size_t low = 0; low <= wanted; ++low) {
     for (size_t other = low + 1; other < lines.size(); ++other) {
       float* a = lines[low].data();
@@ -86,7 +92,7 @@ inline std::vector<double> quantiles_across(std::vector<std::vector<float>>& lin
       }
     }
   }
-  return {lines[wanted].begin(), lines[wanted].end()};
+  return lines[wanted];
 }
 
 // At most `most` of the values, in order, from all over and at no fixed stride.

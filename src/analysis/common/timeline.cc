@@ -69,7 +69,7 @@ Timeline draw_up_timeline(const query::Trace& trace, const Series& series) {
       bar.work += moment.work;
       bar.worst_over_mean = std::max(bar.worst_over_mean, over_mean(series, moment));
       for (size_t column = 0; column < bar.regions.size(); ++column)
-        bar.regions[column] += series.loads_of(next)[column];
+        bar.regions[column] += series.load_of(next, column);
     }
     first = end;
   }

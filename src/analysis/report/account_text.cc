@@ -119,6 +119,7 @@ std::vector<AccountPart> parts_of(const Report& report) {
            of.turns_ns + of.doubtful_ns},
           {"communication", doubtful ? "communication or turns too short to see" : "communication",
            of.communication_ns, of.communication_ns - of.doubtful_ns, of.communication_ns},
+          {"held", "waiting for a process that could not run", of.held_ns, of.held_ns, of.held_ns},
           {"untimed", "outside any region", of.untimed_ns, of.untimed_ns, of.untimed_ns}};
 }
 

@@ -122,7 +122,7 @@ TEST(Causes, PhasesThatCancelAreTurnsAndEachIsNamed) {
   const Account& account = answer.report.account;
   EXPECT_NEAR(account.turns_ns / kSteps, 60 * kMs, 3 * kMs);
   EXPECT_NEAR(account.work_ns + account.imbalance_ns + account.turns_ns + account.communication_ns +
-                  account.untimed_ns,
+                  account.held_ns + account.untimed_ns,
               answer.report.series.wall_ns, 1);
 }
 
@@ -280,6 +280,89 @@ TEST(Causes, TicksShorterThanAStepBlameOnlyTheSlowRank) {
   EXPECT_NEAR(answer.saved_ms_a_step(), 6.3, 0.5);
 }
 
+TEST(Causes, AStopInsideAWaitIsNoTurnAndLeavesAnOverloadWhole) {
+  const auto stopped = [](size_t tick) { return tick >= 64 && tick < 256; };
+  const auto work = [&](size_t tick, uint32_t rank) {
+    return stopped(tick) ? 0 : rank == 2 ? 9.5 : 6;
+  };
+  const auto in_call = [&](RankRange ranks) {
+    return
+        [=](size_t tick, uint32_t rank) { return stopped(tick) && ranks.contains(rank) ? 9.5 : 0; };
+  };
+  const Program program = Program(8, 400)
+                              .add({"work"}, work)
+                              .add({"send", RegionKind::kWait}, in_call({5, 1}))
+                              .barrier();
+  std::vector<Interference> stop;
+  for (const uint64_t first : {64, 128, 192})
+    stop.push_back({{{5, 1}}, {first, 64}, 0, 640'000'000});
+  const Answer answer(
+      program.trace(program.builder({}), {.tick_ns = 10'000'000, .interference = stop}));
+  ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kStopped, Kind::kOverloaded));
+  EXPECT_THAT(answer.text(1), HasSubstr("throughout"));
+  EXPECT_NEAR(answer.report.findings[1].lost_ns, 0.7e9, 0.07e9);
+  EXPECT_NEAR(answer.report.account.held_ns, 1.85e9, 0.1e9);
+  EXPECT_THAT(headline(answer.report), Not(HasSubstr("turns")));
+}
+
+TEST(Causes, RanksUnderTheMeanAreNotBlamedWhereWorkCanOnlyBeDealtOut) {
+  const auto tasks = [](size_t step, uint32_t rank) {
+    constexpr double kLoads[] = {0, 50, 110, 37, 0, 125, 0, 175};
+    return 2 + kLoads[rank] * step / kSteps;
+  };
+  const Answer answer(Program(8).add({"tasks"}, tasks).trace());
+  ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kDrift));
+  EXPECT_THAT(answer.report.findings[0].ranks, ElementsAre(2, 5, 7));
+  EXPECT_NEAR(answer.report.findings[0].lost_ns / answer.report.series.work.imbalance_ns(), 1,
+              0.05);
+}
+
+TEST(Causes, NoiseThatComesInSpellsBlamesNobodyAndHidesNoHost) {
+  std::mt19937 random;
+  std::vector<std::vector<bool>> slowed(128);
+  for (std::vector<bool>& steps : slowed) {
+    steps.push_back(random() % 2 == 0);
+    while (steps.size() < kSteps) steps.push_back(steps.back() != (random() % 40 == 0));
+  }
+  const auto blamed = [&](double host_ms) {
+    const auto solve = [&](size_t step, uint32_t rank) {
+      return (slowed[rank][step] ? 120 : 100) + (rank / 8 == 3 && step >= 50 ? host_ms : 0);
+    };
+    std::vector<Finding> findings =
+        Answer(Program(128).add({"solve"}, solve).barrier().trace()).report.findings;
+    std::erase_if(findings, [](const Finding& of) { return of.kind >= Kind::kLastingDifferences; });
+    return findings;
+  };
+  EXPECT_THAT(blamed(0), IsEmpty());
+  const std::vector<Finding> host = blamed(25);
+  ASSERT_EQ(host.size(), 1U);
+  EXPECT_EQ(host[0].kind, Kind::kSlowHost);
+  EXPECT_EQ(host[0].steps, (StepRange{50, kSteps - 50}));
+}
+
+TEST(Causes, TwoThatShareRanksAndARegionKeepTheirOwnRanksAndTimes) {
+  const auto solve = [](size_t step, uint32_t rank) {
+    return 100 * (rank % 8 == 2 ? 1.35 : 1) * (rank / 8 == 4 ? 1 + 0.5 * step / kSteps : 1);
+  };
+  Answer answer(Program(128).add({"solve"}, solve).barrier().trace());
+  std::ranges::sort(answer.report.findings, {}, &Finding::kind);
+  ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kOverloaded, Kind::kDrift));
+  EXPECT_EQ(answer.report.findings[0].ranks.size(), 16U);
+  EXPECT_THAT(answer.text(1), HasSubstr("host4 (ranks 32-39) got steadily slower"));
+}
+
+TEST(Causes, ASlowLinkIsFoundThoughALargerCauseHidesItLater) {
+  const auto solve = [](size_t step, uint32_t rank) {
+    return rank == 20 && step >= 60 ? 190 : 100;
+  };
+  const Answer answer(Program(64)
+                          .add({"solve"}, solve)
+                          .add({"halo", RegionKind::kWait}, some({40, 8}, 30, 2))
+                          .barrier()
+                          .trace());
+  EXPECT_THAT(answer.kinds(), ElementsAre(Kind::kOverloaded, Kind::kSlowCommunication));
+}
+
 TEST(Causes, TiesBlameNobody) {
   std::mt19937 random;
   Grid grid(kSteps, 1, {0, 64});
@@ -318,7 +401,7 @@ TEST(Causes, PlantedOnesAreNamedAndPricedAndTheInnocentAreNotBlamed) {
     EXPECT_TRUE(!run.causes().empty() || marks.false_findings == 0) << seed;
   }
   EXPECT_GT(all.causes, 50);
-  EXPECT_GE(all.priced, 0.85 * all.causes);
+  EXPECT_GE(all.priced, 0.93 * all.causes);
 }
 
 }  // namespace

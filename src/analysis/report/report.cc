@@ -10,6 +10,10 @@
 namespace laggard::analysis {
 namespace {
 
+constexpr size_t kMostSlowGroups = 2;
+// Reading a region's list takes as long as searching so many values for stalls.
+constexpr double kValuesLikeList = 100;
+
 std::vector<size_t> costliest_columns(const query::Trace& trace, const Series& series) {
   std::vector<size_t> columns;
   for (size_t column = 0; column < series.regions.size(); ++column) {
@@ -36,14 +40,31 @@ void insert_by_cost(std::vector<Finding>& findings, std::span<const Finding> mor
   }
 }
 
+// Ticks show regions poorly, so what is left of an overloaded rank is the same overload.
+void fold_into(std::vector<Finding>& findings, std::vector<Finding>& rest) {
+  std::erase_if(rest, [&](const Finding& left) {
+    const auto same = std::ranges::find_if(findings, [&](const Finding& of) {
+      return of.kind == Finding::Kind::kOverloaded && of.ranks == left.ranks;
+    });
+    if (same == findings.end()) return false;
+    same->lost_ns += left.lost_ns;
+    if (same->shared_ns) *same->shared_ns += left.lost_ns;
+    return true;
+  });
+}
+
 void explain(Report& report, Replay& replay) {
   std::vector<Cause> causes = take_interference(replay);
+  for (const Cause& cause : causes) book_held(cause, report.account);
   const std::vector<Finding> long_steps = take_long_steps(replay, causes);
   const size_t interferences = causes.size();
-  const size_t reach = replay.sample.whole() ? reach_of_steps(report.series) : 0;
+  const size_t reach = replay.sample.whole() ? reach_of_steps(report.series, replay.weights()) : 0;
   if (reach > 0) replay.blur_ticks(reach);
   take_slow_ranks(replay, causes);
-  if (std::optional<Cause> group = take_slow_group(replay)) causes.push_back(std::move(*group));
+  for (size_t turn = 0; turn < std::min(replay.groups.size(), kMostSlowGroups); ++turn) {
+    if (std::optional<Cause> group = take_slow_group(replay)) causes.push_back(std::move(*group));
+  }
+  join_causes(replay, causes);
   const std::vector<Finding> slowdowns =
       find_slowdowns(replay, std::span(causes).first(interferences));
 
@@ -51,9 +72,10 @@ void explain(Report& report, Replay& replay) {
   insert_by_cost(report.findings, long_steps);
   insert_by_cost(report.findings, slowdowns);
   // In ticks that short, a stall is the program's own rhythm.
-  const Remainder remainder = describe_remainder(
+  Remainder remainder = describe_remainder(
       replay, reach > 0 ? std::nullopt
                         : price_stalls(report.series, report.stragglers.episodes, report.findings));
+  if (report.series.moments.back().by_clock) fold_into(report.findings, remainder.findings);
   insert_by_cost(report.findings, remainder.findings);
   report.unexplained_ns = remainder.unexplained_ns;
   for (Finding& finding : report.findings) find_regrid(report.series, finding);
@@ -66,7 +88,7 @@ void decode_and_explain(Report& report, const Effort& effort) {
   report.decoded_moments = sample.planes();
   if (report.series.work.max_ns == 0) return;
 
-  const std::vector<Peers> groups = find_peers(trace, sample, report.group);
+  const std::vector<Peers> groups = find_peers(trace, report.series, sample, report.group);
   stand_in_for_finished(trace, report.series, groups, sample);
   const Peers& largest_group =
       *std::ranges::max_element(groups, {}, [](const Peers& of) { return of.ranks.size(); });
@@ -91,7 +113,9 @@ Report::Report(const query::Trace& trace, const query::Selection& selection, con
     ++rank_count;
     cores += trace.threads_of(rank);
   }
-  StragglerSearch search(trace, selection);
+  StragglerSearch search(trace, selection,
+                         kUsualSearchValues * trace.ranks() / (trace.ranks() + kValuesLikeList),
+                         Leads::kIgnored);
   series = read_series(trace, selection.steps,
                        [&](size_t block, const Summary& summary) { search.add(block, summary); });
   stragglers = std::move(search).finish();

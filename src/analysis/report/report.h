@@ -10,8 +10,8 @@
 
 #include "analysis/causes/account.h"
 #include "analysis/causes/culprits.h"
-#include "analysis/causes/finding.h"
 #include "analysis/common/document.h"
+#include "analysis/common/finding.h"
 #include "analysis/common/series.h"
 #include "analysis/common/timeline.h"
 #include "analysis/stalls/stragglers.h"

@@ -1,6 +1,9 @@
 #include "analysis/sample/absorption.h"
 
 #include <algorithm>
+#include <bitset>
+#include <tuple>
+#include <utility>
 
 #include "analysis/common/statistics.h"
 
@@ -10,6 +13,15 @@ namespace {
 constexpr size_t kRanksCompared = 64;
 constexpr size_t kPlanesCompared = 48;
 constexpr size_t kMostSweeps = 20;
+// How much a group's mean counts, beside one rank's distance from it.
+constexpr double kWeightOfGroup = 0.3;
+// In the logarithm of the sums' squares.
+constexpr double kCostOfReturn = 0.05;
+constexpr double kLeastSquares = 1e-6;
+constexpr size_t kLongestRun = 4;
+constexpr size_t kMostMovedInRuns = 48;
+// A group runs a region that has this share of its work.
+constexpr double kLeastShareOfWork = 0.02;
 
 // A few ranks of each group, and the slowest of each column, since those show most.
 std::vector<std::vector<uint32_t>> ranks_to_compare(const Sample& sample, size_t plane,
@@ -26,7 +38,7 @@ std::vector<std::vector<uint32_t>> ranks_to_compare(const Sample& sample, size_t
   return all;
 }
 
-// By column: how far ranks lie from their peers. Every plane has the same weight.
+// By column: how far ranks lie from all others. Every plane has the same weight.
 std::vector<std::vector<double>> deviations(const Sample& sample, std::span<const uint32_t> planes,
                                             const std::vector<Peers>& groups,
                                             const Phases& phases) {
@@ -39,11 +51,14 @@ std::vector<std::vector<double>> deviations(const Sample& sample, std::span<cons
     const size_t first = all[0].size();
     double squares = 1;
     for (size_t column = 0; column < all.size(); ++column) {
+      std::vector<double> centres;
       for (const std::vector<uint32_t>& peers : ranks[i]) {
         const std::vector<float> values = gather(sample.line(planes[i], column), peers);
-        const double centre = mean(values);
+        const double centre = centres.emplace_back(mean(values));
         for (const float ns : values) squares += std::pow(all[column].emplace_back(ns - centre), 2);
       }
+      for (const double centre : centres)
+        all[column].push_back(kWeightOfGroup * (centre - mean(centres)));
     }
     for (std::vector<double>& line : all) {
       for (double& ns : std::span(line).subspan(first)) ns /= std::sqrt(squares);
@@ -52,31 +67,115 @@ std::vector<std::vector<double>> deviations(const Sample& sample, std::span<cons
   return all;
 }
 
+// Places columns before waits, so that each wait's sum is as even as can be.
+class Matcher {
+ public:
+  Matcher(const std::vector<std::vector<double>>& lines, const Phases& phases, const Order& order)
+      : order_(order), count_(phases.columns[0].size()), waits_(phases.slack.size()) {
+    std::vector<size_t> columns = phases.columns[0];
+    columns.insert(columns.end(), phases.slack.begin(), phases.slack.end());
+    products_.assign(columns.size(), std::vector<double>(columns.size()));
+    for_each_plane(columns.size(), [&](size_t i) {
+      for (size_t k = 0; k < columns.size(); ++k)
+        products_[i][k] = std::inner_product(lines[columns[i]].begin(), lines[columns[i]].end(),
+                                             lines[columns[k]].begin(), 0.0);
+    });
+  }
+
+  double misfit(const Assignment& waits) const {
+    double squares = 0;
+    for (size_t wait = 0; wait < waits_; ++wait) squares += products_[count_ + wait][count_ + wait];
+    for (size_t i = 0; i < count_; ++i) {
+      squares += products_[i][i] + 2 * products_[i][count_ + waits[i]];
+      for (size_t k = 0; k < i; ++k) squares += waits[k] == waits[i] ? 2 * products_[i][k] : 0;
+    }
+    return std::log(std::max(squares, 0.0) + kLeastSquares) + kCostOfReturn * order_.returns(waits);
+  }
+
+  // Each column in turn goes where it adds least to the squares of the sums.
+  Assignment one_by_one() const {
+    Assignment waits(count_, waits_);
+    for (size_t sweep = 0; sweep < kMostSweeps; ++sweep) {
+      for (size_t i = 0; i < count_; ++i) {
+        std::vector<double> added(products_[i].begin() + count_, products_[i].end());
+        for (size_t k = 0; k < count_; ++k) {
+          if (k != i && waits[k] < waits_) added[waits[k]] += products_[i][k];
+        }
+        waits[i] = std::ranges::min_element(added) - added.begin();
+      }
+    }
+    return waits;
+  }
+
+  // An equal run of columns for each wait.
+  Assignment in_order() const {
+    Assignment waits;
+    for (size_t i = 0; i < count_; ++i) waits.push_back(i * waits_ / count_);
+    return waits;
+  }
+
+  // Moves short runs of columns while that helps.
+  Assignment improved(Assignment best) const {
+    double least = misfit(best);
+    for (bool moved = count_ <= kMostMovedInRuns; std::exchange(moved, false);) {
+      const Assignment from = best;
+      for (size_t first = 0; first < count_; ++first) {
+        for (uint32_t wait = 0; wait < waits_; ++wait) {
+          Assignment tried = from;
+          for (size_t i = first; i < std::min(first + kLongestRun, count_); ++i) {
+            tried[i] = wait;
+            if (const double found = misfit(tried); found < least)
+              std::tie(least, best, moved) = std::tuple(found, tried, true);
+          }
+        }
+      }
+    }
+    return best;
+  }
+
+ private:
+  const Order& order_;
+  size_t count_;
+  size_t waits_;
+  std::vector<std::vector<double>> products_;  // Of the columns and then the waits.
+};
+
 }  // namespace
 
-std::vector<uint32_t> match_to_waits(const Sample& sample, std::span<const uint32_t> planes,
-                                     const std::vector<Peers>& groups, const Phases& phases) {
-  const auto lines = deviations(sample, thinned(planes, kPlanesCompared), groups, phases);
-  const std::vector<size_t>& columns = phases.columns[0];
-  std::vector<std::vector<double>> products(columns.size(), std::vector<double>(lines.size()));
-  for_each_plane(columns.size(), [&](size_t i) {
-    for (size_t other = 0; other < lines.size(); ++other)
-      products[i][other] = std::inner_product(lines[other].begin(), lines[other].end(),
-                                              lines[columns[i]].begin(), 0.0);
-  });
-  // Each column in turn goes where it adds least to the squares of the sums.
-  std::vector<uint32_t> waits(columns.size(), phases.slack.size());
-  for (size_t sweep = 0; sweep < kMostSweeps; ++sweep) {
-    for (size_t i = 0; i < columns.size(); ++i) {
-      std::vector<double> added;
-      for (const size_t wait : phases.slack) added.push_back(products[i][wait]);
-      for (size_t k = 0; k < columns.size(); ++k) {
-        if (k != i && waits[k] < added.size()) added[waits[k]] += products[i][columns[k]];
-      }
-      waits[i] = std::ranges::min_element(added) - added.begin();
+Order::Order(const Sample& sample, const std::vector<Peers>& groups,
+             std::span<const size_t> columns) {
+  for (const Peers& peers : groups) {
+    std::vector<double> ns;
+    for (const size_t column : columns)
+      ns.push_back(mean(gather(sample.line(sample.planes() / 2, column), peers.few)));
+    std::vector<uint32_t>& own = places_.emplace_back();
+    for (uint32_t i = 0; i < ns.size(); ++i) {
+      if (groups.size() == 1 || ns[i] > kLeastShareOfWork * sum(ns)) own.push_back(i);
     }
   }
-  return waits;
+}
+
+size_t Order::returns(const Assignment& phases) const {
+  size_t count = 0;
+  for (const std::vector<uint32_t>& own : places_) {
+    std::bitset<64> seen;
+    for (size_t i = 0; i < own.size(); ++i) {
+      const size_t phase = phases[own[i]] % seen.size();
+      count += seen[phase] && phases[own[i - 1]] != phases[own[i]] ? 1 : 0;
+      seen.set(phase);
+    }
+  }
+  return count;
+}
+
+Assignment match_to_waits(const Sample& sample, std::span<const uint32_t> planes,
+                          const std::vector<Peers>& groups, const Phases& phases,
+                          const Order& order) {
+  const Matcher matcher(deviations(sample, thinned(planes, kPlanesCompared), groups, phases),
+                        phases, order);
+  return std::ranges::min(
+      {matcher.improved(matcher.one_by_one()), matcher.improved(matcher.in_order())}, {},
+      [&](const Assignment& of) { return matcher.misfit(of); });
 }
 
 }  // namespace laggard::analysis

@@ -27,7 +27,23 @@ constexpr float kDistanceOfTime = 0.03F;
 constexpr double kNoiseDistances = 1.5;
 // Besides its columns, a plane needs room for its phases' sums and what is taken from them.
 constexpr size_t kWorkingColumns = 2;
+constexpr size_t kMostLoadsCompared = 7'000'000;  // Eight bytes each.
 constexpr size_t kMomentsAtOnce = 2048;
+
+// The largest regions, as many as there is room for.
+std::vector<size_t> telling_columns(const Series& series) {
+  std::vector<size_t> columns;
+  for (size_t column = 0; column < series.regions.size(); ++column) {
+    if (series.regions[column].max_ns >= kLeastShareOfRun * series.recorded_ns)
+      columns.push_back(column);
+  }
+  const size_t most = std::max<size_t>(kMostLoadsCompared / series.moments.size(), 1);
+  if (columns.size() <= most) return columns;
+  std::ranges::stable_sort(columns, std::greater{},
+                           [&](size_t of) { return series.regions[of].imbalance_ns(); });
+  columns.resize(most);
+  return columns;
+}
 
 class Chooser {
  public:
@@ -35,14 +51,14 @@ class Chooser {
       : series_(series),
         distances_(series.moments.size(), std::numeric_limits<float>::max()),
         nearest_(series.moments.size()) {
+    const std::vector<size_t> columns = telling_columns(series);
     const double time_ns = kDistanceOfTime * series.recorded_ns / series.saved_steps;
     for (size_t i = 0; i < series.moments.size(); ++i) {
       const Moment& moment = series.moments[i];
       const auto add = [&](double ns) { features_.push_back(ns / moment.steps.count); };
-      for (size_t column = 0; column < series.regions.size(); ++column) {
-        if (series.regions[column].max_ns < kLeastShareOfRun * series.recorded_ns) continue;
-        add(series.loads_of(i)[column].mean_ns);
-        if (!is_wait(trace, column)) add(series.loads_of(i)[column].imbalance_ns());
+      for (const size_t column : columns) {
+        add(series.load_of(i, column).mean_ns);
+        if (!is_wait(trace, column)) add(series.load_of(i, column).imbalance_ns());
       }
       add(moment.work.imbalance_ns());
       features_.push_back(time_ns * i / series.moments.size());

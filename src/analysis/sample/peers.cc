@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "analysis/common/pattern.h"
 #include "analysis/common/statistics.h"
 
 namespace laggard::analysis {
@@ -14,15 +15,25 @@ constexpr float kLeastShareOfRegion = 0.04F;
 constexpr float kLeastCommonWork = 0.4F;
 // With more kinds than this, regions are tasks rather than jobs.
 constexpr size_t kMostKinds = 8;
+// Ranks are compared in so many planes, or in more where those hold no more values than this.
 constexpr size_t kPlanesToCompare = 16;
+constexpr size_t kValuesToCompare = 100'000;
 
 // Where each rank does its work.
 class Habits {
  public:
-  Habits(const query::Trace& trace, const Sample& sample) {
-    std::vector<uint32_t> planes(sample.planes());
-    std::iota(planes.begin(), planes.end(), 0);
-    planes = thinned<uint32_t>(planes, kPlanesToCompare);
+  Habits(const query::Trace& trace, const Series& series, const Sample& sample) {
+    std::vector<uint32_t> planes = all_but({}, sample.planes());
+    // A stopped rank stays in whatever region it was in.
+    const auto is_stopped = [&](uint32_t plane) {
+      const Moment& moment = series.moments[sample.moment_of(plane)];
+      return std::ranges::any_of(trace.block(moment.block).interference, [&](const auto& of) {
+        return of.stopped_ns > 0 && of.steps.overlaps(moment.steps);
+      });
+    };
+    if (!std::ranges::all_of(planes, is_stopped)) std::erase_if(planes, is_stopped);
+    planes = thinned<uint32_t>(
+        planes, std::max(kPlanesToCompare, kValuesToCompare / (sample.ranks() * sample.columns())));
     for (size_t column = 0; column < sample.columns(); ++column) {
       if (!is_wait(trace, column)) columns_.push_back(column);
     }
@@ -114,9 +125,9 @@ std::vector<uint32_t> rank_list(const std::vector<RankRange>& ranges) {
   return ranks;
 }
 
-std::vector<Peers> find_peers(const query::Trace& trace, const Sample& sample,
+std::vector<Peers> find_peers(const query::Trace& trace, const Series& series, const Sample& sample,
                               std::optional<size_t> only_group) {
-  const Habits habits(trace, sample);
+  const Habits habits(trace, series, sample);
   std::vector<Peers> all;
   for (size_t group = 0; group < trace.groups().size(); ++group) {
     if (only_group && group != only_group) continue;
@@ -155,6 +166,7 @@ void narrow_to(const query::Trace& trace, const Group& group, Sample& sample, Se
         std::ranges::partial_sort_copy(totals, moment.entries, slower).out - moment.entries.begin();
     moment.work.max_ns = std::max<double>(moment.entries[0].ns, moment.work.mean_ns);
   });
+  series.block_loads.clear();
   for (size_t i = 0; i < series.moments.size(); ++i) {
     Moment& moment = series.moments[i];
     const Moment& own = moments[sample.plane_for(i)];
@@ -170,8 +182,13 @@ void narrow_to(const query::Trace& trace, const Group& group, Sample& sample, Se
     moment.listed = own.listed;
     moment.entries = own.entries;
     for (RankValue& entry : moment.entries) entry.ns *= static_cast<int64_t>(moment.steps.count);
-    std::ranges::transform(loads[sample.plane_for(i)], &series.loads[i * sample.columns()],
-                           all_steps);
+    std::vector<Load>& sums = series.block_loads[moment.block];
+    sums.resize(sample.columns());
+    for (size_t column = 0; column < sums.size(); ++column) {
+      const Load load = all_steps(loads[sample.plane_for(i)][column]);
+      series.loads[i * sums.size() + column] = RoughLoad(load);
+      sums[column] += load;
+    }
   }
   series.add_up();
 }

@@ -20,7 +20,7 @@ inline constexpr size_t kFewRanks = 192;
 
 // The trace's groups, or `only_group` of them. Each is split further if its ranks do their work in
 // different regions.
-std::vector<Peers> find_peers(const query::Trace& trace, const Sample& sample,
+std::vector<Peers> find_peers(const query::Trace& trace, const Series& series, const Sample& sample,
                               std::optional<size_t> only_group);
 
 // Zeroes all other ranks, and takes the series' figures from these alone, so that they are no

@@ -21,16 +21,22 @@ constexpr size_t kMostMoved = 12;
 constexpr size_t kMostPhases = 8;
 
 // As shares of a step: misfits below these are the error of decoding.
-constexpr double kSteadinessFloor = 0.002;
-constexpr double kLevelFloor = 0.02;
+constexpr double kSteadinessFloor = 0.001;
+constexpr double kLevelFloor = 0.07;
 // Time that the model has but the step did not, or that no wait can hold, counts so many times.
 constexpr double kImpossible = 4;
+// Phases that on the whole take this share more than the steps did are wrong, whatever else fits.
+constexpr double kMostOverrun = 0.02;
+constexpr double kCostOfOverrun = 30;
+// Steps under this share of the usual one, such as a last tick, are too short to tell.
+constexpr double kShortStep = 0.05;
 // A change must lower the misfit, a logarithm, by this much.
 constexpr double kLeastGain = 0.08;
 // Steady steps fit many phases alike, so to overrule what the waits show takes more.
 constexpr double kGainOverWaits = 0.3;
 
-using Assignment = std::vector<uint32_t>;  // A phase for each pace-setting column.
+// What coming back to a phase costs, in the same unit.
+constexpr double kCostOfReturning = 0.2;
 
 // What is needed of one plane to try an assignment.
 struct Contest {
@@ -82,17 +88,20 @@ Contest contest_in(const Sample& sample, size_t plane, const Moment& moment,
 double misfit(std::span<const Contest> contests, const Assignment& assignment) {
   std::vector<double> left;
   double off = 0;
+  double over = 0;
   for (const Contest& contest : contests) {
     const double ns = left.emplace_back(contest.step_ns - contest.paced_ns(assignment));
     off += (std::abs(ns) + kImpossible * std::max({-ns, ns - contest.least_slack_ns, 0.0})) /
            contest.step_ns;
+    over -= ns / contest.step_ns;
   }
   const double usual_ns = middle(left);
   double unsteady = 0;
   for (size_t i = 0; i < left.size(); ++i)
     unsteady += std::abs(left[i] - usual_ns) / contests[i].step_ns;
   return std::log(unsteady / left.size() + kSteadinessFloor) +
-         std::log(off / left.size() + kLevelFloor);
+         std::log(off / left.size() + kLevelFloor) +
+         kCostOfOverrun * std::max(over / left.size() - kMostOverrun, 0.0);
 }
 
 // Numbered by first appearance, so that equal ones are equal.
@@ -142,11 +151,15 @@ std::vector<Assignment> neighbours(const Assignment& from, std::span<const uint3
 }
 
 std::pair<Assignment, double> improve(Assignment best, std::span<const Contest> contests,
-                                      std::span<const uint32_t> movable, double least_gain) {
-  for (double least = misfit(contests, best);;) {
+                                      const Order& order, std::span<const uint32_t> movable,
+                                      double least_gain) {
+  const auto judge = [&](const Assignment& of) {
+    return misfit(contests, of) + kCostOfReturning * order.returns(of);
+  };
+  for (double least = judge(best);;) {
     const std::vector<Assignment> tried = neighbours(best, movable);
     std::vector<double> misfits(tried.size());
-    query::parallel_for(tried.size(), [&](size_t i) { misfits[i] = misfit(contests, tried[i]); });
+    query::parallel_for(tried.size(), [&](size_t i) { misfits[i] = judge(tried[i]); });
     const auto found = std::ranges::min_element(misfits);
     if (!(*found < least - least_gain)) return {best, least};
     least = *found;
@@ -194,16 +207,20 @@ void split_phases(const Series& series, const Sample& sample, const std::vector<
         contest_in(sample, planes[i], series.moments[sample.moment_of(planes[i])], columns);
     contests[i].least_slack_ns = least_slack_ns(sample, planes[i], groups, phases);
   });
+  const double mean_step_ns = series.recorded_ns / series.saved_steps;
+  const auto is_short = [&](const Contest& of) { return of.step_ns < kShortStep * mean_step_ns; };
+  if (!std::ranges::all_of(contests, is_short)) std::erase_if(contests, is_short);
   std::vector<uint32_t> movable = all_but({}, columns.size());
   std::ranges::stable_sort(movable, std::greater{},
                            [&](uint32_t i) { return series.regions[columns[i]].imbalance_ns(); });
   movable.resize(std::min(movable.size(), kMostMoved));
 
-  auto [best, least] = improve(Assignment(columns.size()), contests, movable, kLeastGain);
+  const Order order(sample, groups, columns);
+  auto [best, least] = improve(Assignment(columns.size()), contests, order, movable, kLeastGain);
   if (phases.slack.size() > 1) {
     const auto [other, other_misfit] =
-        improve(renumbered(match_to_waits(sample, planes, groups, phases)), contests, movable,
-                kGainOverWaits);
+        improve(renumbered(match_to_waits(sample, planes, groups, phases, order)), contests, order,
+                movable, kGainOverWaits);
     if (other_misfit < least + 2 * kGainOverWaits) best = other;
   }
   phases.columns.assign(std::ranges::max(best) + 1, {});

@@ -28,6 +28,13 @@ constexpr size_t kMostLopsided = 2;
 // Series that move together less than the first are unrelated, and more than the second, related.
 constexpr double kUnrelated = 0.2;
 constexpr double kRelated = 0.35;
+// By chance they do so by up to this over the root of their length. If that is more than the
+// second, they are too short to tell.
+constexpr double kChanceOfMoves = 3.5;
+constexpr double kMostUnrelated = 0.5;
+constexpr size_t kPlanesForLead = 15;
+// In this share of the planes, whoever waits longest must not simply have come early.
+constexpr double kLeastNotEarly = 0.5;
 
 // How one column's values lie in one plane.
 struct Lie {
@@ -58,35 +65,23 @@ class Judge {
   // The same few ranks wait far longer than the rest, though they arrive no earlier, and not for as
   // long as a slow neighbour would keep them.
   bool sets_pace(size_t wait) const {
-    const std::vector<double> longest =
-        exact([&](size_t i) { return series_.loads_of(i)[wait].max_ns; });
-    const bool unrelated = std::ranges::all_of(work_, [&](size_t column) {
-      return moves_with(longest, exact([&](size_t i) {
-                          return series_.loads_of(i)[column].imbalance_ns();
-                        })) < kUnrelated;
-    });
     std::vector<Lie> lies = lopsided_lies(wait);
     const size_t lopsided = lies.size();
     std::erase_if(lies, [&](const Lie& lie) {
-      const Lie& work = total_lies_[lie.plane];
-      const double early_ns = work.usual_ns - totals_[lie.plane][lie.highest];
-      // The slowest rank of all may be a server, which is none of these peers.
-      const double beyond_ns = lie.above_ns - (largest(totals_[lie.plane]) - work.usual_ns);
-      const bool own =
-          beyond_ns > kMatch * lie.above_ns ||
-          (unrelated && !series_.moments.back().by_clock && -beyond_ns > kMatch * lie.above_ns);
-      return !own || early_ns > kMatch * lie.above_ns;
+      const double early_ns = total_lies_[lie.plane].usual_ns - totals_[lie.plane][lie.highest];
+      return early_ns > kMatch * lie.above_ns;
     });
-    if (lies.size() < std::max(kSameRanks * lopsided, 2.0) || !matters(lies, &Lie::above_ns))
-      return false;
+    if (lies.size() < kLeastNotEarly * lopsided || !matters(lies, &Lie::above_ns)) return false;
     const Lie& typical = lies[lies.size() / 2];
     const uint32_t rank = typical.highest;
     const auto raised = [&](float ns) { return ns - typical.usual_ns > typical.above_ns / 2; };
     const std::vector<float> few = gather(sample_.line(planes_[typical.plane], wait), peers_.few);
     if (std::ranges::count_if(few, raised) > kFewAtMost * few.size()) return false;
-    return std::ranges::count_if(lies, [&](const Lie& lie) {
-             return sample_.line(planes_[lie.plane], wait)[rank] - lie.usual_ns > lie.above_ns / 2;
-           }) >= kSameRanks * lies.size();
+    const size_t all = lies.size();
+    std::erase_if(lies, [&](const Lie& lie) {
+      return sample_.line(planes_[lie.plane], wait)[rank] - lie.usual_ns <= lie.above_ns / 2;
+    });
+    return lies.size() >= kSameRanks * all && !is_for_slow_rank(wait, lies);
   }
 
   // Some ranks wait here far longer than most do.
@@ -104,16 +99,51 @@ class Judge {
     const auto lateness = [&](size_t i) {
       double ns = 0;
       for (const size_t other : work_)
-        ns += other == column ? 0 : series_.loads_of(i)[other].imbalance_ns();
+        ns += other == column ? 0 : series_.load_of(i, other).imbalance_ns();
       return ns;
     };
-    const auto own = [&](size_t i) { return series_.loads_of(i)[column].mean_ns; };
+    const auto own = [&](size_t i) { return series_.load_of(i, column).mean_ns; };
     // Where the clock cuts, any region gives way to any other.
     return matters(lies, &Lie::below_ns) && !series_.moments.back().by_clock &&
            moves_with(exact(own), exact(lateness)) > kRelated;
   }
 
  private:
+  // How far the slowest rank of all, which may be a server and none of these peers, lies over them
+  // in most of these planes. `line_of` takes a place among the planes.
+  double lasting_lead_ns(std::span<const Lie> lies,
+                         const std::function<std::span<const float>(size_t)>& line_of) const {
+    std::vector<std::vector<float>> lines;
+    for (const Lie& lie : thinned(lies, kPlanesForLead)) {
+      const std::span<const float> line = line_of(lie.plane);
+      const auto usual_ns = static_cast<float>(median(gather(line, peers_.few)));
+      for (float& ns : lines.emplace_back(line.begin(), line.end())) ns -= usual_ns;
+    }
+    return largest(medians_across(lines));
+  }
+
+  // Whether some rank's work could be what the longest waits are for: it is as much longer, or more
+  // and they follow it from step to step.
+  bool is_for_slow_rank(size_t wait, std::span<const Lie> lies) const {
+    std::vector<double> aboves;
+    for (const Lie& lie : lies)
+      aboves.push_back(sample_.line(planes_[lie.plane], wait)[lie.highest] - lie.usual_ns);
+    const double above_ns = median(aboves);
+    const double total_ns = lasting_lead_ns(lies, [&](size_t i) { return std::span(totals_[i]); });
+    if (total_ns < (1 - kMatch) * above_ns && lies.size() > 1) return false;
+    if (total_ns < (1 - kMatch) * above_ns) return series_.moments.back().by_clock;
+    if (total_ns < (1 + kMatch) * above_ns || series_.moments.back().by_clock) return true;
+    const std::vector<double> longest =
+        exact([&](size_t i) { return series_.load_of(i, wait).max_ns; });
+    const double unrelated = std::max(kUnrelated, kChanceOfMoves / std::sqrt(longest.size()));
+    return unrelated > kMostUnrelated || std::ranges::any_of(work_, [&](size_t column) {
+             const auto uneven = [&](size_t i) {
+               return series_.load_of(i, column).imbalance_ns();
+             };
+             return moves_with(longest, exact(uneven)) > unrelated;
+           });
+  }
+
   Lie lie_of(std::span<const float> line, size_t plane) const {
     uint32_t lowest = peers_.ranks[0];
     uint32_t highest = lowest;

@@ -106,6 +106,7 @@ void leave_out(Series& series, const Unreadable& part) {
       std::ranges::partition_point(series.moments, before) - series.moments.begin();
   const size_t end = std::ranges::partition_point(series.moments, within) - series.moments.begin();
   const size_t columns = series.regions.size();
+  if (first < end) series.block_loads.erase(series.moments[first].block);
   series.moments.erase(series.moments.begin() + first, series.moments.begin() + end);
   series.loads.erase(series.loads.begin() + first * columns, series.loads.begin() + end * columns);
   series.unreadable.push_back(part);

@@ -13,10 +13,12 @@ constexpr size_t kMostReach = 32;
 
 }  // namespace
 
-size_t reach_of_steps(const Series& series) {
+size_t reach_of_steps(const Series& series, std::span<const double> weights) {
   std::vector<double> busy;
-  for (const Moment& moment : series.moments) {
-    if (moment.by_clock) busy.push_back(moment.work.mean_ns / std::max(moment.wall_ns, 1.0));
+  for (size_t i = 0; i < series.moments.size(); ++i) {
+    const Moment& moment = series.moments[i];
+    if (moment.by_clock && weights[i] > 0)
+      busy.push_back(moment.work.mean_ns / std::max(moment.wall_ns, 1.0));
   }
   size_t reach = 0;
   for (; reach < kMostReach && busy.size() >= kLeastSpans * (4 * reach + 3);

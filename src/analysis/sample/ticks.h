@@ -9,7 +9,7 @@
 namespace laggard::analysis {
 
 // Over how many ticks on each side values must be averaged to hold whole steps of the program. Zero
-// if the clock cut nothing, or its ticks are long enough.
-size_t reach_of_steps(const Series& series);
+// if the clock cut nothing, or its ticks are long enough. Moments without a weight are left out.
+size_t reach_of_steps(const Series& series, std::span<const double> weights);
 
 }  // namespace laggard::analysis

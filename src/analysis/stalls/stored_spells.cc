@@ -86,25 +86,29 @@ std::vector<Spell> join_spells(std::vector<Spell> spells) {
 
 BlockEnds::BlockEnds(const query::Block& block, const Summary& summary) {
   const Tallies* tallies = step_tallies(block, summary);
-  if (tallies == nullptr) return;
+  if (tallies == nullptr || tallies->regions() == 0) return;
   const size_t last = tallies->planes() - 1;
   const size_t depth = std::min<size_t>(kLastingSteps, last);
   const std::array planes = {size_t{0}, depth, last, last - depth};
-  lists_ = Tallies(planes.size(), tallies->regions());
-  for (size_t i = 0; i < planes.size(); ++i)
-    std::copy_n(&tallies->at(planes[i], 0), tallies->regions(), &lists_.at(i, 0));
+  listed_ = tallies->at(0, 0).listed;
+  entries_.reserve(tallies->regions() * planes.size() * listed_);
+  for (size_t region = 0; region < tallies->regions(); ++region) {
+    for (const size_t plane : planes) {
+      for (const RankValue& entry : tallies->at(plane, region).slowest())
+        entries_.push_back({entry.rank, static_cast<float>(entry.ns)});
+    }
+  }
 }
 
 bool BlockEnds::allows_end_of(const Spell& spell, const query::Block& block) const {
   const std::optional<size_t> region = block.region_of(spell.column);
   if (!region) return true;
   const size_t first_plane = block.steps().first > spell.steps.first ? 0 : 2;
-  bool known = lists_.planes() > 0;
-  for (size_t plane = first_plane; plane < std::min(first_plane + 2, lists_.planes()); ++plane) {
-    const auto list = lists_.at(plane, *region).slowest();
-    const auto entry = std::ranges::find(list, spell.rank, &RankValue::rank);
-    if (static_cast<double>((entry == list.end() ? list.back() : *entry).ns) < spell.halfway_ns())
-      return true;
+  bool known = listed_ > 0;
+  for (size_t plane = first_plane; listed_ > 0 && plane < first_plane + 2; ++plane) {
+    const auto list = std::span(entries_).subspan((4 * *region + plane) * listed_, listed_);
+    const auto entry = std::ranges::find(list, spell.rank, &Entry::rank);
+    if ((entry == list.end() ? list.back() : *entry).ns < spell.halfway_ns()) return true;
     known &= entry != list.end();
   }
   return !known && (spell.steps.count <= kBriefSteps ||

@@ -32,7 +32,13 @@ class BlockEnds {
   bool allows_end_of(const Spell& spell, const query::Block& block) const;
 
  private:
-  Tallies lists_;  // Two planes for the start, then two for the end. None if steps have no lists.
+  struct Entry {
+    uint32_t rank = 0;
+    float ns = 0;
+  };
+
+  size_t listed_ = 0;           // Zero if steps have no lists.
+  std::vector<Entry> entries_;  // For each region, two lists for the start and two for the end.
 };
 
 }  // namespace laggard::analysis

@@ -100,8 +100,8 @@ struct StragglerSearch::Digest {
 };
 
 StragglerSearch::StragglerSearch(const query::Trace& trace, query::Selection selection,
-                                 double most_values)
-    : trace_(trace), selection_(std::move(selection)), most_values_(most_values) {
+                                 double most_values, Leads leads)
+    : trace_(trace), selection_(std::move(selection)), most_values_(most_values), leads_(leads) {
   StepRange& steps = selection_.steps;
   steps.count = std::min(steps.count, trace.steps() - std::min(trace.steps(), steps.first));
   blocks_ = trace.blocks(with_surroundings(trace, steps));
@@ -122,7 +122,7 @@ void StragglerSearch::add(size_t block, const Summary& summary) {
   digest.ticks = ticks_in(source, summary);
   if (whole_) return;
   digest.ends = BlockEnds(source, summary);
-  digest.peaks = BlockPeaks(trace_, source, summary);
+  if (leads_ == Leads::kFollowed) digest.peaks = BlockPeaks(trace_, source, summary);
 }
 
 void StragglerSearch::read_the_rest(std::vector<Unreadable>& unreadable) {
@@ -191,7 +191,7 @@ Stragglers StragglerSearch::finish() && {
   if (blocks_.count == 0) return found;
   read_the_rest(found.unreadable);
   const std::vector<Range<size_t>> leads =
-      whole_ ? std::vector<Range<size_t>>() : leads_to_follow();
+      whole_ || leads_ == Leads::kIgnored ? std::vector<Range<size_t>>() : leads_to_follow();
 
   std::vector<Spell> spells;
   std::vector<Tick> ticks;

@@ -51,11 +51,14 @@ struct Stragglers {
 // About three seconds of one core. In a selection with more values, the lists say where to look.
 inline constexpr double kUsualSearchValues = 5e8;
 
+// What to do in such a selection. Only `stragglers` has time to look.
+enum class Leads : bool { kIgnored, kFollowed };
+
 // For a caller that reads the blocks' summaries anyway. The trace must outlive it.
 class StragglerSearch {
  public:
-  StragglerSearch(const query::Trace& trace, query::Selection selection,
-                  double most_values = kUsualSearchValues);
+  StragglerSearch(const query::Trace& trace, query::Selection selection, double most_values,
+                  Leads leads);
   ~StragglerSearch();
 
   // From any thread and in any order, but once for a block.
@@ -73,6 +76,7 @@ class StragglerSearch {
   const query::Trace& trace_;
   query::Selection selection_;
   double most_values_;
+  Leads leads_;
   bool whole_ = false;  // All selected values will be searched.
   Range<size_t> blocks_;
   std::vector<Digest> digests_;
@@ -80,7 +84,7 @@ class StragglerSearch {
 
 inline Stragglers find_stragglers(const query::Trace& trace, const query::Selection& selection,
                                   double most_values = kUsualSearchValues) {
-  return StragglerSearch(trace, selection, most_values).finish();
+  return StragglerSearch(trace, selection, most_values, Leads::kFollowed).finish();
 }
 
 // Whether the trace ends before the episode does, so that it may be a lasting change.

@@ -1,4 +1,4 @@
-#include "analysis/causes/when.h"
+#include "analysis/common/when.h"
 
 #include <algorithm>
 #include <cmath>
@@ -13,8 +13,6 @@ namespace {
 
 // A pattern must be this much likelier than none, in natural logarithms.
 constexpr double kLeastScore = 4;
-// Raised for this share of the time, with holes all over, it is raised always.
-constexpr double kNearlyAlways = 0.7;
 // A ramp must leave no more than this share of what a flat level leaves unexplained.
 constexpr double kLeftByRamp = 0.6;
 // And it must climb by this share of its last level.
@@ -87,12 +85,7 @@ std::optional<When> as_drift(const When& flat, std::span<const double> raw,
 
 }  // namespace
 
-std::optional<When> find_when(std::span<const double> values, std::span<const double> weights,
-                              std::span<const uint64_t> steps, double least_noise) {
-  if (values.empty()) return std::nullopt;
-  // Among very few values, a change of level cannot be told from noise.
-  const double noise = values.size() < kLeastRampValues ? 0 : std::max(jitter(values), least_noise);
-  // The usual value, that of the higher ones, and the same without the spikes.
+std::vector<double> likely_levels(std::span<const double> values) {
   std::vector<double> levels = {median(values)};
   for (const std::vector<double>& of :
        {std::vector(values.begin(), values.end()), despiked(values, 1)}) {
@@ -103,9 +96,18 @@ std::optional<When> find_when(std::span<const double> values, std::span<const do
     const auto near = [&](double other) { return std::abs(level - other) < 0.2 * level; };
     if (std::ranges::none_of(levels, near)) levels.push_back(level);
   }
+  std::erase_if(levels, [](double level) { return level <= 0; });
+  return levels;
+}
+
+std::optional<When> find_when(std::span<const double> values, std::span<const double> weights,
+                              std::span<const uint64_t> steps, double least_noise) {
+  if (values.empty()) return std::nullopt;
+  // Among very few values, a change of level cannot be told from noise.
+  const double noise = values.size() < kLeastRampValues ? 0 : std::max(jitter(values), least_noise);
   std::optional<When> best;
   double most = 0;
-  for (const double level : levels) {
+  for (const double level : likely_levels(values)) {
     std::optional<When> when = fit_at(level, values, noise, steps);
     if (!when) continue;
     double held = 0;

@@ -1,9 +1,10 @@
-#include "analysis/causes/replay.h"
+#include "analysis/sample/replay.h"
 
 #include <algorithm>
 #include <deque>
 #include <numeric>
 
+#include "analysis/common/pattern.h"
 #include "analysis/common/statistics.h"
 
 namespace laggard::analysis {
@@ -56,6 +57,8 @@ Replay::Replay(const query::Trace& trace, const Series& series, Sample& sample,
   });
 }
 
+double Replay::counted_steps() const { return sum(weights_); }
+
 std::vector<double> Replay::by_plane(const std::function<double(size_t)>& figure) const {
   std::vector<double> figures(planes());
   for_each_plane(planes(), [&](size_t plane) { figures[plane] = figure(plane); });
@@ -87,7 +90,13 @@ std::vector<float> Replay::read(size_t plane, Where where, std::span<const uint3
 double Replay::paced_ns(size_t plane) const {
   double ns = 0;
   for (size_t phase = 0; phase < phase_count(); ++phase) ns += largest(sums(plane, phase));
-  return ns;
+  // A tick may hold parts of several phases, but lasts no longer for that.
+  const Moment& own = moment(plane);
+  return own.by_clock && phase_count() > 1 ? std::min(ns, own.wall_ns / own.steps.count) : ns;
+}
+
+double Replay::yardstick_ns(size_t plane, Where where, const Peers& peers) const {
+  return quantile(read(plane, where, peers.few), kYardstickQuantile);
 }
 
 void Replay::take_away(Removal& removal, const Scale& scale) {
@@ -116,6 +125,14 @@ void Replay::copy_plane(size_t from, size_t to) {
   for (size_t phase = 0; phase < phase_count(); ++phase)
     std::ranges::copy(sums(from, phase), own_sums(to, phase).begin());
   unpaced_ns_[to] = unpaced_ns_[from];
+}
+
+void Replay::set_aside(std::span<const uint32_t> idle) {
+  const std::vector<uint32_t> others = all_but(idle, planes());
+  for (size_t i = 0; i < idle.size() && !others.empty(); ++i) {
+    copy_plane(others[others.size() - 1 - i % others.size()], idle[i]);
+    weights_[idle[i]] = 0;
+  }
 }
 
 void Replay::blur_ticks(size_t reach) {
@@ -169,7 +186,7 @@ std::vector<double> Replay::weigh(const When& when, Removal& removal) const {
   for (size_t i = 0; i < series.moments.size(); ++i) {
     const size_t plane = sample.plane_for(i);
     const auto found = std::ranges::lower_bound(removal.planes, plane);
-    if (found == removal.planes.end() || *found != plane) continue;
+    if (found == removal.planes.end() || *found != plane || weights_[plane] == 0) continue;
     // Moments with like tallies may have other ranks behind them.
     const Moment& own = series.moments[i];
     if (i != sample.moment_of(plane) && !removal.ranks.empty()) {
@@ -204,6 +221,26 @@ void Replay::date(const When& when, Removal& removal, Finding& finding) const {
 void Replay::date(const When& when, Finding& finding) const {
   Removal of_nobody;
   date(when, of_nobody, finding);
+}
+
+void Cause::add_by_rank(std::vector<double>& by_rank) const {
+  for (const Removal& removal : removals) {
+    const size_t count = removal.ranks.size();
+    const size_t lines = removal.ns.size() / count;
+    for (size_t line = 0; line < lines; ++line) {
+      const double weight = removal.weights[line * removal.planes.size() / lines];
+      for (size_t i = 0; i < count; ++i)
+        by_rank[removal.ranks[i]] += weight * removal.ns[line * count + i];
+    }
+  }
+}
+
+void name_the_heavier(std::span<const double> by_rank, size_t peers, Finding& finding) {
+  const double even_ns = sum(by_rank) / peers;
+  finding.ranks.clear();
+  for (uint32_t rank = 0; rank < by_rank.size(); ++rank) {
+    if (by_rank[rank] > even_ns) finding.ranks.push_back(rank);
+  }
 }
 
 }  // namespace laggard::analysis

@@ -2,9 +2,9 @@
 #include <algorithm>
 #include <cmath>
 
-#include "analysis/causes/when.h"
 #include "analysis/common/pattern.h"
 #include "analysis/common/statistics.h"
+#include "analysis/common/when.h"
 
 namespace laggard::analysis {
 namespace {

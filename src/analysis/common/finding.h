@@ -7,10 +7,15 @@
 #include <string_view>
 #include <vector>
 
-#include "analysis/causes/when.h"
+#include "analysis/common/when.h"
 #include "model/range.h"
 
 namespace laggard::analysis {
+
+// A cause that would save less of the recorded time than this is not worth a reader's attention.
+inline constexpr double kLeastSaving = 0.02;
+// Work this far over the peers' holds them up. Less is within most machines' noise.
+inline constexpr double kLeastExcess = 0.03;
 
 struct Finding {
   enum class Kind : uint8_t {

@@ -7,13 +7,17 @@
 #include <span>
 #include <vector>
 
-#include "analysis/causes/finding.h"
+#include "analysis/common/finding.h"
 #include "analysis/sample/phases.h"
 
 namespace laggard::analysis {
 
 // One column, or with none, all that set the pace.
 using Where = std::optional<size_t>;
+
+// A yardstick is what the quicker of some peers took. Unlike the median, it is not that of the slow
+// ranks even if those are the majority.
+inline constexpr double kYardstickQuantile = 0.2;
 
 // Time that was taken out of some ranks in some planes.
 struct Removal {
@@ -29,7 +33,19 @@ struct Cause {
   std::vector<Removal> removals;
   size_t peers = 0;      // How many ranks could share the extra work. Zero if it is not work.
   double excess_ns = 0;  // Of one of its ranks, over the whole run.
+  bool sure = true;      // Far beyond any noise.
+  // Time that they lost inside a wait while all others waited too, and how much of it looked like
+  // taking turns.
+  double held_ns = 0;
+  double held_as_turns_ns = 0;
+
+  // Adds what was taken from each of its ranks over the whole run.
+  void add_by_rank(std::vector<double>& by_rank) const;
 };
+
+// Names only those with more than an even share of the extra work. The others would get more work
+// if it were dealt out.
+void name_the_heavier(std::span<const double> by_rank, size_t peers, Finding& finding);
 
 class Replay {
  public:
@@ -49,6 +65,8 @@ class Replay {
   // For each plane.
   std::span<const uint64_t> steps() const { return steps_; }
   std::span<const double> weights() const { return weights_; }
+  // Their sum: the saved steps that are not set aside.
+  double counted_steps() const;
   std::vector<double> by_plane(const std::function<double(size_t plane)>& figure) const;
   // The sum over the run of a figure for one step.
   double over_run(const std::function<double(size_t plane)>& figure) const;
@@ -57,6 +75,7 @@ class Replay {
   std::span<const float> sums(size_t plane, size_t phase) const;
   std::vector<float> read(size_t plane, Where where, std::span<const uint32_t> ranks) const;
   double paced_ns(size_t plane) const;
+  double yardstick_ns(size_t plane, Where where, const Peers& peers) const;
 
   // What the phases did not explain of a step, before anything was taken away.
   double unpaced_ns(size_t plane) const { return unpaced_ns_[plane]; }
@@ -66,6 +85,9 @@ class Replay {
   void take_away(Removal& removal, const Scale& scale);
   // Gives one plane another's values, as if its step had been like that one.
   void copy_plane(size_t from, size_t to);
+
+  // Fills these planes with the values of the others, and gives them no weight.
+  void set_aside(std::span<const uint32_t> planes);
 
   // Averages each tick with those within `reach` of it.
   void blur_ticks(size_t reach);

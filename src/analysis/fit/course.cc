@@ -1,0 +1,235 @@
+#include "analysis/fit/course.h"
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+#include "analysis/common/pattern.h"
+#include "analysis/common/statistics.h"
+
+namespace laggard::analysis {
+namespace {
+
+using Shape = When::Shape;
+
+// A series is at rest at zero, or in its lowest tenth, or else in half of its steps.
+constexpr double kRestQuantile = 0.1;
+// No shape is true to better than this share of its level.
+constexpr double kLeastMisfit = 0.05;
+// Costs in natural logarithms: of any shape but a lasting one, and the most that a level at rest
+// costs, since that may be another cause.
+constexpr double kCostOfShape = 2;
+constexpr double kMostCostOfRest = 8;
+// Ranks may be this many deviations quicker than their peers at rest. More is a dip, and no cause.
+constexpr double kQuickerAtRest = 1.5;
+// Steps are scattered only if no shape has this share of their evidence.
+constexpr double kMostInShape = 0.75;
+// A ramp is tried from so many starts, and needs so many values.
+constexpr size_t kRampStarts = 10;
+constexpr size_t kLeastRampValues = 8;
+// An edge is moved by up to so many planes at a time, in series that are no longer than the second.
+constexpr ptrdiff_t kEdgeReach = 8;
+constexpr size_t kLongestRefined = 2048;
+// A short period in ticks, with this share of them raised, is the beat of the program's steps
+// against the clock.
+constexpr uint64_t kLongestBeat = 16;
+constexpr double kLeastShareOfBeat = 0.2;
+
+double log_of(double share) {
+  constexpr double kLeastRatio = 0.05;
+  return std::log(std::max(1 + share, kLeastRatio));
+}
+
+Course flat_course(When when, size_t planes, double cost) {
+  std::vector<double> heights(planes);
+  for (const uint32_t plane : when.members) heights[plane] = 1;
+  return {std::move(when), std::move(heights), cost};
+}
+
+Course spell(size_t first, size_t end, size_t planes) {
+  When when = {Shape::kSpell, std::vector<uint32_t>(end - first)};
+  std::iota(when.members.begin(), when.members.end(), first);
+  const size_t edges = std::min<size_t>((first > 0) + (end < planes), end - first);
+  return flat_course(std::move(when), planes, kCostOfShape + edges * std::log(planes));
+}
+
+Course ramp(std::span<const uint64_t> steps, size_t first, size_t end) {
+  Course course = spell(first, end, steps.size());
+  course.when.shape = Shape::kDrift;
+  if (first > 0) course.cost += std::log(1.0 * kRampStarts / steps.size());
+  for (size_t i = first; i < end; ++i)
+    course.heights[i] = (steps[i] + 1.0 - steps[first]) / (steps[end - 1] + 1.0 - steps[first]);
+  return course;
+}
+
+struct Trial {
+  Course course;
+  double rest = 0;
+  double misfit = INFINITY;
+};
+
+class Contest {
+ public:
+  Contest(const Replay& replay, std::span<const double> excess, const Noise& noise)
+      : steps_(replay.steps()), excess_(excess), smooth_(despiked(excess, 2)) {
+    for (const double share : excess) logs_.push_back(log_of(share));
+    const double high = log_of(std::ranges::max(smooth_));
+    noise_ = noise.at_least(kLeastMisfit * std::min(high, 1.0));
+    for (double& deviation : noise_.scales) deviation = std::max(deviation, jitter(logs_));
+    always_ = {lasting_course(replay), 0, noise_.misfit(logs_)};
+    always_.course.when.level = middle(std::vector(excess.begin(), excess.end()));
+  }
+
+  const Trial& always() const { return always_; }
+
+  Trial best() {
+    std::vector<double> rests = {quantile(smooth_, kRestQuantile), median(smooth_)};
+    if (rests[0] > 2 * noise_.of_one_step()) rests.push_back(0);
+    for (const double rest : rests) {
+      std::vector<double> raised(excess_.begin(), excess_.end());
+      for (double& value : raised) value -= rest;
+      for (const double level : likely_levels(raised)) try_level(raised, level);
+    }
+    refine_spell();
+    try_ramps(excess_.size());
+    if (spell_.misfit < INFINITY) try_ramps(spell_.course.when.members.back() + 1);
+    return std::ranges::min({always_, spell_, other_}, {}, &Trial::misfit);
+  }
+
+ private:
+  void try_level(std::span<const double> raised, double level) {
+    const std::vector<double> evidence = evidence_for(raised, level, noise_.of_one_step());
+    const Pattern scattered = best_scattered(evidence);
+    std::vector<Pattern> patterns = {best_range(evidence),
+                                     best_periodic(evidence, steps_, scattered)};
+    // A shape with a few more steps beside it is two causes.
+    if (std::max(patterns[0].score, patterns[1].score) < kMostInShape * scattered.score)
+      patterns.push_back(scattered);
+    for (Pattern& pattern : patterns) {
+      if (pattern.members.empty() || !tried_.insert(pattern.members).second) continue;
+      if (pattern.members.back() - pattern.members.front() + 1 == pattern.members.size()) {
+        try_spell(pattern.members.front(), pattern.members.back() + 1);
+        continue;
+      }
+      const Shape shape = pattern.period > 0 ? Shape::kPeriodic : Shape::kScattered;
+      const double cost = kCostOfShape + cost_of(pattern, evidence);
+      try_flat(
+          flat_course({shape, std::move(pattern.members), pattern.period}, raised.size(), cost),
+          other_);
+    }
+  }
+
+  void try_spell(ptrdiff_t first, ptrdiff_t end) {
+    if (first >= 0 && first < end && end <= std::ssize(excess_))
+      try_flat(spell(first, end, excess_.size()), spell_);
+  }
+
+  // A level shows only roughly where lingering noise ends and a spell begins. The jump shows well.
+  void refine_spell() {
+    for (double before = INFINITY; spell_.misfit < before;) {
+      before = spell_.misfit;
+      const ptrdiff_t first = spell_.course.when.members.front();
+      const ptrdiff_t end = spell_.course.when.members.back() + 1;
+      try_spell(0, end);
+      try_spell(first, std::ssize(excess_));
+      for (ptrdiff_t by = -kEdgeReach; excess_.size() <= kLongestRefined && by <= kEdgeReach;
+           ++by) {
+        try_spell(first + by, end);
+        try_spell(first, end + by);
+      }
+    }
+  }
+
+  void try_flat(Course course, Trial& best) const {
+    const std::vector<uint32_t> others = all_but(course.when.members, excess_.size());
+    if (others.empty()) return;
+    const double rest = middle(pick(excess_, others));
+    course.when.level = middle(pick(excess_, course.when.members)) - rest;
+    judge(std::move(course), rest, best);
+  }
+
+  void try_ramps(size_t end) {
+    for (size_t i = 0; i < kRampStarts; ++i) {
+      const size_t first = end * i / kRampStarts;
+      if (end - first < kLeastRampValues) break;
+      Course course = ramp(steps_, first, end);
+      const double height = mean(course.heights);
+      double products = 0;
+      double squares = 0;
+      for (size_t plane = 0; plane < smooth_.size(); ++plane) {
+        products += (course.heights[plane] - height) * smooth_[plane];
+        squares += std::pow(course.heights[plane] - height, 2);
+      }
+      course.when.level = products / squares;
+      const double rest = mean(smooth_) - course.when.level * height;
+      judge(std::move(course), rest, other_);
+    }
+  }
+
+  void judge(Course course, double rest, Trial& best) const {
+    if (course.when.level <= 0) return;
+    std::vector<double> left = logs_;
+    double expected = 0;
+    for (size_t i = 0; i < left.size(); ++i) {
+      if (i == 0 || course.heights[i] != course.heights[i - 1])
+        expected = log_of(rest + course.when.level * course.heights[i]);
+      left[i] -= expected;
+    }
+    const double misfit = noise_.misfit(left) + course.cost +
+                          std::min(surprise(rest / noise_.level), kMostCostOfRest);
+    course.when.level += std::min(rest + kQuickerAtRest * noise_.level, 0.0);
+    if (misfit < best.misfit) best = {std::move(course), rest, misfit};
+  }
+
+  std::span<const uint64_t> steps_;
+  std::span<const double> excess_;
+  std::vector<double> smooth_;
+  std::vector<double> logs_;  // Noise grows with the time, so it is the same all over in these.
+  Noise noise_;
+  std::set<std::vector<uint32_t>> tried_;
+  Trial always_;
+  Trial spell_;
+  Trial other_;
+};
+
+// Raised nearly always with holes all over, or in the beat of ticks.
+bool is_always(const Replay& replay, const When& when) {
+  const double share = 1.0 * when.members.size() / replay.planes();
+  if (when.shape == Shape::kPeriodic && replay.moment(when.members.back()).by_clock &&
+      share > kLeastShareOfBeat && when.period <= kLongestBeat)
+    return true;
+  return (when.shape == Shape::kScattered || when.shape == Shape::kPeriodic) &&
+         share >= kNearlyAlways;
+}
+
+}  // namespace
+
+Course lasting_course(const Replay& replay) {
+  return flat_course({Shape::kAlways, all_but({}, replay.planes())}, replay.planes(), 0);
+}
+
+Course rising_course(const Replay& replay) { return ramp(replay.steps(), 0, replay.planes()); }
+
+Course fit_course(const Replay& replay, std::span<const double> excess, const Noise& noise,
+                  bool may_last, double usual_steps) {
+  std::vector<double> in_steps(excess.begin(), excess.end());
+  for (double& share : in_steps) share *= usual_steps;
+  if (std::optional<When> teeth = find_sawtooth(in_steps, replay.steps())) {
+    for (double& share : in_steps) share = std::max(share / teeth->level, 0.0);
+    teeth->level /= usual_steps;
+    return {std::move(*teeth), std::move(in_steps), kCostOfShape + 2 * std::log(excess.size())};
+  }
+  Contest contest(replay, excess, noise);
+  const Trial best = contest.best();
+  const Course& course = best.course;
+  if (is_always(replay, course.when)) {
+    Course always = contest.always().course;
+    always.when.level = mean(excess);
+    return always;
+  }
+  const bool mostly_at_rest =
+      log_of(best.rest) > log_of(course.when.level / (1 + best.rest)) * mean(course.heights);
+  return may_last && mostly_at_rest ? contest.always().course : course;
+}
+
+}  // namespace laggard::analysis

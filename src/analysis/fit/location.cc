@@ -1,0 +1,156 @@
+#include "analysis/fit/location.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "analysis/common/statistics.h"
+#include "analysis/fit/profile.h"
+#include "query/parallel.h"
+
+namespace laggard::analysis {
+namespace {
+
+constexpr size_t kRanksCompared = 48;
+constexpr size_t kValuesCompared = 1 << 15;
+constexpr size_t kPlanesForUsual = 31;
+// A drift's usual time is that of this last share of its steps.
+constexpr double kEndOfDrift = 0.125;
+// A region is raised only if even the lower quarter of the ranks have this share of its rise.
+// Otherwise that is another cause's, which touches only some of them.
+constexpr double kLowerQuarter = 0.25;
+constexpr double kLeastShareOfRanks = 0.3;
+// An excess is known no better than to these shares of itself and of that of all regions.
+constexpr double kDoubtOfOwn = 0.05;
+constexpr double kDoubtOfAll = 0.007;
+// What naming an amount costs, in natural logarithms.
+constexpr double kCostOfAmount = 2;
+// A term shows best in a region that has this share of it.
+constexpr double kShowsBest = 0.6;
+constexpr double kShowsBestInTicks = 0.95;
+// With fewer peers, their spread is taken as at least the noise.
+constexpr size_t kAmplePeers = 8;
+
+struct Estimate {
+  size_t column = 0;
+  double usual_ns = 0;
+  double extra_ns = 0;
+  double error_ns = 0;
+};
+
+Estimate estimate(const Residual& residual, const Noise& noise, const Term& term) {
+  const Who& who = term.who;
+  std::vector<uint32_t> ranks = thinned<uint32_t>(who.ranks, kRanksCompared);
+  const size_t members = ranks.size();
+  const std::vector<uint32_t> others = thinned<uint32_t>(who.others, kRanksCompared);
+  ranks.insert(ranks.end(), others.begin(), others.end());
+  const Profile profile = take_profile(residual, noise, term.course, ranks, kValuesCompared);
+  const std::vector theirs(profile.rises.begin() + members, profile.rises.end());
+  const double centre = middle(theirs);
+  std::vector<double> rises;
+  std::vector<double> shares;
+  for (size_t i = 0; i < members; ++i) {
+    rises.push_back((profile.rises[i] - centre) *
+                    (residual.model.multiplies ? 1 : profile.factors[i]));
+    shares.push_back(who.share_of(ranks[i]));
+  }
+  double rise = who.graded ? mean(rises) / mean(shares) : middle(rises);
+  const double deviation =
+      std::max(spread(theirs), theirs.size() < kAmplePeers ? profile.error : 0);
+  std::ranges::transform(rises, shares, rises.begin(), std::divides{});
+  if (residual.where != term.where &&
+      quantile(rises, kLowerQuarter) + deviation < kLeastShareOfRanks * rise)
+    rise = 0;
+
+  std::span<const uint32_t> planes = term.course.when.members;
+  if (term.course.when.shape == When::Shape::kDrift)
+    planes = planes.last(std::ceil(kEndOfDrift * planes.size()));
+  std::vector<double> usual;
+  std::vector<double> yardsticks;
+  for (const size_t plane : thinned(planes, kPlanesForUsual)) {
+    usual.push_back(bulk(residual.read(plane, others)));
+    yardsticks.push_back(residual.yardstick(plane));
+  }
+  const double scale_ns = middle(yardsticks);
+  return {*residual.where, std::max(middle(usual) - residual.team.cushion_ns(residual.where), 0.0),
+          rise * scale_ns, deviation * scale_ns * std::sqrt(1.0 / members + 1.0 / others.size())};
+}
+
+// Ticks hold now one region and now another, so only their means tell.
+Estimate estimate_in_ticks(const Residual& residual, const Term& term) {
+  const std::vector<uint32_t> ranks = thinned<uint32_t>(term.who.ranks, kRanksCompared);
+  const std::vector<uint32_t> others = thinned<uint32_t>(term.who.others, kRanksCompared);
+  double own_ns = 0;
+  double usual_ns = 0;
+  double heights = 0;
+  const auto planes = thinned<uint32_t>(term.course.when.members, kValuesCompared / ranks.size());
+  for (const size_t plane : planes) {
+    own_ns += mean(residual.read(plane, ranks));
+    usual_ns += bulk(residual.read(plane, others));
+    heights += term.course.heights[plane];
+  }
+  return {*residual.where,
+          std::max(usual_ns / planes.size() - residual.team.cushion_ns(residual.where), 0.0),
+          (own_ns - usual_ns) / heights / mean(term.who.shares)};
+}
+
+struct Layout {
+  std::vector<double> extra_ns;
+  double cost = 0;
+};
+
+std::vector<Layout> layouts_for(std::span<const Estimate> estimates) {
+  const double cost_of_one = std::log(estimates.size()) + kCostOfAmount;
+  Layout one = {std::vector<double>(estimates.size()), cost_of_one};
+  const auto main = std::ranges::max_element(estimates, {}, &Estimate::extra_ns);
+  one.extra_ns[main - estimates.begin()] = std::max(main->extra_ns, 0.0);
+
+  double extra_ns = 0;
+  double usual_ns = 1;
+  for (const Estimate& of : estimates) extra_ns += of.extra_ns, usual_ns += of.usual_ns;
+  Layout alike = {{}, kCostOfAmount};
+  Layout several = {{}, 1};
+  for (const Estimate& of : estimates) {
+    alike.extra_ns.push_back(std::max(extra_ns, 0.0) * of.usual_ns / usual_ns);
+    const bool raised = of.extra_ns > 0 && surprise(of.extra_ns / of.error_ns) > cost_of_one;
+    several.extra_ns.push_back(raised ? of.extra_ns : 0);
+    several.cost += raised ? cost_of_one : 0;
+  }
+  if (sum(several.extra_ns) == 0) return {one, alike};
+  return {one, alike, several};
+}
+
+}  // namespace
+
+void locate(const Team& team, const Model& model, const Noise& noise, Term& term) {
+  const std::vector<size_t> columns = team.replay.phases.pace_columns();
+  const bool ticks = team.replay.moment(term.course.when.members.back()).by_clock;
+  std::vector<Estimate> estimates(columns.size());
+  query::parallel_for(columns.size(), [&](size_t i) {
+    const Residual residual(team, model, columns[i]);
+    estimates[i] = ticks ? estimate_in_ticks(residual, term) : estimate(residual, noise, term);
+  });
+  double all_ns = 1;
+  for (const Estimate& of : estimates) all_ns += std::max(of.extra_ns, 0.0);
+  for (Estimate& of : estimates)
+    of.error_ns = std::hypot(of.error_ns, kDoubtOfOwn * of.extra_ns, kDoubtOfAll * all_ns);
+  const Layout best = std::ranges::min(layouts_for(estimates), {}, [&](const Layout& layout) {
+    double misfit = layout.cost;
+    for (size_t i = 0; i < estimates.size(); ++i)
+      misfit += surprise((estimates[i].extra_ns - layout.extra_ns[i]) / estimates[i].error_ns);
+    return misfit;
+  });
+
+  term.rises.assign(team.columns(), 0);
+  term.usual_ns.assign(team.columns(), 0);
+  term.where.reset();
+  for (size_t i = 0; i < columns.size(); ++i) {
+    term.usual_ns[columns[i]] = estimates[i].usual_ns;
+    term.rises[columns[i]] =
+        best.extra_ns[i] / (estimates[i].usual_ns + team.cushion_ns(columns[i]));
+    if (best.extra_ns[i] > (ticks ? kShowsBestInTicks : kShowsBest) * sum(best.extra_ns))
+      term.where = columns[i];
+  }
+  term.cost += best.cost;
+}
+
+}  // namespace laggard::analysis

@@ -1,0 +1,162 @@
+#include "analysis/fit/model.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "analysis/common/pattern.h"
+#include "analysis/common/statistics.h"
+
+namespace laggard::analysis {
+namespace {
+
+// A cushion is this share of a step, and the second share of what the slowest rank often takes,
+// beside which the peers' values are decoded.
+constexpr double kCushionOfStep = 0.005;
+constexpr double kCushionOfSlowest = 0.03;
+constexpr double kOften = 0.9;
+// Decoded values may be smoother than the truth. Noise is at least these shares of a step and of
+// the usual time.
+constexpr double kLeastNoiseOfStep = 0.002;
+constexpr double kLeastNoise = 0.005;
+constexpr size_t kPlanesForUsual = 15;
+// Noise is measured on so many ranks, or on fewer where that would take more values.
+constexpr size_t kMostNoiseRanks = 32;
+constexpr size_t kLeastNoiseRanks = 8;
+constexpr size_t kNoiseValues = 1 << 16;
+constexpr size_t kRanksForExcess = 48;
+
+}  // namespace
+
+Team::Team(const Replay& replay, const Peers& peers) : replay(replay), peers(peers) {
+  const Series& series = replay.series;
+  step_ns_ = std::max(replay.over_run([&](size_t plane) {
+    return replay.yardstick_ns(plane, std::nullopt, peers);
+  }),
+                      series.work.mean_ns / 2);
+  step_ns_ /= replay.counted_steps();
+  for (size_t column = 0; column <= columns(); ++column) {
+    std::vector<double> slowest;
+    for (size_t plane = 0; plane < replay.planes(); ++plane) {
+      const Moment& moment = replay.moment(plane);
+      const Load load =
+          column < columns() ? series.load_of(replay.sample.moment_of(plane), column) : moment.work;
+      slowest.push_back(load.max_ns / moment.steps.count);
+    }
+    cushions_ns_.push_back(kCushionOfStep * step_ns_ +
+                           kCushionOfSlowest * quantile(std::move(slowest), kOften));
+  }
+}
+
+double Term::rise(const Team& team, Where in, const Term* other) const {
+  const auto times = [&](size_t column) { return other != nullptr ? other->rises[column] : 1; };
+  if (in) return rises[*in] * times(*in);
+  double ns = 0;
+  for (size_t column = 0; column < team.columns(); ++column)
+    ns += extra_ns(team, column) * times(column);
+  return ns / (sum(usual_ns) + team.cushion_ns(in));
+}
+
+bool Term::shares_ranks_with(const Term& other) const {
+  return std::ranges::any_of(who.ranks, [&](uint32_t rank) { return other.shares[rank] > 0; });
+}
+
+Residual::Residual(const Team& team, const Model& model, Where where)
+    : team(team), model(model), where(where), yardsticks_(team.replay.planes()) {
+  for (const auto& term : model.terms) {
+    const double rise = term->rise(team, where);
+    if (rise == 0) continue;
+    for (const Part& earlier : parts_) {
+      if (!model.multiplies || !term->shares_ranks_with(*earlier.term)) continue;
+      overlaps_.push_back({earlier.term, term.get(), term->rise(team, where, earlier.term)});
+    }
+    parts_.push_back({term.get(), rise});
+  }
+}
+
+std::vector<float> Residual::factors(size_t plane, std::span<const uint32_t> ranks) const {
+  std::vector<float> factors(ranks.size(), 1);
+  for (const auto& [term, rise] : parts_) {
+    const auto now = static_cast<float>(rise * term->strengths[plane]);
+    for (size_t i = 0; now > 0 && i < ranks.size(); ++i) factors[i] += now * term->shares[ranks[i]];
+  }
+  for (const auto& [first, second, rise] : overlaps_) {
+    const auto now = static_cast<float>(rise * first->strengths[plane] * second->strengths[plane]);
+    for (size_t i = 0; now > 0 && i < ranks.size(); ++i)
+      factors[i] += now * first->shares[ranks[i]] * second->shares[ranks[i]];
+  }
+  return factors;
+}
+
+std::vector<float> Residual::read(size_t plane, std::span<const uint32_t> ranks) const {
+  std::vector<float> values = team.replay.read(plane, where, ranks);
+  const auto cushion_ns = static_cast<float>(team.cushion_ns(where));
+  for (float& ns : values) ns = std::max(ns, 0.0F) + cushion_ns;
+  if (!parts_.empty())
+    std::ranges::transform(values, factors(plane, ranks), values.begin(), std::divides{});
+  return values;
+}
+
+double Residual::yardstick(size_t plane) const {
+  if (yardsticks_[plane] == 0)
+    yardsticks_[plane] = quantile(read(plane, team.peers.few), kYardstickQuantile);
+  return yardsticks_[plane];
+}
+
+double Residual::usual_ns() const {
+  std::vector<double> yardsticks;
+  for (const size_t plane : thinned<uint32_t>(all_but({}, team.replay.planes()), kPlanesForUsual))
+    yardsticks.push_back(yardstick(plane));
+  return mean(yardsticks);
+}
+
+std::vector<std::vector<double>> Residual::lines(std::span<const uint32_t> ranks,
+                                                 std::span<const uint32_t> others) const {
+  std::vector<std::vector<double>> lines(ranks.size(), std::vector<double>(team.replay.planes()));
+  for (size_t plane = 0; plane < team.replay.planes(); ++plane) {
+    const auto usual_ns = static_cast<float>(middle(read(plane, others)));
+    const std::vector<float> values = read(plane, ranks);
+    for (size_t i = 0; i < ranks.size(); ++i) lines[i][plane] = std::log(values[i] / usual_ns);
+  }
+  return lines;
+}
+
+Noise Residual::noise(Outliers outliers, const Who& who, const Course& course) const {
+  const size_t planes = team.replay.planes();
+  const std::vector<uint32_t> ranks = thinned<uint32_t>(
+      team.peers.few, std::clamp(kNoiseValues / planes, kLeastNoiseRanks, kMostNoiseRanks));
+  std::vector<double> rises;
+  for (const uint32_t rank : ranks) rises.push_back(who.share_of(rank) * course.when.level);
+  std::vector<std::vector<double>> lines(ranks.size(), std::vector<double>(planes));
+  for (size_t plane = 0; plane < planes; ++plane) {
+    std::vector<float> values = read(plane, ranks);
+    for (size_t i = 0; i < ranks.size(); ++i) {
+      if (rises[i] > 0) values[i] /= static_cast<float>(1 + rises[i] * course.heights[plane]);
+    }
+    const double usual_ns = middle(values);
+    for (size_t i = 0; i < ranks.size(); ++i) lines[i][plane] = values[i] / usual_ns - 1;
+  }
+  // Their middle, and the fit, follow a few ranks' noise in part.
+  const double free = std::max(ranks.size() - (who.ranks.empty() ? 1.0 : 1.5), 1.0);
+  return measure_noise(lines, outliers)
+      .times(std::sqrt(ranks.size() / free))
+      .at_least(std::max(kLeastNoise, kLeastNoiseOfStep * team.step_ns() / usual_ns()));
+}
+
+std::vector<double> Residual::excess(const Who& who) const {
+  const std::vector<uint32_t> ranks = thinned<uint32_t>(who.ranks, kRanksForExcess);
+  const std::vector<uint32_t> others = thinned<uint32_t>(who.others, kRanksForExcess);
+  std::vector<float> shares;
+  for (const uint32_t rank : ranks) shares.push_back(who.share_of(rank));
+  std::vector<double> series;
+  for (size_t plane = 0; plane < team.replay.planes(); ++plane) {
+    const auto usual_ns = static_cast<float>(bulk(read(plane, others)));
+    std::vector<float> values = read(plane, ranks);
+    for (float& value : values) value = value / usual_ns - 1;
+    if (!model.multiplies)
+      std::ranges::transform(values, factors(plane, ranks), values.begin(), std::multiplies{});
+    series.push_back(who.graded ? mean(values) / mean(shares) : middle(std::move(values)));
+  }
+  return series;
+}
+
+}  // namespace laggard::analysis

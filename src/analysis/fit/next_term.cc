@@ -1,0 +1,157 @@
+#include "analysis/fit/next_term.h"
+
+#include <algorithm>
+#include <map>
+
+#include "analysis/common/pattern.h"
+#include "analysis/common/statistics.h"
+#include "analysis/fit/suspects.h"
+#include "analysis/fit/term_fit.h"
+#include "query/parallel.h"
+
+namespace laggard::analysis {
+namespace {
+
+using Shape = When::Shape;
+
+// A term that comes and goes is found before a lasting one of up to this many times its size. Its
+// fit is blind to the lasting one, but not the other way round.
+constexpr double kPreferPassing = 3;
+// With this significance, a term counts as half its size.
+constexpr double kHalfBelieved = 100;
+// A term under this share of the slowest rank's lead must save the second share of the run, as
+// judged in so many planes.
+constexpr double kShareOfLead = 0.45;
+constexpr double kLeastShareSaved = 0.008;
+constexpr size_t kPlanesPriced = 32;
+// The upper ranks are this quantile of all, and have at least this noise.
+constexpr double kUpperRanks = 0.9;
+constexpr double kLeastNoiseOfRanks = 0.001;
+// A term that touches less than this share of the steps, or scattered ones, must make them worse
+// than most others by this factor. Otherwise somebody is always that slow, and it was merely these
+// ranks' turn.
+constexpr double kBrief = 0.2;
+constexpr double kWorseThanOthers = 1.3;
+
+struct Guess {
+  size_t place = 0;  // Among the suspects.
+  Course course;
+  std::optional<Sketch> sketch = {};
+};
+
+// If very many ranks are slow, none need lead, but the upper ones show when.
+Course course_of_upper_ranks(const TermFit& fit) {
+  const Residual& residual = fit.residual();
+  const Replay& replay = residual.team.replay;
+  std::vector<double> excess;
+  for (size_t plane = 0; plane < replay.planes(); ++plane) {
+    const std::vector<float> values = residual.read(plane, residual.team.peers.few);
+    excess.push_back(quantile(values, kUpperRanks) / quantile(values, kYardstickQuantile) - 1);
+  }
+  // They lie over the others even at rest.
+  Noise noise = white_noise(excess.size(), jitter(excess));
+  noise.level = std::ranges::max(excess);
+  return fit_course(replay, excess, noise.at_least(kLeastNoiseOfRanks), false, 1);
+}
+
+bool is_merely_their_turn(const Replay& replay, const When& when,
+                          std::span<const double> leads_ns) {
+  const double steps = sum(pick(replay.weights(), when.members));
+  if (when.shape != Shape::kScattered && steps >= kBrief * replay.counted_steps()) return false;
+  return median(pick(leads_ns, when.members)) <=
+         kWorseThanOthers * quantile(pick(leads_ns, all_but(when.members, leads_ns.size())), 0.75);
+}
+
+std::vector<Course> guess_courses(const TermFit& fit, const Suspects& suspects) {
+  const Team& team = fit.residual().team;
+  std::vector<Course> courses(suspects.ranks.size() + 1);
+  query::parallel_for(courses.size(), [&](size_t i) {
+    courses[i] = i < suspects.ranks.size()
+                     ? fit.course_of(one_rank(team.peers, suspects.ranks[i]), false)
+                     : course_of_upper_ranks(fit);
+  });
+  std::vector<Course> distinct = {lasting_course(team.replay), rising_course(team.replay)};
+  for (Course& course : courses) {
+    const std::vector<uint32_t>& planes = course.when.members;
+    const std::vector<double> leads_ns = pick(suspects.leads_ns, planes);
+    const std::vector<double> weights = pick(team.replay.weights(), planes);
+    if (std::inner_product(leads_ns.begin(), leads_ns.end(), weights.begin(), 0.0) >=
+            kLeastSaving * team.replay.series.recorded_ns &&
+        !is_merely_their_turn(team.replay, course.when, suspects.leads_ns) &&
+        std::ranges::count(distinct, course.heights, &Course::heights) == 0)
+      distinct.push_back(std::move(course));
+  }
+  return distinct;
+}
+
+// Ranks that lie far short of the slowest, and seldom are among them, hold nobody up.
+bool could_matter(const Residual& residual, const Sketch& sketch,
+                  std::span<const double> leads_ns) {
+  const Replay& replay = residual.team.replay;
+  const Course& course = sketch.course;
+  const std::vector<uint32_t> planes = thinned<uint32_t>(course.when.members, kPlanesPriced);
+  double extra_ns = 0;
+  for (const size_t plane : planes)
+    extra_ns += course.when.level * course.heights[plane] * residual.yardstick(plane);
+  if (extra_ns * std::ranges::max(sketch.who.shares) > kShareOfLead * sum(pick(leads_ns, planes)))
+    return true;
+  const std::vector<uint32_t>& all = residual.team.peers.ranks;
+  std::vector<float> shares(replay.sample.ranks());
+  for (size_t i = 0; i < sketch.who.ranks.size(); ++i)
+    shares[sketch.who.ranks[i]] = sketch.who.shares[i];
+  shares = gather(shares, all);
+  double saved_ns = 0;
+  for (const size_t plane : planes) {
+    std::vector<float> values = residual.read(plane, all);
+    saved_ns += largest(values);
+    const auto rise = static_cast<float>(course.when.level * course.heights[plane]);
+    for (size_t i = 0; i < all.size(); ++i) values[i] /= 1 + rise * shares[i];
+    saved_ns -= largest(values);
+  }
+  return saved_ns / extra_ns * sketch.excess_ns > kLeastShareSaved * replay.series.recorded_ns;
+}
+
+}  // namespace
+
+std::optional<Term> next_term(const Team& team, const Model& model) {
+  const std::vector<Suspects> suspects = find_suspects(team, model);
+  std::vector<std::optional<TermFit>> fits(suspects.size());
+  std::vector<Guess> guesses;
+  query::parallel_in_order(
+      suspects.size(),
+      [&](size_t i) {
+        return guess_courses(fits[i].emplace(team, model, suspects[i].where), suspects[i]);
+      },
+      [&](size_t i, std::vector<Course> courses) {
+        for (Course& course : courses) guesses.push_back({i, std::move(course)});
+      });
+  query::parallel_for(guesses.size(), [&](size_t i) {
+    guesses[i].sketch = fits[guesses[i].place]->sketch(guesses[i].course);
+  });
+  const bool ticks = team.replay.series.moments.back().by_clock;
+  std::multimap<double, size_t, std::greater<>> by_size;
+  for (size_t i = 0; i < guesses.size(); ++i) {
+    const std::optional<Sketch>& sketch = guesses[i].sketch;
+    if (sketch && !is_merely_their_turn(team.replay, sketch->course.when,
+                                        suspects[guesses[i].place].leads_ns))
+      by_size.emplace(sketch->excess_ns * (sketch->course.lasts() || ticks ? 1 : kPreferPassing),
+                      i);
+  }
+  // Each in turn is tested, and goes back in line with its size lowered by the doubt that remains.
+  while (!by_size.empty()) {
+    const auto [size, i] = *by_size.begin();
+    by_size.erase(by_size.begin());
+    const TermFit& fit = *fits[guesses[i].place];
+    Sketch& sketch = *guesses[i].sketch;
+    if (const std::optional<double> tested = sketch.significance; !tested) {
+      if (could_matter(fit.residual(), sketch, suspects[guesses[i].place].leads_ns) &&
+          fit.stands_out(sketch))
+        by_size.emplace(size * *sketch.significance / (*sketch.significance + kHalfBelieved), i);
+    } else if (auto term = fit.complete(std::move(sketch), guesses[i].course)) {
+      return term;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace laggard::analysis

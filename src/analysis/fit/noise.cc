@@ -1,0 +1,146 @@
+#include "analysis/fit/noise.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+
+#include "analysis/common/statistics.h"
+#include "model/range.h"
+
+namespace laggard::analysis {
+namespace {
+
+constexpr double kMarginOfDeviations = 1.5;
+// Beyond so many deviations, values are as likely as an exponential tail makes them.
+constexpr double kNormalDeviations = 2.5;
+// Outliers count up to this many deviations, so that a few ranks do not speak for all. Where
+// they are ignored, they count up to the second.
+constexpr double kCountedDeviations = 7;
+constexpr double kFewDeviations = 2;
+// No scale is trusted more than this many times the noisiest, since edges may be a step off.
+constexpr double kMostTrust = 3;
+
+// One wavelet: the second part of some steps less the first, at a length of one.
+struct Wavelet {
+  size_t first = 0;
+  size_t middle = 0;
+  size_t end = 0;
+
+  size_t scale() const { return std::bit_width(end - first - 1) - 1; }
+  double norm() const { return std::sqrt(1.0 * (middle - first) * (end - middle) / (end - first)); }
+};
+
+// Calls `visit` with each wavelet and how much of it the series holds. Returns the series' sum.
+template <typename Visit>
+double transform(std::span<const double> series, size_t first, size_t end, const Visit& visit) {
+  if (end - first == 1) return series[first];
+  const Wavelet wavelet = {first, (first + end) / 2, end};
+  const double before = transform(series, first, wavelet.middle, visit);
+  const double after = transform(series, wavelet.middle, end, visit);
+  visit(wavelet,
+        wavelet.norm() * (after / (end - wavelet.middle) - before / (wavelet.middle - first)));
+  return before + after;
+}
+
+double typical_deviation(std::vector<double> values) {
+  for (double& value : values) value = std::abs(value);
+  return kDeviationsPerMedian * quantile(values, 0.5 + 0.5 / values.size());
+}
+
+double deviation_within(std::span<const double> values, double limit) {
+  double squares = 0;
+  for (const double value : values) squares += std::min(value * value, limit * limit);
+  return std::sqrt(squares / values.size());
+}
+
+}  // namespace
+
+double Noise::of_one_step() const {
+  double squares = 0;
+  for (size_t scale = 0; scale < scales.size(); ++scale)
+    squares += scales[scale] * scales[scale] / (size_t{2} << scale);
+  return std::sqrt(squares);
+}
+
+Noise Noise::times(double factor) const {
+  Noise noise = {scales, factor * level};
+  for (double& deviation : noise.scales) deviation *= factor;
+  return noise;
+}
+
+Noise Noise::at_least(double least) const {
+  Noise noise = {scales, std::max(level, least)};
+  for (double& deviation : noise.scales) deviation = std::max(deviation, least);
+  return noise;
+}
+
+double Noise::misfit(std::span<const double> series) const {
+  double sum = 0;
+  transform(series, 0, series.size(),
+            [&](const Wavelet& of, double held) { sum += surprise(held / scales[of.scale()]); });
+  return sum;
+}
+
+Contrast Noise::contrast(std::span<const double> heights) const {
+  const auto [lowest, highest] = std::ranges::minmax(heights);
+  if (lowest == highest) return {std::vector(heights.size(), 1.0 / heights.size()), level};
+  std::vector<double> changes(heights.size() + 1);
+  double all = 0;
+  double squares = 0;
+  const double least = std::ranges::max(scales) / kMostTrust;
+  transform(heights, 0, heights.size(), [&](const Wavelet& of, double held) {
+    const double weight = held / std::pow(std::max(scales[of.scale()], least), 2);
+    const double before = -weight * of.norm() / (of.middle - of.first);
+    const double after = weight * of.norm() / (of.end - of.middle);
+    changes[of.first] += before;
+    changes[of.middle] += after - before;
+    changes[of.end] -= after;
+    all += weight * held;
+    squares += std::pow(weight * scales[of.scale()], 2);
+  });
+  changes.pop_back();
+  std::partial_sum(changes.begin(), changes.end(), changes.begin());
+  for (double& weight : changes) weight /= all;
+  return {changes, std::sqrt(squares) / all};
+}
+
+Noise white_noise(size_t steps, double deviation) {
+  return {std::vector(std::bit_width(steps - 1), deviation), deviation};
+}
+
+Noise measure_noise(std::span<const std::vector<double>> lines, Outliers outliers) {
+  const size_t steps = lines[0].size();
+  std::vector<std::vector<double>> by_scale(std::bit_width(steps - 1));
+  std::vector<double> levels;
+  for (const std::vector<double>& line : lines) {
+    const auto note = [&](const Wavelet& of, double held) { by_scale[of.scale()].push_back(held); };
+    levels.push_back(transform(line, 0, steps, note) / steps);
+  }
+  // Lingering noise comes and goes in jumps, which at short scales look like outliers.
+  double widest = 0;
+  for (const std::vector<double>& values : by_scale)
+    widest = std::max(widest, typical_deviation(values));
+  const double counted = outliers == Outliers::kCounted ? kCountedDeviations : kFewDeviations;
+  // The long scales have few values, and noise never falls towards them.
+  Noise noise;
+  double most = 0;
+  for (const std::vector<double>& values : by_scale)
+    noise.scales.push_back(most = std::max(most, deviation_within(values, counted * widest)));
+  const double centre = middle(levels);
+  for (double& level : levels) level -= centre;
+  noise.level = typical_deviation(levels);
+  if (outliers == Outliers::kCounted) noise.level = deviation_within(levels, counted * noise.level);
+  noise.level = std::max(noise.level, most / std::sqrt(steps));
+  return noise;
+}
+
+double surprise(double deviations) {
+  const double normal = std::min(std::abs(deviations), kNormalDeviations);
+  return normal * (std::abs(deviations) - normal / 2);
+}
+
+double chance_deviations(double count) {
+  return std::sqrt(2 * std::log(std::max(count, 2.0))) + kMarginOfDeviations;
+}
+
+}  // namespace laggard::analysis

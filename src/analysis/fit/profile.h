@@ -1,0 +1,23 @@
+// How much of a course each rank's series holds. A pure function.
+#pragma once
+
+#include "analysis/fit/model.h"
+
+namespace laggard::analysis {
+
+struct Profile {
+  // For each rank, as a share of the usual time. Only their differences mean anything.
+  std::vector<double> rises;
+  // By how much the model has raised each then. What adds to that looks so much smaller.
+  std::vector<double> factors;
+  // How far each strays from the course while that is high, in the same unit.
+  std::vector<double> strays;
+  double error = 0;  // Of a rise.
+};
+
+// Stalls and other causes that come and go change it little. Unless the course lasts, neither do
+// lasting ones.
+Profile take_profile(const Residual& residual, const Noise& noise, const Course& course,
+                     std::span<const uint32_t> ranks, size_t most_values);
+
+}  // namespace laggard::analysis

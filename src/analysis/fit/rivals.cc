@@ -1,0 +1,201 @@
+#include "analysis/fit/rivals.h"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <set>
+
+#include "analysis/common/statistics.h"
+#include "analysis/fit/term_fit.h"
+#include "query/parallel.h"
+
+namespace laggard::analysis {
+namespace {
+
+using TermPointer = std::shared_ptr<const Term>;
+
+// Terms whose courses have this much in common may be halves of one.
+constexpr double kLikeCourses = 0.7;
+// Models are compared in so many regions, and on so many of the ranks that they treat alike.
+constexpr size_t kColumnsCompared = 6;
+constexpr size_t kRanksOfKind = 12;
+constexpr size_t kRanksForUsual = 48;
+// No term is true to better than this share of its size.
+constexpr double kLeastMisfitOfTerm = 0.03;
+// In natural logarithms, besides naming who, when and where.
+constexpr double kCostOfTerm = 3;
+
+double likeness(std::span<const double> a, std::span<const double> b) {
+  const auto product = [](auto x, auto y) {
+    return std::inner_product(x.begin(), x.end(), y.begin(), 0.0);
+  };
+  return product(a, b) / std::sqrt(product(a, a) * product(b, b));
+}
+
+bool are_rivals(const Term& a, const Term& b) {
+  return a.shares_ranks_with(b) || (likeness(a.rises, b.rises) > 0 &&
+                                    likeness(a.course.heights, b.course.heights) > kLikeCourses);
+}
+
+// Ranks that all of these terms treat alike. A few of each stand for it.
+struct Kind {
+  std::vector<uint32_t> ranks;
+  double weight = 0;
+};
+
+std::vector<Kind> kinds_of(const Team& team, std::span<const Term* const> terms) {
+  std::map<uint64_t, std::vector<uint32_t>> by_terms;
+  for (const uint32_t rank : team.peers.ranks) {
+    uint64_t key = 0;
+    for (const Term* term : terms) key = 2 * key + (term->shares[rank] > 0 ? 1 : 0);
+    by_terms[key].push_back(rank);
+  }
+  // Those of no term matter only where they are few enough for the terms to move their middle.
+  if (team.peers.ranks.size() > kRanksForUsual) by_terms.erase(0);
+  std::vector<Kind> kinds;
+  for (const auto& [key, ranks] : by_terms) {
+    std::vector<uint32_t> few = thinned<uint32_t>(ranks, kRanksOfKind);
+    kinds.push_back({few, 1.0 * ranks.size() / few.size()});
+  }
+  return kinds;
+}
+
+// Those that the terms raise most. A tick shows one region of a long step, so there only the sum of
+// all tells.
+std::vector<Where> columns_to_compare(const Team& team, std::span<const Term* const> terms) {
+  const auto in_several = [](const Term* term) { return !term->where; };
+  if (team.replay.series.moments.back().by_clock && std::ranges::any_of(terms, in_several))
+    return {std::nullopt};
+  std::multimap<double, size_t, std::greater<>> by_extra;
+  for (size_t column = 0; column < team.columns(); ++column) {
+    double ns = 0;
+    for (const Term* term : terms) ns += term->extra_ns(team, column);
+    if (ns > 0) by_extra.emplace(ns, column);
+  }
+  std::vector<Where> columns;
+  for (const auto& [ns, column] : by_extra) columns.emplace_back(column);
+  columns.resize(std::min(columns.size(), kColumnsCompared));
+  return columns;
+}
+
+// The first of the likeliest. `common` are terms that all have.
+Model likeliest(const Team& team, const Model& common, std::vector<Model> models) {
+  std::vector<const Term*> terms;
+  std::vector<double> misfits(models.size());
+  for (size_t i = 0; i < models.size(); ++i) {
+    for (const TermPointer& term : std::span(models[i].terms).subspan(common.terms.size())) {
+      terms.push_back(term.get());
+      misfits[i] += term->cost + kCostOfTerm;
+    }
+  }
+  const std::vector<Kind> kinds = kinds_of(team, terms);
+  const std::vector<Where> columns = columns_to_compare(team, terms);
+  std::vector<uint32_t> ranks;
+  std::vector<double> weights;
+  for (const Kind& kind : kinds) {
+    ranks.insert(ranks.end(), kind.ranks.begin(), kind.ranks.end());
+    weights.resize(ranks.size(), kind.weight);
+  }
+  const std::vector<uint32_t> others = thinned<uint32_t>(team.peers.few, kRanksForUsual);
+
+  std::vector<std::vector<double>> by_column(columns.size(), std::vector<double>(models.size()));
+  query::parallel_for(columns.size(), [&](size_t place) {
+    const Where column = columns[place];
+    double rise = 0;
+    for (const Term* term : terms) rise = std::max(rise, term->rise(team, column));
+    const Noise noise = Residual(team, models[0], column)
+                            .noise(Outliers::kCounted)
+                            .at_least(kLeastMisfitOfTerm * rise / (1 + rise));
+    query::parallel_for(models.size(), [&](size_t i) {
+      const auto lines = Residual(team, models[i], column).lines(ranks, others);
+      for (size_t k = 0; k < lines.size(); ++k)
+        by_column[place][i] +=
+            weights[k] * (noise.misfit(lines[k]) + surprise(mean(lines[k]) / noise.level));
+    });
+  });
+  for (const std::vector<double>& more : by_column)
+    std::ranges::transform(misfits, more, misfits.begin(), std::plus{});
+  return std::move(models[std::ranges::min_element(misfits) - misfits.begin()]);
+}
+
+Model with(Model model, std::optional<Term> term) {
+  if (term) model.terms.push_back(std::make_shared<const Term>(std::move(*term)));
+  return model;
+}
+
+Model with(Model model, const TermPointer& term) {
+  model.terms.push_back(term);
+  return model;
+}
+
+// Adds whoever stands out at the times of `old`.
+Model with_times_of(const Team& team, const Model& model, const Term& old) {
+  return with(model, TermFit(team, model, old.where).fit(old.course));
+}
+
+Model with_ranks(const Team& team, const Model& model, const Who& who, Where where) {
+  return with(model, TermFit(team, model, where).fit(who));
+}
+
+// Fits the last two terms again, each with the other in place.
+Model polished(const Team& team, const Model& common, Model model) {
+  for (size_t turn = 0; turn < 2 && model.terms.size() == common.terms.size() + 2; ++turn) {
+    const TermPointer old = model.terms[common.terms.size()];
+    model.terms.erase(model.terms.end() - 2);
+    model = with_times_of(team, model, *old);
+  }
+  return model;
+}
+
+Model settle(const Team& team, const Model& common, const TermPointer& a, const TermPointer& b) {
+  const Model both = with(with(common, a), b);
+  Model other_way = both;
+  other_way.multiplies = !both.multiplies;
+  const auto after = [&](const Model& first, const Term& second) {
+    return polished(team, common, with_times_of(team, first, second));
+  };
+  std::vector<std::function<Model()>> ways = {
+      [&] { return both; },
+      [&] { return polished(team, common, both); },
+      [&] { return after(with_times_of(team, common, *a), *b); },
+      [&] { return after(with_times_of(team, common, *b), *a); },
+      [&] { return after(with_ranks(team, common, b->who, b->where), *a); },
+      [&] {
+        return after(with_ranks(team, common, united(team.peers, a->who, b->who), a->where), *b);
+      }};
+  if (a->shares_ranks_with(*b))
+    ways.emplace_back([&] { return polished(team, common, other_way); });
+  std::vector<Model> models(ways.size());
+  query::parallel_for(ways.size(), [&](size_t i) { models[i] = ways[i](); });
+  return likeliest(team, common, std::move(models));
+}
+
+}  // namespace
+
+Model settle_rivals(const Team& team, Model model) {
+  const std::vector<TermPointer> earlier(model.terms.begin(), model.terms.end() - 1);
+  size_t fresh = 1;  // So many terms at the end have just been fitted.
+  for (const TermPointer& old : earlier) {
+    const auto rival = std::find_if(model.terms.end() - fresh, model.terms.end(),
+                                    [&](const TermPointer& of) { return are_rivals(*old, *of); });
+    if (rival == model.terms.end()) continue;
+    const TermPointer last = *rival;
+    Model common = model;
+    std::erase_if(common.terms, [&](const TermPointer& of) { return of == old || of == last; });
+    model = settle(team, common, old, last);
+    fresh += model.terms.size() - common.terms.size() - 1;
+  }
+  return model;
+}
+
+Model settle_all(const Team& team, Model model) {
+  for (size_t turns = model.terms.size(); turns > 0 && model.terms.size() > 1; --turns) {
+    const TermPointer first = model.terms[0];
+    model.terms.erase(model.terms.begin());
+    model = likeliest(team, model, {with(model, first), with_times_of(team, model, *first)});
+    if (model.terms.size() > 2) model = settle_rivals(team, std::move(model));
+  }
+  return model;
+}
+
+}  // namespace laggard::analysis
