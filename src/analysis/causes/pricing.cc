@@ -7,6 +7,7 @@
 #include "analysis/causes/causes.h"
 #include "analysis/causes/levels.h"
 #include "analysis/causes/regrids.h"
+#include "analysis/common/pattern.h"
 #include "analysis/common/statistics.h"
 
 namespace laggard::analysis {
@@ -32,6 +33,8 @@ constexpr ptrdiff_t kMostHidden = 5;
 constexpr ptrdiff_t kMostAmongRest = 3;
 constexpr double kLargeRest = 0.1;
 constexpr double kClear = 0.4;
+// Lasting differences of this share of the run are large.
+constexpr double kLargeLasting = 0.2;
 // Where such a rest is left, one that is not sure must also save this share of that.
 constexpr double kShareOfRest = 0.5;
 
@@ -84,6 +87,13 @@ bool can_only_be_dealt(const Replay& replay, const Cause& cause) {
          finding.work_ns + finding.excess_ns > kIdlePeers * finding.work_ns;
 }
 
+// Its excess follows the ranks that are named. `before_ns` is their mean in `by_rank` so far.
+void rename(std::span<const double> by_rank, double before_ns, size_t peers, Finding& finding) {
+  if (before_ns <= 0) return;
+  name_the_heavier(by_rank, peers, finding);
+  finding.excess_ns *= mean(pick(by_rank, finding.ranks)) / before_ns;
+}
+
 // Lists findings as they are priced.
 class Bill {
  public:
@@ -106,11 +116,12 @@ class Bill {
       // Dealing work out evenly mends every lasting difference at once.
       Finding& dealt = findings_[*dealt_];
       dealt.shared_ns = dealt.lost_ns = std::max(dealt.lost_ns + shared_ns, 0.0);
+      const double before_ns = mean(pick(dealt_by_rank_, dealt.ranks));
       cause.add_by_rank(dealt_by_rank_);
-      return name_the_heavier(dealt_by_rank_, cause.peers, dealt);
+      return rename(dealt_by_rank_, before_ns, cause.peers, dealt);
     }
     finding.shared_ns = std::max(shared_ns, 0.0);
-    if (of_ranks) name_the_heavier(by_rank, cause.peers, finding);
+    if (of_ranks) rename(by_rank, mean(pick(by_rank, finding.ranks)), cause.peers, finding);
     if (!dealt_ && can_only_be_dealt(replay_, cause)) {
       dealt_ = findings_.size();
       dealt_by_rank_ = std::move(by_rank);
@@ -139,6 +150,23 @@ void drop_teeth(Replay& replay, std::vector<Cause>& causes) {
                        (of.finding.kind == Kind::kDrift || of.finding.kind == Kind::kOverloaded);
     if (tooth) replay.put_back(of);
     return tooth;
+  });
+}
+
+// Where the ranks that are left still differ greatly, the load has no set apart from the rest.
+// Dealing it out evenly mends the smaller lasting causes too.
+void drop_grades(Replay& replay, std::vector<Cause>& causes) {
+  if (causes.empty()) return;
+  const double lasting_ns = Levels(replay).heaviest_ns();
+  if (lasting_ns < kLargeLasting * replay.series.recorded_ns) return;
+  std::erase_if(causes, [&](const Cause& of) {
+    if ((of.finding.kind != Kind::kDrift && of.finding.kind != Kind::kOverloaded) || of.peers == 0 ||
+        !lasts(replay, of.finding))
+      return false;
+    replay.put_back(of);
+    if (saving_ns(replay, of) < lasting_ns) return true;
+    replay.take_again(of);
+    return false;
   });
 }
 
@@ -178,6 +206,7 @@ void drop_slices(Replay& replay, std::vector<Cause>& causes) {
 std::vector<Finding> price(Replay& replay, std::vector<Cause> causes) {
   drop_teeth(replay, causes);
   drop_slices(replay, causes);
+  drop_grades(replay, causes);
   std::vector<std::pair<const Cause*, double>> waiting;  // With what each would save alone.
   for (const Cause& cause : causes) waiting.emplace_back(&cause, 0);
   // One that is put back may hide those that were judged before it.

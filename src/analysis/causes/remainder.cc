@@ -20,8 +20,11 @@ using Kind = Finding::Kind;
 constexpr double kLeastLasting = 0.05;
 constexpr double kLeastWithShape = 0.05;
 constexpr double kLeastShapeless = 0.10;
-// Stalls in this share of the steps, and less than half of a large remainder, are just its peaks.
+// Stalls under this share of a large remainder are just its peaks. If they touch the second share of
+// the steps, they are up to the third.
+constexpr double kPeaks = 0.1;
 constexpr double kOftenStalled = 0.3;
+constexpr double kPeaksIfOften = 0.5;
 // Of a large remainder, a lasting part of this share is told too.
 constexpr double kNotablePart = 0.1;
 // Ranks this far over the mean are overloaded, even if others follow close behind.
@@ -130,8 +133,8 @@ Remainder describe_remainder(const Replay& replay, std::optional<Finding> stalls
       replay.over_run([&](size_t plane) { return replay.paced_ns(plane); }) - even_ns, 0.0);
   const double run_ns = replay.series.recorded_ns;
   const auto steps = static_cast<double>(replay.series.saved_steps);
-  if (stalls && stalls->ranks.empty() && stalls->touched_steps > kOftenStalled * steps &&
-      uneven_ns > std::max(2 * stalls->lost_ns, kLeastShapeless * run_ns))
+  if (stalls && stalls->ranks.empty() && uneven_ns > kLeastShapeless * run_ns &&
+      stalls->lost_ns < (stalls->touched_steps > kOftenStalled * steps ? kPeaksIfOften : kPeaks) * uneven_ns)
     stalls.reset();
   if (stalls) stalls->lost_ns = std::min(stalls->lost_ns, uneven_ns);
   const double stalled_ns = stalls ? stalls->lost_ns : 0;
