@@ -64,6 +64,11 @@ been terminated, before it had ever heard the coordinator, and ended the trace a
 The simulation had never signalled a busy host. Now a new watcher listens before it concludes anything, a
 launcher's signal is told from the batch system's, and a host forgets one that `run` did not get too.
 
+One seed in 100,000 left a store's place empty for good. A replacement was cut off before it had filled, and was replaced in turn.
+On its return it still claimed the place, and retired its successor. That one was restarted again and again, and answered just often
+enough never to be missed. A store now counts as silent if any store names a later one in its place. Asking only the store itself
+failed, since it starts each time without knowing.
+
 Two other failures were the checker's. It expected rows from a host that had drawn no rank, and from
 hosts that had ended the run properly while the coordinator was cut off.
 

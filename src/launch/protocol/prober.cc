@@ -8,7 +8,7 @@ Prober::Prober(net::Io& io, const wire::Launch& launch)
     : io_(io),
       launch_(launch),
       serial_(io.random()),
-      lasting_stores_(cluster_of(launch).stores),
+      stores_(cluster_of(launch).stores),
       plan_(launch.assignment().aggregators_size()),
       root_heard_at_(io.now()),
       committed_at_(io.now()) {}
@@ -17,7 +17,7 @@ void Prober::probe(bool end_run) {
   const wire::Assignment& assignment = launch_.assignment();
   for (uint32_t store = 0; store < kStores; ++store) {
     if (launch_.lasting_stores()) {
-      probe_store(lasting_stores_.address(store));
+      probe_store(stores_.address(store));
       continue;
     }
     probe_store(assignment.stores(store).address());
@@ -60,9 +60,12 @@ void Prober::on_message(const net::Address& from, net::Channel channel, std::str
 void Prober::take_status(const net::Address& from, const store::Status& status) {
   if (status.serial() != serial_ || !store::is_well_formed(status.index(), status.members()))
     return;
+  stores_.learn(status.members());
+  // A stale replacement can wake up and retire its successor, which then answers at each restart.
+  const bool holds_place = launch_.assignment().stores(status.index()).address() == from;
+  if (!launch_.lasting_stores() && holds_place && stores_.address(status.index()) != from) return;
   const store::Mark& committed = status.state().committed();
   roles_[from] = {io_.now(), status.ready(), committed.ended()};
-  lasting_stores_.learn(status.members());
   if (committed.ended()) stores_with_end_.set(status.index());
   if (committed.records() <= committed_records_) return;
   committed_records_ = committed.records();

@@ -51,8 +51,8 @@ class Prober {
 
   net::Io& io_;
   const wire::Launch& launch_;
-  const uint64_t serial_;  // Tells the stores' answers about this run from those about another.
-  store::Directory lasting_stores_;
+  const uint64_t serial_;    // Tells the stores' answers about this run from those about another.
+  store::Directory stores_;  // As they themselves tell it.
   tree::Plan plan_;
   std::map<net::Address, Role> roles_;
 
