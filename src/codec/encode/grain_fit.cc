@@ -79,7 +79,7 @@ int choose_stepwise_guard(const Tile& tile, const TileSource& source, size_t reg
         const float allowed = allowance(values[i]);
         const bool jumps =
             other == window || std::abs(values[i] - gain * before[i]) > kHeldShare * allowed;
-        return jumps & (allowed < allowance.tolerance_ns) ? 1.0F : 0.0F;
+        return jumps && allowed < allowance.tolerance_ns ? 1.0F : 0.0F;
       });
     }
     return count;

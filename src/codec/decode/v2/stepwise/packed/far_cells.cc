@@ -15,6 +15,7 @@ constexpr uint32_t kHabitParts = 6;  // A region's habit is how many of these of
 
 // A round for each distance, so that what a flag says decides no branch.
 void FarCells::code(const LineInHand& in_hand, size_t pass) {
+  if (in_hand.cells.top_ns * in_hand.per_ns < 1) return;
   const LineInHand line = in_hand;
   int32_t* end = list_.data();
   for (size_t i = pass * layout_.pass; i < (pass + 1) * layout_.pass; i += kPack) {
