@@ -97,7 +97,7 @@ def test_the_page_decodes_a_golden_block_in_the_stepwise_mode(laggard):
     page = page_for(laggard, trace, version=2, tile_ranks=1024, fan_in=16)
     values, (levels,) = decode(page, trace)
     assert np.array_equal(values, exported(laggard, trace))
-    assert {"share", "present", "raised", "farther", "rest", "corrections"} <= {name[0] for name in page["stream"].models}
+    assert {"share", "present", "shift", "raised", "farther", "rest", "corrections"} <= {name[0] for name in page["stream"].models}
     errors = abs(np.array(levels) - values.sum(axis=0).T).max(axis=1)
     assert all(errors <= [2.01 * sum(it.T) for it in page["facts"][:-1]])
 

@@ -14,9 +14,9 @@ constexpr uint64_t kChecksums[] = {1597738651898267055U, 661277534259884224U, 33
                                    8112086766140058249U};
 
 constexpr const char* kStepwisePath = LAGGARD_SOURCE_DIR "/src/codec/golden_stepwise.bin";
-constexpr uint64_t kStepwiseChecksums[] = {538566192545640954U,  2196912671959701431U,
-                                           305258226091032854U,  3364888617897090553U,
-                                           4231496987558544300U, 1989285330066604758U};
+constexpr uint64_t kStepwiseChecksums[] = {5925817351024170056U, 6385245483320478029U,
+                                           8976410118160976084U, 3364888617897090553U,
+                                           580044139718538660U,  1839938466288802368U};
 
 // Six work regions and two waits, each of which takes another way through the codec.
 int64_t medley(size_t window, size_t region, uint32_t rank) {

@@ -39,7 +39,7 @@ constexpr float kPaceRate = 0.05F;
 constexpr float kMostPace = 1;
 
 constexpr size_t kLinesOfRegion = 3;
-constexpr size_t kSharedLines = 7;
+constexpr size_t kSharedLines = 6;
 
 // The pass's own place in `missed_`.
 size_t start_of(const Layout& layout, size_t pass) {
@@ -64,8 +64,7 @@ Forecast::Forecast(const Tile& tile, const Layout& layout, const LevelCoder& lev
   const size_t count = tile.frame.regions();
   thread_local Lines memory;
   Shelf shelf(memory, kLinesOfRegion * count + kSharedLines, start_of(layout, kPasses));
-  for (float** line : {&pace_, &expected_, &missed_, &near_, &far_, &gap_, &estimate_})
-    *line = shelf.next();
+  for (float** line : {&pace_, &missed_, &near_, &far_, &gap_, &estimate_}) *line = shelf.next();
   for (size_t region = 0; region < count; ++region) {
     const bool work = tile.shape.regions[region].kind == RegionKind::kWork;
     const NeighbourModel neighbours(kNeighbours, kStiffness);
@@ -84,15 +83,16 @@ Forecast::PastModel::Row Forecast::factors_of(const LineInHand& line) {
 }
 
 void Forecast::begin(const LineInHand& line) {
-  surprises_.predict(line, expected_);
+  surprises_.predict(line, line.expected);
   const Region& own = regions_[line.region];
   const PastModel::Row past = own.past.times(factors_of(line));
   const float base = line.mean + past[0] + past[1];
   const float of_level = line.scale + past[2];
   for (size_t i = 0; i < layout_.length; i += kPack) {
-    store(expected_ + i,
-          (base + of_level * load(own.level + i) + past[3] * load(own.last + i)) +
-              (load(expected_ + i) + past[4] * load(own.usual + i) + past[5] * load(pace_ + i)));
+    store(
+        line.expected + i,
+        (base + of_level * load(own.level + i) + past[3] * load(own.last + i)) +
+            (load(line.expected + i) + past[4] * load(own.usual + i) + past[5] * load(pace_ + i)));
   }
 }
 
@@ -114,7 +114,7 @@ void Forecast::predict(const LineInHand& in_hand, size_t pass) {
   const Cells& cells = line.cells;
   const float snap_ns = greater(cells.top_ns - kSnap * cells.width_ns, cells.reach_ns);
   for (size_t j = 0, i = pass * layout_.pass; j < layout_.pass; j += kPack, i += kPack) {
-    Floats predicted = load(expected_ + i);
+    Floats predicted = load(line.expected + i) + line.shifts[j / kLanes];
     if (pass > 0) {
       const Floats near = load(left + j) + load(right + j);
       const Floats far = load(far_left + j) + load(far_right + j);
@@ -149,7 +149,7 @@ void Forecast::observe(const LineInHand& in_hand, size_t pass, float* middles_ns
     const Floats middle_ns = load(line.origin_ns + i) + cell * line.cells.width_ns;
     store(middles_ns + i, load(line.open + i) > 0 ? middle_ns : line.cells.ceiling_ns * real);
     store(estimate_ + i, estimate);
-    store(missed + j, estimate - load(expected_ + i) * real);
+    store(missed + j, estimate - (load(line.expected + i) + line.shifts[j / kLanes]) * real);
   }
 }
 
@@ -189,7 +189,7 @@ void Forecast::learn(const LineInHand& in_hand, int nudge) {
 void Forecast::remember(const LineInHand& in_hand) {
   const LineInHand line = in_hand;
   const Region& own = regions_[line.region];
-  const Sums<2> sums(layout_.length, Means{estimate_, expected_, line.real});
+  const Sums<2> sums(layout_.length, Means{estimate_, line.expected, line.real});
   const float mean_estimate = sums[0] / layout_.ranks;
   const float mean_expected = sums[1] / layout_.ranks;
   const float per_scale = 1 / line.scale;
@@ -203,9 +203,9 @@ void Forecast::remember(const LineInHand& in_hand) {
     store(own.last + i, now);
     store(own.usual + i, usual + kUsualRate * (now - usual) + kTrace);
     store(pace_ + i, pace + pace_rate * (between(now, -kMostPace, kMostPace) - pace) + kTrace);
-    store(expected_ + i, (above - (load(expected_ + i) - mean_expected)) * to_pattern);
+    store(line.expected + i, (above - (load(line.expected + i) - mean_expected)) * to_pattern);
   }
-  surprises_.note(line.region, expected_);
+  surprises_.note(line.region, line.expected);
 }
 
 LAGGARD_PACKED_END

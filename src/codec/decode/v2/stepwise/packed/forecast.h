@@ -46,12 +46,11 @@ class Forecast {
   Layout layout_;
   std::vector<Region> regions_;
   Surprises surprises_;
-  float* pace_;      // A running mean of `last` over all work.
-  float* expected_;  // The prediction without the neighbours,
-  float* missed_;    // and the estimate less that. There are zeros around each pass.
-  float* near_;      // What the nearest two known ranks missed by,
-  float* far_;       // the next two,
-  float* gap_;       // and how far the first two differ.
+  float* pace_;    // A running mean of `last` over all work.
+  float* missed_;  // The estimate less the shifted expectation. There are zeros around each pass.
+  float* near_;    // What the nearest two known ranks missed by,
+  float* far_;     // the next two,
+  float* gap_;     // and how far the first two differ.
   float* estimate_;
 };
 

@@ -85,10 +85,12 @@ struct LineInHand {
 
   const float* real;  // 0 in the padding and for an absent rank, and 1 elsewhere.
   float* open;        // The same, and 0 for a listed value.
-  float* predicted;
-  float* unrest;     // How far the nearest neighbours were from their predictions.
-  float* origin_ns;  // The middle of the cell that is most likely.
-  float* up;         // The chances of a higher and a lower cell.
+  float* expected;    // From the lines before this one.
+  float* shifts;      // One for each kLanes places of a pass.
+  float* predicted;   // With the shift and the neighbours.
+  float* unrest;      // How far the nearest neighbours were from their predictions.
+  float* origin_ns;   // The middle of the cell that is most likely.
+  float* up;          // The chances of a higher and a lower cell.
   float* down;
   float* cell;  // Counted from the origin.
   float* pull;  // Scratch memory for a lesson.

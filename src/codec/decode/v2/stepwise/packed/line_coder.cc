@@ -5,6 +5,7 @@
 #include "codec/decode/v2/stepwise/packed/chances.h"
 #include "codec/decode/v2/stepwise/packed/far_cells.h"
 #include "codec/decode/v2/stepwise/packed/forecast.h"
+#include "codec/decode/v2/stepwise/packed/shifts.h"
 #include "codec/decode/v2/stepwise/packed/sign_coder.h"
 
 LAGGARD_PACKED_BEGIN
@@ -17,8 +18,8 @@ struct Schedule {
 
   bool due(int count) const { return count < first || count % period == 0; }
 };
-constexpr Schedule kForecastLessons = {16, 5};
-constexpr Schedule kChanceLessons = {12, 9};
+constexpr Schedule kForecastLessons = {16, 9};
+constexpr Schedule kChanceLessons = {12, 13};
 
 // A writer judges a nudge by the values this close to an edge, and asks for it if the square of its
 // gain is this many variances.
@@ -26,7 +27,7 @@ constexpr float kEdgeWidth = 0.15F;
 constexpr float kSureVariances = 2;
 constexpr float kBitsOfAFartherCell = 2;
 
-constexpr size_t kOwnLines = 12;
+constexpr size_t kOwnLines = 14;
 
 // For a writer, who alone sees where in its cell a value lies: the bits that higher origins would
 // save, judging by the values near the edges of cells. The second sum is the variance of that.
@@ -61,15 +62,16 @@ class PackedLineCoder final : public LineCoder {
         channel_(channel),
         layout_(tile.ranks.count),
         forecast_(tile, layout_, levels),
+        shifts_(channel, tile.frame.regions(), layout_),
         chances_(tile.frame.regions(), layout_),
         far_cells_(channel, tile.frame.regions(), layout_),
         counts_(tile.frame.regions()) {
     if (!channel.writing()) reader_.emplace(signs, layout_.pass);
     thread_local Lines memory;
     Shelf shelf(memory, kOwnLines + tile.frame.regions(), layout_.length + 1);
-    for (float** line :
-         {&line_.open, &line_.predicted, &line_.unrest, &line_.origin_ns, &line_.up, &line_.down,
-          &line_.cell, &line_.pull, &line_.curvature, &truth_ns_, &middles_ns_, &in_order_}) {
+    for (float** line : {&line_.open, &line_.expected, &line_.shifts, &line_.predicted,
+                         &line_.unrest, &line_.origin_ns, &line_.up, &line_.down, &line_.cell,
+                         &line_.pull, &line_.curvature, &truth_ns_, &middles_ns_, &in_order_}) {
       *line = shelf.next();
     }
     for (size_t region = 0; region < tile.frame.regions(); ++region) {
@@ -122,6 +124,7 @@ class PackedLineCoder final : public LineCoder {
       line_.open[rank < layout_.ranks ? layout_.place_of(rank) : layout_.length] = 0;
     }
     forecast_.begin(line_);
+    shifts_.code(line_, truth_ns_);
     chances_.begin(line_);
     for (size_t pass = 0; pass < kPasses; ++pass) {
       forecast_.predict(line_, pass);
@@ -169,6 +172,7 @@ class PackedLineCoder final : public LineCoder {
   Channel& channel_;
   const Layout layout_;
   Forecast forecast_;
+  Shifts shifts_;
   Chances chances_;
   FarCells far_cells_;
   SignWriter writer_;
