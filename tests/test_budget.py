@@ -123,3 +123,19 @@ def test_single_steps_follow_their_sums_inside_widened_windows(laggard):
     assert "--each-step" in laggard("export", "t.lag", "--out", "windows.npy").stderr
     laggard("export", "t.lag", "--each-step", "--out", "steps.npy")
     assert np.std(np.load(laggard.folder / "steps.npy") / values) < 0.05
+
+
+@pytest.mark.parametrize("budget, step_lists", [("20kB", True), ("6500", False)])
+def test_a_step_in_which_some_ranks_write_reads_as_such_in_a_wide_window(laggard, budget, step_lists):
+    random = np.random.default_rng(6)
+    values = np.zeros((64, 1200, 2), np.int64)
+    values[:, :, 0] = random.normal(1e8, 4e6, (64, 1200))
+    for first in range(0, 1200, 96):
+        values[random.integers(8)::8, first:first + 96, 1] = random.integers(5e7, 6e7, 1200)[first:first + 96]
+    np.save(laggard.folder / "in.npy", values)
+    laggard("replay", "in.npy", "--budget", budget, "--verify", "--out", "t.lag")
+    widened = [window for window in laggard.json("windows", "t.lag") if window["steps"] > 1]
+    assert sum(window["steps"] for window in widened) > 32
+    assert {window["step_lists"] for window in widened} == {step_lists}
+    laggard("export", "t.lag", "--each-step", "--out", "steps.npy")
+    assert np.abs(np.load(laggard.folder / "steps.npy") - values)[:, :, 1].max() < 1e7

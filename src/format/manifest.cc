@@ -113,7 +113,9 @@ BlockShape shape_of(const Header& header, const Block& block, uint64_t next_step
   shape.step_lists = block.step_lists();
   shape.codec_version = std::max(block.codec_version(), 1U);
   require(shape.codec_version <= kCodecVersion);
-  const uint64_t most_steps = shape.step_lists ? kBlockSteps : kMaxWideBlockSteps;
+  shape.step_shifts = block.step_shifts();
+  const uint64_t most_steps =
+      shape.step_lists || shape.step_shifts ? kBlockSteps : kMaxWideBlockSteps;
 
   uint64_t step = block.first_step();
   const auto width_up_to = [&](uint64_t end) -> uint64_t {

@@ -73,7 +73,8 @@ struct BlockShape {
   SharedRegions regions;
   std::vector<StepRange> windows;  // The saved ones, in order. Gaps may lie between them.
   ErrorBounds bounds;
-  bool step_lists = true;  // Whether the steps inside widened windows keep their own tallies.
+  bool step_lists = true;    // Whether the steps inside widened windows keep their own tallies.
+  bool step_shifts = false;  // Whether its tiles keep the StepShifts of those steps.
   uint32_t codec_version = kCodecVersion;
 
   size_t saved_steps() const;

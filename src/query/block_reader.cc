@@ -10,6 +10,9 @@
 namespace laggard::query {
 namespace {
 
+// Of which a reader remembers the shifts: more than the workers can be busy with.
+constexpr size_t kTilesOfShifts = 32;
+
 // Runs `read`, and puts the steps and ranks that depend on the section before its complaint.
 template <typename Read>
 auto naming_the_place(const Block& block, size_t section, Read read) {
@@ -88,6 +91,25 @@ codec::Overview BlockReader::overview(size_t column) const {
 
 codec::Overview BlockReader::total_work_overview() const { return decoder().total_work_overview(); }
 
+std::shared_ptr<const StepShifts> BlockReader::step_shifts(uint32_t tile) const {
+  if (!block_.shape.step_shifts) return nullptr;
+  {
+    const std::scoped_lock lock(shifts_mutex_);
+    const auto known = std::ranges::find(shifts_, tile, [](const auto& of) { return of.first; });
+    if (known != shifts_.end()) return known->second;
+  }
+  const Tiling& tiling = block_.shape.tiling;
+  const size_t section = format::section_of(tiling, {0, tile});
+  const std::string stored = read_section(trace_, block_, section);
+  auto shifts = naming_the_place(block_, section, [&] {
+    return std::make_shared<const StepShifts>(block_.shape, summary_,
+                                              tiling.ranks_of({0, tile}).count, stored);
+  });
+  const std::scoped_lock lock(shifts_mutex_);
+  if (shifts_.size() == kTilesOfShifts) shifts_.pop_back();
+  return shifts_.emplace_front(tile, std::move(shifts)).second;
+}
+
 void BlockReader::decode_tile(uint32_t tile, Grid& windows) const {
   decode_columns(&codec::BlockDecoder::decode_tile, tile, windows);
 }
@@ -102,7 +124,9 @@ void BlockReader::decode_columns(Decode decode, uint32_t tile, Grid& windows) co
   const codec::BlockDecoder& tiles = decoder();
   const size_t columns = trace_.regions().size();
   const auto decode_into = [&](Grid& grid) {
-    naming_the_place(block_, section, [&] { (tiles.*decode)(tile, stored, grid); });
+    naming_the_place(block_, section, [&] {
+      (tiles.*decode)(tile, block_.shape.step_shifts ? StepShifts::past(stored) : stored, grid);
+    });
   };
   if (has_every_column_in_order(block_, columns)) return decode_into(windows);
 

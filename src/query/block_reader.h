@@ -3,6 +3,7 @@
 // several threads at once. The trace must outlive the reader.
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -10,6 +11,7 @@
 #include "codec/codec.h"
 #include "model/grid.h"
 #include "query/trace.h"
+#include "summary/step_shifts.h"
 #include "summary/summary.h"
 
 namespace laggard::query {
@@ -38,6 +40,8 @@ class BlockReader {
   // Fills one plane with each rank's mean for a saved step of the block, in the trace's columns.
   // It is far quicker than decode_tile, except in format 1.
   void decode_levels(uint32_t tile, Grid& levels) const;
+  // Null unless the block keeps them.
+  std::shared_ptr<const StepShifts> step_shifts(uint32_t tile) const;
   // Means of groups of ranks, which need no tile.
   codec::Overview overview(size_t column) const;
   codec::Overview total_work_overview() const;
@@ -55,6 +59,8 @@ class BlockReader {
   std::vector<int64_t> maxima_ns_;  // Of each window.
   mutable std::mutex decoder_mutex_;
   mutable std::unique_ptr<const codec::BlockDecoder> decoder_;
+  mutable std::mutex shifts_mutex_;
+  mutable std::deque<std::pair<uint32_t, std::shared_ptr<const StepShifts>>> shifts_;  // By tile.
 };
 
 }  // namespace laggard::query

@@ -1,20 +1,15 @@
 #include "query/step_shares.h"
 
 #include <algorithm>
+#include <numeric>
 
 namespace laggard::query {
-namespace {
-
-double unlisted_ns(const Tally& tally) {
-  __int128 ns = tally.sum_ns;
-  for (const RankValue& entry : tally.slowest()) ns -= entry.ns;
-  return static_cast<double>(ns);
-}
-
-}  // namespace
 
 StepShares::StepShares(const BlockReader& reader, const Window& window, size_t column)
-    : first_step_(window.steps.first),
+    : reader_(reader),
+      region_(reader.block().region_of(column)),
+      first_step_(window.steps.first),
+      first_plane_(window.step_plane),
       steps_(window.steps.count,
              {1.0 / static_cast<double>(window.steps.count),
               reader.tally(reader.summary().windows, window.plane, column).max_ns()}) {
@@ -24,20 +19,19 @@ StepShares::StepShares(const BlockReader& reader, const Window& window, size_t c
     return window.steps.count == 1 ? reader.tally(summary.windows, window.plane, column)
                                    : reader.tally(summary.steps, window.step_plane + step, column);
   };
-  if (keeps_lists) {
-    double all_ns = 0;
-    for (size_t i = 0; i < steps_.size(); ++i) all_ns += unlisted_ns(tally_of(i));
+  if (keeps_lists && region_) {
+    const std::vector<double> shares =
+        shares_by_sums(summary, {first_plane_, steps_.size()}, *region_);
     for (size_t i = 0; i < steps_.size(); ++i) {
-      if (all_ns > 0) steps_[i].share = unlisted_ns(tally_of(i)) / all_ns;
+      steps_[i].share = shares[i];
       steps_[i].most_ns = tally_of(i).slowest().back().ns;
       for (const RankValue& entry : tally_of(i).slowest()) {
         add_exact(first_step_ + i, entry.rank, entry.ns);
       }
     }
   }
-  const std::optional<size_t> region = reader.block().region_of(column);
   for (const Stall& stall : summary.stalls) {
-    if (stall.region == region && window.steps.contains(stall.step)) {
+    if (stall.region == region_ && window.steps.contains(stall.step)) {
       add_exact(stall.step, stall.rank, stall.ns);
     }
   }
@@ -69,6 +63,31 @@ void StepShares::share_out(uint64_t step, RankRange ranks, std::span<const int64
         exact != listed.ns_of_step.end()
             ? exact->second
             : part_of(window_ns[i] - listed.exact_ns, own.share > 0 ? own.share / open_share : 0);
+  }
+  shift(step, ranks, window_ns, step_ns);
+}
+
+// Each rank of a strip moves in proportion to its time in the window.
+void StepShares::shift(uint64_t step, RankRange ranks, std::span<const int64_t> window_ns,
+                       std::span<int64_t> step_ns) const {
+  if (!region_ || steps_.size() == 1) return;
+  const auto shifts = reader_.step_shifts(ranks.first / reader_.block().shape.tiling.tile_ranks);
+  if (!shifts) return;
+  const size_t plane = first_plane_ + (step - first_step_);
+  const auto most_ns = static_cast<double>(steps_[step - first_step_].most_ns);
+  RankRange strip;
+  for (const int32_t units : shifts->line(plane, *region_)) {
+    strip = RankRange{strip.end(), StepShifts::kStripRanks}.within({0, ranks.count});
+    if (units == 0) continue;
+    const auto own_ns = window_ns.subspan(strip.first, strip.count);
+    const double more = units * shifts->unit_ns(plane, *region_) * strip.count /
+                        std::accumulate(own_ns.begin(), own_ns.end(), 1.0);
+    for (uint32_t i = strip.first; i < strip.end(); ++i) {
+      if (is_exact(step, ranks.first + i)) continue;
+      const auto whole_ns = static_cast<double>(window_ns[i]);
+      step_ns[i] = static_cast<int64_t>(
+          std::clamp(step_ns[i] + more * whole_ns, 0.0, std::min(whole_ns, most_ns)));
+    }
   }
 }
 

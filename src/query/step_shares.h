@@ -1,10 +1,12 @@
 // Estimates single steps inside a widened window. Listed values and stalls are exact; the rest of
 // each rank's time is shared out as the steps' exact sums say that unlisted ranks spent theirs.
-// Where a block keeps no step lists, the shares are even. Const methods may run on any thread.
+// Where a block keeps no step lists, the shares are even. A tile's StepShifts then correct
+// them. Const methods may run on any thread.
 #pragma once
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -12,12 +14,13 @@
 
 namespace laggard::query {
 
-// For one saved window of the reader's block, and one of the trace's columns.
+// For one saved window of the reader's block, and one of the trace's columns. The reader must
+// outlive it.
 class StepShares {
  public:
   StepShares(const BlockReader& reader, const Window& window, size_t column);
 
-  // Turns the window's decoded values of `ranks` into those of `step`, which lies in the window.
+  // Turns the window's decoded values of one tile's `ranks` into those of `step`, which lies in it.
   void share_out(uint64_t step, RankRange ranks, std::span<const int64_t> window_ns,
                  std::span<int64_t> step_ns) const;
   bool is_exact(uint64_t step, uint32_t rank) const;
@@ -38,8 +41,13 @@ class StepShares {
   };
 
   void add_exact(uint64_t step, uint32_t rank, int64_t ns);
+  void shift(uint64_t step, RankRange ranks, std::span<const int64_t> window_ns,
+             std::span<int64_t> step_ns) const;
 
+  const BlockReader& reader_;
+  std::optional<size_t> region_;
   uint64_t first_step_;
+  size_t first_plane_;
   std::vector<Step> steps_;
   std::map<uint32_t, Listed> listed_;
 };

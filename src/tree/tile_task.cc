@@ -3,6 +3,7 @@
 #include "codec/codec.h"
 #include "format/manifest.h"
 #include "model/error.h"
+#include "summary/step_shifts.h"
 #include "summary/summary.h"
 #include "tree/census.h"
 #include "tree/fitting/noise.h"
@@ -42,7 +43,9 @@ wire::Result do_tile_task(const wire::Task& task, const TileView& tile) {
   }
   if (task.has_encode()) {
     const Summary summary = unpack_summary(shape, task.encode().summary());
-    add_coding(*result.mutable_coded(), task, codec::encode_tile(shape, summary.windows, windows));
+    codec::Coded coded = codec::encode_tile(shape, summary.windows, windows);
+    if (shape.step_shifts) coded.stored.insert(0, StepShifts(shape, summary, steps).stored());
+    add_coding(*result.mutable_coded(), task, std::move(coded));
   }
   return result;
 }

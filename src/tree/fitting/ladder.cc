@@ -21,6 +21,8 @@ constexpr double kSparedShare = 0.03;
 constexpr double kSizePower = 0.5;
 // Summing steps evens out their noise, so a window costs this power of its steps, times one step.
 constexpr double kWidthPower = -0.1;
+// A step's shifts take about this share of what its values would.
+constexpr double kShiftsShare = 0.02;
 // What a region takes in a tile even without noise.
 constexpr double kQuietRegionBytes = 8;
 
@@ -52,11 +54,11 @@ class LadderBuilder {
       if (!past_loose) add(single_steps(Notches(regions_, loose_notch_)));
       end_kind();
     }
-    add_widenings(notches, true);
-    add_widenings(none, true);
+    add_widenings(notches, {.step_lists = true, .step_shifts = true});
+    add_widenings(none, {.step_lists = true, .step_shifts = false});
     end_kind();
-    add_widenings(notches, false);
-    end_with_least_detail();
+    add_widenings(notches, {.step_lists = false, .step_shifts = true});
+    end_with_least_detail(none);
     return std::move(ladder_);
   }
 
@@ -64,6 +66,12 @@ class LadderBuilder {
 
  private:
   using Notches = std::vector<size_t>;  // Each region's place in `notches_`.
+
+  // What the steps inside a widened window keep.
+  struct Kept {
+    bool step_lists;
+    bool step_shifts;
+  };
 
   // One region's bound becomes one notch looser.
   struct Loosening {
@@ -155,10 +163,12 @@ class LadderBuilder {
     add(single_steps(notches));
   }
 
-  void add_widenings(const Notches& notches, bool step_lists) {
+  void add_widenings(const Notches& notches, Kept kept) {
+    const bool step_lists = kept.step_lists;
     const double one_step_bytes = step_bytes(notches) / steps_;
     const auto values_of = [&](uint32_t width) {
-      return one_step_bytes * std::pow(width, kWidthPower);
+      const double shifts = kept.step_shifts && width > 1 ? kShiftsShare * width : 0;
+      return one_step_bytes * (std::pow(width, kWidthPower) + shifts);
     };
     // A window has lists of its own, unless they are those of its only step.
     const auto lists_of = [&](uint32_t width) {
@@ -177,18 +187,20 @@ class LadderBuilder {
       if (widening.widths.size() < block_.shape.windows.size()) {
         rung.widths = std::move(widening.widths);
         rung.step_lists = step_lists;
+        rung.step_shifts = kept.step_shifts;
       }
       add(std::move(rung));
     }
   }
 
   // Whatever the estimates say, it is tried before the block becomes a gap.
-  void end_with_least_detail() {
+  void end_with_least_detail(const Notches& none) {
     const std::vector<StepRange>& steps = block_.shape.windows;
     Rung least = least_detail(steps.back().end() - steps.front().first);
-    least.value_bytes = ladder_.back().value_bytes;
-    least.other_bytes = ladder_.back().other_bytes;
-    if (!ladder_.back().step_lists) ladder_.pop_back();
+    least.value_bytes =
+        std::min(ladder_.back().value_bytes, level_bytes(none) + step_bytes(none) / steps_);
+    least.other_bytes =
+        std::min(ladder_.back().other_bytes, block_.manifest_bytes + block_.summary_bytes / steps_);
     ladder_.push_back(std::move(least));
   }
 
@@ -221,6 +233,7 @@ void Rung::write_to(format::Block& block) const {
   block.set_window_steps(widths.empty() ? window_steps : 0);
   block.mutable_window_widths()->Assign(widths.begin(), widths.end());
   block.set_step_lists(step_lists);
+  block.set_step_shifts(step_shifts);
 }
 
 Rung full_detail(const format::Header& header) {

@@ -17,6 +17,7 @@ struct Rung {
   std::vector<uint32_t> widths{};      // Of each window; or empty if all have `window_steps`.
   uint32_t window_steps = 1;
   bool step_lists = true;
+  bool step_shifts = false;
 
   // Estimates of the record's parts.
   double value_bytes = 0;
