@@ -160,8 +160,8 @@ void drop_grades(Replay& replay, std::vector<Cause>& causes) {
   const double lasting_ns = Levels(replay).heaviest_ns();
   if (lasting_ns < kLargeLasting * replay.series.recorded_ns) return;
   std::erase_if(causes, [&](const Cause& of) {
-    if ((of.finding.kind != Kind::kDrift && of.finding.kind != Kind::kOverloaded) || of.peers == 0 ||
-        !lasts(replay, of.finding))
+    if ((of.finding.kind != Kind::kDrift && of.finding.kind != Kind::kOverloaded) ||
+        of.peers == 0 || !lasts(replay, of.finding))
       return false;
     replay.put_back(of);
     if (saving_ns(replay, of) < lasting_ns) return true;

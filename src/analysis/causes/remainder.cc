@@ -20,8 +20,8 @@ using Kind = Finding::Kind;
 constexpr double kLeastLasting = 0.05;
 constexpr double kLeastWithShape = 0.05;
 constexpr double kLeastShapeless = 0.10;
-// Stalls under this share of a large remainder are just its peaks. If they touch the second share of
-// the steps, they are up to the third.
+// Stalls under this share of a large remainder are just its peaks. If they touch the second share
+// of the steps, they are up to the third.
 constexpr double kPeaks = 0.1;
 constexpr double kOftenStalled = 0.3;
 constexpr double kPeaksIfOften = 0.5;
@@ -134,7 +134,8 @@ Remainder describe_remainder(const Replay& replay, std::optional<Finding> stalls
   const double run_ns = replay.series.recorded_ns;
   const auto steps = static_cast<double>(replay.series.saved_steps);
   if (stalls && stalls->ranks.empty() && uneven_ns > kLeastShapeless * run_ns &&
-      stalls->lost_ns < (stalls->touched_steps > kOftenStalled * steps ? kPeaksIfOften : kPeaks) * uneven_ns)
+      stalls->lost_ns <
+          (stalls->touched_steps > kOftenStalled * steps ? kPeaksIfOften : kPeaks) * uneven_ns)
     stalls.reset();
   if (stalls) stalls->lost_ns = std::min(stalls->lost_ns, uneven_ns);
   const double stalled_ns = stalls ? stalls->lost_ns : 0;

@@ -28,6 +28,8 @@ constexpr double kLeastSlowdown = 0.08;
 constexpr double kLeastDeviations = 5;
 // A run that is slower for more than this share at its start has become quicker, which is no loss.
 constexpr double kLongestStart = 0.25;
+// All ranks are slower if those at this quantile are.
+constexpr double kMostRanks = 0.35;
 constexpr double kRestQuantile = 0.1;
 constexpr size_t kReachOfSpikes = 2;
 
@@ -35,11 +37,11 @@ double step_ns(const Replay& replay, size_t plane) {
   return replay.moment(plane).recorded_ns / replay.moment(plane).steps.count;
 }
 
-// What a typical rank of the slowest group works.
+// What most ranks of the slowest group work at least.
 double level_ns(const Replay& replay, size_t plane) {
   double ns = 0;
   for (const Peers& peers : replay.groups)
-    ns = std::max(ns, middle(replay.read(plane, std::nullopt, peers.few)));
+    ns = std::max<double>(ns, quantile(replay.read(plane, std::nullopt, peers.few), kMostRanks));
   return ns;
 }
 

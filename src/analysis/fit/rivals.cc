@@ -24,6 +24,7 @@ constexpr size_t kRanksForUsual = 48;
 constexpr double kLeastMisfitOfTerm = 0.03;
 // In natural logarithms, besides naming who, when and where.
 constexpr double kCostOfTerm = 3;
+constexpr double kCostOfStacking = 3;
 
 double likeness(std::span<const double> a, std::span<const double> b) {
   const auto product = [](auto x, auto y) {
@@ -35,6 +36,11 @@ double likeness(std::span<const double> a, std::span<const double> b) {
 bool are_rivals(const Term& a, const Term& b) {
   return a.shares_ranks_with(b) || (likeness(a.rises, b.rises) > 0 &&
                                     likeness(a.course.heights, b.course.heights) > kLikeCourses);
+}
+
+// Side by side they would give the same values.
+bool lie_on_each_other(const Term& a, const Term& b) {
+  return a.where == b.where && a.course.heights == b.course.heights && a.shares_ranks_with(b);
 }
 
 // Ranks that all of these terms treat alike. A few of each stand for it.
@@ -87,6 +93,9 @@ Model likeliest(const Team& team, const Model& common, std::vector<Model> models
       terms.push_back(term.get());
       misfits[i] += term->cost + kCostOfTerm;
     }
+    if (models[i].terms.size() == common.terms.size() + 2 &&
+        lie_on_each_other(*terms.end()[-2], *terms.back()))
+      misfits[i] += kCostOfStacking;
   }
   const std::vector<Kind> kinds = kinds_of(team, terms);
   const std::vector<Where> columns = columns_to_compare(team, terms);

@@ -49,6 +49,8 @@ constexpr double kMostCorrelation = 0.99;
 // A fit is repeated so often, unless its level moves by less than this share.
 constexpr int kMostRounds = 3;
 constexpr double kSettled = 0.05;
+// Ranks at this many times a set's level are a set of their own.
+constexpr double kFarHigher = 1.3;
 // To tell a centre or a spread.
 constexpr size_t kEnoughRanks = 2048;
 
@@ -281,8 +283,15 @@ std::optional<Who> find_who(const query::Trace& trace, const Peers& peers,
                             std::span<const double> profile, double least, bool symmetric) {
   const auto [lowest, highest] = std::ranges::minmax(profile);
   for (const double share : kLeastSharesOfHighest) {
-    if (auto split = find_split(trace, peers, profile, least, symmetric, share))
-      return to_who(peers, std::move(*split));
+    if (auto split = find_split(trace, peers, profile, least, symmetric, share)) {
+      // A structure has been picked from under a few far higher ranks. Those set the pace.
+      const double top =
+          std::ranges::max(pick(split->excess, all_but(split->set.members, profile.size())));
+      auto higher = top > kFarHigher * split->level + kDeviationsApart * split->spread
+                        ? find_split(trace, peers, profile, (top + split->level) / 2, symmetric, 0)
+                        : std::nullopt;
+      return to_who(peers, std::move(higher ? *higher : *split));
+    }
     if (kLeastSharesOfHighest[1] * (highest - lowest) < least) break;
   }
   return std::nullopt;

@@ -107,17 +107,30 @@ class Matcher {
     return waits;
   }
 
-  // An equal run of columns for each wait.
+  // The best that gives each wait in turn a run of columns.
   Assignment in_order() const {
-    Assignment waits;
-    for (size_t i = 0; i < count_; ++i) waits.push_back(i * waits_ / count_);
-    return waits;
+    // For each number of columns, the best way to place so many before the waits so far.
+    std::vector<std::pair<double, Assignment>> best(count_ + 1, {INFINITY, {}});
+    best[0].first = 0;
+    for (uint32_t wait = 0; wait < waits_; ++wait) {
+      for (size_t end = count_; end > 0; --end) {
+        double added = 0;
+        for (size_t first = end; first-- > 0;) {
+          added += products_[first][first] + 2 * products_[first][count_ + wait] +
+                   2 * sum(std::span(products_[first]).subspan(first + 1, end - first - 1));
+          if (best[first].first + added >= best[end].first) continue;
+          best[end] = {best[first].first + added, best[first].second};
+          best[end].second.resize(end, wait);
+        }
+      }
+    }
+    return best.back().second;
   }
 
   // Moves short runs of columns while that helps.
   Assignment improved(Assignment best) const {
     double least = misfit(best);
-    for (bool moved = count_ <= kMostMovedInRuns; std::exchange(moved, false);) {
+    for (bool moved = true; std::exchange(moved, false);) {
       const Assignment from = best;
       for (size_t first = 0; first < count_; ++first) {
         for (uint32_t wait = 0; wait < waits_; ++wait) {
@@ -173,6 +186,7 @@ Assignment match_to_waits(const Sample& sample, std::span<const uint32_t> planes
                           const Order& order) {
   const Matcher matcher(deviations(sample, thinned(planes, kPlanesCompared), groups, phases),
                         phases, order);
+  if (phases.columns[0].size() > kMostMovedInRuns) return matcher.one_by_one();
   return std::ranges::min(
       {matcher.improved(matcher.one_by_one()), matcher.improved(matcher.in_order())}, {},
       [&](const Assignment& of) { return matcher.misfit(of); });

@@ -34,6 +34,7 @@ constexpr double kShortStep = 0.05;
 constexpr double kLeastGain = 0.08;
 // Steady steps fit many phases alike, so to overrule what the waits show takes more.
 constexpr double kGainOverWaits = 0.3;
+constexpr double kGainOverSeveral = 0.8;  // If they show several.
 
 // What coming back to a phase costs, in the same unit.
 constexpr double kCostOfReturning = 0.2;
@@ -218,10 +219,10 @@ void split_phases(const Series& series, const Sample& sample, const std::vector<
   const Order order(sample, groups, columns);
   auto [best, least] = improve(Assignment(columns.size()), contests, order, movable, kLeastGain);
   if (phases.slack.size() > 1) {
-    const auto [other, other_misfit] =
-        improve(renumbered(match_to_waits(sample, planes, groups, phases, order)), contests, order,
-                movable, kGainOverWaits);
-    if (other_misfit < least + 2 * kGainOverWaits) best = other;
+    const Assignment by_waits = renumbered(match_to_waits(sample, planes, groups, phases, order));
+    const double gain = std::ranges::max(by_waits) > 0 ? kGainOverSeveral : kGainOverWaits;
+    const auto [other, other_misfit] = improve(by_waits, contests, order, movable, gain);
+    if (other_misfit < least + 2 * gain) best = other;
   }
   phases.columns.assign(std::ranges::max(best) + 1, {});
   for (size_t i = 0; i < columns.size(); ++i) phases.columns[best[i]].push_back(columns[i]);

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <numeric>
 
+#include "analysis/common/statistics.h"
 #include "model/error.h"
 #include "query/block_reader.h"
 #include "query/borrowed_grid.h"
@@ -16,6 +17,11 @@ namespace {
 constexpr size_t kMostTileBytes = size_t{200} << 20;
 // Enough tasks to keep the workers evenly busy, and few enough to cost nothing.
 constexpr size_t kTasksPerWorker = 4;
+
+// A rank runs a region if it takes this share of what the upper ranks do, judged from so many.
+constexpr float kLeastShareOfRunning = 0.03F;
+constexpr double kUpperRanks = 0.9;
+constexpr size_t kRanksForLevel = 256;
 
 // How far the upper ranks lie over the mean, leaving out those that are listed anyway.
 double upper_spread(const Tally& tally, uint32_t ranks) {
@@ -30,7 +36,12 @@ double upper_spread(const Tally& tally, uint32_t ranks) {
 // lay furthest apart.
 void share_out(const Tallies& steps, size_t region, Range<size_t> rows, size_t row,
                std::span<float> line) {
-  const size_t ranks = line.size();
+  // Those that skip the region, as other groups do, are no part of its means.
+  const float least_ns =
+      kLeastShareOfRunning * quantile(thinned<float>(line, kRanksForLevel), kUpperRanks);
+  const size_t ranks = std::ranges::count_if(line, [&](float ns) { return ns >= least_ns; });
+  std::vector<uint8_t> skips(line.size());
+  std::ranges::transform(line, skips.begin(), [&](float ns) { return ns < least_ns; });
   const auto rest_mean = [&](const Tally& tally) {
     return tally.slowest().back().ns - upper_spread(tally, ranks);
   };
@@ -41,7 +52,7 @@ void share_out(const Tallies& steps, size_t region, Range<size_t> rows, size_t r
     all_means += rest_mean(tally);
     all_spreads += upper_spread(tally, ranks);
   }
-  std::vector<float> unlisted_spreads(ranks, all_spreads);
+  std::vector<float> unlisted_spreads(line.size(), all_spreads);
   for (size_t i = rows.first; i < rows.end(); ++i) {
     const Tally& tally = steps.at(i, region);
     for (const RankValue& entry : tally.slowest()) {
@@ -53,9 +64,11 @@ void share_out(const Tallies& steps, size_t region, Range<size_t> rows, size_t r
   const float own_mean = rest_mean(own);
   const float own_spread = upper_spread(own, ranks);
   const float tenth = own.slowest().back().ns;
-  for (size_t rank = 0; rank < ranks; ++rank) {
+  for (size_t rank = 0; rank < line.size(); ++rank) {
     const float share = own_spread / std::max({unlisted_spreads[rank], own_spread, 1.0F});
-    line[rank] = std::clamp<float>(own_mean + share * (line[rank] - all_means), 0, tenth);
+    line[rank] = std::clamp<float>(
+        skips[rank] != 0 ? line[rank] / rows.count : own_mean + share * (line[rank] - all_means), 0,
+        tenth);
   }
   for (const RankValue& entry : own.slowest()) line[entry.rank] = entry.ns;
 }
