@@ -25,6 +25,9 @@ constexpr size_t kLeastWindows = 40;
 constexpr float kLeastEvents = 1000;
 constexpr float kMostRegridEnergy = 0.25F;
 constexpr float kSudden = 10;  // A regrid changes loads by this many times the usual energy.
+// Loads are compared with those this many ranks on, since shifts follow wider changes cheaply.
+constexpr size_t kApart = 32;
+static_assert(kApart < kSmallTile);
 
 // Counts, scaled up from the sample to the tile.
 struct Events {
@@ -79,7 +82,8 @@ Events sample_events(const Tile& tile, const TileSource& source, bool with_waits
 float regrid_energy(const Tile& tile, const TileSource& source) {
   const Frame& frame = tile.frame;
   thread_local Lines loads;
-  loads.reshape(frame.windows(), tile.ranks.count);
+  loads.reshape(frame.windows() + 1, tile.ranks.count);
+  const size_t pairs = tile.ranks.count - kApart;
   std::vector<size_t> regions;
   for (size_t region = 0; region < frame.regions(); ++region) {
     const bool always = frame.region(region).live_windows.size() == frame.windows();
@@ -88,21 +92,21 @@ float regrid_energy(const Tile& tile, const TileSource& source) {
   std::vector<Term> terms;
   std::vector<float> energies;
   for (size_t window = 0; window < frame.windows(); ++window) {
-    float mean = 0;
     terms.clear();
     for (const size_t region : regions) {
       terms.push_back(
           {1 / (frame.scale_ns(window, region) * regions.size()), source.capped(window, region)});
-      mean += terms.back().factor * tile.mean_ns(window, region);
     }
-    std::ranges::fill(loads[window], -mean);
-    add_terms(loads[window], terms);
+    const Line load = loads[frame.windows()];
+    std::ranges::fill(load, 0);
+    add_terms(load, terms);
+    fill(loads[window].first(pairs), [=](size_t i) { return load[i] - load[i + kApart]; });
     if (window < 3) continue;
     const auto lasting = [early = loads[window - 3], before = loads[window - 2],
                           now = loads[window - 1], after = loads[window]](size_t i) {
       return (now[i] - before[i]) * (after[i] - early[i]);
     };
-    energies.push_back(sum_lanes(tile.ranks.count, lasting) / tile.ranks.count);
+    energies.push_back(sum_lanes(pairs, lasting) / (2 * pairs));
   }
   std::vector<float> sorted = energies;
   const float usual = kSudden * greater(quantile(sorted, 0.5), 0);

@@ -2,7 +2,6 @@
 
 #include <cmath>
 
-#include "codec/decode/v1/algebra.h"
 #include "codec/decode/v2/stepwise/cells.h"
 #include "codec/decode/v2/stepwise/tile.h"
 #include "codec/encode/correction_fit.h"
@@ -24,7 +23,7 @@ int to_share(float ratio, int most) {
 class StepwiseFit final : public StepwiseChoices {
  public:
   StepwiseFit(const Tile& tile, const TileSource& source)
-      : tile_(tile), source_(source), pattern_(tile.ranks.count), products_(tile.frame.regions()) {}
+      : tile_(tile), source_(source), pattern_(tile.ranks.count) {}
 
  private:
   LevelPlan level_plan(size_t region, const LevelCoder& levels, ConstLine& pattern) override {
@@ -38,13 +37,16 @@ class StepwiseFit final : public StepwiseChoices {
     plan.step = level_step(region, frame);
     const float step = frame.longest_step * plan.step / kLevelStepParts;
     const float rounding = pattern.size() * step * step * kRoundingVariance;
-    plan.parents = choose_parents(region, levels, rounding);
     std::vector<float> rest = pattern_;
-    for (const auto [parent, share] : plan.parents) {
-      add_scaled(rest, -share * kLevelShare, levels.pattern(parent));
+    while (plan.parents.size() < kMostLevelParents) {
+      const LevelPlan::Parent parent = best_parent(region, levels, rest, rounding);
+      if (parent.share == 0) break;
+      plan.parents.push_back(parent);
+      add_scaled(rest, -parent.share * kLevelShare, levels.pattern(parent.region));
     }
     const float with_left = dot(ConstLine(rest).subspan(1), rest) / (dot(rest, rest) + rounding);
     plan.left_share = to_share(with_left, 1 / kLevelShare);
+    energies_[region] = dot(pattern, pattern) + rounding;
     return plan;
   }
 
@@ -58,33 +60,19 @@ class StepwiseFit final : public StepwiseChoices {
         nearest(between(wanted / frame.longest_step * kLevelStepParts, 1, kLevelStepParts)));
   }
 
-  // Takes the parent that explains most of what is left, for as long as one pays.
-  std::vector<LevelPlan::Parent> choose_parents(size_t region, const LevelCoder& levels,
-                                                float rounding) {
-    std::vector<float> shared(region);
+  // Its share is zero if none pays.
+  LevelPlan::Parent best_parent(size_t region, const LevelCoder& levels, ConstLine rest,
+                                float rounding) const {
+    float most = kParentVariances * (dot(rest, rest) + rounding) / rest.size();
+    LevelPlan::Parent best;
     for (size_t other = 0; other < region; ++other) {
-      shared[other] = products_(region, other) = products_(other, region) =
-          dot(pattern_, levels.pattern(other));
+      const float shared = dot(rest, levels.pattern(other));
+      const float ratio = shared / (energies_[other] + kTrace);
+      if (shared * ratio <= most) continue;
+      most = shared * ratio;
+      best = {other, to_share(ratio, kMostLevelShare)};
     }
-    float left = products_(region, region) = dot(pattern_, pattern_) + rounding;
-    std::vector<LevelPlan::Parent> parents;
-    while (parents.size() < kMostLevelParents) {
-      float most = kParentVariances * greater(left, rounding) / pattern_.size();
-      LevelPlan::Parent best;
-      for (size_t other = 0; other < region; ++other) {
-        const float ratio = shared[other] / (products_(other, other) + kTrace);
-        if (shared[other] * ratio <= most) continue;
-        most = shared[other] * ratio;
-        best = {other, to_share(ratio, kMostLevelShare)};
-      }
-      if (best.share == 0) break;
-      parents.push_back(best);
-      left -= most;
-      for (size_t other = 0; other < region; ++other) {
-        shared[other] -= best.share * kLevelShare * products_(best.region, other);
-      }
-    }
-    return parents;
+    return best;
   }
 
   int guard(size_t region) override { return choose_stepwise_guard(tile_, source_, region); }
@@ -102,7 +90,7 @@ class StepwiseFit final : public StepwiseChoices {
   const Tile& tile_;
   const TileSource& source_;
   std::vector<float> pattern_;
-  SquareMatrix products_;  // Of the patterns so far.
+  std::array<float, kMaxRegions> energies_{};
 };
 
 }  // namespace
