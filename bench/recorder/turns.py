@@ -25,33 +25,44 @@ import psutil
 from paired import add_round_flags, application_cores, check_traced, interval, on_cores, under_tracer
 
 TURN_SECONDS = (0.08, 0.12)  # Drawn anew each time, so as not to keep step with anything.
+SEARCHES = 10  # For new processes, in the turns from the first mark on.
+
+
+def signal_all(pids: list[int], number: int) -> None:
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, number)
 
 
 class Copy:
     def __init__(self, command: list[str], mark: str) -> None:
         self.process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
         self.mark = re.compile(mark.encode())
-        self.pids: list[int] = []
+        self.tracer: list[int] = []
+        self.ranks: list[int] = []
         self.seconds = 0.0
         self.marks: list[float] = []
         self.output = b""
+        self.marked_turns = 0
         self.ended = False
 
-    def signal_all(self, number: int) -> None:
-        for pid in self.pids:
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, number)
-
     def find_processes(self) -> None:
+        """Launchers and shells go on, since they only wait, and pass some signals on."""
         with contextlib.suppress(psutil.NoSuchProcess):
-            children = psutil.Process(self.process.pid).children(recursive=True)
-            self.pids = [self.process.pid] + [child.pid for child in children]
+            found = psutil.Process(self.process.pid).children(recursive=True)
+            parents = {process.ppid() for process in found}
+            self.tracer = [process.pid for process in found if process.name() == "laggard"]
+            self.ranks = [process.pid for process in found if process.pid not in parents.union(self.tracer)]
+
+    def go_on(self) -> None:
+        signal_all(self.tracer + self.ranks, signal.SIGCONT)
 
     def take_turn(self, seconds: float) -> None:
         assert self.process.stdout is not None
         pipe = self.process.stdout.fileno()
+        signal_all(self.ranks, signal.SIGCONT)
         start = time.monotonic()
-        self.signal_all(signal.SIGCONT)
+        signal_all(self.tracer, signal.SIGCONT)
         while not self.ended and (left := start + seconds - time.monotonic()) > 0:
             if select.select([pipe], [], [], left)[0]:
                 text = os.read(pipe, 1 << 16)
@@ -59,13 +70,14 @@ class Copy:
                 self.output += text
                 if self.mark.search(text):
                     self.marks.append(self.seconds + time.monotonic() - start)
-        self.signal_all(signal.SIGSTOP)
         self.seconds += time.monotonic() - start
-        self.find_processes()
-        self.signal_all(signal.SIGSTOP)
+        signal_all(self.ranks + self.tracer, signal.SIGSTOP)
+        if self.marked_turns < SEARCHES:
+            self.marked_turns += bool(self.marks)
+            self.find_processes()
+            signal_all(self.ranks + self.tracer, signal.SIGSTOP)
 
     def marked_seconds(self) -> float:
-        self.signal_all(signal.SIGCONT)
         if self.process.wait() != 0 or len(self.marks) < 2:
             raise SystemExit("the command failed, or printed no two marks:\n" + self.output[-2000:].decode())
         return self.marks[-1] - self.marks[0]
@@ -81,7 +93,7 @@ def slowdown_percent(plain: list[str], traced: list[str], mark: str, traced_firs
                 copy.take_turn(turn)
     finally:
         for copy in copies:
-            copy.signal_all(signal.SIGCONT)
+            copy.go_on()
     seconds = [copy.marked_seconds() for copy in (copies[::-1] if traced_first else copies)]
     return 100 * (seconds[1] / seconds[0] - 1), seconds[0]
 
@@ -94,6 +106,8 @@ def main() -> None:
     parser.add_argument("command", nargs="+")
     options = parser.parse_args()
     plain = on_cores(application_cores(options)) + options.command
+    if options.spare_cores:  # Or the tracer would wake on the cores of the stopped ranks, and stay there.
+        os.sched_setaffinity(0, os.sched_getaffinity(0) - set(application_cores(options)))
     laggard = options.build.resolve() / "laggard"
     rounds = list(np.load(options.pool)["rounds"]) if options.pool and options.pool.exists() else []
     with tempfile.TemporaryDirectory() as scratch:
