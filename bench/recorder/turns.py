@@ -37,7 +37,7 @@ def signal_all(pids: list[int], number: int) -> None:
 class Copy:
     def __init__(self, command: list[str], mark: str) -> None:
         self.process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
-        self.mark = re.compile(mark.encode())
+        self.mark = re.compile(mark.encode(), re.MULTILINE)
         self.tracer: list[int] = []
         self.ranks: list[int] = []
         self.seconds = 0.0
@@ -45,14 +45,17 @@ class Copy:
         self.output = b""
         self.marked_turns = 0
         self.ended = False
+        self.take_turn(TURN_SECONDS[0])
 
     def find_processes(self) -> None:
         """Launchers and shells go on, since they only wait, and pass some signals on."""
         with contextlib.suppress(psutil.NoSuchProcess):
             found = psutil.Process(self.process.pid).children(recursive=True)
             parents = {process.ppid() for process in found}
-            self.tracer = [process.pid for process in found if process.name() == "laggard"]
-            self.ranks = [process.pid for process in found if process.pid not in parents.union(self.tracer)]
+            tracer = [process.pid for process in found if process.name() == "laggard"]
+            ranks = [process.pid for process in found if process.pid not in parents.union(tracer)]
+            signal_all(list({*self.tracer, *self.ranks} - {*tracer, *ranks}), signal.SIGCONT)
+            self.tracer, self.ranks = tracer, ranks
 
     def go_on(self) -> None:
         signal_all(self.tracer + self.ranks, signal.SIGCONT)

@@ -31,6 +31,13 @@ void fetch_from_first_launch(const fs::path& path_file) {
   fs::rename(made, path_file, absent);
 }
 
+OwnRegions without_names_of_meters(std::vector<Region> regions) {
+  for (Region& region : regions) {
+    if (meter_named(region)) region.name.clear();
+  }
+  return std::make_shared<std::vector<Region>>(std::move(regions));
+}
+
 class NamedRing final : public Ring {
  public:
   NamedRing(std::unique_ptr<Ring> ring, std::shared_ptr<const fs::path> folder,
@@ -88,7 +95,8 @@ class NamedRing final : public Ring {
     std::string sent_regions;
     Translator translator{unpack_regions(sent_regions)};
     std::shared_ptr<Exchange> exchange = std::make_shared<Exchange>();
-    std::string ring_regions{};
+    std::string packed_ring_regions{};
+    std::vector<Region> ring_regions{};
     std::shared_ptr<const Naming> naming = std::make_shared<Naming>();
     std::deque<Sighting> held{};
     uint64_t ready_steps = 0;
@@ -117,18 +125,16 @@ class NamedRing final : public Ring {
       namer_->hurry();
     }
     const bool is_renamed = exchange.naming && exchange.naming != named.naming;
-    if (!is_renamed && status.regions == named.ring_regions) return;
+    if (!is_renamed && status.regions == named.packed_ring_regions) return;
     if (is_renamed) named.naming = exchange.naming;
-    named.ring_regions = status.regions;
-    const std::vector<Region> regions = unpack_regions(status.regions);
-    std::vector<Region> own_regions = regions;
-    for (Region& region : own_regions) {
-      if (meter_named(region)) region.name.clear();
+    if (status.regions != named.packed_ring_regions) {
+      named.packed_ring_regions = status.regions;
+      named.ring_regions = unpack_regions(status.regions);
+      exchange.own_regions = without_names_of_meters(named.ring_regions);
     }
-    exchange.own_regions = std::make_shared<std::vector<Region>>(std::move(own_regions));
     lock.unlock();
 
-    named.translator.learn(regions, *named.naming);
+    named.translator.learn(named.ring_regions, *named.naming);
     // A leaf takes it that a process's regions only grow, whichever agent sends them.
     if (std::string packed = pack_regions(named.translator.regions());
         packed != named.sent_regions) {

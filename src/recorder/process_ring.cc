@@ -8,7 +8,8 @@
 namespace laggard {
 namespace {
 
-// How soon a death is noticed. A process whose ticks rest on its being alive is asked about more.
+// How soon a death is noticed. A process whose ticks rest on its being alive, since it makes no
+// calls, is asked about more.
 constexpr int64_t kUsualWatchNs = 1'000'000'000;
 constexpr int64_t kCloseWatchNs = 90'000'000;
 // A call that read the clock before a tick's end has so long to book its time.
@@ -135,8 +136,11 @@ class ProcessRing final : public Ring {
 
   void refresh() {
     if (process_state_ == ProcessState::kRunning) {
-      const bool watch_closely = has_clock() && (schedule_.by_clock() || pieces_.steps() == 0) &&
-                                 process_->now_ns() - alive_ns_ >= kCloseWatchNs;
+      const bool watch_closely =
+          has_clock() && (schedule_.by_clock() || pieces_.steps() == 0) &&
+          process_->now_ns() -
+                  std::max(alive_ns_, pieces_.last_call_ns() - pieces_.start().drift_ns) >=
+              kCloseWatchNs;
       const bool ended = process_->has_ended(watch_closely ? kCloseWatchNs : kUsualWatchNs);
       pieces_.refresh();
       names_.refresh();
