@@ -58,7 +58,7 @@ def page_for(laggard, trace, **given):
     page = dict(given, ranks=info["ranks"], R=len(regions), W=len(windows), region_bound=True, tally=tally,
                 waits={r for r, region in enumerate(regions) if region["kind"] == "wait"}, tolerance=tolerance,
                 np=np, F=np.float32, Fields=types.SimpleNamespace, Counter=collections.Counter, require=require)
-    text = (SOURCE / "docs/codec-format.md").read_text() + (SOURCE / "docs/codec-stepwise.md").read_text()
+    text = "".join((SOURCE / f"docs/codec-{name}.md").read_text() for name in ("format", "waits", "stepwise"))
     for listing in re.findall(r"```python\n(.*?)```", text, re.S):
         exec(listing, page)
     return page
@@ -123,3 +123,31 @@ def test_the_page_decodes_version_2_with_teams_ticks_and_light_ranks(laggard, tm
     assert page["state"].tick == 4e6 and ("levels", "dense", 0) in page["stream"].models
     errors = abs(np.concatenate(levels, axis=1) - truth.sum(axis=0).T).max(axis=1)
     assert all(errors <= [1.01 * (3 if r == 1 else 1) * sum(page["facts"][r].T) for r in range(6)])
+
+
+@pytest.mark.parametrize("mutual", [False, True])
+def test_the_page_decodes_waits_for_shifts_links_and_other_tiles(laggard, tmp_path, mutual):
+    random = np.random.default_rng(3)
+    steps, ranks, tile = 36, 300, 150
+    rank = np.arange(ranks)
+    pairs = random.permuted(rank.reshape(-1, 30), axis=1).reshape(-1, 2)
+    near = np.zeros(ranks, int)
+    near[pairs] = pairs[:, ::-1]
+    others = [rank + 1, rank - 1, near] if mutual else [rank + 1, rank + random.integers(-20, 20, ranks)]
+    partners = np.array([rank, rank + tile, *others]) % ranks
+    load = np.repeat(random.uniform(1, 2, (2, 3, ranks)), steps // 2, axis=0)
+    work = load * random.normal(5e7, 7e5, load.shape)
+    clock, waits = np.zeros((steps, ranks)), []
+    for phase, awaited in enumerate([partners, partners, np.array([rank, rank - 1, rank + 1]) % ranks]):
+        clock += work[:, phase]
+        waits.append(clock[:, awaited].max(axis=1) - clock + 2e5)
+        waits[-1][::5] *= phase < 2  # The third exchange is left out now and then.
+        clock += waits[-1]
+    waits.append(clock.max(axis=1, keepdims=True) - clock)
+    np.save(tmp_path / "in.npy", np.dstack([work.transpose(0, 2, 1), *waits]).astype(np.int64))
+    laggard("replay", "in.npy", "--wait-regions", "3-6", "--tile-ranks", tile, "--verify", "--out", "t.lag")
+
+    page = page_for(laggard, "t.lag", version=2, tile_ranks=tile, fan_in=16)
+    values, _ = decode(page, tmp_path / "t.lag")
+    assert np.array_equal(values, exported(laggard, "t.lag"))
+    assert {"shift", "link", "rises on", "stride", "first stride", "moves"} <= {name for name, *_ in page["stream"].models}

@@ -3,7 +3,7 @@ laggard_component(codec laggard_summary)
 # A fused multiply-add rounds differently, and every reader must get the same bits. Without traps
 # the compiler may vectorise comparisons, which changes no result.
 target_compile_options(laggard_codec PUBLIC -ffp-contract=off -fopenmp-simd
-                                     PRIVATE -fno-trapping-math -fno-math-errno)
+                                     PRIVATE -fno-trapping-math -fno-math-errno -fno-semantic-interposition)
 
 # Each wider instruction set has its own copy of the packed code.
 if(CMAKE_SYSTEM_PROCESSOR MATCHES "x86_64|AMD64")

@@ -22,6 +22,17 @@ float sum(ConstLine line) {
   return sum_lanes(line.size(), [=](size_t i) { return line[i]; });
 }
 
+// Such floats are in the order of their bits, and integers vectorise in any order.
+float least_of(ConstLine line) {
+  return vectorized([=] {
+    int32_t least = INT32_MAX;
+#pragma omp simd reduction(min : least)
+    for (size_t i = 0; i < line.size(); ++i)
+      least = std::min(least, std::bit_cast<int32_t>(line[i]));
+    return std::bit_cast<float>(least);
+  });
+}
+
 float dot(ConstLine a, ConstLine b) {
   return sum_lanes(a.size(), [=](size_t i) { return a[i] * b[i]; });
 }

@@ -79,6 +79,17 @@ float sum_lanes(size_t count, Value value) {
   });
 }
 
+// A bit for each of up to 64 flags that are 0 or 1. It reads them in whole eights.
+inline uint64_t bits_of(const uint8_t* flags, size_t count) {
+  uint64_t bits = 0;
+  for (size_t first = 0; first < count; first += 8) {
+    uint64_t eight = 0;
+    std::memcpy(&eight, flags + first, 8);
+    bits |= (eight * 0x0102'0408'1020'4080) >> 56 << first;  // The product's top byte gathers them.
+  }
+  return bits;
+}
+
 // Calls take(i), in order, for each i below `count` that passes `test`. Quick when few do.
 template <typename Test, typename Take>
 void for_lanes_where(size_t count, Test test, Take take) {
@@ -89,13 +100,9 @@ void for_lanes_where(size_t count, Test test, Take take) {
     for_lanes(size, [=, to = passed.data()](size_t i) { to[i] = test(first + i); });
     std::fill_n(&passed[size], 64, 0);
     for (size_t word = 0; word < size; word += 64) {
-      uint64_t mask = 0;
-      for (size_t byte = 0; byte < 8; ++byte) {  // The product gathers eight flags in its top byte.
-        uint64_t eight = 0;
-        std::memcpy(&eight, &passed[word + 8 * byte], 8);
-        mask |= (eight * 0x0102'0408'1020'4080) >> 56 << (8 * byte);
+      for (uint64_t mask = bits_of(&passed[word], 64); mask != 0; mask &= mask - 1) {
+        take(first + word + std::countr_zero(mask));
       }
-      for (; mask != 0; mask &= mask - 1) take(first + word + std::countr_zero(mask));
     }
   }
 }
@@ -122,6 +129,8 @@ void fill(Line line, Value value) {
 }
 
 float sum(ConstLine line);
+// Of a line without negative values.
+float least_of(ConstLine line);
 float dot(ConstLine a, ConstLine b);
 void add_scaled(Line to, float factor, ConstLine from);
 
@@ -140,6 +149,10 @@ class Lines {
     length_ = length;
     stride_ = (length + 15) / 16 | 1;  // Odd, so that lines do not compete for the same cache sets.
     if (chunks_.size() < count * stride_) resize_on_huge_pages(chunks_, count * stride_);
+  }
+  void assign(size_t count, size_t length, float value) {
+    reshape(count, length);
+    for (size_t index = 0; index < count; ++index) std::ranges::fill((*this)[index], value);
   }
   Line operator[](size_t index) {
     return {reinterpret_cast<float*>(chunks_.data() + index * stride_), length_};

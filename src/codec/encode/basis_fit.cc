@@ -14,7 +14,7 @@ constexpr size_t kCovarianceSamples = 8;
 constexpr size_t kLoadingSamples = 10;
 constexpr size_t kSteadyTenths = 9;  // Of the windows, in which a region of the basis is present.
 // How much of an error in a phase's sum shows in each later wait.
-constexpr float kShareOfLaterWaits = 0.35F;
+constexpr float kShareOfLaterWaits = 0.28F;
 constexpr float kMostWeightOfAWait = 1e4F;
 
 // The unit eigenvectors of a covariance whose variance passes `least`, largest first.

@@ -2,11 +2,12 @@
 #include "codec/codec.h"
 #include "codec/decode/v2/modes.h"
 #include "codec/decode/v2/tile.h"
-#include "codec/encode/arrival_fit.h"
 #include "codec/encode/basis_fit.h"
 #include "codec/encode/correction_fit.h"
+#include "codec/encode/epoch_wait_fit.h"
 #include "codec/encode/factor_fit.h"
 #include "codec/encode/grain_fit.h"
+#include "codec/encode/graph_fit.h"
 #include "codec/encode/lifting.h"
 #include "codec/encode/mode_fit.h"
 #include "codec/encode/offset_fit.h"
@@ -16,7 +17,7 @@
 namespace laggard::codec {
 namespace {
 
-class TileWriter final : LevelChoices {
+class TileWriter final : WaitChoices {
  public:
   TileWriter(const Tile& tile, const TileSource& source) : tile_(tile), source_(source) {}
 
@@ -26,11 +27,7 @@ class TileWriter final : LevelChoices {
   }
 
  private:
-  std::vector<Phase> phases() override {
-    phases_ = fit_phases(tile_, source_);
-    arrivals_.emplace(pass_, source_, phases_);
-    return phases_;
-  }
+  std::vector<Phase> phases() override { return phases_ = fit_phases(tile_, source_); }
   FactorPlan factors() override { return fit_factors(tile_, source_, phases_); }
   void loadings(size_t region, std::vector<float>& loadings) override {
     loadings = fit_loadings(tile_, source_, pass_.factors, region);
@@ -49,14 +46,18 @@ class TileWriter final : LevelChoices {
     find_corrections(tile_, source_, window, place.region, place.grain,
                      pass_.planes.predicted[window], corrections);
   }
-  int epoch_step() override { return ArrivalFit::kEpochStep; }
-  int window_step(size_t phase) override { return arrivals_->window_step(phase); }
-  void epoch_arrivals(size_t phase, WindowSet epoch, float step_ns, Symbols& arrivals) override {
-    arrivals_->choose_for_epoch(phase, epoch, step_ns, arrivals);
+  Graph graph() override { return fit_graph(pass_, source_, phases_); }
+  WorkErrors work_errors(const Phase& phase, const Lines& work) override {
+    return measure_work_errors(pass_, source_, phase, work);
   }
-  void window_arrivals(size_t phase, size_t window, float step_ns, ConstLine surcharges,
-                       Symbols& arrivals) override {
-    arrivals_->choose_for_window(phase, window, step_ns, surcharges, arrivals);
+  WaitPlan begin_wait(const EpochWait& wait) override {
+    return wait_.emplace(tile_, source_, wait).plan();
+  }
+  int64_t wait_offset(uint32_t rank, const Strip& predicted, bool open) override {
+    return wait_->offset(rank, predicted, open);
+  }
+  void wait_corrections(uint32_t rank, const Strip& predicted, Corrections& corrections) override {
+    wait_->find_corrections(rank, predicted, corrections);
   }
 
   const Tile& tile_;
@@ -64,7 +65,7 @@ class TileWriter final : LevelChoices {
   Channel channel_;
   const Pass pass_{tile_, channel_, *this};
   std::vector<Phase> phases_;
-  std::optional<ArrivalFit> arrivals_;
+  std::optional<EpochWaitFit> wait_;
 };
 
 std::string write_tile(Mode mode, const Tile& tile, const TileSource& source) {

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "codec/decode/v1/lattice.h"
+#include "codec/encode/price.h"
 
 namespace laggard::codec {
 namespace {
@@ -14,7 +15,6 @@ constexpr size_t kNearest = 3;
 // rank's prediction is aimed.
 constexpr float kLargestNoise = 8;
 constexpr float kSink = 0.7F;
-constexpr float kDeviationOfMeanSize = 1.25F;
 // The step is the larger of a share of the room that the noise's peaks leave within the bound, and
 // a multiple of the mean's uncertainty, which a quantiser's own variance keeps above zero.
 constexpr float kPeakDeviations = 2.5F;

@@ -9,6 +9,9 @@ namespace laggard::codec {
 
 inline constexpr float kTypicalEpoch = 16;  // Windows.
 
+inline constexpr float kDeviationOfMeanSize =
+    1.25F;  // For a Gaussian. Spikes sway a mean size less.
+
 // For a squared error of one unit: in each window, where noise then crosses the bound more often,
 // and once in each epoch, where an offset has to make up for it.
 struct Price {

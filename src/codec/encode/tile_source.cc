@@ -81,6 +81,14 @@ Bands TileSource::load(const BlockShape& shape, const Frame& frame, const GridSo
   return bands;
 }
 
+void TileSource::add_uncapped(const Tile& tile, size_t window, size_t region, Line sum) const {
+  const LineFacts& line = tile.frame.line(window, region);
+  if (line.live()) add_scaled(sum, 1, capped(window, region));
+  for (const auto [rank, ns] : tile.tallies.at(window, region).slowest()) {
+    if (tile.ranks.contains(rank)) sum[rank - tile.ranks.first] += ns - line.ceiling_ns;
+  }
+}
+
 void TileSource::measure_noise(const Frame& frame, size_t region, std::span<const float> means_ns) {
   const auto& live = frame.region(region).live_windows;
   if (live.size() < 2) return;

@@ -23,6 +23,8 @@ class TileSource {
   int64_t exact(size_t window, size_t region, uint32_t place) const {
     return grid_->at(window, region, place);
   }
+  // Adds the values to `sum`, as floats.
+  void add_uncapped(const Tile& tile, size_t window, size_t region, Line sum) const;
   // Capped at tenth place. Only for a live line.
   ConstLine capped(size_t window, size_t region) const {
     return lines_[window * grid_->regions() + region];

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "codec/decode/v2/partners.h"
+#include "codec/encode/cut_fit.h"
 #include "codec/encode/member_fit.h"
 
 namespace laggard::codec {
@@ -19,11 +21,13 @@ constexpr float kExactFit = 0.1F;
 constexpr float kGoodFit = 0.2F;
 constexpr float kUsableFit = 0.4F;
 constexpr float kLeastSpreadUnits = 0.2F;  // A wait that varies less needs no prediction.
-constexpr float kSoftnessForNoise = 5.7F;
+constexpr float kSoftnessForNoise = 6.5F;
 constexpr float kLeastGainOfADistance = 0.08F;  // Of what is still unexplained.
 constexpr float kHopelessFit = 0.9F;            // No further search for neighbours follows this.
+// The most that a cut's gap may be, to show a graph and to add to one.
+constexpr float kGapOfAGraph = 0.86F;
+constexpr float kGapOfAFurtherPhase = 0.99F;
 constexpr int kSearchRounds = 3;
-constexpr int kLeastWeight = kFullWeight / 2;
 
 void remove_mean(Line line) {
   const float mean = sum(line) / line.size();
@@ -60,14 +64,15 @@ class PhaseSearch {
       phase_.wait = wait;
       phase_.team = {0, tile_.ranks.count};
       if (spread_ms() * 1e6F < kLeastSpreadUnits * tile_.frame.region(wait).unit_ns) continue;
-      // A wait that was left out is missing from the clock, so a later one must fit all the better.
-      if (!fit(failures == 0 ? kUsableFit : kGoodFit)) {
+      if (!fit(failures == 0)) {
         keep_first(0);
         ++failures;
         continue;
       }
       phases.push_back(phase_);
       advance(wait, 1);
+      placed_.insert(placed_.end(), phase_.members.begin(), phase_.members.end());
+      placed_.push_back(wait);
       phase_.members.clear();
       if (!phase_.distances.empty()) known_distances_ = phase_.distances;
     }
@@ -238,7 +243,7 @@ class PhaseSearch {
       choose_team();
       consider();
     }
-    for (int round = 0; round < kSearchRounds && least > good; ++round) {
+    for (int round = 0; round < kSearchRounds && least > good && !on_graph_; ++round) {
       if (phase_.members.empty()) keep_first(1);
       const auto before = phase_.distances;
       choose_distances();
@@ -248,19 +253,32 @@ class PhaseSearch {
     phase_.team = best.team;
   }
 
-  bool fit(float usable) {
+  // A wait that was left out is missing from the clock, so a later one must fit all the better.
+  bool fit(bool whole_clock) {
     const float spread = spread_ms();
     choose_partners(spread);
     float least = choose_cut();
-    if (least > kExactFit * spread) least = choose_any_members(least);
-    for (phase_.weight = kFullWeight; phase_.weight > kLeastWeight; --phase_.weight) {
-      const float error = misfit((phase_.weight - 1.0F) / kFullWeight);
-      if (error >= least) break;
-      least = error;
-    }
+    if (least > kExactFit * spread && !on_graph_) least = choose_any_members(least);
     phase_.softness = static_cast<int>(
         lesser(kSoftnessForNoise * source_.noise(phase_.wait) + 0.5F, kMaxSoftness));
-    return least < usable * spread;
+    if (least < kGoodFit * spread) return true;
+    if (!whole_clock) return false;
+    const bool usable = least < kUsableFit * spread;
+    return (usable && phase_.distances.empty()) || fit_graph_phase() || usable;
+  }
+
+  bool fit_graph_phase() {
+    std::vector<size_t> regions = phase_.members;
+    regions.insert(regions.end(), unplaced_.begin(), unplaced_.end());
+    std::ranges::sort(regions);
+    const Cut cut = fit_cut(tile_, source_, placed_, regions, phase_.wait);
+    if (cut.gap > (on_graph_ ? kGapOfAFurtherPhase : kGapOfAGraph)) return false;
+    keep_first(0);
+    unplaced_ = regions;
+    keep_first(cut.members);
+    phase_.distances.clear();
+    phase_.team = {0, 1};
+    return on_graph_ = true;
   }
 
   const Tile& tile_;
@@ -269,6 +287,8 @@ class PhaseSearch {
   static inline thread_local Lines lines_;  // In milliseconds, so that squares stay in range.
   std::vector<size_t> unplaced_;
   std::vector<uint32_t> known_distances_;
+  std::vector<size_t> placed_;  // The regions of the phases so far.
+  bool on_graph_ = false;       // Whether any of those is on the graph.
   Phase phase_;
 };
 

@@ -10,33 +10,28 @@ constexpr float kMostLeanOfWaiting = 0.6F;
 
 }  // namespace
 
-void ArrivalCoder::code(size_t phase) {
-  if (phases_[phase].waits_for_all(pass_.ranks())) return;
-  const float unit_ns = pass_.tile.frame.region(phases_[phase].wait).unit_ns;
-  const auto code_step = [&](int sixteenths) {
-    return unit_ns / 16 * pass_.channel.number(step_, sixteenths, kMaxArrivalStep);
+void ArrivalReader::read(const Phase& phase) {
+  if (phase.waits_for_all(pass_.ranks())) return;
+  const float unit_ns = pass_.tile.frame.region(phase.wait).unit_ns;
+  const auto read_step = [&] {
+    return unit_ns / 16 * pass_.channel.number(step_, 0, kMaxArrivalStep);
   };
-  const float epoch_step_ns = code_step(pass_.choices.epoch_step());
-  const float window_step_ns = code_step(pass_.choices.window_step(phase));
+  const float epoch_step_ns = read_step();
+  const float window_step_ns = read_step();
   window_coder_.loosen();
   Symbols arrivals;
   for (const WindowSet epoch : pass_.factors.epochs()) {
     size_t window = first_of(epoch);
-    const Describe hints_for = [&](Hints& hints) { describe(phases_[phase], window, hints); };
+    const Describe hints_for = [&](Hints& hints) { describe(phase, window, hints); };
     history_.clear(pass_.ranks());
     if (!std::has_single_bit(epoch)) {
       arrivals.clear();
-      pass_.choices.epoch_arrivals(phase, epoch, epoch_step_ns, arrivals);
       epoch_coder_.code(pass_.ranks(), arrivals, hints_for);
       apply(arrivals, epoch_step_ns, epoch);
     }
     for (WindowSet rest = epoch; rest != 0 && window_step_ns > 0; rest &= rest - 1) {
       window = first_of(rest);
       arrivals.clear();
-      if (pass_.channel.writing()) {
-        const ConstLine surcharges = window_coder_.surcharges(pass_.ranks(), hints_for);
-        pass_.choices.window_arrivals(phase, window, window_step_ns, surcharges, arrivals);
-      }
       window_coder_.code(pass_.ranks(), arrivals, hints_for);
       apply(arrivals, window_step_ns, WindowSet{1} << window);
       history_.note(arrivals);
@@ -45,7 +40,7 @@ void ArrivalCoder::code(size_t phase) {
 }
 
 // Refinements go to the ranks that others probably wait for.
-void ArrivalCoder::describe(const Phase& phase, size_t window, Hints& hints) const {
+void ArrivalReader::describe(const Phase& phase, size_t window, Hints& hints) const {
   const ConstLine clock = pass_.planes.clocks[window];
   const ConstLine corrected = pass_.planes.corrected[window];
   const float slope = 2 / pass_.tile.frame.region(phase.wait).unit_ns;
@@ -69,7 +64,7 @@ void ArrivalCoder::describe(const Phase& phase, size_t window, Hints& hints) con
   hints.echoes = phase.distances;
 }
 
-void ArrivalCoder::apply(const Symbols& arrivals, float step_ns, WindowSet windows) const {
+void ArrivalReader::apply(const Symbols& arrivals, float step_ns, WindowSet windows) const {
   for (; windows != 0; windows &= windows - 1) {
     const Line clock = pass_.planes.clocks[first_of(windows)];
     for (const auto [at, steps] : arrivals) clock[at] += steps * step_ns;

@@ -1,6 +1,6 @@
 // Arrivals refine the clocks just before a wait, once for each epoch and then for each window. A
 // late rank's clock sets the waits of many others, so one refinement there can save many
-// corrections. One coder belongs to one thread.
+// corrections. Only version 1 has them. One reader belongs to one thread.
 #pragma once
 
 #include "codec/decode/v1/history.h"
@@ -8,19 +8,18 @@
 
 namespace laggard::codec {
 
-class ArrivalCoder {
+class ArrivalReader {
  public:
-  ArrivalCoder(const Pass& pass, std::span<const Phase> phases)
-      : pass_(pass), phases_(phases), epoch_coder_(pass.channel), window_coder_(pass.channel) {}
+  explicit ArrivalReader(const Pass& pass)
+      : pass_(pass), epoch_coder_(pass.channel), window_coder_(pass.channel) {}
 
-  void code(size_t phase);
+  void read(const Phase& phase);
 
  private:
   void describe(const Phase& phase, size_t window, Hints& hints) const;
   void apply(const Symbols& arrivals, float step_ns, WindowSet windows) const;
 
   const Pass& pass_;
-  std::span<const Phase> phases_;
   SymbolCoder epoch_coder_;
   SymbolCoder window_coder_;
   NumberModel step_;

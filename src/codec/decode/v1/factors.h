@@ -21,6 +21,11 @@ inline constexpr size_t kMaxFactors = 12;
 // Bit w stands for window w.
 using WindowSet = uint64_t;
 inline size_t first_of(WindowSet set) { return std::countr_zero(set); }
+inline std::vector<size_t> windows_in(WindowSet set) {
+  std::vector<size_t> windows;
+  for (; set != 0; set &= set - 1) windows.push_back(first_of(set));
+  return windows;
+}
 inline WindowSet all_windows(size_t count) {
   return count == 0 ? 0 : ~WindowSet{0} >> (64 - count);
 }

@@ -40,6 +40,8 @@ class Lattice {
     return {static_cast<float>(floor_ns_), static_cast<float>(tolerance_ns_)};
   }
   int64_t length_ns() const { return length_ns_; }
+  // Whether it has neither a tick nor a guard.
+  bool even() const { return tick_ns_ == 0 && even_from_ns_ < 0; }
 
   // The point that strides start from. Any float gives one, even a NaN.
   int64_t origin(float predicted_ns) const {

@@ -14,8 +14,9 @@ Pass::Pass(const Tile& tile, Channel& channel, Choices& choices)
 
 std::vector<Phase> code_phases_and_factors(const Pass& pass) {
   const Frame& frame = pass.tile.frame;
+  const bool weighted = pass.tile.shape.codec_version == 1;
   std::vector<Phase> phases =
-      code_phases(pass.channel, frame.regions(), pass.ranks(), pass.choices.phases());
+      code_phases(pass.channel, frame.regions(), pass.ranks(), weighted, pass.choices.phases());
   pass.factors.code(pass.channel, frame.windows(), pass.ranks(), pass.choices.factors());
   return phases;
 }

@@ -69,13 +69,6 @@ class Choices {
     return {};
   }
   virtual void corrections(const Place&, size_t /*window*/, Symbols&) {}
-
-  // The steps of arrivals, in sixteenths of the wait's unit.
-  virtual int epoch_step() { return 0; }
-  virtual int window_step(size_t /*phase*/) { return 0; }
-  virtual void epoch_arrivals(size_t /*phase*/, WindowSet, float /*step_ns*/, Symbols&) {}
-  virtual void window_arrivals(size_t /*phase*/, size_t /*window*/, float /*step_ns*/,
-                               ConstLine /*surcharges*/, Symbols&) {}
 };
 
 struct Pass {

@@ -2,117 +2,89 @@
 
 #include <cmath>
 
-#include "codec/decode/v1/arrivals.h"
-#include "codec/decode/v1/corrections.h"
-#include "codec/decode/v1/offsets.h"
-
 namespace laggard::codec {
 namespace {
 
 constexpr int64_t kMaxLoading = 1 << 22;
 constexpr float kLoadingStep = 3.0F / 64;  // In the region's units, at the factor's typical size.
 
-// Predicts each region, then hands it to the coders of its offsets and its corrections.
-class RegionCoder {
- public:
-  RegionCoder(const Pass& pass, const LoadingsOf& loadings_of, Grid* out)
-      : pass_(pass),
-        frame_(pass.tile.frame),
-        loadings_of_(loadings_of),
-        corrections_(pass_, out),
-        done_(frame_.regions()) {
-    Planes& planes = pass_.planes;
-    for (Lines* lines : {&planes.predicted, &planes.clocks, &planes.corrected}) {
-      lines->reshape(frame_.windows(), pass_.ranks());
-      for (size_t window = 0; window < frame_.windows(); ++window) {
-        std::ranges::fill((*lines)[window], 0);
-      }
-    }
-    pattern_.reshape(1, pass_.ranks());
-  }
-
-  void code(std::span<const Phase> phases) {
-    ArrivalCoder arrivals(pass_, phases);
-    for (size_t phase = 0; phase < phases.size(); ++phase) {
-      for (const size_t region : phases[phase].members) code_from_factors(region, true);
-      arrivals.code(phase);
-      code_from_clocks(phases[phase]);
-    }
-    for (size_t region = 0; region < frame_.regions(); ++region) {
-      if (!done_[region]) code_from_factors(region, false);
-    }
-  }
-
- private:
-  void code_from_factors(size_t region, bool on_clock) {
-    const Factors& factors = pass_.factors;
-    const std::vector<float> loadings = loadings_of_(region);
-    const Line pattern = pattern_[0];
-    size_t span = kBlockSteps;
-    for (const size_t window : frame_.region(region).live_windows) {
-      if (std::exchange(span, factors.span_of(window)) != factors.span_of(window)) {
-        mix_factors(
-            loadings, [&](size_t k) { return factors.line(window, k); }, pattern);
-      }
-      const float mean_ns = pass_.tile.mean_ns(window, region);
-      const float scale_ns = frame_.scale_ns(window, region);
-      fill(pass_.planes.predicted[window],
-           [=](size_t i) { return mean_ns + scale_ns * pattern[i]; });
-    }
-    finish({.region = region, .on_clock = on_clock});
-  }
-
-  // Ranks that wait for the same neighbour lie diagonally to each other, or on its two sides.
-  void code_from_clocks(const Phase& phase) {
-    for (const size_t window : frame_.region(phase.wait).live_windows) {
-      predict_phase(pass_.tile, phase, window, pass_.planes.clocks[window],
-                    pass_.planes.predicted[window]);
-    }
-    Place place{.region = phase.wait, .on_clock = true, .ends_phase = true};
-    if (!phase.distances.empty()) reach_ = place.reach = std::ranges::max(phase.distances);
-    if (reach_ > 2) place.echoes = {reach_ - 1, reach_ + 1, place.reach > 0 ? 2 * reach_ : reach_};
-    finish(place);
-  }
-
-  Grain code_grain(size_t region) {
-    const BlockShape& shape = pass_.tile.shape;
-    Channel& channel = pass_.channel;
-    if (frame_.region(region).live_windows.empty()) return {};
-    const int64_t tick_ns = pass_.choices.tick_ns(region);
-    if (channel.bit(ticks_, tick_ns != 0)) {
-      if (channel.bit(new_tick_, tick_ns != tick_ns_)) {
-        tick_ns_ = channel.number(tick_, tick_ns, kMaxSymbol);
-      }
-      return {.tick_ns = tick_ns_};
-    }
-    // Only work is blamed, and a region that gave up its own bound has no bytes to spare.
-    if (shape.regions[region].kind != RegionKind::kWork || !shape.bounds.ppm_of(region)) return {};
-    const int guard = pass_.choices.guard(region);
-    const int coarser = channel.number(guard_, kMaxGuard - guard, kMaxGuard);
-    return {.guard = kMaxGuard - coarser};
-  }
-
-  void finish(Place place) {
-    place.grain = code_grain(place.region);
-    offsets_.code(place);
-    corrections_.code(place);
-    done_[place.region] = true;
-  }
-
-  const Pass& pass_;
-  const Frame& frame_;
-  const LoadingsOf& loadings_of_;
-  OffsetCoder offsets_{pass_};
-  CorrectionCoder corrections_;
-  NumberModel guard_, tick_;
-  Flag ticks_, new_tick_;
-  int64_t tick_ns_ = 0;  // Of the last region that had one.
-  Lines pattern_;
-  std::vector<bool> done_;
-  uint32_t reach_ = 0;  // Of the last wait for neighbours.
-};
-
 }  // namespace
+
+RegionCoder::RegionCoder(const Pass& pass, LoadingsOf loadings_of, Grid* out)
+    : pass_(pass),
+      frame_(pass.tile.frame),
+      loadings_of_(std::move(loadings_of)),
+      corrections_(pass_, out) {
+  Planes& planes = pass_.planes;
+  for (Lines* lines : {&planes.predicted, &planes.clocks, &planes.corrected}) {
+    lines->assign(frame_.windows(), pass_.ranks(), 0);
+  }
+  pattern_.reshape(1, pass_.ranks());
+}
+
+void RegionCoder::code_from_factors(size_t region, bool on_clock) {
+  const Factors& factors = pass_.factors;
+  const std::vector<float> loadings = loadings_of_(region);
+  const Line pattern = pattern_[0];
+  size_t span = kBlockSteps;
+  for (const size_t window : frame_.region(region).live_windows) {
+    if (std::exchange(span, factors.span_of(window)) != factors.span_of(window)) {
+      mix_factors(
+          loadings, [&](size_t k) { return factors.line(window, k); }, pattern);
+    }
+    const float mean_ns = pass_.tile.mean_ns(window, region);
+    const float scale_ns = frame_.scale_ns(window, region);
+    fill(pass_.planes.predicted[window], [=](size_t i) { return mean_ns + scale_ns * pattern[i]; });
+  }
+  finish({.region = region, .on_clock = on_clock});
+}
+
+// Ranks that wait for the same neighbour lie diagonally to each other, or on its two sides.
+void RegionCoder::code_from_clocks(const Phase& phase) {
+  for (const size_t window : frame_.region(phase.wait).live_windows) {
+    predict_phase(pass_.tile, phase, window, pass_.planes.clocks[window],
+                  pass_.planes.predicted[window]);
+  }
+  Place place{.region = phase.wait, .on_clock = true, .ends_phase = true};
+  if (!phase.distances.empty()) reach_ = place.reach = std::ranges::max(phase.distances);
+  if (reach_ > 2) place.echoes = {reach_ - 1, reach_ + 1, place.reach > 0 ? 2 * reach_ : reach_};
+  finish(place);
+}
+
+void RegionCoder::code_others(std::span<const Phase> phases) {
+  std::vector<bool> placed(frame_.regions());
+  for (const Phase& phase : phases) {
+    for (const size_t region : phase.members) placed[region] = true;
+    placed[phase.wait] = true;
+  }
+  for (size_t region = 0; region < frame_.regions(); ++region) {
+    if (!placed[region]) code_from_factors(region, false);
+  }
+}
+
+Grain RegionCoder::code_grain(size_t region) {
+  const BlockShape& shape = pass_.tile.shape;
+  Channel& channel = pass_.channel;
+  if (frame_.region(region).live_windows.empty()) return {};
+  const int64_t tick_ns = pass_.choices.tick_ns(region);
+  if (channel.bit(ticks_, tick_ns != 0)) {
+    if (channel.bit(new_tick_, tick_ns != tick_ns_)) {
+      tick_ns_ = channel.number(tick_, tick_ns, kMaxSymbol);
+    }
+    return {.tick_ns = tick_ns_};
+  }
+  // Only work is blamed, and a region that gave up its own bound has no bytes to spare.
+  if (shape.regions[region].kind != RegionKind::kWork || !shape.bounds.ppm_of(region)) return {};
+  const int guard = pass_.choices.guard(region);
+  const int coarser = channel.number(guard_, kMaxGuard - guard, kMaxGuard);
+  return {.guard = kMaxGuard - coarser};
+}
+
+void RegionCoder::finish(Place place) {
+  place.grain = code_grain(place.region);
+  offsets_.code(place);
+  corrections_.code(place);
+}
 
 std::vector<float> LoadingCoder::code(size_t region) {
   const Factors& factors = pass_.factors;
@@ -125,11 +97,6 @@ std::vector<float> LoadingCoder::code(size_t region) {
     loadings[k] = step * pass_.channel.signed_number(models_[k > 0], wanted, kMaxLoading);
   }
   return loadings;
-}
-
-void code_regions(const Pass& pass, std::span<const Phase> phases, const LoadingsOf& loadings_of,
-                  Grid* out) {
-  RegionCoder(pass, loadings_of, out).code(phases);
 }
 
 }  // namespace laggard::codec

@@ -6,6 +6,8 @@
 #include <span>
 #include <vector>
 
+#include "codec/decode/v1/corrections.h"
+#include "codec/decode/v1/offsets.h"
 #include "codec/decode/v1/pass.h"
 
 namespace laggard::codec {
@@ -36,8 +38,31 @@ void mix_factors(std::span<const float> loadings, FactorLine factor_line, Line p
 // Asked once for each region that is not a phase's wait, just before that region.
 using LoadingsOf = std::function<std::vector<float>(size_t region)>;
 
-// A reader's finished values go to `out`.
-void code_regions(const Pass& pass, std::span<const Phase> phases, const LoadingsOf& loadings_of,
-                  Grid* out);
+// Predicts each region, then hands it to the coders of its offsets and its corrections.
+class RegionCoder {
+ public:
+  // A reader's finished values go to `out`.
+  RegionCoder(const Pass& pass, LoadingsOf loadings_of, Grid* out);
+
+  void code_from_factors(size_t region, bool on_clock);
+  void code_from_clocks(const Phase& phase);
+  // The regions that are in none of the phases.
+  void code_others(std::span<const Phase> phases);
+  Grain code_grain(size_t region);
+
+ private:
+  void finish(Place place);
+
+  const Pass& pass_;
+  const Frame& frame_;
+  LoadingsOf loadings_of_;
+  OffsetCoder offsets_{pass_};
+  CorrectionCoder corrections_;
+  NumberModel guard_, tick_;
+  Flag ticks_, new_tick_;
+  int64_t tick_ns_ = 0;  // Of the last region that had one.
+  Lines pattern_;
+  uint32_t reach_ = 0;  // Of the last wait for neighbours.
+};
 
 }  // namespace laggard::codec

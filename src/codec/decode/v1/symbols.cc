@@ -42,28 +42,18 @@ thread_local Scratch scratch;
 }  // namespace
 
 void SymbolCoder::code(uint32_t length, Symbols& symbols, const Describe& describe) {
-  const bool weighed = std::exchange(weighed_, false);
   const Mode before = std::exchange(last_mode_, kEmpty);
   if (!channel_.bit(any_[before], !symbols.empty())) return;
   const bool dense =
       channel_.bit(dense_[before], symbols.size() > 2 + length / kPositionsForASparseSymbol);
   last_mode_ = dense ? kDense : kSparse;
   if (!dense) return code_sparse({0, length}, 0, symbols, symbols);
-  if (!weighed) weigh_hints(length, describe);
+  weigh_hints(length, describe);
   const float wanted = channel_.writing() ? fit_density(symbols.size()) : 0;
   const auto halves = std::lround(between(2 * wanted, -kMaxDensity, kMaxDensity));
   const float density = 0.5F * channel_.signed_number(density_, halves, kMaxDensity);
   code_dense(density, symbols);
   learn(density, symbols);
-}
-
-ConstLine SymbolCoder::surcharges(uint32_t length, const Describe& describe) {
-  if (!seasoned_) return {};
-  weigh_hints(length, describe);
-  weighed_ = true;
-  const ConstLine logits = scratch.lines[0];
-  fill(scratch.lines[1], [=](size_t i) { return 1 - logits[i]; });
-  return scratch.lines[1];
 }
 
 // `lonely` counts the halvings in a row that left one half empty.
@@ -183,7 +173,6 @@ int64_t SymbolCoder::code_nonzero(int64_t value, int logit, Flag& sign) {
 }
 
 void SymbolCoder::learn(float density, const Symbols& symbols) {
-  seasoned_ = true;
   if (!odds_.takes_lesson()) return;
   const auto& own = scratch.own;
   const Line logits = scratch.lines[0];

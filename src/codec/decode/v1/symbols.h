@@ -35,10 +35,6 @@ class SymbolCoder {
   // For when the lines to come may follow other rules than those so far.
   void loosen() { odds_.loosen(); }
 
-  // For a writer that weighs its choices: how many more bits a nonzero symbol would take than a
-  // zero at each position. Empty until the coder has seen a dense line.
-  ConstLine surcharges(uint32_t length, const Describe& describe);
-
  private:
   enum Mode { kEmpty, kSparse, kDense };
   static constexpr int kSizeLevels = 20;
@@ -57,8 +53,6 @@ class SymbolCoder {
   NumberModel sparse_size_;
 
   Odds odds_;
-  bool weighed_ = false;   // Whether the scratch memory already holds this line's logits.
-  bool seasoned_ = false;  // Whether there has been a dense line.
   NumberModel density_;
   uint32_t recent_size_ = 0;
   Flag above_one_[2][4][8];

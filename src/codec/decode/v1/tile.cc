@@ -1,5 +1,6 @@
 #include "codec/decode/v1/tile.h"
 
+#include "codec/decode/v1/arrivals.h"
 #include "codec/decode/v1/regions.h"
 
 namespace laggard::codec {
@@ -11,8 +12,15 @@ void read_tile_v1(const Tile& tile, std::string_view stored, Grid& windows) {
   if (tile.frame.windows() > 0) {
     const std::vector<Phase> phases = code_phases_and_factors(pass);
     LoadingCoder loadings(pass);
-    code_regions(
-        pass, phases, [&](size_t region) { return loadings.code(region); }, &windows);
+    RegionCoder regions(
+        pass, [&](size_t region) { return loadings.code(region); }, &windows);
+    ArrivalReader arrivals(pass);
+    for (const Phase& phase : phases) {
+      for (const size_t region : phase.members) regions.code_from_factors(region, true);
+      arrivals.read(phase);
+      regions.code_from_clocks(phase);
+    }
+    regions.code_others(phases);
   }
   channel.finish_reading();
 }

@@ -4,7 +4,7 @@
 
 namespace laggard::codec {
 
-std::vector<Phase> code_phases(Channel& channel, size_t regions, uint32_t ranks,
+std::vector<Phase> code_phases(Channel& channel, size_t regions, uint32_t ranks, bool weighted,
                                std::vector<Phase> phases) {
   NumberModel count, skipped, distance, weight, softness;
   Flag member[2], same_distances;
@@ -32,7 +32,7 @@ std::vector<Phase> code_phases(Channel& channel, size_t regions, uint32_t ranks,
       phase.team.count = ranks - channel.number(distance, ranks - phase.team.count, ranks - 1);
       phase.team.first = channel.number(distance, phase.team.first, phase.team.count - 1);
     }
-    phase.weight = kFullWeight - channel.number(weight, kFullWeight - phase.weight, kFullWeight);
+    if (weighted) phase.weight = kFullWeight - channel.number(weight, 0, kFullWeight);
     phase.softness = channel.number(softness, phase.softness, kMaxSoftness);
     before = phase;
   }

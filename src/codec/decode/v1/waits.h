@@ -32,8 +32,8 @@ struct Phase {
   bool waits_for_all(size_t ranks) const { return distances.empty() && team.count == ranks; }
 };
 
-// A reader passes no phases. Each region is in at most one.
-std::vector<Phase> code_phases(Channel& channel, size_t regions, uint32_t ranks,
+// A reader passes no phases. Each region is in at most one. Only version 1 is `weighted`.
+std::vector<Phase> code_phases(Channel& channel, size_t regions, uint32_t ranks, bool weighted,
                                std::vector<Phase> phases);
 
 // Calls body(rank, other) for each pair of neighbours in the tile, by distance and the lower

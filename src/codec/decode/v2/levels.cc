@@ -20,7 +20,7 @@ class LevelPredictor {
     levels_.reshape(regions, pass.ranks());
     scratch_.reshape(kFactors + kMaxFactors, pass.ranks());
     for (size_t region = 0; region < regions; ++region) std::ranges::fill(levels_[region], 0);
-    for (const WindowSet epoch : pass.factors.epochs()) add_epoch(epoch);
+    for (size_t epoch = 0; epoch < pass.factors.epochs().size(); ++epoch) add_epoch(epoch);
   }
 
   Line level(size_t region) const { return levels_[region]; }
@@ -28,7 +28,8 @@ class LevelPredictor {
  private:
   enum { kPattern, kClock, kFactors };
 
-  void add_epoch(WindowSet epoch) {
+  void add_epoch(size_t index) {
+    const WindowSet epoch = pass_.factors.epochs()[index];
     average_factors(epoch);
     std::vector<bool> done(pass_.tile.frame.regions());
     std::ranges::fill(scratch_[kClock], 0);
@@ -36,6 +37,9 @@ class LevelPredictor {
       for (const size_t region : phase.members) {
         add_from_factors(region, epoch);
         done[region] = true;
+      }
+      if (on_graph(phase)) {
+        partners_.find(phase, &phase - causes_.phases.data(), causes_.graph, index, pass_.ranks());
       }
       add_from_clock(phase, epoch);
       done[phase.wait] = true;
@@ -73,9 +77,17 @@ class LevelPredictor {
   void add_from_clock(const Phase& phase, WindowSet epoch) {
     const LevelTotals totals = level_totals(pass_.tile, phase.wait, epoch);
     const Line wait = scratch_[kPattern];
-    predict_wait(scratch_[kClock], phase, phase.softness_units() * totals.scale_ns, wait);
-    const float shift_ns = totals.mean_ns - phase.share() * (sum(wait) / wait.size());
-    add_pattern(phase.wait, shift_ns, phase.share(), totals.ceiling_ns);
+    const ConstLine clock = scratch_[kClock];
+    if (on_graph(phase)) {
+      for (uint32_t rank = 0; rank < wait.size(); ++rank) {
+        float latest = clock[rank];
+        for (const uint32_t other : partners_.of(rank)) latest = greater(latest, clock[other]);
+        wait[rank] = latest - clock[rank];
+      }
+    } else {
+      predict_wait(clock, phase, phase.softness_units() * totals.scale_ns, wait);
+    }
+    add_pattern(phase.wait, totals.mean_ns - sum(wait) / wait.size(), 1, totals.ceiling_ns);
   }
 
   void add_pattern(size_t region, float shift_ns, float scale, float ceiling_ns) const {
@@ -90,6 +102,7 @@ class LevelPredictor {
 
   const Pass& pass_;
   const Causes& causes_;
+  static inline thread_local Partners partners_;
   static inline thread_local Lines levels_;
   static inline thread_local Lines scratch_;
 };

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "codec/decode/v1/pass.h"
+#include "codec/decode/v2/partners.h"
 
 namespace laggard::codec {
 
@@ -31,6 +32,7 @@ void write_level(const Tile& tile, size_t region, ConstLine capped, float ceilin
 struct Causes {
   std::vector<Phase> phases;
   std::vector<std::vector<float>> loadings;  // By region. None for a phase's wait.
+  Graph graph;
 };
 
 class LevelChoices : public Choices {

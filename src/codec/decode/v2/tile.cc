@@ -5,38 +5,55 @@
 namespace laggard::codec {
 namespace {
 
-Causes code_causes(const Pass& pass) {
-  Causes causes{code_phases_and_factors(pass), {}};
+Causes code_causes(const Pass& pass, WaitChoices& choices) {
+  Causes causes{code_phases_and_factors(pass), {}, {}};
   LoadingCoder loadings(pass);
   for (size_t region = 0; region < pass.tile.frame.regions(); ++region) {
     const bool ends_phase = std::ranges::count(causes.phases, region, &Phase::wait) > 0;
     causes.loadings.push_back(ends_phase ? std::vector<float>() : loadings.code(region));
   }
+  causes.graph = code_graph(pass.channel, causes.phases, pass.ranks(), pass.factors.epochs().size(),
+                            choices.graph());
   return causes;
+}
+
+void code_values(const Pass& pass, const Causes& causes, WaitChoices& choices, Grid* out) {
+  thread_local std::array<Lines, kMaxPhases> sums;
+  RegionCoder regions(
+      pass, [&](size_t region) { return causes.loadings[region]; }, out);
+  std::vector<PhaseWork> works;
+  for (const Phase& phase : causes.phases) {
+    for (const size_t region : phase.members) regions.code_from_factors(region, true);
+    Lines& work = sums[works.size()];
+    std::swap(work, pass.planes.clocks);
+    pass.planes.clocks.assign(pass.tile.frame.windows(), pass.ranks(), 0);
+    works.push_back({&work, regions.code_grain(phase.wait)});
+  }
+  regions.code_others(causes.phases);
+  code_waits(pass, causes, works, choices, out);
 }
 
 }  // namespace
 
-void code_tile_v2(const Pass& pass, LevelChoices& choices, Grid* out) {
+void code_tile_v2(const Pass& pass, WaitChoices& choices, Grid* out) {
   if (pass.tile.frame.windows() == 0) return;
-  const Causes causes = code_causes(pass);
+  const Causes causes = code_causes(pass, choices);
   code_levels(pass, causes, choices, nullptr);
-  code_regions(
-      pass, causes.phases, [&](size_t region) { return causes.loadings[region]; }, out);
+  code_values(pass, causes, choices, out);
 }
 
 void read_tile_v2(const Tile& tile, std::string_view stored, Grid& windows) {
   Channel channel(stored);
-  LevelChoices none;
+  WaitChoices none;
   code_tile_v2({tile, channel, none}, none, &windows);
   channel.finish_reading();
 }
 
 void read_levels_v2(const Tile& tile, std::string_view stored, Grid& sums) {
   Channel channel(stored);
-  LevelChoices none;
+  WaitChoices none;
   const Pass pass(tile, channel, none);
-  code_levels(pass, code_causes(pass), none, &sums);
+  code_levels(pass, code_causes(pass, none), none, &sums);
 }
 
 }  // namespace laggard::codec

@@ -4,12 +4,12 @@
 
 #include <string_view>
 
-#include "codec/decode/v2/levels.h"
+#include "codec/decode/v2/waits.h"
 
 namespace laggard::codec {
 
 // A reader's finished values go to `out`.
-void code_tile_v2(const Pass& pass, LevelChoices& choices, Grid* out);
+void code_tile_v2(const Pass& pass, WaitChoices& choices, Grid* out);
 
 // These throw Error on malformed bytes.
 void read_tile_v2(const Tile& tile, std::string_view stored, Grid& windows);
