@@ -22,7 +22,7 @@ def require(holds):
     assert holds
 
 
-def decode(section, ranks, waits, windows, step_lists):
+def decode(section, ranks, waits, windows, step_lists, read=lambda page: page["summary"]()):
     """Supplies what the page leaves to its prose."""
     size = int.from_bytes(section[:4], "little")
     plain, modelled = int.from_bytes(section[4:4 + size], "little"), iter(section[8 + size:])
@@ -44,18 +44,18 @@ def decode(section, ranks, waits, windows, step_lists):
         in_order=lambda pairs: sorted(pairs, key=lambda pair: (-pair[1], pair[0])))
     for listing in re.findall(r"```python\n(.*?)```", (SOURCE / "docs/summary-format.md").read_text(), re.S):
         exec(listing, page)
-    result = page["summary"]()
+    result = read(page)
     assert plain == 0 and next(modelled, None) is None
     return result
 
 
 def first_summary(trace):
-    """The start of the second record's body, cut where the manifest's first section size says."""
+    """The second record's body, cut where the manifest's first section size says, and the rest."""
     manifest_bytes, body_bytes = struct.unpack_from("<II", trace, 16)
     block = trace[56 + manifest_bytes + body_bytes:]
     manifest_bytes, _ = struct.unpack_from("<II", block, 16)
     section_bytes, _ = varint(field(field(block[56:56 + manifest_bytes], 3), 12))
-    return block[56 + manifest_bytes:][:section_bytes]
+    return block[56 + manifest_bytes:][:section_bytes], block[56 + manifest_bytes + section_bytes:]
 
 
 def varint(data):
@@ -93,7 +93,7 @@ def test_the_page_decodes_a_real_summary(laggard, tmp_path, ranks, budget):
     listed = laggard.json("windows", "t.lag")
     windows = [(window["first_step"], window["steps"]) for window in listed]
     assert (len(windows) < 60) == (budget != "1GB")
-    section = first_summary((tmp_path / "t.lag").read_bytes())
+    section, _ = first_summary((tmp_path / "t.lag").read_bytes())
     waits = [False, True, False, False]
     steps, by_window, stalls, dropped = decode(section, ranks, waits, windows, listed[0]["step_lists"])
     assert not dropped
@@ -102,3 +102,26 @@ def test_the_page_decodes_a_real_summary(laggard, tmp_path, ranks, budget):
     assert (10, 1, 0) in [stall[:3] for stall in stalls]
     for step, rank, region, ns, usual, _ in stalls:
         assert usual < ns == values[step, rank, region]
+
+
+def test_the_page_decodes_step_shifts(laggard, tmp_path):
+    random = np.random.default_rng(7)
+    values = random.normal(1e8, 4e6, (64, 640, 2)).astype(np.int64)
+    values[:, :, 1] = np.repeat(random.integers(2, size=(64, 20)), 32, axis=1) * 50_000_000
+    np.save(tmp_path / "in.npy", values)
+    laggard("replay", "in.npy", "--budget", "9kB", "--out", "t.lag")
+    windows = [(window["first_step"], window["steps"]) for window in laggard.json("windows", "t.lag")]
+
+    def read(page):
+        for window, (first, count) in zip(page["saved_windows"], windows):
+            window.maximum = values[first:first + count].sum(axis=0).max()
+        return page["shifts"](20)
+
+    _, tile = first_summary((tmp_path / "t.lag").read_bytes())
+    shifts = decode(tile[4:][:int.from_bytes(tile[:4], "little")], 640, [False, False], windows, True, read)
+    first, count = max(windows, key=lambda window: window[1])
+    assert count > 1
+    written = values[first:first + count, :, 1]
+    unlisted = written.sum(axis=1) - 10 * 50_000_000
+    expected = written - np.outer(unlisted / unlisted.sum(), written.sum(axis=0))
+    assert np.abs([shifts[1, step] for step in range(first, first + count)] - expected[:, ::32]).max() < 2e6
