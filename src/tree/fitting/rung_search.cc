@@ -6,8 +6,11 @@
 namespace laggard::tree {
 namespace {
 
-// After so many, any that fits will do. What it leaves unspent goes to the next block.
-constexpr size_t kMostAttempts = 5;
+// After so many attempts, one that takes this share of the room will do, and later any that fits.
+// What it leaves unspent goes to the next block.
+constexpr size_t kUsualAttempts = 5;
+constexpr double kPassableShare = 0.8;
+constexpr size_t kMostAttempts = 8;
 // Estimates that missed so often are poor. Each further attempt then aims lower by the factor.
 constexpr size_t kFairMisses = 3;
 constexpr double kLowerAim = 0.7;
@@ -25,7 +28,9 @@ RungSearch::RungSearch(std::vector<Rung> ladder, uint64_t enough_bytes, uint64_t
       most_bytes_(static_cast<double>(most_bytes)) {}
 
 std::optional<size_t> RungSearch::next() const {
-  if (fitting_ && attempts_.size() >= kMostAttempts) return std::nullopt;
+  const bool passable = fitting_ && fitting_->bytes >= kPassableShare * most_bytes_;
+  if (fitting_ && attempts_.size() >= (passable ? kUsualAttempts : kMostAttempts))
+    return std::nullopt;
   const double lowered =
       fitting_ ? 1 : std::pow(kLowerAim, std::max(attempts_.size(), kFairMisses) - kFairMisses);
   const double aim_bytes = lowered * (enough_bytes_ + most_bytes_) / 2;
