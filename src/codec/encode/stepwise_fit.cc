@@ -14,7 +14,6 @@ namespace {
 constexpr float kWantedLevelStep = 3.2F;
 constexpr float kParentVariances = 24;          // What a parent must explain to pay for its bits.
 constexpr float kRoundingVariance = 1.0F / 12;  // In squared steps.
-constexpr size_t kFloatsInCacheLine = 16;
 
 int to_share(float ratio, int most) {
   return static_cast<int>(nearest(between(ratio / kLevelShare, -most, most)));
@@ -82,8 +81,7 @@ class StepwiseFit final : public StepwiseChoices {
   }
   // The tile is too large for the caches, so this also fetches the line of the next region.
   ConstLine truth(size_t window, size_t region) override {
-    const ConstLine next = source_.capped(window, std::min(region + 1, tile_.frame.regions() - 1));
-    for (size_t i = 0; i < next.size(); i += kFloatsInCacheLine) __builtin_prefetch(&next[i]);
+    prefetch(source_.capped(window, std::min(region + 1, tile_.frame.regions() - 1)));
     return source_.capped(window, region);
   }
 

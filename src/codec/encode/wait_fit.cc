@@ -258,7 +258,8 @@ class PhaseSearch {
     const float spread = spread_ms();
     choose_partners(spread);
     float least = choose_cut();
-    if (least > kExactFit * spread && !on_graph_) least = choose_any_members(least);
+    const bool promising = least > kExactFit * spread && least < kHopelessFit * spread;
+    if (promising && !on_graph_) least = choose_any_members(least);
     phase_.softness = static_cast<int>(
         lesser(kSoftnessForNoise * source_.noise(phase_.wait) + 0.5F, kMaxSoftness));
     if (least < kGoodFit * spread) return true;

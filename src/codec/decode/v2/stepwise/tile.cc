@@ -29,6 +29,14 @@ MakeLineCoder* line_coder_maker() {
   return baseline::make_line_coder;
 }
 
+// Where this line goes, and what the next one starts from.
+void prefetch_for(const Tile& tile, size_t window, size_t region, Grid* out) {
+  const size_t next = std::min(region + 1, tile.frame.regions() - 1);
+  prefetch(std::span(&tile.tallies.at(window, next), 1));
+  prefetch(std::span(&tile.frame.line(window, next), 1));
+  if (out) prefetch(out->line(window, region));
+}
+
 // Returns a writer's signs.
 std::string code_tile(const Tile& tile, Channel& channel, std::string_view signs,
                       StepwiseChoices& choices, Grid* out) {
@@ -41,6 +49,7 @@ std::string code_tile(const Tile& tile, Channel& channel, std::string_view signs
     for (const RegionKind kind : {RegionKind::kWork, RegionKind::kWait}) {
       for (size_t region = 0; region < tile.frame.regions(); ++region) {
         if (tile.shape.regions[region].kind != kind) continue;
+        prefetch_for(tile, window, region, out);
         const Line middles = lines->code(window, region, choices.truth(window, region));
         small_values.code(window, region, middles, out);
       }
