@@ -1,36 +1,88 @@
-# Finding the rung that fits
+# Losing the least when a block does not fit
 
-**Problem.** Noisy timings need more than their share of the budget, so most blocks of such a run
-take several attempts, each a pass over the whole tree. The search should be short, survive a change
-of root, return to full detail at once, and tell the user what full detail would have cost.
+**Problem.** Measured timings, stretched to 32,768 ranks, need twice the budget. The first ladder had ten rungs
+for the whole block: a region bound of 10%, 25% or none, then windows of 2, 4, ... 64 steps. Each halved the size, so
+MITgcm spent 78% of its allowance, and every region lost its bound. Each block started from full detail and
+was coded up to five times: the run took 2.1 times the processor time of one that fits.
 
-Bytes a step on each rung, for the first 64 steps of `simulate` at 32,768 ranks, with the codec of
-commit c993588:
+## What there is to give
 
-| Pattern | 10% | 25% | No region bound | 2 steps | 4 | 8 | 16 | 32 | 64 | 64, no step lists |
-|---|---|---|---|---|---|---|---|---|---|---|
-| tidewater | 6,339 | 6,187 | 6,202 | 4,849 | 3,422 | 3,175 | 2,568 | 2,203 | 1,771 | 460 |
-| quiet | 2,117 | 1,989 | 1,954 | 2,615 | 2,232 | 2,031 | 1,829 | 1,641 | 1,545 | 398 |
-| noisy | 27,685 | 26,787 | 26,098 | 12,247 | 6,184 | 4,117 | 3,223 | 2,730 | 2,299 | 462 |
-| incompressible | 798,846 | 798,847 | 785,900 | 367,347 | 166,908 | 77,132 | 37,303 | 18,700 | 9,344 | 7,311 |
+Bytes a step of values and of lists for 64 steps of MITgcm's 357 ranks, with the wavelet codec. The error is
+the RMS of single steps, shared out by their sums, over the step's maximum.
 
-The ladder does not fall steadily. On `quiet`, windows of two steps cost more than windows of one,
-because the windows' lists come on top of the steps'. That rules out a binary search.
+| | Values | Lists | Error |
+|---|---|---|---|
+| Full detail | 741 | 1,062 | 0.52% |
+| Regions within 25% | 462 | 1,061 | 0.55% |
+| No region bound | 416 | 1,061 | 0.56% |
+| And half of the steps in pairs, in one stretch | 305 | 1,308 | 0.86% |
+| The same pairs spread out | 316 | 1,312 | 0.84% |
+| As many windows, one of them 17 steps wide | 328 | 1,081 | 1.04% |
+| Windows of 2 | 187 | 1,548 | 1.06% |
+| Of 8 | 39 | 1,196 | 1.50% |
+| Of 64 | 7 | 1,081 | 1.80% |
 
-| Search | Attempts on `incompressible` | Weakness |
+Region bounds are cheap to give, and windows dear. We feared that mixed widths would upset the codec, but they cost
+4%. A window costs about the same at any width: one step's bytes times width^-0.1. Its lists come on top of its
+steps', so with few ranks pairs are larger than single steps, and no fixed ladder falls steadily.
+
+## Measuring instead of trying
+
+Asking the codec for each region's bytes would tie the budget to each of its modes, and says nothing of bounds
+that were not tried. Instead the leaves take 128 ranks each, subtract each rank's level times the step's mean, and price what then misses
+each bound. Against the real coder:
+
+| | Real over estimated, from 10% to no bound | Correlation of the regions' savings |
 |---|---|---|
-| Every rung in turn | 8 | Slow when far over |
-| Start one rung above the last block's | 2 | Takes up to nine blocks to regain full detail, and never learns what full detail costs |
-| Start at full detail, and pass over rungs that would have to save more than four times each | 5 | The first attempt is the dearest |
+| MITgcm | 1.19 to 1.31 | 0.87 |
+| AMReX | 0.94 to 2.17 | 0.91 |
+| p4est kernels | 1.24 to 1.36 | 0.94 |
 
-We chose the last. It needs no memory, so a new root behaves exactly like the old one, and the first
-attempt's size is the figure behind "a budget of 2.3 GB would have kept full detail". An attempt
-that is over the limit sends only its size up the tree, so the root never holds it.
+The same pass gives the distance between each two steps, and takes under 3% of a run's processor time. From it the root builds
+100 to 400 rungs. Windows come from dynamic programming on bytes plus loss, for every weight at which the answer changes.
 
-**Wrong guess.** The table suggests that the region bound hardly matters, and the first version
-passed over its rungs like any other. But where one large region sits beside small noisy ones,
-dropping that bound saves nearly everything, so such blocks would have been widened for nothing. That rung is
-now always tried.
+| Search | Codings of a block | Weakness |
+|---|---|---|
+| From full detail, passing over hopeless rungs | Up to 5 | Underspends by up to half |
+| From the last block's rung | Not built | Follows a change in the noise late, and cannot order regions |
+| From the estimate, times the last block's error | 3 in the first block, then 1 in 31 of 31 | See below |
+
+We chose the last. The ledger carries two floats, so a new root chooses as the old one would. One coding is enough because
+the allowance is cumulative: a block may leave up to a fifth of its room to the next. Short runs have less slack, and take two or three.
+Full detail is tried every 32 blocks, to keep the advice on the budget honest.
+
+Twelve workloads at 90% to 10% of their size spent 99% of the allowance or more in 58 of 60 runs, and 92% in two that were a single block
+with two windows. The estimate is poor where the codec finds structure, as in `tidewater` and `knapsack`: loosening saves less than it
+promises, and blocks take up to five codings, or eight where most of the room is still unspent. There it once passed over the last rung with lists, so
+that rung is now tried whenever the lists alone fit.
+
+## Which region goes first
+
+The bound that costs most, over a power of the region's size. AMReX at 2,048 ranks and 6,500 bytes a step:
+
+| Power | Regions that keep 10% | Error |
+|---|---|---|
+| 0 | 70% | 0.264% |
+| **0.5** | 45% | 0.246% |
+| 1 | 31% | 0.232% |
+
+Power 0 keeps the most bounds, but those of regions with a ten-thousandth of the step, at the cost of the large ones that users look at.
+
+Bounds for each tile were not built. The coarse band is common to all tiles, so the codec would need two frames,
+and windows, which lose far more, are common to all tiles anyway.
+
+## Single steps
+
+Sharing a window out by its steps' sums took the error of 64-step windows from 5.7% to 1.8%. Adding the difference instead of
+scaling, or weighing by each step's spread, gained 3% at best. But exports and Python did not offer it, and it failed twice:
+
+- In the stretched run each copy writes output in another step, so the sums say nothing, and the error was 3.3%. Coupled
+  components would do the same.
+- At 174 bytes a step the sums go with the lists, and the error was 4.8%, even with odd steps kept as windows of their own.
+
+So a widened tile keeps each step's mean for each 32 ranks, where that lies far from its share. That gave 0.93% and 1.7%, and
+cost the first run three of its 62 windows. The unit grows with the noise of single ranks, so that pure noise stores
+almost nothing.
 
 ## Pace
 
