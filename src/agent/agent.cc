@@ -55,6 +55,12 @@ void Agent::on_message(const net::Address&, net::Channel channel, std::string_vi
   if (message->has_credit()) take_credit(message->credit());
 }
 
+void Agent::on_gone(const net::Address& peer) {
+  for (auto& [tile, stream] : streams_) {
+    stream.needs_plan |= stream.leaf && cluster_.aggregators[*stream.leaf] == peer;
+  }
+}
+
 void Agent::on_tick() {
   for (auto& ring : finder_->find_new()) {
     if (newcomers_.empty()) hello_pause_ = kFirstHelloPause;
@@ -285,7 +291,7 @@ void Agent::take_credit(const wire::Credit& credit) {
   if (!stream.waiting_since || credit.serial() != stream.serial) return;
   stream.waiting_since.reset();
   stream.leaf_has_answered = true;
-  stream.leaf_lost_root = credit.lost_root();
+  stream.needs_plan = credit.lost_root();
   stream.in_step = credit.next_steps_size() == std::ssize(stream.sources);
   if (!stream.in_step) return;
   for (size_t i = 0; i < stream.sources.size(); ++i) {
@@ -317,7 +323,7 @@ void Agent::look_for_plan() {
   const net::Time unsaved_for = now - block_sent_at_.value_or(now);
   bool lost = streams_.empty() || (unsaved_for >= kSavePatience && unsaved_for < kSuspicion);
   for (const auto& [tile, stream] : streams_) {
-    lost |= stream.leaf_lost_root || now - stream.waiting_since.value_or(now) >= kLeafPatience;
+    lost |= stream.needs_plan || now - stream.waiting_since.value_or(now) >= kLeafPatience;
     if (const auto ms = unreachable_for(stream) / 1ms; ms > hello.unreachable_ms()) {
       hello.set_unreachable(*stream.leaf);
       hello.set_unreachable_ms(std::min<int64_t>(ms, UINT32_MAX));

@@ -22,6 +22,7 @@ class Agent : public net::Node {
   Agent(net::Io& io, net::Cluster cluster, std::string host, std::unique_ptr<RingFinder> finder);
 
   void on_message(const net::Address& from, net::Channel channel, std::string_view bytes) override;
+  void on_gone(const net::Address& peer) override;
   void on_tick() override;
   void on_stop_request() override;
   bool done() const override;
@@ -46,8 +47,8 @@ class Agent : public net::Node {
     uint64_t serial = 0;
     bool in_step = false;  // The leaf has answered the last message, so rows are worth sending.
     bool leaf_has_answered = false;
-    bool leaf_lost_root = false;
-    bool had_rows = false;  // In the last message.
+    bool needs_plan = false;  // The leaf has died, or lost the root.
+    bool had_rows = false;    // In the last message.
     net::Time due_at = net::kAtOnce;
     std::optional<net::Time> waiting_since;
     uint32_t hellos_answered = 0;                         // By others, while it was waiting.

@@ -91,14 +91,10 @@ class EventLoop::Impl final : public Link::Owner {
   }
 
   void send(const Address& to, Channel channel, Bytes message) {
-    auto found = links_.find(to);
-    if (found == links_.end()) {
-      if (to.starts_with(kInboundMark)) return;
-      const auto link = std::make_shared<Link>(*this, to, tcp::socket(context_), tls_);
-      found = links_.emplace(to, link).first;
-      link->dial(failures_.contains(to) ? kRedialDelay : Time::zero());
+    if (!links_.contains(to) && !to.starts_with(kInboundMark)) dial(to);
+    if (const auto found = links_.find(to); found != links_.end()) {
+      found->second->send(channel, std::move(message));
     }
-    found->second->send(channel, std::move(message));
   }
 
   void offload(std::function<void()> work, std::function<void()> done) {
@@ -126,9 +122,19 @@ class EventLoop::Impl final : public Link::Owner {
     node_->on_message(peer, channel, message);
   }
 
-  void on_broken(const Address& peer, const std::string& why) override {
-    if (!peer.starts_with(kInboundMark)) failures_[peer] = why;
+  void dial(const Address& to) {
+    const auto link = std::make_shared<Link>(*this, to, tcp::socket(context_), tls_);
+    links_.emplace(to, link);
+    link->dial(failures_.contains(to) ? kRedialDelay : Time::zero());
+  }
+
+  // Dialling again tells a process that has died from a connection that has.
+  void on_broken(const Address& peer, Link::Ending ending, const std::string& why) override {
+    const bool inbound = peer.starts_with(kInboundMark);
+    if (!inbound) failures_[peer] = why;
     links_.erase(peer);
+    if (ending == Link::Ending::kWasOpen && !inbound) return dial(peer);
+    if (ending != Link::Ending::kNeverOpened) node_->on_gone(peer);
   }
 
   void listen(const Address& address) {

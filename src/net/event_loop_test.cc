@@ -23,8 +23,10 @@ struct Inbox : Node {
     messages.emplace_back(message);
   }
   void on_tick() override {}
+  void on_gone(const Address& peer) override { gone.push_back(peer); }
 
   std::vector<std::string> messages;
+  std::vector<Address> gone;
 };
 
 class EchoServer : public Node {
@@ -65,6 +67,20 @@ TEST(EventLoop, CarriesEmptySmallAndLargeMessagesInOrder) {
   ASSERT_TRUE(client.run_until(
       inbox, [&] { return inbox.messages.size() == sent.size(); }, kPatience));
   EXPECT_TRUE(inbox.messages == sent);
+}
+
+TEST(EventLoop, NoticesAServerThatHasGoneWithoutSendingToIt) {
+  std::optional<EchoServer> server(std::in_place, "secret");
+  const Address address = server->address();
+  EventLoop client({.secret = "secret", .listen = {}});
+  say(client, address, "hello");
+  Inbox inbox;
+  ASSERT_TRUE(client.run_until(
+      inbox, [&] { return !inbox.messages.empty(); }, kPatience));
+  server.reset();
+  ASSERT_TRUE(client.run_until(
+      inbox, [&] { return !inbox.gone.empty(); }, kPatience));
+  EXPECT_THAT(inbox.gone, testing::ElementsAre(address));
 }
 
 TEST(EventLoop, CarriesMessagesThatEndAnywhereInARecordOrAWrite) {

@@ -95,6 +95,7 @@ void Link::connect() {
     if (error == asio::error::connection_refused && quick_redials_ < kQuickRedials) {
       return dial(kFirstRedialDelay * (1 << quick_redials_++));
     }
+    refused_ = error == asio::error::connection_refused;
     if (error) return fail(error.message());
     start(TlsSession::Side::kDialling);
   };
@@ -226,7 +227,8 @@ void Link::fail(const std::string& why) {
   error_code ignored;
   socket_.close(ignored);
   timer_.cancel();
-  owner_.on_broken(peer_, why);
+  const Ending unopened = refused_ ? Ending::kRefused : Ending::kNeverOpened;
+  owner_.on_broken(peer_, open_ ? Ending::kWasOpen : unopened, why);
 }
 
 }  // namespace laggard::net

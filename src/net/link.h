@@ -17,11 +17,13 @@ namespace laggard::net {
 
 class Link : public std::enable_shared_from_this<Link> {
  public:
+  enum class Ending { kRefused, kNeverOpened, kWasOpen };
+
   class Owner {
    public:
     virtual void on_frame(const Address& peer, Channel channel, std::string_view message) = 0;
     // The last call for a link. Its unsent messages are lost.
-    virtual void on_broken(const Address& peer, const std::string& why) = 0;
+    virtual void on_broken(const Address& peer, Ending ending, const std::string& why) = 0;
 
    protected:
     ~Owner() = default;
@@ -75,6 +77,7 @@ class Link : public std::enable_shared_from_this<Link> {
   boost::asio::steady_timer timer_;
   int quick_redials_ = 0;
   bool open_ = false;
+  bool refused_ = false;
   bool broken_ = false;
 
   std::unique_ptr<char[]> received_;

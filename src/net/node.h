@@ -51,6 +51,9 @@ class Node {
   // A reply sent to `from` reaches the sender. For a peer that this node dialled, `from` is the
   // address that it dialled; otherwise it says nothing about who the sender is.
   virtual void on_message(const Address& from, Channel channel, std::string_view message) = 0;
+  // A hint that a process has died: nobody listens at an address that this node dialled, or the
+  // connection of a peer that had dialled it is over. It may be wrong, or never come.
+  virtual void on_gone(const Address& /*peer*/) {}
   // Called at the start, and then at a steady interval, after the messages that have arrived.
   virtual void on_tick() = 0;
   // It needs no tick before this time. Asked after every event, so it must be cheap.

@@ -37,15 +37,20 @@ void Replica::load() {
   chosen_ = state_.committed();
 }
 
-void Replica::on_ask(Ask& ask) {
+void Replica::on_ask(const net::Address& from, Ask& ask) {
   if (ask.epoch() < promise_) return;
   if (ask.intent() == Ask::PREPARE && !led()) promise_ = ask.epoch();
   if (ask.intent() == Ask::RESERVE && promise_ == 0) promise_ = ask.epoch();
   if (ask.intent() == Ask::RESIGN && ask.epoch() == promise_) led_until_ = {};
   if (ask.intent() != Ask::LEAD) return;
   promise_ = ask.epoch();
+  leader_ = from;
   led_until_ = context_.io.now() + kLease;
   if (ask.has_piece()) receive(ask.epoch(), *ask.mutable_piece());
+}
+
+void Replica::on_gone(const net::Address& peer) {
+  if (peer == leader_) led_until_ = {};
 }
 
 void Replica::receive(uint64_t epoch, Piece& piece) {

@@ -24,7 +24,9 @@ class Replica {
   void load();
 
   // Only once the run is recovered.
-  void on_ask(Ask& ask);
+  void on_ask(const net::Address& from, Ask& ask);
+  // Ends its lease, if it is the leader.
+  void on_gone(const net::Address& peer);
   void learn_chosen(const Mark& mark);
   bool on_data(const net::Address& from, Data& data);
   void on_tick();
@@ -91,6 +93,7 @@ class Replica {
   bool rewrite_ = false;
   std::array<std::optional<RunState>, kStores> must_match_;
 
+  net::Address leader_;
   net::Time led_until_{};
 };
 

@@ -60,6 +60,13 @@ void Store::on_message(const net::Address& from, net::Channel channel, std::stri
   if (message->has_report_request()) on_report_request(from);
 }
 
+// A leader is always among the watchers.
+void Store::on_gone(const net::Address& peer) {
+  for (const auto& [key, watch] : watches_) {
+    if (Replica* replica = key.second == peer ? find(key.first) : nullptr) replica->on_gone(peer);
+  }
+}
+
 void Store::on_tick() {
   if (retirement()) return context_.stop();
   membership_.on_tick();
@@ -95,7 +102,7 @@ void Store::on_ask(const net::Address& from, Ask& ask) {
   const bool was_writing = replica && replica->writing();
   if (replica) {
     replica->learn_chosen(ask.chosen());
-    if (ready(replica)) replica->on_ask(ask);
+    if (ready(replica)) replica->on_ask(from, ask);
     replica->advance();
     start_copy(run, *replica);
   }

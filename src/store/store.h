@@ -23,6 +23,7 @@ class Store : public net::Node {
   Store(net::Io& io, Disk& disk, StoreOptions options);
 
   void on_message(const net::Address& from, net::Channel channel, std::string_view bytes) override;
+  void on_gone(const net::Address& peer) override;
   void on_tick() override;
   net::Time idle_until() const override;
   void on_stop_request() override { context_.stop(); }

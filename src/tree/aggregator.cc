@@ -39,6 +39,21 @@ void Aggregator::on_message(const net::Address& from, net::Channel channel,
   settle();
 }
 
+// A refusal needs no timeout: however loaded a process is, its kernel accepts connections.
+void Aggregator::on_gone(const net::Address& peer) {
+  const auto found = std::ranges::find(cluster_.aggregators, peer);
+  if (found == cluster_.aggregators.end() || plan_.wire().epoch() == 0 || plan_.ended()) return;
+  const auto index = static_cast<uint32_t>(found - cluster_.aggregators.begin());
+  notice_pause();
+  if (root_) {
+    root_->take_refusal(index);
+  } else if (index == plan_.wire().root()) {
+    root_heard_at_ = std::min(root_heard_at_, io_.now() - kOverdue);
+    election_.root_has_died(io_.now());
+  }
+  settle();
+}
+
 void Aggregator::on_tick() {
   notice_pause();
   const net::Time now = io_.now();

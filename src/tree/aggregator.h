@@ -24,6 +24,7 @@ class Aggregator final : public net::Node, private Outbox {
              CrashGuard* guard = nullptr);
 
   void on_message(const net::Address& from, net::Channel channel, std::string_view bytes) override;
+  void on_gone(const net::Address& peer) override;
   void on_tick() override;
   net::Time idle_until() const override;
   void on_stop_request() override;

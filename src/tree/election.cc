@@ -18,8 +18,12 @@ Election::Election(store::Proposer& log, const FailureTimeout& timeout, uint32_t
 
 // Aggregators campaign in groups that double in size. A failover is then no stampede, and losing
 // a whole rack of them delays it only a little.
-net::Time Election::campaign_delay(net::Time now) const {
-  return timeout_.at(now) + std::bit_width(index_) * kCampaignStagger;
+net::Time Election::stagger() const { return std::bit_width(index_) * kCampaignStagger; }
+
+net::Time Election::campaign_delay(net::Time now) const { return timeout_.at(now) + stagger(); }
+
+void Election::root_has_died(net::Time now) {
+  campaign_at_ = std::min(campaign_at_, now + stagger());
 }
 
 void Election::heard_root(uint32_t root, net::Time now) {

@@ -20,6 +20,7 @@ class Election {
 
   // While this aggregator is not the root:
   void heard_root(uint32_t root, net::Time now);
+  void root_has_died(net::Time now);
   void follow(bool run_has_ended, net::Time now);
 
   // While it is. `isolated` and `hears_most` are the root's own words.
@@ -28,6 +29,7 @@ class Election {
   void lost(net::Time now);
 
  private:
+  net::Time stagger() const;
   net::Time campaign_delay(net::Time now) const;
 
   store::Proposer& log_;

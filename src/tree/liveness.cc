@@ -53,6 +53,10 @@ net::Time Liveness::heard_from(uint32_t aggregator, net::Time now) {
   return delay;
 }
 
+void Liveness::note_refusal(uint32_t aggregator) {
+  peers_.at(aggregator).given_up |= peers_.at(aggregator).has_replied;
+}
+
 void Liveness::suspect(uint32_t aggregator, net::Time now) {
   if (aggregator >= peers_.size()) return;
   Peer& peer = peers_[aggregator];

@@ -20,6 +20,8 @@ class Liveness {
   void set_timeout(net::Time timeout) { timeout_ = timeout; }
   // Returns how much later than a heartbeat this came after its last reply, unless it was absent.
   net::Time heard_from(uint32_t aggregator, net::Time now);
+  // Nobody listens at its address. One that has never replied may still be starting.
+  void note_refusal(uint32_t aggregator);
   // Leaves it without nodes for a while, because it and some other cannot reach each other.
   void suspect(uint32_t aggregator, net::Time now);
   // After a pause of this process, in which it could hear nobody.

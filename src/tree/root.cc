@@ -284,6 +284,11 @@ void Root::take_reply(const wire::HeartbeatReply& reply) {
   clock_.flush_through(reply.flush_through());
 }
 
+void Root::take_refusal(uint32_t aggregator) {
+  liveness_.note_refusal(aggregator);
+  update_owners(false);
+}
+
 void Root::take_progress(const wire::Progress& progress) {
   // A damaged ring reads as a process that died, and no longer says whose it was.
   const bool all_known = progress.silent() == 0 && !progress.died();

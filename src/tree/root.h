@@ -30,6 +30,7 @@ class Root : public std::enable_shared_from_this<Root> {
   const wire::Plan& plan() const { return plan_; }
 
   void take_reply(const wire::HeartbeatReply& reply);
+  void take_refusal(uint32_t aggregator);
   void take_progress(const wire::Progress& progress);
   void take_result(wire::Result result);
   wire::Status take_request(const wire::Ask& ask);

@@ -87,7 +87,20 @@ void Machine::run(uint64_t life, std::function<void()> event) {
   }
 }
 
+// Unless the whole host has gone, the others' connections to it end and new ones are refused. Here
+// they hear so even if it has started again, or is cut off from them.
+void Machine::announce_death() {
+  for (Machine& other : world_.machines()) {
+    for (const net::Address& name : {address_, caller_name(*this)}) {
+      world_.after(random_.between(1ms, 150ms), [&other, name, life = other.life()] {
+        other.run(life, [&other, name] { other.node()->on_gone(name); });
+      });
+    }
+  }
+}
+
 void Machine::crash(Time downtime) {
+  if (node_ && random_.one_in(2)) announce_death();
   held_.clear();
   node_.reset();
   paused_until_ = {};

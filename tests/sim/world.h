@@ -62,6 +62,7 @@ class Machine final : public net::Io {
  private:
   void tick();
   void resume();
+  void announce_death();
 
   World& world_;
   const size_t id_;
