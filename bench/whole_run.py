@@ -5,11 +5,13 @@
     bench/whole_run.py -- --ranks 32768 --steps 300 --steps-per-second 1 --verify
 
 For each role: processor seconds in all, and the most memory and descriptors of any one process in
-each quarter of the run. The root is aggregator 0.
+each quarter of the run. `usual` has its cores and each process's wake-ups a second in the median
+stretch of 10 s, which in a paced run lies between blocks. The root is aggregator 0.
 """
 
 import argparse
 import json
+import statistics
 import subprocess
 import sys
 import tempfile
@@ -24,18 +26,32 @@ import psutil
 from save_times import save_times
 
 QUARTERS = 4
+STRETCH_SECONDS = 10
 
 
 @dataclass
 class Role:
     cpu_seconds: dict[int, float] = field(default_factory=dict)
+    wakeups: dict[int, int] = field(default_factory=dict)
+    # Seconds since the start, and all processor seconds and wake-ups until then.
+    totals: list[tuple[float, float, int]] = field(default_factory=list)
     # Seconds since the start, megabytes and descriptors.
     samples: list[tuple[float, int, int]] = field(default_factory=list)
 
     def sample(self, process: psutil.Process, elapsed: float) -> None:
         times, memory = process.cpu_times(), process.memory_info()
         self.cpu_seconds[process.pid] = times.user + times.system
+        self.wakeups[process.pid] = process.num_ctx_switches().voluntary
         self.samples.append((elapsed, (memory.rss - memory.shared) // 10**6, process.num_fds()))
+
+    def note_totals(self, elapsed: float) -> None:
+        if not self.totals or elapsed - self.totals[-1][0] >= STRETCH_SECONDS:
+            self.totals.append((elapsed, sum(self.cpu_seconds.values()), sum(self.wakeups.values())))
+
+    def usual(self) -> dict[str, float]:
+        rates = [((b[1] - a[1]) / (b[0] - a[0]), (b[2] - a[2]) / (b[0] - a[0]) / len(self.wakeups))
+                 for a, b in zip(self.totals, self.totals[1:])]
+        return {name: round(statistics.median(column), 3) for name, column in zip(["cores", "wakeups"], zip(*rates))}
 
     def figures(self) -> dict[str, object]:
         span = self.samples[-1][0] + 1e-9
@@ -43,6 +59,7 @@ class Role:
         return {
             "processes": len(self.cpu_seconds),
             "cpu_s": round(sum(self.cpu_seconds.values()), 1),
+            "usual": self.usual(),
             "private_mb": [max((s[1] for s in quarter), default=None) for quarter in quarters],
             "descriptors": [max((s[2] for s in quarter), default=None) for quarter in quarters],
         }
@@ -65,6 +82,8 @@ def watch(run: "subprocess.Popen[bytes]") -> dict[str, Role]:
                     roles[role].sample(process, began - start)
             except (psutil.Error, IndexError):
                 continue  # It has just exited.
+        for each in roles.values():
+            each.note_totals(began - start)
         try:
             run.wait(timeout=max(0.5, 10 * (time.monotonic() - began)))
         except subprocess.TimeoutExpired:
