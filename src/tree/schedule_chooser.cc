@@ -48,9 +48,11 @@ bool is_ahead(const Count& most, const Count& fewest, uint64_t unsettled) {
   const int64_t later_ns =
       most.at_ns() - fewest.at_ns() + std::max<int64_t>(fewest.born_ns() - most.born_ns(), 0);
   constexpr double kSpeedUpThatIsChance = 1.5;
+  // The other may have been just about to end a step.
+  const double sure_lead_ns = lead_ns - static_cast<double>(most.usual_step_ns());
   return lead >= kLeastLead && lead * kStepsForEachOfLead >= unsettled &&
          lead_ns >= kLeastLeadTime / 1ns &&
-         lead_ns > kSpeedUpThatIsChance * static_cast<double>(later_ns);
+         sure_lead_ns > kSpeedUpThatIsChance * static_cast<double>(later_ns);
 }
 
 // One that only does more than the other, as the first rank often does, is no other component.
