@@ -56,10 +56,13 @@ void print_verified(const simulate::Verified& verified, const query::Trace& trac
   fmt::print("{}\n", line.dump());
 }
 
-void check_trace(const Source& source, const query::Trace& trace, bool json) {
+void check_trace(const Source& source, const query::Trace& trace, bool json,
+                 const simulate::Verified& earlier = {}) {
   std::optional<launch::Progress> shown(std::in_place, "verified", trace.steps());
-  const auto verified =
-      simulate::verify(source, trace, [&](uint64_t step) { shown->update(step); });
+  const auto show = [&](const simulate::Verified& so_far) {
+    shown->update(trace.block(so_far.blocks - 1).steps().end());
+  };
+  const simulate::Verified verified = simulate::verify(source, trace, show, earlier);
   shown.reset();
   print_verified(verified, trace, json);
 }
@@ -68,7 +71,7 @@ void check_trace(const Source& source, const query::Trace& trace, bool json) {
 
 void Playback::add_to(CLI::App& app) {
   recording_.add_to(app);
-  app.add_flag("--verify", verify_, "Afterwards, check every value, list and sum of the trace");
+  app.add_flag("--verify", verify_, "Check every value, list and sum of the trace");
   app.add_option("--check", check_, "Play nothing, and check this file or live run in the same way")
       ->type_name("TRACE")
       ->excludes("--out");
@@ -126,6 +129,7 @@ launch::SimulationOptions Playback::options_for(const Source& source) {
   options.settings = recording_.run().as_arguments();
   options.tile_ranks = settings.tile_ranks;
   options.budget_bytes = settings.budget_bytes;
+  options.will_be_verified = verify_;
   options.wait_for_end = verify_ || !options.recording.out.empty();
   options.ranks = {0, source.ranks()};
   if (!rank_range_.empty()) {
@@ -183,7 +187,7 @@ int Playback::perform(const Source& source) {
               out.empty()
                   ? query::Trace(store::open_live_log(simulated.cluster, simulated.cluster.run))
                   : query::Trace::open_file(out),
-              json_);
+              json_, simulated.verified);
   return 0;
 }
 

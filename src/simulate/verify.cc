@@ -1,6 +1,7 @@
 #include "simulate/verify.h"
 
 #include <algorithm>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -12,6 +13,7 @@
 #include "query/block_reader.h"
 #include "query/borrowed_grid.h"
 #include "query/parallel.h"
+#include "query/verify.h"
 
 namespace laggard::simulate {
 namespace {
@@ -49,6 +51,12 @@ LAGGARD_VECTORISED int64_t largest_difference(std::span<const int64_t> line, con
   for (size_t i = 0; i < line.size(); ++i)
     largest = std::max(largest, std::abs(line[i] - other[i]));
   return largest;
+}
+
+LAGGARD_VECTORISED int64_t count_from(std::span<const int64_t> line, int64_t least) {
+  int64_t count = 0;
+  for (const int64_t ns : line) count += ns >= least ? 1 : 0;
+  return count;
 }
 
 LAGGARD_VECTORISED void add_line(std::span<const int64_t> line, int64_t* __restrict into) {
@@ -152,6 +160,8 @@ class TileCheck {
                   listed.ns, truth[listed.rank - ranks_.first]);
     }
     if (list.empty() || !is_slower({ranks_.first, max}, list.back())) return;
+    const auto is_here = [&](RankValue listed) { return ranks_.contains(listed.rank); };
+    if (count_from(truth, list.back().ns) == std::ranges::count_if(list, is_here)) return;
     for (uint32_t i = 0; i < ranks_.count; ++i) {
       const RankValue real = {ranks_.first + i, truth[i]};
       if (!is_slower(real, list.back()) || std::ranges::count(list, real) == 1) continue;
@@ -212,7 +222,7 @@ class TileCheck {
   TileFindings findings_;
 };
 
-void check_manifests(const Source& source, const query::Trace& trace) {
+void check_manifests(const Source& source, const query::Trace& trace, size_t first_block) {
   if (trace.ranks() != source.ranks()) {
     throw Error("the trace has {} ranks, not {}", trace.ranks(), source.ranks());
   }
@@ -221,7 +231,7 @@ void check_manifests(const Source& source, const query::Trace& trace) {
     throw Error("the trace has {} steps, not {}", trace.steps(), source.steps());
   }
   if (const auto flaws = trace.damage(); !flaws.empty()) throw Error("{}", flaws.front());
-  for (size_t index = 0; index < trace.block_count(); ++index) {
+  for (size_t index = first_block; index < trace.block_count(); ++index) {
     const query::Block& block = trace.block(index);
     if (block.shape.regions != source.regions()) {
       throw Error("the regions at step {} differ in name, kind or order", block.steps().first);
@@ -250,27 +260,51 @@ void count_block(const BlockShape& shape, Verified& verified) {
   }
 }
 
+// The checksums of the records of the blocks from `first_block` on, by the records' indexes.
+std::map<uint64_t, uint64_t> record_checksums(const query::Trace& trace, size_t first_block) {
+  std::map<uint64_t, uint64_t> checksums;
+  for (const format::RecordHead& head : trace.source()->heads(trace.block(first_block).record)) {
+    checksums[head.header.index] = head.header.self;
+  }
+  return checksums;
+}
+
+bool begins_with(const query::Trace& trace, const Verified& part) {
+  if (part.blocks == 0 || part.blocks > trace.block_count()) return false;
+  const size_t last = part.blocks - 1;
+  return record_checksums(trace, last)[trace.block(last).record] == part.last_record &&
+         query::find_damage(trace, query::Depth::kChecksums).empty();
+}
+
 }  // namespace
 
-Verified verify(const Source& source, const query::Trace& trace,
-                const std::function<void(uint64_t step)>& checked_up_to) {
-  check_manifests(source, trace);
+Verified verify(const Source& source, const query::Trace& trace, const OnVerified& on_block,
+                const Verified& earlier) {
+  return verify_more(source, trace, begins_with(trace, earlier) ? earlier : Verified{}, on_block);
+}
+
+Verified verify_more(const Source& source, const query::Trace& trace, Verified earlier,
+                     const OnVerified& on_block) {
+  const size_t first = earlier.blocks;
+  check_manifests(source, trace, first);
+  if (first == trace.block_count()) return earlier;
+  const std::map<uint64_t, uint64_t> checksums = record_checksums(trace, first);
   struct OpenBlock {
     std::once_flag opened;
     std::unique_ptr<query::BlockReader> reader;
   };
-  std::vector<OpenBlock> blocks(trace.block_count());
+  std::vector<OpenBlock> blocks(trace.block_count() - first);
   const size_t tiles = trace.tiling().tiles();
 
   const auto check_tile = [&](size_t task) {
     OpenBlock& block = blocks[task / tiles];
     std::call_once(block.opened, [&] {
-      block.reader = std::make_unique<query::BlockReader>(trace, task / tiles);
+      block.reader = std::make_unique<query::BlockReader>(trace, first + task / tiles);
     });
     return TileCheck(source, *block.reader, task % tiles).run();
   };
 
-  Verified verified;
+  Verified verified = earlier;
   TileFindings all;
   const auto take_findings = [&](size_t task, TileFindings tile) {
     verified.worst_error = std::max(verified.worst_error, tile.worst_error);
@@ -279,12 +313,13 @@ Verified verify(const Source& source, const query::Trace& trace,
     }
     all = std::move(tile);
     if (task % tiles + 1 < tiles) return;
-    const query::Block& block = trace.block(task / tiles);
+    const query::Block& block = trace.block(verified.blocks++);
     check_sums(block, all);
     count_block(block.shape, verified);
     verified.lists += all.sums.size();
     blocks[task / tiles].reader.reset();
-    checked_up_to(block.steps().end());
+    verified.last_record = checksums.at(block.record);
+    on_block(verified);
   };
   const size_t workers = kMostDecodedBytes / std::max<size_t>(query::tile_bytes(trace), 1);
   query::on_all_cores(workers, [&] {

@@ -11,6 +11,8 @@
 namespace laggard::simulate {
 
 struct Verified {
+  uint64_t blocks = 0;       // The trace's first.
+  uint64_t last_record = 0;  // The checksum of the last one's record, which covers all before it.
   uint64_t saved_steps = 0;
   uint64_t widened_steps = 0;
   uint64_t values = 0;
@@ -18,9 +20,15 @@ struct Verified {
   double worst_error = 0;  // As a share of the window's maximum.
 };
 
+// Called after each block, from one thread at a time.
+using OnVerified = std::function<void(const Verified&)>;
+
 // Checks every value, ten-slowest list, sum and label of every saved window, and throws an Error
-// that names the first wrong one. `checked_up_to` gets rising steps, from one thread at a time.
-Verified verify(const Source& source, const query::Trace& trace,
-                const std::function<void(uint64_t step)>& checked_up_to);
+// that names the first wrong one. It goes on from `earlier` if that is of the very same bytes.
+Verified verify(const Source& source, const query::Trace& trace, const OnVerified& on_block,
+                const Verified& earlier = {});
+// The same for a trace that has grown since it gave `earlier`.
+Verified verify_more(const Source& source, const query::Trace& trace, Verified earlier,
+                     const OnVerified& on_block);
 
 }  // namespace laggard::simulate

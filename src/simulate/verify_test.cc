@@ -63,7 +63,7 @@ class Verify : public testing::Test {
   static constexpr size_t kRegion = 33;  // A wait, so that total work stays the same.
 
   Verified run(const query::Trace& trace) const {
-    return verify(timings_, trace, [](uint64_t) {});
+    return verify(timings_, trace, [](const Verified&) {});
   }
   void expect_complaint(const query::Trace& trace, const char* words) const {
     EXPECT_THAT([&] { run(trace); }, ThrowsMessage<Error>(HasSubstr(words)));
@@ -119,6 +119,24 @@ TEST_F(Verify, ChecksTheStepsInsideWidenedWindows) {
   int64_t& slowest = in_place(0);
   ++slowest;
   expect_complaint(trace, "1 step(s) from 66");
+}
+
+TEST_F(Verify, GoesOnFromAnEarlierCheckOnlyOfTheSameBytes) {
+  const query::Trace trace = timings_.trace();
+  std::vector<Verified> parts;
+  const auto note = [&](const Verified& so_far) { parts.push_back(so_far); };
+  const Verified whole = verify(timings_, trace, note);
+  ASSERT_EQ(parts.size(), 2);
+  const Verified first_block = parts[0];
+  const Verified resumed = verify(timings_, trace, note, first_block);
+  EXPECT_EQ(parts.size(), 3);
+  EXPECT_EQ(resumed.values, whole.values);
+  EXPECT_EQ(resumed.lists, whole.lists);
+
+  ++timings_.at(3, 0, kRegion);
+  const query::Trace other = timings_.trace();
+  --timings_.at(3, 0, kRegion);
+  EXPECT_THROW(verify(timings_, other, note, first_block), Error);
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include "laggard/laggard.h"
 #include "launch/ending.h"
 #include "launch/host/ring_folder.h"
+#include "launch/playback/early_check.h"
 #include "launch/playback/producers.h"
 #include "launch/process/console.h"
 #include "launch/process/signals.h"
@@ -32,10 +33,13 @@ constexpr uint64_t kRingOverheadBytes = 8192;
 // A block of such steps is coded in a few milliseconds, and waking threads for it would cost as
 // much.
 constexpr uint64_t kMostValuesInTinySteps = 1024;
+// A smaller block takes longer to fetch from the stores than to verify.
+constexpr uint64_t kLeastValuesToCheckEarly = 16384;
 
 constexpr auto kPatienceWithFailure = 15s;
 constexpr auto kShortPatience = 3s;
 constexpr uint64_t kMostPollsPerSecond = 20'000;
+constexpr uint64_t kMostRingLooksPerSecond = 2'000'000;
 constexpr auto kPoll = 10ms;
 constexpr auto kNoticeableLateness = 100ms;
 
@@ -94,11 +98,12 @@ class Simulation {
       wait_for_agents();
     }
     report_lateness();
-    return {status_, recording_ ? recording_->cluster() : net::Cluster{}};
+    return {status_, recording_ ? recording_->cluster() : net::Cluster{}, verified_};
   }
 
  private:
   bool patient() const { return options_.steps_per_second == 0; }
+  uint64_t values_in_a_step() const { return source_.ranks() * source_.regions().size(); }
   bool follows_run() const {
     return options_.wait_for_end || (own_rings_ && options_.recording.owns_aggregators());
   }
@@ -113,8 +118,7 @@ class Simulation {
 
   Arguments aggregator_flags() const {
     const bool is_tiny = patient() && options_.recording.aggregator_count == 0 &&
-                         aggregator_count() == 1 &&
-                         source_.ranks() * source_.regions().size() <= kMostValuesInTinySteps;
+                         aggregator_count() == 1 && values_in_a_step() <= kMostValuesInTinySteps;
     return is_tiny ? join(options_.settings, {"--threads", "0"}) : options_.settings;
   }
 
@@ -128,8 +132,10 @@ class Simulation {
     const bool hurried = patient() || options_.steps_per_second > 10;
     const uint64_t hosts = std::max<size_t>(options_.hosts.names.size(), 1);
     const uint64_t hosts_here = hosts * options_.ranks.count / source_.ranks();
+    const auto for_rings = std::min<std::chrono::milliseconds>(
+        options_.ranks.count * 1000ms / kMostRingLooksPerSecond, 100ms);
     return std::clamp<std::chrono::milliseconds>(hosts_here * 1000ms / kMostPollsPerSecond,
-                                                 hurried ? 5ms : 100ms, 1s);
+                                                 hurried ? std::max(5ms, for_rings) : 100ms, 1s);
   }
 
   void start_agents() {
@@ -196,7 +202,14 @@ class Simulation {
     return problems.size() >= 2;
   }
 
+  // A paced run should have the machine as a real one would.
+  bool is_checked_early() const {
+    return options_.will_be_verified && patient() && values_in_a_step() >= kLeastValuesToCheckEarly;
+  }
+
   void follow_run() {
+    std::optional<EarlyCheck> early_check;
+    if (is_checked_early()) early_check.emplace(source_, recording_->cluster());
     std::optional<Progress> shown(std::in_place, "played", source_.steps());
     const auto decide = [&](const tree::RunProgress& news) {
       stall_.note(news);
@@ -206,6 +219,7 @@ class Simulation {
     };
     const bool ended = wait_for_end(recording_->cluster(), decide, [&] { return !playing(); });
     shown.reset();
+    if (early_check) verified_ = early_check->stop();
     if (!ended) stop(1);
     if (status_ == 0) wait_for_last_step();
     save(ended);
@@ -264,6 +278,7 @@ class Simulation {
   std::optional<Producers> producers_;
   StallClock stall_;
   StallClock::Clock::time_point next_disk_check_;
+  simulate::Verified verified_;
   int status_ = 0;
 };
 

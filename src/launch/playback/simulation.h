@@ -9,6 +9,7 @@
 #include "import/source.h"
 #include "launch/recording.h"
 #include "query/trace.h"
+#include "simulate/verify.h"
 
 namespace laggard::launch {
 
@@ -26,11 +27,13 @@ struct SimulationOptions {
   double steps_per_second = 0;
   double start_unix_seconds = 0;  // If zero, as soon as the rings exist.
   bool wait_for_end = false;      // Even if the aggregators are someone else's.
+  bool will_be_verified = false;
 };
 
 struct Simulated {
   int status = 0;  // For the command to exit with.
   net::Cluster cluster;
+  simulate::Verified verified{};  // While it was played.
 };
 
 Simulated run_simulation(const Source& source, const SimulationOptions& options);

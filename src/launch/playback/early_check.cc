@@ -1,0 +1,73 @@
+#include "launch/playback/early_check.h"
+
+#include <sys/resource.h>
+
+#include <array>
+#include <atomic>
+#include <boost/interprocess/anonymous_shared_memory.hpp>
+#include <csignal>
+#include <thread>
+
+#include "model/error.h"
+#include "store/client.h"
+
+namespace laggard::launch {
+namespace {
+
+constexpr std::chrono::milliseconds kBetweenLooks{100};
+constexpr int kLowestPriority = 19;
+
+query::Trace wait_for_run(const net::Cluster& cluster) {
+  const std::shared_ptr log = store::open_live_log(cluster, cluster.run);
+  for (;;) {
+    std::this_thread::sleep_for(kBetweenLooks);
+    try {
+      return query::Trace(log);
+    } catch (const Error&) {
+      continue;  // The stores are still starting, or the run is.
+    }
+  }
+}
+
+}  // namespace
+
+// The process may be killed at any moment, so it never writes the latest result.
+struct EarlyCheck::Shared {
+  std::array<simulate::Verified, 2> results;
+  std::atomic<size_t> latest;
+};
+
+EarlyCheck::EarlyCheck(const Source& source, const net::Cluster& cluster)
+    : memory_(boost::interprocess::anonymous_shared_memory(sizeof(Shared))),
+      process_(Process::fork_helper([&] { follow(source, cluster); })) {}
+
+// Fresh shared memory is all zero, which says that nothing was verified.
+EarlyCheck::Shared& EarlyCheck::shared() const {
+  return *static_cast<Shared*>(memory_.get_address());
+}
+
+void EarlyCheck::follow(const Source& source, const net::Cluster& cluster) const {
+  setpriority(PRIO_PROCESS, 0, kLowestPriority);
+  const auto publish = [this](const simulate::Verified& verified) {
+    const size_t next = 1 - shared().latest;
+    shared().results[next] = verified;
+    shared().latest = next;
+  };
+  query::Trace trace = wait_for_run(cluster);
+  try {
+    for (simulate::Verified verified; !trace.ended();) {
+      verified = simulate::verify_more(source, trace, verified, publish);
+      if (!trace.refresh()) std::this_thread::sleep_for(kBetweenLooks);
+    }
+  } catch (const Error&) {
+    return;
+  }
+}
+
+simulate::Verified EarlyCheck::stop() {
+  process_.signal(SIGKILL);
+  process_.wait();
+  return shared().results[shared().latest];
+}
+
+}  // namespace laggard::launch
