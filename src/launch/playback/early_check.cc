@@ -1,6 +1,6 @@
 #include "launch/playback/early_check.h"
 
-#include <sys/resource.h>
+#include <sched.h>
 
 #include <array>
 #include <atomic>
@@ -15,7 +15,6 @@ namespace laggard::launch {
 namespace {
 
 constexpr std::chrono::milliseconds kBetweenLooks{100};
-constexpr int kLowestPriority = 19;
 
 query::Trace wait_for_run(const net::Cluster& cluster) {
   const std::shared_ptr log = store::open_live_log(cluster, cluster.run);
@@ -47,7 +46,9 @@ EarlyCheck::Shared& EarlyCheck::shared() const {
 }
 
 void EarlyCheck::follow(const Source& source, const net::Cluster& cluster) const {
-  setpriority(PRIO_PROCESS, 0, kLowestPriority);
+  // Unlike a low priority, this makes its cores count as free when another thread wakes.
+  const sched_param no_priority{};
+  sched_setscheduler(0, SCHED_IDLE, &no_priority);
   const auto publish = [this](const simulate::Verified& verified) {
     const size_t next = 1 - shared().latest;
     shared().results[next] = verified;
