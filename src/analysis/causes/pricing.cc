@@ -208,6 +208,7 @@ std::vector<Finding> price(Replay& replay, std::vector<Cause> causes) {
   drop_slices(replay, causes);
   drop_grades(replay, causes);
   std::vector<std::pair<const Cause*, double>> waiting;  // With what each would save alone.
+  waiting.reserve(causes.size());
   for (const Cause& cause : causes) waiting.emplace_back(&cause, 0);
   // One that is put back may hide those that were judged before it.
   for (size_t before = 0; std::exchange(before, waiting.size()) != waiting.size();) {

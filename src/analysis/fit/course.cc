@@ -1,6 +1,7 @@
 #include "analysis/fit/course.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <set>
 
@@ -93,7 +94,7 @@ class Contest {
     refine_spell();
     try_ramps(excess_.size());
     if (spell_.misfit < INFINITY) try_ramps(spell_.course.when.members.back() + 1);
-    return std::ranges::min({always_, spell_, other_}, {}, &Trial::misfit);
+    return std::ranges::min(std::array{always_, spell_, other_}, {}, &Trial::misfit);
   }
 
  private:

@@ -125,6 +125,7 @@ Noise Residual::noise(Outliers outliers, const Who& who, const Course& course) c
   const std::vector<uint32_t> ranks = thinned<uint32_t>(
       team.peers.few, std::clamp(kNoiseValues / planes, kLeastNoiseRanks, kMostNoiseRanks));
   std::vector<double> rises;
+  rises.reserve(ranks.size());
   for (const uint32_t rank : ranks) rises.push_back(who.share_of(rank) * course.when.level);
   std::vector<std::vector<double>> lines(ranks.size(), std::vector<double>(planes));
   for (size_t plane = 0; plane < planes; ++plane) {
@@ -146,6 +147,7 @@ std::vector<double> Residual::excess(const Who& who) const {
   const std::vector<uint32_t> ranks = thinned<uint32_t>(who.ranks, kRanksForExcess);
   const std::vector<uint32_t> others = thinned<uint32_t>(who.others, kRanksForExcess);
   std::vector<float> shares;
+  shares.reserve(ranks.size());
   for (const uint32_t rank : ranks) shares.push_back(who.share_of(rank));
   std::vector<double> series;
   for (size_t plane = 0; plane < team.replay.planes(); ++plane) {

@@ -164,7 +164,7 @@ Model settle(const Team& team, const Model& common, const TermPointer& a, const 
     return polished(team, common, with_times_of(team, first, second));
   };
   std::vector<std::function<Model()>> ways = {
-      [&] { return both; },
+      [&] { return Model(both); },
       [&] { return polished(team, common, both); },
       [&] { return after(with_times_of(team, common, *a), *b); },
       [&] { return after(with_times_of(team, common, *b), *a); },

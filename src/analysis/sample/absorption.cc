@@ -1,6 +1,7 @@
 #include "analysis/sample/absorption.h"
 
 #include <algorithm>
+#include <array>
 #include <bitset>
 #include <tuple>
 #include <utility>
@@ -188,7 +189,7 @@ Assignment match_to_waits(const Sample& sample, std::span<const uint32_t> planes
                         phases, order);
   if (phases.columns[0].size() > kMostMovedInRuns) return matcher.one_by_one();
   return std::ranges::min(
-      {matcher.improved(matcher.one_by_one()), matcher.improved(matcher.in_order())}, {},
+      std::array{matcher.improved(matcher.one_by_one()), matcher.improved(matcher.in_order())}, {},
       [&](const Assignment& of) { return matcher.misfit(of); });
 }
 
