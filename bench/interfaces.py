@@ -3,8 +3,8 @@
 
     bench/interfaces.py build/laggard small.lag wide.lag long.lag
 
-Each is a fresh process whose output goes to a pipe, unless it names a file. Exports and arrays take as many steps as hold
-VALUES values, and the exported files are then replayed. It prints the wall time, the processor time, which a busy
+Each is a fresh process whose output goes to a pipe, unless it names a file. Exports and arrays take as many steps as
+hold VALUES values, and the exported files are then replayed. It prints the wall time, the processor time, which a busy
 machine disturbs least, and the largest process's peak memory.
 """
 
@@ -43,7 +43,8 @@ def measure(words: list[str], folder: str, environment: dict[str, str]) -> str:
         _, status, usage = os.wait4(process.pid, 0)
     if status != 0:
         return "failed"
-    return f"{time.monotonic() - start:7.2f} s {usage.ru_utime + usage.ru_stime:7.2f} s {usage.ru_maxrss / 1024:6.0f} MB"
+    wall_seconds = time.monotonic() - start
+    return f"{wall_seconds:7.2f} s {usage.ru_utime + usage.ru_stime:7.2f} s {usage.ru_maxrss / 1024:6.0f} MB"
 
 
 def time_trace(laggard: Path, trace: Path, only: str, folder: str) -> None:

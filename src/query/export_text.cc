@@ -16,6 +16,8 @@ namespace {
 
 constexpr size_t kValuesPerTask = 8192;
 constexpr size_t kMostDigits = 20;  // With a sign, of 64 bits.
+// Besides its column's text. Texts that grew by doubling would scatter the workers' heaps.
+constexpr size_t kAmpleLineBytes = 200;
 
 // A value's line is its window's text, its rank, its host's and its column's text, the value,
 // `between`, its error and its end.
@@ -103,6 +105,7 @@ class LineWriter {
 
   std::string text_of(const Slab& slab, Range<size_t> rows) const {
     std::string text;
+    text.reserve(rows.count * (column_bytes_ + columns_.size() * kAmpleLineBytes));
     for (size_t row = rows.first; row < rows.end();) {
       const size_t plane = row / slab.ranks.size();
       const Window& window = slab.windows[plane];
