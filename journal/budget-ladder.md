@@ -3,7 +3,7 @@
 **Problem.** Measured timings, stretched to 32,768 ranks, need twice the budget. The first ladder had ten rungs
 for the whole block: a region bound of 10%, 25% or none, then windows of 2, 4, ... 64 steps. Each halved the size, so
 MITgcm spent 78% of its allowance, and every region lost its bound. Each block started from full detail and
-was coded up to five times: the run took 2.1 times the processor time of one that fits.
+was coded up to five times: the run took 1.9 times the processor time of one that fits.
 
 ## What there is to give
 
@@ -45,7 +45,7 @@ The same pass gives the distance between each two steps, and takes under 3% of a
 |---|---|---|
 | From full detail, passing over hopeless rungs | Up to 5 | Underspends by up to half |
 | From the last block's rung | Not built | Follows a change in the noise late, and cannot order regions |
-| From the estimate, times the last block's error | 3 in the first block, then 1 in 31 of 31 | See below |
+| From the estimate, times the last block's error | 2 or 3 in the first three blocks, then 1 in 29 of 29 | See below |
 
 We chose the last. The ledger carries two floats, so a new root chooses as the old one would. One coding is enough because
 the allowance is cumulative: a block may leave up to a fifth of its room to the next. Short runs have less slack, and take two or three.
