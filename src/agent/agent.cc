@@ -62,6 +62,7 @@ void Agent::on_gone(const net::Address& peer) {
 }
 
 void Agent::on_tick() {
+  if (moved_at_ && io_.now() - *moved_at_ >= kSettling) moved_at_.reset();
   for (auto& ring : finder_->find_new()) {
     if (newcomers_.empty()) hello_pause_ = kFirstHelloPause;
     newcomers_.push_back({std::move(ring)});
@@ -149,6 +150,7 @@ void Agent::follow_plan(Plan::Change change) {
   if (change.owners) adopt_rings();
   if (!change.owners && !change.settled) return;
   block_sent_at_.reset();
+  moved_at_ = change.settled ? std::nullopt : std::optional(io_.now());
   for (auto& [tile, stream] : streams_) {
     for (Source& source : stream.sources) source.ring->release(plan_.released());
     poll(tile, stream);
@@ -227,6 +229,8 @@ bool Agent::is_urgent(const Stream& stream, std::span<const RingStatus> statuses
 // worth doubling a leaf's memory for large rows.
 uint64_t Agent::credit_end(const Stream& stream) const {
   const uint64_t block_steps = plan_.credit_steps() / 2;
+  // After a move, the links are left to the block that is waiting for its rows again.
+  if (moved_at_) return plan_.released() + block_steps;
   return plan_.released() + block_steps + in_proportion(block_steps, stream.row_bytes);
 }
 

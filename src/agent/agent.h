@@ -88,6 +88,7 @@ class Agent : public net::Node {
   net::Time hello_pause_ = kHelloPause;
   net::Time heard_at_;
   net::Time in_touch_since_;
+  std::optional<net::Time> moved_at_;  // If tiles moved of late, and nothing has been saved since.
   std::optional<net::Time> block_sent_at_;  // Since then a leaf has had the next block's last row.
 
   std::optional<net::Time> stop_deadline_;

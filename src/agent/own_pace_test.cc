@@ -89,6 +89,7 @@ TEST(ScheduleChooserTest, EqualStepsStaySteps) {
 
 TEST(ScheduleChooserTest, ARankThatFinishesEarlyOrIsOnlySlowChangesNothing) {
   EXPECT_FALSE(turns_to_clock({{5ms, 200}, {5ms, 100}}, 1min));
+  EXPECT_FALSE(turns_to_clock({{200ms, 20}, {200ms, 17, true, 210ms}}, 1min));
   EXPECT_FALSE(turns_to_clock({{5ms, 200}, {9ms, 200}}, 1min));
   EXPECT_FALSE(turns_to_clock({{50ms, 1000, false}, {90ms, 1000, false}}, 10min));
 }
