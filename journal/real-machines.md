@@ -20,7 +20,7 @@ been 1.7 GB for the largest run and a second data path to trust.
 - When the hosts started, first packets between two machines took seconds. Agents that had reached
   one aggregator but not yet their leaf accused it, and four of eight healthy aggregators went
   without nodes for 30 s. It cost nothing, as no block was due. An agent's first connections deserve
-  the 8 s of patience that its reconnections get, and do not have it yet.
+  the 8 s of patience that its reconnections get, and [now have it](load-or-failure.md).
 - A block took 0.7 and 1.1 s without a fault, against 0.3 to 0.6 s on one machine. Each aggregator
   had one core for four tiles and for its share of the network.
 - After the 30 hosts came back, the next block was 5.7 s behind its last row, 11 s after the heal was

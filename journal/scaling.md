@@ -50,5 +50,4 @@ blocks the machine is 87% idle. Coding a block takes 4 s once it is due, yet the
 the set of absent aggregators, with no fault injected. Our reading is that over 500 coding threads
 on 32 cores starve the heartbeats, tiles move, and the block is sent and coded again until the
 failure timeout has doubled enough. That timeout returns to 1.5 s with each saved block, so the next
-block repeats it. Letting it fall back slowly should help a starved machine, at the price of slower
-real failovers there. It is untried. With a core for each tile we saw no such delay.
+block repeats it. [That is mended.](load-or-failure.md) With a core for each tile we saw no such delay.

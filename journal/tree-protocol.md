@@ -35,9 +35,9 @@ only, never to 10,000 agents, and there is no "your plan is stale" message. Task
 progress count only between equal plans, and a parent joins exactly one result from each child of a
 tree that depends on the rank count alone. That is the whole argument against double counting.
 
-A new plan abandons the block in progress. Keeping the results of unmoved tiles would save at most
-one block's coding time (about 0.3 s at the base size), against the 1.5 s that it takes to notice
-the failure.
+A new plan starts the block in progress again. At first that threw away all its coding, which we
+judged cheap: 0.3 s at the base size, against the 1.5 s that it takes to notice a failure. On starved
+machines it was not, and leaves now [remember their answers](load-or-failure.md#a-moved-tiles-cost).
 
 ## Three passes, one block at a time
 

@@ -100,7 +100,9 @@ def longer_than_rings(trial):
 
 def past_limits(trial):
     for recovery in trial.recoveries:
-        if not recovery["after"].startswith(("healing", "slow links")) and recovery["seconds"] > RESUME_SECONDS:
+        # One that flaps is timed from a second before its first pause.
+        is_timed = not recovery["after"].startswith("healing") and not recovery["after"].endswith("flapping")
+        if is_timed and recovery["seconds"] > RESUME_SECONDS:
             yield f"slow: saving resumed {recovery['seconds']} s after the fault of the {recovery['after']}"
     for role, mb in trial.peak_memory_mb().items():
         if mb > MEMORY_MB[role]:

@@ -1,0 +1,39 @@
+# Roles that sleep
+
+**Problem.** Between blocks, 32,768 ranks on 1,024 hosts cost aggregators and stores 0.24 of a core, and an aggregator
+woke 186 times a second. Without spare cores, each wake-up stops a rank, and with it all that wait for that rank.
+
+| Between blocks | Cores | Wake-ups a second of an aggregator | Of a store |
+|---|---|---|---|
+| Before | 0.24 | 186 | 25 |
+| After | 0.06 | 5 to 7 | 5 |
+
+**Wrong guess.** [An earlier profile](scaling.md#hosts-cost-more-than-ranks) blamed the replies. Much of the time was our
+own: a leaf looked at all its 1,024 ranks for every message, and built each rank's whereabouts on the heap four times a
+second and for each step.
+
+## Timers
+
+| Option | Verdict |
+|---|---|
+| Each part sets timers of its own | Not built: it rewrites every state machine, and a forgotten timer is a hang |
+| Ticks stay, and a node says until when it needs none | Chosen |
+
+A node that is unsure says "at once", and behaves as before. So only the calm state needed thought, and outages, elections
+and recoveries still poll. The simulation skips the same ticks.
+
+## Messages
+
+- **Agents hold rows for 1.4 s,** unless they complete a block, fill a message, or follow a message without rows. Longer
+  would save more, but `status` promises whereabouts that are two seconds old at most. Asking the hosts only when someone
+  looks would lift that, at the price of a slow `status` and no last list from a run that is killed.
+- **All agents send at the same moments** of the run's clock, so that a leaf wakes once for all of them.
+- **Progress climbs as a wave** after each heartbeat: a parent reports when all its children have. Timers of their own
+  would add half a second of age at each level. Only a block's end, a flush and the run's end go up at once.
+- **Every message of rows still gets its reply.** Sending is a quarter of what is left, 0.014 of a core. Without replies an
+  agent would not notice a paused leaf, so it would need a second aggregator to watch for it.
+- **For each block,** a store answers an ask that starts a write once and not twice, onlookers hear nothing, and a run's
+  only tile stays with the root.
+
+**Price.** Heartbeats come every 0.5 s and not 0.25, so a peer may be only 1 s late and not 1.25 before
+[the timeout](load-or-failure.md) has grown. A block that is closed early, as after a hang, can be 2 s later.
