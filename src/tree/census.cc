@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <map>
-#include <numeric>
 #include <unordered_map>
 
 #include "format/process_facts.h"
@@ -101,9 +100,9 @@ class RowCount {
       step.set_since_open_ns(std::max(step.since_open_ns(), static_cast<int64_t>(since_ns)));
     }
     for (const int64_t wall_ns : read(run, Field::kWallNs)) add_length(step, wall_ns);
-    const std::span<const int64_t> unbalanced = read(run, Field::kUnbalanced);
-    step.set_unbalanced_calls(
-        std::accumulate(unbalanced.begin(), unbalanced.end(), step.unbalanced_calls()));
+    for (const int64_t calls : read(run, Field::kUnbalanced)) {
+      step.set_unbalanced_calls(step.unbalanced_calls() + calls);
+    }
   }
 
   void add_values(const RowRun& run) {

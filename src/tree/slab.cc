@@ -93,11 +93,11 @@ template <typename Part, size_t kWidth, typename Value>
 template <size_t kWidth = 0>
 [[gnu::always_inline]] inline void add_parts(const Column column, size_t first,
                                              int64_t* __restrict sums, size_t count) {
-  if constexpr (kWidth < sizeof(uint64_t)) {
+  if constexpr (kWidth < 8) {
     if (column.width != kWidth) return add_parts<kWidth + 1>(column, first, sums, count);
   }
   for (size_t i = 0; i < count; ++i) {
-    std::conditional_t<kWidth <= sizeof(uint32_t), uint32_t, uint64_t> value = 0;
+    std::conditional_t<kWidth <= 4, uint32_t, uint64_t> value = 0;
     add_part<uint64_t, kWidth>(value, column, first + i);
     add_part<uint32_t, kWidth>(value, column, first + i);
     add_part<uint16_t, kWidth>(value, column, first + i);
@@ -224,8 +224,25 @@ void append_slab(std::string_view rows, std::span<const size_t> starts, std::str
   SlabWriter(rows, starts, data).write();
 }
 
+Column pack_column(std::span<const int64_t> values, std::vector<char>& bytes) {
+  std::vector<char> room(values.size_bytes());
+  const size_t width =
+      write_wide({reinterpret_cast<const uint64_t*>(values.data()), values.size()}, room.data());
+  bytes.assign(room.data(), room.data() + width * values.size());
+  return {.parts = bytes.data(),
+          .rows = static_cast<uint32_t>(values.size()),
+          .width = static_cast<uint32_t>(width)};
+}
+
+int64_t Column::at(uint32_t row) const {
+  int64_t value = 0;
+  add_parts(*this, row, &value, 1);
+  return value;
+}
+
 void Column::add_to(std::span<int64_t> sums, uint32_t first) const {
-  if (width != 0 || base != 0) add_column(*this, first, sums);
+  if (width == 0 && base == 0) return;
+  sums.size() == 1 ? add_parts(*this, first, sums.data(), 1) : add_column(*this, first, sums);
 }
 
 void Column::copy_to(std::span<int64_t> values, uint32_t first) const {

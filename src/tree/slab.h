@@ -18,6 +18,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace laggard::tree {
 
@@ -36,11 +37,15 @@ struct Column {
   uint32_t rows = 0;
   uint32_t width = 0;
 
+  int64_t at(uint32_t row) const;
   // These take a value from each row from `first` on. Sums wrap around.
   void add_to(std::span<int64_t> sums, uint32_t first) const;
   void copy_to(std::span<int64_t> values, uint32_t first = 0) const;
   void prefetch() const;
 };
+
+// Of any length. It points into `bytes`.
+Column pack_column(std::span<const int64_t> values, std::vector<char>& bytes);
 
 // Points into the bytes that it was taken from.
 class Slab {

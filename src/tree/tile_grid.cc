@@ -1,7 +1,6 @@
 #include "tree/tile_grid.h"
 
 #include <algorithm>
-#include <unordered_map>
 #include <utility>
 
 #include "model/error.h"
@@ -10,13 +9,11 @@ namespace laggard::tree {
 namespace {
 
 constexpr size_t kNowhere = SIZE_MAX;
+// With shorter runs, reading line by line would fetch each slab again for every region.
+constexpr size_t kLeastMeanRun = 8;
 
-// The first of `parts` that reaches past `place`.
-template <typename Part>
-const Part* first_past(std::span<const Part> parts, uint32_t place) {
-  return std::to_address(std::ranges::partition_point(
-      parts, [place](const Part& part) { return part.places.end() <= place; }));
-}
+// No real run comes near this or kMaxStepNs, but the summary and the codec rely on them.
+constexpr int64_t kMaxWindowNs = kMaxStepNs * kBlockSteps;
 
 }  // namespace
 
@@ -24,11 +21,20 @@ TileGrid::TileGrid(const TileView& tile, const SharedRegions& regions,
                    std::vector<StepRange> windows)
     : GridSource(windows.size(), regions.size(), tile.ranks),
       tile_(tile),
-      steps_(std::move(windows)),
-      layers_(regions.size()) {
-  map_regions(regions);
+      steps_(std::move(windows)) {
   for (const StepRange window : steps_) {
     for (uint64_t step = window.first; step < window.end(); ++step) check_rows(step);
+  }
+  map_regions(regions);
+  if (!lines_lie_together()) pack_again();
+}
+
+void TileGrid::check_rows(uint64_t step) const {
+  for (const RowRun& run : tile_.runs_of(step)) {
+    for (uint32_t place = run.places.first; !run.slab && place < run.places.end(); ++place) {
+      if (tile_.processes[place].why_no_row(step) == format::Gap::UNKNOWN) continue;
+      throw Error("rank {} has no row here for step {}", tile_.ranks.first + place, step);
+    }
   }
 }
 
@@ -42,87 +48,92 @@ void TileGrid::map_regions(const SharedRegions& regions) {
     }
     return found == named.end() ? kNowhere : found->second;
   };
-
-  std::unordered_map<const RegionTable*, std::vector<size_t>> of_table;
-  for (RankRange places; places.end() < tile_.ranks.count;) {
-    places = {places.end(), 1};
-    const RegionTable* const table = tile_.processes[places.first].table.get();
-    while (places.end() < tile_.ranks.count && tile_.processes[places.end()].table.get() == table) {
-      ++places.count;
+  for (const Process& process : tile_.processes) {
+    const auto [entry, is_new] = by_table_.try_emplace(process.table.get());
+    if (is_new && process.table) {
+      std::ranges::transform(*process.table, std::back_inserter(entry->second), region_of);
     }
-    if (table == nullptr) continue;
-    std::vector<size_t>& mapped = of_table[table];
-    if (mapped.empty()) std::ranges::transform(*table, std::back_inserter(mapped), region_of);
-    for (size_t own = 0; own < mapped.size(); ++own) {
-      if (mapped[own] != kNowhere) add_stretch({places, own}, layers_[mapped[own]]);
+    mappings_.push_back(&entry->second);
+  }
+}
+
+// They do unless ranks name their regions in different orders, or neighbours are on other hosts.
+bool TileGrid::lines_lie_together() const {
+  for (const auto& [table, mapping] : by_table_) {
+    for (size_t place = 0; place < mapping.size(); ++place) {
+      if (mapping[place] != (place < regions() ? place : kNowhere)) return false;
+    }
+  }
+  size_t runs = 0;
+  for (const std::vector<RowRun>& of_step : tile_.runs) runs += of_step.size();
+  return runs <= tile_.steps.count * (ranks().count / kLeastMeanRun + 2);
+}
+
+void TileGrid::pack_again() {
+  Grid step_ns(1, regions(), ranks());
+  Grid window_ns(1, regions(), ranks());
+  for (const StepRange window : steps_) {
+    for (uint64_t step = window.first; step < window.end(); ++step) {
+      add_step(step, step_ns);
+      for (size_t region = 0; region < regions(); ++region) {
+        const std::span<int64_t> sums = window_ns.line(0, region);
+        const std::span<int64_t> more = step_ns.line(0, region);
+        for (size_t i = 0; i < sums.size(); ++i) {
+          sums[i] =
+              std::min(sums[i] + std::min(std::exchange(more[i], 0), kMaxStepNs), kMaxWindowNs);
+        }
+      }
+    }
+    for (size_t region = 0; region < regions(); ++region) {
+      lines_.push_back(pack_column(window_ns.line(0, region), line_bytes_.emplace_back()));
+      std::ranges::fill(window_ns.line(0, region), 0);
     }
   }
 }
 
-void TileGrid::add_stretch(Stretch stretch, std::vector<Layer>& layers) {
-  const auto has_room = std::ranges::find_if(layers, [&](const Layer& layer) {
-    return layer.back().places.end() <= stretch.places.first;
-  });
-  if (has_room == layers.end()) return layers.push_back({stretch});
-  Stretch& last = has_room->back();
-  if (last.places.end() != stretch.places.first || last.own_region != stretch.own_region) {
-    return has_room->push_back(stretch);
-  }
-  last.places.count += stretch.places.count;
-}
-
-void TileGrid::check_rows(uint64_t step) const {
+void TileGrid::add_step(uint64_t step, Grid& plane) const {
   for (const RowRun& run : tile_.runs_of(step)) {
-    for (uint32_t place = run.places.first; !run.slab && place < run.places.end(); ++place) {
-      if (tile_.processes[place].why_no_row(step) == format::Gap::UNKNOWN) continue;
-      throw Error("rank {} has no row here for step {}", tile_.ranks.first + place, step);
+    for (size_t own = 0; run.slab && own < run.slab.regions(); ++own) {
+      const Column column = run.slab.values(own);
+      for (uint32_t i = 0; i < run.places.count; ++i) {
+        const uint32_t place = run.places.first + i;
+        const Mapping& mapping = *mappings_[place];
+        if (own >= mapping.size() || mapping[own] == kNowhere) continue;
+        plane.line(0, mapping[own])[place] += column.at(run.first_row + i);
+      }
     }
   }
 }
 
-// No real run comes near the two caps, but the summary and the codec rely on them.
 void TileGrid::read(size_t window, size_t region, uint32_t first, std::span<int64_t> values) const {
+  if (!lines_.empty()) return lines_[window * regions() + region].copy_to(values, first);
   std::ranges::fill(values, 0);
   const StepRange steps = steps_[window];
-  const std::vector<Layer>& layers = layers_[region];
-  const bool folds = layers.size() > 1;
-  std::vector<int64_t> folded(folds ? values.size() : 0);
-  for (uint64_t step = steps.first; step < steps.end(); ++step) {
-    for (const Layer& layer : layers) add_layer(layer, step, first, folds ? folded : values);
-    for (size_t i = 0; i < folded.size(); ++i) {
-      values[i] += std::min(std::exchange(folded[i], 0), kMaxStepNs);
-    }
-  }
+  for (uint64_t step = steps.first; step < steps.end(); ++step)
+    add_runs(step, region, first, values);
   if (steps.count <= kBlockSteps) return;
-  for (int64_t& ns : values) ns = std::min(ns, kMaxStepNs * kBlockSteps);
+  for (int64_t& ns : values) ns = std::min(ns, kMaxWindowNs);
 }
 
-void TileGrid::add_layer(const Layer& layer, uint64_t step, uint32_t first,
-                         std::span<int64_t> sums) const {
+void TileGrid::add_runs(uint64_t step, size_t region, uint32_t first,
+                        std::span<int64_t> sums) const {
   const RankRange wanted = {first, static_cast<uint32_t>(sums.size())};
-  const RowRun* run = first_past(tile_.runs_of(step), first);
-  for (const Stretch* stretch = first_past<Stretch>(layer, first);
-       stretch != std::to_address(layer.end()) && stretch->places.first < wanted.end(); ++stretch) {
-    for (RankRange left = stretch->places.within(wanted); left.count > 0;) {
-      while (run->places.end() <= left.first) ++run;
-      const RankRange part = left.within(run->places);
-      if (run->slab) {
-        run->slab.values(stretch->own_region)
-            .add_to(sums.subspan(part.first - first, part.count),
-                    run->first_row + part.first - run->places.first);
-      }
-      left = {part.end(), left.count - part.count};
-    }
+  const std::span<const RowRun> runs = tile_.runs_of(step);
+  const auto lies_before = [first](const RowRun& run) { return run.places.end() <= first; };
+  for (auto run = std::ranges::partition_point(runs, lies_before);
+       run != runs.end() && run->places.first < wanted.end(); ++run) {
+    if (!run->slab) continue;
+    const RankRange part = run->places.within(wanted);
+    run->slab.values(region).add_to(sums.subspan(part.first - first, part.count),
+                                    run->first_row + part.first - run->places.first);
   }
 }
 
-// Only where all ranks have the region at one place, as they mostly do.
 void TileGrid::prefetch(size_t window, size_t region) const {
-  if (layers_[region].size() != 1 || layers_[region][0].size() != 1) return;
+  if (!lines_.empty()) return lines_[window * regions() + region].prefetch();
   for (const RowRun& run : tile_.runs_of(steps_[window].first)) {
     // A slab may hold several steps, and then the first has fetched it.
-    if (run.slab && run.first_row == 0)
-      run.slab.values(layers_[region][0][0].own_region).prefetch();
+    if (run.slab && run.first_row == 0) run.slab.values(region).prefetch();
   }
 }
 

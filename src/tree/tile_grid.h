@@ -1,8 +1,10 @@
 // Reads a tile's rows, which follow each process's own table, as a grid that follows the block's.
-// It holds no values: they would take twice the memory of the rows, and longer to write than to
-// unpack again. Any thread.
+// Values stay packed: as a Grid they would take twice the memory of the rows, and longer to write
+// than to unpack again. Any thread.
 #pragma once
 
+#include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "model/block_shape.h"
@@ -15,27 +17,30 @@ class TileGrid final : public GridSource {
   // Has a plane for each of `windows`. Throws Error if the tile lacks a row of them. The tile must
   // outlive it.
   TileGrid(const TileView& tile, const SharedRegions& regions, std::vector<StepRange> windows);
+  TileGrid(const TileGrid&) = delete;
+  TileGrid& operator=(const TileGrid&) = delete;
 
   void read(size_t window, size_t region, uint32_t first, std::span<int64_t> values) const override;
   void prefetch(size_t window, size_t region) const override;
 
  private:
-  // Neighbouring ranks that have a region at the same place in their tables.
-  struct Stretch {
-    RankRange places;
-    size_t own_region;
-  };
-  // Rising and apart from each other. A region into which others fold has several.
-  using Layer = std::vector<Stretch>;
+  // For each place in a process's table, the block's region that it adds to.
+  using Mapping = std::vector<size_t>;
 
   void map_regions(const SharedRegions& regions);
-  static void add_stretch(Stretch stretch, std::vector<Layer>& layers);
   void check_rows(uint64_t step) const;
-  void add_layer(const Layer& layer, uint64_t step, uint32_t first, std::span<int64_t> sums) const;
+  bool lines_lie_together() const;
+  void pack_again();
+  void add_step(uint64_t step, Grid& plane) const;
+  void add_runs(uint64_t step, size_t region, uint32_t first, std::span<int64_t> sums) const;
 
   const TileView& tile_;
-  std::vector<StepRange> steps_;            // Of each window.
-  std::vector<std::vector<Layer>> layers_;  // Of each region.
+  std::vector<StepRange> steps_;  // Of each window.
+  std::unordered_map<const RegionTable*, Mapping> by_table_;
+  std::vector<const Mapping*> mappings_;  // For each rank.
+  // For each window and region. Empty if the lines are read from the slabs.
+  std::vector<Column> lines_;
+  std::vector<std::vector<char>> line_bytes_;
 };
 
 }  // namespace laggard::tree

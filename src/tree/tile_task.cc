@@ -1,5 +1,7 @@
 #include "tree/tile_task.h"
 
+#include <optional>
+
 #include "codec/codec.h"
 #include "format/manifest.h"
 #include "model/error.h"
@@ -33,8 +35,11 @@ wire::Result do_tile_task(const wire::Task& task, const TileView& tile) {
 
   const BlockShape shape = format::shape_of(task.header(), task.block(), task.end_step());
   if (shape.windows.empty()) throw Error("a block without windows has nothing to code");
-  const TileGrid steps(tile, shape.regions, single_steps(shape));
   const TileGrid windows(tile, shape.regions, shape.windows);
+  // Nothing reads the single steps of a wide block.
+  std::optional<TileGrid> single;
+  if (shape.widened() && !shape.wide()) single.emplace(tile, shape.regions, single_steps(shape));
+  const TileGrid& steps = single ? *single : windows;
 
   if (task.has_summarize()) result.set_summary(pack_summary(summarize_tile(shape, steps, windows)));
   if (task.has_measure_noise()) {
