@@ -17,7 +17,7 @@ The first three were one scalar prototype, which summed code lengths and was not
 | Linear models, refitted by a Newton step at every line | 633 | 956 | |
 | And a network of 16 units for the odds, learned on the way | 621 | 939 | 700 more products a value |
 | And one of 32 units, on its third pass over the very same data | 599 | 915 | An upper bound on what such a network could give |
-| **The linear models, with the last window's later regions as inputs too** | **616** | **958** | About 200 products a value |
+| **The linear models, with the last window's later regions as inputs too** | **614** | **964** | As built, with shifts. About 200 products a value |
 
 An earlier prototype with a frozen network had given 603 and 999, and one 500 times slower 510 and 796.
 We did not reach those last figures, and see no way to at this speed. A network that had seen the answers
@@ -30,15 +30,15 @@ others had no part in any search.
 
 | | Ranks x regions | Wavelet mode | Now |
 |---|---|---|---|
-| LAMMPS, traced unmodified | 96 x 22 | 336 | 257 |
-| GROMACS, traced unmodified | 64 x 27 | 69.0 | 47.1 |
+| LAMMPS, traced unmodified | 96 x 22 | 336 | 258 |
+| GROMACS, traced unmodified | 64 x 27 | 69.0 | 47.2 |
 | The whole p4est solver | 16 x 31 | 27.9 | 15.8 |
-| A public trace of EPOCH | 16 x 3 | 11.0 | 8.1 |
-| A public trace of DARMA's load balancer | 32 x 14 | 35.0 | 31.4 |
+| A public trace of EPOCH | 16 x 3 | 11.0 | 8.2 |
+| A public trace of DARMA's load balancer | 32 x 14 | 35.0 | 31.5 |
 
 ## What each part is worth
 
-Each row takes one part out, with the stepwise mode forced. The last two columns are the recorded runs above.
+Each row takes one part out, with the stepwise mode forced and before there were shifts. The last two columns are the recorded runs above.
 
 | Without | mitgcm357 | amrex357 | p4est | LAMMPS | GROMACS |
 |---|---|---|---|---|---|
@@ -56,7 +56,8 @@ Each row takes one part out, with the stepwise mode forced. The last two columns
 | A region's habit, for far cells | 618 | 958 | 1,748 | 259 | 46.9 |
 | Skipping lessons, so slower | 612 | 948 | 1,732 | 255 | 46.1 |
 
-Nudges and habits barely pay here. They stay because they save 3% and 2% on MITgcm stretched to tiles of 1,024 ranks.
+Nudges and habits barely pay here. Nudges stay because they save 4% on noise with a longer tail than the first
+weights expect, and habits because they save 2% on MITgcm stretched to tiles of 1,024 ranks.
 
 These gained about 1% or less on the two large runs, and were left out: the neighbours at MITgcm's true distance
 of 21, the hosts' true boundaries, the neighbours' surprises in other regions, eight passes instead of four,
@@ -73,12 +74,25 @@ other region's misses. A shift for each line, chosen by the writer, cost more th
   40 to 70 M values a second. The loops have dozens of choices, which g++ turned into mask shuffling, and a pass is only
   six vectors long. Written with explicit vectors it ran at over 100. g++ 12 breaks such vectors into scalars if a template is merely
   inlined into an AVX-512 function, so those files are compiled once for each instruction set.
+- **What wins on 357 ranks wins on more.** Stretched to 32,768 ranks, the first block took 52,949 and 45,913 bytes a
+  step, against the wavelet mode's 48,634 and 44,198. Each copy is at another step there, so runs of ranks are off
+  together, and the first pass cannot know. A shift for each 64 ranks made that 41,074 and 37,685. It also saves 1% on
+  `p4est`, and costs 0.6% on `amrex357`.
+- **Parents for the levels can be picked from the true patterns' products,** which is quicker. Where regions are alike,
+  the second parent must undo the first one's rounding, and that cost up to 6%.
 - **Any value within its tolerance is as good as another.** Ranks that never entered a region decoded at half a
   tolerance, against a tenth in the wavelet mode. Marking them as absent also took a coupled run from 602 to 521.
   Otherwise the RMS error is 0.44 tolerances, against 0.40 to 0.42.
 
 The signs go through 16 range coders and not rANS. A writer then needs no second pass, no division and no table of
 its symbols, and a chance stays a float.
+
+## Speed
+
+The mode is 2.2 to 3.2 times as fast as the wavelet was on the two large runs, and still misses 1.2 times SZ3's
+decoding. No loop takes over 14% of a decoder's time. Far cells take 10 to 14%, lessons 16%, the odds 9% and the signs 8%.
+Surprises in 16-bit integers, with some smaller trims, gave a tenth, and fetching lines ahead about a twentieth. Storing the hints only at lessons gave
+nothing. What is left is to learn less, and `mitgcm357` has 1% to spare.
 
 ## Choosing the mode
 
@@ -91,14 +105,15 @@ about three times its own time. We compared cheap counts with the true ratio on 
 | And more spikes than dips | Real runs with few ranks, whose spikes are in the lists: 30% was left unsaved |
 | And few lasting steps in the sampled windows | Skewed noise with a regrid every 20 steps, 1.15 to 1.5 times larger. Noise makes as many steps by chance |
 | How much jitter the regions share | It told nothing: the stepwise mode copes with a shared cause |
-| **Noise, no phases, and no sudden lasting change in the mean over regions; both modes when in doubt** | Up to 8% on made-up noise, and 2% on stretched AMReX |
+| **Noise, no phases, and no sudden lasting change in the mean over regions; both modes when in doubt** | Up to 7% on made-up noise |
 
 A tile in doubt encodes about a third slower than the wavelet mode alone. That includes `p4est`, and all noisy
-blocks of under 40 windows, where the stepwise mode is between 7% smaller and 18% larger.
+blocks of under 40 windows, where the stepwise mode is between 22% smaller and 10% larger.
 
 ## What the wavelet mode's parts are still worth
 
-With the mode chosen as usual, none of them changes the two large runs. `reference.py`'s workloads have 4,096 ranks here, and
+These figures are from before the shifts, and before [neighbours were learned](codec-waits.md). With the mode chosen
+as usual, none of them changes the two large runs. The reference workloads have 4,096 ranks here, and
 [the others](../experiments/workloads/README.md) 2,048. "Wide" is stretched AMReX in windows of four steps.
 
 | Without | p4est | Wide | tidewater | quiet | knapsack | noisy | graph | front | particles |

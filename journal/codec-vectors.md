@@ -17,7 +17,7 @@ exponential from a library, and `-ffp-contract=off` forbids fused multiply-adds.
 
 `tests/codec_builds.sh` decodes a golden file with g++ and clang, unoptimised and optimised, each with
 SSE2, AVX2 and AVX-512. To test the specification, a throwaway decoder in NumPy was written from it, and
-gave the same values on the golden blocks. No other architecture has been run.
+gave the same values on the golden blocks. The [stepwise mode](codec-noise.md) needed explicit vectors after all.
 
 Writer and reader are one piece of code: each call to the channel takes the value to write and returns
 the value in the stream. The two cannot drift apart, and checking the bound costs no second pass.

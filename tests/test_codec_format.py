@@ -97,7 +97,8 @@ def test_the_page_decodes_a_golden_block_in_the_stepwise_mode(laggard):
     page = page_for(laggard, trace, version=2, tile_ranks=1024, fan_in=16)
     values, (levels,) = decode(page, trace)
     assert np.array_equal(values, exported(laggard, trace))
-    assert {"share", "present", "shift", "raised", "farther", "rest", "corrections"} <= {name[0] for name in page["stream"].models}
+    used = {name[0] for name in page["stream"].models}
+    assert {"share", "present", "shift", "raised", "farther", "rest", "corrections"} <= used
     errors = abs(np.array(levels) - values.sum(axis=0).T).max(axis=1)
     assert all(errors <= [2.01 * sum(it.T) for it in page["facts"][:-1]])
 
@@ -150,4 +151,5 @@ def test_the_page_decodes_waits_for_shifts_links_and_other_tiles(laggard, tmp_pa
     page = page_for(laggard, "t.lag", version=2, tile_ranks=tile, fan_in=16)
     values, _ = decode(page, tmp_path / "t.lag")
     assert np.array_equal(values, exported(laggard, "t.lag"))
-    assert {"shift", "link", "rises on", "stride", "first stride", "moves"} <= {name for name, *_ in page["stream"].models}
+    used = {name for name, *_ in page["stream"].models}
+    assert {"shift", "link", "rises on", "stride", "first stride", "moves"} <= used

@@ -13,8 +13,6 @@ if(CMAKE_SYSTEM_PROCESSOR MATCHES "x86_64|AMD64")
     target_link_libraries(laggard_packed_${floats} PRIVATE laggard_summary)
     target_compile_definitions(laggard_packed_${floats} PRIVATE LAGGARD_PACK=${floats})
     target_compile_options(laggard_packed_${floats} PRIVATE $<TARGET_PROPERTY:laggard_codec,COMPILE_OPTIONS>)
-    # GCC would move the range coder's few scalar steps into vectors, which only delays them.
-    target_compile_options(laggard_packed_${floats} PRIVATE $<$<CXX_COMPILER_ID:GNU>:-mno-stv>)
     target_sources(laggard_codec PRIVATE $<TARGET_OBJECTS:laggard_packed_${floats}>)
   endforeach()
 endif()
