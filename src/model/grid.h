@@ -14,6 +14,8 @@ namespace laggard {
 // A grid that can be read, wherever its values lie.
 class GridSource {
  public:
+  virtual ~GridSource() = default;
+
   size_t windows() const { return windows_; }
   size_t regions() const { return regions_; }
   RankRange ranks() const { return ranks_; }
@@ -37,7 +39,6 @@ class GridSource {
   }
   GridSource(const GridSource&) = default;
   GridSource& operator=(const GridSource&) = default;
-  ~GridSource() = default;
 
   void set_shape(size_t windows, size_t regions, RankRange ranks) {
     windows_ = windows;
