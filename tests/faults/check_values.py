@@ -12,6 +12,8 @@ from observer import end_of, objects
 from producer import CROWD, FIRST_LABEL, REGIONS, WAIT_REGIONS
 
 SLOWEST = 10
+# Bounds are whole parts in a million. An error may equal its bound, which a product of floats can miss.
+MILLION = 1_000_000
 
 
 @dataclass
@@ -93,12 +95,14 @@ def check_lists(lists, regions, first, steps, grid):
             yield f"sum: {got['sum_ns']} for {where}, where {column.sum()} was recorded"
 
 
-def check_plane(window, grid, plane):
+def check_plane(window, regions, grid, plane):
     error = np.abs(plane - grid)
     if not (error <= WINDOW_ERROR * grid.max()).all():
         yield f"bound: an error of {error.max()} beside a maximum of {grid.max()} in {window}"
-    if window["region_error"] is not None and not (error <= window["region_error"] * grid.max(axis=0)).all():
-        yield f"region bound: passed in {window}"
+    for region, worst_ns, largest_ns in zip(regions, error.max(axis=0), grid.max(axis=0)):
+        for bound in [window["region_error"], window.get("region_errors", {}).get(region)]:
+            if bound is not None and not worst_ns * MILLION <= round(bound * MILLION) * largest_ns:
+                yield f"region bound: passed by {region} in {window}"
     if any(errors[slowest(column)].any() for errors, column in zip(error.T, grid.T)):
         yield f"list: the exported slowest values are not exact in {window}"
 
@@ -110,7 +114,7 @@ def check_saved(window, plane, lists, regions, recorded):
     if window["label"] != FIRST_LABEL + first:
         yield f"label: wrong in {window}"
     values = values_of(window, regions, lists, recorded)
-    yield from check_plane(window, values.sum(axis=0), plane)
+    yield from check_plane(window, regions, values.sum(axis=0), plane)
     yield from check_lists(lists, regions, first, steps, values.sum(axis=0))
     if steps > 1 and window["step_lists"]:
         for step, grid in enumerate(values, first):

@@ -151,6 +151,8 @@ VALUE_DOCTORS = {
     "a value past 2%": ("bound", lambda _, it: shift(it, "solve", 0, -0.021)),
     "a value that is no number": ("bound", lambda _, it: shift(it, "solve", 0, np.nan)),
     "a small region past 10%": ("region bound", lambda _, it: shift(it, "mix", 0, 0.101)),
+    "a region past a bound of its own": ("region bound", lambda _, it: (
+        put(it.windows[0], region_errors={"mix": 0.05}), shift(it, "mix", 0, 0.051))),
     "an exported straggler is rounded": ("list", lambda _, it: shift(it, "solve", -1, 1e-7)),
     "a list is off by a nanosecond": ("list", lambda _, it: it.lists[0]["ns"].append(it.lists[0]["ns"].pop() + 1)),
     "ties go to the higher rank": ("list", lambda _, it: it.lists[REGIONS.index("idle")]["ranks"].reverse()),

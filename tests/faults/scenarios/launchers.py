@@ -73,6 +73,28 @@ for play, kinds in [(storm, ["changes", "ticks", "steps"]), (spare_hosts_lost, [
 
 
 @scenario
+def coordinator_killed_while_hosts_are_lost(trial):
+    """Each new coordinator takes over in the middle of a repair, and the last one as the application ends."""
+    site, job = start(trial, trial.draw.choice(LAUNCHERS), "changes")
+
+    def kill_coordinator(within_seconds):
+        trial.sleep(trial.draw.uniform(0, within_seconds))
+        site.send(site.processes("run", host="head")[1:2], signal.SIGKILL)
+
+    site.lose("n4")
+    kill_coordinator(12)
+    job.says("coordinator has died")
+    job.wait_for_repair("n4")
+    site.destroy("n0")
+    kill_coordinator(6)
+    job.saves_again()
+    job.end_application()
+    kill_coordinator(0.3)
+    job.wait()
+    job.check()
+
+
+@scenario
 def openmpi_revives_a_host_after_losing_another(trial):
     """The launcher must run again, and now cannot reach all of its hosts."""
     site, job = start(trial, "openmpi", "steps")
