@@ -36,4 +36,5 @@ and recoveries still poll. The simulation skips the same ticks.
   only tile stays with the root.
 
 **Price.** Heartbeats come every 0.5 s and not 0.25, so a peer may be only 1 s late and not 1.25 before
-[the timeout](load-or-failure.md) has grown. A block that is closed early, as after a hang, can be 2 s later.
+[the timeout](load-or-failure.md) has grown. A block that is closed early, as on SIGTERM, can be 2 s later. For a hang, agents say how long
+they held the last rows, so that the 6 s count from the last step.

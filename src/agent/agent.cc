@@ -259,7 +259,9 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
     source.told_state = status.state;
     rows.set_ring_rows(smaller_ring(rows.ring_rows(), status.capacity_rows));
     if (!status.patient) rows.set_may_drop(true);
-    join_pace(*rows.mutable_pace(), pace_of(status));
+    wire::Pace pace = pace_of(status);
+    pace.set_stepped_ns(plan_.clock().ns_at(source.watch.stepped_at()));
+    join_pace(*rows.mutable_pace(), pace);
 
     wire::Rows::Batch& batch = *rows.add_batches();
     batch.set_rank(status.rank);
@@ -310,7 +312,7 @@ void Agent::take_credit(const wire::Credit& credit) {
       block_sent_at_ = io_.now();
     }
   }
-  // Only a backlog goes at once. Fresh rows wait for the next poll, which keeps the load even.
+  // Only a backlog goes at once.
   const bool backlog = std::ranges::any_of(
       stream.sources, [](const Source& source) { return source.next_step < source.told_steps; });
   if (backlog) poll(credit.tile(), stream);

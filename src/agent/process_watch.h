@@ -25,6 +25,8 @@ class ProcessWatch {
                                         bool leaf_is_current, net::Time now);
   // The next news will say where the process is, even if there is nothing else.
   void renew() { is_stale_ = true; }
+  // When look() last found a new step.
+  net::Time stepped_at() const { return stepped_at_; }
   // The steps are now cut by `schedule`. The run's clock is `clock_ahead` of the times given here.
   void follow(const Schedule& schedule, net::Time clock_ahead, net::Time now);
 

@@ -12,6 +12,12 @@ constexpr size_t kMaxSightings = 100'000;
 // A leaf holds two blocks. With 40 regions, this many rows are 200 MB.
 constexpr uint64_t kMostRowsInATile = 1'000'000;
 
+// How long the latest rows waited for their agent's heartbeat.
+net::Time held_for(const wire::Pace& pace) {
+  if (pace.stepped_ns() <= 0 || pace.stepped_ns() > pace.sent_ns()) return {};
+  return std::min(net::Time(pace.sent_ns() - pace.stepped_ns()), kAgentHeartbeat);
+}
+
 }  // namespace
 
 void BlockClock::observe(const wire::Progress& progress, net::Time now) {
@@ -21,9 +27,9 @@ void BlockClock::observe(const wire::Progress& progress, net::Time now) {
   const uint64_t recorded = std::max(progress_.recorded(), cut_off ? 0 : progress.recorded());
   // `complete` also rises when a gap is marked, which is no sign of life.
   const uint64_t complete = std::min(progress.complete(), recorded);
-  in_outage_ |= progress_.silent() > 0 && most_complete_ > 0 && now - moved_at_ >= kHang;
+  in_outage_ |= progress_.silent() > 0 && most_complete_ > 0 && has_stalled(now);
   if (progress.silent() == 0 && std::exchange(in_outage_, false)) held_up_end_ = recorded;
-  if (complete > std::max(most_complete_, settled_)) moved_at_ = now;
+  if (complete > std::max(most_complete_, settled_)) note_movement(now, held_for(progress.pace()));
   most_complete_ = std::max(most_complete_, complete);
   if (recorded > progress_.recorded()) {
     if (!sightings_.empty() &&
@@ -39,6 +45,13 @@ void BlockClock::observe(const wire::Progress& progress, net::Time now) {
   if (progress.recorded() > recorded) progress_.set_died(true);  // So it ends as interrupted.
   flush_through(progress.flush_through());
 }
+
+void BlockClock::note_movement(net::Time now, net::Time held_for) {
+  moved_at_ = now;
+  held_for_ = held_for;
+}
+
+bool BlockClock::has_stalled(net::Time now) const { return now - moved_at_ + held_for_ >= kHang; }
 
 void BlockClock::end_run(net::Time now) {
   if (!told_to_end_at_) told_to_end_at_ = now;
@@ -78,7 +91,7 @@ void BlockClock::review_schedule(uint32_t ranks, net::Time now) {
   progress_ = no_progress({0, ranks});
   most_complete_ = flush_through_ = held_up_end_ = 0;
   sightings_.clear();
-  moved_at_ = now;
+  restart_patience(now);
 }
 
 void BlockClock::widen_to(uint64_t steps) {
@@ -106,7 +119,7 @@ uint64_t BlockClock::full_block_steps() const {
 }
 
 bool BlockClock::has_time_for_moves(net::Time now) const {
-  return progress_.recorded() <= settled_ + full_block_steps() / 2 || now - moved_at_ >= kHang;
+  return progress_.recorded() <= settled_ + full_block_steps() / 2 || has_stalled(now);
 }
 
 std::optional<BlockOrder> BlockClock::due_block(net::Time now) const {
@@ -124,7 +137,7 @@ std::optional<BlockOrder> BlockClock::due_block(net::Time now) const {
   // After an outage every step is old, and waiting for the backlog makes whole blocks of it.
   const bool catching_up = progress_.recorded() >= full_end && now - moved_at_ < kStall;
   const bool is_old = seen_before(now, settings_.block_seconds) > settled_ && !catching_up;
-  const bool may_hang = progress_.may_drop() && now - moved_at_ >= kHang;
+  const bool may_hang = progress_.may_drop() && has_stalled(now);
   // The outage closed a block early, and the rest of its steps should not wait for a whole new one.
   const bool was_held_up = held_up_end_ > settled_ && end >= held_up_end_;
   const bool may_be_short = (is_old || may_hang || was_held_up) && end >= least_end;

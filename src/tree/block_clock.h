@@ -21,7 +21,7 @@ class BlockClock {
 
   void observe(const wire::Progress& progress, net::Time now);
   // Nodes have moved or this process was paused, so rows may be late through no fault of their own.
-  void restart_patience(net::Time now) { moved_at_ = now; }
+  void restart_patience(net::Time now) { note_movement(now, {}); }
   void flush_through(uint64_t step) { flush_through_ = std::max(flush_through_, step); }
   void end_run(net::Time now);
   // Every step below is saved or marked as a gap.
@@ -53,6 +53,8 @@ class BlockClock {
     net::Time at;
   };
 
+  void note_movement(net::Time now, net::Time held_for);
+  bool has_stalled(net::Time now) const;
   // The most that a block can have.
   uint64_t most_block_steps() const;
   // The end of the steps that had been seen so many seconds ago.
@@ -73,7 +75,8 @@ class BlockClock {
   uint64_t settled_ = 0;
   uint64_t most_complete_ = 0;
   net::Time moved_at_;
-  net::Time active_at_;  // When a running rank was last in touch, or none had ended.
+  net::Time held_for_{};  // How long the rows that came then had waited in their rings.
+  net::Time active_at_;   // When a running rank was last in touch, or none had ended.
   std::deque<Sighting> sightings_;
   uint64_t flush_through_ = 0;
   bool in_outage_ = false;    // A silent agent has held everything up for as long as a hang would.

@@ -49,6 +49,15 @@ TEST_F(BlockClockTest, SavesWhatASilentAgentHeldUpAsSoonAsItHasArrived) {
   EXPECT_FALSE(clock_.due_block(15s));
 }
 
+TEST_F(BlockClockTest, CountsAHangFromTheLastStepAndNotFromWhenItWasSent) {
+  wire::Progress held = running(20, 20);
+  held.mutable_pace()->set_stepped_ns(1s / 1ns);
+  held.mutable_pace()->set_sent_ns(2s / 1ns);
+  clock_.observe(held, 2s);
+  EXPECT_FALSE(clock_.due_block(6900ms));
+  EXPECT_TRUE(clock_.due_block(7s));
+}
+
 TEST_F(BlockClockTest, SavesWhatIsWholeSoonAfterAHang) {
   clock_.observe(running(20, 21), 1s);
   EXPECT_FALSE(clock_.due_block(3s));
