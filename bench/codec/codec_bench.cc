@@ -14,7 +14,7 @@ namespace {
 struct Options {
   std::string path;
   importer::ReplayOptions replay;
-  uint32_t tile_ranks = Tiling{}.tile_ranks;
+  uint32_t tile_ranks = 0;  // As in a run.
   uint32_t block_steps = kBlockSteps;
   ErrorBounds bounds;
   std::optional<codec::Mode> mode;
@@ -62,7 +62,7 @@ Tallies run_ours(const Block& block, std::optional<codec::Mode> mode, Ours& ours
 void run(const Options& options) {
   const auto source = importer::open_timings(options.path, options.replay);
   Block block;
-  block.shape.tiling = {source->ranks(), options.tile_ranks};
+  block.shape.tiling = choose_tiling(source->ranks(), options.tile_ranks, 0);
   block.shape.bounds = options.bounds;
   Ours ours;
   Score zfp;

@@ -78,27 +78,32 @@ void RunFlags::add_to(CLI::App& app) {
       "Save a shorter block after this long [120]");
   add("--deadline-seconds", settings.deadline_seconds, "N", whole_number(1, kYearSeconds),
       "Give up on missing rows after this long [900]");
-  add("--tile-ranks", settings.tile_ranks, "N", whole_number(1, 8192), "Ranks in a tile [1024]");
-  add("--fan-in", settings.fan_in, "N", whole_number(2, 4096), "Children of an inner node [16]");
+  add("--tile-ranks", settings.tile_ranks, "N", whole_number(1, 8192),
+      "Ranks in a tile [1024, or 2048 from 32768 ranks up]");
+  add("--fan-in", settings.fan_in, "N", whole_number(2, 4096),
+      "Children of an inner node [16, or 8 with those larger tiles]");
   // `replay` passes these to its aggregators.
   app.add_flag("--no-clock", settings.no_clock)->group("");
   app.add_flag("--no-hosts", settings.no_hosts)->group("");
 }
 
 std::vector<std::string> RunFlags::as_arguments() const {
-  return {fmt::format("--budget={}", settings.budget_bytes),
-          settings.expected_steps != 0
-              ? fmt::format("--expected-steps={}", settings.expected_steps)
-              : fmt::format("--expected-seconds={}", settings.expected_seconds),
-          fmt::format("--window-error={:.6f}", settings.window_error_ppm / 1e6),
-          fmt::format("--region-error={:.6f}", settings.region_error_ppm / 1e6),
-          fmt::format("--block-steps={}", settings.block_steps),
-          fmt::format("--block-seconds={}", settings.block_seconds),
-          fmt::format("--deadline-seconds={}", settings.deadline_seconds),
-          fmt::format("--no-clock={}", settings.no_clock),
-          fmt::format("--no-hosts={}", settings.no_hosts),
-          fmt::format("--tile-ranks={}", settings.tile_ranks),
-          fmt::format("--fan-in={}", settings.fan_in)};
+  std::vector<std::string> words{
+      fmt::format("--budget={}", settings.budget_bytes),
+      settings.expected_steps != 0
+          ? fmt::format("--expected-steps={}", settings.expected_steps)
+          : fmt::format("--expected-seconds={}", settings.expected_seconds),
+      fmt::format("--window-error={:.6f}", settings.window_error_ppm / 1e6),
+      fmt::format("--region-error={:.6f}", settings.region_error_ppm / 1e6),
+      fmt::format("--block-steps={}", settings.block_steps),
+      fmt::format("--block-seconds={}", settings.block_seconds),
+      fmt::format("--deadline-seconds={}", settings.deadline_seconds),
+      fmt::format("--no-clock={}", settings.no_clock),
+      fmt::format("--no-hosts={}", settings.no_hosts)};
+  if (settings.tile_ranks != 0)
+    words.push_back(fmt::format("--tile-ranks={}", settings.tile_ranks));
+  if (settings.fan_in != 0) words.push_back(fmt::format("--fan-in={}", settings.fan_in));
+  return words;
 }
 
 }  // namespace laggard::cli

@@ -66,7 +66,7 @@ Arguments read_settings(const fs::path& host) {
 uint32_t aggregators_for_rings(const fs::path& host) {
   const auto rings = watch_ring_folder(host)->find_new();
   const uint32_t ranks = rings.empty() ? 0 : rings.front()->status().ranks;
-  return aggregators_for(ranks / tree::RunSettings{}.tile_ranks + 1);
+  return aggregators_for(Tiling{ranks + 1}.tiles());
 }
 
 }  // namespace

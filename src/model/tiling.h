@@ -26,6 +26,8 @@ struct Tiling {
 
   bool valid() const;
   uint32_t tiles() const { return nodes_at(0); }
+  // As a measure of work and memory, a larger tile counts as several of the usual size.
+  uint32_t weighted_tiles() const;
   uint32_t tile_of(uint32_t rank) const { return rank / tile_ranks; }
   uint32_t nodes_at(uint32_t level) const;
   // The only node of its level, which is at least 1.
@@ -37,5 +39,8 @@ struct Tiling {
 
   bool operator==(const Tiling&) const = default;
 };
+
+// A run's tiling, with the user's choices where they are not zero.
+Tiling choose_tiling(uint32_t ranks, uint32_t tile_ranks, uint32_t fan_in);
 
 }  // namespace laggard

@@ -108,7 +108,8 @@ void BlockClock::widen_to(uint64_t steps) {
 // A ring must be able to hold one block while the next is recorded.
 uint64_t BlockClock::most_block_steps() const {
   const uint64_t half_ring = progress_.ring_rows() == 0 ? kBlockSteps : progress_.ring_rows() / 2;
-  const uint64_t fits_a_leaf = kMostRowsInATile / 2 / std::min(ranks_, settings_.tile_ranks);
+  const uint64_t fits_a_leaf =
+      kMostRowsInATile / 2 / std::min(ranks_, settings_.tiling(ranks_).tile_ranks);
   return std::clamp<uint64_t>(half_ring, 1,
                               std::clamp<uint64_t>(fits_a_leaf, kBlockSteps, kMaxWideBlockSteps));
 }

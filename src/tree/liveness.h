@@ -9,7 +9,7 @@
 
 namespace laggard::tree {
 
-// The most that an aggregator takes on when others fail.
+// The most that an aggregator takes on when others fail, in weighted tiles.
 inline constexpr uint32_t kTilesInAGigabyte = 32;
 
 class Liveness {

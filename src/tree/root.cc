@@ -90,8 +90,9 @@ void Root::update_owners(bool just_settled) {
   liveness_.set_timeout(timeout_.at(io_.now()));
   const bool good_moment = !job_ && (just_settled || clock_.has_time_for_moves(io_.now()));
   const Tiling tiling = header_ ? format::tiling_of(*header_) : Tiling{};
-  const std::vector<uint32_t> absent = liveness_.review(
-      {plan_.absent().begin(), plan_.absent().end()}, tiling.tiles(), good_moment, io_.now());
+  const std::vector<uint32_t> absent =
+      liveness_.review({plan_.absent().begin(), plan_.absent().end()}, tiling.weighted_tiles(),
+                       good_moment, io_.now());
   if (std::ranges::equal(absent, plan_.absent()) && tiling.ranks == plan_.ranks()) return;
   if (!std::ranges::equal(absent, plan_.absent()))
     spdlog::info("absent aggregators: [{}]", fmt::join(absent, ", "));
@@ -236,11 +237,9 @@ void Root::append_header() {
   format::Header& header = *manifest.mutable_header();
   header.set_run(run_);
   header.set_ranks(ranks_heard_);
-  header.set_tile_ranks(settings_.tile_ranks);
-  header.set_fan_in(settings_.fan_in);
-  while (ranks_heard_ != 0 && !format::tiling_of(header).valid()) {  // Too many tiles.
-    header.set_tile_ranks(2 * header.tile_ranks());
-  }
+  const Tiling tiling = settings_.tiling(ranks_heard_);
+  header.set_tile_ranks(tiling.tile_ranks);
+  header.set_fan_in(tiling.fan_in);
   header.set_no_clock(settings_.no_clock);
   header.set_no_hosts(settings_.no_hosts);
   header.set_budget_bytes(settings_.budget_bytes);

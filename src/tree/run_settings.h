@@ -14,8 +14,8 @@ struct RunSettings {
   uint64_t expected_seconds = 0;  // If that is zero too, there is no plan.
   uint32_t window_error_ppm = ErrorBounds{}.window_ppm;
   uint32_t region_error_ppm = *ErrorBounds{}.region_ppm;
-  uint32_t tile_ranks = Tiling{}.tile_ranks;
-  uint32_t fan_in = Tiling{}.fan_in;
+  uint32_t tile_ranks = 0;  // If zero, this and the next follow from the number of ranks.
+  uint32_t fan_in = 0;
   // For values that were measured elsewhere: nothing says when, or where.
   bool no_clock = false;
   bool no_hosts = false;
@@ -23,6 +23,8 @@ struct RunSettings {
   uint32_t block_steps = 64;
   uint64_t block_seconds = 120;     // A block closes after this long, however few steps it has.
   uint64_t deadline_seconds = 900;  // Rows that are this much later than others' become a gap.
+
+  Tiling tiling(uint32_t ranks) const { return choose_tiling(ranks, tile_ranks, fan_in); }
 };
 
 // Throws Error if the budget could not hold even one window of so many ranks.

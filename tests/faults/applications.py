@@ -93,7 +93,7 @@ class SmallRun(Run):
 
 
 class FullRun(Run):
-    """32 tiles under two inner nodes, on 32 hosts, at one step a second."""
+    """16 tiles under two inner nodes, on 32 hosts, at one step a second."""
 
     RANKS = 32768
     HOSTS = 32

@@ -28,6 +28,10 @@ class EpochWaitFit {
   WindowSet doubtful_lanes(uint32_t rank, const Strip& predicted) const;
   int64_t best_offset(uint32_t rank, const Strip& predicted, bool open) const;
 
+  Strip shares_{};  // Of each lane in a mean over the live ones.
+  Strip ceilings_ns_{};
+  Strip near_ns_{};  // An error below this needs no correction, however floats round.
+
   const EpochWait& wait_;
   Lines& values_;                     // A strip for each rank.
   std::vector<CorrectionFit> lines_;  // By lane.
@@ -38,9 +42,6 @@ class EpochWaitFit {
   float step_bits_ = 0;         // The price of a squared step of error in an offset.
   float correction_bits_ = 0;
   std::array<size_t, 3> samples_{};  // Live lanes.
-  Strip shares_{};                   // Of each lane in a mean over the live ones.
-  Strip ceilings_ns_{};
-  Strip near_ns_{};  // An error below this needs no correction, however floats round.
   // Of the rank in hand.
   int64_t offset_ = 0;
   WindowSet doubtful_ = 0;  // Without the offset.

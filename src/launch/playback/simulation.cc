@@ -109,11 +109,12 @@ class Simulation {
   }
 
   uint32_t aggregator_count() const {
-    const uint32_t tiles = (source_.ranks() - 1) / options_.tile_ranks + 1;
+    const Tiling tiling = choose_tiling(source_.ranks(), options_.tile_ranks, 0);
+    const uint32_t tiles = tiling.tiles();
     // A second one would only stand by, and a rank that waits for room loses nothing in a restart.
     if (tiles == 1 && patient()) return 1;
     const uint32_t for_speed = std::min(tiles, patient() ? usable_cores() / 2 : 3);
-    return std::max(aggregators_for(tiles), for_speed);
+    return std::max(aggregators_for(tiling.weighted_tiles()), for_speed);
   }
 
   Arguments aggregator_flags() const {

@@ -227,7 +227,8 @@ void Coordinator::assign(uint32_t number) {
     assignment.add_aggregators()->set_address(address);
   }
   if (options_.aggregators.empty()) {
-    const uint32_t tiles = (launch.set.ranks() - 1) / options_.tile_ranks + 1;
+    const uint32_t tiles =
+        choose_tiling(launch.set.ranks(), options_.tile_ranks, 0).weighted_tiles();
     for (const std::string& host :
          place_aggregators(allocation, tiles, options_.aggregator_count)) {
       *assignment.add_aggregators() = take_offer(host);

@@ -31,10 +31,10 @@ struct Clocks {
   size_t length() const { return strip_length(windows.size()); }
   uint32_t outsider_of(uint32_t rank) const { return ranks.size() + rank; }
 
+  Strip gains{};                // How much work each window has had so far, against the usual one.
   std::vector<size_t> windows;  // By lane.
   std::vector<Rank> ranks;
   Delays delays;
-  Strip gains{};      // How much work each window has had so far, against the usual one.
   float mean_ns = 0;  // Of the usual arrivals.
   // A strip for each rank.
   Lines arrivals, ends, outsider_starts, outsider_arrivals;
@@ -42,7 +42,7 @@ struct Clocks {
  private:
   void start_outsiders(const Partners& partners, Later later);
 
-  Strip mean_work_ns_{};
+  std::array<float, kMaxStrip> mean_work_ns_{};
   Lines usual_;  // One line: the usual work, and then the usual arrivals.
 };
 
