@@ -17,8 +17,8 @@ constexpr float kLargestNoise = 8;
 constexpr float kSink = 0.7F;
 // The step is the larger of a share of the room that the noise's peaks leave within the bound, and
 // a multiple of the mean's uncertainty, which a quantiser's own variance keeps above zero.
-constexpr float kPeakDeviations = 2.5F;
-constexpr float kStepOfRoom = 0.8F;
+constexpr float kPeakDeviations = 2.3F;
+constexpr float kStepOfRoom = 1.25F;
 constexpr float kStepOfUncertainty = 1.6F;
 constexpr float kQuantiserVariance = 0.31F;
 constexpr float kStepRounding = 0.6F;
