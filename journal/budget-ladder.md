@@ -95,6 +95,10 @@ With a plan in seconds, the default of 12 hours allows 21 kB a second. By arithm
 trial with millisecond steps would be widened while 99.98% of its gigabyte went unused. Such a plan
 therefore starts 5% of the way along. A plan in steps is the user's own word, and gets no head start.
 
+A plan in steps once could not borrow from later at all. Stopping one node closes a block of a few steps, which has earned less than any
+record takes, so it became a gap with 90% of the budget unspent. Spending the whole allowance made that usual, and a fault check found it.
+Any block that cannot wait now borrows for its least detail.
+
 ## No plan at all
 
 That head start was not enough. 16 ranks with 40 regions and 1,000 steps a second lost 27,456 of

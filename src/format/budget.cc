@@ -46,10 +46,9 @@ BlockRoom room_for(const Header& header, const Ledger& ledger, bool is_last_bloc
   room.paced_bytes = std::min(room.cap_bytes, left_of(paced, ledger.bytes_before()));
   // Pacing saves room for later, which is no reason to start or to end with a gap.
   const bool unpaced = is_last_block || !ledger.placement_saved();
-  // A run whose steps are not known may end at any time, so it borrows from later before it has
-  // one.
-  const uint64_t borrowed =
-      header.expected_steps() == 0 ? left_of(header.budget_bytes(), paced) / 2 : 0;
+  // Nor is it a reason for one later. A block that a stopping node cuts short may have earned less
+  // than any record takes, so it borrows, and the next blocks pay that back.
+  const uint64_t borrowed = left_of(header.budget_bytes(), paced) / 2;
   room.last_resort_bytes =
       unpaced ? room.cap_bytes
               : std::min(room.cap_bytes, left_of(paced + borrowed, ledger.bytes_before()));

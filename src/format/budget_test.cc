@@ -55,15 +55,16 @@ TEST(Budget, NoBlockReachesIntoTheReserve) {
   EXPECT_EQ(room.last_resort_bytes, 10);
 }
 
-TEST(Budget, OnlyARunOfUnknownStepsBorrowsFromLaterToAvoidAGap) {
+TEST(Budget, ABlockBorrowsFromLaterOnlyToAvoidAGap) {
   Ledger ledger;
   ledger.set_placement_saved(true);
   ledger.set_next_step(300);
   ledger.set_bytes_before(300'000'000);
-  EXPECT_EQ(room_for(header_of_plan(1000), ledger, false).last_resort_bytes, 0);
-  const BlockRoom room = room_for(header_of_plan(0), ledger, false);
-  EXPECT_EQ(room.paced_bytes, 0);
-  EXPECT_NEAR(room.last_resort_bytes, 335e6, 1);
+  for (const uint64_t expected_steps : {0, 1000}) {
+    const BlockRoom room = room_for(header_of_plan(expected_steps), ledger, false);
+    EXPECT_EQ(room.paced_bytes, 0);
+    EXPECT_NEAR(room.last_resort_bytes, 335e6, 1);
+  }
 }
 
 }  // namespace

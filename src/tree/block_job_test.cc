@@ -203,6 +203,17 @@ TEST(BlockJob, KeepsTheWorstInterferenceAndSaysThatThereWasMore) {
   EXPECT_EQ(trace.block(0).interference.front(), (Interference{{{19, 1}}, {57, 1}, 29 * kMs, 0}));
 }
 
+TEST(BlockJob, SavesBlocksThatAreCutShortOfWhatARecordTakes) {
+  constexpr uint64_t kPlannedSteps = 10'000;
+  FakeProcess process = steady({{{"a"}, 0}, {{"b"}, 0}, {{"c"}, 0}});
+  process.ns = [](uint64_t step, size_t place) { return kMs + (step * 7919 + place) % 100'003; };
+  RowsToTrace run(ranks_of(8, process), 20 * kPlannedSteps, kPlannedSteps);
+  for (const uint64_t steps : {64, 3, 1, 2, 64, 1, 64, 64, 64}) run.add_block(steps);
+  const query::Trace trace = run.open();
+  EXPECT_TRUE(std::ranges::all_of(trace.windows(), &query::Window::saved));
+  EXPECT_LE(trace.stored_bytes(), 18 * trace.steps());  // It has paid back what it borrowed.
+}
+
 TEST(BlockJob, WidensPastABlockBeforeAnyGap) {
   constexpr uint64_t kSteps = 20'000;
   FakeProcess process = steady({{{"a"}, 0}, {{"b"}, 0}, {{"c"}, 0}});
