@@ -19,6 +19,7 @@ struct Link {
   uint32_t first_epoch = 0;
   uint32_t end_epoch = 0;
 
+  // NOLINTNEXTLINE(modernize-use-nullptr): a clang 14 bug.
   auto operator<=>(const Link&) const = default;
 };
 

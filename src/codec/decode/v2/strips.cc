@@ -12,13 +12,13 @@ template <typename From, typename To>
 void transpose_square(From from, To to) {
   Four rows[kSide];
   for (size_t i = 0; i < kSide; ++i) std::memcpy(&rows[i], from(i), sizeof(Four));
-  const Four a = __builtin_shufflevector(rows[0], rows[1], 0, 4, 1, 5);
-  const Four b = __builtin_shufflevector(rows[2], rows[3], 0, 4, 1, 5);
-  const Four c = __builtin_shufflevector(rows[0], rows[1], 2, 6, 3, 7);
-  const Four d = __builtin_shufflevector(rows[2], rows[3], 2, 6, 3, 7);
-  const Four columns[kSide] = {
-      __builtin_shufflevector(a, b, 0, 1, 4, 5), __builtin_shufflevector(a, b, 2, 3, 6, 7),
-      __builtin_shufflevector(c, d, 0, 1, 4, 5), __builtin_shufflevector(c, d, 2, 3, 6, 7)};
+  const auto low = [](Four a, Four b) { return Four{a[0], b[0], a[1], b[1]}; };
+  const auto high = [](Four a, Four b) { return Four{a[2], b[2], a[3], b[3]}; };
+  const Four a = low(rows[0], rows[2]);
+  const Four b = low(rows[1], rows[3]);
+  const Four c = high(rows[0], rows[2]);
+  const Four d = high(rows[1], rows[3]);
+  const Four columns[kSide] = {low(a, b), high(a, b), low(c, d), high(c, d)};
   for (size_t j = 0; j < kSide; ++j) std::memcpy(to(j), &columns[j], sizeof(Four));
 }
 

@@ -175,6 +175,9 @@ class EpochWaitCoder {
     }
   }
 
+  Strip reach_ns_{};  // Half a stride.
+  Strip shifts_ns_{};
+  Strip predicted_{}, surprises_{};  // Of the rank in hand.
   const Pass& pass_;
   PhaseModel& model_;
   Coders& coders_;
@@ -191,12 +194,8 @@ class EpochWaitCoder {
   const float unit_ns_;
   const Later later_;
   float step_ns_ = 0;
-  Strip reach_ns_{};  // Half a stride.
-  Strip shifts_ns_{};
   std::array<int, kBlockSteps> lane_levels_{};  // Of the squared reach.
-  // Of the rank in hand.
-  Strip predicted_{}, surprises_{};
-  Corrections corrections_{};
+  Corrections corrections_{};                   // Of the rank in hand.
 };
 
 std::vector<PhaseModel> code_models(const Pass& pass, std::span<const Phase> phases,
