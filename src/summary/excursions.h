@@ -72,8 +72,8 @@ class ExcursionFinder {
   // Up to this length an excursion is brief. New load lasts longer.
   static constexpr int kBriefPoints = 4;
 
-  // A lone excursion is this much higher than its rank ever is otherwise (1.4 times).
-  static constexpr int kLoneHeight = 249;
+  // A lone excursion is this much higher than its rank ever is otherwise (1.47 times).
+  static constexpr int kLoneHeight = 284;
 
   static bool is_severe(const Stretch& stretch) { return stretch.height() >= kSevereHeight; }
 

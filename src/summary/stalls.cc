@@ -28,8 +28,6 @@ constexpr int64_t kUsualPerError = 4;
 // With those of up to so many steps, a block holds this many times its limit.
 constexpr size_t kLongestLone = 3;
 constexpr uint32_t kRoomWithLone = 5;
-// A reader finds a stall that keeps this ratio to its usual time whatever the errors are.
-constexpr int64_t kProvenRatio = 3;
 // Ranks that start to stall in one step and region are a crowd. Each crowd keeps this many
 // stalls before any keeps more.
 constexpr size_t kCrowdShare = 16;
@@ -99,11 +97,12 @@ class Visibility {
     return errors && std::max(errors->own_ns, errors->beside_ns) <= stall.usual_ns / kUsualPerError;
   }
 
-  // At least that there was one.
+  // At least that it was severe, whatever the errors are.
   bool proves(const Stall& stall) const {
     const std::optional<Errors> errors = errors_of(stall);
-    return shows(stall) || (errors && (stall.ns - errors->own_ns) / kProvenRatio >=
-                                          stall.usual_ns + errors->beside_ns);
+    return shows(stall) ||
+           (errors && static_cast<double>(stall.ns - errors->own_ns) >=
+                          kSevereRatio * (static_cast<double>(stall.usual_ns) + errors->beside_ns));
   }
 
  private:
