@@ -23,15 +23,16 @@ that 77% of the time was spent in MPI.
 | Question | Options | Choice and reason |
 |---|---|---|
 | What to decode of a 12-hour run | Each rank's level in every block; or whole steps of a few blocks | Whole steps. Levels at a tenth of the cost would still be 5.6 G values, over the 2 s by themselves, and a price needs single steps' noise: the slowest of 32,768 is four deviations over the mean. The exact tallies choose 57 steps in 7 blocks, and say which stands for each other step. We did not build the first |
-| Taking a cause out | Subtract what was measured in each step; or scale by one factor | One factor, with a cap. Measured amounts swallowed whatever another cause added to the same ranks. Ticks of the clock still use measured amounts, since a tick's work depends on the waiting in it |
+| Taking a cause out | Subtract what was measured in each step; or scale by one factor | One factor, with a cap, once [all are fitted](fitting-causes.md). Measured amounts swallowed whatever another cause added to the same ranks. Ticks of the clock still use measured amounts, since a tick's work depends on the waiting in it |
 | The saving | The excess vanishes; or it is dealt out | Both are given. On `eddy.c` the first predicted 1.01 s and the second 0.76 s, for a true 0.73 s, so where the peers are nearly idle only the second is |
 | Phases | Fit the steps' lengths; or match regions to waits | Both. Steady steps fit many partitions alike, and the match fails where one wait region ends several phases |
-| A step inside a widened window | Share in proportion to the sums; or give each rank's distance from the mean to the steps whose ranks lay furthest apart | The second, so that a periodic set of over ten ranks stays in its own step. We did not measure the first here |
+| A step inside a widened window | Share in proportion to the sums; or give each rank's distance from the mean to the steps whose ranks lay furthest apart | The second, so that a periodic set of over ten ranks stays in its own step. With windows of four steps it named and priced 95.7% of 510 causes, and the first, which exports use, 94.1%. So both remain |
 
 ## Evidence
 
 `bench/causes` plants up to three causes over phases, groups and noise, and knows what removing each
-saves. We tuned on seeds 1-500. These are 500 runs from seed 100,000:
+saves. These are 500 runs from seed 100,000 with the first search, which took each cause out for good.
+[fitting-causes.md](fitting-causes.md) has the search that replaced it.
 
 | Noise, windows | Causes worth 3% | Named | Also priced within 20% | Runs without a cause that got blame |
 |---|---|---|---|---|
@@ -52,7 +53,7 @@ generator, written apart from ours and with waits for neighbours, gave 126 of 12
 `bench/predictions.py` makes three real fixes. In six runs on an idle machine the prediction was off
 by -2 to +8% for `eddy.c`, and by -13 to +5% for a core shared with a busy loop. For LAMMPS's
 `fix balance` it was off by -13 to +8% in five, and by -54% in one, whose first finding was a drift of
-rank 0 alone. We have not reproduced that one. Two others called the overload periodic, so a short
+rank 0 alone. A later trace split the same way, into ranks 0 and 1; such halves are now one finding. Two others called the overload periodic, so a short
 period in ticks now counts as always; that change has not been measured on the idle machine.
 
 ## Wrong turns

@@ -26,9 +26,24 @@ Of 300 threefold stalls planted in each measured set, at twice the rank's ten ne
 | With no cap on stored stalls | 291 | 296 | 291 | 300 | 299 |
 | Bytes a step with the cap, and without | 2,804 / 5,449 | 1,791 / 1,929 | 2,287 / 10,457 | 828 / 838 | 223 / 223 |
 
-The aim was 99%, and the three large sets miss it. They hold hundreds of real spikes a step, many of
+The aim was 99%, and the three large sets missed it. They hold hundreds of real spikes a step, many of
 10 to 1,000 times, and a threefold stall lies inside the error bound that those set. We kept the cap,
 because without it two of the traces grow 1.9 and 4.6 times.
+
+## Lone stalls
+
+A stall that is 1.5 times its rank's largest other value stands out from that rank's own noise, yet
+only 167 of 300 were listed on the kernels, 274 on amrex357 and 287 on mitgcm357. Three limits each
+lost them, so lifting any one alone bought nearly nothing:
+
+| Limit | Change |
+|---|---|
+| Only the largest jumps are examined, and only those beyond their step's scatter | One more vector pass keeps each rank's two highest levels. A top that towers over the second is examined whatever its size |
+| The room went to long spells, and to giant spikes that decoding shows anyway | Lone stalls of up to three steps have room of their own, unless the error bounds prove them |
+| "Lone" was first judged by the stalls that had been found | Most of a spiky rank's others are never examined. It is now judged by the values |
+
+That lists 96 to 99% on those three, for 2 to 3% more bytes on the two spikiest. Asking a lone stall
+to be 1.4 rather than 1.47 times the rest listed about three more of 300, and put the kernels over 3%.
 
 ## What we got wrong
 

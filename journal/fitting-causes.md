@@ -1,0 +1,90 @@
+# Fitting causes together
+
+## The problem
+
+The [first search](diagnosis.md) fitted the largest cause, scaled it out of the values for good, and
+went on. Reading its wrong answers on 3,600 generated runs showed two kinds:
+
+- **A first fit kept what was another's.** It took a second cause's ranks, steps or regions, and the
+  rest came back as a false third. Rules that joined such pieces afterwards filled a page.
+- **Noise was one deviation and one correlation.** The measured LAMMPS and p4est timings switch between
+  a quick and a slow state for tens of steps. One in seven and one in five runs without a cause got blame,
+  while wide, weak sets were missed, because each rank had to stand out alone.
+
+## The design
+
+1. **Terms, and values that never change.** A term is ranks x a course in time x a rise in each region.
+   A residual divides by the model as it reads, so any number of models can be tried at once.
+2. **Noise at every scale.** A rank's series goes through Haar wavelets, and each scale has its own
+   deviation. That one table gives the best weights for a course, their error, and the likelihood of
+   any residual. Under lingering noise it trusts a spell's edges more than its middle.
+3. **Passing causes first.** Their weights sum to zero, so a lasting cause cannot leak into them.
+4. **Rivals are fitted again,** in up to seven orders, and the likeliest model stays, counting what it
+   costs to name. That also decides whether overlapping causes add or multiply.
+5. **A verdict at the end,** with the other doubtful terms counted as noise.
+
+## Evidence
+
+Both searches on the same 500 runs from seed 300,000, which neither was tuned on. Each pair is named,
+and also priced within 20%.
+
+| Noise | First search | This one | Runs blamed without a cause |
+|---|---|---|---|
+| Made up | 93.9%, 91.3% | 96.5%, 95.9% | 1 to 0 of 125 |
+| The same, windows of four steps | 93.0%, 89.1% | 95.9%, 94.5% | 1 to 0 of 125 |
+| MITgcm | 88.8%, 83.3% | 94.0%, 89.3% | 1 to 1 of 139 |
+| AMReX | 87.2%, 82.1% | 92.8%, 89.1% | 1 to 0 of 139 |
+| LAMMPS | 86.0%, 80.9% | 94.5%, 90.7% | 19 to 2 of 139 |
+| The p4est solver | 84.3%, 79.9% | 89.9%, 84.2% | 30 to 5 of 139 |
+
+In six of the eight runs that still get blame, giving the named ranks a peer's noise saves 3% or more:
+the timings do hold, say, one rank that climbs to 85% over its peers for 60 steps. The other two are a
+slow group worth 2.1%, and a slowdown of a run of four ranks, which that check cannot judge.
+
+Seeds 1-400, on which we tuned, gave 98.6% with made-up noise, and the next fresh seeds 94.8%. So we
+tuned on those too, and kept a third set for the table. Most of what is left cannot be told from the
+values: two causes of one size in one region, and weak causes among four to sixteen noisy ranks.
+
+The price is time on small traces: making and reporting one such run takes three times the
+processor time that it did. We also read both reports on 100 traces of real programs in ticks, some with a stopped
+rank or a busy loop. The new one has fewer scraps, and names the same large causes.
+
+## Wrong turns
+
+- **The first version blamed as much as the old one.** A fifth of all ranks are always in their slow
+  state, and as a list they were significant by hundreds. Jumps look like outliers at short scales, so a
+  median ignored them. Counting them, and taking the ranks that *dipped* in the same steps as the measure
+  of chance, cut LAMMPS's false findings from 84 in 600 runs to 8 in 400.
+- Dropping ranks that follow a course badly parts two causes with nearly the same dates. It also split
+  every set whose members differ in noise, until it was held against the noisiest peers.
+- Judged by medians, ticks gave a region 150 times its usual time. There we use means, compare models on
+  the sum of all regions, and measure what is taken out of each tick.
+- A five-second stop put a hole in every lasting cause, and made the stopped rank a group of its own.
+  Ticks in which all stand still are now set aside.
+- We blamed wrong phases on noise hidden by the codec. The waits did show them: a greedy match stuck, and
+  the steps' lengths overruled right matches by swallowing the communication. The best match in the
+  regions' own order, and more needed to overrule it, gave 432 of 432 right with one group, from about 93%.
+
+## Real load has no sets
+
+| Trace | Was | Change |
+|---|---|---|
+| A task runtime, 8 ranks, three of them idle | Two ranks below the mean were blamed | Where work can only be dealt out, lasting causes are one finding, which names those with more than an even share |
+| The same, 32 ranks, graded load | Six findings | If what is left still differs by a fifth of the run, smaller lasting causes are slices of it. Three findings |
+| Its first eleven steps | Three findings for step 0 | One slow first step, and two true stalls |
+| The p4est solver | Seven findings | Two. Stalls in a third of all steps are the peaks of moving load |
+
+## Time and memory
+
+Most of the report's time on twelve hours was not the fit. It followed the stragglers' leads through 500
+million values, whose freed levels then stayed in the heap beside the sample. On a million steps it
+read each summary twice. The report now lists only stored stalls there, and keeps each step's loads in
+single precision. Terms that lie far below the slowest ranks and would save nothing are not fitted,
+which took the fit on twelve hours from 3.5 processor seconds to 0.3.
+
+| | Processor seconds | Peak memory |
+|---|---|---|
+| Twelve hours of 32,768 ranks | 7.0 to 9.6 before, 5.1 to 6.1 after | 960 MB before, 630 after |
+| A million steps of 4 ranks and 40 regions | 36 before, 13 after | 1,750 MB before, 870 after |
+
+These were taken on a busy machine. What is left of the second is decoding the lists once.
