@@ -71,7 +71,8 @@ turn. With a turn of 0.1 ms while it samples, the four ranks had 0.39 to 0.45 s 
 We expected a few microseconds a sample, and began with 150 a second. On an otherwise idle virtual
 machine LAMMPS's loop of 8.6 s then took 1.8% longer (medians of seven runs in turn, 8.57 and 8.72 s).
 A loop that only reads the clock lost about 2% to interruptions: over 100 µs a sample, which we put
-down to the virtual timer. So the rate is 46 a second, for twenty seconds.
+down to the virtual timer. So the rate is 46 a second, for twenty seconds. Timed one by one, a sample
+later took only 21 µs: see [the disturbance](disturbance.md).
 
 ## On real programs
 
@@ -128,3 +129,12 @@ The runs showed two faults, now mended. The agent watched no process until the t
 slow stores the report said "No core was taken away" of a rank that had lost one. And a cheap lost core
 could fall below the findings that are printed. One remains: in Quantum ESPRESSO a lost core was priced
 at 48 ms, and 841 ms in the same seconds were called stalls.
+
+**On eight cores of their own.** Every rank had a core, the tracer ran elsewhere, and the victim went round the ranks.
+The same nine programs, with mpi4py on Open MPI 4, gave 90 of 90 for the stop and 87 of 90 for the busy loop. The three misses
+are the task farm's napping master, which the scheduler lets in ahead of a busy loop: two reports said nothing of it, and one
+gave it 283 ms over a longer time. Four runs of each fault with PETSc on Open MPI 4 and mpi4py on Open MPI 5 all counted.
+
+GROMACS's groups were first called after their main regions, `nbnxm_kernel_ElecQSTab_VdwLJCombGeom_F_4xm` and
+`gather_f_bsplines`. Going up the parents for as long as no other group's main region lies inside gives `do_force` and
+`gmx_pmeonly`.
