@@ -29,7 +29,8 @@ Symbols::Symbols(Dwfl_Module* module) {
   symbols_.insert(symbols_.end(), weak.begin(), weak.end());
   symbols_.insert(symbols_.end(), local.begin(), local.end());
   std::ranges::stable_sort(symbols_, {}, &Symbol::start);
-  symbols_.erase(std::ranges::unique(symbols_, {}, &Symbol::start).begin(), symbols_.end());
+  const auto same_start = [](const Symbol& a, const Symbol& b) { return a.start == b.start; };
+  symbols_.erase(std::unique(symbols_.begin(), symbols_.end(), same_start), symbols_.end());
 }
 
 const Symbols::Symbol* Symbols::find(uint64_t location) const {
