@@ -265,6 +265,17 @@ def tight_budget(trial):
 
 
 @scenario
+def short_blocks_in_a_tight_budget(trial):
+    """SIGTERM closes blocks of a few steps, which cost more than their share of the budget. They must be no gaps."""
+    run = trial.start_run(budget=SmallRun.MOST_STEPS * 60, block_steps=32)
+    for process in trial.each_of([run.agents[0], run.aggregators[0]], 4):
+        run.wait_until_settled(run.progress()[1])
+        with faults.terminated(trial, process):
+            pass
+        run.wait_until_settled(run.step_now())
+
+
+@scenario
 def budget_overrun(trial):
     """The run is ten times as long as planned, and roots change before and after the budget is spent."""
     planned_steps = 150
