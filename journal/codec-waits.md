@@ -52,6 +52,5 @@ the factors can be coarser too: retuning for that and for the offsets took 7,700
 
 ## Limits
 
-A tile does not see its neighbours' clocks, so its edges cost more; see [codec-blocks](codec-blocks.md).
-With a third dimension 1,024 ranks away, or with one-sided neighbours, no phase fitted, and the
-size was that of the first row's design.
+With a third dimension 1,024 ranks away, or with one-sided neighbours, no phase fitted, and the size was that of
+the first row's design. Version 2 [finds any partners, and replaces the refinements](codec-partners.md).
