@@ -112,7 +112,7 @@ class CoordinatorChild {
     quick_deaths_ = Clock::now() - started_at_ < kQuickDeath ? quick_deaths_ + 1 : 0;
     const bool again = quick_deaths_ < kMostQuickDeaths;
     say("the tracer's coordinator has died; {}",
-        again ? "restarting it" : "the hosts go on without it, but later launches are untraced");
+        again ? "restarting it" : "only launches that are already being traced get a trace");
     if (again) start();
   }
 

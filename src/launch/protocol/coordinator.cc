@@ -219,8 +219,9 @@ void Coordinator::assign(uint32_t number) {
   wire::Assignment& assignment = *assigned.mutable_assignment();
   const std::vector<std::string> store_hosts = place_stores(allocation);
   for (uint32_t store = 0; store < kStores; ++store) {
-    wire::Place& place = *assignment.add_stores() = take_offer(store_hosts[store]);
-    if (assigned.lasting_stores()) place.set_address(options_.stores[store]);
+    const std::string& host = store_hosts[store];
+    *assignment.add_stores() =
+        place_on(host, assigned.lasting_stores() ? options_.stores[store] : take_offer(host));
     assignment.add_replacements();
   }
   for (const net::Address& address : options_.aggregators) {
@@ -231,7 +232,7 @@ void Coordinator::assign(uint32_t number) {
         choose_tiling(launch.set.ranks(), options_.tile_ranks, 0).weighted_tiles();
     for (const std::string& host :
          place_aggregators(allocation, tiles, options_.aggregator_count)) {
-      *assignment.add_aggregators() = take_offer(host);
+      *assignment.add_aggregators() = place_on(host, take_offer(host));
     }
   }
   if (number == 1 && hosts_.size() < launched_) {
@@ -250,16 +251,20 @@ void Coordinator::assign(uint32_t number) {
   welcome_all();
 }
 
-wire::Place Coordinator::take_offer(const std::string& name) {
-  const Host& host = hosts_.at(name);
-  wire::Place place;
-  place.set_supervisor(host.hello.supervisor());
-  place.set_host(name);
-  for (const net::Address& offer : host.hello.offers()) {
-    if (!taken_.insert(offer).second) continue;
-    place.set_address(offer);
-    break;
+// The host replaces an offer only once it finds it in an assignment, so each one taken must be
+// used.
+net::Address Coordinator::take_offer(const std::string& name) {
+  for (const net::Address& offer : hosts_.at(name).hello.offers()) {
+    if (taken_.insert(offer).second) return offer;
   }
+  return {};
+}
+
+wire::Place Coordinator::place_on(const std::string& name, const net::Address& address) const {
+  wire::Place place;
+  place.set_supervisor(hosts_.at(name).hello.supervisor());
+  place.set_host(name);
+  place.set_address(address);
   return place;
 }
 

@@ -89,7 +89,8 @@ class Coordinator final : public net::Node {
   bool is_in_touch(const Host& host) const;
   bool is_traceable(uint32_t number) const;
   void assign(uint32_t number);
-  wire::Place take_offer(const std::string& host);
+  net::Address take_offer(const std::string& name);
+  wire::Place place_on(const std::string& name, const net::Address& address) const;
   void advance();
 
   // In coordinator_launches.cc.
