@@ -31,14 +31,14 @@ We expected the steady part of the waits to dominate. It was the noise. In three
 corrections took 8,400 of 16,400 bytes, and they are mostly one noise paid for three times: a late rank's delay in the
 longest phase. More neighbours also even the run out, which shrinks the window's maximum and with it the tolerance.
 
-| Design, three dimensions, the five waits alone | Bytes |
+| Design, in three dimensions | Bytes of the five waits, scaled from a sample of the tiles |
 |---|---|
 | Through the factors | 13,700 |
 | The first model, forced to take the neighbours within the plane | 14,400 |
 | A filter on the clocks, and an *outsider* for each rank | 10,600 |
 | Outsiders wait for each other, as the ranks do | 10,200 |
 | And pass on what is known of each window | 9,900 |
-| Offsets chosen by counting their corrections, and all tuned | 9,100 |
+| Offsets chosen by counting their corrections, and all tuned | 9,200 |
 
 **A filter instead of arrivals.** The first model spent bits on the clocks of late ranks, and needed a costly search
 for where that paid. But a correction is itself evidence. The decoder now keeps a variance for each rank's unknown delay
@@ -77,12 +77,14 @@ ranks and more get tiles of 2,048, under a fan-in of 8. Tiles of 4,096 would giv
 | Exporting one rank from that trace: user seconds | 0.40 to 0.49 | 0.68 to 0.69 |
 
 Aggregators are still counted by ranks. With four of them a failure's tiles split two, one and one, so one link
-resends a third more. With the default five it resends the same.
+resends a third more. With the default five it resends the same. `full_cut` resumed within 4.1 s. On slow links, kills
+took 3.8 and 4.6 s and a flapping aggregator 6.3 s.
 
 ## Speed
 
 The first version encoded 20% slower than the arrivals. Ranks that need no correction now skip the search for an
-offset, and encoding `tidewater` is level or up to 15% faster. Decoding is 10 to 25% slower, because the reader runs the filter.
+offset. Encoding `tidewater` then took from 4% more to 23% less time in alternating runs on a busy machine. Decoding
+took from 10% less to 55% more, most often about 20% more, because the reader runs the filter.
 
 ## Reshuffles
 

@@ -17,7 +17,7 @@ SIDE = 32
 
 
 def shifted(ranks: int, *shifts: int) -> Partners:
-    return (np.arange(ranks) + np.array(shifts)[:, None]) % ranks
+    return np.array([np.roll(np.arange(ranks), -shift) for shift in shifts])
 
 
 def cube(ranks: int, most_moves: int) -> Partners:
