@@ -302,6 +302,15 @@ def test_a_launcher_that_fails_costs_only_the_trace(laggard, tmp_path):
     assert (tmp_path / "ran").exists()
 
 
+def test_every_launch_of_a_script_is_a_run_on_long_lived_stores(laggard, stores):
+    launches = {"tide": 3, "tide.launch2": 4, "tide.launch3": 5}
+    script = "; ".join(steppers(laggard, steps, 0) for steps in launches.values())
+    laggard("run", "--cluster", stores.file, "--run", "tide", "--", "sh", "-c", script)
+    for name, steps in launches.items():
+        assert len(laggard.json("windows", name, "--cluster", stores.file)) == steps
+        require_steps(laggard, name, RANKS, steps, "--cluster", stores.file)
+
+
 def test_long_lived_stores_keep_the_run(laggard, tmp_path, stores):
     laggard("run", "--cluster", stores.file, "--run", "tide-7", "--", "sh", "-c", steppers(laggard, 9, 0))
     require_steps(laggard, "tide-7", RANKS, 9, "--cluster", stores.file)
