@@ -1,19 +1,97 @@
 # Where a fast run's time goes
 
-**Problem.** The whole 12-hour run (56.6 G values) should go through recorder, tree and stores in
-four minutes on 32 cores. The first attempt, on a machine busy with other work, took 364 s without
-verification: 1,850 processor seconds in aggregators, 1,464 in agents, 548 in the simulated
-processes and 20 in stores. Agents only copy, so their share was the surprise.
+**Problem.** The whole 12-hour run (1.4 G rows of 40 values), verified, should take half of release
+1.0's time on 32 cores. Ring checksums and the census had made it 11% slower instead.
 
-| Change | Evidence | Result |
+Times in seconds come from an idle machine (Zen 3, 32 threads). Nanoseconds are processor time for each
+row, from `perf` on short runs of a Zen 5 that was busy with other work, so they are good to about a
+fifth. Every part takes about 2.3 times as long on the first.
+
+ROLE_TABLE
+
+The profile was flat, and still is: the codec is a quarter, and nothing else is a tenth.
+
+## Rows as columns
+
+A leaf kept rows as they came, 200 bytes each, and turned them into a grid of 64-bit values once for
+the summary and once for the encoding. That took 112 ns, the census another 66, and the grid 134 MB
+for each thread at 256 regions. Earlier guesses took the turning to wait on latency, but neither
+prefetching nor larger batches helped. It waits on bandwidth.
+
+| Option | Result |
+|---|---|
+| Keep each tile's grid between tasks | Not built: it saves one of two turnings, for 21 MB a tile |
+| Agents send slabs of columns, and leaves widen them into a grid | 80 ns for the two grids and 27 for the census. Writing the grid was the cost, not the turning |
+| No grid: the summary and the codec unpack a line when they want it (chosen) | 74 ns for all three passes, and 50 with prefetching |
+
+An agent turns 256 rows at a time, while they are in its cache: 37 ns value by value, and 9 ns four
+by four. How tightly to pack them was decided on measured runs, in bytes for a row's values:
+
+| | Plain | Whole bytes for each column (chosen) | Less the column's least | Half bytes | Bits |
+|---|---|---|---|---|---|
+| MITgcm | 120 | 88 | 87 | 79 | 75 |
+| AMReX | 220 | 155 | 154 | 139 | 130 |
+| p4est kernels | 68 | 39 | 39 | 34 | 31 |
+
+Whole bytes widen in any vector unit, from any row on. The 40 bytes of a row's header shrink to about
+four. The first version subtracted each column's least value, which gained 1% and made columns
+hard to find, so only the header's fields keep that.
+
+**What failed.** Reading line by line took 60 ns a value, 80 times the usual, where ranks name their
+regions in different orders or neighbours are on different hosts. No pattern does either. Such a
+tile is now packed again for each task, step by step, at 470 to 1,070 ns a row. A host with one rank
+that sends one step at a time pays 283 bytes a row, since a slab's own header is 144.
+
+## Rings and sockets
+
+| Change | Before | After |
 |---|---|---|
-| Agents skip rings that have no credit | `status` and `sip` were high in the profile | Kept. Agents fell from 43 to 34 ms a step |
-| Agents keep freed memory | 53% of their time was in the kernel, clearing and mapping pages: each 0.8 MB message was returned to it and faulted in again | Kept. The kernel's share fell to 29%, and the run's system time from 25 to 18 ms a step |
-| Prefetch the grid's next line while turning rows into a grid | That loop is 21% of an aggregator, nearly all on one store instruction | No gain: 20.0% |
-| Turn 256 or 1,024 rows at once instead of 64 | The same | No gain: 22.4% and 21.5% |
+| Freeing a block read and checked every piece again. Bookmarks skip that | 49 to read | 17 |
+| XXH3 for XXH64, in the agent | 33 | 16 |
+| The checksum began in the middle of a word, so its loads waited for the recorder's stores to reach cold lines | 45 | 25 |
+| A simulated process plays eight steps of a rank at a time | 265 | 235, and the same with 16 |
+| Clearing pages that had gone back to the kernel. It ended with the first slabs, by luck of their sizes, and aggregators now keep freed memory as agents do | 153 | Under 5 |
+| TLS on our own buffers, for one system call in 256 KB and not in 16 | 68 in the leaf's kernel | 35 to 40, and no gain in the agent |
 
-The last two guesses took the loop to be waiting on latency. With every core busy it is waiting on
-bandwidth: a tile's grid is 21 MB, and is written once for the survey and once for the encoding.
-Keeping each tile's grid between the two would save a tenth of an aggregator's time and add 21 MB a
-tile, which would cut the tiles that a survivor can take over in a gigabyte from 32 to about 20. At
-one step a second that tenth is under 1% of a core, so memory won.
+AES-GCM itself is 80 ns for both ends, and only fewer bytes reduce it.
+
+## Idle cores
+
+A block is three waves that each wait for their slowest tile, so a fifth of the cores were idle. Then
+the verifier ran on twelve. These are seconds for 6,400 steps:
+
+| | Playing | Verifying afterwards |
+|---|---|---|
+| Release 1.0 | 26.4 | 6.3 |
+| With the changes above, and verifying on all cores | 20.6 | 3.9 |
+| Verifying meanwhile, at the lowest priority | 23.4 | 1.0 |
+FINAL_ROW
+**Wrong guesses.** Lowering the priority of agents and simulated processes, twice as many of the latter,
+and an aggregator for each tile each changed nothing, within 5%. Each role has a session of its own,
+and Linux shares time between sessions first, which may be why. Letting the compiler inline across position-independent code gained
+nothing either. The root's own steps are only about 25 ms of a block.
+
+What is left would need fewer bytes through memory. By our count a row still moves about 3 KB, of which the
+verifier's decoded grid is a third and the ring a fifth.
+
+## Many short steps
+
+A million steps of four ranks are 15,625 blocks, and each took 6 ms of processor time, of which coding
+was under two. The rest was nine syncs, over thirty messages and the waking of threads.
+
+| For 1,000 blocks | Processor seconds | Seconds |
+|---|---|---|
+| Release 1.0 | 6.1 to 6.6 | 10.4 to 12.6 |
+| `replay`'s own stores do not sync, and one tile gets one aggregator | 2.7 to 2.9 | 2.6 to 2.9 |
+| Those roles start no threads | 2.1 | 2.0 |
+
+Skipping syncs is sound only because the input is still there and the trace file is synced. `simulate`,
+a paced replay and one with `--work-dir` sync as a real run does. Appending several blocks at once
+would save more, but the log's protocol and its model take one record at a time.
+
+## Many regions
+
+With 256 regions and eight tiles, an aggregator took 2,356 MB. Without grids it took 1,576. Most of
+that was the credit's second block, which only keeps the link busy during a backlog, and messages of 7 MB.
+Agents now scale both by the size of their last rows, which leaves 1,008 MB. Coding fewer tiles at once
+would save another 300, and make every failover that much slower.

@@ -15,8 +15,8 @@ profile of 2,560 steps at 32,768 ranks, libcrypto and libssl took 9.5% of all pr
 is about 1% of one core in a real-time run.
 
 Messages are Protocol Buffers (lite): parsing is safe on any bytes, and the `.proto` files double as
-the protocol's description. Rows travel inside them as one opaque field, exactly as they lie in the
-ring, so an agent only copies.
+the protocol's description. Rows travel inside them as one opaque field, as [packed
+columns](pipeline-speed.md#rows-as-columns).
 
 Protocols see the network as datagrams that may be lost, repeated or reordered. A broken connection
 is then no event at all, and the simulation needs no model of TCP.
