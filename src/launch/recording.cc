@@ -158,9 +158,11 @@ void Recording::start_here(uint32_t aggregator_count, const Arguments& settings)
   }
 }
 
-void Recording::start_agent(const std::string& host, const fs::path& rings,
-                            const Arguments& flags) {
-  agents_.start(folder_.agent(join(cluster_flags(), flags), host, rings));
+void Recording::start_agent(const std::string& host, const fs::path& rings, const Arguments& flags,
+                            Priority priority) {
+  Role agent = folder_.agent(join(cluster_flags(), flags), host, rings);
+  agent.priority = priority;
+  agents_.start(std::move(agent));
 }
 
 void Recording::tend() {

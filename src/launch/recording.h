@@ -62,7 +62,7 @@ class Recording {
   // Starts, on loopback, the stores and aggregators that nobody else runs.
   void start_here(uint32_t aggregator_count, const Arguments& settings);
   void start_agent(const std::string& host, const std::filesystem::path& rings,
-                   const Arguments& flags = {});
+                   const Arguments& flags = {}, Priority priority = Priority::kUsual);
   const Roles& agents() const { return agents_; }
   // Restarts the roles that have died.
   void tend();

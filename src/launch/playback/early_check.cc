@@ -38,7 +38,7 @@ struct EarlyCheck::Shared {
 
 EarlyCheck::EarlyCheck(const Source& source, const net::Cluster& cluster)
     : memory_(boost::interprocess::anonymous_shared_memory(sizeof(Shared))),
-      process_(Process::fork_helper([&] { follow(source, cluster); })) {}
+      process_(Process::fork_helper([&] { follow(source, cluster); }, Priority::kGivesWay)) {}
 
 // Fresh shared memory is all zero, which says that nothing was verified.
 EarlyCheck::Shared& EarlyCheck::shared() const {

@@ -36,7 +36,7 @@ struct Producers::Shared {
 };
 
 Producers::Producers(const Source& source, RankRange ranks, const simulate::Production& production,
-                     std::optional<simulate::StartTime> start)
+                     std::optional<simulate::StartTime> start, Priority priority)
     : memory_(boost::interprocess::anonymous_shared_memory(sizeof(Shared))) {
   const uint64_t count = processes_for(ranks.count, production);
   new (memory_.get_address()) Shared{count};
@@ -47,12 +47,13 @@ Producers::Producers(const Source& source, RankRange ranks, const simulate::Prod
   for (uint64_t index = 0; index < count; ++index) {
     const auto first = static_cast<uint32_t>(ranks.count * index / count);
     const auto end = static_cast<uint32_t>(ranks.count * (index + 1) / count);
-    processes_.push_back(Process::fork_helper([&] {
+    const auto play = [&] {
       const RankRange own = {ranks.first + first, end - first};
       int64_t late_ns = simulate::produce(source, own, production, agree_on_start).count();
       // Leaves the largest of all processes' values.
       while (late_ns > shared().lateness_ns) late_ns = shared().lateness_ns.exchange(late_ns);
-    }));
+    };
+    processes_.push_back(Process::fork_helper(play, priority));
   }
 }
 

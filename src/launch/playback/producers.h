@@ -18,7 +18,7 @@ class Producers {
 
   // Without a `start`, a paced run starts once all their rings exist.
   Producers(const Source& source, RankRange ranks, const simulate::Production& production,
-            std::optional<simulate::StartTime> start);
+            std::optional<simulate::StartTime> start, Priority priority);
 
   State poll();
   // Their ranks read as processes that died. It lets them make their rings first, because the root

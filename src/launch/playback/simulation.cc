@@ -104,6 +104,8 @@ class Simulation {
  private:
   bool patient() const { return options_.steps_per_second == 0; }
   uint64_t values_in_a_step() const { return source_.ranks() * source_.regions().size(); }
+  // Those that run a block ahead can use the cores that the aggregators' waves leave idle.
+  Priority senders_priority() const { return patient() ? Priority::kGivesWay : Priority::kUsual; }
   bool follows_run() const {
     return options_.wait_for_end || (own_rings_ && options_.recording.owns_aggregators());
   }
@@ -142,7 +144,7 @@ class Simulation {
   void start_agents() {
     const Arguments flags = {"--poll-ms", std::to_string(poll_interval().count())};
     const auto start = [&](const std::string& host, uint32_t rank) {
-      recording_->start_agent(host, ring_folder(rank), flags);
+      recording_->start_agent(host, ring_folder(rank), flags, senders_priority());
     };
     const query::Hosts& hosts = options_.hosts;
     if (hosts.names.empty()) return start(options_.host, options_.ranks.first);
@@ -161,7 +163,8 @@ class Simulation {
     }
     const auto folder = [this](uint32_t rank) { return ring_folder(rank); };
     producers_.emplace(source_, options_.ranks,
-                       simulate::Production{options_.steps_per_second, ring_bytes_, folder}, start);
+                       simulate::Production{options_.steps_per_second, ring_bytes_, folder}, start,
+                       senders_priority());
   }
 
   bool playing() { return producers_->poll() == Producers::State::kPlaying; }

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -34,11 +35,20 @@ pid_t fork_or_throw() {
   return id;
 }
 
-pid_t fork_dependent() {
+// Linux may share the cores equally among sessions before it looks at priorities. So this process
+// stays in its parent's, and only leaves the group that gets the terminal's signals.
+void give_way() {
+  constexpr int kNiceness = 5;
+  setpgid(0, 0);
+  std::signal(SIGTTOU, SIG_IGN);
+  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kNiceness);
+}
+
+pid_t fork_dependent(Priority priority) {
   const pid_t parent = getpid();
   const pid_t id = fork_or_throw();
   if (id != 0) return id;
-  setsid();
+  priority == Priority::kGivesWay ? give_way() : void(setsid());
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != parent) _exit(1);
   return 0;
@@ -88,8 +98,9 @@ std::string Ending::description() const {
 }
 
 Process Process::start_helper(const Arguments& command, const std::filesystem::path& input,
-                              const std::filesystem::path& log, OnSigterm on_sigterm) {
-  if (const pid_t id = fork_dependent(); id != 0) return Process(id);
+                              const std::filesystem::path& log, OnSigterm on_sigterm,
+                              Priority priority) {
+  if (const pid_t id = fork_dependent(priority); id != 0) return Process(id);
   if (on_sigterm == OnSigterm::kCarryOn) block_all_signals();
   redirect(input, log);
   execute(command);
@@ -111,8 +122,8 @@ Process Process::fork_detached(const std::function<void()>& work, int messages,
   perform(work);
 }
 
-Process Process::fork_helper(const std::function<void()>& work) {
-  if (const pid_t id = fork_dependent(); id != 0) return Process(id);
+Process Process::fork_helper(const std::function<void()>& work, Priority priority) {
+  if (const pid_t id = fork_dependent(priority); id != 0) return Process(id);
   perform(work);
 }
 

@@ -16,6 +16,9 @@ namespace laggard::launch {
 // A batch system sends SIGTERM to every process of a job at once, long before it kills them.
 enum class OnSigterm { kObey, kCarryOn };
 
+// One that gives way gets a busy core only after the helpers that do not.
+enum class Priority { kUsual, kGivesWay };
+
 struct Ending {
   int code = 0;
   int signal = 0;  // If not zero, what killed it.
@@ -32,9 +35,11 @@ class Process {
   // Helpers get no signals from the terminal, and are killed when this process dies in any way.
   // This one runs a command that reads `input`, and appends its output to `log`.
   static Process start_helper(const Arguments& command, const std::filesystem::path& input,
-                              const std::filesystem::path& log, OnSigterm on_sigterm);
+                              const std::filesystem::path& log, OnSigterm on_sigterm,
+                              Priority priority = Priority::kUsual);
   // This one runs `work` in a copy of this process. An exception is shown, and gives status 1.
-  static Process fork_helper(const std::function<void()>& work);
+  static Process fork_helper(const std::function<void()>& work,
+                             Priority priority = Priority::kUsual);
   // Like a helper, but it outlives this process if that is killed.
   static Process start_detached(const Arguments& command, const std::filesystem::path& input,
                                 const std::filesystem::path& log);

@@ -58,7 +58,7 @@ void Roles::launch(Member& member) {
   try {
     member.process.emplace(Process::start_helper(
         join({this_program()}, role.arguments), role.input, role.log,
-        upkeep_ == Upkeep::kInBatchJob ? OnSigterm::kCarryOn : OnSigterm::kObey));
+        upkeep_ == Upkeep::kInBatchJob ? OnSigterm::kCarryOn : OnSigterm::kObey, role.priority));
   } catch (const Error& error) {  // The host is out of processes or memory, perhaps only for now.
     note_death(member, {.code = 1});
     if (!member.failure.empty()) member.failure = error.what();

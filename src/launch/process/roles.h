@@ -19,6 +19,7 @@ struct Role {
   std::filesystem::path log;
   std::filesystem::path input = "/dev/null";
   std::string key = {};  // See keep_only().
+  Priority priority = Priority::kUsual;
 };
 
 enum class Upkeep {
