@@ -7,9 +7,12 @@ Times in seconds come from an idle machine (Zen 3, 32 threads). Nanoseconds are 
 row, from `perf` on short runs of a Zen 5 that was busy with other work, so they are good to about a
 fifth. Every part takes about 2.3 times as long on the first.
 
-ROLE_TABLE
+| 6,400 steps of 32,768 ranks, verified | Seconds, in three runs | Agents, processor s | Aggregators | Simulated processes and verifier |
+|---|---|---|---|---|
+| Release 1.0 | 31.0 to 32.3 | 155 | 352 | About 180 |
+| Now | 20.2 to 21.0 | 127 | 204 | 180 |
 
-The profile was flat, and still is: the codec is a quarter, and nothing else is a tenth.
+That is 0.65 of the time, so **the target is missed**. The cores are now about nine tenths busy. The profile was flat, and still is: the codec is a quarter, and nothing else is a tenth.
 
 ## Rows as columns
 
@@ -65,11 +68,15 @@ the verifier ran on twelve. These are seconds for 6,400 steps:
 | Release 1.0 | 26.4 | 6.3 |
 | With the changes above, and verifying on all cores | 20.6 | 3.9 |
 | Verifying meanwhile, at the lowest priority | 23.4 | 1.0 |
-FINAL_ROW
-**Wrong guesses.** Lowering the priority of agents and simulated processes, twice as many of the latter,
-and an aggregator for each tile each changed nothing, within 5%. Each role has a session of its own,
-and Linux shares time between sessions first, which may be why. Letting the compiler inline across position-independent code gained
-nothing either. The root's own steps are only about 25 ms of a block.
+| The same as `SCHED_IDLE`, with tiles of 2,048 ranks | 23.4 in all | |
+| Agents and simulated processes give way to the aggregators (chosen) | 20.6 in all | |
+| The same with tiles of 1,024 ranks, whose trace is 3% larger | 19.8 in all | |
+
+**Wrong guesses.** At first a lower priority for the senders changed nothing, and we nearly dropped the
+idea. Each role had a session of its own, and Linux shared time among sessions before it looked at
+priorities. Twice as many simulated processes, an aggregator for each tile, and letting the compiler inline
+across position-independent code each gained nothing that we could measure. The root's own steps are
+only about 25 ms of a block.
 
 What is left would need fewer bytes through memory. By our count a row still moves about 3 KB, of which the
 verifier's decoded grid is a third and the ring a fifth.
@@ -93,5 +100,5 @@ would save more, but the log's protocol and its model take one record at a time.
 
 With 256 regions and eight tiles, an aggregator took 2,356 MB. Without grids it took 1,576. Most of
 that was the credit's second block, which only keeps the link busy during a backlog, and messages of 7 MB.
-Agents now scale both by the size of their last rows, which leaves 1,008 MB. Coding fewer tiles at once
-would save another 300, and make every failover that much slower.
+Agents now scale both by the size of their last rows, which leaves 1,008 MB, or 1,352 with tiles of 2,048 ranks. Coding fewer tiles at once
+would save about 100 MB for each thread, and make every failover that much slower.
