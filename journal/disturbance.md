@@ -48,7 +48,8 @@ we did not find the cause.
 
 Reading the counter inside the call showed 2 µs before publishing begins, and 1 µs in the last step, which called `memset`. With plain
 loops, and the entry points among the code that is prefetched, the median went from 4.9 to 4.2 µs and the 95th percentile from 6.2 to 5.0.
-Optimising for size or at link time gained no more.
+Optimising for size or at link time gained no more. After 38 minutes the median went from 7.8 to 7.2 µs, with no page fault, and the
+longest of twenty from 9.1 to 10.6. So the gain is small, and `recorder_calls` on a busy machine does not show it.
 
-After an hour, a ring that lay on a disk took 25 to 53 µs. We put that down to the kernel, which write-protects a page once it has written
+After an hour, a ring that lay on a disk took 25 to 53 µs before that change and 35 to 65 after it. We put that down to the kernel, which write-protects a page once it has written
 it back. Rings belong in shared memory, where `laggard run` puts them.
