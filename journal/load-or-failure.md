@@ -69,6 +69,7 @@ machine with other work:
 | Lists in half the bytes | 4.6 to 5.5, under more load | 4.7 to 5.0, ten faults |
 | A refused connection counts as a death at once | 3.5 and 4.0 | The same |
 | The next block's rows wait meanwhile, which takes 0.2 s off the resend | | 4.4 to 5.2, five faults at twice the load |
+| Tiles of 2,048 ranks, so that one link takes half of the orphans | 4.0 and 4.8 | 4.8 to 5.5, five faults |
 
 A refusal cannot come of load, since the kernel accepts connections for a starved process. It does nothing for a pause or
 a cut, where 1.5 s of waiting, 2.3 s of resending and 0.6 s of coding remain.

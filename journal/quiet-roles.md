@@ -6,7 +6,7 @@ woke 186 times a second. Without spare cores, each wake-up stops a rank, and wit
 | Between blocks | Cores | Wake-ups a second of an aggregator | Of a store |
 |---|---|---|---|
 | Before | 0.24 | 186 | 25 |
-| After | 0.06 | 5 to 7 | 5 |
+| After | 0.06, and 0.09 in later runs on a busy machine | 5 to 7 | 5 |
 
 **Wrong guess.** [An earlier profile](scaling.md#hosts-cost-more-than-ranks) blamed the replies. Much of the time was our
 own: a leaf looked at all its 1,024 ranks for every message, and built each rank's whereabouts on the heap four times a
