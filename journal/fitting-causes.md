@@ -88,3 +88,19 @@ which took the fit on twelve hours from 3.5 processor seconds to 0.3.
 | A million steps of 4 ranks and 40 regions | 36 before, 13 after | 1,750 MB before, 870 after |
 
 These were taken on a busy machine. What is left of the second is decoding the lists once.
+
+## Too few steps at a million ranks
+
+The report on a real run of 1,048,576 `tidewater` ranks called 1,615 ranks overloaded throughout, where the load moves at
+each regrid. Its memory allowed two steps from one block, and it chose one. At 131,072 ranks, one of two runs got the same sentence.
+
+| At least | At a million ranks | At 131,072, two runs |
+|---|---|---|
+| 2 steps of 1 block | "Overloaded throughout", 34% | Moving load, 17%; "overloaded", 20% |
+| 8 steps of 4 blocks | "Noise", 27%, in 2.1 GB | Moving load, 29% and 24% |
+| 16 steps of 4 blocks | "Noise", 26%, in 2.8 GB | The same, 27% and 23% |
+| Those, with three pairs of neighbouring windows (chosen) | Moving load, 25% | The same, 28% and 22% |
+
+More steps alone did not help, because load was told from noise by comparing whichever chosen steps shared a block, and those lay
+further apart than the regrids. What remains is that the mean of so few steps overstates lasting differences: 7 to 14% of the run,
+against 4% at 32,768 ranks with 58 steps.

@@ -100,7 +100,7 @@ bool lingers(const Replay& replay, const Levels& levels) {
   for (uint32_t plane = 1; plane < replay.planes(); ++plane) {
     const Moment& a = replay.moment(plane - 1);
     const Moment& b = replay.moment(plane);
-    if (a.block == b.block && a.window_row != b.window_row) planes.push_back(plane);
+    if (a.block == b.block && a.window_row + 1 == b.window_row) planes.push_back(plane);
   }
   std::vector<double> correlations;
   for (const size_t plane : thinned<uint32_t>(planes, kPairsCompared)) {

@@ -390,6 +390,18 @@ TEST(Causes, ARunTooLargeToDecodeIsAnsweredFromASample) {
   EXPECT_NEAR(answer.saved_ms_a_step(1), 12, 1);
 }
 
+TEST(Causes, LoadThatMovesIsToldAsThatHoweverFewStepsCanBeAfforded) {
+  const auto solve = [](size_t step, uint32_t rank) {
+    std::mt19937 random(step / 10 * 1000 + rank);
+    return 100 + random() % 60;
+  };
+  const Program program = Program(256, 640).add({"solve"}, solve).barrier();
+  const Answer answer(program.trace(), {}, {.decoded_values = 1, .held_values = 1});
+  ASSERT_FALSE(answer.kinds().empty());
+  EXPECT_EQ(answer.kinds()[0], Kind::kMovingLoad);
+  EXPECT_THAT(answer.kinds(), ::testing::Not(::testing::Contains(Kind::kOverloaded)));
+}
+
 // bench/causes marks many more.
 TEST(Causes, PlantedOnesAreNamedAndPricedAndTheInnocentAreNotBlamed) {
   testing::Marks all;

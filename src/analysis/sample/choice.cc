@@ -19,6 +19,11 @@ constexpr size_t kMostMoments = 65'536;
 constexpr size_t kMostStandIns = 192;
 constexpr size_t kLeastStandIns = 48;
 constexpr size_t kMostComparisons = 20'000'000;
+// Whatever they cost: in fewer, load that moves now and then looks as if it stayed.
+constexpr size_t kLeastPlanes = 16;
+constexpr size_t kLeastBlocks = 4;
+// Only windows that follow each other tell load that lingers from noise.
+constexpr size_t kNeighbouringPairs = 3;
 // A region with less of the run cannot hold a cause worth telling.
 constexpr double kLeastShareOfRun = 0.015;
 // A whole run apart counts like tallies that differ by this share of a step.
@@ -83,6 +88,20 @@ class Chooser {
         nearest_[other] = moment;
       }
     });
+  }
+
+  // Adds the next window of the same block to some of the chosen moments, spread over the run.
+  void choose_neighbours() {
+    const std::vector<uint32_t> chosen(chosen_.begin(), chosen_.end());
+    for (const uint32_t index : thinned<uint32_t>(chosen, kNeighbouringPairs)) {
+      const Moment& moment = series_.moments[index];
+      const auto next = std::find_if(
+          series_.moments.begin() + index, series_.moments.end(), [&](const Moment& of) {
+            return of.block != moment.block || of.window_row != moment.window_row;
+          });
+      if (next != series_.moments.end() && next->block == moment.block)
+        choose(next - series_.moments.begin());
+    }
   }
 
   // Draws a moment, each as likely as the time that its stand-in accounts for wrongly.
@@ -156,8 +175,8 @@ void choose_evenly(const Series& series, size_t count, size_t most_blocks, Choos
 
 Choice choose_moments(const query::Trace& trace, const Series& series, const Effort& effort) {
   const size_t plane_values = std::max<size_t>(trace.ranks() * series.regions.size(), 1);
-  const size_t most_planes =
-      std::max<size_t>(effort.held_values / (plane_values + kWorkingColumns * trace.ranks()), 2);
+  const size_t most_planes = std::max<size_t>(
+      effort.held_values / (plane_values + kWorkingColumns * trace.ranks()), kLeastPlanes);
   if (series.moments.size() <= std::min(most_planes, kMostMoments)) {
     std::vector<uint32_t> all(series.moments.size());
     std::iota(all.begin(), all.end(), 0);
@@ -166,9 +185,10 @@ Choice choose_moments(const query::Trace& trace, const Series& series, const Eff
   const size_t count = std::min(most_planes, std::clamp(kMostComparisons / series.moments.size(),
                                                         kLeastStandIns, kMostStandIns));
   const size_t most_blocks =
-      std::max<size_t>(effort.decoded_values / plane_values / kBlockSteps, 1);
+      std::max<size_t>(effort.decoded_values / plane_values / kBlockSteps, kLeastBlocks);
   Chooser chooser(trace, series);
   choose_evenly(series, count / 2, most_blocks, chooser);
+  chooser.choose_neighbours();
   for (size_t draw = chooser.count(); draw < count; ++draw)
     chooser.choose_unlike_the_others(chooser.block_count() < most_blocks, draw);
   return chooser.finish();
