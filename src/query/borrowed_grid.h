@@ -13,7 +13,7 @@ namespace laggard::query {
 class BorrowedGrid : public Grid {
  public:
   BorrowedGrid();
-  ~BorrowedGrid();
+  ~BorrowedGrid() override;
   BorrowedGrid(const BorrowedGrid&) = delete;
   BorrowedGrid& operator=(const BorrowedGrid&) = delete;
 };

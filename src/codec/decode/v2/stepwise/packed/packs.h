@@ -27,15 +27,18 @@
 #define LAGGARD_TARGET_END LAGGARD_PRAGMA(GCC pop_options)
 #endif
 
+// The pragmas come last, because g++ 16 drops what follows them in a macro.
 #if LAGGARD_PACK == 16
-#define LAGGARD_PACKED_BEGIN                                           \
-  LAGGARD_TARGET("avx512f,avx512dq,avx512bw,avx512vl,bmi,bmi2,popcnt") \
-  namespace laggard::codec::avx512 {
+#define LAGGARD_PACKED_BEGIN         \
+  namespace laggard::codec::avx512 { \
+  LAGGARD_TARGET("avx512f,avx512dq,avx512bw,avx512vl,bmi,bmi2,popcnt")
 #define LAGGARD_PACKED_END \
   }                        \
   LAGGARD_TARGET_END
 #elif LAGGARD_PACK == 8
-#define LAGGARD_PACKED_BEGIN LAGGARD_TARGET("avx2,bmi,bmi2,popcnt") namespace laggard::codec::avx2 {
+#define LAGGARD_PACKED_BEGIN       \
+  namespace laggard::codec::avx2 { \
+  LAGGARD_TARGET("avx2,bmi,bmi2,popcnt")
 #define LAGGARD_PACKED_END \
   }                        \
   LAGGARD_TARGET_END
