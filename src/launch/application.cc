@@ -243,6 +243,11 @@ class Application {
 
 }  // namespace
 
-int run_application(ApplicationOptions options) { return Application(std::move(options)).run(); }
+int run_application(ApplicationOptions options) {
+  Application application(std::move(options));
+  const int status = application.run();
+  block_all_signals();  // One more Ctrl-C must not replace the application's status.
+  return status;
+}
 
 }  // namespace laggard::launch
