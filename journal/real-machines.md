@@ -46,3 +46,21 @@ ranks' own hosts, and then one or two of those were cut off for 20 s.
 The first run showed that `status` called healthy ranks "outside every region for 26 s". Release 1.0 had
 also run on 20 machines, with power loss, one-way partitions and two destroyed stores, in blocks of 16 steps:
 0.4 s in the median, and 9.4 s while three hosts were cut off.
+
+## A million ranks
+
+On one machine, a million ranks had taken 13 to 26 s a block, and we had suspected the root. With aggregators on machines of their own the
+same code took 0.6 to 1.1 s, with no failover. A profile of an aggregator showed page clearing and `malloc` at 27%, and the codec as a minor
+part, so aggregators now keep their freed memory. The [figures since](../docs/performance.md#real-machines) are no better, at 0.7 to 1.3 s. They come
+from other machines and from tiles twice as large, and we did not separate the two.
+
+| Run | Machines | Ranks | No fault | Aggregator killed | Root lost |
+|---|---|---|---|---|---|
+| Release 1.0 | 808 | 32,768 | 0.7 and 1.1 s | 2.8 s | 3.2 s, killed |
+| Release 1.1 | 1,000 | 1,048,576 | 0.9 and 1.6 s | 1.1 s | 4.3 s paused; 3.5 s killed with seven others |
+
+The faults were timed on the machines themselves, since an order from outside took up to 45 s to reach a thousand of them. That is also why
+the cut of 30 hosts has no exact length. No aggregator was accused at the start, as four of eight had been at 808. After the root's pause the
+new root counted one healthy aggregator absent for 1.5 s, which was probably part of the 4.3 s.
+
+Reading that trace's report found [a wrong answer](fitting-causes.md#too-few-steps-at-a-million-ranks) that no smaller run had shown.
