@@ -22,7 +22,7 @@ The last is enough because the log protocol already fences a replaced store and 
 one thing that it cannot survive is two empty stores at once. The old launcher could cause that: it
 asked only whether the other two stores answered, not whether they were filled. A replacement now
 waits for both other stores' hosts to name it as the only one. If two are ever accepted at the same
-moment, neither starts, and the run goes on with the stores that it has.
+moment, each that has not started is withdrawn, and the hosts decide afresh.
 
 Agents and aggregators could have learnt of moves from the plan. But when all that they know are
 gone they need their supervisor anyway, so restarting them is the only mechanism. It costs one
@@ -68,6 +68,12 @@ One seed in 100,000 left a store's place empty for good. A replacement was cut o
 On its return it still claimed the place, and retired its successor. That one was restarted again and again, and answered just often
 enough never to be missed. A store now counts as silent if any store names a later one in its place. Asking only the store itself
 failed, since it starts each time without knowing.
+
+Another seed in 100,000 had two replacements at once. One host accepted a place and was cut off before it could say so, and another
+accepted the place of that host's store. Neither could start, and no store could be replaced again, which we had thought too rare to matter.
+Letting the lower place win would wait for ever if the winner's host died, so both withdraw. Only the supervisor that accepted a
+replacement does, and not after a restart or in place of an earlier replacement, when the old store may be retired already. If neither of
+the two may withdraw, the run still goes on with the stores that it has.
 
 Two other failures were the checker's. It expected rows from a host that had drawn no rank, and from
 hosts that had ended the run properly while the coordinator was cut off.

@@ -15,7 +15,7 @@ using Places = google::protobuf::RepeatedPtrField<wire::Place>;
 
 void merge_places(Places& places, const Places& others) {
   const auto order = [](const wire::Place& place) {
-    return std::tuple(place.generation(), place.supervisor(), place.address());
+    return std::tuple(place.generation(), place.supervisor(), place.address(), place.withdrawn());
   };
   for (int index = 0; index < places.size(); ++index) {
     if (order(others[index]) > order(places[index])) places[index] = others[index];
@@ -76,13 +76,19 @@ uint32_t place_count(const wire::Assignment& assignment) {
 
 const wire::Place* replacement_of(const wire::Assignment& assignment, uint32_t store) {
   const wire::Place& replacement = assignment.replacements(store);
-  return replacement.generation() > assignment.stores(store).generation() ? &replacement : nullptr;
+  const bool is_later = replacement.generation() > assignment.stores(store).generation();
+  return is_later && !replacement.withdrawn() ? &replacement : nullptr;
 }
 
 const wire::Place& latest_in(const wire::Assignment& assignment, uint32_t place) {
   if (place >= kStores) return assignment.aggregators(place - kStores);
   const wire::Place* replacement = replacement_of(assignment, place);
   return replacement ? *replacement : assignment.stores(place);
+}
+
+uint64_t next_generation(const wire::Assignment& assignment, uint32_t place) {
+  const uint64_t withdrawn = place < kStores ? assignment.replacements(place).generation() : 0;
+  return std::max(latest_in(assignment, place).generation(), withdrawn) + 1;
 }
 
 bool has_other_replacement(const wire::Assignment& assignment, uint32_t store) {

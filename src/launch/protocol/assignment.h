@@ -27,6 +27,7 @@ uint32_t place_count(const wire::Assignment& assignment);
 const wire::Place* replacement_of(const wire::Assignment& assignment, uint32_t store);
 // The replacement if there is one, or else the holder.
 const wire::Place& latest_in(const wire::Assignment& assignment, uint32_t place);
+uint64_t next_generation(const wire::Assignment& assignment, uint32_t place);
 bool has_other_replacement(const wire::Assignment& assignment, uint32_t store);
 
 // Without the secret, which each host has for itself.

@@ -105,8 +105,7 @@ void Replacer::invite() {
     wire::Message message;
     message.set_launch(launch_.number());
     message.mutable_invitation()->set_place(place);
-    message.mutable_invitation()->set_generation(
-        latest_in(launch_.assignment(), place).generation() + 1);
+    message.mutable_invitation()->set_generation(next_generation(launch_.assignment(), place));
     post(io_, host->reply_to, message);
   }
 }
@@ -115,7 +114,7 @@ bool Replacer::may_accept(const wire::Invitation& invitation) const {
   const wire::Assignment& assignment = launch_.assignment();
   const uint32_t place = invitation.place();
   return place < place_count(assignment) &&
-         invitation.generation() == latest_in(assignment, place).generation() + 1 &&
+         invitation.generation() == next_generation(assignment, place) &&
          (place >= kStores || !has_other_replacement(assignment, place));
 }
 

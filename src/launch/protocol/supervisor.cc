@@ -98,6 +98,9 @@ void Supervisor::accept(const wire::Invitation& invitation) {
   place.set_generation(invitation.generation());
   place.set_supervisor(self_.address);
   place.set_host(self_.host);
+  if (number < kStores && !replacement_of(assignment(), number)) {
+    accepted_ = {number, place.generation()};
+  }
   spdlog::info("takes place {} of {}, in generation {}", number, launch_.run(), place.generation());
   learn(news);
 }
@@ -107,6 +110,7 @@ void Supervisor::follow_replacement() {
   if (!store) return;
   const wire::Place& replacement = assignment().replacements(*store);
   if (!replacement_may_start()) {
+    if (has_other_replacement(assignment(), *store)) return withdraw(*store);
     if (!replacer_.replacement_is_confirmed(*store)) return;
     confirmed_ = {*store, replacement.generation()};
     assign_duties();
@@ -114,6 +118,16 @@ void Supervisor::follow_replacement() {
   if (!launch_.lasting_stores() && !(prober_ && prober_->is_ready(replacement.address()))) return;
   wire::Assignment news = assignment();
   *news.mutable_stores(*store) = replacement;
+  learn(news);
+}
+
+// Two replacements that were accepted at once would wait for each other for ever.
+void Supervisor::withdraw(uint32_t store) {
+  if (accepted_ != std::pair(store, assignment().replacements(store).generation())) return;
+  spdlog::info("gives up place {} of {}, since another store is being replaced", store,
+               launch_.run());
+  wire::Assignment news = assignment();
+  news.mutable_replacements(store)->set_withdrawn(true);
   learn(news);
 }
 
