@@ -78,3 +78,10 @@ inputs a second on a core. The second records one run, and replays only one node
 150 to 190 a second. It ran 378,000 inputs in 641 s on four cores under the address and
 undefined-behaviour sanitizers, with no crash, hang or memory overrun. That is still few inputs, but
 each spoils up to dozens of messages.
+
+## A repair that read well
+
+One seed in 100,000 left a flipped bit on a store's disk. The write of its repair failed part of the way, after the
+right byte had reached the cache, and nothing synced that log again. The next pass read the cache and called the record
+whole. A record that was found damaged now stays so until a repair of it has been synced. Syncing before every pass
+would also do, but a sync can take an error that was meant for a save, so the scrubber makes as few as it can.

@@ -55,16 +55,19 @@ void Scrubber::next_run() {
 }
 
 void Scrubber::move_to(const Mark& mark) {
-  damaged_.erase(damaged_.lower_bound({run_, cursor_.records()}),
-                 damaged_.lower_bound({run_, mark.records()}));
+  damaged_.erase(damaged_.lower_bound({run_, cursor_.bytes()}),
+                 damaged_.lower_bound({run_, mark.bytes()}));
   cursor_ = mark;
 }
 
 void Scrubber::check(Replica& replica) {
   step_ = Step::kOnDisk;
   auto checked = std::make_shared<Checked>(Checked{cursor_});
+  // After a repair that failed, a damaged record may read well and yet not be on the disk.
+  const auto known = damaged_.lower_bound({run_, cursor_.bytes()});
+  const uint64_t end = known != damaged_.end() && known->first == run_ ? known->second : end_;
   context_.read(
-      [&files = replica.files(), checked, end = end_, most_bytes = context_.options.piece_bytes] {
+      [&files = replica.files(), checked, end, most_bytes = context_.options.piece_bytes] {
         const uint64_t offset = checked->intact.bytes();
         if (offset == 0) checked->state_is_whole = files.state_is_whole();
         files.evict(offset, most_bytes);
@@ -83,7 +86,7 @@ void Scrubber::check(Replica& replica) {
 }
 
 void Scrubber::fetch_repair() {
-  if (damaged_.size() < kMostListed && damaged_.emplace(run_, cursor_.records()).second) {
+  if (damaged_.size() < kMostListed && damaged_.emplace(run_, cursor_.bytes()).second) {
     spdlog::warn("store {}: record {} of run {} is damaged", context_.options.index,
                  cursor_.records(), run_);
   }

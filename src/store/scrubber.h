@@ -45,7 +45,7 @@ class Scrubber {
   std::string run_;  // Empty between passes.
   Mark cursor_;
   uint64_t end_ = 0;  // Of this pass over the run, which may be growing faster than it is read.
-  std::set<std::pair<std::string, uint64_t>> damaged_;  // Runs and record indexes.
+  std::set<std::pair<std::string, uint64_t>> damaged_;  // Runs and records' offsets.
   uint64_t repaired_ = 0;
 };
 
