@@ -66,6 +66,9 @@ that finished early from one with fewer, longer steps.
   simulated runs, 8 had gaps: steps merged just before a death, or just before the way back to steps.
   Two more cut equal steps by the clock after a node's clock had jumped by seconds. That is a poor
   choice and not a wrong value, so the checker now allows it after a jump.
+- **That the step which finds a ring full is the kind that filled it.** In one simulated run of 100,000,
+  steps of 1 ms took nearly all of a ring as an outage began, and slow ones took the rest. Those became a gap,
+  although the ticks had their time. A burst now counts as too fast for as long as the ring holds any of it.
 - **That a rank's last step says when it stopped.** A rank that went on for 25 s without steps was
   taken to have finished early, and its tail was saved as one step. Its finish counts now, and
   starts a new wait. A rank that was killed says less: it might have reached the same count.

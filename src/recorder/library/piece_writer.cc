@@ -19,6 +19,8 @@ constexpr uint32_t kLastEarlyLevel = 3;
 constexpr uint64_t kUsualOfSteps = 64;
 // Steps that fill the ring sooner than this are too fast for it even when nothing fails.
 constexpr int64_t kLeastRingNs = 2'000'000'000;
+// So many such steps in a row are a burst. If slower ones then fill the ring, it is still to blame.
+constexpr uint64_t kBurstSteps = 64;
 // A piece that ended just before its tick would need another for the rest.
 constexpr int64_t kLateByNs = 1000;
 // What a stray write could leave in place of a drift is far more than clocks do.
@@ -196,7 +198,9 @@ LAGGARD_PUBLISHES void PieceWriter::note_pace(Reason reason, int64_t end_ns) {
   if (start_.marked_steps > 0) {
     const auto weight = static_cast<int64_t>(std::min(start_.marked_steps, kUsualOfSteps));
     start_.usual_step_ns += (step_ns - start_.usual_step_ns) / weight;
-    start_.in_haste = is_too_fast(step_ns) || clock_cuts();
+    fast_steps_ = is_too_fast(step_ns) ? fast_steps_ + 1 : 0;
+    if (fast_steps_ >= kBurstSteps) burst_end_ = ring_.head();
+    start_.in_haste = fast_steps_ > 0 || clock_cuts() || ring_.holds_any_before(burst_end_);
     start_.longest_step_ns = std::max(start_.longest_step_ns, step_ns);
   }
   start_.marked_steps = marked_steps;

@@ -24,6 +24,9 @@ class RingWriter {
   // Whether the agent has any use for the step in progress.
   bool is_wanted() const { return steps_ >= header_->released.load(std::memory_order_relaxed); }
 
+  // Whether any piece before `position` is unreleased.
+  bool holds_any_before(uint64_t position) const { return head_ - position < used(); }
+
   bool has_room(size_t bytes) const {
     return used() <= ring_bytes_ && bytes <= ring_bytes_ - used();
   }
