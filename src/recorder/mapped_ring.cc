@@ -4,7 +4,7 @@
 #include <poll.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstring>
@@ -18,6 +18,9 @@
 
 namespace laggard {
 namespace {
+
+// The system call's number on x86-64 and aarch64 alike, which glibc 2.28's headers lack.
+constexpr int kPidfdOpen = 434;
 
 class UnreadableRing final : public Ring {
  public:
@@ -65,7 +68,7 @@ class KernelProbe final : public ProcessProbe {
   // A handle answers in a twentieth of the time that /proc takes.
   bool ask_kernel() {
     if (alive_ns_ == 0 && is_visible_) {
-      handle_.emplace(static_cast<int>(syscall(SYS_pidfd_open, process_.pid, 0)));
+      handle_.emplace(static_cast<int>(syscall(kPidfdOpen, process_.pid, 0)));
       if (!can_keep_open(*handle_)) handle_.reset();
     }
     // At first /proc must say that the number is still this process's.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <utility>
 
 #include "model/packed_regions.h"
 #include "tree/merge.h"
@@ -33,7 +34,8 @@ struct RowChecks {
     slab.field(Field::kLack).copy_to({lacks.data(), slab.rows()});
     for (size_t region = 0; region < slab.regions(); ++region) {
       const Column column = slab.values(region);
-      if (8 * column.width > std::bit_width(uint64_t{kMaxStepNs})) mark_impossible(column);
+      if (std::cmp_greater(8 * column.width, std::bit_width(uint64_t{kMaxStepNs})))
+        mark_impossible(column);
     }
   }
 
