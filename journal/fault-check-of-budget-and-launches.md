@@ -38,7 +38,7 @@ Two things broke. Both were older than the changes that the check was aimed at.
 A coordinator that dies eight times in quick succession is not started again. That is meant, but the manual did not say so,
 and `run` said that the hosts would go on when they had nothing to go on with. Both now say what happens.
 
-With both fixes in, a last pass with fresh seeds held: 30 cluster runs, 350 replays and 54 jobs.
+With both fixes in, a last pass with fresh seeds held: 30 cluster runs, 227 replays and 41 scenarios of launches and budgets.
 
 ## Where the check was wrong
 
