@@ -14,6 +14,24 @@ fifth. Every part takes about 2.3 times as long on the first.
 
 That is 0.65 of the time, so **the target is missed**. The cores are now about nine tenths busy. The profile was flat, and still is: the codec is a quarter, and nothing else is a tenth.
 
+## The whole run against release 1.0
+
+The two took turns on the idle machine, with seed 496071. Every value was verified, and no run had a gap.
+
+| | Seconds, in three runs | Agents, processor s | Aggregators | Largest aggregator, MB | 99% of saves, s | Trace, MB |
+|---|---|---|---|---|---|---|
+| Release 1.0 | 222.8, 219.3, 223.9 | 1,102 to 1,135 | 2,422 to 2,554 | 239 | 0.68 to 0.75 | 350 |
+| Now | 133.4, 123.0, 128.1 | 775 to 864 | 1,293 to 1,453 | 155 | 0.41 to 0.44 | 315 |
+
+The medians' ratio is 0.57. The host's other tenants made the cores wait 114, 19 and 103 s in all in release 1.0's runs, and
+48, 2 and 1 s in the others; its calmest run gives 0.58. Verifying meanwhile takes 2 GB.
+
+Tiles of 2,048 ranks are the likely reason that reading one process over the whole run went from 1.4 s to 2.1 to 2.3 s, and
+from 1.9 s to over 3 s in the viewer. We did not time both sizes with one build.
+
+On this machine the codec, without the lists, encodes MITgcm at 52 to 73 million values a second and decodes it at 75 to 98.
+For AMReX that is 66 to 67 and 96 to 99. ZFP encodes them at 66 to 103 and 141 to 162.
+
 ## Rows as columns
 
 A leaf kept rows as they came, 200 bytes each, and turned them into a grid of 64-bit values once for
