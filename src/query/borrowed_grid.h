@@ -18,7 +18,7 @@ class BorrowedGrid : public Grid {
   BorrowedGrid& operator=(const BorrowedGrid&) = delete;
 };
 
-// The size of one of the trace's tiles, decoded. With 256 regions that is 128 MiB.
+// The size of one of the trace's tiles, decoded. With 256 regions that is up to 256 MiB.
 size_t tile_bytes(const Trace& trace);
 // How many workers can be in with_tile() at once.
 size_t tiles_that_fit(const Trace& trace);
