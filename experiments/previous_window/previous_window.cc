@@ -3,8 +3,8 @@
 #include <cstdio>
 
 #include "../../bench/codec/timings.h"
-#include "codec/decode/v1/history.h"
-#include "codec/decode/v1/lattice.h"
+#include "codec/decode/frozen/history.h"
+#include "codec/decode/frozen/lattice.h"
 #include "import/replay.h"
 #include "support/whole_block.h"
 

@@ -4,7 +4,7 @@
 
 #include <numeric>
 
-#include "codec/decode/v1/frame.h"
+#include "codec/decode/frozen/frame.h"
 #include "model/error.h"
 #include "support/codec_blocks.h"
 

@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "codec/decode/v1/frame.h"
+#include "codec/decode/frozen/frame.h"
 #include "support/codec_blocks.h"
 
 namespace laggard::codec {

@@ -1,25 +1,11 @@
 #include "codec/codec.h"
-#include "codec/decode/v1/coarse_band.h"
+#include "codec/decode/frozen/coarse_band.h"
+#include "codec/decode/v1/tile.h"
 #include "codec/decode/v2/modes.h"
 #include "codec/lanes.h"
 
 namespace laggard::codec {
 namespace {
-
-// Version 1 has no levels of its own.
-void add_up_windows(const Tile& tile, std::string_view stored, Grid& sums) {
-  thread_local Grid windows;
-  windows.reshape(tile.frame.windows(), tile.frame.regions(), tile.ranks);
-  read_tile_v1(tile, stored, windows);
-  for (size_t region = 0; region < windows.regions(); ++region) {
-    const std::span sum = sums.line(0, region);
-    std::ranges::fill(sum, 0);
-    for (size_t window = 0; window < windows.windows(); ++window) {
-      const std::span line = windows.line(window, region);
-      for_lanes(sum.size(), [=](size_t i) { sum[i] += line[i]; });
-    }
-  }
-}
 
 // Of a line's largest value: what rounding to floats can add to a mean's error.
 constexpr float kFloatError = 0x1p-14F;
@@ -80,14 +66,14 @@ BlockDecoder::~BlockDecoder() = default;
 void BlockDecoder::decode_tile(uint32_t index, std::string_view stored, Grid& windows) const {
   const Tile tile = state_->tile(index);
   windows.reshape(tile.frame.windows(), tile.frame.regions(), tile.ranks);
-  (tile.shape.codec_version == 1 ? read_tile_v1 : read_values_v2)(tile, stored, windows);
+  (tile.shape.codec_version == 1 ? read_values_v1 : read_values_v2)(tile, stored, windows);
 }
 
 void BlockDecoder::decode_levels(uint32_t index, std::string_view stored, Grid& levels) const {
   const Tile tile = state_->tile(index);
   if (tile.frame.windows() == 0) throw Error("the block has no windows");
   levels.reshape(1, tile.frame.regions(), tile.ranks);
-  (tile.shape.codec_version == 1 ? add_up_windows : read_sums_v2)(tile, stored, levels);
+  (tile.shape.codec_version == 1 ? read_sums_v1 : read_sums_v2)(tile, stored, levels);
   const double steps = tile.shape.saved_steps();
   for (size_t region = 0; region < levels.regions(); ++region) {
     const std::span level = levels.line(0, region);

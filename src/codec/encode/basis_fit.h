@@ -4,8 +4,8 @@
 
 #include <vector>
 
-#include "codec/decode/v1/factors.h"
-#include "codec/decode/v1/waits.h"
+#include "codec/decode/frozen/factors.h"
+#include "codec/decode/frozen/waits.h"
 #include "codec/encode/price.h"
 #include "codec/encode/tile_source.h"
 

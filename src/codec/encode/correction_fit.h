@@ -2,7 +2,7 @@
 // from any thread.
 #pragma once
 
-#include "codec/decode/v1/pass.h"
+#include "codec/decode/frozen/pass.h"
 #include "codec/encode/tile_source.h"
 
 namespace laggard::codec {

@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "codec/decode/v1/algebra.h"
+#include "codec/decode/frozen/algebra.h"
 #include "codec/encode/basis_fit.h"
 
 namespace laggard::codec {

@@ -2,8 +2,8 @@
 // Callable from any thread.
 #pragma once
 
-#include "codec/decode/v1/factors.h"
-#include "codec/decode/v1/waits.h"
+#include "codec/decode/frozen/factors.h"
+#include "codec/decode/frozen/waits.h"
 #include "codec/encode/tile_source.h"
 
 namespace laggard::codec {

@@ -2,8 +2,8 @@
 // thread.
 #pragma once
 
-#include "codec/decode/v1/lattice.h"
-#include "codec/decode/v1/pass.h"
+#include "codec/decode/frozen/lattice.h"
+#include "codec/decode/frozen/pass.h"
 #include "codec/encode/tile_source.h"
 
 namespace laggard::codec {

@@ -3,7 +3,7 @@
 // and by overrunning none. Callable from any thread.
 #pragma once
 
-#include "codec/decode/v1/pass.h"
+#include "codec/decode/frozen/pass.h"
 #include "codec/decode/v2/partners.h"
 #include "codec/encode/tile_source.h"
 

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "codec/codec.h"
-#include "codec/decode/v1/coarse_band.h"
+#include "codec/decode/frozen/coarse_band.h"
 
 namespace laggard::codec {
 

@@ -1,6 +1,6 @@
 #include "codec/encode/member_fit.h"
 
-#include "codec/decode/v1/algebra.h"
+#include "codec/decode/frozen/algebra.h"
 
 namespace laggard::codec {
 namespace {

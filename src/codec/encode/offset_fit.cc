@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "codec/decode/v1/lattice.h"
+#include "codec/decode/frozen/lattice.h"
 #include "codec/encode/price.h"
 
 namespace laggard::codec {

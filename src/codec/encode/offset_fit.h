@@ -4,8 +4,8 @@
 
 #include <span>
 
-#include "codec/decode/v1/pass.h"
-#include "codec/decode/v1/symbols.h"
+#include "codec/decode/frozen/pass.h"
+#include "codec/decode/frozen/symbols.h"
 #include "codec/encode/tile_source.h"
 
 namespace laggard::codec {

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "codec/decode/v1/tile.h"
+#include "codec/decode/frozen/tile.h"
 #include "codec/encode/lifting.h"
 #include "codec/lanes.h"
 #include "model/error.h"

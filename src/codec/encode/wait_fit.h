@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "codec/decode/v1/waits.h"
+#include "codec/decode/frozen/waits.h"
 #include "codec/encode/tile_source.h"
 
 namespace laggard::codec {

@@ -1,10 +1,10 @@
 // Arrivals refine the clocks just before a wait, once for each epoch and then for each window. A
 // late rank's clock sets the waits of many others, so one refinement there can save many
-// corrections. Only version 1 has them. One reader belongs to one thread.
+// corrections. One reader belongs to one thread.
 #pragma once
 
-#include "codec/decode/v1/history.h"
-#include "codec/decode/v1/pass.h"
+#include "codec/decode/frozen/history.h"
+#include "codec/decode/frozen/pass.h"
 
 namespace laggard::codec {
 

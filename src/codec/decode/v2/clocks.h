@@ -3,7 +3,7 @@
 // is rank i's outsider. One object belongs to one thread.
 #pragma once
 
-#include "codec/decode/v1/factors.h"
+#include "codec/decode/frozen/factors.h"
 #include "codec/decode/v2/delays.h"
 #include "codec/decode/v2/partners.h"
 

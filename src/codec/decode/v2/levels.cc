@@ -2,8 +2,8 @@
 
 #include <optional>
 
-#include "codec/decode/v1/history.h"
-#include "codec/decode/v1/regions.h"
+#include "codec/decode/frozen/history.h"
+#include "codec/decode/frozen/regions.h"
 
 namespace laggard::codec {
 namespace {

@@ -5,7 +5,7 @@
 
 #include <vector>
 
-#include "codec/decode/v1/pass.h"
+#include "codec/decode/frozen/pass.h"
 #include "codec/decode/v2/partners.h"
 
 namespace laggard::codec {

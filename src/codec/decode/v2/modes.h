@@ -5,7 +5,7 @@
 #include <string_view>
 
 #include "codec/codec.h"
-#include "codec/decode/v1/tile.h"
+#include "codec/decode/frozen/tile.h"
 
 namespace laggard::codec {
 

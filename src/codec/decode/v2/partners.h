@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "codec/decode/v1/waits.h"
+#include "codec/decode/frozen/waits.h"
 
 namespace laggard::codec {
 

@@ -1,12 +1,12 @@
 #include "codec/decode/v2/tile.h"
 
-#include "codec/decode/v1/regions.h"
+#include "codec/decode/frozen/regions.h"
 
 namespace laggard::codec {
 namespace {
 
 Causes code_causes(const Pass& pass, WaitChoices& choices) {
-  Causes causes{code_phases_and_factors(pass), {}, {}};
+  Causes causes{code_phases_and_factors(pass, Weights::kFull), {}, {}};
   LoadingCoder loadings(pass);
   for (size_t region = 0; region < pass.tile.frame.regions(); ++region) {
     const bool ends_phase = std::ranges::count(causes.phases, region, &Phase::wait) > 0;

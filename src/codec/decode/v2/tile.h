@@ -1,5 +1,5 @@
-// A tile's section of a block, in version 2 of the codec. It has the stages of version 1, but all
-// that the levels need comes first, so that a reader can stop there. Callable from any thread.
+// A tile's section of a block, in version 2 of the codec. All that the levels need comes first, so
+// that a reader can stop there. Callable from any thread.
 #pragma once
 
 #include <string_view>

@@ -2,8 +2,8 @@
 // a reader's arguments for them are ignored. One coder belongs to one thread.
 #pragma once
 
-#include "codec/decode/v1/channel.h"
-#include "codec/decode/v1/factors.h"
+#include "codec/decode/frozen/channel.h"
+#include "codec/decode/frozen/factors.h"
 #include "codec/decode/v2/strips.h"
 
 namespace laggard::codec {

@@ -1,6 +1,6 @@
 #include "codec/decode/v2/waits.h"
 
-#include "codec/decode/v1/corrections.h"
+#include "codec/decode/frozen/corrections.h"
 #include "codec/decode/v2/outsiders.h"
 
 namespace laggard::codec {

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "codec/decode/v1/frame.h"
+#include "codec/decode/frozen/frame.h"
 #include "codec/lanes.h"
 
 namespace laggard::codec {

@@ -5,8 +5,8 @@
 
 #include <vector>
 
-#include "codec/decode/v1/channel.h"
-#include "codec/decode/v1/tile.h"
+#include "codec/decode/frozen/channel.h"
+#include "codec/decode/frozen/tile.h"
 #include "codec/decode/v2/stepwise/cells.h"
 
 namespace laggard::codec {

@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "codec/decode/v1/corrections.h"
+#include "codec/decode/frozen/corrections.h"
 
 namespace laggard::codec {
 

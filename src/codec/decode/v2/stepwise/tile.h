@@ -5,8 +5,8 @@
 #include <string>
 #include <string_view>
 
-#include "codec/decode/v1/lattice.h"
-#include "codec/decode/v1/symbols.h"
+#include "codec/decode/frozen/lattice.h"
+#include "codec/decode/frozen/symbols.h"
 #include "codec/decode/v2/stepwise/levels.h"
 
 namespace laggard::codec {

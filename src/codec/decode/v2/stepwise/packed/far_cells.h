@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "codec/decode/v1/channel.h"
+#include "codec/decode/frozen/channel.h"
 #include "codec/decode/v2/stepwise/packed/line.h"
 
 LAGGARD_PACKED_BEGIN

@@ -1,6 +1,6 @@
 #include "codec/decode/v2/stepwise/packed/sign_coder.h"
 
-#include "codec/decode/v1/channel.h"
+#include "codec/decode/frozen/channel.h"
 
 LAGGARD_PACKED_BEGIN
 namespace {

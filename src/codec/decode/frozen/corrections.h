@@ -2,8 +2,8 @@
 // the bound certain. One coder belongs to one thread.
 #pragma once
 
-#include "codec/decode/v1/history.h"
-#include "codec/decode/v1/pass.h"
+#include "codec/decode/frozen/history.h"
+#include "codec/decode/frozen/pass.h"
 
 namespace laggard::codec {
 

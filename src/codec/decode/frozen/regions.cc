@@ -1,4 +1,4 @@
-#include "codec/decode/v1/regions.h"
+#include "codec/decode/frozen/regions.h"
 
 #include <cmath>
 
@@ -36,19 +36,7 @@ void RegionCoder::code_from_factors(size_t region, bool on_clock) {
     const float scale_ns = frame_.scale_ns(window, region);
     fill(pass_.planes.predicted[window], [=](size_t i) { return mean_ns + scale_ns * pattern[i]; });
   }
-  finish({.region = region, .on_clock = on_clock});
-}
-
-// Ranks that wait for the same neighbour lie diagonally to each other, or on its two sides.
-void RegionCoder::code_from_clocks(const Phase& phase) {
-  for (const size_t window : frame_.region(phase.wait).live_windows) {
-    predict_phase(pass_.tile, phase, window, pass_.planes.clocks[window],
-                  pass_.planes.predicted[window]);
-  }
-  Place place{.region = phase.wait, .on_clock = true, .ends_phase = true};
-  if (!phase.distances.empty()) reach_ = place.reach = std::ranges::max(phase.distances);
-  if (reach_ > 2) place.echoes = {reach_ - 1, reach_ + 1, place.reach > 0 ? 2 * reach_ : reach_};
-  finish(place);
+  refine({.region = region, .on_clock = on_clock});
 }
 
 void RegionCoder::code_others(std::span<const Phase> phases) {
@@ -80,7 +68,7 @@ Grain RegionCoder::code_grain(size_t region) {
   return {.guard = kMaxGuard - coarser};
 }
 
-void RegionCoder::finish(Place place) {
+void RegionCoder::refine(Place place) {
   place.grain = code_grain(place.region);
   offsets_.code(place);
   corrections_.code(place);

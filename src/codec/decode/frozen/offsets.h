@@ -2,7 +2,7 @@
 // steady but not shared with other regions. One coder belongs to one thread.
 #pragma once
 
-#include "codec/decode/v1/pass.h"
+#include "codec/decode/frozen/pass.h"
 
 namespace laggard::codec {
 

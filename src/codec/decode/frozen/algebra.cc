@@ -1,4 +1,4 @@
-#include "codec/decode/v1/algebra.h"
+#include "codec/decode/frozen/algebra.h"
 
 namespace laggard::codec {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <cmath>
 
-#include "codec/decode/v1/symbols.h"
+#include "codec/decode/frozen/symbols.h"
 
 namespace laggard::codec {
 

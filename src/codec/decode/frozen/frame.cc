@@ -1,6 +1,6 @@
-#include "codec/decode/v1/frame.h"
+#include "codec/decode/frozen/frame.h"
 
-#include "codec/decode/v1/channel.h"
+#include "codec/decode/frozen/channel.h"
 
 namespace laggard::codec {
 namespace {

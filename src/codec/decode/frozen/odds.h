@@ -6,7 +6,7 @@
 #include <bit>
 #include <cstdint>
 
-#include "codec/decode/v1/algebra.h"
+#include "codec/decode/frozen/algebra.h"
 #include "codec/lanes.h"
 
 namespace laggard::codec {

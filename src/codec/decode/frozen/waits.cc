@@ -1,10 +1,10 @@
-#include "codec/decode/v1/waits.h"
+#include "codec/decode/frozen/waits.h"
 
 #include <cmath>
 
 namespace laggard::codec {
 
-std::vector<Phase> code_phases(Channel& channel, size_t regions, uint32_t ranks, bool weighted,
+std::vector<Phase> code_phases(Channel& channel, size_t regions, uint32_t ranks, Weights weights,
                                std::vector<Phase> phases) {
   NumberModel count, skipped, distance, weight, softness;
   Flag member[2], same_distances;
@@ -32,7 +32,9 @@ std::vector<Phase> code_phases(Channel& channel, size_t regions, uint32_t ranks,
       phase.team.count = ranks - channel.number(distance, ranks - phase.team.count, ranks - 1);
       phase.team.first = channel.number(distance, phase.team.first, phase.team.count - 1);
     }
-    if (weighted) phase.weight = kFullWeight - channel.number(weight, 0, kFullWeight);
+    if (weights == Weights::kStored) {
+      phase.weight = kFullWeight - channel.number(weight, 0, kFullWeight);
+    }
     phase.softness = channel.number(softness, phase.softness, kMaxSoftness);
     before = phase;
   }
@@ -80,14 +82,6 @@ void find_latest(ConstLine clock, const Phase& phase, float softness_ns, Line la
 void predict_wait(ConstLine clock, const Phase& phase, float softness_ns, Line wait) {
   find_latest(clock, phase, softness_ns, wait);
   add_scaled(wait, -1, clock);
-}
-
-void predict_phase(const Tile& tile, const Phase& phase, size_t window, ConstLine clock,
-                   Line wait) {
-  predict_wait(clock, phase, phase.softness_units() * tile.frame.region(phase.wait).unit_ns, wait);
-  const float weight = phase.share();
-  const float shift_ns = tile.mean_ns(window, phase.wait) - weight * (sum(wait) / wait.size());
-  fill(wait, [=](size_t i) { return wait[i] * weight + shift_ns; });
 }
 
 }  // namespace laggard::codec

@@ -5,7 +5,7 @@
 #include <cmath>
 #include <cstdint>
 
-#include "codec/decode/v1/frame.h"
+#include "codec/decode/frozen/frame.h"
 #include "codec/lanes.h"
 
 namespace laggard::codec {

@@ -1,4 +1,4 @@
-#include "codec/decode/v1/factors.h"
+#include "codec/decode/frozen/factors.h"
 
 #include <cmath>
 

@@ -1,4 +1,4 @@
-#include "codec/decode/v1/coarse_band.h"
+#include "codec/decode/frozen/coarse_band.h"
 
 #include <cmath>
 

@@ -8,8 +8,8 @@
 #include <span>
 #include <vector>
 
-#include "codec/decode/v1/channel.h"
-#include "codec/decode/v1/odds.h"
+#include "codec/decode/frozen/channel.h"
+#include "codec/decode/frozen/odds.h"
 #include "model/range.h"
 
 namespace laggard::codec {

@@ -1,4 +1,4 @@
-#include "codec/decode/v1/symbols.h"
+#include "codec/decode/frozen/symbols.h"
 
 #include <cmath>
 

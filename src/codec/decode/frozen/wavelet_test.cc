@@ -1,4 +1,4 @@
-#include "codec/decode/v1/wavelet.h"
+#include "codec/decode/frozen/wavelet.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "codec/decode/v1/pass.h"
+#include "codec/decode/frozen/pass.h"
 
 namespace laggard::codec {
 namespace {
@@ -12,11 +12,10 @@ thread_local Planes kept_planes;
 Pass::Pass(const Tile& tile, Channel& channel, Choices& choices)
     : tile(tile), channel(channel), choices(choices), factors(kept_factors), planes(kept_planes) {}
 
-std::vector<Phase> code_phases_and_factors(const Pass& pass) {
+std::vector<Phase> code_phases_and_factors(const Pass& pass, Weights weights) {
   const Frame& frame = pass.tile.frame;
-  const bool weighted = pass.tile.shape.codec_version == 1;
   std::vector<Phase> phases =
-      code_phases(pass.channel, frame.regions(), pass.ranks(), weighted, pass.choices.phases());
+      code_phases(pass.channel, frame.regions(), pass.ranks(), weights, pass.choices.phases());
   pass.factors.code(pass.channel, frame.windows(), pass.ranks(), pass.choices.factors());
   return phases;
 }

@@ -6,8 +6,8 @@
 #include <cstdint>
 #include <vector>
 
-#include "codec/decode/v1/channel.h"
-#include "codec/decode/v1/tile.h"
+#include "codec/decode/frozen/channel.h"
+#include "codec/decode/frozen/tile.h"
 #include "codec/lanes.h"
 #include "model/range.h"
 
@@ -27,13 +27,15 @@ struct Phase {
   int weight = kFullWeight;  // Of the prediction, in sixteenths.
   int softness = 0;  // Arrivals this close, in quarters of the wait's unit, may be in either order.
 
-  float share() const { return static_cast<float>(weight) / kFullWeight; }
   float softness_units() const { return 0.25F * softness; }
   bool waits_for_all(size_t ranks) const { return distances.empty() && team.count == ranks; }
 };
 
-// A reader passes no phases. Each region is in at most one. Only version 1 is `weighted`.
-std::vector<Phase> code_phases(Channel& channel, size_t regions, uint32_t ranks, bool weighted,
+// Whether a section stores each phase's weight, or all are full.
+enum class Weights { kStored, kFull };
+
+// A reader passes no phases. Each region is in at most one.
+std::vector<Phase> code_phases(Channel& channel, size_t regions, uint32_t ranks, Weights weights,
                                std::vector<Phase> phases);
 
 // Calls body(rank, other) for each pair of neighbours in the tile, by distance and the lower
@@ -54,7 +56,5 @@ void for_neighbours(const Phase& phase, size_t ranks, Body body) {
 void find_latest(ConstLine clock, const Phase& phase, float softness_ns, Line latest);
 // How long each rank would wait, give or take a constant.
 void predict_wait(ConstLine clock, const Phase& phase, float softness_ns, Line wait);
-// The same with the phase's own softness and weight, and moved to the tile's known mean.
-void predict_phase(const Tile& tile, const Phase& phase, size_t window, ConstLine clock, Line wait);
 
 }  // namespace laggard::codec

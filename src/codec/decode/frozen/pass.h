@@ -4,12 +4,12 @@
 
 #include <vector>
 
-#include "codec/decode/v1/channel.h"
-#include "codec/decode/v1/factors.h"
-#include "codec/decode/v1/lattice.h"
-#include "codec/decode/v1/symbols.h"
-#include "codec/decode/v1/tile.h"
-#include "codec/decode/v1/waits.h"
+#include "codec/decode/frozen/channel.h"
+#include "codec/decode/frozen/factors.h"
+#include "codec/decode/frozen/lattice.h"
+#include "codec/decode/frozen/symbols.h"
+#include "codec/decode/frozen/tile.h"
+#include "codec/decode/frozen/waits.h"
 
 namespace laggard::codec {
 
@@ -85,6 +85,6 @@ struct Pass {
 };
 
 // The start of a section: its phases, which it returns, and its factors.
-std::vector<Phase> code_phases_and_factors(const Pass& pass);
+std::vector<Phase> code_phases_and_factors(const Pass& pass, Weights weights);
 
 }  // namespace laggard::codec

@@ -8,9 +8,9 @@
 #include <cstdint>
 #include <vector>
 
-#include "codec/decode/v1/channel.h"
-#include "codec/decode/v1/symbols.h"
-#include "codec/decode/v1/wavelet.h"
+#include "codec/decode/frozen/channel.h"
+#include "codec/decode/frozen/symbols.h"
+#include "codec/decode/frozen/wavelet.h"
 #include "codec/lanes.h"
 #include "model/limits.h"
 

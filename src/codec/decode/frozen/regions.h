@@ -1,14 +1,14 @@
-// The regions of a tile, one after another: each is predicted from the factors or the clocks, and
-// then refined by offsets and corrections. For the thread of their pass.
+// The regions of a tile, one after another: each is predicted, and then refined by offsets and
+// corrections. For the thread of their pass.
 #pragma once
 
 #include <functional>
 #include <span>
 #include <vector>
 
-#include "codec/decode/v1/corrections.h"
-#include "codec/decode/v1/offsets.h"
-#include "codec/decode/v1/pass.h"
+#include "codec/decode/frozen/corrections.h"
+#include "codec/decode/frozen/offsets.h"
+#include "codec/decode/frozen/pass.h"
 
 namespace laggard::codec {
 
@@ -45,14 +45,13 @@ class RegionCoder {
   RegionCoder(const Pass& pass, LoadingsOf loadings_of, Grid* out);
 
   void code_from_factors(size_t region, bool on_clock);
-  void code_from_clocks(const Phase& phase);
   // The regions that are in none of the phases.
   void code_others(std::span<const Phase> phases);
   Grain code_grain(size_t region);
+  // Codes the grain, offsets and corrections of a region whose prediction is in the planes.
+  void refine(Place place);
 
  private:
-  void finish(Place place);
-
   const Pass& pass_;
   const Frame& frame_;
   LoadingsOf loadings_of_;
@@ -62,7 +61,6 @@ class RegionCoder {
   Flag ticks_, new_tick_;
   int64_t tick_ns_ = 0;  // Of the last region that had one.
   Lines pattern_;
-  uint32_t reach_ = 0;  // Of the last wait for neighbours.
 };
 
 }  // namespace laggard::codec

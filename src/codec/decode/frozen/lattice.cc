@@ -1,4 +1,4 @@
-#include "codec/decode/v1/lattice.h"
+#include "codec/decode/frozen/lattice.h"
 
 namespace laggard::codec {
 

@@ -9,8 +9,8 @@
 #include <string_view>
 #include <vector>
 
-#include "codec/decode/v1/channel.h"
-#include "codec/decode/v1/frame.h"
+#include "codec/decode/frozen/channel.h"
+#include "codec/decode/frozen/frame.h"
 
 namespace laggard::codec {
 

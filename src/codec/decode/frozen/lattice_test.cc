@@ -1,4 +1,4 @@
-#include "codec/decode/v1/lattice.h"
+#include "codec/decode/frozen/lattice.h"
 
 #include <gtest/gtest.h>
 

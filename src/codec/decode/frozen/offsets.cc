@@ -1,4 +1,4 @@
-#include "codec/decode/v1/offsets.h"
+#include "codec/decode/frozen/offsets.h"
 
 #include <cmath>
 

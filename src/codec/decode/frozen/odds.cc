@@ -1,4 +1,4 @@
-#include "codec/decode/v1/odds.h"
+#include "codec/decode/frozen/odds.h"
 
 namespace laggard::codec {
 namespace {

@@ -1,4 +1,4 @@
-#include "codec/decode/v1/corrections.h"
+#include "codec/decode/frozen/corrections.h"
 
 namespace laggard::codec {
 namespace {
