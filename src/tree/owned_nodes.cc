@@ -169,6 +169,7 @@ void OwnedNodes::start_task(TreeNode node, uint64_t job, wire::Task task) {
   if (job <= owned.job) return;
 
   owned.job = job;
+  owned.timer = TaskTimer(io_.now());
   *task.mutable_node() = to_wire(node);
   if (!owned.tile) {
     for (Child& child : owned.children) child.result.reset();
@@ -215,6 +216,7 @@ void OwnedNodes::take_result(wire::Result result) {
   OwnedNode& owned = nodes_.at(node);
   if (!owned.gathering || result.job() != owned.job) return;
   if (result.outcome_case() == wire::Result::OUTCOME_NOT_SET) return fail(node, owned);
+  if (!child->result) owned.timer.note_child(result.delays(), io_.now());
   child->result = std::move(result);
 
   uint64_t coded_bytes = 0;
@@ -275,6 +277,7 @@ void OwnedNodes::send_answer(TreeNode node, OwnedNode& owned) {
   }
   *result.mutable_node() = to_wire(node);
   result.set_job(owned.job);
+  *result.mutable_delays() = owned.timer.delays(io_.now());
   to_parent(node, std::move(message));
 }
 

@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "tree/block_times.h"
 #include "tree/plan.h"
 #include "tree/tile_answers.h"
 #include "tree/tile_buffer.h"
@@ -74,6 +75,7 @@ class OwnedNodes {
     std::optional<wire::Task> gathering;
     net::Time asked_at{};
     std::shared_ptr<Answer> answer;
+    TaskTimer timer;
   };
 
   void reassign();

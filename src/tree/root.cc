@@ -62,16 +62,16 @@ void Root::advance() {
   if (appending_ && !log_.appending()) {
     appending_ = false;
     const uint64_t first = ledger_.next_step(), bytes = ledger_.bytes_before();
+    times_.note("stores", io_.now());
     read_log();
     LAGGARD_CHECK(ledger_.next_step() >= first && ledger_.bytes_before() > bytes);
     if (ledger_.next_step() > first) {
       failed_tries_ = 0;
       spdlog::info(
-          "settled steps {}-{} in {} bytes, {} ms after they were due; the last saved step ended "
-          "at {}",
-          first, ledger_.next_step() - 1, ledger_.bytes_before() - bytes,
-          (io_.now() - job_started_at_) / 1ms,
-          ledger_.start_unix_ms() + format::elapsed_ms(ledger_));
+          "settled steps {}-{} in {} bytes, {} ms after they were due ({}); the last saved step "
+          "ended at {}",
+          first, ledger_.next_step() - 1, ledger_.bytes_before() - bytes, times_.total() / 1ms,
+          times_.text(), ledger_.start_unix_ms() + format::elapsed_ms(ledger_));
     }
     update_owners(true);
   }
@@ -131,7 +131,7 @@ void Root::announce_new_plan() {
 
 void Root::start_next() {
   const net::Time now = io_.now();
-  job_started_at_ = now;
+  times_ = BlockTimes(now);
   if (!header_) {
     if (ranks_heard_ != 0 || clock_.run_is_over(now)) append_header();
   } else if (!exhausted_ &&
@@ -187,6 +187,7 @@ void Root::append_gap(uint64_t end_step, format::Gap::Cause cause, const wire::R
 void Root::take_result(wire::Result result) {
   if (!job_ || result.job() != last_task_) return;
   ++last_task_;  // A job takes one result at a time, even if this one comes twice.
+  times_.note_task(result, format::tiling_of(*header_).tiles(), io_.now());
   const auto next = std::make_shared<std::optional<BlockJob::Next>>();  // Empty if coding failed.
   outbox_.offload(
       [next, job = job_, result = std::move(result)]() mutable {
@@ -200,6 +201,7 @@ void Root::take_result(wire::Result result) {
       [weak = weak_from_this(), next, job = job_] {
         const auto root = weak.lock();
         if (!root || root->job_ != job) return;
+        root->times_.note("root", root->io_.now());
         if (!*next) ++root->failed_tries_;
         root->follow(std::move(*next).value_or(BlockJob::Failure{}));
       });
@@ -274,6 +276,7 @@ void Root::append(const format::Manifest& manifest, std::string_view body) {
   appending_since_ = io_.now();
   appending_ = true;
   log_.append(manifest.SerializeAsString(), body, manifest.has_end());
+  times_.note("sealing", io_.now());
 }
 
 void Root::take_reply(const wire::HeartbeatReply& reply) {

@@ -79,7 +79,7 @@ class Root : public std::enable_shared_from_this<Root> {
   uint64_t last_task_ = 0;
   int failed_tries_ = 0;  // At coding the steps that come next.
   uint64_t one_by_one_until_ = 0;
-  net::Time job_started_at_{};
+  BlockTimes times_;
   std::optional<net::Time> retry_at_;
 };
 
