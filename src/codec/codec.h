@@ -6,6 +6,8 @@
 // writer's choices, and may change freely.
 #pragma once
 
+#include <bitset>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -15,6 +17,7 @@
 
 #include "model/block_shape.h"
 #include "model/grid.h"
+#include "model/limits.h"
 #include "summary/summary.h"
 
 namespace laggard::codec {
@@ -49,6 +52,16 @@ struct Overview {
   }
 };
 
+// Some of a tile's values. By default, all.
+struct TilePart {
+  std::bitset<kBlockSteps> windows = ~std::bitset<kBlockSteps>();
+  std::bitset<kMaxRegions> regions = ~std::bitset<kMaxRegions>();
+  RankRange ranks = {0, kMaxRanks};
+};
+
+// `ns` has a value for each of the part's ranks that lie in the tile. It lasts for the call.
+using TakeLine = std::function<void(size_t window, size_t region, std::span<const int64_t> ns)>;
+
 // Reads one block. Malformed bytes throw Error. Const methods may run on several threads at once.
 class BlockDecoder {
  public:
@@ -58,6 +71,10 @@ class BlockDecoder {
 
   // Every value within its tolerance, and the ten slowest exact.
   void decode_tile(uint32_t tile, std::string_view stored, Grid& windows) const;
+  // The same values with no grid: each line of the part once, in the order in which they are
+  // stored. It stops after the last of them, and waits are stored late.
+  void decode_lines(uint32_t tile, std::string_view stored, TilePart part,
+                    const TakeLine& take) const;
   // One plane: each rank's mean for a saved step of the block, in each region. It is within the
   // mean of the windows' tolerances, or for a wait three times that, and takes about a tenth of the
   // time of decode_tile. Version 1 has to decode the whole tile for it.

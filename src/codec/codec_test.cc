@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <numeric>
+#include <set>
 
 #include "codec/decode/frozen/frame.h"
 #include "model/error.h"
@@ -50,6 +51,30 @@ void expect_levels(const TestBlock& block, const BlockDecoder& decoder, uint32_t
   }
 }
 
+// Any part has the whole tile's values, and each of its lines comes once.
+void expect_parts(const TestBlock& block, const BlockDecoder& decoder, uint32_t tile,
+                  const Grid& whole) {
+  const uint32_t ranks = whole.ranks().count;
+  for (uint64_t seed = 0; seed < 3; ++seed) {
+    const auto skipped = static_cast<uint32_t>(draw(ranks, seed, tile));
+    TilePart part{.ranks = {whole.ranks().first + skipped, 1 + 40 * static_cast<uint32_t>(seed)}};
+    std::set<std::pair<size_t, size_t>> missing;
+    for (size_t line = 0; line < whole.windows() * whole.regions(); ++line) {
+      const size_t window = line % whole.windows(), region = line / whole.windows();
+      part.windows[window] = seed == 0 || draw(4, seed, window, ranks) == 0;
+      part.regions[region] = seed == 1 || draw(2, seed, region, ranks) == 0;
+      if (part.windows[window] && part.regions[region]) missing.emplace(window, region);
+    }
+    const auto check = [&](size_t window, size_t region, std::span<const int64_t> ns) {
+      ASSERT_EQ(missing.erase({window, region}), 1);
+      const size_t count = std::min(part.ranks.count, ranks - skipped);
+      ASSERT_TRUE(std::ranges::equal(ns, whole.line(window, region).subspan(skipped, count)));
+    };
+    decoder.decode_lines(tile, block.sections.tiles[tile], part, check);
+    ASSERT_TRUE(missing.empty());
+  }
+}
+
 void expect_promises(const TestBlock& block) {
   const std::vector<Grid> decoded = block.decode();
   for (size_t i = 0; i < decoded.size(); ++i) {
@@ -57,7 +82,10 @@ void expect_promises(const TestBlock& block) {
     ASSERT_EQ(find_broken_promise(block.shape, block.tallies, block.tiles[i], decoded[i]), "");
   }
   const BlockDecoder decoder(block.shape, block.tallies, block.sections.inner);
-  for (uint32_t tile = 0; tile < decoded.size(); ++tile) expect_levels(block, decoder, tile);
+  for (uint32_t tile = 0; tile < decoded.size(); ++tile) {
+    expect_levels(block, decoder, tile);
+    expect_parts(block, decoder, tile, decoded[tile]);
+  }
   std::vector<size_t> work;
   for (size_t region = 0; region < block.shape.regions.size(); ++region) {
     expect_overview(block, decoder.overview(region), {&region, 1});

@@ -7,6 +7,11 @@
 namespace laggard::codec {
 namespace {
 
+void read_values(const Tile& tile, std::string_view stored, Output out) {
+  if (out.complete() || out.ranks().count == 0) return;
+  (tile.shape.codec_version == 1 ? read_values_v1 : read_values_v2)(tile, stored, out);
+}
+
 // Of a line's largest value: what rounding to floats can add to a mean's error.
 constexpr float kFloatError = 0x1p-14F;
 
@@ -66,7 +71,13 @@ BlockDecoder::~BlockDecoder() = default;
 void BlockDecoder::decode_tile(uint32_t index, std::string_view stored, Grid& windows) const {
   const Tile tile = state_->tile(index);
   windows.reshape(tile.frame.windows(), tile.frame.regions(), tile.ranks);
-  (tile.shape.codec_version == 1 ? read_values_v1 : read_values_v2)(tile, stored, windows);
+  read_values(tile, stored, Output(windows));
+}
+
+void BlockDecoder::decode_lines(uint32_t index, std::string_view stored, TilePart part,
+                                const TakeLine& take) const {
+  const Tile tile = state_->tile(index);
+  read_values(tile, stored, Output(tile, part, take));
 }
 
 void BlockDecoder::decode_levels(uint32_t index, std::string_view stored, Grid& levels) const {

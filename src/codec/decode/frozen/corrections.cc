@@ -86,30 +86,35 @@ void CorrectionCoder::advance_clock(size_t window, const Place& place) {
 }
 
 void write_line(const Tile& tile, size_t window, size_t region, Grain grain, ConstLine predicted,
-                const Symbols& corrections, Grid& windows) {
+                const Symbols& corrections, Output& out) {
+  if (!out.wants(window, region)) return;
   const LineFacts line = tile.frame.line(window, region);
   const Lattice lattice(line, grain);
-  const std::span out = windows.line(window, region);
+  const RankRange ranks = out.ranks();
+  const RankRange places = {ranks.first - tile.ranks.first, ranks.count};
+  const std::span ns = out.line(window, region);
+  predicted = predicted.subspan(places.first, places.count);
   if (grain.tick_ns == 0 && line.ceiling_ns < 1 << 30) {
     // The same as below in narrow integers, which vectorise everywhere.
     const auto ceiling_ns = static_cast<int32_t>(line.ceiling_ns);
     const auto rounded_ns = static_cast<float>(ceiling_ns);
-    for_lanes(out.size(), [=](size_t i) {
+    for_lanes(ns.size(), [=](size_t i) {
       const auto value = static_cast<int32_t>(between(predicted[i], 0, rounded_ns));
-      out[i] = value < ceiling_ns ? value : ceiling_ns;
+      ns[i] = value < ceiling_ns ? value : ceiling_ns;
     });
   } else {
-    for_lanes(out.size(), [=](size_t i) {
-      out[i] = std::clamp<int64_t>(lattice.origin(predicted[i]), 0, line.ceiling_ns);
+    for_lanes(ns.size(), [=](size_t i) {
+      ns[i] = std::clamp<int64_t>(lattice.origin(predicted[i]), 0, line.ceiling_ns);
     });
   }
   for (const auto [at, strides] : corrections) {
-    out[at] = lattice.stride(lattice.origin(predicted[at]), strides);
+    if (!places.contains(at)) continue;
+    ns[at - places.first] = lattice.stride(lattice.origin(predicted[at - places.first]), strides);
   }
-  const RankRange ranks = tile.ranks;
-  for (const auto [rank, ns] : tile.tallies.at(window, region).slowest()) {
-    if (ranks.contains(rank)) out[rank - ranks.first] = ns;
+  for (const RankValue& exact : tile.tallies.at(window, region).slowest()) {
+    if (ranks.contains(exact.rank)) ns[exact.rank - ranks.first] = exact.ns;
   }
+  out.hand_over(window, region);
 }
 
 }  // namespace laggard::codec

@@ -10,7 +10,7 @@ constexpr float kLoadingStep = 3.0F / 64;  // In the region's units, at the fact
 
 }  // namespace
 
-RegionCoder::RegionCoder(const Pass& pass, LoadingsOf loadings_of, Grid* out)
+RegionCoder::RegionCoder(const Pass& pass, LoadingsOf loadings_of, Output* out)
     : pass_(pass),
       frame_(pass.tile.frame),
       loadings_of_(std::move(loadings_of)),
@@ -23,6 +23,7 @@ RegionCoder::RegionCoder(const Pass& pass, LoadingsOf loadings_of, Grid* out)
 }
 
 void RegionCoder::code_from_factors(size_t region, bool on_clock) {
+  if (corrections_.has_put_out_all()) return;
   const Factors& factors = pass_.factors;
   const std::vector<float> loadings = loadings_of_(region);
   const Line pattern = pattern_[0];

@@ -42,7 +42,7 @@ using LoadingsOf = std::function<std::vector<float>(size_t region)>;
 class RegionCoder {
  public:
   // A reader's finished values go to `out`.
-  RegionCoder(const Pass& pass, LoadingsOf loadings_of, Grid* out);
+  RegionCoder(const Pass& pass, LoadingsOf loadings_of, Output* out);
 
   void code_from_factors(size_t region, bool on_clock);
   // The regions that are in none of the phases.

@@ -30,7 +30,7 @@ Place place_of_wait(const Phase& phase, uint32_t& reach) {
 
 }  // namespace
 
-void read_values_v1(const Tile& tile, std::string_view stored, Grid& windows) {
+void read_values_v1(const Tile& tile, std::string_view stored, Output& out) {
   Channel channel(stored);
   Choices none;
   const Pass pass(tile, channel, none);
@@ -38,32 +38,30 @@ void read_values_v1(const Tile& tile, std::string_view stored, Grid& windows) {
     const std::vector<Phase> phases = code_phases_and_factors(pass, Weights::kStored);
     LoadingCoder loadings(pass);
     RegionCoder regions(
-        pass, [&](size_t region) { return loadings.code(region); }, &windows);
+        pass, [&](size_t region) { return loadings.code(region); }, &out);
     ArrivalReader arrivals(pass);
     uint32_t reach = 0;
     for (const Phase& phase : phases) {
       for (const size_t region : phase.members) regions.code_from_factors(region, true);
+      if (out.complete()) return;
       arrivals.read(phase);
       predict_phase(pass, phase);
       regions.refine(place_of_wait(phase, reach));
     }
     regions.code_others(phases);
   }
-  channel.finish_reading();
+  if (!out.complete()) channel.finish_reading();
 }
 
 void read_sums_v1(const Tile& tile, std::string_view stored, Grid& sums) {
-  thread_local Grid windows;
-  windows.reshape(tile.frame.windows(), tile.frame.regions(), tile.ranks);
-  read_values_v1(tile, stored, windows);
-  for (size_t region = 0; region < windows.regions(); ++region) {
-    const std::span sum = sums.line(0, region);
-    std::ranges::fill(sum, 0);
-    for (size_t window = 0; window < windows.windows(); ++window) {
-      const std::span line = windows.line(window, region);
-      for_lanes(sum.size(), [=](size_t i) { sum[i] += line[i]; });
-    }
+  for (size_t region = 0; region < sums.regions(); ++region) {
+    std::ranges::fill(sums.line(0, region), 0);
   }
+  const TakeLine add = [&](size_t, size_t region, std::span<const int64_t> ns) {
+    for_lanes(ns.size(), [=, sum = sums.line(0, region)](size_t i) { sum[i] += ns[i]; });
+  };
+  Output out(tile, {}, add);
+  read_values_v1(tile, stored, out);
 }
 
 }  // namespace laggard::codec

@@ -5,12 +5,12 @@
 
 #include <string_view>
 
-#include "codec/decode/frozen/tile.h"
+#include "codec/decode/output.h"
 
 namespace laggard::codec {
 
 // These throw Error on malformed bytes.
-void read_values_v1(const Tile& tile, std::string_view stored, Grid& windows);
+void read_values_v1(const Tile& tile, std::string_view stored, Output& out);
 // Fills one plane with each rank's sum over the block's windows, for which it decodes them all.
 void read_sums_v1(const Tile& tile, std::string_view stored, Grid& sums);
 

@@ -16,9 +16,9 @@ Mode take_mode(std::string_view& stored) {
 
 }  // namespace
 
-void read_values_v2(const Tile& tile, std::string_view stored, Grid& windows) {
+void read_values_v2(const Tile& tile, std::string_view stored, Output& out) {
   const Mode mode = take_mode(stored);
-  (mode == Mode::kWavelet ? read_tile_v2 : read_stepwise)(tile, stored, windows);
+  (mode == Mode::kWavelet ? read_tile_v2 : read_stepwise)(tile, stored, out);
 }
 
 void read_sums_v2(const Tile& tile, std::string_view stored, Grid& sums) {

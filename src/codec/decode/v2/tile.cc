@@ -17,36 +17,37 @@ Causes code_causes(const Pass& pass, WaitChoices& choices) {
   return causes;
 }
 
-void code_values(const Pass& pass, const Causes& causes, WaitChoices& choices, Grid* out) {
+void code_values(const Pass& pass, const Causes& causes, WaitChoices& choices, Output* out) {
   thread_local std::array<Lines, kMaxPhases> sums;
   RegionCoder regions(
       pass, [&](size_t region) { return causes.loadings[region]; }, out);
   std::vector<PhaseWork> works;
   for (const Phase& phase : causes.phases) {
     for (const size_t region : phase.members) regions.code_from_factors(region, true);
+    if (is_complete(out)) return;
     Lines& work = sums[works.size()];
     std::swap(work, pass.planes.clocks);
     pass.planes.clocks.assign(pass.tile.frame.windows(), pass.ranks(), 0);
     works.push_back({&work, regions.code_grain(phase.wait)});
   }
   regions.code_others(causes.phases);
-  code_waits(pass, causes, works, choices, out);
+  if (!is_complete(out)) code_waits(pass, causes, works, choices, out);
 }
 
 }  // namespace
 
-void code_tile_v2(const Pass& pass, WaitChoices& choices, Grid* out) {
+void code_tile_v2(const Pass& pass, WaitChoices& choices, Output* out) {
   if (pass.tile.frame.windows() == 0) return;
   const Causes causes = code_causes(pass, choices);
   code_levels(pass, causes, choices, nullptr);
   code_values(pass, causes, choices, out);
 }
 
-void read_tile_v2(const Tile& tile, std::string_view stored, Grid& windows) {
+void read_tile_v2(const Tile& tile, std::string_view stored, Output& out) {
   Channel channel(stored);
   WaitChoices none;
-  code_tile_v2({tile, channel, none}, none, &windows);
-  channel.finish_reading();
+  code_tile_v2({tile, channel, none}, none, &out);
+  if (!out.complete()) channel.finish_reading();
 }
 
 void read_levels_v2(const Tile& tile, std::string_view stored, Grid& sums) {

@@ -9,10 +9,10 @@
 namespace laggard::codec {
 
 // A reader's finished values go to `out`.
-void code_tile_v2(const Pass& pass, WaitChoices& choices, Grid* out);
+void code_tile_v2(const Pass& pass, WaitChoices& choices, Output* out);
 
 // These throw Error on malformed bytes.
-void read_tile_v2(const Tile& tile, std::string_view stored, Grid& windows);
+void read_tile_v2(const Tile& tile, std::string_view stored, Output& out);
 // Fills one plane with each rank's sum over the block's windows.
 void read_levels_v2(const Tile& tile, std::string_view stored, Grid& sums);
 

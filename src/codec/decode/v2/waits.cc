@@ -49,12 +49,11 @@ float code_sixteenths(Channel& channel, NumberModel& model, int sixteenths, floa
 class EpochWaitCoder {
  public:
   EpochWaitCoder(const Pass& pass, const Phase& phase, Grain grain, PhaseModel& model,
-                 Coders& coders, WaitChoices& choices, Grid* out)
+                 Coders& coders, WaitChoices& choices, Output* out)
       : pass_(pass),
         model_(model),
         coders_(coders),
         choices_(choices),
-        out_(out),
         grain_(grain),
         wait_{phase, clocks_},
         unit_ns_(pass.tile.frame.region(phase.wait).unit_ns),
@@ -67,6 +66,8 @@ class EpochWaitCoder {
       lane_levels_[lane] = WaitSymbols::level_of(reach_ns_[lane] * reach_ns_[lane]);
       memory_.corrections[lane].clear();
     }
+    const auto wanted = [&](size_t window) { return out->wants(window, phase.wait); };
+    if (out && std::ranges::any_of(clocks_.windows, wanted)) out_ = out;
     if (out_) memory_.strips.reshape(pass.ranks(), length_);
   }
 
@@ -182,7 +183,7 @@ class EpochWaitCoder {
   PhaseModel& model_;
   Coders& coders_;
   WaitChoices& choices_;
-  Grid* out_;
+  Output* out_ = nullptr;  // Null unless one of its lines is wanted.
   Grain grain_;
   Memory& memory_ = kept;
   Clocks& clocks_ = memory_.clocks;
@@ -225,7 +226,7 @@ std::vector<PhaseModel> code_models(const Pass& pass, std::span<const Phase> pha
 }  // namespace
 
 void code_waits(const Pass& pass, const Causes& causes, std::span<const PhaseWork> works,
-                WaitChoices& choices, Grid* out) {
+                WaitChoices& choices, Output* out) {
   const std::vector<Phase>& phases = causes.phases;
   if (phases.empty()) return;
   std::vector<PhaseModel> models = code_models(pass, phases, works, choices);
@@ -237,6 +238,7 @@ void code_waits(const Pass& pass, const Causes& causes, std::span<const PhaseWor
       kept.partners.find(phases[index], index, causes.graph, epoch, pass.ranks());
       EpochWaitCoder(pass, phases[index], works[index].grain, models[index], coders, choices, out)
           .code(index + 1 == phases.size());
+      if (is_complete(out)) return;
     }
   }
 }

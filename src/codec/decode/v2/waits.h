@@ -3,6 +3,7 @@
 // for the epoch, and corrected in single windows. For the thread of their pass.
 #pragma once
 
+#include "codec/decode/output.h"
 #include "codec/decode/v2/clocks.h"
 #include "codec/decode/v2/levels.h"
 #include "codec/decode/v2/wait_symbols.h"
@@ -52,6 +53,6 @@ struct PhaseWork {
 
 // A reader's finished values go to `out`.
 void code_waits(const Pass& pass, const Causes& causes, std::span<const PhaseWork> works,
-                WaitChoices& choices, Grid* out);
+                WaitChoices& choices, Output* out);
 
 }  // namespace laggard::codec

@@ -16,7 +16,7 @@ SmallValueCoder::SmallValueCoder(const Tile& tile, Channel& channel, StepwiseCho
 }
 
 // A small value stays as it was while its cell allows that, so a light rank is corrected once.
-void SmallValueCoder::code(size_t window, size_t region, Line middles, Grid* out) {
+void SmallValueCoder::code(size_t window, size_t region, Line middles, Output* out) {
   const LineFacts& line = tile_.frame.line(window, region);
   const Lattice lattice(line, grains_[region]);
   const bool guarded = grains_[region].guard > 0 && line.live();

@@ -18,7 +18,7 @@ class SmallValueCoder {
   SmallValueCoder(const Tile& tile, Channel& channel, StepwiseChoices& choices);
 
   // Uses up `middles`, those of the line's cells. A reader's finished values go to `out`.
-  void code(size_t window, size_t region, Line middles, Grid* out);
+  void code(size_t window, size_t region, Line middles, Output* out);
 
  private:
   const Tile& tile_;

@@ -30,7 +30,7 @@ MakeLineCoder* line_coder_maker() {
 }
 
 // Where this line goes, and what the next one starts from.
-void prefetch_for(const Tile& tile, size_t window, size_t region, Grid* out) {
+void prefetch_for(const Tile& tile, size_t window, size_t region, Output* out) {
   const size_t next = std::min(region + 1, tile.frame.regions() - 1);
   prefetch(std::span(&tile.tallies.at(window, next), 1));
   prefetch(std::span(&tile.frame.line(window, next), 1));
@@ -39,7 +39,7 @@ void prefetch_for(const Tile& tile, size_t window, size_t region, Grid* out) {
 
 // Returns a writer's signs.
 std::string code_tile(const Tile& tile, Channel& channel, std::string_view signs,
-                      StepwiseChoices& choices, Grid* out) {
+                      StepwiseChoices& choices, Output* out) {
   const Scales scales(tile.shape, tile.frame);
   const LevelCoder levels = code_levels(tile, scales, channel, choices);
   const auto lines = line_coder_maker()(tile, scales, levels, channel, signs);
@@ -52,6 +52,7 @@ std::string code_tile(const Tile& tile, Channel& channel, std::string_view signs
         prefetch_for(tile, window, region, out);
         const Line middles = lines->code(window, region, choices.truth(window, region));
         small_values.code(window, region, middles, out);
+        if (is_complete(out)) return {};
       }
     }
   }
@@ -77,12 +78,12 @@ std::string write_stepwise(const Tile& tile, StepwiseChoices& choices) {
   return std::string(reinterpret_cast<const char*>(&length), sizeof length) + numbers + signs;
 }
 
-void read_stepwise(const Tile& tile, std::string_view stored, Grid& windows) {
+void read_stepwise(const Tile& tile, std::string_view stored, Output& out) {
   const auto [numbers, signs] = split(stored);
   Channel channel(numbers);
   StepwiseChoices none;
-  code_tile(tile, channel, signs, none, &windows);
-  channel.finish_reading();
+  code_tile(tile, channel, signs, none, &out);
+  if (!out.complete()) channel.finish_reading();
 }
 
 void read_stepwise_levels(const Tile& tile, std::string_view stored, Grid& sums) {

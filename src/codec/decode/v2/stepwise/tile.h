@@ -7,6 +7,7 @@
 
 #include "codec/decode/frozen/lattice.h"
 #include "codec/decode/frozen/symbols.h"
+#include "codec/decode/output.h"
 #include "codec/decode/v2/stepwise/levels.h"
 
 namespace laggard::codec {
@@ -30,7 +31,7 @@ class StepwiseChoices {
 std::string write_stepwise(const Tile& tile, StepwiseChoices& choices);
 
 // These throw Error on malformed bytes.
-void read_stepwise(const Tile& tile, std::string_view stored, Grid& windows);
+void read_stepwise(const Tile& tile, std::string_view stored, Output& out);
 // Fills one plane with each rank's sum over the block's windows.
 void read_stepwise_levels(const Tile& tile, std::string_view stored, Grid& sums);
 
