@@ -1,11 +1,13 @@
 #include "query/block_reader.h"
 
 #include <algorithm>
+#include <numeric>
+#include <set>
+#include <utility>
 
 #include "format/manifest.h"
 #include "model/error.h"
 #include "model/text.h"
-#include "query/borrowed_grid.h"
 
 namespace laggard::query {
 namespace {
@@ -110,39 +112,64 @@ std::shared_ptr<const StepShifts> BlockReader::step_shifts(uint32_t tile) const 
   return shifts_.emplace_front(tile, std::move(shifts)).second;
 }
 
-void BlockReader::decode_tile(uint32_t tile, Grid& windows) const {
-  decode_columns(&codec::BlockDecoder::decode_tile, tile, windows);
-}
-
-void BlockReader::decode_levels(uint32_t tile, Grid& levels) const {
-  decode_columns(&codec::BlockDecoder::decode_levels, tile, levels);
-}
-
-void BlockReader::decode_columns(Decode decode, uint32_t tile, Grid& windows) const {
+void BlockReader::with_section(uint32_t tile, const Decode& decode) const {
   const size_t section = format::section_of(block_.shape.tiling, {0, tile});
   const std::string stored = read_section(trace_, block_, section);
   const codec::BlockDecoder& tiles = decoder();
-  const size_t columns = trace_.regions().size();
-  const auto decode_into = [&](Grid& grid) {
-    naming_the_place(block_, section, [&] {
-      (tiles.*decode)(tile, block_.shape.step_shifts ? StepShifts::past(stored) : stored, grid);
-    });
-  };
-  if (has_every_column_in_order(block_, columns)) return decode_into(windows);
+  naming_the_place(block_, section, [&] {
+    decode(tiles, block_.shape.step_shifts ? StepShifts::past(stored) : stored);
+  });
+}
 
-  BorrowedGrid own;
-  decode_into(own);
-
-  windows.reshape(own.windows(), columns, own.ranks());
-  for (size_t column = 0; column < columns; ++column) {
-    const std::optional<size_t> region = block_.region_of(column);
-    for (size_t plane = 0; plane < own.windows(); ++plane) {
-      if (region) {
-        std::ranges::copy(own.line(plane, *region), windows.line(plane, column).begin());
-      } else {
-        std::ranges::fill(windows.line(plane, column), 0);
-      }
+void BlockReader::decode_lines(uint32_t tile, const TilePart& part,
+                               const codec::TakeLine& take) const {
+  codec::TilePart own{.windows = part.planes, .regions = {}, .ranks = part.ranks};
+  std::set<size_t> absent;
+  for (const size_t column : part.columns) {
+    if (const std::optional<size_t> region = block_.region_of(column)) {
+      own.regions.set(*region);
+    } else {
+      absent.insert(column);
     }
+  }
+  with_section(tile, [&](const codec::BlockDecoder& tiles, std::string_view stored) {
+    tiles.decode_lines(tile, stored, own,
+                       [&](size_t plane, size_t region, std::span<const int64_t> ns) {
+                         take(plane, block_.columns[region], ns);
+                       });
+  });
+  const std::vector<int64_t> zeros(
+      part.ranks.within(block_.shape.tiling.ranks_of({0, tile})).count);
+  for (const size_t column : absent) {
+    for (size_t plane = 0; plane < block_.shape.windows.size(); ++plane) {
+      if (part.planes[plane]) take(plane, column, zeros);
+    }
+  }
+}
+
+void BlockReader::decode_tile(uint32_t tile, Grid& windows) const {
+  TilePart all{std::vector<size_t>(trace_.regions().size())};
+  if (has_every_column_in_order(block_, all.columns.size())) {
+    return with_section(tile, [&](const codec::BlockDecoder& tiles, std::string_view stored) {
+      tiles.decode_tile(tile, stored, windows);
+    });
+  }
+  std::iota(all.columns.begin(), all.columns.end(), 0);
+  windows.reshape(block_.shape.windows.size(), all.columns.size(),
+                  block_.shape.tiling.ranks_of({0, tile}));
+  decode_lines(tile, all, [&](size_t plane, size_t column, std::span<const int64_t> ns) {
+    std::ranges::copy(ns, windows.line(plane, column).begin());
+  });
+}
+
+void BlockReader::decode_levels(uint32_t tile, Grid& levels) const {
+  with_section(tile, [&](const codec::BlockDecoder& tiles, std::string_view stored) {
+    tiles.decode_levels(tile, stored, levels);
+  });
+  if (has_every_column_in_order(block_, trace_.regions().size())) return;
+  const Grid own = std::exchange(levels, Grid(1, trace_.regions().size(), levels.ranks()));
+  for (size_t region = 0; region < own.regions(); ++region) {
+    std::ranges::copy(own.line(0, region), levels.line(0, block_.columns[region]).begin());
   }
 }
 

@@ -3,10 +3,12 @@
 // several threads at once. The trace must outlive the reader.
 #pragma once
 
+#include <bitset>
 #include <deque>
 #include <memory>
 #include <mutex>
 #include <string>
+#include <vector>
 
 #include "codec/codec.h"
 #include "model/grid.h"
@@ -22,6 +24,13 @@ std::string read_section(const Trace& trace, const Block& block, size_t section)
 // Reads and decodes only a block's summary. Its regions are the block's own: see Block::columns.
 Summary read_summary(const Trace& trace, size_t block);
 
+// Some of a tile's values.
+struct TilePart {
+  std::vector<size_t> columns;  // The trace's.
+  std::bitset<kBlockSteps> planes = ~std::bitset<kBlockSteps>();
+  RankRange ranks = {0, kMaxRanks};
+};
+
 class BlockReader {
  public:
   // Reads the summary, and nothing else until a tile is decoded.
@@ -35,7 +44,12 @@ class BlockReader {
   // The most by which a decoded value of that window and column can differ from the true one.
   int64_t tolerance_ns(size_t plane, size_t column) const;
 
-  // Fills `windows` with a plane for each of the block's windows, in the trace's columns.
+  // Calls `take(plane, column, ns)` once for each of the part's lines, in any order, with the
+  // part's ranks that lie in the tile. It holds one line at a time, and reads no further than it
+  // must: waits cost most, and in noisy tiles so do late windows.
+  void decode_lines(uint32_t tile, const TilePart& part, const codec::TakeLine& take) const;
+  // Fills `windows` with a plane for each of the block's windows, in the trace's columns. That can
+  // take a gigabyte.
   void decode_tile(uint32_t tile, Grid& windows) const;
   // Fills one plane with each rank's mean for a saved step of the block, in the trace's columns.
   // It is far quicker than decode_tile, except in format 1.
@@ -47,10 +61,10 @@ class BlockReader {
   codec::Overview total_work_overview() const;
 
  private:
-  using Decode = void (codec::BlockDecoder::*)(uint32_t, std::string_view, Grid&) const;
+  using Decode = std::function<void(const codec::BlockDecoder&, std::string_view stored)>;
 
   const codec::BlockDecoder& decoder() const;
-  void decode_columns(Decode decode, uint32_t tile, Grid& windows) const;
+  void with_section(uint32_t tile, const Decode& decode) const;
 
   const Trace& trace_;
   const Block& block_;
