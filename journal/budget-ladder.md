@@ -122,3 +122,20 @@ The ladder used to end at one window of 64 steps. Summing steps in the agents wo
 needs a second kind of row and a change of stride that all hosts agree on. Instead the root orders a
 longer block, and leaves sum its rows into one window. The rings must hold them until it is saved
 either way.
+
+## Against release 1.0
+
+`bench/over_budget.py` gave these shares of the allowance, and these RMS errors of single steps, once the
+ladder was built. Release 1.0 reads a step as an even share of its window.
+
+| Workload | Spent | Error | Release 1.0: spent, error |
+|---|---|---|---|
+| MITgcm, stretched; 1.9 GB at full detail | 109% | 0.93% | 78%, 4.0% |
+| AMReX, stretched | 109% | 0.27% | 97%, 0.27% |
+| `noisy` | 110% | 0.67% | 108%, 0.86% |
+| `incompressible` | 111% | 28% | 90%, 28% |
+| MITgcm's 357 ranks in 1,260 bytes a step: the lists and 0.13 bits a value | 109% | 1.4% | 104%, 5.6% |
+| The same in 174 bytes a step: 0.13 bits in all, and no steps' lists | 97% | 1.7% | 28%, 5.7% |
+
+A run of MITgcm with half the budget that it needs took 1.4 to 1.5 times the processor time of one at
+full detail. With release 1.0 it took 1.9 times.
