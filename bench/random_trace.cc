@@ -20,7 +20,7 @@ void write_trace(size_t steps, uint32_t ranks, size_t region_count, const char* 
   std::vector<float> loads(ranks);
   std::ranges::generate(loads, [&] { return load(random); });
 
-  query::TraceBuilder builder({.ranks = ranks});
+  query::TraceBuilder builder(choose_tiling(ranks, 0, 0));
   Grid block;
   for (size_t first = 0; first < steps; first += kBlockSteps) {
     block.reshape(std::min<size_t>(kBlockSteps, steps - first), region_count, {0, ranks});

@@ -162,6 +162,12 @@ void BlockReader::decode_tile(uint32_t tile, Grid& windows) const {
   });
 }
 
+void BlockReader::check_tile(uint32_t tile) const {
+  with_section(tile, [&](const codec::BlockDecoder& tiles, std::string_view stored) {
+    tiles.decode_lines(tile, stored, {}, [](size_t, size_t, std::span<const int64_t>) {});
+  });
+}
+
 void BlockReader::decode_levels(uint32_t tile, Grid& levels) const {
   with_section(tile, [&](const codec::BlockDecoder& tiles, std::string_view stored) {
     tiles.decode_levels(tile, stored, levels);

@@ -51,6 +51,8 @@ class BlockReader {
   // Fills `windows` with a plane for each of the block's windows, in the trace's columns. That can
   // take a gigabyte.
   void decode_tile(uint32_t tile, Grid& windows) const;
+  // Decodes a tile to its last byte, and keeps nothing.
+  void check_tile(uint32_t tile) const;
   // Fills one plane with each rank's mean for a saved step of the block, in the trace's columns.
   // It is far quicker than decode_tile, except in format 1.
   void decode_levels(uint32_t tile, Grid& levels) const;

@@ -1,70 +1,63 @@
 #include "query/borrowed_grid.h"
 
-#include <oneapi/tbb/concurrent_queue.h>
-
-#include <algorithm>
 #include <condition_variable>
+#include <map>
 #include <mutex>
 #include <utility>
-
-#include "query/parallel.h"
 
 namespace laggard::query {
 namespace {
 
-constexpr size_t kMostGridBytes = size_t{256} << 20;  // In all calls of with_tile() at once.
-
-// Holds a share of kMostGridBytes for a scope. One holder is always let in.
-class GridRoom {
- public:
-  explicit GridRoom(size_t bytes) : bytes_(bytes) {
-    std::unique_lock lock(mutex);
-    freed.wait(lock, [&] { return held == 0 || held + bytes_ <= kMostGridBytes; });
-    held += bytes_;
-  }
-  ~GridRoom() {
-    const std::scoped_lock lock(mutex);
-    held -= bytes_;
-    freed.notify_all();
-  }
-  GridRoom(const GridRoom&) = delete;
-  GridRoom& operator=(const GridRoom&) = delete;
-
- private:
-  static inline std::mutex mutex;
-  static inline std::condition_variable freed;
-  static inline size_t held = 0;
-
-  size_t bytes_;
+struct Pool {
+  std::mutex mutex;
+  std::condition_variable returned;
+  std::multimap<size_t, Grid> spares;  // By the bytes that they have room for.
+  size_t bytes = 0;                    // Spare and borrowed.
 };
 
-tbb::concurrent_queue<Grid>& spare_grids() {
-  static tbb::concurrent_queue<Grid> grids;
-  return grids;
+Pool& the_pool() {
+  static Pool pool;
+  return pool;
 }
 
 }  // namespace
 
-BorrowedGrid::BorrowedGrid() { spare_grids().try_pop(*this); }
-
-BorrowedGrid::~BorrowedGrid() { spare_grids().push(std::move(*this)); }
-
-size_t tile_bytes(const Trace& trace) {
-  return sizeof(int64_t) * kBlockSteps * trace.regions().size() *
-         std::min(trace.ranks(), trace.tiling().tile_ranks);
+BorrowedGrid::BorrowedGrid(size_t windows, size_t regions, RankRange ranks)
+    : bytes_(windows * regions * ranks.count * sizeof(int64_t)) {
+  Pool& pool = the_pool();
+  for (std::unique_lock lock(pool.mutex);;) {
+    // One that is far too large would keep others waiting.
+    const auto spare = pool.spares.lower_bound(bytes_);
+    if (spare != pool.spares.end() && spare->first <= 2 * bytes_) {
+      bytes_ = spare->first;
+      Grid::operator=(std::move(pool.spares.extract(spare).mapped()));
+      break;
+    }
+    if (pool.bytes == 0 || pool.bytes + bytes_ <= kMostBytes) {
+      pool.bytes += bytes_;
+      break;
+    }
+    if (pool.spares.empty()) {
+      pool.returned.wait(lock);
+    } else {
+      pool.bytes -= pool.spares.extract(pool.spares.begin()).key();
+    }
+  }
+  try {
+    reshape(windows, regions, ranks);
+  } catch (const std::bad_alloc&) {
+    const std::scoped_lock lock(pool.mutex);
+    pool.bytes -= bytes_;
+    pool.returned.notify_all();
+    throw;
+  }
 }
 
-size_t tiles_that_fit(const Trace& trace) {
-  return std::clamp<size_t>(kMostGridBytes / std::max<size_t>(1, tile_bytes(trace)), 1,
-                            worker_count());
-}
-
-void with_tile(const Trace& trace, const BlockReader& reader, uint32_t tile,
-               const std::function<void(const Grid&)>& use) {
-  const GridRoom room(tile_bytes(trace));
-  BorrowedGrid grid;
-  reader.decode_tile(tile, grid);
-  use(grid);
+BorrowedGrid::~BorrowedGrid() {
+  Pool& pool = the_pool();
+  const std::scoped_lock lock(pool.mutex);
+  pool.spares.emplace(bytes_, std::move(*this));
+  pool.returned.notify_all();
 }
 
 }  // namespace laggard::query

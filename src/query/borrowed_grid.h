@@ -1,31 +1,28 @@
-// Room for one decoded tile, borrowed for a scope. Fresh pages cost as much as decoding into them,
-// and a grid for each thread and caller would hold 21 MB apiece, so the process keeps only as many
-// as were ever in use at once. Any thread may borrow.
+// Room for decoded values, borrowed for a scope. All such grids together, with those that are kept
+// because fresh pages cost as much as decoding into them, stay within one bound. Any thread may
+// borrow.
 #pragma once
 
-#include <functional>
+#include <cstddef>
 
 #include "model/grid.h"
-#include "query/block_reader.h"
 
 namespace laggard::query {
 
 class BorrowedGrid : public Grid {
  public:
-  BorrowedGrid();
+  // The largest tile of a run with default settings.
+  static constexpr size_t kMostBytes = size_t{256} << 20;
+
+  // Waits for room, so a thread that has one must not borrow another or spread work over the
+  // workers. A grid that is larger than the bound waits until it is the only one.
+  BorrowedGrid(size_t windows, size_t regions, RankRange ranks);
   ~BorrowedGrid() override;
   BorrowedGrid(const BorrowedGrid&) = delete;
   BorrowedGrid& operator=(const BorrowedGrid&) = delete;
+
+ private:
+  size_t bytes_;  // What it has room for.
 };
-
-// The size of one of the trace's tiles, decoded. With 256 regions that is up to 256 MiB.
-size_t tile_bytes(const Trace& trace);
-// How many workers can be in with_tile() at once.
-size_t tiles_that_fit(const Trace& trace);
-
-// Decodes a tile into a grid that lasts until `use` returns. It first waits while such grids take
-// too much memory, so `use` must not spread work over the workers.
-void with_tile(const Trace& trace, const BlockReader& reader, uint32_t tile,
-               const std::function<void(const Grid&)>& use);
 
 }  // namespace laggard::query

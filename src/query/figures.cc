@@ -1,9 +1,9 @@
 #include "query/figures.h"
 
 #include <algorithm>
+#include <functional>
 #include <mutex>
 
-#include "query/borrowed_grid.h"
 #include "query/parallel.h"
 #include "query/selection.h"
 #include "query/step_shares.h"
@@ -43,63 +43,57 @@ void for_each_pair(Summary& own, const Summary& other, Visit visit) {
   }
 }
 
-// Tallies the members that lie in one decoded tile.
+// Tallies the members that lie in one tile.
 class TileTallier {
  public:
-  TileTallier(const Trace& trace, const BlockReader& reader, const Selection& members,
-              const Grid& tile)
-      : trace_(trace), reader_(reader), tile_(tile), part_(empty_like(reader.summary())) {
-    for (uint32_t rank = tile.ranks().first; rank < tile.ranks().end(); ++rank) {
+  TileTallier(const BlockReader& reader, const Selection& members, uint32_t tile)
+      : reader_(reader),
+        tile_(tile),
+        all_(reader.block().shape.tiling.ranks_of({0, tile})),
+        part_(empty_like(reader.summary())) {
+    for (uint32_t rank = all_.first; rank < all_.end(); ++rank) {
       if (members.has_rank(rank)) ranks_.push_back(rank);
     }
   }
 
-  Summary tally() {
-    for (const Window& window : trace_.windows(reader_.block().steps())) {
-      if (!window.saved()) continue;
-      tally_lines(part_.windows, window.plane, [&](size_t region) { return line(window, region); });
-      if (part_.steps.planes() > 0) tally_steps(window);
-    }
+  Summary tally() && {
+    Grid windows_work(part_.windows.planes(), 1, all_);
+    Grid steps_work(part_.steps.planes(), 1, all_);
+    const auto add_step = std::bind_front(&TileTallier::add_line, this, &part_.steps, &steps_work);
+    const std::vector<uint32_t>& columns = reader_.block().columns;
+    reader_.decode_lines(tile_, {{columns.begin(), columns.end()}},
+                         [&](size_t plane, size_t column, std::span<const int64_t> ns) {
+                           add_line(&part_.windows, &windows_work, plane, column, ns);
+                           if (part_.steps.planes() == 0) return;
+                           share_out_line(reader_, tile_, plane, column, ns, add_step);
+                         });
+    add_work(part_.windows, windows_work);
+    add_work(part_.steps, steps_work);
     return std::move(part_);
   }
 
  private:
-  std::span<const int64_t> line(const Window& window, size_t region) const {
-    return tile_.line(window.plane, reader_.block().columns[region]);
+  void add_members(Tally& tally, std::span<const int64_t> ns) const {
+    for (const uint32_t rank : ranks_) add(tally, {rank, ns[rank - all_.first]});
   }
 
-  void tally_steps(const Window& window) {
-    std::vector<StepShares> shares;
-    for (const uint32_t column : reader_.block().columns)
-      shares.emplace_back(reader_, window, column);
-    std::vector<int64_t> ns(tile_.ranks().count);
-    for (uint64_t i = 0; i < window.steps.count; ++i) {
-      tally_lines(part_.steps, window.step_plane + i, [&](size_t region) {
-        shares[region].share_out(window.steps.first + i, tile_.ranks(), line(window, region), ns);
-        return std::span<const int64_t>(ns);
-      });
+  void add_line(Tallies* tallies, Grid* work, size_t place, size_t column,
+                std::span<const int64_t> ns) const {
+    const size_t region = reader_.block().region_of(column).value_or(0);
+    add_members(tallies->at(place, region), ns);
+    if (reader_.block().shape.regions[region].kind != RegionKind::kWork) return;
+    std::ranges::transform(work->line(place, 0), ns, work->line(place, 0).begin(), std::plus());
+  }
+
+  void add_work(Tallies& tallies, const Grid& work) const {
+    for (size_t place = 0; place < tallies.planes(); ++place) {
+      add_members(tallies.total_work(place), work.line(place, 0));
     }
   }
 
-  template <typename LineOf>
-  void tally_lines(Tallies& tallies, size_t place, LineOf line_of) {
-    std::vector<int64_t> work_ns(ranks_.size());
-    for (size_t region = 0; region < tallies.regions(); ++region) {
-      const std::span<const int64_t> ns = line_of(region);
-      const bool is_work = reader_.block().shape.regions[region].kind == RegionKind::kWork;
-      for (size_t i = 0; i < ranks_.size(); ++i) {
-        const int64_t value = ns[ranks_[i] - tile_.ranks().first];
-        add(tallies.at(place, region), {ranks_[i], value});
-        work_ns[i] += is_work ? value : 0;
-      }
-    }
-    for (size_t i = 0; i < ranks_.size(); ++i)
-      add(tallies.total_work(place), {ranks_[i], work_ns[i]});
-  }
-
-  const Trace& trace_;
   const BlockReader& reader_;
-  const Grid& tile_;
+  const uint32_t tile_;
+  const RankRange all_;
   std::vector<uint32_t> ranks_;
   Summary part_;
 };
@@ -119,13 +113,11 @@ Summary summarize_group(const Trace& trace, const BlockReader& reader, const Sel
   const std::vector<uint32_t> tiles = members.tiles(trace.tiling());
   std::mutex mutex;
   parallel_for(tiles.size(), [&](size_t i) {
-    with_tile(trace, reader, tiles[i], [&](const Grid& tile) {
-      const Summary part = TileTallier(trace, reader, members, tile).tally();
-      const std::scoped_lock lock(mutex);
-      for_each_pair(summary, part, [](Tally& own, const Tally& other) {
-        own.sum_ns += other.sum_ns;
-        for (const RankValue& entry : other.slowest()) enlist(own, entry);
-      });
+    const Summary part = TileTallier(reader, members, tiles[i]).tally();
+    const std::scoped_lock lock(mutex);
+    for_each_pair(summary, part, [](Tally& own, const Tally& other) {
+      own.sum_ns += other.sum_ns;
+      for (const RankValue& entry : other.slowest()) enlist(own, entry);
     });
   });
   return summary;

@@ -21,21 +21,19 @@ std::span<const StepShares> RowWriter::shares_of(const Window& window) {
   return shares_;
 }
 
-void RowWriter::write_values(const Window& window, const Grid& tile,
+void RowWriter::write_values(const Window& window, const Grid& tile, size_t plane,
                              std::span<const uint32_t> ranks, double* ns) {
   const std::span<const StepShares> shares = shares_of(window);
   step_.reshape(1, shares.size(), tile.ranks());
   for (size_t c = 0; c < shares.size(); ++c) {
-    shares[c].share_out(window.steps.first, tile.ranks(), tile.line(window.plane, columns_[c]),
-                        step_.line(0, c));
+    shares[c].share_out(window.steps.first, tile.ranks(), tile.line(plane, c), step_.line(0, c));
   }
   const uint32_t tile_first = tile.ranks().first;
   const size_t columns = columns_.size();
   for (size_t first = 0; first < ranks.size(); first += kRanksAtOnce) {
     const size_t end = std::min(first + kRanksAtOnce, ranks.size());
     for (size_t c = 0; c < columns; ++c) {
-      const int64_t* line =
-          shares.empty() ? tile.line(window.plane, columns_[c]).data() : step_.line(0, c).data();
+      const int64_t* line = shares.empty() ? tile.line(plane, c).data() : step_.line(0, c).data();
       for (size_t r = first; r < end; ++r) {
         ns[r * columns + c] = static_cast<double>(line[ranks[r] - tile_first]);
       }

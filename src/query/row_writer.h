@@ -16,8 +16,9 @@ class RowWriter {
   RowWriter(const BlockReader& reader, std::span<const size_t> columns)
       : reader_(reader), columns_(columns) {}
 
-  void write_values(const Window& window, const Grid& tile, std::span<const uint32_t> ranks,
-                    double* ns);
+  // The regions of `tile` are the selected columns, and the window is its `plane`.
+  void write_values(const Window& window, const Grid& tile, size_t plane,
+                    std::span<const uint32_t> ranks, double* ns);
   // The most by which each of `ns` can be off: zero where it is exact. The two may be one.
   void write_errors(const Window& window, std::span<const uint32_t> ranks, const double* ns,
                     double* error_ns);

@@ -81,6 +81,11 @@ bool Selection::has_column(size_t column) const {
   return std::ranges::find(columns, column) != columns.end();
 }
 
+RankRange Selection::span_in(RankRange some) const {
+  const std::vector<RankRange> own = overlap(ranks, {some});
+  return {own.front().first, own.back().end() - own.front().first};
+}
+
 std::vector<uint32_t> Selection::tiles(const Tiling& tiling) const {
   std::vector<uint32_t> tiles;
   for (const RankRange& range : ranks) {

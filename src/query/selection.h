@@ -30,6 +30,8 @@ struct Selection {
   std::vector<uint32_t> rank_list() const;
   bool has_rank(uint32_t rank) const;
   bool has_column(size_t column) const;
+  // From the first selected rank among `some` to the last. There must be one.
+  RankRange span_in(RankRange some) const;
   // The tiles that hold a selected rank, rising.
   std::vector<uint32_t> tiles(const Tiling& tiling) const;
 };

@@ -100,19 +100,39 @@ int64_t StepShares::error_ns(uint64_t step, uint32_t rank, int64_t ns) const {
   return is_exact(step, rank) ? 0 : std::max(ns, steps_[step - first_step_].most_ns - ns);
 }
 
-void share_out_steps(const Trace& trace, const BlockReader& reader, const Grid& windows,
-                     Grid& steps) {
-  steps.reshape(reader.block().shape.saved_steps(), windows.regions(), windows.ranks());
-  for (const Window& window : trace.windows(reader.block().steps())) {
-    for (size_t column = 0; window.saved() && column < windows.regions(); ++column) {
-      const StepShares shares(reader, window, column);
-      for (uint64_t i = 0; i < window.steps.count; ++i) {
-        shares.share_out(window.steps.first + i, windows.ranks(),
-                         windows.line(window.plane, column),
-                         steps.line(window.step_plane + i, column));
-      }
-    }
+void share_out_line(const BlockReader& reader, uint32_t tile, size_t plane, size_t column,
+                    std::span<const int64_t> window_ns, const codec::TakeLine& take) {
+  const Window window = reader.block().window(plane);
+  const RankRange ranks = reader.block().shape.tiling.ranks_of({0, tile});
+  const StepShares shares(reader, window, column);
+  std::vector<int64_t> step_ns(ranks.count);
+  for (uint64_t i = 0; i < window.steps.count; ++i) {
+    shares.share_out(window.steps.first + i, ranks, window_ns, step_ns);
+    take(window.step_plane + i, column, step_ns);
   }
+}
+
+Grid add_up_finest(const BlockReader& reader, uint32_t tile, const TilePart& part) {
+  const BlockShape& shape = reader.block().shape;
+  const RankRange all = shape.tiling.ranks_of({0, tile});
+  const size_t steps = reader.summary().steps.planes();
+  Grid sums(steps > 0 ? steps : shape.windows.size(), 1, part.ranks.within(all));
+  const auto add = [&](size_t line, size_t, std::span<const int64_t> ns) {
+    const std::span into = sums.line(line, 0);
+    std::ranges::transform(into, ns, into.begin(), std::plus());
+  };
+  if (steps == 0) {
+    reader.decode_lines(tile, part, add);
+    return sums;
+  }
+  const auto add_part = [&](size_t line, size_t column, std::span<const int64_t> ns) {
+    add(line, column, ns.subspan(sums.ranks().first - all.first));
+  };
+  reader.decode_lines(tile, {part.columns, part.planes},
+                      [&](size_t plane, size_t column, std::span<const int64_t> ns) {
+                        share_out_line(reader, tile, plane, column, ns, add_part);
+                      });
+  return sums;
 }
 
 }  // namespace laggard::query

@@ -52,8 +52,13 @@ class StepShares {
   std::map<uint32_t, Listed> listed_;
 };
 
-// Turns a tile from decode_tile() into a grid with a plane for each of the block's saved steps.
-void share_out_steps(const Trace& trace, const BlockReader& reader, const Grid& windows,
-                     Grid& steps);
+// Shares out one of a tile's decoded lines, which has all of its ranks. Calls `take` for each step
+// of that window, with the step's place among the block's saved steps.
+void share_out_line(const BlockReader& reader, uint32_t tile, size_t plane, size_t column,
+                    std::span<const int64_t> window_ns, const codec::TakeLine& take);
+
+// A tile's values, added up over the part's columns: a line for each saved step if the block has
+// its steps' lists, and else for each window. Those outside the part's planes are zero.
+Grid add_up_finest(const BlockReader& reader, uint32_t tile, const TilePart& part);
 
 }  // namespace laggard::query

@@ -26,9 +26,15 @@ Grid uneven_steps() {
 Grid shared_out(const Grid& truth, const BlockOptions& options) {
   const Trace trace = TraceBuilder({.ranks = kRanks}).add_steps({{"a"}}, truth, options).open();
   const BlockReader reader(trace, 0);
-  Grid windows, steps;
+  Grid windows;
   reader.decode_tile(0, windows);
-  share_out_steps(trace, reader, windows, steps);
+  Grid steps(truth.windows(), 1, truth.ranks());
+  for (size_t plane = 0; plane < windows.windows(); ++plane) {
+    share_out_line(reader, 0, plane, 0, windows.line(plane, 0),
+                   [&](size_t step, size_t, std::span<const int64_t> ns) {
+                     std::ranges::copy(ns, steps.line(step, 0).begin());
+                   });
+  }
   return steps;
 }
 

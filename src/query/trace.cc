@@ -53,6 +53,13 @@ StepRange Block::steps() const {
   return {shape.windows.front().first, shape.windows.back().end() - shape.windows.front().first};
 }
 
+Window Block::window(size_t plane) const {
+  Window window{.steps = shape.windows[plane], .gap = nullptr};
+  for (; window.plane < plane; ++window.plane)
+    window.step_plane += shape.windows[window.plane].count;
+  return window;
+}
+
 Window Block::whole(const Window& window) const {
   Window whole = window;
   whole.steps = shape.windows[window.plane];
@@ -267,6 +274,14 @@ std::string_view Trace::state() const {
 }
 
 std::vector<std::string> Trace::damage() const { return source_->damage(); }
+
+std::vector<size_t> Trace::columns_of_kind(RegionKind kind) const {
+  std::vector<size_t> columns;
+  for (size_t column = 0; column < regions_.size(); ++column) {
+    if (regions_[column].kind == kind) columns.push_back(column);
+  }
+  return columns;
+}
 
 std::optional<size_t> Trace::column_of(std::string_view name) const {
   const auto found = std::ranges::find(regions_, name, &Region::name);

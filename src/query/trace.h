@@ -69,6 +69,8 @@ struct Block {
   Cut cut() const { return tick_ns == 0 ? Cut::kSteps : Cut::kClock; }
   // From its first saved step to its last.
   StepRange steps() const;
+  // The stored window in that plane, but for its `block`.
+  Window window(size_t plane) const;
   // The stored window that `window` is, or in Trace::by_step() a part of.
   Window whole(const Window& window) const;
   // The place in shape.regions of one of the trace's columns. Empty if that is all zero here.
@@ -113,6 +115,7 @@ class Trace {
 
   // The columns: all blocks' regions, in order of first appearance.
   const std::vector<Region>& regions() const { return regions_; }
+  std::vector<size_t> columns_of_kind(RegionKind kind) const;
   std::optional<size_t> column_of(std::string_view name) const;
   const Hosts& hosts() const { return processes_.hosts(); }
   // The column of that region's parent. Following parents always ends.

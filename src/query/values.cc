@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <algorithm>
 #include <limits>
+#include <map>
 #include <memory>
 #include <random>
 
@@ -33,6 +34,61 @@ struct TileRanks {
   std::span<const uint32_t> ranks;
   size_t place;
 };
+
+// Selected values of one tile of one block. They last until the visitor returns.
+struct Excerpt {
+  const BlockReader& reader;
+  std::span<const Window> windows;  // Perhaps with gaps between.
+  const Grid& grid;                 // Its regions are the selected columns.
+  size_t first_plane;               // The block's plane that is the grid's first.
+};
+
+void decode_into(Grid& grid, const BlockReader& reader, uint32_t tile,
+                 std::span<const size_t> columns, size_t first_plane) {
+  TilePart part{{columns.begin(), columns.end()}, {}, grid.ranks()};
+  for (size_t i = 0; i < grid.windows(); ++i) part.planes.set(first_plane + i);
+  std::multimap<size_t, size_t> places;  // A column may be selected twice.
+  for (const size_t column : columns) places.emplace(column, places.size());
+  reader.decode_lines(tile, part, [&](size_t plane, size_t column, std::span<const int64_t> ns) {
+    for (auto [place, end] = places.equal_range(column); place != end; ++place) {
+      std::ranges::copy(ns, grid.line(plane - first_plane, place->second).begin());
+    }
+  });
+}
+
+// A tile that is too large to hold is decoded several times, for some of its windows each.
+void visit_tile(const Trace& trace, const Selection& selection, const BlockReader& reader,
+                uint32_t tile, const std::function<void(const Excerpt&)>& visit) {
+  const std::vector<StepRange>& stored = reader.block().shape.windows;
+  // Steps are shared out from whole lines.
+  const RankRange all = trace.tiling().ranks_of({0, tile});
+  const RankRange ranks = reader.block().shape.widened() ? all : selection.span_in(all);
+  const size_t plane_bytes = sizeof(int64_t) * ranks.count * selection.columns.size();
+  const size_t most_planes =
+      std::max<size_t>(BorrowedGrid::kMostBytes / std::max<size_t>(plane_bytes, 1), 1);
+  const auto selected = [&](StepRange steps) { return steps.overlaps(selection.steps); };
+  const size_t end = stored.rend() - std::find_if(stored.rbegin(), stored.rend(), selected);
+  for (size_t first = std::ranges::find_if(stored, selected) - stored.begin(); first < end;
+       first += most_planes) {
+    BorrowedGrid grid(std::min(most_planes, end - first), selection.columns.size(), ranks);
+    decode_into(grid, reader, tile, selection.columns, first);
+    const StepRange steps{stored[first].first,
+                          stored[first + grid.windows() - 1].end() - stored[first].first};
+    visit({reader, trace.windows(steps.within(selection.steps)), grid, first});
+  }
+}
+
+// Several at once, in any order.
+void for_each_excerpt(const Trace& trace, const Selection& selection,
+                      const std::function<void(const Excerpt&)>& visit) {
+  const Range<size_t> blocks = trace.blocks(selection.steps);
+  const std::vector<uint32_t> tiles = selection.tiles(trace.tiling());
+  parallel_for(blocks.count, [&](size_t block) {
+    const BlockReader reader(trace, blocks.first + block);
+    parallel_for(tiles.size(),
+                 [&](size_t i) { visit_tile(trace, selection, reader, tiles[i], visit); });
+  });
+}
 
 // Up to `most` leading windows. Stops short of cutting a block, which would be decoded twice.
 std::span<const Window> next_batch(std::span<const Window> windows, size_t most) {
@@ -88,21 +144,6 @@ void visit_by_way_of_a_file(const format::File& file, const Trace& trace,
 
 }  // namespace
 
-void for_each_tile(const Trace& trace, const Selection& selection,
-                   const std::function<void(const DecodedTile&)>& visit) {
-  const Range<size_t> blocks = trace.blocks(selection.steps);
-  const std::vector<uint32_t> tiles = selection.tiles(trace.tiling());
-  parallel_for(blocks.count, [&](size_t block) {
-    const BlockReader reader(trace, blocks.first + block);
-    const auto windows = trace.windows(selection.steps.within(reader.block().steps()));
-    parallel_for(tiles.size(), [&](size_t tile) {
-      with_tile(trace, reader, tiles[tile], [&](const Grid& grid) {
-        visit({reader, windows, grid});
-      });
-    });
-  });
-}
-
 void read_values(const Trace& trace, const Selection& selection, std::span<double> ns,
                  std::span<double> error_ns) {
   const std::span<const Window> windows = trace.windows(selection.steps);
@@ -120,13 +161,13 @@ void read_values(const Trace& trace, const Selection& selection, std::span<doubl
     std::fill_n(&ns[w * plane_size], plane_size, kNan);
     if (!error_ns.empty()) std::fill_n(&error_ns[w * plane_size], plane_size, kNan);
   }
-  for_each_tile(trace, selection, [&](const DecodedTile& tile) {
+  for_each_excerpt(trace, selection, [&](const Excerpt& tile) {
     const TileRanks own(ranks, tile.grid.ranks());
     RowWriter rows(tile.reader, columns);
     for (const Window& window : tile.windows) {
       if (!window.saved()) continue;
       const size_t first = (&window - windows.data()) * plane_size + own.place * columns.size();
-      rows.write_values(window, tile.grid, own.ranks, &ns[first]);
+      rows.write_values(window, tile.grid, window.plane - tile.first_plane, own.ranks, &ns[first]);
       if (!error_ns.empty()) rows.write_errors(window, own.ranks, &ns[first], &error_ns[first]);
     }
   });
@@ -147,13 +188,13 @@ void for_each_run(const Trace& trace, const Selection& selection,
       visit(start_of(window, place), std::span(gap_rows).first(count * columns));
     }
   }
-  for_each_tile(trace, selection, [&](const DecodedTile& tile) {
+  for_each_excerpt(trace, selection, [&](const Excerpt& tile) {
     const TileRanks own(ranks, tile.grid.ranks());
     std::vector<double> ns(own.ranks.size() * columns);
     RowWriter rows(tile.reader, selection.columns);
     for (const Window& window : tile.windows) {
       if (!window.saved()) continue;
-      rows.write_values(window, tile.grid, own.ranks, ns.data());
+      rows.write_values(window, tile.grid, window.plane - tile.first_plane, own.ranks, ns.data());
       visit(start_of(window, own.place), ns);
     }
   });

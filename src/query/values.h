@@ -9,17 +9,6 @@
 
 namespace laggard::query {
 
-// A whole tile of one block, in the trace's columns. It lasts until the visitor returns.
-struct DecodedTile {
-  const BlockReader& reader;
-  std::span<const Window> windows;  // The selected ones of that block, perhaps with gaps between.
-  const Grid& grid;                 // A saved window's plane is its `row`.
-};
-
-// Visits each tile of each block that the selection touches: several at once, in any order.
-void for_each_tile(const Trace& trace, const Selection& selection,
-                   const std::function<void(const DecodedTile&)>& visit);
-
 // Fills `ns`, indexed by selected window, rank and column, with NaN for gaps. `error_ns`, unless it
 // is empty, gets the most by which each value can be off: zero where it is exact. If the two
 // are one array, it is left with the errors.

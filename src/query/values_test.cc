@@ -84,5 +84,22 @@ TEST_F(Values, DoNotDependOnTheSizeOfTheSlabs) {
   }
 }
 
+TEST_F(Values, OfAnyPartAreThoseOfTheWhole) {
+  const auto read = [&](const Selection& selection) {
+    std::vector<double> ns(trace_.windows(selection.steps).size() * selection.rank_count() *
+                           selection.columns.size());
+    read_values(trace_, selection, ns);
+    return ns;
+  };
+  const std::vector<double> whole = read(Selection::all(trace_));
+  for (const Window& window : trace_.windows()) {
+    const size_t place = &window - trace_.windows().data();
+    const auto rank = static_cast<uint32_t>(place * 7 % kRanks);
+    const double* row = &whole[(place * kRanks + rank) * 3];
+    EXPECT_THAT(read({window.steps, {{rank, 1}}, {2, 0, 2}}),
+                ::testing::Pointwise(::testing::NanSensitiveDoubleEq(), {row[2], row[0], row[2]}));
+  }
+}
+
 }  // namespace
 }  // namespace laggard::query

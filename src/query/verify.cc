@@ -8,7 +8,6 @@
 #include "model/text.h"
 #include "query/block_reader.h"
 #include "query/parallel.h"
-#include "query/values.h"
 
 namespace laggard::query {
 namespace {
@@ -32,6 +31,11 @@ Flaws check_block(const Trace& trace, size_t index) {
   return flaws;
 }
 
+void decode_block(const Trace& trace, size_t block) {
+  const BlockReader reader(trace, block);
+  parallel_for(trace.tiling().tiles(), [&](size_t tile) { reader.check_tile(tile); });
+}
+
 }  // namespace
 
 std::vector<std::string> find_damage(const Trace& trace, Depth depth) {
@@ -46,8 +50,9 @@ std::vector<std::string> find_damage(const Trace& trace, Depth depth) {
       [&](size_t, const Flaws& found) { flaws.insert(flaws.end(), found.begin(), found.end()); });
   // Decoding stops at the first failure, so it could add nothing to a flaw that is known.
   if (depth == Depth::kDecode && flaws.empty()) {
-    note_failure(flaws,
-                 [&] { for_each_tile(trace, Selection::all(trace), [](const DecodedTile&) {}); });
+    note_failure(flaws, [&] {
+      parallel_for(trace.block_count(), [&](size_t block) { decode_block(trace, block); });
+    });
   }
   return flaws;
 }

@@ -11,7 +11,6 @@
 #include "model/text.h"
 #include "model/vectorised.h"
 #include "query/block_reader.h"
-#include "query/borrowed_grid.h"
 #include "query/parallel.h"
 #include "query/verify.h"
 
@@ -321,7 +320,9 @@ Verified verify_more(const Source& source, const query::Trace& trace, Verified e
     verified.last_record = checksums.at(block.record);
     on_block(verified);
   };
-  const size_t workers = kMostDecodedBytes / std::max<size_t>(query::tile_bytes(trace), 1);
+  const size_t tile_bytes = sizeof(int64_t) * kBlockSteps * trace.regions().size() *
+                            trace.tiling().ranks_of({0, 0}).count;
+  const size_t workers = kMostDecodedBytes / std::max<size_t>(tile_bytes, 1);
   query::on_all_cores(workers, [&] {
     query::parallel_in_order(blocks.size() * tiles, check_tile, take_findings, kMostTilesInFlight);
   });

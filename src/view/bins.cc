@@ -3,7 +3,7 @@
 namespace laggard::view {
 
 LaneBins::LaneBins(const Tiling& tiling, std::span<const uint32_t> lane_of_rank, LaneGrid grid)
-    : count_(grid.count), bin_of_rank_(tiling.ranks, grid.count), spots_of_tile_(tiling.tiles()) {
+    : count_(grid.count), bin_of_rank_(tiling.ranks, grid.count) {
   std::vector<bool> taken(count_);
   for (uint32_t rank = 0; rank < tiling.ranks; ++rank) {
     const uint32_t lane = lane_of_rank[rank];
@@ -13,9 +13,12 @@ LaneBins::LaneBins(const Tiling& tiling, std::span<const uint32_t> lane_of_rank,
     bin_of_rank_[rank] = bin;
     one_rank_each_ = one_rank_each_ && !taken[bin];
     taken[bin] = true;
-    const uint32_t tile = tiling.tile_of(rank);
-    if (tiles_.empty() || tiles_.back() != tile) tiles_.push_back(tile);
-    spots_of_tile_[tile].push_back({rank % tiling.tile_ranks, bin, rank});
+    if (spans_.empty() || tiling.tile_of(spans_.back().first) != tiling.tile_of(rank)) {
+      spans_.push_back({rank, 0});
+      spots_of_span_.emplace_back();
+    }
+    spots_of_span_.back().push_back({rank - spans_.back().first, bin, rank});
+    spans_.back().count = rank + 1 - spans_.back().first;
   }
 }
 

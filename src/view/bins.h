@@ -62,10 +62,10 @@ class LaneBins {
   std::optional<uint32_t> bin_of(uint32_t rank) const {
     return bin_of_rank_[rank] < count_ ? std::optional(bin_of_rank_[rank]) : std::nullopt;
   }
-  // Those with a rank in view, rising.
-  std::span<const uint32_t> tiles() const { return tiles_; }
-  // For a line with a value for each rank of that tile.
-  std::span<const Spot> spots(uint32_t tile) const { return spots_of_tile_[tile]; }
+  // For each tile with a rank in view: from the first such rank to the last. They rise.
+  std::span<const RankRange> spans() const { return spans_; }
+  // For a line with a value for each rank of that span.
+  std::span<const Spot> spots(size_t span) const { return spots_of_span_[span]; }
   // For a line with a value for each of these ranges. One may reach into many bins, or none.
   std::vector<Spot> spots(std::span<const RankRange> neighbours) const;
 
@@ -73,8 +73,8 @@ class LaneBins {
   uint32_t count_;
   bool one_rank_each_ = true;
   std::vector<uint32_t> bin_of_rank_;  // count() if out of view.
-  std::vector<uint32_t> tiles_;
-  std::vector<std::vector<Spot>> spots_of_tile_;
+  std::vector<RankRange> spans_;
+  std::vector<std::vector<Spot>> spots_of_span_;
 };
 
 }  // namespace laggard::view

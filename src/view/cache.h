@@ -18,12 +18,6 @@ class Cache {
 
   explicit Cache(size_t most_bytes) : most_bytes_(most_bytes) {}
 
-  // It takes effect at the next insert().
-  void set_limit(size_t most_bytes) {
-    const std::scoped_lock lock(mutex_);
-    most_bytes_ = most_bytes;
-  }
-
   // Null if absent.
   Shared find(const Key& key) {
     const std::scoped_lock lock(mutex_);
@@ -33,26 +27,31 @@ class Cache {
     return found->second->second;
   }
 
+  // Replaces any value with that key.
   Shared insert(const Key& key, Value value) {
     Shared shared = std::make_shared<const Value>(std::move(value));
     const std::scoped_lock lock(mutex_);
-    if (places_.contains(key)) return shared;
+    if (const auto old = places_.find(key); old != places_.end()) drop(old->second);
     by_use_.emplace_front(key, shared);
     places_.emplace(key, by_use_.begin());
-    bytes_ += shared->bytes();
-    while (bytes_ > most_bytes_) {
-      bytes_ -= by_use_.back().second->bytes();
-      places_.erase(by_use_.back().first);
-      by_use_.pop_back();
-    }
+    bytes_ += kEntryBytes + shared->bytes();
+    while (bytes_ > most_bytes_) drop(std::prev(by_use_.end()));
     return shared;
   }
 
  private:
   using List = std::list<std::pair<Key, Shared>>;
 
+  static constexpr size_t kEntryBytes = 256;  // Its nodes, and what the allocator adds.
+
+  void drop(typename List::iterator place) {
+    bytes_ -= kEntryBytes + place->second->bytes();
+    places_.erase(place->first);
+    by_use_.erase(place);
+  }
+
   std::mutex mutex_;
-  size_t most_bytes_;
+  const size_t most_bytes_;
   size_t bytes_ = 0;
   List by_use_;  // Most recent first.
   std::map<Key, typename List::iterator> places_;

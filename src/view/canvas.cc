@@ -51,7 +51,7 @@ void Canvas::offer(size_t bin, uint32_t lane_bin, StepRange steps, Cell offered)
   if (single_values_ ? surer(offered, cell) : outranks(offered, cell)) cell = offered;
 }
 
-void Canvas::paint_estimates(const Listings& listings, std::span<const float> ns,
+void Canvas::paint_estimates(const Listings& listings, std::span<const float> ns, size_t skipped,
                              std::span<const Spot> spots, Cell kind) {
   if (spots.empty()) return;
   const size_t width = ns.size() / listings.all().size();
@@ -66,7 +66,8 @@ void Canvas::paint_estimates(const Listings& listings, std::span<const float> ns
       const auto share = static_cast<float>(listing.per_step(1));
       // Estimates are held to the list's last place. The ranks above it are painted from the list.
       const float most = listings.slowest(place).back().ns * share;
-      const std::span<const float> line = ns.subspan(place * width + first, worst_ns.size());
+      const std::span<const float> line =
+          ns.subspan(place * width + skipped + first, worst_ns.size());
       for (size_t i = 0; i < line.size(); ++i) {
         const float value = std::min(std::max(0.0F, line[i] * share), most) - zero;
         worst_place[i] = value > worst_ns[i] ? place : worst_place[i];

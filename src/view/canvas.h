@@ -38,8 +38,9 @@ class Canvas {
  public:
   Canvas(StepBins across, const LaneBins& down, Measure measure);
 
-  // `ns` has a line of values for each listing, from which `spots` pick. `kind` says what they are.
-  void paint_estimates(const Listings& listings, std::span<const float> ns,
+  // `ns` has a line of values for each listing. `spots` pick from these, after the first `skipped`
+  // of each line. `kind` says what they are.
+  void paint_estimates(const Listings& listings, std::span<const float> ns, size_t skipped,
                        std::span<const Spot> spots, Cell kind);
   // `ns` is one line, of mean steps over all of `windows`.
   void paint_levels(const Listings& windows, std::span<const float> ns,

@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "model/error.h"
-#include "query/borrowed_grid.h"
 #include "query/parallel.h"
 #include "query/selection.h"
 
@@ -27,22 +26,10 @@ Depth depth_for(const query::Block& block, Depth wanted) {
   return block.shape.codec_version > 1 ? wanted : Depth::kValues;
 }
 
-void decode(const query::Trace& trace, const query::BlockReader& reader, uint32_t tile, Depth depth,
-            const std::function<void(const Grid&)>& use) {
-  if (depth == Depth::kValues) return query::with_tile(trace, reader, tile, use);
-  Grid levels;
-  reader.decode_levels(tile, levels);
-  use(levels);
-}
-
 double decoding_cost(const query::Trace& trace, size_t block, size_t tiles, Depth depth) {
   if (tiles == 0) return 0;
   const BlockShape& shape = trace.block(block).shape;
-  // Whole tiles of many regions leave workers idle for want of memory.
-  const double share = depth_for(trace.block(block), depth) == Depth::kLevels
-                           ? kLevelsShare
-                           : static_cast<double>(query::worker_count()) /
-                                 static_cast<double>(query::tiles_that_fit(trace));
+  const double share = depth_for(trace.block(block), depth) == Depth::kLevels ? kLevelsShare : 1;
   const size_t values = shape.windows.size() * shape.regions.size() * tiles * tile_ranks(trace);
   return share * static_cast<double>(values) + summary_cost(trace, block);
 }

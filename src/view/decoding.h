@@ -21,10 +21,6 @@ enum class Depth {
 // Before codec version 2, levels are no quicker than the values that they are the means of.
 Depth depth_for(const query::Block& block, Depth wanted);
 
-// As query::with_tile(), at either depth.
-void decode(const query::Trace& trace, const query::BlockReader& reader, uint32_t tile, Depth depth,
-            const std::function<void(const Grid&)>& use);
-
 // In values decoded by one worker, which manages some 200 million a second.
 double decoding_cost(const query::Trace& trace, size_t block, size_t tiles, Depth depth);
 double summary_cost(const query::Trace& trace, size_t block);

@@ -7,17 +7,29 @@
 namespace laggard::view {
 namespace {
 
-std::vector<size_t> columns_of_kind(const query::Trace& trace, RegionKind kind) {
-  std::vector<size_t> columns;
-  for (size_t column = 0; column < trace.regions().size(); ++column) {
-    if (trace.regions()[column].kind == kind) columns.push_back(column);
-  }
-  return columns;
-}
-
 // The columns that add up to a series.
 std::vector<size_t> columns_of(const query::Trace& trace, Series series) {
-  return series ? std::vector{*series} : columns_of_kind(trace, RegionKind::kWork);
+  return series ? std::vector{*series} : trace.columns_of_kind(RegionKind::kWork);
+}
+
+std::vector<float> add_up_levels(const query::BlockReader& reader, uint32_t tile,
+                                 const query::TilePart& part) {
+  std::vector<double> sums(part.ranks.count);
+  const auto add = [&](std::span<const int64_t> ns, double share) {
+    for (size_t i = 0; i < sums.size(); ++i) sums[i] += share * static_cast<double>(ns[i]);
+  };
+  if (depth_for(reader.block(), Depth::kLevels) == Depth::kLevels) {
+    Grid levels;
+    reader.decode_levels(tile, levels);
+    for (const size_t column : part.columns) {
+      add(levels.line(0, column).subspan(part.ranks.first - levels.ranks().first), 1);
+    }
+  } else {
+    const double share = 1.0 / static_cast<double>(reader.block().shape.saved_steps());
+    reader.decode_lines(tile, part,
+                        [&](size_t, size_t, std::span<const int64_t> ns) { add(ns, share); });
+  }
+  return {sums.begin(), sums.end()};
 }
 
 }  // namespace
@@ -71,7 +83,7 @@ Sketch make_sketch(const query::Trace& trace, size_t block, Series series, Scope
   const query::Figures figures(trace, block, scope);
   const query::BlockReader& reader = figures.reader();
   const Summary& summary = figures.summary();
-  const std::vector<size_t> waits = columns_of_kind(trace, RegionKind::kWait);
+  const std::vector<size_t> waits = trace.columns_of_kind(RegionKind::kWait);
   const auto list = [&](const Tallies& tallies, bool of_windows) {
     Listings listings;
     listings.reserve(tallies.planes(), std::min(kSlowest, figures.ranks()));
@@ -109,40 +121,17 @@ Sketch make_sketch(const query::Trace& trace, size_t block, Series series, Scope
   return sketch;
 }
 
-Plane make_plane(const query::Trace& trace, const query::BlockReader& reader, const Grid& decoded,
+Plane make_plane(const query::Trace& trace, const query::BlockReader& reader, RankRange ranks,
                  Series series, Depth depth) {
-  const RankRange ranks = decoded.ranks();
-  const bool share_out = depth == Depth::kValues && reader.summary().steps.planes() > 0;
-  const size_t lines = share_out ? reader.summary().steps.planes() : decoded.windows();
-  std::vector<int64_t> sums(lines * ranks.count);
-  const auto add = [&](size_t line, std::span<const int64_t> ns) {
-    int64_t* into = &sums[line * ranks.count];
-    std::transform(ns.begin(), ns.end(), into, into, std::plus());
-  };
-  std::vector<int64_t> step_ns(ranks.count);
-  for (const size_t column : columns_of(trace, series)) {
-    for (size_t line = 0; !share_out && line < lines; ++line) add(line, decoded.line(line, column));
-    if (!share_out) continue;
-    for (const query::Window& window : trace.windows(reader.block().steps())) {
-      if (!window.saved()) continue;
-      const query::StepShares shares(reader, window, column);
-      for (uint64_t i = 0; i < window.steps.count; ++i) {
-        shares.share_out(window.steps.first + i, ranks, decoded.line(window.plane, column),
-                         step_ns);
-        add(window.step_plane + i, step_ns);
-      }
-    }
+  const uint32_t tile = trace.tiling().tile_of(ranks.first);
+  const query::TilePart part{.columns = columns_of(trace, series), .ranks = ranks};
+  if (depth == Depth::kLevels) return {ranks, add_up_levels(reader, tile, part)};
+  const Grid sums = query::add_up_finest(reader, tile, part);
+  Plane plane{ranks, std::vector<float>(sums.windows() * ranks.count)};
+  for (size_t line = 0; line < sums.windows(); ++line) {
+    std::ranges::copy(sums.line(line, 0), &plane.ns[line * ranks.count]);
   }
-  return {{sums.begin(), sums.end()}};
-}
-
-Plane levels_of(const query::BlockReader& reader, const Plane& values, size_t ranks) {
-  const auto steps = static_cast<double>(reader.block().shape.saved_steps());
-  std::vector<double> means(ranks);
-  for (size_t first = 0; first < values.ns.size(); first += ranks) {
-    for (size_t i = 0; i < ranks; ++i) means[i] += values.ns[first + i] / steps;
-  }
-  return {{means.begin(), means.end()}};
+  return plane;
 }
 
 }  // namespace laggard::view

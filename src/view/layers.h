@@ -65,10 +65,11 @@ struct Sketch {
   size_t bytes() const;
 };
 
-// One series in one tile of one block: lines with a value for each rank. Levels are one line.
-// Values have one for each of the finest listings, where the steps of a widened window are
-// estimates.
+// One series in one block, for some ranks of one tile: lines with a value for each rank. Levels are
+// one line. Values have one for each of the finest listings, where the steps of a widened window
+// are estimates.
 struct Plane {
+  RankRange ranks;
   std::vector<float> ns;
 
   size_t bytes() const { return ns.size() * sizeof(float); }
@@ -78,10 +79,8 @@ struct Plane {
 Totals sum_totals(const query::Trace& trace, const query::Figures& figures, Range<size_t> places);
 
 Sketch make_sketch(const query::Trace& trace, size_t block, Series series, Scope scope);
-// `decoded` is a tile of the reader's block, in the trace's columns.
-Plane make_plane(const query::Trace& trace, const query::BlockReader& reader, const Grid& decoded,
+// `ranks` lie in one tile of the reader's block.
+Plane make_plane(const query::Trace& trace, const query::BlockReader& reader, RankRange ranks,
                  Series series, Depth depth);
-// From a plane of values that is `ranks` wide.
-Plane levels_of(const query::BlockReader& reader, const Plane& values, size_t ranks);
 
 }  // namespace laggard::view

@@ -6,18 +6,23 @@
 #include <optional>
 #include <vector>
 
-#include "query/borrowed_grid.h"
 #include "query/parallel.h"
 
 namespace laggard::view {
 namespace {
 
-// The caches share this with the decoded tiles that the pictures and the report hold on to.
-constexpr double kRoomBytes = 640 << 20;
-constexpr double kHeldTiles = 4;
-constexpr double kLeastBytes = 128 << 20;
+// A plane also has this many ranks to each side of those in view, so that a short pan finds it.
+constexpr uint32_t kSpareRanks = 128;
 // Enough to keep the workers busy, and few enough that another request soon has its turn.
 constexpr size_t kBatchBlocksPerWorker = 16;
+
+// Levels are small, and come whole.
+RankRange ranks_to_keep(const Tiling& tiling, RankRange span, Depth depth) {
+  const RankRange tile = tiling.ranks_of({0, tiling.tile_of(span.first)});
+  if (depth == Depth::kLevels) return tile;
+  const uint32_t first = span.first - std::min(span.first, kSpareRanks);
+  return tile.within({first, span.end() + kSpareRanks - first});
+}
 
 }  // namespace
 
@@ -28,21 +33,9 @@ std::vector<size_t> blocks_in(const query::Trace& trace, StepRange steps) {
   return blocks;
 }
 
-void Library::fit(const query::Trace& trace) {
-  const double all_bytes = kSketchBytes + kValuesBytes + kLevelsBytes;
-  const double room =
-      std::clamp(kRoomBytes - kHeldTiles * static_cast<double>(query::tile_bytes(trace)),
-                 kLeastBytes, all_bytes);
-  const double share = room / all_bytes / static_cast<double>(sharers_);
-  sketches_.set_limit(static_cast<size_t>(share * kSketchBytes));
-  values_.set_limit(static_cast<size_t>(share * kValuesBytes));
-  levels_.set_limit(static_cast<size_t>(share * kLevelsBytes));
-}
-
 void Library::for_each_sketch(const query::Trace& trace, std::span<const size_t> blocks,
                               Series series, Scope scope, Attempts& attempts,
                               const std::function<void(size_t, const Sketch&)>& visit) {
-  fit(trace);
   using Found = std::vector<std::pair<size_t, std::shared_ptr<const Sketch>>>;
   const auto visit_all = [&](const Found& found) {
     query::parallel_for(found.size(), [&](size_t i) {
@@ -101,40 +94,45 @@ size_t Library::prepare_sketches(const query::Trace& trace, StepRange steps, Ser
   });
 }
 
+std::shared_ptr<const Plane> Library::find_plane(const query::Trace& trace, size_t block,
+                                                 RankRange span, Series series, Depth depth) {
+  auto plane = planes(depth).find({block, trace.tiling().tile_of(span.first), series});
+  return plane && span.within(plane->ranks) == span ? plane : nullptr;
+}
+
 void Library::for_each_plane(const query::Trace& trace, size_t block,
-                             std::span<const uint32_t> tiles, Series series, Depth depth,
+                             std::span<const RankRange> spans, Series series, Depth depth,
                              Attempts& attempts,
-                             const std::function<void(uint32_t, const Plane*)>& visit) {
-  std::vector<uint32_t> missing;
-  for (const uint32_t tile : tiles) {
-    if (const auto plane = planes(depth).find({block, tile, series})) {
-      visit(tile, plane.get());
+                             const std::function<void(size_t, const Plane*)>& visit) {
+  std::vector<size_t> missing;
+  for (size_t span = 0; span < spans.size(); ++span) {
+    if (const auto plane = find_plane(trace, block, spans[span], series, depth)) {
+      visit(span, plane.get());
     } else {
-      missing.push_back(tile);
+      missing.push_back(span);
     }
   }
   if (missing.empty()) return;
 
-  const Depth read_depth = depth_for(trace.block(block), depth);
+  const Tiling tiling = trace.tiling();
   std::optional<query::BlockReader> reader;
   attempts.run([&] { reader.emplace(trace, block); });
   query::parallel_for(missing.size(), [&](size_t i) {
+    const RankRange ranks = ranks_to_keep(tiling, spans[missing[i]], depth);
     std::shared_ptr<const Plane> plane;
-    const auto keep = [&](const Grid& decoded) {
-      Plane made = make_plane(trace, *reader, decoded, series, read_depth);
-      if (read_depth != depth) made = levels_of(*reader, made, decoded.ranks().count);
-      plane = planes(depth).insert({block, missing[i], series}, std::move(made));
+    const auto make = [&] {
+      plane = planes(depth).insert({block, tiling.tile_of(ranks.first), series},
+                                   make_plane(trace, *reader, ranks, series, depth));
     };
-    if (reader) attempts.run([&] { decode(trace, *reader, missing[i], read_depth, keep); });
+    if (reader) attempts.run(make);
     visit(missing[i], plane.get());
   });
 }
 
-size_t Library::undecoded(size_t block, std::span<const uint32_t> tiles, Series series,
-                          Depth depth) {
-  return std::ranges::count_if(tiles, [&](uint32_t tile) {
-    return !planes(depth).find({block, tile, series});
-  });
+size_t Library::undecoded(const query::Trace& trace, size_t block, std::span<const RankRange> spans,
+                          Series series, Depth depth) {
+  return std::ranges::count_if(
+      spans, [&](RankRange span) { return !find_plane(trace, block, span, series, depth); });
 }
 
 }  // namespace laggard::view

@@ -22,7 +22,10 @@ std::vector<size_t> blocks_in(const query::Trace& trace, StepRange steps);
 class Library {
  public:
   // `sharers` is the number of libraries in the process, which divide the memory.
-  explicit Library(size_t sharers = 1) : sharers_(sharers) {}
+  explicit Library(size_t sharers = 1)
+      : sketches_(kSketchBytes / sharers),
+        values_(kValuesBytes / sharers),
+        levels_(kLevelsBytes / sharers) {}
 
   // Visits the blocks: several at once, in any order.
   void for_each_sketch(const query::Trace& trace, std::span<const size_t> blocks, Series series,
@@ -33,31 +36,33 @@ class Library {
   // Makes some sketches, as prepare_some() does, where they need tiles decoded.
   size_t prepare_sketches(const query::Trace& trace, StepRange steps, Series series, Scope scope,
                           size_t ready);
-  // Visits some tiles of one block likewise. A tile that cannot be read has no plane.
-  void for_each_plane(const query::Trace& trace, size_t block, std::span<const uint32_t> tiles,
+  // Visits some spans of ranks in one block likewise. Each lies in one tile, and gets a plane that
+  // has at least its ranks, or none if it cannot be read.
+  void for_each_plane(const query::Trace& trace, size_t block, std::span<const RankRange> spans,
                       Series series, Depth depth, Attempts& attempts,
-                      const std::function<void(uint32_t tile, const Plane*)>& visit);
-  // How many of those would have to be decoded.
-  size_t undecoded(size_t block, std::span<const uint32_t> tiles, Series series, Depth depth);
+                      const std::function<void(size_t span, const Plane*)>& visit);
+  // How many tiles would have to be decoded for those.
+  size_t undecoded(const query::Trace& trace, size_t block, std::span<const RankRange> spans,
+                   Series series, Depth depth);
 
  private:
+  // By block and tile.
   using Planes = Cache<std::tuple<size_t, uint32_t, Series>, Plane>;
 
   // At 32,768 ranks and 12 hours they hold, in turn: the sketches of total work and three regions,
-  // one tile over the whole run, and the levels of two series.
-  static constexpr size_t kSketchBytes = size_t{160} << 20;
-  static constexpr size_t kValuesBytes = size_t{176} << 20;
-  static constexpr size_t kLevelsBytes = size_t{176} << 20;
+  // 500 ranks over the whole run, and the levels of one series with room to spare.
+  static constexpr size_t kSketchBytes = size_t{128} << 20;
+  static constexpr size_t kValuesBytes = size_t{96} << 20;
+  static constexpr size_t kLevelsBytes = size_t{112} << 20;
 
-  // Shrinks the caches for a run whose tiles are large.
-  void fit(const query::Trace& trace);
   Planes& planes(Depth depth) { return depth == Depth::kLevels ? levels_ : values_; }
+  std::shared_ptr<const Plane> find_plane(const query::Trace& trace, size_t block, RankRange span,
+                                          Series series, Depth depth);
 
-  const size_t sharers_;
   std::mutex sketching_;
-  Cache<std::tuple<size_t, Series, Scope>, Sketch> sketches_{kSketchBytes};
-  Planes values_{kValuesBytes};
-  Planes levels_{kLevelsBytes};
+  Cache<std::tuple<size_t, Series, Scope>, Sketch> sketches_;
+  Planes values_;
+  Planes levels_;
 };
 
 }  // namespace laggard::view

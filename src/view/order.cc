@@ -31,8 +31,8 @@ std::vector<int64_t> sum_ranks(const query::Trace& trace, Library& library, Seri
   const Range<size_t> blocks = trace.blocks(steps);
   std::vector<int64_t> sums(tiling.ranks);
   if (blocks.count == 0) return sums;
-  std::vector<uint32_t> tiles(tiling.tiles());
-  std::iota(tiles.begin(), tiles.end(), 0);
+  std::vector<RankRange> tiles(tiling.tiles());
+  for (uint32_t tile = 0; tile < tiles.size(); ++tile) tiles[tile] = tiling.ranks_of({0, tile});
   const double affordable =
       kSampleCost / (1 + decoding_cost(trace, blocks.first, tiles.size(), Depth::kLevels));
   const size_t sample = std::min(blocks.count, std::clamp(static_cast<size_t>(affordable),
@@ -44,9 +44,9 @@ std::vector<int64_t> sum_ranks(const query::Trace& trace, Library& library, Seri
     const size_t block = blocks.first + (2 * i + 1) * blocks.count / (2 * sample);
     const BlockShape& shape = trace.block(block).shape;
     const bool whole = trace.block(block).steps().within(steps) == trace.block(block).steps();
-    const auto add = [&](uint32_t tile, const Plane* plane) {
+    const auto add = [&](size_t, const Plane* plane) {
       if (!plane) return;
-      const RankRange ranks = tiling.ranks_of({0, tile});
+      const RankRange ranks = plane->ranks;
       const std::scoped_lock lock(mutex);
       const size_t lines = plane->ns.size() / ranks.count;
       for (size_t line = 0; line < lines; ++line) {

@@ -9,7 +9,8 @@ namespace {
 
 constexpr size_t kRingedStalls = 64;
 constexpr int64_t kRingedShareOfWorst = 2;
-// Every value is decoded unasked up to this cost: a few seconds, or 2,048 tiles of 40 regions.
+// Every value is decoded unasked up to this cost: a second or two, or 1,000 large tiles of 40
+// regions.
 constexpr double kPatientCost = 5.5e9;
 
 // A glance is worth it if each bin has this many blocks, and sketching them is this many times the
@@ -33,7 +34,7 @@ Effort effort_for(const query::Trace& trace, Library& library, Series series, St
   Effort effort{.quick_bins = across.count};
   for (size_t block = blocks.first; block < blocks.end(); ++block) {
     const double before = effort.cost;
-    const size_t undecoded = library.undecoded(block, down.tiles(), series, depth);
+    const size_t undecoded = library.undecoded(trace, block, down.spans(), series, depth);
     effort.undecoded += undecoded;
     effort.cost += decoding_cost(trace, block, undecoded, depth);
     if (before > quick_cost() || effort.cost <= quick_cost()) continue;
@@ -91,7 +92,7 @@ class Painter {
                         is_exact(trace_, subject_.scope) ? Cell{.basis = Basis::kExact} : decoded);
     if (query::lists_hold_every_rank(trace_)) return;
     if (picture_.source <= Source::kSketch) {
-      canvas_.paint_estimates(sketch.windows, sketch.overview.mean_ns,
+      canvas_.paint_estimates(sketch.windows, sketch.overview.mean_ns, 0,
                               down_.spots(sketch.overview.groups), Cell{.basis = Basis::kMean});
     } else {
       paint_planes(block, sketch, decoded);
@@ -106,13 +107,16 @@ class Painter {
   void paint_planes(size_t block, const Sketch& sketch, Cell kind) {
     const Listings& windows = sketch.windows;
     const Depth depth = depth_of(picture_.source);
-    const auto paint = [&](uint32_t tile, const Plane* plane) {
-      if (!plane) return canvas_.mark_damaged(windows, down_.spots(tile));
-      if (depth == Depth::kLevels)
-        return canvas_.paint_levels(windows, plane->ns, down_.spots(tile));
-      canvas_.paint_estimates(sketch.finest(), plane->ns, down_.spots(tile), kind);
+    const auto paint = [&](size_t span, const Plane* plane) {
+      const std::span<const Spot> spots = down_.spots(span);
+      if (!plane) return canvas_.mark_damaged(windows, spots);
+      const size_t skipped = down_.spans()[span].first - plane->ranks.first;
+      if (depth == Depth::kLevels) {
+        return canvas_.paint_levels(windows, std::span(plane->ns).subspan(skipped), spots);
+      }
+      canvas_.paint_estimates(sketch.finest(), plane->ns, skipped, spots, kind);
     };
-    library_.for_each_plane(trace_, block, down_.tiles(), subject_.series, depth, attempts_, paint);
+    library_.for_each_plane(trace_, block, down_.spans(), subject_.series, depth, attempts_, paint);
   }
 
   void paint_stalls(const Sketch& sketch) {

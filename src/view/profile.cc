@@ -32,13 +32,13 @@ struct Cast {
   }
 };
 
-double sum_of(const query::Selection& who, const Grid& grid, size_t line, size_t column) {
-  const std::span<const int64_t> values = grid.line(line, column);
+// `line` has a value for each of `ranks`.
+double sum_of(const query::Selection& who, RankRange ranks, std::span<const int64_t> line) {
   double sum = 0;
-  for (auto range = std::ranges::upper_bound(who.ranks, grid.ranks().first, {}, &RankRange::end);
-       range != who.ranks.end() && range->first < grid.ranks().end(); ++range) {
-    const RankRange part = range->within(grid.ranks());
-    for (const int64_t ns : values.subspan(part.first - grid.ranks().first, part.count)) {
+  for (auto range = std::ranges::upper_bound(who.ranks, ranks.first, {}, &RankRange::end);
+       range != who.ranks.end() && range->first < ranks.end(); ++range) {
+    const RankRange part = range->within(ranks);
+    for (const int64_t ns : line.subspan(part.first - ranks.first, part.count)) {
       sum += static_cast<double>(ns);
     }
   }
@@ -60,13 +60,7 @@ class BlockSummer {
     if (query::lists_hold_every_rank(trace_) || cast_.everyone) return std::move(part_);
     part_.estimated = depth == Depth::kLevels;
     query::parallel_for(cast_.tiles.size(), [&](size_t i) {
-      decode(trace_, reader_, cast_.tiles[i], depth, [&](const Grid& grid) {
-        if (depth == Depth::kLevels)
-          return add_line(grid, 0, static_cast<double>(part_.saved_steps));
-        for (const query::Window& window : windows_) {
-          if (window.saved()) add_line(grid, window.plane, 1);
-        }
-      });
+      part_.estimated ? add_levels(cast_.tiles[i]) : add_values(cast_.tiles[i]);
     });
     return std::move(part_);
   }
@@ -95,12 +89,32 @@ class BlockSummer {
     }
   }
 
-  void add_line(const Grid& grid, size_t line, double times) {
-    const std::scoped_lock lock(mutex_);
-    for (size_t column = 0; column < part_.regions.size(); ++column) {
-      part_.regions[column].ns += times * sum_of(cast_.own, grid, line, column);
-      part_.regions[column].peers_ns += times * sum_of(cast_.peers, grid, line, column);
+  void add_levels(uint32_t tile) {
+    Grid levels;
+    reader_.decode_levels(tile, levels);
+    for (size_t column = 0; column < levels.regions(); ++column) {
+      add_line(column, levels.ranks(), levels.line(0, column), part_.saved_steps);
     }
+  }
+
+  void add_values(uint32_t tile) {
+    const std::vector<uint32_t>& columns = reader_.block().columns;
+    query::TilePart part{{columns.begin(), columns.end()}, {}, trace_.tiling().ranks_of({0, tile})};
+    if (cast_.peers.ranks.empty()) part.ranks = cast_.own.span_in(part.ranks);
+    for (const query::Window& window : windows_) {
+      if (window.saved()) part.planes.set(window.plane);
+    }
+    reader_.decode_lines(tile, part, [&](size_t, size_t column, std::span<const int64_t> ns) {
+      add_line(column, part.ranks, ns, 1);
+    });
+  }
+
+  void add_line(size_t column, RankRange ranks, std::span<const int64_t> ns, uint64_t times) {
+    const double own_ns = sum_of(cast_.own, ranks, ns);
+    const double peers_ns = sum_of(cast_.peers, ranks, ns);
+    const std::scoped_lock lock(mutex_);
+    part_.regions[column].ns += static_cast<double>(times) * own_ns;
+    part_.regions[column].peers_ns += static_cast<double>(times) * peers_ns;
   }
 
   const query::Trace& trace_;

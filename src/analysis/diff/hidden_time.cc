@@ -6,7 +6,6 @@
 
 #include "model/error.h"
 #include "query/block_reader.h"
-#include "query/borrowed_grid.h"
 #include "query/parallel.h"
 #include "query/step_shares.h"
 
@@ -85,24 +84,17 @@ Shrinking shrink(const query::Trace& trace, std::span<const Bundle> bundles) {
 
   std::mutex mutex;
   query::parallel_for(trace.tiling().tiles(), [&](size_t tile) {
-    query::BorrowedGrid windows;
-    query::BorrowedGrid steps;
+    Grid work;
     std::optional<uint32_t> decoded;
     for (size_t i = 0; i < bundles.size(); ++i) {
       std::vector<double> work_ns;
       for_each_row(trace, bundles[i], [&](uint32_t block, size_t row) {
-        const query::BlockReader& reader = readers.at(block);
-        const bool shared_out = reader.summary().steps.planes() > 0;
         if (std::exchange(decoded, block) != block) {
-          reader.decode_tile(tile, windows);
-          if (shared_out) query::share_out_steps(trace, reader, windows, steps);
+          work = query::add_up_finest(readers.at(block), tile,
+                                      {trace.columns_of_kind(RegionKind::kWork)});
         }
-        const Grid& grid = shared_out ? steps : windows;
-        work_ns.resize(grid.ranks().count);
-        for (size_t column = 0; column < grid.regions(); ++column) {
-          if (trace.regions()[column].kind == RegionKind::kWork)
-            std::ranges::transform(work_ns, grid.line(row, column), work_ns.begin(), std::plus{});
-        }
+        work_ns.resize(work.ranks().count);
+        std::ranges::transform(work_ns, work.line(row, 0), work_ns.begin(), std::plus{});
       });
       const std::lock_guard lock(mutex);
       after_ns[i] = std::max(after_ns[i], std::ranges::max(work_ns));

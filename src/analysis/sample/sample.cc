@@ -1,20 +1,18 @@
 #include "analysis/sample/sample.h"
 
 #include <algorithm>
+#include <array>
 #include <mutex>
 #include <numeric>
 
 #include "analysis/common/statistics.h"
 #include "model/error.h"
 #include "query/block_reader.h"
-#include "query/borrowed_grid.h"
 #include "query/parallel.h"
 
 namespace laggard::analysis {
 namespace {
 
-// Tiles that are being decoded at once may take this much.
-constexpr size_t kMostTileBytes = size_t{200} << 20;
 // Enough tasks to keep the workers evenly busy, and few enough to cost nothing.
 constexpr size_t kTasksPerWorker = 4;
 
@@ -152,41 +150,35 @@ std::vector<Unreadable> Sample::decode(const query::Trace& trace, const Series& 
     if (plane == 0 || moment(plane).block != moment(plane - 1).block) blocks.push_back({plane, 0});
     ++blocks.back().count;
   }
-  const Tiling tiling = trace.tiling();
-  const size_t tile_bytes =
-      kBlockSteps * (columns_ + 1) * tiling.ranks_of({0, 0}).count * sizeof(int64_t);
-  const size_t at_once = std::clamp<size_t>(kMostTileBytes / tile_bytes, 1, query::worker_count());
-
   std::vector<std::string> complaints(blocks.size());
-  const auto decode_block = [&](size_t index, size_t tiles_at_once) {
+  const auto decode_block = [&](size_t index) {
     const Range<size_t> own = blocks[index];
     const query::BlockReader reader(trace, moment(own.first).block);
-    const auto decode_tile = [&](size_t tile) {
-      query::BorrowedGrid grid;
-      reader.decode_tile(tile, grid);
-      for (size_t plane = own.first; plane < own.end(); ++plane) {
-        for (size_t column = 0; column < columns_; ++column) {
-          std::ranges::copy(grid.line(moment(plane).window_row, column),
-                            line(plane, column).begin() + grid.ranks().first);
-        }
-      }
-    };
-    query::parallel_pipeline(tiling.tiles(), tiles_at_once, decode_tile, [](size_t) {});
+    query::TilePart part{std::vector<size_t>(columns_), {}};
+    std::iota(part.columns.begin(), part.columns.end(), 0);
+    std::array<std::vector<size_t>, kBlockSteps> planes_of_row;
+    for (size_t plane = own.first; plane < own.end(); ++plane) {
+      part.planes.set(moment(plane).window_row);
+      planes_of_row[moment(plane).window_row].push_back(plane);
+    }
+    query::parallel_for(trace.tiling().tiles(), [&](size_t tile) {
+      const size_t first_rank = tile * trace.tiling().tile_ranks;
+      reader.decode_lines(tile, part, [&](size_t row, size_t column, std::span<const int64_t> ns) {
+        for (const size_t plane : planes_of_row[row])
+          std::ranges::copy(ns, line(plane, column).begin() + first_rank);
+      });
+    });
     query::parallel_for(own.count, [&](size_t i) {
       refine(trace, reader, moment(own.first + i), own.first + i, *this);
     });
   };
-  const size_t tiles_at_once = std::min<size_t>(tiling.tiles(), at_once);
-  query::parallel_pipeline(
-      blocks.size(), at_once / tiles_at_once,
-      [&](size_t index) {
-        try {
-          decode_block(index, tiles_at_once);
-        } catch (const Error& error) {
-          complaints[index] = error.what();
-        }
-      },
-      [](size_t) {});
+  query::parallel_for(blocks.size(), [&](size_t index) {
+    try {
+      decode_block(index);
+    } catch (const Error& error) {
+      complaints[index] = error.what();
+    }
+  });
 
   std::vector<Unreadable> damaged;
   for (size_t i = 0; i < blocks.size(); ++i) {

@@ -5,7 +5,6 @@
 
 #include "model/error.h"
 #include "model/vectorised.h"
-#include "query/borrowed_grid.h"
 #include "query/parallel.h"
 #include "summary/jumps.h"
 
@@ -34,31 +33,32 @@ std::vector<DecodedLevels> split_by_group(const query::Trace& trace,
   return groups;
 }
 
-void copy_tile(Grid& grid, const WindowPlanes& planes, size_t first_plane,
-               std::span<DecodedLevels> groups) {
-  const RankRange tile = grid.ranks();
+void decode_tile(const WindowPlanes& planes, const WindowPlanes::Source& source, uint32_t index,
+                 std::span<DecodedLevels> groups) {
+  const RankRange tile = planes.trace().tiling().ranks_of({0, index});
+  std::vector<int64_t> step_ns(tile.count);
   std::vector<Level> levels(tile.count);
-  for (size_t column = 0; column < grid.regions(); ++column) {
-    for (size_t plane = 0; plane < grid.windows() && !groups[0].columns[column].empty(); ++plane) {
-      const std::span<int64_t> line = grid.line(plane, column);
-      if (const auto steps = static_cast<int64_t>(planes.steps(first_plane + plane).count);
-          steps > 1) {
-        for (int64_t& ns : line) ns /= steps;
-      }
-      take_levels(line, levels.data());
-      for (DecodedLevels& group : groups) {
-        const std::span ranks(std::ranges::lower_bound(group.ranks, tile.first),
-                              std::ranges::lower_bound(group.ranks, tile.end()));
-        Level* into = group.columns[column].data() + (first_plane + plane) * group.ranks.size() +
-                      (ranks.data() - group.ranks.data());
-        if (ranks.size() == tile.count) {
-          std::ranges::copy(levels, into);
-        } else {
-          for (const uint32_t rank : ranks) *into++ = levels[rank - tile.first];
-        }
+  const auto copy_line = [&](size_t row, size_t column, std::span<const int64_t> line) {
+    const size_t plane = source.first_plane + row;
+    if (const auto steps = static_cast<int64_t>(planes.steps(plane).count); steps > 1) {
+      std::ranges::transform(line, step_ns.begin(), [=](int64_t ns) { return ns / steps; });
+      line = step_ns;
+    }
+    take_levels(line, levels.data());
+    for (DecodedLevels& group : groups) {
+      const std::span ranks(std::ranges::lower_bound(group.ranks, tile.first),
+                            std::ranges::lower_bound(group.ranks, tile.end()));
+      Level* into = group.columns[column].data() + plane * group.ranks.size() +
+                    (ranks.data() - group.ranks.data());
+      if (ranks.size() == tile.count) {
+        std::ranges::copy(levels, into);
+      } else {
+        for (const uint32_t rank : ranks) *into++ = levels[rank - tile.first];
       }
     }
-  }
+  };
+  source.reader->decode_lines(index, {planes.trace().columns_of_kind(RegionKind::kWork)},
+                              copy_line);
 }
 
 }  // namespace
@@ -128,9 +128,7 @@ std::vector<DecodedLevels> decode_levels(const WindowPlanes& planes,
   query::parallel_for(planes.sources().size() * tiles.size(), [&](size_t task) {
     const WindowPlanes::Source& source = planes.sources()[task / tiles.size()];
     try {
-      query::BorrowedGrid grid;
-      source.reader->decode_tile(tiles[task % tiles.size()], grid);
-      copy_tile(grid, planes, source.first_plane, groups);
+      decode_tile(planes, source, tiles[task % tiles.size()], groups);
     } catch (const Error& error) {
       const std::lock_guard lock(mutex);
       unreadable.push_back({source.reader->block().steps(), error.what()});

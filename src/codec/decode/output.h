@@ -20,14 +20,15 @@ class Output {
               part.ranks.within(tile.ranks)},
         take_(&take),
         line_(part_.ranks.count),
-        missing_(part_.windows.count() * part_.regions.count()) {}
+        missing_(part_.windows.count() * part_.regions.count()),
+        every_line_(missing_ == tile.frame.windows() * tile.frame.regions()) {}
 
   RankRange ranks() const { return part_.ranks; }
   bool wants(size_t window, size_t region) const {
     return part_.windows[window] && part_.regions[region];
   }
-  // Then the rest of the section need not be read.
-  bool complete() const { return grid_ == nullptr && missing_ == 0; }
+  // Then the rest of the section need not be read. One who wants every line reads to its end.
+  bool complete() const { return !every_line_ && missing_ == 0; }
 
   // Room for a wanted line, which is then handed over.
   std::span<int64_t> line(size_t window, size_t region) {
@@ -45,6 +46,7 @@ class Output {
   const TakeLine* take_ = nullptr;
   std::vector<int64_t> line_;
   size_t missing_ = 0;  // Lines.
+  bool every_line_ = true;
 };
 
 // A writer has no output, and goes on to the end.
