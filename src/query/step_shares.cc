@@ -1,9 +1,28 @@
 #include "query/step_shares.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
+#include "model/quantile.h"
+
 namespace laggard::query {
+namespace {
+
+// A rank runs a region if it takes this share of what the upper ranks do, judged from about so
+// many.
+constexpr double kLeastShareOfRunning = 0.03;
+constexpr double kUpperRanks = 0.9;
+constexpr size_t kRanksForLevel = 128;
+
+int64_t least_running_ns(std::span<const int64_t> window_ns) {
+  std::vector<int64_t> few;
+  for (size_t i = 0; i < window_ns.size(); i += (window_ns.size() / kRanksForLevel) | 1)
+    few.push_back(window_ns[i]);
+  return static_cast<int64_t>(kLeastShareOfRunning * quantile(std::move(few), kUpperRanks));
+}
+
+}  // namespace
 
 StepShares::StepShares(const BlockReader& reader, const Window& window, size_t column)
     : reader_(reader),
@@ -25,7 +44,9 @@ StepShares::StepShares(const BlockReader& reader, const Window& window, size_t c
     for (size_t i = 0; i < steps_.size(); ++i) {
       steps_[i].share = shares[i];
       steps_[i].most_ns = tally_of(i).slowest().back().ns;
+      unlisted_ns_ += static_cast<double>(tally_of(i).sum_ns);
       for (const RankValue& entry : tally_of(i).slowest()) {
+        unlisted_ns_ -= static_cast<double>(entry.ns);
         add_exact(first_step_ + i, entry.rank, entry.ns);
       }
     }
@@ -44,49 +65,82 @@ void StepShares::add_exact(uint64_t step, uint32_t rank, int64_t ns) {
   listed.exact_share += steps_[step - first_step_].share;
 }
 
+boost::iterator_range<StepShares::ListedRanks::const_iterator> StepShares::listed_in(
+    RankRange ranks) const {
+  return {listed_.lower_bound(ranks.first), listed_.lower_bound(ranks.end())};
+}
+
 void StepShares::share_out(uint64_t step, RankRange ranks, std::span<const int64_t> window_ns,
                            std::span<int64_t> step_ns) const {
   const Step& own = steps_[step - first_step_];
-  const auto part_of = [&](int64_t ns, double share) {
-    return std::clamp<int64_t>(static_cast<int64_t>(static_cast<double>(ns) * share), 0,
-                               own.most_ns);
+  const int64_t least_ns = least_running_ns(window_ns);
+  // Those that skip the region, as other groups do, are no part of its mean. Any in other tiles
+  // make that too low, and the shares then tend to those of the sums.
+  const auto skipping = std::ranges::count_if(window_ns, [&](int64_t ns) { return ns < least_ns; });
+  const double usual =
+      unlisted_ns_ / std::max(1.0 * reader_.block().shape.tiling.ranks - skipping - kSlowest, 1.0);
+  const auto spread_ns = [&](const Step& of) {
+    return std::max(static_cast<double>(of.most_ns) - of.share * usual, 1.0);
   };
-  for (size_t i = 0; i < ranks.count; ++i) step_ns[i] = part_of(window_ns[i], own.share);
+  double all_spreads_ns = 0;
+  for (const Step& of : steps_) all_spreads_ns += spread_ns(of);
+  // `ns` is a rank's time in steps that have these sums of shares and spreads.
+  const double own_spread_ns = spread_ns(own);
+  const auto part_of = [&](int64_t ns, double share, double spreads_ns) {
+    const double part_ns =
+        ns >= least_ns ? own.share * usual + (ns - share * usual) * (own_spread_ns / spreads_ns)
+                       : 1.0 * ns / steps_.size();
+    return std::clamp<int64_t>(std::llround(part_ns), 0, std::clamp<int64_t>(ns, 0, own.most_ns));
+  };
+  for (size_t i = 0; i < ranks.count; ++i) step_ns[i] = part_of(window_ns[i], 1, all_spreads_ns);
 
-  const auto end = listed_.lower_bound(ranks.end());
-  for (auto at = listed_.lower_bound(ranks.first); at != end; ++at) {
-    const auto& [rank, listed] = *at;
+  for (const auto& [rank, listed] : listed_in(ranks)) {
     const size_t i = rank - ranks.first;
+    double spreads_ns = all_spreads_ns;
+    for (const auto& [other, ns] : listed.ns_of_step)
+      spreads_ns -= spread_ns(steps_[other - first_step_]);
     const auto exact = listed.ns_of_step.find(step);
-    const double open_share = std::max(1 - listed.exact_share, own.share);
-    step_ns[i] =
-        exact != listed.ns_of_step.end()
-            ? exact->second
-            : part_of(window_ns[i] - listed.exact_ns, own.share > 0 ? own.share / open_share : 0);
+    step_ns[i] = exact != listed.ns_of_step.end()
+                     ? exact->second
+                     : part_of(window_ns[i] - listed.exact_ns, 1 - listed.exact_share,
+                               std::max(spreads_ns, own_spread_ns));
   }
   shift(step, ranks, window_ns, step_ns);
 }
 
-// Each rank of a strip moves in proportion to its time in the window.
+// Where a strip's estimates are at odds with its stored mean, each of its ranks moves in proportion
+// to its time in the window.
 void StepShares::shift(uint64_t step, RankRange ranks, std::span<const int64_t> window_ns,
                        std::span<int64_t> step_ns) const {
   if (!region_ || steps_.size() == 1) return;
   const auto shifts = reader_.step_shifts(ranks.first / reader_.block().shape.tiling.tile_ranks);
   if (!shifts) return;
   const size_t plane = first_plane_ + (step - first_step_);
-  const auto most_ns = static_cast<double>(steps_[step - first_step_].most_ns);
+  const Step& own = steps_[step - first_step_];
   RankRange strip;
   for (const int32_t units : shifts->line(plane, *region_)) {
     strip = RankRange{strip.end(), StepShifts::kStripRanks}.within({0, ranks.count});
     if (units == 0) continue;
-    const auto own_ns = window_ns.subspan(strip.first, strip.count);
-    const double more = units * shifts->unit_ns(plane, *region_) * strip.count /
-                        std::accumulate(own_ns.begin(), own_ns.end(), 1.0);
+    // The stored means count no value as more than its step's tenth place.
+    double whole_ns = 1;
+    double now_ns = 0;
+    for (uint32_t i = strip.first; i < strip.end(); ++i) {
+      whole_ns += static_cast<double>(window_ns[i]);
+      now_ns += static_cast<double>(std::min(step_ns[i], own.most_ns));
+    }
+    for (const auto& [rank, listed] : listed_in({ranks.first + strip.first, strip.count})) {
+      for (const auto& [other, ns] : listed.ns_of_step)
+        whole_ns -=
+            static_cast<double>(std::max<int64_t>(ns - steps_[other - first_step_].most_ns, 0));
+    }
+    const double unit_ns = shifts->unit_ns(plane, *region_) * strip.count;
+    const double missing_ns = own.share * whole_ns + units * unit_ns - now_ns;
+    if (std::abs(missing_ns) < unit_ns / 2 || whole_ns < 1) continue;
     for (uint32_t i = strip.first; i < strip.end(); ++i) {
       if (is_exact(step, ranks.first + i)) continue;
-      const auto whole_ns = static_cast<double>(window_ns[i]);
-      step_ns[i] = static_cast<int64_t>(
-          std::clamp(step_ns[i] + more * whole_ns, 0.0, std::min(whole_ns, most_ns)));
+      step_ns[i] =
+          std::clamp<int64_t>(step_ns[i] + std::llround(missing_ns / whole_ns * window_ns[i]), 0,
+                              std::min(window_ns[i], own.most_ns));
     }
   }
 }

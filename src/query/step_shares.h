@@ -1,8 +1,11 @@
-// Estimates single steps inside a widened window. Listed values and stalls are exact; the rest of
-// each rank's time is shared out as the steps' exact sums say that unlisted ranks spent theirs.
-// Where a block keeps no step lists, the shares are even. A tile's StepShifts then correct
-// them. Const methods may run on any thread.
+// Estimates single steps inside a widened window. Listed values and stalls are exact. Otherwise the
+// ranks' mean follows the steps' exact sums, and a rank's distance from it goes mostly to the steps
+// whose ranks lay furthest apart, so that work which only some ranks do now and then stays in its
+// own step. Where a block keeps no step lists, the shares are even. A tile's StepShifts then
+// correct them. Const methods may run on any thread.
 #pragma once
+
+#include <boost/range/iterator_range_core.hpp>
 
 #include <cstdint>
 #include <map>
@@ -40,7 +43,10 @@ class StepShares {
     double exact_share = 0;
   };
 
+  using ListedRanks = std::map<uint32_t, Listed>;
+
   void add_exact(uint64_t step, uint32_t rank, int64_t ns);
+  boost::iterator_range<ListedRanks::const_iterator> listed_in(RankRange ranks) const;
   void shift(uint64_t step, RankRange ranks, std::span<const int64_t> window_ns,
              std::span<int64_t> step_ns) const;
 
@@ -49,7 +55,8 @@ class StepShares {
   uint64_t first_step_;
   size_t first_plane_;
   std::vector<Step> steps_;
-  std::map<uint32_t, Listed> listed_;
+  double unlisted_ns_ = 0;  // The sum of all values in no list. Zero without step lists.
+  ListedRanks listed_;
 };
 
 // Shares out one of a tile's decoded lines, which has all of its ranks. Calls `take` for each step

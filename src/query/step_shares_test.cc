@@ -51,6 +51,19 @@ TEST(StepShares, FollowTheStepsSumsAndKeepListedValuesExact) {
   }
 }
 
+TEST(StepShares, KeepWorkThatManyRanksDoNowAndThenInItsOwnStep) {
+  Grid truth(16, 1, {0, kRanks});
+  for (size_t step = 0; step < truth.windows(); ++step) {
+    for (uint32_t rank = 0; rank < kRanks; ++rank)
+      truth.line(step, 0)[rank] = (step % 4 == 1 && rank % 3 == 0 ? 400 : 100) * kMs;
+  }
+  const Grid steps = shared_out(truth, {.window_steps = 4});
+  for (size_t step = 0; step < truth.windows(); ++step) {
+    for (uint32_t rank = 0; rank < kRanks; ++rank)
+      EXPECT_NEAR(steps.line(step, 0)[rank], truth.line(step, 0)[rank], 15 * kMs) << step;
+  }
+}
+
 TEST(StepShares, AreEvenWithoutStepLists) {
   const Grid steps = shared_out(uneven_steps(), {.window_steps = 8, .step_lists = false});
   EXPECT_EQ(steps.line(9, 0)[99], 2 * 199 * kMs);

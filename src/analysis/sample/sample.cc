@@ -9,6 +9,7 @@
 #include "model/error.h"
 #include "query/block_reader.h"
 #include "query/parallel.h"
+#include "query/step_shares.h"
 
 namespace laggard::analysis {
 namespace {
@@ -16,59 +17,17 @@ namespace {
 // Enough tasks to keep the workers evenly busy, and few enough to cost nothing.
 constexpr size_t kTasksPerWorker = 4;
 
-// A rank runs a region if it takes this share of what the upper ranks do, judged from so many.
-constexpr float kLeastShareOfRunning = 0.03F;
-constexpr double kUpperRanks = 0.9;
-constexpr size_t kRanksForLevel = 256;
-
-// How far the upper ranks lie over the mean, leaving out those that are listed anyway.
-double upper_spread(const Tally& tally, uint32_t ranks) {
-  if (ranks <= tally.listed) return 0;
-  auto rest_ns = static_cast<double>(tally.sum_ns);
-  for (const RankValue& entry : tally.slowest()) rest_ns -= entry.ns;
-  return tally.slowest().back().ns - rest_ns / (ranks - tally.listed);
-}
-
-// One step's values from those of its widened window. What the lists give for any of the window's
-// steps is exact. The rest keep their distance from the mean, most of it in the steps whose ranks
-// lay furthest apart.
-void share_out(const Tallies& steps, size_t region, Range<size_t> rows, size_t row,
+// Turns a line of a widened window into that of one of its steps.
+void share_out(const query::StepShares& shares, const Tiling& tiling, uint64_t step,
                std::span<float> line) {
-  // Those that skip the region, as other groups do, are no part of its means.
-  const float least_ns =
-      kLeastShareOfRunning * quantile(thinned<float>(line, kRanksForLevel), kUpperRanks);
-  const size_t ranks = std::ranges::count_if(line, [&](float ns) { return ns >= least_ns; });
-  std::vector<uint8_t> skips(line.size());
-  std::ranges::transform(line, skips.begin(), [&](float ns) { return ns < least_ns; });
-  const auto rest_mean = [&](const Tally& tally) {
-    return tally.slowest().back().ns - upper_spread(tally, ranks);
-  };
-  double all_means = 0;
-  double all_spreads = 0;
-  for (size_t i = rows.first; i < rows.end(); ++i) {
-    const Tally& tally = steps.at(i, region);
-    all_means += rest_mean(tally);
-    all_spreads += upper_spread(tally, ranks);
+  std::vector<int64_t> step_ns;
+  for (uint32_t tile = 0; tile < tiling.tiles(); ++tile) {
+    const RankRange ranks = tiling.ranks_of({0, tile});
+    const std::span<float> own = line.subspan(ranks.first, ranks.count);
+    step_ns.resize(ranks.count);
+    shares.share_out(step, ranks, std::vector<int64_t>(own.begin(), own.end()), step_ns);
+    std::ranges::copy(step_ns, own.begin());
   }
-  std::vector<float> unlisted_spreads(line.size(), all_spreads);
-  for (size_t i = rows.first; i < rows.end(); ++i) {
-    const Tally& tally = steps.at(i, region);
-    for (const RankValue& entry : tally.slowest()) {
-      line[entry.rank] -= entry.ns - rest_mean(tally);
-      unlisted_spreads[entry.rank] -= upper_spread(tally, ranks);
-    }
-  }
-  const Tally& own = steps.at(row, region);
-  const float own_mean = rest_mean(own);
-  const float own_spread = upper_spread(own, ranks);
-  const float tenth = own.slowest().back().ns;
-  for (size_t rank = 0; rank < line.size(); ++rank) {
-    const float share = own_spread / std::max({unlisted_spreads[rank], own_spread, 1.0F});
-    line[rank] = std::clamp<float>(
-        skips[rank] != 0 ? line[rank] / rows.count : own_mean + share * (line[rank] - all_means), 0,
-        tenth);
-  }
-  for (const RankValue& entry : own.slowest()) line[entry.rank] = entry.ns;
 }
 
 // The errors of a rank's regions add up, but the largest totals are known exactly.
@@ -95,14 +54,10 @@ void match_total_work(const query::Trace& trace, const Moment& moment, size_t pl
 // Turns the values of a moment's window into those of one of its steps.
 void refine(const query::Trace& trace, const query::BlockReader& reader, const Moment& moment,
             size_t plane, Sample& sample) {
-  const query::Block& block = reader.block();
-  const StepRange window = block.shape.windows[moment.window_row];
-  if (window != moment.steps) {
-    const size_t first_row = moment.tally_row - (moment.steps.first - window.first);
-    for (size_t region = 0; region < block.columns.size(); ++region) {
-      share_out(reader.summary().steps, region, {first_row, window.count}, moment.tally_row,
-                sample.line(plane, block.columns[region]));
-    }
+  const query::Window& window = trace.windows(moment.steps).front();
+  for (size_t column = 0; window.steps != moment.steps && column < sample.columns(); ++column) {
+    share_out(query::StepShares(reader, window, column), trace.tiling(), moment.steps.first,
+              sample.line(plane, column));
   }
   match_total_work(trace, moment, plane, sample);
   for (size_t column = 0; moment.steps.count > 1 && column < sample.columns(); ++column) {
