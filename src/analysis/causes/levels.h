@@ -1,5 +1,5 @@
 // Each rank's lasting share over its group's mean, in each phase of a replay. It is learned from
-// even and odd planes apart, and each is applied to the others, so that noise does not explain
+// two halves of the planes apart, and each is applied to the other, so that noise does not explain
 // itself. Learning uses all workers; after that any thread may read it.
 #pragma once
 
@@ -21,21 +21,27 @@ class Levels {
   std::vector<double> excess_ns() const;
   // By how much each phase's heaviest rank exceeds the mean over the whole run.
   double heaviest_ns() const;
+  // The share of the lasting differences' variance that a sample's few steps could tell.
+  double share_seen() const;
 
  private:
   size_t place(size_t plane, size_t phase, size_t group) const {
     return (plane * replay_.phase_count() + phase) * replay_.groups.size() + group;
   }
   // A run of one plane has no other half.
-  const std::vector<float>& shares(size_t phase, size_t parity) const {
-    return shares_[2 * phase + (replay_.planes() > 1 ? parity % 2 : 0)];
+  const std::vector<float>& shares(size_t phase, size_t half) const {
+    return shares_[2 * phase + (replay_.planes() > 1 ? half % 2 : 0)];
   }
   double mean_over_run_ns(size_t phase, size_t group) const;
-  void learn(size_t phase, size_t parity);
+  void learn(size_t phase, size_t half);
+  void discount_chance(size_t phase);
 
   const Replay& replay_;
+  std::vector<uint8_t> halves_;  // By plane.
   std::vector<double> means_;
-  std::vector<std::vector<float>> shares_;  // By phase and parity.
+  std::vector<std::vector<float>> shares_;  // By phase and half.
+  double lasting_variance_ = 0;
+  double seen_variance_ = 0;
 };
 
 }  // namespace laggard::analysis

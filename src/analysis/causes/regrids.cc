@@ -23,13 +23,10 @@ void find_regrid(const Series& series, Finding& finding) {
   if (moments.size() != series.saved_steps)
     return;  // A wider window hides how often a region runs.
   // New load shows in the regrid's own step or in the next, so each change spans two.
-  std::vector<double> newcomers(moments.size());
-  for (size_t i = 1; i + 1 < moments.size(); ++i) {
-    for (const RankValue& entry : moments[i + 1].slowest())
-      newcomers[i] +=
-          std::ranges::count(moments[i - 1].slowest(), entry.rank, &RankValue::rank) == 0;
-  }
-  double most = kNewcomers * median(newcomers) + 1;
+  std::vector<double> changes(moments.size());
+  for (size_t i = 1; i + 1 < moments.size(); ++i)
+    changes[i] = newcomers(moments[i - 1], moments[i + 1]);
+  double most = kNewcomers * median(changes) + 1;
   for (size_t column = 0; column < series.regions.size(); ++column) {
     std::vector<uint32_t> runs;
     for (uint32_t i = 0; i < moments.size(); ++i) {
@@ -39,9 +36,9 @@ void find_regrid(const Series& series, Finding& finding) {
     const auto period =
         static_cast<uint64_t>(std::lround((runs.back() - runs.front()) / (runs.size() - 1.0)));
     const bool fits = finding.kind == Kind::kGrowsToRegrid ? period == finding.period
-                                                           : median(pick(newcomers, runs)) > most;
+                                                           : median(pick(changes, runs)) > most;
     if (!fits) continue;
-    most = median(pick(newcomers, runs));
+    most = median(pick(changes, runs));
     finding.regrid_column = column;
     finding.period = period;
   }

@@ -146,7 +146,8 @@ Remainder describe_remainder(const Replay& replay, std::optional<Finding> stalls
       ns += largest(levels.levelled(plane, phase));
     return ns;
   });
-  double lasting_ns = all_ns - std::clamp(levelled_ns - even_ns - stalled_ns, 0.0, all_ns);
+  double lasting_ns =
+      std::clamp((uneven_ns - (levelled_ns - even_ns)) / levels.share_seen(), 0.0, all_ns);
   // In ticks work comes in bursts, and levelling those shows little. But no run is shorter than its
   // heaviest rank's work.
   if (replay.series.moments.back().by_clock)

@@ -109,6 +109,12 @@ const Tallies& finest_tallies(const Summary& summary) {
   return summary.steps.planes() > 0 ? summary.steps : summary.windows;
 }
 
+uint32_t newcomers(const Moment& earlier, const Moment& later) {
+  return std::ranges::count_if(later.slowest(), [&](const RankValue& entry) {
+    return std::ranges::count(earlier.slowest(), entry.rank, &RankValue::rank) == 0;
+  });
+}
+
 bool lies_within(const query::Trace& trace, size_t column, size_t outer) {
   std::optional<size_t> at = column;
   while (at && at != outer) at = trace.parent_of(*at);

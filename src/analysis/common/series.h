@@ -77,6 +77,9 @@ Series read_series(const query::Trace& trace, StepRange steps,
 // Those that Moment::tally_row refers to.
 const Tallies& finest_tallies(const Summary& summary);
 
+// How many of the later moment's slowest ranks were not among the earlier one's.
+uint32_t newcomers(const Moment& earlier, const Moment& later);
+
 // Whether a region is `outer`, or nested in it at any depth.
 bool lies_within(const query::Trace& trace, size_t column, size_t outer);
 

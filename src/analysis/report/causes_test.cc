@@ -390,16 +390,36 @@ TEST(Causes, ARunTooLargeToDecodeIsAnsweredFromASample) {
   EXPECT_NEAR(answer.saved_ms_a_step(1), 12, 1);
 }
 
-TEST(Causes, LoadThatMovesIsToldAsThatHoweverFewStepsCanBeAfforded) {
-  const auto solve = [](size_t step, uint32_t rank) {
-    std::mt19937 random(step / 10 * 1000 + rank);
-    return 100 + random() % 60;
+// Each rank's load is drawn anew every `period` steps, on top of a lasting one of up to
+// `lasting_ms`.
+query::Trace reshuffled(size_t period, uint32_t lasting_ms) {
+  const auto solve = [&](size_t step, uint32_t rank) {
+    std::minstd_rand random((step / period * 1000 + rank + 1) * 2654435761U % 1000003);
+    random.discard(2);
+    return 100 + random() % 60 + rank * 37 % 64 * lasting_ms / 64.0;
   };
-  const Program program = Program(256, 640).add({"solve"}, solve).barrier();
-  const Answer answer(program.trace(), {}, {.decoded_values = 1, .held_values = 1});
-  ASSERT_FALSE(answer.kinds().empty());
-  EXPECT_EQ(answer.kinds()[0], Kind::kMovingLoad);
-  EXPECT_THAT(answer.kinds(), ::testing::Not(::testing::Contains(Kind::kOverloaded)));
+  return Program(128, 1280).add({"solve"}, solve).barrier().trace();
+}
+
+constexpr Effort kLeastEffort = {.decoded_values = 1, .held_values = 1};
+
+TEST(Causes, LoadThatMovesIsToldAsThatHoweverFewStepsCanBeAfforded) {
+  for (const size_t period : {3, 4, 5, 10, 40})
+    EXPECT_THAT(Answer(reshuffled(period, 0), {}, kLeastEffort).kinds(),
+                ElementsAre(Kind::kMovingLoad))
+        << period;
+  EXPECT_THAT(Answer(reshuffled(1, 0), {}, kLeastEffort).kinds(), ElementsAre(Kind::kNoise));
+}
+
+TEST(Causes, AFewStepsShowAsMuchOfLastingDifferencesAsAllDo) {
+  const auto lasting_ms = [](const Effort& effort) {
+    const Answer answer(reshuffled(20, 60), {}, effort);
+    const std::vector<Kind> kinds = answer.kinds();
+    return answer.saved_ms_a_step(std::ranges::find(kinds, Kind::kLastingDifferences) -
+                                  kinds.begin());
+  };
+  const double truth_ms = lasting_ms({});
+  EXPECT_NEAR(lasting_ms(kLeastEffort), truth_ms, 0.3 * truth_ms);
 }
 
 // bench/causes marks many more.

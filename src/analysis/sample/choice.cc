@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <map>
 #include <numbers>
 #include <numeric>
 #include <set>
@@ -90,18 +91,22 @@ class Chooser {
     });
   }
 
-  // Adds the next window of the same block to some of the chosen moments, spread over the run.
+  // Adds the next window to some of the chosen moments: to those after which the ten slowest change
+  // as much as they usually do, so that these few pairs stand for all.
   void choose_neighbours() {
-    const std::vector<uint32_t> chosen(chosen_.begin(), chosen_.end());
-    for (const uint32_t index : thinned<uint32_t>(chosen, kNeighbouringPairs)) {
-      const Moment& moment = series_.moments[index];
-      const auto next = std::find_if(
-          series_.moments.begin() + index, series_.moments.end(), [&](const Moment& of) {
-            return of.block != moment.block || of.window_row != moment.window_row;
-          });
-      if (next != series_.moments.end() && next->block == moment.block)
-        choose(next - series_.moments.begin());
+    std::vector<double> turnovers;
+    for (uint32_t moment = 0; moment < series_.moments.size(); ++moment) {
+      if (const auto next = next_window(moment)) turnovers.push_back(turnover(moment, *next));
     }
+    const double usual = median(turnovers);
+    std::multimap<double, uint32_t> by_oddness;
+    for (const uint32_t moment : chosen_) {
+      if (const auto next = next_window(moment))
+        by_oddness.emplace(std::abs(turnover(moment, *next) - usual), *next);
+    }
+    auto next = by_oddness.begin();
+    for (size_t i = 0; i < std::min(kNeighbouringPairs, by_oddness.size()); ++i)
+      choose(next++->second);
   }
 
   // Draws a moment, each as likely as the time that its stand-in accounts for wrongly.
@@ -130,6 +135,20 @@ class Chooser {
 
  private:
   static constexpr size_t kLanes = 8;  // Separate sums, so that the compiler may use vectors.
+
+  // Its first moment, if it lies in the same block.
+  std::optional<uint32_t> next_window(uint32_t moment) const {
+    const Moment& own = series_.moments[moment];
+    for (uint32_t next = moment + 1;
+         next < series_.moments.size() && series_.moments[next].block == own.block; ++next) {
+      if (series_.moments[next].window_row != own.window_row) return next;
+    }
+    return std::nullopt;
+  }
+
+  double turnover(uint32_t from, uint32_t to) const {
+    return newcomers(series_.moments[from], series_.moments[to]);
+  }
 
   float distance(size_t a, size_t b) const {
     std::array<float, kLanes> sums{};
