@@ -20,6 +20,12 @@ These rules were weighed by reasoning about these cases, and only the last was b
 The times are compared as they are, not as shares of each rank's work. That is what keeps rank 0 with
 the rest: however long it writes, it also computes as long as they do.
 
+That rule split LAMMPS on a half-empty box in some runs. Its empty ranks spent 8 ms in a check that the
+loaded ranks' samples missed in their 1.3 s, so neither took part in the other's main region. The report
+then lost the very imbalance that the example is there to show. Calling every rank with little work idle
+would mend that, but would also merge a coupled model's small components. So a rank with under 5% of
+another's main work joins it only if its longest wait is one that the other enters too.
+
 Ranks that mark no steps are set apart only while they are a minority. Otherwise a program in which
 only rank 0 marks steps would lose rank 0's imbalance.
 

@@ -57,6 +57,19 @@ TEST(BlockJob, KeepsAnOrdinaryRunInOneGroup) {
   EXPECT_THAT(groups_of(ranks), ElementsAre(Group{"all", {{0, 10}}}));
 }
 
+TEST(BlockJob, KeepsRanksThatWereDealtNextToNothingWithThoseTheyWaitFor) {
+  const Region reduce{"reduce", RegionKind::kWait};
+  auto ranks = ranks_of(2, steady({{{"forces"}, 800}, {reduce, 8}}));
+  ranks.resize(6, steady({{{"check"}, 8}, {reduce, 800}}));
+  EXPECT_THAT(groups_of(ranks), ElementsAre(Group{"all", {{0, 6}}}));
+
+  // A light component has a wait of its own, or more to do.
+  ranks.resize(2);
+  ranks.push_back(steady({{{"write"}, 8}, {{"serve", RegionKind::kWait}, 800}}));
+  ranks.push_back(steady({{{"rivers"}, 200}, {reduce, 608}}));
+  EXPECT_EQ(groups_of(ranks).size(), 3);
+}
+
 TEST(BlockJob, SetsAFewRanksThatMarkNoStepsApart) {
   auto ranks = ranks_of(5, steady({{{"main"}, 20}}));
   ranks[4].marks_steps = false;

@@ -22,6 +22,9 @@ using Key = std::tuple<std::string_view, std::string_view, uint32_t, bool, std::
 // Ranks do the same job if one spends at least this share of what the other does in that other's
 // main region. Rank 0 stays with the rest however long it writes output, since it also computes.
 constexpr double kSameJobShare = 0.02;
+// Ranks whose main region takes under this share of what others' does may just have been dealt next
+// to nothing. What little they do then says nothing of their job: the others' samples can miss it.
+constexpr double kUnderloadedShare = 0.05;
 // Ranks with more main regions than this between them have names of their own, not jobs.
 constexpr size_t kMostJobs = 32;
 
@@ -76,17 +79,29 @@ uint32_t size_of(const Cohort& cohort) {
   return size;
 }
 
-double mean_ns(const Cohort& cohort, const std::string& region) {
-  const auto found =
-      std::ranges::find(cohort.times(), format::checksum(region), &Cohort::Time::region);
+double mean_ns(const Cohort& cohort, uint64_t region) {
+  const auto found = std::ranges::find(cohort.times(), region, &Cohort::Time::region);
   return found == cohort.times().end() ? 0 : found->ns() / size_of(cohort);
 }
 
+// What `cohort` spends in the main region of `owner`.
+double main_ns(const Cohort& cohort, const Cohort& owner) {
+  return mean_ns(cohort, format::checksum(owner.main_region()));
+}
+
+bool takes_part(const Cohort& cohort, const Cohort& owner) {
+  return main_ns(cohort, owner) >= kSameJobShare * main_ns(owner, owner);
+}
+
+// It does next to nothing, and spends its time in a wait that `busy` passes through too.
+bool only_waits_for(const Cohort& cohort, const Cohort& busy) {
+  const auto longest = std::ranges::max_element(cohort.times(), {}, &Cohort::Time::ns);
+  return longest != cohort.times().end() && mean_ns(busy, longest->region()) > 0 &&
+         main_ns(cohort, cohort) < kUnderloadedShare * main_ns(busy, busy);
+}
+
 bool shares_work(const Cohort& a, const Cohort& b) {
-  const auto takes_part = [](const Cohort& in, const Cohort& other) {
-    return mean_ns(other, in.main_region()) >= kSameJobShare * mean_ns(in, in.main_region());
-  };
-  return takes_part(a, b) || takes_part(b, a);
+  return takes_part(a, b) || takes_part(b, a) || only_waits_for(a, b) || only_waits_for(b, a);
 }
 
 std::vector<Job> find_jobs(const wire::Census& census, uint32_t ranks) {
