@@ -102,6 +102,17 @@ def test_own_regions_alone(tmp_path, flags, linking):
     assert trace.busiest("load") == 2
 
 
+def test_a_program_that_is_linked_with_an_older_recorder_gets_this_one(tmp_path):
+    calls = ["init", "region", "begin", "end", "step", "finish"]
+    (tmp_path / "older.c").write_text("".join(f"int laggard_{name}(void) {{ return 0; }}\n" for name in calls))
+    call("cc", "-shared", "-fPIC", "-Wl,-soname,liblaggard.so.1", "older.c", "-o", "liblaggard.so.1", cwd=tmp_path)
+    program = build(tmp_path, "mpicc.mpich", PROGRAMS / "own_regions.c", RECORDER[0], tmp_path / "liblaggard.so.1",
+                    f"-Wl,-rpath,{tmp_path}")
+    trace = Trace(tmp_path / "t.lag", [*MPIRUN["mpich"], "-n", 3, program])
+    assert trace.states() == ["saved"] * 5
+    assert trace.kinds()["MPI_Allreduce in solve"] == "wait"
+
+
 def test_other_programs_of_a_job_are_left_alone(tmp_path):
     (tmp_path / "checked.c").write_text("int main(void) { return 0; }")
     checked = build(tmp_path, "cc", tmp_path / "checked.c", "-fsanitize=address")

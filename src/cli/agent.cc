@@ -87,7 +87,7 @@ Action define(CLI::App& app) {
   return [flags] { return run_agent(*flags); };
 }
 
-const Command kAgent(Group::kOperate, "agent", "Send one host's rows to the aggregators", define);
+const Command kAgent(Topic::kOperate, "agent", "Send one host's rows to the aggregators", define);
 
 }  // namespace
 }  // namespace laggard::cli

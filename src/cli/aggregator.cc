@@ -57,7 +57,7 @@ Action define(CLI::App& app) {
   return [flags] { return run_aggregator(*flags); };
 }
 
-const Command kAggregator(Group::kOperate, "aggregator",
+const Command kAggregator(Topic::kOperate, "aggregator",
                           "Compress rows and save them on the stores", define);
 
 }  // namespace

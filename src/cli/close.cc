@@ -53,8 +53,9 @@ int close(const Flags& flags) {
   const store::Closed closed = flags.folders.empty()
                                    ? close_on_stores(flags)
                                    : store::close_from_folders(flags.folders, flags.run, flags.out);
-  fmt::print("Run {} {} after {} steps.\n", closed.run,
-             closed.had_ended ? "had already ended" : "is closed", closed.steps);
+  fmt::print("Run {} {} after {}.\n", closed.run,
+             closed.had_ended ? "had already ended" : "is closed",
+             count_text(closed.steps, "step"));
   if (!flags.out.empty()) fmt::print("Wrote {}.\n", printable(flags.out.string()));
   if (closed.may_lack_windows) {
     fmt::print(stderr,
@@ -67,7 +68,7 @@ int close(const Flags& flags) {
 Action define(CLI::App& app) {
   auto flags = std::make_shared<Flags>();
   app.add_option("RUN", flags->run, "The run's name, unless the cluster file or folders settle it");
-  CLI::Option* out = app.add_option("--out", flags->out, "Also write the trace to this new file")
+  CLI::Option* out = app.add_option("-o,--out", flags->out, "Also write the trace to this new file")
                          ->type_name("FILE");
   app.add_option("--data", flags->folders, "A stopped store's folder; repeat it for each one left")
       ->type_name("DIR")
@@ -85,7 +86,7 @@ Action define(CLI::App& app) {
   return [flags] { return close(*flags); };
 }
 
-const Command kCommand(Group::kOperate, "close", "End a run that was killed, and write its trace",
+const Command kCommand(Topic::kOperate, "close", "End a run that was killed, and write its trace",
                        define);
 
 }  // namespace

@@ -6,9 +6,9 @@
 
 namespace laggard::cli {
 
-Command::Command(Group group, const char* name, const char* purpose,
+Command::Command(Topic topic, const char* name, const char* purpose,
                  Action (*define)(CLI::App&)) noexcept
-    : group(group), name(name), purpose(purpose), define(define) {
+    : topic(topic), name(name), purpose(purpose), define(define) {
   all().push_back(this);
 }
 

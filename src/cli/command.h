@@ -11,17 +11,17 @@
 namespace laggard::cli {
 
 // The sections of `laggard --help`, in order.
-enum class Group { kRecord, kRead, kOperate };
+enum class Topic { kRecord, kRead, kOperate };
 
 // Does the command's work after parsing, and returns the exit status. It may throw Error.
 using Action = std::function<int()>;
 
 struct Command {
   // `define` adds the command's flags and examples.
-  Command(Group group, const char* name, const char* purpose, Action (*define)(CLI::App&)) noexcept;
+  Command(Topic topic, const char* name, const char* purpose, Action (*define)(CLI::App&)) noexcept;
   static std::vector<const Command*>& all();
 
-  Group group;
+  Topic topic;
   const char* name;
   const char* purpose;
   Action (*define)(CLI::App&);

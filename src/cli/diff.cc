@@ -46,7 +46,7 @@ Action define(CLI::App& app) {
   return [flags] { return run(*flags); };
 }
 
-const Command kDiff(Group::kRead, "diff", "Compare two runs' time, in all and by region", define);
+const Command kDiff(Topic::kRead, "diff", "Compare two runs' time, in all and by region", define);
 
 }  // namespace
 }  // namespace laggard::cli

@@ -78,11 +78,12 @@ void tell_what_was_written(const Flags& flags, const query::Trace& trace,
   const auto saved = static_cast<size_t>(std::ranges::count_if(windows, &query::Window::saved));
   fmt::print(
       stderr,
-      "Wrote {}: {} windows ({} of them gaps) x {} ranks x {} regions, in nanoseconds.\n"
+      "Wrote {}: {} ({} of them gaps) x {} x {}, in nanoseconds.\n"
       "Steps are {}.\n"
       "Each region's ten slowest are exact; the rest are within {:g}% of their window's maximum.\n",
-      printable(flags.out.string()), windows.size(), windows.size() - saved, selection.rank_count(),
-      selection.columns.size(), query::cuts_text(trace), trace.header().window_error_ppm() / 1e4);
+      printable(flags.out.string()), count_text(windows.size(), "window"), windows.size() - saved,
+      count_text(selection.rank_count(), "rank"), count_text(selection.columns.size(), "region"),
+      query::cuts_text(trace), trace.header().window_error_ppm() / 1e4);
   const auto is_widened = [&](const query::Window& window) {
     return window.saved() && trace.block(window.block).whole(window).steps.count > 1;
   };
@@ -151,7 +152,7 @@ Action define(CLI::App& app) {
   return [flags] { return run(*flags); };
 }
 
-const Command kExport(Group::kRead, "export",
+const Command kExport(Topic::kRead, "export",
                       "Write values as CSV, JSON Lines, .npy or for Perfetto", define);
 
 }  // namespace

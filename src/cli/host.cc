@@ -29,7 +29,7 @@ Action define(CLI::App& app) {
   };
 }
 
-const Command kHost(Group::kOperate, "host", "Keep one host's roles running, for `run`", define);
+const Command kHost(Topic::kOperate, "host", "Keep one host's roles running, for `run`", define);
 
 }  // namespace
 }  // namespace laggard::cli

@@ -108,8 +108,9 @@ std::string for_people(const query::Trace& trace, const nlohmann::ordered_json& 
   }
   if (facts.contains("selected")) {
     const nlohmann::ordered_json& selected = facts["selected"];
-    line("Selected", fmt::format("{} windows x {} ranks x {} regions", selected["windows"].dump(),
-                                 selected["ranks"].dump(), selected["regions"].dump()));
+    line("Selected", fmt::format("{} x {} x {}", count_text(selected["windows"], "window"),
+                                 count_text(selected["ranks"], "rank"),
+                                 count_text(selected["regions"], "region")));
   }
   line("Regions", trace.regions().size());
   for (size_t column = 0; column < trace.regions().size(); ++column) {
@@ -147,7 +148,7 @@ Action define(CLI::App& app) {
   };
 }
 
-const Command kInfo(Group::kRead, "info", "Show a trace's ranks, regions, steps and size", define);
+const Command kInfo(Topic::kRead, "info", "Show a trace's ranks, regions, steps and size", define);
 
 }  // namespace
 }  // namespace laggard::cli

@@ -5,17 +5,34 @@
 
 #include <algorithm>
 #include <array>
+#include <string>
 #include <string_view>
 #include <tuple>
+#include <vector>
 
 #include "cli/command.h"
 #include "cli/output.h"
+#include "model/text.h"
 
 namespace laggard::cli {
 namespace {
 
 constexpr int kFailure = 1;
 constexpr int kBadUsage = 2;
+
+// The arguments, with `help [COMMAND]` spelled as `[COMMAND] --help`.
+std::vector<std::string> arguments_of(int argc, char** argv) {
+  std::vector<std::string> words(argv + 1, argv + argc);
+  if (!words.empty() && words.front() == "help") {
+    words.erase(words.begin());
+    words.emplace_back("--help");
+  }
+  return words;
+}
+
+bool is_command_or_flag(const std::string& word) {
+  return word.starts_with('-') || std::ranges::count(Command::all(), word, &Command::name) > 0;
+}
 
 int run(int argc, char** argv) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("laggard"));
@@ -28,23 +45,29 @@ int run(int argc, char** argv) {
   app.require_subcommand(0, 1);
   app.footer(
       "Examples:\n"
-      "  laggard run --out run.lag -- mpirun -n 64 ./app\n"
-      "  laggard report run.lag\n"
+      "  laggard run -- mpirun -n 64 ./app\n"
+      "  laggard report trace.lag\n"
       "  laggard COMMAND --help");
 
-  constexpr std::array kGroupTitles = {"Record a trace", "Read a trace", "Operate a cluster"};
+  constexpr std::array kTopicTitles = {"Record a trace", "Read a trace", "Operate a cluster"};
   std::ranges::sort(Command::all(), {}, [](const Command* command) {
-    return std::tuple(command->group, std::string_view(command->name));
+    return std::tuple(command->topic, std::string_view(command->name));
   });
   Action chosen;
   for (const Command* command : Command::all()) {
     CLI::App& flags = *app.add_subcommand(command->name, command->purpose);
-    flags.group(kGroupTitles.at(static_cast<size_t>(command->group)))->footer("");
+    flags.group(kTopicTitles.at(static_cast<size_t>(command->topic)))->footer("");
     flags.callback([&chosen, action = command->define(flags)] { chosen = action; });
   }
 
+  const std::vector<std::string> words = arguments_of(argc, argv);
+  if (!words.empty() && !is_command_or_flag(words.front())) {
+    fmt::print(stderr, "laggard: there is no command {}; `laggard --help` lists them\n",
+               in_quotes(words.front()));
+    return kBadUsage;
+  }
   try {
-    app.parse(argc, argv);
+    app.parse(std::vector(words.rbegin(), words.rend()));  // CLI11 takes them from the back.
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kBadUsage;
   }

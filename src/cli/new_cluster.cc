@@ -50,7 +50,7 @@ Action define(CLI::App& app) {
   return [flags] { return perform(*flags); };
 }
 
-const Command kNewCluster(Group::kOperate, "new-cluster",
+const Command kNewCluster(Topic::kOperate, "new-cluster",
                           "Make a cluster file and secret for long-lived stores", define);
 
 }  // namespace

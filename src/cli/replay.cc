@@ -56,7 +56,7 @@ Action define(CLI::App& app) {
   };
 }
 
-const Command kReplay(Group::kRecord, "replay", "Trace timings from a file", define);
+const Command kReplay(Topic::kRecord, "replay", "Trace timings from a file", define);
 
 }  // namespace
 }  // namespace laggard::cli

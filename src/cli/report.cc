@@ -23,10 +23,20 @@ struct Flags {
   size_t top = 0;
 };
 
+enum class Form { kText, kJson, kHtml };
+
+// As the flags say, or else as the file's name ends.
+Form choose_form(const Flags& flags) {
+  if (flags.json) return Form::kJson;
+  if (flags.html->count() > 0 || flags.out.ends_with(".html")) return Form::kHtml;
+  return flags.out.ends_with(".json") ? Form::kJson : Form::kText;
+}
+
 std::string render(const Flags& flags, const std::filesystem::path& trace,
                    const analysis::Report& report) {
-  if (flags.json) return to_json(report).dump() + "\n";
-  const bool html = flags.html->count() > 0;
+  const Form form = choose_form(flags);
+  if (form == Form::kJson) return to_json(report).dump() + "\n";
+  const bool html = form == Form::kHtml;
   const size_t rows = flags.top != 0 ? flags.top : html ? kPageRows : kScreenRows;
   // A page is for sending on, so it does not tell where the file lay.
   const analysis::Document document =
@@ -74,7 +84,8 @@ Action define(CLI::App& app) {
           ->expected(0, 1)
           ->type_name("[FILE]")
           ->excludes("--json");
-  app.add_option("-o,--out", flags->out, "A new file; by default the standard output")
+  app.add_option("-o,--out", flags->out,
+                 "A new file, which may end in .html or .json; by default the standard output")
       ->type_name("FILE");
   app.add_option("--top", flags->top, "Show every table, with this many rows")
       ->transform(whole_number(1, 1'000'000))
@@ -88,7 +99,7 @@ Action define(CLI::App& app) {
   return [flags] { return run(*flags); };
 }
 
-const Command kReport(Group::kRead, "report", "Say who fell behind, where, when and why", define);
+const Command kReport(Topic::kRead, "report", "Say who fell behind, where, when and why", define);
 
 }  // namespace
 }  // namespace laggard::cli

@@ -4,13 +4,16 @@
 #include "launch/application.h"
 #include "launch/site/site.h"
 #include "model/error.h"
+#include "model/text.h"
 
 namespace laggard::cli {
 namespace {
 
 constexpr char kMpiLibrary[] = "liblaggard_mpi.so";
+constexpr char kRecorderLibrary[] = "liblaggard.so.1";
 
 struct Flags {
+  const CLI::Option* command = nullptr;
   RecordingFlags recording;
   bool mpi = false;
   bool no_mpi = false;
@@ -39,12 +42,14 @@ bool can_preload_unasked() {
 launch::Variables variables_for(const Flags& flags) {
   launch::Variables variables;
   const auto add_library = [&](const char* list, char separator, const char* name) {
-    const std::string others = launch::variable(list);
+    const std::string others = variables.contains(list) ? variables[list] : launch::variable(list);
     variables[list] = others.empty() ? own_library(name) : others + separator + own_library(name);
   };
   const bool asked_for_mpi = flags.mpi || !flags.mpi_step.empty();
   if (asked_for_mpi || (!flags.no_mpi && can_preload_unasked())) {
     add_library("LD_PRELOAD", ':', kMpiLibrary);
+    // Otherwise it would get the recorder that the program was linked with, which may be too old.
+    add_library("LD_PRELOAD", ':', kRecorderLibrary);
     variables["LAGGARD_MPI"] = asked_for_mpi ? "on" : "auto";
     // The address sanitizer otherwise refuses to run after any preloaded library.
     variables["ASAN_OPTIONS"] = "verify_asan_link_order=0:" + launch::variable("ASAN_OPTIONS");
@@ -69,15 +74,18 @@ launch::Arguments aggregator_settings(RecordingFlags& recording) {
 }
 
 // CLI11 would split an argument such as [a,b] in two.
-launch::Arguments words_after_dashes() {
+launch::Arguments words_after_dashes(const std::string& program) {
   const launch::Arguments words = launch::own_command_line();
   const auto dashes = std::ranges::find(words, "--");
-  if (words.end() - dashes < 2) throw Error("put -- before the application's command");
+  if (words.end() - dashes < 2 || dashes[1] != program) {
+    throw Error("put -- before the application's command, as in `laggard run -- {} ...`",
+                printable(program));
+  }
   return {dashes + 1, words.end()};
 }
 
 int perform(Flags& flags) {
-  const launch::Arguments command = words_after_dashes();
+  const launch::Arguments command = words_after_dashes(flags.command->results().front());
   tree::check_budget(flags.recording.run().settings);
   launch::TracerOptions tracer;
   tracer.recording = flags.recording.options();
@@ -98,11 +106,12 @@ int perform(Flags& flags) {
 
 Action define(CLI::App& app) {
   const auto flags = std::make_shared<Flags>();
-  app.add_option("COMMAND", "The application's command, after --")
-      ->type_name("")
-      ->expected(1, -1)
-      ->allow_extra_args()
-      ->required();
+  app.positionals_at_end();  // No flag of the application's is taken for one of ours.
+  flags->command = app.add_option("COMMAND", "The application's command, after --")
+                       ->type_name("")
+                       ->expected(1, -1)
+                       ->allow_extra_args()
+                       ->required();
   flags->recording.add_to(app);
   app.add_flag("--mpi", flags->mpi,
                "Start recording in MPI_Init, even if the program has Laggard calls");
@@ -128,13 +137,13 @@ Action define(CLI::App& app) {
       ->group("Cluster");
   app.footer(
       "Examples:\n"
-      "  laggard run --out run.lag -- mpirun -n 64 ./app input.nml\n"
-      "  laggard run --mpi-step MPI_Allreduce -- srun ./app\n"
+      "  laggard run -- mpirun -n 64 ./app input.nml\n"
+      "  laggard run --out run.lag --mpi-step MPI_Allreduce -- srun ./app\n"
       "  laggard run --cluster stores.json --run tide-7 -- srun ./app");
   return [flags] { return perform(*flags); };
 }
 
-const Command kRun(Group::kRecord, "run", "Trace an application", define);
+const Command kRun(Topic::kRecord, "run", "Trace an application", define);
 
 }  // namespace
 }  // namespace laggard::cli

@@ -21,10 +21,10 @@ const char* state_of(const store::RunListing& run) {
   return run.has_root ? "recording" : "unfinished";
 }
 
-void print_json(const store::Health& survey) {
+void print_json(const store::Health& found) {
   const auto print = [](const nlohmann::ordered_json& line) { fmt::print("{}\n", line.dump()); };
-  for (size_t index = 0; index < survey.stores.size(); ++index) {
-    const store::StoreHealth& health = survey.stores[index];
+  for (size_t index = 0; index < found.stores.size(); ++index) {
+    const store::StoreHealth& health = found.stores[index];
     print({{"store", index},
            {"address", health.address},
            {"state", health.state_name()},
@@ -34,7 +34,7 @@ void print_json(const store::Health& survey) {
            {"repaired_records", health.repaired_records},
            {"problem", health.problem}});
   }
-  for (const store::RunListing& run : survey.runs) {
+  for (const store::RunListing& run : found.runs) {
     print({{"run", run.name},
            {"state", state_of(run)},
            {"records", run.records},
@@ -43,34 +43,34 @@ void print_json(const store::Health& survey) {
   }
 }
 
-void print_tables(const store::Health& survey) {
+void print_tables(const store::Health& found) {
   size_t width = 7;
-  for (const auto& health : survey.stores) width = std::max(width, health.address.size());
+  for (const auto& health : found.stores) width = std::max(width, health.address.size());
   constexpr auto kStoreRow = "{:<5}  {:<{}}  {:<11}  {:>13}  {:>6}  {:>7}  {:>8}{}\n";
   fmt::print(kStoreRow, "store", "address", width, "state", "bytes", "behind", "damaged",
              "repaired", "");
-  for (size_t index = 0; index < survey.stores.size(); ++index) {
-    const store::StoreHealth& health = survey.stores[index];
+  for (size_t index = 0; index < found.stores.size(); ++index) {
+    const store::StoreHealth& health = found.stores[index];
     fmt::print(kStoreRow, index, health.address, width, health.state_name(), health.bytes,
                health.records_behind, health.damaged_records, health.repaired_records,
                health.problem.empty() ? "" : "  " + health.problem);
   }
-  if (survey.runs.empty()) return fmt::print("\nNo runs.\n");
+  if (found.runs.empty()) return fmt::print("\nNo runs.\n");
   width = 3;
-  for (const auto& run : survey.runs) width = std::max(width, run.name.size());
+  for (const auto& run : found.runs) width = std::max(width, run.name.size());
   constexpr auto kRunRow = "{:<{}}  {:<10}  {:>7}  {:>13}  {:>13}\n";
   fmt::print("\n");
   fmt::print(kRunRow, "run", width, "state", "records", "bytes", "on all stores");
-  for (const store::RunListing& run : survey.runs) {
+  for (const store::RunListing& run : found.runs) {
     fmt::print(kRunRow, run.name, width, state_of(run), run.records, run.bytes,
                run.bytes_on_all_stores);
   }
 }
 
 int list(const Flags& flags) {
-  const store::Health survey = store::check_health(flags.cluster.cluster());
-  flags.json ? print_json(survey) : print_tables(survey);
-  if (std::ranges::count(survey.stores, State::kServing, &store::StoreHealth::state) < 2) {
+  const store::Health found = store::check_health(flags.cluster.cluster());
+  flags.json ? print_json(found) : print_tables(found);
+  if (std::ranges::count(found.stores, State::kServing, &store::StoreHealth::state) < 2) {
     std::fflush(stdout);
     throw Error("fewer than two stores are serving, so this list may be incomplete");
   }
@@ -85,7 +85,7 @@ Action define(CLI::App& app) {
   return [flags] { return list(*flags); };
 }
 
-const Command kCommand(Group::kOperate, "runs", "List the stores and the runs that they hold",
+const Command kCommand(Topic::kOperate, "runs", "List the stores and the runs that they hold",
                        define);
 
 }  // namespace

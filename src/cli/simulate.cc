@@ -79,7 +79,7 @@ Action define(CLI::App& app) {
   return [flags] { return perform(*flags); };
 }
 
-const Command kSimulate(Group::kRecord, "simulate", "Trace simulated processes", define);
+const Command kSimulate(Topic::kRecord, "simulate", "Trace simulated processes", define);
 
 }  // namespace
 }  // namespace laggard::cli

@@ -51,21 +51,21 @@ std::string when_as_json(const query::Trace& trace, StepRange steps, query::Cut 
                      when ? std::to_string(when->first) : "null");
 }
 
-std::string lists_of(const Piece& piece, query::ListKind kind, bool json) {
-  const query::Window& first = piece.windows.front();
+std::string lists_of(const Batch& batch, query::ListKind kind, bool json) {
+  const query::Window& first = batch.windows.front();
   if (!first.saved()) {
     return json ? ""
                 : fmt::format("{:<13} {:>12}  {}\n", to_text(first.steps),
-                              begin_text(piece.trace, first.steps), gap_text(*first.gap));
+                              begin_text(batch.trace, first.steps), gap_text(*first.gap));
   }
   std::vector<std::string> names;
-  for (const Region& region : piece.trace.regions()) {
+  for (const Region& region : batch.trace.regions()) {
     names.push_back(json ? query::json_string(region.name) : printable(region.name));
   }
   const std::string total_name = json ? "null" : "(total work)";
 
-  const uint32_t peers = count_of(piece.selection.peers(piece.trace));
-  const query::Cut cut = piece.trace.block(first.block).cut();
+  const uint32_t peers = count_of(batch.selection.peers(batch.trace));
+  const query::Cut cut = batch.trace.block(first.block).cut();
 
   fmt::memory_buffer text;
   StepRange timed;
@@ -73,18 +73,18 @@ std::string lists_of(const Piece& piece, query::ListKind kind, bool json) {
   const auto write = [&](const query::List& list) {
     Entries entries;
     for (const RankValue& entry : list.tally.slowest()) {
-      if (piece.selection.has_rank(entry.rank)) entries.push_back(entry);
+      if (batch.selection.has_rank(entry.rank)) entries.push_back(entry);
     }
     if (entries.empty()) return;
     const std::string& name = list.column ? names[*list.column] : total_name;
     if (std::exchange(timed, list.steps) != list.steps) {
-      when = json ? when_as_json(piece.trace, timed, cut) : begin_text(piece.trace, timed);
+      when = json ? when_as_json(batch.trace, timed, cut) : begin_text(batch.trace, timed);
     }
     json ? write_json(list, name, entries, when, text)
          : write_for_people(list, name, entries, when, peers, text);
   };
-  const query::BlockLists lists(piece.trace, first.block, piece.selection);
-  for (const query::Window& window : piece.windows) lists.for_each(window, kind, write);
+  const query::BlockLists lists(batch.trace, first.block, batch.selection);
+  for (const query::Window& window : batch.windows) lists.for_each(window, kind, write);
   return fmt::to_string(text);
 }
 
@@ -104,12 +104,12 @@ Action define(CLI::App& app) {
     const auto kind = total->as<bool>() ? query::ListKind::kTotalWork : query::ListKind::kRegions;
     printer->print(
         fmt::format(kColumns, "Steps", "Elapsed", "Region", "Mean", "Slowest (rank: time)"),
-        [&](const Piece& piece) { return lists_of(piece, kind, printer->json()); });
+        [&](const Batch& batch) { return lists_of(batch, kind, printer->json()); });
     return 0;
   };
 }
 
-const Command kSlowestCommand(Group::kRead, "slowest",
+const Command kSlowestCommand(Topic::kRead, "slowest",
                               "List the ten slowest processes of each window and region", define);
 
 }  // namespace

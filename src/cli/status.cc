@@ -36,9 +36,9 @@ struct Status {
   }
 };
 
-void add_stores(Status& status, const store::Health& survey) {
+void add_stores(Status& status, const store::Health& found) {
   size_t serving = 0;
-  for (const store::StoreHealth& health : survey.stores) {
+  for (const store::StoreHealth& health : found.stores) {
     serving += health.state == store::StoreHealth::State::kServing;
     status.json["stores"].push_back({{"address", health.address},
                                      {"state", health.state_name()},
@@ -109,8 +109,8 @@ void add_progress(Status& status, const tree::wire::Status& root) {
     status.say("held up", "step {} waits for rank {}{}", progress.complete(),
                fmt::join(holding, ", "), progress.holding().more() ? " and more" : "");
   }
-  status.say("budget", "{:.1f} MB used of {:.1f} MB; the pace allows {:.1f} MB so far",
-             root.bytes() / 1e6, root.header().budget_bytes() / 1e6, root.paced_bytes() / 1e6);
+  status.say("budget", "{} used of {}; the pace allows {} so far", size_text(root.bytes()),
+             size_text(root.header().budget_bytes()), size_text(root.paced_bytes()));
 }
 
 void add_run(Status& status, const net::Cluster& cluster, const store::RunListing* listed,
@@ -121,7 +121,12 @@ void add_run(Status& status, const net::Cluster& cluster, const store::RunListin
   const char* state = ended ? "ended" : root || unasked_root ? "recording" : "without a root";
   status.json["run"] = cluster.run;
   status.json["state"] = state;
-  status.say("run", "{} is {}", printable(cluster.run), state);
+  if (!listed && !root && status.can_save) {
+    status.say("run", "the stores have no run {}, or it has not started yet",
+               printable(cluster.run));
+  } else {
+    status.say("run", "{} {} {}", printable(cluster.run), ended ? "has" : "is", state);
+  }
   if (root && !ended) {
     add_aggregators(status, cluster, root->plan());
     if (root->status().has_header()) {
@@ -135,7 +140,7 @@ void add_run(Status& status, const net::Cluster& cluster, const store::RunListin
   }
   if (listed && listed->records > 0 && status.can_save) {
     status.json["bytes_on_all_stores"] = listed->bytes_on_all_stores;
-    status.say("stored", "{:.1f} MB on all stores together", listed->bytes_on_all_stores / 1e6);
+    status.say("stored", "{} on all stores together", size_text(listed->bytes_on_all_stores));
     const std::string given_up =
         analysis::describe_lost_detail(query::Trace(store::open_live_log(cluster, cluster.run)));
     status.json["given_up"] = given_up;
@@ -144,8 +149,8 @@ void add_run(Status& status, const net::Cluster& cluster, const store::RunListin
   status.can_save &= ended || root || unasked_root;
 }
 
-void add_open_runs(Status& status, const store::Health& survey) {
-  for (const store::RunListing& run : survey.runs) {
+void add_open_runs(Status& status, const store::Health& found) {
+  for (const store::RunListing& run : found.runs) {
     if (run.ended) continue;
     status.say("run", "{0} is {1}; --run {0} says more", run.name,
                run.has_root ? "recording" : "without a root");
@@ -158,15 +163,15 @@ int show(const Flags& flags) {
     if (cluster.aggregators.empty() || cluster.run.empty()) return std::nullopt;
     return tree::ask_root(cluster);
   });
-  const store::Health survey = store::check_health(cluster);
+  const store::Health found = store::check_health(cluster);
 
   Status status;
-  add_stores(status, survey);
+  add_stores(status, found);
   if (cluster.run.empty()) {
-    add_open_runs(status, survey);
+    add_open_runs(status, found);
   } else {
-    const auto listed = std::ranges::find(survey.runs, cluster.run, &store::RunListing::name);
-    add_run(status, cluster, listed == survey.runs.end() ? nullptr : &*listed, root.get());
+    const auto listed = std::ranges::find(found.runs, cluster.run, &store::RunListing::name);
+    add_run(status, cluster, listed == found.runs.end() ? nullptr : &*listed, root.get());
   }
   status.json["can_save"] = status.can_save;
   if (!status.can_save) status.say("saving", "is not possible at present; rows wait in the rings");
@@ -182,7 +187,7 @@ Action define(CLI::App& app) {
   return [flags] { return show(*flags); };
 }
 
-const Command kStatus(Group::kOperate, "status", "Show a cluster's health and its run's progress",
+const Command kStatus(Topic::kOperate, "status", "Show a cluster's health and its run's progress",
                       define);
 
 }  // namespace

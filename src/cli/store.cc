@@ -83,7 +83,7 @@ Action define(CLI::App& app) {
   return [flags] { return serve(*flags); };
 }
 
-const Command kCommand(Group::kOperate, "store", "Run one of the three stores", define);
+const Command kCommand(Topic::kOperate, "store", "Run one of the three stores", define);
 
 }  // namespace
 }  // namespace laggard::cli

@@ -97,7 +97,7 @@ Action define(CLI::App& app) {
   return [flags] { return run(*flags); };
 }
 
-const Command kStragglers(Group::kRead, "stragglers",
+const Command kStragglers(Topic::kRead, "stragglers",
                           "List the times a process took far longer than usual", define);
 
 }  // namespace

@@ -12,7 +12,7 @@ namespace {
 
 std::string for_people(const query::Trace& trace, const std::vector<std::string>& damage) {
   if (damage.empty()) {
-    return fmt::format("Intact: {} steps in {}, {}.\n", trace.steps(),
+    return fmt::format("Intact: {} in {}, {}.\n", count_text(trace.steps(), "step"),
                        size_text(trace.stored_bytes()), trace.state());
   }
   return fmt::format("{}\nDamaged. Of steps 0-{}, those not named above can be read.\n",
@@ -43,7 +43,7 @@ Action define(CLI::App& app) {
   };
 }
 
-const Command kVerify(Group::kRead, "verify", "Check every byte of a trace against its checksums",
+const Command kVerify(Topic::kRead, "verify", "Check every byte of a trace against its checksums",
                       define);
 
 }  // namespace

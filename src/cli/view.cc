@@ -86,7 +86,7 @@ Action define(CLI::App& app) {
   return [flags] { return run(*flags); };
 }
 
-const Command kView(Group::kRead, "view", "Explore a trace in a web browser", define);
+const Command kView(Topic::kRead, "view", "Explore a trace in a web browser", define);
 
 }  // namespace
 }  // namespace laggard::cli

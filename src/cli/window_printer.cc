@@ -50,7 +50,7 @@ void WindowPrinter::add_to(CLI::App& app) {
 }
 
 void WindowPrinter::print(std::string_view heading,
-                          const std::function<std::string(const Piece&)>& to_text) {
+                          const std::function<std::string(const Batch&)>& to_text) {
   const bool follow = follow_ && flags_.live();
   const std::shared_ptr<format::LogSource> source = flags_.source(flags_.name());
   if (follow && source->heads(0).empty()) {
@@ -80,21 +80,21 @@ void WindowPrinter::print(std::string_view heading,
 }
 
 void WindowPrinter::print_new(const query::Trace& trace, const query::Selection& selection,
-                              const std::function<std::string(const Piece&)>& to_text) {
+                              const std::function<std::string(const Batch&)>& to_text) {
   const StepRange unprinted = {printed_steps_, trace.steps() - printed_steps_};
   const auto found = trace.windows(selection.steps.within(unprinted));
   std::vector<query::Window> windows(found.begin(), found.end());
   if (!windows.empty()) windows.front().steps = windows.front().steps.within(unprinted);
 
-  const auto pieces = query::split_by_block(windows);
+  const auto batches = query::split_by_block(windows);
   query::parallel_in_order(
-      pieces.size(),
-      [&](size_t piece) {
-        return to_text({trace, selection, pieces[piece]});
+      batches.size(),
+      [&](size_t batch) {
+        return to_text({trace, selection, batches[batch]});
       },
-      [&](size_t piece, const std::string& text) {
+      [&](size_t batch, const std::string& text) {
         write_stdout(text);
-        printed_steps_ = pieces[piece].back().steps.end();
+        printed_steps_ = batches[batch].back().steps.end();
       });
 }
 

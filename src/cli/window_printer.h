@@ -13,7 +13,7 @@
 namespace laggard::cli {
 
 // A single gap, or saved windows of one block.
-struct Piece {
+struct Batch {
   const query::Trace& trace;
   const query::Selection& selection;
   std::span<const query::Window> windows;
@@ -26,13 +26,13 @@ class WindowPrinter {
   void add_to(CLI::App& app);
   bool json() const { return json_; }
 
-  // Prints `heading` unless --json is given, then the text of each piece. `to_text` is called from
+  // Prints `heading` unless --json is given, then the text of each batch. `to_text` is called from
   // several threads at once. No step is printed twice: a gap that grows continues as a new one.
-  void print(std::string_view heading, const std::function<std::string(const Piece&)>& to_text);
+  void print(std::string_view heading, const std::function<std::string(const Batch&)>& to_text);
 
  private:
   void print_new(const query::Trace& trace, const query::Selection& selection,
-                 const std::function<std::string(const Piece&)>& to_text);
+                 const std::function<std::string(const Batch&)>& to_text);
 
   TraceFlags flags_;
   bool json_ = false;

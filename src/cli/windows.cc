@@ -47,11 +47,11 @@ Action define(CLI::App& app) {
   return [printer] {
     printer->print(
         fmt::format(kColumns, "Steps", "Elapsed", "Length", "Cut", "Label", "Ended", "State"),
-        [&](const Piece& piece) {
+        [&](const Batch& batch) {
           std::string text;
-          for (const query::Window& window : piece.windows) {
-            text += printer->json() ? query::describe_window(piece.trace, window).dump() + '\n'
-                                    : line_for_people(piece.trace, window);
+          for (const query::Window& window : batch.windows) {
+            text += printer->json() ? query::describe_window(batch.trace, window).dump() + '\n'
+                                    : line_for_people(batch.trace, window);
           }
           return text;
         });
@@ -59,7 +59,7 @@ Action define(CLI::App& app) {
   };
 }
 
-const Command kWindows(Group::kRead, "windows", "List the saved windows and the gaps, in order",
+const Command kWindows(Topic::kRead, "windows", "List the saved windows and the gaps, in order",
                        define);
 
 }  // namespace

@@ -1,0 +1,41 @@
+"""What a newcomer types first, and the slips that they make."""
+
+import json
+import re
+
+import pytest
+
+
+@pytest.mark.parametrize("command", [[], ["report"]])
+def test_help_is_a_command_too(laggard, command):
+    assert laggard("help", *command).stdout == laggard(*command, "--help").stdout
+
+
+@pytest.mark.parametrize("words", [["reprot", "t.lag"], ["help", "reprot"]])
+def test_an_unknown_command_is_named(laggard, words):
+    assert 'no command "reprot"' in laggard(*words, status=2).stderr
+
+
+@pytest.mark.parametrize("words", [["touch", "-m", "ran"], ["touch", "ran", "--help"], ["env", "--", "touch", "ran"]])
+def test_run_without_dashes_says_so_and_starts_nothing(laggard, tmp_path, words):
+    assert f"`laggard run -- {words[0]} ...`" in laggard("run", *words, status=1).stderr
+    assert not list(tmp_path.iterdir())
+
+
+def test_a_reports_form_follows_the_files_name(laggard, samples, tmp_path):
+    trace = samples / "plain.lag"
+    for name in ("r.html", "r.json", "r.txt"):
+        laggard("report", trace, "--out", name)
+    assert (tmp_path / "r.html").read_text() == laggard("report", trace, "--html").stdout
+    assert [json.loads((tmp_path / "r.json").read_text())] == laggard.json("report", trace)
+    assert (tmp_path / "r.txt").read_text() == laggard("report", trace).stdout
+
+
+@pytest.mark.parametrize("command", ["run", "simulate", "replay", "report", "export", "close"])
+def test_every_command_that_writes_a_file_takes_the_short_flag(laggard, command):
+    assert re.search(r"-o, *--out", laggard(command, "--help").stdout)
+
+
+def test_status_does_not_take_a_mistyped_name_for_a_run_without_a_root(stores):
+    stores.await_three_copies()
+    assert "the stores have no run tyde" in stores("status", "--run", "tyde", status=1).stdout
