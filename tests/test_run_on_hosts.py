@@ -102,6 +102,35 @@ def test_launches_of_mpich_stay_apart_when_their_ranks_change_hosts(laggard, sit
         assert len(laggard.json("windows", name)) == steps
 
 
+def nameless_launch(laggard, site, hosts, steps, variables=""):
+    ranks = (f'{site.remote_shell} {host} "env $(env | grep ^LAGGARD_ | xargs) {variables} PMI_SIZE={len(hosts)} '
+             f'PMI_RANK={rank} {stepper(laggard, steps)}" &' for rank, host in enumerate(hosts))
+    return f"{' '.join(ranks)} wait"
+
+
+def run_script(laggard, site, folder, script, before_hosts=""):
+    (folder / "script").write_text(script)
+    (folder / "hosts").write_text(f'{before_hosts}\nexec {mpirun(site, "mpich", "n0,n1", 2)} "$@"')
+    return site.run(f"{laggard} run --out t.lag --host-launcher 'sh hosts' -- sh script", folder)
+
+
+def test_launches_without_a_name_stay_apart_once_the_first_is_being_traced(laggard, site, tmp_path):
+    first, second = nameless_launch(laggard, site, ["n0", "n1"], 3), nameless_launch(laggard, site, ["n1", "n0"], 4)
+    run_script(laggard, site, tmp_path, f"{first}; until [ -e t.lag ]; do sleep 0.1; done; {second}")
+    assert [len(laggard.json("windows", name)) for name in ("t.lag", "t.launch2.lag")] == [3, 4]
+    require_steps(laggard, "t.launch2.lag", 2, 4)
+
+
+@pytest.mark.parametrize("named", [False, True])
+def test_launches_that_cannot_be_told_apart_get_no_trace_until_they_are_named(laggard, site, tmp_path, named):
+    launches = [nameless_launch(laggard, site, hosts, steps, f"LAGGARD_LAUNCH_NAME={steps}" * named)
+                for hosts, steps in [(["n0", "n1"], 3), (["n1", "n0"], 4)]]
+    said = run_script(laggard, site, tmp_path, "; ".join([*launches, "touch over"]),
+                      before_hosts="until [ -e over ]; do sleep 0.1; done")
+    assert sorted(len(laggard.json("windows", trace)) for trace in tmp_path.glob("*.lag")) == [3, 4] * named
+    assert ("LAGGARD_LAUNCH_NAME" in said) != named
+
+
 def test_the_hosts_write_the_trace_if_the_command_is_killed(laggard, site, tmp_path, wait_until):
     launch = mpirun(site, "openmpi", "n0,n1,n2", 3)
     site.run(f"{laggard} run --out t.lag -- {launch} {stepper(laggard, 300)} > said 2>&1 & echo $! > pid", tmp_path)

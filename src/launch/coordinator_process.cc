@@ -15,6 +15,7 @@
 #include "launch/process/console.h"
 #include "launch/process/signals.h"
 #include "launch/protocol/coordinator.h"
+#include "launch/site/environment.h"
 #include "launch/site/launchers.h"
 #include "launch/site/site.h"
 #include "model/beat.h"
@@ -46,6 +47,8 @@ CoordinatorOptions coordinator_options(const TracerOptions& options, const Prepa
                          options.rings.filename());
   first.set_temporary_folder(recording.work_folder.empty());
   for (const std::string& flag : options.settings()) first.add_settings(flag);
+  std::set<std::string> variables;
+  for (const auto& [name, value] : environment()) variables.insert(name + '=' + value);
   return {.address = std::move(address),
           .first = first,
           .stores = prepared.cluster.stores,
@@ -54,6 +57,7 @@ CoordinatorOptions coordinator_options(const TracerOptions& options, const Prepa
           .aggregator_count = recording.aggregator_count,
           .launched = options.host_launcher.empty() ? 1U : 0U,
           .advice_on_unheard_ranks = options.advice_on_unheard_ranks,
+          .environment = std::move(variables),
           .remember = std::bind_front(LaunchNotes::add, STDOUT_FILENO),
           .recalled = job.launches};
 }

@@ -69,6 +69,7 @@ class ProcessRing final : public Ring {
     status.patient = shape_.patient != 0;
     status.regions = names_.packed_regions();
     status.opened_unix_ns = shape_.opened_unix_ns;
+    if (state_ != nullptr) status.lived_ns = lived_ns();
     status.pid = pid_;
     status.executable = names_.executable();
     status.group = names_.group();
@@ -204,6 +205,11 @@ class ProcessRing final : public Ring {
     if (pieces_.finished()) return pieces_.start().ns;
     const bool runs = process_state_ == ProcessState::kRunning;
     return (runs ? process_->now_ns() : alive_ns_) + pieces_.start().drift_ns;
+  }
+
+  int64_t lived_ns() const {
+    const PieceStart& start = pieces_.start();
+    return (pieces_.finished() ? start.ns - start.drift_ns : alive_ns_) - start.opened_ns;
   }
 
   Pace pace() {

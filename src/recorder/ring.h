@@ -50,6 +50,7 @@ struct RingStatus {
   bool patient = false;        // The process waits for room, so it never drops a row.
   std::string_view regions;    // See model/packed_regions.h. Covers every row below `steps`.
   int64_t opened_unix_ns = 0;  // Tells this ring from one of the same rank in another launch.
+  int64_t lived_ns = 0;        // From then until it was last known for certain to be alive.
 
   uint64_t dropped_until = 0;  // If not zero, all rows from released() up to here were dropped.
   uint64_t ready_steps = UINT64_MAX;  // Rows from here on will soon have better names.
@@ -98,7 +99,9 @@ std::unique_ptr<RingFinder> watch_ring_folder(const std::filesystem::path& folde
 
 // With LAGGARD_LAUNCHES set, each launch on a host takes the next ring folder, counting from 1.
 std::filesystem::path launch_folder(const std::filesystem::path& first, uint32_t launch);
-// The nth folder with this name is the same launch's on every host. Empty if no launch has come.
+// What the launcher calls the folder's launch, often as "VARIABLE=value". Empty if nothing.
 std::string launch_name(const std::filesystem::path& folder);
+// Sends every later process on to the next folder. Throws on failure.
+void close_launch_folder(const std::filesystem::path& folder);
 
 }  // namespace laggard

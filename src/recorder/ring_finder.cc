@@ -63,7 +63,16 @@ std::filesystem::path launch_folder(const std::filesystem::path& first, uint32_t
 
 std::string launch_name(const std::filesystem::path& folder) {
   std::error_code none_yet;
-  return std::filesystem::read_symlink(folder / kLaunchName, none_yet);
+  const std::string text = std::filesystem::read_symlink(folder / kLaunchName, none_yet);
+  return text.substr(text.find('-') + 1);
+}
+
+// No recorder's own text begins like this one.
+void close_launch_folder(const std::filesystem::path& folder) {
+  const std::filesystem::path link = folder / "closed";
+  std::filesystem::remove(link);
+  std::filesystem::create_symlink("closed-" + launch_name(folder), link);
+  std::filesystem::rename(link, folder / kLaunchName);
 }
 
 }  // namespace laggard

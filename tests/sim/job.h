@@ -33,6 +33,7 @@ class JobHost final : public launch::Platform {
 
   net::Address reserve_address() override;
   std::vector<Rings> look_at_rings() override;
+  void close_ring_set(uint32_t) override {}
   void run_roles(const launch::wire::Launch& launch,
                  const std::vector<launch::Duty>& duties) override;
   void remember(const launch::wire::Memory& memory) override { this->memory = memory; }

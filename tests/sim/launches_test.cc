@@ -1,8 +1,11 @@
 // The coordinator must tell a script's launches apart and number them as they began, however
-// quickly they follow each other, on whichever hosts, and even if it dies among them.
+// quickly they follow each other, on whichever hosts, and even if it dies among them. Where it
+// cannot, it must refuse them.
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
+
+#include <set>
 
 #include "launch/protocol/coordinator.h"
 #include "launch/protocol/host_node.h"
@@ -17,10 +20,47 @@ constexpr const char* kCoordinator = "head";
 constexpr uint32_t kHosts = 4;
 constexpr uint32_t kLaunches = 6;
 
+struct Rank {
+  uint32_t launch;  // The true one.
+  uint32_t number;
+  Time began_at;  // By its host's clock, like the next.
+  Time ends_at;
+};
+
+struct Folder {
+  uint32_t size;
+  std::vector<Rank> ranks;
+  bool is_closed = false;
+};
+
 // It has rings, and starts no roles.
 struct BareHost final : launch::Platform {
+  // As a recorder does whose launch has no name.
+  void start(uint32_t size, uint32_t launch, uint32_t rank, Time length) {
+    auto folder = std::ranges::find_if(folders, [&](const Folder& one) {
+      return !one.is_closed && one.size == size &&
+             std::ranges::count(one.ranks, rank, &Rank::number) == 0;
+    });
+    if (folder == folders.end()) folder = folders.insert(folder, {size, {}});
+    folder->ranks.push_back({launch, rank, machine->now(), machine->now() + length});
+  }
+
+  std::vector<Rings> look_at_rings() override {
+    std::vector<Rings> all;
+    for (const Folder& folder : folders) {
+      const Time ends_at = std::ranges::max(folder.ranks, {}, &Rank::ends_at).ends_at;
+      wire::RingSet& set = all.emplace_back().set;
+      set.set_ranks(folder.size);
+      set.set_rings(folder.ranks.size());
+      set.set_began_ns(folder.ranks.front().began_at.count());
+      set.set_grew_ns(folder.ranks.back().began_at.count());
+      set.set_alive_ns(std::min(ends_at, machine->now()).count());
+    }
+    return all;
+  }
+
   net::Address reserve_address() override { return fmt::format("{}:{}", name, ++ports); }
-  std::vector<Rings> look_at_rings() override { return rings; }
+  void close_ring_set(uint32_t ring_set) override { folders.at(ring_set).is_closed = true; }
   void run_roles(const wire::Launch&, const std::vector<launch::Duty>&) override {}
   void remember(const wire::Memory& latest) override { memory = latest; }
   void publish(const wire::Launch&) override {}
@@ -33,8 +73,7 @@ struct BareHost final : launch::Platform {
   std::string name;
   Machine* machine = nullptr;
   uint32_t ports = 0;
-  std::vector<Rings> rings;
-  std::vector<uint32_t> launches;  // The true one of each ring set.
+  std::vector<Folder> folders;
   wire::Memory memory;
 };
 
@@ -63,17 +102,42 @@ class Script {
     coordinator->start();
   }
 
-  // Nothing but its size tells it from the others.
-  void launch(uint32_t number) {
-    const uint32_t ranks = world.random.between(1, 2), first = world.random.below(kHosts);
-    for (uint32_t rank = 0; rank < ranks; ++rank) {
-      BareHost& host = hosts[(first + rank) % kHosts];
-      wire::RingSet& set = host.rings.emplace_back().set;
-      set.set_ranks(ranks);
-      set.set_rings(1);
-      set.set_began_ns(host.machine->now().count());
-      host.launches.push_back(number);
+  void wait(Time time) { world.run_until(world.now() + time); }
+
+  // Nothing but its size tells it from the others. Each rank starts within `skew`, unless it is
+  // `absent`, and all end together `length` after that.
+  void launch(uint32_t size, uint32_t first_host, Time skew, Time length,
+              std::optional<uint32_t> absent = {}) {
+    ++launches_;
+    for (uint32_t rank = 0; rank < size; ++rank) {
+      const Time delay = world.random.between(0s, skew);
+      BareHost& host = hosts[(first_host + rank) % kHosts];
+      if (rank == absent) continue;
+      world.after(delay, [=, &host, launch = launches_] {
+        host.start(size, launch, rank, skew + length - delay);
+      });
     }
+  }
+
+  // So that only the coordinator could confuse the last launch with the next.
+  void close_folders() {
+    wait(1ms);
+    for (BareHost& host : hosts) {
+      for (Folder& folder : host.folders) folder.is_closed = true;
+    }
+  }
+
+  // For each launch that is to get a trace, the true launch of each of its rings.
+  std::map<uint32_t, std::multiset<uint32_t>> traces() const {
+    std::map<uint32_t, std::multiset<uint32_t>> found;
+    for (const BareHost& host : hosts) {
+      for (size_t set = 0; set < host.folders.size(); ++set) {
+        const uint32_t owner = host.memory.owners().at(set);
+        if (host.memory.launches().at(owner - 1).assignment().has_outcome()) continue;
+        for (const Rank& rank : host.folders[set].ranks) found[owner].insert(rank.launch);
+      }
+    }
+    return found;
   }
 
   World world;
@@ -82,6 +146,7 @@ class Script {
 
  private:
   BareHost head_;
+  uint32_t launches_ = 0;
   std::map<uint32_t, wire::LaunchNote> notes_;
 };
 
@@ -89,18 +154,68 @@ TEST(Coordinator, NumbersLaunchesAsTheyBegan) {
   spdlog::set_level(spdlog::level::off);
   for (uint64_t seed = 0; seed < 40; ++seed) {
     Script script(seed);
-    World& world = script.world;
+    Random& random = script.world.random;
+    std::map<uint32_t, std::multiset<uint32_t>> expected;
     for (uint32_t number = 1; number <= kLaunches; ++number) {
-      world.run_until(world.now() + world.random.spread(30ms, 3s));
-      script.launch(number);
-      if (world.random.one_in(4)) script.coordinator->crash(10ms);
+      script.wait(random.spread(30ms, 3s));
+      const uint32_t size = random.between(1, 2);
+      script.launch(size, random.below(kHosts), 0s, 20ms);
+      script.close_folders();
+      for (uint32_t rank = 0; rank < size; ++rank) expected[number].insert(number);
+      if (random.one_in(4)) script.coordinator->crash(10ms);
     }
-    world.run_until(world.now() + 5s);
+    script.wait(5s);
+    EXPECT_EQ(script.traces(), expected) << "seed " << seed;
     for (const BareHost& host : script.hosts) {
-      EXPECT_TRUE(std::ranges::equal(host.memory.owners(), host.launches)) << "seed " << seed;
       EXPECT_EQ(host.memory.launches_size(), kLaunches) << "seed " << seed;
     }
   }
+}
+
+TEST(Coordinator, TracesLaunchesWhoseRanksChangeHosts) {
+  spdlog::set_level(spdlog::level::off);
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    Script script(seed);
+    Random& random = script.world.random;
+    std::map<uint32_t, std::multiset<uint32_t>> expected;
+    for (uint32_t number = 1; number <= kLaunches; ++number) {
+      // The last may still be running.
+      script.launch(3, random.below(kHosts), 1s, random.between(1s, 20s));
+      expected[number] = {number, number, number};
+      script.wait(launch::kLateRingsAppear + 1s);
+    }
+    EXPECT_EQ(script.traces(), expected) << "seed " << seed;
+  }
+}
+
+TEST(Coordinator, NeverTracesRanksOfTwoLaunchesAsOne) {
+  spdlog::set_level(spdlog::level::off);
+  size_t traces = 0;
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    Script script(seed);
+    Random& random = script.world.random;
+    const uint32_t size = random.between(2, 6);
+    std::set<uint32_t> failed;  // Some rank of theirs never started.
+    for (uint32_t number = 1; number <= kLaunches; ++number) {
+      const Time skew = random.spread(1ms, 2s), length = random.spread(100ms, 10s);
+      const bool fails = random.one_in(6);
+      if (fails) failed.insert(number);
+      script.launch(size, random.below(kHosts), skew, length,
+                    fails ? std::optional<uint32_t>(random.below(size)) : std::nullopt);
+      script.wait(random.one_in(5) ? random.spread(1ms, 3s) : skew + length);
+      if (random.one_in(8)) script.coordinator->crash(10ms);
+    }
+    script.wait(20s);
+    for (const auto& [number, launches] : script.traces()) {
+      if (launches.size() < size) continue;  // It saves no step.
+      // Parts that add up to exactly one launch look just like one whose ranks took turns.
+      const auto has_failed = [&](uint32_t launch) { return failed.contains(launch); };
+      if (std::ranges::all_of(launches, has_failed)) continue;
+      EXPECT_EQ(launches.count(*launches.begin()), launches.size()) << "seed " << seed;
+      ++traces;
+    }
+  }
+  EXPECT_GT(traces, 60U);
 }
 
 }  // namespace

@@ -26,11 +26,18 @@ Arguments cluster_flags(const wire::Launch& launch) {
           fmt::format("--aggregators={}", fmt::join(cluster.aggregators, ","))};
 }
 
-// Zero if it cannot be told.
-net::Time age_of(Ring& ring) {
+// By the clock of `io`, or now if it cannot be told.
+net::Time opening_of(Ring& ring, net::Io& io) {
+  // Launches may follow each other within a millisecond, so the two clocks are read at one moment.
+  constexpr net::Time kOneMoment = 100us;
+  constexpr int kTries = 100;
   const net::Time opened(ring.status().opened_unix_ns);
-  const net::Time now = std::chrono::system_clock::now().time_since_epoch();
-  return opened > net::Time::zero() && opened < now ? now - opened : net::Time::zero();
+  for (int tries = 1;; ++tries) {
+    const net::Time now = io.now();
+    const net::Time unix_now = std::chrono::system_clock::now().time_since_epoch();
+    if (io.now() - now > kOneMoment && tries < kTries) continue;
+    return opened > net::Time::zero() && opened < unix_now ? now - (unix_now - opened) : now;
+  }
 }
 
 // A ring's name stays, so that no later launch takes the folder for its own. It is replaced and not
@@ -118,25 +125,46 @@ std::vector<Platform::Rings> HostPlatform::look_at_rings() {
   std::vector<Rings> all;
   for (RingSet& set : ring_sets_) {
     try {
-      for (auto& ring : set.finder ? set.finder->find_new() : decltype(set.running)()) {
-        if (set.seen.set.rings() == 0) {
-          set.seen.set.set_name(launch_name(set.folder));
-          set.seen.set.set_began_ns((loop_.now() - age_of(*ring)).count());
-        }
-        set.seen.set.set_ranks(ring->status().ranks);
-        set.seen.set.set_rings(set.seen.set.rings() + 1);
-        set.running.push_back(std::move(ring));
+      if (set.finder) {
+        for (auto& ring : set.finder->find_new()) add_ring(set, std::move(ring));
       }
     } catch (const std::exception& error) {
       complain(error.what());
     }
-    while (!set.running.empty() && set.running.back()->status().state != ProcessState::kRunning) {
-      set.running.pop_back();
+    for (; !set.running.empty(); set.running.pop_back()) {
+      const RingStatus status = set.running.back().ring->status();
+      const int64_t alive_ns = set.running.back().opened_at.count() + status.lived_ns;
+      set.seen.set.set_alive_ns(std::max(set.seen.set.alive_ns(), alive_ns));
+      if (status.state == ProcessState::kRunning) break;
     }
     set.seen.running = !set.running.empty();
     all.push_back(set.seen);
   }
   return all;
+}
+
+void HostPlatform::add_ring(RingSet& set, std::unique_ptr<Ring> ring) const {
+  const net::Time opened_at = opening_of(*ring, loop_);
+  wire::RingSet& seen = set.seen.set;
+  if (seen.rings() == 0) {
+    seen.set_name(launch_name(set.folder));
+    seen.set_began_ns(opened_at.count());
+    seen.set_alive_ns(opened_at.count());
+  }
+  seen.set_grew_ns(opened_at.count());
+  seen.set_ranks(ring->status().ranks);
+  seen.set_rings(seen.rings() + 1);
+  set.running.push_back({std::move(ring), opened_at});
+}
+
+void HostPlatform::close_ring_set(uint32_t ring_set) {
+  if (ring_set >= ring_sets_.size() || ring_sets_[ring_set].is_closed) return;
+  try {
+    close_launch_folder(ring_sets_[ring_set].folder);
+    ring_sets_[ring_set].is_closed = true;
+  } catch (const std::exception& error) {
+    complain(error.what());
+  }
 }
 
 Role HostPlatform::role_for(const wire::Launch& launch, const Duty& duty) {

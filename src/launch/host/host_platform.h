@@ -41,6 +41,7 @@ class HostPlatform final : public Platform {
 
   net::Address reserve_address() override;
   std::vector<Rings> look_at_rings() override;
+  void close_ring_set(uint32_t ring_set) override;
   void run_roles(const wire::Launch& launch, const std::vector<Duty>& duties) override;
   void remember(const wire::Memory& memory) override;
   void publish(const wire::Launch& launch) override { writer_.publish(launch); }
@@ -52,14 +53,21 @@ class HostPlatform final : public Platform {
   std::string complaint() override;
 
  private:
+  struct Running {
+    std::unique_ptr<Ring> ring;
+    net::Time opened_at;
+  };
+
   struct RingSet {
     std::filesystem::path folder;
     std::unique_ptr<RingFinder> finder;  // Null once its launch is over.
-    std::vector<std::unique_ptr<Ring>> running;
+    std::vector<Running> running;
     Rings seen;
+    bool is_closed = false;
     bool has_kept_rows = false;
   };
 
+  void add_ring(RingSet& set, std::unique_ptr<Ring> ring) const;
   Role role_for(const wire::Launch& launch, const Duty& duty);
   // `done` gets what `work` threw, or nothing.
   void in_background(std::function<void()> work, std::function<void(const std::string&)> done);

@@ -15,11 +15,23 @@ using Places = google::protobuf::RepeatedPtrField<wire::Place>;
 
 void merge_places(Places& places, const Places& others) {
   const auto order = [](const wire::Place& place) {
-    return std::tuple(place.generation(), place.supervisor(), place.address(), place.withdrawn());
+    return std::tuple(place.generation(), place.supervisor(), place.address());
   };
   for (int index = 0; index < places.size(); ++index) {
-    if (order(others[index]) > order(places[index])) places[index] = others[index];
+    wire::Place& place = places[index];
+    const wire::Place& other = others[index];
+    const uint64_t withdrawn = std::max(place.withdrawn(), other.withdrawn());
+    const uint64_t cleared = std::max(place.cleared(), other.cleared());
+    if (order(other) > order(place)) place = other;
+    place.set_withdrawn(withdrawn);
+    place.set_cleared(cleared);
   }
+}
+
+// The latest generation of a store that has taken its place, or never will.
+uint64_t last_settled(const wire::Assignment& assignment, uint32_t store) {
+  return std::max(assignment.stores(store).generation(),
+                  assignment.replacements(store).withdrawn());
 }
 
 // Several hosts may have tried to write the trace.
@@ -76,8 +88,11 @@ uint32_t place_count(const wire::Assignment& assignment) {
 
 const wire::Place* replacement_of(const wire::Assignment& assignment, uint32_t store) {
   const wire::Place& replacement = assignment.replacements(store);
-  const bool is_later = replacement.generation() > assignment.stores(store).generation();
-  return is_later && !replacement.withdrawn() ? &replacement : nullptr;
+  return replacement.generation() > last_settled(assignment, store) ? &replacement : nullptr;
+}
+
+bool replacement_may_have_started(const wire::Assignment& assignment, uint32_t store) {
+  return assignment.replacements(store).cleared() > last_settled(assignment, store);
 }
 
 const wire::Place& latest_in(const wire::Assignment& assignment, uint32_t place) {

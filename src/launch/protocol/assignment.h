@@ -25,6 +25,8 @@ uint64_t digest_of(const wire::Assignment& assignment);
 uint32_t place_count(const wire::Assignment& assignment);
 // Null unless a replacement of that store is being filled.
 const wire::Place* replacement_of(const wire::Assignment& assignment, uint32_t store);
+// It, or an earlier one that it follows. The old store may then be retired already.
+bool replacement_may_have_started(const wire::Assignment& assignment, uint32_t store);
 // The replacement if there is one, or else the holder.
 const wire::Place& latest_in(const wire::Assignment& assignment, uint32_t place);
 uint64_t next_generation(const wire::Assignment& assignment, uint32_t place);

@@ -89,7 +89,10 @@ void Coordinator::welcome(const Host& host, bool wants_hello) {
     }
   }
   for (const uint32_t owner : host.owners) {
-    welcome.add_owners(owner != 0 && launches_[owner - 1].supervisor ? owner : 0);
+    const Launch* launch = owner != 0 ? &launches_[owner - 1] : nullptr;
+    if (launch && launch->set.rings() >= launch->set.ranks())
+      welcome.add_whole(welcome.owners_size());
+    welcome.add_owners(launch && launch->supervisor ? owner : 0);
   }
   welcome.set_hosts(hosts_.size());
   welcome.set_application_ended(application_ended_at_.has_value());
@@ -116,6 +119,7 @@ void Coordinator::on_application_end() {
 void Coordinator::on_tick() {
   if (terminated_at_ && io_.now() - *terminated_at_ >= kGraceAfterSigterm) on_application_end();
   place_strays();
+  find_mixed_launches();
   for (uint32_t number = 1; number <= launches_.size(); ++number) {
     Launch& launch = launches_[number - 1];
     const net::Time patience = application_ended_at_ ? kRingsAppear : kLateRingsAppear;
@@ -247,6 +251,7 @@ void Coordinator::assign(uint32_t number) {
   }
   launch.supervisor.emplace(io_, platform_, Identity{"", options_.address, options_.address},
                             std::move(assigned));
+  if (launch.may_be_mixed) refuse(number);
   remember();
   welcome_all();
 }

@@ -27,6 +27,8 @@ struct CoordinatorOptions {
   uint32_t aggregator_count = 0;  // If zero, it follows from the launch's size.
   uint32_t launched = 0;          // How many hosts there are, or zero if only they can tell.
   std::string advice_on_unheard_ranks;
+  // As "VARIABLE=value", what the application's command starts with. None of it names a launch.
+  std::set<std::string> environment;
   // Gets a launch's note whenever that changes, before any host hears of the launch.
   std::function<void(const wire::LaunchNote&)> remember = [](const wire::LaunchNote&) {};
   // The latest note of each launch that earlier coordinators knew, in order.
@@ -78,6 +80,7 @@ class Coordinator final : public net::Node {
     net::Time grew_at{};
     std::optional<Supervisor> supervisor;
     Warnings warnings;
+    bool may_be_mixed = false;
     std::optional<std::pair<uint32_t, uint64_t>> remembered;  // Its rings and its digest then.
   };
 
@@ -98,6 +101,9 @@ class Coordinator final : public net::Node {
   std::vector<Stray> strays() const;
   void place_strays();
   uint32_t owner_for(const std::string& host, const wire::RingSet& set);
+  void find_mixed_launches();
+  std::pair<net::Time, net::Time> start_of(const Launch& launch) const;
+  void refuse(uint32_t number);
   void recall(const wire::LaunchNote& note);
   void remember();
 

@@ -1,4 +1,6 @@
 // How the coordinator sorts the hosts' ring sets into launches, and hands those on to a successor.
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -77,6 +79,64 @@ uint32_t Coordinator::owner_for(const std::string& host, const wire::RingSet& se
     platform_.say("a further launch goes untraced, because the given aggregators serve one run");
   }
   return launches_.size();
+}
+
+// When its first process began, and until when one was alive while others might still be starting.
+std::pair<net::Time, net::Time> Coordinator::start_of(const Launch& launch) const {
+  net::Time first = net::Time::max();
+  net::Time last = net::Time::min();
+  for (const auto& [name, member] : launch.members) {
+    const Host& host = hosts_.at(name);
+    if (std::cmp_greater_equal(member.ring_set(), host.hello.ring_sets_size())) continue;
+    const wire::RingSet& set = host.hello.ring_sets(member.ring_set());
+    const net::Time young_until = net::Time(set.grew_ns()) + kLateRingsAppear;
+    first = std::min(first, host.clock.ours(net::Time(set.began_ns())));
+    last = std::max(last, host.clock.ours(std::min(young_until, net::Time(set.alive_ns()))));
+  }
+  return {first, last};
+}
+
+// A process that lands in the wrong launch is one too many there, or else takes another's place. It
+// then starts beside the others of its own launch, so the two launches' starts overlap.
+void Coordinator::find_mixed_launches() {
+  const auto doubt = [&](uint32_t number) {
+    Launch& launch = launches_[number - 1];
+    if (!std::exchange(launch.may_be_mixed, true) && launch.supervisor) refuse(number);
+  };
+  const net::Time leeway = hosts_.size() > 1 ? kClocksAgree : net::Time::zero();
+  // Of each name and size, the launch whose start ends last, and when.
+  std::map<std::pair<std::string, uint32_t>, std::pair<net::Time, uint32_t>> starting;
+  for (uint32_t number = 1; number <= launches_.size(); ++number) {
+    const wire::RingSet& set = launches_[number - 1].set;
+    if (set.rings() > set.ranks()) doubt(number);
+    const bool is_named = !set.name().empty() && !options_.environment.contains(set.name());
+    if (is_named || set.ranks() == 1) continue;
+    const auto [first, last] = start_of(launches_[number - 1]);
+    if (first == net::Time::max()) continue;
+    const auto [entry, is_new] = starting.try_emplace({set.name(), set.ranks()}, last, number);
+    const auto [until, earlier] = entry->second;
+    if (!is_new && first + leeway < until) {
+      doubt(earlier);
+      doubt(number);
+    }
+    entry->second = std::max(entry->second, {last, number});
+  }
+}
+
+// An outcome sends the launch's roles home, and nobody writes its trace.
+void Coordinator::refuse(uint32_t number) {
+  Supervisor& supervisor = *launches_[number - 1].supervisor;
+  wire::Assignment news = supervisor.assignment();
+  const std::string problem = fmt::format(
+      "launch {} is not traced, because its ranks cannot be told from those of another launch of "
+      "the same size; do not trust anything already saved of it. To tell them apart, give each "
+      "launch's ranks a LAGGARD_LAUNCH_NAME of their own",
+      number);
+  // Otherwise the user hears of it in a moment, among the outcomes.
+  if (!application_ended_at_ || news.has_outcome()) platform_.say(problem);
+  news.clear_outcome();
+  news.mutable_outcome()->set_problem(problem);
+  supervisor.learn(news);
 }
 
 // What has become of the assignment since, it hears from the hosts.

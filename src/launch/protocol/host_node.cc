@@ -47,6 +47,7 @@ void HostNode::take_welcome(const wire::Welcome& welcome) {
     owners_[set] = welcome.owners(set);
     news = true;
   }
+  for (const uint32_t set : welcome.whole()) platform_.close_ring_set(set);
   for (const wire::Launch& launch : welcome.launches()) join(launch);
   if (welcome.wants_hello()) last_hello_.clear();
   if (news || welcome.wants_hello()) on_tick();
@@ -91,7 +92,8 @@ void HostNode::say_hello(const std::vector<Platform::Rings>& rings) {
   hello.set_host(self_.host);
   hello.set_launched(launched_);
   hello.mutable_offers()->Assign(offers_.begin(), offers_.end());
-  for (const Platform::Rings& folder : rings) *hello.add_ring_sets() = folder.set;
+  for (const Platform::Rings& folder : rings)
+    (*hello.add_ring_sets() = folder.set).clear_alive_ns();
   for (const auto& [number, supervisor] : supervisors_) {
     hello.add_known(number);
     if (supervisor.finished()) hello.add_finished(number);
@@ -102,7 +104,11 @@ void HostNode::say_hello(const std::vector<Platform::Rings>& rings) {
   if (bytes == last_hello_ && io_.now() - hello_at_ < hello_interval_) return;
   last_hello_ = std::move(bytes);
   hello_at_ = io_.now();
+  // These change all the time, and are no reason for a hello.
   hello.set_clock_ns(hello_at_.count());
+  for (int set = 0; set < hello.ring_sets_size(); ++set) {
+    hello.mutable_ring_sets(set)->set_alive_ns(rings[set].set.alive_ns());
+  }
   post(io_, self_.coordinator, message);
 }
 

@@ -24,6 +24,8 @@ class Platform {
   virtual net::Address reserve_address() = 0;
   // This host's ring folders, in an order that only grows.
   virtual std::vector<Rings> look_at_rings() = 0;
+  // No further ring may join that folder.
+  virtual void close_ring_set(uint32_t ring_set) = 0;
   // Keeps these processes of the launch running, and no others.
   virtual void run_roles(const wire::Launch& launch, const std::vector<Duty>& duties) = 0;
   virtual void remember(const wire::Memory& memory) = 0;

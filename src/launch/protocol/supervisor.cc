@@ -98,9 +98,6 @@ void Supervisor::accept(const wire::Invitation& invitation) {
   place.set_generation(invitation.generation());
   place.set_supervisor(self_.address);
   place.set_host(self_.host);
-  if (number < kStores && !replacement_of(assignment(), number)) {
-    accepted_ = {number, place.generation()};
-  }
   spdlog::info("takes place {} of {}, in generation {}", number, launch_.run(), place.generation());
   learn(news);
 }
@@ -110,8 +107,13 @@ void Supervisor::follow_replacement() {
   if (!store) return;
   const wire::Place& replacement = assignment().replacements(*store);
   if (!replacement_may_start()) {
-    if (has_other_replacement(assignment(), *store)) return withdraw(*store);
     if (!replacer_.replacement_is_confirmed(*store)) return;
+    // The other stores' hosts must first know that it may start, or they could yet withdraw it.
+    if (replacement.cleared() < replacement.generation()) {
+      wire::Assignment news = assignment();
+      news.mutable_replacements(*store)->set_cleared(replacement.generation());
+      return learn(news);
+    }
     confirmed_ = {*store, replacement.generation()};
     assign_duties();
   }
@@ -121,13 +123,24 @@ void Supervisor::follow_replacement() {
   learn(news);
 }
 
-// Two replacements that were accepted at once would wait for each other for ever.
-void Supervisor::withdraw(uint32_t store) {
-  if (accepted_ != std::pair(store, assignment().replacements(store).generation())) return;
-  spdlog::info("gives up place {} of {}, since another store is being replaced", store,
-               launch_.run());
+// Two replacements that were accepted at once would wait for each other for ever. Another store's
+// host can tell that one has not started, since that needs its own word.
+void Supervisor::withdraw_rivals() {
+  const auto holds = [&](uint32_t store) {
+    return assignment().stores(store).supervisor() == self_.address;
+  };
   wire::Assignment news = assignment();
-  news.mutable_replacements(store)->set_withdrawn(true);
+  for (uint32_t store = 0; store < kStores; ++store) {
+    const wire::Place* replacement = replacement_of(assignment(), store);
+    const bool is_asked = holds((store + 1) % kStores) || holds((store + 2) % kStores);
+    if (!replacement || !is_asked || !has_other_replacement(assignment(), store) ||
+        replacement_may_have_started(assignment(), store)) {
+      continue;
+    }
+    spdlog::info("withdraws the replacement of store {} of {}, since another is being replaced",
+                 store, launch_.run());
+    news.mutable_replacements(store)->set_withdrawn(replacement->generation());
+  }
   learn(news);
 }
 
@@ -189,7 +202,10 @@ void Supervisor::watch() {
   peers_.note(self_.address, own_report());
   prober_->probe(root_should_end());
   if (closed_at_ || assignment().ended() || assignment().abandoned()) return;
-  if (store_place()) replacer_.invite();
+  if (store_place()) {
+    withdraw_rivals();
+    replacer_.invite();
+  }
   notice_ending();
 }
 

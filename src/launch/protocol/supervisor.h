@@ -70,7 +70,7 @@ class Supervisor {
   net::Time alone_for() const;
   void watch();
   void follow_replacement();
-  void withdraw(uint32_t store);
+  void withdraw_rivals();
   bool replacement_may_start() const;
 
   // In supervisor_ending.cc.
@@ -93,9 +93,6 @@ class Supervisor {
   std::unique_ptr<Prober> prober_;
   std::vector<uint32_t> missed_;
   std::pair<uint32_t, uint64_t> confirmed_;  // The store and generation of a replacement here.
-  // The only one that it may withdraw. One from before a restart, or one that this follows, may
-  // have started and retired the old store.
-  std::optional<std::pair<uint32_t, uint64_t>> accepted_;
   std::optional<std::vector<std::string>> assigned_;
   net::Cluster published_;
 

@@ -37,6 +37,8 @@ inline constexpr net::Time kUncountedHostsJoin = 1500ms;
 inline constexpr net::Time kFirstHostJoins = 20s;
 // A new launch waits so long for each host to say whether it has an earlier one.
 inline constexpr net::Time kRollCall = 1500ms;
+// How closely the coordinator can set two hosts' clocks against each other, on a busy network.
+inline constexpr net::Time kClocksAgree = 50ms;
 
 // A role that has been silent so long is replaced. It outlasts a restart and a reconnection.
 inline constexpr net::Time kVacancy = 10s;

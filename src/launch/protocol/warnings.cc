@@ -66,7 +66,7 @@ std::map<std::string, Warnings::Trouble> Warnings::troubles(const Supervisor& su
 std::vector<std::string> Warnings::review(const Supervisor& supervisor, const std::string& advice,
                                           net::Time now) {
   const wire::Assignment& assignment = supervisor.assignment();
-  if (assignment.ended() || !supervisor.prober()) return {};
+  if (assignment.ended() || assignment.has_outcome() || !supervisor.prober()) return {};
   if (assignment.abandoned()) {
     if (std::exchange(told_of_abandoning_, true)) return {};
     return {"the run cannot be saved in time; keeping its last rows on disk"};

@@ -28,7 +28,7 @@ namespace laggard {
 inline constexpr uint64_t kRingMagic = 0x32474e495247414c;  // "LAGRING2"
 inline constexpr uint64_t kMaxRingBytes = uint64_t{1} << 30;
 inline constexpr char kIndexName[] = "index";
-// A symbolic link whose text tells the folder's launch from others of the same job.
+// A symbolic link whose text, "RANKS-NAME", tells the folder's launch from others of the same job.
 inline constexpr char kLaunchName[] = "launch";
 inline constexpr uint32_t kMaxLaunches = 10'000;
 

@@ -27,8 +27,8 @@ constexpr Launcher kLaunchers[] = {{"OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZ
                                    {"SLURM_PROCID", "SLURM_STEP_NUM_TASKS"}};
 
 // What tells one launch of a job from the next, innermost first.
-constexpr const char* kLaunchVariables[] = {"PMIX_NAMESPACE", "PALS_APID", "FLUX_JOB_ID",
-                                            "SLURM_STEP_ID"};
+constexpr const char* kLaunchVariables[] = {"I_MPI_HYDRA_UUID", "PMIX_NAMESPACE", "PALS_APID",
+                                            "FLUX_JOB_ID", "SLURM_STEP_ID"};
 
 const char* variable(const char* name) {
   const char* text = std::getenv(name);
@@ -101,28 +101,33 @@ bool read_rank_and_size(int32_t& rank, int32_t& size) {
   return true;
 }
 
-// Null under any other launcher.
-const char* name_hydra_launch(char (&name)[16]) {
+// Zero under any other launcher.
+int hydra_launch() {
   int socket = -1;
-  if (variable("PMI_FD") == nullptr || !parse(variable("PMI_FD"), socket)) return nullptr;
-  const int port = hydra_control_port(socket);
-  std::snprintf(name, sizeof name, "port%d", port);
-  return port != 0 ? name : nullptr;
+  const bool has_socket = variable("PMI_FD") != nullptr && parse(variable("PMI_FD"), socket);
+  return has_socket ? hydra_control_port(socket) : 0;
 }
 
-// Several launches may join in one run, if the program numbers their ranks itself. Then the
-// launcher's size is not the run's, and its name for the launch says nothing.
 void name_launch(Options& options) {
+  const int start = std::snprintf(options.launch, sizeof options.launch, "%d-", options.size);
+  char* const name = options.launch + start;
+  const size_t room = sizeof options.launch - start;
+  const auto take = [&](const char* key) {
+    return variable(key) != nullptr && std::snprintf(name, room, "%s=%s", key, variable(key)) > 0;
+  };
+  if (take("LAGGARD_LAUNCH_NAME")) return;
+  // Several launches may join in one run, if the program numbers their ranks itself. Then the
+  // launcher's size is not the run's, and its name for the launch says nothing.
   int32_t rank = 0;
   int32_t size = 0;
-  const char* job = nullptr;
-  char port[16] = {};
-  if (read_rank_and_size(rank, size) && size == options.size) {
-    job = name_hydra_launch(port);
-    for (const char* name : kLaunchVariables) job = job != nullptr ? job : variable(name);
+  if (!read_rank_and_size(rank, size) || size != options.size) return;
+  if (const int port = hydra_launch(); port != 0) {
+    std::snprintf(name, room, "port%d", port);
+    return;
   }
-  std::snprintf(options.launch, sizeof options.launch, "%d-%s", options.size,
-                job != nullptr ? job : "");
+  for (const char* key : kLaunchVariables) {
+    if (take(key)) return;
+  }
 }
 
 bool in_range(const Options& options) {

@@ -25,7 +25,7 @@ struct Options {
   bool avoids_cycle_counter = false;
   char group[RingState::kNameBytes] = {};
   char executable[RingState::kNameBytes] = {};
-  char launch[128] = {};  // Empty unless each launch is to have a folder of its own.
+  char launch[320] = {};  // Empty unless each launch is to have a folder of its own.
 };
 
 // False, with `place` unchanged, if the name is too long.
