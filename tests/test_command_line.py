@@ -2,8 +2,11 @@
 
 import json
 import re
+import shutil
 
 import pytest
+from applications import call
+from under_test import BUILD, LAGGARD
 
 
 @pytest.mark.parametrize("command", [[], ["report"]])
@@ -20,6 +23,15 @@ def test_an_unknown_command_is_named(laggard, words):
 def test_run_without_dashes_says_so_and_starts_nothing(laggard, tmp_path, words):
     assert f"`laggard run -- {words[0]} ...`" in laggard("run", *words, status=1).stderr
     assert not list(tmp_path.iterdir())
+
+
+def test_run_says_why_it_cannot_preload_from_a_folder_with_a_space(tmp_path):
+    folder = tmp_path / "my tools"
+    folder.mkdir()
+    for file in (LAGGARD, BUILD / "liblaggard_mpi.so", BUILD / "liblaggard.so.1"):
+        shutil.copy(file, folder)
+    done = call(folder / LAGGARD.name, "run", "--mpi", "--", "printenv", "LD_PRELOAD", status=1, cwd=tmp_path)
+    assert "MPI calls are not timed" in done.stderr
 
 
 def test_a_reports_form_follows_the_files_name(laggard, samples, tmp_path):

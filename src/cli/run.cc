@@ -2,6 +2,7 @@
 #include "cli/command.h"
 #include "cli/recording_flags.h"
 #include "launch/application.h"
+#include "launch/process/console.h"
 #include "launch/site/site.h"
 #include "model/error.h"
 #include "model/text.h"
@@ -34,9 +35,13 @@ std::string own_library(const char* name) {
   throw Error("{} is not installed in {}", name, (folder / LAGGARD_LIBRARIES).string());
 }
 
-// The loader cuts LD_PRELOAD at spaces, and a sanitized library works in no ordinary program.
-bool can_preload_unasked() {
-  return !LAGGARD_SANITIZED && own_library(kMpiLibrary).find_first_of(" :") == std::string::npos;
+bool can_preload() {
+  const std::string library = own_library(kMpiLibrary);
+  if (library.find_first_of(" :") == std::string::npos) return true;
+  launch::say(
+      "MPI calls are not timed, since LD_PRELOAD cannot hold a path with a space or a colon: {}",
+      printable(library));
+  return false;
 }
 
 launch::Variables variables_for(const Flags& flags) {
@@ -46,7 +51,8 @@ launch::Variables variables_for(const Flags& flags) {
     variables[list] = others.empty() ? own_library(name) : others + separator + own_library(name);
   };
   const bool asked_for_mpi = flags.mpi || !flags.mpi_step.empty();
-  if (asked_for_mpi || (!flags.no_mpi && can_preload_unasked())) {
+  // A sanitized library works in no ordinary program.
+  if ((asked_for_mpi || (!flags.no_mpi && !LAGGARD_SANITIZED)) && can_preload()) {
     add_library("LD_PRELOAD", ':', kMpiLibrary);
     // Otherwise it would get the recorder that the program was linked with, which may be too old.
     add_library("LD_PRELOAD", ':', kRecorderLibrary);
