@@ -62,7 +62,12 @@ bool are_one(const Replay& replay, const Cause& first, const Cause& second) {
            second.excess_ns < kMostLeftOfCore * a.excess_ns * a.touched_steps;
   if (are_one_stall(a, b)) return true;
   // A tick shows one region of a long step, and nothing while another rank holds all up.
-  if (replay.series.moments.back().by_clock && a.period == b.period) {
+  const bool ticks = replay.series.moments.back().by_clock;
+  // By the clock, a period is never quite even.
+  if (ticks && a.period != 0 && b.kind == Kind::kStalls && a.ranks == b.ranks &&
+      a.column == b.column)
+    return true;
+  if (ticks && a.period == b.period) {
     if (lies_in(second, first) && (within || a.ranks == b.ranks)) return true;
     if (a.steps.within(b.steps).count >= kSameTime * std::max(a.steps.count, b.steps.count) &&
         a.column == b.column && first.excess_ns < kLikeInTicks * second.excess_ns)

@@ -11,6 +11,8 @@ namespace {
 
 // A few servers are meant to be idle much of the time. Those that wait must be this share of all.
 constexpr double kLeastShareWaiting = 0.15;
+// So is a lone rank, such as a master, that has less work than the others by this share.
+constexpr double kIdleAlone = 0.5;
 // Groups that work in different phases take turns: neither waits for being quicker. The others must
 // work this share of what the slow one does in a phase, over the whole run.
 constexpr double kLeastShareOfPhase = 0.02;
@@ -19,6 +21,9 @@ constexpr double kLeastBurst = 0.3;
 constexpr double kLeastNoiseOfLead = 0.01;  // As a share of a step.
 // A lead of so many times its changes from step to step is far beyond noise.
 constexpr double kSureDeviations = 5;
+// The ranks at this quantile must have the second share of the lead.
+constexpr double kQuickerRanks = 0.25;
+constexpr double kLeastCommonLead = 0.5;
 constexpr size_t kPlanesForColumn = 16;
 
 // One group beside the others.
@@ -35,6 +40,15 @@ class Race {
 
   double typical_ns(size_t plane, Where where, const Peers& peers) const {
     return middle(replay_.read(plane, where, peers.few));
+  }
+
+  // What its quicker ranks take beyond those of the next. A few slow ranks add nothing to this, and
+  // noise takes as much from it as it adds.
+  double common_lead_ns(size_t plane) const {
+    const auto quicker = [&](const Peers& of) {
+      return quantile(replay_.read(plane, std::nullopt, of.few), kQuickerRanks);
+    };
+    return quicker(slow_) - next_ns(quicker);
   }
 
   // How much longer it takes than the next, as far as its total work, its phases and the others'
@@ -110,15 +124,17 @@ class Race {
 }  // namespace
 
 std::optional<Cause> take_slow_group(Replay& replay) {
-  size_t all_ranks = 0;
-  for (const Peers& peers : replay.groups) all_ranks += peers.ranks.size();
+  const size_t all_ranks = replay.rank_count();
   const Peers* slow = nullptr;
   double most_ns = kLeastSaving * replay.series.recorded_ns;
   for (const Peers& peers : replay.groups) {
     const size_t waiting = all_ranks - peers.ranks.size();
-    if (waiting < kLeastShareWaiting * all_ranks || (waiting < 2 && all_ranks > 2)) continue;
+    if (waiting < kLeastShareWaiting * all_ranks) continue;
     const Race race(replay, peers);
     const double ns = replay.over_run([&](size_t plane) { return race.lead_ns(plane); });
+    const double work_ns =
+        replay.over_run([&](size_t plane) { return race.typical_ns(plane, std::nullopt, peers); });
+    if (waiting == 1 && all_ranks > 2 && ns > kIdleAlone * work_ns) continue;
     if (ns > most_ns) std::tie(most_ns, slow) = std::pair(ns, &peers);
   }
   if (slow == nullptr) return std::nullopt;
@@ -129,6 +145,10 @@ std::optional<Cause> take_slow_group(Replay& replay) {
   When when =
       fit_course(replay, leads, white_noise(replay.planes(), kLeastNoiseOfLead), true, 1).when;
   if (when.level < (when.shape == When::Shape::kScattered ? kLeastBurst : kLeastExcess))
+    return std::nullopt;
+  const std::vector<double> common =
+      replay.by_plane([&](size_t plane) { return race.common_lead_ns(plane) / step_ns; });
+  if (sum(pick(common, when.members)) < kLeastCommonLead * sum(pick(leads, when.members)))
     return std::nullopt;
   when.level *= step_ns;
 

@@ -31,6 +31,8 @@ constexpr double kLongestStart = 0.25;
 // All ranks are slower if those at this quantile are.
 constexpr double kMostRanks = 0.35;
 constexpr double kRestQuantile = 0.1;
+// A region is part of what some ticks do if it runs in this share of them.
+constexpr double kLeastShareRunning = 0.1;
 constexpr size_t kReachOfSpikes = 2;
 
 double step_ns(const Replay& replay, size_t plane) {
@@ -47,6 +49,8 @@ double level_ns(const Replay& replay, size_t plane) {
 
 // What every rank waits, with no slower rank to account for it.
 double common_wait_ns(const Replay& replay, size_t plane) {
+  // A group that is seen alone may be waiting for another.
+  if (replay.rank_count() < replay.sample.ranks()) return 0;
   return std::clamp(replay.unpaced_ns(plane), 0.0,
                     least_slack_ns(replay.sample, plane, replay.groups, replay.phases));
 }
@@ -92,6 +96,14 @@ std::optional<size_t> risen_column(const Replay& replay, std::span<const size_t>
   return main_column(rise);
 }
 
+// Ticks without the region are another part of the program, such as its start, and no yardstick.
+bool runs_in(const Replay& replay, size_t column, std::span<const uint32_t> planes) {
+  const auto count = std::ranges::count_if(planes, [&](uint32_t plane) {
+    return replay.series.load_of(replay.sample.moment_of(plane), column).max_ns > 0;
+  });
+  return count > kLeastShareRunning * planes.size();
+}
+
 std::optional<Finding> find_slowdown(const Replay& replay, const std::vector<double>& series,
                                      std::span<const size_t> columns) {
   std::vector<double> raised = despiked(series, kReachOfSpikes);
@@ -118,12 +130,13 @@ std::optional<Finding> find_slowdown(const Replay& replay, const std::vector<dou
   replay.date(*when, finding);
   for (const size_t plane : slow)
     finding.lost_ns += replay.weights()[plane] * (raised[plane] - rest_ns);
+  finding.column = risen_column(replay, columns, std::span(slow).subspan(slow.size() / 2), usual);
   if (replay.moment(slow.front()).by_clock) {
+    if (finding.column && !runs_in(replay, *finding.column, usual)) return std::nullopt;
     // A tick cannot grow. What is lost is the share of the usual work that was not done.
     finding.lost_ns /= std::max(1 - (lowest + rest_ns) / finding.work_ns, kLeastSlowdown);
     finding.lost_ns = std::min(finding.lost_ns, finding.work_ns * finding.touched_steps);
   }
-  finding.column = risen_column(replay, columns, std::span(slow).subspan(slow.size() / 2), usual);
   if (finding.lost_ns < kLeastExcess * replay.series.recorded_ns) return std::nullopt;
   return finding;
 }

@@ -19,6 +19,9 @@ constexpr double kLeftByRamp = 0.6;
 constexpr double kLeastClimb = 0.5;
 // A lower level always holds a little more. To win, it must outweigh this power of the levels.
 constexpr double kPreferHigher = 0.15;
+// As shares of a level: a fit is not repeated for a smaller change, nor made for another so near.
+constexpr double kSettled = 0.1;
+constexpr double kSameLevel = 0.2;
 constexpr size_t kLeastRampValues = 8;
 constexpr size_t kRampStartsTried = 64;
 
@@ -30,7 +33,7 @@ std::optional<When> fit_at(double level, std::span<const double> values, double 
     const Pattern scattered = best_scattered(evidence);
     best = best_of({best_range(evidence), best_periodic(evidence, steps, scattered), scattered});
     const double before = std::exchange(level, middle(pick(values, best.members)));
-    if (std::abs(level - before) < 0.1 * level) break;
+    if (std::abs(level - before) < kSettled * level) break;
   }
   if (best.score < kLeastScore || level <= 0) return std::nullopt;
   When when = {When::Shape::kScattered, std::move(best.members), best.period, level};
@@ -93,7 +96,7 @@ std::vector<double> likely_levels(std::span<const double> values) {
     std::vector<double> high;
     std::ranges::copy_if(of, std::back_inserter(high), [&](double value) { return value > split; });
     const double level = median(high);
-    const auto near = [&](double other) { return std::abs(level - other) < 0.2 * level; };
+    const auto near = [&](double other) { return std::abs(level - other) < kSameLevel * level; };
     if (std::ranges::none_of(levels, near)) levels.push_back(level);
   }
   std::erase_if(levels, [](double level) { return level <= 0; });

@@ -25,10 +25,14 @@ constexpr double kLeastSpread = 0.2;
 constexpr double kLargestShare = 0.8;
 // A structure inside a scattered set is a cause of its own if it has this share.
 constexpr double kLeastShareOfStructure = 0.35;
-// A structure around a scattered set holds this share of it, and its other ranks have this share of
-// the level.
+// A structure around a scattered set holds this share of it, and even the lower quarter of its
+// other ranks have the last share of the level.
 constexpr double kMostOfSet = 0.75;
+constexpr double kLowerQuarter = 0.25;
 constexpr double kLeastShareOfLevel = 0.4;
+// Slow hosts show this share of their height at their borders, if they have so many to tell by.
+constexpr double kLeastShareAtBorder = 0.4;
+constexpr size_t kLeastBorders = 4;
 // A smaller share of a set that lies at another level is touched by some other cause too.
 constexpr double kLeastPart = 0.3;
 // Levels that differ by less than this share of the higher are one.
@@ -86,12 +90,28 @@ Background first_background(std::span<const double> profile, double least_spread
   return background;
 }
 
+// Load that varies smoothly along the ranks raises whole hosts too, but makes no step where they
+// end.
+bool has_sharp_borders(const Pattern& set, std::span<const double> evidence) {
+  std::vector<double> steps;
+  for (const uint32_t i : set.members) {
+    for (const uint32_t beside : {i - 1, i + 1}) {
+      if (beside < evidence.size() && !std::ranges::binary_search(set.members, beside))
+        steps.push_back(evidence[i] - evidence[beside]);
+    }
+  }
+  const double height = mean(pick(evidence, set.members)) -
+                        mean(pick(evidence, all_but(set.members, evidence.size())));
+  return steps.size() < kLeastBorders || mean(steps) >= kLeastShareAtBorder * height;
+}
+
 // The best of each shape, the scattered one last.
 std::vector<Pattern> patterns_for(const query::Trace& trace, std::span<const uint32_t> ranks,
                                   std::span<const double> evidence) {
   const auto [hosts, places] = placement_of(trace, ranks);
   const Pattern scattered = best_scattered(evidence);
-  return {best_classes(evidence, hosts, Shape::kHosts),
+  const Pattern of_hosts = best_classes(evidence, hosts, Shape::kHosts);
+  return {has_sharp_borders(of_hosts, evidence) ? of_hosts : Pattern(),
           best_classes(evidence, places, Shape::kPlacesOnHosts), best_range(evidence),
           best_periodic(evidence, std::vector<uint64_t>(ranks.begin(), ranks.end()), scattered),
           scattered};
@@ -122,7 +142,7 @@ std::optional<Pattern> structure_around(const Pattern& scattered, std::vector<Pa
     std::ranges::set_difference(of.members, scattered.members, std::back_inserter(added));
     return added.empty() || of.members.size() < kLeastStructure ||
            of.members.size() - added.size() < kMostOfSet * scattered.members.size() ||
-           quantile(pick(excess, added), 0.25) < kLeastShareOfLevel * level;
+           quantile(pick(excess, added), kLowerQuarter) < kLeastShareOfLevel * level;
   });
   return patterns.empty() ? std::nullopt : std::optional(best_of(std::move(patterns)));
 }

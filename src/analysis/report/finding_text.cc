@@ -117,10 +117,12 @@ class Writer {
                            in_region_, when());
       case Kind::kSlowdown:
         return fmt::format(
-            "all processes {}{} {}, {} {} a {} beside the usual {}.",
+            "all processes {}{} {}, {} {}.",
             finding_.shape == Shape::kDrift ? "got steadily slower" : "took longer", in_region_,
             when(), finding_.shape == Shape::kDrift ? "at last by" : "by",
-            duration_text(finding_.excess_ns), unit_, duration_text(finding_.usual_ns));
+            by_clock_ ? over + " of the time"
+                      : fmt::format("{}{} beside the usual {}", duration_text(finding_.excess_ns),
+                                    each(), duration_text(finding_.usual_ns)));
       case Kind::kGrowsToRegrid:
         return fmt::format(
             "imbalance{}{} climbs for about {}, then falls {}. Rebalancing more often would keep "
@@ -136,15 +138,15 @@ class Writer {
             in_region_, who);
       case Kind::kMovingLoad:
         return fmt::format(
-            "the slowest process is a further {} over the mean, and which one it is changes {}.",
-            over,
+            "the slowest process is {} over the mean{}, and which one it is changes {}.", over,
+            others_aside(),
             finding_.regrid_column ? fmt::format("{}, about every {}", when_regridding(), period())
                                    : "gradually");
       case Kind::kNoise:
         return fmt::format(
-            "the slowest process is a further {} over the mean, and is another from one {} to the "
+            "the slowest process is {} over the mean{}, and is another from one {} to the "
             "next. That is noise, or work that varies at random.",
-            over, unit_);
+            over, others_aside(), unit_);
       case Kind::kStalls:
         if (finding_.work_ns > 0) break;
         return fmt::format("{} held the others up for as much as {} at a time, {}.",
@@ -170,6 +172,8 @@ class Writer {
                                    : uneven ? "Evening it out"
                                             : "Fixing it",
                                    duration_text(finding_.lost_ns), percent_text(share));
+    if ((dealt || uneven) && finding_.lost_ns > report_.series.work.imbalance_ns())
+      text += ", partly in time spent taking turns";
     if (finding_.shared_ns &&
         *finding_.shared_ns<kNotablyLess * finding_.lost_ns&& * finding_.shared_ns> 0 &&
         !finding_.masked)
@@ -184,17 +188,32 @@ class Writer {
     return duration_text(finding_.period * report_.trace.time_of(finding_.steps.first).wall_ns);
   }
 
+  std::string each() const {
+    return finding_.touched_steps == 1 ? "" : fmt::format(" a {}", unit_);
+  }
+
+  std::string_view others_aside() const {
+    return report_.findings.size() > 1 ? " without the other findings" : "";
+  }
+
   std::string when_regridding() const {
     return fmt::format("when {} runs", region_text(report_.trace, finding_.regrid_column));
   }
 
   std::string longer(std::string_view others = "the others") const {
+    // Ticks cut each occasion into pieces.
+    if (by_clock_ && finding_.shape == Shape::kPeriodic) {
+      const uint64_t occasions = (finding_.steps.count - 1) / finding_.period + 1;
+      return fmt::format("{} longer than {}",
+                         duration_text(finding_.excess_ns * finding_.touched_steps / occasions),
+                         others);
+    }
     if (finding_.excess_ns <= kLargestPercentage * finding_.usual_ns)
       return fmt::format("{} longer than {}",
                          percent_text(finding_.excess_ns / std::max(finding_.usual_ns, 1.0)),
                          others);
-    return fmt::format("{} a {} against {} for {}",
-                       duration_text(finding_.usual_ns + finding_.excess_ns), unit_,
+    return fmt::format("{}{} against {} for {}",
+                       duration_text(finding_.usual_ns + finding_.excess_ns), each(),
                        finding_.usual_ns <= 1 ? "none" : duration_text(finding_.usual_ns), others);
   }
 

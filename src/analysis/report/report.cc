@@ -14,14 +14,30 @@ constexpr size_t kMostSlowGroups = 2;
 // Reading a region's list takes as long as searching so many values for stalls.
 constexpr double kValuesLikeList = 100;
 
-std::vector<size_t> costliest_columns(const query::Trace& trace, const Series& series) {
+std::vector<size_t> costliest_columns(const query::Trace& trace, std::span<const Load> loads) {
   std::vector<size_t> columns;
-  for (size_t column = 0; column < series.regions.size(); ++column) {
-    if (!is_wait(trace, column) && series.regions[column].max_ns > 0) columns.push_back(column);
+  for (size_t column = 0; column < loads.size(); ++column) {
+    if (!is_wait(trace, column) && loads[column].max_ns > 0) columns.push_back(column);
   }
   std::ranges::stable_sort(columns, std::greater{},
-                           [&](size_t of) { return series.regions[of].imbalance_ns(); });
+                           [&](size_t of) { return loads[of].imbalance_ns(); });
   return columns;
+}
+
+// Groups that have no work in a region are left out of its mean.
+Load load_among_peers(const Replay& replay, size_t column) {
+  std::vector<double> means_ns;
+  for (const Peers& peers : replay.groups) {
+    means_ns.push_back(
+        replay.over_run([&](size_t plane) { return mean(replay.read(plane, column, peers.few)); }));
+  }
+  size_t working = 0;
+  for (size_t i = 0; i < means_ns.size(); ++i) {
+    if (means_ns[i] >= kLeastShareOfRegion * std::ranges::max(means_ns))
+      working += replay.groups[i].ranks.size();
+  }
+  const Load& all = replay.series.regions[column];
+  return {all.max_ns, std::min(all.mean_ns * replay.rank_count() / working, all.max_ns)};
 }
 
 GroupLoad load_of(const Replay& replay, const Peers& peers) {
@@ -86,6 +102,7 @@ void decode_and_explain(Report& report, const Effort& effort) {
   Sample sample(trace, report.series, effort);
   if (report.group) narrow_to(trace, trace.groups()[*report.group], sample, report.series);
   report.decoded_moments = sample.planes();
+  report.loads = report.series.regions;
   if (report.series.work.max_ns == 0) return;
 
   const std::vector<Peers> groups = find_peers(trace, report.series, sample, report.group);
@@ -101,6 +118,8 @@ void decode_and_explain(Report& report, const Effort& effort) {
   report.account = take_account(replay);
   if (groups.size() > 1) {
     for (const Peers& peers : groups) report.groups.push_back(load_of(replay, peers));
+    for (size_t column = 0; column < sample.columns(); ++column)
+      report.loads[column] = load_among_peers(replay, column);
   }
   explain(report, replay);
 }
@@ -121,7 +140,7 @@ Report::Report(const query::Trace& trace, const query::Selection& selection, con
   stragglers = std::move(search).finish();
   decode_and_explain(*this, effort);
 
-  columns = costliest_columns(trace, series);
+  columns = costliest_columns(trace, loads);
   std::erase_if(columns, [&](size_t column) { return !selection.has_column(column); });
   timeline = draw_up_timeline(trace, series);
   change = find_change(series);

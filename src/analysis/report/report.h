@@ -46,6 +46,7 @@ struct Report {
   std::vector<GroupLoad> groups;
   std::vector<size_t> hiding_columns;  // Work regions in which ranks wait for each other.
 
+  std::vector<Load> loads;      // By column, among the groups that work there.
   std::vector<size_t> columns;  // The work regions that ran, the costliest first.
   Timeline timeline;
   std::optional<Change> change;

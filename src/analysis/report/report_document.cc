@@ -56,9 +56,10 @@ Section rest(const Report& report) {
   if (report.findings.empty() && report.rank_count > 1)
     sentences.emplace_back("No process or host stands out.");
   if (share >= kLeastMentioned) {
-    sentences.push_back(fmt::format("{} {} ({}) of imbalance has no pattern that the trace shows.",
-                                    report.findings.empty() ? "The" : "A further",
-                                    duration_text(report.unexplained_ns), percent_text(share)));
+    sentences.push_back(fmt::format(
+        "{} {} ({}) of waiting for slower processes has no pattern that the trace shows.",
+        report.findings.empty() ? "The" : "A further", duration_text(report.unexplained_ns),
+        percent_text(share)));
   }
   if (sentences.empty()) return {};
   return {"", {fmt::format("{}", fmt::join(sentences, " "))}};
@@ -78,13 +79,14 @@ Section spare(int order, Section section) {
 }
 
 Section regions(const Report& report, size_t rows) {
-  Section section = {
-      "Where",
-      {},
-      {{"Work region", "Imbalance time", "Load balance", "Imbalance", "Mean a step"}, "<>>>>"}};
+  Section section = {"Where",
+                     {},
+                     {{"Work region", "Imbalance time", "Load balance", "Imbalance",
+                       report.series.moments.back().by_clock ? "Mean a tick" : "Mean a step"},
+                      "<>>>>"}};
   for (const size_t column :
        std::span(report.columns).first(std::min(rows, report.columns.size()))) {
-    const Load& load = report.series.regions[column];
+    const Load& load = report.loads[column];
     section.table.rows.push_back(
         {region_text(report.trace, column), duration_text(load.imbalance_ns()),
          fmt::format("{:.2f}", load.balance()), percent_text(load.over_mean()),
@@ -193,11 +195,14 @@ Section coverage(const Report& report) {
   if (section.lines.empty()) section.lines.emplace_back("Every step, at full detail.");
   if (const auto tick = std::ranges::find(series.moments, true, &Moment::by_clock);
       tick != series.moments.end()) {
+    const int64_t first_ns = trace.block(tick->block).tick_ns;
+    const int64_t last_ns = trace.block(series.moments.back().block).tick_ns;
     section.lines.push_back(fmt::format(
-        "{} is a tick of the clock, of {}. Imbalance that moves faster shows only as waiting.",
+        "{} is a tick of the clock, of {}{}. Imbalance that moves faster shows only as waiting.",
         tick == series.moments.begin() ? "A step here"
                                        : fmt::format("From step {} on, a step", tick->steps.first),
-        duration_text(trace.block(tick->block).tick_ns)));
+        duration_text(first_ns),
+        last_ns > first_ns ? fmt::format(" at first and {} at last", duration_text(last_ns)) : ""));
   }
   if (series.moments.size() < series.saved_steps)
     section.lines.emplace_back(

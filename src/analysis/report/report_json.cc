@@ -113,7 +113,10 @@ void add_answer(const Report& report, Json& json) {
 
 void add_tables(const Report& report, Json& json) {
   const query::Trace& trace = report.trace;
-  json["regions"] = array_of(report.columns, [&](size_t column) {
+  std::vector<size_t> columns = report.columns;
+  std::ranges::stable_sort(columns, std::greater{},
+                           [&](size_t of) { return report.series.regions[of].imbalance_ns(); });
+  json["regions"] = array_of(columns, [&](size_t column) {
     return with_load({{"name", region_name(trace, column)}}, report.series.regions[column]);
   });
   json["tree"] = array_of(region_tree(trace, report.series), [&](const Branch& of) {

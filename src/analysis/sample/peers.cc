@@ -8,9 +8,6 @@
 namespace laggard::analysis {
 namespace {
 
-// A rank works in a region if it takes this share of what another takes there. Less may be a zero
-// that was decoded within its tolerance.
-constexpr float kLeastShareOfRegion = 0.04F;
 // Ranks are alike if either does this share of its work in regions that the other works in.
 constexpr float kLeastCommonWork = 0.4F;
 // With more kinds than this, regions are tasks rather than jobs.

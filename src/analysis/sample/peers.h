@@ -17,6 +17,9 @@ struct Peers {
 };
 
 inline constexpr size_t kFewRanks = 192;
+// A rank works in a region if it takes this share of what another takes there. Less may be a zero
+// that was decoded within its tolerance.
+inline constexpr float kLeastShareOfRegion = 0.04F;
 
 // The trace's groups, or `only_group` of them. Each is split further if its ranks do their work in
 // different regions.

@@ -57,6 +57,12 @@ Replay::Replay(const query::Trace& trace, const Series& series, Sample& sample,
   });
 }
 
+size_t Replay::rank_count() const {
+  size_t count = 0;
+  for (const Peers& peers : groups) count += peers.ranks.size();
+  return count;
+}
+
 double Replay::counted_steps() const { return sum(weights_); }
 
 std::vector<double> Replay::by_plane(const std::function<double(size_t)>& figure) const {

@@ -60,6 +60,7 @@ class Replay {
   const Phases& phases;
 
   size_t planes() const { return sample.planes(); }
+  size_t rank_count() const;  // Of all its groups.
   size_t phase_count() const { return phases.columns.size(); }
   const Moment& moment(size_t plane) const { return series.moments[sample.moment_of(plane)]; }
   // For each plane.
