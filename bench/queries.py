@@ -4,8 +4,8 @@
     bench/queries.py build/laggard TRACE.lag [--cores 8] [--repeats 5]
 
 Every repeat is a fresh process on that many cores, asking for another step or rank, with the file in the page cache.
-Command-line times include starting the program. The viewer's first picture includes starting the server; its other
-times are of one request. Python's include opening the trace, but not importing NumPy and pandas.
+Command-line times include starting the program. The viewer's first picture and report include starting the server; its
+other times are of one request. Python's include opening the trace, but not importing NumPy and pandas.
 """
 
 import argparse
@@ -19,6 +19,7 @@ import sys
 import time
 from collections import defaultdict
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlencode
@@ -26,6 +27,7 @@ from urllib.request import ProxyHandler, build_opener
 
 COLUMNS, ROWS = 1400, 600  # A heat map in a large window.
 ZOOMS = 12
+CROWD = 12  # Clients at once, which is as many as the server answers.
 
 PYTHON_QUERY = """
 import sys, time, laggard, pandas
@@ -55,14 +57,14 @@ class Viewer:
         with build_opener(ProxyHandler({})).open(f"{self.url}api/{path}?{urlencode(query)}") as answer:
             return bytes(answer.read())
 
-    def picture(self, steps: range, ranks: range, source: str) -> None:
+    def picture(self, steps: range, ranks: range, source: str, **region: int) -> None:
         """With its timeline. The server decodes only so much at a time, so it asks until it has every column."""
         column_steps, row_lanes = -(-len(steps) // COLUMNS), -(-len(ranks) // ROWS)
         first, columns = steps.start, -(-len(steps) // column_steps)
-        self.get("timeline", first_step=first, columns=columns, column_steps=column_steps)
+        self.get("timeline", first_step=first, columns=columns, column_steps=column_steps, **region)
         while columns > 0:
             body = self.get("picture", first_step=first, columns=columns, column_steps=column_steps, source=source,
-                            first_lane=ranks.start, rows=-(-len(ranks) // row_lanes), row_lanes=row_lanes)
+                            first_lane=ranks.start, rows=-(-len(ranks) // row_lanes), row_lanes=row_lanes, **region)
             done = json.loads(body[4:4 + int.from_bytes(body[:4], "little")])["columns"]
             first, columns = first + done * column_steps, columns - done
 
@@ -87,6 +89,10 @@ class Bench:
         count = max(1, round(self.info[axis] ** self.random.uniform(0.2, 1)))
         first = self.random.randrange(self.info[axis] - count + 1)
         return range(first, first + count)
+
+    def last_wait(self) -> int:
+        """The region that costs most to decode."""
+        return max(enumerate(self.info["regions"]), key=lambda each: (each[1]["kind"] == "wait", each[0]))[0]
 
     def note(self, key: tuple[str, str], seconds: float, peak_mb: float) -> None:
         self.seconds[key].append(seconds)
@@ -122,16 +128,40 @@ class Bench:
             viewer.get("run")
             viewer.picture(steps, ranks, "auto")
             taken.append(("first picture", time.monotonic() - launched))
+            viewer.get("report")
+            taken.append(("report", time.monotonic() - launched))
             request("stragglers", lambda: viewer.get("episodes"))
             for _ in range(ZOOMS):
                 request("pan or zoom", lambda: viewer.picture(self.any_span("steps"), self.any_span("ranks"), "auto"))
             step, rank = self.any("steps"), self.any("ranks")
             request("one window's full grid", lambda: viewer.picture(steps[step:step + 1], ranks, "tiles"))
             request("one process, whole run", lambda: viewer.picture(steps, ranks[rank:rank + 1], "tiles"))
+            request("one process, whole run, a wait",
+                    lambda: viewer.picture(steps, ranks[rank:rank + 1], "tiles", region=self.last_wait()))
         finally:
             peak_mb = viewer.stop()
         for query, seconds in taken:
             self.note((query, "viewer"), seconds, peak_mb)
+
+    def crowd(self, seconds: float) -> float:
+        """Keeps one server busy with every kind of request, and returns its peak memory."""
+        viewer = Viewer(self.laggard, self.trace)
+        end = time.monotonic() + seconds
+
+        def browse(client: int) -> None:
+            viewer.get(["run", "report", "episodes"][client % 3], **({"group": 0} if client > 5 else {}))
+            while time.monotonic() < end:
+                steps, region = self.any_span("steps"), self.random.randrange(len(self.info["regions"]))
+                viewer.picture(steps, self.any_span("ranks"), "auto", region=region)
+                viewer.picture(steps[:128], range(self.info["ranks"]), "tiles", region=region)
+                viewer.get("process", rank=self.any("ranks"), steps=f"{steps[0]}-{steps[:4096][-1]}")
+
+        try:
+            with ThreadPoolExecutor(CROWD) as clients:
+                list(clients.map(browse, range(CROWD)))
+        finally:
+            peak_mb = viewer.stop()
+        return peak_mb
 
     def once(self) -> None:
         for query in ("report", "stragglers"):
@@ -150,6 +180,7 @@ def main() -> None:
     parser.add_argument("trace", type=Path)
     parser.add_argument("--cores", type=int, default=8)
     parser.add_argument("--repeats", type=int, default=5)
+    parser.add_argument("--crowd-seconds", type=float, default=15, help=f"for {CROWD} clients of one viewer")
     args = parser.parse_args()
 
     cores = sorted(os.sched_getaffinity(0))[-args.cores:]
@@ -164,6 +195,8 @@ def main() -> None:
     for key, seconds in sorted(bench.seconds.items()):
         figures = 1000 * statistics.median(seconds), 1000 * max(seconds), bench.peak_mb[key]
         print("| {} | {} | {:.0f} | {:.0f} | {:.0f} |".format(*key, *figures))
+    if args.crowd_seconds:
+        print(f"\nThe viewer's peak with {CROWD} clients at once: {bench.crowd(args.crowd_seconds):.0f} MB")
 
 
 if __name__ == "__main__":

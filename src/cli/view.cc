@@ -49,7 +49,10 @@ view::Api open_run(const TraceFlags& flags, const std::string& name, size_t runs
 
 [[noreturn]] void serve(uint16_t port, view::Handler handler, const std::vector<view::Api*>& runs) {
   view::Server server(port, std::move(handler));
-  for (view::Api* run : runs) std::thread([run] { run->warm_up(); }).detach();
+  std::thread([runs] {
+    for (view::Api* run : runs) run->warm_up();
+    if (runs.size() == 1) runs[0]->warm_up_report();
+  }).detach();
   fmt::print("{}\n", server.url());
   std::fflush(stdout);
   fmt::print(stderr,

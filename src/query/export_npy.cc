@@ -20,8 +20,8 @@ std::string npy_header(const Trace& trace, const Selection& selection) {
 
 void export_npy(const Trace& trace, const Selection& selection, const Output& output) {
   output(npy_header(trace, selection));
-  for_each_slab(trace, selection, /*with_errors=*/false,
-                [&](const Slab& slab) { output(bytes_of(slab.ns)); });
+  for_each_portion(trace, selection, /*with_errors=*/false,
+                   [&](const Portion& portion) { output(bytes_of(portion.ns)); });
 }
 
 void export_npy_file(const Trace& trace, const Selection& selection, const format::NewFile& file) {

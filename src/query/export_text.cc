@@ -80,13 +80,13 @@ class LineWriter {
     }
   }
 
-  void write(const Slab& slab, const Output& output) const {
-    const size_t rows = slab.windows.size() * slab.ranks.size();
+  void write(const Portion& portion, const Output& output) const {
+    const size_t rows = portion.windows.size() * portion.ranks.size();
     const size_t rows_per_task = kValuesPerTask / (columns_.size() + 1) + 1;
     parallel_in_order((rows + rows_per_task - 1) / rows_per_task,
                       [&](size_t task) {
                         return text_of(
-                            slab,
+                            portion,
                             Range<size_t>{task * rows_per_task, rows_per_task}.within({0, rows}));
                       },
                       [&](size_t, const std::string& text) { output(text); });
@@ -103,16 +103,16 @@ class LineWriter {
                        when ? std::to_string(when->count) : none);
   }
 
-  std::string text_of(const Slab& slab, Range<size_t> rows) const {
+  std::string text_of(const Portion& portion, Range<size_t> rows) const {
     std::string text;
     text.reserve(rows.count * (column_bytes_ + columns_.size() * kAmpleLineBytes));
     for (size_t row = rows.first; row < rows.end();) {
-      const size_t plane = row / slab.ranks.size();
-      const Window& window = slab.windows[plane];
-      const size_t end_row = std::min(rows.end(), (plane + 1) * slab.ranks.size());
+      const size_t plane = row / portion.ranks.size();
+      const Window& window = portion.windows[plane];
+      const size_t end_row = std::min(rows.end(), (plane + 1) * portion.ranks.size());
       if (window.saved()) {
-        write_rows(slab, window, {row, end_row - row}, text);
-      } else if (slab.ranks[row % slab.ranks.size()] == first_rank_) {
+        write_rows(portion, window, {row, end_row - row}, text);
+      } else if (portion.ranks[row % portion.ranks.size()] == first_rank_) {
         text += fmt::format(fmt::runtime(dialect_.gap), window.steps.first, window.steps.count,
                             window.gap->reason(), times_of(window));
       }
@@ -121,14 +121,14 @@ class LineWriter {
     return text;
   }
 
-  void write_rows(const Slab& slab, const Window& window, Range<size_t> rows,
+  void write_rows(const Portion& portion, const Window& window, Range<size_t> rows,
                   std::string& text) const {
     const std::string start =
         fmt::format(fmt::runtime(dialect_.window), window.steps.first, window.steps.count);
     const std::string end = fmt::format(fmt::runtime(dialect_.end), times_of(window));
     std::string row_start;
     for (size_t row = rows.first; row < rows.end(); ++row) {
-      const uint32_t rank = slab.ranks[row % slab.ranks.size()];
+      const uint32_t rank = portion.ranks[row % portion.ranks.size()];
       const std::vector<uint32_t>& host_of = trace_.hosts().of_rank;
       row_start.assign(start)
           .append(std::to_string(rank))
@@ -147,9 +147,9 @@ class LineWriter {
            ++column, ++at) {
         put(row_start);
         put(columns_[column]);
-        put_ns(slab.ns[at]);
+        put_ns(portion.ns[at]);
         put(dialect_.between);
-        put_ns(slab.error_ns[at]);
+        put_ns(portion.error_ns[at]);
         put(end);
       }
       text.resize(out - text.data());
@@ -168,8 +168,8 @@ class LineWriter {
 void export_lines(const Trace& trace, const Selection& selection, const Dialect& dialect,
                   bool with_times, const Output& output) {
   const LineWriter writer(trace, selection, dialect, with_times);
-  for_each_slab(trace, selection, /*with_errors=*/true,
-                [&](const Slab& slab) { writer.write(slab, output); });
+  for_each_portion(trace, selection, /*with_errors=*/true,
+                   [&](const Portion& portion) { writer.write(portion, output); });
 }
 
 }  // namespace

@@ -107,11 +107,11 @@ Selection narrowed(Selection selection, std::span<const Window> windows) {
   return selection;
 }
 
-// A tile decodes all its windows at once, but slabs go window by window. When too few windows fit
-// in memory, one block's values wait in a temporary file.
+// A tile decodes all its windows at once, but portions go window by window. When too few windows
+// fit in memory, one block's values wait in a temporary file.
 void visit_by_way_of_a_file(const format::File& file, const Trace& trace,
                             const Selection& selection, std::span<const Window> windows,
-                            bool with_errors, const std::function<void(const Slab&)>& visit,
+                            bool with_errors, const std::function<void(const Portion&)>& visit,
                             size_t most_rows) {
   for_each_run(trace, narrowed(selection, windows), [&](size_t first, std::span<const double> ns) {
     file.write(first * sizeof(double), bytes_of(ns));
@@ -200,8 +200,8 @@ void for_each_run(const Trace& trace, const Selection& selection,
   });
 }
 
-void for_each_slab(const Trace& trace, const Selection& selection, bool with_errors,
-                   const std::function<void(const Slab&)>& visit, size_t most_bytes) {
+void for_each_portion(const Trace& trace, const Selection& selection, bool with_errors,
+                      const std::function<void(const Portion&)>& visit, size_t most_bytes) {
   std::span<const Window> windows = trace.windows(selection.steps);
   const std::vector<uint32_t> ranks = selection.rank_list();
   const size_t columns = selection.columns.size();

@@ -25,7 +25,7 @@ inline std::string_view bytes_of(std::span<const double> ns) {
 }
 
 // A piece of a selection with its values, laid out as by read_values().
-struct Slab {
+struct Portion {
   std::span<const Window> windows;
   std::span<const uint32_t> ranks;
   std::span<const double> ns;
@@ -34,7 +34,8 @@ struct Slab {
 
 // Visits a selection of any size piece by piece, in order of window and then rank, holding at most
 // about `most_bytes` of values at a time. A wide one needs room for a block in a temporary file.
-void for_each_slab(const Trace& trace, const Selection& selection, bool with_errors,
-                   const std::function<void(const Slab&)>& visit, size_t most_bytes = 256 << 20);
+void for_each_portion(const Trace& trace, const Selection& selection, bool with_errors,
+                      const std::function<void(const Portion&)>& visit,
+                      size_t most_bytes = 256 << 20);
 
 }  // namespace laggard::query

@@ -35,20 +35,20 @@ class Values : public ::testing::Test {
   }
 
   // Returns how many values were said to be exact.
-  size_t check(const Slab& slab, const Selection& selection) const {
+  size_t check(const Portion& portion, const Selection& selection) const {
     size_t at = 0;
-    for (const Window& window : slab.windows) {
-      for (const uint32_t rank : slab.ranks) {
+    for (const Window& window : portion.windows) {
+      for (const uint32_t rank : portion.ranks) {
         for (const size_t column : selection.columns) {
-          const double error = std::abs(slab.ns[at] - truth(window.steps, rank, column));
-          EXPECT_TRUE(window.saved() ? error <= slab.error_ns[at] : std::isnan(slab.ns[at]))
+          const double error = std::abs(portion.ns[at] - truth(window.steps, rank, column));
+          EXPECT_TRUE(window.saved() ? error <= portion.error_ns[at] : std::isnan(portion.ns[at]))
               << "step " << window.steps.first << ", rank " << rank << ", column " << column;
           ++at;
         }
       }
     }
-    EXPECT_EQ(at, slab.ns.size());
-    return std::ranges::count(slab.error_ns, 0.0);
+    EXPECT_EQ(at, portion.ns.size());
+    return std::ranges::count(portion.error_ns, 0.0);
   }
 
   const Grid early_ = uneven_grid(70, 2, kRanks);
@@ -59,20 +59,21 @@ class Values : public ::testing::Test {
 TEST_F(Values, AreWithinTheirStatedErrorAndTheListedOnesAreExact) {
   const Selection all = Selection::all(trace_);
   size_t exact = 0;
-  for_each_slab(trace_, all, true, [&](const Slab& slab) { exact += check(slab, all); });
+  for_each_portion(trace_, all, true,
+                   [&](const Portion& portion) { exact += check(portion, all); });
   EXPECT_EQ(exact, (67 + 5) * (2 * kSlowest + kRanks));
 }
 
-TEST_F(Values, DoNotDependOnTheSizeOfTheSlabs) {
+TEST_F(Values, DoNotDependOnTheSizeOfThePortions) {
   const Selection some = select(trace_, {"8-72", "3,30-70,149", {"c,a"}});
   const auto read = [&](size_t most_bytes) {
     std::vector<double> values;
-    for_each_slab(
+    for_each_portion(
         trace_, some, true,
-        [&](const Slab& slab) {
-          EXPECT_LE(2 * slab.ns.size_bytes(), most_bytes);
-          check(slab, some);
-          values.insert(values.end(), slab.ns.begin(), slab.ns.end());
+        [&](const Portion& portion) {
+          EXPECT_LE(2 * portion.ns.size_bytes(), most_bytes);
+          check(portion, some);
+          values.insert(values.end(), portion.ns.begin(), portion.ns.end());
         },
         most_bytes);
     return values;

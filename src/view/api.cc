@@ -18,6 +18,9 @@ using nlohmann::json;
 constexpr uint64_t kMostBins = 2048;  // Along each axis.
 constexpr uint64_t kMostStep = uint64_t{1} << 53;
 constexpr uint64_t kMostBinSteps = UINT32_MAX;
+// For all pictures that are being made or sent. One that fills a large screen takes 24 MB.
+constexpr size_t kPictureBytes = size_t{96} << 20;
+constexpr size_t kLaneBytes = 32;  // Of placing one rank.
 
 // For a step, a rank or a region, of which the trace has `count`.
 uint64_t index_of(const Request& request, const std::string& name, uint64_t count) {
@@ -129,7 +132,10 @@ std::string describe_peers(const query::Trace& trace, const Who& who) {
 }  // namespace
 
 Api::Api(std::string name, query::Trace trace, TakePulse take_pulse, size_t runs)
-    : name_(std::move(name)), watch_(std::move(trace), std::move(take_pulse)), library_(runs) {}
+    : name_(std::move(name)),
+      watch_(std::move(trace), std::move(take_pulse)),
+      library_(state()->trace.ranks(), runs),
+      pictures_(kPictureBytes / runs) {}
 
 Response Api::answer(const Request& request) {
   const std::string& path = request.path();
@@ -163,6 +169,10 @@ void Api::warm_up() {
   Attempts attempts;  // A request that needs those blocks meets the same error, and shows it.
   library_.for_each_sketch(held->trace, blocks_in(held->trace, {0, held->trace.steps()}),
                            kTotalWork, kAllRanks, attempts, [](size_t, const Sketch&) {});
+}
+
+void Api::warm_up_report() {
+  Attempts().run([&] { report(state()->trace, kAllRanks); });
 }
 
 std::shared_ptr<const json> Api::report(const query::Trace& trace, Scope scope) {
@@ -218,12 +228,18 @@ Response Api::timeline(const query::Trace& trace, const Request& request) {
 Response Api::picture(const query::Trace& trace, const Request& request) {
   const Subject subject{series_of(request, trace), measure_of(request), scope_of(request, trace)};
   const StepBins across = step_bins_of(request);
+  // The reply is a copy of the cells.
+  const size_t cells = across.count * request.number("rows", 1, kMostBins);
+  std::shared_ptr<void> room =
+      pictures_.take(2 * sizeof(Cell) * cells + kLaneBytes * trace.ranks());
   const LaneBins down = lane_bins(trace, request);
   const std::optional<Source> source = source_of(request);
-  const std::optional<Picture> glance =
+  std::optional<Picture> glance =
       request.has("glance") ? paint_glance(trace, library_, subject, across, down) : std::nullopt;
-  return picture_reply(glance ? *glance
-                              : paint_picture(trace, library_, subject, across, down, source));
+  Response reply = picture_reply(
+      glance ? *std::move(glance) : paint_picture(trace, library_, subject, across, down, source));
+  reply.room = std::move(room);
+  return reply;
 }
 
 Response Api::profile(const query::Trace& trace, const Request& request) {

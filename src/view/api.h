@@ -15,6 +15,7 @@
 #include "view/memo.h"
 #include "view/order.h"
 #include "view/profile.h"
+#include "view/room.h"
 #include "view/watch.h"
 
 namespace laggard::view {
@@ -27,6 +28,8 @@ class Api {
   Response answer(const Request& request);
   // Prepares the first picture, for while the user is still reaching for a browser.
   void warm_up();
+  // Likewise for the report, which the page asks for next.
+  void warm_up_report();
 
   const std::string& name() const { return name_; }
   std::shared_ptr<const RunState> state() const { return watch_.state(); }
@@ -47,7 +50,8 @@ class Api {
   Watch watch_;
   Library library_;
   Orderings orderings_{library_};
-  Profiles profiles_;
+  Profiles profiles_{library_};
+  Room pictures_;
   Analysis report_;
   Analysis episodes_;
 };

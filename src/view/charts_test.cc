@@ -7,6 +7,7 @@
 #include <numeric>
 #include <random>
 
+#include "support/grids.h"
 #include "support/trace_builder.h"
 #include "view/order.h"
 #include "view/picture.h"
@@ -123,7 +124,7 @@ class Charts : public testing::Test {
   }
 
   const Grid values_ = make_values();
-  Library library_;
+  Library library_{kTiling.ranks};
   bool by_host_ = false;
 };
 
@@ -243,7 +244,7 @@ TEST_F(Charts, AProfileIsWithinItsBoundsAndItsPeersAreItsGroup) {
   query::TraceBuilder builder(kTiling, kRanksPerHost);
   builder.set_groups({{"ocean", {{0, 200}}}, {"ice", {{200, 100}}}}).add_steps(regions(), values_);
   constexpr StepRange kInView{30, 100};
-  const Profile profile = Profiles().sum(builder.open(), {{250, 2}}, kInView);
+  const Profile profile = Profiles(library_).sum(builder.open(), {{250, 2}}, kInView);
   EXPECT_FALSE(profile.estimated);
   double peers_ns = 0;
   for (uint32_t rank = 200; rank < 300; ++rank)
@@ -254,12 +255,30 @@ TEST_F(Charts, AProfileIsWithinItsBoundsAndItsPeersAreItsGroup) {
 }
 
 TEST_F(Charts, TheProfileOfAllRanksIsExact) {
-  const Profile profile = Profiles().sum(build().open(), {{0, kTiling.ranks}}, {3, 60});
+  const Profile profile = Profiles(library_).sum(build().open(), {{0, kTiling.ranks}}, {3, 60});
   double mean_ns = 0;
   for (uint32_t rank = 0; rank < kTiling.ranks; ++rank)
     mean_ns += sum(kIce, {3, 60}, rank) / kTiling.ranks;
   EXPECT_NEAR(profile.regions[kIce].ns, mean_ns, 1);
   EXPECT_EQ(profile.regions[kIce].error_ns, 0);
+}
+
+TEST(FewRanks, HaveExactProfilesAcrossBlocksAndGaps) {
+  const Grid values = query::testing::uneven_grid(200, 2, 4);
+  query::TraceBuilder builder({.ranks = 4});
+  builder.set_groups({{"ocean", {{0, 3}}}, {"ice", {{3, 1}}}})
+      .add_steps(query::testing::work_regions({"a", "b"}), values, {.gaps = {{70, 5}}});
+  Library library(4);
+  const Profile profile = Profiles(library).sum(builder.open(), {{1, 1}}, {30, 165});
+  std::array<double, 4> sums{};
+  for (size_t step = 30; step < 195; step += step == 69 ? 6 : 1) {
+    std::ranges::transform(sums, values.line(step, 1), sums.begin(), std::plus());
+  }
+  EXPECT_EQ(profile.saved_steps, 160);
+  EXPECT_EQ(profile.regions[1].ns, sums[1]);
+  EXPECT_EQ(profile.regions[1].peers_ns, (sums[0] + sums[2]) / 2);
+  EXPECT_EQ(profile.regions[1].mean_ns, std::accumulate(sums.begin(), sums.end(), 0.0) / 4);
+  EXPECT_EQ(profile.regions[1].error_ns, 0);
 }
 
 TEST_F(Charts, AGroupsFiguresAreOfItsOwnRanks) {
@@ -268,7 +287,7 @@ TEST_F(Charts, AGroupsFiguresAreOfItsOwnRanks) {
     query::TraceBuilder builder(kTiling, kRanksPerHost);
     builder.set_groups({{"rest", {{0, 100}, {200, 100}}}, {"own", {kOwn}}})
         .add_steps(regions(), values_, {.window_steps = window_steps});
-    Library library;
+    Library library(kTiling.ranks);
     const Timeline timeline = make_timeline(builder.open(), library, kIce, {3, 100, 1}, 1);
     EXPECT_TRUE(timeline.decoded);
     for (const TimelineBin& bin : timeline.bins) {

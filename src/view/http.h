@@ -5,6 +5,7 @@
 #include <functional>
 #include <initializer_list>
 #include <map>
+#include <memory>
 #include <string>
 #include <string_view>
 
@@ -45,6 +46,7 @@ struct Response {
   unsigned status = 200;
   std::string_view type = "text/plain; charset=utf-8";  // A literal.
   std::string body;
+  std::shared_ptr<void> room{};  // Is kept until the body is sent.
 };
 
 // Runs on several threads at once. An exception becomes an error response with its text.

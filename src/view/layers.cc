@@ -63,7 +63,8 @@ size_t Listings::bytes() const {
 size_t Sketch::bytes() const {
   return sizeof(Sketch) + windows.bytes() + steps.bytes() + stalls.size() * sizeof(Stall) +
          totals.size() * sizeof(analysis::Load) + overview.mean_ns.size() * sizeof(float) +
-         overview.groups.size() * sizeof(RankRange);
+         overview.groups.size() * sizeof(RankRange) +
+         rank_sums.regions() * rank_sums.ranks().count * sizeof(int64_t);
 }
 
 Totals sum_totals(const query::Trace& trace, const query::Figures& figures, Range<size_t> places) {
@@ -77,6 +78,19 @@ Totals sum_totals(const query::Trace& trace, const query::Figures& figures, Rang
     }
   }
   return totals;
+}
+
+Grid sum_listed(const query::Trace& trace, const query::BlockReader& reader,
+                std::bitset<kBlockSteps> planes) {
+  const Tallies& windows = reader.summary().windows;
+  Grid sums(1, trace.regions().size(), {0, trace.ranks()});
+  for (size_t plane = 0; plane < windows.planes(); ++plane) {
+    for (size_t region = 0; planes[plane] && region < windows.regions(); ++region) {
+      const std::span line = sums.line(0, reader.block().columns[region]);
+      for (const auto [rank, ns] : windows.at(plane, region).slowest()) line[rank] += ns;
+    }
+  }
+  return sums;
 }
 
 Sketch make_sketch(const query::Trace& trace, size_t block, Series series, Scope scope) {
@@ -117,6 +131,8 @@ Sketch make_sketch(const query::Trace& trace, size_t block, Series series, Scope
   sketch.totals = sum_totals(trace, figures, {0, sketch.finest().all().size()});
   if (!query::lists_hold_every_rank(trace)) {
     sketch.overview = series ? reader.overview(*series) : reader.total_work_overview();
+  } else if (series == kTotalWork && scope == kAllRanks) {
+    sketch.rank_sums = sum_listed(trace, reader, ~std::bitset<kBlockSteps>());
   }
   return sketch;
 }

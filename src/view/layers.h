@@ -2,6 +2,7 @@
 // decoded, and a plane is one decoded tile. Pure functions of a block.
 #pragma once
 
+#include <bitset>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -60,6 +61,8 @@ struct Sketch {
   std::vector<Stall> stalls;  // In this series. Their regions are the trace's columns.
   Totals totals;              // Over all of finest(), for the columns that were known so far.
   codec::Overview overview;   // Empty if the lists hold every rank.
+  // If they do, the sketch of all ranks' total work has each rank's sum in each of those columns.
+  Grid rank_sums;
 
   const Listings& finest() const { return steps.all().empty() ? windows : steps; }
   size_t bytes() const;
@@ -77,6 +80,10 @@ struct Plane {
 
 // `places` are among the block's finest listings.
 Totals sum_totals(const query::Trace& trace, const query::Figures& figures, Range<size_t> places);
+
+// One plane: each rank's sum over some of a block's windows. The lists must hold every rank.
+Grid sum_listed(const query::Trace& trace, const query::BlockReader& reader,
+                std::bitset<kBlockSteps> planes);
 
 Sketch make_sketch(const query::Trace& trace, size_t block, Series series, Scope scope);
 // `ranks` lie in one tile of the reader's block.

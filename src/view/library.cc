@@ -11,10 +11,19 @@
 namespace laggard::view {
 namespace {
 
+// At 32,768 ranks and 12 hours, this holds the sketches of total work and three regions, the levels
+// of one series, and 300 ranks' values over the whole run.
+constexpr double kCacheBytes = 272 << 20;
+constexpr double kMostShareOfPlanes = 0.6;
+constexpr double kSketchLikeRanks = 30;  // A step of a sketch is as large as so many of a plane.
 // A plane also has this many ranks to each side of those in view, so that a short pan finds it.
 constexpr uint32_t kSpareRanks = 128;
 // Enough to keep the workers busy, and few enough that another request soon has its turn.
 constexpr size_t kBatchBlocksPerWorker = 16;
+
+double share_of_planes(uint32_t ranks) {
+  return ranks <= kSlowest ? 0 : std::min(ranks / (ranks + kSketchLikeRanks), kMostShareOfPlanes);
+}
 
 // Levels are small, and come whole.
 RankRange ranks_to_keep(const Tiling& tiling, RankRange span, Depth depth) {
@@ -32,6 +41,10 @@ std::vector<size_t> blocks_in(const query::Trace& trace, StepRange steps) {
   std::iota(blocks.begin(), blocks.end(), range.first);
   return blocks;
 }
+
+Library::Library(uint32_t ranks, size_t sharers)
+    : sketches_(kCacheBytes * (1 - share_of_planes(ranks)) / sharers),
+      planes_(kCacheBytes * share_of_planes(ranks) / sharers) {}
 
 void Library::for_each_sketch(const query::Trace& trace, std::span<const size_t> blocks,
                               Series series, Scope scope, Attempts& attempts,
@@ -96,7 +109,7 @@ size_t Library::prepare_sketches(const query::Trace& trace, StepRange steps, Ser
 
 std::shared_ptr<const Plane> Library::find_plane(const query::Trace& trace, size_t block,
                                                  RankRange span, Series series, Depth depth) {
-  auto plane = planes(depth).find({block, trace.tiling().tile_of(span.first), series});
+  auto plane = planes_.find({block, trace.tiling().tile_of(span.first), series, depth});
   return plane && span.within(plane->ranks) == span ? plane : nullptr;
 }
 
@@ -121,8 +134,8 @@ void Library::for_each_plane(const query::Trace& trace, size_t block,
     const RankRange ranks = ranks_to_keep(tiling, spans[missing[i]], depth);
     std::shared_ptr<const Plane> plane;
     const auto make = [&] {
-      plane = planes(depth).insert({block, tiling.tile_of(ranks.first), series},
-                                   make_plane(trace, *reader, ranks, series, depth));
+      plane = planes_.insert({block, tiling.tile_of(ranks.first), series, depth},
+                             make_plane(trace, *reader, ranks, series, depth));
     };
     if (reader) attempts.run(make);
     visit(missing[i], plane.get());

@@ -21,11 +21,9 @@ std::vector<size_t> blocks_in(const query::Trace& trace, StepRange steps);
 
 class Library {
  public:
-  // `sharers` is the number of libraries in the process, which divide the memory.
-  explicit Library(size_t sharers = 1)
-      : sketches_(kSketchBytes / sharers),
-        values_(kValuesBytes / sharers),
-        levels_(kLevelsBytes / sharers) {}
+  // For a run of so many ranks. `sharers` is the number of libraries in the process, which divide
+  // the memory.
+  explicit Library(uint32_t ranks, size_t sharers = 1);
 
   // Visits the blocks: several at once, in any order.
   void for_each_sketch(const query::Trace& trace, std::span<const size_t> blocks, Series series,
@@ -46,23 +44,12 @@ class Library {
                    Series series, Depth depth);
 
  private:
-  // By block and tile.
-  using Planes = Cache<std::tuple<size_t, uint32_t, Series>, Plane>;
-
-  // At 32,768 ranks and 12 hours they hold, in turn: the sketches of total work and three regions,
-  // 500 ranks over the whole run, and the levels of one series with room to spare.
-  static constexpr size_t kSketchBytes = size_t{128} << 20;
-  static constexpr size_t kValuesBytes = size_t{96} << 20;
-  static constexpr size_t kLevelsBytes = size_t{112} << 20;
-
-  Planes& planes(Depth depth) { return depth == Depth::kLevels ? levels_ : values_; }
   std::shared_ptr<const Plane> find_plane(const query::Trace& trace, size_t block, RankRange span,
                                           Series series, Depth depth);
 
   std::mutex sketching_;
   Cache<std::tuple<size_t, Series, Scope>, Sketch> sketches_;
-  Planes values_;
-  Planes levels_;
+  Cache<std::tuple<size_t, uint32_t, Series, Depth>, Plane> planes_;  // By block and tile.
 };
 
 }  // namespace laggard::view

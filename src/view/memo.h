@@ -11,6 +11,9 @@
 
 namespace laggard::view {
 
+// Each such work takes hundreds of megabytes, so the process does one at a time.
+inline std::mutex slow_work_mutex;
+
 template <typename Inputs, typename Value>
 class Memo {
  public:
@@ -18,6 +21,7 @@ class Memo {
   std::shared_ptr<const Value> get(const Inputs& inputs, Make make) {
     const std::scoped_lock lock(mutex_);
     if (!value_ || inputs != inputs_) {
+      const std::scoped_lock turn(slow_work_mutex);
       query::in_background([&] { value_ = std::make_shared<const Value>(make()); });
       inputs_ = inputs;
       malloc_trim(0);  // The work took far more memory than its result, and the server lives on.

@@ -1,7 +1,9 @@
 #include "view/profile.h"
 
 #include <algorithm>
+#include <bitset>
 #include <mutex>
+#include <numeric>
 
 #include "format/record.h"
 #include "query/parallel.h"
@@ -45,7 +47,20 @@ double sum_of(const query::Selection& who, RankRange ranks, std::span<const int6
   return sum;
 }
 
-// Until Profiles::sum() divides them, a block's times are sums over the ranks.
+// From sum_listed(). Until Profiles::sum() divides them, a block's times are sums over the ranks.
+Profile exact_share(const Cast& cast, const Grid& rank_sums, uint64_t saved_steps) {
+  Profile part;
+  part.saved_steps = saved_steps;
+  for (size_t column = 0; column < rank_sums.regions(); ++column) {
+    const std::span<const int64_t> line = rank_sums.line(0, column);
+    part.regions.push_back({.ns = sum_of(cast.own, rank_sums.ranks(), line),
+                            .peers_ns = sum_of(cast.peers, rank_sums.ranks(), line),
+                            .mean_ns = std::accumulate(line.begin(), line.end(), 0.0)});
+  }
+  return part;
+}
+
+// Likewise, from the block itself.
 class BlockSummer {
  public:
   BlockSummer(const query::Trace& trace, size_t block, const Cast& cast, StepRange steps)
@@ -57,7 +72,10 @@ class BlockSummer {
     for (const query::Window& window : windows_) {
       if (window.saved()) add_tallies(window);
     }
-    if (query::lists_hold_every_rank(trace_) || cast_.everyone) return std::move(part_);
+    if (query::lists_hold_every_rank(trace_)) {
+      return exact_share(cast_, sum_listed(trace_, reader_, planes_), part_.saved_steps);
+    }
+    if (cast_.everyone) return std::move(part_);
     part_.estimated = depth == Depth::kLevels;
     query::parallel_for(cast_.tiles.size(), [&](size_t i) {
       part_.estimated ? add_levels(cast_.tiles[i]) : add_values(cast_.tiles[i]);
@@ -68,6 +86,7 @@ class BlockSummer {
  private:
   void add_tallies(const query::Window& window) {
     part_.saved_steps += window.steps.count;
+    planes_.set(window.plane);
     for (size_t column = 0; column < part_.regions.size(); ++column) {
       RegionShare& share = part_.regions[column];
       const Tally& tally = reader_.tally(reader_.summary().windows, window.plane, column);
@@ -77,14 +96,8 @@ class BlockSummer {
         continue;
       }
       size_t unlisted = cast_.own.rank_count();
-      for (const auto [rank, ns] : tally.slowest()) {
-        const bool own = cast_.own.has_rank(rank);
-        unlisted -= own ? 1 : 0;
-        if (!query::lists_hold_every_rank(trace_)) continue;
-        if (own) share.ns += static_cast<double>(ns);
-        if (cast_.peers.has_rank(rank)) share.peers_ns += static_cast<double>(ns);
-      }
-      if (unlisted == 0) continue;
+      for (const RankValue& entry : tally.slowest())
+        unlisted -= cast_.own.has_rank(entry.rank) ? 1 : 0;
       share.error_ns += static_cast<double>(unlisted) * reader_.tolerance_ns(window.plane, column);
     }
   }
@@ -99,11 +112,9 @@ class BlockSummer {
 
   void add_values(uint32_t tile) {
     const std::vector<uint32_t>& columns = reader_.block().columns;
-    query::TilePart part{{columns.begin(), columns.end()}, {}, trace_.tiling().ranks_of({0, tile})};
+    query::TilePart part{
+        {columns.begin(), columns.end()}, planes_, trace_.tiling().ranks_of({0, tile})};
     if (cast_.peers.ranks.empty()) part.ranks = cast_.own.span_in(part.ranks);
-    for (const query::Window& window : windows_) {
-      if (window.saved()) part.planes.set(window.plane);
-    }
     reader_.decode_lines(tile, part, [&](size_t, size_t column, std::span<const int64_t> ns) {
       add_line(column, part.ranks, ns, 1);
     });
@@ -121,6 +132,7 @@ class BlockSummer {
   const query::BlockReader reader_;
   const Cast& cast_;
   std::span<const query::Window> windows_;
+  std::bitset<kBlockSteps> planes_;  // Of the saved ones.
   std::mutex mutex_;
   Profile part_;
 };
@@ -181,14 +193,15 @@ std::vector<RankRange> peers_of(const query::Trace& trace, const std::vector<Ran
 class Profiles::Job {
  public:
   Job(const query::Trace& trace, const std::vector<RankRange>& ranks, StepRange steps,
-      Shares& shares)
+      Profiles& profiles)
       : trace_(trace),
         cast_(trace, ranks),
         steps_(whole_windows(trace, steps)),
         blocks_(trace.blocks(steps_)),
         who_(format::checksum(
             {reinterpret_cast<const char*>(ranks.data()), ranks.size() * sizeof(RankRange)})),
-        shares_(shares) {
+        shares_(profiles.shares_),
+        library_(profiles.library_) {
     bounded_ =
         blocks_.count == 0 ||
         static_cast<double>(blocks_.count) * cost(blocks_.first, Depth::kValues) <= kBoundedCost;
@@ -198,7 +211,8 @@ class Profiles::Job {
     return prepare_some(
         blocks_, ready,
         [&](size_t block) {
-          return shares_.find(key_of(block)) ? 0 : cost(block, depth_in(block));
+          return is_sketched(block) || shares_.find(key_of(block)) ? 0
+                                                                   : cost(block, depth_in(block));
         },
         [&](size_t block) { Attempts().run([&] { share_of(block); }); });
   }
@@ -209,13 +223,20 @@ class Profiles::Job {
     sums.regions.resize(trace_.regions().size());
     Attempts attempts;
     std::mutex mutex;
-    query::parallel_for(blocks_.count, [&](size_t i) {
-      attempts.run([&] {
-        const std::shared_ptr<const Profile> part = share_of(blocks_.first + i);
-        const std::scoped_lock lock(mutex);
-        add(sums, *part);
-      });
-    });
+    const auto add_part = [&](const Profile& part) {
+      const std::scoped_lock lock(mutex);
+      add(sums, part);
+    };
+    std::vector<size_t> sketched, others;
+    for (const size_t block : blocks_in(trace_, steps_)) {
+      (is_sketched(block) ? sketched : others).push_back(block);
+    }
+    library_.for_each_sketch(
+        trace_, sketched, kTotalWork, kAllRanks, attempts, [&](size_t block, const Sketch& sketch) {
+          add_part(exact_share(cast_, sketch.rank_sums, trace_.block(block).times.size()));
+        });
+    query::parallel_for(others.size(),
+                        [&](size_t i) { attempts.run([&] { add_part(*share_of(others[i])); }); });
     sums.problem = attempts.problem();
     divide_by_ranks(sums, cast_, trace_.ranks());
     return sums;
@@ -227,9 +248,12 @@ class Profiles::Job {
                           : decoding_cost(trace_, block, cast_.tiles.size(), depth);
   }
   StepRange steps_in(size_t block) const { return trace_.block(block).steps().within(steps_); }
+  bool is_whole(size_t block) const { return steps_in(block) == trace_.block(block).steps(); }
+  bool is_sketched(size_t block) const {
+    return query::lists_hold_every_rank(trace_) && is_whole(block);
+  }
   Depth depth_in(size_t block) const {
-    const bool whole = steps_in(block) == trace_.block(block).steps();
-    const bool estimate = whole && !bounded_ && !query::lists_hold_every_rank(trace_);
+    const bool estimate = is_whole(block) && !bounded_;
     return depth_for(trace_.block(block), estimate ? Depth::kLevels : Depth::kValues);
   }
   Key key_of(size_t block) const {
@@ -247,17 +271,18 @@ class Profiles::Job {
   const Range<size_t> blocks_;
   const uint64_t who_;
   Shares& shares_;
+  Library& library_;
   bool bounded_ = true;
 };
 
 size_t Profiles::prepare(const query::Trace& trace, const std::vector<RankRange>& ranks,
                          StepRange steps, size_t ready) {
-  return Job(trace, ranks, steps, shares_).prepare(ready);
+  return Job(trace, ranks, steps, *this).prepare(ready);
 }
 
 Profile Profiles::sum(const query::Trace& trace, const std::vector<RankRange>& ranks,
                       StepRange steps) {
-  return Job(trace, ranks, steps, shares_).sum();
+  return Job(trace, ranks, steps, *this).sum();
 }
 
 }  // namespace laggard::view

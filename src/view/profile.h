@@ -9,7 +9,7 @@
 
 #include "query/trace.h"
 #include "view/cache.h"
-#include "view/decoding.h"
+#include "view/library.h"
 
 namespace laggard::view {
 
@@ -37,6 +37,8 @@ std::vector<RankRange> peers_of(const query::Trace& trace, const std::vector<Ran
 // Each block's share is kept, so a pan repeats little. The ranks must rise, and not be empty.
 class Profiles {
  public:
+  explicit Profiles(Library& library) : library_(library) {}
+
   // Works out some of the shares, as prepare_some() does.
   size_t prepare(const query::Trace& trace, const std::vector<RankRange>& ranks, StepRange steps,
                  size_t ready);
@@ -48,8 +50,9 @@ class Profiles {
   using Key = std::tuple<uint64_t, uint64_t, uint64_t, Depth>;
   using Shares = Cache<Key, Profile>;
 
-  static constexpr size_t kBytes = size_t{32} << 20;
+  static constexpr size_t kBytes = size_t{16} << 20;
 
+  Library& library_;
   Shares shares_{kBytes};
 };
 

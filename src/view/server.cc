@@ -96,7 +96,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
  private:
   void answer() {
     Response answer = routes_->answer(parser_->get());
-    response_ = {};
+    room_ = std::move(answer.room);
     response_.result(answer.status);
     response_.keep_alive(parser_->keep_alive());
     response_.set(http::field::content_type, std::string(answer.type));
@@ -113,7 +113,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
     stream_.expires_after(kIdleLimit);
     http::async_write(stream_, response_,
                       [self = shared_from_this()](beast::error_code error, size_t) {
-                        if (!error && self->response_.keep_alive()) self->read();
+                        const bool keep_alive = std::exchange(self->response_, {}).keep_alive();
+                        self->room_.reset();
+                        if (!error && keep_alive) self->read();
                       });
   }
 
@@ -123,6 +125,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   beast::flat_buffer buffer_;
   std::optional<http::request_parser<http::empty_body>> parser_;
   http::response<http::string_body> response_;
+  std::shared_ptr<void> room_;
 };
 
 }  // namespace

@@ -125,8 +125,8 @@ void read_block(const Trace& trace, size_t block) {
       }
     });
   }
-  for_each_slab(trace, selection, /*with_errors=*/true, [](const Slab& slab) {
-    for (const double ns : slab.ns) require(!(ns < 0));
+  for_each_portion(trace, selection, /*with_errors=*/true, [](const Portion& portion) {
+    for (const double ns : portion.ns) require(!(ns < 0));
   });
 }
 

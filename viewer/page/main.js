@@ -31,8 +31,8 @@ const pointers = [
 ];
 
 function draw() {
-  loadCharts(model, heatmap.measure());
-  loadDetails(model, heatmap);
+  loadDetails(model, heatmap.measure());
+  loadCharts(model, heatmap);
   showCaptions(model);
   showLegend(scaleOf(model), model.view.show);
   showAnswer(model);

@@ -58,7 +58,8 @@ export class Model {
     /** @param {string} name @returns {Feed<any, any>} */
     const stagedFeed = (name) => new Feed((query) => getInStages(api + name, query), changed);
     /** @returns {Feed<PictureQuery, Picture>} */
-    const pictureFeed = () => new Feed((query) => loadPicture(`${api}picture`, query), changed);
+    const pictureFeed = () =>
+      new Feed((query) => loadPicture(`${api}picture`, query, () => this.analysing), changed);
     this.changed = changed;
     this.feeds = {
       /** @type {TimelineFeed} */
@@ -189,6 +190,11 @@ export class Model {
     const columns = this.timeline.value?.columns.filter((column) => column.saved_steps) ?? [];
     columns.sort((a, b) => b.worst_imbalance_ns - a.worst_imbalance_ns);
     return this.hoverStep ?? this.view.step ?? columns.at(0)?.worst_step ?? null;
+  }
+  /** Whether the report or the episodes are being worked out for the first time. */
+  get analysing() {
+    const { report, episodes } = this.feeds;
+    return [report, episodes].some((feed) => feed.busy && !feed.shown && !feed.problem);
   }
   get busy() {
     return !this.run.state || Object.values(this.feeds).some((feed) => feed.busy);

@@ -95,8 +95,9 @@ export class Picture {
 }
 
 /** Yields the server's quick picture, then refines it from left to right.
- * @param {string} path @param {PictureQuery} query */
-export async function* loadPicture(path, query) {
+ * @param {string} path @param {PictureQuery} query
+ * @param {() => boolean} yields Whether levels, which take seconds, must leave the server to others. */
+export async function* loadPicture(path, query, yields) {
   let { head, words } = await getPicture(path, { ...query, all: null, glance: 1 });
   if (head.source === "glance") {
     yield new Picture(query, head, words);
@@ -105,5 +106,6 @@ export async function* loadPicture(path, query) {
   let picture = new Picture(query, head, words);
   picture.refining = query.all && head.undecoded > 0 ? "tiles" : head.next;
   yield picture;
+  if (picture.refining === "levels" && yields()) return;
   while (picture.refining) yield (picture = await picture.refined(path));
 }

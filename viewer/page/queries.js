@@ -39,7 +39,8 @@ export function loadCharts(model, { width, height }) {
   feeds.region.want(region === null ? null : { region, group }, across);
   // A group's means are worked out for the timeline, in stages that can be abandoned.
   if (group !== null && show === "over-mean" && model.timeline.stale) return feeds.heat.want(null);
-  feeds.heat.want({ region, show, ...lanes }, { ...across, ...down, all: model.decodeAll }, placed);
+  const extent = { ...across, ...down, all: model.decodeAll };
+  feeds.heat.want({ region, show, ...lanes }, extent, [placed, model.analysing]);
 }
 
 /** Asks for what the rest of the page needs.
