@@ -133,7 +133,10 @@ class EventLoop::Impl final : public Link::Owner {
     const bool inbound = peer.starts_with(kInboundMark);
     if (!inbound) failures_[peer] = why;
     links_.erase(peer);
-    if (ending == Link::Ending::kWasOpen && !inbound) return dial(peer);
+    if (ending == Link::Ending::kWasOpen && !inbound) {
+      dial(peer);
+      return node_->on_link_lost(peer);
+    }
     if (ending != Link::Ending::kNeverOpened) node_->on_gone(peer);
   }
 

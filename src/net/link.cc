@@ -35,8 +35,10 @@ void tune(asio::ip::tcp::socket& socket) {
   set(IPPROTO_TCP, TCP_NODELAY, 1);
   // Without this, TCP's back-off would keep a link silent for minutes after a partition heals.
   set(IPPROTO_TCP, TCP_USER_TIMEOUT, 5000);
+  // An idle root and its stores say nothing. Their kernels notice a lost host without waking them.
   set(SOL_SOCKET, SO_KEEPALIVE, 1);
-  set(IPPROTO_TCP, TCP_KEEPIDLE, 30);
+  set(IPPROTO_TCP, TCP_KEEPIDLE, 5);
+  set(IPPROTO_TCP, TCP_KEEPINTVL, 2);
 }
 
 }  // namespace

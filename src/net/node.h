@@ -54,6 +54,8 @@ class Node {
   // A hint that a process has died: nobody listens at an address that this node dialled, or the
   // connection of a peer that had dialled it is over. It may be wrong, or never come.
   virtual void on_gone(const Address& /*peer*/) {}
+  // A hint that a connection that this node dialled is over, though the next may well open.
+  virtual void on_link_lost(const Address& /*peer*/) {}
   // Called at the start, and then at a steady interval, after the messages that have arrived.
   virtual void on_tick() = 0;
   // It needs no tick before this time. Asked after every event, so it must be cheap.

@@ -57,7 +57,7 @@ struct RunListing {
   uint64_t bytes_on_all_stores = 0;
   bool ended = false;
   uint32_t stores_with_end = 0;  // A reader is sure to see it once there are two.
-  bool has_root = false;         // A root has been heard from just now.
+  bool has_root = false;         // A root is connected, and was not found silent.
 };
 
 struct Health {

@@ -2,6 +2,7 @@
 // One thread at a time.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <vector>
 
@@ -28,6 +29,9 @@ class Directory {
   void learn(uint32_t index, const Member& member);
 
   const Member& member(uint32_t index) const { return members_.at(index); }
+  bool has_members(const Members& members) const {
+    return std::ranges::equal(members, members_, is_same);
+  }
   const net::Address& address(uint32_t index) const;
   const net::Address& configured_address(uint32_t index) const { return configured_.at(index); }
 

@@ -13,6 +13,8 @@ constexpr net::Time kJoiningInterval = std::chrono::milliseconds(100);
 constexpr net::Time kRecoveringInterval = std::chrono::milliseconds(500);
 // A root tells every store of each record, so gossip only mends what that has missed.
 constexpr net::Time kGossipInterval = std::chrono::seconds(2);
+// While it does so, one round covers several records.
+constexpr net::Time kLedGossipDelay = std::chrono::seconds(10);
 
 SlotFile roster_file(Disk& disk) { return {disk, ".", "roster"}; }
 
@@ -91,6 +93,7 @@ Membership::Holdings Membership::on_gossip(const net::Address& from, const Gossi
   context_.directory.learn(gossip.members());
   Peer& peer = peers_[sender];
   peer.heard = true;
+  peer.members = gossip.members();
   const bool heard_both = peers_[others_[0]].heard && peers_[others_[1]].heard;
   if (claim_ ? is_later(context_.directory.member(self_), *claim_) : heard_both) claim();
 
@@ -164,6 +167,22 @@ void Membership::on_recovered() {
   advance();
 }
 
+bool Membership::needs_gossip(uint32_t peer) const {
+  return !joined_ || !recovered_ || !peers_[peer].is_level ||
+         !context_.directory.has_members(peers_[peer].members);
+}
+
+void Membership::note_change(bool has_leader) {
+  const net::Time at = context_.io.now() + (has_leader ? kLedGossipDelay : kGossipInterval);
+  announce_at_ = std::min(idle_until(), at);
+  for (Peer& peer : peers_) peer.is_level = false;
+}
+
+net::Time Membership::idle_until() const {
+  if (!saving_ && !is_synced()) return net::kAtOnce;
+  return needs_gossip(others_[0]) || needs_gossip(others_[1]) ? announce_at_ : net::kNoDeadline;
+}
+
 void Membership::on_tick() {
   advance();
   const bool claim_is_synced = !claim_ || is_same(*claim_, synced_.members(self_));
@@ -176,7 +195,8 @@ void Membership::announce() {
                                                    : kRecoveringInterval);
   const Directory& directory = context_.directory;
   for (const uint32_t peer : others_) {
-    send_gossip(directory.address(peer), !confirmed(peer) || !recovered_);
+    if (!needs_gossip(peer)) continue;
+    send_gossip(directory.address(peer), true);
     // The address on this disk may be older than the one in the cluster file.
     if (!confirmed(peer) && directory.configured_address(peer) != directory.address(peer)) {
       send_gossip(directory.configured_address(peer), true);

@@ -36,7 +36,12 @@ class Membership {
   // Call once the holdings have been taken, and on every tick.
   void advance();
   void on_tick();
-  net::Time idle_until() const { return announce_at_; }
+  net::Time idle_until() const;
+
+  // Gossip ceases once both peers are known to hold the same records, until something changes. A
+  // run's leader tells all stores of each record, so there is less hurry if it `has_leader`.
+  void note_level(uint32_t peer, bool is_level) { peers_.at(peer).is_level = is_level; }
+  void note_change(bool has_leader);
 
   // Notes on disk that every run is recovered, for `laggard close`.
   void on_recovered();
@@ -56,10 +61,13 @@ class Membership {
     std::optional<Member> confirmed_by;
     std::optional<net::Address> reply_to;
     bool reply_may_ask = false;
+    bool is_level = false;
+    Members members;  // In its latest gossip.
   };
 
   const net::Address& own_address() const;
   bool confirmed(uint32_t peer) const;
+  bool needs_gossip(uint32_t peer) const;
   void claim();
   Roster wanted() const;
   bool is_synced() const;

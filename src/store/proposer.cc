@@ -18,8 +18,9 @@ using std::chrono::milliseconds;
 
 // A tick asks each store again after so long.
 constexpr net::Time kRetry = milliseconds(100);
-// The longest between two asks: a little over the tree's heartbeat, so that they share a wake-up.
-constexpr net::Time kIdleHeartbeat = milliseconds(600);
+// The same for the third store, if two have all the records. A little over the tree's heartbeat, so
+// that they share a wake-up.
+constexpr net::Time kSlowRetry = milliseconds(600);
 // Stores that are only just starting are asked on every tick for this long.
 constexpr net::Time kEagerness = milliseconds(500);
 constexpr uint64_t kLongestBackoffMs = 200;
@@ -27,7 +28,7 @@ constexpr uint64_t kLongestBackoffMs = 200;
 // In the order in which a term passes through them.
 enum class Phase {
   kIdle,
-  kPolling,       // Do two stores hear us, and lack a leader? Changes nothing on them.
+  kPolling,       // Do two stores hear us, and lack a leader? Changes nothing on their disks.
   kPreparing,     // Fencing earlier leaders.
   kFetchingVote,  // Reading the record that an earlier leader may have had chosen.
   kSettling,      // Committing that record, or else the furthest commit mark, on two stores.
@@ -44,8 +45,10 @@ struct Proposal {
 struct Link {
   net::Time asked_at{};
   net::Time heard_at{};
-  uint64_t piece_serial =
-      0;  // No other piece goes out until this Ask, or a later one, is answered.
+  // Until these Asks or later ones are answered, no other piece goes out, and the store may not
+  // know who leads.
+  uint64_t piece_serial = 0;
+  uint64_t lease_serial = 0;
 };
 
 }  // namespace
@@ -63,7 +66,7 @@ struct Proposer::State {
     phase_since = io.now();
   }
 
-  void ask(uint32_t store, Ask::Intent intent, std::optional<Piece> piece = std::nullopt) {
+  uint64_t ask(uint32_t store, Ask::Intent intent, std::optional<Piece> piece = std::nullopt) {
     Ask ask;
     ask.set_intent(intent);
     ask.set_epoch(epoch);
@@ -72,10 +75,39 @@ struct Proposer::State {
     const uint64_t serial = quorum.ask(store, std::move(ask));
     if (piece) links[store].piece_serial = serial;
     links[store].asked_at = io.now();
+    return serial;
+  }
+
+  // Whether a leader has nothing to tell that store, and so takes its silence for no failure.
+  bool is_content(uint32_t store) const {
+    const std::optional<Status>& status = quorum.status(store);
+    return phase == Phase::kLeading && !appending && status && status->led() &&
+           status->state().promised() == epoch && status->state().committed() == chosen &&
+           status->serial() >= links[store].lease_serial &&
+           directory.has_members(status->members());
+  }
+
+  // Before anything that may end a store's contentment, since its silence counts only from then.
+  void excuse_silence() {
+    for (uint32_t store = 0; store < kStores; ++store) {
+      if (is_content(store)) links[store].heard_at = io.now();
+    }
+  }
+
+  void renew_lease(uint32_t store) {
+    excuse_silence();
+    links[store].lease_serial = ask(store, Ask::LEAD);
+  }
+
+  std::optional<uint32_t> store_at(const net::Address& address) const {
+    for (uint32_t store = 0; store < kStores; ++store) {
+      if (directory.address(store) == address) return store;
+    }
+    return std::nullopt;
   }
 
   Ask::Intent intent() const {
-    if (phase == Phase::kPolling) return Ask::LOOK;
+    if (phase == Phase::kPolling) return Ask::CANVASS;
     return phase == Phase::kPreparing ? Ask::PREPARE : Ask::LEAD;
   }
 
@@ -94,7 +126,7 @@ struct Proposer::State {
   void poll() {
     quorum.forget();
     enter(Phase::kPolling);
-    ask_all(Ask::LOOK);
+    ask_all(Ask::CANVASS);
   }
 
   // A leader leaves it to its owner whether to try again. A candidate tries after a random pause.
@@ -285,15 +317,25 @@ void Proposer::on_message(const net::Address& from, std::string_view message) {
   State& state = *state_;
   std::optional<Message> parsed = parse(message);
   if (!parsed || state.phase == Phase::kIdle) return;
+  state.excuse_silence();
   if (parsed->has_data()) state.fetcher.on_data(from, *parsed->mutable_data());
   if (parsed->has_status() && state.quorum.on_status(parsed->status())) {
     state.links[parsed->status().index()].heard_at = state.io.now();
   }
+  if (parsed->has_doubt() && state.phase > Phase::kPreparing) {
+    if (const auto store = state.store_at(from)) state.renew_lease(*store);
+  }
   state.advance();
+}
+
+void Proposer::on_link_lost(const net::Address& peer) {
+  const std::optional<uint32_t> store = state_->store_at(peer);
+  if (store && state_->is_content(*store)) state_->renew_lease(*store);
 }
 
 void Proposer::on_tick() {
   State& state = *state_;
+  state.excuse_silence();
   state.fetcher.on_tick();
   if (state.phase > Phase::kPolling && state.out_of_touch()) state.lose();
   state.advance();
@@ -301,6 +343,7 @@ void Proposer::on_tick() {
   const net::Time now = state.io.now();
   const bool eager = state.phase == Phase::kPolling && now - state.phase_since < kEagerness;
   for (uint32_t store = 0; store < kStores; ++store) {
+    if (state.is_content(store)) continue;
     if (now - state.links[store].asked_at >= kRetry || (eager && !state.quorum.status(store))) {
       state.ask(store, state.intent());
     }
@@ -311,9 +354,14 @@ net::Time Proposer::idle_until() const {
   const State& state = *state_;
   if (state.phase == Phase::kIdle) return net::kNoDeadline;
   if (state.phase != Phase::kLeading) return net::kAtOnce;
-  const net::Time asked_at = std::ranges::min(state.links, {}, &Link::asked_at).asked_at;
-  const bool is_idle = !state.appending && heard_at() >= asked_at;
-  return asked_at + (is_idle ? kIdleHeartbeat : kRetry);
+  uint32_t awaited = 0;
+  net::Time asked_at = net::kNoDeadline;
+  for (uint32_t store = 0; store < kStores; ++store) {
+    if (state.is_content(store)) continue;
+    ++awaited;
+    asked_at = std::min(asked_at, state.links[store].asked_at);
+  }
+  return awaited == 0 ? net::kNoDeadline : asked_at + (awaited == 1 ? kSlowRetry : kRetry);
 }
 
 net::Time Proposer::heard_at() const {
@@ -333,6 +381,18 @@ void Proposer::discount_pause(net::Time pause) {
 
 void Proposer::campaign() {
   if (state_->phase == Phase::kIdle) state_->poll();
+}
+
+void Proposer::canvass() {
+  State& state = *state_;
+  if (state.phase == Phase::kIdle && state.io.now() - state.links[0].asked_at >= kRetry)
+    state.ask_all(Ask::CANVASS);
+}
+
+void Proposer::check_stores() {
+  for (uint32_t store = 0; store < kStores; ++store) {
+    if (state_->is_content(store)) state_->renew_lease(store);
+  }
 }
 
 void Proposer::resign() { state_->stop(); }
@@ -361,6 +421,7 @@ void Proposer::append(std::string_view manifest, std::string_view body, bool las
   std::string record = format::make_record(previous, manifest, body, last);
   state.appended = {format::read_header(record).value(), std::string(manifest)};
   state.proposal = {std::move(record), mark_after(state.chosen, state.appended.header)};
+  state.excuse_silence();
   state.appending = true;
   for (uint32_t store = 0; store < kStores; ++store) state.feed(store);
 }

@@ -22,8 +22,10 @@ class Proposer {
   ~Proposer();
 
   void on_message(const net::Address& from, std::string_view message);
+  // As in net::Node. A store that has started again must hear who leads.
+  void on_link_lost(const net::Address& peer);
   void on_tick();
-  // As in net::Node. A leader with nothing to append needs only a few ticks in each lease.
+  // As in net::Node. A leader whose records are on all three stores needs no tick.
   net::Time idle_until() const;
   // When it last had word from two stores.
   net::Time heard_at() const;
@@ -32,9 +34,12 @@ class Proposer {
   // After a pause of this process, in which it could hear no store.
   void discount_pause(net::Time pause);
 
-  // Keeps trying to lead until it does or resign() is called. Stores that have heard from a leader
-  // within the last 1.5 s turn it down without harm to that leader.
+  // Keeps trying to lead until it does or resign() is called. Stores whose leader still answers
+  // turn it down without harm to that leader.
   void campaign();
+  // Has the stores find out whether their leader answers, so that a campaign that begins kDoubtTime
+  // later need not wait for that. Call it with each tick.
+  void canvass();
   void resign();
   // Falls back to kIdle once fenced, or when its patience with the stores is over.
   Role role() const;
@@ -47,6 +52,8 @@ class Proposer {
   // the role is still kLeading.
   void append(std::string_view manifest, std::string_view body, bool last);
   bool appending() const;
+  // Finds out now, and not with the next record, whether it still has two stores.
+  void check_stores();
 
  private:
   struct State;

@@ -16,8 +16,10 @@ namespace laggard::store {
 inline constexpr uint32_t kStores = 3;
 inline constexpr uint64_t kMaxRecordBytes = uint64_t{120} << 20;
 inline constexpr size_t kMaxRunNameBytes = 128;
-// How long a leader and its stores go on believing in each other without a word.
+// How long a leader and its stores go on believing in each other without a word that is needed.
 inline constexpr net::Time kLease = std::chrono::milliseconds(1500);
+// An idle leader says nothing, so its lease ends only this long after a store has asked for a word.
+inline constexpr net::Time kDoubtTime = kLease / 2;
 
 // How a store's problem begins if it is only that its peers have not answered.
 inline constexpr const char* kAwaitsPeers = "waiting for ";

@@ -9,6 +9,8 @@ namespace laggard::store {
 namespace {
 
 constexpr net::Time kCopyRetry = std::chrono::milliseconds(50);
+// However many candidates ask.
+constexpr net::Time kDoubtRetry = std::chrono::milliseconds(100);
 
 // How far a log has got. A vote matters only until its record is committed.
 std::pair<uint64_t, uint64_t> progress(const RunState& state) {
@@ -38,19 +40,33 @@ void Replica::load() {
 }
 
 void Replica::on_ask(const net::Address& from, Ask& ask) {
+  if (ask.intent() == Ask::CANVASS) return doubt_leader();
   if (ask.epoch() < promise_) return;
   if (ask.intent() == Ask::PREPARE && !led()) promise_ = ask.epoch();
   if (ask.intent() == Ask::RESERVE && promise_ == 0) promise_ = ask.epoch();
-  if (ask.intent() == Ask::RESIGN && ask.epoch() == promise_) led_until_ = {};
+  if (ask.intent() == Ask::RESIGN && ask.epoch() == promise_) leader_.clear();
   if (ask.intent() != Ask::LEAD) return;
   promise_ = ask.epoch();
   leader_ = from;
-  led_until_ = context_.io.now() + kLease;
+  leader_heard_at_ = context_.io.now();
+  led_until_ = net::kNoDeadline;
   if (ask.has_piece()) receive(ask.epoch(), *ask.mutable_piece());
 }
 
+// It goes on after the lease has ended, so that a leader that was only cut off gets it back.
+void Replica::doubt_leader() {
+  const net::Time now = context_.io.now();
+  if (leader_.empty() || now - leader_heard_at_ < kLease - kDoubtTime) return;
+  led_until_ = std::min(led_until_, now + kDoubtTime);
+  if (now < doubt_after_) return;
+  doubt_after_ = now + kDoubtRetry;
+  Message message;
+  message.mutable_doubt();
+  send(context_.io, leader_, message);
+}
+
 void Replica::on_gone(const net::Address& peer) {
-  if (peer == leader_) led_until_ = {};
+  if (peer == leader_) leader_.clear();
 }
 
 void Replica::receive(uint64_t epoch, Piece& piece) {

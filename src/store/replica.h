@@ -27,6 +27,8 @@ class Replica {
   void on_ask(const net::Address& from, Ask& ask);
   // Ends its lease, if it is the leader.
   void on_gone(const net::Address& peer);
+  // Ends the lease of a leader that has been silent, unless it answers.
+  void doubt_leader();
   void learn_chosen(const Mark& mark);
   bool on_data(const net::Address& from, Data& data);
   void on_tick();
@@ -48,7 +50,7 @@ class Replica {
   void rewrite_state() { rewrite_ = true; }
   void describe(Status& status) const;
   bool writing() const { return writing_; }
-  bool led() const { return context_.io.now() < led_until_; }
+  bool led() const { return !leader_.empty() && context_.io.now() < led_until_; }
   const RunState& state() const { return state_; }
   const std::string& vote_record() const { return *vote_record_; }
   const RunFiles& files() const { return files_; }
@@ -94,7 +96,9 @@ class Replica {
   std::array<std::optional<RunState>, kStores> must_match_;
 
   net::Address leader_;
+  net::Time leader_heard_at_{};
   net::Time led_until_{};
+  net::Time doubt_after_{};
 };
 
 }  // namespace laggard::store

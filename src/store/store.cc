@@ -34,6 +34,8 @@ Replica* Store::find_or_add(const std::string& run) {
   if (Replica* replica = find(run)) return replica;
   const auto on_change = [this, run] {
     notify(run);
+    membership_.note_change(replicas_.at(run).led() &&
+                            !replicas_.at(run).state().committed().ended());
     note_recovery();
     start_copy(run, replicas_.at(run));
   };
@@ -60,11 +62,9 @@ void Store::on_message(const net::Address& from, net::Channel channel, std::stri
   if (message->has_report_request()) on_report_request(from);
 }
 
-// A leader is always among the watchers.
 void Store::on_gone(const net::Address& peer) {
-  for (const auto& [key, watch] : watches_) {
-    if (Replica* replica = key.second == peer ? find(key.first) : nullptr) replica->on_gone(peer);
-  }
+  for (auto& [run, replica] : replicas_) replica.on_gone(peer);
+  std::erase_if(watches_, [&](const auto& entry) { return entry.first.second == peer; });
 }
 
 void Store::on_tick() {
@@ -74,9 +74,13 @@ void Store::on_tick() {
   some_behind_ = false;
   start_copies();
   scrubber_.on_tick();
-  std::erase_if(watches_,
-                [&](const auto& entry) { return entry.second.until < context_.io.now(); });
+  forget_old_watches();
   note_recovery();
+}
+
+void Store::forget_old_watches() {
+  const net::Time now = context_.io.now();
+  std::erase_if(watches_, [&](const auto& entry) { return entry.second.until < now; });
 }
 
 net::Time Store::idle_until() const {
@@ -97,7 +101,8 @@ void Store::on_ask(const net::Address& from, Ask& ask) {
   const std::string& run = ask.run();
   if (!is_run_name(run)) return;
   Replica* replica = find(run);
-  const bool changes = ask.intent() != Ask::LOOK || ask.chosen().records() > 0;
+  const bool only_looks = ask.intent() == Ask::LOOK || ask.intent() == Ask::CANVASS;
+  const bool changes = !only_looks || ask.chosen().records() > 0;
   if (!replica && changes && replicas_.size() < kMaxRuns) replica = find_or_add(run);
   const bool was_writing = replica && replica->writing();
   if (replica) {
@@ -106,6 +111,7 @@ void Store::on_ask(const net::Address& from, Ask& ask) {
     replica->advance();
     start_copy(run, *replica);
   }
+  if (watches_.size() >= kMostWatches) forget_old_watches();
   if (watches_.size() < kMostWatches || watches_.contains({run, from})) {
     watches_[{run, from}] = {ask.serial(), context_.io.now() + kWatchTime,
                              changes || !ready(replica)};
@@ -133,8 +139,9 @@ void Store::notify(const std::string& run) {
   const bool ended = replicas_.at(run).state().committed().ended();
   for (auto entry = watches_.lower_bound({run, ""});
        entry != watches_.end() && entry->first.first == run; ++entry) {
-    if (entry->second.awaits_change || ended)
-      send_status(entry->first.second, run, entry->second.serial);
+    const Watch& watch = entry->second;
+    if ((watch.awaits_change || ended) && context_.io.now() <= watch.until)
+      send_status(entry->first.second, run, watch.serial);
   }
 }
 
@@ -234,8 +241,18 @@ void Store::on_gossip(const net::Address& from, const Gossip& gossip) {
     if (holdings == Holdings::kLater) replica.renegotiate(gossip.index(), entry.state());
     replica.advance();
   }
+  if (holdings != Holdings::kStale) membership_.note_level(gossip.index(), is_level_with(gossip));
   membership_.advance();
   start_copies();
+}
+
+bool Store::is_level_with(const Gossip& gossip) const {
+  size_t same = 0;
+  for (const RunEntry& entry : gossip.runs()) {
+    const auto own = replicas_.find(entry.name());
+    same += own != replicas_.end() && own->second.state().committed() == entry.state().committed();
+  }
+  return same == replicas_.size();
 }
 
 void Store::add_runs(Gossip& gossip) const {
@@ -250,6 +267,7 @@ void Store::add_runs(Gossip& gossip) const {
 void Store::on_report_request(const net::Address& from) {
   Message message;
   Report& report = *message.mutable_report();
+  for (auto& [run, replica] : replicas_) replica.doubt_leader();  // For the next report.
   *report.mutable_holdings() = membership_.gossip();
   report.set_serving(serving());
   report.set_problem(context_.disk_problem());

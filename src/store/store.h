@@ -60,12 +60,14 @@ class Store : public net::Node {
   void send_status(const net::Address& to, const std::string& run, uint64_t serial);
   void send_data(const net::Address& to, uint64_t id, Data data);
   void notify(const std::string& run);
+  void forget_old_watches();
   void on_joined();
   void note_recovery();
   void start_reads();
   void start_copy(const std::string& run, Replica& replica);
   void start_copies();
   void add_runs(Gossip& gossip) const;
+  bool is_level_with(const Gossip& gossip) const;
 
   Context context_;
   Replicas replicas_;

@@ -30,8 +30,10 @@ void Aggregator::on_message(const net::Address& from, net::Channel channel,
   notice_pause();
   if (channel == net::Channel::kStore) {
     const net::Time heard_at = log_.heard_at();
+    const bool was_awaited = log_.appending();
     log_.on_message(from, bytes);
-    if (root_) failure_timeout_.note_delay(log_.heard_at() - heard_at - kHeartbeat, io_.now());
+    if (was_awaited)
+      failure_timeout_.note_delay(log_.heard_at() - heard_at - kHeartbeat, io_.now());
   } else if (auto message = open_message(channel, bytes, cluster_.run)) {
     plan_.clock().hear(message->run_clock_ns(), io_.now());
     dispatch(from, std::move(*message));
@@ -48,9 +50,20 @@ void Aggregator::on_gone(const net::Address& peer) {
   if (root_) {
     root_->take_refusal(index);
   } else if (index == plan_.wire().root()) {
-    root_heard_at_ = std::min(root_heard_at_, io_.now() - kOverdue);
-    election_.root_has_died(io_.now());
+    root_has_gone();
   }
+  settle();
+}
+
+void Aggregator::root_has_gone() {
+  root_heard_at_ = std::min(root_heard_at_, io_.now() - kOverdue - rest_);
+  epoch_heard_ = 0;
+  election_.root_has_died(io_.now());
+}
+
+void Aggregator::on_link_lost(const net::Address& peer) {
+  notice_pause();
+  log_.on_link_lost(peer);
   settle();
 }
 
@@ -62,12 +75,12 @@ void Aggregator::on_tick() {
   follow_election();
   if (root_) root_->on_tick();
   consider_leadership();
-  if (misses_root()) nodes_.on_heartbeat();
+  if (misses_root()) nodes_.on_heartbeat({});
   if (flush_again_at_ && now >= *flush_again_at_) {
     flush_again_at_.reset();
     flush_through_ = std::max(flush_through_, nodes_.recorded_steps());
   }
-  if (root_ && now >= heartbeat_at_) send_heartbeats();
+  if (root_ && now >= next_heartbeat()) send_heartbeats();
   settle();
 }
 
@@ -75,11 +88,13 @@ void Aggregator::on_tick() {
 net::Time Aggregator::idle_until() const {
   if (leave_at_) return net::kAtOnce;
   const net::Time own =
-      root_ ? std::min(heartbeat_at_, root_->idle_until()) : root_heard_at_ + kOverdue;
+      root_ ? std::min(next_heartbeat(), root_->idle_until()) : root_heard_at_ + rest_ + kOverdue;
   return std::min(own, log_.idle_until());
 }
 
-bool Aggregator::misses_root() const { return !root_ && io_.now() - root_heard_at_ >= kOverdue; }
+bool Aggregator::misses_root() const {
+  return !root_ && io_.now() - root_heard_at_ >= rest_ + kOverdue;
+}
 
 // A process that was stopped or starved must not take its own deafness for the others' silence.
 void Aggregator::notice_pause() {
@@ -169,17 +184,20 @@ void Aggregator::take_hello(const net::Address& from, const wire::Hello& hello) 
 
 void Aggregator::take_heartbeat(const wire::Heartbeat& heartbeat, const wire::Plan& plan) {
   if (plan.epoch() != plan_.wire().epoch()) return;
+  if (heartbeat.resigns()) return root_has_gone();
   const net::Time now = io_.now();
   const net::Time silence = now - std::exchange(root_heard_at_, now);
+  rested_ = std::clamp(silence - kHeartbeat, net::Time{}, rest_);
+  rest_ = std::min<net::Time>(heartbeat.rest_ms() * 1ms, kAgentHeartbeat);
   const bool same_root = std::exchange(epoch_heard_, plan.epoch()) == plan.epoch();
   if (!root_) {
-    if (same_root) failure_timeout_.note_delay(silence - kHeartbeat, now);
+    if (same_root) failure_timeout_.note_delay(silence - rested_ - kHeartbeat, now);
     failure_timeout_.adopt(heartbeat.timeout_ms() * 1ms, now);
-    election_.heard_root(plan.root(), now);
+    election_.heard_root(plan.root(), rest_, now);
   }
   reply_to_root();
   suspect_.reset();
-  nodes_.on_heartbeat();
+  nodes_.on_heartbeat(rested_);
 }
 
 void Aggregator::reply_to_root() {
@@ -191,7 +209,7 @@ void Aggregator::reply_to_root() {
   reply.set_flush_through(flush_through_);
   if (suspect_) reply.add_suspects(*suspect_);
   // Either end may be at fault, and finding out which would take as long again.
-  if (const auto child = nodes_.missed_child(failure_timeout_.suspicion(io_.now()));
+  if (const auto child = nodes_.missed_child(failure_timeout_.suspicion(io_.now()) + rested_);
       child && !root_) {
     reply.add_suspects(*child);
     reply.add_suspects(index_);
@@ -207,16 +225,16 @@ void Aggregator::learn(const wire::Plan& plan) {
   }
   if (!change.owners && !change.settled) return;
   failure_timeout_.note(change, io_.now());
-  if (root_) change.owners ? send_heartbeats() : tell_aggregators();
+  if (root_) change.owners ? send_heartbeats() : tell_others({});
   tell_listeners();
   if (change.owners) suspect_.reset();
   if (change.settled && plan_.ended()) leave_at_ = io_.now() + kLinger;
   nodes_.follow_plan(change);
 }
 
-void Aggregator::tell_aggregators() {
+void Aggregator::tell_others(const wire::Message& message) {
   for (uint32_t index = 0; index < cluster_.aggregators.size(); ++index) {
-    if (index != index_) to_aggregator(index, {});
+    if (index != index_) to_aggregator(index, message);
   }
 }
 
@@ -248,6 +266,11 @@ void Aggregator::follow_election() {
   const bool leads = log_.role() == Role::kLeading;
   if (root_ && (!leads || root_->plan().epoch() != log_.epoch())) {
     spdlog::info("no longer the root");
+    if (root_->plan().epoch() == plan_.wire().epoch()) {
+      wire::Message message;
+      message.mutable_heartbeat()->set_resigns(true);
+      tell_others(message);
+    }
     root_.reset();
     election_.lost(io_.now());
   }
@@ -265,13 +288,26 @@ void Aggregator::consider_leadership() {
   follow_election();
 }
 
+net::Time Aggregator::next_heartbeat() const {
+  const bool rests = rest_until_ > heartbeat_at_ && root_->may_rest() && root_->has_all_replies();
+  return rests ? rest_until_ : heartbeat_at_;
+}
+
+// A resting root waits until agents have sent their next rows, since a wave has no news before
+// that.
 void Aggregator::send_heartbeats() {
-  heartbeat_at_ = (io_.now() / kHeartbeat + 1) * kHeartbeat;
-  for (uint32_t index = 0; index < cluster_.aggregators.size(); ++index) {
-    wire::Message message;
-    message.mutable_heartbeat()->set_timeout_ms(failure_timeout_.for_load(io_.now()) / 1ms);
-    to_aggregator(index, std::move(message));
-  }
+  const net::Time now = io_.now();
+  const net::Time since_rows = (net::Time(plan_.clock().ns_at(now)) - kHeartbeat) % kAgentHeartbeat;
+  rest_until_ = root_->may_rest() ? now + kAgentHeartbeat - since_rows : now;
+  const net::Time rest = std::max(rest_until_ - now - kHeartbeat, net::Time{});
+  heartbeat_at_ = rest_until_ > now ? rest_until_ - rest : (now / kHeartbeat + 1) * kHeartbeat;
+  if (!root_->has_all_replies()) log_.check_stores();  // The root itself may be deaf.
+  root_->note_heartbeat(rest);
+  wire::Message message;
+  message.mutable_heartbeat()->set_timeout_ms(failure_timeout_.for_load(now) / 1ms);
+  message.mutable_heartbeat()->set_rest_ms(rest / 1ms);
+  tell_others(message);
+  to_aggregator(index_, std::move(message));
 }
 
 void Aggregator::to_aggregator(uint32_t index, wire::Message message) {

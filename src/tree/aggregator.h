@@ -25,6 +25,7 @@ class Aggregator final : public net::Node, private Outbox {
 
   void on_message(const net::Address& from, net::Channel channel, std::string_view bytes) override;
   void on_gone(const net::Address& peer) override;
+  void on_link_lost(const net::Address& peer) override;
   void on_tick() override;
   net::Time idle_until() const override;
   void on_stop_request() override;
@@ -42,14 +43,16 @@ class Aggregator final : public net::Node, private Outbox {
   void take_heartbeat(const wire::Heartbeat& heartbeat, const wire::Plan& plan);
   void reply_to_root();
   void learn(const wire::Plan& plan);
-  void tell_aggregators();
   void tell_listeners();
   void notice_pause();
   void settle();
   bool misses_root() const;
   void follow_election();
   void consider_leadership();
+  void root_has_gone();
+  net::Time next_heartbeat() const;
   void send_heartbeats();
+  void tell_others(const wire::Message& message);
 
   net::Io& io_;
   const net::Cluster cluster_;
@@ -68,7 +71,10 @@ class Aggregator final : public net::Node, private Outbox {
 
   net::Time due_at_;  // When the next event comes at the latest, if this process can run.
   net::Time heartbeat_at_{};
+  net::Time rest_until_{};  // The root's next heartbeat instead, if all stays well.
   net::Time root_heard_at_{};
+  net::Time rest_{};    // That the root announced then.
+  net::Time rested_{};  // Between its last two heartbeats.
   uint64_t epoch_heard_ = 0;
 
   // For the next reply to the root.

@@ -32,6 +32,7 @@ void BlockClock::observe(const wire::Progress& progress, net::Time now) {
   if (complete > std::max(most_complete_, settled_)) note_movement(now, held_for(progress.pace()));
   most_complete_ = std::max(most_complete_, complete);
   if (recorded > progress_.recorded()) {
+    measure_pace({recorded, now});
     if (!sightings_.empty() &&
         (now - sightings_.back().at < 1s || sightings_.size() >= kMaxSightings)) {
       sightings_.back().recorded = recorded;
@@ -51,6 +52,13 @@ void BlockClock::note_movement(net::Time now, net::Time held_for) {
   held_for_ = held_for;
 }
 
+void BlockClock::measure_pace(Sighting latest) {
+  if (!paced_from_ || paced_from_->recorded >= latest.recorded) paced_from_ = latest;
+  const net::Time took = latest.at - paced_from_->at;
+  if (took >= kHeartbeat)
+    step_time_ = took / static_cast<int64_t>(latest.recorded - paced_from_->recorded);
+}
+
 bool BlockClock::has_stalled(net::Time now) const { return now - moved_at_ + held_for_ >= kHang; }
 
 void BlockClock::end_run(net::Time now) {
@@ -59,6 +67,8 @@ void BlockClock::end_run(net::Time now) {
 
 void BlockClock::settle(uint64_t steps) {
   settled_ = steps;
+  if (paced_from_ && !sightings_.empty() && sightings_.back().at - paced_from_->at >= kHeartbeat)
+    paced_from_ = sightings_.back();
   while (!sightings_.empty() && sightings_.front().recorded <= steps) sightings_.pop_front();
 }
 
@@ -91,6 +101,8 @@ void BlockClock::review_schedule(uint32_t ranks, net::Time now) {
   progress_ = no_progress({0, ranks});
   most_complete_ = flush_through_ = held_up_end_ = 0;
   sightings_.clear();
+  paced_from_.reset();
+  step_time_ = {};
   restart_patience(now);
 }
 
@@ -117,6 +129,17 @@ uint64_t BlockClock::most_block_steps() const {
 uint64_t BlockClock::full_block_steps() const {
   return std::min(most_block_steps(),
                   std::max<uint64_t>(least_block_steps_, settings_.block_steps));
+}
+
+bool BlockClock::is_calm_for(net::Time time, net::Time now) const {
+  if (progress_.silent() > 0 || told_to_end_at_ || flush_through_ > settled_) return false;
+  const uint64_t full_end = settled_ + full_block_steps();
+  if (progress_.recorded() >= full_end) return has_stalled(now) && progress_.complete() <= settled_;
+  const bool has_whole_steps = std::min(progress_.complete(), progress_.recorded()) > settled_;
+  if (has_stalled(now + kAgentHeartbeat)) return !has_whole_steps;
+  // What it knows of the steps may be a heartbeat old.
+  const auto steps_left = static_cast<int64_t>(full_end - progress_.recorded());
+  return step_time_ >= (time + kAgentHeartbeat) / steps_left;
 }
 
 bool BlockClock::has_time_for_moves(net::Time now) const {

@@ -42,6 +42,8 @@ class BlockClock {
   std::optional<BlockOrder> due_block(net::Time now) const;
   // How many steps the next block has, unless something closes it early.
   uint64_t full_block_steps() const;
+  // Whether all ranks are heard, and nothing will probably be due for so long.
+  bool is_calm_for(net::Time time, net::Time now) const;
   // Whether a tile that moved now would have its rows again well before they are needed.
   bool has_time_for_moves(net::Time now) const;
   // Whether no step will be recorded beyond progress().recorded().
@@ -54,6 +56,7 @@ class BlockClock {
   };
 
   void note_movement(net::Time now, net::Time held_for);
+  void measure_pace(Sighting latest);
   bool has_stalled(net::Time now) const;
   // The most that a block can have.
   uint64_t most_block_steps() const;
@@ -78,6 +81,8 @@ class BlockClock {
   net::Time held_for_{};  // How long the rows that came then had waited in their rings.
   net::Time active_at_;   // When a running rank was last in touch, or none had ended.
   std::deque<Sighting> sightings_;
+  std::optional<Sighting> paced_from_;  // About when the last block closed.
+  net::Time step_time_{};               // Zero until it has been measured.
   uint64_t flush_through_ = 0;
   bool in_outage_ = false;    // A silent agent has held everything up for as long as a hang would.
   uint64_t held_up_end_ = 0;  // Of the steps that were recorded when the last outage ended.

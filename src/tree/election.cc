@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "store/protocol.h"
 #include "tree/timing.h"
 
 namespace laggard::tree {
@@ -26,8 +27,8 @@ void Election::root_has_died(net::Time now) {
   campaign_at_ = std::min(campaign_at_, now + stagger());
 }
 
-void Election::heard_root(uint32_t root, net::Time now) {
-  campaign_at_ = now + campaign_delay(now);
+void Election::heard_root(uint32_t root, net::Time rest, net::Time now) {
+  campaign_at_ = now + rest + campaign_delay(now);
   stepped_down_in_vain_ = stepped_down_in_vain_ && root == index_;
   // A campaign that may already have fenced the root gets the time to win, or neither would lead.
   if (log_.role() == Role::kCampaigning && !concede_at_) concede_at_ = now + kGrace;
@@ -37,7 +38,8 @@ void Election::follow(bool run_has_ended, net::Time now) {
   if (concede_at_ && now >= *concede_at_) log_.resign();
   if (log_.role() != Role::kIdle) return;
   concede_at_.reset();
-  if (now >= campaign_at_ && !run_has_ended) log_.campaign();
+  if (run_has_ended || now < campaign_at_ - store::kDoubtTime) return;
+  now < campaign_at_ ? log_.canvass() : log_.campaign();
 }
 
 void Election::won(net::Time now) {

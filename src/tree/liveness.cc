@@ -28,6 +28,24 @@ Liveness::Liveness(uint32_t aggregators, uint32_t self, const wire::Plan& inheri
   if (inherited.epoch() != 0) peers_[inherited.root()].given_up = true;
 }
 
+void Liveness::note_heartbeat(net::Time rest, net::Time now) {
+  for (Peer& peer : peers_) {
+    peer.heard_at = now - silence_of(peer, now);
+    peer.rests = false;
+  }
+  heartbeat_at_ = now;
+  rest_ = rest;
+}
+
+bool Liveness::has_all_replies() const {
+  return std::ranges::all_of(peers_, [](const Peer& peer) { return peer.rests || peer.given_up; });
+}
+
+net::Time Liveness::silence_of(const Peer& peer, net::Time now) const {
+  const net::Time rested = std::clamp(now - heartbeat_at_ - kHeartbeat, net::Time{}, rest_);
+  return now - peer.heard_at - (peer.rests ? rested : 0s);
+}
+
 net::Time Liveness::heard_from(uint32_t aggregator, net::Time now) {
   if (aggregator >= peers_.size()) return {};
   Peer& peer = peers_[aggregator];
@@ -42,13 +60,14 @@ net::Time Liveness::heard_from(uint32_t aggregator, net::Time now) {
     peer.returned_at = now;
   }
   const bool was_present = peer.has_replied && !peer.given_up;
-  const net::Time delay = was_present ? now - peer.heard_at - kHeartbeat : net::Time{};
+  const net::Time delay = was_present ? silence_of(peer, now) - kHeartbeat : net::Time{};
   // If it is slow to answer the root, that explains why it is slow to answer others.
   if (delay > kHeartbeat + kLate) {
     peer.unsuspected_until = std::max(peer.unsuspected_until, now + kSuspicion);
   }
-  peer.heard_at = std::max(peer.heard_at, now);  // A first word does not show a link both ways.
-  peer.has_replied = true;
+  peer.has_replied = peer.rests = true;
+  // A first word does not show a link both ways, so it keeps the patience that is left.
+  peer.heard_at += std::max(silence_of(peer, now), net::Time{});
   peer.given_up = false;
   return delay;
 }
@@ -74,12 +93,12 @@ void Liveness::discount_pause(net::Time pause) {
 bool Liveness::hears(uint32_t aggregator, net::Time now) const {
   const Peer& peer = peers_[aggregator];
   const net::Time timeout = timeout_ + (overdue_ > 1 ? kPatienceWithSeveral : 0s);
-  return aggregator == self_ || (!peer.given_up && now - peer.heard_at < timeout);
+  return aggregator == self_ || (!peer.given_up && silence_of(peer, now) < timeout);
 }
 
 bool Liveness::is_overdue(uint32_t aggregator, net::Time now) const {
   const Peer& peer = peers_[aggregator];
-  return aggregator != self_ && !peer.given_up && now - peer.heard_at >= kOverdue;
+  return aggregator != self_ && !peer.given_up && silence_of(peer, now) >= kOverdue;
 }
 
 std::vector<uint32_t> Liveness::unfit(net::Time now, bool with_benched) const {

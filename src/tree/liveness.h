@@ -18,6 +18,10 @@ class Liveness {
   Liveness(uint32_t aggregators, uint32_t self, const wire::Plan& inherited, net::Time now);
 
   void set_timeout(net::Time timeout) { timeout_ = timeout; }
+  // The root sends a heartbeat. Those that answer it may be silent for `rest` longer than usual.
+  void note_heartbeat(net::Time rest, net::Time now);
+  // Whether all but those that were given up have answered it.
+  bool has_all_replies() const;
   // Returns how much later than a heartbeat this came after its last reply, unless it was absent.
   net::Time heard_from(uint32_t aggregator, net::Time now);
   // Nobody listens at its address. One that has never replied may still be starting.
@@ -39,6 +43,7 @@ class Liveness {
   struct Peer {
     net::Time heard_at{};
     bool has_replied = false;
+    bool rests = false;     // It has replied since the last heartbeat.
     bool given_up = false;  // Only a reply brings it back, not a longer timeout.
     net::Time unsuspected_until{};
     net::Time benched_until{};
@@ -46,6 +51,7 @@ class Liveness {
     net::Time returned_at{};
   };
 
+  net::Time silence_of(const Peer& peer, net::Time now) const;
   bool hears(uint32_t aggregator, net::Time now) const;
   bool is_overdue(uint32_t aggregator, net::Time now) const;
   std::vector<uint32_t> unfit(net::Time now, bool with_benched) const;
@@ -56,6 +62,8 @@ class Liveness {
   std::vector<Peer> peers_;
   uint32_t overdue_ = 0;
   net::Time changed_at_;
+  net::Time heartbeat_at_{};
+  net::Time rest_{};
 };
 
 }  // namespace laggard::tree

@@ -32,7 +32,8 @@ class OwnedNodes {
 
   void follow_plan(Plan::Change change);
   // Reports progress and repeats lost tasks. Without a root, call it as if there were heartbeats.
-  void on_heartbeat();
+  // The root has `rested` for so long since the last one.
+  void on_heartbeat(net::Time rested);
   wire::Credit take_rows(wire::Rows rows);
   // The next three must come from a sender with the same owners in its plan.
   void take_progress(const wire::Progress& progress);

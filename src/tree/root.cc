@@ -86,6 +86,11 @@ net::Time Root::idle_until() const {
   return liveness_.awaits_reply() ? net::kAtOnce : retry_at_.value_or(net::kNoDeadline);
 }
 
+bool Root::may_rest() const {
+  if (job_ || appending_ || retry_at_ || plan_.ended()) return false;
+  return !header_ || clock_.is_calm_for(resending_time(plan_.ranks()), io_.now());
+}
+
 void Root::update_owners(bool just_settled) {
   liveness_.set_timeout(timeout_.at(io_.now()));
   const bool good_moment = !job_ && (just_settled || clock_.has_time_for_moves(io_.now()));

@@ -27,6 +27,10 @@ class Root : public std::enable_shared_from_this<Root> {
   void on_tick() { update_owners(false); }
   // Besides this, a tick with each heartbeat is enough.
   net::Time idle_until() const;
+  // Whether a failure could be noticed a little later at no cost to the next block.
+  bool may_rest() const;
+  void note_heartbeat(net::Time rest) { liveness_.note_heartbeat(rest, io_.now()); }
+  bool has_all_replies() const { return liveness_.has_all_replies(); }
   const wire::Plan& plan() const { return plan_; }
 
   void take_reply(const wire::HeartbeatReply& reply);

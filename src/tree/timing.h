@@ -2,7 +2,9 @@
 // costs time or, at worst, a marked gap: never a wrong value.
 #pragma once
 
+#include <algorithm>
 #include <chrono>
+#include <cstdint>
 
 #include "net/node.h"
 
@@ -13,7 +15,8 @@ using namespace std::chrono_literals;
 // How closely an aggregator keeps its deadlines. It wakes only for those, since each wake-up may
 // take a core from the application.
 inline constexpr net::Time kAggregatorTick = 50ms;
-// The root to aggregators. Each starts a wave of progress from the leaves up.
+// The root to aggregators. Each starts a wave of progress from the leaves up. While all is well
+// and no block is near, the root *rests*: it sends one only this long after each kAgentHeartbeat.
 inline constexpr net::Time kHeartbeat = 500ms;
 // An agent in search of a plan, until some aggregator answers.
 inline constexpr net::Time kHelloPause = 250ms;
@@ -44,6 +47,10 @@ inline constexpr net::Time kGrace = 500ms;
 inline constexpr net::Time kSuspicion = 2500ms;
 // After nodes have moved, rows crowd the links, so nobody is suspected.
 inline constexpr net::Time kSettling = 5s;
+// The longest that a failover's rows may take, over links of 100 Mbit/s.
+inline net::Time resending_time(uint32_t ranks) {
+  return std::min<net::Time>(ranks * 800us, kSettling);
+}
 // How long a connection may take to open in a large job, or to come back after a cut has healed.
 inline constexpr net::Time kReconnection = 8s;
 // So much of a silence does not count, if the other end has yet to answer for the first time.

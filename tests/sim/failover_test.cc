@@ -4,6 +4,7 @@
 
 #include "sim/deployment.h"
 #include "tree/plan.h"
+#include "tree/timing.h"
 
 namespace laggard::sim {
 namespace {
@@ -34,12 +35,18 @@ struct Watched {
       if (!message) return;
       const bool had_tree = plan.has_tree();
       failovers += plan.learn(message->plan()).owners && had_tree;
+      heartbeats += message->has_heartbeat();
       on_message(*message);
     };
   }
 
   bool ends() {
     return world.run_until(5min, [&] { return deployment.run_history.ended(); });
+  }
+
+  void await_heartbeat() {
+    ASSERT_TRUE(world.run_until(world.now() + tree::kAgentHeartbeat + 100ms,
+                                [this, before = heartbeats] { return heartbeats > before; }));
   }
 
   // Until `end`, the machine runs only for a moment between pauses of up to `longest`.
@@ -63,10 +70,19 @@ struct Watched {
   Deployment deployment{world, scenario};
   tree::Plan plan{scenario.aggregators};
   int failovers = 0;
+  int heartbeats = 0;
   std::function<void(const tree::wire::Message&)> on_message = [](const auto&) {};
 };
 
 constexpr uint64_t kSeeds = 10;
+
+TEST(Heartbeats, ComeOnlyAfterRowsBetweenBlocks) {
+  Watched run(1, 2);
+  run.world.run_until(20s);
+  run.heartbeats = 0;
+  run.world.run_until(20s + 6 * tree::kAgentHeartbeat);
+  EXPECT_EQ(run.heartbeats, 6 * (run.scenario.aggregators - 1));
+}
 
 TEST(Failover, NeverComesOfALoadThatStarvesEveryMachine) {
   for (uint64_t seed = 0; seed < kSeeds; ++seed) {
@@ -115,9 +131,24 @@ TEST(Failover, IsNoSlowerAfterManyOthers) {
     const uint32_t victim = 1 + turn % 3;
     const auto is_absent = [&] { return run.tiles_of(victim) == 0; };
     ASSERT_TRUE(run.world.run_until(run.world.now() + 20s, [&] { return !is_absent(); }));
+    run.await_heartbeat();
     run.deployment.aggregators[victim]->pause(1h);
-    ASSERT_TRUE(run.world.run_until(run.world.now() + 2s, is_absent)) << "turn " << turn;
+    run.await_heartbeat();  // The first that it misses.
+    ASSERT_TRUE(run.world.run_until(run.world.now() + 1500ms, is_absent)) << "turn " << turn;
     run.deployment.aggregators[victim]->revive();
+  }
+}
+
+TEST(Failover, HoldsUpABlockNoLongerForTheRootsResting) {
+  constexpr Time kLastRow = 32s;
+  for (Time before = 0ms; before <= 3s; before += 300ms) {
+    for (const uint32_t victim : {0, 1}) {
+      Watched run(1, 3);
+      run.world.run_until(kLastRow - before);
+      run.deployment.aggregators[victim]->pause(1h);
+      EXPECT_TRUE(run.world.run_until(kLastRow + 2s, [&] { return run.plan.released() >= 32; }))
+          << "aggregator " << victim << ", " << before / 1ms << " ms before";
+    }
   }
 }
 

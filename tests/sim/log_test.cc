@@ -26,14 +26,16 @@ struct Writer : net::Node {
   void on_message(const net::Address& from, net::Channel, std::string_view bytes) override {
     proposer.on_message(from, bytes);
   }
+  void on_link_lost(const net::Address& peer) override { proposer.on_link_lost(peer); }
   void on_tick() override {
     proposer.campaign();
     proposer.on_tick();
-    if (leads() && !proposer.appending())
+    if (has_records && leads() && !proposer.appending())
       proposer.append("", std::string(kRecordBytes, 'x'), false);
   }
 
   store::Proposer proposer;
+  bool has_records = true;
 };
 
 class Log : public testing::Test {
@@ -85,6 +87,40 @@ TEST_F(Log, CandidatesDoNotDisturbALeader) {
   wait(1s);
   add_writer();
   EXPECT_TRUE(saves_undisturbed(leader));
+}
+
+TEST_F(Log, NobodySaysAnythingWhileThereIsNoRecord) {
+  const Machine& leader = add_writer();
+  wait(1s);
+  writer(leader).has_records = false;
+  wait(15s);
+  int messages = 0;
+  world_.on_send = [&](net::Channel, const std::string&) { ++messages; };
+  wait(5min);
+  EXPECT_EQ(messages, 0);
+  writer(leader).has_records = true;
+  wait(1s);
+  EXPECT_TRUE(saves_undisturbed(leader));
+}
+
+TEST_F(Log, AnIdleLeaderKeepsItsLeaseOnlyWhileItAnswers) {
+  Machine& leader = add_writer();
+  wait(1s);
+  writer(leader).has_records = false;
+  const uint64_t epoch = writer(leader).proposer.epoch();
+  for (size_t index = 0; index < store::kStores; ++index) {
+    wait(10s);
+    store(index).crash(10ms);
+    writer(leader).on_link_lost(addresses_[index]);
+  }
+  wait(10s);
+  const Machine& candidate = add_writer();
+  wait(10s);
+  EXPECT_TRUE(writer(leader).leads());
+  EXPECT_EQ(writer(leader).proposer.epoch(), epoch);
+  leader.pause(1h);
+  wait(store::kLease + 300ms);
+  EXPECT_TRUE(writer(candidate).leads());
 }
 
 TEST_F(Log, ACandidateThatCannotHearChangesNothing) {

@@ -93,7 +93,10 @@ void Machine::announce_death() {
   for (Machine& other : world_.machines()) {
     for (const net::Address& name : {address_, caller_name(*this)}) {
       world_.after(random_.between(1ms, 150ms), [&other, name, life = other.life()] {
-        other.run(life, [&other, name] { other.node()->on_gone(name); });
+        other.run(life, [&other, name] {
+          other.node()->on_link_lost(name);
+          other.node()->on_gone(name);
+        });
       });
     }
   }
