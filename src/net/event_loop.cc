@@ -25,6 +25,8 @@ using namespace std::chrono_literals;
 
 constexpr char kInboundMark = '#';
 constexpr Time kRedialDelay = 100ms;
+// A deadline that is worked out anew from two clocks differs a little each time.
+constexpr Time kSameMoment = 100us;
 
 Time steady_now() { return Clock::now().time_since_epoch(); }
 
@@ -70,7 +72,7 @@ class EventLoop::Impl final : public Link::Owner {
       const Time tick_at = beat_from(next_beat, std::min(node.idle_until(), deadline));
       if (now < tick_at) {
         overdue_since.reset();
-        context_.run_one_until(Clock::time_point(std::min(tick_at, deadline)));
+        await_event(Clock::time_point(std::min(tick_at, deadline)));
         continue;
       }
       if (!overdue_since) overdue_since = now;
@@ -86,6 +88,7 @@ class EventLoop::Impl final : public Link::Owner {
     signals.async_wait([&node](const error_code& cancelled, int) {
       if (!cancelled) node.on_stop_request();
     });
+    serves_ = true;
     run_until(
         node, [&] { return node.done(); }, Time::max());
   }
@@ -103,6 +106,11 @@ class EventLoop::Impl final : public Link::Owner {
     });
   }
 
+  void do_in_turn(const std::function<void()>& work, std::function<void()> done) {
+    work();
+    asio::post(context_, std::move(done));
+  }
+
   uint64_t random() { return random_(); }
 
  private:
@@ -116,6 +124,21 @@ class EventLoop::Impl final : public Link::Owner {
   Time beat_from(Time next_beat, Time time) const {
     if (time <= next_beat) return next_beat;
     return next_beat + (time - next_beat + tick_ - 1ns) / tick_ * tick_;
+  }
+
+  // Asio's timed wait returns each second, which lets `finished` depend on other threads. A node
+  // that is served has no use for that.
+  void await_event(Clock::time_point until) {
+    if (!serves_) {
+      context_.run_one_until(until);
+      return;
+    }
+    if (std::chrono::abs(until - alarm_.expiry()) > kSameMoment ||
+        alarm_.expiry() <= Clock::now()) {
+      alarm_.expires_at(until);
+      alarm_.async_wait([](const error_code&) {});
+    }
+    context_.run_one();
   }
 
   void on_frame(const Address& peer, Channel channel, std::string_view message) override {
@@ -173,11 +196,13 @@ class EventLoop::Impl final : public Link::Owner {
   asio::executor_work_guard<asio::io_context::executor_type> never_idle_{context_.get_executor()};
   tcp::acceptor acceptor_{context_};
   asio::steady_timer accept_pause_{context_};
+  asio::steady_timer alarm_{context_};
   std::unordered_map<Address, std::shared_ptr<Link>> links_;
   std::unordered_map<Address, std::string> failures_;
   uint64_t accepted_ = 0;
 
   Node* node_ = nullptr;
+  bool serves_ = false;
   const Time tick_;
   std::mt19937_64 random_{uint64_t{std::random_device{}()} << 32 | std::random_device{}()};
   Workers workers_;
@@ -204,6 +229,10 @@ uint64_t EventLoop::random() { return impl_->random(); }
 
 void EventLoop::send(const Address& to, Channel channel, Bytes message) {
   impl_->send(to, channel, std::move(message));
+}
+
+void EventLoop::offload_brief(std::function<void()> work, std::function<void()> done) {
+  impl_->do_in_turn(work, std::move(done));
 }
 
 void EventLoop::offload(std::function<void()> work, std::function<void()> done) {

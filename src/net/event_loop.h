@@ -39,6 +39,7 @@ class EventLoop : public Io {
   uint64_t random() override;
   void send(const Address& to, Channel channel, Bytes message) override;
   void offload(std::function<void()> work, std::function<void()> done) override;
+  void offload_brief(std::function<void()> work, std::function<void()> done) override;
 
  private:
   class Impl;

@@ -41,6 +41,10 @@ class Io {
   virtual void send(const Address& to, Channel channel, Bytes message) = 0;
   // Runs `work` on another thread, then `done` on the node's own. Neither may throw.
   virtual void offload(std::function<void()> work, std::function<void()> done) = 0;
+  // The same for work of a few milliseconds, which may be done at once rather than wake a thread.
+  virtual void offload_brief(std::function<void()> work, std::function<void()> done) {
+    offload(std::move(work), std::move(done));
+  }
 };
 
 // All calls come from one thread.

@@ -19,10 +19,12 @@ void Workers::add(std::function<void()> work, std::function<void()> done) {
     work();
     return done();
   }
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   queue_.push_back({std::move(work), std::move(done)});
+  const bool has_idle_thread = ++unfinished_ <= threads_.size();
+  lock.unlock();  // Or the thread would wake only to sleep on it.
   news_.notify_one();
-  if (++unfinished_ <= threads_.size() || threads_.size() == most_threads_) return;
+  if (has_idle_thread || threads_.size() == most_threads_) return;
   try {
     threads_.emplace_back([this] { serve(); });
   } catch (const std::system_error&) {  // At the limit, the threads that it has do all the work.

@@ -10,6 +10,10 @@ namespace {
 
 using Role = store::Proposer::Role;
 
+// Two blocks of 128 ranks. A task for so few is over in milliseconds, and threads only add
+// wake-ups.
+constexpr uint64_t kMostRowsWithoutThreads = 128 * 2 * kBlockSteps;
+
 }  // namespace
 
 Aggregator::Aggregator(net::Io& io, net::Cluster cluster, uint32_t index,
@@ -323,12 +327,15 @@ void Aggregator::to_peer(const net::Address& peer, wire::Message message) {
 void Aggregator::offload(std::function<void()> work, std::function<void()> done) {
   if (guard_)
     work = std::bind_front(&CrashGuard::perform, guard_, std::move(work), plan_.released());
-  io_.offload(std::move(work), [this, done = std::move(done)] {
+  done = [this, done = std::move(done)] {
     notice_pause();
     follow_election();
     done();
     settle();
-  });
+  };
+  const bool is_brief = plan_.wire().ranks() * plan_.credit_steps() <= kMostRowsWithoutThreads;
+  is_brief ? io_.offload_brief(std::move(work), std::move(done))
+           : io_.offload(std::move(work), std::move(done));
 }
 
 }  // namespace laggard::tree
