@@ -15,6 +15,8 @@ constexpr net::Time kRecoveringInterval = std::chrono::milliseconds(500);
 constexpr net::Time kGossipInterval = std::chrono::seconds(2);
 // While it does so, one round covers several records.
 constexpr net::Time kLedGossipDelay = std::chrono::seconds(10);
+// A store that missed the word of its replacement finds out by asking.
+constexpr net::Time kLongestSilence = std::chrono::minutes(1);
 
 SlotFile roster_file(Disk& disk) { return {disk, ".", "roster"}; }
 
@@ -93,6 +95,7 @@ Membership::Holdings Membership::on_gossip(const net::Address& from, const Gossi
   context_.directory.learn(gossip.members());
   Peer& peer = peers_[sender];
   peer.heard = true;
+  peer.heard_at = context_.io.now();
   peer.members = gossip.members();
   const bool heard_both = peers_[others_[0]].heard && peers_[others_[1]].heard;
   if (claim_ ? is_later(context_.directory.member(self_), *claim_) : heard_both) claim();
@@ -140,10 +143,17 @@ void Membership::save(const Roster& roster) {
                      return;
                    }
                    const bool claimed = !is_same(roster.members(self_), synced_.members(self_));
-                   synced_ = roster;
+                   tell_replaced(std::exchange(synced_, roster));
                    if (claimed) announce();
                    advance();
                  });
+}
+
+void Membership::tell_replaced(const Roster& before) {
+  for (const uint32_t peer : others_) {
+    const net::Address& address = before.members(peer).address();
+    if (!address.empty() && address != synced_.members(peer).address()) send_gossip(address, false);
+  }
 }
 
 void Membership::advance() {
@@ -169,6 +179,7 @@ void Membership::on_recovered() {
 
 bool Membership::needs_gossip(uint32_t peer) const {
   return !joined_ || !recovered_ || !peers_[peer].is_level ||
+         context_.io.now() >= peers_[peer].heard_at + kLongestSilence ||
          !context_.directory.has_members(peers_[peer].members);
 }
 
@@ -180,7 +191,8 @@ void Membership::note_change(bool has_leader) {
 
 net::Time Membership::idle_until() const {
   if (!saving_ && !is_synced()) return net::kAtOnce;
-  return needs_gossip(others_[0]) || needs_gossip(others_[1]) ? announce_at_ : net::kNoDeadline;
+  if (needs_gossip(others_[0]) || needs_gossip(others_[1])) return announce_at_;
+  return std::min(peers_[others_[0]].heard_at, peers_[others_[1]].heard_at) + kLongestSilence;
 }
 
 void Membership::on_tick() {

@@ -58,6 +58,7 @@ class Membership {
  private:
   struct Peer {
     bool heard = false;
+    net::Time heard_at{};
     std::optional<Member> confirmed_by;
     std::optional<net::Address> reply_to;
     bool reply_may_ask = false;
@@ -72,6 +73,7 @@ class Membership {
   Roster wanted() const;
   bool is_synced() const;
   void save(const Roster& roster);
+  void tell_replaced(const Roster& before);
   void announce();
   void send_gossip(const net::Address& to, bool wants_reply);
 

@@ -96,7 +96,7 @@ TEST_F(Log, NobodySaysAnythingWhileThereIsNoRecord) {
   wait(15s);
   int messages = 0;
   world_.on_send = [&](net::Channel, const std::string&) { ++messages; };
-  wait(5min);
+  wait(45s);
   EXPECT_EQ(messages, 0);
   writer(leader).has_records = true;
   wait(1s);
