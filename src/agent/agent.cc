@@ -15,12 +15,20 @@ namespace {
 constexpr uint64_t kUsualRowsPerMessage = 8192;
 // Forty regions take less. Larger rows go in smaller numbers.
 constexpr uint64_t kUsualRowBytes = 160;
+// While one ring is read, the rows of the one so far on are on their way from memory.
+constexpr size_t kRingsAhead = 3;
 constexpr uint32_t kContacts = 4;
 // An agent that is itself starved gets few answers from anyone, and accuses nobody.
 constexpr uint32_t kAnswersBeforeAccusing = 3;
 
 uint64_t in_proportion(uint64_t usual_rows, uint64_t row_bytes) {
   return usual_rows * kUsualRowBytes / std::max(row_bytes, kUsualRowBytes);
+}
+
+// Each message costs a look at every ring, and processes that wait for room lose nothing by delay.
+uint64_t rows_per_message(std::span<const RingStatus> statuses, uint64_t row_bytes) {
+  const bool patient = std::ranges::all_of(statuses, &RingStatus::patient);
+  return in_proportion((patient ? 2 : 1) * kUsualRowsPerMessage, row_bytes);
 }
 
 }  // namespace
@@ -176,6 +184,7 @@ void Agent::poll(uint32_t tile, Stream& stream) {
 
   std::vector<RingStatus> statuses;
   statuses.reserve(stream.sources.size());
+  for (const Source& source : stream.sources) source.ring->expect_status();
   for (Source& source : stream.sources) {
     if (due || schedule_.by_clock()) source.ring->follow(schedule_, run_clock_ns());
     const RingStatus& status = statuses.emplace_back(source.ring->status());
@@ -218,7 +227,7 @@ bool Agent::is_urgent(const Stream& stream, std::span<const RingStatus> statuses
     ready = std::min(ready, source.next_step + steps);
     small_ring_block = std::min<uint64_t>(small_ring_block, status.capacity_rows / 2);
   }
-  if (has_backlog || rows >= in_proportion(kUsualRowsPerMessage, stream.row_bytes)) return true;
+  if (has_backlog || rows >= rows_per_message(statuses, stream.row_bytes)) return true;
   if (ready == sent) return false;
   // Steps that are longer than a heartbeat go as they end, or they would look like a hang.
   return !stream.had_rows || plan_.block_start(ready) > sent ||
@@ -248,9 +257,9 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
   *rows.mutable_schedule() = to_wire(schedule_);
   rows.mutable_pace()->set_sent_ns(run_clock_ns());
   const uint64_t share =
-      stream.in_step ? std::max<uint64_t>(1, in_proportion(kUsualRowsPerMessage, stream.row_bytes) /
-                                                 statuses.size())
-                     : 0;
+      stream.in_step
+          ? std::max<uint64_t>(1, rows_per_message(statuses, stream.row_bytes) / statuses.size())
+          : 0;
 
   for (size_t i = 0; i < statuses.size(); ++i) {
     Source& source = stream.sources[i];
@@ -283,8 +292,9 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
     }
     batch.set_table(rows.tables_size() - 1);
   }
-  const auto read = [&](RowOrder::Place place, std::string& into) {
-    stream.sources[place.batch].ring->read(place.step, place.step + 1, into);
+  const auto read = [&](uint32_t batch, StepRange steps, std::string& into) {
+    stream.sources[(batch + kRingsAhead) % statuses.size()].ring->expect_read(steps.count);
+    stream.sources[batch].ring->read(steps.first, steps.end(), into);
   };
   if (const size_t count = pack_rows(read, rows)) stream.row_bytes = rows.slabs().size() / count;
   return rows;

@@ -29,6 +29,7 @@ int run_aggregator(const Flags& flags) {
   tree::check_budget(flags.run.settings);
   tree::CrashGuard guard(cluster.run + ' ' + cluster.aggregators[flags.index]);
   keep_freed_memory(256 << 20);  // A block of 16 tiles, with room to spare.
+  put_heap_on_huge_pages(128 << 20);
   net::EventLoop loop(
       {.secret = net::read_secret_file(cluster.secret_file),
        .listen = flags.listen.empty() ? cluster.aggregators[flags.index] : flags.listen,

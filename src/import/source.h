@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -29,6 +30,9 @@ class Source {
   // Writes a row of regions().size() values, each from 0 to kMaxStepNs, for each of `ranks`.
   // It cannot fail: a source checks its whole input when it is opened.
   virtual void read(uint64_t step, RankRange ranks, std::span<int64_t> rows) const = 0;
+  // The same values, as a line for each region in turn. A line lasts only during its call.
+  using TakeLine = std::function<void(size_t region, std::span<const int64_t> line)>;
+  virtual void read_lines(uint64_t step, RankRange ranks, const TakeLine& take) const;
 
   query::Hosts hosts;  // Empty unless the user's files name them.
 };

@@ -23,6 +23,9 @@ class GridSource {
   // Part of a line. Place 0 is that of ranks().first.
   virtual void read(size_t window, size_t region, uint32_t first,
                     std::span<int64_t> values) const = 0;
+  // A whole line in half the bytes, which halves the work of vector units. It returns false unless
+  // every value fits, and may also do so if it cannot tell at a glance.
+  virtual bool read_narrow(size_t window, size_t region, std::span<uint32_t> values) const = 0;
   int64_t at(size_t window, size_t region, uint32_t place) const {
     int64_t value = 0;
     read(window, region, place, {&value, 1});
@@ -75,6 +78,16 @@ class Grid : public GridSource {
   void read(size_t window, size_t region, uint32_t first,
             std::span<int64_t> values) const override {
     std::ranges::copy(line(window, region).subspan(first, values.size()), values.begin());
+  }
+
+  bool read_narrow(size_t window, size_t region, std::span<uint32_t> values) const override {
+    const std::span<const int64_t> wide = line(window, region);
+    uint64_t bits = 0;
+    for (size_t i = 0; i < wide.size(); ++i) {
+      bits |= static_cast<uint64_t>(wide[i]);
+      values[i] = static_cast<uint32_t>(wide[i]);
+    }
+    return bits <= UINT32_MAX;
   }
 
   bool operator==(const Grid&) const = default;

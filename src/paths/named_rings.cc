@@ -73,6 +73,9 @@ class NamedRing final : public Ring {
     named_->translator.translate(unnamed, rows);
   }
 
+  void expect_status() override { ring_->expect_status(); }
+  void expect_read(uint64_t rows) override { ring_->expect_read(rows); }
+
   void release(uint64_t step) override { ring_->release(step); }
 
   std::vector<RegionCalls> calls() override {

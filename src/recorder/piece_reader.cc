@@ -11,7 +11,11 @@ namespace {
 
 constexpr size_t kAlignment = 8;
 
-alignas(kAlignment) thread_local char copied[sizeof(PieceHeader) + kMaxRegions * sizeof(int64_t)];
+struct alignas(64) Copy {
+  PieceHeader header;
+  char values[kMaxRegions * sizeof(int64_t)];
+};
+thread_local Copy copied;
 
 // Each piece of version 1 is a whole step, with this header and no checksum.
 struct Version1Row {
@@ -170,26 +174,30 @@ std::optional<Piece> PieceReader::at(uint64_t position) {
 }
 
 void PieceReader::prefetch(uint64_t position, uint64_t bytes) const {
-  constexpr size_t kLineBytes = 64;  // A piece begins anywhere in its first line.
-  if (position < head_) warm_up(place_of(position), bytes + kLineBytes);
+  constexpr size_t kRestOfLine = 63;  // A piece begins anywhere in its first cache line.
+  if (position < head_)
+    warm_up(place_of(position), std::min(bytes, head_ - position) + kRestOfLine);
 }
 
 const char* PieceReader::place_of(uint64_t position) const {
   return part_of<char>(ring_, shape_.pieces_offset + position % shape_.ring_bytes);
 }
 
-bool PieceReader::read(uint64_t position, Piece& piece) const {
+const PieceHeader* PieceReader::copy_of(uint64_t position) const {
+  if (position >= head_ || is_version_1()) return nullptr;
   const char* const place = place_of(position);
-  std::memcpy(&piece.header, place, sizeof piece.header);
-  const size_t bytes = piece.header.bytes();
-  if (piece.header.count > shape_.max_regions || bytes > head_ - position) return false;
-  std::memcpy(copied, &piece.header, sizeof piece.header);
-  std::memcpy(copied + sizeof piece.header, place + sizeof piece.header,
-              bytes - sizeof piece.header);
-  if (piece.header.checksum != seal_of(copied, bytes, position)) return false;
-  piece.values = copied + sizeof piece.header;
-  piece.end_position = position + bytes;
-  return true;
+  PieceHeader& header = copied.header;
+  std::memcpy(&header, place, sizeof header);
+  const size_t bytes = header.bytes();
+  if (header.count > shape_.max_regions || bytes > head_ - position) return nullptr;
+  std::memcpy(copied.values, place + sizeof header, bytes - sizeof header);
+  return header.checksum == seal_of(&copied, bytes, position) ? &header : nullptr;
+}
+
+bool PieceReader::read(uint64_t position, Piece& piece) const {
+  const PieceHeader* const header = copy_of(position);
+  if (header != nullptr) piece = {*header, copied.values, position + header->bytes()};
+  return header != nullptr;
 }
 
 bool PieceReader::read_version_1(uint64_t position, Piece& piece) const {
@@ -208,8 +216,8 @@ bool PieceReader::read_version_1(uint64_t position, Piece& piece) const {
       (row.value_bytes != 4 && row.value_bytes != 8) || piece.end_position > head_) {
     return false;
   }
-  std::memcpy(copied, place_of(position) + sizeof row, value_bytes);
-  piece.values = copied;
+  std::memcpy(copied.values, place_of(position) + sizeof row, value_bytes);
+  piece.values = copied.values;
   return true;
 }
 

@@ -49,7 +49,10 @@ class PieceReader {
 
   // The first sound piece from `position` on. After the last comes the open one, if it was closed.
   std::optional<Piece> at(uint64_t position);
-  // Starts to fetch a piece, which is in the recorder's cache or in none.
+  // The sound piece right at `position`, followed by its values, until this thread reads another.
+  // Null if there is none, and in version 1.
+  const PieceHeader* copy_of(uint64_t position) const;
+  // Starts to fetch pieces, which are in the recorder's cache or in none.
   void prefetch(uint64_t position, uint64_t bytes) const;
   // Whether damage lies between `position` and the end. Needs at(position) to be empty.
   bool ends_in_damage(uint64_t position) const { return position < head_; }

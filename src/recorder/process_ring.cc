@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "recorder/library/warm_up.h"
 #include "recorder/ring_names.h"
 #include "recorder/row_cutter.h"
 
@@ -114,6 +115,16 @@ class ProcessRing final : public Ring {
       }
     }
   }
+
+  void expect_status() override {
+    warm_up(this, sizeof *this);
+    warm_up(process_.get(), 1);
+    warm_up(ring_.get(), sizeof(RingHeader));
+    if (state_ == nullptr) return;
+    warm_up(&state_->changes, 1);
+    warm_up(&state_->open, offsetof(OpenPiece, stack));
+  }
+  void expect_read(uint64_t rows) override { cutter_.prefetch(rows); }
 
   void release(uint64_t step) override {
     released_ = std::max(released_, step);

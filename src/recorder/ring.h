@@ -80,6 +80,10 @@ class Ring {
   // Appends the rows of steps from `first` up to `end` to `rows`, leaving out dropped ones.
   // Needs released() <= first and end <= status().steps.
   virtual void read(uint64_t first, uint64_t end, std::string& rows) = 0;
+  // Only hints, that status() will soon be called or the next so many rows be read. Waiting for
+  // memory is most of either, and a caller with many rings can wait for several at once.
+  virtual void expect_status() {}
+  virtual void expect_read(uint64_t /*rows*/) {}
   // Frees the rows of all steps below `step`, which may lie beyond the last one ended.
   virtual void release(uint64_t step) = 0;
   // Since the process began, by place in RingStatus::regions. Empty if it does not count them.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <tuple>
+#include <utility>
 
 namespace laggard {
 namespace {
@@ -83,10 +84,41 @@ void RowCutter::seek(Mark mark) {
   }
 }
 
+void RowCutter::pass_step(uint64_t end_position) {
+  last_step_bytes_ = end_position - std::exchange(position_, end_position);
+  const uint64_t next = ++passed_.own_steps;
+  if (next % kBookmarkSteps == 0) bookmark_for(next) = {next, end_position};
+}
+
 void RowCutter::cut_step(uint64_t step, uint64_t own_step, size_t regions, std::string& rows) {
   // Steps are mostly read in order, and then the pieces need not be checked twice.
   if (const Mark begin{own_step, INT64_MIN}; passed_ != begin || position_ < pieces_.tail())
     seek(begin);
+  if (!pass_on_whole_step(step, regions, rows)) add_up_step(step, regions, rows);
+}
+
+bool RowCutter::pass_on_whole_step(uint64_t step, size_t regions, std::string& rows) {
+  const PieceHeader* const piece = pieces_.copy_of(position_);
+  if (piece == nullptr || piece->step != passed_.own_steps || piece->begins_step == 0 ||
+      piece->ends_step == 0 || piece->coding != PieceHeader::kNarrow ||
+      piece->lack != Lack::kNone || piece->count > regions) {
+    return false;
+  }
+  pass_step(position_ + piece->bytes());
+  const RowHeader row = {.step = step,
+                         .label = piece->label,
+                         .end_unix_ns = piece->end_unix_ns,
+                         .wall_ns = piece->end_ns - piece->begin_ns,
+                         .regions = piece->count,
+                         .value_bytes = sizeof(uint32_t),
+                         .lack = Lack::kNone,
+                         .unbalanced = piece->unbalanced};
+  append_row(row, piece + 1, rows);
+  return true;
+}
+
+void RowCutter::add_up_step(uint64_t step, size_t regions, std::string& rows) {
+  const uint64_t own_step = passed_.own_steps;
   Sum sum(step, regions);
   bool begun = false;
   for (uint64_t position = position_;;) {
@@ -111,17 +143,7 @@ void RowCutter::cut_step(uint64_t step, uint64_t own_step, size_t regions, std::
       sum.add(*piece);
       continue;
     }
-    position_ = position;
-    pieces_.prefetch(position, header.bytes());
-    passed_.own_steps = own_step + 1;
-    if ((own_step + 1) % kBookmarkSteps == 0) bookmark_for(own_step + 1) = {own_step + 1, position};
-    if (header.begins_step != 0 && header.coding == PieceHeader::kNarrow &&
-        sum.row.lack == Lack::kNone && header.count <= regions) [[likely]] {
-      sum.row.regions = header.count;
-      sum.row.value_bytes = sizeof(uint32_t);
-      sum.row.unbalanced = header.unbalanced;
-      return append_row(sum.row, piece->values, rows);
-    }
+    pass_step(position);
     sum.add(*piece);
     break;
   }

@@ -22,6 +22,9 @@ class RowCutter {
   void cut_span(uint64_t step, Mark begin, Mark end, int64_t tick_ns, size_t regions,
                 std::string& rows);
 
+  // Starts to fetch so many steps after the last one that was cut, if they are like it.
+  void prefetch(uint64_t steps) const { pieces_.prefetch(position_, steps * last_step_bytes_); }
+
   // Frees the pieces before `mark`.
   void release(Mark mark);
   // Where the oldest piece that is left begins.
@@ -40,11 +43,16 @@ class RowCutter {
   }
   // Moves to the first piece that is not wholly before `mark`.
   void seek(Mark mark);
+  // These take the step at `position_`. Most are one narrow piece, which needs no adding up.
+  bool pass_on_whole_step(uint64_t step, size_t regions, std::string& rows);
+  void add_up_step(uint64_t step, size_t regions, std::string& rows);
+  void pass_step(uint64_t end_position);
 
   PieceReader& pieces_;
   // The pieces before `position_` all lie before `passed_`.
   uint64_t position_;
   Mark passed_{0, INT64_MIN};
+  uint64_t last_step_bytes_ = 0;
   // For the two blocks that were read last, so that freeing one need not read it again.
   std::array<Bookmark, 2 * kBlockSteps / kBookmarkSteps + 1> bookmarks_;
 };

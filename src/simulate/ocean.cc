@@ -29,13 +29,19 @@ constexpr uint32_t kReach = kPhases * kFarNeighbour;
 constexpr uint32_t kOutputEvery = 60;
 constexpr uint32_t kRanksPerWriter = 128;
 
-// A range of ranks and kReach more on each side, up to the allreduce. Times are in nanoseconds.
+// So many lines of a tile stay in the first-level cache while they are gathered.
+constexpr uint32_t kLinesAtOnce = 4;
+
+// A range of ranks and kReach more on each side. Times are in nanoseconds.
 struct Stretch {
   Work work;
-  std::array<std::vector<float>, kPhases> halo_waits;
+  // The regions after those of `work`, for each rank.
+  std::array<std::vector<float>, kRegions - kWorkRegions> others;
   std::vector<float> phase_work;  // For each rank and phase.
   std::vector<float> arrivals;
   std::vector<float> clocks;
+
+  float* line(uint32_t region) { return others[region - kWorkRegions].data(); }
 };
 
 LAGGARD_VECTORISED void sum_phases(std::span<const int32_t> ns, float* __restrict sums) {
@@ -52,7 +58,7 @@ LAGGARD_VECTORISED void run_phase(uint32_t phase, Draws latency, Stretch& stretc
   const uint32_t* const ranks = stretch.work.ranks.data();
   float* __restrict const arrivals = stretch.arrivals.data();
   float* __restrict const clocks = stretch.clocks.data();
-  float* __restrict const waits = stretch.halo_waits[phase].data();
+  float* __restrict const waits = stretch.line(kFirstHalo + phase);
   for (size_t i = 0; i < count; ++i) {
     arrivals[i] = clocks[i] + stretch.phase_work[i * kPhases + phase];
   }
@@ -67,21 +73,43 @@ LAGGARD_VECTORISED void run_phase(uint32_t phase, Draws latency, Stretch& stretc
   }
 }
 
-LAGGARD_VECTORISED void write_rows(Stretch& stretch, float finish, Draws latency, RankRange ranks,
-                                   int64_t* __restrict rows) {
-  const float* const clocks = stretch.clocks.data() + kReach;
-  const int32_t* const ns = stretch.work.of(kReach).data();
-  float* __restrict const latencies = stretch.arrivals.data();
-  for (uint32_t i = 0; i < ranks.count; ++i) {
-    latencies[i] = 2e5F * latency.log_normal(ranks.first + i, 0.2F);
+LAGGARD_VECTORISED void run_allreduce(float finish, Draws latency, RankRange ranks,
+                                      Stretch& stretch) {
+  const float* __restrict const clocks = stretch.clocks.data() + kReach;
+  float* __restrict const waits = stretch.line(kAllreduce) + kReach;
+  for (size_t i = 0; i < ranks.count; ++i) {
+    waits[i] = std::max(finish - clocks[i], 0.0F) +
+               2e5F * latency.log_normal(ranks.first + static_cast<uint32_t>(i), 0.2F);
   }
-  for (size_t i = 0; i < ranks.count; ++i, rows += kRegions) {
-    std::copy_n(ns + i * kWorkRegions, kWorkRegions, rows);
-    for (uint32_t phase = 0; phase < kPhases; ++phase) {
-      rows[kFirstHalo + phase] = static_cast<int64_t>(stretch.halo_waits[phase][kReach + i]);
+}
+
+LAGGARD_VECTORISED void write_rows(Stretch& stretch, size_t ranks, int64_t* __restrict rows) {
+  for (size_t i = kReach; i < kReach + ranks; ++i, rows += kRegions) {
+    std::copy_n(stretch.work.of(i).data(), kWorkRegions, rows);
+    for (uint32_t region = kWorkRegions; region < kRegions; ++region) {
+      rows[region] = static_cast<int64_t>(stretch.line(region)[i]);
     }
-    rows[kAllreduce] = static_cast<int64_t>(std::max(finish - clocks[i], 0.0F) + latencies[i]);
-    std::fill(rows + kRegrid, rows + kRegions, 0);
+  }
+}
+
+void write_lines(Stretch& stretch, size_t ranks, const Source::TakeLine& take) {
+  // A tile's lines are a power of two long, and would otherwise compete for the cache's sets.
+  constexpr size_t kPadding = 24;
+  const size_t stride = ranks + kPadding;
+  thread_local std::vector<int64_t> room;
+  room.resize(kLinesAtOnce * stride);
+  int64_t* const lines = room.data();
+  for (uint32_t first = 0; first < kWorkRegions; first += kLinesAtOnce) {
+    const int32_t* const ns = stretch.work.of(kReach).data() + first;
+    for (size_t i = 0; i < ranks; ++i) {
+      for (size_t k = 0; k < kLinesAtOnce; ++k) lines[k * stride + i] = ns[i * kWorkRegions + k];
+    }
+    for (size_t k = 0; k < kLinesAtOnce; ++k) take(first + k, {lines + k * stride, ranks});
+  }
+  for (uint32_t region = kWorkRegions; region < kRegions; ++region) {
+    const float* const ns = stretch.line(region) + kReach;
+    for (size_t i = 0; i < ranks; ++i) lines[i] = static_cast<int64_t>(ns[i]);
+    take(region, {lines, ranks});
   }
 }
 
@@ -102,15 +130,27 @@ class Ocean : public Pattern {
   }
 
   void read(uint64_t step, RankRange ranks, std::span<int64_t> rows) const override {
-    thread_local Stretch stretch;
-    const float finish = finish_of(step, stretch);
-    run_phases(step, ranks, stretch);
-    write_rows(stretch, finish, latency(step, kPhases), ranks, rows.data());
-    if (work_.regrids_at(step)) add_regrid(step, ranks, stretch.work, rows);
-    if (step % kOutputEvery == kOutputEvery / 2) add_output(step, ranks, rows);
+    write_rows(run_step(step, ranks), ranks.count, rows.data());
+  }
+
+  void read_lines(uint64_t step, RankRange ranks, const TakeLine& take) const override {
+    write_lines(run_step(step, ranks), ranks.count, take);
   }
 
  private:
+  // The result lasts until this thread's next call.
+  Stretch& run_step(uint64_t step, RankRange ranks) const {
+    thread_local Stretch stretch;
+    run_phases(step, ranks, stretch);
+    run_allreduce(finish_of(step), latency(step, kPhases), ranks, stretch);
+    for (uint32_t region = kRegrid; region < kRegions; ++region) {
+      std::fill_n(stretch.line(region) + kReach, ranks.count, 0.0F);
+    }
+    if (work_.regrids_at(step)) add_regrid(step, ranks, stretch);
+    if (step % kOutputEvery == kOutputEvery / 2) add_output(step, ranks, stretch);
+    return stretch;
+  }
+
   Draws latency(uint64_t step, uint32_t phase) const {
     return draws_.branch(Stream::kLatency).branch(step).branch(phase);
   }
@@ -128,15 +168,16 @@ class Ocean : public Pattern {
     sum_phases(stretch.work.ns, stretch.phase_work.data());
     stretch.clocks.assign(count, 0);
     stretch.arrivals.resize(count);
+    for (std::vector<float>& line : stretch.others) line.resize(count);
     for (uint32_t phase = 0; phase < kPhases; ++phase) {
-      stretch.halo_waits[phase].resize(count);
       run_phase(phase, latency(step, phase), stretch);
     }
   }
 
   // When the last rank reaches the allreduce. Looking only around the likely slowest rank keeps a
   // small range cheap. A rank elsewhere that is later still just waits for nobody.
-  float find_finish(uint64_t step, Stretch& stretch) const {
+  float find_finish(uint64_t step) const {
+    thread_local Stretch stretch;
     stretch.work.ranks = work_.likely_slowest(step);
     work_.compute(step, stretch.work);
     std::pair<int64_t, uint32_t> most_work;
@@ -150,28 +191,27 @@ class Ocean : public Pattern {
     return *std::max_element(stretch.clocks.begin() + kReach, stretch.clocks.end() - kReach);
   }
 
-  float finish_of(uint64_t step, Stretch& stretch) const {
+  float finish_of(uint64_t step) const {
     std::atomic<Finish>& slot = finishes_[step % finishes_.size()];
     const auto tag = static_cast<uint32_t>(step / finishes_.size() + 1);
     Finish finish = slot.load();
-    if (finish.tag != tag) slot = finish = {tag, find_finish(step, stretch)};
+    if (finish.tag != tag) slot = finish = {tag, find_finish(step)};
     return finish.ns;
   }
 
-  void add_regrid(uint64_t step, RankRange ranks, const Work& work, std::span<int64_t> rows) const {
+  void add_regrid(uint64_t step, RankRange ranks, Stretch& stretch) const {
     const Draws noise = draws_.branch(Stream::kRegrid).branch(step);
     for (size_t i = 0; i < ranks.count; ++i) {
-      rows[i * kRegions + kRegrid] = static_cast<int64_t>(6e7F * work.loads[0][kReach + i] *
-                                                          noise.log_normal(ranks.first + i, 0.05F));
+      stretch.line(kRegrid)[kReach + i] =
+          6e7F * stretch.work.loads[0][kReach + i] * noise.log_normal(ranks.first + i, 0.05F);
     }
   }
 
-  void add_output(uint64_t step, RankRange ranks, std::span<int64_t> rows) const {
+  void add_output(uint64_t step, RankRange ranks, Stretch& stretch) const {
     const Draws noise = draws_.branch(Stream::kOutput).branch(step);
     for (size_t i = 0; i < ranks.count; ++i) {
       if ((ranks.first + i) % kRanksPerWriter != 0) continue;
-      rows[i * kRegions + kOutput] =
-          static_cast<int64_t>(1.5e8F * noise.log_normal(ranks.first + i, 0.3F));
+      stretch.line(kOutput)[kReach + i] = 1.5e8F * noise.log_normal(ranks.first + i, 0.3F);
     }
   }
 

@@ -8,6 +8,7 @@
 #include <random>
 
 #include "model/vectorised.h"
+#include "summary/levels.h"
 
 namespace laggard::simulate {
 namespace {
@@ -83,6 +84,11 @@ LAGGARD_VECTORISED void compute_regions(Draws draws, uint64_t step, float region
       ns[region] = static_cast<int32_t>(usual * (1 + x * (1 + 0.5F * x)));  // exp(x) for small x.
     }
   }
+}
+
+LAGGARD_VECTORISED void mark_delayed(Draws draws, float chance, std::span<const uint32_t> ranks,
+                                     uint8_t* __restrict marks) {
+  for (size_t i = 0; i < ranks.size(); ++i) marks[i] = draws.chance(3 * ranks[i], chance) ? 1 : 0;
 }
 
 }  // namespace
@@ -189,13 +195,14 @@ std::optional<OceanWork::Straggler> OceanWork::straggler(uint64_t step) const {
 // Delays follow a Pareto law from 1 ms, cut off at 50 ms.
 void OceanWork::add_delays(uint64_t step, Work& work) const {
   const Draws draws = draws_.branch(Stream::kDelays).branch(step);
-  for (size_t i = 0; i < work.ranks.size(); ++i) {
+  work.delayed.resize(work.ranks.size());
+  mark_delayed(draws, kWorkRegions * model_.delay_rate, work.ranks, work.delayed.data());
+  for_each_marked(work.delayed, [&](size_t i) {
     const uint32_t draw = 3 * work.ranks[i];
-    if (!draws.chance(draw, kWorkRegions * model_.delay_rate)) continue;
     const float delay_ms =
         std::min(portable_exp(-portable_log(draws.uniform(draw + 1)) / 1.5F), 50.0F);
     work.of(i)[draws.below(draw + 2, kWorkRegions)] += static_cast<int32_t>(1e6F * delay_ms);
-  }
+  });
 }
 
 void OceanWork::compute_without_straggler(uint64_t step, Work& work) const {

@@ -24,6 +24,7 @@ struct Work {
   std::array<std::vector<float>, kCauses> loads;
   std::vector<float> paces;  // Common to all regions of a rank. Larger is slower.
   std::vector<int32_t> ns;
+  std::vector<uint8_t> delayed;
 
   // The regions of ranks[i].
   std::span<int32_t> of(size_t i) { return {&ns[i * kWorkRegions], kWorkRegions}; }

@@ -60,6 +60,20 @@ TEST(Draws, NormalHasTheRightMomentsAndTails) {
   EXPECT_NEAR(beyond_three / kCount, 0.0027, 0.0003);
 }
 
+TEST(Pattern, LinesHoldTheValuesOfRows) {
+  for (const PatternKind& kind : pattern_kinds()) {
+    const auto source = pattern(kind.name, 700);
+    const RankRange ranks = {100, 333};
+    for (const uint64_t step : {7, 10, 30}) {
+      std::vector<int64_t> rows(ranks.count * kRegions, -2);
+      source->read_lines(step, ranks, [&](size_t region, std::span<const int64_t> line) {
+        for (size_t i = 0; i < line.size(); ++i) rows.at(i * kRegions + region) = line[i];
+      });
+      EXPECT_EQ(rows, rows_of(*source, step, ranks)) << kind.name;
+    }
+  }
+}
+
 TEST(Pattern, AnyRankRangeAloneInAnyOrderGivesTheSameValues) {
   for (const PatternKind& kind : pattern_kinds()) {
     for (const uint32_t ranks : {1, 7, 1500}) {

@@ -8,6 +8,7 @@
 
 #include "laggard/laggard.h"
 #include "model/error.h"
+#include "recorder/library/recorder.h"
 
 namespace laggard::simulate {
 namespace {
@@ -91,12 +92,24 @@ class Producer {
       source_.read(steps.first + i, slice, std::span(rows_).subspan(i * plane, plane));
     }
     if (!production_.patient()) wait_for_turn(steps.first, slice);
+    // Each rank's turn would begin with a chain of cache misses, so earlier turns start them.
     for (uint32_t place = 0; place < slice.count; ++place) {
+      const uint32_t rank = slice.first + place;
+      recorder_near(rank + 3).warm_up_self();
+      recorder_near(rank + 2).warm_up_counters();
       for (uint64_t i = 0; i < steps.count; ++i) {
-        record(slice.first + place, steps.first + i,
-               {&rows_[i * plane + place * regions], regions});
+        const std::span row(&rows_[i * plane + place * regions], regions);
+        recorder_near(rank + 1).warm_up_row(i);
+        if (place + 1 < slice.count) warm_up(row.data() + regions, row.size_bytes());
+        record(rank, steps.first + i, row);
       }
     }
+  }
+
+  // Or the last one.
+  const Recorder& recorder_near(uint32_t rank) const {
+    const size_t place = std::min(rank, ranks_.end() - 1) - ranks_.first;
+    return *reinterpret_cast<const Recorder*>(recorders_[place]);
   }
 
   void record(uint32_t rank, uint64_t step, std::span<const int64_t> row) {

@@ -21,9 +21,6 @@ constexpr size_t kMostDecodedBytes = size_t{1} << 30;
 // Enough that workers need not wait while one of them opens a block.
 constexpr size_t kMostTilesInFlight = 128;
 
-// The true values of one step or window of a tile: a line for each region, then one of total work.
-using Lines = std::vector<std::vector<int64_t>>;
-
 // What a tile adds to the checks that need the whole block.
 struct TileFindings {
   std::vector<uint64_t> sums;  // Modulo 2^64, for each tally in the order of checking.
@@ -34,22 +31,21 @@ struct TileFindings {
 struct LineFacts {
   uint64_t sum = 0;
   int64_t max = 0;
+  int64_t error = 0;  // The largest.
 };
 
-LAGGARD_VECTORISED LineFacts facts_of(std::span<const int64_t> line) {
-  LineFacts facts;
-  for (const int64_t ns : line) {
-    facts.sum += ns;
-    facts.max = std::max(facts.max, ns);
+LAGGARD_VECTORISED LineFacts facts_of(std::span<const int64_t> line, const int64_t* decoded) {
+  uint64_t sum = 0;
+  int64_t max = 0;
+  int64_t error = 0;
+  for (size_t i = 0; i < line.size(); ++i) {
+    const int64_t ns = line[i];
+    const int64_t off = std::abs(ns - decoded[i]);
+    sum += ns;
+    max = ns > max ? ns : max;
+    error = off > error ? off : error;
   }
-  return facts;
-}
-
-LAGGARD_VECTORISED int64_t largest_difference(std::span<const int64_t> line, const int64_t* other) {
-  int64_t largest = 0;
-  for (size_t i = 0; i < line.size(); ++i)
-    largest = std::max(largest, std::abs(line[i] - other[i]));
-  return largest;
+  return {sum, max, error};
 }
 
 LAGGARD_VECTORISED int64_t count_from(std::span<const int64_t> line, int64_t least) {
@@ -60,18 +56,6 @@ LAGGARD_VECTORISED int64_t count_from(std::span<const int64_t> line, int64_t lea
 
 LAGGARD_VECTORISED void add_line(std::span<const int64_t> line, int64_t* __restrict into) {
   for (size_t i = 0; i < line.size(); ++i) into[i] += line[i];
-}
-
-void transpose(std::span<const int64_t> planes, size_t regions, Lines& lines) {
-  constexpr size_t kRanksInCache = 64;
-  const size_t ranks = planes.size() / regions;
-  for (size_t first = 0; first < ranks; first += kRanksInCache) {
-    const size_t end = std::min(first + kRanksInCache, ranks);
-    for (size_t region = 0; region < regions; ++region) {
-      int64_t* const line = lines[region].data();
-      for (size_t rank = first; rank < end; ++rank) line[rank] = planes[rank * regions + region];
-    }
-  }
 }
 
 bool is_slower(RankValue a, RankValue b) {
@@ -87,57 +71,64 @@ class TileCheck {
         regions_(shape_.regions.size()),
         tile_(tile),
         ranks_(shape_.tiling.ranks_of({0, tile})),
-        planes_(ranks_.count * regions_),
-        step_(regions_ + 1, std::vector<int64_t>(ranks_.count)) {}
+        total_work_(ranks_.count) {}
 
   TileFindings run() && {
     thread_local Grid decoded;
     reader_.decode_tile(tile_, decoded);
     for (size_t plane = 0; plane < shape_.windows.size(); ++plane) {
-      const Lines& truth = read_window(shape_.windows[plane]);
-      steps_ = shape_.windows[plane];
-      check_tallies(truth, reader_.summary().windows, plane);
-      check_values(truth, decoded, plane);
+      const int64_t window_max = max_of(plane);
+      read_window(shape_.windows[plane], [&](size_t region, std::span<const int64_t> truth) {
+        const Tally& tally = reader_.summary().windows.at(plane, region);
+        const std::span<const int64_t> line =
+            region < regions_ ? decoded.line(plane, region) : truth;
+        const LineFacts facts = facts_of(truth, line.data());
+        check_tally(truth, facts, tally, region);
+        if (region < regions_) check_values(line, facts.error, tally, window_max, region);
+      });
     }
     return std::move(findings_);
   }
 
  private:
-  void read_step(uint64_t step) {
+  // These two give the true line of each region, and then that of total work as one more.
+  void read_step(uint64_t step, const Source::TakeLine& take) {
     steps_ = {step, 1};
-    source_.read(step, ranks_, planes_);
-    transpose(planes_, regions_, step_);
-    std::ranges::fill(step_[regions_], 0);
-    for (size_t region = 0; region < regions_; ++region) {
-      if (shape_.regions[region].kind == RegionKind::kWait) continue;
-      add_line(step_[region], step_[regions_].data());
-    }
-    if (shape_.widened() && shape_.step_lists) {
-      check_tallies(step_, reader_.summary().steps, next_step_plane_++);
-    }
+    const bool has_lists = shape_.widened() && shape_.step_lists;
+    const auto pass_on = [&](size_t region, std::span<const int64_t> truth) {
+      if (has_lists) {
+        check_tally(truth, facts_of(truth, truth.data()),
+                    reader_.summary().steps.at(step_plane_, region), region);
+      }
+      take(region, truth);
+    };
+    std::ranges::fill(total_work_, 0);
+    source_.read_lines(step, ranks_, [&](size_t region, std::span<const int64_t> truth) {
+      if (shape_.regions[region].kind == RegionKind::kWork) add_line(truth, total_work_.data());
+      pass_on(region, truth);
+    });
+    pass_on(regions_, total_work_);
+    ++step_plane_;
   }
 
-  const Lines& read_window(StepRange window) {
-    read_step(window.first);
-    if (window.count == 1) return step_;
-    window_ = step_;
-    for (uint64_t step = window.first + 1; step < window.end(); ++step) {
-      read_step(step);
-      for (size_t line = 0; line <= regions_; ++line) add_line(step_[line], window_[line].data());
+  void read_window(StepRange window, const Source::TakeLine& take) {
+    if (window.count == 1) return read_step(window.first, take);
+    Grid sums(1, regions_ + 1, ranks_);
+    for (uint64_t step = window.first; step < window.end(); ++step) {
+      read_step(step, [&](size_t region, std::span<const int64_t> truth) {
+        add_line(truth, sums.line(0, region).data());
+      });
     }
-    return window_;
+    steps_ = window;
+    for (size_t region = 0; region <= regions_; ++region) take(region, sums.line(0, region));
   }
 
-  void check_tallies(const Lines& truth, const Tallies& tallies, size_t plane) {
-    for (size_t region = 0; region <= regions_; ++region) {
-      const Tally& tally =
-          region < regions_ ? tallies.at(plane, region) : tallies.total_work(plane);
-      const LineFacts facts = facts_of(truth[region]);
-      findings_.sums.push_back(facts.sum);
-      findings_.tallies.push_back(&tally);
-      if (tile_ == 0) check_order(tally, region);
-      check_list(truth[region], facts.max, tally.slowest(), region);
-    }
+  void check_tally(std::span<const int64_t> truth, LineFacts facts, const Tally& tally,
+                   size_t region) {
+    findings_.sums.push_back(facts.sum);
+    findings_.tallies.push_back(&tally);
+    if (tile_ == 0) check_order(tally, region);
+    check_list(truth, facts.max, tally.slowest(), region);
   }
 
   void check_order(const Tally& tally, size_t region) const {
@@ -170,34 +161,31 @@ class TileCheck {
   }
 
   // The maxima come from the lists, which the tiles check between them.
-  void check_values(const Lines& truth, const Grid& decoded, size_t plane) {
-    const Tallies& tallies = reader_.summary().windows;
+  int64_t max_of(size_t plane) const {
     int64_t window_max = 0;
     for (size_t region = 0; region < regions_; ++region) {
-      window_max = std::max(window_max, tallies.at(plane, region).max_ns());
+      window_max = std::max(window_max, reader_.summary().windows.at(plane, region).max_ns());
     }
-    const auto within = [](int64_t error, int64_t max, uint32_t ppm) {
+    return window_max;
+  }
+
+  void check_values(std::span<const int64_t> line, int64_t error, const Tally& tally,
+                    int64_t window_max, size_t region) {
+    const auto within = [error](int64_t max, uint32_t ppm) {
       return __int128{error} * 1'000'000 <= __int128{max} * ppm;
     };
-    for (size_t region = 0; region < regions_; ++region) {
-      const Tally& tally = tallies.at(plane, region);
-      const std::span<const int64_t> line = decoded.line(plane, region);
-      const int64_t error = largest_difference(truth[region], line.data());
-      const std::optional<uint32_t> region_ppm = shape_.bounds.ppm_of(region);
-      if (!within(error, window_max,
-                  std::min(shape_.bounds.window_ppm, ErrorBounds{}.window_ppm)) ||
-          (region_ppm && !within(error, tally.max_ns(), *region_ppm))) {
-        throw Error("{}: one of ranks {}-{} is off by {} ns, which passes the bound", where(region),
-                    ranks_.first, ranks_.end() - 1, error);
-      }
-      for (const RankValue listed : tally.slowest()) {
-        if (!ranks_.contains(listed.rank) || line[listed.rank - ranks_.first] == listed.ns)
-          continue;
-        throw Error("{}: listed rank {} is not decoded exactly", where(region), listed.rank);
-      }
-      const double share = static_cast<double>(error) / std::max<double>(window_max, 1);
-      findings_.worst_error = std::max(findings_.worst_error, share);
+    const std::optional<uint32_t> region_ppm = shape_.bounds.ppm_of(region);
+    if (!within(window_max, std::min(shape_.bounds.window_ppm, ErrorBounds{}.window_ppm)) ||
+        (region_ppm && !within(tally.max_ns(), *region_ppm))) {
+      throw Error("{}: one of ranks {}-{} is off by {} ns, which passes the bound", where(region),
+                  ranks_.first, ranks_.end() - 1, error);
     }
+    for (const RankValue listed : tally.slowest()) {
+      if (!ranks_.contains(listed.rank) || line[listed.rank - ranks_.first] == listed.ns) continue;
+      throw Error("{}: listed rank {} is not decoded exactly", where(region), listed.rank);
+    }
+    const double share = static_cast<double>(error) / std::max<double>(window_max, 1);
+    findings_.worst_error = std::max(findings_.worst_error, share);
   }
 
   std::string where(size_t region) const {
@@ -213,11 +201,9 @@ class TileCheck {
   uint32_t tile_;
   RankRange ranks_;
 
-  std::vector<int64_t> planes_;
-  Lines step_;
-  Lines window_;
+  std::vector<int64_t> total_work_;
   StepRange steps_;  // What is being checked.
-  size_t next_step_plane_ = 0;
+  size_t step_plane_ = 0;
   TileFindings findings_;
 };
 

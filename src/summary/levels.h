@@ -25,6 +25,16 @@ inline uint16_t rough_level_of(int64_t ns) {
   return static_cast<uint16_t>((std::bit_cast<uint64_t>(exact) >> 43) - (1023 << 9));
 }
 
+// The same from a float. One bit under the leading ten is cleared, so that no rounding reaches
+// them.
+inline uint16_t rough_level_of(uint32_t ns) {
+  const uint32_t large = ns >= 1U << 30 ? UINT32_MAX : 0;  // A branch would cost the vectors.
+  const uint32_t odd = (ns >> 1 & large) | ((ns << 1 | 1) & ~large);
+  const auto near = static_cast<float>(static_cast<int32_t>(odd & ~(odd >> 16)));
+  return static_cast<uint16_t>((std::bit_cast<uint32_t>(near) >> 14) - (127 << 9) +
+                               (large & 2 << 9));
+}
+
 // Bends the straight lines into parabolas.
 inline Level refine_level(uint16_t rough) {
   const auto fraction = static_cast<uint16_t>(rough & 511);

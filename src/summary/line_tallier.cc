@@ -27,6 +27,16 @@ LAGGARD_VECTORISED std::optional<__int128> sum_and_level(const int64_t* __restri
   return sum;
 }
 
+LAGGARD_VECTORISED uint64_t narrow_sum_and_level(const uint32_t* __restrict line, size_t count,
+                                                 Level* __restrict levels) {
+  uint64_t sum = 0;
+  for (size_t i = 0; i < count; ++i) {
+    sum += line[i];
+    levels[i] = refine_level(rough_level_of(line[i]));
+  }
+  return sum;
+}
+
 // Inlined, its loop would be fused with the caller's and lose its vectors.
 LAGGARD_VECTORISED void raise_to(const Level* __restrict levels, Level* __restrict maxima) {
   for (size_t i = 0; i < kGroups; ++i) maxima[i] = std::max(maxima[i], levels[i]);
@@ -78,16 +88,32 @@ Tally LineTallier::tally(std::span<const int64_t> line, std::span<Level> levels)
     tally.sum_ns = std::accumulate(line.begin(), line.end(), __int128{0});
     std::ranges::transform(line, levels.begin(), level_of);
   }
+  list_slowest(line, levels, tally);
+  return tally;
+}
+
+Tally LineTallier::tally(std::span<const uint32_t> line, std::span<Level> levels) {
+  Tally tally{.sum_ns = narrow_sum_and_level(line.data(), line.size(), levels.data())};
+  list_slowest(line, levels, tally);
+  return tally;
+}
+
+template <typename Value>
+void LineTallier::list_slowest(std::span<const Value> line, std::span<const Level> levels,
+                               Tally& tally) {
   if (line.size() < kGroups) {
     for (uint32_t i = 0; i < line.size(); ++i) offer(tally, {ranks_.first + i, line[i]});
-    return tally;
+    return;
   }
   mark_from(levels.data(), levels.size(), std::max<Level>(entry_level(levels), 1), marks_.data());
   for_each_marked(marks_, [&](uint32_t i) { offer(tally, {ranks_.first + i, line[i]}); });
   for (uint32_t i = 0; i < line.size() && tally.listed < kSlowest; ++i) {
     if (line[i] == 0) offer(tally, {ranks_.first + i, 0});
   }
-  return tally;
+}
+
+LAGGARD_VECTORISED void add_line(std::span<const uint32_t> line, std::span<int64_t> sums) {
+  for (size_t i = 0; i < line.size(); ++i) sums[i] += line[i];
 }
 
 LAGGARD_VECTORISED void add_line(std::span<const int64_t> line, std::span<int64_t> sums) {

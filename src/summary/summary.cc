@@ -8,29 +8,45 @@
 namespace laggard {
 namespace {
 
-// Goes region by region, so that the finder sees each one's levels while they are in the cache.
+// The finder should see a region's levels while they are in the cache. But with one region at a
+// time, each would fetch all the total work again, and read the grid in short pieces.
+constexpr size_t kRegionsAtOnce = 4;
+
 Tallies tally_grid(const BlockShape& shape, const GridSource& grid, ExcursionFinder* finder) {
   const size_t ranks = grid.ranks().count;
   Tallies tallies(grid.windows(), grid.regions());
   LineTallier tallier(grid.ranks());
   Grid work(grid.windows(), 1, grid.ranks());
-  std::vector<int64_t> line(ranks);
-  std::vector<Level> levels(grid.windows() * ranks);
-  const auto levels_of = [&](size_t plane) {
-    return std::span(levels).subspan(plane * ranks, ranks);
+  std::vector<uint32_t> narrow(ranks);
+  std::vector<int64_t> wide(ranks);
+  std::vector levels(kRegionsAtOnce, std::vector<Level>(grid.windows() * ranks));
+  const auto levels_of = [&](size_t plane, size_t region) {
+    return std::span(levels[region % kRegionsAtOnce]).subspan(plane * ranks, ranks);
   };
-  for (uint32_t region = 0; region < grid.regions(); ++region) {
-    const bool is_work = shape.regions[region].kind == RegionKind::kWork;
+  const auto is_work = [&](size_t region) {
+    return shape.regions[region].kind == RegionKind::kWork;
+  };
+  const auto tally_line = [&](size_t plane, size_t region) {
+    const auto take = [&](const auto& line) {
+      tallies.at(plane, region) = tallier.tally(line, levels_of(plane, region));
+      if (is_work(region)) add_line(line, work.line(plane, 0));
+    };
+    if (plane + 1 < grid.windows()) grid.prefetch(plane + 1, region);
+    if (grid.read_narrow(plane, region, narrow)) return take(narrow);
+    grid.read(plane, region, 0, wide);
+    take(wide);
+  };
+  for (size_t first = 0; first < grid.regions(); first += kRegionsAtOnce) {
+    const size_t end = std::min(first + kRegionsAtOnce, grid.regions());
     for (size_t plane = 0; plane < grid.windows(); ++plane) {
-      grid.read(plane, region, 0, line);
-      if (plane + 1 < grid.windows()) grid.prefetch(plane + 1, region);
-      tallies.at(plane, region) = tallier.tally(line, levels_of(plane));
-      if (is_work) add_line(line, work.line(plane, 0));
+      for (size_t region = first; region < end; ++region) tally_line(plane, region);
     }
-    if (is_work && finder != nullptr) finder->examine(region, levels);
+    for (size_t region = first; region < end && finder != nullptr; ++region) {
+      if (is_work(region)) finder->examine(region, levels[region % kRegionsAtOnce]);
+    }
   }
   for (size_t plane = 0; plane < grid.windows(); ++plane) {
-    tallies.total_work(plane) = tallier.tally(work.line(plane, 0), levels_of(plane));
+    tallies.total_work(plane) = tallier.tally(work.line(plane, 0), levels_of(plane, 0));
   }
   return tallies;
 }

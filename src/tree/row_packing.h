@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "model/range.h"
 #include "tree/rows.pb.h"
 
 namespace laggard::tree {
@@ -44,8 +45,8 @@ class RowOrder {
   uint32_t round_ = 0;
 };
 
-// Appends a row as in model/row.h, or nothing if it was dropped.
-using RowReader = std::function<void(RowOrder::Place, std::string& rows)>;
+// Appends a batch's rows of these steps as in model/row.h, leaving out those that were dropped.
+using RowReader = std::function<void(uint32_t batch, StepRange steps, std::string& rows)>;
 
 // Fills in the slabs of `message`, whose batches are complete. Returns the number of rows.
 size_t pack_rows(const RowReader& read, wire::Rows& message);

@@ -89,12 +89,13 @@ template <typename Part, size_t kWidth, typename Value>
   }
 }
 
-// A loop for each width, so that `sums` are written once.
-template <size_t kWidth = 0>
-[[gnu::always_inline]] inline void add_parts(const Column column, size_t first,
-                                             int64_t* __restrict sums, size_t count) {
+// Calls `take(i, value)` for `count` rows from `first` on. There is a loop for each width, so that
+// the values are put together in registers.
+template <size_t kWidth = 0, typename Take>
+[[gnu::always_inline]] inline void unpack(const Column column, size_t first, size_t count,
+                                          Take take) {
   if constexpr (kWidth < 8) {
-    if (column.width != kWidth) return add_parts<kWidth + 1>(column, first, sums, count);
+    if (column.width != kWidth) return unpack<kWidth + 1>(column, first, count, take);
   }
   for (size_t i = 0; i < count; ++i) {
     std::conditional_t<kWidth <= 4, uint32_t, uint64_t> value = 0;
@@ -102,12 +103,26 @@ template <size_t kWidth = 0>
     add_part<uint32_t, kWidth>(value, column, first + i);
     add_part<uint16_t, kWidth>(value, column, first + i);
     add_part<uint8_t, kWidth>(value, column, first + i);
-    sums[i] = static_cast<int64_t>(sums[i] + column.base + value);
+    take(i, column.base + value);
   }
 }
 
-LAGGARD_VECTORISED void add_column(const Column& column, size_t first, std::span<int64_t> sums) {
-  add_parts(column, first, sums.data(), sums.size());
+LAGGARD_VECTORISED void add_column(const Column& column, size_t first, size_t count,
+                                   int64_t* __restrict sums) {
+  unpack(column, first, count,
+         [=](size_t i, uint64_t value) { sums[i] = static_cast<int64_t>(sums[i] + value); });
+}
+
+LAGGARD_VECTORISED void copy_wide(const Column& column, size_t first, size_t count,
+                                  int64_t* __restrict values) {
+  unpack(column, first, count,
+         [=](size_t i, uint64_t value) { values[i] = static_cast<int64_t>(value); });
+}
+
+LAGGARD_VECTORISED void copy_narrow(const Column& column, size_t first, size_t count,
+                                    uint32_t* __restrict values) {
+  unpack(column, first, count,
+         [=](size_t i, uint64_t value) { values[i] = static_cast<uint32_t>(value); });
 }
 
 // In the order of Field.
@@ -150,7 +165,7 @@ class SlabWriter {
     uint16_t regions = 0;
     uint16_t narrow_regions = kMaxRegions;  // All rows have so many values of four bytes.
     for (size_t i = 0; i < starts_.size(); ++i) {
-      const auto header = load<RowHeader>(rows_ + starts_[i]);
+      const auto& header = *reinterpret_cast<const RowHeader*>(rows_ + starts_[i]);
       const std::array<uint64_t, kFields> fields = fields_of(header);
       for (size_t field = 0; field < kFields; ++field) wide_[field][i] = fields[field];
       regions = std::max(regions, header.regions);
@@ -235,19 +250,21 @@ Column pack_column(std::span<const int64_t> values, std::vector<char>& bytes) {
 }
 
 int64_t Column::at(uint32_t row) const {
-  int64_t value = 0;
-  add_parts(*this, row, &value, 1);
-  return value;
+  uint64_t found = 0;
+  unpack(*this, row, 1, [&](size_t, uint64_t value) { found = value; });
+  return static_cast<int64_t>(found);
 }
 
 void Column::add_to(std::span<int64_t> sums, uint32_t first) const {
-  if (width == 0 && base == 0) return;
-  sums.size() == 1 ? add_parts(*this, first, sums.data(), 1) : add_column(*this, first, sums);
+  if (width != 0 || base != 0) add_column(*this, first, sums.size(), sums.data());
 }
 
 void Column::copy_to(std::span<int64_t> values, uint32_t first) const {
-  std::ranges::fill(values, 0);
-  add_to(values, first);
+  copy_wide(*this, first, values.size(), values.data());
+}
+
+void Column::copy_to(std::span<uint32_t> values, uint32_t first) const {
+  copy_narrow(*this, first, values.size(), values.data());
 }
 
 void Column::prefetch() const {

@@ -41,6 +41,9 @@ struct Column {
   // These take a value from each row from `first` on. Sums wrap around.
   void add_to(std::span<int64_t> sums, uint32_t first) const;
   void copy_to(std::span<int64_t> values, uint32_t first = 0) const;
+  // Needs is_narrow().
+  void copy_to(std::span<uint32_t> values, uint32_t first = 0) const;
+  bool is_narrow() const { return base == 0 && width <= sizeof(uint32_t); }
   void prefetch() const;
 };
 

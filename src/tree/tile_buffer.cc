@@ -30,8 +30,8 @@ format::Gap::Cause cause_of(Lack lack) {
 // What a leaf must know of each of a slab's rows before it keeps it.
 struct RowChecks {
   explicit RowChecks(Slab slab) {  // NOLINT(*-member-init): filled as far as used.
-    slab.field(Field::kRegions).copy_to({regions.data(), slab.rows()});
-    slab.field(Field::kLack).copy_to({lacks.data(), slab.rows()});
+    slab.field(Field::kRegions).copy_to(std::span(regions).first(slab.rows()));
+    slab.field(Field::kLack).copy_to(std::span(lacks).first(slab.rows()));
     for (size_t region = 0; region < slab.regions(); ++region) {
       const Column column = slab.values(region);
       if (std::cmp_greater(8 * column.width, std::bit_width(uint64_t{kMaxStepNs})))

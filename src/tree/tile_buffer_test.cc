@@ -34,13 +34,14 @@ class TileBufferTest : public testing::Test {
 
     std::string& table = *rows.add_tables();
     for (const char name : offer.regions) table += {'\0', '\1', name};
-    const auto read = [&](RowOrder::Place place, std::string& data) {
-      if (!offer.rows.contains(place.step)) return;
-      const auto& [step, values] = *offer.rows.find(place.step);
-      const RowHeader header{step, 0,           0, 0, static_cast<uint16_t>(values.size()),
-                             8,    Lack::kNone, 0};
-      data.append(reinterpret_cast<const char*>(&header), sizeof header);
-      data.append(reinterpret_cast<const char*>(values.data()), 8 * values.size());
+    const auto read = [&](uint32_t /*batch*/, StepRange steps, std::string& data) {
+      for (const auto& [step, values] : offer.rows) {
+        if (!steps.contains(step)) continue;
+        const RowHeader header{step, 0,           0, 0, static_cast<uint16_t>(values.size()),
+                               8,    Lack::kNone, 0};
+        data.append(reinterpret_cast<const char*>(&header), sizeof header);
+        data.append(reinterpret_cast<const char*>(values.data()), 8 * values.size());
+      }
     };
     wire::Rows::Batch& batch = *rows.add_batches();
     batch.set_rank(offer.rank);

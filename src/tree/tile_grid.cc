@@ -115,6 +115,19 @@ void TileGrid::read(size_t window, size_t region, uint32_t first, std::span<int6
   for (int64_t& ns : values) ns = std::min(ns, kMaxWindowNs);
 }
 
+bool TileGrid::read_narrow(size_t window, size_t region, std::span<uint32_t> values) const {
+  const auto copy = [](const Column& column, std::span<uint32_t> into, uint32_t first_row) {
+    if (column.is_narrow()) column.copy_to(into, first_row);
+    return column.is_narrow();
+  };
+  if (!lines_.empty()) return copy(lines_[window * regions() + region], values, 0);
+  return steps_[window].count == 1 &&
+         std::ranges::all_of(tile_.runs_of(steps_[window].first), [&](const RowRun& run) {
+           return copy(run.slab ? run.slab.values(region) : Column{},
+                       values.subspan(run.places.first, run.places.count), run.first_row);
+         });
+}
+
 void TileGrid::add_runs(uint64_t step, size_t region, uint32_t first,
                         std::span<int64_t> sums) const {
   const RankRange wanted = {first, static_cast<uint32_t>(sums.size())};

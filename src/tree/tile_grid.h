@@ -21,6 +21,7 @@ class TileGrid final : public GridSource {
   TileGrid& operator=(const TileGrid&) = delete;
 
   void read(size_t window, size_t region, uint32_t first, std::span<int64_t> values) const override;
+  bool read_narrow(size_t window, size_t region, std::span<uint32_t> values) const override;
   void prefetch(size_t window, size_t region) const override;
 
  private:

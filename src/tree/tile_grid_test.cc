@@ -49,13 +49,15 @@ TileView receive(Layout layout) {
   }
   TileBuffer tile({0, kRanks}, Plan(1));
   for (wire::Rows& rows : messages) {
-    const auto read = [&](RowOrder::Place place, std::string& into) {
-      const uint32_t rank = rows.batches(static_cast<int>(place.batch)).rank();
-      const RowHeader header{place.step, 0, 0, 0, kRegions, sizeof(int64_t), Lack::kNone, 0};
-      into.append(reinterpret_cast<const char*>(&header), sizeof header);
-      for (const size_t region : orders[rank]) {
-        const int64_t ns = true_ns(place.step, rank, region);
-        into.append(reinterpret_cast<const char*>(&ns), sizeof ns);
+    const auto read = [&](uint32_t batch, StepRange steps, std::string& into) {
+      const uint32_t rank = rows.batches(static_cast<int>(batch)).rank();
+      for (uint64_t step = steps.first; step < steps.end(); ++step) {
+        const RowHeader header{step, 0, 0, 0, kRegions, sizeof(int64_t), Lack::kNone, 0};
+        into.append(reinterpret_cast<const char*>(&header), sizeof header);
+        for (const size_t region : orders[rank]) {
+          const int64_t ns = true_ns(step, rank, region);
+          into.append(reinterpret_cast<const char*>(&ns), sizeof ns);
+        }
       }
     };
     pack_rows(read, rows);
@@ -76,7 +78,11 @@ TEST(TileGrid, HasTheSameValuesHoweverRanksArePlacedAndNameTheirRegions) {
     for (size_t region = 0; region < kRegions; ++region) {
       std::vector<int64_t> sums(kRanks - 3);
       grid.read(1, region, 3, sums);
+      std::vector<uint32_t> narrow(kRanks);
+      ASSERT_EQ(grid.read_narrow(0, region, narrow), true_ns(0, kRanks - 1, region) <= UINT32_MAX);
       for (uint32_t rank = 3; rank < kRanks; ++rank) {
+        ASSERT_TRUE(true_ns(0, kRanks - 1, region) > UINT32_MAX ||
+                    narrow[rank] == true_ns(0, rank, region));
         ASSERT_EQ(grid.at(0, region, rank), true_ns(0, rank, region));
         ASSERT_EQ(sums[rank - 3],
                   true_ns(2, rank, region) + true_ns(3, rank, region) + true_ns(4, rank, region));

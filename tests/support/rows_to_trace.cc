@@ -92,8 +92,10 @@ tree::TileView RowsToTrace::view(RankRange ranks, StepRange steps) const {
     batch.set_first_step(recorded.first);
     batch.set_steps(recorded.count);
   }
-  const auto read = [&](tree::RowOrder::Place place, std::string& into) {
-    into += make_row(processes[ranks.first + place.batch], place.step);
+  const auto read = [&](uint32_t batch, StepRange wanted, std::string& into) {
+    for (uint64_t step = wanted.first; step < wanted.end(); ++step) {
+      into += make_row(processes[ranks.first + batch], step);
+    }
   };
   tree::pack_rows(read, rows);
 

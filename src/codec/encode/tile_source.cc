@@ -23,9 +23,8 @@ struct Normalized {
 };
 
 // Also adds the uncapped values to `total`. Narrow integers convert in vectors everywhere.
-template <typename Integer>
-void convert(std::span<const int64_t> exact, float ceiling_ns, Line capped, float share,
-             Line total) {
+template <typename Integer, typename Exact>
+void convert(std::span<const Exact> exact, float ceiling_ns, Line capped, float share, Line total) {
   for_lanes(exact.size(), [=](size_t i) {
     const auto value = static_cast<float>(static_cast<Integer>(exact[i]));
     capped[i] = lesser(value, ceiling_ns);
@@ -43,6 +42,7 @@ Bands TileSource::load(const BlockShape& shape, const Frame& frame, const GridSo
   grid_ = &windows;
   const uint32_t ranks = windows.ranks().count;
   exact_.resize(ranks);
+  narrow_.resize(ranks);
   lines_.reshape(frame.regions() * frame.windows(), ranks);
   total_.reshape(1, ranks);
   levels_.reshape(frame.regions(), ranks);
@@ -55,9 +55,13 @@ Bands TileSource::load(const BlockShape& shape, const Frame& frame, const GridSo
       const LineFacts& facts = frame.line(window, region);
       const float share = shape.regions[region].kind == RegionKind::kWork ? 1 : 0;
       const Line line = lines_[window * frame.regions() + region];
-      const auto to_floats = facts.max_ns <= INT32_MAX ? convert<int32_t> : convert<int64_t>;
+      const auto to_floats =
+          facts.max_ns <= INT32_MAX ? convert<int32_t, int64_t> : convert<int64_t, int64_t>;
       if (region + 1 < frame.regions()) windows.prefetch(window, region + 1);
-      if (facts.max_ns > 0) {
+      if (facts.max_ns > 0 && facts.max_ns <= INT32_MAX &&
+          windows.read_narrow(window, region, narrow_)) {
+        convert<int32_t, uint32_t>(narrow_, facts.ceiling_ns, line, share, total_[0]);
+      } else if (facts.max_ns > 0) {
         to_floats(exact(window, region), facts.ceiling_ns, line, share, total_[0]);
       }
       if (facts.live()) add_scaled(levels_[region], 1, line);

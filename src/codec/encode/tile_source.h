@@ -44,6 +44,7 @@ class TileSource {
 
   const GridSource* grid_ = nullptr;
   mutable std::vector<int64_t> exact_;
+  std::vector<uint32_t> narrow_;
   Lines lines_;
   Lines levels_;
   Lines total_;

@@ -23,6 +23,9 @@ constexpr int64_t kLeastRingNs = 2'000'000'000;
 constexpr uint64_t kBurstSteps = 64;
 // A piece that ended just before its tick would need another for the rest.
 constexpr int64_t kLateByNs = 1000;
+// Rows that are handed in within a few microseconds share a reading of the wall clock, which takes
+// as long as a row.
+constexpr uint64_t kMomentTicks = 10'000;
 // What a stray write could leave in place of a drift is far more than clocks do.
 constexpr int64_t kMostDriftAtOnceNs = 3'600'000'000'000;
 
@@ -61,7 +64,11 @@ bool PieceWriter::hand_in(std::span<const int64_t> ns) {
   PieceHeader piece{};
   piece.step = ring_.steps();
   piece.label = label_;
-  piece.end_unix_ns = clock_.unix_ns();
+  if (const int64_t now = clock_.ticks();
+      static_cast<uint64_t>(now) - handed_in_.ticks > kMomentTicks) {
+    handed_in_ = {now, clock_.unix_ns()};
+  }
+  piece.end_unix_ns = handed_in_.ns;
   piece.begins_step = piece.ends_step = 1;
   const auto in_range = [](int64_t value) { return value >= 0 && value <= kMaxStepNs; };
   const bool valid = ring_.is_wanted() ? ring_.append(piece, ns, /*for_tick=*/false)

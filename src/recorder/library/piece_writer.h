@@ -85,7 +85,9 @@ class PieceWriter {
   int64_t deadline_ticks_ = INT64_MAX;
 
   Clock clock_;
-  PieceStart start_{};       // The agent reads a copy.
+  PieceStart start_{};  // The agent reads a copy.
+  // On the wall clock. At first it lies far from any count of ticks.
+  Clock::Reading handed_in_{INT64_MIN / 2, 0};
   uint64_t burst_end_ = 0;   // The position after the latest burst.
   uint64_t fast_steps_ = 0;  // In a row.
   uint32_t unbalanced_ = 0;

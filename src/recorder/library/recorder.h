@@ -10,6 +10,7 @@
 
 #include "recorder/library/options.h"
 #include "recorder/library/piece_writer.h"
+#include "recorder/library/warm_up.h"
 
 namespace laggard {
 
@@ -83,6 +84,18 @@ class Recorder {
   void finish();
 
   bool has_room() const { return pieces_.ring().has_room(piece_bytes(regions_.size(), true)); }
+
+  // For a program that plays many processes, whose recorders have left the caches by their turns.
+  // Each of these three reads only what the one before has fetched.
+  void warm_up_self() const { warm_up(this, sizeof *this); }
+  void warm_up_counters() const {
+    warm_up(ring(), sizeof(RingHeader));
+    warm_up(&open_.depth, 1);
+  }
+  void warm_up_row(size_t rows_before) const {
+    const size_t bytes = piece_bytes(regions_.size(), false);
+    warm_up(pieces_.ring().place_after(rows_before * bytes), bytes);
+  }
 
  private:
   Recorder(RingHeader* ring, const Options& options, const Clock& clock);

@@ -83,7 +83,6 @@ LAGGARD_PUBLISHES bool RingWriter::append(PieceHeader piece, std::span<const int
   used_by_ticks_ = used_by_ticks() + (for_tick ? bytes : 0);
   head_ += bytes;
   used_ = used();
-  warm_up(next_place(), 2 * bytes);  // For a process that hands in several rows at once.
   if (wide && !for_tick) header_->wide_end.store(head_, std::memory_order_relaxed);
   header_->head.store(head_, std::memory_order_release);
   return true;

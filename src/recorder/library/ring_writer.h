@@ -19,7 +19,8 @@ class RingWriter {
 
   RingHeader* header() const { return header_; }
   uint64_t head() const { return head_; }
-  char* next_place() const { return pieces_ + head_ % ring_bytes_; }
+  char* place_after(size_t bytes) const { return pieces_ + (head_ + bytes) % ring_bytes_; }
+  char* next_place() const { return place_after(0); }
   uint64_t steps() const { return steps_; }
   // Whether the agent has any use for the step in progress.
   bool is_wanted() const { return steps_ >= header_->released.load(std::memory_order_relaxed); }
