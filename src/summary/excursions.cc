@@ -49,11 +49,18 @@ ExcursionFinder::ExcursionFinder(Sheet sheet) : sheet_(std::move(sheet)) {
     std::vector<double> work_ns(3);
     for (size_t j = 0; j < work_ns.size(); ++j) {
       const size_t rank = (j * planes + i) * sheet_.ranks / (work_ns.size() * planes);
-      for (size_t region = 0; region < sheet_.regions; ++region)
-        work_ns[j] += sheet_.work_ns(region, i * sheet_.planes / planes, rank);
+      work_ns[j] = total_work_ns(i * sheet_.planes / planes, rank);
     }
     step_work_ns_ += quantile(std::move(work_ns), 0.5) / static_cast<double>(planes);
   }
+}
+
+double ExcursionFinder::total_work_ns(size_t plane, size_t rank) const {
+  if (total_work_ != nullptr) return static_cast<double>(total_work_->line(plane, 0)[rank]);
+  double work_ns = 0;
+  for (size_t region = 0; region < sheet_.regions; ++region)
+    work_ns += sheet_.work_ns(region, plane, rank);
+  return work_ns;
 }
 
 void ExcursionFinder::examine(uint32_t region, std::span<const Level> levels) {
@@ -209,17 +216,16 @@ void ExcursionFinder::join_regions(std::vector<Excursion>& own) const {
       elsewhere_ns += other.excess_ns();
     }
     double work_ns = 0;
-    for (size_t region = 0; region < sheet_.regions; ++region) {
-      for (uint32_t plane = largest->planes.first; plane < largest->planes.end(); ++plane)
-        work_ns += sheet_.work_ns(region, plane, largest->rank);
-    }
+    for (uint32_t plane = largest->planes.first; plane < largest->planes.end(); ++plane)
+      work_ns += total_work_ns(plane, largest->rank);
     if (joint_ns < kJointShare * work_ns) continue;
     largest->elsewhere_ns = elsewhere_ns;
     own.erase(std::remove_if(largest + 1, own.end(), together), own.end());
   }
 }
 
-std::vector<Excursion> ExcursionFinder::finish() && {
+std::vector<Excursion> ExcursionFinder::finish(const Grid* total_work) && {
+  total_work_ = total_work;
   // What may yet prove to be new load must not hide a stall on top of it.
   const auto doubtful = [&](const Excursion& of) {
     return !matters(of) || (of.planes.count > kBriefPoints &&

@@ -6,12 +6,15 @@
 
 #include <boost/container/small_vector.hpp>
 
+#include <array>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <optional>
 #include <span>
 #include <vector>
 
+#include "model/grid.h"
 #include "model/range.h"
 #include "summary/jumps.h"
 #include "summary/rank_series.h"
@@ -62,8 +65,9 @@ class ExcursionFinder {
   // Adds what another finder of the same sheet has found in other regions.
   void take_from(const ExcursionFinder& other);
   // Regions that stalled together are joined, and what is too small to matter is left out. The rest
-  // may reach the first or last plane, where only more planes can show whether it falls back.
-  std::vector<Excursion> finish() &&;
+  // may reach the first or last plane, where only more planes can show whether it falls back. A
+  // caller that has each rank's `total_work`, as a grid of one region, saves it the adding up.
+  std::vector<Excursion> finish(const Grid* total_work = nullptr) &&;
 
  private:
   static constexpr int kSevereHeight = 615;  // kSevereRatio in levels.
@@ -75,14 +79,23 @@ class ExcursionFinder {
   // A lone excursion is this much higher than its rank ever is otherwise (1.47 times).
   static constexpr int kLoneHeight = 284;
 
+  // A rank's work in two planes, in the regions that it ran in both.
+  struct SharedWork {
+    double inside_ns = 0;
+    double outside_ns = 0;
+    size_t regions = 0;
+  };
+
   static bool is_severe(const Stretch& stretch) { return stretch.height() >= kSevereHeight; }
 
+  double total_work_ns(size_t plane, size_t rank) const;
   std::vector<Jumps::Outlier> choose_jumps(std::span<const Level> levels);
   void gather(std::span<const Level> levels, const Jumps::Outlier& jump, RankSeries& series) const;
   void raise_baseline(std::span<const Level> levels, const RankSeries& series,
                       Stretch& stretch) const;
   bool stands_out(const RankSeries& series, const Stretch& stretch) const;
   bool is_new_load(uint32_t region, const RankSeries& series, const Stretch& stretch) const;
+  const SharedWork& shared_work(uint32_t rank, size_t inside_plane, size_t outside_plane) const;
   std::optional<bool> rank_wide(uint32_t region, uint32_t rank, size_t inside_plane,
                                 size_t outside_plane) const;
   void add_lone_spikes(uint32_t region, std::span<const Level> levels, size_t first_found);
@@ -92,11 +105,14 @@ class ExcursionFinder {
   void add(uint32_t region, const RankSeries& series, const Stretch& stretch);
 
   Sheet sheet_;
+  const Grid* total_work_ = nullptr;
   double step_work_ns_ = 0;  // A rank's work in an average plane.
   Jumps jumps_;
   int routine_jump_ = 0;
   bool examined_all_ = true;
   std::vector<Excursion> found_;
+  // By rank and planes. After a regrid, region after region asks for the same.
+  mutable std::map<std::array<size_t, 3>, SharedWork> shared_work_;
 };
 
 }  // namespace laggard

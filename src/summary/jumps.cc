@@ -213,13 +213,21 @@ void Jumps::find_outliers(std::span<const Level> levels) {
 int Jumps::routine_jump() const {
   const size_t place = ranks_ / kRanksPerRoutineJump;
   if (2 * outliers_.size() < steps_.size() * (place + 1)) return 0;
-  std::vector<std::vector<int>> sizes(steps_.size());
-  for (const Outlier& outlier : outliers_) sizes[outlier.step].push_back(outlier.size);
   std::vector<int> of_step;
-  for (std::vector<int>& own : sizes) {
-    own.resize(std::max(own.size(), place + 1));
-    std::ranges::nth_element(own, own.begin() + static_cast<ptrdiff_t>(place), std::greater{});
-    of_step.push_back(own[place]);
+  std::vector<int> largest(place + 1);  // Falling.
+  auto outlier = outliers_.begin();
+  for (size_t step = 0; step < steps_.size(); ++step) {
+    std::ranges::fill(largest, 0);
+    for (; outlier != outliers_.end() && outlier->step == step; ++outlier) {
+      int size = outlier->size;
+      if (size <= largest.back()) continue;
+      for (int& kept : largest) {
+        const int lesser = std::min(kept, size);
+        kept = std::max(kept, size);
+        size = lesser;
+      }
+    }
+    of_step.push_back(largest.back());
   }
   return quantile(std::move(of_step), 0.5);
 }

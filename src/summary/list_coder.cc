@@ -61,10 +61,9 @@ struct ListCoder::Plane {
   uint32_t expected = 0;  // A bit for each of `given` that is a candidate.
   std::array<RankValue, kSlowest> heights{};
   size_t coded = 0;
+  // Each candidate's place in `given`, or else its length.
+  std::array<uint8_t, kMostWaiting + kSlowest + 2> places{};
 
-  size_t place_of(uint32_t rank) const {
-    return std::ranges::find(given, rank, &RankValue::rank) - given.begin();
-  }
   uint64_t height_at(size_t place) const {
     return place < given.size() ? given[place].ns - given.back().ns : 0;
   }
@@ -80,8 +79,10 @@ template <typename Coder>
 void ListCoder::code(Coder& coder, ListModels& models, int64_t unit_ns, std::span<RankValue> list) {
   Plane plane = {.given = {}, .length = list.size()};
   if constexpr (Coder::kWrites) {
-    for (RankValue& entry : list) entry.ns /= unit_ns;
+    for (size_t i = 0; unit_ns != 1 && i < list.size(); ++i) list[i].ns /= unit_ns;
+    require_sound(std::ranges::is_sorted(list, slower));
     plane.given = list;
+    find_candidates(plane);
   }
   code_floor(coder, models, plane);
   code_newcomer_count(coder, models, plane);
@@ -89,9 +90,26 @@ void ListCoder::code(Coder& coder, ListModels& models, int64_t unit_ns, std::spa
   code_newcomers(coder, models, plane);
 
   require_sound(plane.floor_taken);
-  put_in_order(std::span(plane.heights).first(plane.length), list);
+  if constexpr (Coder::kWrites) {
+    for (RankValue& entry : list) entry.ns -= static_cast<int64_t>(floor_);
+  } else {
+    put_in_order(std::span(plane.heights).first(plane.length), list);
+  }
   require_sound((__int128{list[0].ns} + floor_) * unit_ns <= kMaxTallyNs);
   for (RankValue& entry : list) entry.ns = (entry.ns + static_cast<int64_t>(floor_)) * unit_ns;
+}
+
+// All candidates are compared at once, since a search for each would mispredict its end.
+void ListCoder::find_candidates(Plane& plane) const {
+  constexpr size_t kRoom = std::tuple_size_v<decltype(plane.places)>;
+  std::array<uint32_t, kRoom> ranks{};
+  for (size_t i = 0; i < count_; ++i) ranks[i] = candidates_[i].rank;
+  std::array<uint32_t, kRoom> from_end{};
+  for (uint32_t left = plane.length; const RankValue& entry : plane.given) {
+    for (size_t i = 0; i < kRoom; ++i) from_end[i] = ranks[i] == entry.rank ? left : from_end[i];
+    --left;
+  }
+  for (size_t i = 0; i < kRoom; ++i) plane.places[i] = plane.length - from_end[i];
 }
 
 template <typename Coder>
@@ -123,7 +141,7 @@ void ListCoder::code_floor(Coder& coder, ListModels& models, Plane& plane) {
 bool ListCoder::floor_moved_alone(const Plane& plane, int64_t moved) const {
   int saved_bits = 0;
   for (size_t i = 0; i < count_; ++i) {
-    const size_t place = plane.place_of(candidates_[i].rank);
+    const size_t place = plane.places[i];
     if (place == plane.length) continue;
     const uint64_t miss = plane.height_at(place) - candidates_[i].height;
     const int shift = miss_scale_.shift();
@@ -135,7 +153,7 @@ bool ListCoder::floor_moved_alone(const Plane& plane, int64_t moved) const {
 template <typename Coder>
 void ListCoder::code_newcomer_count(Coder& coder, ListModels& models, Plane& plane) {
   for (size_t i = 0; Coder::kWrites && i < count_; ++i) {
-    plane.expected |= (1U << plane.place_of(candidates_[i].rank)) & ((1U << plane.length) - 1);
+    plane.expected |= (1U << plane.places[i]) & ((1U << plane.length) - 1);
   }
   const size_t wanted = plane.length - std::popcount(plane.expected);
   if (count_ == 0) {
@@ -165,7 +183,7 @@ void ListCoder::code_candidates(Coder& coder, ListModels& models, Plane& plane) 
   for (int i = 0; i < count; ++i) {
     Candidate candidate = candidates_[i];
     const int standing = standing_of(candidate.height, shift);
-    const size_t place = Coder::kWrites ? plane.place_of(candidate.rank) : 0;
+    const size_t place = plane.places[i];
     bool listed = wanted > 0;
     if (listed && wanted < count - i) {
       const int record = candidate.hits == 1 ? 0 : 1 + (candidate.absences == 0);

@@ -59,6 +59,7 @@ class ListCoder {
   template <typename Coder>
   static uint64_t code_height(Coder& coder, ListModels& models, const Plane& plane,
                               const Candidate& candidate, int standing, int shift, size_t place);
+  void find_candidates(Plane& plane) const;
   bool floor_moved_alone(const Plane& plane, int64_t moved) const;
   void learn(Candidate& candidate, int64_t height, bool upheaval);
 

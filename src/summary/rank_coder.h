@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <cwchar>
 
 #include "entropy/number_coder.h"
 
@@ -17,7 +18,8 @@ class RecentRanks {
   size_t size() const { return size_; }
   // size() if absent.
   size_t find(uint32_t rank) const {
-    return std::find(ranks_.begin(), ranks_.begin() + size_, rank) - ranks_.begin();
+    const wchar_t* const found = std::wmemchr(ranks_.data(), static_cast<wchar_t>(rank), size_);
+    return found != nullptr ? found - ranks_.data() : size_;
   }
   uint32_t take(size_t place) {
     require_sound(place < size_);
@@ -40,10 +42,12 @@ class RecentRanks {
  private:
   void put_first(uint32_t rank, size_t moved) {
     std::copy_backward(ranks_.begin(), ranks_.begin() + moved, ranks_.begin() + moved + 1);
-    ranks_[0] = rank;
+    ranks_[0] = static_cast<wchar_t>(rank);
   }
 
-  std::array<uint32_t, kCapacity> ranks_{};
+  // The C library searches wide characters in vectors.
+  static_assert(sizeof(wchar_t) == sizeof(uint32_t));
+  std::array<wchar_t, kCapacity> ranks_{};
   size_t size_ = 0;
 };
 

@@ -3,8 +3,12 @@
 #include <boost/container/small_vector.hpp>
 
 #include <algorithm>
+#include <array>
+#include <climits>
+#include <span>
 
 #include "model/limits.h"
+#include "model/vectorised.h"
 
 namespace laggard {
 namespace {
@@ -33,7 +37,34 @@ constexpr int kToweringPoints = 12;
 
 using Sample = boost::container::small_vector<int, kBlockSteps>;
 
-int median_of(Sample& sample) {
+// A sort would mispredict half of its branches. So each value's place is counted, in vectors.
+template <int kRoom>
+[[gnu::always_inline]] inline int count_to_median(std::span<const int> sample) {
+  std::array<int, kRoom> values;  // NOLINT(*-member-init)
+  values.fill(INT_MAX);
+  std::ranges::copy(sample, values.begin());
+  std::array<int, kRoom> below{};
+  for (const int other : sample) {
+#pragma GCC unroll 1
+    for (int i = 0; i < kRoom; ++i) below[i] += other < values[i] ? 1 : 0;
+  }
+  const auto size = static_cast<int>(sample.size());
+  // Equal values share the first of their places, and leave the others empty.
+  std::array<int, kRoom> sorted;  // NOLINT(*-member-init)
+  sorted.fill(INT_MIN);
+  for (int i = 0; i < size; ++i) sorted[below[i]] = values[i];
+  const auto at = [&](int place) {
+    while (sorted[place] == INT_MIN) --place;
+    return sorted[place];
+  };
+  return (at((size - 1) / 2) + at(size / 2)) / 2;
+}
+
+LAGGARD_VECTORISED int median_of(Sample& sample) {
+  if (sample.size() == 1) return sample[0];
+  if (sample.size() <= 8) return count_to_median<8>({sample.data(), sample.size()});
+  if (sample.size() <= 16) return count_to_median<16>({sample.data(), sample.size()});
+  if (sample.size() <= 64) return count_to_median<64>({sample.data(), sample.size()});
   const auto middle = sample.begin() + std::ssize(sample) / 2;
   std::nth_element(sample.begin(), middle, sample.end());
   return sample.size() % 2 == 1 ? *middle

@@ -12,11 +12,13 @@ namespace {
 // time, each would fetch all the total work again, and read the grid in short pieces.
 constexpr size_t kRegionsAtOnce = 4;
 
-Tallies tally_grid(const BlockShape& shape, const GridSource& grid, ExcursionFinder* finder) {
+// Leaves each rank's total work in `work`.
+Tallies tally_grid(const BlockShape& shape, const GridSource& grid, ExcursionFinder* finder,
+                   Grid& work) {
   const size_t ranks = grid.ranks().count;
   Tallies tallies(grid.windows(), grid.regions());
   LineTallier tallier(grid.ranks());
-  Grid work(grid.windows(), 1, grid.ranks());
+  work = Grid(grid.windows(), 1, grid.ranks());
   std::vector<uint32_t> narrow(ranks);
   std::vector<int64_t> wide(ranks);
   std::vector levels(kRegionsAtOnce, std::vector<Level>(grid.windows() * ranks));
@@ -79,20 +81,18 @@ Summary summarize_tile(const BlockShape& shape, const GridSource& steps,
                        const GridSource& windows) {
   Summary summary;
   summary.most_stalls = stall_limit(shape);
-  if (shape.wide()) {
-    summary.windows = tally_grid(shape, windows, nullptr);
-    return summary;
-  }
+  Grid work;
+  if (shape.widened() || shape.wide()) summary.windows = tally_grid(shape, windows, nullptr, work);
+  if (shape.wide()) return summary;
   ExcursionFinder finder(sheet_of(shape, steps));
-  Tallies of_steps = tally_grid(shape, steps, &finder);
-  if (shape.widened()) {
-    summary.windows = tally_grid(shape, windows, nullptr);
-    if (shape.step_lists) summary.steps = std::move(of_steps);
-  } else {
+  Tallies of_steps = tally_grid(shape, steps, &finder, work);
+  if (!shape.widened()) {
     summary.windows = std::move(of_steps);
+  } else if (shape.step_lists) {
+    summary.steps = std::move(of_steps);
   }
   summary.stalls_dropped = !finder.examined_all();
-  set_stalls(std::move(finder).finish(), shape, steps, summary);
+  set_stalls(std::move(finder).finish(&work), shape, steps, summary);
   return summary;
 }
 
