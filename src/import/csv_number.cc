@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
-#include <cstdint>
 #include <string>
 #include <utility>
 
@@ -62,12 +61,6 @@ bool move_exponent(std::string_view& text, std::string& plain) {
 }  // namespace
 
 std::optional<CsvNumber> parse_csv_number(std::string_view cell, char decimal_mark) {
-  // Nearly every cell is a plain number, which needs no rewriting.
-  const char* const cell_end = cell.data() + cell.size();
-  if (uint64_t whole = 0;
-      std::from_chars(cell.data(), cell_end, whole) == std::from_chars_result{cell_end, {}}) {
-    return CsvNumber{.value = static_cast<double>(whole), .spelled_whole = true, .unit = {}};
-  }
   std::string plain = skip(cell, "-") || skip(cell, "\u2212") ? "-" : "";
   if (plain.empty()) skip(cell, "+");
   move_whole_part(cell, decimal_mark, plain);

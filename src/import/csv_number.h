@@ -1,6 +1,7 @@
 // Reads numbers and units of time as programs and spreadsheets spell them. Pure functions.
 #pragma once
 
+#include <cstdint>
 #include <optional>
 #include <string_view>
 
@@ -14,6 +15,18 @@ struct CsvNumber {
   bool spelled_whole = false;  // It has no decimal mark and no exponent.
   std::string_view unit;       // Whatever follows it, such as "ms".
 };
+
+// Nearly every cell is just digits, and few enough for a double. Empty for any other.
+inline std::optional<int64_t> parse_digits(std::string_view cell) {
+  constexpr size_t kMostDigits = 15;
+  if (cell.empty() || cell.size() > kMostDigits) return std::nullopt;
+  int64_t whole = 0;
+  for (const char c : cell) {
+    if (c < '0' || c > '9') return std::nullopt;
+    whole = 10 * whole + (c - '0');
+  }
+  return whole;
+}
 
 // `decimal_mark` is '.' or ','. The other one, a space or an apostrophe may group thousands.
 std::optional<CsvNumber> parse_csv_number(std::string_view cell, char decimal_mark);

@@ -15,6 +15,8 @@ namespace {
 constexpr uint64_t kLeastRisingSteps = 8;
 constexpr size_t kRanksShown = 4;
 
+uint32_t rank_of(const CsvTiming& timing) { return timing.rank; }
+
 std::vector<Region> with_chosen_waits(const std::vector<Region>& in_file,
                                       const ReplayOptions& options) {
   std::vector<std::string> names;
@@ -58,13 +60,14 @@ class CsvSource final : public Source {
     std::fill_n(rows.begin(), ranks.count * regions_.size(), 0);
     const Window& window = window_of(step);
     const auto start_of = [&](uint32_t rank) {
-      return std::ranges::lower_bound(window.timings, rank, {}, &CsvTiming::rank);
+      return std::ranges::lower_bound(window.timings, rank, {}, rank_of);
     };
     // Even shares, which add up to the window's value exactly.
     const uint64_t place = step - window.steps.first;
     for (const CsvTiming& timing : std::span(start_of(ranks.first), start_of(ranks.end()))) {
-      rows[(timing.rank - ranks.first) * regions_.size() + timing.region] =
-          static_cast<int64_t>((static_cast<uint64_t>(timing.ns) + place) / window.steps.count);
+      const auto ns = static_cast<int64_t>(timing.ns);
+      rows[(rank_of(timing) - ranks.first) * regions_.size() + timing.region] =
+          window.steps.count == 1 ? ns : static_cast<int64_t>((ns + place) / window.steps.count);
     }
   }
 
@@ -82,7 +85,9 @@ class CsvSource final : public Source {
   }
 
   void add_up_calls(const std::string& several_threads, const ReplayOptions& options) {
-    const auto place = [](const CsvTiming& t) { return std::tie(t.label, t.rank, t.region); };
+    const auto place = [](const CsvTiming& t) {
+      return std::tuple<int64_t, uint32_t, uint32_t>(t.label, t.rank, t.region);
+    };
     if (!std::ranges::is_sorted(timings_, {}, place)) std::ranges::stable_sort(timings_, {}, place);
     std::string example;
     size_t kept = 0;
@@ -92,9 +97,9 @@ class CsvSource final : public Source {
         continue;
       }
       CsvTiming& sum = timings_[kept - 1];
-      if (example.empty()) example = fmt::format("lines {} and {}", sum.line, timing.line);
+      if (example.empty()) example = fmt::format("lines {} and {}", +sum.line, +timing.line);
       if ((sum.ns += timing.ns) <= kMaxStepNs) continue;
-      throw Error("line {}: that step's calls together pass the limit of 39 hours", timing.line);
+      throw Error("line {}: that step's calls together pass the limit of 39 hours", +timing.line);
     }
     if (!example.empty() && !several_threads.empty()) {
       throw Error(
@@ -115,7 +120,7 @@ class CsvSource final : public Source {
   // Closes the holes, since an idle rank that never existed would lower every mean. Returns the
   // file's number for each rank.
   std::vector<uint32_t> number_ranks(const ReplayOptions& options) {
-    std::vector<uint32_t> new_rank(std::ranges::max(timings_, {}, &CsvTiming::rank).rank + 1);
+    std::vector<uint32_t> new_rank(rank_of(std::ranges::max(timings_, {}, rank_of)) + 1);
     for (const CsvTiming& timing : timings_) new_rank[timing.rank] = 1;
     std::vector<uint32_t> in_file;
     for (uint32_t rank = 0; rank < new_rank.size(); ++rank) {
@@ -195,7 +200,7 @@ class CsvSource final : public Source {
     std::map<std::pair<uint32_t, uint32_t>, double> latest_ns;
     size_t rises = 0;
     for (const CsvTiming& timing : timings_) {
-      const double before = std::exchange(latest_ns[{timing.rank, timing.region}], timing.ns);
+      const double before = std::exchange(latest_ns[{rank_of(timing), +timing.region}], timing.ns);
       if (timing.ns < before) return;
       rises += before > 0 && timing.ns > before ? 1 : 0;
     }

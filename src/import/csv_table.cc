@@ -20,23 +20,33 @@ namespace {
 constexpr double kLargestLabel = 1e15;
 // No run is longer, so a gap that is must be a mistake, and would take days to play.
 constexpr double kLongestGapSteps = 1e9;
+constexpr uint64_t kLinesBetweenReleases = 1 << 19;  // Some tens of megabytes.
 
 bool is_utf8(std::string_view text) {
   const std::string plain = boost::erase_all_copy(std::string(text), "\\");
   return valid_utf8(plain) == plain;
 }
 
+size_t count_lines(std::string_view text, const ReplayOptions& options) {
+  size_t lines = 0;
+  for (size_t at = text.find('\n'); at != std::string_view::npos; at = text.find('\n', at + 1)) {
+    if (++lines % kLinesBetweenReleases == 0) options.release_pages();
+  }
+  return lines;
+}
+
 // One reading of the whole file, with a given decimal mark.
 class Reading {
  public:
-  Reading(std::string_view text, const CsvHeader& header, char mark)
+  Reading(std::string_view text, const CsvHeader& header, char mark, const ReplayOptions& options)
       : header_(header), mark_(mark) {
-    table_.timings.reserve(std::ranges::count(text, '\n'));
+    table_.timings.reserve(count_lines(text, options));
     try {
       for_each_csv_row(
           text, header.delimiter,
           [&](const CsvRow& row) {
             line_ = row.line;
+            if (line_ % kLinesBetweenReleases == 0) options.release_pages();
             if (row.line > header.line) take(row.cells);
             return true;
           },
@@ -61,7 +71,7 @@ class Reading {
       if (timing.ns <= kMaxStepNs) continue;
       throw Error(
           "line {}: {:g} seconds passes the limit of 39 hours; give the unit with --time-unit",
-          timing.line, timing.ns / 1e9);
+          +timing.line, timing.ns / 1e9);
     }
     return std::move(table_);
   }
@@ -101,12 +111,9 @@ class Reading {
     if (gap) return;
     const auto rank =
         static_cast<uint32_t>(whole(cell(cells, header_.rank), "rank", 0, kMaxRanks - 1));
-    table_.timings.push_back(
-        {.label = label,
-         .rank = rank,
-         .region = region(cell(cells, header_.region), cell(cells, header_.kind)),
-         .ns = time(cell(cells, header_.time), cell(cells, header_.unit)),
-         .line = line_});
+    const uint32_t column = region(cell(cells, header_.region), cell(cells, header_.kind));
+    const double ns = time(cell(cells, header_.time), cell(cells, header_.unit));
+    table_.timings.push_back({label, ns, rank, column, line_});
     if (header_.host) take_host(rank, cell(cells, header_.host));
     if (!header_.thread) return;
     if (table_.timings.size() == 1) first_thread_ = cell(cells, header_.thread);
@@ -141,6 +148,7 @@ class Reading {
   }
 
   CsvNumber number(std::string_view text, std::string_view role) {
+    if (const auto plain = parse_digits(text)) return {static_cast<double>(*plain), true, {}};
     if (text.empty()) fail("the {} is missing", role);
     const std::optional<CsvNumber> read = parse_csv_number(text, mark_);
     if (!read) fail("the {} '{}' is not a number", role, printable(text.substr(0, 60)));
@@ -153,6 +161,8 @@ class Reading {
   }
 
   int64_t whole(std::string_view text, std::string_view role, double least, double most) {
+    if (const auto plain = parse_digits(text); plain && *plain >= least && *plain <= most)
+      return *plain;
     const CsvNumber read = number(text, role);
     if (!read.unit.empty() || read.value != std::floor(read.value) || read.value < least ||
         read.value > most) {
@@ -175,7 +185,7 @@ class Reading {
       fail("the time on line {} has a unit, but that on line {} has none", unit_line_, bare_line_);
     }
     all_spelled_whole_ &= read.spelled_whole;
-    any_fraction_ |= read.value != std::floor(read.value);
+    any_fraction_ |= !read.spelled_whole && read.value != std::floor(read.value);
     largest_ = std::max(largest_, read.value);
     return read.value * unit_ns.value_or(1);
   }
@@ -244,17 +254,17 @@ CsvTable read_csv_table(std::string_view text, const ReplayOptions& options) {
   }
   const CsvHeader header = find_csv_header(text, options);
   if (!options.decimal_mark.empty()) {
-    return Reading(text, header, options.decimal_mark == "comma" ? ',' : '.').finish();
+    return Reading(text, header, options.decimal_mark == "comma" ? ',' : '.', options).finish();
   }
 
   // One cell such as 0.5 or 12,25 settles the decimal mark for the whole file. If none does, 1.234
   // is still plain in a file whose commas separate cells.
-  Reading point(text, header, '.');
+  Reading point(text, header, '.', options);
   const std::string& doubt = point.first_ambiguity();
   const bool plain =
       doubt.empty() || (header.delimiter == ',' && doubt.find(',') == std::string::npos);
   if (!point.failed() && plain) return point.finish();
-  Reading comma(text, header, ',');
+  Reading comma(text, header, ',', options);
   if (!point.failed() && !comma.failed()) {
     throw Error("{} could have a fraction or thousands; give --decimal-mark point or comma", doubt);
   }

@@ -17,13 +17,15 @@
 
 namespace laggard::importer {
 
+// A file's rows are all in memory at once, so this is small.
 struct CsvTiming {
   int64_t label;  // The file's number for the step.
-  uint32_t rank;
-  uint32_t region;
-  double ns;  // A whole number from 0 to kMaxStepNs.
-  uint64_t line;
+  double ns;      // A whole number from 0 to kMaxStepNs.
+  uint64_t rank : 22;
+  uint64_t region : 8;
+  uint64_t line : 34;
 };
+static_assert(kMaxRanks <= 1 << 22 && kMaxRegions <= 1 << 8);
 
 // A fork copies the page tables of private memory, and `replay` forks for each host. With a large
 // table that takes longer than all else, so it lies in shared memory.

@@ -1,5 +1,7 @@
 #include "import/replay.h"
 
+#include <sys/mman.h>
+
 #include <boost/interprocess/file_mapping.hpp>
 
 #include <algorithm>
@@ -63,7 +65,9 @@ std::unique_ptr<Source> open_timings(const std::filesystem::path& path,
     const std::string_view bytes(static_cast<const char*>(mapped.get_address()), mapped.get_size());
     const bool npy = is_npy(bytes) || path.extension() == ".npy";
     if (npy && !options.columns.empty()) throw Error("--column is only for CSV files");
-    source = npy ? open_npy(std::move(mapped), options) : open_csv(bytes, options);
+    ReplayOptions of_text = options;
+    of_text.release_pages = [&] { madvise(mapped.get_address(), bytes.size(), MADV_DONTNEED); };
+    source = npy ? open_npy(std::move(mapped), options) : open_csv(bytes, of_text);
   } catch (const std::exception& error) {
     throw Error("{}: {}", path.string(), error.what());
   }

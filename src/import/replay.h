@@ -22,6 +22,8 @@ struct ReplayOptions {
 
   // Hears of everything that was assumed, added up or renumbered, a sentence at a time.
   std::function<void(const std::string&)> tell = [](const std::string&) {};
+  // Called now and then, so that the pages of a mapped file need not all stay in this process.
+  std::function<void()> release_pages = [] {};
 };
 
 // Checks the whole file, and throws an Error that names the place of the first flaw.
