@@ -274,6 +274,9 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
 
     wire::Rows::Batch& batch = *rows.add_batches();
     batch.set_rank(status.rank);
+    if (const auto other = other_hosts_.find(status.rank); other != other_hosts_.end()) {
+      batch.set_host(other->second);
+    }
     batch.set_opened_unix_ns(status.opened_unix_ns);
     batch.set_recorded(status.steps);
     batch.set_state(static_cast<wire::Rows::State>(status.state));

@@ -27,6 +27,9 @@ class Agent : public net::Node {
   void on_stop_request() override;
   bool done() const override;
 
+  // For a replay, whose hosts are only names. Other ranks are on the agent's own.
+  void set_host_of(uint32_t rank, std::string host) { other_hosts_[rank] = std::move(host); }
+
   // How long no aggregator has answered.
   net::Time unanswered_for() const { return io_.now() - heard_at_; }
 
@@ -74,6 +77,7 @@ class Agent : public net::Node {
   net::Io& io_;
   const net::Cluster cluster_;
   const std::string host_;
+  std::map<uint32_t, std::string> other_hosts_;  // By rank.
   const std::unique_ptr<RingFinder> finder_;
   Plan plan_;
   Schedule schedule_;              // The plan's, once the rings follow it.

@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <boost/asio/ip/host_name.hpp>
+#include <fstream>
 
 #include "cli/cluster_flags.h"
 #include "cli/command.h"
@@ -19,6 +20,7 @@ struct Flags {
   ClusterFlags cluster;
   std::filesystem::path rings;
   std::string host;
+  std::filesystem::path rank_hosts;
   uint64_t poll_ms = 100;
 };
 
@@ -69,6 +71,11 @@ int run_agent(const Flags& flags) {
                        .listen = {},
                        .tick = std::chrono::milliseconds(flags.poll_ms)});
   EndAwareAgent agent(loop, cluster, flags);
+  std::ifstream rank_hosts(flags.rank_hosts);
+  for (std::string rank, host;
+       std::getline(rank_hosts, rank, ' ') && std::getline(rank_hosts, host);) {
+    agent.set_host_of(std::stoul(rank), host);
+  }
   loop.serve(agent);
   return 0;
 }
@@ -79,6 +86,9 @@ Action define(CLI::App& app) {
       ->type_name("DIR")
       ->required();
   app.add_option("--host", flags->host, "This host's name in the trace")->type_name("NAME");
+  app.add_option("--rank-hosts", flags->rank_hosts, "From replay: lines of a rank and its host")
+      ->check(CLI::ExistingFile)
+      ->group("");
   app.add_option("--poll-ms,--sip-ms", flags->poll_ms, "How often to look at the rings [100]")
       ->type_name("N")
       ->transform(whole_number(1, 1000));

@@ -16,6 +16,10 @@ namespace {
 
 constexpr size_t kMaxHostNameBytes = 255;
 
+std::shared_ptr<const std::string> host_called(const std::string& name) {
+  return std::make_shared<const std::string>(name, 0, kMaxHostNameBytes);
+}
+
 format::Gap::Cause cause_of(Lack lack) {
   switch (lack) {
     case Lack::kSkipped:
@@ -92,7 +96,7 @@ void TileBuffer::take(wire::Rows rows, net::Time now, wire::Credit& credit) {
   ring_rows_ = smaller_ring(ring_rows_, rows.ring_rows());
   may_drop_ |= rows.may_drop();
   flush_through_ = std::max(flush_through_, rows.flush_through());
-  const auto host = std::make_shared<const std::string>(rows.host(), 0, kMaxHostNameBytes);
+  const auto host = host_called(rows.host());
   std::vector<std::shared_ptr<const RegionTable>> tables;
   for (const std::string& bytes : rows.tables()) tables.push_back(table_for(bytes));
 
@@ -139,7 +143,7 @@ Process* TileBuffer::claim(const wire::Rows::Batch& batch,
   }
   process = {};
   process.next_step = released_;
-  process.host = host;
+  process.host = batch.host().empty() ? host : host_called(batch.host());
   process.opened_unix_ns = batch.opened_unix_ns();
   return &process;
 }

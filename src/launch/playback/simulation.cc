@@ -1,8 +1,9 @@
 #include "launch/playback/simulation.h"
 
 #include <algorithm>
+#include <fstream>
+#include <map>
 #include <optional>
-#include <set>
 #include <thread>
 
 #include "laggard/laggard.h"
@@ -15,6 +16,7 @@
 #include "launch/protocol/layout.h"
 #include "launch/stall_clock.h"
 #include "model/error.h"
+#include "simulate/hosts.h"
 #include "store/client.h"
 #include "store/protocol.h"
 #include "tree/control.h"
@@ -35,6 +37,8 @@ constexpr uint64_t kRingOverheadBytes = 8192;
 constexpr uint64_t kMostValuesInTinySteps = 1024;
 // A smaller block takes longer to fetch from the stores than to verify.
 constexpr uint64_t kLeastValuesToCheckEarly = 16384;
+// Of an agent that stands in for the hosts of a replay. Its slabs are then full.
+constexpr uint32_t kRanksOfAStandIn = 512;
 
 constexpr auto kPatienceWithFailure = 15s;
 constexpr auto kShortPatience = 3s;
@@ -61,6 +65,19 @@ uint64_t choose_ring_bytes(const Source& source, const SimulationOptions& option
   return bytes_for(std::min(rows, 2 * source.steps() + 16));
 }
 
+// An agent takes as long to start and connect as to send 100,000 rows.
+bool agents_stand_in(const SimulationOptions& options) {
+  return options.recording.can_be_repeated && options.rings.empty() && !options.hosts.names.empty();
+}
+
+query::Hosts choose_agents(const SimulationOptions& options) {
+  if (!agents_stand_in(options)) return options.hosts;
+  const auto ranks = static_cast<uint32_t>(options.hosts.of_rank.size());
+  const uint32_t count =
+      std::min(simulate::Hosts::usual_count(ranks), (ranks - 1) / kRanksOfAStandIn + 1);
+  return simulate::Hosts(ranks, count, /*uneven=*/false).named();
+}
+
 void check_shared_memory(uint64_t ring_bytes, uint32_t ranks) {
   const uint64_t needed = (ring_bytes + kRingOverheadBytes) * ranks;
   const uint64_t free = fs::space(kSharedMemory).available;
@@ -73,7 +90,10 @@ void check_shared_memory(uint64_t ring_bytes, uint32_t ranks) {
 class Simulation {
  public:
   Simulation(const Source& source, const SimulationOptions& options)
-      : source_(source), options_(options), ring_bytes_(choose_ring_bytes(source, options)) {
+      : source_(source),
+        options_(options),
+        agents_(choose_agents(options)),
+        ring_bytes_(choose_ring_bytes(source, options)) {
     if (options.rings.empty()) {
       check_shared_memory(ring_bytes_, options.ranks.count);
       const fs::path& path = own_rings_.emplace(RingFolder::fresh_path()).path();
@@ -127,13 +147,13 @@ class Simulation {
 
   fs::path ring_folder(uint32_t rank) const {
     const fs::path& top = own_rings_ ? own_rings_->path() : options_.rings;
-    return options_.hosts.names.empty() ? top : top / options_.hosts.name_of(rank);
+    return agents_.names.empty() ? top : top / agents_.name_of(rank);
   }
 
   // Often enough for the pace, but so that thousands of agents do not spend the cores on waking up.
   std::chrono::milliseconds poll_interval() const {
     const bool hurried = patient() || options_.steps_per_second > 10;
-    const uint64_t hosts = std::max<size_t>(options_.hosts.names.size(), 1);
+    const uint64_t hosts = std::max<size_t>(agents_.names.size(), 1);
     const uint64_t hosts_here = hosts * options_.ranks.count / source_.ranks();
     const auto for_rings = std::min<std::chrono::milliseconds>(
         options_.ranks.count * 1000ms / kMostRingLooksPerSecond, 100ms);
@@ -143,16 +163,26 @@ class Simulation {
 
   void start_agents() {
     const Arguments flags = {"--poll-ms", std::to_string(poll_interval().count())};
-    const auto start = [&](const std::string& host, uint32_t rank) {
-      recording_->start_agent(host, ring_folder(rank), flags, senders_priority());
-    };
-    const query::Hosts& hosts = options_.hosts;
-    if (hosts.names.empty()) return start(options_.host, options_.ranks.first);
-    std::set<uint32_t> started;
-    for (uint32_t rank = options_.ranks.first; rank < options_.ranks.end(); ++rank) {
-      const uint32_t host = hosts.of_rank[rank];
-      if (started.insert(host).second) start(hosts.names[host], rank);
+    if (agents_.names.empty()) {
+      return recording_->start_agent(options_.host, ring_folder(0), flags, senders_priority());
     }
+    std::map<uint32_t, std::vector<uint32_t>> ranks_of;
+    for (uint32_t rank = options_.ranks.first; rank < options_.ranks.end(); ++rank) {
+      ranks_of[agents_.of_rank[rank]].push_back(rank);
+    }
+    for (const auto& [agent, ranks] : ranks_of) {
+      recording_->start_agent(agents_.names[agent], ring_folder(ranks.front()),
+                              join(flags, host_flags(ranks)), senders_priority());
+    }
+  }
+
+  Arguments host_flags(std::span<const uint32_t> ranks) const {
+    if (!agents_stand_in(options_)) return {};
+    const fs::path path = ring_folder(ranks.front()) += ".hosts";
+    std::ofstream file(path);
+    for (const uint32_t rank : ranks) file << rank << ' ' << options_.hosts.name_of(rank) << '\n';
+    if (!file.flush()) throw Error("cannot write {}", path.string());
+    return {"--rank-hosts", path};
   }
 
   void start_producers() {
@@ -274,6 +304,7 @@ class Simulation {
 
   const Source& source_;
   const SimulationOptions& options_;
+  query::Hosts agents_;  // Named like hosts, which they are unless they stand in for them.
   uint64_t ring_bytes_;
   SignalCatcher signals_;
   std::optional<RingFolder> own_rings_;
