@@ -85,6 +85,14 @@ def test_hosts_and_clock_are_never_invented(laggard, tmp_path):
     assert hosts_of(laggard, "again.lag") == ["b", "a", "b", "a"]
 
 
+def test_many_hosts_keep_their_ranks_without_an_agent_each(laggard, tmp_path):
+    np.save(tmp_path / "in.npy", timings(2, 600, 1))
+    hosts = [f"node{rank % 250}" for rank in range(600)]
+    (tmp_path / "hosts").write_text("\n".join(hosts))
+    laggard("replay", "in.npy", "--out", "t.lag", "--host-file", "hosts", "--verify")
+    assert hosts_of(laggard, "t.lag") == hosts
+
+
 def test_an_exported_array_is_read_as_nanoseconds(laggard, tmp_path):
     original = timings(5, 6, 2) % 90_000
     np.save(tmp_path / "in.npy", original)
