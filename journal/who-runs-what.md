@@ -71,9 +71,15 @@ failed, since it starts each time without knowing.
 
 Another seed in 100,000 had two replacements at once. One host accepted a place and was cut off before it could say so, and another
 accepted the place of that host's store. Neither could start, and no store could be replaced again, which we had thought too rare to matter.
-Letting the lower place win would wait for ever if the winner's host died, so both withdraw. Only the supervisor that accepted a
-replacement does, and not after a restart or in place of an earlier replacement, when the old store may be retired already. If neither of
-the two may withdraw, the run still goes on with the stores that it has.
+Letting the lower place win would wait for ever if the winner's host died, so both are withdrawn. At first each supervisor withdrew its
+own, and not after a restart, when it could no longer tell whether it had started and retired the old store. With both restarted or lost,
+the two blocked each other in 7 of 30 simulated tries.
+
+| Option | Why not |
+|---|---|
+| Note beside the rings that it has not started | That write may fail, and it does not help when both hosts are lost |
+| Withdraw after a time | One that has started may only be slow |
+| Put "it may start" in the assignment, and wait until both other stores' hosts know that (chosen) | One more round of messages. A store's former host that has not heard of its own replacement could withdraw one too late, which costs as much as losing that host |
 
 Two other failures were the checker's. It expected rows from a host that had drawn no rank, and from
 hosts that had ended the run properly while the coordinator was cut off.
@@ -104,6 +110,30 @@ the number 1 again. Every later launch was then lost.
 
 A note may be out of date, because assignments merge. The simulation kills and restarts the coordinator among its other faults.
 
+`run` first gave up after eight quick deaths, because each coordinator runs the hosts' launcher again. It now waits twice as long
+each time instead, and tries once more when the application ends. With `run` dead as well, later launches were still lost.
+
+| Option | Why not |
+|---|---|
+| The hosts elect a coordinator | It would have neither the notes nor the application's process, and hosts leave a minute after their last launch |
+| Hosts keep such launches' rows on disk | The rings hold 13 minutes |
+| A standby that sleeps until `run` dies (chosen) | A third process. Killing all three at once still stops the tracer, which is how a user would ask for that |
+
+A note that could not be written was dropped without a word, as g++ 16's warning of an unused result showed. The user is now told.
+
+## Hosts that never left
+
+One `laggard host` was found alive 40 minutes after its long-lived stores had gone. Losing the stores did not repeat that in six
+combinations with kills and a removed folder: all left within 87 s. Reading for waits without a bound found four, and we do not know
+which it was. The first is likeliest, since launches on long-lived stores then ran out of ports.
+
+| The wait | Now |
+|---|---|
+| The coordinator waited for ever for a launch that no host had ports for, and its answers kept the hosts | It gives up 42 s after the application, and says why |
+| Hosts left only if they heard nobody, so two that could not end the run kept each other | They need word of the coordinator or of a running process |
+| An application that nobody waits for, once `run` is dead, still takes signals | Its state is read from `/proc` |
+| A supervisor that could not start was tried again for ever | For 30 minutes |
+
 ## The order of launches
 
 Launches were numbered as they were heard of, and a test had been made to wait between them. Worse, two
@@ -119,7 +149,26 @@ of one size and without a name could be paired wrongly if both came before the t
 Scripts of five launches on random pairs of hosts then failed 5 of 5 times under MPICH, and never under Slurm or Open MPI.
 MPICH's variables do not name a launch, so a host that had rank 0 of one and rank 1 of the next put both in one folder, and the trace
 mixed them without a word. Naming the folder after the host's own proxy would split a launch that lists a host twice. The
-name is now the port of `mpiexec`, from the proxy's command line. Under a launcher that offers no name at all, such launches still mix.
+name is now the port of `mpiexec`, from the proxy's command line. Intel MPI has no such port on that command line, but sets `I_MPI_HYDRA_UUID`.
+
+## Launches without a name
+
+Under a launcher that offers no name, two launches of two ranks on swapped hosts gave two wrong traces, with status 0.
+
+| Option | Why not |
+|---|---|
+| The ranks agree on a number in `MPI_Init` | It hangs if one executable of the launch is not traced, and does nothing for programs without MPI |
+| The preloaded library stamps each process's variables | Nothing tells which ancestor is the launcher |
+| A process takes a new folder if all earlier ones have ended | It splits a launch of short processes that do not wait for each other, and misses launches side by side |
+| Sort single rings by rank and time in the coordinator | It needs several folders for one agent, and launches side by side still cannot be told apart |
+| Close a launch's folders once it is whole, and refuse what may have mixed before that (chosen) | Nameless launches of one size that overlap within 5 s of their starts get no trace, even if they did not mix |
+
+Whether two processes were alive together must rest on evidence. A killed one looks alive for up to a second, and so would
+overlap the script's next launch.
+
+In 4,000 simulated scripts of six launches, a fifth of them side by side and a sixth lacking a rank, 33 traces mixed. In each, two
+launches of two ranks had both lost a different one. That looks exactly like one launch whose ranks take turns, and remains.
+Ranks that wait for each other end no step in such a launch.
 
 ## Rows and the end of a batch job
 

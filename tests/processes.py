@@ -1,5 +1,7 @@
 """Finds the processes and shared memory of one command that a test started."""
 
+import contextlib
+import os
 from pathlib import Path
 
 
@@ -29,6 +31,16 @@ def descendants_of(pid):
 
 def roles_of(pid, role):
     return [process for process, words in descendants_of(pid).items() if words[1:2] == [role]]
+
+
+def coordinator_of(pid):
+    """None while there is none. The standby has the same command line, but no pipe for messages."""
+    for child, words in children_of(pid).items():
+        with contextlib.suppress(OSError):
+            if words[1:2] == ["run"] and os.readlink(f"/proc/{child}/fd/1").startswith("/memfd:") \
+                    and Path(f"/proc/{child}/fd/2").is_fifo():
+                return child
+    return None
 
 
 def rings_of(pid):

@@ -12,7 +12,7 @@ import termios
 
 import pytest
 
-from processes import descendants_of, rings_of, roles_of, words_of
+from processes import children_of, coordinator_of, descendants_of, rings_of, roles_of, words_of
 from stepper import require_steps, steps_done
 from under_test import SOURCE, unsanitized
 
@@ -182,12 +182,23 @@ def test_the_trace_goes_on_when_the_command_is_killed(laggard, tmp_path, wait_un
     wait_until(lambda: not rings.exists() and not any(map(words_of, hosts)))
 
 
+def test_the_tracer_ends_though_nobody_waits_for_the_application(laggard, tmp_path, wait_until):
+    """As in a container whose first process adopts orphans and never looks at them."""
+    adopt = "import ctypes, subprocess, sys; ctypes.CDLL(None).prctl(36, 1); subprocess.run(sys.argv[1:]); input()"
+    script = f"{steppers(laggard, 5, 0)}; until [ -e go ]; do sleep 0.1; done"
+    with subprocess.Popen([sys.executable, "-c", adopt, laggard, "run", "--out", "t.lag", "--", "sh", "-c", script],
+                          cwd=tmp_path, stdin=subprocess.PIPE, stderr=subprocess.DEVNULL) as adopter:
+        wait_until((tmp_path / "t.lag").exists)
+        os.kill(*children_of(adopter.pid), signal.SIGKILL)
+        (tmp_path / "go").touch()
+        wait_until(lambda: not descendants_of(adopter.pid))
+
+
 def test_a_coordinator_that_dies_before_the_ranks_start_is_restarted(laggard, wait_until):
     process = laggard.start("run", "--out", "t.lag", "--", "sh", "-c", f"cat; {steppers(laggard, 9, 0)}",
                             stdin=subprocess.PIPE)
     hosts = wait_until(lambda: host_processes(process.pid))
-    [coordinator] = roles_of(process.pid, "run")
-    os.kill(coordinator, signal.SIGKILL)
+    os.kill(coordinator_of(process.pid), signal.SIGKILL)
     assert "restarting it" in laggard.finish(process).stderr
     require_steps(laggard, "t.lag", RANKS, 9)
     wait_until(lambda: not any(map(words_of, hosts)))
@@ -197,12 +208,35 @@ def test_launches_before_and_after_the_coordinators_death_are_all_traced(laggard
     script = f"{steppers(laggard, 5, 0)}; {steppers(laggard, 150, 20)}; cat; {steppers(laggard, 9, 0)}"
     process = laggard.start("run", "--out", "t.lag", "--", "sh", "-c", script, stdin=subprocess.PIPE)
     wait_until(lambda: list(tmp_path.glob("t.lag.work-*/launch2/cluster.json")))
-    [coordinator] = roles_of(process.pid, "run")
-    os.kill(coordinator, signal.SIGKILL)
+    os.kill(coordinator_of(process.pid), signal.SIGKILL)
     said = laggard.finish(process).stderr
     for name, steps in [("t.lag", 5), ("t.launch2.lag", 150), ("t.launch3.lag", 9)]:
         assert f"wrote {name}" in said and len(laggard.json("windows", name)) == steps
         require_steps(laggard, name, RANKS, steps)
+
+
+def test_a_launch_is_traced_however_often_the_coordinator_has_died(laggard, wait_until):
+    process = laggard.start("run", "--out", "t.lag", "--", "sh", "-c", f"cat; {steppers(laggard, 9, 0)}",
+                            stdin=subprocess.PIPE)
+    killed = [None]
+    for _ in range(10):
+        killed.append(wait_until(lambda: (pid := coordinator_of(process.pid)) not in killed and pid))
+        os.kill(killed[-1], signal.SIGKILL)
+    laggard.finish(process)
+    require_steps(laggard, "t.lag", RANKS, 9)
+
+
+def test_later_launches_are_traced_when_the_command_and_the_coordinator_are_killed(laggard, tmp_path, wait_until):
+    script = f"{steppers(laggard, 5, 0)}; until [ -e go ]; do sleep 0.1; done; {steppers(laggard, 9, 0)}"
+    process = laggard.start("run", "--out", "t.lag", "--", "sh", "-c", script)
+    wait_until((tmp_path / "t.lag").exists)
+    tracer = descendants_of(process.pid)
+    for victim in [coordinator_of(process.pid), process.pid]:
+        os.kill(victim, signal.SIGKILL)
+    (tmp_path / "go").touch()
+    wait_until(lambda: not any(map(words_of, tracer)))
+    assert [len(laggard.json("windows", name)) for name in ("t.lag", "t.launch2.lag")] == [5, 9]
+    require_steps(laggard, "t.launch2.lag", RANKS, 9)
 
 
 def test_run_says_how_to_complete_the_trace_if_the_coordinator_cannot(laggard, tmp_path, wait_until):

@@ -1,29 +1,25 @@
 #include "launch/application.h"
 
-#include <fcntl.h>
-#include <poll.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <csignal>
-#include <cstring>
 #include <functional>
 #include <utility>
 
 #include "format/file.h"
+#include "launch/coordinator_child.h"
 #include "launch/host/ring_folder.h"
 #include "launch/launch_notes.h"
 #include "launch/outcome.h"
 #include "launch/process/console.h"
+#include "launch/process/memory_file.h"
 #include "launch/process/signals.h"
 #include "launch/protocol/timing.h"
 #include "launch/site/environment.h"
 #include "launch/site/interface.h"
 #include "launch/site/listening.h"
 #include "launch/site/site.h"
-#include "model/beat.h"
-#include "model/error.h"
 
 namespace laggard::launch {
 namespace {
@@ -34,9 +30,6 @@ using Clock = std::chrono::steady_clock;
 constexpr const char* kUsualTrace = "trace.lag";
 // Someone who presses Ctrl-C twice at the application still wants the trace.
 constexpr auto kDeafToCtrlC = 1s;
-// So many coordinators in a row may die soon after their start, before no other is tried.
-constexpr int kMostQuickDeaths = 8;
-constexpr auto kQuickDeath = 2s;
 
 void step_aside(fs::path& path) {
   const fs::path free = first_free(path);
@@ -81,88 +74,6 @@ Prepared prepare(ApplicationOptions& options, std::optional<ReservedPort>& port)
   return prepared;
 }
 
-// The coordinator's process, and the pipe by which its messages come. They pass through this
-// process, so that a coordinator that is stuck cannot keep the user's own pipes open.
-class CoordinatorChild {
- public:
-  CoordinatorChild(const TracerOptions& options, const Prepared& prepared, pid_t application)
-      : coordinate_(std::bind_front(coordinate, options, prepared)), application_(application) {
-    start();
-  }
-  CoordinatorChild(const CoordinatorChild&) = delete;
-  CoordinatorChild& operator=(const CoordinatorChild&) = delete;
-  ~CoordinatorChild() {
-    close(messages_);
-    if (process_) process_->let_go();
-  }
-
-  // Passes on its messages for a while. Any signal cuts that short, such as that of the
-  // application's end.
-  void listen() {
-    pollfd waiting = {.fd = done_ || died_ ? -1 : messages_, .events = POLLIN, .revents = 0};
-    if (poll(&waiting, 1,
-             std::chrono::ceil<std::chrono::milliseconds>(time_to_beat(kProbe)) / 1ms) <= 0)
-      return;
-    std::string text(PIPE_BUF, '\0');
-    text.resize(std::max<ssize_t>(read(messages_, text.data(), text.size()), 0));
-    died_ = text.empty();
-    done_ = std::erase(text, kLastByte) > 0;
-    std::fputs(text.c_str(), stderr);
-    if (!died_) return;
-    quick_deaths_ = Clock::now() - started_at_ < kQuickDeath ? quick_deaths_ + 1 : 0;
-    const bool again = quick_deaths_ < kMostQuickDeaths;
-    say("the tracer's coordinator has died; {}",
-        again ? "restarting it" : "only launches that are already being traced get a trace");
-    if (again) start();
-  }
-
-  void terminate() {
-    terminated_ = true;
-    if (process_) process_->signal(SIGTERM);
-  }
-  bool done() const { return done_; }
-  bool died() const { return died_; }
-
-  // Those that it has assigned, as it last knew them.
-  std::vector<wire::Launch> launches() {
-    std::vector<wire::Launch> assigned;
-    for (const wire::LaunchNote& note : notes_.latest()) {
-      if (note.has_assigned()) assigned.push_back(note.assigned());
-    }
-    return assigned;
-  }
-
- private:
-  void start() {
-    process_.reset();  // Which waits until the last one has given up its port.
-    started_at_ = Clock::now();
-    std::array<int, 2> ends{};
-    try {
-      if (pipe2(ends.data(), O_CLOEXEC) != 0) throw Error("no pipe: {}", std::strerror(errno));
-      const JobSoFar job{application_, terminated_, notes_.latest()};
-      process_.emplace(
-          Process::fork_detached([&] { coordinate_(job); }, ends[1], notes_.new_file()));
-    } catch (const Error& error) {
-      died_ = true;
-      return say("{}; any launch from now on is untraced", error.what());
-    }
-    close(std::exchange(messages_, ends[0]));
-    close(ends[1]);
-    died_ = false;
-  }
-
-  const std::function<void(const JobSoFar&)> coordinate_;
-  const pid_t application_;
-  LaunchNotes notes_;
-  std::optional<Process> process_;
-  int messages_ = -1;
-  Clock::time_point started_at_;
-  int quick_deaths_ = 0;
-  bool terminated_ = false;
-  bool done_ = false;
-  bool died_ = false;
-};
-
 // Without the coordinator, only the disk can tell.
 bool is_written(const wire::Launch& launch) {
   return launch.assignment().has_outcome() ||
@@ -174,6 +85,7 @@ class Application {
   explicit Application(ApplicationOptions options) {
     std::optional<Prepared> prepared;
     try {
+      notes_.emplace(notes_file_.emplace().path());
       prepared = prepare(options, port_);
     } catch (const std::exception& error) {
       if (!in_batch_job()) throw;
@@ -183,7 +95,9 @@ class Application {
     process_.emplace(Process::start_application(options.command, options.variables));
     if (!prepared) return;
     folder_ = prepared->folder.path;
-    coordinator_.emplace(options.tracer, *prepared, process_->id());
+    coordinator_.emplace(std::bind_front(coordinate, options.tracer, *prepared),
+                         JobSoFar{.application = child_process(process_->id())},
+                         notes_file_->path());
   }
 
   int run() {
@@ -209,8 +123,9 @@ class Application {
 
   void wait_for_trace() {
     const Clock::time_point ended = Clock::now();
+    coordinator_->note_application_end();
     while (!coordinator_->done()) {
-      if (coordinator_->died() && std::ranges::all_of(coordinator_->launches(), is_written)) break;
+      if (coordinator_->is_lost() && std::ranges::all_of(launches(), is_written)) break;
       const bool interrupted = pass_on_signals() && Clock::now() > ended + kDeafToCtrlC;
       if (interrupted || Clock::now() > ended + kLatestReturn) {
         say("the tracer has not finished; it goes on in the background, with {}", folder_.string());
@@ -223,18 +138,29 @@ class Application {
 
   // On what the coordinator has not. The job may be killed as soon as this process returns.
   void advise() {
-    for (const wire::Launch& launch : coordinator_->launches()) {
+    for (const wire::Launch& launch : launches()) {
       const wire::Assignment& assignment = launch.assignment();
       if (!assignment.outcome().problem().empty() && !coordinator_->done()) {
         say_line(assignment.outcome().problem());
-      } else if (!assignment.has_outcome() && !(coordinator_->died() && is_written(launch))) {
+      } else if (!assignment.has_outcome() && !(coordinator_->is_lost() && is_written(launch))) {
         say("the run {} may be left unfinished. {}", launch.run(),
             how_to_complete(launch, launch.out()));
       }
     }
   }
 
+  // Those that the coordinator has assigned, as it last knew them.
+  std::vector<wire::Launch> launches() const {
+    std::vector<wire::Launch> assigned;
+    for (const wire::LaunchNote& note : notes_->latest()) {
+      if (note.has_assigned()) assigned.push_back(note.assigned());
+    }
+    return assigned;
+  }
+
   SignalCatcher signals_;
+  std::optional<MemoryFile> notes_file_;
+  std::optional<LaunchNotes> notes_;
   std::optional<ReservedPort> port_;  // The coordinator's, which outlasts it.
   std::optional<Process> process_;
   std::optional<CoordinatorChild> coordinator_;

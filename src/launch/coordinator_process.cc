@@ -35,7 +35,7 @@ constexpr net::Time kHostsLeave = 300ms;
 constexpr size_t kMostHostsNamed = 8;
 
 CoordinatorOptions coordinator_options(const TracerOptions& options, const Prepared& prepared,
-                                       const JobSoFar& job, net::Address address) {
+                                       LaunchNotes& notes, net::Address address) {
   const RecordingOptions& recording = options.recording;
   wire::Launch first;
   first.set_run(prepared.cluster.run);
@@ -58,13 +58,14 @@ CoordinatorOptions coordinator_options(const TracerOptions& options, const Prepa
           .launched = options.host_launcher.empty() ? 1U : 0U,
           .advice_on_unheard_ranks = options.advice_on_unheard_ranks,
           .environment = std::move(variables),
-          .remember = std::bind_front(LaunchNotes::add, STDOUT_FILENO),
-          .recalled = job.launches};
+          .remember = std::bind_front(&LaunchNotes::add, &notes),
+          .recalled = notes.latest()};
 }
 
 class CoordinatorProcess {
  public:
-  CoordinatorProcess(const TracerOptions& options, const Prepared& prepared, const JobSoFar& job)
+  CoordinatorProcess(const TracerOptions& options, const Prepared& prepared, const JobSoFar& job,
+                     LaunchNotes& notes)
       : options_(options),
         folder_(prepared.folder),
         secret_(net::read_secret_file(prepared.cluster.secret_file)),
@@ -83,14 +84,14 @@ class CoordinatorProcess {
                           folder_.logs(), options.interface, options.ports}),
             launcher_log_),
         coordinator_(loop_, platform_,
-                     coordinator_options(options, prepared, job, loop_.listening_address())) {
+                     coordinator_options(options, prepared, notes, loop_.listening_address())) {
     if (job.terminated) coordinator_.on_stop_request();
   }
 
-  void serve(pid_t application) {
+  void serve(const JobSoFar& job) {
     std::optional<net::Time> ended_at;
     while (!coordinator_.over()) {
-      if (!ended_at && kill(application, 0) != 0 && errno == ESRCH) {
+      if (!ended_at && job.application_has_ended()) {
         coordinator_.on_application_end();
         ended_at = loop_.now();
       }
@@ -197,8 +198,9 @@ class CoordinatorProcess {
       return say("the agents did not start, so there is no trace; see {}", folder_.logs().string());
     }
     if (launches.empty()) {
-      say("no process recorded anything, so there is no trace; the program must call laggard_init, "
-          "or use MPI as a shared library under a launcher (give --mpi for a single process)");
+      say("no process recorded anything, so there is no trace; if the program ran, it must call "
+          "laggard_init, or use MPI as a shared library under a launcher (give --mpi for a single "
+          "process)");
     }
     try {
       answer(launches);
@@ -265,15 +267,25 @@ class CoordinatorProcess {
 
 }  // namespace
 
+// The first needs no /proc.
+bool JobSoFar::application_has_ended() const {
+  return (kill(static_cast<pid_t>(application.pid), 0) != 0 && errno == ESRCH) ||
+         has_ended(application);
+}
+
 // It ends without destructors, which would wait for any thread that is stuck in a disk.
 void coordinate(const TracerOptions& options, const Prepared& prepared, const JobSoFar& job) {
   spdlog::set_level(spdlog::level::off);
+  LaunchNotes notes(kNotesOfChild);
   std::optional<CoordinatorProcess> process;
   try {
-    process.emplace(options, prepared, job).serve(job.application);
+    if (notes.take_over()) process.emplace(options, prepared, job, notes).serve(job);
   } catch (const std::exception& error) {
     say("{}", error.what());
+    // What worked before may work again: the last one's port may not be free just yet.
+    if (job.had_coordinator && !process) _exit(1);
   }
+  notes.finish();
   std::fputc(kLastByte, stderr);
   _exit(0);
 }

@@ -3,15 +3,13 @@
 // can hold that up, nor the death of that end the trace. Main thread only.
 #pragma once
 
-#include <sys/types.h>
-
 #include <functional>
 #include <string>
 #include <vector>
 
-#include "launch/launch.pb.h"
 #include "launch/process/shell_words.h"
 #include "launch/recording.h"
+#include "recorder/library/process.h"
 
 namespace laggard::launch {
 
@@ -32,15 +30,21 @@ struct TracerOptions {
 
 // How the job stands when a coordinator starts.
 struct JobSoFar {
-  pid_t application = 0;  // The user's command.
+  ProcessId application;  // The user's command.
   bool terminated = false;
-  std::vector<wire::LaunchNote> launches;
+  bool had_coordinator = false;
+
+  // Once `laggard run` is dead, it may be that nobody waits for the application.
+  bool application_has_ended() const;
 };
 
 // The last byte of its messages, which tells that it has done all that it will.
 inline constexpr char kLastByte = '\0';
 
-// Ends the process when the job is over. Its standard output takes its notes on the launches.
+// The file of its LaunchNotes, which is its standard output.
+inline constexpr const char* kNotesOfChild = "/proc/self/fd/1";
+
+// Waits until no other coordinator of the job is alive, and ends the process when the job is over.
 [[noreturn]] void coordinate(const TracerOptions& options, const Prepared& prepared,
                              const JobSoFar& job);
 

@@ -1,30 +1,37 @@
-// The coordinator's notes on its launches. They lie in a file in the memory of `laggard run`, which
-// so can start a successor, and say how to complete a trace. One thread.
+// The coordinator's notes on its launches. They lie in a file in memory that outlasts it, so that a
+// successor can take over and `laggard run` can say how to complete a trace. One thread.
 #pragma once
 
 #include <filesystem>
-#include <map>
-#include <optional>
 #include <vector>
 
 #include "launch/launch.pb.h"
-#include "launch/process/memory_file.h"
+#include "recorder/library/descriptor.h"
 
 namespace laggard::launch {
 
 class LaunchNotes {
  public:
-  // Where the next coordinator adds its notes. The last one must be dead. Throws Error on failure.
-  std::filesystem::path new_file();
-  // Of each launch, in order.
-  std::vector<wire::LaunchNote> latest();
+  // Throws Error if `file` cannot be opened.
+  explicit LaunchNotes(const std::filesystem::path& file);
 
-  // From the coordinator, which has that file open at `descriptor`.
-  static void add(int descriptor, const wire::LaunchNote& note);
+  // Of each launch, in order.
+  std::vector<wire::LaunchNote> latest() const;
+
+  // The rest is for a coordinator. This waits until no other is alive, and returns false if one of
+  // them has finished.
+  bool take_over();
+  // Warns the user if it fails.
+  void add(const wire::LaunchNote& note);
+  void finish() { add({}); }
 
  private:
-  std::optional<MemoryFile> file_;
-  std::map<uint32_t, wire::LaunchNote> latest_;
+  struct Contents;
+
+  Contents read() const;
+  void drop_torn_note();
+
+  const Descriptor file_;
 };
 
 }  // namespace laggard::launch

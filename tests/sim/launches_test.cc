@@ -49,7 +49,8 @@ struct BareHost final : launch::Platform {
     std::vector<Rings> all;
     for (const Folder& folder : folders) {
       const Time ends_at = std::ranges::max(folder.ranks, {}, &Rank::ends_at).ends_at;
-      wire::RingSet& set = all.emplace_back().set;
+      all.push_back({.set = {}, .running = machine->now() < ends_at});
+      wire::RingSet& set = all.back().set;
       set.set_ranks(folder.size);
       set.set_rings(folder.ranks.size());
       set.set_began_ns(folder.ranks.front().began_at.count());
@@ -59,12 +60,16 @@ struct BareHost final : launch::Platform {
     return all;
   }
 
-  net::Address reserve_address() override { return fmt::format("{}:{}", name, ++ports); }
+  net::Address reserve_address() override {
+    return ports < most_ports ? fmt::format("{}:{}", name, ++ports) : "";
+  }
   void close_ring_set(uint32_t ring_set) override { folders.at(ring_set).is_closed = true; }
   void run_roles(const wire::Launch&, const std::vector<launch::Duty>&) override {}
   void remember(const wire::Memory& latest) override { memory = latest; }
   void publish(const wire::Launch&) override {}
-  void keep_rows(const wire::Launch&, uint32_t, std::function<void()>) override {}
+  void keep_rows(const wire::Launch&, uint32_t, std::function<void()> done) override {
+    machine->offload([] {}, std::move(done));
+  }
   void write_trace(const wire::Launch&, std::function<void(wire::Outcome)>) override {}
   void tidy(const wire::Launch&, std::optional<uint32_t>) override {}
   void say(const std::string&) override {}
@@ -73,6 +78,7 @@ struct BareHost final : launch::Platform {
   std::string name;
   Machine* machine = nullptr;
   uint32_t ports = 0;
+  uint32_t most_ports = UINT32_MAX;
   std::vector<Folder> folders;
   wire::Memory memory;
 };
@@ -88,6 +94,7 @@ class Script {
             machine, host, launch::Identity{host.name, host.name, kCoordinator}, kHosts,
             host.memory);
       });
+      host.machine->restarts_after_exit = false;
       host.machine->crash(world.random.spread(10ms, 1s));
     }
     coordinator = &world.add(kCoordinator, launch::kHostTick, [this](Machine& machine) {
@@ -138,6 +145,10 @@ class Script {
       }
     }
     return found;
+  }
+
+  size_t hosts_alive() const {
+    return std::ranges::count_if(hosts, [](const BareHost& host) { return host.machine->node(); });
   }
 
   World world;
@@ -216,6 +227,35 @@ TEST(Coordinator, NeverTracesRanksOfTwoLaunchesAsOne) {
     }
   }
   EXPECT_GT(traces, 60U);
+}
+
+TEST(Coordinator, EndsThoughALaunchNeverGotItsRoles) {
+  spdlog::set_level(spdlog::level::off);
+  Script script(0);
+  for (BareHost& host : script.hosts) host.most_ports = 1;
+  script.launch(2, 0, 0s, 1s);
+  script.wait(5s);
+  static_cast<launch::Coordinator*>(script.coordinator->node())->on_application_end();
+  script.wait(launch::kLatestReturn);
+  EXPECT_EQ(script.hosts_alive(), 0U);
+}
+
+// The ranks are on hosts 0 and 1, and the stores' places on hosts 1 to 3.
+TEST(HostNode, StaysWithoutTheCoordinatorForAsLongAsARankRuns) {
+  spdlog::set_level(spdlog::level::off);
+  for (const std::vector<uint32_t>& lost : {std::vector{0U, 1U}, {2U, 3U}}) {
+    Script script(0);
+    script.hosts[0].start(2, 1, 0, 1s);
+    script.hosts[1].start(2, 1, 1, launch::kLeaveAlone + 2min);
+    script.wait(10s);
+    script.coordinator->crash(1000h);
+    script.wait(launch::kLeaveAlone + 100s);
+    EXPECT_EQ(script.hosts_alive(), kHosts);
+
+    for (const uint32_t host : lost) script.hosts[host].machine->crash(1000h);
+    script.wait(launch::kLeaveAlone + 1min);
+    EXPECT_EQ(script.hosts_alive(), 0U);
+  }
 }
 
 }  // namespace

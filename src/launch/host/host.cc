@@ -109,8 +109,11 @@ void serve_host(const HostOptions& options) {
   if (options.revive && !RingFolder::is_unheld(options.rings)) return;
   const std::string secret = read_secret(options.secret_file);
   const pid_t guard = getpid();
-  for (;; std::this_thread::sleep_for(kHostTick)) {
+  using Clock = std::chrono::steady_clock;
+  for (auto well_at = Clock::now(); Clock::now() - well_at < kLeaveAlone;
+       std::this_thread::sleep_for(kHostTick)) {
     try {
+      const auto started_at = Clock::now();
       Process supervisor = Process::fork_detached([&] { supervise(options, secret, guard); });
       while (!supervisor.poll()) {
         usleep(time_to_beat(kProbe) /
@@ -120,6 +123,7 @@ void serve_host(const HostOptions& options) {
         }
       }
       if (supervisor.wait().clean()) return;
+      if (Clock::now() - started_at >= kVacancy) well_at = Clock::now();
     } catch (const Error&) {  // The host is out of processes, perhaps only for now.
       continue;
     }

@@ -24,7 +24,7 @@ struct HostOptions {
 // The command that calls serve_host with these options.
 std::vector<std::string> host_command(const HostOptions& options);
 
-// Returns once the job is over.
+// Returns once the job is over, or no supervisor has stayed up for kLeaveAlone.
 void serve_host(const HostOptions& options);
 
 }  // namespace laggard::launch

@@ -168,6 +168,19 @@ bool any_child_has_ended() {
   return waitid(P_ALL, 0, &child, WEXITED | WNOHANG | WNOWAIT) == 0 && child.si_pid != 0;
 }
 
+void wait_for_death_of_parent(pid_t parent) {
+  sigset_t orphaned;
+  sigemptyset(&orphaned);
+  sigaddset(&orphaned, SIGHUP);
+  sigset_t before;
+  sigprocmask(SIG_BLOCK, &orphaned, &before);
+  prctl(PR_SET_PDEATHSIG, SIGHUP);
+  for (int number = 0; getppid() == parent;) sigwait(&orphaned, &number);
+  prctl(PR_SET_PDEATHSIG, 0);
+  std::signal(SIGHUP, SIG_IGN);  // It may be pending.
+  sigprocmask(SIG_SETMASK, &before, nullptr);
+}
+
 std::string output_of(const Arguments& command) {
   const std::string line =
       fmt::format("timeout -s KILL 5 {} </dev/null 2>/dev/null", shell_line(command));

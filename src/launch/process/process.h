@@ -74,6 +74,8 @@ class Process {
 
 // Whether poll() has news for some child. One system call, however many children there are.
 bool any_child_has_ended();
+// `parent` is the process that made this one.
+void wait_for_death_of_parent(pid_t parent);
 
 // What a quick command prints. Empty if it fails or takes more than a few seconds.
 std::string output_of(const Arguments& command);

@@ -158,9 +158,17 @@ bool Coordinator::all_rings_are_known(bool even_of_silent_hosts) const {
 
 void Coordinator::advance() {
   if (over_ || !application_ended_at_ || !all_rings_are_known(false)) return;
+  std::vector<uint32_t> unassigned;
   for (uint32_t number = 1; number <= launches_.size(); ++number) {
     const std::optional<Supervisor>& supervisor = launches_[number - 1].supervisor;
-    if (is_traceable(number) && !(supervisor && supervisor->finished())) return;
+    if (supervisor && !supervisor->finished()) return;
+    if (!supervisor && is_traceable(number)) unassigned.push_back(number);
+  }
+  if (!unassigned.empty() && io_.now() - *application_ended_at_ < kAbandonRegardless) return;
+  for (const uint32_t number : unassigned) {
+    platform_.say(fmt::format(
+        "launch {} has no trace, because no host that answers has enough free ports for its roles",
+        number));
   }
   over_ = true;
   welcome_all();

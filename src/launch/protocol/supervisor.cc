@@ -20,7 +20,8 @@ Supervisor::Supervisor(net::Io& io, Platform& platform, Identity self, wire::Lau
       report_at_(io.now()),
       heard_at_(io.now()),
       coordinator_heard_at_(io.now()),
-      running_at_(io.now()) {
+      running_at_(io.now()),
+      needed_at_(io.now()) {
   LAGGARD_CHECK(is_well_formed(assignment()));
 }
 
@@ -44,6 +45,8 @@ void Supervisor::on_message(const net::Address& from, const wire::Message& messa
 void Supervisor::on_tick(const Circumstances& circumstances) {
   notice_pause();
   circumstances_ = circumstances;
+  needed_at_ = std::max(
+      needed_at_, circumstances.processes == wire::RUNNING ? io_.now() : circumstances.welcomed_at);
   advance();
   if (!finished_ && io_.now() >= report_at_) report();
 }
@@ -54,7 +57,8 @@ void Supervisor::notice_pause() {
   if (pause < 2 * kProbe) return;
   if (prober_) prober_->discount_pause(pause);
   replacer_.discount_pause(pause);
-  for (net::Time* since : {&heard_at_, &coordinator_heard_at_, &running_at_}) *since += pause;
+  for (net::Time* since : {&heard_at_, &coordinator_heard_at_, &running_at_, &needed_at_})
+    *since += pause;
 }
 
 // Two supervisors whose digests differ send each other their assignments, and then agree.
@@ -63,6 +67,8 @@ void Supervisor::take_report(const net::Address& from, const wire::Report& repor
   if (report.has_assignment() && !fits(assignment(), report.assignment())) return;
   heard_at_ = io_.now();
   if (report.coordinates()) coordinator_heard_at_ = io_.now();
+  if (report.processes() == wire::RUNNING) heard_running_at_ = io_.now();
+  if (report.processes() == wire::RUNNING || report.hears_running()) needed_at_ = io_.now();
   peers_.note(from, report);
   if (report.has_assignment()) learn(report.assignment());
   follow_replacement();
@@ -227,6 +233,9 @@ wire::Report Supervisor::own_report() const {
   report.set_digest(digest_of(assignment()));
   report.mutable_missed()->Assign(missed_.begin(), missed_.end());
   report.set_processes(circumstances_.processes);
+  report.set_hears_running(heard_running_at_ &&
+                           io_.now() - *heard_running_at_ <
+                               kMissedReports * report_interval(launch_.hosts()));
   report.set_terminated(circumstances_.terminated_at.has_value());
   report.set_rows_kept(rows_ == Work::kDone || !circumstances_.ring_set);
   return report;

@@ -100,8 +100,10 @@ class Supervisor {
   net::Time report_at_;
   net::Time watching_since_{};
   net::Time heard_at_;  // From anyone.
+  std::optional<net::Time> heard_running_at_;
   net::Time coordinator_heard_at_;
   net::Time running_at_;  // When a process was last known to run, or none to have ended.
+  net::Time needed_at_;   // When it last had word of a running process, or from the coordinator.
   std::optional<net::Time> ending_at_;
   std::optional<net::Time> closed_at_;  // When it learnt that the run is ended or abandoned.
   Work rows_ = Work::kNotBegun;

@@ -107,9 +107,9 @@ void Supervisor::write_trace() {
 }
 
 void Supervisor::finish() {
-  const bool hopeless =
-      !self_.coordinates() && circumstances_.processes != wire::RUNNING &&
-      alone_for() >= (circumstances_.terminated_at ? kLeaveWithoutCoordinator : kLeaveAlone);
+  const bool hopeless = !self_.coordinates() && circumstances_.processes != wire::RUNNING &&
+                        (io_.now() - needed_at_ >= kLeaveAlone ||
+                         (circumstances_.terminated_at && alone_for() >= kLeaveWithoutCoordinator));
   if (finished_ || rows_ == Work::kBegun || (!assignment().has_outcome() && !hopeless)) return;
   finished_ = true;
   platform_.run_roles(launch_, {});

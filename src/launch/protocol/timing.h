@@ -77,7 +77,7 @@ inline constexpr net::Time kLatestReturn = 57s;
 // A host keeps the rows of its ended processes once the run has been ending, or the coordinator
 // silent, for so long. They are then on disk before kAbandon, wherever the network is cut.
 inline constexpr net::Time kKeepRows = 15s;
-// A host that hears nobody leaves.
+// A host leaves that has had no word of the coordinator or of a running process for so long.
 inline constexpr net::Time kLeaveAlone = 30min;
 // A host with nothing left to do leaves once the coordinator has been silent so long.
 inline constexpr net::Time kLeaveWithoutCoordinator = 60s;

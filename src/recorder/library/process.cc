@@ -38,6 +38,12 @@ std::optional<ProcStat> read_proc_stat(const char* path) {
   return stat;
 }
 
+std::optional<ProcStat> read_proc_stat(int64_t pid) {
+  char path[48];
+  std::snprintf(path, sizeof path, "/proc/%" PRId64 "/stat", pid);
+  return read_proc_stat(path);
+}
+
 }  // namespace
 
 ProcessId this_process() {
@@ -48,11 +54,14 @@ ProcessId this_process() {
   return {pid_namespace.st_ino, self->start_ticks, self->pid};
 }
 
+ProcessId child_process(int64_t pid) {
+  const std::optional<ProcStat> stat = read_proc_stat(pid);
+  return {stat ? this_process().pid_namespace : 0, stat ? stat->start_ticks : 0, pid};
+}
+
 bool has_ended(const ProcessId& process) {
   if (process.pid <= 0 || process.pid_namespace != this_process().pid_namespace) return false;
-  char path[48];
-  std::snprintf(path, sizeof path, "/proc/%" PRId64 "/stat", process.pid);
-  const std::optional<ProcStat> stat = read_proc_stat(path);
+  const std::optional<ProcStat> stat = read_proc_stat(process.pid);
   // The file may only be hidden from us, or we may be out of descriptors.
   if (!stat) return kill(static_cast<pid_t>(process.pid), 0) != 0 && errno == ESRCH;
   // A main thread that left early looks like a zombie while the other threads run on.

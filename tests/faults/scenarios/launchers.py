@@ -3,6 +3,7 @@
 import signal
 import time
 from functools import partial
+from pathlib import Path
 
 from job import BUSY, SPARE
 from launched_job import HOSTS, NamedSite, TalliedJob, UnmodifiedJob
@@ -79,7 +80,8 @@ def coordinator_killed_while_hosts_are_lost(trial):
 
     def kill_coordinator(within_seconds):
         trial.sleep(trial.draw.uniform(0, within_seconds))
-        site.send(site.processes("run", host="head")[1:2], signal.SIGKILL)
+        children = site.processes("run", host="head")[1:]  # The standby has no pipe for messages.
+        site.send([child for child in children if Path(f"/proc/{child}/fd/2").is_fifo()], signal.SIGKILL)
 
     site.lose("n4")
     kill_coordinator(12)

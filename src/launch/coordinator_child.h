@@ -1,0 +1,57 @@
+// Keeps a coordinator running, and passes on its messages. They go through this process, so that a
+// coordinator that is stuck cannot keep the user's own pipes open. A second child, the standby,
+// sleeps until this process dies and then does the same in its place. Main thread only.
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <functional>
+#include <optional>
+
+#include "launch/coordinator_process.h"
+
+namespace laggard::launch {
+
+class CoordinatorChild {
+ public:
+  using Coordinate = std::function<void(const JobSoFar&)>;
+
+  // `notes` is the file for LaunchNotes.
+  CoordinatorChild(Coordinate coordinate, JobSoFar job, std::filesystem::path notes);
+  CoordinatorChild(const CoordinatorChild&) = delete;
+  CoordinatorChild& operator=(const CoordinatorChild&) = delete;
+  // The coordinator goes on if it has not finished.
+  ~CoordinatorChild();
+
+  // Passes on its messages for a while. Any signal cuts that short, such as that of the
+  // application's end.
+  void listen();
+  void terminate();
+  void note_application_end();
+
+  bool done() const { return done_; }
+  // And there will be no other.
+  bool is_lost() const { return messages_ < 0 && !start_at_ && !done_; }
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  void start();
+  void plan_restart();
+  void keep_standby();
+  void stand_by(pid_t parent) const;
+
+  const Coordinate coordinate_;
+  JobSoFar job_;
+  const std::filesystem::path notes_;
+  std::optional<Process> process_;
+  std::optional<Process> standby_;
+  int messages_ = -1;  // While it lives.
+  Clock::time_point started_at_;
+  std::optional<Clock::time_point> start_at_;
+  int quick_deaths_ = 0;
+  bool application_ended_ = false;
+  bool done_ = false;
+};
+
+}  // namespace laggard::launch
