@@ -103,9 +103,14 @@ const ExcursionFinder::SharedWork& ExcursionFinder::shared_work(uint32_t rank, s
                                                                 size_t outside_plane) const {
   const auto [entry, is_new] = shared_work_.try_emplace({rank, inside_plane, outside_plane});
   SharedWork& work = entry->second;
-  for (size_t region = 0; is_new && region < sheet_.regions; ++region) {
-    const double inside = sheet_.work_ns(region, inside_plane, rank);
-    const double outside = sheet_.work_ns(region, outside_plane, rank);
+  if (!is_new) return work;
+  // Each value is a cache miss, and with no branch between them they overlap.
+  std::vector<std::pair<double, double>> values(sheet_.regions);
+  for (size_t region = 0; region < sheet_.regions; ++region) {
+    values[region] = {sheet_.work_ns(region, inside_plane, rank),
+                      sheet_.work_ns(region, outside_plane, rank)};
+  }
+  for (const auto& [inside, outside] : values) {
     if (inside == 0 || outside == 0) continue;
     work = {work.inside_ns + inside, work.outside_ns + outside, work.regions + 1};
   }
