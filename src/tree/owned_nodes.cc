@@ -83,6 +83,7 @@ wire::Credit OwnedNodes::take_rows(wire::Rows rows) {
   if (may_end || std::ranges::any_of(credit.next_steps(), is_in_later_block)) {
     report_milestone(found->first, owned);
   }
+  work_ahead(found->first, owned);
   return credit;
 }
 
@@ -180,12 +181,28 @@ void OwnedNodes::start_task(TreeNode node, uint64_t job, wire::Task task) {
   }
   const TileAnswers::Found kept = owned.answers.find(task, *owned.tile);
   owned.answer = kept.answer;
-  if (!kept.is_new) return send_answer(node, owned);
+  owned.next_tasks.note(task);
+  if (kept.is_new)
+    work_on_tile(node, *owned.tile, std::move(task), kept.answer);
+  else
+    send_answer(node, owned);
+  work_ahead(node, owned);
+}
+
+void OwnedNodes::work_ahead(TreeNode node, OwnedNode& owned) {
+  for (wire::Task& task : owned.next_tasks.take_guesses(*owned.tile)) {
+    const TileAnswers::Found kept = owned.answers.find(task, *owned.tile);
+    if (kept.is_new) work_on_tile(node, *owned.tile, std::move(task), kept.answer);
+  }
+}
+
+void OwnedNodes::work_on_tile(TreeNode node, const TileBuffer& tile, wire::Task task,
+                              std::shared_ptr<Answer> answer) {
   const uint64_t first = task.block().first_step();
-  auto view = owned.tile->view({first, task.end_step() - first});
-  if (!view) return fail(node, owned);
-  compute(node,
-          [task = std::move(task), view = std::move(*view)] { return do_tile_task(task, view); });
+  auto view = tile.view({first, task.end_step() - first});
+  compute(node, std::move(answer), [task = std::move(task), view = std::move(view)] {
+    return view ? do_tile_task(task, *view) : wire::Result{};
+  });
 }
 
 // A task may be large, so each aggregator gets one copy, and none for a child that is at work on
@@ -236,11 +253,14 @@ void OwnedNodes::take_result(wire::Result result) {
   std::vector<wire::Result> results;
   for (Child& each : owned.children) results.push_back(*std::exchange(each.result, {}));
   owned.answer = std::make_shared<Answer>();
-  compute(node, [task = *std::exchange(owned.gathering, {}),
-                 results = std::move(results)]() mutable { return join_results(task, results); });
+  compute(node, owned.answer,
+          [task = *std::exchange(owned.gathering, {}), results = std::move(results)]() mutable {
+            return join_results(task, results);
+          });
 }
 
-void OwnedNodes::compute(TreeNode node, std::function<wire::Result()> work) {
+void OwnedNodes::compute(TreeNode node, std::shared_ptr<Answer> answer,
+                         std::function<wire::Result()> work) {
   const auto result = std::make_shared<wire::Result>();
   outbox_.offload(
       [result, work = std::move(work)] {
@@ -250,7 +270,7 @@ void OwnedNodes::compute(TreeNode node, std::function<wire::Result()> work) {
           spdlog::warn("a block must start again: {}", error.what());
         }
       },
-      [this, result, node, answer = nodes_.at(node).answer] {
+      [this, result, node, answer = std::move(answer)] {
         *answer = std::move(*result);
         const auto found = nodes_.find(node);
         if (found != nodes_.end() && found->second.answer == answer)

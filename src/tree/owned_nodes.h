@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "tree/block_times.h"
+#include "tree/next_tasks.h"
 #include "tree/plan.h"
 #include "tree/tile_answers.h"
 #include "tree/tile_buffer.h"
@@ -65,8 +66,9 @@ class OwnedNodes {
   };
 
   struct OwnedNode {
-    std::optional<TileBuffer> tile;  // Of a leaf, as is the next.
+    std::optional<TileBuffer> tile;  // Of a leaf, as are the next two.
     TileAnswers answers;
+    NextTasks next_tasks;
     std::vector<Child> children;  // Of an inner node.
     Milestone reported;
     net::Time wave_at{};  // When it last reported without a milestone.
@@ -87,7 +89,10 @@ class OwnedNodes {
   void report(TreeNode node, OwnedNode& owned);
   void start_task(TreeNode node, uint64_t job, wire::Task task);
   void ask_children(OwnedNode& owned);
-  void compute(TreeNode node, std::function<wire::Result()> work);
+  void work_on_tile(TreeNode node, const TileBuffer& tile, wire::Task task,
+                    std::shared_ptr<Answer> answer);
+  void work_ahead(TreeNode node, OwnedNode& owned);
+  void compute(TreeNode node, std::shared_ptr<Answer> answer, std::function<wire::Result()> work);
   void fail(TreeNode node, OwnedNode& owned);
   void send_answer(TreeNode node, OwnedNode& owned);
   void to_parent(TreeNode node, wire::Message message);

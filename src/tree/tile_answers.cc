@@ -16,9 +16,10 @@ constexpr size_t kMostKept = 16;
 
 TileAnswers::Found TileAnswers::find(const wire::Task& task, const TileBuffer& tile) {
   const StepRange steps{task.block().first_step(), task.end_step() - task.block().first_step()};
-  if (std::exchange(steps_, steps) != steps) kept_.clear();
-  std::erase_if(kept_, [](const Kept& kept) {
-    return *kept.answer && (*kept.answer)->outcome_case() == wire::Result::OUTCOME_NOT_SET;
+  std::erase_if(kept_, [&](const Kept& kept) {
+    const bool failed =
+        *kept.answer && (*kept.answer)->outcome_case() == wire::Result::OUTCOME_NOT_SET;
+    return failed || (kept.steps != steps && kept.steps.overlaps(steps));
   });
   const uint64_t digest = format::checksum(task.SerializeAsString()) + launch_of(tile.processes());
   const auto same = std::ranges::find(kept_, digest, &Kept::digest);
@@ -28,12 +29,12 @@ TileAnswers::Found TileAnswers::find(const wire::Task& task, const TileBuffer& t
   const bool rows_may_come = std::ranges::any_of(tile.processes(), [&](const Process& process) {
     return process.owes_rows() && process.next_step < steps.end();
   });
-  if (!rows_may_come && kept_.size() < kMostKept) kept_.push_back({digest, answer});
+  if (!rows_may_come && kept_.size() < kMostKept) kept_.push_back({steps, digest, answer});
   return {answer, true};
 }
 
 void TileAnswers::forget_steps_below(uint64_t step) {
-  if (steps_.first < step) kept_.clear();
+  std::erase_if(kept_, [step](const Kept& kept) { return kept.steps.first < step; });
 }
 
 }  // namespace laggard::tree

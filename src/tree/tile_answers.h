@@ -1,5 +1,5 @@
-// What a leaf has worked out for the block in progress. When a tile moves or the root changes, the
-// block starts again, and every other leaf answers from here. One thread.
+// What a leaf has worked out for the block in progress, and guessed for the next. When a tile moves
+// or the root changes, the block starts again, and every other leaf answers from here. One thread.
 #pragma once
 
 #include <memory>
@@ -26,11 +26,11 @@ class TileAnswers {
 
  private:
   struct Kept {
+    StepRange steps;
     uint64_t digest;
     std::shared_ptr<Answer> answer;
   };
 
-  StepRange steps_;
   std::vector<Kept> kept_;
 };
 

@@ -75,6 +75,7 @@ class TileBuffer {
 
   wire::Progress progress(net::Time now) const;
   RankRange ranks() const { return ranks_; }
+  bool may_drop() const { return may_drop_; }
   std::span<const Process> processes() const { return processes_; }
   // Empty unless `steps` is a block's worth within the credit.
   std::optional<TileView> view(StepRange steps) const;
