@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kLeastPlanes = 16;
 // A spike's usual time is the median of so many planes on each side.
 constexpr size_t kSidePlanes = 5;
+// Or else of so many or more in which its peers took as long.
+constexpr size_t kLeastLikeSteps = 2;
 // It is this much higher than each of those (1.7 times).
 constexpr int kOverNeighbours = 3 * kLevelsPerDoubling / 4;
 
@@ -26,23 +28,35 @@ LAGGARD_VECTORISED void keep_highest(std::span<const Level> line, Level* __restr
 
 }  // namespace
 
-// Beyond what its peers rose by. Empty if the steps around it are of another kind, or lack the
-// region.
+// Over its usual time, which is that of the steps around it, raised by as much as its peers rose.
+// Empty if one of those is nearly as high, or too few have the region.
 std::optional<int> ExcursionFinder::spike_height(std::span<const Level> levels, size_t rank,
                                                  size_t plane) const {
   const std::vector<Jumps::Step>& steps = jumps_.steps();
   const int own = levels[plane * sheet_.ranks + rank];
   std::vector<int> heights;
-  for (size_t other = plane - std::min(plane, kSidePlanes);
-       other < std::min(plane + kSidePlanes + 1, sheet_.planes); ++other) {
+  std::vector<int> over_like;  // Over the steps in which its peers took as long, near or not.
+  size_t unlike = 0;
+  for (size_t other = 0; other < sheet_.planes; ++other) {
     const int level = levels[other * sheet_.ranks + rank];
     const int shared = steps[plane].common - steps[other].common;
-    if (other == plane || level == 0 || std::abs(shared) > kUnlikeSteps) continue;
+    if (other == plane || level == 0) continue;
+    if (std::abs(shared) < kLeastJump) over_like.push_back(own - level);
+    if (other + kSidePlanes < plane || other > plane + kSidePlanes) continue;
     if (own - level < kOverNeighbours) return std::nullopt;
     heights.push_back(own - level - std::max(shared, 0));
+    unlike += std::abs(shared) > kUnlikeSteps ? 1 : 0;
   }
-  if (heights.size() < kSidePlanes) return std::nullopt;
-  return quantile(std::move(heights), 0.5);
+  const bool alone = heights.size() < unlike + kSidePlanes;
+  const int height = quantile(heights, 0.5);
+  if (!alone && height >= kSevereHeight) return height;
+  // A rank need not follow its peers' rhythm in full.
+  if (over_like.size() >= kLeastLikeSteps && (alone || height >= kLoneHeight))
+    return quantile(std::move(over_like), 0.5);
+  if (unlike < kSidePlanes || height < kLoneHeight) return std::nullopt;
+  // In a step like no other, only its peers show what is usual.
+  const auto line = levels.subspan(plane * sheet_.ranks, sheet_.ranks);
+  return own - quantile(std::vector(line.begin(), line.end()), 0.5);
 }
 
 // Those from `first_found` on are the region's excursions so far.
@@ -53,17 +67,23 @@ void ExcursionFinder::add_lone_spikes(uint32_t region, std::span<const Level> le
   std::vector<Level> second(sheet_.ranks);
   for (size_t plane = 0; plane < sheet_.planes; ++plane)
     keep_highest(levels.subspan(plane * sheet_.ranks, sheet_.ranks), first.data(), second.data());
-  for (const Excursion& found : std::span(found_).subspan(first_found)) {
+  for (Excursion& found : std::span(found_).subspan(first_found)) {
     for (size_t plane = found.planes.first; plane < found.planes.end(); ++plane) {
-      if (levels[plane * sheet_.ranks + found.rank] == first[found.rank]) first[found.rank] = 0;
+      if (levels[plane * sheet_.ranks + found.rank] != first[found.rank] ||
+          found.ns < kSevereRatio * found.usual_ns)
+        continue;
+      found.lone |= first[found.rank] >= second[found.rank] + kLoneHeight;
+      first[found.rank] = 0;
     }
   }
   for (uint32_t rank = 0; rank < sheet_.ranks; ++rank) {
     if (second[rank] == 0 || first[rank] < second[rank] + kLoneHeight) continue;
     uint32_t plane = 0;
     while (levels[plane * sheet_.ranks + rank] != first[rank]) ++plane;
-    // At either end it may be new load.
-    if (plane == 0 || plane + 1 == sheet_.planes) continue;
+    // At either end, beside a regrid, it may be new load.
+    if ((plane == 0 || plane + 1 == sheet_.planes) &&
+        jumps_.steps()[std::max(plane, 1U)].reshuffle > 0)
+      continue;
     const std::optional<int> height = spike_height(levels, rank, plane);
     if (!height || *height < kSevereHeight) continue;
     const double ns = sheet_.work_ns(region, plane, rank);

@@ -205,6 +205,22 @@ TEST(Stragglers, StepsAreComparedWithOthersOfTheirLength) {
   }
 }
 
+TEST(Stragglers, OneInAStepThatIsLongForAllIsJudgedByItsPeers) {
+  Grid grid(64, 7, {0, 16});
+  for (size_t step = 0; step < grid.windows(); ++step) {
+    for (uint32_t rank = 0; rank < 16; ++rank) {
+      grid.line(step, 0)[rank] = 4'000'000'000;
+      grid.line(step, 1)[rank] = (step == 30  ? 36
+                                  : rank == 5 ? 7
+                                              : 4) *
+                                 (1'000'000 + (step * 7 + rank * 3) % 11 * 4'000);
+    }
+  }
+  EXPECT_THAT(episodes_of(grid), IsEmpty());
+  grid.line(30, 1)[5] *= 3;
+  EXPECT_THAT(episodes_of(grid), ElementsAre(is({30, 1}, {5, 1})));
+}
+
 TEST(Stragglers, IdleRanksDoNotMakeTheOthersRhythmAStall) {
   Grid grid = Model{.ranks = 16, .steps = 100, .spread = 0.01}.grid();
   slow_down(grid, {0, 100}, {10, 6}, {1, 1}, 0.01);
