@@ -89,21 +89,22 @@ int run(int argc, char** argv) {
         all.causes += result.marks.causes;
         all.named += result.marks.named;
         all.priced += result.marks.priced;
-        all.false_findings += result.marks.false_findings;
+        all.unplanted += result.marks.unplanted;
+        all.true_of_noise += result.marks.true_of_noise;
         innocent += result.innocent ? 1 : 0;
-        if (result.innocent && result.marks.false_findings > 0) {
+        if (result.innocent && result.marks.unplanted > 0) {
           ++blamed;
-          blamed_rightly += result.marks.held_by_noise == result.marks.false_findings ? 1 : 0;
+          blamed_rightly += result.marks.true_of_noise == result.marks.unplanted ? 1 : 0;
         }
         if (verbose && !result.marks.remarks.empty())
           fmt::print("seed {}: {}\n  {}", first_seed + i, result.marks.remarks, result.text);
       },
       at_once);
   fmt::print(
-      "{} runs, {} causes worth 3%: {:.1f}% named, {:.1f}% also priced within 20%. {} false "
-      "findings; {} of {} runs without a cause got blame, {} for what their noise does hold.\n",
+      "{} runs, {} causes worth 3%: {:.1f}% named, {:.1f}% also priced within 20%. {} unplanted "
+      "findings, {} true of the noise; {} of {} runs with nothing planted got blame, {} rightly.\n",
       runs, all.causes, 100.0 * all.named / all.causes, 100.0 * all.priced / all.causes,
-      all.false_findings, blamed, innocent, blamed_rightly);
+      all.unplanted, all.true_of_noise, blamed, innocent, blamed_rightly);
   return 0;
 }
 

@@ -20,6 +20,8 @@ constexpr double kSameRanks = 0.8;
 // As shares of the run, how far off an end may be. A drift has no sharp start.
 constexpr double kTimeTolerance = 0.03;
 constexpr double kDriftTolerance = 0.3;
+// One peer may be as lucky as the blamed rank was unlucky.
+constexpr size_t kPeersDrawn = 8;
 
 double likeness(const std::vector<uint32_t>& a, const std::vector<uint32_t>& b) {
   std::vector<uint32_t> common;
@@ -50,7 +52,7 @@ bool PlantedRun::matches(const Json& finding, const PlantedCause& cause, std::st
   return true;
 }
 
-double PlantedRun::saving_in_noise(const Json& finding) const {
+double PlantedRun::saving_in_noise(const Json& finding, unsigned removed) const {
   const std::vector<uint32_t> named = finding["ranks"];
   if (named.empty()) return 0;
   const RankRange group =
@@ -63,16 +65,20 @@ double PlantedRun::saving_in_noise(const Json& finding) const {
   PlantedRun calm = *this;
   const size_t first = finding["first_step"];
   const size_t columns = link_column() + 1;
-  for (const uint32_t rank : named) {
-    const uint32_t peer = peers[calm.below(peers.size())];
-    for (size_t column = 0; column < columns; ++column) {
-      for (size_t step = first; step < first + finding["steps"].get<size_t>(); ++step) {
-        float* line = &calm.values_[(step * columns + column) * options_.ranks];
-        line[rank] = line[peer];
+  double calm_ns = 0;
+  for (size_t draw = 0; draw < kPeersDrawn; ++draw) {
+    for (const uint32_t rank : named) {
+      const uint32_t peer = peers[calm.below(peers.size())];
+      for (size_t column = 0; column < columns; ++column) {
+        for (size_t step = first; step < first + finding["steps"].get<size_t>(); ++step) {
+          float* line = &calm.values_[(step * columns + column) * options_.ranks];
+          line[rank] = line[peer];
+        }
       }
     }
+    calm_ns += calm.play(removed, nullptr) / kPeersDrawn;
   }
-  return 1 - calm.play(0, nullptr) / play(0, nullptr);
+  return (play(removed, nullptr) - calm_ns) / play(0, nullptr);
 }
 
 Marks PlantedRun::mark(const Json& report) const {
@@ -97,10 +103,12 @@ Marks PlantedRun::mark(const Json& report) const {
       const bool blames = finding["kind"] != "uneven_load" &&
                           (finding["kind"] != "stalls" || !finding["ranks"].empty());
       if (!blames) continue;
-      ++marks.false_findings;
-      const double held = causes_.empty() ? saving_in_noise(finding) : 0;
-      marks.held_by_noise += held >= kWorthNaming ? 1 : 0;
-      marks.remarks += fmt::format("false finding of {:.3f}, the noise holds {:.3f}; ", said, held);
+      const double held = saving_in_noise(finding, removed);
+      const bool true_of_noise = std::abs(said - held) <= kPriceTolerance * held;
+      ++marks.unplanted;
+      marks.true_of_noise += true_of_noise ? 1 : 0;
+      marks.remarks += fmt::format("unplanted finding of {:.3f}, {} the noise holds {:.3f}; ", said,
+                                   true_of_noise ? "and" : "but", held);
       continue;
     }
     const double truth = saving(removed, cause);

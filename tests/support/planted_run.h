@@ -31,13 +31,13 @@ struct PlantedCause {
 };
 
 struct Marks {
-  int causes = 0;          // Those worth 3% of the run or more.
-  int named = 0;           // With their ranks, region and time.
-  int priced = 0;          // Named, and with a saving within 20%.
-  int false_findings = 0;  // That blame ranks or a time for which nothing was planted.
-  // Those of them whose ranks are slow in the noise itself: with a peer's noise instead, the run
-  // is 3% quicker or more.
-  int held_by_noise = 0;
+  int causes = 0;     // Those worth 3% of the run or more.
+  int named = 0;      // With their ranks, region and time.
+  int priced = 0;     // Named, and with a saving within 20%.
+  int unplanted = 0;  // Findings that blame ranks or a time for which nothing was planted.
+  // Those of them that are right all the same, since measured noise has slow spells of its own:
+  // with their peers' noise instead, those ranks save what the finding says, within 20%.
+  int true_of_noise = 0;
   std::string remarks;
 };
 
@@ -73,8 +73,9 @@ class PlantedRun {
   std::vector<Region> regions() const;
   // Plays the run without the causes in the mask `removed`, and returns its wall time.
   double play(unsigned removed, Grid* grid) const;
-  // The share of the wall time saved by giving the finding's ranks their peers' noise in its steps.
-  double saving_in_noise(const nlohmann::ordered_json& finding) const;
+  // The share of the wall time saved by giving the finding's ranks their peers' noise in its steps,
+  // once the causes in the mask `removed` are gone.
+  double saving_in_noise(const nlohmann::ordered_json& finding, unsigned removed) const;
   bool matches(const nlohmann::ordered_json& finding, const PlantedCause& cause,
                std::string& flaw) const;
 

@@ -35,8 +35,10 @@ constexpr double kLargeRest = 0.1;
 constexpr double kClear = 0.4;
 // Lasting differences of this share of the run are large.
 constexpr double kLargeLasting = 0.2;
-// Where such a rest is left, one that is not sure must also save this share of that.
+// Where such a rest is left, one that is not sure must also save this share of that. Among few
+// causes, only one that passes as moving load does must, and the second share.
 constexpr double kShareOfRest = 0.5;
+constexpr double kShareOfRestIfPassing = 0.2;
 
 std::map<uint32_t, double> weights_of(const Cause& cause) {
   std::map<uint32_t, double> weights;
@@ -175,14 +177,19 @@ void drop_grades(Replay& replay, std::vector<Cause>& causes) {
 void drop_slices(Replay& replay, std::vector<Cause>& causes) {
   const auto count =
       std::ranges::count_if(causes, [](const Cause& of) { return !of.finding.is_interference(); });
-  if (count <= kMostAmongRest) return;
+  if (count == 0) return;
+  const auto sure = std::ranges::count_if(
+      causes, [](const Cause& of) { return of.sure && !of.finding.is_interference(); });
   const Levels levels(replay);
   const double rest_ns =
       replay.over_run([&](size_t plane) { return replay.paced_ns(plane) - levels.even_ns(plane); });
   const bool large_rest = rest_ns > kLargeRest * replay.series.recorded_ns;
-  if (count <= kMostHidden && !large_rest) return;
+  const bool many = count > (large_rest ? kMostAmongRest : kMostHidden);
+  if (!many && !large_rest) return;
   const auto least_ns = [&](const Cause& of) {
-    if (count <= kMostHidden && of.sure) return 0.0;
+    if (sure <= kMostHidden && of.sure) return 0.0;
+    const bool passes = of.finding.steps.end() < replay.series.moments.back().steps.end();
+    if (!many) return passes ? kShareOfRestIfPassing * rest_ns : 0;
     return std::max({kClear * of.excess_ns, kLeastExcess * replay.series.recorded_ns,
                      large_rest && !of.sure ? kShareOfRest * rest_ns : 0});
   };
@@ -190,7 +197,8 @@ void drop_slices(Replay& replay, std::vector<Cause>& causes) {
   std::vector<Cause> kept;
   for (bool more = true; more;) {
     const auto clear = std::ranges::find_if(causes, [&](const Cause& of) {
-      return of.finding.is_interference() || saving_ns(replay, of) >= least_ns(of);
+      const double ns = of.finding.is_interference() ? 0 : least_ns(of);
+      return ns == 0 || saving_ns(replay, of) >= ns;
     });
     more = clear != causes.end();
     if (!more) break;

@@ -19,7 +19,7 @@ constexpr double kLeastShareOfPhase = 0.02;
 // Either group is ahead in some steps by chance. Scattered steps must have this share of a step.
 constexpr double kLeastBurst = 0.3;
 constexpr double kLeastNoiseOfLead = 0.01;  // As a share of a step.
-// A lead of so many times its changes from step to step is far beyond noise.
+// A lead of so many times its spread over the run is far beyond noise.
 constexpr double kSureDeviations = 5;
 // The ranks at this quantile must have the second share of the lead.
 constexpr double kQuickerRanks = 0.25;
@@ -156,7 +156,7 @@ std::optional<Cause> take_slow_group(Replay& replay) {
                  {{slow->ranks, {}}},
                  all_ranks,
                  most_ns,
-                 when.level > kSureDeviations * jitter(leads) * step_ns};
+                 when.level > kSureDeviations * spread(common) * step_ns};
   Finding& finding = cause.finding;
   replay.date(when, cause.removals[0], finding);
   const std::vector<double> levels =

@@ -23,8 +23,10 @@ constexpr double kCostOfShape = 2;
 constexpr double kMostCostOfRest = 8;
 // Ranks may be this many deviations quicker than their peers at rest. More is a dip, and no cause.
 constexpr double kQuickerAtRest = 1.5;
-// Steps are scattered only if no shape has this share of their evidence.
-constexpr double kMostInShape = 0.75;
+// Steps are scattered only if no spell or period has these shares of their evidence. Chance makes
+// no period.
+constexpr double kMostInSpell = 0.75;
+constexpr double kMostInPeriod = 0.4;
 // A ramp is tried from so many starts, and needs so many values.
 constexpr size_t kRampStarts = 10;
 constexpr size_t kLeastRampValues = 8;
@@ -104,7 +106,8 @@ class Contest {
     std::vector<Pattern> patterns = {best_range(evidence),
                                      best_periodic(evidence, steps_, scattered)};
     // A shape with a few more steps beside it is two causes.
-    if (std::max(patterns[0].score, patterns[1].score) < kMostInShape * scattered.score)
+    if (patterns[0].score < kMostInSpell * scattered.score &&
+        patterns[1].score < kMostInPeriod * scattered.score)
       patterns.push_back(scattered);
     for (Pattern& pattern : patterns) {
       if (pattern.members.empty() || !tried_.insert(pattern.members).second) continue;

@@ -23,7 +23,20 @@ constexpr size_t kPlanesForUsual = 15;
 constexpr size_t kMostNoiseRanks = 32;
 constexpr size_t kLeastNoiseRanks = 8;
 constexpr size_t kNoiseValues = 1 << 16;
+// A fitted course takes as much freedom from them as so many ranks have.
+constexpr double kRanksSpentOnFit = 0.5;
 constexpr size_t kRanksForExcess = 48;
+// The significance that a term needs. Noise that lingers makes spells with clean edges, but seldom
+// one that holds to the end of the run, and more seldom one that holds throughout.
+constexpr double kLeastSignificance = 1;
+constexpr double kCostOfStart = 3;
+constexpr double kCostOfEnd = 6;
+// On any machine, ranks differ by up to this share.
+constexpr double kSlight = 0.08;
+constexpr double kCostOfSlightness = 5;
+// Noise very seldom reaches this and so many times what a term needs.
+constexpr double kSure = 15;
+constexpr double kSureTimes = 3;
 
 }  // namespace
 
@@ -58,6 +71,20 @@ double Term::rise(const Team& team, Where in, const Term* other) const {
 
 bool Term::shares_ranks_with(const Term& other) const {
   return std::ranges::any_of(who.ranks, [&](uint32_t rank) { return other.shares[rank] > 0; });
+}
+
+double Term::significance_needed() const {
+  const bool starts = course.when.members.front() > 0;
+  const bool ends = course.when.members.back() + 1 < course.heights.size();
+  const bool slight = course.when.level < kSlight;
+  return kLeastSignificance + (slight ? kCostOfSlightness : 0) + (starts ? kCostOfStart : 0) +
+         (ends ? kCostOfEnd : 0);
+}
+
+// Among many ranks, some have always had the same spell by chance.
+bool Term::is_sure_at(double significance) const {
+  return significance >=
+         kSure + kSureTimes * significance_needed() + (course.lasts() ? 0 : who.cost);
 }
 
 Residual::Residual(const Team& team, const Model& model, Where where)
@@ -121,9 +148,14 @@ std::vector<std::vector<double>> Residual::lines(std::span<const uint32_t> ranks
 }
 
 Noise Residual::noise(Outliers outliers, const Who& who, const Course& course) const {
+  return noise_of(team.peers.few, outliers, who, course);
+}
+
+Noise Residual::noise_of(std::span<const uint32_t> among, Outliers outliers, const Who& who,
+                         const Course& course) const {
   const size_t planes = team.replay.planes();
   const std::vector<uint32_t> ranks = thinned<uint32_t>(
-      team.peers.few, std::clamp(kNoiseValues / planes, kLeastNoiseRanks, kMostNoiseRanks));
+      among, std::clamp(kNoiseValues / planes, kLeastNoiseRanks, kMostNoiseRanks));
   std::vector<double> rises;
   rises.reserve(ranks.size());
   for (const uint32_t rank : ranks) rises.push_back(who.share_of(rank) * course.when.level);
@@ -137,7 +169,7 @@ Noise Residual::noise(Outliers outliers, const Who& who, const Course& course) c
     for (size_t i = 0; i < ranks.size(); ++i) lines[i][plane] = values[i] / usual_ns - 1;
   }
   // Their middle, and the fit, follow a few ranks' noise in part.
-  const double free = std::max(ranks.size() - (who.ranks.empty() ? 1.0 : 1.5), 1.0);
+  const double free = std::max(ranks.size() - 1 - (who.ranks.empty() ? 0 : kRanksSpentOnFit), 1.0);
   return measure_noise(lines, outliers)
       .times(std::sqrt(ranks.size() / free))
       .at_least(std::max(kLeastNoise, kLeastNoiseOfStep * team.step_ns() / usual_ns()));

@@ -49,6 +49,9 @@ struct Term {
   // In one column or in all together; with `other`, that of the product of the two.
   double rise(const Team& team, Where in, const Term* other = nullptr) const;
   bool shares_ranks_with(const Term& other) const;
+  // These are in natural logarithms, beyond its cost.
+  double significance_needed() const;
+  bool is_sure_at(double significance) const;
 };
 
 struct Model {
@@ -79,6 +82,9 @@ class Residual {
                                          std::span<const uint32_t> others) const;
   // That of a few of the group's ranks, once `who` has been lowered by `course` too.
   Noise noise(Outliers outliers, const Who& who = {}, const Course& course = {}) const;
+  // That of a few of these ranks.
+  Noise noise_of(std::span<const uint32_t> ranks, Outliers outliers, const Who& who = {},
+                 const Course& course = {}) const;
 
   // For each plane, how far these ranks lie over their peers, as a share of the usual time.
   std::vector<double> excess(const Who& who) const;

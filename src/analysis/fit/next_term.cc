@@ -17,6 +17,7 @@ using Shape = When::Shape;
 // A term that comes and goes is found before a lasting one of up to this many times its size. Its
 // fit is blind to the lasting one, but not the other way round.
 constexpr double kPreferPassing = 3;
+constexpr ptrdiff_t kMostTries = 2;
 // With this significance, a term counts as half its size.
 constexpr double kHalfBelieved = 100;
 // A term under this share of the slowest rank's lead must save the second share of the run, as
@@ -32,6 +33,7 @@ constexpr double kLeastNoiseOfRanks = 0.001;
 // ranks' turn.
 constexpr double kBrief = 0.2;
 constexpr double kWorseThanOthers = 1.3;
+constexpr double kMostOthers = 0.75;
 
 struct Guess {
   size_t place = 0;  // Among the suspects.
@@ -59,7 +61,8 @@ bool is_merely_their_turn(const Replay& replay, const When& when,
   const double steps = sum(pick(replay.weights(), when.members));
   if (when.shape != Shape::kScattered && steps >= kBrief * replay.counted_steps()) return false;
   return median(pick(leads_ns, when.members)) <=
-         kWorseThanOthers * quantile(pick(leads_ns, all_but(when.members, leads_ns.size())), 0.75);
+         kWorseThanOthers *
+             quantile(pick(leads_ns, all_but(when.members, leads_ns.size())), kMostOthers);
 }
 
 std::vector<Course> guess_courses(const TermFit& fit, const Suspects& suspects) {
@@ -113,7 +116,8 @@ bool could_matter(const Residual& residual, const Sketch& sketch,
 
 }  // namespace
 
-std::optional<Term> next_term(const Team& team, const Model& model) {
+std::optional<Term> next_term(const Team& team, const Model& model,
+                              std::span<const std::shared_ptr<const Term>> tried) {
   const std::vector<Suspects> suspects = find_suspects(team, model);
   std::vector<std::optional<TermFit>> fits(suspects.size());
   std::vector<Guess> guesses;
@@ -148,7 +152,11 @@ std::optional<Term> next_term(const Team& team, const Model& model) {
           fit.stands_out(sketch))
         by_size.emplace(size * *sketch.significance / (*sketch.significance + kHalfBelieved), i);
     } else if (auto term = fit.complete(std::move(sketch), guesses[i].course)) {
-      return term;
+      const auto same = [&](const auto& of) {
+        return of->where == term->where && of->who.ranks == term->who.ranks &&
+               of->course.heights == term->course.heights;
+      };
+      if (std::ranges::count_if(tried, same) < kMostTries) return term;
     }
   }
   return std::nullopt;

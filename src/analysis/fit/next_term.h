@@ -8,7 +8,9 @@
 
 namespace laggard::analysis {
 
-// Empty if nothing that the model leaves stands out.
-std::optional<Term> next_term(const Team& team, const Model& model);
+// Empty if nothing that the model leaves stands out. It passes over a term that has been `tried`
+// before and keeps losing to its rivals.
+std::optional<Term> next_term(const Team& team, const Model& model,
+                              std::span<const std::shared_ptr<const Term>> tried);
 
 }  // namespace laggard::analysis

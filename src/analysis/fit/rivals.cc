@@ -146,6 +146,20 @@ Model with_ranks(const Team& team, const Model& model, const Who& who, Where whe
   return with(model, TermFit(team, model, where).fit(who));
 }
 
+// A refit may find some other cause in an old term's place, and win for that. Then the old one is
+// still there to be explained. The terms from `first_new` on are the refit's.
+Model with_displaced(const Team& team, Model model, size_t first_new, const Term& old) {
+  const auto succeeds = [&](const TermPointer& term) {
+    const auto kept =
+        std::ranges::count_if(old.who.ranks, [&](uint32_t rank) { return term->shares[rank] > 0; });
+    return 2 * kept >= std::ssize(old.who.ranks) &&
+           (term->sure || term->who.ranks == old.who.ranks);
+  };
+  if (!old.sure || std::ranges::any_of(std::span(model.terms).subspan(first_new), succeeds))
+    return model;
+  return with_ranks(team, model, old.who, old.where);
+}
+
 // Fits the last two terms again, each with the other in place.
 Model polished(const Team& team, const Model& common, Model model) {
   for (size_t turn = 0; turn < 2 && model.terms.size() == common.terms.size() + 2; ++turn) {
@@ -176,7 +190,10 @@ Model settle(const Team& team, const Model& common, const TermPointer& a, const 
     ways.emplace_back([&] { return polished(team, common, other_way); });
   std::vector<Model> models(ways.size());
   query::parallel_for(ways.size(), [&](size_t i) { models[i] = ways[i](); });
-  return likeliest(team, common, std::move(models));
+  Model best = likeliest(team, common, std::move(models));
+  for (const TermPointer& old : {a, b})
+    best = with_displaced(team, std::move(best), common.terms.size(), *old);
+  return best;
 }
 
 }  // namespace
@@ -201,7 +218,9 @@ Model settle_all(const Team& team, Model model) {
   for (size_t turns = model.terms.size(); turns > 0 && model.terms.size() > 1; --turns) {
     const TermPointer first = model.terms[0];
     model.terms.erase(model.terms.begin());
-    model = likeliest(team, model, {with(model, first), with_times_of(team, model, *first)});
+    model = with_displaced(
+        team, likeliest(team, model, {with(model, first), with_times_of(team, model, *first)}),
+        model.terms.size(), *first);
     if (model.terms.size() > 2) model = settle_rivals(team, std::move(model));
   }
   return model;

@@ -11,11 +11,15 @@ namespace laggard::analysis {
 namespace {
 
 constexpr size_t kMostRounds = 10;
-// In natural logarithms. The least stands for the regions and sizes that were tried, and each other
-// doubtful term adds to it. Noise very seldom reaches the last.
-constexpr double kLeastSignificance = 6;
+constexpr size_t kMostPasses = 2;
+// In natural logarithms, what each other doubtful term adds to the significance that one needs.
 constexpr double kCostOfCompany = 1;
-constexpr double kSure = 50;
+
+size_t named_ranks(const Model& model) {
+  size_t count = 0;
+  for (const auto& term : model.terms) count += term->who.ranks.size();
+  return count;
+}
 
 // Of each term, against what the others leave. Doubtful ones on other ranks count as noise.
 std::vector<double> significances(const Team& team, const Model& model,
@@ -37,16 +41,18 @@ std::vector<double> significances(const Team& team, const Model& model,
 // Terms that are not sure may all be noise, so each must stand out with the others left in it.
 void drop_doubtful(const Team& team, Model& model) {
   std::vector<uint8_t> doubtful(model.terms.size());
-  std::ranges::transform(significances(team, model, doubtful), doubtful.begin(),
-                         [](double of) { return of < kSure; });
+  const std::vector<double> alone = significances(team, model, doubtful);
+  for (size_t i = 0; i < alone.size(); ++i)
+    doubtful[i] = model.terms[i]->is_sure_at(alone[i]) ? 0 : 1;
   const std::vector<double> found = significances(team, model, doubtful);
   const size_t rivals = std::ranges::count(doubtful, 1);
   std::vector<std::shared_ptr<const Term>> kept;
   for (size_t i = 0; i < found.size(); ++i) {
-    if (found[i] < kLeastSignificance + (doubtful[i] != 0 ? kCostOfCompany * (rivals - 1) : 0))
-      continue;
     Term term = *model.terms[i];
-    term.sure = found[i] >= kSure + term.who.cost;
+    if (found[i] <
+        term.significance_needed() + (doubtful[i] != 0 ? kCostOfCompany * (rivals - 1) : 0))
+      continue;
+    term.sure = term.is_sure_at(found[i]);
     kept.push_back(std::make_shared<const Term>(std::move(term)));
   }
   model.terms = std::move(kept);
@@ -56,13 +62,21 @@ void drop_doubtful(const Team& team, Model& model) {
 
 Model fit_model(const Team& team) {
   Model model;
-  for (size_t round = 0; round < kMostRounds && team.peers.ranks.size() > 1; ++round) {
-    std::optional<Term> term = next_term(team, model);
-    if (!term) break;
-    model.terms.push_back(std::make_shared<const Term>(std::move(*term)));
-    model = settle_rivals(team, std::move(model));
+  std::vector<std::shared_ptr<const Term>> tried;
+  // Settling may let go of ranks that have a cause of their own, so the search then goes on.
+  for (size_t pass = 0; pass < kMostPasses && team.peers.ranks.size() > 1; ++pass) {
+    const size_t before = tried.size();
+    while (tried.size() < kMostRounds) {
+      std::optional<Term> term = next_term(team, model, tried);
+      if (!term) break;
+      model.terms.push_back(tried.emplace_back(std::make_shared<const Term>(std::move(*term))));
+      model = settle_rivals(team, std::move(model));
+    }
+    if (tried.size() == before) break;
+    const size_t ranks = named_ranks(model);
+    model = settle_all(team, std::move(model));
+    if (named_ranks(model) == ranks) break;
   }
-  model = settle_all(team, std::move(model));
   drop_doubtful(team, model);
   return model;
 }

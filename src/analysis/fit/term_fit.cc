@@ -19,6 +19,8 @@ constexpr size_t kMostRepeats = 2;
 constexpr double kClearDeviations = 3;
 // What each measured strength costs, in natural logarithms.
 constexpr double kCostOfStrength = 1;
+// Under this strength, a term did nothing.
+constexpr double kIdle = 0.1;
 // A rank strays if it lies off the course by so many times what most of the set do, by the second
 // multiple of what that quantile of their peers do, and by this share of its rise.
 constexpr double kStrayTimes = 3;
@@ -77,6 +79,16 @@ double over_their_steps(const Replay& replay, const Who& who, const When& when,
   return std::inner_product(own.begin(), own.end(), removal.weights.begin(), 0.0);
 }
 
+// A period that is carried back to the start of the run may reach planes in which nothing happened.
+void trim_idle_start(Term& term) {
+  std::vector<uint32_t>& planes = term.course.when.members;
+  const auto first = std::find_if(planes.begin(), planes.end() - 1,
+                                  [&](uint32_t plane) { return term.strengths[plane] > kIdle; });
+  for (const uint32_t plane : std::span(planes.begin(), first))
+    term.course.heights[plane] = term.strengths[plane] = 0;
+  planes.erase(planes.begin(), first);
+}
+
 }  // namespace
 
 TermFit::TermFit(const Team& team, const Model& model, Where where)
@@ -86,7 +98,11 @@ TermFit::TermFit(const Team& team, const Model& model, Where where)
 
 Course TermFit::course_of(const Who& who, bool may_last) const {
   const Team& team = residual_.team;
-  const Noise noise = noise_.times(std::sqrt(1 / who.independent + 1.0 / who.others.size()));
+  const bool own_part_is_large =
+      who.ranks.size() >= KNOB(OP, 0.1) * team.peers.ranks.size() && who.others.size() >= 3;
+  const Noise noise =
+      (own_part_is_large ? residual_.noise_of(who.others, Outliers::kIgnored) : noise_)
+          .times(std::sqrt(1 / who.independent + 1.0 / who.others.size()));
   return fit_course(team.replay, residual_.excess(who), noise, may_last,
                     usual_ns_ / team.step_ns());
 }
@@ -169,6 +185,7 @@ std::optional<Term> TermFit::locate_term(Sketch sketch) const {
   locate(team, residual_.model, noise_, term);
   term.course.when.level = term.rise(team, term.where);
   if (term.course.when.level <= 0) return std::nullopt;
+  term.sure = term.is_sure_at(sketch.significance.value_or(0));
   term.shares.resize(team.replay.sample.ranks());
   for (size_t i = 0; i < term.who.ranks.size(); ++i)
     term.shares[term.who.ranks[i]] = term.who.shares[i];
@@ -180,6 +197,7 @@ std::optional<Term> TermFit::locate_term(Sketch sketch) const {
       term.strengths[plane] = std::max(excess[plane] / when.level, 0.0);
       term.cost += kCostOfStrength;
     }
+    if (when.shape == Shape::kPeriodic) trim_idle_start(term);
   }
   for (size_t column = 0; column < team.columns(); ++column)
     term.excess_ns += term.extra_ns(team, column);

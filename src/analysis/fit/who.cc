@@ -35,6 +35,8 @@ constexpr double kLeastShareAtBorder = 0.4;
 constexpr size_t kLeastBorders = 4;
 // A smaller share of a set that lies at another level is touched by some other cause too.
 constexpr double kLeastPart = 0.3;
+// Unless the set is a mere list, and they lie at this many times its level.
+constexpr double kDwarfs = 2.5;
 // Levels that differ by less than this share of the higher are one.
 constexpr double kSameLevel = 0.2;
 // If no rank stands out alone, a structure still may, a little below the highest.
@@ -47,8 +49,9 @@ constexpr double kCostOfShape = 1.5;
 constexpr double kCostOfShare = 2;
 // What each rank of a list costs besides, since it was picked from the tail of the noise.
 constexpr double kCostOfPick = 1;
-// Of neighbours' noise.
+// Of neighbours' noise. By chance it reaches the second over the root of their number.
 constexpr double kMostCorrelation = 0.99;
+constexpr double kChanceOfCorrelation = 1.5;
 
 // A fit is repeated so often, unless its level moves by less than this share.
 constexpr int kMostRounds = 3;
@@ -242,8 +245,9 @@ double independent_count(const Split& split) {
   std::vector<double> rest = pick(split.excess, all_but(members, split.excess.size()));
   const double near = jitter(std::span(rest).first(std::min(rest.size(), kEnoughRanks)));
   const double far = spread(thinned<double>(rest, kEnoughRanks));
-  const double correlation =
-      near < far ? std::min(1 - std::pow(near / far, 2), kMostCorrelation) : 0;
+  const double beyond_chance =
+      1 - std::pow(near / far, 2) - kChanceOfCorrelation / std::sqrt(rest.size());
+  const double correlation = near < far ? std::clamp(beyond_chance, 0.0, kMostCorrelation) : 0;
   double runs = 1;
   for (size_t i = 1; i < members.size(); ++i) runs += members[i] != members[i - 1] + 1 ? 1 : 0;
   return std::max(runs, members.size() * (1 - correlation) / (1 + correlation));
@@ -271,7 +275,8 @@ Who to_who(const Peers& peers, Split split) {
   const std::optional<double> upper = upper_level(pick(excess, set.members), split.spread);
   const bool listed =
       upper && (upper_share(set, excess, *upper) >= kLeastPart ||
-                (set.shape == Shape::kScattered && set.members.size() <= kLeastStructure));
+                (set.shape == Shape::kScattered &&
+                 (set.members.size() <= kLeastStructure || *upper > kDwarfs * split.level)));
   if (listed) std::erase_if(set.members, [&](uint32_t i) { return excess[i] < *upper; });
   if (listed && set.shape == Shape::kScattered)
     who.cost = cost_of_list(set.members.size(), excess.size());

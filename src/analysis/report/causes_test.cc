@@ -241,6 +241,23 @@ TEST(Causes, ACoreTakenAwayIsToldFromMoreWork) {
               HasSubstr("No core was taken away"));
 }
 
+TEST(Causes, AStallOnACoreThatWasTakenAwayIsListedAndChargedOnce) {
+  const auto work = [](size_t step, uint32_t rank) {
+    return rank == 2 && step >= 40 && step < 43 ? 3000 : 500;
+  };
+  const Program program = Program(4).add({"work"}, work).barrier();
+  const Interference stall = {{{2, 1}}, {40, 3}, 7'500'000'000};
+  const Answer answer(program.trace(program.builder({}), {.interference = {stall}}));
+  ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kCoreTaken));
+  EXPECT_EQ(answer.report.findings[0].steps, stall.steps);
+  EXPECT_NEAR(answer.report.findings[0].lost_ns, 7.5e9, 0.4e9);
+  ASSERT_EQ(answer.report.stragglers.episodes.size(), 1U);
+  const Episode& episode = answer.report.stragglers.episodes[0];
+  EXPECT_EQ(episode.steps, stall.steps);
+  EXPECT_THAT(episode.ranks, ElementsAre(2));
+  EXPECT_NEAR(episode.excess_ns(), 7.5e9, 0.4e9);
+}
+
 TEST(Causes, AStopIsToldApartFromALostCoreOfTheSameRank) {
   const auto work = [](size_t step, uint32_t rank) {
     return rank != 2 ? 400 : step == 30 ? 5400 : 800;
@@ -430,7 +447,7 @@ TEST(Causes, PlantedOnesAreNamedAndPricedAndTheInnocentAreNotBlamed) {
     const testing::Marks marks = run.mark(to_json(Answer(run.build().open()).report));
     all.causes += marks.causes;
     all.priced += marks.priced;
-    EXPECT_TRUE(!run.causes().empty() || marks.false_findings == 0) << seed;
+    EXPECT_TRUE(!run.causes().empty() || marks.unplanted == 0) << seed;
   }
   EXPECT_GT(all.causes, 50);
   EXPECT_GE(all.priced, 0.93 * all.causes);

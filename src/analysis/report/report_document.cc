@@ -2,6 +2,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <set>
 
 #include "analysis/common/figures.h"
 #include "analysis/common/lost_detail.h"
@@ -186,6 +187,28 @@ std::string exactness_text(const Report& report) {
       sample);
 }
 
+// Empty if the clock cut nothing.
+std::string ticks_text(const Report& report) {
+  const std::vector<Moment>& moments = report.series.moments;
+  std::set<int64_t> lengths_ns;
+  StepRange steps;
+  for (const Moment& moment : moments) {
+    if (!moment.by_clock) continue;
+    if (lengths_ns.empty()) steps.first = moment.steps.first;
+    steps.count = moment.steps.end() - steps.first;
+    lengths_ns.insert(report.trace.block(moment.block).tick_ns);
+  }
+  if (lengths_ns.empty()) return "";
+  const std::string which =
+      !moments.back().by_clock ? fmt::format("In {}, a step", steps_text(steps))
+      : moments[0].by_clock    ? "A step here"
+                               : fmt::format("From step {} on, a step", steps.first);
+  return fmt::format(
+      "{} is a tick of the clock, of {}{}. Imbalance that moves faster shows only as waiting.",
+      which, duration_text(*lengths_ns.begin()),
+      lengths_ns.size() > 1 ? " to " + duration_text(*lengths_ns.rbegin()) : "");
+}
+
 Section coverage(const Report& report) {
   const query::Trace& trace = report.trace;
   const Series& series = report.series;
@@ -193,17 +216,8 @@ Section coverage(const Report& report) {
   if (std::string given_up = describe_lost_detail(trace); !given_up.empty())
     section.lines.push_back(std::move(given_up));
   if (section.lines.empty()) section.lines.emplace_back("Every step, at full detail.");
-  if (const auto tick = std::ranges::find(series.moments, true, &Moment::by_clock);
-      tick != series.moments.end()) {
-    const int64_t first_ns = trace.block(tick->block).tick_ns;
-    const int64_t last_ns = trace.block(series.moments.back().block).tick_ns;
-    section.lines.push_back(fmt::format(
-        "{} is a tick of the clock, of {}{}. Imbalance that moves faster shows only as waiting.",
-        tick == series.moments.begin() ? "A step here"
-                                       : fmt::format("From step {} on, a step", tick->steps.first),
-        duration_text(first_ns),
-        last_ns > first_ns ? fmt::format(" at first and {} at last", duration_text(last_ns)) : ""));
-  }
+  if (std::string ticks = ticks_text(report); !ticks.empty())
+    section.lines.push_back(std::move(ticks));
   if (series.moments.size() < series.saved_steps)
     section.lines.emplace_back(
         "Where steps lost their lists, the true imbalance is at least what is shown.");
