@@ -19,6 +19,9 @@ constexpr size_t kMostRepeats = 2;
 constexpr double kClearDeviations = 3;
 // What each measured strength costs, in natural logarithms.
 constexpr double kCostOfStrength = 1;
+// Ranks that are this share of their peers are left out of the noise, if so many others remain.
+constexpr double kLargePart = 0.1;
+constexpr size_t kLeastOthers = 3;
 // Under this strength, a term did nothing.
 constexpr double kIdle = 0.1;
 // A rank strays if it lies off the course by so many times what most of the set do, by the second
@@ -98,11 +101,11 @@ TermFit::TermFit(const Team& team, const Model& model, Where where)
 
 Course TermFit::course_of(const Who& who, bool may_last) const {
   const Team& team = residual_.team;
-  const bool own_part_is_large =
-      who.ranks.size() >= KNOB(OP, 0.1) * team.peers.ranks.size() && who.others.size() >= 3;
-  const Noise noise =
-      (own_part_is_large ? residual_.noise_of(who.others, Outliers::kIgnored) : noise_)
-          .times(std::sqrt(1 / who.independent + 1.0 / who.others.size()));
+  // Among a few ranks, their own rise would pass for noise.
+  const bool apart =
+      who.ranks.size() >= kLargePart * team.peers.ranks.size() && who.others.size() >= kLeastOthers;
+  const Noise noise = (apart ? residual_.noise_of(who.others, Outliers::kIgnored) : noise_)
+                          .times(std::sqrt(1 / who.independent + 1.0 / who.others.size()));
   return fit_course(team.replay, residual_.excess(who), noise, may_last,
                     usual_ns_ / team.step_ns());
 }
