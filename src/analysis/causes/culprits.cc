@@ -20,8 +20,7 @@ constexpr size_t kLeastRecurrences = 4;
 // As far as the stall made its rank slower than any that did not stall with it.
 double cost_ns(const Series& series, const Episode& episode) {
   double ns = 0;
-  auto moment = std::ranges::upper_bound(series.moments, episode.steps.first, {},
-                                         [](const Moment& of) { return of.steps.end(); });
+  auto moment = series.moments.begin() + series.moment_from(episode.steps.first);
   const auto stalled = [&](const RankValue& entry) {
     return std::ranges::binary_search(episode.ranks, entry.rank);
   };

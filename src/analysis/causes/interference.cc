@@ -32,15 +32,10 @@ std::vector<Interval> intervals_of(const query::Trace& trace, const Series& seri
                                    Finding::Kind kind) {
   std::vector<Interval> intervals;
   if (!trace.has_clock()) return intervals;  // Then the processes only played the values.
-  const auto place_of = [&](uint64_t step) -> size_t {
-    return std::ranges::upper_bound(series.moments, step, {},
-                                    [](const Moment& of) { return of.steps.end(); }) -
-           series.moments.begin();
-  };
   const Range<size_t> blocks = trace.blocks(series.steps);
   for (size_t block = blocks.first; block < blocks.end(); ++block) {
     for (const Interference& interval : trace.block(block).interference) {
-      const size_t first = place_of(interval.steps.first);
+      const size_t first = series.moment_from(interval.steps.first);
       size_t end = first;
       double wall_ns = 0;
       uint64_t steps = 0;

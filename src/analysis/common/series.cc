@@ -121,6 +121,16 @@ bool lies_within(const query::Trace& trace, size_t column, size_t outer) {
   return at.has_value();
 }
 
+size_t Series::moment_from(uint64_t step) const {
+  // As a rule each step has its own.
+  if (const uint64_t own = step - steps.first;
+      own < moments.size() && moments[own].steps.contains(step))
+    return own;
+  return std::ranges::upper_bound(moments, step, {},
+                                  [](const Moment& of) { return of.steps.end(); }) -
+         moments.begin();
+}
+
 void Series::add_up() {
   saved_steps = 0;
   wall_ns = recorded_ns = 0;

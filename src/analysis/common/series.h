@@ -66,6 +66,8 @@ struct Series {
   Load load_of(size_t moment, size_t column) const {
     return loads[moment * regions.size() + column].load();
   }
+  // The first that ends after `step`, or their number.
+  size_t moment_from(uint64_t step) const;
   void add_up();
 };
 

@@ -1,6 +1,7 @@
 #include "analysis/report/report.h"
 
 #include <algorithm>
+#include <future>
 
 #include "analysis/causes/causes.h"
 #include "analysis/causes/regrids.h"
@@ -69,7 +70,7 @@ void fold_into(std::vector<Finding>& findings, std::vector<Finding>& rest) {
   });
 }
 
-void explain(Report& report, Replay& replay) {
+void explain(Report& report, Replay& replay, std::future<Stragglers>& stragglers) {
   std::vector<Cause> causes = take_interference(replay);
   for (const Cause& cause : causes) book_held(cause, report.account);
   const std::vector<Finding> long_steps = take_long_steps(replay, causes);
@@ -87,6 +88,7 @@ void explain(Report& report, Replay& replay) {
   report.findings = price(replay, std::move(causes));
   insert_by_cost(report.findings, long_steps);
   insert_by_cost(report.findings, slowdowns);
+  report.stragglers = stragglers.get();
   // In ticks that short, a stall is the program's own rhythm.
   Remainder remainder = describe_remainder(
       replay, reach > 0 ? std::nullopt
@@ -97,7 +99,7 @@ void explain(Report& report, Replay& replay) {
   for (Finding& finding : report.findings) find_regrid(report.series, finding);
 }
 
-void decode_and_explain(Report& report, const Effort& effort) {
+void decode_and_explain(Report& report, const Effort& effort, std::future<Stragglers>& stragglers) {
   const query::Trace& trace = report.trace;
   Sample sample(trace, report.series, effort);
   if (report.group) narrow_to(trace, trace.groups()[*report.group], sample, report.series);
@@ -121,7 +123,7 @@ void decode_and_explain(Report& report, const Effort& effort) {
     for (size_t column = 0; column < sample.columns(); ++column)
       report.loads[column] = load_among_peers(replay, column);
   }
-  explain(report, replay);
+  explain(report, replay, stragglers);
 }
 
 }  // namespace
@@ -137,8 +139,15 @@ Report::Report(const query::Trace& trace, const query::Selection& selection, con
                          Leads::kIgnored);
   series = read_series(trace, selection.steps,
                        [&](size_t block, const Summary& summary) { search.add(block, summary); });
-  stragglers = std::move(search).finish();
-  decode_and_explain(*this, effort);
+  // Listing stalls leaves most workers idle, so it goes on beside the rest. Searching values for
+  // them does not, and takes too much memory for that.
+  const bool searches_values = search.searches_all_values();
+  std::future<Stragglers> found =
+      std::async(searches_values ? std::launch::deferred : std::launch::async,
+                 [&] { return std::move(search).finish(); });
+  if (searches_values) found.wait();
+  decode_and_explain(*this, effort, found);
+  if (found.valid()) stragglers = found.get();
 
   columns = costliest_columns(trace, loads);
   std::erase_if(columns, [&](size_t column) { return !selection.has_column(column); });

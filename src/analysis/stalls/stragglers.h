@@ -61,6 +61,8 @@ class StragglerSearch {
                   Leads leads);
   ~StragglerSearch();
 
+  bool searches_all_values() const { return whole_; }
+
   // From any thread and in any order, but once for a block.
   void add(size_t block, const Summary& summary);
   // Reads whatever else it needs.
