@@ -58,6 +58,15 @@ def test_groups_come_from_names_or_from_work(laggard, program, situation, groups
     assert groups_of(info_of(laggard, as_ranks(program, 4), situation)) == groups
 
 
+def test_diff_compares_one_group(laggard, program):
+    info_of(laggard, as_ranks(program, 4), "coupled")
+    [both] = laggard.json("diff", "t.lag", "t.lag", "--group", "atm")
+    assert both["a"]["ranks"] == 3 and both["exact"]
+    totals = {region["name"]: region["a"]["total_ns"] for region in both["regions"]}
+    sums = [entry["sum_ns"] for entry in laggard.json("slowest", "t.lag", "--regions", "atm")]
+    assert "ocn" not in totals and totals["atm"] == pytest.approx(sum(sums) / 3)
+
+
 def test_groups_come_from_executables(laggard, program):
     shutil.copy(program, laggard.folder / "server")
     command = ["sh", "-c", 'for rank in 0 1 2; do PMI_RANK=$rank "$0" & done; PMI_RANK=3 ./server; wait', program]

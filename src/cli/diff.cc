@@ -31,8 +31,7 @@ Action define(CLI::App& app) {
   flags->trace.add_to(app);
   app.add_option("OTHER", flags->other, "The trace after the change")->required();
   flags->trace.add_selection_to(app);
-  // The exact sums are over all ranks.
-  for (const char* flag : {"--ranks", "--group"}) app.remove_option(app.get_option(flag));
+  app.remove_option(app.get_option("--ranks"));  // Sums are over all ranks, or over a group.
   app.add_flag("--json", flags->json, "Print one JSON object, with every region");
   app.add_option("--top", flags->top, "Rows in the table of regions")
       ->transform(whole_number(1, UINT32_MAX))

@@ -139,7 +139,7 @@ Comparison::Comparison(const ComparedRun& a, const ComparedRun& b)
   TimeChange each_step;
   for (size_t side = 0; side < runs.size(); ++side) {
     const RunProfile& run = runs[side];
-    if (run.coarse && !by_wall_clock)
+    if (run.coarse && !by_wall_clock && runs[1 - side].group.empty())
       hidden_ns[side] = analysis::hidden_ns(run, runs[1 - side], (side == 0 ? b : a).trace);
     double ns = hidden_ns[side];
     for (const RunProfile::Row& row : run.rows) ns += time_of(row, by_wall_clock);
@@ -157,7 +157,7 @@ Comparison::Comparison(const ComparedRun& a, const ComparedRun& b)
 
 bool Comparison::exact() const {
   return std::ranges::none_of(runs, [&](const RunProfile& run) {
-    return run.gap_steps > 0 || (run.coarse && !by_wall_clock);
+    return run.gap_steps > 0 || run.decoded || (run.coarse && !by_wall_clock);
   });
 }
 

@@ -47,7 +47,7 @@ struct Comparison {
   // A run that was cut short has no total worth comparing, so then a step decides.
   bool decided_by_step() const { return step && (runs[0].cut_short || runs[1].cut_short); }
   std::string_view verdict() const { return (decided_by_step() ? *step : total).verdict(); }
-  // Whether the totals rest on no estimate for gaps or widened windows.
+  // Whether the totals rest on no estimate for gaps, widened windows or a group.
   bool exact() const;
 
   std::array<RunProfile, 2> runs;

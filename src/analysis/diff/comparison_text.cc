@@ -123,6 +123,7 @@ Section notes_section(const Comparison& comparison) {
     };
     for (const std::string& gap : run.gaps) note(gap);
     if (run.gap_steps > 0) note("Its regions' totals count each step in a gap as an average one.");
+    if (run.decoded) note("A group's figures are estimates, from decoded values.");
     if (!run.coarse || comparison.by_wall_clock) continue;
     note(std::round(comparison.hidden_ns[side]) > 0
              ? fmt::format("Widened windows hide imbalance that moves from step to step. Its total "
@@ -197,7 +198,8 @@ std::string describe_verdict(const Comparison& comparison) {
 
 Document to_document(const Comparison& comparison, size_t rows) {
   const auto intro = [](const RunProfile& run) {
-    return fmt::format("{} ({}, {})", printable(run.name), count_text(run.ranks, "process"),
+    return fmt::format("{} ({}{}, {})", printable(run.name), count_text(run.ranks, "process"),
+                       run.group.empty() ? "" : " in group " + printable(run.group),
                        count_text(run.steps(), run.counts_steps ? "step" : "tick"));
   };
   return {fmt::format("A: {}\nB: {}", intro(comparison.runs[0]), intro(comparison.runs[1])),

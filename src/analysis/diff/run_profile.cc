@@ -4,7 +4,7 @@
 
 #include "model/error.h"
 #include "model/text.h"
-#include "query/block_reader.h"
+#include "query/figures.h"
 #include "query/parallel.h"
 
 namespace laggard::analysis {
@@ -18,30 +18,30 @@ struct Piece {
   std::vector<Load> regions;
 };
 
-Piece read_piece(const query::Trace& trace, size_t index, StepRange selected) {
+Piece read_piece(const query::Trace& trace, size_t index, StepRange selected, std::optional<size_t> group) {
   const query::Block& block = trace.block(index);
   Piece piece;
-  Summary summary;
+  std::optional<query::Figures> figures;
   try {
-    summary = query::read_summary(trace, index);
+    figures.emplace(trace, index, group);
   } catch (const Error& error) {
     piece.complaint = error.what();
     return piece;
   }
   piece.regions.resize(block.columns.size());
-  const bool by_step = summary.steps.planes() > 0;
-  const Tallies& tallies = by_step ? summary.steps : summary.windows;
+  const bool by_step = figures->summary().steps.planes() > 0;
+  const Tallies& tallies = figures->finest();
   auto time = block.times.begin();
   for (size_t index = 0; index < tallies.planes(); ++index) {
     RunProfile::Row row = {by_step ? StepRange{time->step, 1} : block.shape.windows[index]};
     for (uint64_t i = 0; i < row.steps.count; ++i) row.wall_ns += (time++)->wall_ns;
     if (!selected.overlaps(row.steps)) continue;
     for (size_t region = 0; region < tallies.regions(); ++region) {
-      const Load load = Load::of(tallies.at(index, region), trace.ranks());
+      const Load load = Load::of(tallies.at(index, region), figures->ranks());
       piece.regions[region] += load;
       row.recorded_ns += load.mean_ns;
     }
-    const Load work = Load::of(tallies.total_work(index), trace.ranks());
+    const Load work = Load::of(tallies.total_work(index), figures->ranks());
     piece.work += work;
     row.work_ns = work.mean_ns;
     row.recorded_ns = std::max(row.recorded_ns, work.max_ns);
@@ -55,9 +55,13 @@ Piece read_piece(const query::Trace& trace, size_t index, StepRange selected) {
 RunProfile::RunProfile(const query::Trace& trace, const query::Selection& selection,
                        std::string name)
     : name(std::move(name)),
-      ranks(trace.ranks()),
+      ranks(count_of(selection.peers(trace))),
       // Format 1 does not say whether its clock was the application's or that of a replay.
       has_wall_clock(trace.has_clock() && trace.format_version() > 1) {
+  const std::optional<size_t> only = trace.groups().size() > 1 ? selection.group : std::nullopt;
+  if (only) group = trace.groups()[*only].name;
+  decoded = only && !query::lists_hold_every_rank(trace);
+  const std::vector<RankRange> peers = selection.peers(trace);
   const StepRange selected = {
       selection.steps.first,
       std::min(selection.steps.count,
@@ -66,7 +70,7 @@ RunProfile::RunProfile(const query::Trace& trace, const query::Selection& select
   const Range<size_t> blocks = trace.blocks(selected);
   std::vector<Load> by_column(trace.regions().size());
   query::parallel_in_order(
-      blocks.count, [&](size_t i) { return read_piece(trace, blocks.first + i, selected); },
+      blocks.count, [&](size_t i) { return read_piece(trace, blocks.first + i, selected, only); },
       [&](size_t i, const Piece& piece) {
         const query::Block& block = trace.block(blocks.first + i);
         if (piece.complaint) return unreadable.push_back({block.steps(), *piece.complaint});
@@ -75,7 +79,7 @@ RunProfile::RunProfile(const query::Trace& trace, const query::Selection& select
         for (const Interference& spell : block.interference) {
           if (selected.overlaps(spell.steps))
             off_core_ns += static_cast<double>(spell.off_core_ns + spell.stopped_ns) *
-                           count_of(spell.ranks) / ranks;
+                           count_of(overlap(spell.ranks, peers)) / ranks;
         }
         for (size_t region = 0; region < piece.regions.size(); ++region)
           by_column[block.columns[region]] += piece.regions[region];

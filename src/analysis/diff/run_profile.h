@@ -30,6 +30,7 @@ struct RunProfile {
   double with_gaps(double ns) const { return ns / saved_steps * steps(); }
 
   std::string name;
+  std::string group;  // Empty if all ranks count.
   uint32_t ranks = 0;
   uint64_t saved_steps = 0;
   uint64_t gap_steps = 0;  // Unreadable ones too.
@@ -37,6 +38,7 @@ struct RunProfile {
   bool counts_steps = true;  // If not, the clock cut some of them.
   bool cut_short = false;    // The selection reaches the end of a run that did not finish.
   bool coarse = false;       // Some rows are whole windows, whose slowest times are too low.
+  bool decoded = false;      // The sums are a group's, and only within the error bounds.
 
   // These are summed over the saved steps.
   Load work;
