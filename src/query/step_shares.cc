@@ -1,6 +1,7 @@
 #include "query/step_shares.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <numeric>
 
@@ -109,7 +110,7 @@ void StepShares::share_out(uint64_t step, RankRange ranks, std::span<const int64
 }
 
 // Where a strip's estimates are at odds with its stored mean, each of its ranks moves in proportion
-// to its time in the window.
+// to its time in the steps in which that is not known.
 void StepShares::shift(uint64_t step, RankRange ranks, std::span<const int64_t> window_ns,
                        std::span<int64_t> step_ns) const {
   if (!region_ || steps_.size() == 1) return;
@@ -122,25 +123,27 @@ void StepShares::shift(uint64_t step, RankRange ranks, std::span<const int64_t> 
     strip = RankRange{strip.end(), StepShifts::kStripRanks}.within({0, ranks.count});
     if (units == 0) continue;
     // The stored means count no value as more than its step's tenth place.
-    double whole_ns = 1;
-    double now_ns = 0;
-    for (uint32_t i = strip.first; i < strip.end(); ++i) {
-      whole_ns += static_cast<double>(window_ns[i]);
-      now_ns += static_cast<double>(std::min(step_ns[i], own.most_ns));
-    }
+    std::array<int64_t, StepShifts::kStripRanks> open_ns{};  // What no exact value accounts for.
+    std::ranges::copy(window_ns.subspan(strip.first, strip.count), open_ns.begin());
+    double whole_ns = std::accumulate(open_ns.begin(), open_ns.end(), 0.0);
     for (const auto& [rank, listed] : listed_in({ranks.first + strip.first, strip.count})) {
+      int64_t& own_ns = open_ns[rank - ranks.first - strip.first];
+      own_ns =
+          listed.ns_of_step.contains(step) ? 0 : std::max<int64_t>(own_ns - listed.exact_ns, 0);
       for (const auto& [other, ns] : listed.ns_of_step)
         whole_ns -=
             static_cast<double>(std::max<int64_t>(ns - steps_[other - first_step_].most_ns, 0));
     }
+    const std::span<int64_t> line = step_ns.subspan(strip.first, strip.count);
     const double unit_ns = shifts->unit_ns(plane, *region_) * strip.count;
-    const double missing_ns = own.share * whole_ns + units * unit_ns - now_ns;
-    if (std::abs(missing_ns) < unit_ns / 2 || whole_ns < 1) continue;
-    for (uint32_t i = strip.first; i < strip.end(); ++i) {
-      if (is_exact(step, ranks.first + i)) continue;
-      step_ns[i] =
-          std::clamp<int64_t>(step_ns[i] + std::llround(missing_ns / whole_ns * window_ns[i]), 0,
-                              std::min(window_ns[i], own.most_ns));
+    double missing_ns = own.share * whole_ns + units * unit_ns;
+    for (const int64_t ns : line) missing_ns -= static_cast<double>(std::min(ns, own.most_ns));
+    if (std::abs(missing_ns) < unit_ns / 2) continue;
+    const double more = missing_ns / std::accumulate(open_ns.begin(), open_ns.end(), 1.0);
+    for (size_t i = 0; i < line.size(); ++i) {
+      if (open_ns[i] == 0) continue;
+      line[i] = std::clamp<int64_t>(line[i] + std::llround(more * open_ns[i]), 0,
+                                    std::min(open_ns[i], own.most_ns));
     }
   }
 }
