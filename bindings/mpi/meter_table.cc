@@ -36,8 +36,8 @@ MeterTable::Bid& MeterTable::search(paths::Purpose purpose) {
   const auto worth = [](const Bid& bid) {
     return std::tuple(bid.meter != kNoMeter, bid.used, bid.epoch, bid.ticks);
   };
-  const uint32_t start = hash(std::bit_cast<uint64_t>(purpose), kBidBits);
-  Bid* poorest = &bids_[start];
+  const uint32_t start = hash_of(purpose);
+  Bid* poorest = &bids_[home_of(purpose)];
   for (uint32_t step = 0; step < kLongestSearch; ++step) {
     Bid& bid = bids_[(start + step) % std::size(bids_)];
     if (bid.used && bid.purpose == purpose) return bid;

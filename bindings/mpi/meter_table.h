@@ -26,7 +26,7 @@ class MeterTable {
   MeterTable(paths::PathFile& file, const char* file_name, uint32_t most_meters);
 
   Bid& bid_of(paths::Purpose purpose) {
-    Bid& bid = bids_[hash(std::bit_cast<uint64_t>(purpose), kBidBits)];
+    Bid& bid = bids_[home_of(purpose)];
     return bid.used && bid.purpose == purpose ? bid : search(purpose);
   }
 
@@ -44,6 +44,17 @@ class MeterTable {
 
  private:
   static constexpr int kBidBits = 13;
+
+  static uint32_t hash_of(paths::Purpose purpose) {
+    return hash(std::bit_cast<uint64_t>(purpose), kBidBits);
+  }
+  // The program's work empties the caches between calls. The sites of one loop have numbers in a
+  // row, so this puts their bids on few lines and one page.
+  static uint32_t home_of(paths::Purpose purpose) {
+    static_assert(2 * paths::kMaxSites <= 1 << kBidBits);
+    if (purpose.after == paths::kNoSite) return hash_of(purpose);
+    return 2 * purpose.after + (purpose.activity == paths::Activity::kCall ? 1 : 0);
+  }
 
   Bid& search(paths::Purpose purpose);
   bool earns_meter(Bid& bid, int64_t ticks, int64_t now) const;

@@ -20,9 +20,15 @@ class NextSymbol {
 
   template <typename... Arguments>
   int operator()(Arguments... arguments) {
+    if (!is_found()) [[unlikely]]
+      address_ = find();
+    return call_found(arguments...);
+  }
+
+  bool is_found() const { return address_.load(std::memory_order_relaxed) != nullptr; }
+  template <typename... Arguments>
+  int call_found(Arguments... arguments) const {
     void* address = address_.load(std::memory_order_relaxed);
-    if (address == nullptr) [[unlikely]]
-      address_ = address = find();
     return reinterpret_cast<int (*)(Arguments...)>(address)(arguments...);
   }
 

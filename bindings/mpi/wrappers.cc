@@ -2,6 +2,7 @@
 // need not go through the C ones: C's, that of mpif.h and `use mpi`, and mpi_f08's two.
 #include <boost/preprocessor/arithmetic/add.hpp>
 #include <boost/preprocessor/cat.hpp>
+#include <boost/preprocessor/facilities/intercept.hpp>
 #include <boost/preprocessor/repetition/enum_params.hpp>
 
 #include "address.h"
@@ -76,15 +77,22 @@ int as_collective(CallNumber number, Word communicator, Language language, const
 }
 
 // `found` points to a flag or a count. In both languages zero means that nothing had come.
-template <typename Forward>
-int as_poll(CallNumber number, Word found, const Registers& caller, Forward forward) {
-  if (is_nested(caller)) return forward();
-  const bool skipped = timer != nullptr && timer->skip_poll();
-  bool begun = !skipped && begin_call({number, /*is_poll=*/true, caller});
-  const int result = as_outermost(caller, forward);
-  const bool in_vain = found != 0 && *pointer_at<const int>(found) == 0;
-  if (skipped && !in_vain) begun = begin_call({number, /*is_poll=*/true, caller});
-  if (begun) end_call(in_vain);
+bool is_in_vain(Word found) { return found != 0 && *pointer_at<const int>(found) == 0; }
+
+template <typename... Words>
+[[gnu::noinline]] int as_timed_poll(Words... arguments, CallNumber number, NextSymbol& next,
+                                    Word found, uint64_t pc, uint64_t sp, uint64_t fp) {
+  const Registers caller{pc, sp, fp};
+  if (is_nested(caller)) return next(arguments...);
+  const bool begun = begin_call({number, /*is_poll=*/true, caller});
+  const int result = as_outermost(caller, [&] { return next(arguments...); });
+  if (begun) end_call(is_in_vain(found));
+  return result;
+}
+
+[[gnu::noinline]] int time_late(int result, CallNumber number, uint64_t pc, uint64_t sp,
+                                uint64_t fp) {
+  if (begin_call({number, /*is_poll=*/true, {pc, sp, fp}})) end_call(/*polled_in_vain=*/false);
   return result;
 }
 
@@ -115,28 +123,25 @@ int as_pcontrol(const Registers& caller, Forward forward) {
 }  // namespace
 
 // The caller's registers. On x86-64 and AArch64 a frame pointer points to the caller's.
-#define CALLER()                                                  \
-  Registers {                                                     \
-    reinterpret_cast<uint64_t>(__builtin_return_address(0)),      \
-        reinterpret_cast<uint64_t>(__builtin_dwarf_cfa()),        \
-        *static_cast<const uint64_t*>(__builtin_frame_address(0)) \
-  }
+#define CALLER_SP() reinterpret_cast<uint64_t>(__builtin_dwarf_cfa())
+#define CALLER_WORDS()                                                  \
+  reinterpret_cast<uint64_t>(__builtin_return_address(0)), CALLER_SP(), \
+      *static_cast<const uint64_t*>(__builtin_frame_address(0))
 
 // Defines `symbol` with `count` arguments a0, a1, ... The rest is what it does, given `next`,
 // `caller` and `forward`.
 #define WRAP(symbol, count, ...)                                                              \
   LAGGARD_NEXT_SYMBOL(next_##symbol, #symbol);                                                \
   extern "C" [[gnu::visibility("default")]] int symbol(BOOST_PP_ENUM_PARAMS(count, Word a)) { \
-    const Registers caller = CALLER();                                                        \
+    const Registers caller{CALLER_WORDS()};                                                       \
     const auto forward = [&] { return next_##symbol(BOOST_PP_ENUM_PARAMS(count, a)); };       \
     [[maybe_unused]] const NextSymbol& next = next_##symbol;                                  \
     return __VA_ARGS__;                                                                       \
   }
 
-#define WRAP_FORTRAN(name, count, ...)        \
-  WRAP(mpi_##name##_, count, __VA_ARGS__)     \
-  WRAP(mpi_##name##_f08_, count, __VA_ARGS__) \
-  WRAP(mpi_##name##_f08ts_, count, __VA_ARGS__)
+#define FORTRAN_NAMES(wrap, name, ...) \
+  wrap(mpi_##name##_, __VA_ARGS__) wrap(mpi_##name##_f08_, __VA_ARGS__) wrap(mpi_##name##_f08ts_, __VA_ARGS__)
+#define WRAP_FORTRAN(...) FORTRAN_NAMES(WRAP, __VA_ARGS__)
 
 #define WRAP_C_ONE(Name, count, ...) WRAP(MPI_##Name, count, __VA_ARGS__)
 #define WRAP_C_BOTH(Name, count, ...)  \
@@ -162,9 +167,26 @@ int as_pcontrol(const Registers& caller, Forward forward) {
           name, BOOST_PP_INC(arguments),                                                 \
           as_collective(k##Name, LAST(arguments), Language::kFortran, caller, forward))
 
-#define POLL(Name, name, arguments, found)                                 \
-  WRAP(MPI_##Name, arguments, as_poll(k##Name, a##found, caller, forward)) \
-  WRAP_FORTRAN(name, BOOST_PP_INC(arguments), as_poll(k##Name, a##found, caller, forward))
+// A program may poll between accesses that miss the cache, and each store here then keeps the
+// processor from overlapping them. So a poll that is skipped saves nothing that it can read again.
+// Only Fortran's polls call other entry points.
+#define WRAP_POLL(symbol, count, number, found, language)                                     \
+  LAGGARD_NEXT_SYMBOL(next_##symbol, #symbol);                                                \
+  extern "C" [[gnu::visibility("default")]] int symbol(BOOST_PP_ENUM_PARAMS(count, Word a)) { \
+    if (!next_##symbol.is_found() || CALLER_SP() < outermost_sp || timer == nullptr ||    \
+        !timer->skip_poll()) [[unlikely]] {                                                   \
+      return as_timed_poll<BOOST_PP_ENUM_PARAMS(count, Word BOOST_PP_INTERCEPT)>(             \
+          BOOST_PP_ENUM_PARAMS(count, a), number, next_##symbol, found, CALLER_WORDS());      \
+    }                                                                                         \
+    if (language == Language::kFortran) outermost_sp = CALLER_SP();                           \
+    const int result = next_##symbol.call_found(BOOST_PP_ENUM_PARAMS(count, a));              \
+    if (language == Language::kFortran) outermost_sp = 0;                                     \
+    return is_in_vain(found) ? result : time_late(result, number, CALLER_WORDS());            \
+  }
+
+#define POLL(Name, name, arguments, found)                                                 \
+  WRAP_POLL(MPI_##Name, arguments, k##Name, a##found, Language::kC)                        \
+  FORTRAN_NAMES(WRAP_POLL, name, BOOST_PP_INC(arguments), k##Name, a##found, Language::kFortran)
 
 #define WAIT(Name, name, arguments, strings, forms)                                        \
   WRAP_C_##forms(Name, arguments, as_wait(k##Name, caller, forward)) WRAP_FORTRAN_##forms( \
