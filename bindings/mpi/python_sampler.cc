@@ -10,40 +10,56 @@ namespace {
 
 // Only Python can read its own frames safely in every version, so a thread of its own does it. A
 // sample is dated by when it was due: the thread may then have to wait for its turn.
+// Each costs ten of the kernel's samples, so after the first few they are sparse. They fall on
+// beats, so that ranks that wait for each other pay at the same moments.
 // Frames of installed packages count for the program's function that called them.
 constexpr char kScript[] = R"(
-def _laggard_start(path, sampling_at, taken_at, samples_at, samples, period):
+def _laggard_start(path, sampling_at, taken_at, samples_at, samples):
     import _thread, mmap, os, struct, sys, time
+    first_period_ns, first_samples, period_ns, idle_period_ns = 21_700_000, 24, 65_100_000, 250_000_000
     main = _thread.get_ident()
     with open(path, 'r+b') as file:
         shared = mmap.mmap(file.fileno(), 0)
     record = struct.Struct('q119sx63sx')
-    library = (os.path.dirname(os.__file__), '<frozen')
+    library = os.path.dirname(os.__file__)
+    known = {}
 
-    def describe(frame):
-        codes = []
+    def describe(code):
+        path = code.co_filename
+        is_installed = (path.startswith(library) or '-packages/' in path
+                        or path.startswith('<') and path not in ('<string>', '<stdin>'))
+        is_module = code.co_name == '<module>'
+        file = os.path.basename(path)
+        name = file if is_module else getattr(code, 'co_qualname', code.co_name)
+        texts = [text.encode(errors='replace') for text in (name, f'{file}:{code.co_firstlineno}')]
+        is_own = not is_installed and (is_module or not code.co_name.startswith('<'))
+        known[id(code)] = is_own, texts, code
+        return known[id(code)]
+
+    def texts_of(frame):
+        innermost = frame.f_code
         while frame is not None:
-            codes.append(frame.f_code)
+            is_own, texts, _ = known.get(id(frame.f_code)) or describe(frame.f_code)
+            if is_own:
+                return texts
             frame = frame.f_back
-        own = (code for code in codes if not code.co_filename.startswith(library)
-               and '-packages/' not in code.co_filename
-               and (code.co_name == '<module>' or not code.co_name.startswith('<')))
-        code = next(own, codes[0])
-        file = os.path.basename(code.co_filename)
-        name = file if code.co_name == '<module>' else getattr(code, 'co_qualname', code.co_name)
-        return [text.encode(errors='replace') for text in (name, f'{file}:{code.co_firstlineno}')]
+        return known[id(innermost)][1]
 
     def sample():
         taken = 0
         usual_turn = None
         while True:
-            pause = period if shared[sampling_at] else 10 * period
-            due_ns = time.monotonic_ns() + int(pause * 1e9)
-            time.sleep(pause)
+            beat_ns = period_ns if taken >= first_samples else first_period_ns
+            if not shared[sampling_at]:
+                beat_ns = idle_period_ns
+                known.clear()
+            now_ns = time.monotonic_ns()
+            due_ns = now_ns - now_ns %% beat_ns + beat_ns
+            time.sleep((due_ns - now_ns) / 1e9)
             frames = sys._current_frames() if shared[sampling_at] else {}
             if main in frames:
                 place = samples_at + taken %% samples * record.size
-                record.pack_into(shared, place, due_ns, *describe(frames[main]))
+                record.pack_into(shared, place, due_ns, *texts_of(frames[main]))
                 taken += 1
                 struct.pack_into('Q', shared, taken_at, taken)
             # A short function would end before this thread got its turn. With no third thread, the
@@ -57,7 +73,7 @@ def _laggard_start(path, sampling_at, taken_at, samples_at, samples, period):
             del frames
 
     _thread.start_new_thread(sample, ())
-_laggard_start(bytes.fromhex('%s'), %zu, %zu, %zu, %u, 0.02)
+_laggard_start(bytes.fromhex('%s'), %zu, %zu, %zu, %u)
 del _laggard_start
 )";
 static_assert(sizeof(paths::PythonSample) == 8 + 120 + 64);

@@ -133,14 +133,15 @@ int as_pcontrol(const Registers& caller, Forward forward) {
 #define WRAP(symbol, count, ...)                                                              \
   LAGGARD_NEXT_SYMBOL(next_##symbol, #symbol);                                                \
   extern "C" [[gnu::visibility("default")]] int symbol(BOOST_PP_ENUM_PARAMS(count, Word a)) { \
-    const Registers caller{CALLER_WORDS()};                                                       \
+    const Registers caller{CALLER_WORDS()};                                                   \
     const auto forward = [&] { return next_##symbol(BOOST_PP_ENUM_PARAMS(count, a)); };       \
     [[maybe_unused]] const NextSymbol& next = next_##symbol;                                  \
     return __VA_ARGS__;                                                                       \
   }
 
-#define FORTRAN_NAMES(wrap, name, ...) \
-  wrap(mpi_##name##_, __VA_ARGS__) wrap(mpi_##name##_f08_, __VA_ARGS__) wrap(mpi_##name##_f08ts_, __VA_ARGS__)
+#define FORTRAN_NAMES(wrap, name, ...)                                  \
+  wrap(mpi_##name##_, __VA_ARGS__) wrap(mpi_##name##_f08_, __VA_ARGS__) \
+      wrap(mpi_##name##_f08ts_, __VA_ARGS__)
 #define WRAP_FORTRAN(...) FORTRAN_NAMES(WRAP, __VA_ARGS__)
 
 #define WRAP_C_ONE(Name, count, ...) WRAP(MPI_##Name, count, __VA_ARGS__)
@@ -173,7 +174,7 @@ int as_pcontrol(const Registers& caller, Forward forward) {
 #define WRAP_POLL(symbol, count, number, found, language)                                     \
   LAGGARD_NEXT_SYMBOL(next_##symbol, #symbol);                                                \
   extern "C" [[gnu::visibility("default")]] int symbol(BOOST_PP_ENUM_PARAMS(count, Word a)) { \
-    if (!next_##symbol.is_found() || CALLER_SP() < outermost_sp || timer == nullptr ||    \
+    if (!next_##symbol.is_found() || CALLER_SP() < outermost_sp || timer == nullptr ||        \
         !timer->skip_poll()) [[unlikely]] {                                                   \
       return as_timed_poll<BOOST_PP_ENUM_PARAMS(count, Word BOOST_PP_INTERCEPT)>(             \
           BOOST_PP_ENUM_PARAMS(count, a), number, next_##symbol, found, CALLER_WORDS());      \
@@ -184,8 +185,8 @@ int as_pcontrol(const Registers& caller, Forward forward) {
     return is_in_vain(found) ? result : time_late(result, number, CALLER_WORDS());            \
   }
 
-#define POLL(Name, name, arguments, found)                                                 \
-  WRAP_POLL(MPI_##Name, arguments, k##Name, a##found, Language::kC)                        \
+#define POLL(Name, name, arguments, found)                          \
+  WRAP_POLL(MPI_##Name, arguments, k##Name, a##found, Language::kC) \
   FORTRAN_NAMES(WRAP_POLL, name, BOOST_PP_INC(arguments), k##Name, a##found, Language::kFortran)
 
 #define WAIT(Name, name, arguments, strings, forms)                                        \

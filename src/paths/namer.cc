@@ -12,10 +12,6 @@
 namespace laggard::paths {
 namespace {
 
-constexpr std::chrono::milliseconds kLookPeriod(100);
-// While a process has more to tell than its file holds in the usual period.
-constexpr std::chrono::milliseconds kShortLookPeriod(25);
-
 struct Watch {
   std::filesystem::path path_file;
   std::shared_ptr<Exchange> exchange;
@@ -95,11 +91,10 @@ void Namer::run() {
     lock.unlock();
     watches.remove_if([&](Watch& watch) { return look(watch, programs, names); });
     start_samplers(watches);
-    const bool is_behind =
-        std::ranges::any_of(watches, [](const Watch& watch) { return watch.process->is_behind(); });
+    std::chrono::nanoseconds period = WatchedProcess::kLongestLookPeriod;
+    for (const Watch& watch : watches) period = std::min(period, watch.process->look_period());
     lock.lock();
-    changed_.wait_for(lock, time_to_beat(is_behind ? kShortLookPeriod : kLookPeriod),
-                      [&] { return stopping_ || hurried_; });
+    changed_.wait_for(lock, time_to_beat(period), [&] { return stopping_ || hurried_; });
   }
 }
 

@@ -21,11 +21,18 @@ namespace fs = std::filesystem;
 
 // The period grows with a process's age, unless it has new meters or stays in one place.
 constexpr int64_t kNamingsOfAge = 3;
-constexpr int64_t kShortNamingPeriodNs = 290'000'000;
+constexpr int64_t kShortNamingPeriodNs = 240'000'000;
 constexpr int64_t kNamingPeriodNs = 1'990'000'000;
 // Nothing of a process is in the agent's caches, so taking its samples in batches costs far less.
 // Their buffer lasts for 0.7 s.
-constexpr int64_t kCollectingPeriodNs = 390'000'000;
+constexpr int64_t kCollectingPeriodNs = 490'000'000;
+// Without samples, there is only to see whether the work has changed.
+constexpr int64_t kCheckingPeriodNs = 990'000'000;
+// A young process shows new paths all the time.
+constexpr int64_t kYouthNs = 1'000'000'000;
+constexpr std::chrono::milliseconds kYoungLookPeriod(100);
+// While a process has more stacks or visits to tell of than its file holds in the usual period.
+constexpr std::chrono::milliseconds kHurriedLookPeriod(25);
 // If the agent dies, the next one lacks the samples of so long.
 constexpr int64_t kSavingPeriodNs = 4'000'000'000;
 // While samples come in, a row waits this long for those that follow it.
@@ -113,6 +120,12 @@ std::optional<Naming> WatchedProcess::look(const OwnRegions& own_regions, bool e
   return naming;
 }
 
+std::chrono::nanoseconds WatchedProcess::look_period() const {
+  if (is_behind_) return kHurriedLookPeriod;
+  const bool is_young = clock_ns(CLOCK_MONOTONIC) - file_->opened_ns < kYouthNs;
+  return is_young ? kYoungLookPeriod : kLongestLookPeriod;
+}
+
 void WatchedProcess::note_pace(int64_t now_ns) {
   if (const uint64_t changes = file_->now.changes; std::exchange(changes_, changes) != changes) {
     steady_since_ns_ = now_ns;
@@ -122,7 +135,8 @@ void WatchedProcess::note_pace(int64_t now_ns) {
 }
 
 bool WatchedProcess::is_collecting_due(int64_t now_ns) const {
-  return now_ns - looked_at_ns_ >= kCollectingPeriodNs || is_behind_ || steady_since_ns_ < now_ns ||
+  const int64_t period_ns = collector_.is_sampling() ? kCollectingPeriodNs : kCheckingPeriodNs;
+  return now_ns - looked_at_ns_ >= period_ns || is_behind_ || steady_since_ns_ < now_ns ||
          collector_.open_visit() || file_->stacks_copied != file_->stacks_unwound ||
          file_->meters_used != named_meters_ ||
          file_->other_threads_in_calls + file_->other_thread_polls > 0;

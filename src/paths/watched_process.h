@@ -2,6 +2,7 @@
 // file or beside it, so an agent that starts later gives the same names. One thread at a time.
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <unordered_map>
 
@@ -13,13 +14,16 @@ namespace laggard::paths {
 
 class WatchedProcess {
  public:
+  // The shortest visit that is sampled for its own sake lasts so long.
+  static constexpr std::chrono::milliseconds kLongestLookPeriod{250};
+
   // Throws Error if the file is missing or damaged.
   WatchedProcess(const std::filesystem::path& path, Programs& programs, Names& names);
 
-  // Call it about ten times a second. Gives a new Naming when one is due.
+  // Gives a new Naming when one is due.
   std::optional<Naming> look(const OwnRegions& own_regions, bool ended);
-  // Whether the process filled its room for stacks or visits so fast that looks should be closer.
-  bool is_behind() const { return is_behind_; }
+  // How soon the next look should come.
+  std::chrono::nanoseconds look_period() const;
 
   // See SampleCollector::start().
   bool awaits_sampling() const { return collector_.awaits_start(); }

@@ -11,8 +11,12 @@ namespace {
 
 // Samples fall short of the time by chance, and by page faults. This much is taken to be all of it.
 constexpr double kFullCoverage = 0.8;
-// A meter is known once it has had its share of this much sampling: 900 samples in all.
+// A meter is known once it has had its share of this much sampling: 900 samples in all. That is for
+// stretches that two functions share evenly. The less mixed they are, the fewer samples give the
+// same error, down to so many that a function with 3% of the time is hardly missed.
 constexpr double kEnoughNs = 20e9;
+constexpr double kEvenMix = 0.5;
+constexpr double kLeastEnoughNs = 3e9;
 // Smaller meters than this are not worth sampling for.
 constexpr double kSmallestShare = 0.03;
 // Work whose visits have changed in length by this factor may have changed in kind.
@@ -40,6 +44,12 @@ std::map<Name*, double> SampledTime::shares(Name* rest) const {
   for (const auto& [name, time] : ns) shares[name] = time / whole_ns;
   if (sampled_ns < whole_ns) shares[rest] += 1 - sampled_ns / whole_ns;
   return shares;
+}
+
+double SampledTime::mix() const {
+  double alike = 0;
+  for (const auto& [name, share] : shares(nullptr)) alike += share * share;
+  return 1 - alike;
 }
 
 WorkProfile::Meter& WorkProfile::meter_at(uint16_t number) {
@@ -80,7 +90,18 @@ void WorkProfile::note_time(double ns) {
   }
 }
 
+double WorkProfile::enough_ns() {
+  double work_ns = 1;
+  double mixed_ns = 0;
+  for (const Meter& meter : used_meters()) {
+    work_ns += meter.recent_ns;
+    if (!meter.sampled.ns.empty()) mixed_ns += meter.recent_ns * meter.sampled.mix();
+  }
+  return std::clamp(kEnoughNs * mixed_ns / work_ns / kEvenMix, kLeastEnoughNs, kEnoughNs);
+}
+
 bool WorkProfile::wants_samples(bool sampling) {
+  const double needed_ns = enough_ns() * (sampling ? 1 : 0.5);
   bool wanted = false;
   for (Meter& meter : used_meters()) {
     const double share = std::min(1.0, meter.recent_ns / recent_ns_);
@@ -94,7 +115,7 @@ bool WorkProfile::wants_samples(bool sampling) {
       meter.watched_ns *= kKeptAfterChange;
       meter.watched_visits *= kKeptAfterChange;
     }
-    wanted |= meter.watched_ns < share * kEnoughNs * (sampling ? 1 : 0.5);
+    wanted |= meter.watched_ns < share * needed_ns;
   }
   return wanted;
 }

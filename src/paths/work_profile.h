@@ -20,6 +20,8 @@ struct SampledTime {
   void add(const SampledTime& other);
   // They add up to 1. Time that no sample shows, asleep or in the kernel, goes to `rest`.
   std::map<Name*, double> shares(Name* rest) const;
+  // The chance that two moments lie in different functions.
+  double mix() const;
 };
 
 // A visit that took far longer than usual, such as one that wrote a checkpoint. It is split by its
@@ -62,6 +64,7 @@ class WorkProfile {
   };
 
   Meter& meter_at(uint16_t number);
+  double enough_ns();
   std::span<Meter> used_meters() { return {meters_.data(), meters_used_}; }
 
   std::array<Meter, kMaxRegions> meters_;

@@ -11,12 +11,14 @@ class WorkProfileTest : public testing::Test {
  protected:
   // Runs one meter's visits back to back, sampling while the profile asks. Gives the seconds of
   // that.
-  double run(int seconds, int64_t visit_ns, Name* function) {
+  double run(int seconds, int64_t visit_ns, Name* function, double share_of_step = 0) {
     double sampled_seconds = 0;
     for (int64_t ns = 0; ns < seconds * 1000 * kMs; ns += visit_ns) {
       const auto length = static_cast<double>(visit_ns);
       if (sampling_) {
-        profile_.add_visit(0, ns, visit_ns, visit_ns, {{{function, length}}, length});
+        SampledTime sampled{{{function, length * (1 - share_of_step)}}, length};
+        if (share_of_step > 0) sampled.ns[step_] = length * share_of_step;
+        profile_.add_visit(0, ns, visit_ns, visit_ns, sampled);
         sampled_seconds += length / 1e9;
       }
       profile_.note_use(0, length, 1);
@@ -35,12 +37,16 @@ class WorkProfileTest : public testing::Test {
 };
 
 TEST_F(WorkProfileTest, SamplingStopsOnceTheWorkIsKnown) {
-  EXPECT_NEAR(run(3600, 50 * kMs, advect_), 20, 0.5);
+  EXPECT_NEAR(run(3600, 50 * kMs, advect_, 0.5), 20, 0.5);
+}
+
+TEST_F(WorkProfileTest, AStretchOfNearlyOneFunctionIsKnownSooner) {
+  EXPECT_NEAR(run(3600, 50 * kMs, advect_, 0.1), 20 * 4 * 0.1 * 0.9, 0.5);
 }
 
 TEST_F(WorkProfileTest, SamplingResumesWhenTheWorkChanges) {
   run(60, 20 * kMs, advect_);
-  EXPECT_NEAR(run(60, 60 * kMs, melt_), 20, 8);
+  EXPECT_NEAR(run(60, 60 * kMs, melt_), 5, 2);
   EXPECT_GT(profile_.sampled(0).shares(step_)[melt_], 0.75);
   EXPECT_FALSE(sampling_);
 }
