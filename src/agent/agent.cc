@@ -31,14 +31,20 @@ uint64_t rows_per_message(std::span<const RingStatus> statuses, uint64_t row_byt
   return in_proportion((patient ? 2 : 1) * kUsualRowsPerMessage, row_bytes);
 }
 
+// Unlike steps, ticks cannot come in a burst, and nobody waits for the end of one.
+bool has_no_steps_to_fetch(const RingStatus& status, const Schedule& schedule) {
+  return status.pace.windows != Windows::kSteps && (schedule.by_clock() || status.pace.steps == 0);
+}
+
 }  // namespace
 
 Agent::Agent(net::Io& io, net::Cluster cluster, std::string host,
-             std::unique_ptr<RingFinder> finder)
+             std::unique_ptr<RingFinder> finder, net::Time rest)
     : io_(io),
       cluster_(std::move(cluster)),
       host_(std::move(host)),
       finder_(std::move(finder)),
+      rest_(rest),
       plan_(cluster_.aggregators.size()),
       last_serial_(io.random() >> 1),
       first_contact_(io.random() % cluster_.aggregators.size()),
@@ -80,6 +86,16 @@ void Agent::on_tick() {
   for (Source& source : newcomers_) source.watch.look(source.ring->status(), io_.now());
   for (auto& [tile, stream] : streams_) poll(tile, stream);
   look_for_plan();
+}
+
+net::Time Agent::rest() const {
+  const auto is_calm = [](const auto& entry) {
+    const Stream& stream = entry.second;
+    return stream.is_calm && stream.in_step && !stream.waiting_since && !stream.needs_plan;
+  };
+  const bool may_rest = !streams_.empty() && newcomers_.empty() && !stop_deadline_ &&
+                        !block_sent_at_ && std::ranges::all_of(streams_, is_calm);
+  return may_rest ? rest_ : 0s;
 }
 
 void Agent::on_stop_request() {
@@ -185,10 +201,12 @@ void Agent::poll(uint32_t tile, Stream& stream) {
   std::vector<RingStatus> statuses;
   statuses.reserve(stream.sources.size());
   for (const Source& source : stream.sources) source.ring->expect_status();
+  stream.is_calm = true;
   for (Source& source : stream.sources) {
     if (due || schedule_.by_clock()) source.ring->follow(schedule_, run_clock_ns());
     const RingStatus& status = statuses.emplace_back(source.ring->status());
     source.watch.look(status, now);
+    stream.is_calm &= source.watch.is_calm(now) && has_no_steps_to_fetch(status, schedule_);
     source.next_step = std::max(source.next_step, source.ring->released());
     if (due) source.watch.renew();
   }

@@ -19,11 +19,14 @@ namespace laggard::tree {
 // Each tick is one poll of the rings.
 class Agent : public net::Node {
  public:
-  Agent(net::Io& io, net::Cluster cluster, std::string host, std::unique_ptr<RingFinder> finder);
+  // Polls are `rest` apart while the clock cuts and nothing is amiss.
+  Agent(net::Io& io, net::Cluster cluster, std::string host, std::unique_ptr<RingFinder> finder,
+        net::Time rest = kAgentRest);
 
   void on_message(const net::Address& from, net::Channel channel, std::string_view bytes) override;
   void on_gone(const net::Address& peer) override;
   void on_tick() override;
+  net::Time rest() const override;
   void on_stop_request() override;
   bool done() const override;
 
@@ -52,6 +55,7 @@ class Agent : public net::Node {
     bool leaf_has_answered = false;
     bool needs_plan = false;  // The leaf has died, or lost the root.
     bool had_rows = false;    // In the last message.
+    bool is_calm = false;     // Its processes were, at the last poll.
     net::Time due_at = net::kAtOnce;
     std::optional<net::Time> waiting_since;
     uint32_t hellos_answered = 0;                         // By others, while it was waiting.
@@ -79,6 +83,7 @@ class Agent : public net::Node {
   const std::string host_;
   std::map<uint32_t, std::string> other_hosts_;  // By rank.
   const std::unique_ptr<RingFinder> finder_;
+  const net::Time rest_;
   Plan plan_;
   Schedule schedule_;              // The plan's, once the rings follow it.
   std::vector<Source> newcomers_;  // Found before the tiles were known.

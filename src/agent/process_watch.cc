@@ -16,6 +16,10 @@ constexpr net::Time kListingPause = 1s;
 // Every process waits a little for its core. Less than both of these is no interval.
 constexpr net::Time kLeastLoss = 2ms;
 constexpr int kMostTimePerLoss = 20;
+// A report makes nothing of a shorter loss between two close looks. After a longer one, more may
+// come.
+constexpr net::Time kNotableLoss = 15ms;
+constexpr net::Time kCloseWatch = 5s;
 // Enough for the steps of a few blocks. In a long outage the oldest go.
 constexpr size_t kMostIntervals = 512;
 
@@ -46,6 +50,7 @@ void ProcessWatch::look(const RingStatus& status, net::Time now) {
     if (losses_.size() == kMostIntervals) losses_.pop_front();
     losses_.push_back({sampled_at_, now, sample.off_core, stopped});
   }
+  if (sample.off_core + stopped >= kNotableLoss) calm_at_ = now + kCloseWatch;
   stopped_for_ += stopped;
   off_core_ += sample.off_core;
   stopped_ = sample.stopped;

@@ -25,6 +25,9 @@ class ProcessWatch {
                                         bool leaf_is_current, net::Time now);
   // The next news will say where the process is, even if there is nothing else.
   void renew() { is_stale_ = true; }
+  // It runs, and has lost little time of late. Otherwise looks should be close, to place its
+  // losses.
+  bool is_calm(net::Time now) const { return !ended_ && now >= calm_at_; }
   // When look() last found a new step.
   net::Time stepped_at() const { return stepped_at_; }
   // The steps are now cut by `schedule`. The run's clock is `clock_ahead` of the times given here.
@@ -41,6 +44,7 @@ class ProcessWatch {
   std::optional<SchedulerCounts> counts_;
   net::Time sampled_at_{};
   net::Time listed_at_{};
+  net::Time calm_at_{};
   bool stopped_ = false;
   bool ended_ = false;
   uint64_t steps_ = 0;

@@ -16,12 +16,14 @@
 namespace laggard::cli {
 namespace {
 
+constexpr uint64_t kUsualPollMs = 100;
+
 struct Flags {
   ClusterFlags cluster;
   std::filesystem::path rings;
   std::string host;
   std::filesystem::path rank_hosts;
-  uint64_t poll_ms = 100;
+  uint64_t poll_ms = kUsualPollMs;
 };
 
 // An agent that missed the run's end finds no aggregator left to tell it, so it asks the stores:
@@ -30,7 +32,8 @@ class EndAwareAgent final : public tree::Agent {
  public:
   EndAwareAgent(net::Io& io, const net::Cluster& cluster, const Flags& flags)
       : Agent(io, cluster, flags.host.empty() ? boost::asio::ip::host_name() : flags.host,
-              paths::with_named_code(watch_ring_folder(flags.rings), flags.rings)),
+              paths::with_named_code(watch_ring_folder(flags.rings), flags.rings),
+              flags.poll_ms < kUsualPollMs ? net::Time::zero() : tree::kAgentRest),
         io_(io),
         cluster_(cluster) {}
 

@@ -64,6 +64,7 @@ void CoordinatorChild::terminate() {
 
 void CoordinatorChild::note_application_end() {
   if (std::exchange(application_ended_, true)) return;
+  if (process_) process_->signal(SIGCHLD);  // Any signal ends its rest.
   if (start_at_) start();
 }
 

@@ -11,6 +11,7 @@
 #include "format/file.h"
 #include "launch/host/host.h"
 #include "launch/host/host_platform.h"
+#include "launch/host/ticking.h"
 #include "launch/launch_notes.h"
 #include "launch/process/console.h"
 #include "launch/process/signals.h"
@@ -18,7 +19,6 @@
 #include "launch/site/environment.h"
 #include "launch/site/launchers.h"
 #include "launch/site/site.h"
-#include "model/beat.h"
 #include "model/text.h"
 #include "query/trace.h"
 
@@ -90,18 +90,22 @@ class CoordinatorProcess {
 
   void serve(const JobSoFar& job) {
     std::optional<net::Time> ended_at;
+    loop_.wake_on(SignalCatcher::kEcho);
     while (!coordinator_.over()) {
+      for (const SignalCatcher::Caught caught : signals_.take()) {
+        if (caught.number == SIGTERM) coordinator_.on_stop_request();
+      }
+      platform_.tend();
       if (!ended_at && job.application_has_ended()) {
         coordinator_.on_application_end();
         ended_at = loop_.now();
       }
-      for (const SignalCatcher::Caught caught : signals_.take()) {
-        if (caught.number == SIGTERM) coordinator_.on_stop_request();
+      const auto is_over = [&] { return coordinator_.over(); };
+      if (ended_at) {
+        loop_.run_until(coordinator_, is_over, kQuickTick);
+      } else {
+        run_for_a_tick(loop_, coordinator_, signals_, is_over);
       }
-      loop_.run_until(
-          coordinator_, [&] { return coordinator_.over(); },
-          ended_at ? kQuickTick : time_to_beat(kHostTick));
-      platform_.tend();
       launchers_.tend(coordinator_.missed_hosts(), loop_.now());
       if (!hosts_may_come()) return platform_.flush(coordinator_);
     }

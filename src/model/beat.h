@@ -8,8 +8,10 @@
 namespace laggard {
 
 // Between a quarter of `period` and one and a quarter, so that a late caller still gets a pause.
-inline std::chrono::nanoseconds time_to_beat(std::chrono::nanoseconds period) {
-  const auto left = period - std::chrono::system_clock::now().time_since_epoch() % period;
+inline std::chrono::nanoseconds time_to_beat(
+    std::chrono::nanoseconds period,
+    std::chrono::system_clock::time_point from = std::chrono::system_clock::now()) {
+  const auto left = period - from.time_since_epoch() % period;
   return left < period / 4 ? left + period : left;
 }
 

@@ -64,12 +64,12 @@ class EventLoop::Impl final : public Link::Owner {
     node_ = &node;
     const Time deadline = steady_now() + std::min<Time>(timeout, std::chrono::years(100));
     if (finished()) return true;
-    Time next_beat = tick();
+    tick();
     std::optional<Time> overdue_since;
     while (!finished()) {
       const Time now = steady_now();
       if (now >= deadline) return false;
-      const Time tick_at = beat_from(next_beat, std::min(node.idle_until(), deadline));
+      const Time tick_at = beat_from(std::min(node.idle_until(), deadline), node.rest());
       if (now < tick_at) {
         overdue_since.reset();
         await_event(Clock::time_point(std::min(tick_at, deadline)));
@@ -78,7 +78,7 @@ class EventLoop::Impl final : public Link::Owner {
       if (!overdue_since) overdue_since = now;
       if (now - *overdue_since < tick_ && context_.poll_one() > 0) continue;
       overdue_since.reset();
-      next_beat = tick();
+      tick();
     }
     return true;
   }
@@ -91,6 +91,13 @@ class EventLoop::Impl final : public Link::Owner {
     serves_ = true;
     run_until(
         node, [&] { return node.done(); }, Time::max());
+  }
+
+  void wake_on(int signal) {
+    if (!wakers_) wakers_.emplace(context_, signal);
+    wakers_->async_wait([this](const error_code& cancelled, int number) {
+      if (!cancelled) wake_on(number);
+    });
   }
 
   void send(const Address& to, Channel channel, Bytes message) {
@@ -114,14 +121,15 @@ class EventLoop::Impl final : public Link::Owner {
   uint64_t random() { return random_(); }
 
  private:
-  // Returns the earliest time for the next.
-  Time tick() {
+  void tick() {
     node_->on_tick();
-    return steady_now() + time_to_beat(tick_);
+    ticked_at_ = steady_now();
+    ticked_on_wall_ = std::chrono::system_clock::now();
   }
 
-  // The first beat from `next_beat` on that is not before `time`.
-  Time beat_from(Time next_beat, Time time) const {
+  // The first beat after the last tick that is not before `time`.
+  Time beat_from(Time time, Time rest) const {
+    const Time next_beat = ticked_at_ + time_to_beat(std::max(tick_, rest), ticked_on_wall_);
     if (time <= next_beat) return next_beat;
     return next_beat + (time - next_beat + tick_ - 1ns) / tick_ * tick_;
   }
@@ -204,6 +212,9 @@ class EventLoop::Impl final : public Link::Owner {
   Node* node_ = nullptr;
   bool serves_ = false;
   const Time tick_;
+  Time ticked_at_{};
+  std::chrono::system_clock::time_point ticked_on_wall_;
+  std::optional<asio::signal_set> wakers_;
   std::mt19937_64 random_{uint64_t{std::random_device{}()} << 32 | std::random_device{}()};
   Workers workers_;
 };
@@ -222,6 +233,8 @@ bool EventLoop::run_until(Node& node, const std::function<bool()>& finished, Tim
 }
 
 void EventLoop::serve(Node& node) { impl_->serve(node); }
+
+void EventLoop::wake_on(int signal) { impl_->wake_on(signal); }
 
 Time EventLoop::now() { return steady_now(); }
 

@@ -34,6 +34,8 @@ class EventLoop : public Io {
   bool run_until(Node& node, const std::function<bool()>& finished, Time timeout);
   // Drives `node` until it is done(), passing on SIGTERM and SIGINT as stop requests.
   void serve(Node& node);
+  // From now on, this one signal makes run_until() ask `finished` at once.
+  void wake_on(int signal);
 
   Time now() override;
   uint64_t random() override;

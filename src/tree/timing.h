@@ -21,6 +21,9 @@ inline constexpr net::Time kHeartbeat = 500ms;
 // An agent in search of a plan, until some aggregator answers.
 inline constexpr net::Time kHelloPause = 250ms;
 inline constexpr net::Time kFirstHelloPause = 2ms;
+// Between an agent's polls while the clock cuts and nothing is amiss. The start of a stop or of a
+// lost core is known to within this.
+inline constexpr net::Time kAgentRest = 250ms;
 // An agent's rows wait so long, unless a block needs them. With kHeartbeat and a poll, it bounds
 // the age of what `status` shows. Two fit into kSilence.
 inline constexpr net::Time kAgentHeartbeat = 1400ms;

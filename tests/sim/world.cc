@@ -67,7 +67,9 @@ void Machine::start() {
 
 void Machine::tick() {
   world_.after(tick_, [this, life = life_] { run(life, [this] { tick(); }); });
-  if (now() >= node_->idle_until()) node_->on_tick();
+  if (now() < node_->idle_until() || now() - ticked_at_ < node_->rest()) return;
+  ticked_at_ = now();
+  node_->on_tick();
 }
 
 void Machine::run(uint64_t life, std::function<void()> event) {

@@ -75,6 +75,7 @@ class Machine final : public net::Io {
   uint64_t life_ = 0;
   Time clock_offset_;
   Time paused_until_{};
+  Time ticked_at_{};
   std::deque<std::function<void()>> held_;  // What happened during a pause.
 };
 

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "launch/host/host_platform.h"
+#include "launch/host/ticking.h"
 #include "launch/process/signals.h"
 #include "launch/protocol/host_node.h"
 #include "launch/site/interface.h"
@@ -67,14 +68,16 @@ constexpr int kLauncherStops = SIGQUIT;
                 launched_count(), memory);
 
   std::optional<Process> new_guard;
-  while (!loop.run_until(
-      node, [&] { return node.done(); }, time_to_beat(kHostTick))) {
-    platform.tend();
+  loop.wake_on(SignalCatcher::kEcho);
+  for (;;) {
+    run_for_a_tick(loop, node, signals, [&] { return node.done(); });
+    if (node.done()) break;
     // Others, such as a warning of the time limit, are meant for the application.
     for (const SignalCatcher::Caught caught : signals.take()) {
       if (caught.number == SIGTERM) node.on_stop_request();
       if (caught.number == kLauncherStops) node.on_launcher_stop();
     }
+    platform.tend();
     if (getppid() == guard || (new_guard && !new_guard->poll())) continue;
     HostOptions again = options;
     again.secret_file = "/dev/stdin";

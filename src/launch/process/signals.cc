@@ -13,12 +13,15 @@ enum class Origin { kNone, kProcess, kTerminal };
 constexpr std::array kPassedOn = {SIGINT, SIGTERM, SIGHUP, SIGQUIT, SIGUSR1, SIGUSR2};
 
 std::array<std::atomic<Origin>, NSIG> pending;
+std::atomic<bool> news;
 std::map<int, struct sigaction> before;
 
 void note(int number, siginfo_t* signal, void*) {
   // A hang-up may go to the session's leader alone.
   const bool typed = signal->si_code == SI_KERNEL && number != SIGHUP;
   pending[number] = typed ? Origin::kTerminal : Origin::kProcess;
+  news = true;
+  raise(SignalCatcher::kEcho);
 }
 
 void start_catching(int number) {
@@ -40,6 +43,7 @@ SignalCatcher::SignalCatcher() {
 SignalCatcher::~SignalCatcher() { stop_catching_signals(); }
 
 std::vector<SignalCatcher::Caught> SignalCatcher::take() {
+  news = false;
   std::vector<Caught> caught;
   for (const int number : kPassedOn) {
     const Origin origin = pending[number].exchange(Origin::kNone);
@@ -47,6 +51,8 @@ std::vector<SignalCatcher::Caught> SignalCatcher::take() {
   }
   return caught;
 }
+
+bool SignalCatcher::has_news() const { return news; }
 
 void block_all_signals() {
   sigset_t all;

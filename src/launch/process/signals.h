@@ -1,6 +1,7 @@
 // Signals to a supervising process, which looks at them between its other duties. Main thread only.
 #pragma once
 
+#include <csignal>
 #include <vector>
 
 namespace laggard::launch {
@@ -13,6 +14,10 @@ class SignalCatcher {
     bool from_terminal;  // Then the whole foreground process group got it.
   };
 
+  // Follows each signal that is noted, and each child's end, for whatever sleeps in an event loop.
+  // By default it is ignored.
+  static constexpr int kEcho = SIGURG;
+
   SignalCatcher();
   SignalCatcher(const SignalCatcher&) = delete;
   SignalCatcher& operator=(const SignalCatcher&) = delete;
@@ -20,6 +25,8 @@ class SignalCatcher {
 
   // Those since the last call.
   std::vector<Caught> take();
+  // Whether there was any since then, or a child has ended.
+  bool has_news() const;
 };
 
 // Lasts across exec, so it also silences a handler that the next program sets.

@@ -68,6 +68,7 @@ void Coordinator::take_hello(const net::Address& from, wire::Hello hello) {
   host.hello = std::move(hello);
   host.owners.resize(std::max<size_t>(host.owners.size(), host.hello.ring_sets_size()));
   for (int index = 0; index < host.hello.ring_sets_size(); ++index) {
+    has_strays_ |= host.owners[index] == 0;
     if (host.owners[index] != 0) count_rings(name, index);
   }
   welcome(host);
@@ -120,6 +121,7 @@ void Coordinator::on_tick() {
   if (terminated_at_ && io_.now() - *terminated_at_ >= kGraceAfterSigterm) on_application_end();
   place_strays();
   find_mixed_launches();
+  has_strays_ = !strays().empty();
   for (uint32_t number = 1; number <= launches_.size(); ++number) {
     Launch& launch = launches_[number - 1];
     const net::Time patience = application_ended_at_ ? kRingsAppear : kLateRingsAppear;
@@ -145,6 +147,15 @@ void Coordinator::on_tick() {
   }
   remember();
   advance();
+}
+
+net::Time Coordinator::rest() const {
+  const auto is_calm = [](const Launch& launch) {
+    return launch.supervisor && (launch.supervisor->finished() || launch.supervisor->is_calm());
+  };
+  const bool may_rest = !launches_.empty() && !application_ended_at_ && !terminated_at_ &&
+                        !has_strays_ && std::ranges::all_of(launches_, is_calm);
+  return may_rest ? kHostRest : 0s;
 }
 
 // Each host has looked at its rings since the application ended, or is not waited for.

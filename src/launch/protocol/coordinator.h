@@ -41,6 +41,7 @@ class Coordinator final : public net::Node {
 
   void on_message(const net::Address& from, net::Channel channel, std::string_view bytes) override;
   void on_tick() override;
+  net::Time rest() const override;
   // The job got SIGTERM: its application has kGraceAfterSigterm left.
   void on_stop_request() override;
   void on_application_end();
@@ -119,6 +120,7 @@ class Coordinator final : public net::Node {
   std::optional<net::Time> roll_called_at_;  // While it waits for word from some hosts.
   std::optional<net::Time> terminated_at_;
   std::optional<net::Time> application_ended_at_;
+  bool has_strays_ = false;
   bool over_ = false;
 };
 

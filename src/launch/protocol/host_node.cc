@@ -80,6 +80,16 @@ void HostNode::on_tick() {
   remember();
 }
 
+net::Time HostNode::rest() const {
+  bool is_calm = false;
+  for (const auto& [number, supervisor] : supervisors_) {
+    if (supervisor.finished()) continue;
+    if (!supervisor.is_calm()) return 0s;
+    is_calm = true;
+  }
+  return is_calm && !application_ended_ && !launcher_stopped_at_ ? kHostRest : 0s;
+}
+
 void HostNode::say_hello(const std::vector<Platform::Rings>& rings) {
   while (offers_.size() < kStores + kMaxAggregatorsOnHost) {
     net::Address address = platform_.reserve_address();
@@ -101,7 +111,7 @@ void HostNode::say_hello(const std::vector<Platform::Rings>& rings) {
   hello.set_is_final(application_ended_);
   hello.set_complaint(platform_.complaint());
   std::string bytes = message.SerializeAsString();
-  if (bytes == last_hello_ && io_.now() - hello_at_ < hello_interval_) return;
+  if (bytes == last_hello_ && io_.now() + kHostTick / 2 - hello_at_ < hello_interval_) return;
   last_hello_ = std::move(bytes);
   hello_at_ = io_.now();
   // These change all the time, and are no reason for a hello.

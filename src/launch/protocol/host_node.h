@@ -20,6 +20,7 @@ class HostNode final : public net::Node {
 
   void on_message(const net::Address& from, net::Channel channel, std::string_view bytes) override;
   void on_tick() override;
+  net::Time rest() const override;
   // It goes on, because the signal may be for this host alone, and the job may yet need it.
   void on_stop_request() override;
   // The launcher wants its task to end, which says nothing about the application.

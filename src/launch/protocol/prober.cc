@@ -10,11 +10,13 @@ Prober::Prober(net::Io& io, const wire::Launch& launch)
       serial_(io.random()),
       stores_(cluster_of(launch).stores),
       plan_(launch.assignment().aggregators_size()),
-      root_heard_at_(io.now()),
       committed_at_(io.now()) {}
 
 void Prober::probe(bool end_run) {
   const wire::Assignment& assignment = launch_.assignment();
+  probed_at_ = io_.now();
+  if (!root_silent_since_) root_silent_since_ = probed_at_;
+  awaited_.clear();
   for (uint32_t store = 0; store < kStores; ++store) {
     if (launch_.lasting_stores()) {
       probe_store(stores_.address(store));
@@ -27,13 +29,19 @@ void Prober::probe(bool end_run) {
   tree::wire::Message message;
   message.mutable_ask()->set_end_run(end_run);
   for (const wire::Place& aggregator : assignment.aggregators()) {
-    roles_.try_emplace(aggregator.address(), Role{io_.now()});
+    await(aggregator.address());
     tree::post(io_, aggregator.address(), launch_.run(), plan_, message);
   }
 }
 
+void Prober::await(const net::Address& address) {
+  std::optional<net::Time>& silent_since = roles_[address].silent_since;
+  if (!silent_since) silent_since = io_.now();
+  awaited_.insert(address);
+}
+
 void Prober::probe_store(const net::Address& address) {
-  roles_.try_emplace(address, Role{io_.now()});
+  await(address);
   store::Message message;
   message.mutable_ask()->set_run(launch_.run());
   message.mutable_ask()->set_serial(serial_);
@@ -46,11 +54,12 @@ void Prober::probe_store(const net::Address& address) {
 void Prober::on_message(const net::Address& from, net::Channel channel, std::string_view bytes) {
   if (!roles_.contains(from)) return;
   if (const auto message = tree::open_message(channel, bytes, launch_.run())) {
-    roles_[from].heard_at = io_.now();
+    roles_[from].silent_since.reset();
+    awaited_.erase(from);
     plan_.learn(message->plan());
     if (!message->has_status() || message->plan().epoch() != plan_.wire().epoch()) return;
     root_ = message->status();
-    root_heard_at_ = io_.now();
+    root_silent_since_.reset();
   } else if (const auto answer = store::parse(bytes); answer && channel == net::Channel::kStore) {
     if (answer->has_status()) take_status(from, answer->status());
     if (!answer->report().problem().empty()) store_problem_ = answer->report().problem();
@@ -65,7 +74,8 @@ void Prober::take_status(const net::Address& from, const store::Status& status) 
   const bool holds_place = launch_.assignment().stores(status.index()).address() == from;
   if (!launch_.lasting_stores() && holds_place && stores_.address(status.index()) != from) return;
   const store::Mark& committed = status.state().committed();
-  roles_[from] = {io_.now(), status.ready(), committed.ended()};
+  roles_[from] = {std::nullopt, status.ready(), committed.ended()};
+  awaited_.erase(from);
   if (committed.ended()) stores_with_end_.set(status.index());
   if (committed.records() <= committed_records_) return;
   committed_records_ = committed.records();
@@ -73,14 +83,24 @@ void Prober::take_status(const net::Address& from, const store::Status& status) 
 }
 
 void Prober::discount_pause(net::Time pause) {
-  for (auto& [address, role] : roles_) role.heard_at += pause;
-  root_heard_at_ += pause;
+  for (auto& [address, role] : roles_) {
+    if (role.silent_since) *role.silent_since += pause;
+  }
+  if (root_silent_since_) *root_silent_since_ += pause;
   committed_at_ += pause;
+}
+
+bool Prober::finds_all_well() const {
+  const bool all_answer =
+      (awaited_.empty() && !root_silent_since_) || io_.now() - probed_at_ < kHostTick;
+  return all_answer && root() && root()->has_header() && root()->saving_ms() * 1ms < kProbe &&
+         root()->progress().silent() == 0;
 }
 
 net::Time Prober::silence_of(const net::Address& address) const {
   const auto role = roles_.find(address);
-  return role == roles_.end() ? net::Time::zero() : io_.now() - role->second.heard_at;
+  return role == roles_.end() ? net::Time::zero()
+                              : io_.now() - role->second.silent_since.value_or(io_.now());
 }
 
 bool Prober::is_ready(const net::Address& address) const {
@@ -94,7 +114,8 @@ bool Prober::holds_end(const net::Address& address) const {
 }
 
 const tree::wire::Status* Prober::root() const {
-  return root_ && rootless_for() < kMissedReports * kProbe ? &*root_ : nullptr;
+  const net::Time silence = io_.now() - root_silent_since_.value_or(io_.now());
+  return root_ && silence < kMissedReports * kProbe ? &*root_ : nullptr;
 }
 
 }  // namespace laggard::launch

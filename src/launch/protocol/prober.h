@@ -4,6 +4,7 @@
 #include <bitset>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "launch/protocol/assignment.h"
@@ -23,7 +24,9 @@ class Prober {
   // After a pause of this process, in which it could hear nobody.
   void discount_pause(net::Time pause);
 
-  // How long the role at `address` has not answered, counted from the first question.
+  // Every role has answered or was only just asked, and the root hears all ranks and saves.
+  bool finds_all_well() const;
+  // How long the role at `address` has not answered, counted from the first question that it left.
   net::Time silence_of(const net::Address& address) const;
   // Whether the store at `address` has recovered the run.
   bool is_ready(const net::Address& address) const;
@@ -31,9 +34,9 @@ class Prober {
   // Only once two stores hold the end, since until then a reader may miss it.
   bool run_has_ended() const { return stores_with_end_.count() >= 2; }
 
-  // The root's status. Null unless it has answered of late.
+  // The root's status. Null if it has left several questions unanswered.
   const tree::wire::Status* root() const;
-  net::Time rootless_for() const { return io_.now() - root_heard_at_; }
+  net::Time probed_at() const { return probed_at_; }
   // How long no store has committed a record.
   net::Time standstill() const { return io_.now() - committed_at_; }
   // What a store last said is wrong with it. Asked for only while saving is slow.
@@ -41,11 +44,12 @@ class Prober {
 
  private:
   struct Role {
-    net::Time heard_at{};
+    std::optional<net::Time> silent_since;
     bool ready = false;
     bool holds_end = false;
   };
 
+  void await(const net::Address& address);
   void probe_store(const net::Address& address);
   void take_status(const net::Address& from, const store::Status& status);
 
@@ -57,7 +61,9 @@ class Prober {
   std::map<net::Address, Role> roles_;
 
   std::optional<tree::wire::Status> root_;
-  net::Time root_heard_at_;
+  std::optional<net::Time> root_silent_since_;
+  net::Time probed_at_{};
+  std::set<net::Address> awaited_;  // Of those last asked.
   uint64_t committed_records_ = 0;
   net::Time committed_at_;
   std::bitset<kStores> stores_with_end_;

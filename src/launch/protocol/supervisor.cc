@@ -48,7 +48,15 @@ void Supervisor::on_tick(const Circumstances& circumstances) {
   needed_at_ = std::max(
       needed_at_, circumstances.processes == wire::RUNNING ? io_.now() : circumstances.welcomed_at);
   advance();
-  if (!finished_ && io_.now() >= report_at_) report();
+  // A tick that comes a moment early must not put the report off by a whole rest.
+  if (!finished_ && io_.now() + kHostTick / 2 >= report_at_) report();
+}
+
+bool Supervisor::is_calm() const {
+  return !assignment().ending() && !assignment().ended() && !assignment().abandoned() &&
+         !circumstances_.terminated_at && circumstances_.processes != wire::ENDED &&
+         missed_.empty() && !replacement_place() &&
+         (!watches() || (prober_ && prober_->finds_all_well()));
 }
 
 // A process that was stopped or starved must not take its own deafness for the others' silence.
@@ -185,7 +193,8 @@ void Supervisor::assign_duties() {
 void Supervisor::report() {
   if (!watches()) prober_.reset();
   const bool eager = watches() && !assignment().has_outcome();
-  report_at_ = io_.now() + (eager ? kProbe : report_interval(launch_.hosts()));
+  const net::Time eager_pause = is_calm() ? report_interval(1) : kProbe;
+  report_at_ = io_.now() + (eager ? eager_pause : report_interval(launch_.hosts()));
   std::set<net::Address> contacts;
   for (uint32_t store = 0; store < kStores; ++store) {
     contacts.insert(assignment().stores(store).supervisor());
@@ -206,7 +215,10 @@ void Supervisor::watch() {
     watching_since_ = coordinator_heard_at_ = running_at_ = io_.now();
   }
   peers_.note(self_.address, own_report());
-  prober_->probe(root_should_end());
+  // The watchers of one host then ask at the same moment, and a role wakes once for them.
+  if (!is_calm() || io_.now() / kCalmProbe != prober_->probed_at() / kCalmProbe) {
+    prober_->probe(root_should_end());
+  }
   if (closed_at_ || assignment().ended() || assignment().abandoned()) return;
   if (store_place()) {
     withdraw_rivals();

@@ -49,6 +49,8 @@ class Supervisor {
   const Prober* prober() const { return prober_.get(); }
   // It has nothing left to do, but still answers.
   bool finished() const { return finished_; }
+  // The launch runs and is saved, and no place is in question.
+  bool is_calm() const;
 
  private:
   enum class Work { kNotBegun, kBegun, kDone };

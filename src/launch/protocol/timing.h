@@ -16,8 +16,12 @@ using namespace std::chrono_literals;
 // How often a host looks at its rings and timers. Each wake-up may take a core from the
 // application.
 inline constexpr net::Time kHostTick = 100ms;
+// The same while every launch is calm.
+inline constexpr net::Time kHostRest = 500ms;
 // How often the stores' hosts ask each role and each other.
 inline constexpr net::Time kProbe = 500ms;
+// The same for roles, while their launch is calm. A role that fails is missed up to so much later.
+inline constexpr net::Time kCalmProbe = 3s;
 // How often every other host reports. A store's host may also have ranks, so in a large job it is
 // spared: it gets 250 reports a second up to 2,500 hosts.
 inline net::Time report_interval(uint32_t hosts) {
