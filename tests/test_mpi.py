@@ -146,10 +146,8 @@ def test_unmodified_lammps_blames_the_rank_with_the_most_atoms(tmp_path):
     assert trace.work_ns().most_common(1)[0][0] == 0
     assert trace.busiest("PairLJCut::compute" if MAY_SAMPLE else "Verlet::run") == 0
     parents = {region["name"]: region.get("parent") for region in trace.read("info")[0]["regions"]}
-    # The caller is so short that samples make it a region only now and then.
-    caller = "Neighbor::check_distance"
-    assert parents[f"MPI_Allreduce in {caller}"] == (caller if caller in parents else "Verlet::run")
-    assert parents.get(caller, "Verlet::run") == "Verlet::run"
+    assert parents["MPI_Allreduce in Neighbor::check_distance"] == "Neighbor::check_distance"
+    assert parents["Neighbor::check_distance"] == "Verlet::run"
     assert re.search(r"[Rr]anks? 0\b", call(LAGGARD, "report", trace.path).stdout)
 
 

@@ -94,7 +94,7 @@ size_t CallPaths::innermost_shared(const Stack& stack, const Stack& other) {
   };
   size_t outermost = 0;
   for (size_t i = 0; i < stack.size(); ++i) {
-    if (stack[i].function->role == Role::kRuntime) continue;
+    if (stack[i].function->kind == FunctionKind::kRuntime) continue;
     for (auto frame = other.begin(); frame != other.end(); ++frame) {
       if (frame->function->name != stack[i].function->name) continue;
       const auto [mine, theirs] =
@@ -103,7 +103,7 @@ size_t CallPaths::innermost_shared(const Stack& stack, const Stack& other) {
     }
     // In a stripped program, only the C library's frames show which one calls main.
     const bool starts_program =
-        i + 1 == stack.size() && i > 0 && stack[i - 1].function->role == Role::kRuntime;
+        i + 1 == stack.size() && i > 0 && stack[i - 1].function->kind == FunctionKind::kRuntime;
     if (!starts_program) outermost = i;
   }
   return outermost;
@@ -112,7 +112,7 @@ size_t CallPaths::innermost_shared(const Stack& stack, const Stack& other) {
 // Stripping leaves a library its public names. Such a function says more than an offset inside it.
 size_t CallPaths::best_named(const Stack& stack, size_t first) {
   const size_t end = stack.size();
-  while (first < end && stack[first].function->role == Role::kRuntime) ++first;
+  while (first < end && stack[first].function->kind == FunctionKind::kRuntime) ++first;
   for (size_t i = first; i < end && stack[i].function->file == stack[first].function->file; ++i) {
     if (stack[i].function->has_symbol) return i;
   }
@@ -123,10 +123,10 @@ size_t CallPaths::best_named(const Stack& stack, size_t first) {
 Name CallPaths::name_of_frame(const Stack& stack, size_t frame) {
   frame = best_named(stack, frame);
   if (frame == stack.size()) return {{std::string(kOtherWork)}};
-  const bool is_mathematics = stack[frame].function->role == Role::kMathematics;
+  const bool is_mathematics = stack[frame].function->kind == FunctionKind::kMathematics;
   for (size_t outer = frame; is_mathematics && outer < stack.size(); ++outer) {
-    if (stack[outer].function->role == Role::kProgram) break;
-    if (stack[outer].function->role == Role::kMathematics) frame = outer;
+    if (stack[outer].function->kind == FunctionKind::kProgram) break;
+    if (stack[outer].function->kind == FunctionKind::kMathematics) frame = outer;
   }
   const Function& function = *stack[frame].function;
   Name name{{.name = function.name, .source = function.source}};
@@ -141,14 +141,16 @@ Name CallPaths::name_of_frame(const Stack& stack, size_t frame) {
   return name;
 }
 
-Name CallPaths::name_of_call(const char* call, uint16_t site) {
+Name CallPaths::name_of_call(const char* call, uint16_t site, double seen_ns) {
   const Stack& stack = stack_of(site);
   const size_t frame = best_named(stack, 0);
   Name name{{call, RegionKind::kWait}};
   if (frame < stack.size()) {
     name.region.name += " in " + stack[frame].function->name;
     name.region.source = program_.source_at(map_, stack[frame].address);
-    for (const Frame& caller : stack) name.callers.push_back(caller.function->name);
+    Name caller = name_of_frame(stack, frame);
+    caller.seen_ns = seen_ns;
+    name.made_by = names_.intern(std::move(caller));
   }
   return name;
 }

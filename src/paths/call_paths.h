@@ -26,7 +26,7 @@ class CallPaths {
   bool unwind_new_sites();
 
   // "MPI_Wait in exchange", after the function that made the call.
-  Name name_of_call(const char* call, uint16_t site);
+  Name name_of_call(const char* call, uint16_t site, double seen_ns);
   // The innermost function that ran from one site to the other. The same work may end in different
   // calls on different ranks, but it lies in the same function.
   Name name_of_stretch(uint16_t before, uint16_t after);

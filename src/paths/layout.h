@@ -120,7 +120,7 @@ struct PythonSample {
 };
 
 // What the process is doing. `changes` counts MPI calls begun and ended.
-struct Whereabouts {
+struct Present {
   std::atomic<uint64_t> changes;
   std::atomic<Purpose> purpose;
   std::atomic<uint32_t> meter;  // The one that the recorder takes to be open.
@@ -134,7 +134,7 @@ struct PathFile {
   double ns_per_tick;
 
   // The process writes these.
-  alignas(64) Whereabouts now;
+  alignas(64) Present now;
   std::atomic<int64_t> broken_spin_ticks;  // The part of kBetweenPolls that lay amid fast polls.
   std::atomic<uint64_t> visits_logged;
   std::atomic<uint32_t> sites_used;

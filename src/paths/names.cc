@@ -31,6 +31,7 @@ Name* Names::intern(Name name) {
 }
 
 const Name* Names::enclosing_region(const Name& name) const {
+  if (name.made_by != nullptr) return name.made_by;
   for (const std::string& caller : name.callers) {
     const auto found = names_.find({caller, RegionKind::kWork});
     if (found != names_.end() && found->second.number && &found->second != &name)
@@ -48,6 +49,7 @@ void Names::offer(Name& name, double share) {
 
 void Names::admit(Name& name) {
   if (name.number) return;
+  if (name.made_by != nullptr) admit(*name.made_by);
   name.number = admitted_.size();
   admitted_.push_back(&name);
 }

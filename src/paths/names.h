@@ -19,6 +19,9 @@ struct Name {
   std::vector<std::string> callers{};
   double seen_ns = 0;
   std::optional<uint16_t> number{};  // Its place among the regions, if it is one.
+  // For a wait: the function that made the call. It is a region whenever the wait is, even if no
+  // sample falls in it, so the wait's parent does not depend on luck.
+  Name* made_by = nullptr;
 };
 
 class Names {

@@ -30,6 +30,18 @@ TEST(Names, SmallNamesFoldIntoTheirCallerOrTheRest) {
   EXPECT_EQ(region_of({{"MPI_Wait in solve", RegionKind::kWait}, {"solve"}}), kOtherWaits);
 }
 
+TEST(Names, AWaitLiesInTheFunctionThatMadeItThoughThatWasNeverSampled) {
+  Names names;
+  names.offer(*names.intern({{"step"}}), 1);
+  Name* check = names.intern({{"check"}, {"step"}});
+  names.offer(*names.intern({.region = {"MPI_Wait in check", RegionKind::kWait}, .made_by = check}),
+              1);
+  EXPECT_EQ(*names.regions(),
+            (std::vector<Region>{{"step"},
+                                 {"check", RegionKind::kWork, "step"},
+                                 {"MPI_Wait in check", RegionKind::kWait, "check"}}));
+}
+
 TEST(Names, ThereIsRoomForALargeNameThatComesLast) {
   Names names;
   for (int i = 0; i < 5000; ++i) names.offer(*names.intern({{std::to_string(i)}}), 0.05);

@@ -210,7 +210,8 @@ std::optional<std::vector<ReturnAddress>> Program::follow(const Path& path, cons
 }
 
 const Function& Program::function_at(const MemoryMap& map, uint64_t address) {
-  static const Function unknown{.name = "unknown code", .source = "", .role = Role::kRuntime};
+  static const Function unknown{
+      .name = "unknown code", .source = "", .kind = FunctionKind::kRuntime};
   const uint64_t location = locate(map, address);
   const auto known = functions_by_end_.upper_bound(location);
   if (known != functions_by_end_.end() && known->second.start <= location) {
@@ -223,11 +224,12 @@ const Function& Program::function_at(const MemoryMap& map, uint64_t address) {
       dwfl_module_info(module, nullptr, nullptr, nullptr, nullptr, nullptr, nullptr, nullptr);
   Function function{.name = "", .source = "", .file = module};
   const auto is_file = [&](std::string_view library) { return file.starts_with(library); };
-  if (std::ranges::any_of(kRuntimeLibraries, is_file)) function.role = Role::kRuntime;
-  if (std::ranges::any_of(kMathematicalLibraries, is_file)) function.role = Role::kMathematics;
+  if (std::ranges::any_of(kRuntimeLibraries, is_file)) function.kind = FunctionKind::kRuntime;
+  if (std::ranges::any_of(kMathematicalLibraries, is_file))
+    function.kind = FunctionKind::kMathematics;
   // Nothing is named after a run-time library, whose symbols may lie in a large compressed file.
   const Symbols::Symbol* symbol =
-      function.role == Role::kRuntime
+      function.kind == FunctionKind::kRuntime
           ? nullptr
           : symbols_.try_emplace(module, module).first->second.find(location);
   function.has_symbol = symbol != nullptr;
@@ -235,7 +237,7 @@ const Function& Program::function_at(const MemoryMap& map, uint64_t address) {
   uint64_t end = 0;
   if (function.has_symbol) {
     function.name = function_name(symbol->name);
-    if (function.name == "_start") function.role = Role::kRuntime;
+    if (function.name == "_start") function.kind = FunctionKind::kRuntime;
     start = symbol->start;
     end = symbol->end;
   } else {
@@ -248,9 +250,9 @@ const Function& Program::function_at(const MemoryMap& map, uint64_t address) {
   }
   // The inner names of such a library mean nothing to its users.
   const bool is_public = function.has_symbol && symbol->is_public;
-  if (function.role == Role::kMathematics && !is_public)
+  if (function.kind == FunctionKind::kMathematics && !is_public)
     function.name = file.substr(0, file.find('.'));
-  if (function.role == Role::kProgram) function.source = source_of(start);
+  if (function.kind == FunctionKind::kProgram) function.source = source_of(start);
   return functions_by_end_.try_emplace(end, Extent{start, function}).first->second.function;
 }
 

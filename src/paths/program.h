@@ -20,7 +20,7 @@ struct Dwfl;
 
 namespace laggard::paths {
 
-enum class Role : uint8_t {
+enum class FunctionKind : uint8_t {
   kProgram,
   kRuntime,      // The C library and the like. Its time counts for its caller.
   kMathematics,  // BLAS and the like. Its time counts for the routine that the program called.
@@ -31,7 +31,7 @@ struct Function {
   std::string source;  // Where it begins: "solver.c:120". Empty without debug information.
   const void* file = nullptr;
   bool has_symbol = false;
-  Role role = Role::kProgram;
+  FunctionKind kind = FunctionKind::kProgram;
 };
 
 class Program {

@@ -75,7 +75,7 @@ TEST(Program, AKnownPathStandsOnlyForStacksThatHoldIt) {
 
 TEST(Program, UnknownCodeCountsForNobody) {
   Program program;
-  EXPECT_EQ(program.function_at({}, 0x1234).role, Role::kRuntime);
+  EXPECT_EQ(program.function_at({}, 0x1234).kind, FunctionKind::kRuntime);
   EXPECT_THAT(program.unwind({}, {0x1234, 0x8000, 0}, {}), testing::IsEmpty());
 }
 

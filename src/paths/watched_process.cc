@@ -190,17 +190,18 @@ Name* WatchedProcess::name_of_call(const Purpose& purpose) {
     return names_.intern({{call, RegionKind::kWait}});
   }
   // Its meter is for all paths to one instruction. The work that leads there shows the main one.
-  Name name = paths_.name_of_call(call, purpose.after);
+  uint16_t site = purpose.after;
+  double seen_ns = 0;
   for (size_t meter = 0; meter < uses_.size(); ++meter) {
     const Purpose work = file_->meters[meter].purpose;
     if (work.activity != Activity::kCall && work.after < kMaxSites &&
         file_->sites[work.after].pc == file_->sites[purpose.after].pc &&
-        uses_[meter].ns > name.seen_ns) {
-      name = paths_.name_of_call(call, work.after);
-      name.seen_ns = uses_[meter].ns;
+        uses_[meter].ns > seen_ns) {
+      site = work.after;
+      seen_ns = uses_[meter].ns;
     }
   }
-  return names_.intern(std::move(name));
+  return names_.intern(paths_.name_of_call(call, site, seen_ns));
 }
 
 Name* WatchedProcess::name_of_work(const Purpose& purpose, double ns) {
