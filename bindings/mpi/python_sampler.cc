@@ -16,7 +16,8 @@ namespace {
 constexpr char kScript[] = R"(
 def _laggard_start(path, sampling_at, taken_at, samples_at, samples):
     import _thread, mmap, os, struct, sys, time
-    first_period_ns, first_samples, period_ns, idle_period_ns = 21_700_000, 24, 65_100_000, 250_000_000
+    first_samples, first_period_ns = 24, 21_700_000
+    period_ns, idle_period_ns = 3 * first_period_ns, 250_000_000
     main = _thread.get_ident()
     with open(path, 'r+b') as file:
         shared = mmap.mmap(file.fileno(), 0)
@@ -45,23 +46,25 @@ def _laggard_start(path, sampling_at, taken_at, samples_at, samples):
             frame = frame.f_back
         return known[id(innermost)][1]
 
+    # Integers that this thread kept from one sample to the next would change which memory the
+    # program's own get. That alone makes its loops up to 6%% slower or faster in Python 3.14.
+    due_ns = memoryview(bytearray(8)).cast('q')
+    taken = memoryview(shared)[taken_at:taken_at + 8].cast('Q')
+
     def sample():
-        taken = 0
         usual_turn = None
         while True:
-            beat_ns = period_ns if taken >= first_samples else first_period_ns
+            beat_ns = period_ns if taken[0] >= first_samples else first_period_ns
             if not shared[sampling_at]:
                 beat_ns = idle_period_ns
                 known.clear()
-            now_ns = time.monotonic_ns()
-            due_ns = now_ns - now_ns %% beat_ns + beat_ns
-            time.sleep((due_ns - now_ns) / 1e9)
+            due_ns[0] = (time.monotonic_ns() // beat_ns + 1) * beat_ns
+            time.sleep(max(due_ns[0] - time.monotonic_ns(), 0) / 1e9)
             frames = sys._current_frames() if shared[sampling_at] else {}
             if main in frames:
-                place = samples_at + taken %% samples * record.size
-                record.pack_into(shared, place, due_ns, *texts_of(frames[main]))
-                taken += 1
-                struct.pack_into('Q', shared, taken_at, taken)
+                record.pack_into(shared, samples_at + taken[0] %% samples * record.size, due_ns[0],
+                                 *texts_of(frames[main]))
+                taken[0] += 1
             # A short function would end before this thread got its turn. With no third thread, the
             # length of a turn matters to nobody else.
             if len(frames) == 2 and usual_turn is None:
