@@ -22,8 +22,8 @@ TEST(Prober, TakesARetiredStoreForASilentOne) {
     if (question->has_ask()) answer.mutable_status()->set_serial(question->ask().serial());
   };
   launch::Prober prober(host, launch);
-  prober.probe(false);
   const auto silence_after_answer = [&] {
+    prober.probe(false);
     host.jump_clock(1s);
     prober.on_message("first", net::Channel::kStore, answer.SerializeAsString());
     return prober.silence_of("first");
