@@ -1,4 +1,4 @@
-// How the roles that move rows use the heap. Call these before any thread starts.
+// What the allocator does with freed memory. Call these before any thread starts.
 #pragma once
 
 #include <malloc.h>
@@ -10,8 +10,8 @@
 
 namespace laggard::cli {
 
-// Otherwise the memory of each large message and each block's rows goes back to the kernel, and is
-// faulted in again and cleared. Up to `bytes` stay with the process instead.
+// For the roles that move rows. Otherwise the memory of each large message and each block's rows
+// goes back to the kernel, and is faulted in again and cleared. Up to `bytes` stay instead.
 inline void keep_freed_memory(int bytes) {
   constexpr int kLargestKeptBytes = 16 << 20;
   mallopt(M_MMAP_THRESHOLD, kLargestKeptBytes);
@@ -33,6 +33,12 @@ inline void put_heap_on_huge_pages(int bytes) {
   if (char* const end = static_cast<char*>(sbrk(0)); end > begin) {
     madvise(begin, end - begin, MADV_HUGEPAGE);
   }
+}
+
+// For a server with many threads. Otherwise each thread's heap keeps the most that it ever held.
+inline void return_freed_memory() {
+  mallopt(M_MMAP_THRESHOLD, 1 << 20);
+  mallopt(M_TRIM_THRESHOLD, 4 << 20);
 }
 
 }  // namespace laggard::cli

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "cli/command.h"
+#include "cli/freed_memory.h"
 #include "cli/trace_flags.h"
 #include "store/client.h"
 #include "tree/control.h"
@@ -64,6 +65,7 @@ view::Api open_run(const TraceFlags& flags, const std::string& name, size_t runs
 }
 
 int run(const Flags& flags) {
+  return_freed_memory();
   view::Api first = open_run(flags.trace, flags.trace.name(), flags.other.empty() ? 1 : 2);
   if (flags.other.empty()) {
     serve(flags.port, [&](const view::Request& asked) { return first.answer(asked); }, {&first});

@@ -18,9 +18,10 @@ using nlohmann::json;
 constexpr uint64_t kMostBins = 2048;  // Along each axis.
 constexpr uint64_t kMostStep = uint64_t{1} << 53;
 constexpr uint64_t kMostBinSteps = UINT32_MAX;
-// For all pictures that are being made or sent. One that fills a large screen takes 24 MB.
+// For all pictures that are being made or sent. One that fills a large screen takes 36 MB.
 constexpr size_t kPictureBytes = size_t{96} << 20;
-constexpr size_t kLaneBytes = 32;  // Of placing one rank.
+constexpr size_t kDecoderBytes = size_t{12} << 20;  // Of the thread that answers.
+constexpr size_t kLaneBytes = 32;                   // Of placing one rank.
 
 // For a step, a rank or a region, of which the trace has `count`.
 uint64_t index_of(const Request& request, const std::string& name, uint64_t count) {
@@ -231,7 +232,7 @@ Response Api::picture(const query::Trace& trace, const Request& request) {
   // The reply is a copy of the cells.
   const size_t cells = across.count * request.number("rows", 1, kMostBins);
   std::shared_ptr<void> room =
-      pictures_.take(2 * sizeof(Cell) * cells + kLaneBytes * trace.ranks());
+      pictures_.take(kDecoderBytes + 2 * sizeof(Cell) * cells + kLaneBytes * trace.ranks());
   const LaneBins down = lane_bins(trace, request);
   const std::optional<Source> source = source_of(request);
   std::optional<Picture> glance =

@@ -62,8 +62,8 @@ size_t Listings::bytes() const {
 
 size_t Sketch::bytes() const {
   return sizeof(Sketch) + windows.bytes() + steps.bytes() + stalls.size() * sizeof(Stall) +
-         totals.size() * sizeof(analysis::Load) + overview.mean_ns.size() * sizeof(float) +
-         overview.groups.size() * sizeof(RankRange) +
+         totals.size() * sizeof(analysis::Load) + means.bytes() +
+         neighbours.size() * sizeof(RankRange) +
          rank_sums.regions() * rank_sums.ranks().count * sizeof(int64_t);
 }
 
@@ -130,7 +130,9 @@ Sketch make_sketch(const query::Trace& trace, size_t block, Series series, Scope
   }
   sketch.totals = sum_totals(trace, figures, {0, sketch.finest().all().size()});
   if (!query::lists_hold_every_rank(trace)) {
-    sketch.overview = series ? reader.overview(*series) : reader.total_work_overview();
+    codec::Overview overview = series ? reader.overview(*series) : reader.total_work_overview();
+    sketch.neighbours = std::move(overview.groups);
+    sketch.means = RoughTimes(overview.mean_ns);
   } else if (series == kTotalWork && scope == kAllRanks) {
     sketch.rank_sums = sum_listed(trace, reader, ~std::bitset<kBlockSteps>());
   }
@@ -141,7 +143,9 @@ Plane make_plane(const query::Trace& trace, const query::BlockReader& reader, Ra
                  Series series, Depth depth) {
   const uint32_t tile = trace.tiling().tile_of(ranks.first);
   const query::TilePart part{.columns = columns_of(trace, series), .ranks = ranks};
-  if (depth == Depth::kLevels) return {ranks, add_up_levels(reader, tile, part)};
+  if (depth == Depth::kLevels) {
+    return {.ranks = ranks, .levels = RoughTimes(add_up_levels(reader, tile, part))};
+  }
   const Grid sums = query::add_up_finest(reader, tile, part);
   Plane plane{ranks, std::vector<float>(sums.windows() * ranks.count)};
   for (size_t line = 0; line < sums.windows(); ++line) {

@@ -12,6 +12,7 @@
 #include "analysis/common/load.h"
 #include "codec/codec.h"
 #include "view/decoding.h"
+#include "view/rough_times.h"
 
 namespace laggard::view {
 
@@ -60,7 +61,9 @@ struct Sketch {
   Listings steps;             // Empty unless the block is widened and keeps its step lists.
   std::vector<Stall> stalls;  // In this series. Their regions are the trace's columns.
   Totals totals;              // Over all of finest(), for the columns that were known so far.
-  codec::Overview overview;   // Empty if the lists hold every rank.
+  // A codec::Overview, unless the lists hold every rank.
+  std::vector<RankRange> neighbours;
+  RoughTimes means;
   // If they do, the sketch of all ranks' total work has each rank's sum in each of those columns.
   Grid rank_sums;
 
@@ -68,14 +71,14 @@ struct Sketch {
   size_t bytes() const;
 };
 
-// One series in one block, for some ranks of one tile: lines with a value for each rank. Levels are
-// one line. Values have one for each of the finest listings, where the steps of a widened window
-// are estimates.
+// One series in one block, for some ranks of one tile. It has either values or levels.
 struct Plane {
   RankRange ranks;
-  std::vector<float> ns;
+  // A line for each of the finest listings. The steps of a widened window are estimates.
+  std::vector<float> ns{};
+  RoughTimes levels{};
 
-  size_t bytes() const { return ns.size() * sizeof(float); }
+  size_t bytes() const { return ns.size() * sizeof(float) + levels.bytes(); }
 };
 
 // `places` are among the block's finest listings.

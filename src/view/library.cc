@@ -11,19 +11,18 @@
 namespace laggard::view {
 namespace {
 
-// At 32,768 ranks and 12 hours, this holds the sketches of total work and three regions, the levels
-// of one series, and 300 ranks' values over the whole run.
-constexpr double kCacheBytes = 272 << 20;
-constexpr double kMostShareOfPlanes = 0.6;
-constexpr double kSketchLikeRanks = 30;  // A step of a sketch is as large as so many of a plane.
+// At 32,768 ranks and 12 hours these hold, in turn: the sketches of total work and two regions; and
+// the levels of one series with 300 ranks' values over the whole run.
+constexpr size_t kSketchBytes = size_t{80} << 20;
+constexpr size_t kPlaneBytes = size_t{112} << 20;
+// A run of at most so many ranks decodes with little memory, and may be far longer. Its sketches
+// get enough for two series of a million steps.
+constexpr uint32_t kFewRanks = 64;
+constexpr size_t kLongSketchBytes = size_t{208} << 20;
 // A plane also has this many ranks to each side of those in view, so that a short pan finds it.
 constexpr uint32_t kSpareRanks = 128;
 // Enough to keep the workers busy, and few enough that another request soon has its turn.
 constexpr size_t kBatchBlocksPerWorker = 16;
-
-double share_of_planes(uint32_t ranks) {
-  return ranks <= kSlowest ? 0 : std::min(ranks / (ranks + kSketchLikeRanks), kMostShareOfPlanes);
-}
 
 // Levels are small, and come whole.
 RankRange ranks_to_keep(const Tiling& tiling, RankRange span, Depth depth) {
@@ -43,8 +42,8 @@ std::vector<size_t> blocks_in(const query::Trace& trace, StepRange steps) {
 }
 
 Library::Library(uint32_t ranks, size_t sharers)
-    : sketches_(kCacheBytes * (1 - share_of_planes(ranks)) / sharers),
-      planes_(kCacheBytes * share_of_planes(ranks) / sharers) {}
+    : sketches_((ranks <= kFewRanks ? kLongSketchBytes : kSketchBytes) / sharers),
+      planes_(kPlaneBytes / sharers) {}
 
 void Library::for_each_sketch(const query::Trace& trace, std::span<const size_t> blocks,
                               Series series, Scope scope, Attempts& attempts,

@@ -47,8 +47,9 @@ std::vector<int64_t> sum_ranks(const query::Trace& trace, Library& library, Seri
     const auto add = [&](size_t, const Plane* plane) {
       if (!plane) return;
       const RankRange ranks = plane->ranks;
+      const std::vector<float> ns = whole ? plane->levels.ns() : plane->ns;
       const std::scoped_lock lock(mutex);
-      const size_t lines = plane->ns.size() / ranks.count;
+      const size_t lines = ns.size() / ranks.count;
       for (size_t line = 0; line < lines; ++line) {
         const StepRange own = lines == shape.windows.size()
                                   ? shape.windows[line]
@@ -56,7 +57,7 @@ std::vector<int64_t> sum_ranks(const query::Trace& trace, Library& library, Seri
         if (!whole && !own.overlaps(steps)) continue;
         const auto times = static_cast<int64_t>(whole ? shape.saved_steps() : 1);
         for (uint32_t rank = 0; rank < ranks.count; ++rank) {
-          sums[ranks.first + rank] += times * std::llround(plane->ns[line * ranks.count + rank]);
+          sums[ranks.first + rank] += times * std::llround(ns[line * ranks.count + rank]);
         }
       }
     };

@@ -92,8 +92,8 @@ class Painter {
                         is_exact(trace_, subject_.scope) ? Cell{.basis = Basis::kExact} : decoded);
     if (query::lists_hold_every_rank(trace_)) return;
     if (picture_.source <= Source::kSketch) {
-      canvas_.paint_estimates(sketch.windows, sketch.overview.mean_ns, 0,
-                              down_.spots(sketch.overview.groups), Cell{.basis = Basis::kMean});
+      canvas_.paint_estimates(sketch.windows, sketch.means.ns(), 0, down_.spots(sketch.neighbours),
+                              Cell{.basis = Basis::kMean});
     } else {
       paint_planes(block, sketch, decoded);
     }
@@ -112,7 +112,8 @@ class Painter {
       if (!plane) return canvas_.mark_damaged(windows, spots);
       const size_t skipped = down_.spans()[span].first - plane->ranks.first;
       if (depth == Depth::kLevels) {
-        return canvas_.paint_levels(windows, std::span(plane->ns).subspan(skipped), spots);
+        const std::vector<float> levels = plane->levels.ns();
+        return canvas_.paint_levels(windows, std::span(levels).subspan(skipped), spots);
       }
       canvas_.paint_estimates(sketch.finest(), plane->ns, skipped, spots, kind);
     };

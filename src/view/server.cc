@@ -7,6 +7,7 @@
 #include <array>
 #include <chrono>
 #include <csignal>
+#include <future>
 #include <optional>
 #include <utility>
 
@@ -95,7 +96,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
  private:
   void answer() {
-    Response answer = routes_->answer(parser_->get());
+    // A thread keeps the decoder's memory until it ends, which for the pool's would be never.
+    Response answer =
+        std::async(std::launch::async, [this] { return routes_->answer(parser_->get()); }).get();
     room_ = std::move(answer.room);
     response_.result(answer.status);
     response_.keep_alive(parser_->keep_alive());
