@@ -35,7 +35,8 @@ inline void put_heap_on_huge_pages(int bytes) {
   }
 }
 
-// For a server with many threads. Otherwise each thread's heap keeps the most that it ever held.
+// For readers whose workers take turns at large buffers. Otherwise each thread's heap keeps the
+// most that it ever held.
 inline void return_freed_memory() {
   mallopt(M_MMAP_THRESHOLD, 1 << 20);
   mallopt(M_TRIM_THRESHOLD, 4 << 20);

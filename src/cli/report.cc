@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/command.h"
+#include "cli/freed_memory.h"
 #include "cli/output.h"
 #include "cli/trace_flags.h"
 #include "format/new_file.h"
@@ -55,6 +56,7 @@ void share(const std::filesystem::path& path) {
 }
 
 int run(const Flags& flags) {
+  return_freed_memory();
   // In `report --html T.lag`, what follows the flag is the trace.
   const bool page_is_trace = !flags.trace.named() && flags.page.ends_with(".lag");
   const std::string name = page_is_trace ? flags.page : flags.trace.name();

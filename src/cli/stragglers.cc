@@ -4,6 +4,7 @@
 
 #include "analysis/common/figures.h"
 #include "cli/command.h"
+#include "cli/freed_memory.h"
 #include "cli/output.h"
 #include "cli/trace_flags.h"
 #include "query/parallel.h"
@@ -54,6 +55,7 @@ void print_table(const query::Trace& trace, const analysis::Stragglers& found, c
 }
 
 int run(const Flags& flags) {
+  return_freed_memory();
   const query::Trace trace = flags.trace.open();
   const query::Selection selection = flags.trace.selection(trace);
   const analysis::Stragglers found = analysis::find_stragglers(

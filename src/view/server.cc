@@ -1,10 +1,12 @@
 #include "view/server.h"
 
+#include <malloc.h>
 #include <openssl/crypto.h>
 #include <openssl/rand.h>
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <chrono>
 #include <csignal>
 #include <future>
@@ -30,6 +32,7 @@ constexpr size_t kHandlerThreads = 12;  // Two browsers' connections.
 constexpr long kMaxConnections = 256;
 constexpr uint32_t kMaxHeaderBytes = 64 << 10;  // Other servers on localhost leave cookies.
 constexpr std::chrono::seconds kIdleLimit{60};
+constexpr std::chrono::milliseconds kTrimEvery{500};
 
 std::string random_token() {
   std::array<unsigned char, 16> bytes{};
@@ -50,6 +53,14 @@ struct Routes {
   // The token is in the path, not in a cookie: browsers show cookies to every port of a host.
   std::string prefix = "/" + random_token() + "/";
   Handler handler;
+  mutable std::atomic<std::chrono::steady_clock::time_point> trimmed{};
+
+  // What the caches drop leaves holes in every thread's heap.
+  void trim_heaps() const {
+    const auto now = std::chrono::steady_clock::now();
+    auto last = trimmed.load();
+    if (now - last > kTrimEvery && trimmed.compare_exchange_strong(last, now)) malloc_trim(0);
+  }
 
   bool admits(std::string_view target) const {
     return target.size() >= prefix.size() &&
@@ -110,6 +121,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     response_.body() = std::move(answer.body);
     response_.prepare_payload();
     asio::post(stream_.get_executor(), [self = shared_from_this()] { self->write(); });
+    routes_->trim_heaps();
   }
 
   void write() {
