@@ -98,7 +98,7 @@ struct Who {
 Who selected_in(const Request& request, const query::Trace& trace) {
   const auto rank = static_cast<uint32_t>(index_of(request, "rank", trace.ranks()));
   const std::string_view word = request.word("who", {"rank", "host", "group"});
-  if (word == "rank") return {fmt::format("Rank {}", rank), {{rank, 1}}};
+  if (word == "rank") return {fmt::format("Rank {}", count_text(rank)), {{rank, 1}}};
   if (word == "group") {
     const Group& group = trace.groups()[trace.group_of(rank)];
     return {"Group " + group.name, group.ranks};
@@ -116,8 +116,8 @@ Who found_in(const json& finding, const query::Trace& trace) {
   auto ranks = finding.at("ranks").get<std::vector<uint32_t>>();
   if (ranks.empty()) return {"All ranks", {{0, trace.ranks()}}};
   std::ranges::sort(ranks);
-  return {ranks.size() == 1 ? fmt::format("Rank {}", ranks[0])
-                            : fmt::format("The finding's {} ranks", ranks.size()),
+  return {ranks.size() == 1 ? fmt::format("Rank {}", count_text(ranks[0]))
+                            : fmt::format("The finding's {} ranks", count_text(ranks.size())),
           query::ranges_of(ranks)};
 }
 
@@ -125,9 +125,9 @@ std::string describe_peers(const query::Trace& trace, const Who& who) {
   const uint32_t peers = count_of(peers_of(trace, who.ranks));
   if (peers == 0) return "";
   const bool all = peers + count_of(who.ranks) == trace.ranks();
-  return fmt::format("{}{}",
-                     peers == 1 ? "the other rank" : fmt::format("the other {} ranks", peers),
-                     all ? "" : " of the same group");
+  return fmt::format(
+      "{}{}", peers == 1 ? "the other rank" : fmt::format("the other {} ranks", count_text(peers)),
+      all ? "" : " of the same group");
 }
 
 }  // namespace

@@ -184,7 +184,10 @@ json describe_episodes(const query::Trace& trace, const query::Selection& select
                         {"rank", episode.worst_rank},
                         {"other_ranks", episode.ranks.size() - 1},
                         {"region", episode.column},
-                        {"excess_ns", episode.excess_ns()}});
+                        {"excess_ns", episode.excess_ns()},
+                        {"ns", episode.ns},
+                        {"usual_ns", episode.usual_ns},
+                        {"exact", episode.exact}});
   }
   return episodes;
 }

@@ -74,7 +74,7 @@ class Painter {
   Picture paint(std::span<const size_t> blocks) {
     library_.for_each_sketch(trace_, blocks, subject_.series, subject_.scope, attempts_,
                              [this](size_t block, const Sketch& sketch) {
-                               paint_stalls(sketch);
+                               paint_stalls(block, sketch);
                                if (subject_.measure != Measure::kStalls)
                                  paint_values(block, sketch);
                              });
@@ -120,7 +120,7 @@ class Painter {
     library_.for_each_plane(trace_, block, down_.spans(), subject_.series, depth, attempts_, paint);
   }
 
-  void paint_stalls(const Sketch& sketch) {
+  void paint_stalls(size_t block, const Sketch& sketch) {
     std::vector<Stall> in_view;
     for (const Stall& stall : sketch.stalls) {
       if (!across_.steps().contains(stall.step) || !down_.bin_of(stall.rank)) continue;
@@ -133,6 +133,8 @@ class Painter {
         canvas_.paint_exact(stall.step, stall.rank, stall.ns - canvas_.zero_ns(listing));
       }
     }
+    // Regions fill ticks unevenly, so there only the search can tell a stall from the rhythm.
+    if (trace_.block(block).cut() == query::Cut::kClock) return;
     keep_worst_stalls(in_view);
     const std::scoped_lock lock(mutex_);
     picture_.stalls.insert(picture_.stalls.end(), in_view.begin(), in_view.end());

@@ -34,7 +34,7 @@ struct Picture {
   std::optional<Source> next;  // A better one that is worth waiting for.
   size_t undecoded = 0;        // Tiles between it and every value.
   float error_ns = 0;          // The most by which a bounded cell can be off.
-  std::vector<Stall> stalls;   // The worst in view, worst first.
+  std::vector<Stall> stalls;   // The worst in view, worst first. None in ticks.
   std::string problem;         // Why some of it is blank.
 };
 

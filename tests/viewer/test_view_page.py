@@ -23,7 +23,7 @@ def test_a_light_ranks_stall_is_found_from_the_whole_run(page, url):
     page.mouse_at(*place).double_click().perform()
     assert page.settle().link() == {"steps": "252-347", "ranks": "1468-1531", "step": "300", "rank": "1500"}
     assert "A cell is one rank in one step" in page.text("#fidelity")
-    assert "Rank 1500 in steps 252–347" in page.text("#profile")
+    assert "Rank 1,500 in steps 252–347" in page.text("#profile")
 
 
 def test_a_cell_is_drawn_where_its_axes_say(page, url):
@@ -39,6 +39,19 @@ def test_an_episode_is_one_key_away(page, url):
     page.open(url).press("n")
     assert "rank 1,500" in page.text("#episodes .entry")
     assert page.link().items() >= {"region": "0", "step": "300", "rank": "1500"}.items()
+
+
+def test_an_episode_in_ticks_is_ringed_and_the_rhythm_is_not(laggard, page, samples):
+    with serving(laggard, "view", samples / "ticked.lag") as viewer:
+        tooltip = page.open(viewer.url + "#region=0").hover(100.5 / 200, 5.5 / 64)
+        assert "Stall of +" in tooltip and "rank 5 on host0, step 100" in tooltip
+        assert "Stall" not in page.open(viewer.url + "#region=1").hover(150.5 / 200, 9.5 / 64)
+
+
+def test_a_stall_outshines_its_peers_in_a_region_that_seldom_runs(laggard, page, samples):
+    with serving(laggard, "view", samples / "ticked.lag") as viewer:
+        page.open(viewer.url + "#region=1&steps=102-197")
+        assert page.brightness(48.5 / 96, 9.5 / 64) > page.brightness(48.5 / 96, 30.5 / 64) + 300
 
 
 def test_a_gap_shows_as_a_gap_with_its_cause(page, url):

@@ -100,11 +100,26 @@ void write_crashed(const std::filesystem::path& path) {
       .write(path);
 }
 
+// In ticks. Rank 5 stalls for ten of them. The second region runs in one, and rank 9 does most.
+void write_ticked(const std::filesystem::path& path) {
+  Grid grid = make_steps(200, 64);
+  for (size_t tick = 100; tick < 110; ++tick) grid.line(tick, 0)[5] += 500'000'000;
+  for (size_t tick = 0; tick < grid.windows(); ++tick) {
+    for (int64_t& ns : grid.line(tick, 1)) ns = tick == 150 ? ns / 100 : 0;
+  }
+  grid.line(150, 1)[9] = 50'000'000;
+  query::TraceBuilder({.ranks = 64})
+      .add_steps(regions(), grid, {.tick_ns = 1'280'000'000})
+      .end()
+      .write(path);
+}
+
 void write_samples(const std::filesystem::path& folder) {
   write_eventful(folder / "eventful.lag");
   build_coupled(2).write(folder / "coupled.lag");
   build_coupled(1).write(folder / "balanced.lag");
   write_crashed(folder / "crashed.lag");
+  write_ticked(folder / "ticked.lag");
   const Tiling one_rank{.ranks = 1};
   query::TraceBuilder(one_rank)
       .add_steps(regions(), make_steps(1, 1))

@@ -20,7 +20,8 @@
  * @typedef {Steps & {columns: TimelineColumn[], saved_steps: number, imbalance_ns: number[],
  *            mean_ns: number[], load_balance: number, exact: boolean, decoded: boolean,
  *            problem: string}} Timeline
- * @typedef {{step: number, rank: number, region: number, ns: number, usual_ns: number}} Stall
+ * @typedef {{step: number, rank: number, region: number, ns: number, usual_ns: number,
+ *            steps?: number, exact?: boolean}} Stall
  * @typedef {{columns: number, source: string, next: string, undecoded: number, error_ns: number,
  *            stalls: Stall[], problem: string}} PictureHead
  * @typedef {Steps & {state: "gap", reason: string, missing: string}} Gap
@@ -30,7 +31,8 @@
  * @typedef {{region: number, ns: number, peers_ns: number, error_ns: ?number}} Share
  * @typedef {Steps & {saved_steps: number, who: string, peers: string,
  *            regions: Share[], problem: string}} Profile
- * @typedef {Steps & {rank: number, other_ranks: number, region: number, excess_ns: number}} Episode
+ * @typedef {Steps & {rank: number, other_ranks: number, region: number, excess_ns: number,
+ *            ns: number, usual_ns: number, exact: boolean}} Episode
  * @typedef {{part: string, label: string, ns: number, least_ns: number, most_ns: number}} Part
  * @typedef {Steps & {title: string, text: string, ranks: number[], region: ?string,
  *            lost_ns: number}} Finding

@@ -5,10 +5,10 @@ import { Feed } from "./feed.js";
 import { Lanes, Places } from "./lanes.js";
 import { laneCount, link, parseLink, WHOLE_RUN } from "./link.js";
 import { loadPicture } from "./picture.js";
-import { clip, confine } from "./span.js";
+import { clip, confine, holds } from "./span.js";
 
 /** @import {Columns, Episode, Gap, Profile, Query, Report, Run} from "./api.js" */
-/** @import {SavedStep, Timeline} from "./api.js" */
+/** @import {SavedStep, Stall, Timeline} from "./api.js" */
 /** @import {View} from "./link.js" */
 /** @import {Picture, PictureQuery} from "./picture.js" */
 /** @import {Span} from "./span.js" */
@@ -180,10 +180,20 @@ export class Model {
     const steps = { first: finding.first_step, count: finding.steps };
     return { name: this.finding ? "this finding" : "first finding", ranks: finding.ranks, steps };
   }
-  /** The worst stalls in view. The index holds candidates, which the search may all take for noise. */
+  /** The listed episodes in view, and the index's worst stalls there. The index holds candidates,
+   * which the search may all take for noise. @returns {Stall[]} */
   get ringed() {
-    const { heat, episodes } = this.feeds;
-    return episodes.value?.length === 0 ? [] : (heat.value?.head.stalls ?? []);
+    const { heat, episodes, lanes } = this.feeds;
+    if (!heat.value || episodes.value?.length === 0) return [];
+    const listed = (episodes.value ?? [])
+      .map((episode) => ({ ...episode, step: episode.first_step }))
+      .filter(({ region }) => (this.view.region ?? region) === region)
+      .filter(({ step }) => holds(this.steps, step))
+      .filter(({ rank }) => holds(this.lanes, lanes.value?.laneOfRank[rank] ?? -1));
+    /** @param {Stall} stall */
+    const isListed = ({ step, rank }) =>
+      listed.some((it) => it.rank === rank && holds({ first: it.step, count: it.steps }, step));
+    return [...listed, ...heat.value.head.stalls.filter((stall) => !isListed(stall))];
   }
   /** The step that the side panel describes: hovered, else selected, else the worst in view. */
   get cursorStep() {

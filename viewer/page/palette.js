@@ -34,10 +34,15 @@ const MOST_REACH = 2.5; // The scale is at most this many times as long as the u
 export function scaleFor(values) {
   const sorted = values.filter((value) => !Number.isNaN(value)).sort();
   if (sorted.length === 0) return null;
-  /** @param {number} share */
-  const quantile = (share) => sorted[Math.round(share * (sorted.length - 1))];
-  const [low, usual, most] = [1 - USUAL_QUANTILE, USUAL_QUANTILE, 1].map(quantile);
-  const high = usual > low ? Math.min(most, low + MOST_REACH * (usual - low)) : most;
+  /** @param {Float32Array} among @param {number} share */
+  const quantile = (among, share) => among[Math.round(share * (among.length - 1))];
+  const [low, most] = [quantile(sorted, 1 - USUAL_QUANTILE), quantile(sorted, 1)];
+  // Where a region seldom runs, nearly all cells are alike, and the others are what matters.
+  const usual = quantile(
+    sorted.filter((value) => value > low),
+    USUAL_QUANTILE,
+  );
+  const high = most > low ? Math.min(most, low + MOST_REACH * (usual - low)) : most;
   return { low, high, clipped: high < most };
 }
 

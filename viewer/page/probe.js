@@ -101,9 +101,11 @@ export function probeHeatmap(plot, model, x, y) {
     (ring) => Math.hypot(ring.x - x, ring.y - y) <= RING_PIXELS,
   );
   if (ringed) {
-    const { step, rank, region, ns, usual_ns } = ringed.stall;
+    const { step, rank, region, ns, usual_ns, steps = 1, exact = true } = ringed.stall;
     const title = `Stall of ${signedDuration(ns - usual_ns)} in ${model.regionName(region)}`;
-    const times = `${duration(ns, 4)} exactly; usually about ${duration(usual_ns)}`;
+    const took = exact ? `${duration(ns, 4)} exactly` : `About ${duration(ns)}`;
+    const span = steps > 1 ? ` in ${counted(steps, "step")}` : "";
+    const times = `${took}${span}; usually about ${duration(usual_ns)}`;
     return { step, rank, lines: [title, who(model, rank, step), times] };
   }
   const picture = model.feeds.heat.value;
