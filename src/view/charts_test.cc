@@ -331,8 +331,8 @@ TEST_F(Charts, TheTimelineIsExactAndCountsGaps) {
     EXPECT_NEAR(timeline.bins[i].worst_imbalance_ns, expected.worst_imbalance_ns, 1);
   }
   EXPECT_NEAR(timeline.totals[1 + kIce].imbalance_ns(), total_ns, total_ns * 1e-6);
-  EXPECT_EQ(timeline.bins[0].first_ns, 66'000'000'000);
-  EXPECT_EQ(timeline.bins[0].last_ns, 70'000'000'000);
+  EXPECT_EQ(timeline.bins[0].first_ns, 65'000'000'000);
+  EXPECT_EQ(timeline.bins[0].last_ns, 69'000'000'000);
   EXPECT_EQ(timeline.bins[0].widened_steps, 5);
   EXPECT_TRUE(timeline.exact);
 }

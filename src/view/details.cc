@@ -106,7 +106,7 @@ json describe_saved(const query::Trace& trace, const query::Window& window, uint
           {"steps", steps.count},
           {"label", time.label},
           {"end_unix_ms", time.end_unix_ms},
-          {"elapsed_ms", elapsed_ms(trace, time.end_ns)},
+          {"elapsed_ms", elapsed_ms(trace, time.begin_ns())},
           {"clock", reader.block().cut() == query::Cut::kClock},
           {"mean_ns", load_of(figures, tally).mean_ns},
           {"of_ranks", figures.ranks()},
@@ -204,11 +204,11 @@ json describe_step(const query::Trace& trace, uint64_t step, Series series, Scop
 
 uint64_t step_at(const query::Trace& trace, int64_t elapsed_ns) {
   size_t block = 0;
-  while (block + 1 < trace.block_count() && trace.block(block).times.back().end_ns < elapsed_ns) {
+  while (block + 1 < trace.block_count() && trace.block(block).times.back().end_ns <= elapsed_ns) {
     ++block;
   }
   const std::vector<query::StepTime>& times = trace.block(block).times;
-  return std::ranges::lower_bound(times.begin(), times.end() - 1, elapsed_ns, {},
+  return std::ranges::upper_bound(times.begin(), times.end() - 1, elapsed_ns, {},
                                   &query::StepTime::end_ns)
       ->step;
 }

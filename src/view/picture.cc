@@ -56,6 +56,19 @@ void keep_worst_stalls(std::vector<Stall>& stalls) {
   }
 }
 
+std::vector<int64_t> longest_ticks(const query::Trace& trace, StepBins across) {
+  std::vector<int64_t> ticks_ns;
+  for (const size_t index : blocks_in(trace, across.steps())) {
+    const query::Block& block = trace.block(index);
+    if (block.cut() != query::Cut::kClock) continue;
+    ticks_ns.resize(across.count);
+    across.split(block.steps(), [&](size_t bin, StepRange) {
+      ticks_ns[bin] = std::max(ticks_ns[bin], block.tick_ns);
+    });
+  }
+  return ticks_ns;
+}
+
 // Paints one picture, from several blocks at once.
 class Painter {
  public:
@@ -69,6 +82,7 @@ class Painter {
         canvas_(across, down, subject.measure) {
     picture_.step_bins = across.count;
     picture_.source = source;
+    picture_.ticks_ns = longest_ticks(trace, across);
   }
 
   Picture paint(std::span<const size_t> blocks) {

@@ -35,7 +35,9 @@ struct Picture {
   size_t undecoded = 0;        // Tiles between it and every value.
   float error_ns = 0;          // The most by which a bounded cell can be off.
   std::vector<Stall> stalls;   // The worst in view, worst first. None in ticks.
-  std::string problem;         // Why some of it is blank.
+  // For each bin of steps, its longest tick or else zero. Empty if the clock cut none.
+  std::vector<int64_t> ticks_ns;
+  std::string problem;  // Why some of it is blank.
 };
 
 // With no source, it takes the best that is quick for all bins.

@@ -83,6 +83,7 @@ Response picture_reply(const Picture& picture) {
                                 {"next", picture.next ? name_of(*picture.next) : ""},
                                 {"undecoded", picture.undecoded},
                                 {"error_ns", picture.error_ns},
+                                {"ticks_ns", picture.ticks_ns},
                                 {"stalls", std::move(stalls)},
                                 {"problem", valid_utf8(picture.problem)}}
                                .dump();

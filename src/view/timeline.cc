@@ -42,8 +42,8 @@ TimelineBin part_of(const Listing& listing, std::span<const query::StepTime> tim
   const double traced_ns = share * (listing.load.mean_ns + listing.waits_ns);
   TimelineBin part{.saved_steps = times.size(),
                    .unlisted_steps = listing.steps.count > 1 ? times.size() : 0,
-                   .first_ns = times.front().end_ns,
-                   .last_ns = times.back().end_ns,
+                   .first_ns = times.front().begin_ns(),
+                   .last_ns = times.back().begin_ns(),
                    .mean_ns = steps * share * listing.load.mean_ns,
                    .imbalance_ns = steps * share * listing.load.imbalance_ns(),
                    .waits_ns = steps * share * listing.waits_ns,

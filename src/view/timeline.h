@@ -22,7 +22,7 @@ struct TimelineBin {
   uint64_t unlisted_steps = 0;
   uint64_t loosened_steps = 0;
   uint64_t clock_steps = 0;
-  // From the run's start to the ends of the first and last saved steps.
+  // From the run's start to the starts of the first and last saved steps.
   int64_t first_ns = 0;
   int64_t last_ns = 0;
   // Averages over the saved steps.

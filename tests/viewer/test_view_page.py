@@ -43,15 +43,24 @@ def test_an_episode_is_one_key_away(page, url):
 
 def test_an_episode_in_ticks_is_ringed_and_the_rhythm_is_not(laggard, page, samples):
     with serving(laggard, "view", samples / "ticked.lag") as viewer:
-        tooltip = page.open(viewer.url + "#region=0").hover(100.5 / 200, 5.5 / 64)
+        tooltip = page.open(viewer.url + "#region=0&steps=0-199").hover(100.5 / 200, 5.5 / 64)
         assert "Stall of +" in tooltip and "rank 5 on host0, step 100" in tooltip
-        assert "Stall" not in page.open(viewer.url + "#region=1").hover(150.5 / 200, 9.5 / 64)
+        assert "Stall" not in page.open(viewer.url + "#region=1&steps=0-199").hover(150.5 / 200, 9.5 / 64)
 
 
 def test_a_stall_outshines_its_peers_in_a_region_that_seldom_runs(laggard, page, samples):
     with serving(laggard, "view", samples / "ticked.lag") as viewer:
         page.open(viewer.url + "#region=1&steps=102-197")
         assert page.brightness(48.5 / 96, 9.5 / 64) > page.brightness(48.5 / 96, 30.5 / 64) + 300
+
+
+def test_a_longer_tick_does_not_look_slower(laggard, page, samples):
+    with serving(laggard, "view", samples / "ticked.lag") as viewer:
+        page.open(viewer.url + "#region=0&steps=190-209&ranks=10-19")
+        assert "in a tick of 2.56 s" in page.text("#scale")
+        for row in (0.15, 0.55, 0.85):
+            assert abs(page.brightness(0.22, row) - page.brightness(0.78, row)) < 40
+        assert "in a tick" not in page.open(viewer.url + "#steps=0-199").text("#scale")
 
 
 def test_a_gap_shows_as_a_gap_with_its_cause(page, url):
@@ -202,9 +211,11 @@ def test_typing_goes_there(page, coupled, typed, fields):
     assert page.settle().link().items() >= fields.items()
 
 
-def test_typing_a_time_goes_to_its_step(page, url):
+def test_typing_a_time_goes_to_its_step(laggard, samples, page, url):
     page.open(url).find("#goto").send_keys("2:05", Keys.ENTER)
-    page.wait_for(lambda: "Slowest in step 124" in page.text("#step"))
+    page.wait_for(lambda: "Slowest in step 125" in page.text("#step"))
+    assert "at 2:05.000" in page.text("#step")
+    assert "2:05.000" in laggard("windows", samples / "eventful.lag", "--steps", 125).stdout
 
 
 def test_regions_are_a_tree_that_can_be_searched(page, coupled):

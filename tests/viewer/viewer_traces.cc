@@ -100,7 +100,8 @@ void write_crashed(const std::filesystem::path& path) {
       .write(path);
 }
 
-// In ticks. Rank 5 stalls for ten of them. The second region runs in one, and rank 9 does most.
+// In 200 ticks, and then 20 that are twice as long. Rank 5 stalls for ten of them. The second
+// region runs in one, and rank 9 does most of it.
 void write_ticked(const std::filesystem::path& path) {
   Grid grid = make_steps(200, 64);
   for (size_t tick = 100; tick < 110; ++tick) grid.line(tick, 0)[5] += 500'000'000;
@@ -108,8 +109,14 @@ void write_ticked(const std::filesystem::path& path) {
     for (int64_t& ns : grid.line(tick, 1)) ns = tick == 150 ? ns / 100 : 0;
   }
   grid.line(150, 1)[9] = 50'000'000;
+  Grid later = make_steps(20, 64);
+  for (size_t line = 0; line < later.windows() * later.regions(); ++line) {
+    const size_t region = line % later.regions();
+    for (int64_t& ns : later.line(line / later.regions(), region)) ns *= region == 1 ? 0 : 2;
+  }
   query::TraceBuilder({.ranks = 64})
       .add_steps(regions(), grid, {.tick_ns = 1'280'000'000})
+      .add_steps(regions(), later, {.tick_ns = 2'560'000'000})
       .end()
       .write(path);
 }

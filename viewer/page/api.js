@@ -23,7 +23,7 @@
  * @typedef {{step: number, rank: number, region: number, ns: number, usual_ns: number,
  *            steps?: number, exact?: boolean}} Stall
  * @typedef {{columns: number, source: string, next: string, undecoded: number, error_ns: number,
- *            stalls: Stall[], problem: string}} PictureHead
+ *            ticks_ns: number[], stalls: Stall[], problem: string}} PictureHead
  * @typedef {Steps & {state: "gap", reason: string, missing: string}} Gap
  * @typedef {Steps & {state: "saved", label: number, elapsed_ms: ?number, clock: boolean,
  *            mean_ns: number, of_ranks: number, exact: boolean, ranks: number[],

@@ -1,7 +1,7 @@
 // The heat map of processes by steps, with its axes, legend and markers.
 
 import { byId, clock, duration, signedDuration, whole } from "./format.js";
-import { DAMAGE_PIXELS, RAMP, scaleFor } from "./palette.js";
+import { DAMAGE_PIXELS, RAMP, scaleFor, stretchTo } from "./palette.js";
 import { colour, penOf, ticks } from "./plot.js";
 import { clamp, holds } from "./span.js";
 
@@ -27,7 +27,7 @@ function measure(picture) {
   let known = measured.get(picture);
   if (!known) {
     const values = picture.values();
-    const scale = scaleFor(values);
+    const scale = scaleFor(values, picture.ticks);
     if (scale && picture.query.show === "stalls") scale.low = 0;
     measured.set(picture, (known = { values, scale }));
   }
@@ -45,12 +45,13 @@ function paint(picture, scale) {
   if (before && JSON.stringify(before.scale) === JSON.stringify(scale)) return before.canvas;
   const { columns, rows } = picture.query;
   const { low, high } = scale ?? { low: 0, high: 0 };
+  const stretch = scale ? stretchTo(picture, scale) : 1;
   const image = new ImageData(columns, rows);
   const pixels = new Uint32Array(image.data.buffer);
   measure(picture).values.forEach((ns, i) => {
     const [column, row] = [Math.floor(i / rows), i % rows];
     // Cells that are all alike take the middle colour.
-    const share = high > low ? clamp((ns - low) / (high - low), 0, 1) : 0.5;
+    const share = high > low ? clamp((ns * stretch - low) / (high - low), 0, 1) : 0.5;
     const at = row * columns + column;
     if (picture.damaged(i)) pixels[at] = DAMAGE_PIXELS[(row + column) % DAMAGE_PIXELS.length];
     else if (!Number.isNaN(ns)) pixels[at] = RAMP[Math.round(share * (RAMP.length - 1))];
@@ -180,7 +181,8 @@ export function showLegend(scale, show) {
   if (!scale) return;
   const text = show === "time" ? duration : signedDuration;
   byId("scale-low").textContent = text(scale.low);
-  byId("scale-high").textContent = text(scale.high) + (scale.clipped ? " or more" : "");
+  const tick = scale.ticks.length > 1 ? ` in a tick of ${duration(Math.max(...scale.ticks))}` : "";
+  byId("scale-high").textContent = text(scale.high) + (scale.clipped ? " or more" : "") + tick;
   const image = new ImageData(new Uint8ClampedArray(RAMP.buffer), RAMP.length);
   penOf(/** @type {HTMLCanvasElement} */ (byId("ramp"))).putImageData(image, 0, 0);
 }

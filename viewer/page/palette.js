@@ -23,15 +23,16 @@ export const DAMAGE_PIXELS = [0xff98877d, 0xff352822];
 const USUAL_QUANTILE = 0.99; // Cells beyond it are the extremes.
 const MOST_REACH = 2.5; // The scale is at most this many times as long as the usual cells need.
 
-/** @typedef {{low: number, high: number, clipped: boolean}} Scale */
+/** `ticks` are the lengths of those that it colours, rising. Its ends are for the longest.
+ * @typedef {{low: number, high: number, clipped: boolean, ticks: number[]}} Scale */
 
 /**
  * The values at the two ends of the scale. A few extreme cells must not flatten all the others, so
  * the top is cut short when it lies far beyond them; those cells take the brightest colour.
- * @param {Float32Array} values NaN where there is none.
+ * @param {Float32Array} values NaN where there is none. @param {number[]} ticks
  * @returns {?Scale}
  */
-export function scaleFor(values) {
+export function scaleFor(values, ticks) {
   const sorted = values.filter((value) => !Number.isNaN(value)).sort();
   if (sorted.length === 0) return null;
   /** @param {Float32Array} among @param {number} share */
@@ -43,16 +44,23 @@ export function scaleFor(values) {
     USUAL_QUANTILE,
   );
   const high = most > low ? Math.min(most, low + MOST_REACH * (usual - low)) : most;
-  return { low, high, clipped: high < most };
+  return { low, high, clipped: high < most, ticks };
 }
+
+/** The factor from the ends of one scale to those of a shared one.
+ * @param {{ticks: number[]}} own @param {{ticks: number[]}} shared */
+export const stretchTo = (own, shared) =>
+  Math.max(...shared.ticks) / (own.ticks.at(-1) ?? NaN) || 1;
 
 /** One scale for several pictures. @param {(?Scale)[]} scales @returns {?Scale} */
 export function sharedScale(scales) {
   const known = scales.flatMap((scale) => scale ?? []);
   if (known.length === 0) return null;
+  const ticks = [...new Set(known.flatMap((scale) => scale.ticks))].sort((a, b) => a - b);
   return {
-    low: Math.min(...known.map(({ low }) => low)),
-    high: Math.max(...known.map(({ high }) => high)),
+    low: Math.min(...known.map((scale) => scale.low * stretchTo(scale, { ticks }))),
+    high: Math.max(...known.map((scale) => scale.high * stretchTo(scale, { ticks }))),
     clipped: known.some(({ clipped }) => clipped),
+    ticks,
   };
 }

@@ -99,7 +99,11 @@ function profileList(model) {
     line.classList.toggle("wait", wait);
     return line;
   });
-  return [title, note(peers && `Time for each rank, against ${peers}`), ...lines];
+  return [
+    title,
+    note(`Time for each rank, ${peers ? `against ${peers}` : "on average"}`),
+    ...lines,
+  ];
 }
 
 /** @param {Model} model @param {Episode} episode */

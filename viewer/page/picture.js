@@ -37,12 +37,22 @@ export class Picture {
     this.refinedColumns = 0;
   }
 
-  /** Every cell's value, column by column, with NaN where nothing is known. */
+  /** The lengths of the ticks in view, rising. A stall's excess does not grow with them. */
+  get ticks() {
+    const lengths = this.query.show === "stalls" ? [] : this.head.ticks_ns.filter(Boolean);
+    return [...new Set(lengths)].sort((a, b) => a - b);
+  }
+
+  /** Every cell's value, column by column, with NaN where nothing is known. Those of shorter ticks
+   * are stretched to the longest, or a run would seem to slow down wherever its ticks grow. */
   values() {
+    const longest = this.ticks.at(-1);
+    const stretch = longest ? this.head.ticks_ns.map((tick) => longest / (tick || longest)) : [];
     const values = new Float32Array(this.words.length / CELL_WORDS);
     for (let i = 0; i < values.length; i++) {
       const known = (this.words[i * CELL_WORDS + 2] >>> BASIS_SHIFT) & 3;
-      values[i] = known ? this.floats[i * CELL_WORDS] : NaN;
+      const factor = stretch[Math.floor(i / this.query.rows)] ?? 1;
+      values[i] = known ? this.floats[i * CELL_WORDS] * factor : NaN;
     }
     return values;
   }
