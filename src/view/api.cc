@@ -18,10 +18,11 @@ using nlohmann::json;
 constexpr uint64_t kMostBins = 2048;  // Along each axis.
 constexpr uint64_t kMostStep = uint64_t{1} << 53;
 constexpr uint64_t kMostBinSteps = UINT32_MAX;
-// For all pictures that are being made or sent. One that fills a large screen takes 36 MB.
-constexpr size_t kPictureBytes = size_t{96} << 20;
+// For all answers that decode, until they are sent. A picture that fills a large screen takes 36
+// MB.
+constexpr size_t kRoomBytes = size_t{72} << 20;
 constexpr size_t kDecoderBytes = size_t{12} << 20;  // Of the thread that answers.
-constexpr size_t kLaneBytes = 32;                   // Of placing one rank.
+constexpr size_t kLaneBytes = 32;                   // Of placing or selecting one rank.
 
 // For a step, a rank or a region, of which the trace has `count`.
 uint64_t index_of(const Request& request, const std::string& name, uint64_t count) {
@@ -136,7 +137,7 @@ Api::Api(std::string name, query::Trace trace, TakePulse take_pulse, size_t runs
     : name_(std::move(name)),
       watch_(std::move(trace), std::move(take_pulse)),
       library_(state()->trace.ranks(), runs),
-      pictures_(kPictureBytes / runs) {}
+      room_(kRoomBytes / runs) {}
 
 Response Api::answer(const Request& request) {
   const std::string& path = request.path();
@@ -178,13 +179,16 @@ void Api::warm_up_report() {
 
 std::shared_ptr<const json> Api::report(const query::Trace& trace, Scope scope) {
   return report_.get({trace.steps(), trace.ended(), scope}, [&] {
+    const std::shared_ptr<void> shrunk = library_.shrink();
     return json(to_json(analysis::Report(trace, selection_of(trace, scope))));
   });
 }
 
 std::shared_ptr<const json> Api::episodes(const query::Trace& trace, Scope scope) {
-  return episodes_.get({trace.steps(), trace.ended(), scope},
-                       [&] { return describe_episodes(trace, selection_of(trace, scope)); });
+  return episodes_.get({trace.steps(), trace.ended(), scope}, [&] {
+    const std::shared_ptr<void> shrunk = library_.shrink();
+    return describe_episodes(trace, selection_of(trace, scope));
+  });
 }
 
 Ordering Api::ordering(const query::Trace& trace, const Request& request) {
@@ -232,7 +236,7 @@ Response Api::picture(const query::Trace& trace, const Request& request) {
   // The reply is a copy of the cells.
   const size_t cells = across.count * request.number("rows", 1, kMostBins);
   std::shared_ptr<void> room =
-      pictures_.take(kDecoderBytes + 2 * sizeof(Cell) * cells + kLaneBytes * trace.ranks());
+      room_.take(kDecoderBytes + 2 * sizeof(Cell) * cells + kLaneBytes * trace.ranks());
   const LaneBins down = lane_bins(trace, request);
   const std::optional<Source> source = source_of(request);
   std::optional<Picture> glance =
@@ -254,6 +258,7 @@ Response Api::profile(const query::Trace& trace, const Request& request) {
     return found_in(findings[index_of(request, "finding", findings.size())], trace);
   };
   const Who who = chosen();
+  const std::shared_ptr<void> room = room_.take(kDecoderBytes + kLaneBytes * trace.ranks());
   const std::optional<Response> not_yet = in_stages(request, trace, steps, [&](size_t ready) {
     return profiles_.prepare(trace, who.ranks, steps, ready);
   });

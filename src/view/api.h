@@ -51,7 +51,7 @@ class Api {
   Library library_;
   Orderings orderings_{library_};
   Profiles profiles_{library_};
-  Room pictures_;
+  Room room_;
   Analysis report_;
   Analysis episodes_;
 };

@@ -18,6 +18,12 @@ class Cache {
 
   explicit Cache(size_t most_bytes) : most_bytes_(most_bytes) {}
 
+  void set_limit(size_t most_bytes) {
+    const std::scoped_lock lock(mutex_);
+    most_bytes_ = most_bytes;
+    drop_the_oldest();
+  }
+
   // Null if absent.
   Shared find(const Key& key) {
     const std::scoped_lock lock(mutex_);
@@ -35,7 +41,7 @@ class Cache {
     by_use_.emplace_front(key, shared);
     places_.emplace(key, by_use_.begin());
     bytes_ += kEntryBytes + shared->bytes();
-    while (bytes_ > most_bytes_) drop(std::prev(by_use_.end()));
+    drop_the_oldest();
     return shared;
   }
 
@@ -50,8 +56,12 @@ class Cache {
     by_use_.erase(place);
   }
 
+  void drop_the_oldest() {
+    while (bytes_ > most_bytes_) drop(std::prev(by_use_.end()));
+  }
+
   std::mutex mutex_;
-  const size_t most_bytes_;
+  size_t most_bytes_;
   size_t bytes_ = 0;
   List by_use_;  // Most recent first.
   std::map<Key, typename List::iterator> places_;

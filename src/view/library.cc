@@ -11,14 +11,17 @@
 namespace laggard::view {
 namespace {
 
-// At 32,768 ranks and 12 hours these hold, in turn: the sketches of total work and two regions; and
-// the levels of one series with 300 ranks' values over the whole run.
-constexpr size_t kSketchBytes = size_t{80} << 20;
-constexpr size_t kPlaneBytes = size_t{112} << 20;
-// A run of at most so many ranks decodes with little memory, and may be far longer. Its sketches
-// get enough for two series of a million steps.
+struct Limits {
+  size_t sketch_mib;
+  size_t plane_mib;
+};
+
+// Usual and shrunk. At 32,768 ranks and 12 hours the first hold the sketches of total work and two
+// regions, the levels of one series, and 300 ranks' values over the whole run.
+constexpr Limits kLimits[] = {{80, 112}, {64, 48}};
+// A run of few ranks may be far longer. These hold two series of a million steps, and one.
 constexpr uint32_t kFewRanks = 64;
-constexpr size_t kLongSketchBytes = size_t{208} << 20;
+constexpr Limits kLimitsOfFewRanks[] = {{224, 112}, {136, 48}};
 // A plane also has this many ranks to each side of those in view, so that a short pan finds it.
 constexpr uint32_t kSpareRanks = 128;
 // Enough to keep the workers busy, and few enough that another request soon has its turn.
@@ -41,9 +44,20 @@ std::vector<size_t> blocks_in(const query::Trace& trace, StepRange steps) {
   return blocks;
 }
 
-Library::Library(uint32_t ranks, size_t sharers)
-    : sketches_((ranks <= kFewRanks ? kLongSketchBytes : kSketchBytes) / sharers),
-      planes_(kPlaneBytes / sharers) {}
+Library::Library(uint32_t ranks, size_t sharers) : ranks_(ranks), sharers_(sharers) {
+  set_limits(false);
+}
+
+void Library::set_limits(bool shrunk) {
+  const Limits limits = (ranks_ <= kFewRanks ? kLimitsOfFewRanks : kLimits)[shrunk ? 1 : 0];
+  sketches_.set_limit((limits.sketch_mib << 20) / sharers_);
+  planes_.set_limit((limits.plane_mib << 20) / sharers_);
+}
+
+std::shared_ptr<void> Library::shrink() {
+  set_limits(true);
+  return {nullptr, [this](void*) { set_limits(false); }};
+}
 
 void Library::for_each_sketch(const query::Trace& trace, std::span<const size_t> blocks,
                               Series series, Scope scope, Attempts& attempts,

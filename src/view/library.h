@@ -5,6 +5,7 @@
 
 #include <cstddef>
 #include <functional>
+#include <memory>
 #include <mutex>
 #include <span>
 #include <tuple>
@@ -25,6 +26,10 @@ class Library {
   // the memory.
   explicit Library(uint32_t ranks, size_t sharers = 1);
 
+  // Keeps only what the first picture needs while the result lasts, to leave room for an analysis.
+  // One caller at a time.
+  std::shared_ptr<void> shrink();
+
   // Visits the blocks: several at once, in any order.
   void for_each_sketch(const query::Trace& trace, std::span<const size_t> blocks, Series series,
                        Scope scope, Attempts& attempts,
@@ -44,12 +49,15 @@ class Library {
                    Series series, Depth depth);
 
  private:
+  void set_limits(bool shrunk);
   std::shared_ptr<const Plane> find_plane(const query::Trace& trace, size_t block, RankRange span,
                                           Series series, Depth depth);
 
+  const uint32_t ranks_;
+  const size_t sharers_;
   std::mutex sketching_;
-  Cache<std::tuple<size_t, Series, Scope>, Sketch> sketches_;
-  Cache<std::tuple<size_t, uint32_t, Series, Depth>, Plane> planes_;  // By block and tile.
+  Cache<std::tuple<size_t, Series, Scope>, Sketch> sketches_{0};
+  Cache<std::tuple<size_t, uint32_t, Series, Depth>, Plane> planes_{0};  // By block and tile.
 };
 
 }  // namespace laggard::view

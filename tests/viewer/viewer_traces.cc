@@ -109,10 +109,12 @@ void write_ticked(const std::filesystem::path& path) {
     for (int64_t& ns : grid.line(tick, 1)) ns = tick == 150 ? ns / 100 : 0;
   }
   grid.line(150, 1)[9] = 50'000'000;
-  Grid later = make_steps(20, 64);
-  for (size_t line = 0; line < later.windows() * later.regions(); ++line) {
-    const size_t region = line % later.regions();
-    for (int64_t& ns : later.line(line / later.regions(), region)) ns *= region == 1 ? 0 : 2;
+  Grid later(20, grid.regions(), grid.ranks());
+  for (size_t tick = 0; tick < later.windows(); ++tick) {
+    for (size_t region = 0; region < later.regions(); ++region) {
+      std::ranges::transform(grid.line(tick, region), later.line(tick, region).begin(),
+                             [](int64_t ns) { return 2 * ns; });
+    }
   }
   query::TraceBuilder({.ranks = 64})
       .add_steps(regions(), grid, {.tick_ns = 1'280'000'000})
