@@ -48,7 +48,8 @@ CoordinatorOptions coordinator_options(const TracerOptions& options, const Prepa
   first.set_temporary_folder(recording.work_folder.empty());
   for (const std::string& flag : options.settings()) first.add_settings(flag);
   std::set<std::string> variables;
-  for (const auto& [name, value] : environment()) variables.insert(name + '=' + value);
+  for (const auto& [name, value] : environment())
+    variables.insert(fmt::format("{}={}", name, value));
   return {.address = std::move(address),
           .first = first,
           .stores = prepared.cluster.stores,

@@ -18,7 +18,8 @@ struct Piece {
   std::vector<Load> regions;
 };
 
-Piece read_piece(const query::Trace& trace, size_t index, StepRange selected, std::optional<size_t> group) {
+Piece read_piece(const query::Trace& trace, size_t index, StepRange selected,
+                 std::optional<size_t> group) {
   const query::Block& block = trace.block(index);
   Piece piece;
   std::optional<query::Figures> figures;

@@ -15,8 +15,6 @@ struct ProcessId {
 ProcessId this_process();
 // Of a child that has not been waited for.
 ProcessId child_process(int64_t pid);
-// Of a child that has not been waited for.
-ProcessId child_process(int64_t pid);
 
 // True only when it is certain. A zombie has ended; a process in another container may not have.
 bool has_ended(const ProcessId& process);
