@@ -5,9 +5,12 @@ laggard_component(codec laggard_summary)
 target_compile_options(laggard_codec PUBLIC -ffp-contract=off -fopenmp-simd
                                      PRIVATE -fno-trapping-math -fno-math-errno -fno-semantic-interposition)
 
+# The packed code's integers wrap around, whatever the bytes say.
+file(GLOB packed CONFIGURE_DEPENDS decode/v2/stepwise/packed/*.cc)
+set_source_files_properties(${packed} PROPERTIES COMPILE_OPTIONS -fwrapv)
+
 # Each wider instruction set has its own copy of the packed code.
 if(CMAKE_SYSTEM_PROCESSOR MATCHES "x86_64|AMD64")
-  file(GLOB packed CONFIGURE_DEPENDS decode/v2/stepwise/packed/*.cc)
   foreach(floats 8 16)
     add_library(laggard_packed_${floats} OBJECT ${packed})
     target_link_libraries(laggard_packed_${floats} PRIVATE laggard_summary)

@@ -14,9 +14,9 @@ constexpr uint64_t kChecksums[] = {1597738651898267055U, 661277534259884224U, 33
                                    8112086766140058249U};
 
 constexpr const char* kStepwisePath = LAGGARD_SOURCE_DIR "/src/codec/golden_stepwise.bin";
-constexpr uint64_t kStepwiseChecksums[] = {5925817351024170056U, 6385245483320478029U,
-                                           8976410118160976084U, 3364888617897090553U,
-                                           580044139718538660U,  1839938466288802368U};
+constexpr uint64_t kStepwiseChecksums[] = {4141571358669271848U, 6708196855670142591U,
+                                           422089272186684518U,  5246162576007899640U,
+                                           2052057683512099435U, 6521741476860801655U};
 
 // Six work regions and two waits, each of which takes another way through the codec.
 int64_t medley(size_t window, size_t region, uint32_t rank) {

@@ -128,14 +128,6 @@ void fill(Line line, Value value) {
   for_lanes(line.size(), [=](size_t i) { line[i] = value(i); });
 }
 
-// Starts to bring memory that will soon be used into the cache.
-template <typename Element>
-void prefetch(std::span<Element> memory) {
-  constexpr size_t kCacheLine = 64;
-  const auto bytes = std::as_bytes(memory);
-  for (size_t i = 0; i < bytes.size(); i += kCacheLine) __builtin_prefetch(&bytes[i]);
-}
-
 float sum(ConstLine line);
 // Of a line without negative values.
 float least_of(ConstLine line);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "model/huge_pages.h"
+#include "model/prefetch.h"
 #include "model/range.h"
 
 namespace laggard {
@@ -78,6 +79,9 @@ class Grid : public GridSource {
   void read(size_t window, size_t region, uint32_t first,
             std::span<int64_t> values) const override {
     std::ranges::copy(line(window, region).subspan(first, values.size()), values.begin());
+  }
+  void prefetch(size_t window, size_t region) const override {
+    laggard::prefetch(line(window, region));
   }
 
   bool read_narrow(size_t window, size_t region, std::span<uint32_t> values) const override {

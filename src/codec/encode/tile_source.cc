@@ -22,13 +22,18 @@ struct Normalized {
   float operator[](size_t i) const { return (values[i] - mean_ns) * scale; }
 };
 
-// Also adds the uncapped values to `total`. Narrow integers convert in vectors everywhere.
+// Also adds the capped values to `level` and a share of the uncapped ones to `total`. Returns the
+// sum of `capped`. Narrow integers convert in vectors everywhere.
 template <typename Integer, typename Exact>
-void convert(std::span<const Exact> exact, float ceiling_ns, Line capped, float share, Line total) {
-  for_lanes(exact.size(), [=](size_t i) {
+float convert(std::span<const Exact> exact, float ceiling_ns, Line capped, Line level, float share,
+              Line total) {
+  return sum_lanes(exact.size(), [=](size_t i) {
     const auto value = static_cast<float>(static_cast<Integer>(exact[i]));
-    capped[i] = lesser(value, ceiling_ns);
+    const float kept = lesser(value, ceiling_ns);
+    capped[i] = kept;
+    level[i] += kept;
     total[i] += share * value;
+    return kept;
   });
 }
 
@@ -55,17 +60,20 @@ Bands TileSource::load(const BlockShape& shape, const Frame& frame, const GridSo
       const LineFacts& facts = frame.line(window, region);
       const float share = shape.regions[region].kind == RegionKind::kWork ? 1 : 0;
       const Line line = lines_[window * frame.regions() + region];
-      const auto to_floats =
-          facts.max_ns <= INT32_MAX ? convert<int32_t, int64_t> : convert<int64_t, int64_t>;
+      const Line level = levels_[region];
       if (region + 1 < frame.regions()) windows.prefetch(window, region + 1);
-      if (facts.max_ns > 0 && facts.max_ns <= INT32_MAX &&
-          windows.read_narrow(window, region, narrow_)) {
-        convert<int32_t, uint32_t>(narrow_, facts.ceiling_ns, line, share, total_[0]);
+      float sum_ns = 0;
+      if (facts.max_ns > INT32_MAX) {
+        sum_ns = convert<int64_t>(exact(window, region), facts.ceiling_ns, line, level, share,
+                                  total_[0]);
+      } else if (facts.max_ns > 0 && windows.read_narrow(window, region, narrow_)) {
+        sum_ns =
+            convert<int32_t, uint32_t>(narrow_, facts.ceiling_ns, line, level, share, total_[0]);
       } else if (facts.max_ns > 0) {
-        to_floats(exact(window, region), facts.ceiling_ns, line, share, total_[0]);
+        sum_ns = convert<int32_t>(exact(window, region), facts.ceiling_ns, line, level, share,
+                                  total_[0]);
       }
-      if (facts.live()) add_scaled(levels_[region], 1, line);
-      means_ns[region].push_back(facts.live() ? sum(line) / ranks : 0);
+      means_ns[region].push_back(sum_ns / ranks);
     }
     const auto ceiling_ns = static_cast<float>(frame.line(window, frame.total_work()).ceiling_ns);
     for (const RankRange group : groups) {

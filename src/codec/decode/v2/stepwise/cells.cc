@@ -7,8 +7,12 @@ namespace {
 constexpr float kPowerOfWorkMean = 0.7F;
 constexpr float kPowerOfWaitMean = 0.25F;
 constexpr float kPowerOfSpread = 0.3F;
-constexpr float kMostOctaves = 6;        // From the region's typical scale.
-constexpr float kLeastScale = 0x1p-16F;  // Of the ceiling, so that no pattern is huge.
+constexpr float kTypicalScale = 1.4F;  // In the region's units.
+constexpr float kMostOctaves = 6;      // From that.
+// A scale is at least these shares of that distance, and of the ceiling, so that no pattern is
+// huge.
+constexpr float kLeastOfSpread = 0.14F;
+constexpr float kLeastOfCeiling = 1.0F / 60;
 
 }  // namespace
 
@@ -26,9 +30,11 @@ Scales::Scales(const BlockShape& shape, const Frame& frame) : ns_(frame.regions(
     }
     for (const size_t window : facts.live_windows) {
       const float above = octaves[window] - total / facts.live_windows.size();
-      ns_[region * kBlockSteps + window] =
-          greater(2 * facts.unit_ns * rough_power(between(above, -kMostOctaves, kMostOctaves)),
-                  kLeastScale * frame.line(window, region).ceiling_ns);
+      const LineFacts& line = frame.line(window, region);
+      ns_[region * kBlockSteps + window] = greater(
+          kTypicalScale * facts.unit_ns * rough_power(between(above, -kMostOctaves, kMostOctaves)),
+          greater(kLeastOfSpread * (line.ceiling_ns - line.mean_ns),
+                  kLeastOfCeiling * line.ceiling_ns));
     }
   }
 }

@@ -66,9 +66,14 @@ void LevelCoder::code(size_t region, LevelPlan plan, ConstLine wanted) {
     }
     missed *= left_share;
     const float exact = wanted.empty() ? 0 : (wanted[i] - pattern[i] - missed) * per_step;
-    const int64_t steps = channel_.signed_number(
-        steps_[std::min<size_t>(width_of(recent / 2), kSizes - 1)],
-        static_cast<int64_t>(nearest(between(exact, -kMostSteps, kMostSteps))), kMostSteps);
+    const auto wanted_steps =
+        static_cast<int64_t>(nearest(between(exact, -kMostSteps, kMostSteps)));
+    const size_t size = std::min<size_t>(width_of(recent / 2), kSizes - 1);
+    int64_t steps = 0;
+    if (channel_.bit(moves_[size], wanted_steps != 0)) {
+      steps = 1 + channel_.number(steps_[size], std::abs(wanted_steps) - 1, kMostSteps);
+      if (channel_.bit(steps_[size].negative, wanted_steps < 0)) steps = -steps;
+    }
     recent += 4 * std::abs(steps) - (recent + 7) / 8;
     missed = (missed + kTrace) + steps * step;
     pattern[i] = between(pattern[i] + missed, -kMostPattern, kMostPattern);

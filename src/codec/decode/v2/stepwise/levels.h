@@ -63,6 +63,7 @@ class LevelCoder {
   Flag any_absent_;
   Flag present_[2][2];
   NumberModel parents_, distance_, share_, left_share_, step_;
+  Flag moves_[kSizes];
   NumberModel steps_[kSizes];
 };
 

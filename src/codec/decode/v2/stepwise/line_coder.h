@@ -17,14 +17,14 @@ class LineCoder {
 
   // Returns the middle of each value's cell, valid until the next call. A reader has no `truth`.
   virtual Line code(size_t window, size_t region, ConstLine truth) = 0;
-  // A writer returns its signs' bytes. A reader checks that it has used them up.
+  // A writer returns its sides' bytes. A reader checks that it has used them up.
   virtual std::string finish() = 0;
 };
 
-// There is one for each instruction set. Only a reader has `signs`.
+// There is one for each instruction set. Only a reader has `sides`.
 using MakeLineCoder = std::unique_ptr<LineCoder>(const Tile& tile, const Scales& scales,
                                                  const LevelCoder& levels, Channel& channel,
-                                                 std::string_view signs);
+                                                 std::string_view sides);
 namespace baseline {
 MakeLineCoder make_line_coder;
 }

@@ -3,11 +3,12 @@
 #include "codec/decode/v2/levels.h"
 #include "codec/decode/v2/stepwise/line_coder.h"
 #include "codec/decode/v2/stepwise/small_values.h"
+#include "model/prefetch.h"
 
 namespace laggard::codec {
 namespace {
 
-using Length = uint32_t;  // Of the channel's bytes, which come before those of the signs.
+using Length = uint32_t;  // Of the channel's bytes, which come before those of the sides.
 
 LevelCoder code_levels(const Tile& tile, const Scales& scales, Channel& channel,
                        StepwiseChoices& choices) {
@@ -29,31 +30,39 @@ MakeLineCoder* line_coder_maker() {
   return baseline::make_line_coder;
 }
 
-// Where this line goes, and what the next one starts from.
-void prefetch_for(const Tile& tile, size_t window, size_t region, Output* out) {
-  const size_t next = std::min(region + 1, tile.frame.regions() - 1);
-  prefetch(std::span(&tile.tallies.at(window, next), 1));
-  prefetch(std::span(&tile.frame.line(window, next), 1));
-  if (out) prefetch(out->line(window, region));
+// A wait follows from the work around it, so waits come last.
+std::vector<size_t> order_of_regions(const BlockShape& shape) {
+  std::vector<size_t> order;
+  for (const RegionKind kind : {RegionKind::kWork, RegionKind::kWait}) {
+    for (size_t region = 0; region < shape.regions.size(); ++region) {
+      if (shape.regions[region].kind == kind) order.push_back(region);
+    }
+  }
+  return order;
 }
 
-// Returns a writer's signs.
-std::string code_tile(const Tile& tile, Channel& channel, std::string_view signs,
+// What the same region will start from in the next window, and where this line goes.
+void prefetch_for(const Tile& tile, size_t window, size_t region, Output* out) {
+  const size_t next = std::min(window + 1, tile.frame.windows() - 1);
+  prefetch(std::span(&tile.tallies.at(next, region), 1));
+  prefetch(std::span(&tile.frame.line(next, region), 1));
+  if (out && out->wants(window, region)) prefetch(out->line(window, region));
+}
+
+// Returns a writer's sides.
+std::string code_tile(const Tile& tile, Channel& channel, std::string_view sides,
                       StepwiseChoices& choices, Output* out) {
   const Scales scales(tile.shape, tile.frame);
   const LevelCoder levels = code_levels(tile, scales, channel, choices);
-  const auto lines = line_coder_maker()(tile, scales, levels, channel, signs);
+  const auto lines = line_coder_maker()(tile, scales, levels, channel, sides);
   SmallValueCoder small_values(tile, channel, choices);
+  const std::vector<size_t> order = order_of_regions(tile.shape);
   for (size_t window = 0; window < tile.frame.windows(); ++window) {
-    // A wait follows from the work around it.
-    for (const RegionKind kind : {RegionKind::kWork, RegionKind::kWait}) {
-      for (size_t region = 0; region < tile.frame.regions(); ++region) {
-        if (tile.shape.regions[region].kind != kind) continue;
-        prefetch_for(tile, window, region, out);
-        const Line middles = lines->code(window, region, choices.truth(window, region));
-        small_values.code(window, region, middles, out);
-        if (is_complete(out)) return {};
-      }
+    for (const size_t region : order) {
+      prefetch_for(tile, window, region, out);
+      const Line middles = lines->code(window, region, choices.truth(window, region));
+      small_values.code(window, region, middles, out);
+      if (is_complete(out)) return {};
     }
   }
   return lines->finish();
@@ -72,17 +81,17 @@ std::pair<std::string_view, std::string_view> split(std::string_view stored) {
 
 std::string write_stepwise(const Tile& tile, StepwiseChoices& choices) {
   Channel channel;
-  const std::string signs = code_tile(tile, channel, {}, choices, nullptr);
+  const std::string sides = code_tile(tile, channel, {}, choices, nullptr);
   const std::string numbers = std::move(channel).finish_writing();
   const auto length = static_cast<Length>(numbers.size());
-  return std::string(reinterpret_cast<const char*>(&length), sizeof length) + numbers + signs;
+  return std::string(reinterpret_cast<const char*>(&length), sizeof length) + numbers + sides;
 }
 
 void read_stepwise(const Tile& tile, std::string_view stored, Output& out) {
-  const auto [numbers, signs] = split(stored);
+  const auto [numbers, sides] = split(stored);
   Channel channel(numbers);
   StepwiseChoices none;
-  code_tile(tile, channel, signs, none, &out);
+  code_tile(tile, channel, sides, none, &out);
   if (!out.complete()) channel.finish_reading();
 }
 

@@ -1,55 +1,48 @@
 #include "codec/decode/v2/stepwise/packed/chances.h"
 
+#include "codec/decode/v2/stepwise/packed/side_coder.h"
+
 LAGGARD_PACKED_BEGIN
 namespace {
 
-// The weights to start from, for logits to base 2. The inputs are 1, the line's scale, the region's
-// share of misses, and then the hints.
-constexpr std::array kUpWeights = {-4.0F, 0.7F, 0.2F, 0.7F, 0.4F, 0.7F, 0.5F, 0.7F, 0.8F};
-constexpr std::array kDownWeights = {-4.5F, 0.7F, 0.2F, 0.7F, 0.4F, 0.7F, 0.5F, 0.7F, 0.8F};
-constexpr float kStiffness = 3;
-constexpr float kCurvature = 0.35F;  // Half the natural logarithm of 2.
-// These keep every chance within what the sign coder takes.
-constexpr float kLeastLogit = -10;
-constexpr float kMostLogit = 3;
+// The weights to start from, for logits to base 2, and their stiffness. The inputs are 1, the
+// logarithm of the line's scale in cells, and then the lines.
+constexpr std::array kMissWeights = {-8.0F, 1.4F, 3.0F, 3.0F, 1.0F, 2.5F};
+constexpr std::array kMissStiffness = {0.5F, 4.0F, 1.0F, 1.0F, 8.0F, 1.0F};
+constexpr std::array kSideLogits = {0.0F, -0.5F, -4.0F};
+constexpr std::array kSideStiffness = {3.0F, 4.0F};
+// A little over half the natural logarithm of 2, which damps the steps, and its root.
+constexpr float kCurvature = 0.42F;
+constexpr float kRootOfCurvature = 0.65F;
 
-// Before its logarithm is taken, each hint is cut off at its most and raised by its least.
-constexpr float kLeastMisses = 0.05F;
-constexpr float kLeastShare = 0.01F;
-constexpr float kLeastRoom = 0.02F;
-constexpr float kLeastUnrest = 0.1F;
-constexpr float kMostUnrest = 16;
-constexpr float kLeastHeight = 0.2F;  // A prediction over the line's mean,
-constexpr float kMostHeight = 8;
-constexpr float kLeastMean = 0.01F;  // which is raised likewise.
+// Jitter counts up to two spans, and the first pass, which has no neighbours, is given one.
+constexpr int kMostJitter = 2 * kSpan;
+constexpr int kJitterAlone = kSpan;
+constexpr float kMostHeight = 2;  // In the line's means.
+// The odds of a side rise by this many octaves over its first half cell of room.
+constexpr int kOctavesOfRoom = 3;
+constexpr float kMostBase = 64;
 
-// The running means of misses: where they start, their rates, and the most that one value counts.
+// The running means of misses: where they start, and their rates.
 constexpr float kUsualMisses = 0.1F;
 constexpr float kOwnRate = 0.12F;
 constexpr float kAllRate = 0.05F;
-constexpr float kShareRate = 0.1F;
-constexpr float kMostMiss = 2;
 
-constexpr size_t kSharedLines = 8;
+constexpr size_t kSharedLines = 3;
 
-struct Update {
-  void add(size_t i, Floats* sums) const {
-    const Floats size = magnitude(load(cell + i));
-    const Floats miss = lesser(size, kMostMiss) + (load(real + i) - load(open + i)) + kTrace;
-    store(own + i, load(own + i) + own_rate * (miss - load(own + i)));
-    store(shared + i, load(shared + i) + shared_rate * (miss - load(shared + i)));
-    sums[0] += lesser(size, 1);
+// Of a fraction. A float's bits are nearly its logarithm, so halving them takes the root.
+Shorts rough_root(Shorts value) {
+  constexpr int32_t kBias = (127 + 15) << 22;
+  Ints roots[2];
+  for (int half = 0; half < 2; ++half) {
+    roots[half] = to_ints(Floats((Ints(to_floats(widened(value, half))) >> 1) + kBias));
   }
+  return narrowed(roots);
+}
 
-  const float *cell, *real, *open;
-  float *own, *shared;
-  float own_rate, shared_rate;
-};
-
-// 2 to the power of a logit that is given in a float's bits, or zero if there is no room.
-Floats odds_of(Floats bits, Floats room) {
-  const Floats bounded = between(bits, (127 + kLeastLogit) * kOctave, (127 + kMostLogit) * kOctave);
-  return room > 0 ? Floats(to_ints(bounded)) : all(0);
+Shorts odds_of(Shorts logit) {
+  return between(logit, all(kEvenOdds + kLeastLogit * kOctave),
+                 all(kEvenOdds + kMostLogit * kOctave));
 }
 
 }  // namespace
@@ -57,100 +50,119 @@ Floats odds_of(Floats bits, Floats room) {
 Chances::Chances(size_t regions, const Layout& layout) : layout_(layout) {
   thread_local Lines memory;
   Shelf shelf(memory, regions + kSharedLines, layout.length);
-  for (float** line : {&misses_, &own_misses_, &all_misses_, &room_[kUp], &room_[kDown], &unrest_,
-                       &height_, &alone_}) {
-    *line = shelf.next();
-  }
-  std::fill_n(alone_, layout.pass, kOctave);
+  const int usual = to_short(kUsualMisses * kWhole);
+  misses_ = shelf.next(usual);
+  jitter_ = shelf.next();
+  height_ = shelf.next();
+  const auto side = [](Side which) { return SideModel({kSideLogits[which], 0}, kSideStiffness); };
+  regions_.reserve(regions);
   for (size_t region = 0; region < regions; ++region) {
-    regions_.push_back({shelf.next(kUsualMisses),
-                        kUsualMisses,
-                        {Model(kUpWeights, kStiffness), Model(kDownWeights, kStiffness)}});
+    regions_.push_back({shelf.next(usual),
+                        MissModel(kMissWeights, kMissStiffness),
+                        {side(kUp), side(kDown), side(kFar)}});
   }
 }
 
 void Chances::begin(const LineInHand& line) {
   const Region& own = regions_[line.region];
-  factors_.fill(1 / kOctave);
-  factors_[0] = 1;
-  factors_[1] = rough_log(line.scale);
-  factors_[2] = rough_log((own.share + kLeastShare) / kUsualMisses);
-  for (const Side side : {kUp, kDown}) {
-    const Model::Row terms = own.sides[side].times(factors_);
-    weights_[side] = own.sides[side].weights;
-    weights_[side][0] = (terms[0] + terms[1] + terms[2] + 127) * kOctave;
+  numbers_ = {1, rough_log(line.scale) + (kSpanBits - line.cell_bits)};
+  const MissModel::Row& miss = own.miss.weights;
+  for (size_t side = 0; side < kSides; ++side) {
+    const SideModel::Row& weights = own.sides[side].weights;
+    const float logit = (miss[0] + weights[0]) + (miss[1] + weights[1]) * numbers_[1];
+    bases_[side] = all(kEvenOdds + to_short(between(logit, -kMostBase, kMostBase) * kOctave));
   }
+  bases_[kFar] -= bases_[kUp];
+  of_own_ = all(to_short(miss[2] * kOctave));
+  of_all_ = all(to_short(miss[3] * kOctave));
+  of_jitter_ = fraction(miss[4] * kOctave / kSpan);
+  of_height_ = all(to_short(miss[5] * kOctave));
+  const int step = kWhole / std::max(to_short(kMostHeight * kSpan * line.mean), 1);
+  height_step_ = all(step);
+  most_height_ = all(kWhole / step);
+  of_room_ = all(kOctavesOfRoom << (kSpanBits - line.cell_bits));
 }
 
-void Chances::weigh(const LineInHand& in_hand, size_t pass) {
-  const LineInHand line = in_hand;
-  const Model::Row up = weights_[kUp];
-  const Model::Row down = weights_[kDown];
-  const float up_base = up[0] + (pass == 0 ? up[8] * kOctave : 0);
-  const float down_base = down[0] + (pass == 0 ? down[8] * kOctave : 0);
-  const float* const misses = regions_[line.region].misses;
-  const float per_mean = 1 / (line.mean + kLeastMean);
-  for (size_t i = pass * layout_.pass; i < (pass + 1) * layout_.pass; i += kPack) {
-    const Floats above = (line.cells.top_ns - load(line.origin_ns + i)) * line.per_ns;
-    const Floats below = (load(line.origin_ns + i) - line.cells.reach_ns) * line.per_ns;
-    const Floats own = log_bits(load(misses + i) + kLeastMisses, kUsualMisses + kLeastMisses);
-    const Floats shared = log_bits(load(misses_ + i) + kLeastMisses, kUsualMisses + kLeastMisses);
-    const Floats room_up = log_bits(between(above, 0, 1) + kLeastRoom, 1);
-    const Floats room_down = log_bits(between(below, 0, 1) + kLeastRoom, 1);
-    const Floats unrest =
-        log_bits(lesser(load(line.unrest + i), kMostUnrest) + kLeastUnrest, kLeastUnrest);
-    const Floats height =
-        log_bits(between(load(line.predicted + i) * per_mean, 0, kMostHeight) + kLeastHeight, 1);
-    store(own_misses_ + i, own);
-    store(all_misses_ + i, shared);
-    store(room_[kUp] + i, room_up);
-    store(room_[kDown] + i, room_down);
-    store(unrest_ + i, unrest);
+void Chances::weigh(const LineInHand& line, size_t pass) {
+  const int16_t* const misses = regions_[line.region].misses;
+  for (size_t i = pass * layout_.pass; i < (pass + 1) * layout_.pass; i += kShorts) {
+    const Shorts origin = load(line.origin + i);
+    const Shorts jitter =
+        pass == 0 ? all(kJitterAlone) : lesser(load(line.jitter + i), all(kMostJitter));
+    const Shorts height = lesser(origin, most_height_) * height_step_;
+    const Shorts logit = times(of_own_, load(misses + i)) + times(of_all_, load(misses_ + i)) +
+                         times(of_jitter_, jitter) + times(of_height_, height);
+    const Shorts open = load(line.open + i);
+    const Shorts above = (line.top - origin) & open;
+    const Shorts below = (origin - line.reach) & open;
+    const Shorts up = odds_of(bases_[kUp] + logit + lesser(above, line.reach) * of_room_);
+    const Shorts down = odds_of(bases_[kDown] + logit + lesser(below, line.reach) * of_room_);
+    const Shorts far = greater(above > line.cell_size ? up : 0, below > line.cell_size ? down : 0);
+    store(jitter_ + i, jitter);
     store(height_ + i, height);
-    const Floats odds_up = odds_of((up_base + up[3] * own + up[4] * shared) +
-                                       (up[5] * room_up + up[6] * unrest + up[7] * height),
-                                   above);
-    const Floats odds_down =
-        odds_of((down_base + down[3] * own + down[4] * shared) +
-                    (down[5] * room_down + down[6] * unrest + down[7] * height),
-                below);
-    const Floats share = load(line.open + i) / (1 + odds_up + odds_down);
-    store(line.up + i, odds_up * share);
-    store(line.down + i, odds_down * share);
+    store(line.odds[kUp] + i, above > 0 ? up : 0);
+    store(line.odds[kDown] + i, below > 0 ? down : 0);
+    store(line.odds[kFar] + i, far > 0 ? odds_of(far + bases_[kFar]) : 0);
   }
 }
 
-// The curvature is between the expected and the observed, which keeps a bad start from
-// overshooting.
-void Chances::learn(const LineInHand& in_hand) {
-  const LineInHand line = in_hand;
-  for (const Side side : {kUp, kDown}) {
-    const float* const chances = side == kUp ? line.up : line.down;
-    const float sign = side == kUp ? 1 : -1;
-    for (size_t i = 0; i < layout_.length; i += kPack) {
-      const Floats chance = load(chances + i);
-      const Floats error = between(load(line.cell + i) * sign, 0, 1) - chance;
-      store(line.pull + i, error);
-      store(line.curvature + i, kCurvature * (chance * (1 - chance) + error * error));
+// The curvature is the size of the error. That is between the expected and the observed curvature,
+// which keeps a bad start from overshooting.
+void Chances::learn(const LineInHand& line) {
+  Ints expected[kSides] = {};
+  Shorts seen[kSides] = {};
+  const Shorts root_curvature = fraction(kRootOfCurvature);
+  for (size_t i = 0; i < layout_.length; i += kShorts) {
+    Ints miss[2];
+#pragma GCC unroll 2
+    for (int half = 0; half < 2; ++half) {
+      const Cuts cuts(Bounds(line.odds, i, half), all(0x1p15F));
+      miss[half] = cuts.down;
+      expected[kFar] += cuts.far;
+      expected[kUp] += cuts.up;
+      expected[kDown] += cuts.down;
     }
-    regions_[line.region].sides[side].learn(
-        factors_, {own_misses_, all_misses_, room_[side], unrest_, height_, alone_},
-        {line.pull, line.curvature, layout_.length});
+    const Shorts cell = load(line.cell + i);
+    seen[kUp] -= cell == 1;
+    seen[kDown] -= cell == -1;
+    seen[kFar] -= magnitude(cell) > 1;
+    const Shorts error = ((cell != 0) & kWhole) - narrowed(miss);
+    store(line.miss + i, narrowed(miss));
+    store(line.root + i, times(rough_root(magnitude(error)), root_curvature));
+    store(line.pull + i, times(error, all(kLessonOne)));
+  }
+  Region& own = regions_[line.region];
+  own.miss.learn(numbers_,
+                 {{{own.misses, kLessonOne, 0x1p-15F},
+                   {misses_, kLessonOne, 0x1p-15F},
+                   {jitter_, kWhole, 1.0F / kSpan},
+                   {height_, kLessonOne, 0x1p-15F}}},
+                 {line.pull, line.root, 0, layout_.length});
+
+  // The first model answers for the number of misses, so each side is due only its share of them.
+  const FourInts counts =
+      totals(pair_sums(seen[kUp]), pair_sums(seen[kDown]), pair_sums(seen[kFar]));
+  const FourInts chances =
+      totals(expected[kUp] - expected[kFar], expected[kDown] - expected[kUp], expected[kFar]);
+  const float per_chance = 1.0F * (counts[kUp] + counts[kDown] + counts[kFar]) /
+                           (chances[kUp] + chances[kDown] + chances[kFar] + 1);
+  for (size_t side = 0; side < kSides; ++side) {
+    const float due = chances[side] * per_chance;
+    own.sides[side].learn(numbers_, counts[side] - due, (counts[side] + due) * kCurvature);
   }
 }
 
 // Each running mean starts as a plain mean.
 void Chances::remember(const LineInHand& line) {
-  Region& own = regions_[line.region];
-  const Update update{line.cell,
-                      line.real,
-                      line.open,
-                      own.misses,
-                      misses_,
-                      greater(kOwnRate, 1.0F / (line.count + 3)),
-                      greater(kAllRate, 1.0F / ++lines_)};
-  const float share = Sums<1>(layout_.length, update)[0] / layout_.ranks;
-  own.share += greater(kShareRate, 1 / (line.count + 1.5F)) * (share - own.share);
+  int16_t* const misses = regions_[line.region].misses;
+  const Shorts own_rate = fraction(greater(kOwnRate, 1.0F / (line.count + 3)));
+  const Shorts all_rate = fraction(greater(kAllRate, 1.0F / (++lines_ + 1)));
+  for (size_t i = 0; i < layout_.length; i += kShorts) {
+    const Shorts miss =
+        (load(line.cell + i) == 0 ? load(line.open + i) ^ load(line.real + i) : -1) & kWhole;
+    store(misses + i, load(misses + i) + times(own_rate, miss - load(misses + i)));
+    store(misses_ + i, load(misses_ + i) + times(all_rate, miss - load(misses_ + i)));
+  }
 }
 
 LAGGARD_PACKED_END

@@ -1,5 +1,5 @@
-// Gives each value its chances of lying above and below its origin's cell, from two logistic
-// regressions for each region. For one thread.
+// Gives each value its odds of lying on each Side of its origin's cell. In each region one logistic
+// regression says how likely any such miss is, and a second how the sides share it. For one thread.
 #pragma once
 
 #include <vector>
@@ -20,25 +20,28 @@ class Chances {
   void remember(const LineInHand& line);
 
  private:
-  enum Side { kUp, kDown, kSides };
-  using Model = Regression<3, 6>;
+  // The lines are the rank's misses in this region and in all, its neighbours' jitter, and the
+  // height of its origin above zero.
+  using MissModel = Regression<2, 4>;
+  using SideModel = Regression<2, 0>;
 
-  // A value that is not in its origin's cell is a miss.
   struct Region {
-    float* misses;  // A running mean for each rank,
-    float share;    // and for all.
-    Model sides[kSides];
+    int16_t* misses;  // A running mean for each rank, as a fraction.
+    MissModel miss;
+    SideModel sides[kSides];
   };
 
   Layout layout_;
   std::vector<Region> regions_;
-  float* misses_;  // A running mean over all regions.
+  int16_t* misses_;  // A running mean over all regions.
   int lines_ = 0;
 
-  Model::Row factors_{};
-  Model::Row weights_[kSides] = {};
-  // The hints, as logarithms but for the last.
-  float *own_misses_, *all_misses_, *room_[kSides], *unrest_, *height_, *alone_;
+  // For the line in hand.
+  MissModel::Numbers numbers_{};
+  Shorts bases_[kSides] = {};
+  Shorts of_own_{}, of_all_{}, of_jitter_{}, of_height_{}, of_room_{};
+  Shorts most_height_{}, height_step_{};
+  int16_t *jitter_, *height_;
 };
 
 LAGGARD_PACKED_END

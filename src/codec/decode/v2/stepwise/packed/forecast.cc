@@ -3,22 +3,20 @@
 LAGGARD_PACKED_BEGIN
 namespace {
 
-// The weights to start from. The past model's inputs are a cell, the pattern's unit, and the lines
+// The weights to start from. The past model's inputs are a span, the pattern's unit, and the lines
 // `level`, `last`, `usual` and `pace_`. The level itself is added apart from them.
-constexpr std::array kPastOfWork = {0.1F, 0.0F, -0.1F, 0.1F, 0.3F, 0.1F};
-constexpr std::array kPastOfWait = {0.0F, 0.0F, -0.1F, 0.1F, 0.3F, 0.0F};
-constexpr std::array kNeighbours = {0.17F, 0.08F, 0.0F};
-constexpr float kStiffness = 24;
+constexpr std::array kPastOfWork = {0.1F, -0.1F, -0.2F, 0.1F, 0.25F, 0.2F};
+constexpr std::array kPastOfWait = {0.0F, 0.0F, -0.2F, 0.1F, 0.25F, 0.0F};
+constexpr std::array kPastStiffness = {16.0F, 16.0F, 16.0F, 16.0F, 16.0F, 16.0F};
+constexpr std::array kNeighbours = {0.17F, 0.06F, -0.05F};
+constexpr std::array kNeighbourStiffness = {32.0F, 64.0F, 64.0F};
 
-// An origin this close to the top one moves there, so that no value can lie above its cell.
+// An origin this many cells from the top one moves there, so that no value can lie above its cell.
 constexpr float kSnap = 0.12F;
 
-// A value in its origin's cell is estimated at its prediction, within kInCell of the middle, and
-// leans to the side that was likelier. One in another cell is taken to be a little short of its
+// A value in its origin's cell is estimated at its prediction, within this many cells of the
 // middle.
-constexpr float kInCell = 0.4F;
-constexpr float kLean = 0.17F;
-constexpr float kPulledBack = 0.1F;
+constexpr float kInCell = 0.33F;
 
 // A region's `rise` starts at one of these, and each nudge scales it and moves the origins.
 constexpr float kRiseOfWork = 0.4F;
@@ -28,15 +26,22 @@ constexpr float kMostRise = 3;
 constexpr float kNudgeOfRise = 1.2F;
 constexpr float kNudge = 0.02F;
 
-// A value teaches only as far as it might have left its cell, and a spike no more than this.
-constexpr float kCurvatureOfChance = 8;
-constexpr float kLeastCurvature = 0.01F;
-constexpr float kMostPull = 1.5F;
+// A value teaches only as far as it might have left its cell: the root of its curvature starts at
+// the first of these, and rises by the second times that chance, up to 1.
+constexpr int kLeastRoot = 0.3 * kWhole;
+constexpr int kRootOfChance = 8;
+constexpr int kMostPull = 3 * kSpan / 2;  // So that a spike teaches little.
 
-// The rates of the running means, and a limit in units of the pattern.
+// The rates of the running means, and limits in units of the pattern.
 constexpr float kUsualRate = 0.25F;
 constexpr float kPaceRate = 0.05F;
-constexpr float kMostPace = 1;
+constexpr int kMostPace = 1;
+constexpr float kMostLast = 7.9F;
+
+// A difference is cut off here, so that it can grow by kHeadroom bits before it is scaled down.
+constexpr int kHeadroom = 4;
+constexpr int kMostMissed = kWhole >> kHeadroom;
+constexpr int kHalf = 1 << 14;  // The gain that brings lines with these limits within kMostInput.
 
 constexpr size_t kLinesOfRegion = 3;
 constexpr size_t kSharedLines = 6;
@@ -46,16 +51,8 @@ size_t start_of(const Layout& layout, size_t pass) {
   return kLanes + pass * (layout.pass + kLanes);
 }
 
-struct Means {
-  void add(size_t i, Floats* sums) const {
-    sums[0] += load(estimate + i);
-    sums[1] += load(expected + i) * load(real + i);
-  }
-
-  const float* estimate;
-  const float* expected;
-  const float* real;
-};
+// The fraction that turns a line of the pattern into `weight` spans for each unit.
+Shorts from_pattern(float weight) { return fraction(weight * kSpan / kPatternUnit); }
 
 }  // namespace
 
@@ -64,148 +61,174 @@ Forecast::Forecast(const Tile& tile, const Layout& layout, const LevelCoder& lev
   const size_t count = tile.frame.regions();
   thread_local Lines memory;
   Shelf shelf(memory, kLinesOfRegion * count + kSharedLines, start_of(layout, kPasses));
-  for (float** line : {&pace_, &missed_, &near_, &far_, &gap_, &estimate_}) *line = shelf.next();
+  for (int16_t** line : {&pace_, &missed_, &near_, &far_, &gap_, &estimate_}) *line = shelf.next();
+  const int16_t* const from_0 = missed_ + start_of(layout, 0);
+  const int16_t* const from_2 = missed_ + start_of(layout, 1);
+  const int16_t* const from_1 = missed_ + start_of(layout, 2);
+  known_ = {{{from_0, from_0 + 1, from_0 - 1, from_0 + 2},
+             {from_0, from_2, from_2 - 1, from_0 + 1},
+             {from_2, from_0 + 1, from_1, from_1 + 1}}};
+  regions_.reserve(count);
   for (size_t region = 0; region < count; ++region) {
     const bool work = tile.shape.regions[region].kind == RegionKind::kWork;
-    const NeighbourModel neighbours(kNeighbours, kStiffness);
-    regions_.push_back({shelf.next(),
-                        shelf.next(),
-                        shelf.next(),
-                        PastModel(work ? kPastOfWork : kPastOfWait, kStiffness),
-                        {neighbours, neighbours, neighbours},
+    int16_t* const level = shelf.next();
+    layout.deal(levels.pattern(region), kPatternUnit, kWhole, estimate_, level);
+    int largest = 2 * kMostInput;
+    for (size_t i = 0; i < layout.length; ++i) largest = std::max(largest, std::abs(level[i]));
+    regions_.push_back({level, shelf.next(), shelf.next(), (kMostInput << 15) / largest,
+                        PastModel(work ? kPastOfWork : kPastOfWait, kPastStiffness),
+                        NeighbourModel(kNeighbours, kNeighbourStiffness),
                         work ? kRiseOfWork : kRiseOfWait});
-    layout.deal(levels.pattern(region).data(), regions_.back().level);
   }
 }
 
-Forecast::PastModel::Row Forecast::factors_of(const LineInHand& line) {
-  return {1, line.scale, line.scale, line.scale, line.scale, line.scale};
-}
-
 void Forecast::begin(const LineInHand& line) {
-  surprises_.predict(line, line.expected);
+  surprises_.predict(line);
   const Region& own = regions_[line.region];
-  const PastModel::Row past = own.past.times(factors_of(line));
-  const float base = line.mean + past[0] + past[1];
-  const float of_level = line.scale + past[2];
-  for (size_t i = 0; i < layout_.length; i += kPack) {
-    store(
-        line.expected + i,
-        (base + of_level * load(own.level + i) + past[3] * load(own.last + i)) +
-            (load(line.expected + i) + past[4] * load(own.usual + i) + past[5] * load(pace_ + i)));
+  const auto weight = [&](size_t input) { return own.past.weights[input]; };
+  of_near_ = fraction(own.neighbours.weights[0]);
+  of_far_ = fraction(own.neighbours.weights[1]);
+  of_gap_ = fraction(own.neighbours.weights[2]);
+  snap_ = greater(line.top - times(line.cell_size, fraction(kSnap)), line.reach);
+  in_cell_ = times(line.cell_size, fraction(kInCell));
+  const Shorts base = all(to_short((line.mean + weight(0) + weight(1) * line.scale) * kSpan));
+  const Shorts of_level = from_pattern((1 + weight(2)) * line.scale);
+  const Shorts of_last = from_pattern(weight(3) * line.scale);
+  const Shorts of_usual = from_pattern(weight(4) * line.scale);
+  const Shorts of_pace = from_pattern(weight(5) * line.scale);
+  for (size_t i = 0; i < layout_.length; i += kShorts) {
+    store(line.expected + i, load(line.expected + i) + base + times(of_level, load(own.level + i)) +
+                                 times(of_last, load(own.last + i)) +
+                                 times(of_usual, load(own.usual + i)) +
+                                 times(of_pace, load(pace_ + i)));
   }
 }
 
 // A cell that hung over zero or the ceiling would be wasted in part. But a value that is predicted
 // near zero should decode near zero, so it moves up no further than to twice its prediction.
-void Forecast::predict(const LineInHand& in_hand, size_t pass) {
-  const LineInHand line = in_hand;
-  const float* const from_0 = missed_ + start_of(layout_, 0);
-  const float* const from_2 = missed_ + start_of(layout_, 1);
-  const float* const from_1 = missed_ + start_of(layout_, 2);
-  // The nearest two ranks that are known, and the next two.
-  const std::array<const float*, 4> known[kPasses] = {{},
-                                                      {from_0, from_0 + 1, from_0 - 1, from_0 + 2},
-                                                      {from_0, from_2, from_2 - 1, from_0 + 1},
-                                                      {from_2, from_0 + 1, from_1, from_1 + 1}};
-  const auto [left, right, far_left, far_right] = known[pass];
-  const auto weights =
-      pass > 0 ? regions_[line.region].neighbours[pass - 1].weights : NeighbourModel::Row{};
-  const Cells& cells = line.cells;
-  const float snap_ns = greater(cells.top_ns - kSnap * cells.width_ns, cells.reach_ns);
-  for (size_t j = 0, i = pass * layout_.pass; j < layout_.pass; j += kPack, i += kPack) {
-    Floats predicted = load(line.expected + i) + line.shifts[j / kLanes];
-    if (pass > 0) {
-      const Floats near = load(left + j) + load(right + j);
-      const Floats far = load(far_left + j) + load(far_right + j);
-      const Floats gap = magnitude(load(left + j) - load(right + j));
-      predicted += weights[0] * near + weights[1] * far + weights[2] * gap;
-      store(gap_ + i, gap);
-      store(near_ + i, near);
-      store(far_ + i, far);
-      store(line.unrest + i, magnitude(load(left + j)) + magnitude(load(right + j)));
-    }
-    const Floats ns = predicted * cells.width_ns;
-    store(line.predicted + i, predicted);
-    store(line.origin_ns + i, ns > snap_ns
-                                  ? all(cells.top_ns)
-                                  : nearest(greater(ns, between(ns + ns, 0, cells.reach_ns))));
+inline void Forecast::lay_cells(const LineInHand& line, size_t i, Shorts predicted) const {
+  const Shorts above_zero = greater(predicted, Shorts{});
+  const Shorts origin =
+      predicted > snap_ ? line.top : greater(above_zero, lesser(above_zero * 2, line.reach));
+  store(line.predicted + i, predicted);
+  store(line.origin + i, origin);
+}
+
+void Forecast::predict(const LineInHand& line, size_t pass) {
+  if (pass == 0) {
+    for (size_t i = 0; i < layout_.pass; i += kShorts) lay_cells(line, i, load(line.shifted + i));
+    return;
+  }
+  const auto [left, right, far_left, far_right] = known_[pass - 1];
+  for (size_t j = 0, i = pass * layout_.pass; j < layout_.pass; j += kShorts, i += kShorts) {
+    const Shorts near = load(left + j) + load(right + j);
+    const Shorts far = load(far_left + j) + load(far_right + j);
+    const Shorts gap = magnitude(load(left + j) - load(right + j));
+    lay_cells(
+        line, i,
+        load(line.shifted + i) + times(of_near_, near) + times(of_far_, far) + times(of_gap_, gap));
+    store(gap_ + i, gap);
+    store(near_ + i, near);
+    store(far_ + i, far);
+    store(line.jitter + i, greater(magnitude(near), gap));
   }
 }
 
-void Forecast::observe(const LineInHand& in_hand, size_t pass, float* middles_ns) {
-  const LineInHand line = in_hand;
-  float* const missed = missed_ + start_of(layout_, pass);
-  for (size_t j = 0, i = pass * layout_.pass; j < layout_.pass; j += kPack, i += kPack) {
-    const Floats cell = load(line.cell + i);
-    const Floats real = load(line.real + i);
-    const Floats origin = load(line.origin_ns + i) * line.per_ns;
-    const Floats stayed = origin + between(load(line.predicted + i) - origin, -kInCell, kInCell) +
-                          kLean * (load(line.up + i) - load(line.down + i));
-    const Floats moved = origin + cell - kPulledBack * between(cell, -1, 1);
-    const Floats estimate = load(line.open + i) > 0
-                                ? between(cell == 0 ? stayed : moved, 0, line.ceiling)
-                                : line.ceiling * real;
-    const Floats middle_ns = load(line.origin_ns + i) + cell * line.cells.width_ns;
-    store(middles_ns + i, load(line.open + i) > 0 ? middle_ns : line.cells.ceiling_ns * real);
+// A listed value is taken to be at the ceiling.
+void Forecast::observe(const LineInHand& line, size_t pass) {
+  int16_t* const missed = missed_ + start_of(layout_, pass);
+  for (size_t j = 0, i = pass * layout_.pass; j < layout_.pass; j += kShorts, i += kShorts) {
+    const Shorts cell = load(line.cell + i);
+    const Shorts real = load(line.real + i);
+    const Shorts open = load(line.open + i);
+    const Shorts listed = line.ceiling & real & ~open;
+    const Shorts middle = ((load(line.origin + i) + cell * line.cell_size) & open) | listed;
+    const Shorts inward = within(load(line.predicted + i) - middle, in_cell_) & open;
+    const Shorts estimate = between(cell == 0 ? middle + inward : middle, Shorts{}, line.ceiling);
+    const Shorts off = within(estimate - load(line.shifted + i), all(kMostMissed));
+    store(line.middle + i, middle);
     store(estimate_ + i, estimate);
-    store(missed + j, estimate - (load(line.expected + i) + line.shifts[j / kLanes]) * real);
+    store(missed + j, off & real);
   }
 }
 
 // The aim is not the mean, but the place where a cell holds the most. With a long tail upward that
 // is where fewer values fall below the cell than above.
-void Forecast::learn(const LineInHand& in_hand, int nudge) {
-  const LineInHand line = in_hand;
+void Forecast::learn(const LineInHand& line, int nudge) {
   Region& own = regions_[line.region];
   if (nudge != 0) {
     own.rise = between(nudge > 0 ? own.rise * kNudgeOfRise : own.rise / kNudgeOfRise, kLeastRise,
                        kMostRise);
     own.past.weights[0] += kNudge * nudge;
   }
-  const float rise = own.rise;
-  for (size_t i = 0; i < layout_.length; i += kPack) {
-    const Floats up = load(line.up + i);
-    const Floats down = load(line.down + i);
-    const Floats real = load(line.real + i);
-    const Floats lean = load(line.cell + i) == 0 ? kLean * (up - down) : all(0);
-    const Floats pull =
-        between(load(estimate_ + i) - load(line.predicted + i) - lean, -kMostPull, kMostPull) *
-        real;
-    store(line.pull + i, pull > 0 ? pull * rise : pull);
-    store(line.curvature + i, lesser(kCurvatureOfChance * (up + down) + kLeastCurvature, 1) * real);
+  constexpr int kFiner = kLessonOne / kSpan;
+  const Shorts rise = fraction(own.rise / kFiner);
+  const Shorts most_miss = all((kWhole - kLeastRoot) / kRootOfChance);
+  for (size_t i = 0; i < layout_.length; i += kShorts) {
+    const Shorts real = load(line.real + i);
+    const Shorts pull =
+        (within(load(estimate_ + i) - load(line.predicted + i), all(kMostPull)) & real) * kFiner;
+    store(line.pull + i, pull > 0 ? times(pull * kFiner, rise) : pull);
+    store(line.root + i,
+          (lesser(load(line.miss + i), most_miss) * kRootOfChance + kLeastRoot) & real);
   }
-  const float curvature = own.past.learn(factors_of(line), {own.level, own.last, own.usual, pace_},
-                                         {line.pull, line.curvature, layout_.length});
-  for (size_t pass = 1; pass < kPasses; ++pass) {
-    const size_t first = pass * layout_.pass;
-    own.neighbours[pass - 1].learn({1, 1, 1}, {near_ + first, far_ + first, gap_ + first},
-                                   {line.pull + first, line.curvature + first, layout_.pass});
-  }
+  const float unit = line.scale / kPatternUnit;
+  const float curvature = own.past.learn({1, line.scale},
+                                         {{{own.level, own.level_gain, unit},
+                                           {own.last, kHalf, unit},
+                                           {own.usual, kHalf, unit},
+                                           {pace_, kHalf, unit}}},
+                                         {line.pull, line.root, 0, layout_.length});
+  own.neighbours.learn(
+      {},
+      {{{near_, kHalf, 1.0F / kSpan}, {far_, kHalf, 1.0F / kSpan}, {gap_, kHalf, 1.0F / kSpan}}},
+      {line.pull, line.root, layout_.pass, layout_.length});
   surprises_.learn(line, curvature);
 }
 
 // What a whole line was off by is no part of a rank's pattern.
-void Forecast::remember(const LineInHand& in_hand) {
-  const LineInHand line = in_hand;
+void Forecast::remember(const LineInHand& line) {
   const Region& own = regions_[line.region];
-  const Sums<2> sums(layout_.length, Means{estimate_, line.expected, line.real});
-  const float mean_estimate = sums[0] / layout_.ranks;
-  const float mean_expected = sums[1] / layout_.ranks;
-  const float per_scale = 1 / line.scale;
-  const float pace_rate = line.work ? kPaceRate : 0;
-  for (size_t i = 0; i < layout_.length; i += kPack) {
-    const Floats to_pattern = load(line.real + i) * per_scale;
-    const Floats above = load(estimate_ + i) - mean_estimate;
-    const Floats now = above * to_pattern - load(own.level + i) * load(line.real + i);
-    const Floats usual = load(own.usual + i);
-    const Floats pace = load(pace_ + i);
-    store(own.last + i, now);
-    store(own.usual + i, usual + kUsualRate * (now - usual) + kTrace);
-    store(pace_ + i, pace + pace_rate * (between(now, -kMostPace, kMostPace) - pace) + kTrace);
-    store(line.expected + i, (above - (load(line.expected + i) - mean_expected)) * to_pattern);
+  Ints estimates = {};
+  Ints expectations = {};
+  for (size_t i = 0; i < layout_.length; i += kShorts) {
+    estimates += pair_sums(load(estimate_ + i));
+    expectations -= pair_products(load(line.expected + i), load(line.real + i));
   }
-  surprises_.note(line.region, line.expected);
+  const FourInts sums = totals(estimates, expectations);
+  const float per_rank = 1.0F / layout_.ranks;
+  const Shorts mean = all(to_short(sums[0] * per_rank));
+  const Shorts mean_surprise = all(to_short((sums[0] - sums[1]) * per_rank));
+  const Shorts of_level = from_pattern(line.scale);
+  const Shorts to_pattern = fraction(kPatternUnit / ((kSpan << kHeadroom) * line.scale));
+  const auto limit = [&](float units) {
+    return to_short(lesser(units * kSpan * line.scale, kMostMissed));
+  };
+  const Shorts most_last = all(limit(kMostLast));
+  const Shorts most_surprise = all(limit(kMostSurprise));
+  const Shorts usual_rate = fraction(kUsualRate);
+  const Shorts pace_rate = fraction(line.work ? kPaceRate : 0);
+  int16_t* const surprises = surprises_.line_of(line.region);
+  Ints energy = {};
+  for (size_t i = 0; i < layout_.length; i += kShorts) {
+    const Shorts factor = to_pattern & load(line.real + i);
+    const Shorts estimate = load(estimate_ + i);
+    const Shorts off = estimate - mean - times(of_level, load(own.level + i));
+    const Shorts now = times(within(off, most_last) * (1 << kHeadroom), factor);
+    const Shorts usual = load(own.usual + i);
+    const Shorts pace = load(pace_ + i);
+    store(own.last + i, now);
+    store(own.usual + i, usual + times(usual_rate, now - usual));
+    store(pace_ + i, pace + times(pace_rate, within(now, all(kMostPace * kPatternUnit)) - pace));
+    const Shorts surprise =
+        times(within(estimate - mean_surprise - load(line.expected + i), most_surprise) *
+                  (1 << kHeadroom),
+              factor);
+    store(surprises + i, surprise);
+    energy += pair_products(surprise, surprise) >> kHeadroom;
+  }
+  surprises_.note(line.region,
+                  total(energy) * (1.0F * (1 << kHeadroom) / (kPatternUnit * kPatternUnit)));
 }
 
 LAGGARD_PACKED_END

@@ -22,7 +22,7 @@ class Forecast {
   // The steps for any other line, in order. The middle two are for each pass.
   void begin(const LineInHand& line);
   void predict(const LineInHand& line, size_t pass);
-  void observe(const LineInHand& line, size_t pass, float* middles_ns);
+  void observe(const LineInHand& line, size_t pass);
   // Only at a lesson. `nudge` is -1, 0 or 1: which way the writer wants the origins moved.
   void learn(const LineInHand& line, int nudge);
   void remember(const LineInHand& line);
@@ -33,25 +33,31 @@ class Forecast {
 
   // Lines are in units of the region's pattern.
   struct Region {
-    float* level;
-    float* last;   // Less the level,
-    float* usual;  // and a running mean of that.
+    int16_t* level;
+    int16_t* last;   // Less the level,
+    int16_t* usual;  // and a running mean of that.
+    int level_gain;
     PastModel past;
-    std::array<NeighbourModel, kPasses - 1> neighbours;
+    NeighbourModel neighbours;
     float rise;  // How much a value above its prediction pulls, against one below.
   };
 
-  static PastModel::Row factors_of(const LineInHand& line);
+  void lay_cells(const LineInHand& line, size_t i, Shorts predicted) const;
 
   Layout layout_;
   std::vector<Region> regions_;
   Surprises surprises_;
-  float* pace_;    // A running mean of `last` over all work.
-  float* missed_;  // The estimate less the shifted expectation. There are zeros around each pass.
-  float* near_;    // What the nearest two known ranks missed by,
-  float* far_;     // the next two,
-  float* gap_;     // and how far the first two differ.
-  float* estimate_;
+  int16_t* pace_;    // A running mean of `last` over all work.
+  int16_t* missed_;  // The estimate less the shifted expectation. There are zeros around each pass.
+  // For each pass but the first: in `missed_`, the nearest two ranks that are known, and the next
+  // two.
+  std::array<std::array<const int16_t*, 4>, kPasses - 1> known_;
+  int16_t* near_;  // What the nearest two known ranks missed by,
+  int16_t* far_;   // the next two,
+  int16_t* gap_;   // and how far the first two differ.
+  int16_t* estimate_;
+  // For the line in hand.
+  Shorts of_near_{}, of_far_{}, of_gap_{}, snap_{}, in_cell_{};
 };
 
 LAGGARD_PACKED_END

@@ -5,67 +5,88 @@
 LAGGARD_PACKED_BEGIN
 namespace {
 
-constexpr float kStep = 0.25F;
-constexpr int kMostChange = 1 << 16;
+constexpr int kStep = kSpan / 4;
+constexpr int kMostChange = 1 << 8;
 // A writer changes the shift if it is off by most of a step, and by seven standard errors.
 constexpr float kLeastChange = 0.75F * kStep;
 constexpr float kSureVariances = 49;
-
-// A group has kLanes places in each pass.
-struct GroupSums {
-  void add(size_t member, Floats* sums) const {
-    const size_t i = member / kLanes * pass + first + member % kLanes;
-    const Floats off =
-        (load(truth_ns + i) * line.per_ns - load(line.expected + i)) * load(line.real + i);
-    sums[0] += load(line.real + i);
-    sums[1] += off;
-    sums[2] += off * off;
-  }
-
-  const LineInHand& line;
-  const float* truth_ns;
-  size_t pass;
-  size_t first;
-};
+constexpr int kMostOff = 5000;  // So that a group's squares add up to less than 2^31.
 
 }  // namespace
 
+void Shifts::measure_groups(const LineInHand& line, const int16_t* truth) {
+  constexpr size_t kFours = kGroupPlaces / 2 / 4;
+  for (size_t first = 0; first < layout_.pass; first += kLanes) {
+    Ints parts[3][kLanes / kShorts] = {};
+    for (size_t k = 0; k < kLanes / kShorts; ++k) {
+#pragma GCC unroll 4
+      for (size_t pass = 0; pass < kPasses; ++pass) {
+        const size_t i = pass * layout_.pass + first + k * kShorts;
+        const Shorts real = load(line.real + i);
+        const Shorts off = within(load(truth + i) - load(line.expected + i), all(kMostOff)) & real;
+        parts[0][k] -= pair_sums(real);
+        parts[1][k] += pair_sums(off);
+        parts[2][k] += pair_products(off, off);
+      }
+    }
+    FourInts fours[3][kLanes / kGroupPlaces][kFours];
+    std::memcpy(fours, parts, sizeof fours);
+    for (size_t k = 0; k < kLanes / kGroupPlaces; ++k) {
+      const auto sum_of = [&](size_t index) {
+        const FourInts four = fours[index][k][0] + fours[index][k][1];
+        return static_cast<float>(four[0] + four[1] + four[2] + four[3]);
+      };
+      groups_[first / kGroupPlaces + k] = {sum_of(0), sum_of(1), sum_of(2)};
+    }
+  }
+}
+
 // What all groups are off by is meant: it places the cells.
-bool Shifts::choose_changes(const LineInHand& line, const float* truth_ns) {
+bool Shifts::choose_changes() {
   float ranks = kTrace;
   float total = 0;
-  for (size_t k = 0; k < groups_.size(); ++k) {
-    const Sums<3> sums(kPasses * kLanes, GroupSums{line, truth_ns, layout_.pass, k * kLanes});
-    const float per_rank = 1 / (sums[0] + kTrace);
-    const float mean = sums[1] * per_rank;
-    groups_[k] = {sums[0], mean, sums[2] * per_rank - mean * mean};
-    ranks += sums[0];
-    total += sums[1];
+  for (const Group& group : groups_) {
+    ranks += group.ranks;
+    total += group.sum;
   }
   float shift = total / ranks;
   bool any = false;
-  for (size_t k = 0; k < groups_.size(); ++k) {
-    const float off = groups_[k].mean - shift;
-    const bool sure = off * off * groups_[k].ranks > kSureVariances * groups_[k].variance;
-    const float steps = sure && std::abs(off) > kLeastChange ? off / kStep : 0;
-    changes_[k] = static_cast<int>(codec::nearest(between(steps, -kMostChange, kMostChange)));
+  for (size_t k = 0; k < changes_.size(); ++k) {
+    const Group& group = groups_[k];
+    const float per_rank = 1 / (group.ranks + kTrace);
+    const float mean = group.sum * per_rank;
+    const float off = mean - shift;
+    const bool sure =
+        off * off * group.ranks > kSureVariances * (group.squares * per_rank - mean * mean);
+    changes_[k] = 0;
+    if (!(sure & (std::abs(off) > kLeastChange))) continue;
+    changes_[k] = static_cast<int>(nearest(between(off / kStep, -kMostChange, kMostChange)));
     shift += changes_[k] * kStep;
-    any |= changes_[k] != 0;
+    any = true;
   }
   return any;
 }
 
-void Shifts::code(const LineInHand& line, const float* truth_ns) {
-  if (changes_.size() == 1) return;
+const int16_t* Shifts::code(const LineInHand& line, const int16_t* truth) {
+  if (changes_.size() == 1) return line.expected;
   Region& own = regions_[line.region];
-  const bool wanted = channel_.writing() && choose_changes(line, truth_ns);
-  own.was_shifted = channel_.bit(own.shifted[own.was_shifted], wanted);
+  if (channel_.writing()) measure_groups(line, truth);
+  own.was_shifted =
+      channel_.bit(own.shifted[own.was_shifted], channel_.writing() && choose_changes());
+  if (!own.was_shifted) return line.expected;
   int steps = 0;
   for (size_t k = 0; k < changes_.size(); ++k) {
     NumberModel& model = k == 0 ? first_ : later_[std::clamp(steps, -1, 1) + 1];
-    if (own.was_shifted) steps += channel_.signed_number(model, changes_[k], kMostChange);
-    line.shifts[k] = steps * kStep;
+    steps += channel_.signed_number(model, changes_[k], kMostChange);
+    for (size_t first = k * kGroupPlaces; first < layout_.length; first += layout_.pass) {
+      const int16_t* const from = line.expected + first;
+      int16_t* const to = shifted_ + first;
+#pragma omp simd
+      for (size_t i = 0; i < kGroupPlaces; ++i)
+        to[i] = static_cast<int16_t>(from[i] + steps * kStep);
+    }
   }
+  return shifted_;
 }
 
 LAGGARD_PACKED_END

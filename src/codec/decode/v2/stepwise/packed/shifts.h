@@ -11,34 +11,42 @@ LAGGARD_PACKED_BEGIN
 
 class Shifts {
  public:
-  Shifts(Channel& channel, size_t regions, const Layout& layout)
+  // `line` is memory for the shifted expectations.
+  Shifts(Channel& channel, size_t regions, const Layout& layout, int16_t* line)
       : channel_(channel),
         layout_(layout),
-        changes_(layout.pass / kLanes),
-        groups_(changes_.size()),
-        regions_(regions) {}
+        changes_((layout.ranks + kGroupRanks - 1) / kGroupRanks),
+        groups_(layout.pass / kGroupPlaces),
+        regions_(regions),
+        shifted_(line) {}
 
-  // Sets the line's shifts. Only a writer has `truth_ns`.
-  void code(const LineInHand& line, const float* truth_ns);
+  // Returns the line's expectations with their shifts. Only a writer has `truth`.
+  const int16_t* code(const LineInHand& line, const int16_t* truth);
 
  private:
+  static constexpr size_t kGroupPlaces = 16;  // In each pass.
+  static constexpr size_t kGroupRanks = kGroupPlaces * kPasses;
+
+  // Sums of the truth less what was expected.
   struct Group {
     float ranks;
-    float mean;  // Of the truth less what was expected.
-    float variance;
+    float sum;
+    float squares;
   };
   struct Region {
     Flag shifted[2];
     bool was_shifted = false;
   };
 
-  bool choose_changes(const LineInHand& line, const float* truth_ns);
+  void measure_groups(const LineInHand& line, const int16_t* truth);
+  bool choose_changes();
 
   Channel& channel_;
   Layout layout_;
   std::vector<int> changes_;  // In steps, from the group before.
   std::vector<Group> groups_;
   std::vector<Region> regions_;
+  int16_t* shifted_;
   NumberModel first_, later_[3];
 };
 

@@ -5,87 +5,38 @@
 LAGGARD_PACKED_BEGIN
 namespace {
 
-// The integers that stand for 1, and their limits. No sum of products over 8,192 ranks overflows.
-constexpr float kSurpriseOne = 512;
-constexpr float kMostSurprise = 3;
-constexpr float kPullOne = 32;
-constexpr float kMostPull = 4.5F;
-constexpr float kShareOne = 0x1p14F;
-constexpr float kMostShare = 1.99F;
-constexpr float kProductOne = kSurpriseOne * kShareOne / 0x1p15F;
+// Pulls lose this many bits, so that no sum of products over 8,192 ranks overflows.
+constexpr int kPullBits = 5;
+constexpr float kPullOne = kLessonOne >> kPullBits;
 
 // A region is left out while it adds less than this to a prediction's mean square.
-constexpr float kLeastEffect = 0.00005F;
-constexpr float kStiffness = 24;
+constexpr float kLeastEffect = 0.0003F;
+constexpr float kStiffness = 36;
 // Surprising ranks have more curvature than the mean, which is all that the steps are told.
 constexpr float kCurvatureOfSurprises = 1.5F;
 constexpr float kMostExplained = 3;  // Times what there is to explain, before steps shrink.
+constexpr float kMostShare = 2;
 
-constexpr size_t kShorts = 2 * kPack;
-using FewShorts = int16_t __attribute__((vector_size(2 * kPack)));
-
-// Returns the sum of the squares of `from`.
-float to_shorts(const float* from, size_t length, float most, float one, int16_t* to) {
-  struct Convert {
-    void add(size_t i, Floats* sums) const {
-      const Floats value = between(load(from + i), -most, most);
-      const auto shorts = __builtin_convertvector(to_ints(nearest(value * one)), FewShorts);
-      std::memcpy(to + i, &shorts, sizeof shorts);
-      sums[0] += value * value;
-    }
-
-    const float* from;
-    float most, one;
-    int16_t* to;
-  };
-  return Sums<1>(length, Convert{from, most, one, to})[0];
-}
-
-void dot_four(const int16_t* line, const int16_t* lines, const int32_t* others, size_t length,
-              float* products) {
-  Ints sums[4] = {};
-  for (size_t i = 0; i < length; i += kShorts) {
-#pragma GCC unroll 4
-    for (size_t k = 0; k < 4; ++k) {
-      sums[k] +=
-          pair_products(load<Shorts>(line + i), load<Shorts>(lines + others[k] * length + i));
-    }
-  }
-#pragma GCC unroll 4
-  for (size_t k = 0; k < 4; ++k)
-    products[others[k]] = total(sums[k]) * (1 / (kPullOne * kSurpriseOne));
-}
+constexpr size_t kWidestPack = 16;
 
 // The lines that count for a prediction.
 struct Terms {
-  // For kCount packs. The sums wrap around, which only a prediction of over a hundred units would
-  // need.
-  template <size_t kCount>
+  template <size_t kPacks>
   void add_up(const int16_t* lines, int16_t* to) const {
-    UnsignedShorts sums[kCount] = {};
+    Shorts sums[kPacks] = {};
     for (size_t term = 0; term < count; ++term) {
       const auto share = Shorts(shares[term] + Ints{});
-#pragma GCC unroll 4
-      for (size_t k = 0; k < kCount; ++k) {
-        sums[k] += UnsignedShorts(
-            rounded_product(share, load<Shorts>(lines + starts[term] + k * kShorts)));
-      }
+      const int16_t* const line = lines + starts[term];
+#pragma GCC unroll 16
+      for (size_t k = 0; k < kPacks; ++k) sums[k] += times(share, load(line + k * kShorts));
     }
-    std::memcpy(to, sums, sizeof sums);
+#pragma GCC unroll 16
+    for (size_t k = 0; k < kPacks; ++k) store(to + k * kShorts, sums[k]);
   }
 
-  int32_t starts[kMaxRegions + kLanes];
-  int32_t shares[kMaxRegions + kLanes];  // In both halves.
+  int32_t starts[kMaxRegions + kWidestPack];
+  int32_t shares[kMaxRegions + kWidestPack];  // Fractions, in both halves.
   size_t count;
-};
-
-struct Explained {
-  void add(size_t i, Floats* sums) const {
-    sums[0] += load(slopes + i) * load(slopes + i) / (load(energies + i) + kTrace);
-  }
-
-  const float* slopes;
-  const float* energies;
 };
 
 }  // namespace
@@ -93,40 +44,37 @@ struct Explained {
 Surprises::Surprises(size_t regions, const Layout& layout)
     : layout_(layout),
       regions_(regions),
-      row_((regions + kLanes - 1) / kLanes * kLanes),
+      row_((regions + kPack - 1) / kPack * kPack),
       energies_(row_),
       weights_(regions * row_),
       curvatures_(regions * row_) {
-  struct alignas(64) Chunk {
-    int16_t values[32];
-  };
-  thread_local std::vector<Chunk> memory;
-  memory.resize(std::max(memory.size(), (regions + 1) * layout.length / 32));
-  lines_ = reinterpret_cast<int16_t*>(memory.data());
+  thread_local Lines memory;
+  lines_ = Shelf(memory, 1, (regions + 1) * layout.length).next();
 }
 
-void Surprises::predict(const LineInHand& line, float* cells) {
+void Surprises::predict(const LineInHand& line) {
   const size_t length = layout_.length;
   const float least = kLeastEffect * layout_.ranks / (line.scale * line.scale);
+  const float to_share = line.scale * (0x1p15F * kSpan / kPatternUnit);
   Terms terms;
   int32_t* starts = terms.starts;
   int32_t* shares = terms.shares;
   for (size_t first = 0; first < row_; first += kPack) {
     const Floats weight = load(&weights_[line.region * row_ + first]);
     const Ints counts = weight * weight * load(&energies_[first]) > least;
-    const auto share = Words(to_ints(weight * kShareOne)) << 16;
+    const Ints share = to_ints(within(weight * to_share, kWhole));
     keep(counts, counting_from(first) * static_cast<int32_t>(length), starts);
-    keep(counts, Ints(share | share >> 16), shares);
+    keep(counts, Ints(narrowed({share, share})), shares);
   }
   terms.count = starts - terms.starts;
-  int16_t* const sum = line_of(regions_);
+  // As many sums as stay in registers, and then the fewest that a line has.
+  constexpr size_t kMany = 12;
   size_t done = 0;
-  for (; done + 4 * kShorts <= length; done += 4 * kShorts)
-    terms.add_up<4>(lines_ + done, sum + done);
-  if (done < length) terms.add_up<2>(lines_ + done, sum + done);
-  const float factor = line.scale / kProductOne;
-  for (size_t i = 0; i < length; i += kPack) {
-    store(cells + i, factor * to_floats(widened(sum + i)));
+  for (; done + kMany * kShorts <= length; done += kMany * kShorts) {
+    terms.add_up<kMany>(lines_ + done, line.expected + done);
+  }
+  for (; done < length; done += kPasses * kShorts) {
+    terms.add_up<kPasses>(lines_ + done, line.expected + done);
   }
 }
 
@@ -134,34 +82,46 @@ void Surprises::predict(const LineInHand& line, float* cells) {
 // to explain more than there is, and all steps shrink.
 void Surprises::learn(const LineInHand& line, float curvature) {
   int16_t* const pull = line_of(regions_);
-  const float to_explain = to_shorts(line.pull, layout_.length, kMostPull, kPullOne, pull);
+  Ints squares = {};
+  for (size_t i = 0; i < layout_.length; i += kShorts) {
+    const Shorts value = times(load(line.pull + i), all(1 << (15 - kPullBits)));
+    store(pull + i, value);
+    squares += pair_products(value, value);
+  }
+  const float to_explain = total(squares) * (1 / (kPullOne * kPullOne));
   forget(line.region);
-  int32_t others[kMaxRegions + kLanes];
+  constexpr size_t kTogether = 8;
+  int32_t others[kMaxRegions + kWidestPack];
   int32_t* end = others;
-  float slopes[kMaxRegions + kLanes];
+  float slopes[kMaxRegions];
   for (size_t first = 0; first < row_; first += kPack) {
     keep(load(&energies_[first]) > 0, counting_from(first), end);
-    store(slopes + first, all(0));
+    store(slopes + first, Floats{});
   }
   if (end == others) return;
-  std::fill_n(end, 3, others[0]);
-  for (const int32_t* next = others; next < end; next += 4)
-    dot_four(pull, lines_, next, layout_.length, slopes);
+  std::fill_n(end, kTogether, others[0]);
+  for (const int32_t* next = others; next < end; next += kTogether) {
+    const int16_t* lines[kTogether];
+    float sums[kTogether] = {};
+    for (size_t k = 0; k < kTogether; ++k) lines[k] = line_of(next[k]);
+    add_products<kTogether>(pull, lines, layout_.length, sums);
+    for (size_t k = 0; k < kTogether; ++k)
+      slopes[next[k]] = sums[k] * (1 / (kPullOne * kPatternUnit));
+  }
 
-  const float explained = Sums<1>(row_, Explained{slopes, energies_.data()})[0] + kTrace;
+  float parts[kMaxRegions];
+  for (size_t k = 0; k < row_; k += kPack) {
+    store(parts + k, load(slopes + k) * load(slopes + k) / (load(&energies_[k]) + kTrace));
+  }
+  const float explained = sum({parts, regions_}) + kTrace;
   const float rate = line.scale * lesser(kMostExplained * to_explain / explained, 1);
   const float each = kCurvatureOfSurprises * curvature / layout_.ranks * line.scale * line.scale;
   for (size_t k = 0, at = line.region * row_; k < row_; k += kPack, at += kPack) {
     const Floats known = load(&curvatures_[at]) * kKept + each * load(&energies_[k]);
     const Floats weight = load(&weights_[at]) + rate * load(slopes + k) / (known + kStiffness);
     store(&curvatures_[at], known);
-    store(&weights_[at], between(weight, -kMostShare, kMostShare));
+    store(&weights_[at], within(weight, kMostShare));
   }
-}
-
-void Surprises::note(size_t region, const float* surprises) {
-  energies_[region] =
-      to_shorts(surprises, layout_.length, kMostSurprise, kSurpriseOne, line_of(region));
 }
 
 LAGGARD_PACKED_END
