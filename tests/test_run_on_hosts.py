@@ -51,7 +51,8 @@ def replacements(folder):
 
 
 def lose(site, host):
-    site.on(host, "kill -KILL $(pgrep --ns $$ --nslist uts --exact laggard)")
+    """Unlike `kill`, `pkill` does not mind that a child has died with its parent."""
+    site.on(host, "pkill -KILL --ns $$ --nslist uts --exact laggard")
 
 
 def require_finished(laggard, command, steps):
@@ -295,7 +296,7 @@ def test_a_late_host_has_its_rows_on_disk_before_a_batch_job_ends(laggard, slurm
     # The last steps are then lost to that rank's death, which must not hide that others can be had.
     slurm.on("n2", "kill -STOP $(pgrep --ns $$ --nslist uts --exact stepper)")
     wait_until(lambda: steps_done(tmp_path, 1) > steps_done(tmp_path, 3) + 2)
-    slurm.run("kill -KILL $(pgrep --exact stepper)")
+    slurm.run("pkill -KILL --exact stepper")
     output = tmp_path / "job.out"
     wait_until(lambda: "waiting for the rows of n1" in output.read_text() or not slurm.run("squeue --noheader"))
     slurm.on("n1", "kill -CONT $(pgrep --ns $$ --nslist uts --exact laggard)")
