@@ -204,7 +204,7 @@ std::vector<std::string> Coordinator::hosts_with_unsaved_rows() const {
     if (assignment.ended() || assignment.outcome().verified()) continue;
     for (const auto& [name, member] : launch.members) {
       const wire::Hello& hello = hosts_.at(name).hello;
-      const wire::Report* report = launch.supervisor->peers().last_report_of(hello.supervisor());
+      const wire::Report* report = launch.supervisor->reports().last_report_of(hello.supervisor());
       const bool is_done = lists(hello.finished(), launch.supervisor->launch().number());
       if (!is_done && !(assignment.abandoned() && report && report->rows_kept()))
         names.insert(name);

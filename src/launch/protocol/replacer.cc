@@ -14,8 +14,9 @@ bool misses(const wire::Report& report, uint32_t place) {
 
 }  // namespace
 
-Replacer::Replacer(net::Io& io, const wire::Launch& launch, const Peers& peers, net::Address self)
-    : io_(io), launch_(launch), peers_(peers), self_(std::move(self)) {}
+Replacer::Replacer(net::Io& io, const wire::Launch& launch, const SupervisorReports& reports,
+                   net::Address self)
+    : io_(io), launch_(launch), reports_(reports), self_(std::move(self)) {}
 
 // A store's place needs its supervisor as well as its store, since that one helps to decide.
 std::vector<uint32_t> Replacer::missed(const Prober& prober) {
@@ -28,7 +29,7 @@ std::vector<uint32_t> Replacer::missed(const Prober& prober) {
     if (!is_store || !launch_.lasting_stores()) silence = prober.silence_of(latest.address());
     if (is_store) {
       net::Time& at = in_touch_at_.try_emplace(latest.supervisor(), io_.now()).first->second;
-      if (peers_.report_of(latest.supervisor())) at = io_.now();
+      if (reports_.report_of(latest.supervisor())) at = io_.now();
       silence = std::max(silence, io_.now() - at);
     }
     if (silence >= vacancy_after(latest.generation())) places.push_back(place);
@@ -46,7 +47,7 @@ bool Replacer::decides_on(uint32_t place) const {
   const uint64_t digest = digest_of(assignment);
   std::vector<net::Address> agreeing;
   for (uint32_t store = 0; store < kStores; ++store) {
-    const wire::Report* report = peers_.report_of(assignment.stores(store).supervisor());
+    const wire::Report* report = reports_.report_of(assignment.stores(store).supervisor());
     if (store == place || !report || report->digest() != digest || !misses(*report, place))
       continue;
     // A new store can only be filled by both of the others.
@@ -59,7 +60,7 @@ bool Replacer::decides_on(uint32_t place) const {
   return agreeing.size() >= 2 && agreeing.front() == self_;
 }
 
-const Peers::Peer* Replacer::choose_for(uint32_t place) const {
+const SupervisorReports::Sender* Replacer::choose_for(uint32_t place) const {
   const wire::Assignment& assignment = launch_.assignment();
   const bool is_store = place < kStores;
   std::map<net::Address, uint32_t> alike;  // How many such places each host has or is invited to.
@@ -71,8 +72,8 @@ const Peers::Peer* Replacer::choose_for(uint32_t place) const {
   }
   const auto last = invited_.find(place);
   // Stores keep apart before they keep off the application's hosts, and aggregators the reverse.
-  const auto burden = [&](const Peers::Peer* peer) {
-    const wire::Report& report = peer->report;
+  const auto burden = [&](const SupervisorReports::Sender* sender) {
+    const wire::Report& report = sender->report;
     const uint32_t count = alike[report.supervisor()];
     const bool has_failed =
         report.supervisor() == latest_in(assignment, place).supervisor() ||
@@ -81,25 +82,26 @@ const Peers::Peer* Replacer::choose_for(uint32_t place) const {
                       is_store ? count : count / kMaxAggregatorsOnHost,
                       report.processes() != wire::NONE, count);
   };
-  std::vector<const Peers::Peer*> hosts = peers_.in_touch();
+  std::vector<const SupervisorReports::Sender*> hosts = reports_.in_touch();
   // Losing a spare host must cost nothing, so it never gets two stores.
-  std::erase_if(hosts, [&](const Peers::Peer* peer) {
-    const wire::Report& report = peer->report;
+  std::erase_if(hosts, [&](const SupervisorReports::Sender* sender) {
+    const wire::Report& report = sender->report;
     return report.coordinates() ||
            (is_store && report.processes() == wire::NONE && alike[report.supervisor()] > 0);
   });
   // Rank 0 often has extra duties, so the first host comes last.
-  std::ranges::sort(hosts, std::greater{}, [](const auto* peer) { return peer->report.host(); });
+  std::ranges::sort(hosts, std::greater{},
+                    [](const auto* sender) { return sender->report.host(); });
   return hosts.empty() ? nullptr : *std::ranges::min_element(hosts, {}, burden);
 }
 
 void Replacer::invite() {
-  const wire::Report* own = peers_.report_of(self_);
+  const wire::Report* own = reports_.report_of(self_);
   std::erase_if(invited_, [&](const auto& entry) { return !misses(*own, entry.first); });
   for (const uint32_t place : own->missed()) {
     const auto last = invited_.find(place);
     if (last != invited_.end() && io_.now() - last->second.at < kInvitationRetry) continue;
-    const Peers::Peer* host = decides_on(place) ? choose_for(place) : nullptr;
+    const SupervisorReports::Sender* host = decides_on(place) ? choose_for(place) : nullptr;
     if (!host) continue;
     invited_[place] = {host->report.supervisor(), io_.now()};
     wire::Message message;
@@ -121,7 +123,8 @@ bool Replacer::may_accept(const wire::Invitation& invitation) const {
 bool Replacer::replacement_is_confirmed(uint32_t store) const {
   const wire::Assignment& assignment = launch_.assignment();
   const auto agrees = [&](uint32_t other) {
-    const wire::Report* report = peers_.report_of(assignment.stores(other % kStores).supervisor());
+    const wire::Report* report =
+        reports_.report_of(assignment.stores(other % kStores).supervisor());
     return report && report->digest() == digest_of(assignment);
   };
   return !has_other_replacement(assignment, store) && agrees(store + 1) && agrees(store + 2);

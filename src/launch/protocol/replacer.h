@@ -10,15 +10,16 @@
 #include <map>
 #include <vector>
 
-#include "launch/protocol/peers.h"
 #include "launch/protocol/prober.h"
+#include "launch/protocol/supervisor_reports.h"
 
 namespace laggard::launch {
 
 class Replacer {
  public:
   // `self` is this supervisor's address.
-  Replacer(net::Io& io, const wire::Launch& launch, const Peers& peers, net::Address self);
+  Replacer(net::Io& io, const wire::Launch& launch, const SupervisorReports& reports,
+           net::Address self);
 
   // The places that have been silent for too long. Call it about once a probe.
   std::vector<uint32_t> missed(const Prober& prober);
@@ -37,11 +38,11 @@ class Replacer {
   };
 
   bool decides_on(uint32_t place) const;
-  const Peers::Peer* choose_for(uint32_t place) const;
+  const SupervisorReports::Sender* choose_for(uint32_t place) const;
 
   net::Io& io_;
   const wire::Launch& launch_;
-  const Peers& peers_;
+  const SupervisorReports& reports_;
   const net::Address self_;
   std::map<net::Address, net::Time> in_touch_at_;  // Of the stores' hosts.
   std::map<uint32_t, Invited> invited_;            // By place.

@@ -14,8 +14,8 @@ Supervisor::Supervisor(net::Io& io, Platform& platform, Identity self, wire::Lau
       platform_(platform),
       self_(std::move(self)),
       launch_(std::move(launch)),
-      peers_(io, launch_.hosts()),
-      replacer_(io, launch_, peers_, self_.address),
+      reports_(io, launch_.hosts()),
+      replacer_(io, launch_, reports_, self_.address),
       awake_at_(io.now()),
       report_at_(io.now()),
       heard_at_(io.now()),
@@ -77,7 +77,7 @@ void Supervisor::take_report(const net::Address& from, const wire::Report& repor
   if (report.coordinates()) coordinator_heard_at_ = io_.now();
   if (report.processes() == wire::RUNNING) heard_running_at_ = io_.now();
   if (report.processes() == wire::RUNNING || report.hears_running()) needed_at_ = io_.now();
-  peers_.note(from, report);
+  reports_.note(from, report);
   if (report.has_assignment()) learn(report.assignment());
   follow_replacement();
   const bool differs = report.digest() != digest_of(assignment());
@@ -92,8 +92,8 @@ void Supervisor::learn(const wire::Assignment& news) {
   missed_.clear();
   // The few that everyone reports to pass news on at once.
   if (watches() || prober_) {
-    for (const Peers::Peer* peer : peers_.in_touch()) {
-      if (peer->report.supervisor() != self_.address) tell(peer->reply_to, true, true);
+    for (const SupervisorReports::Sender* sender : reports_.in_touch()) {
+      if (sender->report.supervisor() != self_.address) tell(sender->reply_to, true, true);
     }
   }
   report();
@@ -165,7 +165,7 @@ bool Supervisor::replacement_may_start() const {
 
 void Supervisor::advance() {
   if (finished_) return;
-  peers_.note(self_.address, own_report());
+  reports_.note(self_.address, own_report());
   if (assignment().ending() && !ending_at_) ending_at_ = io_.now();
   if ((assignment().ended() || assignment().abandoned()) && !closed_at_) closed_at_ = io_.now();
   assign_duties();
@@ -214,7 +214,7 @@ void Supervisor::watch() {
     prober_ = std::make_unique<Prober>(io_, launch_);
     watching_since_ = coordinator_heard_at_ = running_at_ = io_.now();
   }
-  peers_.note(self_.address, own_report());
+  reports_.note(self_.address, own_report());
   // The watchers of one host then ask at the same moment, and a role wakes once for them.
   if (!is_calm() || io_.now() / kCalmProbe != prober_->probed_at() / kCalmProbe) {
     prober_->probe(root_should_end());
@@ -269,7 +269,7 @@ std::optional<uint32_t> Supervisor::replacement_place() const {
 }
 
 net::Time Supervisor::alone_for() const {
-  return peers_.include_two_of(assignment()) ? net::Time::zero() : io_.now() - heard_at_;
+  return reports_.include_two_of(assignment()) ? net::Time::zero() : io_.now() - heard_at_;
 }
 
 }  // namespace laggard::launch

@@ -44,7 +44,7 @@ class Supervisor {
 
   const wire::Launch& launch() const { return launch_; }
   const wire::Assignment& assignment() const { return launch_.assignment(); }
-  const Peers& peers() const { return peers_; }
+  const SupervisorReports& reports() const { return reports_; }
   // Null on a host that does not watch.
   const Prober* prober() const { return prober_.get(); }
   // It has nothing left to do, but still answers.
@@ -90,7 +90,7 @@ class Supervisor {
   const Identity self_;
   wire::Launch launch_;
   Circumstances circumstances_;
-  Peers peers_;
+  SupervisorReports reports_;
   Replacer replacer_;
   std::unique_ptr<Prober> prober_;
   std::vector<uint32_t> missed_;

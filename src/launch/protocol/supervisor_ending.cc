@@ -14,9 +14,9 @@ void Supervisor::notice_ending() {
   wire::Assignment news = assignment();
   const bool has_heard_all =
       now - watching_since_ >= kMissedReports * report_interval(launch_.hosts());
-  if (!self_.coordinates() && has_heard_all && peers_.include_two_of(assignment())) {
+  if (!self_.coordinates() && has_heard_all && reports_.include_two_of(assignment())) {
     const auto any_are = [&](wire::Processes state) {
-      return peers_.any([&](const wire::Report& report) { return report.processes() == state; });
+      return reports_.any([&](const wire::Report& report) { return report.processes() == state; });
     };
     const bool all_ended = any_are(wire::ENDED) && !any_are(wire::RUNNING);
     if (!all_ended) running_at_ = now;
@@ -24,7 +24,7 @@ void Supervisor::notice_ending() {
       news.set_ending(true);
 
     const std::optional<net::Time>& terminated_at = circumstances_.terminated_at;
-    if (terminated_at && !peers_.any(std::not_fn(&wire::Report::terminated)) &&
+    if (terminated_at && !reports_.any(std::not_fn(&wire::Report::terminated)) &&
         (all_ended || (any_are(wire::RUNNING) && now - *terminated_at >= kGraceAfterSigterm))) {
       news.set_ending(true);
       news.set_hurried(true);
@@ -78,7 +78,7 @@ bool Supervisor::should_write() const {
   net::Time turn{};
   if (!self_.coordinates()) {
     const std::optional<uint32_t> store = store_place();
-    if (!store || (!assignment().ended() && !peers_.include_two_of(assignment()))) return false;
+    if (!store || (!assignment().ended() && !reports_.include_two_of(assignment()))) return false;
     const bool coordinator_is_gone = now - coordinator_heard_at_ >= kMissedReports * kProbe;
     turn =
         (coordinator_is_gone ? net::Time::zero() : kCoordinatorWrites) + *store * kBetweenWriters;
@@ -86,7 +86,7 @@ bool Supervisor::should_write() const {
   const net::Time waited = now - *closed_at_;
   if (assignment().ended()) return waited >= turn;
   // Hosts first report to the coordinator when they hear that the run is abandoned.
-  return waited >= turn + 2 * kProbe && !peers_.any(std::not_fn(&wire::Report::rows_kept));
+  return waited >= turn + 2 * kProbe && !reports_.any(std::not_fn(&wire::Report::rows_kept));
 }
 
 void Supervisor::write_trace() {

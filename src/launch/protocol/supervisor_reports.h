@@ -10,44 +10,45 @@
 
 namespace laggard::launch {
 
-class Peers {
+class SupervisorReports {
  public:
-  struct Peer {
+  struct Sender {
     wire::Report report;
     net::Address reply_to;
     net::Time heard_at{};
   };
 
-  Peers(net::Io& io, uint32_t hosts) : io_(io), hosts_(hosts) {}
+  SupervisorReports(net::Io& io, uint32_t hosts) : io_(io), hosts_(hosts) {}
 
   void note(const net::Address& from, wire::Report report) {
     report.clear_assignment();
-    Peer& peer = peers_[report.supervisor()];
-    peer = {std::move(report), from, io_.now()};
+    Sender& sender = reports_[report.supervisor()];
+    sender = {std::move(report), from, io_.now()};
   }
 
   // Null unless it is in touch.
   const wire::Report* report_of(const net::Address& supervisor) const {
-    const auto peer = peers_.find(supervisor);
-    return peer != peers_.end() && in_touch(peer->second) ? &peer->second.report : nullptr;
+    const auto sender = reports_.find(supervisor);
+    return sender != reports_.end() && in_touch(sender->second) ? &sender->second.report : nullptr;
   }
 
   // However old. Null if it has never reported.
   const wire::Report* last_report_of(const net::Address& supervisor) const {
-    const auto peer = peers_.find(supervisor);
-    return peer != peers_.end() ? &peer->second.report : nullptr;
+    const auto sender = reports_.find(supervisor);
+    return sender != reports_.end() ? &sender->second.report : nullptr;
   }
 
-  std::vector<const Peer*> in_touch() const {
-    std::vector<const Peer*> found;
-    for (const auto& [supervisor, peer] : peers_) {
-      if (in_touch(peer)) found.push_back(&peer);
+  std::vector<const Sender*> in_touch() const {
+    std::vector<const Sender*> found;
+    for (const auto& [supervisor, sender] : reports_) {
+      if (in_touch(sender)) found.push_back(&sender);
     }
     return found;
   }
 
   bool any(const std::function<bool(const wire::Report&)>& holds) const {
-    return std::ranges::any_of(in_touch(), [&](const Peer* peer) { return holds(peer->report); });
+    return std::ranges::any_of(in_touch(),
+                               [&](const Sender* sender) { return holds(sender->report); });
   }
 
   // Whether the hosts of two of the three stores' places are in touch. One that is cut off, and so
@@ -59,14 +60,14 @@ class Peers {
   }
 
  private:
-  bool in_touch(const Peer& peer) const {
-    return io_.now() - peer.heard_at <
-           kMissedReports * report_interval(peer.report.watches() ? 1 : hosts_);
+  bool in_touch(const Sender& sender) const {
+    return io_.now() - sender.heard_at <
+           kMissedReports * report_interval(sender.report.watches() ? 1 : hosts_);
   }
 
   net::Io& io_;
   const uint32_t hosts_;
-  std::map<net::Address, Peer> peers_;
+  std::map<net::Address, Sender> reports_;
 };
 
 }  // namespace laggard::launch
