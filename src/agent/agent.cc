@@ -328,6 +328,7 @@ void Agent::take_credit(const wire::Credit& credit) {
   if (!stream.waiting_since || credit.serial() != stream.serial) return;
   stream.waiting_since.reset();
   stream.leaf_has_answered = true;
+  stream.answered_at = io_.now();
   stream.needs_plan = credit.lost_root();
   stream.in_step = credit.next_steps_size() == std::ssize(stream.sources);
   if (!stream.in_step) return;
@@ -381,14 +382,18 @@ void Agent::look_for_plan() {
        std::move(message));
 }
 
-// An agent that has just started, or was itself cut off, blames nobody until all its connections
-// could have opened.
+// An agent that has just started, or was itself cut off, blames nobody until its connection could
+// have opened.
 net::Time Agent::unreachable_for(const Stream& stream) const {
   const net::Time now = io_.now();
-  const bool others_answer = stream.hellos_answered >= kAnswersBeforeAccusing &&
-                             now - heard_at_ < kOverdue && now - in_touch_since_ >= kReconnection;
+  const bool others_answer =
+      stream.hellos_answered >= kAnswersBeforeAccusing && now - heard_at_ < kOverdue;
   if (!stream.leaf || !stream.waiting_since || !others_answer) return 0s;
-  return now - *stream.waiting_since - (stream.leaf_has_answered ? 0s : kOpening);
+  if (stream.answered_at < in_touch_since_)
+    return now - std::max(*stream.waiting_since, in_touch_since_) - kOpening;
+  const net::Time opening =
+      stream.leaf_has_answered ? 0s : opening_after_move(plan_.tiling().ranks);
+  return now - *stream.waiting_since - opening;
 }
 
 }  // namespace laggard::tree

@@ -56,6 +56,8 @@ class Agent : public net::Node {
     bool needs_plan = false;  // The leaf has died, or lost the root.
     bool had_rows = false;    // In the last message.
     bool is_calm = false;     // Its processes were, at the last poll.
+    // By this leaf or an earlier one.
+    net::Time answered_at = net::Time::min();
     net::Time due_at = net::kAtOnce;
     std::optional<net::Time> waiting_since;
     uint32_t hellos_answered = 0;                         // By others, while it was waiting.

@@ -138,6 +138,7 @@ void Aggregator::dispatch(const net::Address& from, wire::Message message) {
   wire::Message reply;
   switch (message.body_case()) {
     case wire::Message::kHello:
+      if (!same_owners) message.mutable_hello()->clear_unreachable_ms();
       return take_hello(from, message.hello());
     case wire::Message::kRows:
       listeners_[from] = io_.now();

@@ -19,9 +19,9 @@ Liveness::Liveness(uint32_t aggregators, uint32_t self, const wire::Plan& inheri
     : self_(self), changed_at_(now) {
   // Whatever took the old root may have taken others, and the failover has already cost time.
   const net::Time patience = inherited.epoch() == 0 ? kFirstContact : kFailure / 2;
-  peers_.assign(aggregators, {.heard_at = now + patience - kFailure,
-                              .unsuspected_until = now + kSettling,
-                              .benched_until = now});
+  peers_.assign(
+      aggregators,
+      {.heard_at = now + patience - kFailure, .unsuspected_until = now, .benched_until = now});
   for (const uint32_t aggregator : inherited.absent()) {
     if (aggregator < aggregators) peers_[aggregator].given_up = true;
   }
@@ -76,14 +76,15 @@ void Liveness::note_refusal(uint32_t aggregator) {
   peers_.at(aggregator).given_up |= peers_.at(aggregator).has_replied;
 }
 
-void Liveness::suspect(uint32_t aggregator, net::Time now) {
-  if (aggregator >= peers_.size()) return;
+bool Liveness::suspect(uint32_t aggregator, net::Time now) {
+  if (aggregator >= peers_.size() || now < changed_at_ + settling_) return false;
   Peer& peer = peers_[aggregator];
-  if (hears(aggregator, now) && !is_overdue(aggregator, now) && now >= peer.unsuspected_until) {
-    if (now >= peer.benched_until)
-      spdlog::info("aggregator {} is at one end of a broken link", aggregator);
-    peer.benched_until = std::max(peer.benched_until, now + kExclusion);
-  }
+  if (!hears(aggregator, now) || is_overdue(aggregator, now) || now < peer.unsuspected_until)
+    return false;
+  const bool is_news = now >= peer.benched_until;
+  if (is_news) spdlog::info("aggregator {} is at one end of a broken link", aggregator);
+  peer.benched_until = std::max(peer.benched_until, now + kExclusion);
+  return is_news;
 }
 
 void Liveness::discount_pause(net::Time pause) {
@@ -149,7 +150,6 @@ std::vector<uint32_t> Liveness::review(std::vector<uint32_t> absent, uint32_t ti
   if (only_returns && !too_many && (!good_moment || now - changed_at_ < kFailure)) return absent;
   if (wanted == absent) return absent;
   changed_at_ = now;
-  for (Peer& peer : peers_) peer.unsuspected_until = now + kSettling;
   return wanted;
 }
 

@@ -18,6 +18,8 @@ class Liveness {
   Liveness(uint32_t aggregators, uint32_t self, const wire::Plan& inherited, net::Time now);
 
   void set_timeout(net::Time timeout) { timeout_ = timeout; }
+  // How long nobody is suspected after a change.
+  void set_settling(net::Time settling) { settling_ = settling; }
   // The root sends a heartbeat. Those that answer it may be silent for `rest` longer than usual.
   void note_heartbeat(net::Time rest, net::Time now);
   // Whether all but those that were given up have answered it.
@@ -27,7 +29,8 @@ class Liveness {
   // Nobody listens at its address. One that has never replied may still be starting.
   void note_refusal(uint32_t aggregator);
   // Leaves it without nodes for a while, because it and some other cannot reach each other.
-  void suspect(uint32_t aggregator, net::Time now);
+  // Returns whether that is news.
+  bool suspect(uint32_t aggregator, net::Time now);
   // After a pause of this process, in which it could hear nobody.
   void discount_pause(net::Time pause);
 
@@ -59,6 +62,7 @@ class Liveness {
 
   uint32_t self_;
   net::Time timeout_ = kFailure;
+  net::Time settling_ = kSettling;
   std::vector<Peer> peers_;
   uint32_t overdue_ = 0;
   net::Time changed_at_;

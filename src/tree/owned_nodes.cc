@@ -309,10 +309,11 @@ void OwnedNodes::to_parent(TreeNode node, wire::Message message) {
 }
 
 std::optional<uint32_t> OwnedNodes::missed_child(net::Time patience) const {
+  const net::Time opening = plan_.released() == 0 ? kOpening : opening_after_move(tiling_.ranks);
   for (const auto& [node, owned] : nodes_) {
     for (const Child& child : owned.children) {
-      const net::Time opening = child.progress.has_node() ? 0s : kOpening;
-      if (io_.now() - child.heard_at > patience + opening) return plan_.owner(child.node);
+      const net::Time excused = child.progress.has_node() ? 0s : opening;
+      if (io_.now() - child.heard_at > patience + excused) return plan_.owner(child.node);
     }
   }
   return std::nullopt;

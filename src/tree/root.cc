@@ -83,7 +83,8 @@ void Root::advance() {
 }
 
 net::Time Root::idle_until() const {
-  return liveness_.awaits_reply() ? net::kAtOnce : retry_at_.value_or(net::kNoDeadline);
+  return liveness_.awaits_reply() || has_suspects_ ? net::kAtOnce
+                                                   : retry_at_.value_or(net::kNoDeadline);
 }
 
 bool Root::may_rest() const {
@@ -95,6 +96,8 @@ void Root::update_owners(bool just_settled) {
   liveness_.set_timeout(timeout_.at(io_.now()));
   const bool good_moment = !job_ && (just_settled || clock_.has_time_for_moves(io_.now()));
   const Tiling tiling = header_ ? format::tiling_of(*header_) : Tiling{};
+  liveness_.set_settling(resending_time(tiling.ranks));
+  has_suspects_ = false;
   const std::vector<uint32_t> absent =
       liveness_.review({plan_.absent().begin(), plan_.absent().end()}, tiling.weighted_tiles(),
                        good_moment, io_.now());
@@ -286,7 +289,8 @@ void Root::append(const format::Manifest& manifest, std::string_view body) {
 
 void Root::take_reply(const wire::HeartbeatReply& reply) {
   timeout_.note_delay(liveness_.heard_from(reply.aggregator(), io_.now()), io_.now());
-  for (const uint32_t suspect : reply.suspects()) liveness_.suspect(suspect, io_.now());
+  for (const uint32_t suspect : reply.suspects())
+    has_suspects_ |= liveness_.suspect(suspect, io_.now());
   if (ranks_heard_ == 0 && reply.ranks() <= kMaxRanks) ranks_heard_ = reply.ranks();
   clock_.flush_through(reply.flush_through());
 }

@@ -70,6 +70,7 @@ class Root : public std::enable_shared_from_this<Root> {
   Liveness liveness_;
   BlockClock clock_;
   uint32_t ranks_heard_ = 0;
+  bool has_suspects_ = false;  // Since the last review.
 
   std::optional<format::Header> header_;
   format::Ledger ledger_;  // Its `bytes_before` counts every saved record.

@@ -48,9 +48,9 @@ inline constexpr net::Time kCampaignStagger = 100ms;
 inline constexpr net::Time kGrace = 500ms;
 // Long enough that the root would have acted on a plain failure: the cut must be partial.
 inline constexpr net::Time kSuspicion = 2500ms;
-// After nodes have moved, rows crowd the links, so nobody is suspected.
+// After nodes have moved, rows crowd the links, so nobody is suspected. That is at most this long,
+// and in a small run only as long as all its rows of a block take at 100 Mbit/s.
 inline constexpr net::Time kSettling = 5s;
-// The longest that a failover's rows may take, over links of 100 Mbit/s.
 inline net::Time resending_time(uint32_t ranks) {
   return std::min<net::Time>(ranks * 800us, kSettling);
 }
@@ -58,6 +58,10 @@ inline net::Time resending_time(uint32_t ranks) {
 inline constexpr net::Time kReconnection = 8s;
 // So much of a silence does not count, if the other end has yet to answer for the first time.
 inline constexpr net::Time kOpening = kReconnection - kSuspicion;
+// The same after a move. In a small run, that only has to cover a lost first packet.
+inline net::Time opening_after_move(uint32_t ranks) {
+  return std::clamp<net::Time>(resending_time(ranks), 1s, kOpening);
+}
 // How long a suspected aggregator goes without nodes.
 inline constexpr net::Time kExclusion = 30s;
 
