@@ -19,8 +19,8 @@ uint64_t header_checksum(const RecordHeader& header) {
 
 uint64_t checksum(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
-std::string make_record(const std::optional<RecordHeader>& previous, std::string_view manifest,
-                        std::string_view body, bool last) {
+std::string make_record_head(const std::optional<RecordHeader>& previous, std::string_view manifest,
+                             std::string_view body, bool last) {
   RecordHeader header{};
   kRecordMagic.copy(header.magic, sizeof header.magic);
   header.version = kFormatVersion;
@@ -33,11 +33,12 @@ std::string make_record(const std::optional<RecordHeader>& previous, std::string
   header.previous = previous ? previous->self : 0;
   header.self = header_checksum(header);
 
-  std::string record;
-  record.reserve(header.record_bytes());
-  record.append(reinterpret_cast<const char*>(&header), sizeof header);
-  record.append(manifest).append(body);
-  return record;
+  return std::string(reinterpret_cast<const char*>(&header), sizeof header).append(manifest);
+}
+
+std::string make_record(const std::optional<RecordHeader>& previous, std::string_view manifest,
+                        std::string_view body, bool last) {
+  return make_record_head(previous, manifest, body, last).append(body);
 }
 
 std::optional<RecordHeader> read_header(std::string_view bytes) {

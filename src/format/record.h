@@ -37,6 +37,9 @@ static_assert(sizeof(RecordHeader) == 56);
 // `previous` is empty for a run's first record.
 std::string make_record(const std::optional<RecordHeader>& previous, std::string_view manifest,
                         std::string_view body, bool last);
+// The part of that record before its body.
+std::string make_record_head(const std::optional<RecordHeader>& previous, std::string_view manifest,
+                             std::string_view body, bool last);
 
 // Empty unless `bytes` starts with a header whose magic and own checksum are right.
 std::optional<RecordHeader> read_header(std::string_view bytes);

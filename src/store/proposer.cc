@@ -21,6 +21,9 @@ constexpr net::Time kRetry = milliseconds(100);
 // The same for the third store, if two have all the records. A little over the tree's heartbeat, so
 // that they share a wake-up.
 constexpr net::Time kSlowRetry = milliseconds(600);
+// For so long, a record's later pieces go only to the two stores that took the first soonest, so
+// that those have the leader's whole link. The third can copy it from them.
+constexpr net::Time kHeadStart = kRetry;
 // Stores that are only just starting are asked on every tick for this long.
 constexpr net::Time kEagerness = milliseconds(500);
 constexpr uint64_t kLongestBackoffMs = 200;
@@ -39,6 +42,8 @@ enum class Phase {
 struct Proposal {
   std::string record;
   Mark mark;
+  net::Time third_copy_at = net::kAtOnce;
+  std::array<uint64_t, kStores> sent_bytes{};
 };
 
 // What was last sent to one store.
@@ -185,6 +190,11 @@ struct Proposer::State {
         status->incoming().epoch() == epoch && status->incoming().mark() == proposal->mark;
     const uint64_t offset = begun ? status->received() : 0;
     if (offset >= proposal->record.size()) return;
+    const auto is_ahead = [offset](uint64_t sent) { return sent > offset; };
+    proposal->sent_bytes[store] = offset;
+    const bool is_third = offset > 0 && std::ranges::count_if(proposal->sent_bytes, is_ahead) == 2;
+    if (is_third && io.now() < proposal->third_copy_at) return;
+    proposal->sent_bytes[store] += status->piece_bytes();
     Piece piece;
     *piece.mutable_mark() = proposal->mark;
     piece.set_offset(offset);
@@ -408,7 +418,7 @@ const std::optional<format::RecordHead>& Proposer::first_saved() const { return 
 
 const std::optional<format::RecordHead>& Proposer::last_saved() const { return state_->last; }
 
-void Proposer::append(std::string_view manifest, std::string_view body, bool last) {
+void Proposer::append(std::string_view manifest, std::string body, bool last) {
   State& state = *state_;
   if (state.phase != Phase::kLeading || state.appending || state.chosen.ended()) {
     throw Error("run {} cannot take a record now", state.run);
@@ -418,9 +428,11 @@ void Proposer::append(std::string_view manifest, std::string_view body, bool las
   }
   std::optional<format::RecordHeader> previous;
   if (state.last) previous = state.last->header;
-  std::string record = format::make_record(previous, manifest, body, last);
+  std::string record =
+      std::move(body.insert(0, format::make_record_head(previous, manifest, body, last)));
   state.appended = {format::read_header(record).value(), std::string(manifest)};
-  state.proposal = {std::move(record), mark_after(state.chosen, state.appended.header)};
+  state.proposal = {std::move(record), mark_after(state.chosen, state.appended.header),
+                    state.io.now() + kHeadStart};
   state.excuse_silence();
   state.appending = true;
   for (uint32_t store = 0; store < kStores; ++store) state.feed(store);

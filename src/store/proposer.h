@@ -49,8 +49,8 @@ class Proposer {
   const std::optional<format::RecordHead>& first_saved() const;
   const std::optional<format::RecordHead>& last_saved() const;
   // One record at a time: it is saved, and visible to readers, once appending() turns false while
-  // the role is still kLeading.
-  void append(std::string_view manifest, std::string_view body, bool last);
+  // the role is still kLeading. A `body` with room for the whole record is not copied.
+  void append(std::string_view manifest, std::string body, bool last);
   bool appending() const;
   // Finds out now, and not with the next record, whether it still has two stores.
   void check_stores();

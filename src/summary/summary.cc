@@ -96,11 +96,15 @@ Summary summarize_tile(const BlockShape& shape, const GridSource& steps,
   return summary;
 }
 
-void merge_summary(const BlockShape& shape, Summary& into, const Summary& other) {
+void add_summary(Summary& into, const Summary& other) {
   merge_tallies(into.windows, other.windows);
   merge_tallies(into.steps, other.steps);
   into.stalls.insert(into.stalls.end(), other.stalls.begin(), other.stalls.end());
   into.stalls_dropped |= other.stalls_dropped;
+}
+
+void merge_summary(const BlockShape& shape, Summary& into, const Summary& other) {
+  add_summary(into, other);
   keep_worst_stalls(shape, into);
 }
 

@@ -97,6 +97,8 @@ struct Summary {
 Summary summarize_tile(const BlockShape& shape, const GridSource& steps, const GridSource& windows);
 // The two must cover different ranks.
 void merge_summary(const BlockShape& shape, Summary& into, const Summary& other);
+// The same for all but the last of several. It leaves the choice among the stalls to that one.
+void add_summary(Summary& into, const Summary& other);
 
 // The quick form that travels between aggregators. Unpacking throws Error on malformed bytes.
 std::string pack_summary(const Summary& summary);

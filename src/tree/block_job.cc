@@ -19,6 +19,8 @@ namespace {
 
 // A size and a checksum.
 constexpr double kManifestBytesPerSection = 11;
+// A block that was too large is cut to this much of the limit, since its steps are not all alike.
+constexpr double kShareOfLargestBlock = 0.8;
 
 }  // namespace
 
@@ -204,7 +206,7 @@ BlockJob::Next BlockJob::take_coding(const wire::Coded& coded) {
   const uint64_t bytes = record.bytes() + body_bytes;
   if (bytes > allowed_bytes()) return take_miss({coded.bytes(), bytes});
 
-  record.body.reserve(body_bytes);
+  record.body.reserve(bytes);  // The log puts the rest in front.
   for (const std::string_view section : sections) record.body += section;
   if (record.body.size() != body_bytes) return Failure{};
   // What blocks leave unspent adds up, so narrower ones are tried again as soon as they could fit.
@@ -236,8 +238,8 @@ void BlockJob::note_cost(uint64_t value_bytes, format::Manifest& manifest) const
 BlockJob::Next BlockJob::take_miss(RecordSize size) {
   // Within the budget but too large for one record: fewer steps lose nothing.
   if (size.bytes <= room_.paced_bytes && order_.steps.count > 1) {
-    return start_shorter(
-        std::max<uint64_t>(1, order_.steps.count * 0.8 * kMaxBlockBytes / size.bytes));
+    return start_shorter(std::max<uint64_t>(
+        1, order_.steps.count * kShareOfLargestBlock * kMaxBlockBytes / size.bytes));
   }
   if (fit_) {
     fit_->note(size, false);

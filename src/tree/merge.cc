@@ -18,7 +18,8 @@ constexpr int kMaxListedRanges = 8;
 std::string join_summaries(const BlockShape& shape, std::span<const wire::Result> children) {
   Summary joined = unpack_summary(shape, children.front().summary());
   for (const wire::Result& child : children.subspan(1)) {
-    merge_summary(shape, joined, unpack_summary(shape, child.summary()));
+    const Summary more = unpack_summary(shape, child.summary());
+    &child == &children.back() ? merge_summary(shape, joined, more) : add_summary(joined, more);
   }
   return pack_summary(joined);
 }

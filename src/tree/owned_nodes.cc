@@ -43,6 +43,8 @@ void OwnedNodes::reassign() {
       owned.wave_at = io_.now() - kWaveTime;
       for (const TreeNode child : tiling.children(node)) {
         owned.children.push_back({child, no_progress(tiling.ranks_of(child)), io_.now(), {}});
+        // This opens the connection, which the first task would otherwise wait for.
+        if (plan_.owner(child) != self_) outbox_.to_aggregator(plan_.owner(child), {});
       }
       if (level == 0 && same_tiles && old.contains(node) && old[node].tile->suits(plan_)) {
         owned.tile = std::move(old[node].tile);

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <functional>
 
-#include "format/manifest.h"
 #include "model/check.h"
 
 namespace laggard::tree {
@@ -54,16 +53,28 @@ bool Plan::has_same_owners(const wire::Plan& other) const {
   return other.epoch() == plan_.epoch() && other.version() == plan_.version();
 }
 
-// Each node has a home, and leaves it only while that aggregator is absent. Nodes are dealt out
-// from aggregator 1, because aggregator 0 starts as the root. A run's only tile is at home with the
-// root, which saves a message each way for every task.
+// An inner node lives with the tile in its middle, so most of its children's messages cross no
+// link. A tile leaves its home only while that aggregator is absent.
 uint32_t Plan::owner(TreeNode node) const {
   LAGGARD_CHECK(has_tree() && !present_.empty());
   if (node == tiling().top()) return plan_.root();
-  const size_t place = format::section_of(tiling(), node);
-  const uint32_t home = tiling().tiles() == 1 ? plan_.root() : place % aggregators_;
+  const RankRange ranks = tiling().ranks_of(node);
+  const uint32_t tile = tiling().tile_of(ranks.first + ranks.count / 2);
+  const uint32_t home = home_of(tile);
   if (!std::ranges::binary_search(plan_.absent(), home)) return home;
-  return present_[(home + place / aggregators_) % present_.size()];
+  return present_[(tile + 1) % present_.size()];
+}
+
+// Each aggregator has a run of neighbouring tiles. Aggregator 0 starts as the root, so it comes
+// last, and the longer runs first. A run's only tile is at home with the root, which saves a
+// message each way for every task.
+uint32_t Plan::home_of(uint32_t tile) const {
+  const uint32_t tiles = tiling().tiles();
+  if (tiles == 1) return plan_.root();
+  const uint32_t each = tiles / aggregators_, longer_runs = tiles % aggregators_;
+  const uint32_t run =
+      tile < longer_runs * (each + 1) ? tile / (each + 1) : (tile - longer_runs) / each;
+  return (run + 1) % aggregators_;
 }
 
 void post(net::Io& io, const net::Address& to, const std::string& run, const Plan& plan,

@@ -58,6 +58,7 @@ class Plan {
 
  private:
   bool is_valid(const wire::Plan& other) const;
+  uint32_t home_of(uint32_t tile) const;
 
   uint32_t aggregators_;
   wire::Plan plan_;

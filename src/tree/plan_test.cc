@@ -30,6 +30,26 @@ TEST(Plan, MovesOnlyTheTilesOfAnAbsentAggregatorAndSpreadsThem) {
   EXPECT_EQ(std::ranges::max(tiles), 5);
 }
 
+TEST(Plan, KeepsAnInnerNodeAndItsTilesTogether) {
+  Plan plan(2);
+  plan.learn(plan_of(1, 1));
+  for (uint32_t tile = 0; tile < 32; ++tile) {
+    EXPECT_EQ(plan.owner({0, tile}), tile < 16 ? 1 : 0);
+    EXPECT_EQ(plan.owner({0, tile}), plan.owner({1, tile / 16}));
+  }
+}
+
+TEST(Plan, GivesTheFirstRootNoMoreTilesThanAnyOther) {
+  for (uint32_t aggregators = 1; aggregators <= 40; ++aggregators) {
+    Plan plan(aggregators);
+    plan.learn(plan_of(1, 1));
+    std::vector<int> tiles(aggregators);
+    for (uint32_t tile = 0; tile < 32; ++tile) ++tiles.at(plan.owner({0, tile}));
+    EXPECT_EQ(tiles[0], std::ranges::min(tiles));
+    EXPECT_LE(std::ranges::max(tiles), tiles[0] + 1);
+  }
+}
+
 TEST(Plan, TakesOwnersFromTheNewestAndSettledStepsFromAny) {
   Plan plan(4);
   plan.learn(plan_of(2, 1));

@@ -227,13 +227,13 @@ void Root::follow(BlockJob::Next next) {
   if (const auto* narrow = std::get_if<BlockJob::TooNarrow>(&next)) {
     return clock_.widen_to(narrow->steps);
   }
-  const auto* record = std::get_if<BlockJob::Record>(&next);
+  auto* record = std::get_if<BlockJob::Record>(&next);
   if (!record) {
     retry_at_ = io_.now() + kBlockRetry;
   } else if (ledger_.bytes_before() + record->bytes() + format::kReservedBytes <=
              header_->budget_bytes()) {
     clock_.widen_to(record->next_steps > kBlockSteps ? record->next_steps : 0);
-    append(record->manifest, record->body);
+    append(record->manifest, std::move(record->body));
   } else {
     spdlog::warn("the budget is spent: every step from {} on is a gap", ledger_.next_step());
     format::Manifest manifest = manifest_at(ledger_.next_step());
@@ -278,12 +278,12 @@ format::Manifest Root::manifest_at(uint64_t next_step) const {
   return manifest;
 }
 
-void Root::append(const format::Manifest& manifest, std::string_view body) {
+void Root::append(const format::Manifest& manifest, std::string body) {
   LAGGARD_CHECK(!appending_ && !plan_.ended() && manifest.has_header() == !header_);
   LAGGARD_CHECK(manifest.ledger().bytes_before() == ledger_.bytes_before());
   appending_since_ = io_.now();
   appending_ = true;
-  log_.append(manifest.SerializeAsString(), body, manifest.has_end());
+  log_.append(manifest.SerializeAsString(), std::move(body), manifest.has_end());
   times_.note("sealing", io_.now());
 }
 

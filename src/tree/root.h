@@ -57,7 +57,7 @@ class Root : public std::enable_shared_from_this<Root> {
   void follow(BlockJob::Next next);
   void append_header();
   void append_end();
-  void append(const format::Manifest& manifest, std::string_view body = {});
+  void append(const format::Manifest& manifest, std::string body = {});
   format::Manifest manifest_at(uint64_t next_step) const;
 
   net::Io& io_;

@@ -158,6 +158,19 @@ TEST_F(Log, APausedStoreDelaysNothingAndIsSentOnePieceAtMost) {
   EXPECT_LE(piece_bytes, needed_bytes + kPieceBytes);
 }
 
+TEST_F(Log, TheThirdStoreStandsInForOneThatStopsInTheMiddleOfARecord) {
+  const Machine& leader = add_writer();
+  wait(1s);
+  bool struck = false;
+  world_.on_delivery = [&](const Delivery& delivery) {
+    const bool is_later_piece = store::parse(*delivery.message).value().ask().piece().offset() > 0;
+    if (is_later_piece && !std::exchange(struck, true)) store(delivery.machine).pause(1h);
+  };
+  wait(1s);
+  ASSERT_TRUE(struck);
+  EXPECT_TRUE(saves_undisturbed(leader));
+}
+
 TEST_F(Log, ScrubbingIsNotHeldToOneReadATick) {
   Machine& leader = add_writer();
   wait(6s);

@@ -129,7 +129,7 @@ class BlockingWriter : public net::Node {
       if (!loop_.run_until(*this, leads, kTimeout)) throw Error("no stores to write to");
       if (before && records() > *before) return proposer_.last_saved()->header;
       before = records();
-      proposer_.append(manifest, body, false);
+      proposer_.append(manifest, std::string(body), false);
       if (!loop_.run_until(*this, settled, kTimeout)) throw Error("the record was not saved");
     }
   }
