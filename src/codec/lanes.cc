@@ -41,14 +41,14 @@ void add_scaled(Line to, float factor, ConstLine from) {
   for_lanes(to.size(), [=](size_t i) { to[i] += factor * from[i]; });
 }
 
-void add_terms(Line to, std::span<const Term> terms) {
+void add_terms(Line to, std::span<const ScaledLine> terms) {
   for (; terms.size() >= 4; terms = terms.subspan(4)) {
     for_lanes(to.size(), [=, a = terms[0], b = terms[1], c = terms[2], d = terms[3]](size_t i) {
       to[i] = to[i] + a.factor * a.line[i] + b.factor * b.line[i] + c.factor * c.line[i] +
               d.factor * d.line[i];
     });
   }
-  for (const Term& term : terms) add_scaled(to, term.factor, term.line);
+  for (const ScaledLine& term : terms) add_scaled(to, term.factor, term.line);
 }
 
 }  // namespace laggard::codec

@@ -134,12 +134,12 @@ float least_of(ConstLine line);
 float dot(ConstLine a, ConstLine b);
 void add_scaled(Line to, float factor, ConstLine from);
 
-struct Term {
+struct ScaledLine {
   float factor = 0;
   ConstLine line;
 };
 // The same as add_scaled for each term in turn, with fewer loads and stores.
-void add_terms(Line to, std::span<const Term> terms);
+void add_terms(Line to, std::span<const ScaledLine> terms);
 
 // Equally long lines in memory that is kept from one tile to the next.
 class Lines {

@@ -151,27 +151,33 @@ Basis fit_basis(const Tile& tile, const TileSource& source, std::span<const Phas
   return basis;
 }
 
-// A few regions at a time, so that their patterns stay in the nearest cache.
+// A few regions through a few windows at a time. Then their patterns stay in the nearest cache, and
+// the lines that three windows' patterns share stay in the next.
 void project(const Tile& tile, const TileSource& source, const Basis& basis, Lines& lines) {
-  constexpr size_t kBatch = 4;
+  constexpr size_t kRegions = 4;
+  constexpr size_t kWindows = 8;
   const size_t count = basis.weights.size();
   const size_t windows = tile.frame.windows();
-  lines.reshape(windows * count + kBatch, tile.ranks.count);
-  std::array<Term, kBatch> terms;
-  for (size_t window = 0; window < windows && count > 0; ++window) {
-    for (size_t k = 0; k < count; ++k) std::ranges::fill(lines[window * count + k], 0);
-    for (size_t first = 0; first < basis.regions.size(); first += kBatch) {
-      const size_t used = std::min(kBatch, basis.regions.size() - first);
-      for (size_t a = 0; a < used; ++a) {
-        const size_t region = basis.regions[first + a];
-        const Line pattern = lines[windows * count + a];
-        source.pattern(tile, region, position_near(tile.frame, region, window), pattern);
-        terms[a].line = pattern;
-      }
-      for (size_t k = 0; k < count; ++k) {
-        for (size_t a = 0; a < used; ++a) terms[a].factor = basis.weights[k][first + a];
-        add_terms(lines[window * count + k], std::span(terms).first(used));
-      }
+  lines.reshape(windows * count + kRegions, tile.ranks.count);
+  const auto add_regions = [&](size_t window, size_t first) {
+    std::array<ScaledLine, kRegions> terms;
+    const size_t used = std::min(kRegions, basis.regions.size() - first);
+    for (size_t a = 0; a < used; ++a) {
+      const size_t region = basis.regions[first + a];
+      const Line pattern = lines[windows * count + a];
+      source.pattern(tile, region, position_near(tile.frame, region, window), pattern);
+      terms[a].line = pattern;
+    }
+    for (size_t k = 0; k < count; ++k) {
+      for (size_t a = 0; a < used; ++a) terms[a].factor = basis.weights[k][first + a];
+      if (first == 0) std::ranges::fill(lines[window * count + k], 0);
+      add_terms(lines[window * count + k], std::span(terms).first(used));
+    }
+  };
+  for (size_t start = 0; start < windows && count > 0; start += kWindows) {
+    for (size_t first = 0; first < basis.regions.size(); first += kRegions) {
+      for (size_t window = start; window < std::min(start + kWindows, windows); ++window)
+        add_regions(window, first);
     }
   }
 }

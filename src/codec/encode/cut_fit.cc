@@ -48,7 +48,7 @@ class CutSearch {
     }
   }
 
-  Cut run(std::span<const size_t> regions) {
+  PhaseEnd run(std::span<const size_t> regions) {
     std::vector<float> changes;
     for_cuts(regions, [&](size_t) { changes.push_back(change_of_ends()); });
     const float near = kNearChange * std::ranges::min(changes);
@@ -130,8 +130,8 @@ class CutSearch {
 
 }  // namespace
 
-Cut fit_cut(const Tile& tile, const TileSource& source, std::span<const size_t> placed,
-            std::span<const size_t> unplaced, size_t wait) {
+PhaseEnd fit_cut(const Tile& tile, const TileSource& source, std::span<const size_t> placed,
+                 std::span<const size_t> unplaced, size_t wait) {
   if (tile.frame.region(wait).live_windows.size() < kSamples) return {};
   return CutSearch(tile, source, placed, wait).run(unplaced);
 }

@@ -9,13 +9,13 @@
 
 namespace laggard::codec {
 
-struct Cut {
+struct PhaseEnd {
   size_t members = 0;
   float gap = 1;  // Between the ends and the nearest arrivals, as a share of that by chance.
 };
 
 // How many of the `unplaced` regions, from the first, run between the `placed` ones and the wait.
-Cut fit_cut(const Tile& tile, const TileSource& source, std::span<const size_t> placed,
-            std::span<const size_t> unplaced, size_t wait);
+PhaseEnd fit_cut(const Tile& tile, const TileSource& source, std::span<const size_t> placed,
+                 std::span<const size_t> unplaced, size_t wait);
 
 }  // namespace laggard::codec

@@ -11,8 +11,9 @@ namespace {
 // With this step, a coefficient's error at a price of one costs as much as halving it would.
 constexpr float kStepAtUnitPrice = 2.9F;
 constexpr float kDeadZoneRounding = 0.36F;
-// Sets of windows that do not touch are dearer to describe.
-constexpr float kApartPenalty = 1.5F;
+// Sets of windows that do not touch are dearer to describe, and alike only by chance
+// where there is much noise.
+constexpr float kApartPenalty = 3;
 // Two sets are different epochs if they differ by this much more than their windows do among
 // themselves, and by at least this many bits a rank.
 constexpr float kEpochContrast = 6;
@@ -27,17 +28,21 @@ constexpr float kHaarFindsLikeness = 0.97F;  // If it leaves under this share of
 thread_local Lines lines;  // The true factors, by window and then factor.
 thread_local Lines scratch;
 
+// A part of one factor at a time, so that all its windows stay in the cache.
 SquareMatrix distances_between(size_t windows, size_t count) {
+  constexpr size_t kPartRanks = 512;
   SquareMatrix squares(windows);
-  for (size_t a = 0; a < windows; ++a) {
-    for (size_t b = 0; b < a; ++b) {
-      for (size_t k = 0; k < count; ++k) {
-        const ConstLine x = lines[a * count + k];
-        const ConstLine y = lines[b * count + k];
-        squares(a, b) +=
-            sum_lanes(x.size(), [=](size_t i) { return (x[i] - y[i]) * (x[i] - y[i]); });
+  for (size_t k = 0; k < count; ++k) {
+    for (size_t first = 0; first < lines[k].size(); first += kPartRanks) {
+      const size_t ranks = std::min(kPartRanks, lines[k].size() - first);
+      for (size_t a = 0; a < windows; ++a) {
+        const float* const x = &lines[a * count + k][first];
+        for (size_t b = 0; b < a; ++b) {
+          const float* const y = &lines[b * count + k][first];
+          squares(b, a) = squares(a, b) +=
+              sum_lanes(ranks, [=](size_t i) { return (x[i] - y[i]) * (x[i] - y[i]); });
+        }
       }
-      squares(b, a) = squares(a, b);
     }
   }
   return squares;

@@ -89,7 +89,7 @@ float regrid_energy(const Tile& tile, const TileSource& source) {
     const bool always = frame.region(region).live_windows.size() == frame.windows();
     if (always && tile.shape.regions[region].kind == RegionKind::kWork) regions.push_back(region);
   }
-  std::vector<Term> terms;
+  std::vector<ScaledLine> terms;
   std::vector<float> energies;
   for (size_t window = 0; window < frame.windows(); ++window) {
     terms.clear();

@@ -25,6 +25,10 @@ constexpr float kStepRounding = 0.6F;
 // What each further step of an offset and a correction really cost, against their ideal codes.
 constexpr float kFurtherStepCost = 1.3F;
 constexpr float kCorrectionOdds = 0.59F;
+// Offsets are left out where they would leave the first share of the corrections, in over the
+// second share of the values. There they only follow the noise, and cost more than they save.
+constexpr float kMostLeft = 0.7F;
+constexpr float kNoisyShare = 0.25F;
 
 // One window's errors and allowances, in the region's units.
 struct Errors {
@@ -64,6 +68,9 @@ class OffsetSearch {
     std::ranges::copy(candidate(kNearest), lines_[kBest].begin());
     std::ranges::copy(corrections(kNearest), lines_[kLeft].begin());
     for (int round = 0; round < 2; ++round) choose_candidates();
+    const float left = sum(lines_[kLeft]);
+    if (left > kMostLeft * sum(corrections(0)) && left > kNoisyShare * ranks_ * windows_.size())
+      return {};
     const ConstLine best = lines_[kBest];
     for_lanes_where(
         ranks_, [=](size_t i) { return best[i] != 0; },

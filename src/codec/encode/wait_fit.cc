@@ -272,7 +272,7 @@ class PhaseSearch {
     std::vector<size_t> regions = phase_.members;
     regions.insert(regions.end(), unplaced_.begin(), unplaced_.end());
     std::ranges::sort(regions);
-    const Cut cut = fit_cut(tile_, source_, placed_, regions, phase_.wait);
+    const PhaseEnd cut = fit_cut(tile_, source_, placed_, regions, phase_.wait);
     if (cut.gap > (on_graph_ ? kGapOfAFurtherPhase : kGapOfAGraph)) return false;
     keep_first(0);
     unplaced_ = regions;

@@ -47,6 +47,30 @@ class Channel {
     return value;
   }
 
+  // The same as bit(flag_at(i), i == wanted) for each i from `first`, until one is set or i is
+  // `end`. Returns that i.
+  template <typename FlagAt>
+  size_t first_set(size_t first, size_t end, size_t wanted, FlagAt flag_at) {
+    const auto scan = [&](auto code) {
+      for (size_t i = first; i < end; ++i) {
+        Flag& flag = flag_at(i);
+        if (code(flag.chance(), i)) [[unlikely]]
+          return flag.update(true), i;
+        flag.update(false);
+      }
+      return end;
+    };
+    if (!decoder_) {
+      return scan([&](uint32_t chance, size_t i) {
+        return encoder_.encode(chance, i == wanted), i == wanted;
+      });
+    }
+    RangeDecoder decoder = *decoder_;  // A copy can stay in registers.
+    const size_t set = scan([&](uint32_t chance, size_t) { return decoder.decode(chance); });
+    *decoder_ = decoder;
+    return set;
+  }
+
   uint64_t bits(uint64_t value, int count) {
     if (decoder_) return decoder_->decode_bits(count);
     encoder_.encode_bits(value, count);

@@ -13,7 +13,7 @@ constexpr float kMostWeight = 16;
 }  // namespace
 
 void Odds::weigh(const Hints& hints, size_t first, Line logits) const {
-  std::array<Term, Hints::kMost> terms;
+  std::array<ScaledLine, Hints::kMost> terms;
   for (size_t hint = 0; hint < hints.count(); ++hint) terms[hint] = {weights_[hint], hints[hint]};
   add_terms(logits, std::span(terms).subspan(first, hints.count() - first));
 }

@@ -26,7 +26,7 @@ class LoadingCoder {
 
 template <typename FactorLine>
 void mix_factors(std::span<const float> loadings, FactorLine factor_line, Line pattern) {
-  std::array<Term, kMaxFactors> terms;
+  std::array<ScaledLine, kMaxFactors> terms;
   size_t used = 0;
   for (size_t k = 0; k < loadings.size(); ++k) {
     if (loadings[k] != 0) terms[used++] = {loadings[k], factor_line(k)};

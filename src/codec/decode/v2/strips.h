@@ -10,7 +10,7 @@
 
 namespace laggard::codec {
 
-inline constexpr size_t kChunk = 16;
+inline constexpr size_t kChunk = 8;
 inline constexpr size_t kMaxStrip = kBlockSteps + kChunk;
 
 constexpr size_t strip_length(size_t windows) { return (windows / kChunk + 1) * kChunk; }

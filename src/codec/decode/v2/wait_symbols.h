@@ -16,6 +16,20 @@ struct Corrections {
   std::array<int64_t, kBlockSteps> strides;
 };
 
+// The lanes of an epoch in which there is a wait, in order.
+struct LiveLanes {
+  void add(size_t lane, int level) {
+    places[lane] = count;
+    lanes[count] = lane;
+    levels[count++] = level;
+  }
+
+  size_t count = 0;
+  std::array<uint8_t, kBlockSteps> places{};  // By lane, its place in the two lists.
+  std::array<uint8_t, kBlockSteps> lanes{};
+  std::array<int, kBlockSteps> levels{};  // Of the square of half a stride.
+};
+
 // When an outsider is expected, in steps of the offset.
 struct Outlook {
   float lead = 0;  // Over the known partners.
@@ -64,33 +78,31 @@ class WaitSymbols {
     return 1 + (groups << plain) + static_cast<int64_t>(channel_.bits(offset - 1, plain));
   }
 
-  // The levels are those of the noise's variance, and of the squares of the usual and each lane's
-  // half stride. A `low` prediction is seldom too large.
-  void code_corrections(WindowSet lanes, int level, int usual_level,
-                        const std::array<int, kBlockSteps>& lane_levels, bool low,
+  // The levels are those of the noise's variance, and of the square of the usual half stride. A
+  // `low` prediction is seldom too large.
+  void code_corrections(const LiveLanes& live, int level, int usual_level, bool low,
                         Corrections& corrections) {
-    const WindowSet wanted = std::exchange(corrections.lanes, 0);
-    int left = std::popcount(lanes);
+    WindowSet wanted = std::exchange(corrections.lanes, 0);
     // Most quiet ranks have none, which one flag says. If not, at least one is owed.
-    bool owed = noise_level(level - usual_level) < kQuietLevels;
-    if (owed &&
-        !channel_.bit(any_[noise_level(level - usual_level)][width_of(left) / 2], wanted != 0)) {
-      return;
-    }
+    const int usual = noise_level(level - usual_level);
+    bool owed = usual < kQuietLevels;
+    if (owed && !channel_.bit(any_[usual][width_of(live.count) / 2], wanted != 0)) return;
     int count = 0;
     int lean = 0;
-    for (; lanes != 0; lanes &= lanes - 1, --left) {
-      const size_t lane = first_of(lanes);
-      const int noise = noise_level(level - lane_levels[lane]);
-      Flag& flag = owed ? first_[width_of(left)] : corrected_[noise][count];
-      if (!channel_.bit(flag, (wanted >> lane & 1) != 0)) continue;
-      int64_t& strides = corrections.strides[lane];
-      strides = code_nonzero(negative_[low][std::clamp(lean, -1, 1) + 1], up_[noise / 3],
-                             down_[noise / 3], strides, kMaxSymbol);
-      corrections.lanes |= WindowSet{1} << lane;
+    const auto noise_at = [&](size_t i) { return noise_level(level - live.levels[i]); };
+    const auto first_flag = [&](size_t i) -> Flag& { return first_[width_of(live.count - i)]; };
+    const auto flag = [&](size_t i) -> Flag& { return corrected_[noise_at(i)][count]; };
+    for (size_t i = 0;; ++i, owed = false, wanted &= wanted - 1) {
+      const size_t next = wanted == 0 ? live.count : live.places[first_of(wanted)];
+      i = owed ? channel_.first_set(i, live.count, next, first_flag)
+               : channel_.first_set(i, live.count, next, flag);
+      if (i == live.count) return;
+      int64_t& strides = corrections.strides[live.lanes[i]];
+      strides = code_nonzero(negative_[low][std::clamp(lean, -1, 1) + 1], up_[noise_at(i) / 3],
+                             down_[noise_at(i) / 3], strides, kMaxSymbol);
+      corrections.lanes |= WindowSet{1} << live.lanes[i];
       lean += strides < 0 ? -1 : 1;
       count = std::min(count + 1, 2);
-      owed = false;
     }
   }
 

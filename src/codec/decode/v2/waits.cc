@@ -63,7 +63,7 @@ class EpochWaitCoder {
       wait_.live |= WindowSet{line.live()} << lane;
       reach_ns_[lane] =
           0.5F * static_cast<float>(wait_.lattices.emplace_back(line, grain).length_ns());
-      lane_levels_[lane] = WaitSymbols::level_of(reach_ns_[lane] * reach_ns_[lane]);
+      if (line.live()) live_.add(lane, WaitSymbols::level_of(reach_ns_[lane] * reach_ns_[lane]));
       memory_.corrections[lane].clear();
     }
     const auto wanted = [&](size_t window) { return out->wants(window, phase.wait); };
@@ -144,8 +144,8 @@ class EpochWaitCoder {
     const float square_unit = unit_ns_ * unit_ns_;
     const float variance = (1 - model_.steady_share) * error.variance + kWaitNoise * square_unit;
     if (writing_) choices_.wait_corrections(rank, predicted_, corrections_);
-    coders_.symbols.code_corrections(wait_.live, WaitSymbols::level_of(variance),
-                                     WaitSymbols::level_of(square_unit), lane_levels_,
+    coders_.symbols.code_corrections(live_, WaitSymbols::level_of(variance),
+                                     WaitSymbols::level_of(square_unit),
                                      predicted_[usual_] < unit_ns_, corrections_);
     const float precision = 1 / (error.variance + kWaitNoise * square_unit);
     if (corrections_.lanes != 0) {
@@ -195,8 +195,8 @@ class EpochWaitCoder {
   const float unit_ns_;
   const Later later_;
   float step_ns_ = 0;
-  std::array<int, kBlockSteps> lane_levels_{};  // Of the squared reach.
-  Corrections corrections_{};                   // Of the rank in hand.
+  LiveLanes live_;
+  Corrections corrections_{};  // Of the rank in hand.
 };
 
 std::vector<PhaseModel> code_models(const Pass& pass, std::span<const Phase> phases,
