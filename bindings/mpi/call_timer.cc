@@ -22,6 +22,8 @@ constexpr int16_t kNoMeter = MeterTable::kNoMeter;
 constexpr double kSpinGapNs = 1000;
 // A spin's first call is timed, then every second, every fourth and so on, up to this.
 constexpr uint32_t kLongestSkip = 63;
+// A spin that handles a message and is back this soon goes on where it was.
+constexpr double kSpinPauseNs = 50e3;
 // Leaves a program that names its own regions most of the room.
 constexpr uint32_t kMetersBesideOwnRegions = 64;
 constexpr uint32_t kMetersAlone = 240;
@@ -32,6 +34,7 @@ CallTimer::CallTimer(paths::PathFile& file, const Settings& settings)
     : file_(file),
       times_work_(settings.times_work),
       spin_gap_ticks_(static_cast<int64_t>(kSpinGapNs / file.ns_per_tick)),
+      spin_pause_ticks_(static_cast<int64_t>(kSpinPauseNs / file.ns_per_tick)),
       logged_visit_ticks_(static_cast<int64_t>(paths::kShortestLoggedVisitNs / file.ns_per_tick)),
       sites_(file, settings.stack_start, settings.stack_end),
       meters_(file, settings.file_name, times_work_ ? kMetersAlone : kMetersBesideOwnRegions) {
@@ -48,7 +51,7 @@ bool CallTimer::enter(const Call& call) {
   if (within == kNoRegion ? !times_work_ : laggard_region_kind(within) == LAGGARD_WAIT) {
     changed_at_ = now;
     site_ = kNoSite;
-    polls_to_skip_ = 0;
+    polls_to_skip_ = skips_given_ = 0;
     return false;
   }
   if (ends_spin(call, now)) begin_call(call, now);
@@ -78,23 +81,21 @@ void CallTimer::begin_call(const Call& call, int64_t now) {
 
 // If the program is still spinning, the call before this one just goes on.
 bool CallTimer::ends_spin(const Call& call, int64_t now) {
-  const uint32_t skipped = skip_length_ - polls_to_skip_;
-  const uint32_t skip_length = std::exchange(skip_length_, 0);
-  polls_to_skip_ = 0;
+  const uint32_t skipped = std::exchange(skips_given_, 0) - std::exchange(polls_to_skip_, 0);
   if (!polled_in_vain_) return true;
 
   const int64_t ticks = now - changed_at_;
   const int64_t polling_ticks = skipped * poll_ticks_;
   const bool spins = call.is_poll && ticks <= polling_ticks + (skipped + 1) * spin_gap_ticks_;
+  if (call.is_poll) skip_length_ = spins ? std::min(2 * skip_length_ + 1, kLongestSkip) : 0;
   if (!spins && skipped == 0) return true;
 
   const int64_t spun_ticks = spins ? ticks : std::min(ticks, polling_ticks);
   const int16_t meter = meters_.book(*call_bid_, spun_ticks, now);
   past_region_ = meters_.region(meter);
   switch_to(call_bid_->purpose, meter, changed_at_ + spun_ticks);
-  if (spins) {
-    skip_length_ = std::min(2 * skip_length + 1, kLongestSkip);
-  } else if (call.is_poll) {
+  spun_until_ = changed_at_;
+  if (!spins && call.is_poll) {
     file_.broken_spin_ticks.store(file_.broken_spin_ticks.load(kRelaxed) + ticks - spun_ticks,
                                   kRelaxed);
   }
@@ -106,8 +107,9 @@ void CallTimer::leave(bool polled_in_vain) {
   poll_ticks_ = now - changed_at_;
   past_region_ = meters_.region(meters_.book(*call_bid_, poll_ticks_, now));
   polled_in_vain_ = polled_in_vain;
-  if (!polled_in_vain || poll_ticks_ > 2 * spin_gap_ticks_) skip_length_ = 0;
-  polls_to_skip_ = skip_length_;
+  if (now - spun_until_ > spin_pause_ticks_) skip_length_ = 0;
+  const bool may_spin = polled_in_vain && poll_ticks_ <= 2 * spin_gap_ticks_;
+  polls_to_skip_ = skips_given_ = may_spin ? skip_length_ : 0;
 
   int16_t next = kNoMeter;
   if (times_work_) {

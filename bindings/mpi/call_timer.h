@@ -49,6 +49,7 @@ class CallTimer {
   paths::PathFile& file_;
   const bool times_work_;
   const int64_t spin_gap_ticks_;
+  const int64_t spin_pause_ticks_;
   const int64_t logged_visit_ticks_;
 
   int64_t changed_at_ = 0;
@@ -60,7 +61,9 @@ class CallTimer {
 
   bool polled_in_vain_ = false;
   int64_t poll_ticks_ = 0;  // How long the last timed call took.
-  uint32_t skip_length_ = 0;
+  int64_t spun_until_ = 0;
+  uint32_t skip_length_ = 0;  // Of the latest spin.
+  uint32_t skips_given_ = 0;  // After the last timed call.
   uint32_t polls_to_skip_ = 0;
 
   SiteTable sites_;

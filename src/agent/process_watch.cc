@@ -16,10 +16,10 @@ constexpr net::Time kListingPause = 1s;
 // Every process waits a little for its core. Less than both of these is no interval.
 constexpr net::Time kLeastLoss = 2ms;
 constexpr int kMostTimePerLoss = 20;
-// A report makes nothing of a shorter loss between two close looks. After a longer one, more may
-// come.
-constexpr net::Time kNotableLoss = 15ms;
-constexpr net::Time kCloseWatch = 5s;
+// A loss this long may be the start of a spell, whose end only close looks can place. The system's
+// own housekeeping takes less.
+constexpr net::Time kNotableLoss = 60ms;
+constexpr net::Time kCloseWatch = 2s;
 // Enough for the steps of a few blocks. In a long outage the oldest go.
 constexpr size_t kMostIntervals = 512;
 

@@ -74,6 +74,17 @@ TEST_F(Watched, AStoppedProcessIsSeenWhereItIsAndItsStepKeepsTheTime) {
   EXPECT_NEAR(news().intervals(0).stopped_us(), 3e6, 1e5);
 }
 
+TEST_F(Watched, OnlyALongLossOrAStopCallsForCloseLooks) {
+  pass(40ms, 0ms, 1);
+  EXPECT_TRUE(watch_.is_calm(now_));
+  pass(70ms, 0ms, 1);
+  EXPECT_FALSE(watch_.is_calm(now_ + 1s));
+  for (int i = 0; i < 30; ++i) pass(0ms, 0ms, 1);
+  EXPECT_TRUE(watch_.is_calm(now_));
+  pass(0ms, 0ms, 0, 'T');
+  EXPECT_FALSE(watch_.is_calm(now_));
+}
+
 TEST_F(Watched, AHandleThatEndsStepsIsNotStuck) {
   status_.pid = 0;
   status_.open_for_ns = 26'000'000'000;
