@@ -4,3 +4,6 @@ target_link_libraries(recorder_calls PRIVATE laggard_shared laggard_recorder)
 
 add_executable(busy_ranks busy_ranks.cc)
 target_link_libraries(busy_ranks PRIVATE laggard_shared)
+
+add_executable(long_region long_region.c)
+target_link_libraries(long_region PRIVATE laggard_shared)

@@ -17,8 +17,9 @@ constexpr double kLikeTimes = 1.5;
 constexpr uint64_t kLengthPerLooseStep = 8;
 // One rank's intervals run on across a shorter pause, since the counts are only samples.
 constexpr uint64_t kPauseSteps = 2;
-// Unless the time lost in a step changes by more than this factor.
-constexpr double kLikeRates = 4;
+// Unless the time lost in a step changes by more than this factor. With a larger one, a spell takes
+// in the scraps before it, and seems to begin too early.
+constexpr double kLikeRates = 2;
 
 double lost_ns(const Interference& interval) {
   return static_cast<double>(interval.off_core_ns + interval.stopped_ns);
