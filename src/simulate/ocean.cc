@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <boost/interprocess/anonymous_shared_memory.hpp>
 #include <numeric>
 
 #include "model/vectorised.h"
@@ -25,6 +26,8 @@ constexpr uint32_t kRegions = kOutput + 2;  // The last is never entered.
 // reaches this far within a step.
 constexpr uint32_t kFarNeighbour = 32;
 constexpr uint32_t kReach = kPhases * kFarNeighbour;
+
+constexpr size_t kKeptFinishes = 65'536;
 
 constexpr uint32_t kOutputEvery = 60;
 constexpr uint32_t kRanksPerWriter = 128;
@@ -192,8 +195,8 @@ class Ocean : public Pattern {
   }
 
   float finish_of(uint64_t step) const {
-    std::atomic<Finish>& slot = finishes_[step % finishes_.size()];
-    const auto tag = static_cast<uint32_t>(step / finishes_.size() + 1);
+    auto& slot = static_cast<std::atomic<Finish>*>(finishes_.get_address())[step % kKeptFinishes];
+    const auto tag = static_cast<uint32_t>(step / kKeptFinishes + 1);
     Finish finish = slot.load();
     if (finish.tag != tag) slot = finish = {tag, find_finish(step)};
     return finish.ns;
@@ -224,7 +227,9 @@ class Ocean : public Pattern {
   uint64_t steps_;
   Draws draws_;
   OceanWork work_;
-  mutable std::array<std::atomic<Finish>, 4096> finishes_{};
+  // Shared with forks, so that only the first process to reach a step looks for its end.
+  boost::interprocess::mapped_region finishes_ =
+      boost::interprocess::anonymous_shared_memory(kKeptFinishes * sizeof(std::atomic<Finish>));
 };
 
 }  // namespace
