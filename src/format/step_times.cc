@@ -35,12 +35,7 @@ int64_t plausible_ns_between(int64_t from_ms, int64_t to_ms) {
 
 // What has a length of its own: each saved step, or each window of a wide block.
 std::vector<StepRange> timed_spans(const BlockShape& shape) {
-  if (shape.wide()) return shape.windows;
-  std::vector<StepRange> steps;
-  for (const StepRange& window : shape.windows) {
-    for (uint64_t step = window.first; step < window.end(); ++step) steps.push_back({step, 1});
-  }
-  return steps;
+  return shape.wide() ? shape.windows : shape.single_steps();
 }
 
 // A list's last entry stands for any that are left out after it.

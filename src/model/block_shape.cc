@@ -26,6 +26,14 @@ size_t BlockShape::saved_steps() const {
   return steps;
 }
 
+std::vector<StepRange> BlockShape::single_steps() const {
+  std::vector<StepRange> steps;
+  for (const StepRange& window : windows) {
+    for (uint64_t step = window.first; step < window.end(); ++step) steps.push_back({step, 1});
+  }
+  return steps;
+}
+
 void sum_into_windows(const Grid& steps, const BlockShape& shape, Grid& windows) {
   windows.reshape(shape.windows.size(), steps.regions(), steps.ranks());
   size_t first = 0;

@@ -78,6 +78,7 @@ struct BlockShape {
   uint32_t codec_version = kCodecVersion;
 
   size_t saved_steps() const;
+  std::vector<StepRange> single_steps() const;  // Each saved step as a range of its own.
   bool widened() const { return saved_steps() > windows.size(); }
   // Then single steps keep only their labels: no tallies, stalls or times.
   bool wide() const { return saved_steps() > kBlockSteps; }

@@ -11,17 +11,9 @@
 namespace laggard::query {
 namespace {
 
-void enlist(Tally& tally, RankValue entry) {
-  if (tally.listed == kSlowest && !slower(entry, tally.entries.back())) return;
-  tally.listed = std::min(tally.listed + 1, kSlowest);
-  auto place = tally.entries.begin() + tally.listed - 1;
-  for (; place != tally.entries.begin() && slower(entry, place[-1]); --place) *place = place[-1];
-  *place = entry;
-}
-
 void add(Tally& tally, RankValue entry) {
   tally.sum_ns += entry.ns;
-  enlist(tally, entry);
+  tally.enlist(entry);
 }
 
 Summary empty_like(const Summary& whole) {
@@ -117,7 +109,7 @@ Summary summarize_group(const Trace& trace, const BlockReader& reader, const Sel
     const std::scoped_lock lock(mutex);
     for_each_pair(summary, part, [](Tally& own, const Tally& other) {
       own.sum_ns += other.sum_ns;
-      for (const RankValue& entry : other.slowest()) enlist(own, entry);
+      for (const RankValue& entry : other.slowest()) own.enlist(entry);
     });
   });
   return summary;
@@ -135,7 +127,7 @@ Figures::Figures(const Trace& trace, size_t block, std::optional<size_t> group)
   }
   for (const RankRange ranks : members.ranks) {
     for (uint32_t rank = ranks.first; rank < ranks.end() && all_zero_.listed < kSlowest; ++rank) {
-      enlist(all_zero_, {rank, 0});
+      all_zero_.enlist({rank, 0});
     }
   }
 }

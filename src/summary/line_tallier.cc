@@ -67,17 +67,6 @@ LAGGARD_VECTORISED void mark_from(const Level* __restrict levels, size_t count, 
   for (size_t i = 0; i < count; ++i) marks[i] = levels[i] >= least ? 1 : 0;
 }
 
-// Ranks must be offered in rising order, which settles ties.
-void offer(Tally& tally, RankValue entry) {
-  if (tally.listed == kSlowest && entry.ns <= tally.entries.back().ns) return;
-  tally.listed = std::min(tally.listed + 1, kSlowest);
-  size_t place = tally.listed - 1;
-  for (; place > 0 && tally.entries[place - 1].ns < entry.ns; --place) {
-    tally.entries[place] = tally.entries[place - 1];
-  }
-  tally.entries[place] = entry;
-}
-
 }  // namespace
 
 Tally LineTallier::tally(std::span<const int64_t> line, std::span<Level> levels) {
@@ -102,13 +91,13 @@ template <typename Value>
 void LineTallier::list_slowest(std::span<const Value> line, std::span<const Level> levels,
                                Tally& tally) {
   if (line.size() < kGroups) {
-    for (uint32_t i = 0; i < line.size(); ++i) offer(tally, {ranks_.first + i, line[i]});
+    for (uint32_t i = 0; i < line.size(); ++i) tally.enlist({ranks_.first + i, line[i]});
     return;
   }
   mark_from(levels.data(), levels.size(), std::max<Level>(entry_level(levels), 1), marks_.data());
-  for_each_marked(marks_, [&](uint32_t i) { offer(tally, {ranks_.first + i, line[i]}); });
+  for_each_marked(marks_, [&](uint32_t i) { tally.enlist({ranks_.first + i, line[i]}); });
   for (uint32_t i = 0; i < line.size() && tally.listed < kSlowest; ++i) {
-    if (line[i] == 0) offer(tally, {ranks_.first + i, 0});
+    if (line[i] == 0) tally.enlist({ranks_.first + i, 0});
   }
 }
 

@@ -38,6 +38,15 @@ struct Tally {
 
   std::span<const RankValue> slowest() const { return {entries.data(), listed}; }
   int64_t max_ns() const { return entries[0].ns; }
+  // Puts the entry in its place, if it is among the slowest.
+  void enlist(RankValue entry) {
+    if (listed == kSlowest && !slower(entry, entries.back())) return;
+    if (listed < kSlowest) ++listed;
+    size_t place = listed - 1;
+    for (; place > 0 && slower(entry, entries[place - 1]); --place)
+      entries[place] = entries[place - 1];
+    entries[place] = entry;
+  }
   bool operator==(const Tally&) const = default;
 };
 

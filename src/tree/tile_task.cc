@@ -13,17 +13,6 @@
 #include "tree/tile_grid.h"
 
 namespace laggard::tree {
-namespace {
-
-std::vector<StepRange> single_steps(const BlockShape& shape) {
-  std::vector<StepRange> steps;
-  for (const StepRange window : shape.windows) {
-    for (uint64_t step = window.first; step < window.end(); ++step) steps.push_back({step, 1});
-  }
-  return steps;
-}
-
-}  // namespace
 
 wire::Result do_tile_task(const wire::Task& task, const TileView& tile) {
   wire::Result result;
@@ -38,7 +27,7 @@ wire::Result do_tile_task(const wire::Task& task, const TileView& tile) {
   const TileGrid windows(tile, shape.regions, shape.windows);
   // Nothing reads the single steps of a wide block.
   std::optional<TileGrid> single;
-  if (shape.widened() && !shape.wide()) single.emplace(tile, shape.regions, single_steps(shape));
+  if (shape.widened() && !shape.wide()) single.emplace(tile, shape.regions, shape.single_steps());
   const TileGrid& steps = single ? *single : windows;
 
   if (task.has_summarize()) result.set_summary(pack_summary(summarize_tile(shape, steps, windows)));
