@@ -7,6 +7,7 @@
 #include "agent/own_pace.h"
 #include "tree/merge.h"
 #include "tree/row_packing.h"
+#include "tree/squeezed_slabs.h"
 
 namespace laggard::tree {
 namespace {
@@ -34,6 +35,14 @@ uint64_t rows_per_message(std::span<const RingStatus> statuses, uint64_t row_byt
 // Unlike steps, ticks cannot come in a burst, and nobody waits for the end of one.
 bool has_no_steps_to_fetch(const RingStatus& status, const Schedule& schedule) {
   return status.pace.windows != Windows::kSteps && (schedule.by_clock() || status.pace.steps == 0);
+}
+
+void squeeze(wire::Rows& rows) {
+  const auto round_rows = std::ranges::count_if(rows.batches(), &wire::Rows::Batch::steps);
+  std::string squeezed = squeeze_slabs(rows.slabs(), round_rows);
+  if (squeezed.size() >= rows.slabs().size()) return;
+  rows.set_slabs(std::move(squeezed));
+  rows.set_squeezed(true);
 }
 
 }  // namespace
@@ -176,6 +185,7 @@ void Agent::follow_plan(Plan::Change change) {
   block_sent_at_.reset();
   moved_at_ = change.settled ? std::nullopt : std::optional(io_.now());
   for (auto& [tile, stream] : streams_) {
+    if (change.settled) stream.resends = false;
     for (Source& source : stream.sources) source.ring->release(plan_.released());
     poll(tile, stream);
   }
@@ -186,6 +196,7 @@ void Agent::poll(uint32_t tile, Stream& stream) {
   const net::Time now = io_.now();
   const uint32_t leaf = plan_.owner({0, tile});
   if (stream.leaf != leaf) {
+    stream.resends = stream.leaf.has_value();
     stream.leaf = leaf;
     stream.in_step = stream.leaf_has_answered = false;
     stream.waiting_since.reset();
@@ -318,6 +329,7 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
     stream.sources[batch].ring->read(steps.first, steps.end(), into);
   };
   if (const size_t count = pack_rows(read, rows)) stream.row_bytes = rows.slabs().size() / count;
+  if (stream.resends) squeeze(rows);
   return rows;
 }
 

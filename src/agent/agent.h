@@ -56,6 +56,7 @@ class Agent : public net::Node {
     bool needs_plan = false;  // The leaf has died, or lost the root.
     bool had_rows = false;    // In the last message.
     bool is_calm = false;     // Its processes were, at the last poll.
+    bool resends = false;     // The tile has moved, and the next block waits for its rows.
     // By this leaf or an earlier one.
     net::Time answered_at = net::Time::min();
     net::Time due_at = net::kAtOnce;

@@ -52,16 +52,22 @@ template <typename Part, typename Value>
   }
 }
 
+template <typename Value>
+[[gnu::always_inline]] inline void write_parts(std::span<const Value> values, size_t width,
+                                               char* parts) {
+  write_part<uint64_t>(values, width, parts);
+  write_part<uint32_t>(values, width, parts);
+  write_part<uint16_t>(values, width, parts);
+  write_part<uint8_t>(values, width, parts);
+}
+
 // Returns the column's width.
 template <typename Value>
 [[gnu::always_inline]] inline size_t write_parts(std::span<const Value> values, char* parts) {
   Value bits = 0;
   for (const Value value : values) bits |= value;
   const size_t width = (std::bit_width(bits) + 7) / 8;
-  write_part<uint64_t>(values, width, parts);
-  write_part<uint32_t>(values, width, parts);
-  write_part<uint16_t>(values, width, parts);
-  write_part<uint8_t>(values, width, parts);
+  write_parts(values, width, parts);
   return width;
 }
 
@@ -272,6 +278,10 @@ void Column::prefetch() const {
   for (size_t at = 0; at < size_t{width} * rows; at += kLineBytes) __builtin_prefetch(parts + at);
 }
 
+void write_column(std::span<const uint64_t> values, uint32_t width, char* parts) {
+  write_parts(values, width, parts);
+}
+
 std::optional<Slab> Slab::take(std::string_view& data) {
   if (data.size() < kBasesAt) return std::nullopt;
   const Slab slab(data.data());
@@ -279,7 +289,7 @@ std::optional<Slab> Slab::take(std::string_view& data) {
       data.size() < head_bytes(slab.regions())) {
     return std::nullopt;
   }
-  const size_t columns = kFields + slab.regions();
+  const size_t columns = slab.columns();
   for (size_t i = 0; i < columns; ++i) {
     if (slab.width_before(i + 1) - slab.width_before(i) > sizeof(uint64_t)) return std::nullopt;
   }
@@ -293,6 +303,8 @@ std::optional<Slab> Slab::take(std::string_view& data) {
 uint32_t Slab::rows() const { return load<uint16_t>(bytes_, 0); }
 
 uint32_t Slab::regions() const { return load<uint16_t>(bytes_, 1); }
+
+size_t Slab::columns() const { return kFields + regions(); }
 
 Column Slab::field(Field field) const {
   Column values = column(static_cast<size_t>(field));

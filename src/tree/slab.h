@@ -50,6 +50,9 @@ struct Column {
 // Of any length. It points into `bytes`.
 Column pack_column(std::span<const int64_t> values, std::vector<char>& bytes);
 
+// Writes the `parts` of a column of that width.
+void write_column(std::span<const uint64_t> values, uint32_t width, char* parts);
+
 // Points into the bytes that it was taken from.
 class Slab {
  public:
@@ -65,12 +68,14 @@ class Slab {
   uint32_t regions() const;
   Column field(Field field) const;
   Column values(size_t region) const;
+  // Those of the fields, without their bases, and then those of the regions.
+  size_t columns() const;
+  Column column(size_t index) const;
 
  private:
   explicit Slab(const char* bytes) : bytes_(bytes) {}
 
   uint32_t width_before(size_t column) const;
-  Column column(size_t index) const;
 
   const char* bytes_ = nullptr;
 };

@@ -9,6 +9,7 @@
 #include "tree/merge.h"
 #include "tree/plan.h"
 #include "tree/row_packing.h"
+#include "tree/squeezed_slabs.h"
 #include "tree/timing.h"
 
 namespace laggard::tree {
@@ -149,6 +150,7 @@ Process* TileBuffer::claim(const wire::Rows::Batch& batch,
 }
 
 void TileBuffer::take_rows(wire::Rows& rows, std::span<Process* const> senders) {
+  if (rows.squeezed()) rows.set_slabs(unsqueeze_slabs(rows.slabs()));
   Parcel parcel{std::make_shared<const std::string>(std::move(*rows.mutable_slabs()))};
   RowOrder order(rows);
   for (std::string_view rest = *parcel.data; const std::optional<Slab> slab = Slab::take(rest);) {
