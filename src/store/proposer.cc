@@ -75,6 +75,7 @@ struct Proposer::State {
     Ask ask;
     ask.set_intent(intent);
     ask.set_epoch(epoch);
+    ask.set_answers_doubts(true);
     *ask.mutable_chosen() = chosen;
     if (piece) *ask.mutable_piece() = std::move(*piece);
     const uint64_t serial = quorum.ask(store, std::move(ask));

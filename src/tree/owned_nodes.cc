@@ -158,7 +158,7 @@ void OwnedNodes::take_task(wire::Task task) {
   if (format::tiling_of(task.header()) != tiling_) return;
   const TreeNode node = node_of(task.node());
   const uint64_t job = task.job();
-  const auto siblings = std::move(*task.mutable_siblings());
+  const std::vector<uint32_t> siblings(task.siblings().begin(), task.siblings().end());
   task.clear_siblings();
   task.clear_job();
   for (const uint32_t index : siblings) start_task({node.level, index}, job, task);
