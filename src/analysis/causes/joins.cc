@@ -44,6 +44,11 @@ bool have_same_ranks(const Finding& a, const Finding& b) {
   return common.size() >= kSameRanks * (a.ranks.size() + b.ranks.size() - common.size());
 }
 
+// A host, or a place on each, would be lost in a list with other ranks.
+bool has_own_reason(const Replay& replay, const Finding& finding) {
+  return structure_of(replay.trace, finding.ranks).placed;
+}
+
 bool are_one_stall(const Finding& a, const Finding& b) {
   return a.kind == Kind::kStalls && b.kind == Kind::kStalls && a.steps == b.steps;
 }
@@ -74,7 +79,8 @@ bool are_one(const Replay& replay, const Cause& first, const Cause& second) {
       return true;
   }
   if (within && common_time(first, second) >= kSameTime && a.column == b.column &&
-      a.shape == b.shape && std::abs(std::log(a.excess_ns / b.excess_ns)) < kSameSize)
+      a.shape == b.shape && std::abs(std::log(a.excess_ns / b.excess_ns)) < kSameSize &&
+      !has_own_reason(replay, a) && !has_own_reason(replay, b))
     return true;
   if (!have_same_ranks(a, b) || (a.column != b.column && a.column && b.column)) return false;
   // Work at even intervals, or one stall, has a reason of its own.

@@ -333,7 +333,7 @@ Who united(const Peers& peers, const Who& a, const Who& b) {
   who.shares.resize(who.ranks.size(), 1);
   who.others = others_than(peers, who.ranks);
   who.independent = std::max(a.independent, b.independent);
-  who.cost = std::min(a.cost + b.cost, cost_of_list(who.ranks.size(), peers.ranks.size()));
+  who.cost = cost_of_list(who.ranks.size(), peers.ranks.size());
   return who;
 }
 
