@@ -20,7 +20,7 @@ std::vector<Finding> find_slowdowns(const Replay& replay, std::span<const Cause>
 void take_slow_ranks(Replay& replay, std::vector<Cause>& causes);
 
 // A group that the others wait for.
-std::optional<Cause> take_slow_group(Replay& replay);
+std::optional<Cause> take_slow_group(Replay& replay, std::span<const Cause> known);
 
 // Joins those that a reader would take for one, such as two fits of the same ranks.
 void join_causes(const Replay& replay, std::vector<Cause>& causes);

@@ -9,6 +9,7 @@
 #include "analysis/causes/regrids.h"
 #include "analysis/common/pattern.h"
 #include "analysis/common/statistics.h"
+#include "analysis/common/structure.h"
 
 namespace laggard::analysis {
 namespace {
@@ -35,6 +36,8 @@ constexpr double kLargeRest = 0.1;
 constexpr double kClear = 0.4;
 // Lasting differences of this share of the run are large.
 constexpr double kLargeLasting = 0.2;
+// A wide set that is raised by less than this share of them is a part of them.
+constexpr double kShareOfLasting = 0.6;
 // Where such a rest is left, one that is not sure must also save this share of that. Among few
 // causes, only one that passes as moving load does must, and the second share.
 constexpr double kShareOfRest = 0.5;
@@ -155,18 +158,29 @@ void drop_teeth(Replay& replay, std::vector<Cause>& causes) {
   });
 }
 
+// Many ranks, in no regular places, that are raised far less than the others differ anyway.
+bool is_upper_part(const Replay& replay, const Cause& cause, double lasting_ns) {
+  const std::vector<uint32_t>& ranks = cause.finding.ranks;
+  const Structure structure = structure_of(replay.trace, ranks);
+  return cause.excess_ns < kShareOfLasting * lasting_ns && ranks.size() > kFewRanks &&
+         (!structure.placed || !structure.hosts.empty());
+}
+
 // Where the ranks that are left still differ greatly, the load has no set apart from the rest.
 // Dealing it out evenly mends the smaller lasting causes too.
 void drop_grades(Replay& replay, std::vector<Cause>& causes) {
   if (causes.empty()) return;
   const double lasting_ns = Levels(replay).heaviest_ns();
-  if (lasting_ns < kLargeLasting * replay.series.recorded_ns) return;
+  const bool large = lasting_ns >= kLargeLasting * replay.series.recorded_ns;
   std::erase_if(causes, [&](const Cause& of) {
-    if ((of.finding.kind != Kind::kDrift && of.finding.kind != Kind::kOverloaded) ||
-        of.peers == 0 || !lasts(replay, of.finding))
+    const Kind kind = of.finding.kind;
+    if ((kind != Kind::kDrift && kind != Kind::kOverloaded && kind != Kind::kSlowHost) ||
+        !lasts(replay, of.finding))
       return false;
+    const bool upper_part = is_upper_part(replay, of, lasting_ns);
+    if (!upper_part && (!large || of.peers == 0)) return false;
     replay.put_back(of);
-    if (saving_ns(replay, of) < lasting_ns) return true;
+    if (upper_part || saving_ns(replay, of) < lasting_ns) return true;
     replay.take_again(of);
     return false;
   });

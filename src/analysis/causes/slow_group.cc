@@ -51,6 +51,14 @@ class Race {
     return quicker(slow_) - next_ns(quicker);
   }
 
+  // Whether the next has less work over the whole run, but is far from idle.
+  bool keeps_a_worker_waiting() const {
+    const double ahead_ns = replay_.over_run([&](size_t plane) { return common_lead_ns(plane); });
+    const double work_ns =
+        replay_.over_run([&](size_t plane) { return typical_ns(plane, std::nullopt, slow_); });
+    return ahead_ns > 0 && ahead_ns < kIdleAlone * work_ns;
+  }
+
   // How much longer it takes than the next, as far as its total work, its phases and the others'
   // waits all agree.
   double lead_ns(size_t plane) const {
@@ -123,7 +131,10 @@ class Race {
 
 }  // namespace
 
-std::optional<Cause> take_slow_group(Replay& replay) {
+std::optional<Cause> take_slow_group(Replay& replay, std::span<const Cause> known) {
+  const bool lone_rank_was_slower = std::ranges::any_of(known, [](const Cause& of) {
+    return of.finding.kind == Finding::Kind::kSlowGroup && of.finding.ranks.size() == 1;
+  });
   const size_t all_ranks = replay.rank_count();
   const Peers* slow = nullptr;
   double most_ns = kLeastSaving * replay.series.recorded_ns;
@@ -132,9 +143,8 @@ std::optional<Cause> take_slow_group(Replay& replay) {
     if (waiting < kLeastShareWaiting * all_ranks) continue;
     const Race race(replay, peers);
     const double ns = replay.over_run([&](size_t plane) { return race.lead_ns(plane); });
-    const double work_ns =
-        replay.over_run([&](size_t plane) { return race.typical_ns(plane, std::nullopt, peers); });
-    if (waiting == 1 && all_ranks > 2 && ns > kIdleAlone * work_ns) continue;
+    if (waiting == 1 && all_ranks > 2 && (lone_rank_was_slower || !race.keeps_a_worker_waiting()))
+      continue;
     if (ns > most_ns) std::tie(most_ns, slow) = std::pair(ns, &peers);
   }
   if (slow == nullptr) return std::nullopt;

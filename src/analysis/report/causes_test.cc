@@ -216,6 +216,35 @@ TEST(Causes, GroupsAreComparedAmongThemselvesAndCanBeSelected) {
   EXPECT_GT(sea.report.series.work.balance(), 0.95);
 }
 
+TEST(Causes, ALoneRankThatWorksTooCanWaitForASlowGroup) {
+  const Program program =
+      Program(4).add({"forces"}, some({0, 3}, 100, 0)).add({"mesh"}, some({3, 1}, 65, 0)).barrier();
+  const Answer answer(program.trace());
+  ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kSlowGroup));
+  EXPECT_THAT(answer.report.findings[0].ranks, ElementsAre(0, 1, 2));
+  EXPECT_NEAR(answer.saved_ms_a_step(), 35, 3);
+  for (const size_t column : {0, 1}) EXPECT_GT(answer.report.loads[column].balance(), 0.97);
+}
+
+TEST(Causes, ThoseThatABusierServerWaitsForAtFirstAreNoSlowGroup) {
+  const auto serve = [](size_t step, uint32_t rank) { return rank == 3 && step >= 12 ? 150 : 0; };
+  const Answer answer(
+      Program(4).add({"compute"}, some({0, 3}, 100, 0)).add({"serve"}, serve).barrier().trace());
+  ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kSlowGroup));
+  EXPECT_THAT(answer.report.findings[0].ranks, ElementsAre(3));
+}
+
+TEST(Causes, TheUpperPartOfALoadThatVariesByDegreesIsNoSet) {
+  std::mt19937 random(1);
+  std::vector<double> loads;
+  for (uint32_t rank = 0; rank < 1024; ++rank)
+    loads.push_back(100 + 6 * std::sin(rank / 40.0) + (random() % 100) * (random() % 100) / 500.0);
+  const auto work = [&](size_t, uint32_t rank) { return loads[rank]; };
+  const Answer answer(Program(1024, 64).add({"work"}, work).barrier().trace());
+  EXPECT_THAT(answer.kinds(), Not(::testing::Contains(Kind::kSlowHost)));
+  EXPECT_THAT(answer.kinds(), ::testing::Contains(Kind::kLastingDifferences));
+}
+
 TEST(Causes, ARankThatFinishedMakesNoOtherOverloaded) {
   const auto work = [](size_t step, uint32_t rank) { return rank < 2 && step >= 40 ? 0 : 50; };
   const Program program = Program(4).add({"work"}, work);
@@ -437,6 +466,16 @@ TEST(Causes, AFewStepsShowAsMuchOfLastingDifferencesAsAllDo) {
   };
   const double truth_ms = lasting_ms({});
   EXPECT_NEAR(lasting_ms(kLeastEffort), truth_ms, 0.3 * truth_ms);
+}
+
+// In the first, a refit finds a third cause in place of the one that it was given. In the second,
+// two periods share some ranks.
+TEST(Causes, NoneIsLostToARival) {
+  for (const uint64_t seed : {44, 570}) {
+    const testing::PlantedRun run(seed, {});
+    const testing::Marks marks = run.mark(to_json(Answer(run.build().open()).report));
+    EXPECT_EQ(marks.priced, std::ssize(run.causes())) << marks.remarks;
+  }
 }
 
 // bench/causes marks many more.

@@ -79,7 +79,8 @@ void explain(Report& report, Replay& replay, std::future<Stragglers>& stragglers
   if (reach > 0) replay.blur_ticks(reach);
   take_slow_ranks(replay, causes);
   for (size_t turn = 0; turn < std::min(replay.groups.size(), kMostSlowGroups); ++turn) {
-    if (std::optional<Cause> group = take_slow_group(replay)) causes.push_back(std::move(*group));
+    if (std::optional<Cause> group = take_slow_group(replay, causes))
+      causes.push_back(std::move(*group));
   }
   join_causes(replay, causes);
   const std::vector<Finding> slowdowns =
