@@ -179,9 +179,9 @@ int as_pcontrol(const Registers& caller, Forward forward) {
       return as_timed_poll<BOOST_PP_ENUM_PARAMS(count, Word BOOST_PP_INTERCEPT)>(             \
           BOOST_PP_ENUM_PARAMS(count, a), number, next_##symbol, found, CALLER_WORDS());      \
     }                                                                                         \
-    if (language == Language::kFortran) outermost_sp = CALLER_SP();                           \
+    if ((language) == Language::kFortran) outermost_sp = CALLER_SP();                         \
     const int result = next_##symbol.call_found(BOOST_PP_ENUM_PARAMS(count, a));              \
-    if (language == Language::kFortran) outermost_sp = 0;                                     \
+    if ((language) == Language::kFortran) outermost_sp = 0;                                   \
     return is_in_vain(found) ? result : time_late(result, number, CALLER_WORDS());            \
   }
 

@@ -15,8 +15,13 @@ def busy_for(seconds):
         pass
 
 
+# As NumPy makes some of its functions. Their time is the caller's.
+package: dict = {"time": time}
+exec(compile("def sleep(seconds): time.sleep(seconds)", "<generated>", "exec"), package)
+
+
 def read_input():
-    time.sleep(0.06 if os.environ["PMI_RANK"] == "1" else 0.01)
+    package["sleep"](0.06 if os.environ["PMI_RANK"] == "1" else 0.01)
 
 
 mpi.MPI_Init(None, None)
