@@ -41,8 +41,51 @@ untraced copies gave +0.16% (-0.52 to +0.67). It needs bound ranks; unbound ones
 Its first version gave 2.05% for LAMMPS with spare cores. It counted the time for signalling the tracer, and let the tracer wake on the cores
 of stopped ranks. And fixed work got 4.4% because the mark `step` also matched the tracer's last line.
 
-Python 3.14 lost 6% in two programs, where 3.11 lost 1%. Plain runs of it take either 1.6 s or 2.2 s, traced or not, and
-we did not find the cause.
+Two things on this virtual machine widen every interval. A loop runs at one of two speeds, 1.5 times apart, for seconds at a time; we take that
+for the other thread of the host's core. And the kernel's memory monitor takes up to 40 ms of some core twice a second.
+
+## Resting
+
+On eight ranks the roles still woke about 150 times a second, for 150 µs each, and took 21 to 28 ms a second.
+
+| Role | Was | Is |
+|---|---|---|
+| The coordinator and the host's supervisor | Ten ticks a second and two rounds of questions: 6 ms a second | Two ticks, and questions every 3 s while all is well: 1.6 ms. A signal wakes them at once |
+| The agent | Ten polls a second | Four while the clock cuts, and ten for 2 s after a process has lost 60 ms or stopped |
+| The naming thread | Ten looks a second and 20 s of samples: 4.5 ms | Four looks. Samples stop when the error is that of 900 samples of an even split, which for LAMMPS is after some 6 s: 1.2 ms |
+
+**Price.** A role that hangs is missed up to 3 s later. A single loss of a core under 40 ms is no longer a large enough share of a poll to be
+named, which was already so once ticks had grown. We first went back to close polls after a loss of 15 ms, and the memory monitor then kept the
+agent from ever resting.
+
+The start costs 0.4 s of processor time. Much of it is the handshakes, since this machine's OpenSSL is set to prefer P-384, which takes 25 times as
+long as X25519. We left that choice to the site.
+
+## Python 3.14
+
+It lost 6% in two programs, where 3.11 lost 1%. A sample cost 220 µs, which at 46 a second explains 1.4%, and a third as many samples
+left 3%. Two copies that share one core and compare their processor time gave eight figures in four seconds, and that found the rest.
+
+| Run once before the program's loop, with no tracer | The loop's time, median of eight |
+|---|---|
+| `exec("pass")`, or `exec("import mmap")` | 0% |
+| `exec("def f(): pass")` | +5% |
+| Our sampler's script, with its thread never started | +5% |
+| The whole script, before a loop that differs only in not using MPI | -3% |
+
+A program that appends one float in each step did not show it. So we put it down to which blocks of memory the loop's integers get, though
+we could not bring it about by freeing integers on purpose. The sampler now runs no Python code: it is a C function in a thread of Python's. In the
+same test, the script cost 7.1%, a sparser script that kept no integers 4.5%, and the C function 0.5%. Nothing promises that the few objects that it makes
+leave every program alone.
+
+**Wrong guesses.** The environment's size, the preloaded library, and an after-effect of each sample all measured as nothing.
+
+## Polls between cache misses
+
+hpcc's RandomAccess polls after each update of a large table. A skipped poll took only 4 ns in a loop of its own, yet the program lost 10 to 16%. We took it that
+the wrapper's twelve stores kept the processor from overlapping the misses, and now it makes four. And one call in about 20 was timed, not one in 64, because each
+message began the count anew; a spin that is back within 50 µs now goes on where it was. A jump straight to MPI would leave one store. It was not built, because the wrapper
+would not see what a poll found, and up to 63 pieces of work could pass for one.
 
 ## The first call after a long region
 
@@ -52,4 +95,6 @@ Optimising for size or at link time gained no more. After 38 minutes the median 
 longest of twenty from 9.1 to 10.6. So the gain is small, and `recorder_calls` on a busy machine does not show it.
 
 After an hour, a ring that lay on a disk took 25 to 53 µs before that change and 35 to 65 after it. We put that down to the kernel, which write-protects a page once it has written
-it back. Rings belong in shared memory, where `laggard run` puts them.
+it back. Rings belong in shared memory, where `laggard run` puts them. There, on a machine with a load near 90, 39 of 40 calls took 5.3 to 9.7 µs and one 13.8, with no page
+fault or switch. Also prefetching the hash's constants gained about 0.1 µs, and was left out. The rule for bursts of fast steps costs nothing that shows: a step's end took 224 ns
+before and after it.

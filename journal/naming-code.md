@@ -28,6 +28,9 @@ and Quantum ESPRESSO FFTW's `apply`. So time in the C library counts for its cal
 of mathematics for the routine that was called, and time in a stripped library's private function for
 its nearest public one.
 
+**Wrong guess.** A wait's parent was the innermost of its callers that was a region. A short caller became one only if a sample fell in it, perhaps after
+the wait had been saved, so LAMMPS's tree differed from run to run. The caller is now a region whenever its wait is, even with no time of its own.
+
 ## From thousands of paths to 256 regions
 
 The process cannot name a path, and the ring has room for 256 meters.
@@ -61,17 +64,18 @@ it was waiting; otherwise the excess is a gap like any other.
 ## Python
 
 The machine's stack shows only `_PyEval_EvalFrameDefault`. Reading Python's frames from outside needs
-offsets for each version and leave to trace the process. So a thread written in Python samples
+offsets for each version and leave to trace the process. So a thread of the process samples
 `sys._current_frames()`. At first it gave 0.00 s for a 4 ms function and 1.65 s for the script around
 it, and 2.4 s instead of 0.4 s for the function after the slow one: the thread waited 5 ms for its
-turn. With a turn of 0.1 ms while it samples, the four ranks had 0.39 to 0.45 s in that function.
+turn. With a turn of 0.1 ms while it samples, the four ranks had 0.39 to 0.45 s in that function. The thread was written
+in Python at first, which [changed the program's speed](disturbance.md#python-314).
 
 ## The price of a sample
 
 We expected a few microseconds a sample, and began with 150 a second. On an otherwise idle virtual
 machine LAMMPS's loop of 8.6 s then took 1.8% longer (medians of seven runs in turn, 8.57 and 8.72 s).
 A loop that only reads the clock lost about 2% to interruptions: over 100 µs a sample, which we put
-down to the virtual timer. So the rate is 46 a second, for twenty seconds. Timed one by one, a sample
+down to the virtual timer. So the rate is 46 a second, for up to twenty seconds. Timed one by one, a sample
 later took only 21 µs: see [the disturbance](disturbance.md).
 
 ## On real programs
