@@ -34,6 +34,12 @@ std::vector<float> add_up_levels(const query::BlockReader& reader, uint32_t tile
 
 }  // namespace
 
+std::vector<float> RoughTimes::ns() const {
+  std::vector<float> ns(times_.size());
+  std::ranges::transform(times_, ns.begin(), [](RoughNs time) { return time.ns(); });
+  return ns;
+}
+
 void Listings::reserve(size_t count, size_t entries_each) {
   entries_each_ = entries_each;
   listings_.reserve(count);

@@ -11,10 +11,23 @@
 
 #include "analysis/common/load.h"
 #include "codec/codec.h"
+#include "model/rough_ns.h"
 #include "view/decoding.h"
-#include "view/rough_times.h"
 
 namespace laggard::view {
+
+// For means that are themselves good to a percent or so.
+class RoughTimes {
+ public:
+  RoughTimes() = default;
+  explicit RoughTimes(std::span<const float> ns) : times_(ns.begin(), ns.end()) {}
+
+  std::vector<float> ns() const;
+  size_t bytes() const { return times_.size() * sizeof(RoughNs); }
+
+ private:
+  std::vector<RoughNs> times_;
+};
 
 // The figures of a window or of a single step. Small, because a run may have millions.
 struct Listing {

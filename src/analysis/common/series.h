@@ -12,6 +12,7 @@
 
 #include "analysis/common/coverage.h"
 #include "analysis/common/load.h"
+#include "model/rough_ns.h"
 #include "query/trace.h"
 #include "summary/summary.h"
 
@@ -37,17 +38,17 @@ struct Moment {
   std::span<const RankValue> slowest() const { return {entries.data(), listed}; }
 };
 
-// A Load to seven digits, in half the room.
+// A Load to three digits, in a quarter of the room.
 struct RoughLoad {
   RoughLoad() = default;
   explicit RoughLoad(const Load& load)
-      : mean_ns(static_cast<float>(load.mean_ns)),
-        imbalance_ns(static_cast<float>(load.imbalance_ns())) {}
+      : mean(static_cast<float>(load.mean_ns)),
+        imbalance(static_cast<float>(load.imbalance_ns())) {}
 
-  Load load() const { return {static_cast<double>(mean_ns) + imbalance_ns, mean_ns}; }
+  Load load() const { return {static_cast<double>(mean.ns()) + imbalance.ns(), mean.ns()}; }
 
-  float mean_ns = 0;
-  float imbalance_ns = 0;
+  RoughNs mean;
+  RoughNs imbalance;
 };
 
 struct Series {
