@@ -19,4 +19,5 @@ The new CSV parser agreed with the old on three million random texts of quotes, 
 
 **What is left.** On a long trace nearly every reader's time is the decoding of exact lists, 60 ns an entry, even to read one rank. With
 ten ranks or fewer, a plain code for each rank's values should be several times quicker. We left it out: it is a second stored form, and does
-nothing for 16 ranks. With 256 regions only two tiles fit the readers' 256 MB, so most cores idle.
+nothing for 16 ranks. The lists are 60 to 80% of `report` and `diff` there, and `stragglers` reads them twice. The viewer's sums for a process now come from
+its sketches if there are ten ranks or fewer, and need no pass of their own.

@@ -21,10 +21,31 @@ wanted ranks could save about a quarter at best.
 
 **Threads.** oneTBB, for its pipeline with a bounded number of pieces in flight: exports must come
 out in order and in bounded memory. We ruled out OpenMP without building it, because job scripts
-often set `OMP_NUM_THREADS=1` and a reader started there would obey. A decoded tile is 21 MB, so
-there are at most 12 workers. We took that for a memory limit until a trace with 256 regions, whose
-tiles are 134 MB, needed 1.6 GB for one window. Workers that read values now also wait for a share
-of 400 MB.
+often set `OMP_NUM_THREADS=1` and a reader started there would obey.
+
+**Lines, not tiles.** The decoder first filled a grid with the whole tile: 21 MB, so we took a limit of 12
+workers for a limit of memory. With 256 regions it was 134 MB and one window needed 1.6 GB, so
+workers waited for a share of a fixed room, and most cores idled. Then tiles grew to 2,048 ranks, and the viewer passed 1 GB
+on the plain twelve-hour run. Each patch had guessed at the size of something that a query hardly wanted.
+
+| Option | Largest tile (8,192 ranks, 256 regions) | Chosen |
+|---|---|---|
+| Grids of 32-bit values | 512 MiB, and not exact | No |
+| Smaller tiles | They cost bytes in every trace | No |
+| The decoder hands over each wanted line, and stops after the last | 64 kB | For the viewer, the analysis and `verify` |
+| A grid of just the selected part, in a room of 256 MiB | Several passes, if all is selected | For exports and arrays, whose rows need every column at once |
+
+Waits are stored last, and are over half of a `tidewater` tile's time, so stopping early also made work
+regions quicker. These are processor seconds and peak MB on the twelve-hour trace, from one run each on a busy machine:
+
+| | Whole tiles | Lines |
+|---|---|---|
+| One rank, every region | 26.3, 399 | 18.8, 145 |
+| One rank, one work region | 23.4, 387 | 6.1, 74 |
+| One window's grid | 0.69, 370 | 0.32, 129 |
+| `stragglers` | 7.6, 837 | 5.6, 445 |
+
+A wait still needs all the work before it, and the other ranks' waits: nothing in the stream can be skipped.
 
 **Live runs.** A `Trace` is a value. A server or the Python package refreshes a copy and swaps it
 in, so no query holds a lock or sees the columns change under it.

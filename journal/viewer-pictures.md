@@ -54,8 +54,9 @@ picture from the left would have shown a tenth of the run in the first moment. W
 each column, which covers the whole run with real values, and say so under it.
 
 The report runs in the same process. In one TBB arena it would hold the workers until it was done, so it
-has an arena of lower priority. The price is that it waits for the levels: the answer of the 12-hour run
-comes after 4.7 s.
+has an arena of lower priority. It then waited for the levels, and the answer of the 12-hour run came after 4.5 s.
+A third, still lower priority for the levels would leave each strip to one thread, and a zoom would wait for that strip. So the page
+asks for no levels until it has the answer, and the server starts the report before a browser asks.
 
 An order of slowness that followed the view would reshuffle the rows at every pan, so it
 is fixed to the steps that were in view when it was chosen, and the link says which.
@@ -70,16 +71,29 @@ the latest view.
 
 ## Memory
 
-The caches are capped at 160 MiB of sketches, and 176 MiB each of tiles and levels. One process over the whole run is
-675 tiles of one series, 169 MiB, and should stay cached while the user pans. We budgeted for those
-caches and forgot the decoder's output: a grid of 21 MB in a `thread_local` at each call site, on the
-workers and on the six request threads that join in. The server peaked at 919 MiB with 8 workers.
-With grids borrowed from one pool it peaked at 794 MiB with 12.
+Three times we added up the caches, forgot something else, and passed 1 GB: the decoder's grids, their size with 256 regions, and
+tiles of 2,048 ranks. The grids are [gone](reader-design.md). We took that for the fix, until twelve clients at once
+(`bench/queries.py`) showed what one never had. These are peak MB, from single runs on a busy machine; the first three rows had 12
+workers, and the others eight.
 
-With 256 regions a decoded tile is 128 MiB, so the number of workers cannot be the bound. Grids in use
-are now held to 256 MiB together, and the caches shrink to leave room for four. The peak at 8,192 ranks
-is 824 MiB. We then forgot that only two workers could decode, and still judged by eight what was quick:
-a pan took 409 ms and a region 14 s. The cost of a tile now counts the workers that it leaves idle.
+| | Twelve hours | 256 regions | MITgcm, stretched |
+|---|---|---|---|
+| No grids; one analysis at a time; pictures share a room | 1,395 | 1,115 | 1,531 |
+| The same with `MALLOC_ARENA_MAX=2`, not kept | 1,202 | | 1,066 |
+| Large buffers mapped apart; means and levels in 16 bits; a thread for each request | 1,183 | 1,233 | 933 |
+| The heaps trimmed twice a second | 996 | 1,037 | 761 |
+| The caches shrink during an analysis | 721 | 829 | |
+
+Up to half was not in use at all: each of 24 threads' heaps kept the most that it had ever held. Each thread that ever decoded also kept some 12 MB of
+the decoder's, which is why a request now has a thread that ends. What is left is mostly the report's sample.
+
+A plane of values holds only the ranks in view and 128 to each side. Whole tiles for one process over the run were 345 MB, more than the cache.
+
+## Ticks
+
+On real LAMMPS runs the picture grew brighter towards the end, only because the ticks had doubled. Colours are now scaled to the
+longest tick in view; the figures are not. The index of stalls ringed dozens of ordinary ticks there, and on the twelve-hour run it missed the worst
+episode, which only the search finds. The listed episodes are now ringed too, and in ticks nothing else is.
 
 ## The bound on total work
 

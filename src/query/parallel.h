@@ -11,7 +11,7 @@
 
 namespace laggard::query {
 
-// The cores of the affinity mask, but so few that their decoded tiles stay well under 1 GB.
+// The cores of the affinity mask, up to a limit: each worker keeps over 10 MB for decoding.
 size_t worker_count();
 
 // Calls `task` once for each index below `count`, in any order.
