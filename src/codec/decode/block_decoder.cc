@@ -7,7 +7,7 @@
 namespace laggard::codec {
 namespace {
 
-void read_values(const Tile& tile, std::string_view stored, Output out) {
+void read_values(const Tile& tile, std::string_view stored, Output&& out) {
   if (out.complete() || out.ranks().count == 0) return;
   (tile.shape.codec_version == 1 ? read_values_v1 : read_values_v2)(tile, stored, out);
 }
