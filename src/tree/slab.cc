@@ -171,7 +171,7 @@ class SlabWriter {
     uint16_t regions = 0;
     uint16_t narrow_regions = kMaxRegions;  // All rows have so many values of four bytes.
     for (size_t i = 0; i < starts_.size(); ++i) {
-      const auto& header = *reinterpret_cast<const RowHeader*>(rows_ + starts_[i]);
+      const auto header = load<RowHeader>(rows_ + starts_[i]);
       const std::array<uint64_t, kFields> fields = fields_of(header);
       for (size_t field = 0; field < kFields; ++field) wide_[field][i] = fields[field];
       regions = std::max(regions, header.regions);
