@@ -17,6 +17,19 @@ The machine was busy, so these are processor seconds, old and new in turn.
 
 The new CSV parser agreed with the old on three million random texts of quotes, blanks and line ends.
 
+## Replaying a file
+
+These are from one run each at a load of 80, so they are slower than those above.
+
+| Found | Cause | Before | After |
+|---|---|---|---|
+| A CSV file of 34 million rows and 1,024 hosts | Each host had an agent, whose start, TLS handshakes and polls were four fifths of the time. A replay's hosts are only names, so now an agent sends 512 ranks and says whose they are | 144 s, 2,546 MB | 33 s, 803 MB |
+| 40 million rows of 16 ranks | A row took 32 bytes, and all the file's pages stayed mapped. Plain digits went through the general parser | 40 s, 2,867 MB | 37 s, 994 MB |
+| 128,000 steps of 4 ranks | Three stores, thirty messages and five tasks for each block, none of them over a tenth | 7.4 to 8.2 s | 7.3 to 8.6 s |
+
+The handshakes took so long because that machine's OpenSSL policy prefers P-384. We left the choice of curve to the site.
+The old and new reader gave the same results on 130 altered copies of two samples.
+
 **What is left.** On a long trace nearly every reader's time is the decoding of exact lists, 60 ns an entry, even to read one rank. With
 ten ranks or fewer, a plain code for each rank's values should be several times quicker. We left it out: it is a second stored form, and does
 nothing for 16 ranks. The lists are 60 to 80% of `report` and `diff` there, and `stragglers` reads them twice. The viewer's sums for a process now come from

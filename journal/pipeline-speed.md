@@ -99,6 +99,62 @@ only about 25 ms of a block.
 What is left would need fewer bytes through memory. By our count a row still moves about 3 KB, of which the
 verifier's decoded grid is a third and the ring a fifth.
 
+## A second round: misses, and working ahead
+
+The first round left the run at 0.57 of release 1.0. On the busy Zen 5 a load from memory took 370 ns on a huge page and
+660 ns on an ordinary one, and a few lines fetched ahead took 4 and 15 ns each. So we went after cache misses. These are
+nanoseconds a row there, from old and new run side by side.
+
+| Change | Before | After |
+|---|---|---|
+| A simulated process fetches the next ranks' recorders, rings and rows during a rank's turn | 593 | 440 |
+| An agent reads four steps of a ring at once, and fetches the rings ahead of it | 857 | 796 |
+| Messages of 2 MB from patient rings, which halves the looks at each ring | 855 | 785, and 761 with 4 MB |
+| The summary and the codec read lines as 32-bit values; the summary goes four regions at a time, and the census 256 ranks | 1,114 | 1,114 |
+| The leaf's rows lie on huge pages | 1,069 | 1,013 |
+| The verifier takes a pattern's lines, and turns no rows | About 85 | About 75 |
+| All of these, on a calmer day, with start-up | 1,720 | 1,520 |
+
+**The wrong guess.** Little of that reached the idle Zen 3. Its agents and aggregators took as long as before, within the 7% by
+which its runs differ, and only the simulated processes and the verifier gained a tenth. We think that a second thread on each
+core already fills the waits there, so that only fewer instructions or bytes count, but we did not profile it. We should have timed
+the first change there before making the others.
+
+What did count was overlap. A block's three tasks took most of its 200 ms, although the next block's rows lay ready. A leaf now
+guesses that block's census and summary from the last two, and uses the answer only if the root asks for the same bytes. That needs
+no change to the protocol. Runs that never wait do not guess: they are ahead only after an outage, when a wrong guess would delay them.
+
+| 4,800 steps on the idle machine | Seconds, in three runs |
+|---|---|
+| Before this round | 15.3, 15.3, 16.2 |
+| With the changes above, but no guesses | 15.5, 15.5, 15.6 |
+| With guesses (chosen) | 13.5, 14.6, 15.0 |
+| Also with 16 simulated processes for 8 | 14.3, 14.3, 14.5 |
+| Those with rings of 320 rows | 13.9, 14.6, 15.0 |
+| Those 16, with no role giving way | 15.9, 16.1, 16.3 |
+
+After that, a pattern kept each rank's lasting draws from step to step, and forks shared each step's end. Then 12,800 steps took
+34.6, 35.2 and 35.7 s, in turn with release 1.0's 61.4, 62.1 and 63.6 s. That is 0.57 with start-up, where 6,400 steps gave 0.65
+before. **The target is still missed.** An aggregator now takes 205 MB instead of 144. A block passes every 165 ms, of which the root has it for 155, so the
+slowest tile's encoding still sets the pace, and 4 of 32 cores idle.
+
+| Not built | Why |
+|---|---|
+| Rows as bit-packed differences between steps | A quarter fewer bytes by our estimate, for another pass at both ends |
+| Serialising and parsing slabs without a copy | Under 2% in the profile |
+| Keeping the played values for the verifier | It lags by many blocks, and 320 bytes through memory cost about as much as generating them |
+| Encoding two blocks at once | A block's room depends on the size of the one before |
+
+## The lists on measured runs
+
+On AMReX and MITgcm the summary took 1.5 to 2 times as long as the codec. Most of that is the search for stalls, and under a third
+is the coding of the lists. Counting each value's place for a median, instead of sorting, took 60% off the largest part. Searching
+the recent ranks and the candidates in vectors took a quarter off the next. The stored sizes are the same.
+
+In five pairs of runs the summary went from 18.4 to 16.6 ns a value on MITgcm, and from 26.3 to 25.9 on AMReX, although a wider search
+for spikes arrived in between. Adding up a rank's work once for all regions gained next to nothing: the ranks seldom repeat, and each
+value is a cache miss. What is left has no part over a tenth.
+
 ## Many short steps
 
 A million steps of four ranks are 15,625 blocks, and each took 6 ms of processor time, of which coding

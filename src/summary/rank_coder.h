@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstdint>
 #include <cwchar>
 
@@ -23,14 +24,14 @@ class RecentRanks {
   }
   uint32_t take(size_t place) {
     require_sound(place < size_);
-    const uint32_t rank = ranks_[place];
+    const auto rank = std::bit_cast<uint32_t>(ranks_[place]);
     std::copy(ranks_.begin() + place + 1, ranks_.begin() + size_, ranks_.begin() + place);
     --size_;
     return rank;
   }
   uint32_t renew(size_t place) {
     require_sound(place < size_);
-    const uint32_t rank = ranks_[place];
+    const auto rank = std::bit_cast<uint32_t>(ranks_[place]);
     put_first(rank, place);
     return rank;
   }
