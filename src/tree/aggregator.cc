@@ -223,7 +223,9 @@ void Aggregator::reply_to_root() {
 }
 
 void Aggregator::learn(const wire::Plan& plan) {
+  const uint64_t epoch = plan_.wire().epoch();
   const Plan::Change change = plan_.learn(plan);
+  if (plan_.wire().epoch() != epoch) epoch_learnt_at_ = io_.now();
   if (root_ && plan_.wire().epoch() > root_->plan().epoch()) {
     log_.resign();
     follow_election();
@@ -281,8 +283,11 @@ void Aggregator::follow_election() {
   }
   if (leads && !root_) {
     spdlog::info("now the root, in epoch {}", log_.epoch());
+    // The root before is taken for failed, unless it is a rival that had only just won.
+    wire::Plan inherited = plan_.wire();
+    if (io_.now() - epoch_learnt_at_ < kGrace) inherited.set_root(index_);
     root_ = std::make_shared<Root>(io_, static_cast<Outbox&>(*this), log_, failure_timeout_,
-                                   cluster_, settings_, index_, plan_.wire());
+                                   cluster_, settings_, index_, inherited);
     election_.won(io_.now());
   }
 }

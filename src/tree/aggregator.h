@@ -76,6 +76,7 @@ class Aggregator final : public net::Node, private Outbox {
   net::Time rest_{};    // That the root announced then.
   net::Time rested_{};  // Between its last two heartbeats.
   uint64_t epoch_heard_ = 0;
+  net::Time epoch_learnt_at_{};
 
   // For the next reply to the root.
   uint32_t ranks_heard_ = 0;

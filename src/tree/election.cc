@@ -38,7 +38,8 @@ void Election::follow(bool run_has_ended, net::Time now) {
   if (concede_at_ && now >= *concede_at_) log_.resign();
   if (log_.role() != Role::kIdle) return;
   concede_at_.reset();
-  if (run_has_ended || now < campaign_at_ - store::kDoubtTime) return;
+  // The old lease must be over before the campaign, or the next group would catch up with it.
+  if (run_has_ended || now < campaign_at_ - store::kDoubtTime - kCampaignStagger) return;
   now < campaign_at_ ? log_.canvass() : log_.campaign();
 }
 

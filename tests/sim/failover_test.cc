@@ -152,6 +152,17 @@ TEST(Failover, HoldsUpABlockNoLongerForTheRootsResting) {
   }
 }
 
+TEST(Failover, LeavesTheFirstCandidateItsHeadStart) {
+  for (uint64_t seed = 0; seed < kSeeds; ++seed) {
+    Watched run(seed, 2);
+    run.world.run_until(run.world.random.between(10s, 20s));
+    run.deployment.aggregators[0]->pause(1h);
+    run.world.run_until(run.world.now() + 4s);
+    EXPECT_EQ(run.plan.wire().root(), 1) << "seed " << seed;
+    EXPECT_EQ(run.failovers, 1) << "seed " << seed;
+  }
+}
+
 TEST(Failover, CostsOnlyTheWorkOfTheTilesThatMove) {
   constexpr uint32_t kLeafOnly = 3;
   Watched calm(1, 1);
