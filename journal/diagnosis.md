@@ -26,7 +26,7 @@ that 77% of the time was spent in MPI.
 | Taking a cause out | Subtract what was measured in each step; or scale by one factor | One factor, with a cap, once [all are fitted](fitting-causes.md). Measured amounts swallowed whatever another cause added to the same ranks. Ticks of the clock still use measured amounts, since a tick's work depends on the waiting in it |
 | The saving | The excess vanishes; or it is dealt out | Both are given. On `eddy.c` the first predicted 1.01 s and the second 0.76 s, for a true 0.73 s, so where the peers are nearly idle only the second is |
 | Phases | Fit the steps' lengths; or match regions to waits | Both. Steady steps fit many partitions alike, and the match fails where one wait region ends several phases |
-| A step inside a widened window | Share in proportion to the sums; or give each rank's distance from the mean to the steps whose ranks lay furthest apart | The second, so that a periodic set of over ten ranks stays in its own step. With windows of four steps it named and priced 95.7% of 510 causes, and the first, which exports use, 94.1%. So both remain |
+| A step inside a widened window | Share in proportion to the sums; or give each rank's distance from the mean to the steps whose ranks lay furthest apart | The second, so that a periodic set of over ten ranks stays in its own step. With windows of four steps it named and priced 95.7% of 510 causes, and the first 94.1%. Exports now use the second too, corrected by the tiles' strip means: 96.7% of 758 other causes against 96.4% without those, and the same error on MITgcm's single steps (1.40% against 1.41%). Taking the ranks' mean from the decoded tile, not the exact sums, gave 95.6% |
 
 ## Evidence
 

@@ -45,6 +45,11 @@ lost them, so lifting any one alone bought nearly nothing:
 That lists 96 to 99% on those three, for 2 to 3% more bytes on the two spikiest. Asking a lone stall
 to be 1.4 rather than 1.47 times the rest listed about three more of 300, and put the kernels over 3%.
 
+Two faults lost most of the rest. The search by jumps often found the same spike first, judged it mild because its peers had risen too, and so
+kept the lone search from it. And a spike in a step that is long for all had no like steps near it. It is now held against like steps anywhere in the
+block, or else against its peers. LAMMPS's 83% was mostly the benchmark's doing: it tripled ten of 16 ranks in one step. It now plants on a
+quarter at most. Storing more of the stalls that decoding nearly proves made things worse, 85% against 98% on the kernels, because the room is full.
+
 ## What we got wrong
 
 - We expected more room to buy recall. Three times as much bought none, and 16 times bought 22 of 300
