@@ -89,6 +89,9 @@ which took the fit on twelve hours from 3.5 processor seconds to 0.3.
 
 These were taken on a busy machine. What is left of the second is decoding the lists once.
 
+A later profile of twelve hours gave, in processor seconds, 1.9 to the lists, 2.0 to decoding seven blocks, 1.0 to roles, phases and the fit, and
+0.6 to making 275,000 stored stalls into episodes. That last part is mostly serial, so it now runs beside the decoding.
+
 ## Too few steps at a million ranks
 
 The report on a real run of 1,048,576 `tidewater` ranks called 1,615 ranks overloaded throughout, where the load moves at
@@ -102,5 +105,68 @@ each regrid. Its memory allowed two steps from one block, and it chose one. At 1
 | Those, with three pairs of neighbouring windows (chosen) | Moving load, 25% | The same, 28% and 22% |
 
 More steps alone did not help, because load was told from noise by comparing whichever chosen steps shared a block, and those lay
-further apart than the regrids. What remains is that the mean of so few steps overstates lasting differences: 7 to 14% of the run,
-against 4% at 32,768 ranks with 58 steps.
+further apart than the regrids. The three pairs are now those after which the ten slowest change as much as they usually do in the
+whole run, so that no pair straddles a regrid by bad luck.
+
+The mean of so few steps still overstated lasting differences: 7 to 14% of the run, against 4% at 32,768 ranks. Each rank's level was
+learned from even planes and tried on odd ones, but both lay in the same blocks, and so under the same deal of the load.
+
+| A sample's lasting differences | Result |
+|---|---|
+| Halves of even and odd planes | Load that stays through a block counts as lasting |
+| Halves of every other block, each shrunk to what the other bears out | None is invented, but a true 27 ms a step read as 16 |
+| The same, divided by the share of the variance that the shrinking kept (chosen) | From 16 steps, 6.2, 4.2, 5.4 and 3.5% in four runs of 4,096 ranks, whose 456 steps give 4.8, 4.3, 5.0 and 4.6% |
+
+The run of a million ranks now gets one finding, moving load.
+
+## What the verdict threw away
+
+We sorted the misses under measured noise, expecting poor prices. Most were of two other kinds.
+
+**The right term was found and then disbelieved.** We printed every final term of 2,950 runs of 4 to 24 ranks, with its significance and
+whether it was planted. These are the terms of 4.5% of a run or more whose significance lay between 0 and 6, which was the bar for all:
+
+| Its course | Planted | On ranks that had no cause |
+|---|---|---|
+| Throughout, or a drift throughout | 219 | 19 |
+| From some step to the end | 31 | 15 |
+| A spell, or a drift over part of the run | 35 | 102 |
+
+Noise that lingers makes spells, and seldom holds to the end. So the bar is now 1, with 3 more for a late start and 6 more for an end. That
+alone blamed a quiet run for two ranks that were 3% slower, so a rise of under 8% needs 5 more. Where much load moves, a doubtful spell must also
+save a fifth of what evening that out would. That rule and the least saving of 3% cost MITgcm's set a point, and cut the blamed runs of
+p4est's from 9 to 3 of 148.
+
+**A true term was displaced.** A refit asks who stands out at a term's times. Sometimes that was a third cause, or a long list of noisy
+ranks, and the model with it was likelier. The last settling lost such terms for good. A sure term whose ranks no successor has is now fitted again,
+and the search goes on if settling let ranks go.
+
+What is true where nothing was planted? Measured noise has slow spells of its own, so a finding there may be right. The benchmark now prices
+each such finding by giving its ranks their peers' noise, eight times over, and calls it right only if the two savings agree within 20%. It counts
+these runs as blamed all the same.
+
+These are named and also priced, on 600 runs that we tuned on and on 500 from seed 700,000 that we had not seen. The old code was not run on those.
+
+| Noise | Before, tuning runs | After, tuning runs | After, fresh runs | Fresh runs blamed with nothing planted |
+|---|---|---|---|---|
+| Made up | 97.2% | 96.8% | 96.9% | 0 of 129 |
+| The same, windows of four steps | 96.4% | | 96.3% | 0 of 129 |
+| MITgcm | 90.7% | 92.0% | 95.6% | 1 of 130 |
+| AMReX | 90.9% | 92.5% | 92.7% | 0 of 130 |
+| LAMMPS | 89.6% | 92.8% | 91.0% | 1 of 130 |
+| The p4est solver | 84.4% | 87.3% | 92.0% | 3 of 130 |
+
+One set of seeds differs from the next by more than most of our changes, so only the first two columns compare. The second is not all of the last code.
+In all five blamed runs the noise holds 4.9% or more on those ranks, and in three the price is within 20% of that.
+
+Wrong turns:
+
+- Forbidding the search to find a term twice saved rounds, but made a displaced term's loss final. It may now come back once.
+- Counting neighbours' shared noise by the means of long stretches, not by one correlation, still let the upper third of `tidewater`'s
+  hosts pass as slow hosts. The rest had been chosen for being low, so they varied too little. A wide set is now dropped if it is raised far less than the
+  remaining ranks differ.
+- Letting one rank of four count as waiting for a slow group named GROMACS's true cause: 8.8% if dealt out, where GROMACS prints 9.0%. It also
+  blamed the clients of a slow I/O server, for the first ticks, once the server's own lead had been taken away.
+
+Most of what is left is weak causes among four to eight noisy ranks, and two causes in one region at the same times, which the values allow to be read
+side by side or one on top of the other.
