@@ -16,13 +16,13 @@ constexpr float kDeadZoneRounding = 0.36F;
 constexpr float kApartPenalty = 3;
 // Two sets are different epochs if they differ by this much more than their windows do among
 // themselves, and by at least this many bits a rank.
-constexpr float kEpochContrast = 6;
+constexpr float kEpochContrast = 12;
 constexpr float kLeastEpochChange = 2;
 // Differences within an epoch are partly noise, which corrections hold more cheaply.
 constexpr Price kDiscountWithinEpoch{0.59F, 0.35F};
 constexpr float kRounding = 0.47F;  // Outside the dead zone.
 constexpr float kStepCodeRounding = 0.3F;
-constexpr float kBitsOfRarity = 1.4F;  // More for a symbol, with each halving of their number.
+constexpr float kBitsOfRarity = 1.7F;  // More for a symbol, with each halving of their number.
 constexpr float kHaarFindsLikeness = 0.97F;  // If it leaves under this share of the bits.
 
 thread_local Lines lines;  // The true factors, by window and then factor.

@@ -16,7 +16,7 @@ constexpr float kStandsOut = 0.7F;
 constexpr float kLeastNoise = 0.015F;
 // The stepwise mode wins on the noise of real machines, which has fewer dips than spikes. On even
 // noise it may lose, but where nearly all is noise the two tie, and it is the faster.
-constexpr float kMostDips = 0.85F;
+constexpr float kMostDips = 0.72F;
 constexpr float kAllNoise = 0.4F;
 // In a small tile the lists take the spikes, and factors have too few ranks to pay for themselves.
 constexpr uint32_t kSmallTile = 48;
