@@ -9,7 +9,8 @@ large measured runs, and `p4est` is the solver's kernels.
 
 ## Options
 
-The first three were one scalar prototype, which summed code lengths and was not kept.
+The first three were one scalar prototype, which summed code lengths and was not kept. A network was
+[built again](../experiments/codec_variants/README.md) on the finished mode.
 
 | | mitgcm357 | amrex357 | |
 |---|---|---|---|
@@ -89,10 +90,10 @@ its symbols, and a chance stays a float.
 
 ## Speed
 
-The mode is 2.2 to 3.2 times as fast as the wavelet was on the two large runs, and still misses 1.2 times SZ3's
+In floats the mode was 2.2 to 3.2 times as fast as the wavelet on the two large runs, and still missed 1.2 times SZ3's
 decoding. No loop takes over 14% of a decoder's time. Far cells take 10 to 14%, lessons 16%, the odds 9% and the signs 8%.
 Surprises in 16-bit integers, with some smaller trims, gave a tenth, and fetching lines ahead about a twentieth. Storing the hints only at lessons gave
-nothing. What is left is to learn less, and `mitgcm357` has 1% to spare.
+nothing. It then [moved to 16-bit integers](codec-speed.md); all figures on this page are from before that.
 
 ## Choosing the mode
 

@@ -8,7 +8,10 @@ namespace {
 
 // Rounds down, and a little further for huge values, so that a check in doubles agrees.
 int64_t share(int64_t maximum, uint32_t ppm) {
-  const auto exact = static_cast<int64_t>(static_cast<__int128>(maximum) * ppm / 1'000'000);
+  int64_t product = 0;
+  const bool wide = __builtin_mul_overflow(maximum, ppm, &product);  // Then division is slow.
+  const int64_t exact =
+      wide ? static_cast<int64_t>(__int128{maximum} * ppm / 1'000'000) : product / 1'000'000;
   return exact - (exact >> 40);
 }
 

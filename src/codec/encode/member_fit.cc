@@ -41,7 +41,8 @@ std::vector<float> fit_member_changes(const Phase& phase, std::span<const PhaseS
     for (size_t i = 0; i < ranks; ++i) lead[i] = line[static_cast<int32_t>(sources[i])] - line[i];
   };
   std::vector<float> changes(count);
-  for (int round = 0; round < kRounds; ++round) {
+  const int rounds = phase.distances.empty() ? 1 : kRounds;  // Only neighbours are in doubt.
+  for (int round = 0; round < rounds; ++round) {
     SquareMatrix gram(count);
     std::vector<float> products(count);
     for (const PhaseSample& sample : samples) {

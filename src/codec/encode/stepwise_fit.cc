@@ -94,9 +94,9 @@ class StepwiseFit final : public StepwiseChoices {
                    Symbols& corrections) override {
     find_corrections(tile_, source_, window, region, grain, predicted, corrections);
   }
-  // The tile is too large for the caches, so this also fetches the line of the next region.
+  // The tile is too large for the caches, so this also fetches a line that comes soon.
   ConstLine truth(size_t window, size_t region) override {
-    prefetch(source_.capped(window, std::min(region + 1, tile_.frame.regions() - 1)));
+    prefetch(source_.capped(window, std::min(region + 2, tile_.frame.regions() - 1)));
     return source_.capped(window, region);
   }
 

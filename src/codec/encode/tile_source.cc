@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "model/prefetch.h"
+
 namespace laggard::codec {
 namespace {
 
@@ -61,7 +63,11 @@ Bands TileSource::load(const BlockShape& shape, const Frame& frame, const GridSo
       const float share = shape.regions[region].kind == RegionKind::kWork ? 1 : 0;
       const Line line = lines_[window * frame.regions() + region];
       const Line level = levels_[region];
-      if (region + 1 < frame.regions()) windows.prefetch(window, region + 1);
+      if (region + 1 < frame.regions()) {
+        windows.prefetch(window, region + 1);
+        prefetch(lines_[window * frame.regions() + region + 1]);
+        prefetch(std::span(&frame.line(window, region + 1), 1));
+      }
       float sum_ns = 0;
       if (facts.max_ns > INT32_MAX) {
         sum_ns = convert<int64_t>(exact(window, region), facts.ceiling_ns, line, level, share,
