@@ -83,6 +83,8 @@ the two blocked each other in 7 of 30 simulated tries.
 
 Two other failures were the checker's. It expected rows from a host that had drawn no rank, and from
 hosts that had ended the run properly while the coordinator was cut off.
+A third was the stand-in's for the copying. The host of all three stores was cut off 0.1 s after they had saved the end, and the
+stand-in waited for them for ever. The real copy comes from their folders after 5 s, which `outcome_test.cc` now shows.
 
 ## A run's name
 

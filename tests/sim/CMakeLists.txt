@@ -22,6 +22,6 @@ foreach(part RANGE 0 15)
   add_test(NAME simulation.from_seed_${first} COMMAND simulation --seed ${first} --count ${seeds_per_test})
 endforeach()
 # Each found a fault that fewer than one seed in 10,000 finds.
-foreach(seed 700079599 700084320 700094897)
+foreach(seed 700079599 700084320 700094897 910046128)
   add_test(NAME simulation.seed_${seed} COMMAND simulation --seed ${seed})
 endforeach()

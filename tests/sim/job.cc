@@ -15,6 +15,7 @@ namespace {
 using launch::Duty;
 
 constexpr Time kForever = 1000h;
+constexpr Time kStoresAnswer = 5s;  // As long as a real reader waits.
 constexpr const char* kCoordinator = "head";
 constexpr const char* kRun = "tide";
 
@@ -113,7 +114,8 @@ void JobHost::keep_rows(const launch::wire::Launch&, uint32_t, std::function<voi
   supervisor->offload([this] { has_kept_rows = true; }, std::move(done));
 }
 
-// The reader stands in for the copying: it too has only the cluster file to go by.
+// The reader stands in for the copying: it too has only the cluster file to go by. If two stores
+// are cut off, the copy comes from their folders once the wait for an answer is over.
 void JobHost::write_trace(const launch::wire::Launch& launch,
                           std::function<void(launch::wire::Outcome)> done) {
   const bool ended = launch.assignment().ended();
@@ -122,7 +124,14 @@ void JobHost::write_trace(const launch::wire::Launch& launch,
   };
   require(!ended || std::ranges::count_if(job_.disks, holds_end) >= 2,
           "the trace is copied while a reader could still miss its end");
-  if (ended && !job_.history.ended() && !launch.assignment().abandoned()) {
+  const auto is_cut_off = [&](const launch::wire::Place& place) {
+    return job_.world.now() <
+           std::ranges::find(job_.hosts, place.host(), &JobHost::name)->cut_until;
+  };
+  if (!copying_since_) copying_since_ = job_.world.now();
+  const bool from_folders = job_.world.now() - *copying_since_ >= kStoresAnswer &&
+                            std::ranges::count_if(launch.assignment().stores(), is_cut_off) >= 2;
+  if (ended && !job_.history.ended() && !launch.assignment().abandoned() && !from_folders) {
     return job_.world.after(100ms, [this, launch, done, life = supervisor->life()] {
       supervisor->run(life, [=, this] { write_trace(launch, done); });
     });

@@ -69,6 +69,7 @@ class JobHost final : public launch::Platform {
   net::Cluster cluster_;
   std::map<net::Address, Role> roles_;
   uint32_t ports_ = 0;
+  std::optional<Time> copying_since_;
   bool has_exited_ = false;
 };
 
