@@ -45,8 +45,8 @@ The public ByteDance trace went from 61.5 to 66.3, and stretched AMReX from 4,44
 ## The wavelet mode
 
 A third of `tidewater`'s decoding was the waits, and much of that their flags, which loaded and stored the range coder for each.
-A run of clear flags now stays in registers. With strips padded to 8 lanes in place of 16, decoding takes 8% fewer instructions, and was
-16 to 37% faster in four comparisons on a busy machine. The bytes are the same. Coding the count of a rank's corrections and then their places might save more, and was not tried.
+A run of clear flags now stays in registers. With strips padded to 8 lanes in place of 16, decoding takes 7% fewer instructions, and was
+16 to 37% faster in four comparisons on a busy machine. On the whole 32,768 ranks, three more ranged from 21% slower to 39% faster. The bytes are the same. Coding the count of a rank's corrections and then their places might save more, and was not tried.
 
 The p4est kernels had grown by 3.9% since release 1.0, all of it in the lists of stalls. The writer won back more than a point with no change of format:
 
@@ -57,4 +57,5 @@ The p4est kernels had grown by 3.9% since release 1.0, all of it in the lists of
 | No offsets where they leave most corrections, and those are many | 1,675 |
 | More evidence for an epoch and for a rare coefficient | 1,665 |
 
-Without its second condition the rule for offsets cost `graph` 2.5%. These were chosen on the kernels, and checked on nine other inputs, none of which grew by over 0.5%.
+Without its second condition the rule for offsets cost `graph` 2.5%. These were chosen on the kernels, and checked on nine other inputs, none of which grew by over 1%.
+The gain is not smooth in the last two constants: some nearby values give 1,712.

@@ -22,7 +22,7 @@ constexpr float kLeastEpochChange = 2;
 constexpr Price kDiscountWithinEpoch{0.59F, 0.35F};
 constexpr float kRounding = 0.47F;  // Outside the dead zone.
 constexpr float kStepCodeRounding = 0.3F;
-constexpr float kBitsOfRarity = 1.7F;  // More for a symbol, with each halving of their number.
+constexpr float kBitsOfRarity = 2;  // More for a symbol, with each halving of their number.
 constexpr float kHaarFindsLikeness = 0.97F;  // If it leaves under this share of the bits.
 
 thread_local Lines lines;  // The true factors, by window and then factor.
