@@ -137,6 +137,10 @@ def test_library_brings_nothing_into_a_process_but_mpi_names():
 
 def test_unmodified_lammps_blames_the_rank_with_the_most_atoms(tmp_path):
     script = (SOURCE / "examples" / "slab.lammps").read_text()
+    # Rank 0 gets nearly all atoms, since on a busy machine rank 1 can take as long for half as many.
+    # And the run must outlast the agent's start, or there are no samples.
+    script = script.replace("block 0 24 ", "block 0 13 ").replace("run           200", "run 1200")
+    assert "block 0 13 " in script and "run 1200" in script
     (tmp_path / "in").write_text(script + "compute owner all property/atom proc\n"
                                  "dump owners all custom 1 owners c_owner\nrun 0\n")
     trace = Trace(tmp_path / "t.lag", [*FOUR_RANKS_FIRST_IN_LINE, "lmp", "-in", "in", "-log", "none"])
