@@ -39,6 +39,11 @@ simulation had not. None gave a wrong value.
 | Two candidates elected in one millisecond were both deposed, costing 1.5 s more | The later one had fenced the earlier, then heard its heartbeat and withdrew | A running campaign gets 0.5 s to finish |
 | A run that lost a host never ended | Nobody was left to say that those processes had died | It ends once all others have, and the deadline has passed |
 
+Those faults then took 5 to 6 s to get over, and several broken links up to 31 s. The time was all in graces: nobody was accused in an agent's
+first 8 s, for 5 s after a move, or for 8 s on a new connection. They are for crowded links and for thousands of connections at once, so the last two now
+follow the number of ranks, and the first ends when the leaf has answered. With 100 ranks, one partial cut takes 3 to 4 s, and up to three at once 4 to 9 s,
+since each move only reveals the next. A large run keeps the full graces.
+
 ## Starved machines
 
 With the machine 14 times overloaded, one kill at the base size led to elections every 3 to 5 s for

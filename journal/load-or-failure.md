@@ -70,9 +70,21 @@ machine with other work:
 | A refused connection counts as a death at once | 3.5 and 4.0 | The same |
 | The next block's rows wait meanwhile, which takes 0.2 s off the resend | | 4.4 to 5.2, five faults at twice the load |
 | Tiles of 2,048 ranks, so that one link takes half of the orphans | 4.0 and 4.8 | 4.8 to 5.5, five faults |
+| Resent rows squeezed, which takes the resend from 3.1 s to 2.5 | | 4.6 and 4.7 at a load of 89, and 5.3 twice at 144, where coding took 1.1 s for 0.6 |
 
 A refusal cannot come of load, since the kernel accepts connections for a starved process. It does nothing for a pause or
-a cut, where 1.5 s of waiting, 2.3 s of resending and 0.6 s of coding remain.
+a cut, where 1.5 s of waiting, the resending and the coding remain.
+
+Exact nanoseconds are mostly noise, so rows do not shrink much. These are shares of the slabs' bytes, over eight steps:
+
+| | `tidewater` | `noisy` | MITgcm | AMReX |
+|---|---|---|---|---|
+| zstd -1 | 0.98 | 0.97 | 0.93 | 0.83 |
+| Each column less its least, packed by the bit | 0.86 | 0.87 | 0.86 | 0.84 |
+| Less the step before, in a Rice code | 0.77 | 0.82 | 0.79 | 0.78 |
+
+We took the differences, but pack them by the bit in groups of 32, since starved machines resend too. We did not build sending a late
+leaf's rows to its successor in advance: it gains 0.75 s at most, and adds load just when load may be the cause.
 
 One pause took 5.8 s because it began just after the block's last row. No agent was owed an answer, so none looked for a
 new plan until its next heartbeat. An agent now also asks when its block has not been saved for a second.

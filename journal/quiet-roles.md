@@ -35,6 +35,39 @@ and recoveries still poll. The simulation skips the same ticks.
 - **For each block,** a store answers an ask that starts a write once and not twice, onlookers hear nothing, and a run's
   only tile stays with the root.
 
-**Price.** Heartbeats come every 0.5 s and not 0.25, so a peer may be only 1 s late and not 1.25 before
+## The last six wake-ups
+
+| Each second | Why | Now |
+|---|---|---|
+| Every role, once | Asio's timed wait never sleeps for more than a second. Only `strace` showed it | A timer, and a wait with no limit |
+| Stores, twice | The root renewed its lease | The lease has no end until a candidate calls. The store then asks the root for a word |
+| Stores, 1.5 times | Gossip | Only while they differ, and once a minute |
+| Aggregators, twice, and the root for their replies | Heartbeats | One after each round of rows, until a block is near |
+
+With 4,096 ranks at a step a second and nobody asking, over 30 s between blocks:
+
+| | A store | An aggregator | The root | All six, ms a second |
+|---|---|---|---|---|
+| Before | 3.2 to 3.5 | 2.8 and 3.7 | 4.9 | 4.0 |
+| After | 0.2, to scrub | 1.4 and 1.5 | 3.0 | 1.2 |
+
+Having no lease at all between blocks would be simpler. We did not build it: two aggregators that cannot hear each other would
+depose each other for ever. Nor did we drop the last heartbeat, since its wave is what keeps `status` fresh.
+
+**Wrong guess.** We expected most of the gain under `laggard run` too. There, the supervisors' questions and the agent cost more than
+all of this, and a small block's threads woke each other more often than the idle roles woke. Up to 128 ranks are now coded without threads.
+
+**What the heartbeats had been doing besides.**
+
+- A deaf root had stepped down for not hearing the stores. It now asks them whenever an aggregator is silent, and tells the others when it resigns.
+- A replaced store had learnt so from the answers to its own gossip, and now served on. Its peers tell it.
+- Stores that were restarted in turn knew no leader, so `close` could have ended a live run. A broken connection now renews the lease.
+- The lease ended just as the second group of candidates began, and on a busy machine two won in turn. That took 8.5 s at 100 Mbit/s, since the
+  winner counted the loser as failed. The first candidate now calls sooner, and a loser keeps its tiles.
+- Release 1.0's candidates never call, so the lease of its leaders still runs out by itself.
+
+## The price
+
+While no block is near, a pause takes up to 2.4 s to notice. Otherwise heartbeats come every 0.5 s and not 0.25, so a peer may be only 1 s late and not 1.25 before
 [the timeout](load-or-failure.md) has grown. A block that is closed early, as on SIGTERM, can be 2 s later. For a hang, agents say how long
 they held the last rows, so that the 6 s count from the last step.

@@ -66,3 +66,32 @@ the cut of 30 hosts has no exact length. No aggregator was accused at the start,
 new root counted one healthy aggregator absent for 1.5 s, which was probably part of the 4.3 s.
 
 Reading that trace's report found [a wrong answer](fitting-causes.md#too-few-steps-at-a-million-ranks) that no smaller run had shown.
+
+## Where a block's time goes
+
+The root's log now follows the answer that came last. These are milliseconds, as the range over three blocks after the first. The small run's
+are of four pairs of machines, and then three. Hosts had one core for 16,384 ranks and their agent, and a round trip took 4 ms.
+
+| | 32,768 ranks | A million | 32,768, after | A million, after |
+|---|---|---|---|---|
+| Last row to due | 35 to 146 | 133 to 165 | 65 to 183 | 191 to 305 |
+| Census | 18 to 29 | 38 to 67 | 16 to 21 | 52 to 158 |
+| Summary | 48 to 89 | 113 to 128 | 45 to 62 | 140 to 180 |
+| Encoding | 104 to 184 | 190 to 243 | 106 to 129 | 215 to 473 |
+| The mean leaf's part of that | 60 to 85 | 55 to 60 | 59 to 72 | 62 to 66 |
+| The root's copying of the record | 0 to 2 | 17 to 46 | 0 to 2 | 5 to 23 |
+| Stores | 7 to 13 | 71 to 116 | 10 to 27 | 82 to 90 |
+| Last row to saved: the median, with the first block | 347 | 671 | 313 | 857 |
+
+Between the two runs we made four changes. An aggregator has neighbouring tiles and their parent, so the lowest level crosses no link. The top node
+chooses among the stalls once, not after each child, which took it from 17 ms to 9. The record is copied once less. And the two stores that a save needs get
+it before the third, for no gain that we could see.
+
+**Wrong guess.** We expected those to bring a million ranks to 0.53 s. The second run was on other machines, and slower. The mean leaf takes the same time at
+both sizes, but one leaf took 372 ms where the mean was 66, and each of three tasks waits for the slowest of 64 machines. So does the last row. The ratio was
+1.9 in one run and 2.7 in the other, and four blocks cannot separate our changes from that noise.
+
+| Not built | Would gain |
+|---|---|
+| Leaves send their sections straight to the stores, and the root only a list of checksums | About 50 ms of the stores' 85 |
+| A second aggregator codes a slow one's tiles | The largest part, but it needs every row twice |
