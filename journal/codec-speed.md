@@ -55,7 +55,7 @@ The p4est kernels had grown by 3.9% since release 1.0, all of it in the lists of
 | None | 1,716 |
 | Windows that do not touch are joined less readily | 1,691 |
 | No offsets where they leave most corrections, and those are many | 1,675 |
-| More evidence for an epoch and for a rare coefficient | 1,665 |
+| More evidence for an epoch and for a rare coefficient | 1,671 |
 
 Without its second condition the rule for offsets cost `graph` 2.5%. These were chosen on the kernels, and checked on nine other inputs, none of which grew by over 1%.
 The gain is not smooth in the last two constants: some nearby values give 1,712.

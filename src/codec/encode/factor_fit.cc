@@ -16,7 +16,7 @@ constexpr float kDeadZoneRounding = 0.36F;
 constexpr float kApartPenalty = 3;
 // Two sets are different epochs if they differ by this much more than their windows do among
 // themselves, and by at least this many bits a rank.
-constexpr float kEpochContrast = 12;
+constexpr float kEpochContrast = 11;
 constexpr float kLeastEpochChange = 2;
 // Differences within an epoch are partly noise, which corrections hold more cheaply.
 constexpr Price kDiscountWithinEpoch{0.59F, 0.35F};
