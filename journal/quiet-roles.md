@@ -42,14 +42,18 @@ and recoveries still poll. The simulation skips the same ticks.
 | Every role, once | Asio's timed wait never sleeps for more than a second. Only `strace` showed it | A timer, and a wait with no limit |
 | Stores, twice | The root renewed its lease | The lease has no end until a candidate calls. The store then asks the root for a word |
 | Stores, 1.5 times | Gossip | Only while they differ, and once a minute |
-| Aggregators, twice, and the root for their replies | Heartbeats | One after each round of rows, until a block is near |
+| Aggregators, twice, and the root for their replies | Heartbeats | Two for each round of rows, until a block is near |
 
 With 4,096 ranks at a step a second and nobody asking, over 30 s between blocks:
 
 | | A store | An aggregator | The root | All six, ms a second |
 |---|---|---|---|---|
 | Before | 3.2 to 3.5 | 2.8 and 3.7 | 4.9 | 4.0 |
-| After | 0.2, to scrub | 1.4 and 1.5 | 3.0 | 1.2 |
+| One heartbeat for each round of rows | 0.2, to scrub | 1.4 and 1.5 | 3.0 | 1.2 |
+| Two, as now | 0.2 | 2.1 and 3.0 | 3.9 | 2.1 |
+
+With one heartbeat, a pause far from a block took up to 2.4 s to notice. No block waited for that, but it failed a test that allows 2 s,
+and the test was at first loosened to fit. We put the test back, and gave up a third of the gain to keep its limit.
 
 Having no lease at all between blocks would be simpler. We did not build it: two aggregators that cannot hear each other would
 depose each other for ever. Nor did we drop the last heartbeat, since its wave is what keeps `status` fresh.
@@ -68,6 +72,6 @@ all of this, and a small block's threads woke each other more often than the idl
 
 ## The price
 
-While no block is near, a pause takes up to 2.4 s to notice. Otherwise heartbeats come every 0.5 s and not 0.25, so a peer may be only 1 s late and not 1.25 before
+While no block is near, a pause takes up to 1.7 s to notice. Otherwise heartbeats come every 0.5 s and not 0.25, so a peer may be only 1 s late and not 1.25 before
 [the timeout](load-or-failure.md) has grown. A block that is closed early, as on SIGTERM, can be 2 s later. For a hang, agents say how long
 they held the last rows, so that the 6 s count from the last step.

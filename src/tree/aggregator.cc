@@ -193,7 +193,7 @@ void Aggregator::take_heartbeat(const wire::Heartbeat& heartbeat, const wire::Pl
   const net::Time now = io_.now();
   const net::Time silence = now - std::exchange(root_heard_at_, now);
   rested_ = std::clamp(silence - kHeartbeat, net::Time{}, rest_);
-  rest_ = std::min<net::Time>(heartbeat.rest_ms() * 1ms, kAgentHeartbeat);
+  rest_ = std::min<net::Time>(heartbeat.rest_ms() * 1ms, kRestingHeartbeat);
   const bool same_root = std::exchange(epoch_heard_, plan.epoch()) == plan.epoch();
   if (!root_) {
     if (same_root) failure_timeout_.note_delay(silence - rested_ - kHeartbeat, now);
@@ -303,12 +303,11 @@ net::Time Aggregator::next_heartbeat() const {
   return rests ? rest_until_ : heartbeat_at_;
 }
 
-// A resting root waits until agents have sent their next rows, since a wave has no news before
-// that.
+// A resting root keeps time with the agents, so that a wave follows each round of their rows.
 void Aggregator::send_heartbeats() {
   const net::Time now = io_.now();
-  const net::Time since_rows = (net::Time(plan_.clock().ns_at(now)) - kHeartbeat) % kAgentHeartbeat;
-  rest_until_ = root_->may_rest() ? now + kAgentHeartbeat - since_rows : now;
+  const net::Time late = (net::Time(plan_.clock().ns_at(now)) - kHeartbeat) % kRestingHeartbeat;
+  rest_until_ = root_->may_rest() ? now + kRestingHeartbeat - late : now;
   const net::Time rest = std::max(rest_until_ - now - kHeartbeat, net::Time{});
   heartbeat_at_ = rest_until_ > now ? rest_until_ - rest : (now / kHeartbeat + 1) * kHeartbeat;
   if (!root_->has_all_replies()) log_.check_stores();  // The root itself may be deaf.

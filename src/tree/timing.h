@@ -15,8 +15,7 @@ using namespace std::chrono_literals;
 // How closely an aggregator keeps its deadlines. It wakes only for those, since each wake-up may
 // take a core from the application.
 inline constexpr net::Time kAggregatorTick = 50ms;
-// The root to aggregators. Each starts a wave of progress from the leaves up. While all is well
-// and no block is near, the root *rests*: it sends one only this long after each kAgentHeartbeat.
+// The root to aggregators. Each starts a wave of progress from the leaves up.
 inline constexpr net::Time kHeartbeat = 500ms;
 // An agent in search of a plan, until some aggregator answers.
 inline constexpr net::Time kHelloPause = 250ms;
@@ -27,6 +26,9 @@ inline constexpr net::Time kAgentRest = 250ms;
 // An agent's rows wait so long, unless a block needs them. With kHeartbeat and a poll, it bounds
 // the age of what `status` shows. Two fit into kSilence.
 inline constexpr net::Time kAgentHeartbeat = 1400ms;
+// The root's heartbeat while it *rests*, since all is well and no block is near. It is the longest
+// that keeps time with the rows, and still shows a pause within two seconds.
+inline constexpr net::Time kRestingHeartbeat = kAgentHeartbeat / 2;
 inline constexpr net::Time kTaskRetry = 1s;
 inline constexpr net::Time kBlockRetry = 250ms;
 

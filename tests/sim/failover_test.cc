@@ -44,11 +44,6 @@ struct Watched {
     return world.run_until(5min, [&] { return deployment.run_history.ended(); });
   }
 
-  void await_heartbeat() {
-    ASSERT_TRUE(world.run_until(world.now() + tree::kAgentHeartbeat + 100ms,
-                                [this, before = heartbeats] { return heartbeats > before; }));
-  }
-
   // Until `end`, the machine runs only for a moment between pauses of up to `longest`.
   void starve(Machine& machine, Time longest, Time end) {
     if (world.now() >= end) return;
@@ -76,12 +71,12 @@ struct Watched {
 
 constexpr uint64_t kSeeds = 10;
 
-TEST(Heartbeats, ComeOnlyAfterRowsBetweenBlocks) {
+TEST(Heartbeats, AreSparserBetweenBlocks) {
   Watched run(1, 2);
   run.world.run_until(20s);
   run.heartbeats = 0;
-  run.world.run_until(20s + 6 * tree::kAgentHeartbeat);
-  EXPECT_EQ(run.heartbeats, 6 * (run.scenario.aggregators - 1));
+  run.world.run_until(20s + 12 * tree::kRestingHeartbeat);
+  EXPECT_EQ(run.heartbeats, 12 * (run.scenario.aggregators - 1));
 }
 
 TEST(Failover, NeverComesOfALoadThatStarvesEveryMachine) {
@@ -131,11 +126,19 @@ TEST(Failover, IsNoSlowerAfterManyOthers) {
     const uint32_t victim = 1 + turn % 3;
     const auto is_absent = [&] { return run.tiles_of(victim) == 0; };
     ASSERT_TRUE(run.world.run_until(run.world.now() + 20s, [&] { return !is_absent(); }));
-    run.await_heartbeat();
     run.deployment.aggregators[victim]->pause(1h);
-    run.await_heartbeat();  // The first that it misses.
-    ASSERT_TRUE(run.world.run_until(run.world.now() + 1500ms, is_absent)) << "turn " << turn;
+    ASSERT_TRUE(run.world.run_until(run.world.now() + 2s, is_absent)) << "turn " << turn;
     run.deployment.aggregators[victim]->revive();
+  }
+}
+
+TEST(Failover, ComesWithinTwoSecondsWheneverThePauseBegins) {
+  for (Time at = 15s; at < 15s + tree::kAgentHeartbeat; at += 100ms) {
+    Watched run(1, 8);
+    run.world.run_until(at);
+    ASSERT_GT(run.tiles_of(1), 0);
+    run.deployment.aggregators[1]->pause(1h);
+    EXPECT_TRUE(run.world.run_until(at + 2s, [&] { return run.tiles_of(1) == 0; })) << at / 1ms;
   }
 }
 
