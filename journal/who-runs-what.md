@@ -166,7 +166,8 @@ Under a launcher that offers no name, two launches of two ranks on swapped hosts
 | Close a launch's folders once it is whole, and refuse what may have mixed before that (chosen) | Nameless launches of one size that overlap within 5 s of their starts get no trace, even if they did not mix |
 
 Whether two processes were alive together must rest on evidence. A killed one looks alive for up to a second, and so would
-overlap the script's next launch.
+overlap the script's next launch. We first got that wrong for freed rings, which a restarted supervisor took for processes that
+were alive now. An independent check found it: one kill cost the running launch its trace.
 
 In 4,000 simulated scripts of six launches, a fifth of them side by side and a sixth lacking a rank, 33 traces mixed. In each, two
 launches of two ranks had both lost a different one. That looks exactly like one launch whose ranks take turns, and remains.

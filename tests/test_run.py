@@ -9,6 +9,7 @@ import signal
 import subprocess
 import sys
 import termios
+from pathlib import Path
 
 import pytest
 
@@ -291,6 +292,24 @@ def test_either_process_of_a_host_restarts_the_other(laggard, tmp_path, wait_unt
     os.killpg(process.pid, signal.SIGTERM)
     laggard.finish(process, status=143)
     require_steps(laggard, "t.lag", RANKS, done + 10)
+
+
+def test_a_new_supervisor_does_not_take_a_finished_launch_for_one_that_is_starting(laggard, tmp_path, wait_until):
+    script = f"{steppers(laggard, 5, 0)}; cat; {steppers(laggard, 10**6, 20)}"
+    process = laggard.start("run", "--out", "t.lag", "--", "sh", "-c", script, stdin=subprocess.PIPE)
+    wait_until((tmp_path / "t.lag").exists)
+    guard, supervisor = wait_until(lambda: host_processes(process.pid))
+    rings = Path(words_of(guard)[words_of(guard).index("--rings") + 1])
+    wait_until(lambda: all(ring.stat().st_size == 0 for ring in rings.glob("*.ring")))
+    process.stdin.close()
+    process.stdin = None
+    [agent] = wait_until(lambda: steps_done(tmp_path, RANKS) > 5 and roles_of(process.pid, "agent"))
+    os.kill(supervisor, signal.SIGKILL)
+    wait_until(lambda: not words_of(agent))
+    wait_until(lambda: roles_of(process.pid, "agent"))
+    os.killpg(process.pid, signal.SIGTERM)
+    assert "not traced" not in laggard.finish(process, status=143).stderr
+    require_steps(laggard, "t.launch2.lag", RANKS, 5)
 
 
 def test_a_plain_command_needs_no_flag_and_ends_with_the_answer(laggard, tmp_path):

@@ -26,8 +26,8 @@ Arguments cluster_flags(const wire::Launch& launch) {
           fmt::format("--aggregators={}", fmt::join(cluster.aggregators, ","))};
 }
 
-// By the clock of `io`, or now if it cannot be told.
-net::Time opening_of(Ring& ring, net::Io& io) {
+// By the clock of `io`. Empty if it cannot be told, as of a ring that has been freed.
+std::optional<net::Time> opening_of(Ring& ring, net::Io& io) {
   // Launches may follow each other within a millisecond, so the two clocks are read at one moment.
   constexpr net::Time kOneMoment = 100us;
   constexpr int kTries = 100;
@@ -36,7 +36,8 @@ net::Time opening_of(Ring& ring, net::Io& io) {
     const net::Time now = io.now();
     const net::Time unix_now = std::chrono::system_clock::now().time_since_epoch();
     if (io.now() - now > kOneMoment && tries < kTries) continue;
-    return opened > net::Time::zero() && opened < unix_now ? now - (unix_now - opened) : now;
+    if (opened <= net::Time::zero() || opened > unix_now) return std::nullopt;
+    return now - (unix_now - opened);
   }
 }
 
@@ -132,9 +133,12 @@ std::vector<Platform::Rings> HostPlatform::look_at_rings() {
       complain(error.what());
     }
     for (; !set.running.empty(); set.running.pop_back()) {
-      const RingStatus status = set.running.back().ring->status();
-      const int64_t alive_ns = set.running.back().opened_at.count() + status.lived_ns;
-      set.seen.set.set_alive_ns(std::max(set.seen.set.alive_ns(), alive_ns));
+      const auto& [ring, opened_at] = set.running.back();
+      const RingStatus status = ring->status();
+      if (opened_at) {
+        const int64_t alive_ns = opened_at->count() + status.lived_ns;
+        set.seen.set.set_alive_ns(std::max(set.seen.set.alive_ns(), alive_ns));
+      }
       if (status.state == ProcessState::kRunning) break;
     }
     set.seen.running = !set.running.empty();
@@ -144,14 +148,13 @@ std::vector<Platform::Rings> HostPlatform::look_at_rings() {
 }
 
 void HostPlatform::add_ring(RingSet& set, std::unique_ptr<Ring> ring) const {
-  const net::Time opened_at = opening_of(*ring, loop_);
+  const std::optional<net::Time> opened_at = opening_of(*ring, loop_);
   wire::RingSet& seen = set.seen.set;
+  seen.set_grew_ns(opened_at.value_or(loop_.now()).count());
   if (seen.rings() == 0) {
     seen.set_name(launch_name(set.folder));
-    seen.set_began_ns(opened_at.count());
-    seen.set_alive_ns(opened_at.count());
+    seen.set_began_ns(seen.grew_ns());
   }
-  seen.set_grew_ns(opened_at.count());
   seen.set_ranks(ring->status().ranks);
   seen.set_rings(seen.rings() + 1);
   set.running.push_back({std::move(ring), opened_at});

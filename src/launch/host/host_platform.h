@@ -55,7 +55,7 @@ class HostPlatform final : public Platform {
  private:
   struct Running {
     std::unique_ptr<Ring> ring;
-    net::Time opened_at;
+    std::optional<net::Time> opened_at;
   };
 
   struct RingSet {
