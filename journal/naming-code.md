@@ -101,7 +101,7 @@ clears such references in the objects that are loaded by then.
 
 GROMACS's log gave imbalances of 6.8, 8.0, 8.1, 8.8 and 12.7% in five runs: balances of 0.94, 0.93,
 0.93, 0.92 and 0.89. The report gave 0.91, 0.88, 0.88, 0.89 and 0.82 for the same ranks, so four are
-within 0.05. Ours is always lower, perhaps because GROMACS counts only the forces.
+within 0.05. A later run gave 0.95 in the log and 0.83 in the report. Ours is always lower, perhaps because GROMACS counts only the forces.
 
 ## A lost core and a stop
 
@@ -138,6 +138,17 @@ at 48 ms, and 841 ms in the same seconds were called stalls.
 The same nine programs, with mpi4py on Open MPI 4, gave 90 of 90 for the stop and 87 of 90 for the busy loop. The three misses
 are the task farm's napping master, which the scheduler lets in ahead of a busy loop: two reports said nothing of it, and one
 gave it 283 ms over a longer time. Four runs of each fault with PETSc on Open MPI 4 and mpi4py on Open MPI 5 all counted.
+
+**With resting polls,** each of the 90 runs had both faults, on different ranks, while the machine's other cores had a load of up to 140. The stop was repeated for up to a second
+until the kernel showed the rank inside an MPI library, which succeeded in 72. The busy loop counted in 86 runs and the stop in 85.
+
+| Miss | Runs | What was true |
+|---|---|---|
+| Nothing said of the farm's napping master | 3 | The run lost nothing: a round took 39.7, 31.0 and 33.5 ms beside the loop, and 40.4, 32.4 and 32.4 ms without |
+| The busy loop's end placed 0.8 s early | 1 | The script, itself starved, took 4.0 s over its loop of 3 s |
+| The right rank's stop placed 0.5 to 0.8 s early | 5 | Not established. The script's trial stops came just before |
+
+The busy loop needs a session of its own: in one that also ran a build, it hardly slowed MPICH's ranks, and the report rightly found little or nothing.
 
 GROMACS's groups were first called after their main regions, `nbnxm_kernel_ElecQSTab_VdwLJCombGeom_F_4xm` and
 `gather_f_bsplines`. Going up the parents for as long as no other group's main region lies inside gives `do_force` and
