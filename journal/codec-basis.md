@@ -4,7 +4,7 @@ Bytes a step without the lists; [codec-waits](codec-waits.md) says how they were
 
 | | tidewater | quiet | knapsack | hotspots | noisy | p4est | graph | front | particles |
 |---|---|---|---|---|---|---|---|---|---|
-| Each region alone, by its offsets in the same epochs | 14,347 | 4,707 | 30,915 | 2,937 | 36,452 | 1,893 | 8,988 | 3,858 | 2,527 |
+| Each region alone, by its offsets in the same eras | 14,347 | 4,707 | 30,915 | 2,937 | 36,452 | 1,893 | 8,988 | 3,858 | 2,527 |
 | Factors, with spikes left in | 5,909 | 1,094 | 10,186 | 812 | 27,862 | 1,851 | 5,035 | 1,662 | 877 |
 | **Factors, with spikes cut off first** | **5,904** | 1,094 | **10,182** | 812 | **27,853** | **1,709** | **4,802** | **1,659** | 880 |
 

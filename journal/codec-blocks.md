@@ -18,7 +18,7 @@ each step as it comes would save within a second.
 The second row uses the product's quantiser and entropy coder, but no factors or phases. It starts
 afresh every 64 steps, takes the best of three rates of following, and is charged the last row's lists.
 Both one-step designs miss the budget of 23,148 on `tidewater`. A coder that sees only the past knows a
-rank's level to within a tolerance, so ordinary noise keeps crossing the bound. One that sees the epoch
+rank's level to within a tolerance, so ordinary noise keeps crossing the bound. One that sees the era
 stores the level well, once. Chained steps would also make one damaged record cost the ones after it.
 
 Blocks of 16 cost 23% more and would fit the budget. We keep 64 because bytes are the number that

@@ -9,10 +9,10 @@ Bytes a step without the lists; [codec-waits](codec-waits.md) says how they were
 | | tidewater | quiet | knapsack | hotspots | noisy | p4est | graph | front | particles |
 |---|---|---|---|---|---|---|---|---|---|
 | Corrections alone | 6,492 | 1,996 | 11,073 | 1,150 | 28,603 | 1,692 | 5,333 | 1,671 | 1,166 |
-| **Offsets for each epoch, then corrections** | 5,904 | 1,094 | 10,182 | 812 | 27,853 | 1,709 | 4,802 | 1,659 | 880 |
+| **Offsets for each era, then corrections** | 5,904 | 1,094 | 10,182 | 812 | 27,853 | 1,709 | 4,802 | 1,659 | 880 |
 | And each correction drags the next ranks | 5,904 | 1,094 | 10,182 | 812 | 27,853 | 1,712 | 4,821 | 1,658 | 851 |
 
-**Offsets.** A rank that is off for a whole epoch should pay once. The encoder does not store its mean
+**Offsets.** A rank that is off for a whole era should pay once. The encoder does not store its mean
 error. It tries five values near it, counts the corrections that each would leave, and takes the
 cheapest. We expected coarse steps to win. Fine ones did, because they let the count place the bound
 around the very samples that occurred.

@@ -27,7 +27,7 @@ windows' tolerances, for ordinary regions and for waits that are predicted from 
 | 2, and no bound for those waits | 1,741.3 | 309.6 | 3,041.8 | 192.6 | 7,918.8 | 737.7 | 1,043.3 |
 
 We chose 2 and 6. A step of 2 gives a level the same bound as the mean of the decoded values. `quiet`
-pays most, because it has one or two epochs in a block: its offsets then say nearly the same again.
+pays most, because it has one or two eras in a block: its offsets then say nearly the same again.
 Feeding the level corrections into the predictions would win that back, but would make a reader of
 values compute the levels too.
 

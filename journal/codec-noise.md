@@ -34,7 +34,7 @@ others had no part in any search.
 | LAMMPS, traced unmodified | 96 x 22 | 336 | 258 |
 | GROMACS, traced unmodified | 64 x 27 | 69.0 | 47.2 |
 | The whole p4est solver | 16 x 31 | 27.9 | 15.8 |
-| A public trace of EPOCH | 16 x 3 | 11.0 | 8.2 |
+| A public trace of ERA | 16 x 3 | 11.0 | 8.2 |
 | A public trace of DARMA's load balancer | 32 x 14 | 35.0 | 31.5 |
 
 ## What each part is worth

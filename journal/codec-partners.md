@@ -44,7 +44,7 @@ longest phase. More neighbours also even the run out, which shrinks the window's
 for where that paid. But a correction is itself evidence. The decoder now keeps a variance for each rank's unknown delay
 in each phase, and shares every correction out among the delays behind that wait. No side information is sent. We
 guessed that this would lose 10 to 20% on `tidewater`'s waits and keep both. Untuned it won, 3,550 to 3,900, so the
-arrivals are only read now. The filter is serial in the ranks, so its vectors run across an epoch's windows. That
+arrivals are only read now. The filter is serial in the ranks, so its vectors run across an era's windows. That
 also makes a list of partners as cheap to follow as a fixed distance.
 
 **Links.** A wait ends one latency after some partner arrives. Four windows of that identify the partner among a

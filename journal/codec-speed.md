@@ -39,7 +39,7 @@ writer a second pass, when it had no time to spare either. Nor was rANS in 16-bi
   fewer lessons came from reading the dearest lines: a wait that is ten times its usual size had a scale that was far too small.
 
 The first weights were read off fits to these same runs, and the floor was chosen on MITgcm. Of the inputs that had no part in any of this,
-LAMMPS went from 4.6 to 3.9 bytes a step and EPOCH from 8.2 to 5.4, since small tiles now start only the coders that they use.
+LAMMPS went from 4.6 to 3.9 bytes a step and ERA from 8.2 to 5.4, since small tiles now start only the coders that they use.
 The public ByteDance trace went from 61.5 to 66.3, and stretched AMReX from 4,442 to 4,554.
 
 ## The wavelet mode
@@ -55,7 +55,7 @@ The p4est kernels had grown by 3.9% since release 1.0, all of it in the lists of
 | None | 1,716 |
 | Windows that do not touch are joined less readily | 1,691 |
 | No offsets where they leave most corrections, and those are many | 1,675 |
-| More evidence for an epoch and for a rare coefficient | 1,671 |
+| More evidence for an era and for a rare coefficient | 1,671 |
 
 Without its second condition the rule for offsets cost `graph` 2.5%. These were chosen on the kernels, and checked on nine other inputs, none of which grew by over 1%.
 The gain is not smooth in the last two constants: some nearby values give 1,712.

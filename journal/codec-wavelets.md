@@ -34,8 +34,8 @@ A regrid changes every rank at once. The usual Haar pays for it at up to six lev
 splits there pays once. `p4est` regrids every 16 steps, in line with the halves. The tree comes from
 Ward's clustering of the windows, and may join windows that do not touch, such as every third step.
 
-A long epoch does not get the finer step that an orthonormal transform would give it. Under a bound on
-the largest error, a quiet epoch of 50 windows needs no more precision than one of 5.
+A long era does not get the finer step that an orthonormal transform would give it. Under a bound on
+the largest error, a quiet era of 50 windows needs no more precision than one of 5.
 
 ## Above the tiles
 

@@ -14,7 +14,7 @@ constexpr uint32_t kSliceRanks = 2048;
 void compute_steps(benchmark::State& state, const char* name) {
   const auto ranks = static_cast<uint32_t>(state.range(0));
   const auto played = static_cast<uint32_t>(state.range(1));
-  const auto pattern = make_pattern(name, Hosts(ranks, 1, false), UINT64_MAX, 1);
+  const auto pattern = make_pattern(name, HostLayout(ranks, 1, false), UINT64_MAX, 1);
   const size_t regions = pattern->regions().size();
   const uint32_t slice = std::min(played, kSliceRanks);
   std::vector<int64_t> rows(slice * regions);

@@ -31,7 +31,7 @@ struct Blocks {
 inline std::unique_ptr<Source> open_source(const std::string& input) {
   const size_t colon = input.find(':');
   if (!std::filesystem::exists(input.substr(0, colon))) {
-    return simulate::make_pattern(input, simulate::Hosts(32'768, 1'024, false), 128, 1);
+    return simulate::make_pattern(input, simulate::HostLayout(32'768, 1'024, false), 128, 1);
   }
   importer::ReplayOptions options;
   const auto is_comma = [](char c) { return c == ','; };

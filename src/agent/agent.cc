@@ -61,7 +61,7 @@ Agent::Agent(net::Io& io, net::Cluster cluster, std::string host,
       heard_at_(io.now() - kSuspicion),
       in_touch_since_(io.now()) {}
 
-void Agent::on_message(const net::Address&, net::Channel channel, std::string_view bytes) {
+void Agent::on_message(const net::Address&, net::Service channel, std::string_view bytes) {
   const auto message = open_message(channel, bytes, cluster_.run);
   if (!message) return;
   if (io_.now() - heard_at_ >= kSuspicion) {

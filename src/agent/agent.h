@@ -23,7 +23,7 @@ class Agent : public net::Node {
   Agent(net::Io& io, net::Cluster cluster, std::string host, std::unique_ptr<RingFinder> finder,
         net::Time rest = kAgentRest);
 
-  void on_message(const net::Address& from, net::Channel channel, std::string_view bytes) override;
+  void on_message(const net::Address& from, net::Service channel, std::string_view bytes) override;
   void on_gone(const net::Address& peer) override;
   void on_tick() override;
   net::Time rest() const override;

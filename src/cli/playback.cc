@@ -103,8 +103,9 @@ void Playback::add_playing_flags(CLI::App& app) {
   add("--rings", options_.rings, "DIR", "Start no agent, and record into this folder");
 }
 
-simulate::Hosts Playback::hosts(uint32_t ranks) const {
-  return {ranks, host_count_ != 0 ? host_count_ : simulate::Hosts::usual_count(ranks), uneven_};
+simulate::HostLayout Playback::hosts(uint32_t ranks) const {
+  return {ranks, host_count_ != 0 ? host_count_ : simulate::HostLayout::usual_count(ranks),
+          uneven_};
 }
 
 bool Playback::wanted() const {

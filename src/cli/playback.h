@@ -25,7 +25,7 @@ class Playback {
 
   void add_to(CLI::App& app);
 
-  simulate::Hosts hosts(uint32_t ranks) const;
+  simulate::HostLayout hosts(uint32_t ranks) const;
   // Whether the flags ask for anything to be played or checked.
   bool wanted() const;
   // Returns the exit status.

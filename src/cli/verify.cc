@@ -32,7 +32,7 @@ Action define(CLI::App& app) {
   return [=] {
     const query::Trace trace(flags->source(flags->name()));
     const std::vector<std::string> damage = query::find_damage(
-        trace, decode->as<bool>() ? query::Depth::kDecode : query::Depth::kChecksums);
+        trace, decode->as<bool>() ? query::Thoroughness::kDecode : query::Thoroughness::kChecksums);
     const nlohmann::ordered_json verdict = {{"intact", damage.empty()},
                                             {"state", trace.state()},
                                             {"steps", trace.steps()},

@@ -25,20 +25,20 @@ bool stores_hold_the_end(const net::Cluster& cluster) {
 }  // namespace
 
 bool wait_for_end(const net::Cluster& cluster,
-                  const std::function<tree::Watch(const tree::RunProgress&)>& decide,
+                  const std::function<tree::NextMove(const tree::RunProgress&)>& decide,
                   const std::function<bool()>& rows_are_in) {
   using Clock = StallClock::Clock;
   Clock::time_point next_question = Clock::now() + kFirstQuestion;
   bool ended_unheard = false;
   const bool ended = tree::watch_run(cluster, [&](const tree::RunProgress& progress) {
-    if (progress.ended) return tree::Watch::kLeave;
+    if (progress.ended) return tree::NextMove::kLeave;
     if (!rows_are_in()) {
       next_question = Clock::now() + kFirstQuestion;
     } else if (Clock::now() > next_question) {
       ended_unheard = stores_hold_the_end(cluster);
       next_question = Clock::now() + kBetweenQuestions;
     }
-    return ended_unheard ? tree::Watch::kLeave : decide(progress);
+    return ended_unheard ? tree::NextMove::kLeave : decide(progress);
   });
   return ended || ended_unheard;
 }
@@ -47,7 +47,8 @@ bool end_run(const net::Cluster& cluster, const std::function<bool()>& tend) {
   StallClock stall;
   const auto decide = [&](const tree::RunProgress& progress) {
     stall.note(progress);
-    return tend() && stall.stalled_for() < kPatience ? tree::Watch::kEndRun : tree::Watch::kLeave;
+    return tend() && stall.stalled_for() < kPatience ? tree::NextMove::kEndRun
+                                                     : tree::NextMove::kLeave;
   };
   return wait_for_end(cluster, decide, [] { return true; });
 }

@@ -11,7 +11,7 @@ namespace laggard::launch {
 // Like tree::watch_run. Aggregators leave soon after the end, perhaps before this process hears of
 // it, so once `rows_are_in` it also asks the stores now and then.
 bool wait_for_end(const net::Cluster& cluster,
-                  const std::function<tree::Watch(const tree::RunProgress&)>& decide,
+                  const std::function<tree::NextMove(const tree::RunProgress&)>& decide,
                   const std::function<bool()>& rows_are_in);
 
 // Has every whole step saved, and returns whether the run's end is saved too. Calls `tend` every

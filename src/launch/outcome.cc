@@ -109,7 +109,8 @@ class TraceWriter {
   }
 
   void check(const query::Trace& trace, size_t kept_rings) const {
-    const std::vector<std::string> damage = query::find_damage(trace, query::Depth::kChecksums);
+    const std::vector<std::string> damage =
+        query::find_damage(trace, query::Thoroughness::kChecksums);
     if (!damage.empty()) throw Error("the trace was damaged as it was written: {}", damage.front());
     if (!trace.ended()) throw Error("the trace was copied without its end");
     if (launch_.assignment().ended() || launch_.lasting_stores()) return;

@@ -100,7 +100,7 @@ class EventLoop::Impl final : public Link::Owner {
     });
   }
 
-  void send(const Address& to, Channel channel, Bytes message) {
+  void send(const Address& to, Service channel, Bytes message) {
     if (!links_.contains(to) && !to.starts_with(kInboundMark)) dial(to);
     if (const auto found = links_.find(to); found != links_.end()) {
       found->second->send(channel, std::move(message));
@@ -149,7 +149,7 @@ class EventLoop::Impl final : public Link::Owner {
     context_.run_one();
   }
 
-  void on_frame(const Address& peer, Channel channel, std::string_view message) override {
+  void on_frame(const Address& peer, Service channel, std::string_view message) override {
     node_->on_message(peer, channel, message);
   }
 
@@ -240,7 +240,7 @@ Time EventLoop::now() { return steady_now(); }
 
 uint64_t EventLoop::random() { return impl_->random(); }
 
-void EventLoop::send(const Address& to, Channel channel, Bytes message) {
+void EventLoop::send(const Address& to, Service channel, Bytes message) {
   impl_->send(to, channel, std::move(message));
 }
 

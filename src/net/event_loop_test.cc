@@ -19,7 +19,7 @@ using namespace std::chrono_literals;
 constexpr Time kPatience = 60s;
 
 struct Inbox : Node {
-  void on_message(const Address&, Channel, std::string_view message) override {
+  void on_message(const Address&, Service, std::string_view message) override {
     messages.emplace_back(message);
   }
   void on_tick() override {}
@@ -39,7 +39,7 @@ class EchoServer : public Node {
               *this, [&] { return stop.stop_requested(); }, kPatience);
         }) {}
 
-  void on_message(const Address& from, Channel channel, std::string_view message) override {
+  void on_message(const Address& from, Service channel, std::string_view message) override {
     ++heard_;
     loop_.send(from, channel, std::make_shared<const std::string>(message));
   }
@@ -55,7 +55,7 @@ class EchoServer : public Node {
 };
 
 void say(EventLoop& loop, const Address& to, const std::string& text) {
-  loop.send(to, Channel::kTree, std::make_shared<const std::string>(text));
+  loop.send(to, Service::kTree, std::make_shared<const std::string>(text));
 }
 
 TEST(EventLoop, CarriesEmptySmallAndLargeMessagesInOrder) {

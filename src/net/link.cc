@@ -176,7 +176,7 @@ void Link::take_frames() {
   }
 }
 
-void Link::send(Channel channel, Bytes message) {
+void Link::send(Service channel, Bytes message) {
   const size_t bytes = message->size();
   if (bytes > kMaxMessageBytes || queue_.size() >= kMaxQueuedFrames ||
       queued_bytes_ + bytes > kMaxQueuedBytes) {

@@ -121,7 +121,7 @@ void BlockReader::with_section(uint32_t tile, const Decode& decode) const {
   });
 }
 
-void BlockReader::decode_lines(uint32_t tile, const TilePart& part,
+void BlockReader::decode_lines(uint32_t tile, const TileSelection& part,
                                const codec::TakeLine& take) const {
   codec::TilePart own{.windows = part.planes, .regions = {}, .ranks = part.ranks};
   std::set<size_t> absent;
@@ -148,7 +148,7 @@ void BlockReader::decode_lines(uint32_t tile, const TilePart& part,
 }
 
 void BlockReader::decode_tile(uint32_t tile, Grid& windows) const {
-  TilePart all{std::vector<size_t>(trace_.regions().size())};
+  TileSelection all{std::vector<size_t>(trace_.regions().size())};
   if (has_every_column_in_order(block_, all.columns.size())) {
     return with_section(tile, [&](const codec::BlockDecoder& tiles, std::string_view stored) {
       tiles.decode_tile(tile, stored, windows);

@@ -25,7 +25,7 @@ std::string read_section(const Trace& trace, const Block& block, size_t section)
 Summary read_summary(const Trace& trace, size_t block);
 
 // Some of a tile's values.
-struct TilePart {
+struct TileSelection {
   std::vector<size_t> columns;  // The trace's.
   std::bitset<kBlockSteps> planes = ~std::bitset<kBlockSteps>();
   RankRange ranks = {0, kMaxRanks};
@@ -47,7 +47,7 @@ class BlockReader {
   // Calls `take(plane, column, ns)` once for each of the part's lines, in any order, with the
   // part's ranks that lie in the tile. It holds one line at a time, and reads no further than it
   // must: waits cost most, and in noisy tiles so do late windows.
-  void decode_lines(uint32_t tile, const TilePart& part, const codec::TakeLine& take) const;
+  void decode_lines(uint32_t tile, const TileSelection& part, const codec::TakeLine& take) const;
   // Fills `windows` with a plane for each of the block's windows, in the trace's columns. That can
   // take a gigabyte.
   void decode_tile(uint32_t tile, Grid& windows) const;

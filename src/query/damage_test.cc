@@ -60,7 +60,7 @@ class Damage : public ::testing::Test {
 
   void expect_named_and_right(const std::string& bytes, size_t least_blocks) const {
     const Trace trace = open(bytes);
-    EXPECT_FALSE(find_damage(trace, Depth::kChecksums).empty());
+    EXPECT_FALSE(find_damage(trace, Thoroughness::kChecksums).empty());
     const auto blocks = readable_blocks(trace);
     EXPECT_GE(blocks.size(), least_blocks);
     for (const auto& [step, tiles] : blocks) EXPECT_EQ(tiles, truth_.at(step));
@@ -72,7 +72,7 @@ class Damage : public ::testing::Test {
 };
 
 TEST_F(Damage, NoneIsFoundInAnIntactTrace) {
-  EXPECT_THAT(find_damage(open(intact_), Depth::kDecode), ::testing::IsEmpty());
+  EXPECT_THAT(find_damage(open(intact_), Thoroughness::kDecode), ::testing::IsEmpty());
   EXPECT_EQ(truth_.size(), 3);
 }
 

@@ -169,7 +169,7 @@ void share_out_line(const BlockReader& reader, uint32_t tile, size_t plane, size
   }
 }
 
-Grid add_up_finest(const BlockReader& reader, uint32_t tile, const TilePart& part) {
+Grid add_up_finest(const BlockReader& reader, uint32_t tile, const TileSelection& part) {
   const BlockShape& shape = reader.block().shape;
   const RankRange all = shape.tiling.ranks_of({0, tile});
   const size_t steps = reader.summary().steps.planes();

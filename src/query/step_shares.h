@@ -66,6 +66,6 @@ void share_out_line(const BlockReader& reader, uint32_t tile, size_t plane, size
 
 // A tile's values, added up over the part's columns: a line for each saved step if the block has
 // its steps' lists, and else for each window. Those outside the part's planes are zero.
-Grid add_up_finest(const BlockReader& reader, uint32_t tile, const TilePart& part);
+Grid add_up_finest(const BlockReader& reader, uint32_t tile, const TileSelection& part);
 
 }  // namespace laggard::query

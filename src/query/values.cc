@@ -45,7 +45,7 @@ struct Excerpt {
 
 void decode_into(Grid& grid, const BlockReader& reader, uint32_t tile,
                  std::span<const size_t> columns, size_t first_plane) {
-  TilePart part{{columns.begin(), columns.end()}, {}, grid.ranks()};
+  TileSelection part{{columns.begin(), columns.end()}, {}, grid.ranks()};
   for (size_t i = 0; i < grid.windows(); ++i) part.planes.set(first_plane + i);
   std::multimap<size_t, size_t> places;  // A column may be selected twice.
   for (const size_t column : columns) places.emplace(column, places.size());

@@ -38,7 +38,7 @@ void decode_block(const Trace& trace, size_t block) {
 
 }  // namespace
 
-std::vector<std::string> find_damage(const Trace& trace, Depth depth) {
+std::vector<std::string> find_damage(const Trace& trace, Thoroughness depth) {
   Flaws flaws = trace.damage();
   for (const Window& window : trace.windows()) {
     if (window.saved() || !window.gap->damaged) continue;
@@ -49,7 +49,7 @@ std::vector<std::string> find_damage(const Trace& trace, Depth depth) {
       trace.block_count(), [&](size_t block) { return check_block(trace, block); },
       [&](size_t, const Flaws& found) { flaws.insert(flaws.end(), found.begin(), found.end()); });
   // Decoding stops at the first failure, so it could add nothing to a flaw that is known.
-  if (depth == Depth::kDecode && flaws.empty()) {
+  if (depth == Thoroughness::kDecode && flaws.empty()) {
     note_failure(flaws, [&] {
       parallel_for(trace.block_count(), [&](size_t block) { decode_block(trace, block); });
     });

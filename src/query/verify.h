@@ -8,9 +8,9 @@
 
 namespace laggard::query {
 
-enum class Depth { kChecksums, kDecode };
+enum class Thoroughness { kChecksums, kDecode };
 
 // One sentence for each flaw, with the steps and ranks that it costs. Empty if there is none.
-std::vector<std::string> find_damage(const Trace& trace, Depth depth);
+std::vector<std::string> find_damage(const Trace& trace, Thoroughness depth);
 
 }  // namespace laggard::query

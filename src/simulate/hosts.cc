@@ -9,7 +9,7 @@
 
 namespace laggard::simulate {
 
-Hosts::Hosts(uint32_t ranks, uint32_t hosts, bool uneven) {
+HostLayout::HostLayout(uint32_t ranks, uint32_t hosts, bool uneven) {
   if (hosts == 0 || hosts > ranks) throw Error("{} ranks cannot fill {} hosts", ranks, hosts);
   const Draws sizes(hosts);
   std::vector<uint64_t> weight_before = {0};
@@ -21,15 +21,15 @@ Hosts::Hosts(uint32_t ranks, uint32_t hosts, bool uneven) {
   }
 }
 
-uint32_t Hosts::usual_count(uint32_t ranks) {
+uint32_t HostLayout::usual_count(uint32_t ranks) {
   return std::max(std::min((ranks + 31) / 32, 64U), (ranks + 8191) / 8192);
 }
 
-RankRange Hosts::ranks_of(uint32_t host) const {
+RankRange HostLayout::ranks_of(uint32_t host) const {
   return {starts_[host], starts_[host + 1] - starts_[host]};
 }
 
-query::Hosts Hosts::named() const {
+query::Hosts HostLayout::named() const {
   query::Hosts hosts;
   for (uint32_t host = 0; host < count(); ++host) {
     hosts.names.push_back(fmt::format("sim{:0{}}", host, fmt::formatted_size("{}", count() - 1)));

@@ -9,11 +9,11 @@
 
 namespace laggard::simulate {
 
-class Hosts {
+class HostLayout {
  public:
   // Each host holds consecutive ranks, at least one. Uneven hosts differ by up to 16 times.
   // Throws Error if there are more hosts than ranks.
-  Hosts(uint32_t ranks, uint32_t hosts, bool uneven);
+  HostLayout(uint32_t ranks, uint32_t hosts, bool uneven);
 
   // 32 ranks a host, but past 64 hosts up to 8,192, because each host's agent is a process.
   static uint32_t usual_count(uint32_t ranks);

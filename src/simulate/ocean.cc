@@ -118,7 +118,7 @@ void write_lines(Stretch& stretch, size_t ranks, const Source::TakeLine& take) {
 
 class Ocean : public Pattern {
  public:
-  Ocean(const OceanModel& model, const Hosts& hosts, uint64_t steps, uint64_t seed)
+  Ocean(const OceanModel& model, const HostLayout& hosts, uint64_t steps, uint64_t seed)
       : ranks_(hosts.ranks()),
         steps_(steps),
         draws_(seed),
@@ -255,8 +255,8 @@ const std::vector<Region>& ocean_regions() {
   return regions;
 }
 
-std::unique_ptr<Pattern> make_ocean(const OceanModel& model, const Hosts& hosts, uint64_t steps,
-                                    uint64_t seed) {
+std::unique_ptr<Pattern> make_ocean(const OceanModel& model, const HostLayout& hosts,
+                                    uint64_t steps, uint64_t seed) {
   return std::make_unique<Ocean>(model, hosts, steps, seed);
 }
 

@@ -105,7 +105,7 @@ LAGGARD_VECTORISED void mark_delayed(Draws draws, float chance, std::span<const 
 
 }  // namespace
 
-OceanWork::OceanWork(const OceanModel& model, const Hosts& hosts, Draws draws)
+OceanWork::OceanWork(const OceanModel& model, const HostLayout& hosts, Draws draws)
     : model_(model),
       ranks_(hosts.ranks()),
       draws_(draws),
@@ -134,7 +134,7 @@ void OceanWork::choose_costs() {
   }
 }
 
-void OceanWork::choose_burdened(const Hosts& hosts) {
+void OceanWork::choose_burdened(const HostLayout& hosts) {
   if (model_.burden == Burden::kNone || model_.burden == Burden::kFront) return;
   const Draws draws = draws_.branch(Stream::kBurdened);
   excess_.resize(ranks_);

@@ -38,7 +38,7 @@ struct Work {
 
 class OceanWork {
  public:
-  OceanWork(const OceanModel& model, const Hosts& hosts, Draws draws);
+  OceanWork(const OceanModel& model, const HostLayout& hosts, Draws draws);
 
   bool regrids_at(uint64_t step) const;
   // Fills in the rest of `work` for its ranks.
@@ -57,7 +57,7 @@ class OceanWork {
   };
 
   void choose_costs();
-  void choose_burdened(const Hosts& hosts);
+  void choose_burdened(const HostLayout& hosts);
   std::shared_ptr<const Mesh> mesh_at(uint64_t step) const;
   uint32_t front_rank(uint64_t step) const;
   float burden(uint64_t step, uint32_t rank) const;

@@ -61,8 +61,8 @@ class Incompressible : public Pattern {
 
 std::span<const PatternKind> pattern_kinds() { return kKinds; }
 
-std::unique_ptr<Pattern> make_pattern(std::string_view name, const Hosts& hosts, uint64_t steps,
-                                      uint64_t seed) {
+std::unique_ptr<Pattern> make_pattern(std::string_view name, const HostLayout& hosts,
+                                      uint64_t steps, uint64_t seed) {
   const auto* kind = std::ranges::find(kKinds, name, &PatternKind::name);
   if (kind == kKinds.end()) throw Error("there is no pattern called '{}'; --help lists them", name);
   if (kind->model) return make_ocean(*kind->model, hosts, steps, seed);

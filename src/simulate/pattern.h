@@ -40,7 +40,7 @@ struct PatternKind {
 std::span<const PatternKind> pattern_kinds();
 
 // Throws Error for an unknown name.
-std::unique_ptr<Pattern> make_pattern(std::string_view name, const Hosts& hosts, uint64_t steps,
-                                      uint64_t seed);
+std::unique_ptr<Pattern> make_pattern(std::string_view name, const HostLayout& hosts,
+                                      uint64_t steps, uint64_t seed);
 
 }  // namespace laggard::simulate

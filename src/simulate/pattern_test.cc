@@ -18,7 +18,7 @@ constexpr size_t kWorkRegions = 32;
 constexpr size_t kAllreduce = 36;
 
 std::unique_ptr<Pattern> pattern(std::string_view name, uint32_t ranks, uint64_t seed = 1) {
-  return make_pattern(name, Hosts(ranks, Hosts::usual_count(ranks), false), 200, seed);
+  return make_pattern(name, HostLayout(ranks, HostLayout::usual_count(ranks), false), 200, seed);
 }
 
 std::vector<int64_t> rows_of(const Source& source, uint64_t step, RankRange ranks) {
@@ -161,7 +161,7 @@ TEST(Pattern, RefusesAnUnknownName) { EXPECT_THROW(pattern("tide", 8), Error); }
 TEST(Hosts, EveryRankHasOneHostAndEveryHostARank) {
   for (const bool uneven : {false, true}) {
     for (const auto& [ranks, count] : {std::pair(1U, 1U), {7, 7}, {1000, 33}, {131072, 10000}}) {
-      const Hosts hosts(ranks, count, uneven);
+      const HostLayout hosts(ranks, count, uneven);
       const query::Hosts named = hosts.named();
       uint32_t next = 0;
       for (uint32_t host = 0; host < count; ++host) {
@@ -178,12 +178,12 @@ TEST(Hosts, EveryRankHasOneHostAndEveryHostARank) {
   const auto most_ranks = [](bool uneven) {
     uint32_t most = 0;
     for (uint32_t host = 0; host < 32; ++host)
-      most = std::max(most, Hosts(1024, 32, uneven).ranks_of(host).count);
+      most = std::max(most, HostLayout(1024, 32, uneven).ranks_of(host).count);
     return most;
   };
   EXPECT_EQ(most_ranks(false), 32U);
   EXPECT_GT(most_ranks(true), 48U);
-  EXPECT_THROW(Hosts(3, 4, false), Error);
+  EXPECT_THROW(HostLayout(3, 4, false), Error);
 }
 
 }  // namespace

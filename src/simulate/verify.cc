@@ -258,7 +258,7 @@ bool begins_with(const query::Trace& trace, const Verified& part) {
   if (part.blocks == 0 || part.blocks > trace.block_count()) return false;
   const size_t last = part.blocks - 1;
   return record_checksums(trace, last)[trace.block(last).record] == part.last_record &&
-         query::find_damage(trace, query::Depth::kChecksums).empty();
+         query::find_damage(trace, query::Thoroughness::kChecksums).empty();
 }
 
 }  // namespace

@@ -22,7 +22,7 @@ constexpr uint64_t kSteps = 70;
 // A pattern's values, which a test can change after it has made a trace of them.
 class Timings final : public Source {
  public:
-  Timings() : pattern_(make_pattern("tidewater", Hosts(kRanks, 4, false), kSteps, 5)) {
+  Timings() : pattern_(make_pattern("tidewater", HostLayout(kRanks, 4, false), kSteps, 5)) {
     for (uint64_t step = 0; step < kSteps; ++step) {
       pattern_->read(step, {0, kRanks}, planes_.emplace_back(kRanks * regions().size()));
     }

@@ -47,7 +47,7 @@ std::string end_after(const format::RecordHead& last, const Closed& closed) {
 
 struct ProposerNode : net::Node {
   explicit ProposerNode(Proposer& proposer) : proposer(proposer) {}
-  void on_message(const net::Address& from, net::Channel, std::string_view bytes) override {
+  void on_message(const net::Address& from, net::Service, std::string_view bytes) override {
     proposer.on_message(from, bytes);
   }
   void on_tick() override { proposer.on_tick(); }

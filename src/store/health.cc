@@ -16,7 +16,7 @@ class HealthCheck : public net::Node {
  public:
   HealthCheck(net::Io& io, const std::vector<net::Address>& stores) : io_(io), directory_(stores) {}
 
-  void on_message(const net::Address&, net::Channel, std::string_view bytes) override {
+  void on_message(const net::Address&, net::Service, std::string_view bytes) override {
     const std::optional<Message> message = parse(bytes);
     if (!message || !message->has_report()) return;
     const Gossip& holdings = message->report().holdings();

@@ -85,7 +85,7 @@ std::optional<Message> parse(std::string_view bytes) {
 }
 
 void send(net::Io& io, const net::Address& to, const Message& message) {
-  io.send(to, net::Channel::kStore, net::serialize(message));
+  io.send(to, net::Service::kStore, net::serialize(message));
 }
 
 }  // namespace laggard::store

@@ -17,7 +17,7 @@ class Reserver : public net::Node {
         quorum_(io, directory_, cluster.run),
         epoch_(number_after(0, io.random())) {}
 
-  void on_message(const net::Address&, net::Channel, std::string_view bytes) override {
+  void on_message(const net::Address&, net::Service, std::string_view bytes) override {
     const std::optional<Message> message = parse(bytes);
     if (!message || !message->has_status() || !quorum_.on_status(message->status())) return;
     const RunState& state = message->status().state();

@@ -29,10 +29,10 @@ Aggregator::Aggregator(net::Io& io, net::Cluster cluster, uint32_t index,
       election_(log_, failure_timeout_, index, io.now()),
       due_at_(io.now()) {}
 
-void Aggregator::on_message(const net::Address& from, net::Channel channel,
+void Aggregator::on_message(const net::Address& from, net::Service channel,
                             std::string_view bytes) {
   notice_pause();
-  if (channel == net::Channel::kStore) {
+  if (channel == net::Service::kStore) {
     const net::Time heard_at = log_.heard_at();
     const bool was_awaited = log_.appending();
     log_.on_message(from, bytes);

@@ -23,7 +23,7 @@ class Aggregator final : public net::Node, private Outbox {
   Aggregator(net::Io& io, net::Cluster cluster, uint32_t index, const RunSettings& settings,
              CrashGuard* guard = nullptr);
 
-  void on_message(const net::Address& from, net::Channel channel, std::string_view bytes) override;
+  void on_message(const net::Address& from, net::Service channel, std::string_view bytes) override;
   void on_gone(const net::Address& peer) override;
   void on_link_lost(const net::Address& peer) override;
   void on_tick() override;

@@ -140,7 +140,7 @@ class RowCount {
 void list_departures(const TileView& tile, wire::Census& census) {
   std::map<std::pair<uint64_t, bool>, std::vector<RankRange>> departures;
   for (uint32_t place = 0; place < tile.ranks.count; ++place) {
-    const Process& process = tile.processes[place];
+    const HeardProcess& process = tile.processes[place];
     if (process.state == wire::Rows::RUNNING || process.recorded >= tile.steps.end()) continue;
     census.set_some_gone(true);
     if (process.recorded < tile.steps.first) continue;
@@ -172,7 +172,7 @@ void join_departures(wire::Census& into, const wire::Census& higher, uint32_t ra
 
 format::Placement list_hosts(const TileView& tile) {
   format::Placement placement;
-  for (const Process& process : tile.processes) {
+  for (const HeardProcess& process : tile.processes) {
     const std::string host = process.host ? *process.host : "";
     if (placement.names().empty() || *placement.names().rbegin() != host) {
       placement.add_hosts(placement.names_size());

@@ -19,7 +19,7 @@ class RootWatcher : public net::Node {
         plan_(cluster.aggregators.size()),
         answered_at_(loop_.now()) {}
 
-  void on_message(const net::Address&, net::Channel channel, std::string_view bytes) override {
+  void on_message(const net::Address&, net::Service channel, std::string_view bytes) override {
     auto message = open_message(channel, bytes, cluster_.run);
     if (!message) return;
     plan_.learn(message->plan());
@@ -69,7 +69,7 @@ class RootWatcher : public net::Node {
 }  // namespace
 
 bool watch_run(const net::Cluster& cluster,
-               const std::function<Watch(const RunProgress&)>& decide) {
+               const std::function<NextMove(const RunProgress&)>& decide) {
   RootWatcher watcher(cluster);
   RunProgress progress;
   const auto finished = [&] {
@@ -78,9 +78,9 @@ bool watch_run(const net::Cluster& cluster,
       progress = {status.progress().recorded(), status.settled_steps(), status.bytes()};
     }
     progress.ended = watcher.ended();
-    const Watch decision = decide(progress);
-    if (decision == Watch::kEndRun) watcher.end_run();
-    return progress.ended || decision == Watch::kLeave;
+    const NextMove decision = decide(progress);
+    if (decision == NextMove::kEndRun) watcher.end_run();
+    return progress.ended || decision == NextMove::kLeave;
   };
   watcher.wait_until(finished, net::Time::max());
   return progress.ended;

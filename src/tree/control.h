@@ -16,7 +16,7 @@ struct RunProgress {
   bool ended = false;
 };
 
-enum class Watch {
+enum class NextMove {
   kGoOn,
   // No more rows will be recorded: save every whole step, mark the rest as gaps after a few quiet
   // seconds, and end the run, without the steps of any process that goes on all the same. A run
@@ -27,7 +27,8 @@ enum class Watch {
 
 // Calls `decide` every few milliseconds with the latest news from whichever aggregator is root.
 // Returns true once the run's end is saved, or false once `decide` says kLeave.
-bool watch_run(const net::Cluster& cluster, const std::function<Watch(const RunProgress&)>& decide);
+bool watch_run(const net::Cluster& cluster,
+               const std::function<NextMove(const RunProgress&)>& decide);
 
 // The root's status, with its plan. Empty if no root answers within a few seconds.
 std::optional<wire::Message> ask_root(const net::Cluster& cluster);

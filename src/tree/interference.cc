@@ -115,7 +115,7 @@ void add_intervals(const Observed& observed, uint32_t rank, StepRange block,
 void list_interference(const TileView& tile, wire::Census& census) {
   std::vector<Interference> intervals;
   for (uint32_t i = 0; i < tile.ranks.count; ++i) {
-    const Process& process = tile.processes[i];
+    const HeardProcess& process = tile.processes[i];
     add_intervals(process.observed, tile.ranks.first + i, tile.steps, intervals);
     const bool ran = process.state == wire::Rows::RUNNING || process.recorded > tile.steps.first;
     if (ran && process.observed.latest().threads() == 0) {

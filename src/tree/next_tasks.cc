@@ -29,7 +29,7 @@ std::vector<wire::Task> NextTasks::take_guesses(const TileBuffer& tile) {
   if (tile.may_drop()) return guesses;
   for (Latest& latest : latest_) {
     const uint64_t end = 2 * latest.task.end_step() - latest.task.block().first_step();
-    const auto has_rows = [end](const Process& process) { return process.next_step >= end; };
+    const auto has_rows = [end](const HeardProcess& process) { return process.next_step >= end; };
     if (!latest.guess_is_due || !std::ranges::all_of(tile.processes(), has_rows)) continue;
     latest.guess_is_due = false;
     guesses.push_back(a_block_later(latest.task));

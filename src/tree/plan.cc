@@ -82,13 +82,13 @@ void post(net::Io& io, const net::Address& to, const std::string& run, const Pla
   message.set_run(run);
   *message.mutable_plan() = plan.wire();
   message.set_run_clock_ns(plan.clock().ns_at(io.now()));
-  io.send(to, net::Channel::kTree, net::serialize(message));
+  io.send(to, net::Service::kTree, net::serialize(message));
 }
 
-std::optional<wire::Message> open_message(net::Channel channel, std::string_view bytes,
+std::optional<wire::Message> open_message(net::Service channel, std::string_view bytes,
                                           const std::string& run) {
   wire::Message message;
-  if (channel != net::Channel::kTree || !message.ParseFromArray(bytes.data(), bytes.size()) ||
+  if (channel != net::Service::kTree || !message.ParseFromArray(bytes.data(), bytes.size()) ||
       message.run() != run) {
     return std::nullopt;
   }

@@ -71,7 +71,7 @@ void list_regions(const TileView& tile, std::span<const RankTotals> totals, wire
   std::deque<wire::Census::Region> in_order;
   std::unordered_map<const RegionTable*, std::vector<wire::Census::Region*>> of_table;
   for (size_t rank = 0; rank < totals.size(); ++rank) {
-    const Process& process = tile.processes[rank];
+    const HeardProcess& process = tile.processes[rank];
     std::vector<wire::Census::Region*>& regions = of_table[process.table.get()];
     for (size_t place = 0; place < totals[rank].size(); ++place) {
       if (place == regions.size()) {

@@ -26,9 +26,10 @@ TileAnswers::Found TileAnswers::find(const wire::Task& task, const TileBuffer& t
   if (same != kept_.end()) return {same->answer, false};
 
   const auto answer = std::make_shared<Answer>();
-  const bool rows_may_come = std::ranges::any_of(tile.processes(), [&](const Process& process) {
-    return process.owes_rows() && process.next_step < steps.end();
-  });
+  const bool rows_may_come =
+      std::ranges::any_of(tile.processes(), [&](const HeardProcess& process) {
+        return process.owes_rows() && process.next_step < steps.end();
+      });
   if (!rows_may_come && kept_.size() < kMostKept) kept_.push_back({steps, digest, answer});
   return {answer, true};
 }

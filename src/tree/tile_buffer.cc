@@ -65,7 +65,7 @@ struct RowChecks {
 
 }  // namespace
 
-format::Gap::Cause Process::why_no_row(uint64_t step) const {
+format::Gap::Cause HeardProcess::why_no_row(uint64_t step) const {
   if (const auto said = lacks.find(step); said != lacks.end()) return cause_of(said->second);
   if (state != wire::Rows::RUNNING && step >= recorded) {
     if (unreadable != Lack::kNone) return cause_of(unreadable);
@@ -74,9 +74,9 @@ format::Gap::Cause Process::why_no_row(uint64_t step) const {
   return step < next_step ? format::Gap::RING_FULL : format::Gap::MISSING;
 }
 
-uint64_t launch_of(std::span<const Process> processes) {
+uint64_t launch_of(std::span<const HeardProcess> processes) {
   uint64_t digest = 0;
-  for (const Process& process : processes) digest += process.opened_unix_ns;
+  for (const HeardProcess& process : processes) digest += process.opened_unix_ns;
   return digest;
 }
 
@@ -87,7 +87,7 @@ TileBuffer::TileBuffer(RankRange ranks, const Plan& plan)
       released_(plan.released()),
       processes_(ranks.count),
       slots_(credit_steps_ * ranks.count) {
-  for (Process& process : processes_) process.next_step = released_;
+  for (HeardProcess& process : processes_) process.next_step = released_;
 }
 
 size_t TileBuffer::slot_offset(uint64_t step) const { return step % credit_steps_ * ranks_.count; }
@@ -101,10 +101,10 @@ void TileBuffer::take(wire::Rows rows, net::Time now, wire::Credit& credit) {
   std::vector<std::shared_ptr<const RegionTable>> tables;
   for (const std::string& bytes : rows.tables()) tables.push_back(table_for(bytes));
 
-  std::vector<Process*> senders;
+  std::vector<HeardProcess*> senders;
   senders.reserve(rows.batches_size());
   for (const wire::Rows::Batch& batch : rows.batches()) {
-    Process* process = senders.emplace_back(claim(batch, host));
+    HeardProcess* process = senders.emplace_back(claim(batch, host));
     if (!process) continue;
     process->heard_at = now;
     process->dropped_until = std::clamp(batch.dropped_until(), process->dropped_until, kNever - 1);
@@ -122,7 +122,7 @@ void TileBuffer::take(wire::Rows rows, net::Time now, wire::Credit& credit) {
     }
   }
   take_rows(rows, senders);
-  for (const Process* process : senders)
+  for (const HeardProcess* process : senders)
     credit.add_next_steps(process ? process->next_step : kNever);
   if (credit.next_steps().empty() || credit.next_steps(0) == kNever) return;
   wire::Pace& pace = paces_[rows.batches(0).rank()];
@@ -131,11 +131,11 @@ void TileBuffer::take(wire::Rows rows, net::Time now, wire::Credit& credit) {
 
 // The older ring keeps a rank, whichever comes first, so that every leaf makes the same choice. A
 // wrong clock can only make it one that the root refuses.
-Process* TileBuffer::claim(const wire::Rows::Batch& batch,
-                           const std::shared_ptr<const std::string>& host) {
+HeardProcess* TileBuffer::claim(const wire::Rows::Batch& batch,
+                                const std::shared_ptr<const std::string>& host) {
   if (!ranks_.contains(batch.rank())) return nullptr;
   const uint32_t place = batch.rank() - ranks_.first;
-  Process& process = processes_[place];
+  HeardProcess& process = processes_[place];
   if (process.host && process.opened_unix_ns <= batch.opened_unix_ns()) {
     return process.opened_unix_ns == batch.opened_unix_ns() ? &process : nullptr;
   }
@@ -149,7 +149,7 @@ Process* TileBuffer::claim(const wire::Rows::Batch& batch,
   return &process;
 }
 
-void TileBuffer::take_rows(wire::Rows& rows, std::span<Process* const> senders) {
+void TileBuffer::take_rows(wire::Rows& rows, std::span<HeardProcess* const> senders) {
   if (rows.squeezed()) rows.set_slabs(unsqueeze_slabs(rows.slabs()));
   Parcel parcel{std::make_shared<const std::string>(std::move(*rows.mutable_slabs()))};
   RowOrder order(rows);
@@ -157,7 +157,7 @@ void TileBuffer::take_rows(wire::Rows& rows, std::span<Process* const> senders) 
     const RowChecks checks(*slab);
     for (uint32_t row = 0, end = slab->rows(); row < end; ++row) {
       const std::optional<RowOrder::Place> place = order.next();
-      Process* const process = place ? senders[place->batch] : nullptr;
+      HeardProcess* const process = place ? senders[place->batch] : nullptr;
       if (!process || place->step != process->next_step || place->step >= released_ + credit_steps_)
         continue;
       ++process->next_step;
@@ -189,7 +189,7 @@ void TileBuffer::release(uint64_t step) {
     std::fill_n(slots_of(old), ranks_.count, Slot{});
   }
   released_ = step;
-  for (Process& process : processes_) {
+  for (HeardProcess& process : processes_) {
     process.next_step = std::max(process.next_step, step);
     process.lacks.erase(process.lacks.begin(), process.lacks.lower_bound(step));
   }
@@ -200,7 +200,7 @@ wire::Progress TileBuffer::progress(net::Time now) const {
   uint64_t complete = kNever, recorded = 0;
   uint32_t running = 0, silent = 0, active = 0;
   bool died = false, some_ended = false;
-  for (const Process& process : processes_) {
+  for (const HeardProcess& process : processes_) {
     recorded = std::max(recorded, process.recorded);
     running += process.state == wire::Rows::RUNNING;
     died |= process.state == wire::Rows::DIED;
@@ -225,14 +225,14 @@ wire::Progress TileBuffer::progress(net::Time now) const {
   progress.set_may_drop(may_drop_);
   progress.set_flush_through(flush_through_);
   const uint64_t dropped_until =
-      std::ranges::max_element(processes_, {}, &Process::dropped_until)->dropped_until;
+      std::ranges::max_element(processes_, {}, &HeardProcess::dropped_until)->dropped_until;
   progress.set_dropped_until(dropped_until);
   for (uint32_t place = 0; dropped_until > released_ && place < ranks_.count; ++place) {
     if (processes_[place].dropped_until != dropped_until) continue;
     add_ranks(*progress.mutable_dropping(), RankRange{ranks_.first + place, 1});
   }
   for (const auto& [rank, pace] : paces_) join_pace(*progress.mutable_pace(), pace);
-  const auto holds = [&](const Process& process) {
+  const auto holds = [&](const HeardProcess& process) {
     return process.next_step == complete && process.owes_rows();
   };
   for (auto at = processes_.begin(); !progress.holding().more();) {

@@ -21,7 +21,7 @@ namespace laggard::tree {
 using RegionTable = std::vector<Region>;
 
 // What a leaf knows about one process.
-struct Process {
+struct HeardProcess {
   uint64_t next_step = 0;  // Earlier steps have a row here, were dropped, or are settled.
   uint64_t recorded = 0;
   uint64_t dropped_until = 0;
@@ -40,7 +40,7 @@ struct Process {
 };
 
 // A digest of the rings that the rows come from. Those of neighbouring tiles add up.
-uint64_t launch_of(std::span<const Process> processes);
+uint64_t launch_of(std::span<const HeardProcess> processes);
 
 // Neighbouring ranks whose rows of one step lie side by side in one slab, or that have none.
 struct RowRun {
@@ -53,7 +53,7 @@ struct RowRun {
 struct TileView {
   RankRange ranks;
   StepRange steps;
-  std::vector<Process> processes;
+  std::vector<HeardProcess> processes;
   std::vector<std::vector<RowRun>> runs;  // Each step's cover all ranks. Already checked.
   std::vector<std::shared_ptr<const std::string>> storage;
 
@@ -76,7 +76,7 @@ class TileBuffer {
   wire::Progress progress(net::Time now) const;
   RankRange ranks() const { return ranks_; }
   bool may_drop() const { return may_drop_; }
-  std::span<const Process> processes() const { return processes_; }
+  std::span<const HeardProcess> processes() const { return processes_; }
   // Empty unless `steps` is a block's worth within the credit.
   std::optional<TileView> view(StepRange steps) const;
 
@@ -91,9 +91,10 @@ class TileBuffer {
   };
 
   // Null if the rank is not this tile's, or belongs to another ring.
-  Process* claim(const wire::Rows::Batch& batch, const std::shared_ptr<const std::string>& host);
+  HeardProcess* claim(const wire::Rows::Batch& batch,
+                      const std::shared_ptr<const std::string>& host);
   // `senders` has each batch's process, or null.
-  void take_rows(wire::Rows& rows, std::span<Process* const> senders);
+  void take_rows(wire::Rows& rows, std::span<HeardProcess* const> senders);
   std::shared_ptr<const RegionTable> table_for(const std::string& bytes);
   Slot* slots_of(uint64_t step) { return &slots_[slot_offset(step)]; }
   size_t slot_offset(uint64_t step) const;
@@ -102,7 +103,7 @@ class TileBuffer {
   Schedule schedule_;
   uint64_t credit_steps_;
   uint64_t released_;
-  std::vector<Process> processes_;
+  std::vector<HeardProcess> processes_;
   std::vector<Slot> slots_;
   std::deque<Parcel> parcels_;
   std::map<std::string, std::shared_ptr<const RegionTable>> tables_;

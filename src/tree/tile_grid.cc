@@ -48,7 +48,7 @@ void TileGrid::map_regions(const SharedRegions& regions) {
     }
     return found == named.end() ? kNowhere : found->second;
   };
-  for (const Process& process : tile_.processes) {
+  for (const HeardProcess& process : tile_.processes) {
     const auto [entry, is_new] = by_table_.try_emplace(process.table.get());
     if (is_new && process.table) {
       std::ranges::transform(*process.table, std::back_inserter(entry->second), region_of);

@@ -57,7 +57,7 @@ void keep_most_telling(std::vector<Whereabouts> places, wire::Progress& progress
 }
 
 // Ranks come in rising order. This runs for every rank with each heartbeat, so it allocates little.
-void add_process(std::vector<Whereabouts>& places, const Process& process, uint32_t rank) {
+void add_process(std::vector<Whereabouts>& places, const HeardProcess& process, uint32_t rank) {
   const bool finished = process.state == wire::Rows::FINISHED;
   const wire::Observation& seen =
       finished ? wire::Observation::default_instance() : process.observed.latest();
@@ -87,7 +87,7 @@ void list_whereabouts(const TileBuffer& tile, net::Time now, wire::Progress& pro
   std::vector<Whereabouts> places;
   const RankRange ranks = tile.ranks();
   for (uint32_t i = 0; i < ranks.count; ++i) {
-    const Process& process = tile.processes()[i];
+    const HeardProcess& process = tile.processes()[i];
     const bool in_touch = process.host && now - process.heard_at <= kSilence;
     if (in_touch || process.state != wire::Rows::RUNNING)
       add_process(places, process, ranks.first + i);

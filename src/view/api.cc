@@ -70,11 +70,11 @@ StepBins step_bins_of(const Request& request) {
           .in_view = request.range("steps", query::kEveryStep)};
 }
 
-std::optional<Source> source_of(const Request& request) {
+std::optional<Backdrop> source_of(const Request& request) {
   const std::string_view word = request.word("source", {"auto", "sketch", "levels", "tiles"});
   if (word == "auto") return std::nullopt;
-  if (word == "sketch") return Source::kSketch;
-  return word == "levels" ? Source::kLevels : Source::kTiles;
+  if (word == "sketch") return Backdrop::kSketch;
+  return word == "levels" ? Backdrop::kLevels : Backdrop::kTiles;
 }
 
 Measure measure_of(const Request& request) {
@@ -238,7 +238,7 @@ Response Api::picture(const query::Trace& trace, const Request& request) {
   std::shared_ptr<void> room =
       room_.take(kDecoderBytes + 2 * sizeof(Cell) * cells + kLaneBytes * trace.ranks());
   const LaneBins down = lane_bins(trace, request);
-  const std::optional<Source> source = source_of(request);
+  const std::optional<Backdrop> source = source_of(request);
   std::optional<Picture> glance =
       request.has("glance") ? paint_glance(trace, library_, subject, across, down) : std::nullopt;
   Response reply = picture_reply(

@@ -9,7 +9,7 @@ namespace {
 
 // Ties go to the surer value, then to the earlier step and the lower rank.
 bool outranks(const Cell& a, const Cell& b) {
-  if (b.basis == Basis::kNone) return true;
+  if (b.basis == Evidence::kNone) return true;
   if (a.ns != b.ns) return a.ns > b.ns;
   return std::tuple(a.basis, b.averaged, b.step, b.rank) >
          std::tuple(b.basis, a.averaged, a.step, a.rank);
@@ -42,7 +42,7 @@ void Canvas::for_each_bin(const Listings& listings, Paint paint) {
 
 void Canvas::offer(size_t bin, uint32_t lane_bin, StepRange steps, Cell offered) {
   Cell& cell = cells_[bin * down_.count() + lane_bin];
-  if (!single_values_ && cell.basis != Basis::kNone && offered.ns < cell.ns) return;
+  if (!single_values_ && cell.basis != Evidence::kNone && offered.ns < cell.ns) return;
   const uint64_t start = across_.start_of(bin);
   offered.step = std::max({steps.first, start, across_.in_view.first}) - start;
   offered.averaged = steps.count > 1;
@@ -97,9 +97,11 @@ void Canvas::paint_levels(const Listings& windows, std::span<const float> ns,
     const StepRange step{windows.all()[places.first].steps.first, 1};
     const std::scoped_lock lock(bin_mutexes_[bin]);
     for (const Spot& spot : spots) {
-      offer(
-          bin, spot.bin, step,
-          Cell{.ns = ns[spot.value] - zero, .rank = spot.rank, .basis = Basis::kMean, .level = 1});
+      offer(bin, spot.bin, step,
+            Cell{.ns = ns[spot.value] - zero,
+                 .rank = spot.rank,
+                 .basis = Evidence::kMean,
+                 .level = 1});
     }
   });
 }
@@ -128,7 +130,7 @@ void Canvas::paint_exact(uint64_t step, uint32_t rank, double ns) {
   across_.split({step, 1}, [&](size_t bin, StepRange steps) {
     const std::scoped_lock lock(bin_mutexes_[bin]);
     offer(bin, *lane_bin, steps,
-          Cell{.ns = static_cast<float>(ns), .rank = rank, .basis = Basis::kExact});
+          Cell{.ns = static_cast<float>(ns), .rank = rank, .basis = Evidence::kExact});
   });
 }
 

@@ -13,14 +13,14 @@
 namespace laggard::view {
 
 // What a cell's value rests on, from the weakest up.
-enum class Basis : uint32_t { kNone, kMean, kBounded, kExact };
+enum class Evidence : uint32_t { kNone, kMean, kBounded, kExact };
 
 // The page reads these as they lie in memory.
 struct Cell {
   float ns = 0;
   uint32_t step = 0;  // Counted from its bin's start.
   uint32_t rank : 24 = 0;
-  Basis basis : 2 = Basis::kNone;
+  Evidence basis : 2 = Evidence::kNone;
   uint32_t averaged : 1 = 0;  // It is the mean step of a widened window.
   uint32_t level : 1 = 0;     // The mean is that rank's over a block, not that of neighbours.
   uint32_t damaged : 1 = 0;   // Some of the cell's values cannot be read.

@@ -86,7 +86,7 @@ class Charts : public testing::Test {
   }
 
   Picture paint(const query::Trace& trace, Series series, StepBins columns, LaneGrid lanes,
-                std::optional<Source> source, Measure measure = Measure::kTime) {
+                std::optional<Backdrop> source, Measure measure = Measure::kTime) {
     std::vector<uint32_t> lane_of_rank = trace.hosts().of_rank;
     if (!by_host_) std::iota(lane_of_rank.begin(), lane_of_rank.end(), 0);
     return paint_picture(trace, library_, {series, measure}, columns,
@@ -97,7 +97,7 @@ class Charts : public testing::Test {
   Picture decode(const query::Trace& trace, Series series, StepBins columns, LaneGrid lanes) {
     Picture whole;
     while (columns.count > 0) {
-      const Picture strip = paint(trace, series, columns, lanes, Source::kTiles);
+      const Picture strip = paint(trace, series, columns, lanes, Backdrop::kTiles);
       whole.cells.insert(whole.cells.end(), strip.cells.begin(), strip.cells.end());
       whole.error_ns = std::max(whole.error_ns, strip.error_ns);
       whole.problem += strip.problem;
@@ -114,11 +114,11 @@ class Charts : public testing::Test {
     ASSERT_EQ(picture.cells.size(), worst.size());
     for (size_t i = 0; i < worst.size(); ++i) {
       const Cell& cell = picture.cells[i];
-      ASSERT_EQ(cell.basis == Basis::kNone, worst[i] < 0) << "cell " << i;
+      ASSERT_EQ(cell.basis == Evidence::kNone, worst[i] < 0) << "cell " << i;
       if (worst[i] < 0) continue;
       ASSERT_NEAR(cell.ns, worst[i], picture.error_ns + kRoundingNs) << "cell " << i;
       const uint64_t step = columns.start_of(i / lanes.count) + cell.step;
-      const double error_ns = cell.basis == Basis::kExact ? 0 : picture.error_ns;
+      const double error_ns = cell.basis == Evidence::kExact ? 0 : picture.error_ns;
       ASSERT_NEAR(cell.ns, value(series, step, cell.rank), error_ns + kRoundingNs) << "cell " << i;
     }
   }
@@ -146,13 +146,13 @@ TEST_F(Charts, DecodedCellsHoldTheirWorstValueAndNameItsSource) {
 TEST_F(Charts, ASketchHasEachBinsTrueMaximumAndNothingAboveIt) {
   const StepBins columns{0, 50, 3};
   const LaneGrid lanes{.count = 30, .lanes_each = 10};
-  const Picture sketch = paint(build().open(), kTotalWork, columns, lanes, Source::kSketch);
+  const Picture sketch = paint(build().open(), kTotalWork, columns, lanes, Backdrop::kSketch);
   const std::vector<double> worst =
       true_worst(kTotalWork, columns, {.count = 1, .lanes_each = 300});
   EXPECT_EQ(sketch.undecoded, 3 * kTiling.tiles());
   for (size_t column = 0; column < columns.count; ++column) {
     const auto cells = std::span(sketch.cells).subspan(column * lanes.count, lanes.count);
-    for (const Cell& cell : cells) EXPECT_EQ(cell.basis == Basis::kNone, worst[column] < 0);
+    for (const Cell& cell : cells) EXPECT_EQ(cell.basis == Evidence::kNone, worst[column] < 0);
     if (worst[column] < 0) continue;
     EXPECT_NEAR(std::ranges::max(cells, {}, &Cell::ns).ns, worst[column], kRoundingNs);
   }
@@ -162,7 +162,7 @@ TEST_F(Charts, AStallOnALightRankShowsFromAfar) {
   const query::Trace trace = build().open();
   const StepBins all_steps{0, 1, kSteps};
   const LaneGrid all_ranks{.count = 1, .lanes_each = kTiling.ranks};
-  const Picture sketch = paint(trace, kTotalWork, all_steps, all_ranks, Source::kSketch);
+  const Picture sketch = paint(trace, kTotalWork, all_steps, all_ranks, Backdrop::kSketch);
   ASSERT_FALSE(sketch.stalls.empty());
   EXPECT_EQ(sketch.stalls[0].step, kStallStep);
   EXPECT_EQ(sketch.stalls[0].rank, kStallRank);
@@ -178,13 +178,13 @@ TEST_F(Charts, AStallOnALightRankShowsFromAfar) {
 TEST_F(Charts, OverTheMeanTakesEachStepsMeanOffEveryCell) {
   const StepBins columns{kStallStep - 1, 3, 1};
   const Picture picture =
-      paint(build().open(), kIce, columns, kEveryRank, Source::kTiles, Measure::kOverMean);
+      paint(build().open(), kIce, columns, kEveryRank, Backdrop::kTiles, Measure::kOverMean);
   ASSERT_EQ(picture.cells.size(), columns.count * kTiling.ranks);
   for (size_t i = 0; i < picture.cells.size(); ++i) {
     const std::span<const int64_t> line =
         values_.line(columns.first_step + i / kTiling.ranks, kIce);
     const double mean = std::accumulate(line.begin(), line.end(), 0.0) / line.size();
-    const double error_ns = picture.cells[i].basis == Basis::kExact ? 0 : picture.error_ns;
+    const double error_ns = picture.cells[i].basis == Evidence::kExact ? 0 : picture.error_ns;
     ASSERT_NEAR(picture.cells[i].ns, line[i % kTiling.ranks] - mean, error_ns + kRoundingNs);
   }
 }
@@ -192,9 +192,9 @@ TEST_F(Charts, OverTheMeanTakesEachStepsMeanOffEveryCell) {
 TEST_F(Charts, ACellWhollyUnderTheMeanIsNotBlank) {
   const LaneGrid light_rank{.first_lane = kStallRank, .count = 1};
   const Cell cell =
-      paint(build().open(), kIce, {0, 1, 10}, light_rank, Source::kTiles, Measure::kOverMean)
+      paint(build().open(), kIce, {0, 1, 10}, light_rank, Backdrop::kTiles, Measure::kOverMean)
           .cells[0];
-  EXPECT_EQ(cell.basis, Basis::kBounded);
+  EXPECT_EQ(cell.basis, Evidence::kBounded);
   EXPECT_LT(cell.ns, 0);
 }
 
@@ -204,15 +204,15 @@ TEST_F(Charts, AWidenedWindowIsSharedOutUnderTheExactSteps) {
   for (size_t i = 0; i < picture.cells.size(); ++i) {
     const Cell& cell = picture.cells[i];
     const double ns = value(kIce, i / kTiling.ranks, cell.rank);
-    EXPECT_NE(cell.shared != 0, cell.basis == Basis::kExact);
+    EXPECT_NE(cell.shared != 0, cell.basis == Evidence::kExact);
     EXPECT_NEAR(cell.ns, ns, cell.shared ? 2 * picture.error_ns : kRoundingNs);
-    exact_steps += cell.basis == Basis::kExact ? 1 : 0;
+    exact_steps += cell.basis == Evidence::kExact ? 1 : 0;
   }
   EXPECT_GE(exact_steps, 4 * kSlowest);
 }
 
 TEST_F(Charts, LevelsShowEveryRankAndKeepTheStall) {
-  const Picture picture = paint(build().open(), kIce, {64, 1, 64}, kEveryRank, Source::kLevels);
+  const Picture picture = paint(build().open(), kIce, {64, 1, 64}, kEveryRank, Backdrop::kLevels);
   for (uint32_t rank = 0; rank < kTiling.ranks; ++rank) {
     const Cell& cell = picture.cells[rank];
     EXPECT_EQ(cell.rank, rank);
@@ -224,7 +224,8 @@ TEST_F(Charts, LevelsShowEveryRankAndKeepTheStall) {
 
 TEST_F(Charts, TotalsAreOfTheStepsInViewAndABinsMeanIsItsMean) {
   constexpr StepRange kInView{3, 60};
-  const Timeline timeline = make_timeline(build().open(), library_, kIce, {0, 1, 100, kInView});
+  const BinnedTimeline timeline =
+      make_timeline(build().open(), library_, kIce, {0, 1, 100, kInView});
   double mean_ns = 0;
   for (uint32_t rank = 0; rank < kTiling.ranks; ++rank)
     mean_ns += sum(kIce, kInView, rank) / kTiling.ranks;
@@ -235,7 +236,7 @@ TEST_F(Charts, TotalsAreOfTheStepsInViewAndABinsMeanIsItsMean) {
 
 TEST_F(Charts, AWindowThatCannotBeSplitIsCountedWholeAndSaidSo) {
   const query::Trace trace = build({.window_steps = 8, .step_lists = false}).open();
-  const Timeline timeline = make_timeline(trace, library_, kIce, {10, 10, 1});
+  const BinnedTimeline timeline = make_timeline(trace, library_, kIce, {10, 10, 1});
   EXPECT_EQ(timeline.steps, (StepRange{8, 16}));
   EXPECT_FALSE(timeline.exact);
 }
@@ -288,7 +289,7 @@ TEST_F(Charts, AGroupsFiguresAreOfItsOwnRanks) {
     builder.set_groups({{"rest", {{0, 100}, {200, 100}}}, {"own", {kOwn}}})
         .add_steps(regions(), values_, {.window_steps = window_steps});
     Library library(kTiling.ranks);
-    const Timeline timeline = make_timeline(builder.open(), library, kIce, {3, 100, 1}, 1);
+    const BinnedTimeline timeline = make_timeline(builder.open(), library, kIce, {3, 100, 1}, 1);
     EXPECT_TRUE(timeline.decoded);
     for (const TimelineBin& bin : timeline.bins) {
       const auto own = values_.line(bin.first_step, kIce).subspan(kOwn.first, kOwn.count);
@@ -311,7 +312,7 @@ TEST_F(Charts, SlownessPutsTheSlowestFirst) {
 TEST_F(Charts, TheTimelineIsExactAndCountsGaps) {
   const query::Trace trace = build({.window_steps = 2}).open();
   const StepBins columns{65, 20, 5};
-  const Timeline timeline = make_timeline(trace, library_, kIce, columns);
+  const BinnedTimeline timeline = make_timeline(trace, library_, kIce, columns);
   double total_ns = 0;
   for (size_t i = 0; i < columns.count; ++i) {
     TimelineBin expected;
@@ -345,10 +346,10 @@ TEST_F(Charts, ALiveRunGrowsIntoTheSameLibrary) {
 
   builder.add_steps({{"late"}, {"ice"}, {"halo", RegionKind::kWait}}, values_);
   trace.refresh();
-  const Timeline timeline = make_timeline(trace, library_, kTotalWork, columns);
+  const BinnedTimeline timeline = make_timeline(trace, library_, kTotalWork, columns);
   EXPECT_EQ(timeline.bins[1].saved_steps, kSteps);
   EXPECT_NEAR(timeline.totals[4].imbalance_ns(), timeline.totals[1].imbalance_ns(), 1);
-  const Picture late = paint(trace, 3, columns, {.count = 1, .lanes_each = 300}, Source::kSketch);
+  const Picture late = paint(trace, 3, columns, {.count = 1, .lanes_each = 300}, Backdrop::kSketch);
   EXPECT_EQ(late.cells[0].ns, 0);
   EXPECT_GT(late.cells[1].ns, 3e8);
 }
@@ -366,10 +367,10 @@ TEST_F(Charts, ADamagedTileIsNamedAndTheRestIsShown) {
   std::filesystem::remove(path);
 
   EXPECT_THAT(picture.problem, testing::HasSubstr("steps 0-63 of ranks 0-127"));
-  EXPECT_EQ(picture.cells[kStallRank].basis, Basis::kBounded);
+  EXPECT_EQ(picture.cells[kStallRank].basis, Evidence::kBounded);
   EXPECT_FALSE(picture.cells[kStallRank].damaged);
   EXPECT_TRUE(picture.cells[kStallRank - 1].damaged);
-  EXPECT_EQ(std::ranges::count(std::span(picture.cells).first(128), Basis::kBounded,
+  EXPECT_EQ(std::ranges::count(std::span(picture.cells).first(128), Evidence::kBounded,
                                [](Cell cell) { return cell.basis; }),
             0);
 }

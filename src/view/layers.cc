@@ -13,7 +13,7 @@ std::vector<size_t> columns_of(const query::Trace& trace, Series series) {
 }
 
 std::vector<float> add_up_levels(const query::BlockReader& reader, uint32_t tile,
-                                 const query::TilePart& part) {
+                                 const query::TileSelection& part) {
   std::vector<double> sums(part.ranks.count);
   const auto add = [&](std::span<const int64_t> ns, double share) {
     for (size_t i = 0; i < sums.size(); ++i) sums[i] += share * static_cast<double>(ns[i]);
@@ -148,7 +148,7 @@ Sketch make_sketch(const query::Trace& trace, size_t block, Series series, Scope
 Plane make_plane(const query::Trace& trace, const query::BlockReader& reader, RankRange ranks,
                  Series series, Depth depth) {
   const uint32_t tile = trace.tiling().tile_of(ranks.first);
-  const query::TilePart part{.columns = columns_of(trace, series), .ranks = ranks};
+  const query::TileSelection part{.columns = columns_of(trace, series), .ranks = ranks};
   if (depth == Depth::kLevels) {
     return {.ranks = ranks, .levels = RoughTimes(add_up_levels(reader, tile, part))};
   }

@@ -17,8 +17,8 @@ constexpr double kPatientCost = 5.5e9;
 // quick cost.
 constexpr size_t kGlanceFactor = 4;
 
-Depth depth_of(Source source) {
-  return source == Source::kLevels ? Depth::kLevels : Depth::kValues;
+Depth depth_of(Backdrop source) {
+  return source == Backdrop::kLevels ? Depth::kLevels : Depth::kValues;
 }
 
 // What it would take to paint from a source.
@@ -73,7 +73,7 @@ std::vector<int64_t> longest_ticks(const query::Trace& trace, StepBins across) {
 class Painter {
  public:
   Painter(const query::Trace& trace, Library& library, Subject subject, StepBins across,
-          const LaneBins& down, Source source)
+          const LaneBins& down, Backdrop source)
       : trace_(trace),
         library_(library),
         subject_(subject),
@@ -100,14 +100,15 @@ class Painter {
 
  private:
   void paint_values(size_t block, const Sketch& sketch) {
-    const Cell decoded = sketch.steps.all().empty() ? Cell{.basis = Basis::kBounded}
-                                                    : Cell{.basis = Basis::kMean, .shared = 1};
-    canvas_.paint_lists(sketch.finest(),
-                        is_exact(trace_, subject_.scope) ? Cell{.basis = Basis::kExact} : decoded);
+    const Cell decoded = sketch.steps.all().empty() ? Cell{.basis = Evidence::kBounded}
+                                                    : Cell{.basis = Evidence::kMean, .shared = 1};
+    canvas_.paint_lists(sketch.finest(), is_exact(trace_, subject_.scope)
+                                             ? Cell{.basis = Evidence::kExact}
+                                             : decoded);
     if (query::lists_hold_every_rank(trace_)) return;
-    if (picture_.source <= Source::kSketch) {
+    if (picture_.source <= Backdrop::kSketch) {
       canvas_.paint_estimates(sketch.windows, sketch.means.ns(), 0, down_.spots(sketch.neighbours),
-                              Cell{.basis = Basis::kMean});
+                              Cell{.basis = Evidence::kMean});
     } else {
       paint_planes(block, sketch, decoded);
     }
@@ -168,10 +169,10 @@ class Painter {
 }  // namespace
 
 Picture paint_picture(const query::Trace& trace, Library& library, Subject subject, StepBins across,
-                      const LaneBins& down, std::optional<Source> source) {
+                      const LaneBins& down, std::optional<Backdrop> source) {
   // Only the mean needs a group's own figures, which are slow to get.
   if (subject.measure != Measure::kOverMean) subject.scope = kAllRanks;
-  const auto paint = [&](Source from) {
+  const auto paint = [&](Backdrop from) {
     return Painter(trace, library, subject, across, down, from)
         .paint(blocks_in(trace, across.steps()));
   };
@@ -179,21 +180,21 @@ Picture paint_picture(const query::Trace& trace, Library& library, Subject subje
     return effort_for(trace, library, subject.series, across, down, depth);
   };
   if (subject.measure == Measure::kStalls || query::lists_hold_every_rank(trace)) {
-    return paint(Source::kTiles);
+    return paint(Backdrop::kTiles);
   }
-  if (source && source != Source::kSketch) {
+  if (source && source != Backdrop::kSketch) {
     across.count = effort(depth_of(*source)).quick_bins;
     return paint(*source);
   }
 
   const Effort tiles = effort(Depth::kValues);
-  if (!source && tiles.cost <= quick_cost()) return paint(Source::kTiles);
+  if (!source && tiles.cost <= quick_cost()) return paint(Backdrop::kTiles);
   const bool patient = tiles.cost <= kPatientCost;
   // Levels that are about to give way to tiles are not worth decoding.
   const bool levels = !source && effort(Depth::kLevels).cost <= (patient ? 0 : quick_cost());
-  Picture picture = paint(levels ? Source::kLevels : Source::kSketch);
+  Picture picture = paint(levels ? Backdrop::kLevels : Backdrop::kSketch);
   picture.undecoded = tiles.undecoded;
-  if (patient || !levels) picture.next = patient ? Source::kTiles : Source::kLevels;
+  if (patient || !levels) picture.next = patient ? Backdrop::kTiles : Backdrop::kLevels;
   return picture;
 }
 
@@ -209,7 +210,7 @@ std::optional<Picture> paint_glance(const query::Trace& trace, Library& library,
     const Range<size_t> own = trace.blocks(steps);
     if (own.count > 0) sample.push_back(own.first + own.count / 2);
   });
-  return Painter(trace, library, subject, across, down, Source::kGlance).paint(sample);
+  return Painter(trace, library, subject, across, down, Backdrop::kGlance).paint(sample);
 }
 
 }  // namespace laggard::view

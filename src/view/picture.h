@@ -14,7 +14,7 @@ namespace laggard::view {
 
 // What lies under the exact lists and stalls. Asked for by name, the last two give only as many
 // bins of steps as are quick to decode, and at least one.
-enum class Source {
+enum class Backdrop {
   kGlance,  // As a sketch, but from one block in each bin of steps. See paint_glance().
   kSketch,  // The means of neighbouring ranks.
   kLevels,  // Each rank's mean step in each block.
@@ -30,11 +30,11 @@ struct Subject {
 struct Picture {
   uint32_t step_bins = 0;
   std::vector<Cell> cells;  // Bin of steps by bin of steps.
-  Source source = Source::kTiles;
-  std::optional<Source> next;  // A better one that is worth waiting for.
-  size_t undecoded = 0;        // Tiles between it and every value.
-  float error_ns = 0;          // The most by which a bounded cell can be off.
-  std::vector<Stall> stalls;   // The worst in view, worst first. None in ticks.
+  Backdrop source = Backdrop::kTiles;
+  std::optional<Backdrop> next;  // A better one that is worth waiting for.
+  size_t undecoded = 0;          // Tiles between it and every value.
+  float error_ns = 0;            // The most by which a bounded cell can be off.
+  std::vector<Stall> stalls;     // The worst in view, worst first. None in ticks.
   // For each bin of steps, its longest tick or else zero. Empty if the clock cut none.
   std::vector<int64_t> ticks_ns;
   std::string problem;  // Why some of it is blank.
@@ -42,7 +42,7 @@ struct Picture {
 
 // With no source, it takes the best that is quick for all bins.
 Picture paint_picture(const query::Trace& trace, Library& library, Subject subject, StepBins across,
-                      const LaneBins& down, std::optional<Source> source);
+                      const LaneBins& down, std::optional<Backdrop> source);
 
 // A first look, for a view of so many blocks that even their sketches would keep the user waiting.
 // Empty for any other view.

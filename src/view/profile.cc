@@ -112,7 +112,7 @@ class BlockSummer {
 
   void add_values(uint32_t tile) {
     const std::vector<uint32_t>& columns = reader_.block().columns;
-    query::TilePart part{
+    query::TileSelection part{
         {columns.begin(), columns.end()}, planes_, trace_.tiling().ranks_of({0, tile})};
     if (cast_.peers.ranks.empty()) part.ranks = cast_.own.span_in(part.ranks);
     reader_.decode_lines(tile, part, [&](size_t, size_t column, std::span<const int64_t> ns) {

@@ -35,7 +35,7 @@ json to_json(const TimelineBin& bin) {
           {"worst_step", bin.worst_step}};
 }
 
-std::string_view name_of(Source source) {
+std::string_view name_of(Backdrop source) {
   constexpr std::array kNames = {"glance", "sketch", "levels", "tiles"};
   return kNames.at(static_cast<size_t>(source));
 }
@@ -46,7 +46,7 @@ Response json_reply(const json& value) {
   return {.type = "application/json", .body = value.dump()};
 }
 
-Response timeline_reply(const Timeline& timeline, Series series) {
+Response timeline_reply(const BinnedTimeline& timeline, Series series) {
   json bins = json::array();
   for (const TimelineBin& bin : timeline.bins) bins.push_back(to_json(bin));
   std::vector<double> imbalance_ns;

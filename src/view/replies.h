@@ -11,7 +11,7 @@
 namespace laggard::view {
 
 Response json_reply(const nlohmann::json& value);
-Response timeline_reply(const Timeline& timeline, Series series);
+Response timeline_reply(const BinnedTimeline& timeline, Series series);
 // The length of a JSON head, the head, and the cells.
 Response picture_reply(const Picture& picture);
 // `who` and `peers` are in words.

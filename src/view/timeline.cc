@@ -105,7 +105,7 @@ class Accumulator {
     });
   }
 
-  Timeline finish() {
+  BinnedTimeline finish() {
     across_.split({0, trace_.steps()}, [&](size_t place, StepRange steps) {
       TimelineBin& bin = timeline_.bins[place];
       bin.first_step = steps.first;
@@ -137,20 +137,20 @@ class Accumulator {
   StepBins across_;
   Scope scope_;
   std::mutex mutex_;
-  Timeline timeline_;
+  BinnedTimeline timeline_;
 };
 
 }  // namespace
 
-Timeline make_timeline(const query::Trace& trace, Library& library, Series series, StepBins across,
-                       Scope scope) {
+BinnedTimeline make_timeline(const query::Trace& trace, Library& library, Series series,
+                             StepBins across, Scope scope) {
   Accumulator accumulator(trace, across, scope);
   Attempts attempts;
   library.for_each_sketch(trace, blocks_in(trace, across.steps()), series, scope, attempts,
                           [&](size_t block, const Sketch& sketch) {
                             attempts.run([&] { accumulator.add(block, sketch); });
                           });
-  Timeline timeline = accumulator.finish();
+  BinnedTimeline timeline = accumulator.finish();
   timeline.problem = attempts.problem();
   return timeline;
 }

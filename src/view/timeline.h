@@ -37,7 +37,7 @@ struct TimelineBin {
   uint64_t worst_step = 0;
 };
 
-struct Timeline {
+struct BinnedTimeline {
   std::vector<TimelineBin> bins;
   StepRange steps;  // Those in view, and the rest of any window that cannot be split.
   uint64_t saved_steps = 0;
@@ -47,7 +47,7 @@ struct Timeline {
   std::string problem;   // Why some steps cannot be read.
 };
 
-Timeline make_timeline(const query::Trace& trace, Library& library, Series series, StepBins across,
-                       Scope scope = kAllRanks);
+BinnedTimeline make_timeline(const query::Trace& trace, Library& library, Series series,
+                             StepBins across, Scope scope = kAllRanks);
 
 }  // namespace laggard::view

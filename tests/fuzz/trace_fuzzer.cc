@@ -110,7 +110,7 @@ void read_manifests(const Trace& trace) {
     require(!describe_window(trace, window).dump().empty());
     step = window.steps.end();
   }
-  find_damage(trace, Depth::kChecksums);
+  find_damage(trace, Thoroughness::kChecksums);
 }
 
 void read_block(const Trace& trace, size_t block) {

@@ -16,7 +16,7 @@ class Reader : public net::Node {
         history_(history),
         reader_(machine, store::Directory(cluster.stores), history.run()) {}
 
-  void on_message(const net::Address& from, net::Channel channel, std::string_view bytes) override {
+  void on_message(const net::Address& from, net::Service channel, std::string_view bytes) override {
     reader_.on_message(from, channel, bytes);
     advance();
   }
@@ -85,7 +85,7 @@ class RivalWriter : public net::Node {
         active_(active),
         proposer_(machine, cluster.stores, history.run()) {}
 
-  void on_message(const net::Address& from, net::Channel, std::string_view bytes) override {
+  void on_message(const net::Address& from, net::Service, std::string_view bytes) override {
     const bool was_free = leads() && !proposer_.appending();
     proposer_.on_message(from, bytes);
     notice_outcome();
@@ -141,7 +141,7 @@ class RunEnder : public net::Node {
  public:
   RunEnder(Machine& machine, const net::Cluster& cluster) : machine_(machine), cluster_(cluster) {}
 
-  void on_message(const net::Address&, net::Channel, std::string_view) override {}
+  void on_message(const net::Address&, net::Service, std::string_view) override {}
 
   void on_tick() override {
     tree::wire::Message message;

@@ -23,7 +23,7 @@ struct Writer : net::Node {
   uint64_t records() const {
     return proposer.last_saved() ? proposer.last_saved()->header.index + 1 : 0;
   }
-  void on_message(const net::Address& from, net::Channel, std::string_view bytes) override {
+  void on_message(const net::Address& from, net::Service, std::string_view bytes) override {
     proposer.on_message(from, bytes);
   }
   void on_link_lost(const net::Address& peer) override { proposer.on_link_lost(peer); }
@@ -95,7 +95,7 @@ TEST_F(Log, NobodySaysAnythingWhileThereIsNoRecord) {
   writer(leader).has_records = false;
   wait(15s);
   int messages = 0;
-  world_.on_send = [&](net::Channel, const std::string&) { ++messages; };
+  world_.on_send = [&](net::Service, const std::string&) { ++messages; };
   wait(45s);
   EXPECT_EQ(messages, 0);
   writer(leader).has_records = true;
@@ -144,7 +144,7 @@ TEST_F(Log, ACandidateTakesOverSoonAfterTheLeaseEnds) {
 }
 
 TEST_F(Log, WritersOfRelease10TakeOverFromEachOther) {
-  world_.tamper = [](net::Channel, net::Bytes& bytes) {
+  world_.tamper = [](net::Service, net::Bytes& bytes) {
     store::Message message = store::parse(*bytes).value();
     if (!message.has_ask()) return;
     store::Ask& ask = *message.mutable_ask();
@@ -166,7 +166,7 @@ TEST_F(Log, APausedStoreDelaysNothingAndIsSentOnePieceAtMost) {
   wait(1s);
   store(1).pause(1h);
   uint64_t piece_bytes = 0;
-  world_.on_send = [&](net::Channel, const std::string& message) {
+  world_.on_send = [&](net::Service, const std::string& message) {
     piece_bytes += store::parse(message).value().ask().piece().data().size();
   };
   const uint64_t records = writer(leader).records();

@@ -17,7 +17,7 @@ TEST(Prober, TakesARetiredStoreForASilentOne) {
     launch.mutable_assignment()->add_replacements();
     answer.mutable_status()->add_members()->set_address(address);
   }
-  world.on_send = [&](net::Channel, const std::string& bytes) {
+  world.on_send = [&](net::Service, const std::string& bytes) {
     const auto question = store::parse(bytes);
     if (question->has_ask()) answer.mutable_status()->set_serial(question->ask().serial());
   };
@@ -25,7 +25,7 @@ TEST(Prober, TakesARetiredStoreForASilentOne) {
   const auto silence_after_answer = [&] {
     prober.probe(false);
     host.jump_clock(1s);
-    prober.on_message("first", net::Channel::kStore, answer.SerializeAsString());
+    prober.on_message("first", net::Service::kStore, answer.SerializeAsString());
     return prober.silence_of("first");
   };
   EXPECT_EQ(silence_after_answer(), 0s);
@@ -33,7 +33,7 @@ TEST(Prober, TakesARetiredStoreForASilentOne) {
   of_peer.mutable_status()->set_index(1);
   of_peer.mutable_status()->mutable_members(0)->set_address("another");
   of_peer.mutable_status()->mutable_members(0)->set_generation(1);
-  prober.on_message("second", net::Channel::kStore, of_peer.SerializeAsString());
+  prober.on_message("second", net::Service::kStore, of_peer.SerializeAsString());
   EXPECT_EQ(silence_after_answer(), 1s);
 }
 

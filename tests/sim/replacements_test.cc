@@ -16,7 +16,7 @@ void invite(Job& job, JobHost& host, uint32_t place) {
   message.set_launch(1);
   message.mutable_invitation()->set_place(place);
   message.mutable_invitation()->set_generation(launch::next_generation(*job.assignment(), place));
-  host.supervisor->node()->on_message(job.head.name, net::Channel::kLaunch,
+  host.supervisor->node()->on_message(job.head.name, net::Service::kLaunch,
                                       message.SerializeAsString());
 }
 

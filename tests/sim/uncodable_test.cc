@@ -28,7 +28,7 @@ TEST(Root, MarksAStepThatCannotBeCodedAndGoesOn) {
   Deployment deployment(world, scenario);
   // A leaf whose encoder has thrown answers with no outcome.
   std::set<uint64_t> doomed_jobs;
-  world.tamper = [&](net::Channel channel, net::Bytes& bytes) {
+  world.tamper = [&](net::Service channel, net::Bytes& bytes) {
     auto message = tree::open_message(channel, *bytes, deployment.cluster.run);
     if (!message) return;
     const tree::wire::Task& task = message->task();

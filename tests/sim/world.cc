@@ -32,7 +32,7 @@ Time Machine::now() { return world_.now() + clock_offset_; }
 
 uint64_t Machine::random() { return random_.next(); }
 
-void Machine::send(const net::Address& to, net::Channel channel, net::Bytes message) {
+void Machine::send(const net::Address& to, net::Service channel, net::Bytes message) {
   world_.send(*this, to, channel, std::move(message));
 }
 
@@ -168,7 +168,7 @@ Machine* World::find(const net::Address& address) {
   return nullptr;
 }
 
-void World::send(Machine& from, const net::Address& to, net::Channel channel, net::Bytes message) {
+void World::send(Machine& from, const net::Address& to, net::Service channel, net::Bytes message) {
   if (tamper) tamper(channel, message);
   if (on_send) on_send(channel, *message);
   Machine* receiver = find(to);

@@ -134,7 +134,7 @@ class BlockingWriter : public net::Node {
     }
   }
 
-  void on_message(const net::Address& from, net::Channel, std::string_view bytes) override {
+  void on_message(const net::Address& from, net::Service, std::string_view bytes) override {
     proposer_.on_message(from, bytes);
   }
   void on_tick() override { proposer_.on_tick(); }

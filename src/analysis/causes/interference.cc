@@ -59,7 +59,7 @@ std::vector<Interval> intervals_of(const query::Trace& trace, const Series& seri
 
 // A busy machine adds scraps before and after one long spell, which would blur when that was.
 void keep_main_spell(std::span<const double> shares, When& when) {
-  Pattern spell = best_range(evidence_for(shares, when.level, 0));
+  RankStructure spell = best_range(evidence_for(shares, when.level, 0));
   const auto lost = [&](std::span<const uint32_t> moments) {
     return mean(pick(shares, moments)) * moments.size();
   };

@@ -43,7 +43,7 @@ Chosen choose_classes(std::span<const double> sums) {
 }
 
 // The commonest distance from the start of one run of members to the start of the next.
-uint64_t usual_distance(const Pattern& scattered, std::span<const uint64_t> numbers) {
+uint64_t usual_distance(const RankStructure& scattered, std::span<const uint64_t> numbers) {
   std::map<uint64_t, size_t> counts;
   uint64_t last_start = 0;
   for (size_t i = 0; i < scattered.members.size(); ++i) {
@@ -91,8 +91,8 @@ std::vector<double> evidence_for(std::span<const double> values, double level, d
   return evidence;
 }
 
-Pattern best_range(std::span<const double> evidence) {
-  Pattern best = {.shape = Pattern::Shape::kRange, .members = {}};
+RankStructure best_range(std::span<const double> evidence) {
+  RankStructure best = {.shape = RankStructure::Shape::kRange, .members = {}};
   const double cost_of_end = std::log(evidence.size());
   size_t best_first = 0;
   size_t best_end = 0;
@@ -109,24 +109,24 @@ Pattern best_range(std::span<const double> evidence) {
   return best;
 }
 
-Pattern best_classes(std::span<const double> evidence, std::span<const uint32_t> classes,
-                     Pattern::Shape shape) {
+RankStructure best_classes(std::span<const double> evidence, std::span<const uint32_t> classes,
+                           RankStructure::Shape shape) {
   std::vector<double> sums(classes.empty() ? 0 : std::ranges::max(classes) + 1);
   for (size_t i = 0; i < classes.size(); ++i) sums[classes[i]] += evidence[i];
   const Chosen chosen = choose_classes(sums);
-  Pattern pattern = {.shape = shape, .members = {}, .score = chosen.score};
+  RankStructure pattern = {.shape = shape, .members = {}, .score = chosen.score};
   for (uint32_t i = 0; i < classes.size(); ++i) {
     if (chosen.classes[classes[i]]) pattern.members.push_back(i);
   }
   return pattern;
 }
 
-Pattern best_scattered(std::span<const double> evidence) {
-  return best_classes(evidence, all_but({}, evidence.size()), Pattern::Shape::kScattered);
+RankStructure best_scattered(std::span<const double> evidence) {
+  return best_classes(evidence, all_but({}, evidence.size()), RankStructure::Shape::kScattered);
 }
 
-Pattern best_periodic(std::span<const double> evidence, std::span<const uint64_t> numbers,
-                      const Pattern& scattered) {
+RankStructure best_periodic(std::span<const double> evidence, std::span<const uint64_t> numbers,
+                            const RankStructure& scattered) {
   std::vector<uint64_t> periods(kLongestPeriodTried - 1);
   std::iota(periods.begin(), periods.end(), 2);
   periods.push_back(usual_distance(scattered, numbers));
@@ -158,19 +158,19 @@ Pattern best_periodic(std::span<const double> evidence, std::span<const uint64_t
       }
     }
     if (numbers[members.back()] - numbers[members.front()] >= (kLeastRepeats - 1) * period)
-      return {Pattern::Shape::kPeriodic, std::move(members), period, score};
+      return {RankStructure::Shape::kPeriodic, std::move(members), period, score};
   }
   return {};
 }
 
-double cost_of(const Pattern& pattern, std::span<const double> evidence) {
+double cost_of(const RankStructure& pattern, std::span<const double> evidence) {
   double held = 0;
   for (const uint32_t i : pattern.members) held += evidence[i];
   return held - pattern.score;
 }
 
-Pattern best_of(std::vector<Pattern> patterns) {
-  return std::move(*std::ranges::max_element(patterns, {}, &Pattern::score));
+RankStructure best_of(std::vector<RankStructure> patterns) {
+  return std::move(*std::ranges::max_element(patterns, {}, &RankStructure::score));
 }
 
 double best_split(std::vector<double> values) {

@@ -9,7 +9,7 @@
 
 namespace laggard::analysis {
 
-struct Pattern {
+struct RankStructure {
   enum class Shape : uint8_t { kScattered, kRange, kPeriodic, kHosts, kPlacesOnHosts };
 
   Shape shape = Shape::kScattered;
@@ -21,20 +21,20 @@ struct Pattern {
 // For each value, how much likelier it is at `level` than at zero. No outlier counts for much.
 std::vector<double> evidence_for(std::span<const double> values, double level, double noise);
 
-Pattern best_range(std::span<const double> evidence);
-Pattern best_scattered(std::span<const double> evidence);
+RankStructure best_range(std::span<const double> evidence);
+RankStructure best_scattered(std::span<const double> evidence);
 // Whole classes, such as hosts. `classes` has one for each element, numbered from zero.
-Pattern best_classes(std::span<const double> evidence, std::span<const uint32_t> classes,
-                     Pattern::Shape shape);
+RankStructure best_classes(std::span<const double> evidence, std::span<const uint32_t> classes,
+                           RankStructure::Shape shape);
 // `numbers` are the elements' steps or ranks. `scattered` suggests periods too long to try.
-Pattern best_periodic(std::span<const double> evidence, std::span<const uint64_t> numbers,
-                      const Pattern& scattered);
+RankStructure best_periodic(std::span<const double> evidence, std::span<const uint64_t> numbers,
+                            const RankStructure& scattered);
 
 // What naming a pattern that was fitted to this evidence cost.
-double cost_of(const Pattern& pattern, std::span<const double> evidence);
+double cost_of(const RankStructure& pattern, std::span<const double> evidence);
 
 // The first of those with the highest score.
-Pattern best_of(std::vector<Pattern> patterns);
+RankStructure best_of(std::vector<RankStructure> patterns);
 
 // The value that best parts the high values from the low.
 double best_split(std::vector<double> values);

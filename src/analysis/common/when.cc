@@ -27,10 +27,10 @@ constexpr size_t kRampStartsTried = 64;
 
 std::optional<When> fit_at(double level, std::span<const double> values, double noise,
                            std::span<const uint64_t> steps) {
-  Pattern best;
+  RankStructure best;
   for (int round = 0; round < 2 && level > 0; ++round) {
     const std::vector<double> evidence = evidence_for(values, level, noise);
-    const Pattern scattered = best_scattered(evidence);
+    const RankStructure scattered = best_scattered(evidence);
     best = best_of({best_range(evidence), best_periodic(evidence, steps, scattered), scattered});
     const double before = std::exchange(level, middle(pick(values, best.members)));
     if (std::abs(level - before) < kSettled * level) break;
@@ -41,7 +41,7 @@ std::optional<When> fit_at(double level, std::span<const double> values, double 
   const bool one_stretch = when.members.back() - when.members.front() + 1 == count;
   if (count == values.size() || (!one_stretch && count >= kNearlyAlways * values.size()))
     return When{When::Shape::kAlways, all_but({}, values.size()), 0, level};
-  if (best.shape == Pattern::Shape::kPeriodic) when.shape = When::Shape::kPeriodic;
+  if (best.shape == RankStructure::Shape::kPeriodic) when.shape = When::Shape::kPeriodic;
   if (one_stretch) when.shape = When::Shape::kSpell;
   return when;
 }

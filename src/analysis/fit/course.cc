@@ -102,14 +102,14 @@ class Contest {
  private:
   void try_level(std::span<const double> raised, double level) {
     const std::vector<double> evidence = evidence_for(raised, level, noise_.of_one_step());
-    const Pattern scattered = best_scattered(evidence);
-    std::vector<Pattern> patterns = {best_range(evidence),
-                                     best_periodic(evidence, steps_, scattered)};
+    const RankStructure scattered = best_scattered(evidence);
+    std::vector<RankStructure> patterns = {best_range(evidence),
+                                           best_periodic(evidence, steps_, scattered)};
     // A shape with a few more steps beside it is two causes.
     if (patterns[0].score < kMostInSpell * scattered.score &&
         patterns[1].score < kMostInPeriod * scattered.score)
       patterns.push_back(scattered);
-    for (Pattern& pattern : patterns) {
+    for (RankStructure& pattern : patterns) {
       if (pattern.members.empty() || !tried_.insert(pattern.members).second) continue;
       if (pattern.members.back() - pattern.members.front() + 1 == pattern.members.size()) {
         try_spell(pattern.members.front(), pattern.members.back() + 1);

@@ -43,7 +43,7 @@ Estimate estimate(const Residual& residual, const Noise& noise, const Term& term
   const size_t members = ranks.size();
   const std::vector<uint32_t> others = thinned<uint32_t>(who.others, kRanksCompared);
   ranks.insert(ranks.end(), others.begin(), others.end());
-  const Profile profile = take_profile(residual, noise, term.course, ranks, kValuesCompared);
+  const RankProfile profile = take_profile(residual, noise, term.course, ranks, kValuesCompared);
   const std::vector theirs(profile.rises.begin() + members, profile.rises.end());
   const double centre = middle(theirs);
   std::vector<double> rises;

@@ -38,7 +38,7 @@ constexpr double kMostOthers = 0.75;
 struct Guess {
   size_t place = 0;  // Among the suspects.
   Course course;
-  std::optional<Sketch> sketch = {};
+  std::optional<FirstGuess> sketch = {};
 };
 
 // If very many ranks are slow, none need lead, but the upper ones show when.
@@ -88,7 +88,7 @@ std::vector<Course> guess_courses(const TermFit& fit, const Suspects& suspects) 
 }
 
 // Ranks that lie far short of the slowest, and seldom are among them, hold nobody up.
-bool could_matter(const Residual& residual, const Sketch& sketch,
+bool could_matter(const Residual& residual, const FirstGuess& sketch,
                   std::span<const double> leads_ns) {
   const Replay& replay = residual.team.replay;
   const Course& course = sketch.course;
@@ -135,7 +135,7 @@ std::optional<Term> next_term(const Team& team, const Model& model,
   const bool ticks = team.replay.series.moments.back().by_clock;
   std::multimap<double, size_t, std::greater<>> by_size;
   for (size_t i = 0; i < guesses.size(); ++i) {
-    const std::optional<Sketch>& sketch = guesses[i].sketch;
+    const std::optional<FirstGuess>& sketch = guesses[i].sketch;
     if (sketch && !is_merely_their_turn(team.replay, sketch->course.when,
                                         suspects[guesses[i].place].leads_ns))
       by_size.emplace(sketch->excess_ns * (sketch->course.lasts() || ticks ? 1 : kPreferPassing),
@@ -146,7 +146,7 @@ std::optional<Term> next_term(const Team& team, const Model& model,
     const auto [size, i] = *by_size.begin();
     by_size.erase(by_size.begin());
     const TermFit& fit = *fits[guesses[i].place];
-    Sketch& sketch = *guesses[i].sketch;
+    FirstGuess& sketch = *guesses[i].sketch;
     if (const std::optional<double> tested = sketch.significance; !tested) {
       if (could_matter(fit.residual(), sketch, suspects[guesses[i].place].leads_ns) &&
           fit.stands_out(sketch))

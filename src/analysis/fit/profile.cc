@@ -46,8 +46,8 @@ struct Planes {
 
 }  // namespace
 
-Profile take_profile(const Residual& residual, const Noise& noise, const Course& course,
-                     std::span<const uint32_t> ranks, size_t most_values) {
+RankProfile take_profile(const Residual& residual, const Noise& noise, const Course& course,
+                         std::span<const uint32_t> ranks, size_t most_values) {
   const auto line_of = [&](size_t plane) {
     std::vector<float> line = residual.read(plane, ranks);
     const auto scale = static_cast<float>(1 / residual.yardstick(plane));

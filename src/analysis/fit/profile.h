@@ -5,7 +5,7 @@
 
 namespace laggard::analysis {
 
-struct Profile {
+struct RankProfile {
   // For each rank, as a share of the usual time. Only their differences mean anything.
   std::vector<double> rises;
   // By how much the model has raised each then. What adds to that looks so much smaller.
@@ -17,7 +17,7 @@ struct Profile {
 
 // Stalls and other causes that come and go change it little. Unless the course lasts, neither do
 // lasting ones.
-Profile take_profile(const Residual& residual, const Noise& noise, const Course& course,
-                     std::span<const uint32_t> ranks, size_t most_values);
+RankProfile take_profile(const Residual& residual, const Noise& noise, const Course& course,
+                         std::span<const uint32_t> ranks, size_t most_values);
 
 }  // namespace laggard::analysis

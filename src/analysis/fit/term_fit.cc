@@ -39,7 +39,7 @@ constexpr double kNearlyLasting = 0.9;
 
 // Ranks that another term raises show only a part of what adds to that. If they show it clearly,
 // they are given up to the level of the rest.
-void allow_for_others(Profile& profile, double level) {
+void allow_for_others(RankProfile& profile, double level) {
   const double centre = median(thinned<double>(profile.rises, kFewRanks));
   for (size_t i = 0; i < profile.rises.size(); ++i) {
     const double rise = profile.rises[i] - centre;
@@ -50,7 +50,7 @@ void allow_for_others(Profile& profile, double level) {
 
 // Another cause, at nearly the same times, raises its ranks' profile too. They follow the course
 // far worse than the rest of the set, and are lowered to its peers. Returns whether any was.
-bool lower_strays(const Peers& peers, const Who& who, Profile& profile) {
+bool lower_strays(const Peers& peers, const Who& who, RankProfile& profile) {
   const auto places_of = [&](std::span<const uint32_t> ranks) {
     std::vector<uint32_t> places;
     for (const uint32_t rank : ranks)
@@ -110,9 +110,9 @@ Course TermFit::course_of(const Who& who, bool may_last) const {
                     usual_ns_ / team.step_ns());
 }
 
-std::optional<Sketch> TermFit::sketch(const Course& guess) const {
+std::optional<FirstGuess> TermFit::sketch(const Course& guess) const {
   const Team& team = residual_.team;
-  Profile profile = take_profile(residual_, noise_, guess, team.peers.ranks, kProfileValues);
+  RankProfile profile = take_profile(residual_, noise_, guess, team.peers.ranks, kProfileValues);
   allow_for_others(profile, guess.when.level);
   const auto find = [&] {
     return find_who(team.replay.trace, team.peers, profile.rises,
@@ -123,7 +123,7 @@ std::optional<Sketch> TermFit::sketch(const Course& guess) const {
   return who ? sketch(std::move(*who), guess.lasts()) : std::nullopt;
 }
 
-std::optional<Sketch> TermFit::sketch(Who who, bool may_last) const {
+std::optional<FirstGuess> TermFit::sketch(Who who, bool may_last) const {
   const Replay& replay = residual_.team.replay;
   Course course = course_of(who, may_last);
   std::vector<double> raised_ns = course.heights;
@@ -133,21 +133,21 @@ std::optional<Sketch> TermFit::sketch(Who who, bool may_last) const {
   const double excess_ns = over_their_steps(replay, who, course.when, raised_ns);
   if (excess_ns * std::ranges::max(who.shares) < kLeastTerm * replay.series.recorded_ns)
     return std::nullopt;
-  return Sketch{std::move(who), std::move(course), excess_ns};
+  return FirstGuess{std::move(who), std::move(course), excess_ns};
 }
 
-bool TermFit::stands_out(Sketch& sketch) const {
+bool TermFit::stands_out(FirstGuess& sketch) const {
   if (!sketch.significance)
     sketch.significance = significance(sketch.who, sketch.course, Outliers::kIgnored);
   return sketch.significance >= 0;
 }
 
-Sketch TermFit::improved(Sketch found, const Course& guess) const {
+FirstGuess TermFit::improved(FirstGuess found, const Course& guess) const {
   // A guess without a level made no allowance for the other terms.
   bool changed = found.course.heights != guess.heights ||
                  (guess.when.level == 0 && !residual_.model.terms.empty());
   for (size_t i = 0; changed && i < kMostRepeats; ++i) {
-    std::optional<Sketch> better = sketch(found.course);
+    std::optional<FirstGuess> better = sketch(found.course);
     if (!better || !stands_out(*better) ||
         better->significance < kKeptSignificance * found.significance.value_or(0))
       break;
@@ -157,13 +157,13 @@ Sketch TermFit::improved(Sketch found, const Course& guess) const {
   return found;
 }
 
-std::optional<Term> TermFit::complete(Sketch found, const Course& guess) const {
+std::optional<Term> TermFit::complete(FirstGuess found, const Course& guess) const {
   if (!stands_out(found)) return std::nullopt;
   std::optional<Term> term = locate_term(improved(std::move(found), guess));
   if (!term || term->where == residual_.where) return term;
   const TermFit there(residual_.team, residual_.model, term->where);
   Course course = there.course_of(term->who, term->course.lasts());
-  std::optional<Sketch> better = there.sketch(course);
+  std::optional<FirstGuess> better = there.sketch(course);
   if (better && there.stands_out(*better)) {
     if (auto moved = there.locate_term(there.improved(std::move(*better), course))) term = moved;
   }
@@ -171,16 +171,16 @@ std::optional<Term> TermFit::complete(Sketch found, const Course& guess) const {
 }
 
 std::optional<Term> TermFit::fit(const Course& guess) const {
-  std::optional<Sketch> found = sketch(guess);
+  std::optional<FirstGuess> found = sketch(guess);
   return found ? complete(std::move(*found), guess) : std::nullopt;
 }
 
 std::optional<Term> TermFit::fit(const Who& who) const {
-  std::optional<Sketch> found = sketch(who, true);
+  std::optional<FirstGuess> found = sketch(who, true);
   return found && stands_out(*found) ? locate_term(std::move(*found)) : std::nullopt;
 }
 
-std::optional<Term> TermFit::locate_term(Sketch sketch) const {
+std::optional<Term> TermFit::locate_term(FirstGuess sketch) const {
   const Team& team = residual_.team;
   Term term = {residual_.where, std::move(sketch.who), std::move(sketch.course)};
   const When& when = term.course.when;

@@ -9,7 +9,7 @@
 namespace laggard::analysis {
 
 // Who and when, as one column or the sum of all shows them.
-struct Sketch {
+struct FirstGuess {
   Who who;
   Course course;
   double excess_ns = 0;  // Of one of its ranks, over the whole run.
@@ -24,11 +24,11 @@ class TermFit {
   const Residual& residual() const { return residual_; }
   Course course_of(const Who& who, bool may_last) const;
   // Empty if no ranks stand out then, beyond chance and by enough to matter.
-  std::optional<Sketch> sketch(const Course& guess) const;
+  std::optional<FirstGuess> sketch(const Course& guess) const;
   // Beyond chance. It notes the significance.
-  bool stands_out(Sketch& sketch) const;
+  bool stands_out(FirstGuess& sketch) const;
   // Repeats the fit from the time that it found, and locates it.
-  std::optional<Term> complete(Sketch sketch, const Course& guess) const;
+  std::optional<Term> complete(FirstGuess sketch, const Course& guess) const;
   std::optional<Term> fit(const Course& guess) const;
   // The same for ranks that are given.
   std::optional<Term> fit(const Who& who) const;
@@ -37,9 +37,9 @@ class TermFit {
   double significance(const Who& who, const Course& course, Outliers outliers) const;
 
  private:
-  std::optional<Sketch> sketch(Who who, bool may_last) const;
-  Sketch improved(Sketch found, const Course& guess) const;
-  std::optional<Term> locate_term(Sketch sketch) const;
+  std::optional<FirstGuess> sketch(Who who, bool may_last) const;
+  FirstGuess improved(FirstGuess found, const Course& guess) const;
+  std::optional<Term> locate_term(FirstGuess sketch) const;
 
   Residual residual_;
   Noise noise_;

@@ -11,7 +11,7 @@
 namespace laggard::analysis {
 namespace {
 
-using Shape = Pattern::Shape;
+using Shape = RankStructure::Shape;
 
 // Two levels are apart if this many deviations lie between them.
 constexpr double kDeviationsApart = 5;
@@ -95,7 +95,7 @@ Background first_background(std::span<const double> profile, double least_spread
 
 // Load that varies smoothly along the ranks raises whole hosts too, but makes no step where they
 // end.
-bool has_sharp_borders(const Pattern& set, std::span<const double> evidence) {
+bool has_sharp_borders(const RankStructure& set, std::span<const double> evidence) {
   std::vector<double> steps;
   for (const uint32_t i : set.members) {
     for (const uint32_t beside : {i - 1, i + 1}) {
@@ -109,23 +109,23 @@ bool has_sharp_borders(const Pattern& set, std::span<const double> evidence) {
 }
 
 // The best of each shape, the scattered one last.
-std::vector<Pattern> patterns_for(const query::Trace& trace, std::span<const uint32_t> ranks,
-                                  std::span<const double> evidence) {
+std::vector<RankStructure> patterns_for(const query::Trace& trace, std::span<const uint32_t> ranks,
+                                        std::span<const double> evidence) {
   const auto [hosts, places] = placement_of(trace, ranks);
-  const Pattern scattered = best_scattered(evidence);
-  const Pattern of_hosts = best_classes(evidence, hosts, Shape::kHosts);
-  return {has_sharp_borders(of_hosts, evidence) ? of_hosts : Pattern(),
+  const RankStructure scattered = best_scattered(evidence);
+  const RankStructure of_hosts = best_classes(evidence, hosts, Shape::kHosts);
+  return {has_sharp_borders(of_hosts, evidence) ? of_hosts : RankStructure(),
           best_classes(evidence, places, Shape::kPlacesOnHosts), best_range(evidence),
           best_periodic(evidence, std::vector<uint64_t>(ranks.begin(), ranks.end()), scattered),
           scattered};
 }
 
 // Two causes of like size look like one scattered set. Then the one with a structure goes first.
-Pattern simplest_set(std::vector<Pattern> patterns, std::span<const double> evidence) {
-  Pattern best = best_of(patterns);
+RankStructure simplest_set(std::vector<RankStructure> patterns, std::span<const double> evidence) {
+  RankStructure best = best_of(patterns);
   if (best.shape != Shape::kScattered) return best;
   patterns.pop_back();
-  std::erase_if(patterns, [&](const Pattern& of) {
+  std::erase_if(patterns, [&](const RankStructure& of) {
     const auto doubtful =
         std::ranges::count_if(of.members, [&](auto i) { return evidence[i] < 0; });
     return of.members.size() < kLeastStructure || doubtful > std::ssize(of.members) / 16 ||
@@ -137,10 +137,11 @@ Pattern simplest_set(std::vector<Pattern> patterns, std::span<const double> evid
 
 // Noise lifts some of a structure's ranks clear of the rest, and not others. This is the structure
 // that holds the scattered ones, if its other ranks are raised too.
-std::optional<Pattern> structure_around(const Pattern& scattered, std::vector<Pattern> patterns,
-                                        std::span<const double> excess, double level) {
+std::optional<RankStructure> structure_around(const RankStructure& scattered,
+                                              std::vector<RankStructure> patterns,
+                                              std::span<const double> excess, double level) {
   patterns.pop_back();
-  std::erase_if(patterns, [&](const Pattern& of) {
+  std::erase_if(patterns, [&](const RankStructure& of) {
     std::vector<uint32_t> added;
     std::ranges::set_difference(of.members, scattered.members, std::back_inserter(added));
     return added.empty() || of.members.size() < kLeastStructure ||
@@ -160,7 +161,7 @@ std::optional<double> upper_level(std::span<const double> values, double noise) 
   return std::ranges::min(high);
 }
 
-double upper_share(const Pattern& set, std::span<const double> values, double upper) {
+double upper_share(const RankStructure& set, std::span<const double> values, double upper) {
   const auto high =
       std::ranges::count_if(set.members, [&](uint32_t i) { return values[i] >= upper; });
   return static_cast<double>(high) / set.members.size();
@@ -168,7 +169,7 @@ double upper_share(const Pattern& set, std::span<const double> values, double up
 
 // Some ranks, how far each of the peers lies over the rest, and how widely the rest lie.
 struct Split {
-  Pattern set;
+  RankStructure set;
   std::vector<double> excess;
   double spread = 0;
   double level = 0;
@@ -194,7 +195,7 @@ std::optional<Split> split_at(const query::Trace& trace, const Peers& peers, Spl
     if (split.level < kBelowHighest * least) return std::nullopt;
     const double noise = std::max(split.spread, split.deviation());
     std::vector<double> evidence = evidence_for(split.excess, split.level, noise);
-    Pattern set = simplest_set(patterns_for(trace, peers.ranks, evidence), evidence);
+    RankStructure set = simplest_set(patterns_for(trace, peers.ranks, evidence), evidence);
     if (set.shape == Shape::kScattered && !set.members.empty()) {
       auto lenient = evidence_for(split.excess, kBelowHighest * split.level, noise);
       if (auto around = structure_around(set, patterns_for(trace, peers.ranks, lenient),
@@ -265,7 +266,7 @@ double cost_of_list(size_t ranks, size_t peers) {
 }
 
 Who to_who(const Peers& peers, Split split) {
-  Pattern& set = split.set;
+  RankStructure& set = split.set;
   const std::vector<double>& excess = split.excess;
   Who who;
   who.cost = kCostOfShape + split.cost;

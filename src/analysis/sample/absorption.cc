@@ -71,7 +71,8 @@ std::vector<std::vector<double>> deviations(const Sample& sample, std::span<cons
 // Places columns before waits, so that each wait's sum is as even as can be.
 class Matcher {
  public:
-  Matcher(const std::vector<std::vector<double>>& lines, const Phases& phases, const Order& order)
+  Matcher(const std::vector<std::vector<double>>& lines, const Phases& phases,
+          const RegionOrder& order)
       : order_(order), count_(phases.columns[0].size()), waits_(phases.slack.size()) {
     std::vector<size_t> columns = phases.columns[0];
     columns.insert(columns.end(), phases.slack.begin(), phases.slack.end());
@@ -148,7 +149,7 @@ class Matcher {
   }
 
  private:
-  const Order& order_;
+  const RegionOrder& order_;
   size_t count_;
   size_t waits_;
   std::vector<std::vector<double>> products_;  // Of the columns and then the waits.
@@ -156,8 +157,8 @@ class Matcher {
 
 }  // namespace
 
-Order::Order(const Sample& sample, const std::vector<Peers>& groups,
-             std::span<const size_t> columns) {
+RegionOrder::RegionOrder(const Sample& sample, const std::vector<Peers>& groups,
+                         std::span<const size_t> columns) {
   for (const Peers& peers : groups) {
     std::vector<double> ns;
     for (const size_t column : columns)
@@ -169,7 +170,7 @@ Order::Order(const Sample& sample, const std::vector<Peers>& groups,
   }
 }
 
-size_t Order::returns(const Assignment& phases) const {
+size_t RegionOrder::returns(const Assignment& phases) const {
   size_t count = 0;
   for (const std::vector<uint32_t>& own : places_) {
     std::bitset<64> seen;
@@ -184,7 +185,7 @@ size_t Order::returns(const Assignment& phases) const {
 
 Assignment match_to_waits(const Sample& sample, std::span<const uint32_t> planes,
                           const std::vector<Peers>& groups, const Phases& phases,
-                          const Order& order) {
+                          const RegionOrder& order) {
   const Matcher matcher(deviations(sample, thinned(planes, kPlanesCompared), groups, phases),
                         phases, order);
   if (phases.columns[0].size() > kMostMovedInRuns) return matcher.one_by_one();

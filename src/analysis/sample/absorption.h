@@ -12,9 +12,10 @@ namespace laggard::analysis {
 using Assignment = std::vector<uint32_t>;  // A phase for each pace-setting column.
 
 // Regions are numbered as a program first enters them, so those of a phase tend to be neighbours.
-class Order {
+class RegionOrder {
  public:
-  Order(const Sample& sample, const std::vector<Peers>& groups, std::span<const size_t> columns);
+  RegionOrder(const Sample& sample, const std::vector<Peers>& groups,
+              std::span<const size_t> columns);
 
   // How often a group's regions come back to a phase that they had left.
   size_t returns(const Assignment& phases) const;
@@ -27,6 +28,6 @@ class Order {
 // it add up to the same on all ranks, so this is the choice that makes those sums most even.
 Assignment match_to_waits(const Sample& sample, std::span<const uint32_t> planes,
                           const std::vector<Peers>& groups, const Phases& phases,
-                          const Order& order);
+                          const RegionOrder& order);
 
 }  // namespace laggard::analysis

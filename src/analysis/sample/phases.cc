@@ -152,7 +152,7 @@ std::vector<Assignment> neighbours(const Assignment& from, std::span<const uint3
 }
 
 std::pair<Assignment, double> improve(Assignment best, std::span<const Contest> contests,
-                                      const Order& order, std::span<const uint32_t> movable,
+                                      const RegionOrder& order, std::span<const uint32_t> movable,
                                       double least_gain) {
   const auto judge = [&](const Assignment& of) {
     return misfit(contests, of) + kCostOfReturning * order.returns(of);
@@ -216,7 +216,7 @@ void split_phases(const Series& series, const Sample& sample, const std::vector<
                            [&](uint32_t i) { return series.regions[columns[i]].imbalance_ns(); });
   movable.resize(std::min(movable.size(), kMostMoved));
 
-  const Order order(sample, groups, columns);
+  const RegionOrder order(sample, groups, columns);
   auto [best, least] = improve(Assignment(columns.size()), contests, order, movable, kLeastGain);
   if (phases.slack.size() > 1) {
     const Assignment by_waits = renumbered(match_to_waits(sample, planes, groups, phases, order));

@@ -109,7 +109,7 @@ std::vector<Unreadable> Sample::decode(const query::Trace& trace, const Series& 
   const auto decode_block = [&](size_t index) {
     const Range<size_t> own = blocks[index];
     const query::BlockReader reader(trace, moment(own.first).block);
-    query::TilePart part{std::vector<size_t>(columns_), {}};
+    query::TileSelection part{std::vector<size_t>(columns_), {}};
     std::iota(part.columns.begin(), part.columns.end(), 0);
     std::array<std::vector<size_t>, kBlockSteps> planes_of_row;
     for (size_t plane = own.first; plane < own.end(); ++plane) {

@@ -94,7 +94,7 @@ std::vector<Target> targets_of(const Tile& tile, const TileSource& source,
       const float share =
           (later == p ? 1 : kShareOfLaterWaits) * lesser(ratio * ratio, kMostWeightOfAWait);
       target.price.per_window += share * price.per_window;
-      target.price.per_epoch += share * price.per_epoch * 2;
+      target.price.per_era += share * price.per_era * 2;
     }
   }
   return targets;
@@ -142,7 +142,7 @@ Basis fit_basis(const Tile& tile, const TileSource& source, std::span<const Phas
     for (size_t a = 0; a < targets.size(); ++a) {
       const float typical = targets[a].price.typical();
       price.per_window += axis[a] * axis[a] * targets[a].price.per_window / typical;
-      price.per_epoch += axis[a] * axis[a] * targets[a].price.per_epoch / typical;
+      price.per_era += axis[a] * axis[a] * targets[a].price.per_era / typical;
       for (const auto& [term, weight] : targets[a].terms) {
         weights[term] += axis[a] * std::sqrt(typical) * weight;
       }

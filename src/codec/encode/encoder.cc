@@ -4,7 +4,7 @@
 #include "codec/decode/v2/tile.h"
 #include "codec/encode/basis_fit.h"
 #include "codec/encode/correction_fit.h"
-#include "codec/encode/epoch_wait_fit.h"
+#include "codec/encode/era_wait_fit.h"
 #include "codec/encode/factor_fit.h"
 #include "codec/encode/grain_fit.h"
 #include "codec/encode/graph_fit.h"
@@ -50,7 +50,7 @@ class TileWriter final : WaitChoices {
   WorkErrors work_errors(const Phase& phase, const Lines& work) override {
     return measure_work_errors(pass_, source_, phase, work);
   }
-  WaitPlan begin_wait(const EpochWait& wait) override {
+  WaitPlan begin_wait(const EraWait& wait) override {
     return wait_.emplace(tile_, source_, wait).plan();
   }
   int64_t wait_offset(uint32_t rank, const Strip& predicted, bool open) override {
@@ -65,7 +65,7 @@ class TileWriter final : WaitChoices {
   Channel channel_;
   const Pass pass_{tile_, channel_, *this};
   std::vector<Phase> phases_;
-  std::optional<EpochWaitFit> wait_;
+  std::optional<EraWaitFit> wait_;
 };
 
 std::string write_tile(Mode mode, const Tile& tile, const TileSource& source) {

@@ -14,12 +14,12 @@ constexpr float kDeadZoneRounding = 0.36F;
 // Sets of windows that do not touch are dearer to describe, and alike only by chance
 // where there is much noise.
 constexpr float kApartPenalty = 3;
-// Two sets are different epochs if they differ by this much more than their windows do among
+// Two sets are different eras if they differ by this much more than their windows do among
 // themselves, and by at least this many bits a rank.
-constexpr float kEpochContrast = 11;
-constexpr float kLeastEpochChange = 2;
-// Differences within an epoch are partly noise, which corrections hold more cheaply.
-constexpr Price kDiscountWithinEpoch{0.59F, 0.35F};
+constexpr float kEraContrast = 11;
+constexpr float kLeastEraChange = 2;
+// Differences within an era are partly noise, which corrections hold more cheaply.
+constexpr Price kDiscountWithinEra{0.59F, 0.35F};
 constexpr float kRounding = 0.47F;  // Outside the dead zone.
 constexpr float kStepCodeRounding = 0.3F;
 constexpr float kBitsOfRarity = 2;  // More for a symbol, with each halving of their number.
@@ -147,7 +147,7 @@ QuantizedLine quantize(ConstLine line, float price) {
 // A set of windows that has been joined so far.
 struct Cluster {
   float windows = 1;
-  float epochs = 1;
+  float eras = 1;
   float scatter = 0;      // The energy of all the differences within it.
   bool detailed = false;  // Whether any of those is stored.
 };
@@ -168,22 +168,21 @@ void lift(const Basis& basis, Split& join, Cluster& early, const Cluster& late) 
   }
   const float energy = change * early.windows * late_share;
   const float noise = (early.scatter + late.scatter) / std::max(1.0F, windows - 2);
-  join.parts_epochs =
-      early.epochs + late.epochs > 2 ||
-      (windows > 3 && energy > kEpochContrast * noise && change > kLeastEpochChange);
-  const Price discount = join.parts_epochs ? Price{1, 1} : kDiscountWithinEpoch;
+  join.parts_eras = early.eras + late.eras > 2 ||
+                    (windows > 3 && energy > kEraContrast * noise && change > kLeastEraChange);
+  const Price discount = join.parts_eras ? Price{1, 1} : kDiscountWithinEra;
   for (size_t k = 0; k < count; ++k) {
     const Price price{basis.prices[k].per_window * discount.per_window,
-                      basis.prices[k].per_epoch * discount.per_epoch};
-    const float both = price.of(early.windows, early.epochs) * late_share * late_share +
-                       price.of(late.windows, late.epochs) * (1 - late_share) * (1 - late_share);
+                      basis.prices[k].per_era * discount.per_era};
+    const float both = price.of(early.windows, early.eras) * late_share * late_share +
+                       price.of(late.windows, late.eras) * (1 - late_share) * (1 - late_share);
     join.differences.push_back(quantize(difference(k), both));
     early.detailed |= !join.differences.back().bands.empty();
   }
   early.windows = windows;
-  early.epochs += join.parts_epochs ? late.epochs : 0;
+  early.eras += join.parts_eras ? late.eras : 0;
   early.scatter += late.scatter + energy;
-  early.detailed |= join.parts_epochs || late.detailed;
+  early.detailed |= join.parts_eras || late.detailed;
 }
 
 }  // namespace
@@ -202,7 +201,7 @@ FactorPlan fit_factors(const Tile& tile, const TileSource& source, std::span<con
     if (early.detailed) plan.splits.push_back(std::move(join));
   }
   for (size_t k = 0; k < basis.weights.size(); ++k) {
-    plan.means.push_back(quantize(lines[k], basis.prices[k].of(windows, clusters[0].epochs)));
+    plan.means.push_back(quantize(lines[k], basis.prices[k].of(windows, clusters[0].eras)));
   }
   return plan;
 }

@@ -35,7 +35,7 @@ int choose_guard(const Pass& pass, const TileSource& source, size_t region) {
   const auto& live = frame.region(region).live_windows;
   const auto samples = spread(live.size(), kGuardSamples);
   const float steady_share =
-      between(1.0F * pass.factors.epochs().size() / frame.windows(), kLeastSteadyShare, 1);
+      between(1.0F * pass.factors.eras().size() / frame.windows(), kLeastSteadyShare, 1);
   const auto misses = [&](int guard) {
     float count = 0;
     for (const size_t position : samples) {

@@ -5,7 +5,7 @@
 namespace laggard::codec {
 namespace {
 
-constexpr size_t kSamplesOfAnEpoch = 4;
+constexpr size_t kSamplesOfAnEra = 4;
 constexpr size_t kLeastMeetings = 3;  // Of those, to make a rank worth a closer look.
 constexpr size_t kShiftSamples = 3;
 constexpr size_t kFirstLook = 128;  // Ranks that are enough to rule out most shifts.
@@ -17,7 +17,7 @@ constexpr float kLeastLinkedShare = 0.04F;
 // An arrival meets an end within a share of the latency and a share of the unit.
 constexpr float kSlackOfLatency = 0.5F;
 constexpr float kSlackOfUnit = 0.02F;
-// About how many waits a link must end, if it holds in all epochs and if only in some.
+// About how many waits a link must end, if it holds in all eras and if only in some.
 constexpr float kLeastWindowsOfALink = 5.5F;
 constexpr float kLeastWindowsOfAShortLink = 16;
 // Of the links, that must hold both ways for all to be taken so.
@@ -31,7 +31,7 @@ constexpr float kMostlyOpen = 0.94F;
 // One wait on the graph in one window.
 struct Sample {
   size_t phase;
-  uint32_t epoch;
+  uint32_t era;
   float slack_ns;  // Within which an arrival meets an end.
   Line arrivals;
   Line ends;       // Less the latency.
@@ -43,14 +43,14 @@ struct Sample {
 class GraphSearch {
  public:
   GraphSearch(const Pass& pass, const TileSource& source, std::span<const Phase> phases)
-      : pass_(pass), ranks_(pass.ranks()), epochs_(pass.factors.epochs().size()) {
+      : pass_(pass), ranks_(pass.ranks()), eras_(pass.factors.eras().size()) {
     thread_local Lines lines;
-    const size_t most = std::min(kSamplesOfAnEpoch * epochs_, pass.tile.frame.windows());
+    const size_t most = std::min(kSamplesOfAnEra * eras_, pass.tile.frame.windows());
     lines.reshape(1 + 3 * most * phases.size(), ranks_);
     const Line clock = lines[0];
-    for (uint32_t epoch = 0; epoch < epochs_; ++epoch) {
-      const auto windows = windows_in(pass.factors.epochs()[epoch]);
-      for (const size_t position : spread(windows.size(), kSamplesOfAnEpoch)) {
+    for (uint32_t era = 0; era < eras_; ++era) {
+      const auto windows = windows_in(pass.factors.eras()[era]);
+      for (const size_t position : spread(windows.size(), kSamplesOfAnEra)) {
         const size_t window = windows[position];
         std::ranges::fill(clock, 0);
         for (size_t index = 0; index < phases.size(); ++index) {
@@ -68,7 +68,7 @@ class GraphSearch {
           fill(lines[first + 1], [=](size_t i) { return clock[i] - latency_ns; });
           std::ranges::copy(lines[first], lines[first + 2].begin());
           samples_.push_back(
-              {index, epoch, slack_ns, lines[first], lines[first + 1], lines[first + 2]});
+              {index, era, slack_ns, lines[first], lines[first + 1], lines[first + 2]});
         }
       }
     }
@@ -135,36 +135,36 @@ class GraphSearch {
     }
   }
 
-  // The epochs in which `partner` arrives after the end of the rank's wait.
+  // The eras in which `partner` arrives after the end of the rank's wait.
   WindowSet overruns(uint32_t rank, uint32_t partner) const {
-    WindowSet epochs = 0;
+    WindowSet eras = 0;
     for (const Sample& sample : samples_) {
       const bool late = sample.arrivals[partner] - sample.ends[rank] > 2 * sample.slack_ns;
-      epochs |= WindowSet{late} << sample.epoch;
+      eras |= WindowSet{late} << sample.era;
     }
-    return epochs;
+    return eras;
   }
 
-  // For as many epochs around this one as are not `overrun`.
-  Link link_around(uint32_t epoch, WindowSet overrun, uint32_t rank, uint32_t partner) const {
-    return {rank, partner, static_cast<uint32_t>(width_of(overrun & all_windows(epoch))),
-            std::min<uint32_t>(epoch + first_of(overrun >> epoch), epochs_)};
+  // For as many eras around this one as are not `overrun`.
+  Partnership link_around(uint32_t era, WindowSet overrun, uint32_t rank, uint32_t partner) const {
+    return {rank, partner, static_cast<uint32_t>(width_of(overrun & all_windows(era))),
+            std::min<uint32_t>(era + first_of(overrun >> era), eras_)};
   }
 
   // Adds the link if it explains enough.
-  bool try_link(uint32_t rank, uint32_t partner, uint32_t epoch) {
+  bool try_link(uint32_t rank, uint32_t partner, uint32_t era) {
     const WindowSet overrun = overruns(rank, partner);
-    if ((overrun >> epoch & 1) != 0) return false;
-    const Link link = link_around(epoch, overrun, rank, partner);
+    if ((overrun >> era & 1) != 0) return false;
+    const Partnership link = link_around(era, overrun, rank, partner);
     const auto holds = [&](const Sample& sample) {
-      return sample.epoch >= link.first_epoch && sample.epoch < link.end_epoch;
+      return sample.era >= link.first_era && sample.era < link.end_era;
     };
     float windows = 0;  // About in how many it ends a wait.
     for (const Sample& sample : samples_) {
       if (holds(sample) && sample.unexplained(rank) &&
           sample.ends[rank] - sample.arrivals[partner] < sample.slack_ns) {
-        windows += greater(
-            std::popcount(pass_.factors.epochs()[sample.epoch]) / float{kSamplesOfAnEpoch}, 1);
+        windows +=
+            greater(std::popcount(pass_.factors.eras()[sample.era]) / float{kSamplesOfAnEra}, 1);
       }
     }
     if (windows < (overrun == 0 ? kLeastWindowsOfALink : kLeastWindowsOfAShortLink)) return false;
@@ -174,18 +174,17 @@ class GraphSearch {
     }
     graph_.links.push_back(link);
     const WindowSet either = overrun | overruns(partner, rank);
-    if ((either >> epoch & 1) == 0) {
-      mutual_.push_back(
-          link_around(epoch, either, std::min(rank, partner), std::max(rank, partner)));
+    if ((either >> era & 1) == 0) {
+      mutual_.push_back(link_around(era, either, std::min(rank, partner), std::max(rank, partner)));
     }
     return true;
   }
 
   void find_links(uint32_t rank) {
-    const auto spell = [](const Sample& sample) { return std::pair(sample.phase, sample.epoch); };
+    const auto spell = [](const Sample& sample) { return std::pair(sample.phase, sample.era); };
     for_groups(spell, [&](std::span<const Sample> group) {
-      std::array<const float*, kSamplesOfAnEpoch> arrivals;
-      std::array<float, kSamplesOfAnEpoch> ends;
+      std::array<const float*, kSamplesOfAnEra> arrivals;
+      std::array<float, kSamplesOfAnEra> ends;
       arrivals.fill(group[0].arrivals.data());
       ends.fill(INFINITY);
       size_t count = 0;
@@ -198,13 +197,13 @@ class GraphSearch {
       const auto meets = [=, slack = group[0].slack_ns](size_t i) {
         int meetings = 0;
 #pragma GCC unroll 4
-        for (size_t k = 0; k < kSamplesOfAnEpoch; ++k)
+        for (size_t k = 0; k < kSamplesOfAnEra; ++k)
           meetings += std::abs(arrivals[k][i] - ends[k]) < slack;
         return meetings >= int{kLeastMeetings};
       };
       int tries = kMostTries;
       for_lanes_where(ranks_, meets, [&](uint32_t partner) {
-        if (tries > 0) tries = try_link(rank, partner, group[0].epoch) ? 0 : tries - 1;
+        if (tries > 0) tries = try_link(rank, partner, group[0].era) ? 0 : tries - 1;
       });
     });
   }
@@ -212,10 +211,10 @@ class GraphSearch {
   // If nearly all links hold the other way too, each is stored once for both.
   void order_links() {
     graph_.mutual = mutual_.size() > kMutualShare * graph_.links.size();
-    std::vector<Link> found = graph_.mutual ? std::move(mutual_) : std::move(graph_.links);
+    std::vector<Partnership> found = graph_.mutual ? std::move(mutual_) : std::move(graph_.links);
     std::ranges::sort(found);
     graph_.links.clear();
-    for (size_t own = 0; const Link& link : found) {
+    for (size_t own = 0; const Partnership& link : found) {
       const bool same_rank = !graph_.links.empty() && graph_.links.back().rank == link.rank;
       if (same_rank && graph_.links.back().partner == link.partner) continue;
       own = same_rank ? own + 1 : 1;
@@ -240,10 +239,10 @@ class GraphSearch {
 
   const Pass& pass_;
   uint32_t ranks_;
-  uint32_t epochs_;
-  std::vector<Sample> samples_;  // By phase, then by epoch.
+  uint32_t eras_;
+  std::vector<Sample> samples_;  // By phase, then by era.
   Graph graph_;
-  std::vector<Link> mutual_;  // Those of its links that hold the other way too.
+  std::vector<Partnership> mutual_;  // Those of its links that hold the other way too.
 };
 
 }  // namespace

@@ -12,7 +12,7 @@ constexpr uint32_t kRanks = 3 * kTile;
 constexpr size_t kWindows = 48;
 
 // Any number below 2 * kRanks, for each `k` below 4.
-using Partner = uint32_t (*)(size_t epoch, uint32_t rank, uint32_t k);
+using Partner = uint32_t (*)(size_t era, uint32_t rank, uint32_t k);
 
 // Three phases of one work region and a wait for the partners, then a wait for everyone.
 Grid exchanges(Partner partner) {
@@ -94,8 +94,8 @@ INSTANTIATE_TEST_SUITE_P(
         Shape{"OneSided", [](size_t, uint32_t rank, uint32_t k) { return rank + 1 + k / 2 * 19; },
               0.7},
         Shape{"Irregular", [](size_t, uint32_t rank, uint32_t k) { return near(0, rank, k); }, 0.8},
-        Shape{"Regridded",
-              [](size_t epoch, uint32_t rank, uint32_t k) { return near(epoch, rank, k); }, 0.8},
+        Shape{"Regridded", [](size_t era, uint32_t rank, uint32_t k) { return near(era, rank, k); },
+              0.8},
         Shape{"InOtherTiles",
               [](size_t, uint32_t rank, uint32_t k) {
                 return rank + std::array{1U, kRanks - 1, kTile, 2 * kTile}[k];

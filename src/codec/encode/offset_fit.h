@@ -10,7 +10,7 @@
 
 namespace laggard::codec {
 
-// `windows` are the region's live ones in an epoch, at least two.
+// `windows` are the region's live ones in an era, at least two.
 Offsets fit_offsets(const Pass& pass, const TileSource& source, const Place& place,
                     std::span<const size_t> windows, ConstLine previous);
 

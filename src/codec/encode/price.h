@@ -7,19 +7,19 @@
 
 namespace laggard::codec {
 
-inline constexpr float kTypicalEpoch = 16;  // Windows.
+inline constexpr float kTypicalEra = 16;  // Windows.
 
 inline constexpr float kDeviationOfMeanSize =
     1.25F;  // For a Gaussian. Spikes sway a mean size less.
 
 // For a squared error of one unit: in each window, where noise then crosses the bound more often,
-// and once in each epoch, where an offset has to make up for it.
+// and once in each era, where an offset has to make up for it.
 struct Price {
   float per_window = 0;
-  float per_epoch = 0;
+  float per_era = 0;
 
-  float of(float windows, float epochs) const { return per_window * windows + per_epoch * epochs; }
-  float typical() const { return of(kTypicalEpoch, 1); }
+  float of(float windows, float eras) const { return per_window * windows + per_era * eras; }
+  float typical() const { return of(kTypicalEra, 1); }
 };
 
 constexpr float kLeastNoiseVariance = 0.02F;    // In squared units, like the next.

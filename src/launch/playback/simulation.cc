@@ -74,8 +74,8 @@ query::Hosts choose_agents(const SimulationOptions& options) {
   if (!agents_stand_in(options)) return options.hosts;
   const auto ranks = static_cast<uint32_t>(options.hosts.of_rank.size());
   const uint32_t count =
-      std::min(simulate::Hosts::usual_count(ranks), (ranks - 1) / kRanksOfAStandIn + 1);
-  return simulate::Hosts(ranks, count, /*uneven=*/false).named();
+      std::min(simulate::HostLayout::usual_count(ranks), (ranks - 1) / kRanksOfAStandIn + 1);
+  return simulate::HostLayout(ranks, count, /*uneven=*/false).named();
 }
 
 void check_shared_memory(uint64_t ring_bytes, uint32_t ranks) {
@@ -248,8 +248,8 @@ class Simulation {
     const auto decide = [&](const tree::RunProgress& news) {
       stall_.note(news);
       shown->update(std::max(news.recorded_steps, news.settled_steps));
-      if (!tend()) return tree::Watch::kLeave;
-      return status_ == 0 ? tree::Watch::kGoOn : tree::Watch::kEndRun;
+      if (!tend()) return tree::NextMove::kLeave;
+      return status_ == 0 ? tree::NextMove::kGoOn : tree::NextMove::kEndRun;
     };
     const bool ended = wait_for_end(recording_->cluster(), decide, [&] { return !playing(); });
     shown.reset();

@@ -152,12 +152,12 @@ std::vector<Duty> duties_of(const wire::Launch& launch, const net::Address& self
 }
 
 void post(net::Io& io, const net::Address& to, const wire::Message& message) {
-  io.send(to, net::Channel::kLaunch, net::serialize(message));
+  io.send(to, net::Service::kLaunch, net::serialize(message));
 }
 
-std::optional<wire::Message> open_message(net::Channel channel, std::string_view bytes) {
+std::optional<wire::Message> open_message(net::Service channel, std::string_view bytes) {
   wire::Message message;
-  if (channel != net::Channel::kLaunch || !message.ParseFromArray(bytes.data(), bytes.size())) {
+  if (channel != net::Service::kLaunch || !message.ParseFromArray(bytes.data(), bytes.size())) {
     return std::nullopt;
   }
   return message;

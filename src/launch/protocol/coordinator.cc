@@ -38,7 +38,7 @@ Coordinator::Coordinator(net::Io& io, Platform& platform, CoordinatorOptions opt
   for (const wire::LaunchNote& note : options_.recalled) recall(note);
 }
 
-void Coordinator::on_message(const net::Address& from, net::Channel channel,
+void Coordinator::on_message(const net::Address& from, net::Service channel,
                              std::string_view bytes) {
   std::optional<wire::Message> message = open_message(channel, bytes);
   if (message && message->has_hello())

@@ -19,7 +19,7 @@ HostNode::HostNode(net::Io& io, Platform& platform, Identity self, uint32_t laun
   remember();
 }
 
-void HostNode::on_message(const net::Address& from, net::Channel channel, std::string_view bytes) {
+void HostNode::on_message(const net::Address& from, net::Service channel, std::string_view bytes) {
   const std::optional<wire::Message> message = open_message(channel, bytes);
   if (!message) {
     for (auto& [number, supervisor] : supervisors_) supervisor.on_answer(from, channel, bytes);

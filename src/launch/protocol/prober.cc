@@ -51,7 +51,7 @@ void Prober::probe_store(const net::Address& address) {
   store::send(io_, address, message);
 }
 
-void Prober::on_message(const net::Address& from, net::Channel channel, std::string_view bytes) {
+void Prober::on_message(const net::Address& from, net::Service channel, std::string_view bytes) {
   if (!roles_.contains(from)) return;
   if (const auto message = tree::open_message(channel, bytes, launch_.run())) {
     roles_[from].silent_since.reset();
@@ -60,7 +60,7 @@ void Prober::on_message(const net::Address& from, net::Channel channel, std::str
     if (!message->has_status() || message->plan().epoch() != plan_.wire().epoch()) return;
     root_ = message->status();
     root_silent_since_.reset();
-  } else if (const auto answer = store::parse(bytes); answer && channel == net::Channel::kStore) {
+  } else if (const auto answer = store::parse(bytes); answer && channel == net::Service::kStore) {
     if (answer->has_status()) take_status(from, answer->status());
     if (!answer->report().problem().empty()) store_problem_ = answer->report().problem();
   }

@@ -18,7 +18,7 @@ class Prober {
   // It follows `launch` as that changes.
   Prober(net::Io& io, const wire::Launch& launch);
 
-  void on_message(const net::Address& from, net::Channel channel, std::string_view bytes);
+  void on_message(const net::Address& from, net::Service channel, std::string_view bytes);
   // Asks every role once, and tells the root to end the run if `end_run`.
   void probe(bool end_run);
   // After a pause of this process, in which it could hear nobody.

@@ -25,7 +25,7 @@ Supervisor::Supervisor(net::Io& io, Platform& platform, Identity self, wire::Lau
   LAGGARD_CHECK(is_well_formed(assignment()));
 }
 
-void Supervisor::on_answer(const net::Address& from, net::Channel channel, std::string_view bytes) {
+void Supervisor::on_answer(const net::Address& from, net::Service channel, std::string_view bytes) {
   if (!prober_) return;
   notice_pause();
   prober_->on_message(from, channel, bytes);

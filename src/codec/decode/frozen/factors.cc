@@ -86,12 +86,12 @@ struct Factors::Walk {
     return result;
   }
 
-  void code_node(WindowSet windows, bool is_epoch_or_more) {
+  void code_node(WindowSet windows, bool is_era_or_more) {
     const auto planned =
         std::ranges::find(plan.splits, windows, [](const Split& s) { return s.early | s.late; });
     const bool wanted = planned != plan.splits.end();
-    if (std::has_single_bit(windows) || !channel.bit(splits[is_epoch_or_more], wanted)) {
-      if (is_epoch_or_more) out.epochs_.push_back(windows);
+    if (std::has_single_bit(windows) || !channel.bit(splits[is_era_or_more], wanted)) {
+      if (is_era_or_more) out.eras_.push_back(windows);
       for (WindowSet rest = windows; rest != 0; rest &= rest - 1) {
         out.span_of_[first_of(rest)] = first_of(windows);
       }
@@ -100,8 +100,8 @@ struct Factors::Walk {
     Split split = wanted ? std::move(*planned) : Split{};
     split.late = code_late_side(windows, split.late);
     split.early = windows & ~split.late;
-    split.parts_epochs = is_epoch_or_more && channel.bit(parts_epochs, split.parts_epochs);
-    if (is_epoch_or_more && !split.parts_epochs) out.epochs_.push_back(windows);
+    split.parts_eras = is_era_or_more && channel.bit(parts_eras, split.parts_eras);
+    if (is_era_or_more && !split.parts_eras) out.eras_.push_back(windows);
     split.differences.resize(out.count_);
     const float late_share = static_cast<float>(std::popcount(split.late)) / std::popcount(windows);
     for (size_t factor = 0; factor < out.count_; ++factor) {
@@ -113,8 +113,8 @@ struct Factors::Walk {
       add_scaled(early, -late_share, difference);
       add_scaled(late, 1 - late_share, difference);
     }
-    code_node(split.early, split.parts_epochs);
-    code_node(split.late, split.parts_epochs);
+    code_node(split.early, split.parts_eras);
+    code_node(split.late, split.parts_eras);
   }
 
   Factors& out;
@@ -124,7 +124,7 @@ struct Factors::Walk {
   std::vector<RankRange> bands;
   Lines scratch;
   int step_code = kUnitStepCode;
-  Flag any[4], turns[2][2], splits[2], parts_epochs;
+  Flag any[4], turns[2][2], splits[2], parts_eras;
   NumberModel step_change, wavelet;
 };
 
@@ -133,14 +133,14 @@ void Factors::code(Channel& channel, size_t windows, uint32_t ranks, FactorPlan 
   if (count_ > kMaxFactors) malformed("there are too many factors");
   plan.means.resize(count_);
   lines_.reshape(windows * count_, ranks);
-  epochs_.clear();
+  eras_.clear();
   Walk walk(*this, channel, ranks, plan);
   for (size_t factor = 0; factor < count_; ++factor) {
     const Line mean = lines_[factor];
     if (!walk.code_line(factor, plan.means[factor], mean)) std::ranges::fill(mean, 0);
   }
   walk.code_node(all_windows(windows), true);
-  std::ranges::sort(epochs_, {}, first_of);
+  std::ranges::sort(eras_, {}, first_of);
   measure_sizes(ranks);
 }
 
@@ -148,14 +148,14 @@ void Factors::code(Channel& channel, size_t windows, uint32_t ranks, FactorPlan 
 void Factors::measure_sizes(uint32_t ranks) {
   for (size_t factor = 0; factor < count_; ++factor) {
     float moment = 0;
-    for (const WindowSet epoch : epochs_) {
-      const ConstLine values = line(first_of(epoch), factor);
+    for (const WindowSet era : eras_) {
+      const ConstLine values = line(first_of(era), factor);
       moment += sum_lanes(ranks, [=](size_t i) {
         const float square = lesser(values[i] * values[i], kLargestSquare);
         return square * square;
       });
     }
-    sizes_[factor] = greater(std::sqrt(std::sqrt(moment / ranks / epochs_.size())), kLeastSize);
+    sizes_[factor] = greater(std::sqrt(std::sqrt(moment / ranks / eras_.size())), kLeastSize);
   }
 }
 

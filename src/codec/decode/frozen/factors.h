@@ -45,7 +45,7 @@ inline constexpr int kMaxStepCode = 127;
 struct Split {
   WindowSet early = 0;
   WindowSet late = 0;
-  bool parts_epochs = false;
+  bool parts_eras = false;
   std::vector<QuantizedLine> differences;  // One for each factor.
 };
 
@@ -66,7 +66,7 @@ class Factors {
   // Windows with the same span have the same lines.
   size_t span_of(size_t window) const { return span_of_[window]; }
   // Sets of alike windows, such as those between two regrids, in order of their first window.
-  const std::vector<WindowSet>& epochs() const { return epochs_; }
+  const std::vector<WindowSet>& eras() const { return eras_; }
   // A typical size of the factor's values.
   float size(size_t factor) const { return sizes_[factor]; }
 
@@ -78,7 +78,7 @@ class Factors {
   size_t count_ = 0;
   Lines lines_;
   std::array<uint8_t, kBlockSteps> span_of_{};
-  std::vector<WindowSet> epochs_;
+  std::vector<WindowSet> eras_;
   std::array<float, kMaxFactors> sizes_{};
 };
 

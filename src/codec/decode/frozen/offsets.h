@@ -1,4 +1,4 @@
-// Offsets are what each rank adds to a region's prediction for a whole epoch. They hold whatever is
+// Offsets are what each rank adds to a region's prediction for a whole era. They hold whatever is
 // steady but not shared with other regions. One coder belongs to one thread.
 #pragma once
 

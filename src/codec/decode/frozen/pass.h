@@ -44,7 +44,7 @@ inline constexpr int kMaxOffsetStep = 15;
 inline constexpr int kMaxOffsetCarry = 4;
 
 struct Offsets {
-  int carry = 0;  // Quarters of the previous epoch's offsets that are kept.
+  int carry = 0;  // Quarters of the previous era's offsets that are kept.
   int step = 0;   // Less one, in eighths of the region's unit.
   Symbols symbols;
 
@@ -63,7 +63,7 @@ class Choices {
   virtual void loadings(size_t /*region*/, std::vector<float>& /*loadings*/) {}
   virtual int64_t tick_ns(size_t /*region*/) { return 0; }
   virtual int guard(size_t /*region*/) { return 0; }
-  // `windows` are the region's live ones in an epoch, at least two.
+  // `windows` are the region's live ones in an era, at least two.
   virtual Offsets offsets(const Place&, std::span<const size_t> /*windows*/,
                           ConstLine /*previous*/) {
     return {};

@@ -16,20 +16,20 @@ void ArrivalReader::read(const Phase& phase) {
   const auto read_step = [&] {
     return unit_ns / 16 * pass_.channel.number(step_, 0, kMaxArrivalStep);
   };
-  const float epoch_step_ns = read_step();
+  const float era_step_ns = read_step();
   const float window_step_ns = read_step();
   window_coder_.loosen();
   Symbols arrivals;
-  for (const WindowSet epoch : pass_.factors.epochs()) {
-    size_t window = first_of(epoch);
+  for (const WindowSet era : pass_.factors.eras()) {
+    size_t window = first_of(era);
     const Describe hints_for = [&](Hints& hints) { describe(phase, window, hints); };
     history_.clear(pass_.ranks());
-    if (!std::has_single_bit(epoch)) {
+    if (!std::has_single_bit(era)) {
       arrivals.clear();
-      epoch_coder_.code(pass_.ranks(), arrivals, hints_for);
-      apply(arrivals, epoch_step_ns, epoch);
+      era_coder_.code(pass_.ranks(), arrivals, hints_for);
+      apply(arrivals, era_step_ns, era);
     }
-    for (WindowSet rest = epoch; rest != 0 && window_step_ns > 0; rest &= rest - 1) {
+    for (WindowSet rest = era; rest != 0 && window_step_ns > 0; rest &= rest - 1) {
       window = first_of(rest);
       arrivals.clear();
       window_coder_.code(pass_.ranks(), arrivals, hints_for);

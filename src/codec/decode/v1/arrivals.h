@@ -1,4 +1,4 @@
-// Arrivals refine the clocks just before a wait, once for each epoch and then for each window. A
+// Arrivals refine the clocks just before a wait, once for each era and then for each window. A
 // late rank's clock sets the waits of many others, so one refinement there can save many
 // corrections. One reader belongs to one thread.
 #pragma once
@@ -11,7 +11,7 @@ namespace laggard::codec {
 class ArrivalReader {
  public:
   explicit ArrivalReader(const Pass& pass)
-      : pass_(pass), epoch_coder_(pass.channel), window_coder_(pass.channel) {}
+      : pass_(pass), era_coder_(pass.channel), window_coder_(pass.channel) {}
 
   void read(const Phase& phase);
 
@@ -20,7 +20,7 @@ class ArrivalReader {
   void apply(const Symbols& arrivals, float step_ns, WindowSet windows) const;
 
   const Pass& pass_;
-  SymbolCoder epoch_coder_;
+  SymbolCoder era_coder_;
   SymbolCoder window_coder_;
   NumberModel step_;
   History history_;

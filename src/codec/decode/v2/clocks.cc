@@ -16,10 +16,10 @@ struct Leader {
 
 }  // namespace
 
-void Clocks::begin_epoch(uint32_t rank_count, std::span<const size_t> epoch_windows) {
-  windows.assign(epoch_windows.begin(), epoch_windows.end());
+void Clocks::begin_era(uint32_t rank_count, std::span<const size_t> era_windows) {
+  windows.assign(era_windows.begin(), era_windows.end());
   ranks.assign(rank_count, {});
-  delays.begin_epoch(2 * rank_count, length());
+  delays.begin_era(2 * rank_count, length());
   ends.assign(rank_count, length(), 0);
   outsider_starts.reshape(rank_count, length());
   outsider_arrivals.reshape(rank_count, length());

@@ -1,4 +1,4 @@
-// A tile's clocks through the phases of one epoch: when each rank and each outsider arrives at a
+// A tile's clocks through the phases of one era: when each rank and each outsider arrives at a
 // wait, and when it leaves. Times are counted from the tile's mean work so far. Clock `ranks + i`
 // is rank i's outsider. One object belongs to one thread.
 #pragma once
@@ -18,7 +18,7 @@ struct Clocks {
     float surprise_ns = 0;          // Of the last guess of its outsider.
   };
 
-  void begin_epoch(uint32_t rank_count, std::span<const size_t> epoch_windows);
+  void begin_era(uint32_t rank_count, std::span<const size_t> era_windows);
   // Each rank works for as long as `work` says in each window, and `variance` is that of its delay.
   void arrive(const Lines& work, float variance);
   // Finds the leaders and the ends of the waits. Returns the sums of the waits over the ranks.

@@ -27,7 +27,7 @@ struct WaitError {
 class Delays {
  public:
   // No delay has a variance or an estimate yet. Clock number `clocks` has no error.
-  void begin_epoch(uint32_t clocks, size_t strip_length) {
+  void begin_era(uint32_t clocks, size_t strip_length) {
     clocks_ = clocks;
     length_ = strip_length;
     delays_.assign(1, {});

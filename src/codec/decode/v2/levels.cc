@@ -12,7 +12,7 @@ namespace {
 constexpr float kStepOfPhaseWait = 6;
 constexpr float kLeastStep = 0x1p-12F;  // Of the sum of the ceilings: floats could do no better.
 
-// Predicts each epoch as if it were one window, and adds the epochs up.
+// Predicts each era as if it were one window, and adds the eras up.
 class LevelPredictor {
  public:
   LevelPredictor(const Pass& pass, const Causes& causes) : pass_(pass), causes_(causes) {
@@ -20,7 +20,7 @@ class LevelPredictor {
     levels_.reshape(regions, pass.ranks());
     scratch_.reshape(kFactors + kMaxFactors, pass.ranks());
     for (size_t region = 0; region < regions; ++region) std::ranges::fill(levels_[region], 0);
-    for (size_t epoch = 0; epoch < pass.factors.epochs().size(); ++epoch) add_epoch(epoch);
+    for (size_t era = 0; era < pass.factors.eras().size(); ++era) add_era(era);
   }
 
   Line level(size_t region) const { return levels_[region]; }
@@ -28,31 +28,31 @@ class LevelPredictor {
  private:
   enum { kPattern, kClock, kFactors };
 
-  void add_epoch(size_t index) {
-    const WindowSet epoch = pass_.factors.epochs()[index];
-    average_factors(epoch);
+  void add_era(size_t index) {
+    const WindowSet era = pass_.factors.eras()[index];
+    average_factors(era);
     std::vector<bool> done(pass_.tile.frame.regions());
     std::ranges::fill(scratch_[kClock], 0);
     for (const Phase& phase : causes_.phases) {
       for (const size_t region : phase.members) {
-        add_from_factors(region, epoch);
+        add_from_factors(region, era);
         done[region] = true;
       }
       if (on_graph(phase)) {
         partners_.find(phase, &phase - causes_.phases.data(), causes_.graph, index, pass_.ranks());
       }
-      add_from_clock(phase, epoch);
+      add_from_clock(phase, era);
       done[phase.wait] = true;
     }
     for (size_t region = 0; region < done.size(); ++region) {
-      if (!done[region]) add_from_factors(region, epoch);
+      if (!done[region]) add_from_factors(region, era);
     }
   }
 
-  void average_factors(WindowSet epoch) {
+  void average_factors(WindowSet era) {
     const Factors& factors = pass_.factors;
     std::array<float, kBlockSteps> windows_of_span{};
-    for (WindowSet rest = epoch; rest != 0; rest &= rest - 1) {
+    for (WindowSet rest = era; rest != 0; rest &= rest - 1) {
       ++windows_of_span[factors.span_of(first_of(rest))];
     }
     for (size_t k = 0; k < factors.count(); ++k) {
@@ -60,13 +60,13 @@ class LevelPredictor {
       std::ranges::fill(mean, 0);
       for (size_t span = 0; span < kBlockSteps; ++span) {
         if (windows_of_span[span] == 0) continue;
-        add_scaled(mean, windows_of_span[span] / std::popcount(epoch), factors.line(span, k));
+        add_scaled(mean, windows_of_span[span] / std::popcount(era), factors.line(span, k));
       }
     }
   }
 
-  void add_from_factors(size_t region, WindowSet epoch) {
-    const LevelTotals totals = level_totals(pass_.tile, region, epoch);
+  void add_from_factors(size_t region, WindowSet era) {
+    const LevelTotals totals = level_totals(pass_.tile, region, era);
     if (totals.ceiling_ns == 0) return;
     mix_factors(
         causes_.loadings[region], [](size_t k) { return scratch_[kFactors + k]; },
@@ -74,8 +74,8 @@ class LevelPredictor {
     add_pattern(region, totals.mean_ns, totals.scale_ns, totals.ceiling_ns);
   }
 
-  void add_from_clock(const Phase& phase, WindowSet epoch) {
-    const LevelTotals totals = level_totals(pass_.tile, phase.wait, epoch);
+  void add_from_clock(const Phase& phase, WindowSet era) {
+    const LevelTotals totals = level_totals(pass_.tile, phase.wait, era);
     const Line wait = scratch_[kPattern];
     const ConstLine clock = scratch_[kClock];
     if (on_graph(phase)) {

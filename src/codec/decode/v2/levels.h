@@ -1,5 +1,5 @@
 // A rank's level in a region is its sum over the block's windows: the lowest band of the transform
-// in time. The factors predict it for each epoch, and a few corrections bound its error. For the
+// in time. The factors predict it for each era, and a few corrections bound its error. For the
 // thread of their pass.
 #pragma once
 

@@ -17,7 +17,7 @@ class OutsiderGuess {
     kRanksArrival,
     // The rest are the surprises of other guesses.
     kPhaseBefore,
-    kEpochBefore,
+    kEraBefore,
     kRankBefore,
     kEarlierRanks,
     kClues

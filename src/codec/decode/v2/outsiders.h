@@ -1,4 +1,4 @@
-// Codes the offsets of open ranks in one wait and epoch, and places their outsiders. All of it is
+// Codes the offsets of open ranks in one wait and era, and places their outsiders. All of it is
 // inline, so that it becomes part of the loop over the ranks. One coder belongs to one thread.
 #pragma once
 
@@ -8,12 +8,12 @@
 
 namespace laggard::codec {
 
-// What a phase keeps from epoch to epoch.
+// What a phase keeps from era to era.
 struct OutsiderModel {
   float work_variance = 0;     // Of a rank's delay in this phase.
   float earlier_variance = 0;  // Of its delays in the phases before.
   OutsiderGuess guess;
-  std::vector<float> surprises;  // Of the guess, for each rank in the last epoch.
+  std::vector<float> surprises;  // Of the guess, for each rank in the last era.
 };
 
 class OutsiderCoder {

@@ -24,18 +24,18 @@ std::vector<std::vector<int>> code_shifts(Channel& channel, std::span<const Phas
 }
 
 // A rank's first partner is given by its distance, and each further one by the gap before it.
-std::vector<Link> code_links(Channel& channel, uint32_t ranks, uint32_t epochs,
-                             std::span<const Link> wanted) {
-  NumberModel counts[2], distance[3], gap, first_epoch, spared_epochs[2];
-  std::vector<Link> links;
+std::vector<Partnership> code_links(Channel& channel, uint32_t ranks, uint32_t eras,
+                                    std::span<const Partnership> wanted) {
+  NumberModel counts[2], distance[3], gap, first_era, spared_eras[2];
+  std::vector<Partnership> links;
   size_t count = 0;
   for (uint32_t rank = 0; rank < ranks; ++rank) {
     const auto rest = wanted.subspan(std::min(links.size(), wanted.size()));
-    const size_t own = std::ranges::upper_bound(rest, rank, {}, &Link::rank) - rest.begin();
+    const size_t own = std::ranges::upper_bound(rest, rank, {}, &Partnership::rank) - rest.begin();
     count = channel.number(counts[count > 0], own, kMaxLinksOfARank);
     int64_t partner = rank;
     for (size_t i = 0; i < count; ++i) {
-      Link link = i < own ? rest[i] : Link{};
+      Partnership link = i < own ? rest[i] : Partnership{};
       const int64_t move = link.partner - partner;
       partner += i == 0
                      ? channel.signed_number(distance[std::min<size_t>(count, 3) - 1], move, ranks)
@@ -43,9 +43,9 @@ std::vector<Link> code_links(Channel& channel, uint32_t ranks, uint32_t epochs,
       if (partner < 0 || partner >= ranks) malformed("a link leaves its tile");
       link.rank = rank;
       link.partner = static_cast<uint32_t>(partner);
-      link.first_epoch = channel.number(first_epoch, link.first_epoch, epochs - 1);
-      link.end_epoch = epochs - channel.number(spared_epochs[link.first_epoch > 0],
-                                               epochs - link.end_epoch, epochs - 1);
+      link.first_era = channel.number(first_era, link.first_era, eras - 1);
+      link.end_era =
+          eras - channel.number(spared_eras[link.first_era > 0], eras - link.end_era, eras - 1);
       links.push_back(link);
     }
   }
@@ -54,14 +54,14 @@ std::vector<Link> code_links(Channel& channel, uint32_t ranks, uint32_t epochs,
 
 }  // namespace
 
-Graph code_graph(Channel& channel, std::span<const Phase> phases, uint32_t ranks, size_t epochs,
+Graph code_graph(Channel& channel, std::span<const Phase> phases, uint32_t ranks, size_t eras,
                  const Graph& wanted) {
   Graph graph;
   if (std::ranges::none_of(phases, on_graph)) return graph;
   graph.shifts = code_shifts(channel, phases, ranks, wanted.shifts);
   if (channel.bits(!wanted.links.empty(), 1) != 0) {
     graph.mutual = channel.bits(wanted.mutual, 1) != 0;
-    graph.links = code_links(channel, ranks, epochs, wanted.links);
+    graph.links = code_links(channel, ranks, eras, wanted.links);
   }
   Flag open[4];
   for (uint32_t rank = 0, recent = 0; rank < ranks; ++rank) {
@@ -71,7 +71,7 @@ Graph code_graph(Channel& channel, std::span<const Phase> phases, uint32_t ranks
   return graph;
 }
 
-void Partners::find(const Phase& phase, size_t index, const Graph& graph, size_t epoch,
+void Partners::find(const Phase& phase, size_t index, const Graph& graph, size_t era,
                     uint32_t ranks) {
   places_.resize(ranks);
   open_.assign(ranks, 0);
@@ -79,9 +79,9 @@ void Partners::find(const Phase& phase, size_t index, const Graph& graph, size_t
   if (phase.waits_for_all(ranks)) {
     std::ranges::fill(places_, RankRange{});
   } else if (on_graph(phase)) {
-    std::vector<Link> links;
-    for (const Link& link : graph.links) {
-      if (epoch < link.first_epoch || epoch >= link.end_epoch) continue;
+    std::vector<Partnership> links;
+    for (const Partnership& link : graph.links) {
+      if (era < link.first_era || era >= link.end_era) continue;
       links.push_back(link);
       if (graph.mutual) links.push_back({link.partner, link.rank});
     }
@@ -113,10 +113,10 @@ void Partners::find_teams(RankRange team) {
   }
 }
 
-void Partners::find_neighbours(std::span<const int> shifts, std::span<const Link> links) {
+void Partners::find_neighbours(std::span<const int> shifts, std::span<const Partnership> links) {
   const auto ranks = static_cast<uint32_t>(places_.size());
   std::ranges::fill(places_, RankRange{0, static_cast<uint32_t>(1 + shifts.size())});
-  for (const Link& link : links) ++places_[link.rank].count;
+  for (const Partnership& link : links) ++places_[link.rank].count;
   uint32_t room = 0;
   for (RankRange& place : places_) {
     place.first = room;
@@ -132,7 +132,7 @@ void Partners::find_neighbours(std::span<const int> shifts, std::span<const Link
     }
     places_[rank].count = count;
   }
-  for (const Link& link : links) {
+  for (const Partnership& link : links) {
     RankRange& place = places_[link.rank];
     partners_[place.first + place.count++] = link.partner;
   }

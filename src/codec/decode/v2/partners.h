@@ -12,23 +12,23 @@ namespace laggard::codec {
 inline constexpr size_t kMaxShifts = 32;
 inline constexpr size_t kMaxLinksOfARank = 32;
 
-// `rank` waits for `partner` in a run of epochs.
-struct Link {
+// `rank` waits for `partner` in a run of eras.
+struct Partnership {
   uint32_t rank = 0;
   uint32_t partner = 0;
-  uint32_t first_epoch = 0;
-  uint32_t end_epoch = 0;
+  uint32_t first_era = 0;
+  uint32_t end_era = 0;
 
   // NOLINTNEXTLINE(modernize-use-nullptr): a clang 14 bug.
-  auto operator<=>(const Link&) const = default;
+  auto operator<=>(const Partnership&) const = default;
 };
 
 struct Graph {
   // By phase: every rank waits for the one this far after it. Empty for a phase not on the graph.
   std::vector<std::vector<int>> shifts;
-  std::vector<Link> links;  // In order, with one for a pair at most.
-  bool mutual = false;      // Each link holds both ways, and is listed under its lower rank.
-  std::vector<bool> open;   // By rank: whether it has other partners too, as in other tiles.
+  std::vector<Partnership> links;  // In order, with one for a pair at most.
+  bool mutual = false;             // Each link holds both ways, and is listed under its lower rank.
+  std::vector<bool> open;          // By rank: whether it has other partners too, as in other tiles.
 };
 
 // The graph's phases are those that name teams of one.
@@ -37,14 +37,14 @@ inline bool on_graph(const Phase& phase) {
 }
 
 // A reader passes an empty graph.
-Graph code_graph(Channel& channel, std::span<const Phase> phases, uint32_t ranks, size_t epochs,
+Graph code_graph(Channel& channel, std::span<const Phase> phases, uint32_t ranks, size_t eras,
                  const Graph& wanted);
 
-// The partners in one phase and epoch. Every rank is one of its own, except that a wait for the
+// The partners in one phase and era. Every rank is one of its own, except that a wait for the
 // whole tile has none.
 class Partners {
  public:
-  void find(const Phase& phase, size_t index, const Graph& graph, size_t epoch, uint32_t ranks);
+  void find(const Phase& phase, size_t index, const Graph& graph, size_t era, uint32_t ranks);
 
   std::span<const uint32_t> of(uint32_t rank) const {
     return {partners_.data() + places_[rank].first, places_[rank].count};
@@ -57,7 +57,7 @@ class Partners {
 
  private:
   void find_teams(RankRange team);
-  void find_neighbours(std::span<const int> shifts, std::span<const Link> links);
+  void find_neighbours(std::span<const int> shifts, std::span<const Partnership> links);
 
   std::vector<uint32_t> partners_;
   std::vector<RankRange> places_;  // Of each rank's partners.

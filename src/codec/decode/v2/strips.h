@@ -1,5 +1,5 @@
 // Waits are coded rank after rank, so their vectors run across time. A strip holds one rank's
-// number for each window of an epoch, then for the epoch's usual window, then padding up to a whole
+// number for each window of an era, then for the era's usual window, then padding up to a whole
 // chunk. Its places are called lanes. Pure functions.
 #pragma once
 

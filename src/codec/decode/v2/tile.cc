@@ -12,7 +12,7 @@ Causes code_causes(const Pass& pass, WaitChoices& choices) {
     const bool ends_phase = std::ranges::count(causes.phases, region, &Phase::wait) > 0;
     causes.loadings.push_back(ends_phase ? std::vector<float>() : loadings.code(region));
   }
-  causes.graph = code_graph(pass.channel, causes.phases, pass.ranks(), pass.factors.epochs().size(),
+  causes.graph = code_graph(pass.channel, causes.phases, pass.ranks(), pass.factors.eras().size(),
                             choices.graph());
   return causes;
 }

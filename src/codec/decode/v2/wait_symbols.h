@@ -1,4 +1,4 @@
-// The entropy codes of a rank's wait in an epoch: its offset, and its corrections. As in a channel,
+// The entropy codes of a rank's wait in an era: its offset, and its corrections. As in a channel,
 // a reader's arguments for them are ignored. One coder belongs to one thread.
 #pragma once
 
@@ -10,13 +10,13 @@ namespace laggard::codec {
 
 inline constexpr int64_t kMaxWaitOffset = 1 << 22;
 
-// A rank's corrections in the windows of an epoch.
+// A rank's corrections in the windows of an era.
 struct Corrections {
   WindowSet lanes = 0;  // Those that have one. The others' strides mean nothing.
   std::array<int64_t, kBlockSteps> strides;
 };
 
-// The lanes of an epoch in which there is a wait, in order.
+// The lanes of an era in which there is a wait, in order.
 struct LiveLanes {
   void add(size_t lane, int level) {
     places[lane] = count;

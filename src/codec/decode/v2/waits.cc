@@ -6,8 +6,8 @@
 namespace laggard::codec {
 namespace {
 
-// Variances that the delays do not explain, in squared units: of any work through an epoch, of a
-// wait through an epoch, and of a wait in each window. Then that of an offset, in squared steps.
+// Variances that the delays do not explain, in squared units: of any work through an era, of a
+// wait through an era, and of a wait in each window. Then that of an offset, in squared steps.
 constexpr float kLeastSteadyWork = 0.012F;
 constexpr float kSteadyWait = 0.01F;
 constexpr float kWaitNoise = 0.033F;
@@ -45,11 +45,11 @@ float code_sixteenths(Channel& channel, NumberModel& model, int sixteenths, floa
   return unit_ns / 16 * static_cast<float>(channel.number(model, sixteenths, kMaxSixteenths));
 }
 
-// Codes one wait in one epoch, once the ranks have arrived.
-class EpochWaitCoder {
+// Codes one wait in one era, once the ranks have arrived.
+class EraWaitCoder {
  public:
-  EpochWaitCoder(const Pass& pass, const Phase& phase, Grain grain, PhaseModel& model,
-                 Coders& coders, WaitChoices& choices, Output* out)
+  EraWaitCoder(const Pass& pass, const Phase& phase, Grain grain, PhaseModel& model, Coders& coders,
+               WaitChoices& choices, Output* out)
       : pass_(pass),
         model_(model),
         coders_(coders),
@@ -191,7 +191,7 @@ class EpochWaitCoder {
   const size_t usual_ = clocks_.usual();
   const size_t length_ = clocks_.length();
   const bool writing_ = pass_.channel.writing();
-  EpochWait wait_;
+  EraWait wait_;
   const float unit_ns_;
   const Later later_;
   float step_ns_ = 0;
@@ -231,12 +231,12 @@ void code_waits(const Pass& pass, const Causes& causes, std::span<const PhaseWor
   if (phases.empty()) return;
   std::vector<PhaseModel> models = code_models(pass, phases, works, choices);
   Coders coders{WaitSymbols(pass.channel)};
-  for (size_t epoch = 0; epoch < pass.factors.epochs().size(); ++epoch) {
-    kept.clocks.begin_epoch(pass.ranks(), windows_in(pass.factors.epochs()[epoch]));
+  for (size_t era = 0; era < pass.factors.eras().size(); ++era) {
+    kept.clocks.begin_era(pass.ranks(), windows_in(pass.factors.eras()[era]));
     for (size_t index = 0; index < phases.size(); ++index) {
       kept.clocks.arrive(*works[index].work, models[index].work_variance);
-      kept.partners.find(phases[index], index, causes.graph, epoch, pass.ranks());
-      EpochWaitCoder(pass, phases[index], works[index].grain, models[index], coders, choices, out)
+      kept.partners.find(phases[index], index, causes.graph, era, pass.ranks());
+      EraWaitCoder(pass, phases[index], works[index].grain, models[index], coders, choices, out)
           .code(index + 1 == phases.size());
       if (is_complete(out)) return;
     }

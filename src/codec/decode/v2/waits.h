@@ -1,6 +1,6 @@
-// The waits that end a tile's phases, in version 2. Once all work is decoded, each epoch is
+// The waits that end a tile's phases, in version 2. Once all work is decoded, each era is
 // replayed phase by phase: a rank's wait is predicted from its partners' clocks, moved by an offset
-// for the epoch, and corrected in single windows. For the thread of their pass.
+// for the era, and corrected in single windows. For the thread of their pass.
 #pragma once
 
 #include "codec/decode/output.h"
@@ -12,8 +12,8 @@ namespace laggard::codec {
 
 inline constexpr int kMaxSixteenths = 255;
 
-// One phase's wait in one epoch.
-struct EpochWait {
+// One phase's wait in one era.
+struct EraWait {
   const Phase& phase;
   const Clocks& clocks;
   WindowSet live = 0;  // By lane, like the lattices.
@@ -22,7 +22,7 @@ struct EpochWait {
 
 // The deviations of a phase's decoded work, in sixteenths of its wait's unit.
 struct WorkErrors {
-  int steady = 0;  // Through an epoch.
+  int steady = 0;  // Through an era.
   int noise = 0;   // From window to window.
 };
 
@@ -38,7 +38,7 @@ class WaitChoices : public LevelChoices {
   // `work` holds the sum of the phase's decoded members in each window.
   virtual WorkErrors work_errors(const Phase&, const Lines& /*work*/) { return {}; }
   // The two calls after this one are about that wait, which outlives them.
-  virtual WaitPlan begin_wait(const EpochWait&) { return {}; }
+  virtual WaitPlan begin_wait(const EraWait&) { return {}; }
   virtual int64_t wait_offset(uint32_t /*rank*/, const Strip& /*predicted*/, bool /*open*/) {
     return 0;
   }

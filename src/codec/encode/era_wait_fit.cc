@@ -1,4 +1,4 @@
-#include "codec/encode/epoch_wait_fit.h"
+#include "codec/encode/era_wait_fit.h"
 
 #include <cmath>
 
@@ -12,8 +12,8 @@ constexpr size_t kErrorSamples = 4;  // Windows.
 // The decoder's filter does best with errors stated this much larger than they are.
 constexpr float kTrustInSteadyErrors = 0.96F;
 constexpr float kTrustInNoise = 1.2F;
-// The offsets' step in a typical epoch, in units: the room that the noise leaves within the bound,
-// or a share of the noise if that is more. A shorter epoch has a longer step, by this power.
+// The offsets' step in a typical era, in units: the room that the noise leaves within the bound,
+// or a share of the noise if that is more. A shorter era has a longer step, by this power.
 constexpr float kRoomWithoutNoise = 0.62F;
 constexpr float kRoomTakenByNoise = 0.44F;
 constexpr float kStepOfNoise = 0.67F;
@@ -21,7 +21,7 @@ constexpr float kPowerOfLength = 0.52F;
 constexpr float kUsualDeviations = 2;  // Beyond these and a unit, an error is cut off.
 // What a squared unit of error in an offset costs later, in each window and once.
 constexpr float kWindowPrice = 0.25F;
-constexpr float kEpochPrice = 2;
+constexpr float kEraPrice = 2;
 constexpr float kReliefOfNoise = 0.74F;  // For each squared unit of it.
 // About the bits of a correction without noise, and of an offset's first and further steps.
 constexpr float kCorrectionBits = 10;
@@ -57,8 +57,8 @@ float sum_strip(size_t count, Value value) {
 
 WorkErrors measure_work_errors(const Pass& pass, const TileSource& source, const Phase& phase,
                                const Lines& work) {
-  const auto size_of = [](WindowSet epoch) { return std::popcount(epoch); };
-  const auto windows = windows_in(std::ranges::max(pass.factors.epochs(), {}, size_of));
+  const auto size_of = [](WindowSet era) { return std::popcount(era); };
+  const auto windows = windows_in(std::ranges::max(pass.factors.eras(), {}, size_of));
   const auto samples = spread(windows.size(), kErrorSamples);
   const auto count = static_cast<float>(samples.size());
   Lines& errors = kept_values;
@@ -85,7 +85,7 @@ WorkErrors measure_work_errors(const Pass& pass, const TileSource& source, const
           sixteenths(kTrustInNoise * noise)};
 }
 
-EpochWaitFit::EpochWaitFit(const Tile& tile, const TileSource& source, const EpochWait& wait)
+EraWaitFit::EraWaitFit(const Tile& tile, const TileSource& source, const EraWait& wait)
     : wait_(wait), values_(kept_values), windows_(wait.clocks.usual()) {
   const size_t region = wait.phase.wait;
   const std::vector<size_t> live = windows_in(wait.live);
@@ -109,20 +109,20 @@ EpochWaitFit::EpochWaitFit(const Tile& tile, const TileSource& source, const Epo
   if (on_graph(wait.phase)) plan_.latency = sixteenths(latency_of(middle) / unit_ns);
 }
 
-void EpochWaitFit::choose_step(float unit_ns, float noise) {
+void EraWaitFit::choose_step(float unit_ns, float noise) {
   const float windows = std::popcount(wait_.live);
   const float step = greater(kRoomWithoutNoise - kRoomTakenByNoise * noise, kStepOfNoise * noise) *
-                     std::pow(kTypicalEpoch / windows, kPowerOfLength);
+                     std::pow(kTypicalEra / windows, kPowerOfLength);
   plan_.step = std::max(sixteenths(step) - 1, 0);
   step_ns_ = unit_ns / 16 * static_cast<float>(plan_.step + 1);
   largest_error_ns_ = (1 + kUsualDeviations * noise) * unit_ns;
-  const Price price{kWindowPrice, kEpochPrice};
+  const Price price{kWindowPrice, kEraPrice};
   step_bits_ = step * step * price.of(windows, 1) / (1 + kReliefOfNoise * noise * noise);
   correction_bits_ = kCorrectionBits / (1 + kCheaperWithNoise * noise);
 }
 
 // With spikes cut off, around the median of three windows.
-inline float EpochWaitFit::mean_error(const float* values, const Strip& predicted) const {
+inline float EraWaitFit::mean_error(const float* values, const Strip& predicted) const {
   const auto error = [&](size_t lane) { return values[lane] - predicted[lane]; };
   const float first = error(samples_[0]);
   const float last = error(samples_[2]);
@@ -133,12 +133,12 @@ inline float EpochWaitFit::mean_error(const float* values, const Strip& predicte
          });
 }
 
-inline bool EpochWaitFit::doubtful(size_t lane, float value_ns, float predicted_ns) const {
+inline bool EraWaitFit::doubtful(size_t lane, float value_ns, float predicted_ns) const {
   return std::abs(value_ns - between(predicted_ns, 0, ceilings_ns_[lane])) >= near_ns_[lane];
 }
 
 // Of the two offsets around the mean error, the one that is cheaper with its corrections.
-int64_t EpochWaitFit::best_offset(uint32_t rank, const Strip& predicted, bool open) const {
+int64_t EraWaitFit::best_offset(uint32_t rank, const Strip& predicted, bool open) const {
   return vectorized([&]() -> int64_t {
     const float* const values = values_[rank].data();
     const float ideal =
@@ -162,7 +162,7 @@ int64_t EpochWaitFit::best_offset(uint32_t rank, const Strip& predicted, bool op
   });
 }
 
-WindowSet EpochWaitFit::doubtful_lanes(uint32_t rank, const Strip& predicted) const {
+WindowSet EraWaitFit::doubtful_lanes(uint32_t rank, const Strip& predicted) const {
   return vectorized([&, values = values_[rank].data()] {
     alignas(64) std::array<uint8_t, kMaxStrip> flags;
     for_strip(windows_,
@@ -171,13 +171,13 @@ WindowSet EpochWaitFit::doubtful_lanes(uint32_t rank, const Strip& predicted) co
   });
 }
 
-int64_t EpochWaitFit::offset(uint32_t rank, const Strip& predicted, bool open) {
+int64_t EraWaitFit::offset(uint32_t rank, const Strip& predicted, bool open) {
   doubtful_ = doubtful_lanes(rank, predicted);
   return offset_ = doubtful_ == 0 && !open ? 0 : best_offset(rank, predicted, open);
 }
 
-void EpochWaitFit::find_corrections(uint32_t rank, const Strip& predicted,
-                                    Corrections& corrections) const {
+void EraWaitFit::find_corrections(uint32_t rank, const Strip& predicted,
+                                  Corrections& corrections) const {
   const ConstLine values = values_[rank];
   WindowSet lanes = offset_ == 0 ? doubtful_ : doubtful_lanes(rank, predicted);
   corrections.lanes = 0;

@@ -11,10 +11,10 @@ namespace laggard::codec {
 WorkErrors measure_work_errors(const Pass& pass, const TileSource& source, const Phase& phase,
                                const Lines& work);
 
-class EpochWaitFit {
+class EraWaitFit {
  public:
   // Keeps a reference to all three.
-  EpochWaitFit(const Tile& tile, const TileSource& source, const EpochWait& wait);
+  EraWaitFit(const Tile& tile, const TileSource& source, const EraWait& wait);
 
   WaitPlan plan() const { return plan_; }
   // Call both for each rank. An offset of zero must leave the prediction as it is.
@@ -32,7 +32,7 @@ class EpochWaitFit {
   Strip ceilings_ns_{};
   Strip near_ns_{};  // An error below this needs no correction, however floats round.
 
-  const EpochWait& wait_;
+  const EraWait& wait_;
   Lines& values_;                     // A strip for each rank.
   std::vector<CorrectionFit> lines_;  // By lane.
   size_t windows_;
