@@ -32,7 +32,7 @@ It was stopped before the first fault, and started again.
 
 ## `run` on machines that are destroyed
 
-The new launch protocol ran six times on machines with no shared folder, with `laggard host` started by
+The new launch protocol ran seven times on machines with no shared folder, with `laggard host` started by
 hand on each. Every time all six spare machines were destroyed in turn, so that the stores ended on the
 ranks' own hosts, and then one or two of those were cut off for 20 s.
 
@@ -44,6 +44,7 @@ ranks' own hosts, and then one or two of those were cut off for 20 s.
 | 23 | 32,768, `tidewater` | | 1.3 s, 18 s | None |
 | 23 | 32,768, `noisy` | With deadline timers and packed rows | 1.0 s, 9.4 s | None |
 | 23 | 32,768, `knapsack` | The same | 1.1 s, 14 s | None |
+| 23 | 32,768, `hotspots` | With roles that rest | 0.7 s, 17 s | None |
 
 The first run showed that `status` called healthy ranks "outside every region for 26 s". Release 1.0 had
 also run on 20 machines, with power loss, one-way partitions and two destroyed stores, in blocks of 16 steps:

@@ -227,6 +227,21 @@ def test_a_launch_is_traced_however_often_the_coordinator_has_died(laggard, wait
     require_steps(laggard, "t.lag", RANKS, 9)
 
 
+def test_a_coordinator_is_restarted_after_the_application_whatever_came_before(laggard, tmp_path, wait_until):
+    process = laggard.start("run", "--out", "t.lag", "--", "sh", "-c",
+                            f"until [ -e go ]; do sleep 0.02; done; {steppers(laggard, 9, 0)}")
+    application = wait_until(lambda: [pid for pid, words in children_of(process.pid).items() if words[0] == "sh"])[0]
+    struck = [None]
+    for blow in [signal.SIGKILL] * 8 + [signal.SIGSTOP]:
+        struck.append(wait_until(lambda: (pid := coordinator_of(process.pid)) not in struck and pid))
+        os.kill(struck[-1], blow)
+    (tmp_path / "go").touch()
+    wait_until(lambda: not os.path.exists(f"/proc/{application}"))
+    os.kill(struck[-1], signal.SIGKILL)
+    laggard.finish(process)
+    require_steps(laggard, "t.lag", RANKS, 9)
+
+
 def test_later_launches_are_traced_when_the_command_and_the_coordinator_are_killed(laggard, tmp_path, wait_until):
     script = f"{steppers(laggard, 5, 0)}; until [ -e go ]; do sleep 0.1; done; {steppers(laggard, 9, 0)}"
     process = laggard.start("run", "--out", "t.lag", "--", "sh", "-c", script)

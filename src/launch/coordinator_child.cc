@@ -64,6 +64,8 @@ void CoordinatorChild::terminate() {
 
 void CoordinatorChild::note_application_end() {
   if (std::exchange(application_ended_, true)) return;
+  // The last tries begin now, however many went before.
+  quick_deaths_ = 0;
   if (process_) process_->signal(SIGCHLD);  // Any signal ends its rest.
   if (start_at_) start();
 }
