@@ -88,7 +88,8 @@ ScheduleChooser::Advice ScheduleChooser::advise(const Schedule& schedule, const 
   const Advice advice =
       schedule.by_clock() ? advise_on_clock(schedule, at) : advise_on_steps(schedule, at);
   if (advice.change) {
-    rate_since_ = common_since_ = std::nullopt;
+    rate_since_.reset();
+    common_since_.reset();
     apart_since_ = ended_apart_since_ = stepless_since_ = std::nullopt;
     hurries_ = 0;
   }

@@ -29,12 +29,13 @@ std::string region_text(const query::Trace& trace, const Episode& episode) {
 }  // namespace
 
 Table episode_table(const query::Trace& trace, std::span<const Episode> episodes, size_t most) {
-  Table table = {{"Steps"}, ">"};
+  Table table;
   const auto add_head = [&](const char* head, char side) {
     table.heads.emplace_back(head);
     table.sides += side;
   };
   const bool hosts = !trace.hosts().names.empty();
+  add_head("Steps", '>');
   if (trace.has_clock()) add_head("At", '>');
   add_head("Ranks", '>');
   if (hosts) add_head("Host", '<');

@@ -31,17 +31,17 @@ class Chances {
     SideModel sides[kSides];
   };
 
-  Layout layout_;
-  std::vector<Region> regions_;
-  int16_t* misses_;  // A running mean over all regions.
-  int lines_ = 0;
-
   // For the line in hand.
-  MissModel::Numbers numbers_{};
   Shorts bases_[kSides] = {};
   Shorts of_own_{}, of_all_{}, of_jitter_{}, of_height_{}, of_room_{};
   Shorts most_height_{}, height_step_{};
-  int16_t *jitter_, *height_;
+  MissModel::Numbers numbers_{};
+
+  Layout layout_;
+  std::vector<Region> regions_;
+  int lines_ = 0;
+  int16_t* misses_;            // A running mean over all regions.
+  int16_t *jitter_, *height_;  // Of the line in hand.
 };
 
 LAGGARD_PACKED_END
