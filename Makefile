@@ -3,7 +3,7 @@ PYTHON := /usr/bin/python3
 JOBS := $(shell nproc)
 # An end-to-end test starts several processes, but waits much of the time.
 WORKERS := $(shell echo $$(( $(JOBS) / 2 + 1 )))
-# Relocating the sanitizers' tables would cost each process 100 MB, and a test starts up to 70.
+# Relocating the sanitizers' tables would cost each process 80 MB, and a test starts dozens.
 SANITIZE := -DLAGGARD_SANITIZE=address,undefined -DCMAKE_CXX_FLAGS_RELEASE=-O1 -DLAGGARD_BENCH=OFF \
             -DCMAKE_EXE_LINKER_FLAGS=-no-pie
 

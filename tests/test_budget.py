@@ -4,10 +4,12 @@ import numpy as np
 import pytest
 
 RANKS = 2048
+HOSTS = 8  # With the usual 64 agents, a sanitized test takes 8 GB.
 
 
 def simulate(laggard, *flags, pattern="noisy", steps=256):
-    laggard("simulate", "--pattern", pattern, "--ranks", RANKS, "--steps", steps, "--verify", "--out", "t.lag", *flags)
+    laggard("simulate", "--pattern", pattern, "--ranks", RANKS, "--hosts", HOSTS, "--steps", steps, "--verify",
+            "--out", "t.lag", *flags)
     windows = laggard.json("windows", "t.lag")
     assert sum(window["steps"] for window in windows) == steps
     return windows, (laggard.folder / "t.lag").stat().st_size
