@@ -98,3 +98,15 @@ After an hour, a ring that lay on a disk took 25 to 53 µs before that change an
 it back. Rings belong in shared memory, where `laggard run` puts them. There, on a machine with a load near 90, 39 of 40 calls took 5.3 to 9.7 µs and one 13.8, with no page
 fault or switch. Also prefetching the hash's constants gained about 0.1 µs, and was left out. The rule for bursts of fast steps costs nothing that shows: a step's end took 224 ns
 before and after it.
+
+## On 32 cores, before and after
+
+LAMMPS with 3 ms steps shows no gain from the later changes. The two builds were not timed in turn, and the rounds cover different seconds of the run.
+
+| | 28 ranks and 4 spare cores | 32 ranks and none |
+|---|---|---|
+| Earlier, turns over the first 5 s | +0.37% (-0.07 to +0.85), and +1.8% (0.7 to 3.2) while other tenants took 2% of the cores' time | |
+| Earlier, turns over 9 s after sampling had stopped | 0.05 to 0.78% in three rounds | 1.4 and 2.3% in two rounds |
+| Earlier, pairs over 3.5 s after the first 0.9 s | -0.2% (-2.0 to +1.6) | +2.0% (0.5 to 3.5) |
+| 59c3321, pairs over 0.9 s after the first 0.9 s | +0.8% (-0.2 to +1.8) | +2.7% (1.7 to 3.7) |
+| 59c3321, turns over 5 s after the first 1.2 s | +0.62% (0.31 to 0.93) | +2.9% (2.5 to 3.2) |

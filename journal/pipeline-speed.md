@@ -10,7 +10,7 @@ fifth. Every part takes about 2.3 times as long on the first.
 | 6,400 steps of 32,768 ranks, verified | Seconds, in three runs | Agents, processor s | Aggregators | Simulated processes and verifier |
 |---|---|---|---|---|
 | Release 1.0 | 31.0 to 32.3 | 155 | 352 | About 180 |
-| Now | 20.2 to 21.0 | 127 | 204 | 180 |
+| After the first round | 20.2 to 21.0 | 127 | 204 | 180 |
 
 That is 0.65 of the time, so **the target is missed**. The cores are now about nine tenths busy. The profile was flat, and still is: the codec is a quarter, and nothing else is a tenth.
 
@@ -21,7 +21,7 @@ The two took turns on the idle machine, with seed 496071. Every value was verifi
 | | Seconds, in three runs | Agents, processor s | Aggregators | Largest aggregator, MB | 99% of saves, s | Trace, MB |
 |---|---|---|---|---|---|---|
 | Release 1.0 | 222.8, 219.3, 223.9 | 1,102 to 1,135 | 2,422 to 2,554 | 239 | 0.68 to 0.75 | 350 |
-| Now | 133.4, 123.0, 128.1 | 775 to 864 | 1,293 to 1,453 | 155 | 0.41 to 0.44 | 315 |
+| After the first round | 133.4, 123.0, 128.1 | 775 to 864 | 1,293 to 1,453 | 155 | 0.41 to 0.44 | 315 |
 
 The medians' ratio is 0.57. The host's other tenants made the cores wait 114, 19 and 103 s in all in release 1.0's runs, and
 48, 2 and 1 s in the others; its calmest run gives 0.58. Verifying meanwhile takes 2 GB.
@@ -144,6 +144,19 @@ slowest tile's encoding still sets the pace, and 4 of 32 cores idle.
 | Serialising and parsing slabs without a copy | Under 2% in the profile |
 | Keeping the played values for the verifier | It lags by many blocks, and 320 bytes through memory cost about as much as generating them |
 | Encoding two blocks at once | A block's room depends on the size of the one before |
+
+## The whole run after both rounds
+
+Release 1.0 and 757ab7e took turns on the idle machine, with the fresh seed 990155. Every value was verified, and no run had a gap.
+
+| | Seconds, in three runs | Agents, processor s | Aggregators | Simulated processes and verifier | Trace, MB |
+|---|---|---|---|---|---|
+| Release 1.0 | 214.3, 224.2, 229.7 | 1,114 to 1,179 | 2,516 to 2,620 | 644 to 695 | 364 |
+| After both rounds | 128.3, 126.3, 128.2 | 912 to 932 | 1,477 to 1,501 | 1,111 to 1,134 | 327 |
+
+The medians' ratio is 0.57, and the pairs give 0.60, 0.56 and 0.56, so **the target is missed**. It is the first round's ratio again:
+what the second round gained on short runs does not show in the whole run, and we have not found out why. The two rounds
+were timed with different seeds, and not in turn with each other. The largest aggregator took 212 MB.
 
 ## The lists on measured runs
 
