@@ -101,7 +101,10 @@ clears such references in the objects that are loaded by then.
 
 GROMACS's log gave imbalances of 6.8, 8.0, 8.1, 8.8 and 12.7% in five runs: balances of 0.94, 0.93,
 0.93, 0.92 and 0.89. The report gave 0.91, 0.88, 0.88, 0.89 and 0.82 for the same ranks, so four are
-within 0.05. A later run gave 0.95 in the log and 0.83 in the report. Ours is always lower, perhaps because GROMACS counts only the forces.
+within 0.05. A later run gave 0.95 in the log and 0.83 in the report. Five more gave 0.71, 0.85, 0.82, 0.86 and 0.76 in the log, and 0.67, 0.80,
+0.80, 0.77 and 0.65 in the report. Ours is always lower, and we guessed that GROMACS counts only the forces. The last run's timers suggest another
+reason. With `-dlb no` it gathered its loads three times in 4,001 steps, so its average probably rests on those. Its timers for all steps have 15.6 s of
+work and 8.0 s of waiting for forces, which is 0.66.
 
 ## A lost core and a stop
 
