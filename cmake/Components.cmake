@@ -15,13 +15,15 @@ function(laggard_component name)
   set(tests ${sources})
   list(FILTER tests INCLUDE REGEX "_test\\.cc$")
   list(FILTER sources EXCLUDE REGEX "_test\\.cc$")
-  file(GLOB protos CONFIGURE_DEPENDS *.proto)
+  file(GLOB_RECURSE protos CONFIGURE_DEPENDS *.proto)
   add_library(laggard_${name} STATIC ${sources})
   set_target_properties(laggard_${name} PROPERTIES LINKER_LANGUAGE CXX)
 
   foreach(proto ${protos})
     cmake_path(GET proto STEM stem)
-    set(generated ${CMAKE_CURRENT_BINARY_DIR}/${stem}.pb.cc ${CMAKE_CURRENT_BINARY_DIR}/${stem}.pb.h)
+    cmake_path(RELATIVE_PATH proto OUTPUT_VARIABLE path)
+    cmake_path(REMOVE_EXTENSION path)
+    set(generated ${CMAKE_CURRENT_BINARY_DIR}/${path}.pb.cc ${CMAKE_CURRENT_BINARY_DIR}/${path}.pb.h)
     add_custom_command(
       OUTPUT ${generated}
       COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${PROJECT_BINARY_DIR}/src ${proto}

@@ -1,4 +1,4 @@
-"""Runs the decoder that docs/codec-format.md and codec-stepwise.md print, so that the pages stay exact."""
+"""Runs the decoder that docs/spec/codec-format.md and codec-stepwise.md print, so that the pages stay exact."""
 
 import collections
 import io
@@ -58,7 +58,7 @@ def page_for(laggard, trace, **given):
     page = dict(given, ranks=info["ranks"], R=len(regions), W=len(windows), region_bound=True, tally=tally,
                 waits={r for r, region in enumerate(regions) if region["kind"] == "wait"}, tolerance=tolerance,
                 np=np, F=np.float32, Fields=types.SimpleNamespace, Counter=collections.Counter, require=require)
-    text = "".join((SOURCE / f"docs/codec-{name}.md").read_text() for name in ("format", "waits", "stepwise"))
+    text = "".join((SOURCE / f"docs/spec/codec-{name}.md").read_text() for name in ("format", "waits", "stepwise"))
     for listing in re.findall(r"```python\n(.*?)```", text, re.S):
         exec(listing, page)
     return page

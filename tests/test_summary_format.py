@@ -1,4 +1,4 @@
-"""Runs the decoder that docs/summary-format.md prints on real traces, so that the page stays exact."""
+"""Runs the decoder that docs/spec/summary-format.md prints on real traces, so that the page stays exact."""
 
 import collections
 import re
@@ -42,7 +42,7 @@ def decode(section, ranks, waits, windows, step_lists, read=lambda page: page["s
         last_unit=1, last_newcomers=0, regulars=[], seen_once=[], width=int.bit_length,
         clamp=lambda x, least, most: max(least, min(x, most)),
         in_order=lambda pairs: sorted(pairs, key=lambda pair: (-pair[1], pair[0])))
-    for listing in re.findall(r"```python\n(.*?)```", (SOURCE / "docs/summary-format.md").read_text(), re.S):
+    for listing in re.findall(r"```python\n(.*?)```", (SOURCE / "docs/spec/summary-format.md").read_text(), re.S):
         exec(listing, page)
     result = read(page)
     assert plain == 0 and next(modelled, None) is None

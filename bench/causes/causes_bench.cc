@@ -6,7 +6,7 @@
 
 #include <iostream>
 
-#include "analysis/common/statistics.h"
+#include "analysis/patterns/statistics.h"
 #include "analysis/report/report.h"
 #include "import/replay.h"
 #include "query/parallel.h"

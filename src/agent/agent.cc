@@ -6,8 +6,8 @@
 
 #include "agent/own_pace.h"
 #include "tree/merge.h"
-#include "tree/row_packing.h"
-#include "tree/squeezed_slabs.h"
+#include "tree/wire/row_packing.h"
+#include "tree/wire/squeezed_slabs.h"
 
 namespace laggard::tree {
 namespace {

@@ -11,8 +11,8 @@
 #include "agent/process_watch.h"
 #include "net/cluster.h"
 #include "recorder/ring.h"
-#include "tree/plan.h"
 #include "tree/timing.h"
+#include "tree/wire/plan.h"
 
 namespace laggard::tree {
 

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "recorder/ring.h"
-#include "tree/schedule.pb.h"
+#include "tree/wire/schedule.pb.h"
 
 namespace laggard::tree {
 

@@ -1,10 +1,10 @@
 // The pace that agents report, judged by the schedules that it leads to.
-#include "tree/schedule_chooser.h"
+#include "tree/schedule/schedule_chooser.h"
 
 #include <gtest/gtest.h>
 
 #include "agent/own_pace.h"
-#include "tree/pace.h"
+#include "tree/schedule/pace.h"
 #include "tree/timing.h"
 
 namespace laggard::tree {

@@ -9,7 +9,7 @@
 #include "agent/scheduler_counts.h"
 #include "net/node.h"
 #include "recorder/ring.h"
-#include "tree/observation.pb.h"
+#include "tree/wire/observation.pb.h"
 
 namespace laggard::tree {
 

@@ -2,7 +2,7 @@
 #include <future>
 #include <nlohmann/json.hpp>
 
-#include "analysis/common/lost_detail.h"
+#include "analysis/series/lost_detail.h"
 #include "cli/cluster_flags.h"
 #include "cli/command.h"
 #include "model/error.h"
@@ -10,9 +10,9 @@
 #include "query/trace.h"
 #include "query/whereabouts.h"
 #include "store/client.h"
+#include "tree/census/whereabouts.h"
 #include "tree/control.h"
-#include "tree/plan.h"
-#include "tree/whereabouts.h"
+#include "tree/wire/plan.h"
 
 namespace laggard::cli {
 namespace {

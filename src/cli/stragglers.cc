@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "analysis/common/figures.h"
+#include "analysis/wording/figures.h"
 #include "cli/command.h"
 #include "cli/freed_memory.h"
 #include "cli/output.h"

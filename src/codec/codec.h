@@ -1,8 +1,8 @@
 // The lossy part of a block: a wavelet transform that leaves start on their tiles and inner nodes
 // continue on the coarse band. Pure functions with no I/O, callable from any thread.
 //
-// docs/codec.md follows a block through the stages. Those in decode/ are the format: they run in
-// both directions, so the writer checks exactly what a reader will get. encode/ only makes the
+// docs/spec/codec.md follows a block through the stages. Those in decode/ are the format: they run
+// in both directions, so the writer checks exactly what a reader will get. encode/ only makes the
 // writer's choices, and may change freely.
 #pragma once
 

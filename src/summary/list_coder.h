@@ -1,6 +1,6 @@
 // Codes one region's ten-slowest lists, plane after plane. A list is its last value and a set of
 // ranks with their heights above that, so its order costs nothing. Ranks that were listed lately
-// are candidates, each with an expected height. docs/summary-format.md gives every detail. One
+// are candidates, each with an expected height. docs/spec/summary-format.md gives every detail. One
 // coder belongs to one thread.
 #pragma once
 

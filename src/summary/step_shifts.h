@@ -1,6 +1,6 @@
 // What a widened tile keeps of its single steps: how far the mean of each strip of ranks lies from
 // the share of its window that the step's sums give it. So a step in which only some ranks wrote
-// output reads as such. They are estimates, and no bound rests on them. docs/format.md has the
+// output reads as such. They are estimates, and no bound rests on them. docs/spec/format.md has the
 // stored form. Const methods may run on any thread.
 #pragma once
 

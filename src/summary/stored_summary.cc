@@ -1,5 +1,6 @@
-// The stored form, which docs/summary-format.md describes. Writing and reading are the same code.
-// Whatever follows from the rest, such as the sum of total work, is worked out and not stored.
+// The stored form, which docs/spec/summary-format.md describes. Writing and reading are the same
+// code. Whatever follows from the rest, such as the sum of total work, is worked out and not
+// stored.
 #include <algorithm>
 #include <memory>
 #include <numeric>

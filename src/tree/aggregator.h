@@ -8,11 +8,11 @@
 #include <optional>
 
 #include "store/proposer.h"
-#include "tree/crash_guard.h"
-#include "tree/election.h"
-#include "tree/failure_timeout.h"
+#include "tree/leaf/crash_guard.h"
 #include "tree/owned_nodes.h"
-#include "tree/root.h"
+#include "tree/root/election.h"
+#include "tree/root/failure_timeout.h"
+#include "tree/root/root.h"
 #include "tree/run_settings.h"
 
 namespace laggard::tree {

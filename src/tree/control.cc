@@ -1,8 +1,8 @@
 #include "tree/control.h"
 
 #include "net/event_loop.h"
-#include "tree/plan.h"
 #include "tree/timing.h"
+#include "tree/wire/plan.h"
 
 namespace laggard::tree {
 namespace {

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "net/cluster.h"
-#include "tree/tree.pb.h"
+#include "tree/wire/tree.pb.h"
 
 namespace laggard::tree {
 

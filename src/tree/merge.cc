@@ -5,10 +5,10 @@
 #include "codec/codec.h"
 #include "format/manifest.h"
 #include "summary/summary.h"
-#include "tree/census.h"
+#include "tree/census/census.h"
+#include "tree/census/whereabouts.h"
 #include "tree/fitting/noise.h"
-#include "tree/plan.h"
-#include "tree/whereabouts.h"
+#include "tree/wire/plan.h"
 
 namespace laggard::tree {
 namespace {

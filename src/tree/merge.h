@@ -5,7 +5,7 @@
 
 #include "codec/codec.h"
 #include "model/range.h"
-#include "tree/tree.pb.h"
+#include "tree/wire/tree.pb.h"
 
 namespace laggard::tree {
 

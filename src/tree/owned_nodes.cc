@@ -5,10 +5,10 @@
 #include <algorithm>
 
 #include "format/manifest.h"
+#include "tree/census/whereabouts.h"
+#include "tree/leaf/tile_task.h"
 #include "tree/merge.h"
-#include "tree/tile_task.h"
 #include "tree/timing.h"
-#include "tree/whereabouts.h"
 
 namespace laggard::tree {
 namespace {

@@ -7,11 +7,11 @@
 #include <optional>
 #include <vector>
 
-#include "tree/block_times.h"
-#include "tree/next_tasks.h"
-#include "tree/plan.h"
-#include "tree/tile_answers.h"
-#include "tree/tile_buffer.h"
+#include "tree/leaf/next_tasks.h"
+#include "tree/leaf/tile_answers.h"
+#include "tree/leaf/tile_buffer.h"
+#include "tree/root/block_times.h"
+#include "tree/wire/plan.h"
 
 namespace laggard::tree {
 

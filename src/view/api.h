@@ -1,5 +1,5 @@
 // Everything that is served for one run: the page's files, and the answers under api/ that
-// docs/viewer-http.md describes. Callable from several threads at once.
+// docs/spec/viewer-http.md describes. Callable from several threads at once.
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>

@@ -1,5 +1,5 @@
-// The facts that the page shows as text, in the JSON that docs/viewer-http.md describes. Callable
-// from any thread. Steps must be in the trace.
+// The facts that the page shows as text, in the JSON that docs/spec/viewer-http.md describes.
+// Callable from any thread. Steps must be in the trace.
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>

@@ -9,7 +9,7 @@
 #include <span>
 #include <vector>
 
-#include "analysis/common/load.h"
+#include "analysis/series/load.h"
 #include "codec/codec.h"
 #include "model/rough_ns.h"
 #include "view/decoding.h"

@@ -1,4 +1,4 @@
-// Charts and profiles in the forms that docs/viewer-http.md describes. Pure functions.
+// Charts and profiles in the forms that docs/spec/viewer-http.md describes. Pure functions.
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>

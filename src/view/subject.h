@@ -4,7 +4,7 @@
 #include <cstddef>
 #include <optional>
 
-#include "analysis/common/load.h"
+#include "analysis/series/load.h"
 #include "query/figures.h"
 
 namespace laggard::view {

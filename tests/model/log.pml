@@ -1,5 +1,5 @@
 /*
- * The replicated log of docs/log-protocol.md: three stores, roots that compete, readers, and stores
+ * The replicated log of docs/spec/log-protocol.md: three stores, roots that compete, readers, and stores
  * that restart with an intact, old or empty disk. test_log_model.py runs it with every rule, and
  * then without each.
  *

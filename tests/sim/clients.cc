@@ -3,7 +3,7 @@
 #include "sim/violation.h"
 #include "store/log_reader.h"
 #include "store/proposer.h"
-#include "tree/plan.h"
+#include "tree/wire/plan.h"
 
 namespace laggard::sim {
 namespace {

@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "sim/deployment.h"
-#include "tree/plan.h"
 #include "tree/timing.h"
+#include "tree/wire/plan.h"
 
 namespace laggard::sim {
 namespace {

@@ -6,7 +6,7 @@
 #include "format/file_log.h"
 #include "query/trace.h"
 #include "sim/deployment.h"
-#include "tree/plan.h"
+#include "tree/wire/plan.h"
 
 namespace laggard::sim {
 namespace {

@@ -5,10 +5,10 @@
 #include "format/file_log.h"
 #include "format/manifest.h"
 #include "model/packed_regions.h"
+#include "tree/leaf/tile_task.h"
 #include "tree/merge.h"
-#include "tree/plan.h"
-#include "tree/row_packing.h"
-#include "tree/tile_task.h"
+#include "tree/wire/plan.h"
+#include "tree/wire/row_packing.h"
 
 namespace laggard::testing {
 namespace {

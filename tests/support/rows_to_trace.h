@@ -8,8 +8,8 @@
 
 #include "format/record.h"
 #include "query/trace.h"
-#include "tree/block_job.h"
-#include "tree/tile_buffer.h"
+#include "tree/leaf/tile_buffer.h"
+#include "tree/root/block_job.h"
 
 namespace laggard::testing {
 

@@ -1,4 +1,4 @@
-// The server's answers, and how to ask for them. docs/viewer-http.md describes each field.
+// The server's answers, and how to ask for them. docs/spec/viewer-http.md describes each field.
 
 /**
  * @typedef {[first: number, count: number][]} RankSet

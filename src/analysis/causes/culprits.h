@@ -6,8 +6,8 @@
 #include <span>
 #include <vector>
 
-#include "analysis/common/finding.h"
-#include "analysis/common/series.h"
+#include "analysis/causes/finding.h"
+#include "analysis/series/series.h"
 #include "analysis/stalls/stragglers.h"
 
 namespace laggard::analysis {

@@ -3,9 +3,9 @@
 #include <utility>
 
 #include "analysis/causes/causes.h"
-#include "analysis/common/pattern.h"
-#include "analysis/common/statistics.h"
-#include "analysis/common/structure.h"
+#include "analysis/patterns/pattern.h"
+#include "analysis/patterns/statistics.h"
+#include "analysis/patterns/structure.h"
 
 namespace laggard::analysis {
 namespace {

@@ -7,9 +7,9 @@
 #include "analysis/causes/causes.h"
 #include "analysis/causes/levels.h"
 #include "analysis/causes/regrids.h"
-#include "analysis/common/pattern.h"
-#include "analysis/common/statistics.h"
-#include "analysis/common/structure.h"
+#include "analysis/patterns/pattern.h"
+#include "analysis/patterns/statistics.h"
+#include "analysis/patterns/structure.h"
 
 namespace laggard::analysis {
 namespace {

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
-#include "analysis/common/pattern.h"
-#include "analysis/common/statistics.h"
+#include "analysis/patterns/pattern.h"
+#include "analysis/patterns/statistics.h"
 
 namespace laggard::analysis {
 namespace {

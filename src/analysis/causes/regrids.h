@@ -4,8 +4,8 @@
 
 #include <optional>
 
-#include "analysis/common/finding.h"
-#include "analysis/common/series.h"
+#include "analysis/causes/finding.h"
+#include "analysis/series/series.h"
 
 namespace laggard::analysis {
 

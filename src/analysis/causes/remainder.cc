@@ -6,8 +6,8 @@
 #include "analysis/causes/causes.h"
 #include "analysis/causes/levels.h"
 #include "analysis/causes/regrids.h"
-#include "analysis/common/pattern.h"
-#include "analysis/common/statistics.h"
+#include "analysis/patterns/pattern.h"
+#include "analysis/patterns/statistics.h"
 
 namespace laggard::analysis {
 namespace {

@@ -2,9 +2,9 @@
 #include <algorithm>
 
 #include "analysis/causes/causes.h"
-#include "analysis/common/pattern.h"
-#include "analysis/common/statistics.h"
 #include "analysis/fit/course.h"
+#include "analysis/patterns/pattern.h"
+#include "analysis/patterns/statistics.h"
 
 namespace laggard::analysis {
 namespace {

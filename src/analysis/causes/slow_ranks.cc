@@ -2,10 +2,10 @@
 #include <algorithm>
 
 #include "analysis/causes/causes.h"
-#include "analysis/common/pattern.h"
-#include "analysis/common/statistics.h"
-#include "analysis/common/structure.h"
 #include "analysis/fit/search.h"
+#include "analysis/patterns/pattern.h"
+#include "analysis/patterns/statistics.h"
+#include "analysis/patterns/structure.h"
 
 namespace laggard::analysis {
 namespace {

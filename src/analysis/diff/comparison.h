@@ -9,8 +9,8 @@
 #include <string>
 #include <vector>
 
-#include "analysis/common/document.h"
 #include "analysis/diff/run_profile.h"
+#include "analysis/wording/document.h"
 
 namespace laggard::analysis {
 

@@ -3,8 +3,8 @@
 
 #include <cmath>
 
-#include "analysis/common/figures.h"
 #include "analysis/diff/comparison.h"
+#include "analysis/wording/figures.h"
 #include "query/describe.h"
 
 namespace laggard::analysis {

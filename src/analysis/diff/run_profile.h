@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "analysis/common/coverage.h"
-#include "analysis/common/load.h"
+#include "analysis/series/coverage.h"
+#include "analysis/series/load.h"
 #include "query/selection.h"
 #include "query/trace.h"
 

@@ -5,8 +5,8 @@
 #include <cmath>
 #include <set>
 
-#include "analysis/common/pattern.h"
-#include "analysis/common/statistics.h"
+#include "analysis/patterns/pattern.h"
+#include "analysis/patterns/statistics.h"
 
 namespace laggard::analysis {
 namespace {

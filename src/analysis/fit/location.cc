@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
-#include "analysis/common/statistics.h"
 #include "analysis/fit/profile.h"
+#include "analysis/patterns/statistics.h"
 #include "query/parallel.h"
 
 namespace laggard::analysis {

@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <map>
 
-#include "analysis/common/pattern.h"
-#include "analysis/common/statistics.h"
 #include "analysis/fit/suspects.h"
 #include "analysis/fit/term_fit.h"
+#include "analysis/patterns/pattern.h"
+#include "analysis/patterns/statistics.h"
 #include "query/parallel.h"
 
 namespace laggard::analysis {

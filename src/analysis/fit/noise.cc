@@ -4,7 +4,7 @@
 #include <bit>
 #include <cmath>
 
-#include "analysis/common/statistics.h"
+#include "analysis/patterns/statistics.h"
 #include "model/range.h"
 
 namespace laggard::analysis {

@@ -5,7 +5,7 @@
 #include <numeric>
 #include <random>
 
-#include "analysis/common/statistics.h"
+#include "analysis/patterns/statistics.h"
 
 namespace laggard::analysis {
 namespace {

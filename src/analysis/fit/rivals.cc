@@ -5,8 +5,8 @@
 #include <map>
 #include <set>
 
-#include "analysis/common/statistics.h"
 #include "analysis/fit/term_fit.h"
+#include "analysis/patterns/statistics.h"
 #include "query/parallel.h"
 
 namespace laggard::analysis {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <map>
 
-#include "analysis/common/statistics.h"
+#include "analysis/patterns/statistics.h"
 #include "query/parallel.h"
 
 namespace laggard::analysis {

@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <cmath>
 
-#include "analysis/common/pattern.h"
-#include "analysis/common/statistics.h"
 #include "analysis/fit/location.h"
 #include "analysis/fit/profile.h"
+#include "analysis/patterns/pattern.h"
+#include "analysis/patterns/statistics.h"
 
 namespace laggard::analysis {
 namespace {

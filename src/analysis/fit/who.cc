@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <cmath>
 
-#include "analysis/common/pattern.h"
-#include "analysis/common/statistics.h"
-#include "analysis/common/structure.h"
 #include "analysis/fit/noise.h"
+#include "analysis/patterns/pattern.h"
+#include "analysis/patterns/statistics.h"
+#include "analysis/patterns/structure.h"
 
 namespace laggard::analysis {
 namespace {

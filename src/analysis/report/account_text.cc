@@ -3,8 +3,8 @@
 
 #include <algorithm>
 
-#include "analysis/common/figures.h"
 #include "analysis/report/wording.h"
+#include "analysis/wording/figures.h"
 #include "query/whereabouts.h"
 
 namespace laggard::analysis {

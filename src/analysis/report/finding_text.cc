@@ -1,9 +1,9 @@
 // A finding in words.
 #include <algorithm>
 
-#include "analysis/common/figures.h"
-#include "analysis/common/structure.h"
+#include "analysis/patterns/structure.h"
 #include "analysis/report/wording.h"
+#include "analysis/wording/figures.h"
 
 namespace laggard::analysis {
 namespace {

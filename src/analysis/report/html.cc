@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <cmath>
 
-#include "analysis/common/figures.h"
 #include "analysis/report/wording.h"
+#include "analysis/wording/figures.h"
 
 namespace laggard::analysis {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "analysis/causes/causes.h"
 #include "analysis/causes/regrids.h"
-#include "analysis/common/statistics.h"
+#include "analysis/patterns/statistics.h"
 #include "analysis/sample/ticks.h"
 
 namespace laggard::analysis {

@@ -10,11 +10,11 @@
 
 #include "analysis/causes/account.h"
 #include "analysis/causes/culprits.h"
-#include "analysis/common/document.h"
-#include "analysis/common/finding.h"
-#include "analysis/common/series.h"
-#include "analysis/common/timeline.h"
+#include "analysis/causes/finding.h"
+#include "analysis/series/series.h"
+#include "analysis/series/timeline.h"
 #include "analysis/stalls/stragglers.h"
+#include "analysis/wording/document.h"
 
 namespace laggard::analysis {
 

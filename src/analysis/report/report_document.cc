@@ -4,9 +4,9 @@
 #include <algorithm>
 #include <set>
 
-#include "analysis/common/figures.h"
-#include "analysis/common/lost_detail.h"
 #include "analysis/report/wording.h"
+#include "analysis/series/lost_detail.h"
+#include "analysis/wording/figures.h"
 
 namespace laggard::analysis {
 namespace {

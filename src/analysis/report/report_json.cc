@@ -4,8 +4,8 @@
 #include <algorithm>
 #include <cmath>
 
-#include "analysis/common/lost_detail.h"
 #include "analysis/report/wording.h"
+#include "analysis/series/lost_detail.h"
 #include "model/text.h"
 #include "query/whereabouts.h"
 

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "analysis/common/figures.h"
 #include "analysis/report/report.h"
+#include "analysis/wording/figures.h"
 #include "support/summaries.h"
 #include "support/trace_builder.h"
 

@@ -6,7 +6,7 @@
 #include <tuple>
 #include <utility>
 
-#include "analysis/common/statistics.h"
+#include "analysis/patterns/statistics.h"
 
 namespace laggard::analysis {
 namespace {

@@ -8,7 +8,7 @@
 #include <numeric>
 #include <set>
 
-#include "analysis/common/statistics.h"
+#include "analysis/patterns/statistics.h"
 #include "query/parallel.h"
 
 namespace laggard::analysis {

@@ -7,7 +7,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "analysis/common/series.h"
+#include "analysis/series/series.h"
 
 namespace laggard::analysis {
 

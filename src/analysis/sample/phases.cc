@@ -5,8 +5,8 @@
 #include <limits>
 #include <set>
 
-#include "analysis/common/pattern.h"
-#include "analysis/common/statistics.h"
+#include "analysis/patterns/pattern.h"
+#include "analysis/patterns/statistics.h"
 #include "analysis/sample/absorption.h"
 #include "query/parallel.h"
 

@@ -4,8 +4,8 @@
 #include <deque>
 #include <numeric>
 
-#include "analysis/common/pattern.h"
-#include "analysis/common/statistics.h"
+#include "analysis/patterns/pattern.h"
+#include "analysis/patterns/statistics.h"
 
 namespace laggard::analysis {
 namespace {

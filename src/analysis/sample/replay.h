@@ -7,7 +7,7 @@
 #include <span>
 #include <vector>
 
-#include "analysis/common/finding.h"
+#include "analysis/causes/finding.h"
 #include "analysis/sample/phases.h"
 
 namespace laggard::analysis {

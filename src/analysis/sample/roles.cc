@@ -4,8 +4,8 @@
 #include <atomic>
 #include <cmath>
 
-#include "analysis/common/pattern.h"
-#include "analysis/common/statistics.h"
+#include "analysis/patterns/pattern.h"
+#include "analysis/patterns/statistics.h"
 #include "analysis/sample/phases.h"
 
 namespace laggard::analysis {

@@ -5,7 +5,7 @@
 #include <mutex>
 #include <numeric>
 
-#include "analysis/common/statistics.h"
+#include "analysis/patterns/statistics.h"
 #include "model/error.h"
 #include "query/block_reader.h"
 #include "query/parallel.h"

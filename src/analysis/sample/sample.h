@@ -8,8 +8,8 @@
 #include <span>
 #include <vector>
 
-#include "analysis/common/series.h"
 #include "analysis/sample/choice.h"
+#include "analysis/series/series.h"
 
 namespace laggard::analysis {
 

@@ -1,6 +1,6 @@
 #include "analysis/sample/ticks.h"
 
-#include "analysis/common/statistics.h"
+#include "analysis/patterns/statistics.h"
 
 namespace laggard::analysis {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <cstddef>
 
-#include "analysis/common/series.h"
+#include "analysis/series/series.h"
 
 namespace laggard::analysis {
 

@@ -7,7 +7,7 @@
 #include <span>
 #include <vector>
 
-#include "analysis/common/coverage.h"
+#include "analysis/series/coverage.h"
 #include "query/block_reader.h"
 #include "summary/levels.h"
 

@@ -10,9 +10,9 @@
 #include <string>
 #include <vector>
 
-#include "analysis/common/coverage.h"
-#include "analysis/common/document.h"
+#include "analysis/series/coverage.h"
 #include "analysis/stalls/spell.h"
+#include "analysis/wording/document.h"
 #include "query/selection.h"
 #include "summary/summary.h"
 

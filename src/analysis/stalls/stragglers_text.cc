@@ -4,8 +4,8 @@
 #include <set>
 #include <tuple>
 
-#include "analysis/common/figures.h"
 #include "analysis/stalls/stragglers.h"
+#include "analysis/wording/figures.h"
 #include "query/describe.h"
 
 namespace laggard::analysis {

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "analysis/common/coverage.h"
+#include "analysis/series/coverage.h"
 #include "analysis/stalls/spell.h"
 #include "query/selection.h"
 

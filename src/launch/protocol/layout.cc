@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "store/protocol.h"
-#include "tree/liveness.h"
+#include "tree/root/liveness.h"
 
 namespace laggard::launch {
 namespace {

@@ -9,7 +9,7 @@
 
 #include "launch/protocol/assignment.h"
 #include "store/directory.h"
-#include "tree/plan.h"
+#include "tree/wire/plan.h"
 
 namespace laggard::launch {
 

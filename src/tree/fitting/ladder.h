@@ -7,7 +7,7 @@
 
 #include "format/trace.pb.h"
 #include "summary/summary.h"
-#include "tree/task.pb.h"
+#include "tree/wire/task.pb.h"
 
 namespace laggard::tree {
 

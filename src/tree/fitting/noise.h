@@ -8,7 +8,7 @@
 
 #include "model/block_shape.h"
 #include "summary/summary.h"
-#include "tree/task.pb.h"
+#include "tree/wire/task.pb.h"
 
 namespace laggard::tree {
 

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "model/block_shape.h"
-#include "tree/task.pb.h"
+#include "tree/wire/task.pb.h"
 
 namespace laggard::tree {
 

@@ -1,0 +1,59 @@
+#include "analysis/series/coverage.h"
+
+#include <fmt/ranges.h>
+
+#include <map>
+
+#include "analysis/wording/figures.h"
+
+namespace laggard::analysis {
+
+std::vector<std::string> describe_gaps(const query::Trace& trace, StepRange selected,
+                                       std::span<const Unreadable> unreadable) {
+  constexpr size_t kShown = 3;
+  std::map<std::string_view, std::vector<StepRange>> by_cause;
+  for (const query::Window& window : trace.windows(selected)) {
+    if (!window.saved()) by_cause[window.gap->explanation()].push_back(window.steps);
+  }
+  for (const Unreadable& part : unreadable)
+    by_cause["their block is damaged or out of reach"].push_back(part.steps);
+
+  std::vector<std::string> sentences;
+  for (const auto& [cause, gaps] : by_cause) {
+    uint64_t steps = 0;
+    std::vector<std::string> places;
+    for (const StepRange& gap : gaps) {
+      steps += gap.count;
+      if (places.size() <= kShown) places.push_back(places.size() < kShown ? to_text(gap) : "...");
+    }
+    sentences.push_back(fmt::format("Gap of {} ({}), left out of every figure: {}.",
+                                    count_text(steps, "step"), fmt::join(places, ", "), cause));
+  }
+  if (!trace.ended()) {
+    sentences.emplace_back(
+        "The run is unfinished: it is still going, or was killed and not closed.");
+  } else if (trace.end()->may_lack_windows()) {
+    sentences.emplace_back(
+        "The run was closed from one store alone, so later steps may be missing.");
+  } else if (trace.end()->how() != format::End::FINISHED) {
+    sentences.push_back(
+        fmt::format("The run was {} before its processes finished.", trace.state()));
+  }
+  for (const std::string& flaw : trace.damage()) sentences.push_back("Damage: " + flaw);
+  return sentences;
+}
+
+std::vector<std::string> list_damage(const query::Trace& trace,
+                                     std::span<const Unreadable> unreadable) {
+  std::vector<std::string> complaints = trace.damage();
+  for (const Unreadable& part : unreadable) complaints.push_back(part.complaint);
+  return complaints;
+}
+
+bool complain_of_damage(const query::Trace& trace, std::span<const Unreadable> unreadable) {
+  // Whoever opened the trace has warned of the rest.
+  for (const Unreadable& part : unreadable) fmt::print(stderr, "laggard: {}\n", part.complaint);
+  return !list_damage(trace, unreadable).empty();
+}
+
+}  // namespace laggard::analysis

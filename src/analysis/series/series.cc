@@ -1,0 +1,181 @@
+#include "analysis/series/series.h"
+
+#include <algorithm>
+#include <optional>
+
+#include "model/error.h"
+#include "query/block_reader.h"
+#include "query/parallel.h"
+
+namespace laggard::analysis {
+namespace {
+
+// More than this is no damage to work around, but a store that is out of reach.
+constexpr size_t kMostUnreadable = 16;
+
+// What one block adds. Workers prepare these, so that joining them in order is quick.
+struct Piece {
+  std::optional<std::string> complaint;
+  std::vector<Moment> moments;
+  std::vector<RoughLoad> loads;
+  std::vector<Load> sums;
+};
+
+uint32_t running_ranks(const query::Trace& trace, uint64_t step) {
+  uint32_t running = trace.ranks();
+  for (const Departure& departure : trace.departures()) {
+    if (departure.step > step) break;
+    running -= std::min(count_of(departure.ranks), running - 1);
+  }
+  return running;
+}
+
+// Format 1 does not say whether its times are a program's, or those of a replay.
+bool has_real_clock(const query::Trace& trace) {
+  return trace.has_clock() && trace.format_version() > 1;
+}
+
+void measure(const query::Trace& trace, const Tallies& tallies, Moment& moment,
+             std::span<Load> loads) {
+  const query::Block& block = trace.block(moment.block);
+  const Tally& total = tallies.total_work(moment.tally_row);
+  moment.work = Load::of(total, moment.running_ranks);
+  moment.listed = total.listed;
+  moment.entries = total.entries;
+  double furthest_ns = 0;
+  for (size_t region = 0; region < tallies.regions(); ++region) {
+    const Tally& tally = tallies.at(moment.tally_row, region);
+    const uint32_t column = block.columns[region];
+    loads[column] = Load::of(tally, moment.running_ranks);
+    moment.recorded_ns += loads[column].mean_ns;
+    if (is_wait(trace, column) || loads[column].imbalance_ns() <= furthest_ns) continue;
+    for (const RankValue& entry : tally.slowest()) {
+      const double over_ns = entry.ns - loads[column].mean_ns;
+      if (entry.rank != total.entries[0].rank || over_ns <= furthest_ns) continue;
+      furthest_ns = over_ns;
+      moment.slowest_column = column;
+    }
+  }
+  moment.recorded_ns = std::max(moment.recorded_ns, moment.work.max_ns);
+  moment.wall_ns = std::max(moment.wall_ns, moment.recorded_ns);
+}
+
+Piece piece_of(const query::Trace& trace, size_t index, const Summary& summary, StepRange steps) {
+  const query::Block& block = trace.block(index);
+  const bool by_step = summary.steps.planes() > 0;
+  const size_t columns = trace.regions().size();
+  Piece piece;
+  piece.sums.resize(columns);
+  std::vector<Load> loads(columns);
+  uint32_t step_row = 0;
+  for (uint32_t row = 0; row < block.shape.windows.size(); ++row) {
+    const StepRange window = block.shape.windows[row];
+    const uint64_t length = by_step ? 1 : window.count;
+    for (uint64_t step = window.first; step < window.end(); step += length, step_row += length) {
+      if (!steps.contains(step)) continue;
+      Moment& moment = piece.moments.emplace_back();
+      moment.steps = {step, length};
+      moment.block = index;
+      moment.window_row = row;
+      moment.tally_row = by_step ? step_row : row;
+      moment.running_ranks = running_ranks(trace, step);
+      moment.by_clock = block.cut() == query::Cut::kClock;
+      for (const query::StepTime& time : std::span(block.times).subspan(step_row, length))
+        moment.wall_ns += has_real_clock(trace) ? time.wall_ns : 0;
+      measure(trace, finest_tallies(summary), moment, loads);
+      for (size_t column = 0; column < columns; ++column) {
+        piece.loads.emplace_back(loads[column]);
+        piece.sums[column] += loads[column];
+      }
+    }
+  }
+  return piece;
+}
+
+StepRange whole_windows(const query::Trace& trace, StepRange steps) {
+  const auto windows = trace.windows(steps);
+  if (windows.empty()) return {};
+  const query::Window& first = windows.front();
+  const query::Window& last = windows.back();
+  const uint64_t from =
+      first.saved() ? first.steps.first : std::max(first.steps.first, steps.first);
+  const uint64_t end = last.saved() ? last.steps.end() : std::min(last.steps.end(), steps.end());
+  return {from, end - from};
+}
+
+}  // namespace
+
+const Tallies& finest_tallies(const Summary& summary) {
+  return summary.steps.planes() > 0 ? summary.steps : summary.windows;
+}
+
+uint32_t newcomers(const Moment& earlier, const Moment& later) {
+  return std::ranges::count_if(later.slowest(), [&](const RankValue& entry) {
+    return std::ranges::count(earlier.slowest(), entry.rank, &RankValue::rank) == 0;
+  });
+}
+
+bool lies_within(const query::Trace& trace, size_t column, size_t outer) {
+  std::optional<size_t> at = column;
+  while (at && at != outer) at = trace.parent_of(*at);
+  return at.has_value();
+}
+
+size_t Series::moment_from(uint64_t step) const {
+  // As a rule each step has its own.
+  if (const uint64_t own = step - steps.first;
+      own < moments.size() && moments[own].steps.contains(step))
+    return own;
+  return std::ranges::upper_bound(moments, step, {},
+                                  [](const Moment& of) { return of.steps.end(); }) -
+         moments.begin();
+}
+
+void Series::add_up() {
+  saved_steps = 0;
+  wall_ns = recorded_ns = 0;
+  work = {};
+  std::ranges::fill(regions, Load{});
+  for (size_t i = 0; i < moments.size(); ++i) {
+    saved_steps += moments[i].steps.count;
+    wall_ns += moments[i].wall_ns;
+    recorded_ns += moments[i].recorded_ns;
+    work += moments[i].work;
+  }
+  for (const auto& [block, sums] : block_loads) {
+    for (size_t column = 0; column < sums.size(); ++column) regions[column] += sums[column];
+  }
+}
+
+Series read_series(const query::Trace& trace, StepRange steps,
+                   const std::function<void(size_t block, const Summary&)>& visit) {
+  Series series;
+  series.steps = whole_windows(trace, steps);
+  series.regions.resize(trace.regions().size());
+  const Range<size_t> blocks = trace.blocks(series.steps);
+  series.moments.reserve(blocks.count * kBlockSteps);
+  series.loads.reserve(series.moments.capacity() * series.regions.size());
+  query::parallel_in_order(
+      blocks.count,
+      [&](size_t i) {
+        try {
+          const Summary summary = query::read_summary(trace, blocks.first + i);
+          visit(blocks.first + i, summary);
+          return piece_of(trace, blocks.first + i, summary, series.steps);
+        } catch (const Error& error) {
+          return Piece{error.what(), {}, {}, {}};
+        }
+      },
+      [&](size_t i, const Piece& piece) {
+        series.moments.insert(series.moments.end(), piece.moments.begin(), piece.moments.end());
+        series.loads.insert(series.loads.end(), piece.loads.begin(), piece.loads.end());
+        series.block_loads.emplace(blocks.first + i, piece.sums);
+        if (!piece.complaint) return;
+        if (series.unreadable.size() == kMostUnreadable) throw Error("{}", *piece.complaint);
+        series.unreadable.push_back({trace.block(blocks.first + i).steps(), *piece.complaint});
+      });
+  series.add_up();
+  return series;
+}
+
+}  // namespace laggard::analysis

@@ -1,0 +1,93 @@
+// A run step by step, from one pass over its summaries. No tile is decoded, so every figure here is
+// exact. Plain data; reading it uses all workers.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "analysis/series/coverage.h"
+#include "analysis/series/load.h"
+#include "model/rough_ns.h"
+#include "query/trace.h"
+#include "summary/summary.h"
+
+namespace laggard::analysis {
+
+// The shortest span that has tallies of its own: a step, or a widened window without step lists.
+// Its times are those of all its steps together.
+struct Moment {
+  StepRange steps;
+  uint32_t block = 0;
+  uint32_t window_row = 0;
+  uint32_t tally_row = 0;  // In the block's tallies of steps if it has those, else of windows.
+  uint32_t running_ranks = 0;
+  bool by_clock = false;
+  Load work;
+  double recorded_ns = 0;  // The mean of work and waits together, or the slowest's work if more.
+  double wall_ns = 0;      // By the clock if that is real and gives more, else the same.
+  uint32_t listed = 0;
+  std::array<RankValue, kSlowest> entries{};
+  std::optional<uint32_t> slowest_column;  // Where the slowest rank was furthest over the mean.
+
+  // The ranks with the most total work.
+  std::span<const RankValue> slowest() const { return {entries.data(), listed}; }
+};
+
+// A Load to three digits, in a quarter of the room.
+struct RoughLoad {
+  RoughLoad() = default;
+  explicit RoughLoad(const Load& load)
+      : mean(static_cast<float>(load.mean_ns)),
+        imbalance(static_cast<float>(load.imbalance_ns())) {}
+
+  Load load() const { return {static_cast<double>(mean.ns()) + imbalance.ns(), mean.ns()}; }
+
+  RoughNs mean;
+  RoughNs imbalance;
+};
+
+struct Series {
+  StepRange steps;  // Whole windows, gaps included.
+  uint64_t saved_steps = 0;
+  std::vector<Moment> moments;
+  std::vector<RoughLoad> loads;                       // By moment, then by column.
+  std::map<uint32_t, std::vector<Load>> block_loads;  // Their exact sums, by column.
+  std::vector<Unreadable> unreadable;
+  // Sums over all moments.
+  double wall_ns = 0;
+  double recorded_ns = 0;
+  Load work;
+  std::vector<Load> regions;  // By column.
+
+  Load load_of(size_t moment, size_t column) const {
+    return loads[moment * regions.size() + column].load();
+  }
+  // The first that ends after `step`, or their number.
+  size_t moment_from(uint64_t step) const;
+  void add_up();
+};
+
+// Shows each summary to `visit` as well, from any thread, so that none is decoded twice. Throws
+// Error if more than a few blocks cannot be read.
+Series read_series(const query::Trace& trace, StepRange steps,
+                   const std::function<void(size_t block, const Summary&)>& visit);
+
+// Those that Moment::tally_row refers to.
+const Tallies& finest_tallies(const Summary& summary);
+
+// How many of the later moment's slowest ranks were not among the earlier one's.
+uint32_t newcomers(const Moment& earlier, const Moment& later);
+
+// Whether a region is `outer`, or nested in it at any depth.
+bool lies_within(const query::Trace& trace, size_t column, size_t outer);
+
+inline bool is_wait(const query::Trace& trace, size_t column) {
+  return trace.regions()[column].kind == RegionKind::kWait;
+}
+
+}  // namespace laggard::analysis

@@ -1,0 +1,98 @@
+#include "analysis/series/timeline.h"
+
+#include <algorithm>
+
+#include "analysis/patterns/pattern.h"
+#include "analysis/patterns/statistics.h"
+
+namespace laggard::analysis {
+namespace {
+
+constexpr uint64_t kBars = 240;
+// A step of less than this share of the mean is all noise, and costs nothing.
+constexpr double kLeastShareOfStep = 0.1;
+// A part needs this many moments. The worse one's imbalance must be this many times the other's,
+// and this much more as a share of the work.
+constexpr size_t kLeastMoments = 4;
+constexpr double kLeastFactor = 1.25;
+constexpr double kLeastRise = 0.02;
+// And telling the parts apart must explain this share of the variance.
+constexpr double kLeastExplained = 0.25;
+
+double mean_step_ns(const Series& series) {
+  return series.work.mean_ns / std::max<uint64_t>(series.saved_steps, 1);
+}
+
+// Imbalance over the mean work, where short steps count for no more than they cost.
+double over_mean(const Series& series, const Moment& moment) {
+  const double least_ns = kLeastShareOfStep * mean_step_ns(series) * moment.steps.count;
+  return moment.work.imbalance_ns() / std::max({moment.work.mean_ns, least_ns, 1.0});
+}
+
+// The stretch that differs most from the rest by lying above `split`, and the variance it explains.
+std::pair<Range<size_t>, double> stretch_above(std::span<const double> values, double split) {
+  Range<size_t> best;
+  double most = 0;
+  double sum = 0;
+  for (size_t i = 0, first = 0; i < values.size(); ++i) {
+    sum += values[i] - split;
+    if (sum <= 0) std::tie(sum, first) = std::pair(0.0, i + 1);
+    if (sum > most) std::tie(most, best) = std::pair(sum, Range<size_t>{first, i + 1 - first});
+  }
+  if (best.first < kLeastMoments) best = {0, best.end()};
+  if (best.end() + kLeastMoments > values.size()) best.count = values.size() - best.first;
+  if (best.count < kLeastMoments || best.count == values.size()) return {};
+  const double centre = mean(values);
+  double variance = 0;
+  for (const double value : values) variance += (value - centre) * (value - centre);
+  const double apart = mean(values.subspan(best.first, best.count)) - centre;
+  return {best,
+          apart * apart * best.count * values.size() / (values.size() - best.count) / variance};
+}
+
+}  // namespace
+
+Timeline draw_up_timeline(const query::Trace& trace, const Series& series) {
+  Timeline timeline = {series.steps, {}};
+  const uint64_t length = (series.steps.count + kBars - 1) / kBars;
+  size_t next = 0;
+  for (uint64_t first = series.steps.first; first < series.steps.end();) {
+    uint64_t end = first + std::min(length, series.steps.end() - first);
+    if (const query::Window& last = trace.windows({end - 1, 1})[0]; last.saved())
+      end = last.steps.end();
+    Bar& bar = timeline.bars.emplace_back();
+    bar.steps = {first, end - first};
+    bar.regions.resize(series.regions.size());
+    for (; next < series.moments.size() && series.moments[next].steps.first < end; ++next) {
+      const Moment& moment = series.moments[next];
+      bar.saved_steps += moment.steps.count;
+      bar.work += moment.work;
+      bar.worst_over_mean = std::max(bar.worst_over_mean, over_mean(series, moment));
+      for (size_t column = 0; column < bar.regions.size(); ++column)
+        bar.regions[column] += series.load_of(next, column);
+    }
+    first = end;
+  }
+  return timeline;
+}
+
+std::optional<Change> find_change(const Series& series) {
+  const std::vector<Moment>& moments = series.moments;
+  if (moments.size() < 2 * kLeastMoments) return std::nullopt;
+  std::vector<double> values;
+  values.reserve(moments.size());
+  for (const Moment& moment : moments) values.push_back(over_mean(series, moment));
+  values = despiked(values, 1);
+  auto [part, explained] = stretch_above(values, best_split(values));
+  if (explained < kLeastExplained) return std::nullopt;
+  if (part.first == 0) part = {part.count, moments.size() - part.count};
+
+  Change change = {moments[part.first].steps.first, {}, {}, {}};
+  if (part.end() < moments.size()) change.until = moments[part.end() - 1].steps.end();
+  for (size_t i = 0; i < moments.size(); ++i)
+    (part.contains(i) ? change.after : change.before) += moments[i].work;
+  const auto [low, high] = std::minmax({change.before.over_mean(), change.after.over_mean()});
+  return high > kLeastFactor * low + kLeastRise ? std::optional(change) : std::nullopt;
+}
+
+}  // namespace laggard::analysis

@@ -1,0 +1,39 @@
+// A run's imbalance over time, from its exact series. Plain data and pure functions.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "analysis/series/series.h"
+
+namespace laggard::analysis {
+
+// An equal share of the selected steps, in whole windows.
+struct Bar {
+  StepRange steps;
+  uint64_t saved_steps = 0;
+  Load work;
+  double worst_over_mean = 0;  // Of any one moment that is not far shorter than the others.
+  std::vector<Load> regions;   // By column.
+};
+
+struct Timeline {
+  StepRange steps;
+  std::vector<Bar> bars;
+};
+
+Timeline draw_up_timeline(const query::Trace& trace, const Series& series);
+
+// The step that best divides the run into a better and a worse part, or a worse spell that passed.
+struct Change {
+  uint64_t step = 0;
+  std::optional<uint64_t> until;  // The step after a spell. Then `before` is the rest of the run.
+  Load before;
+  Load after;
+};
+
+// Empty if the imbalance stays about the same.
+std::optional<Change> find_change(const Series& series);
+
+}  // namespace laggard::analysis

@@ -1,0 +1,38 @@
+#include "analysis/wording/figures.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <cmath>
+#include <vector>
+
+namespace laggard::analysis {
+
+std::string percent_text(double fraction) {
+  return fmt::format("{:.{}f}%", 100 * fraction, std::abs(fraction) < 0.0995 ? 1 : 0);
+}
+
+std::string steps_text(StepRange steps) {
+  return fmt::format("step{} {}", steps.count == 1 ? "" : "s", to_text(steps));
+}
+
+std::string ranks_text(std::span<const uint32_t> ranks, size_t most_ranges) {
+  std::vector<RankRange> all;
+  for (const uint32_t rank : ranks) all.push_back({rank, 1});
+  all = merged(std::move(all));
+  std::vector<RankRange> shown;
+  size_t named = 0;
+  for (size_t i = 0; i < ranks.size() && shown.size() < std::min(most_ranges, all.size()); ++i) {
+    const RankRange range = *std::ranges::upper_bound(all, ranks[i], {}, &RankRange::end);
+    if (std::ranges::find(shown, range) != shown.end()) continue;
+    shown.push_back(range);
+    named += range.count;
+  }
+  std::vector<std::string> texts;
+  for (const RankRange& range : merged(shown)) texts.push_back(to_text(range));
+  const std::string more =
+      named < ranks.size() ? fmt::format(" and {} more", ranks.size() - named) : "";
+  return fmt::format("{}{}", fmt::join(texts, ", "), more);
+}
+
+}  // namespace laggard::analysis

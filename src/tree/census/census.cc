@@ -1,0 +1,243 @@
+#include "tree/census/census.h"
+
+#include <algorithm>
+#include <array>
+#include <map>
+#include <unordered_map>
+
+#include "format/process_facts.h"
+#include "model/error.h"
+#include "tree/census/grouping.h"
+#include "tree/census/interference.h"
+#include "tree/census/region_census.h"
+#include "tree/merge.h"
+
+namespace laggard::tree {
+namespace {
+
+// Notes why a step lacks a row. A row that is lost for good outweighs one that may yet come.
+void add_lack(wire::Census::Step& step, format::Gap::Cause cause) {
+  if (cause == format::Gap::UNKNOWN) return;
+  if (step.lack() == format::Gap::UNKNOWN || cause < step.lack()) step.set_lack(cause);
+}
+
+void add_length(wire::Census::Step& step, int64_t wall_ns) {
+  if (wall_ns <= 0 || wall_ns > kMaxStepNs) return;
+  step.set_shortest_ns(step.longest_ns() == 0 ? wall_ns : std::min(step.shortest_ns(), wall_ns));
+  step.set_longest_ns(std::max(step.longest_ns(), wall_ns));
+}
+
+void join_step(wire::Census::Step& into, const wire::Census::Step& higher) {
+  add_lack(into, higher.lack());
+  add_ranks(*into.mutable_lacking(), higher.lacking());
+  if (!into.has_label() && higher.has_label()) into.set_label(higher.label());
+  into.set_end_unix_ns(std::max(into.end_unix_ns(), higher.end_unix_ns()));
+  into.set_since_open_ns(std::max(into.since_open_ns(), higher.since_open_ns()));
+  into.set_unbalanced_calls(into.unbalanced_calls() + higher.unbalanced_calls());
+  add_length(into, higher.shortest_ns());
+  add_length(into, higher.longest_ns());
+}
+
+// Goes through a tile's rows, step by step.
+class RowCount {
+ public:
+  explicit RowCount(const TileView& tile)
+      : tile_(tile), regions_(tile.ranks.count), last_labels_(tile.ranks.count, 1) {}
+
+  void count_step(uint64_t step, wire::Census::Step& found) {
+    for (const RowRun& run : tile_.runs_of(step)) {
+      if (run.slab) {
+        add_fields(run, found);
+        continue;
+      }
+      for (uint32_t place = run.places.first; place < run.places.end(); ++place) {
+        const format::Gap::Cause cause = tile_.processes[place].why_no_row(step);
+        if (cause == format::Gap::UNKNOWN) continue;
+        add_lack(found, cause);
+        add_ranks(*found.mutable_lacking(), {tile_.ranks.first + place, 1});
+      }
+    }
+  }
+
+  // A few hundred ranks at a time, so that their sums stay in the cache from step to step.
+  void add_values() {
+    for (uint32_t first = 0; first < tile_.ranks.count; first += kSlabRows) {
+      for (const std::vector<RowRun>& runs : tile_.runs) {
+        const auto from = [&](uint32_t place) {
+          return std::ranges::partition_point(
+              runs, [place](const RowRun& run) { return run.places.first < place; });
+        };
+        std::for_each(from(first), from(first + kSlabRows), [this](const RowRun& run) {
+          if (run.slab) add_values(run);
+        });
+      }
+    }
+  }
+
+  std::vector<RankTotals> totals() const {
+    std::vector<RankTotals> totals(tile_.ranks.count);
+    for (size_t place = 0; place < totals.size(); ++place) {
+      totals[place].resize(std::min<size_t>(regions_[place], sums_.size()));
+      for (size_t region = 0; region < totals[place].size(); ++region) {
+        totals[place][region] = static_cast<double>(sums_[region][place]);
+      }
+    }
+    return totals;
+  }
+
+  // Under `by_clock`, a row's label is the number of steps that its process had marked.
+  std::vector<bool> marks_steps(bool by_clock) const {
+    std::vector<bool> marks;
+    marks.reserve(last_labels_.size());
+    for (const int64_t label : last_labels_) marks.push_back(!by_clock || label > 0);
+    return marks;
+  }
+
+ private:
+  std::span<const int64_t> read(const RowRun& run, Field field) {
+    const std::span<int64_t> values(column_.data(), run.places.count);
+    run.slab.field(field).copy_to(values, run.first_row);
+    return values;
+  }
+
+  void add_fields(const RowRun& run, wire::Census::Step& step) {
+    const uint32_t first = run.places.first;
+    std::ranges::copy(read(run, Field::kLabel), &last_labels_[first]);
+    if (!step.has_label()) step.set_label(last_labels_[first]);
+    for (uint32_t place = first; const int64_t regions : read(run, Field::kRegions)) {
+      regions_[place] = std::max(regions_[place], regions);
+      ++place;
+    }
+    for (uint32_t place = first; const int64_t end_ns : read(run, Field::kEndUnixNs)) {
+      const auto since_ns = static_cast<uint64_t>(end_ns) - tile_.processes[place++].opened_unix_ns;
+      step.set_end_unix_ns(std::max(step.end_unix_ns(), end_ns));
+      step.set_since_open_ns(std::max(step.since_open_ns(), static_cast<int64_t>(since_ns)));
+    }
+    for (const int64_t wall_ns : read(run, Field::kWallNs)) add_length(step, wall_ns);
+    for (const int64_t calls : read(run, Field::kUnbalanced)) {
+      step.set_unbalanced_calls(step.unbalanced_calls() + calls);
+    }
+  }
+
+  void add_values(const RowRun& run) {
+    constexpr size_t kRegionsAhead = 3;
+    while (sums_.size() < run.slab.regions()) sums_.emplace_back(tile_.ranks.count);
+    for (size_t region = 0; region < run.slab.regions(); ++region) {
+      if (run.first_row == 0) run.slab.values(region + kRegionsAhead).prefetch();
+      run.slab.values(region).add_to({&sums_[region][run.places.first], run.places.count},
+                                     run.first_row);
+    }
+  }
+
+  const TileView& tile_;
+  std::vector<std::vector<int64_t>> sums_;  // By place in a rank's own table, and by rank.
+  // For each rank.
+  std::vector<int64_t> regions_;
+  std::vector<int64_t> last_labels_;
+  std::array<int64_t, kSlabRows> column_{};
+};
+
+void list_departures(const TileView& tile, wire::Census& census) {
+  std::map<std::pair<uint64_t, bool>, std::vector<RankRange>> departures;
+  for (uint32_t place = 0; place < tile.ranks.count; ++place) {
+    const HeardProcess& process = tile.processes[place];
+    if (process.state == wire::Rows::RUNNING || process.recorded >= tile.steps.end()) continue;
+    census.set_some_gone(true);
+    if (process.recorded < tile.steps.first) continue;
+    departures[{process.recorded, process.state == wire::Rows::DIED}].push_back(
+        {tile.ranks.first + place, 1});
+  }
+  for (auto& [when, ranks] : departures) {
+    *census.add_departures() =
+        format::to_message(Departure{merged(std::move(ranks)), when.first, when.second});
+  }
+}
+
+void join_departures(wire::Census& into, const wire::Census& higher, uint32_t ranks) {
+  const auto when = [](const format::Departure& some) {
+    return std::pair(some.step(), some.died());
+  };
+  auto& listed = *into.mutable_departures();
+  for (const format::Departure& more : higher.departures()) {
+    const auto same = std::ranges::find(listed, when(more), when);
+    if (same == listed.end()) {
+      *listed.Add() = more;
+    } else {
+      format::append_runs(*same->mutable_ranks(), more.ranks(), ranks);
+    }
+  }
+  std::ranges::sort(listed, {}, when);
+  if (higher.some_gone()) into.set_some_gone(true);
+}
+
+format::Placement list_hosts(const TileView& tile) {
+  format::Placement placement;
+  for (const HeardProcess& process : tile.processes) {
+    const std::string host = process.host ? *process.host : "";
+    if (placement.names().empty() || *placement.names().rbegin() != host) {
+      placement.add_hosts(placement.names_size());
+      placement.add_names(host);
+      placement.add_counts(0);
+    }
+    ++*placement.mutable_counts()->rbegin();
+  }
+  return placement;
+}
+
+format::Placement join_placements(std::span<const wire::Result> children) {
+  format::Placement joined;
+  std::unordered_map<std::string_view, uint32_t> places;
+  for (const wire::Result& child : children) {
+    const format::Placement& part = child.census().placement();
+    for (int i = 0; i < part.hosts_size(); ++i) {
+      if (i >= part.counts_size() || part.hosts(i) >= static_cast<uint32_t>(part.names_size())) {
+        throw Error("a child's list of hosts is invalid");
+      }
+      const auto [place, is_new] = places.emplace(part.names(part.hosts(i)), places.size());
+      if (is_new) joined.add_names(std::string(place->first));
+      joined.add_hosts(place->second);
+      joined.add_counts(part.counts(i));
+    }
+  }
+  return joined;
+}
+
+}  // namespace
+
+wire::Census take_census(const wire::Task& task, const TileView& tile) {
+  wire::Census census;
+  RowCount count(tile);
+  for (uint64_t step = tile.steps.first; step < tile.steps.end(); ++step) {
+    count.count_step(step, *census.add_steps());
+  }
+  count.add_values();
+  const std::vector<RankTotals> totals = count.totals();
+  list_regions(tile, totals, census);
+  list_cohorts(tile, totals, count.marks_steps(task.block().tick_us() != 0), census);
+  list_departures(tile, census);
+  list_interference(tile, census);
+  if (task.census().with_placement()) *census.mutable_placement() = list_hosts(tile);
+  return census;
+}
+
+wire::Census join_censuses(const wire::Task& task, std::span<const wire::Result> children) {
+  const uint64_t steps = task.end_step() - task.block().first_step();
+  const uint32_t ranks = task.header().ranks();
+  wire::Census joined;
+  for (const wire::Result& child : children) {
+    const wire::Census& part = child.census();
+    if (static_cast<uint64_t>(part.steps_size()) != steps) throw Error("a census has wrong steps");
+    for (int i = 0; i < part.steps_size(); ++i) {
+      join_step(i < joined.steps_size() ? *joined.mutable_steps(i) : *joined.add_steps(),
+                part.steps(i));
+    }
+    join_regions(joined, part);
+    join_cohorts(joined, part, ranks);
+    join_departures(joined, part, ranks);
+    join_interference(joined, part, ranks);
+  }
+  *joined.mutable_placement() = join_placements(children);
+  return joined;
+}
+
+}  // namespace laggard::tree

@@ -1,0 +1,20 @@
+// Sorts ranks into groups that do the same job: by the name that the program gave, else by
+// executable, else by what they do. Ranks that are split are no longer compared with each other,
+// so a doubt keeps them together. Pure functions.
+#pragma once
+
+#include <span>
+
+#include "tree/census/region_census.h"
+
+namespace laggard::tree {
+
+void list_cohorts(const TileView& tile, std::span<const RankTotals> totals,
+                  const std::vector<bool>& marks_steps, wire::Census& census);
+// `higher` is of later ranks in a run of `ranks`.
+void join_cohorts(wire::Census& into, const wire::Census& higher, uint32_t ranks);
+
+// From the census of all `ranks`.
+format::Profiles choose_groups(const wire::Census& census, uint32_t ranks);
+
+}  // namespace laggard::tree

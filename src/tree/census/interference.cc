@@ -1,0 +1,140 @@
+#include "tree/census/interference.h"
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "format/process_facts.h"
+
+namespace laggard::tree {
+namespace {
+
+// At about 15 bytes each, these two keep the list small beside even a small block.
+constexpr size_t kMostIntervals = 16;
+constexpr size_t kMostRangesOfAnInterval = 64;
+// Intervals are alike if their times are within this factor, and their ends within a step or an
+// eighth of their length.
+constexpr double kLikeTimes = 1.5;
+constexpr uint64_t kLengthPerLooseStep = 8;
+// One rank's intervals run on across a shorter pause, since the counts are only samples.
+constexpr uint64_t kPauseSteps = 2;
+// Unless the time lost in a step changes by more than this factor. With a larger one, a spell takes
+// in the scraps before it, and seems to begin too early.
+constexpr double kLikeRates = 2;
+
+double lost_ns(const Interference& interval) {
+  return static_cast<double>(interval.off_core_ns + interval.stopped_ns);
+}
+
+bool within_factor(double a, double b, double factor) { return a <= factor * b && b <= factor * a; }
+
+bool same_cause(const Interference& a, const Interference& b) {
+  return (a.stopped_ns > a.off_core_ns) == (b.stopped_ns > b.off_core_ns);
+}
+
+bool are_alike(const Interference& a, const Interference& b) {
+  const uint64_t slack = std::max<uint64_t>(1, a.steps.count / kLengthPerLooseStep);
+  const auto near = [&](uint64_t x, uint64_t y) {
+    return std::max(x, y) - std::min(x, y) <= slack;
+  };
+  return a.steps.overlaps(b.steps) && near(a.steps.first, b.steps.first) &&
+         near(a.steps.end(), b.steps.end()) && same_cause(a, b) &&
+         within_factor(lost_ns(a), lost_ns(b), kLikeTimes);
+}
+
+bool runs_on(const Interference& earlier, const Interference& later) {
+  const auto rate = [](const Interference& interval) {
+    return lost_ns(interval) / static_cast<double>(interval.steps.count);
+  };
+  return later.steps.first < earlier.steps.end() + kPauseSteps && same_cause(earlier, later) &&
+         within_factor(rate(earlier), rate(later), kLikeRates);
+}
+
+// Returns false, and changes nothing, if that would name a rank twice or too many ranges.
+bool absorb(Interference& into, const Interference& alike) {
+  const int64_t own = count_of(into.ranks), added = count_of(alike.ranks);
+  std::vector<RankRange> ranks = into.ranks;
+  ranks.insert(ranks.end(), alike.ranks.begin(), alike.ranks.end());
+  ranks = merged(std::move(ranks));
+  if (ranks.size() > kMostRangesOfAnInterval || count_of(ranks) != own + added) return false;
+  into.ranks = std::move(ranks);
+  const auto mean = [&](int64_t ns, int64_t added_ns) {
+    return static_cast<int64_t>((__int128{ns} * own + __int128{added_ns} * added) / (own + added));
+  };
+  into.off_core_ns = mean(into.off_core_ns, alike.off_core_ns);
+  into.stopped_ns = mean(into.stopped_ns, alike.stopped_ns);
+  return true;
+}
+
+// Steps count from the block's first. One rank's loss holds up all, so the longest loss is the
+// worst, however few ranks share it.
+void keep_worst(std::vector<Interference> intervals, wire::Census& census) {
+  std::ranges::stable_sort(intervals, std::greater{}, lost_ns);
+  std::vector<Interference> kept;
+  for (Interference& interval : intervals) {
+    const auto takes_it = [&](Interference& into) {
+      return are_alike(into, interval) && absorb(into, interval);
+    };
+    if (std::ranges::any_of(kept, takes_it)) continue;
+    if (kept.size() < kMostIntervals) {
+      kept.push_back(std::move(interval));
+    } else {
+      census.set_more_interference(true);
+    }
+  }
+  census.clear_interference();
+  for (const Interference& interval : kept)
+    *census.add_interference() = format::to_message(interval, 0);
+}
+
+void add_intervals(const Observed& observed, uint32_t rank, StepRange block,
+                   std::vector<Interference>& intervals) {
+  const size_t others = intervals.size();
+  for (const Observed::Interval& seen : observed.intervals()) {
+    const StepRange inside = seen.steps.within(block);
+    if (inside.count == 0) continue;
+    const auto part = [&](int64_t ns) {
+      return static_cast<int64_t>(__int128{ns} * inside.count / seen.steps.count);
+    };
+    Interference interval = {{{rank, 1}},
+                             {inside.first - block.first, inside.count},
+                             part(seen.off_core_ns),
+                             part(seen.stopped_ns)};
+    if (intervals.size() == others || !runs_on(intervals.back(), interval)) {
+      intervals.push_back(std::move(interval));
+      continue;
+    }
+    Interference& earlier = intervals.back();
+    earlier.steps.count = interval.steps.end() - earlier.steps.first;
+    earlier.off_core_ns += interval.off_core_ns;
+    earlier.stopped_ns += interval.stopped_ns;
+  }
+}
+
+}  // namespace
+
+void list_interference(const TileView& tile, wire::Census& census) {
+  std::vector<Interference> intervals;
+  for (uint32_t i = 0; i < tile.ranks.count; ++i) {
+    const HeardProcess& process = tile.processes[i];
+    add_intervals(process.observed, tile.ranks.first + i, tile.steps, intervals);
+    const bool ran = process.state == wire::Rows::RUNNING || process.recorded > tile.steps.first;
+    if (ran && process.observed.latest().threads() == 0) {
+      census.set_scheduler_unread(true);
+    }
+  }
+  keep_worst(std::move(intervals), census);
+}
+
+void join_interference(wire::Census& into, const wire::Census& higher, uint32_t ranks) {
+  std::vector<Interference> intervals;
+  for (const auto* list : {&into.interference(), &higher.interference()}) {
+    for (const format::Interference& interval : *list) {
+      intervals.push_back(format::from_message(interval, 0, ranks));
+    }
+  }
+  keep_worst(std::move(intervals), into);
+  if (higher.more_interference()) into.set_more_interference(true);
+  if (higher.scheduler_unread()) into.set_scheduler_unread(true);
+}
+
+}  // namespace laggard::tree

@@ -1,0 +1,129 @@
+#include "tree/census/region_census.h"
+
+#include <algorithm>
+#include <deque>
+#include <numeric>
+#include <unordered_map>
+
+#include "format/manifest.h"
+
+namespace laggard::tree {
+namespace {
+
+// Later names always fold. That bounds a census, and the names that a whole trace can come to have.
+constexpr int kMostListed = 4 * kMaxRegions;
+
+void add_calls(wire::Census::Region& region, uint64_t calls, uint64_t shortest_ns) {
+  if (calls == 0) return;
+  const bool first = region.fewest_calls() == 0;
+  region.set_fewest_calls(first ? calls : std::min(region.fewest_calls(), calls));
+  region.set_shortest_call_ns(first ? shortest_ns
+                                    : std::min(region.shortest_call_ns(), shortest_ns));
+}
+
+class RegionList {
+ public:
+  explicit RegionList(wire::Census& census) : census_(census) {
+    for (auto& listed : *census.mutable_regions()) by_name_[listed.region().name()] = &listed;
+  }
+
+  void add(const wire::Census::Region& more) {
+    const auto found = by_name_.find(more.region().name());
+    if (found != by_name_.end()) {
+      wire::Census::Region& listed = *found->second;
+      listed.set_work_ranks(listed.work_ranks() + more.work_ranks());
+      listed.set_wait_ranks(listed.wait_ranks() + more.wait_ranks());
+      listed.set_most_ns(std::max(listed.most_ns(), more.most_ns()));
+      add_calls(listed, more.fewest_calls(), more.shortest_call_ns());
+    } else if (census_.regions_size() < kMostListed) {
+      wire::Census::Region& listed = *census_.add_regions() = more;
+      by_name_[listed.region().name()] = &listed;
+    } else {
+      census_.set_more_regions(true);
+    }
+  }
+
+ private:
+  wire::Census& census_;
+  std::unordered_map<std::string_view, wire::Census::Region*> by_name_;
+};
+
+void add_rank(wire::Census::Region& region, double ns, const wire::Observation& seen, int place) {
+  region.region().wait() ? region.set_wait_ranks(region.wait_ranks() + 1)
+                         : region.set_work_ranks(region.work_ranks() + 1);
+  region.set_most_ns(std::max(region.most_ns(), ns));
+  if (place < std::min(seen.calls_size(), seen.shortest_call_ns_size())) {
+    add_calls(region, seen.calls(place), seen.shortest_call_ns(place));
+  }
+}
+
+Region settle_kind(const wire::Census::Region& listed) {
+  Region region = format::from_message(listed.region());
+  region.kind = listed.wait_ranks() > listed.work_ranks() ? RegionKind::kWait : RegionKind::kWork;
+  region.kind_disputed = listed.wait_ranks() > 0 && listed.work_ranks() > 0;
+  return region;
+}
+
+}  // namespace
+
+void list_regions(const TileView& tile, std::span<const RankTotals> totals, wire::Census& census) {
+  // Ranks mostly share their tables, so names are matched once for each table.
+  std::deque<wire::Census::Region> in_order;
+  std::unordered_map<const RegionTable*, std::vector<wire::Census::Region*>> of_table;
+  for (size_t rank = 0; rank < totals.size(); ++rank) {
+    const HeardProcess& process = tile.processes[rank];
+    std::vector<wire::Census::Region*>& regions = of_table[process.table.get()];
+    for (size_t place = 0; place < totals[rank].size(); ++place) {
+      if (place == regions.size()) {
+        regions.push_back(&in_order.emplace_back());
+        *regions.back()->mutable_region() = format::to_message((*process.table)[place]);
+      }
+      add_rank(*regions[place], totals[rank][place], process.observed.latest(),
+               static_cast<int>(place));
+    }
+  }
+  RegionList list(census);
+  for (const wire::Census::Region& region : in_order) list.add(region);
+}
+
+void join_regions(wire::Census& into, const wire::Census& higher) {
+  RegionList list(into);
+  for (const wire::Census::Region& region : higher.regions()) list.add(region);
+  if (higher.more_regions()) into.set_more_regions(true);
+}
+
+void describe_regions(const wire::Census& census, format::Block& block) {
+  std::vector<int> chosen(census.regions_size());
+  std::iota(chosen.begin(), chosen.end(), 0);
+  std::vector<Region> folds;
+  if (chosen.size() > kMaxRegions || census.more_regions()) {
+    folds = {{std::string(kOtherWork)}, {std::string(kOtherWaits), RegionKind::kWait}};
+    std::erase_if(chosen, [&](int place) {
+      const std::string& name = census.regions(place).region().name();
+      return name == kOtherWork || name == kOtherWaits;
+    });
+    // A region that holds up one rank matters, however little the others spend in it.
+    std::ranges::stable_sort(chosen, std::greater{},
+                             [&](int place) { return census.regions(place).most_ns(); });
+    chosen.resize(std::min(chosen.size(), kMaxRegions - folds.size()));
+    std::ranges::sort(chosen);
+  }
+  std::vector<Region> regions;
+  regions.reserve(chosen.size() + folds.size());
+  for (const int place : chosen) regions.push_back(settle_kind(census.regions(place)));
+  regions.insert(regions.end(), folds.begin(), folds.end());
+  format::write_regions(regions, block);
+
+  // Only those of waits tell how much of the time was transfer.
+  const auto is_counted = [&](int place) {
+    return census.regions(place).fewest_calls() > 0 && census.regions(place).work_ranks() == 0;
+  };
+  if (std::ranges::none_of(chosen, is_counted)) return;
+  for (size_t i = 0; i < regions.size(); ++i) {
+    const bool counted = i < chosen.size() && is_counted(chosen[i]);
+    block.add_fewest_calls(counted ? census.regions(chosen[i]).fewest_calls() : 0);
+    block.add_shortest_call_ns(counted ? census.regions(chosen[i]).shortest_call_ns() : 0);
+  }
+}
+
+}  // namespace laggard::tree

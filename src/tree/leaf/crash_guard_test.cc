@@ -1,0 +1,58 @@
+#include "tree/leaf/crash_guard.h"
+
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <csignal>
+
+namespace laggard::tree {
+namespace {
+
+class CrashGuardTest : public testing::Test {
+ protected:
+  void die_while_coding(int signal) {
+    EXPECT_DEATH(CrashGuard(place_).perform([signal] { raise(signal); }, 0), "");
+  }
+
+  // Whether a task was done that gets that signal if it is rehearsed.
+  static bool does(CrashGuard& guard, uint64_t next_step, int signal) {
+    bool done = false;
+    guard.perform(
+        [&, own = getpid()] {
+          if (getpid() != own) raise(signal);
+          done = true;
+        },
+        next_step);
+    return done;
+  }
+
+  const std::string place_ = "test " + std::to_string(getpid());
+};
+
+TEST_F(CrashGuardTest, RehearsesNothingAfterAnIdleEnd) {
+  for (int life = 0; life < 2; ++life) {
+    CrashGuard guard(place_);
+    EXPECT_TRUE(does(guard, 10, SIGABRT));
+  }
+}
+
+TEST_F(CrashGuardTest, LeavesUndoneWhatCrashesAfterADeathWhileCoding) {
+  for (const int signal : {SIGABRT, SIGSEGV, SIGFPE}) {
+    die_while_coding(signal);
+    CrashGuard guard(place_);
+    EXPECT_FALSE(does(guard, 10, signal));
+    EXPECT_TRUE(does(guard, 11, 0));
+    EXPECT_FALSE(does(guard, 12, signal));
+    EXPECT_TRUE(does(guard, 10'000, signal));
+  }
+}
+
+TEST_F(CrashGuardTest, AKillCostsNoTaskAndOneBlocksRehearsal) {
+  die_while_coding(SIGKILL);
+  CrashGuard guard(place_);
+  EXPECT_TRUE(does(guard, 10, SIGKILL));
+  EXPECT_TRUE(does(guard, 11, SIGABRT));
+}
+
+}  // namespace
+}  // namespace laggard::tree

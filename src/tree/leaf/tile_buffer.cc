@@ -1,0 +1,272 @@
+#include "tree/leaf/tile_buffer.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <utility>
+
+#include "model/packed_regions.h"
+#include "tree/merge.h"
+#include "tree/timing.h"
+#include "tree/wire/plan.h"
+#include "tree/wire/row_packing.h"
+#include "tree/wire/squeezed_slabs.h"
+
+namespace laggard::tree {
+namespace {
+
+constexpr size_t kMaxHostNameBytes = 255;
+
+std::shared_ptr<const std::string> host_called(const std::string& name) {
+  return std::make_shared<const std::string>(name, 0, kMaxHostNameBytes);
+}
+
+format::Gap::Cause cause_of(Lack lack) {
+  switch (lack) {
+    case Lack::kSkipped:
+      return format::Gap::NOT_IN_INPUT;
+    case Lack::kOtherVersion:
+      return format::Gap::RING_VERSION;
+    default:
+      return format::Gap::RING_DAMAGED;
+  }
+}
+
+// What a leaf must know of each of a slab's rows before it keeps it.
+struct RowChecks {
+  explicit RowChecks(Slab slab) {  // NOLINT(*-member-init): filled as far as used.
+    slab.field(Field::kRegions).copy_to(std::span(regions).first(slab.rows()));
+    slab.field(Field::kLack).copy_to(std::span(lacks).first(slab.rows()));
+    for (size_t region = 0; region < slab.regions(); ++region) {
+      const Column column = slab.values(region);
+      if (std::cmp_greater(8 * column.width, std::bit_width(uint64_t{kMaxStepNs})))
+        mark_impossible(column);
+    }
+  }
+
+  void mark_impossible(const Column& column) {
+    std::vector<int64_t> values(column.rows);
+    column.copy_to(values);
+    for (size_t row = 0; row < values.size(); ++row) {
+      if (values[row] < 0 || values[row] > kMaxStepNs)
+        lacks[row] = static_cast<int>(Lack::kDamaged);
+    }
+  }
+
+  Lack lack_of(size_t row, const RegionTable* table) const {
+    const bool has_names = table != nullptr && static_cast<uint64_t>(regions[row]) <= table->size();
+    const auto lack = static_cast<Lack>(lacks[row]);
+    return lack == Lack::kNone && !has_names ? Lack::kDamaged : lack;
+  }
+
+  std::array<int64_t, kSlabRows> regions;
+  std::array<int64_t, kSlabRows> lacks;
+};
+
+}  // namespace
+
+format::Gap::Cause HeardProcess::why_no_row(uint64_t step) const {
+  if (const auto said = lacks.find(step); said != lacks.end()) return cause_of(said->second);
+  if (state != wire::Rows::RUNNING && step >= recorded) {
+    if (unreadable != Lack::kNone) return cause_of(unreadable);
+    return state == wire::Rows::FINISHED ? format::Gap::UNKNOWN : format::Gap::PROCESS_DIED;
+  }
+  return step < next_step ? format::Gap::RING_FULL : format::Gap::MISSING;
+}
+
+uint64_t launch_of(std::span<const HeardProcess> processes) {
+  uint64_t digest = 0;
+  for (const HeardProcess& process : processes) digest += process.opened_unix_ns;
+  return digest;
+}
+
+TileBuffer::TileBuffer(RankRange ranks, const Plan& plan)
+    : ranks_(ranks),
+      schedule_(plan.schedule()),
+      credit_steps_(plan.credit_steps()),
+      released_(plan.released()),
+      processes_(ranks.count),
+      slots_(credit_steps_ * ranks.count) {
+  for (HeardProcess& process : processes_) process.next_step = released_;
+}
+
+size_t TileBuffer::slot_offset(uint64_t step) const { return step % credit_steps_ * ranks_.count; }
+
+void TileBuffer::take(wire::Rows rows, net::Time now, wire::Credit& credit) {
+  if (schedule_of(rows.schedule()) != schedule_) return;
+  ring_rows_ = smaller_ring(ring_rows_, rows.ring_rows());
+  may_drop_ |= rows.may_drop();
+  flush_through_ = std::max(flush_through_, rows.flush_through());
+  const auto host = host_called(rows.host());
+  std::vector<std::shared_ptr<const RegionTable>> tables;
+  for (const std::string& bytes : rows.tables()) tables.push_back(table_for(bytes));
+
+  std::vector<HeardProcess*> senders;
+  senders.reserve(rows.batches_size());
+  for (const wire::Rows::Batch& batch : rows.batches()) {
+    HeardProcess* process = senders.emplace_back(claim(batch, host));
+    if (!process) continue;
+    process->heard_at = now;
+    process->dropped_until = std::clamp(batch.dropped_until(), process->dropped_until, kNever - 1);
+    if (process->state == wire::Rows::RUNNING && batch.recorded() >= process->recorded) {
+      process->recorded = std::min(batch.recorded(), kNever - 1);
+      process->state = batch.state();
+      process->unreadable = static_cast<Lack>(batch.unreadable());
+    }
+    if (batch.has_observation() && batch.state() == process->state) {
+      process->observed.take(batch.observation(), released_);
+    }
+    if (batch.steps() > 0 && batch.table() < tables.size()) {
+      const auto& table = tables[batch.table()];
+      if (!process->table || table->size() >= process->table->size()) process->table = table;
+    }
+  }
+  take_rows(rows, senders);
+  for (const HeardProcess* process : senders)
+    credit.add_next_steps(process ? process->next_step : kNever);
+  if (credit.next_steps().empty() || credit.next_steps(0) == kNever) return;
+  wire::Pace& pace = paces_[rows.batches(0).rank()];
+  if (rows.pace().sent_ns() >= pace.sent_ns()) pace = rows.pace();
+}
+
+// The older ring keeps a rank, whichever comes first, so that every leaf makes the same choice. A
+// wrong clock can only make it one that the root refuses.
+HeardProcess* TileBuffer::claim(const wire::Rows::Batch& batch,
+                                const std::shared_ptr<const std::string>& host) {
+  if (!ranks_.contains(batch.rank())) return nullptr;
+  const uint32_t place = batch.rank() - ranks_.first;
+  HeardProcess& process = processes_[place];
+  if (process.host && process.opened_unix_ns <= batch.opened_unix_ns()) {
+    return process.opened_unix_ns == batch.opened_unix_ns() ? &process : nullptr;
+  }
+  if (process.host) {
+    for (uint64_t step = 0; step < credit_steps_; ++step) slots_of(step)[place] = {};
+  }
+  process = {};
+  process.next_step = released_;
+  process.host = batch.host().empty() ? host : host_called(batch.host());
+  process.opened_unix_ns = batch.opened_unix_ns();
+  return &process;
+}
+
+void TileBuffer::take_rows(wire::Rows& rows, std::span<HeardProcess* const> senders) {
+  if (rows.squeezed()) rows.set_slabs(unsqueeze_slabs(rows.slabs()));
+  Parcel parcel{std::make_shared<const std::string>(std::move(*rows.mutable_slabs()))};
+  RowOrder order(rows);
+  for (std::string_view rest = *parcel.data; const std::optional<Slab> slab = Slab::take(rest);) {
+    const RowChecks checks(*slab);
+    for (uint32_t row = 0, end = slab->rows(); row < end; ++row) {
+      const std::optional<RowOrder::Place> place = order.next();
+      HeardProcess* const process = place ? senders[place->batch] : nullptr;
+      if (!process || place->step != process->next_step || place->step >= released_ + credit_steps_)
+        continue;
+      ++process->next_step;
+      const Lack lack = checks.lack_of(row, process->table.get());
+      if (lack == Lack::kNone) {
+        slots_of(place->step)[process - processes_.data()] = {*slab, row};
+        parcel.end_step = std::max(parcel.end_step, process->next_step);
+      } else if (lack != Lack::kDropped) {
+        process->lacks[place->step] = lack;
+      }
+    }
+  }
+  if (parcel.end_step != 0) parcels_.push_back(std::move(parcel));
+}
+
+// Processes mostly have the same table, and sharing it lets a leaf treat their rows alike.
+std::shared_ptr<const RegionTable> TileBuffer::table_for(const std::string& bytes) {
+  if (tables_.size() > size_t{2} * ranks_.count) {
+    std::erase_if(tables_, [](const auto& entry) { return entry.second.use_count() == 1; });
+  }
+  auto& table = tables_[bytes];
+  if (!table) table = std::make_shared<const RegionTable>(unpack_regions(bytes));
+  return table;
+}
+
+void TileBuffer::release(uint64_t step) {
+  if (step <= released_) return;
+  for (uint64_t old = released_; old < std::min(step, released_ + credit_steps_); ++old) {
+    std::fill_n(slots_of(old), ranks_.count, Slot{});
+  }
+  released_ = step;
+  for (HeardProcess& process : processes_) {
+    process.next_step = std::max(process.next_step, step);
+    process.lacks.erase(process.lacks.begin(), process.lacks.lower_bound(step));
+  }
+  std::erase_if(parcels_, [&](const Parcel& parcel) { return parcel.end_step <= step; });
+}
+
+wire::Progress TileBuffer::progress(net::Time now) const {
+  uint64_t complete = kNever, recorded = 0;
+  uint32_t running = 0, silent = 0, active = 0;
+  bool died = false, some_ended = false;
+  for (const HeardProcess& process : processes_) {
+    recorded = std::max(recorded, process.recorded);
+    running += process.state == wire::Rows::RUNNING;
+    died |= process.state == wire::Rows::DIED;
+    const bool in_touch = process.host && now - process.heard_at <= kSilence;
+    some_ended |= in_touch && process.state != wire::Rows::RUNNING;
+    if (!process.owes_rows()) continue;
+    complete = std::min(complete, process.next_step);
+    silent += !in_touch;
+    active += in_touch && process.state == wire::Rows::RUNNING;
+  }
+
+  wire::Progress progress;
+  progress.set_complete(complete);
+  progress.set_recorded(recorded);
+  progress.set_running(running);
+  progress.set_silent(silent);
+  progress.set_active(active);
+  progress.set_some_ended(some_ended);
+  progress.set_launch(launch_of(processes_));
+  progress.set_died(died);
+  progress.set_ring_rows(ring_rows_);
+  progress.set_may_drop(may_drop_);
+  progress.set_flush_through(flush_through_);
+  const uint64_t dropped_until =
+      std::ranges::max_element(processes_, {}, &HeardProcess::dropped_until)->dropped_until;
+  progress.set_dropped_until(dropped_until);
+  for (uint32_t place = 0; dropped_until > released_ && place < ranks_.count; ++place) {
+    if (processes_[place].dropped_until != dropped_until) continue;
+    add_ranks(*progress.mutable_dropping(), RankRange{ranks_.first + place, 1});
+  }
+  for (const auto& [rank, pace] : paces_) join_pace(*progress.mutable_pace(), pace);
+  const auto holds = [&](const HeardProcess& process) {
+    return process.next_step == complete && process.owes_rows();
+  };
+  for (auto at = processes_.begin(); !progress.holding().more();) {
+    const auto first = std::find_if(at, processes_.end(), holds);
+    if (first == processes_.end()) break;
+    at = std::find_if_not(first, processes_.end(), holds);
+    add_ranks(*progress.mutable_holding(),
+              RankRange{static_cast<uint32_t>(ranks_.first + (first - processes_.begin())),
+                        static_cast<uint32_t>(at - first)});
+  }
+  return progress;
+}
+
+std::optional<TileView> TileBuffer::view(StepRange steps) const {
+  if (steps.first < released_ || steps.first > kNever || steps.count > kMaxWideBlockSteps ||
+      steps.first - released_ + steps.count > credit_steps_) {
+    return std::nullopt;
+  }
+  TileView view{
+      .ranks = ranks_, .steps = steps, .processes = processes_, .runs = {}, .storage = {}};
+  for (uint64_t step = steps.first; step < steps.end(); ++step) {
+    std::vector<RowRun>& runs = view.runs.emplace_back();
+    const Slot* const slots = &slots_[slot_offset(step)];
+    for (uint32_t first = 0, end = 0; first < ranks_.count; first = end) {
+      const auto [slab, row] = slots[first];
+      while (end < ranks_.count && slots[end].slab == slab &&
+             (!slab || slots[end].row == row + (end - first))) {
+        ++end;
+      }
+      runs.push_back({{first, end - first}, slab, row});
+    }
+  }
+  for (const Parcel& parcel : parcels_) view.storage.push_back(parcel.data);
+  return view;
+}
+
+}  // namespace laggard::tree

@@ -1,0 +1,116 @@
+// A leaf's unsettled rows, as they came off the wire. Each has one (rank, step) slot, so a resend
+// changes nothing. One thread; a TileView may go to another.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "model/block_shape.h"
+#include "net/node.h"
+#include "tree/leaf/observed.h"
+#include "tree/wire/plan.h"
+#include "tree/wire/slab.h"
+
+namespace laggard::tree {
+
+using RegionTable = std::vector<Region>;
+
+// What a leaf knows about one process.
+struct HeardProcess {
+  uint64_t next_step = 0;  // Earlier steps have a row here, were dropped, or are settled.
+  uint64_t recorded = 0;
+  uint64_t dropped_until = 0;
+  wire::Rows::State state = wire::Rows::RUNNING;
+  std::shared_ptr<const RegionTable> table;
+  std::shared_ptr<const std::string> host;  // Null until it has been heard of.
+  int64_t opened_unix_ns = 0;
+  net::Time heard_at{};
+  Observed observed;
+  Lack unreadable = Lack::kNone;
+  std::map<uint64_t, Lack> lacks;  // By step, for rows that came without values.
+
+  bool owes_rows() const { return state == wire::Rows::RUNNING || next_step < recorded; }
+  // Why it has no row for `step`. UNKNOWN if it had finished, so that its values are zero.
+  format::Gap::Cause why_no_row(uint64_t step) const;
+};
+
+// A digest of the rings that the rows come from. Those of neighbouring tiles add up.
+uint64_t launch_of(std::span<const HeardProcess> processes);
+
+// Neighbouring ranks whose rows of one step lie side by side in one slab, or that have none.
+struct RowRun {
+  RankRange places;  // In the tile.
+  Slab slab;
+  uint32_t first_row = 0;
+};
+
+// Some steps of a tile, frozen.
+struct TileView {
+  RankRange ranks;
+  StepRange steps;
+  std::vector<HeardProcess> processes;
+  std::vector<std::vector<RowRun>> runs;  // Each step's cover all ranks. Already checked.
+  std::vector<std::shared_ptr<const std::string>> storage;
+
+  std::span<const RowRun> runs_of(uint64_t step) const { return runs[step - steps.first]; }
+};
+
+class TileBuffer {
+ public:
+  TileBuffer(RankRange ranks, const Plan& plan);
+
+  // Whether its rows are of any use under `plan`.
+  bool suits(const Plan& plan) const {
+    return schedule_ == plan.schedule() && credit_steps_ == plan.credit_steps();
+  }
+
+  // Keeps the rows that are next for their ranks, and says what each rank should send now.
+  void take(wire::Rows rows, net::Time now, wire::Credit& credit);
+  void release(uint64_t step);
+
+  wire::Progress progress(net::Time now) const;
+  RankRange ranks() const { return ranks_; }
+  bool may_drop() const { return may_drop_; }
+  std::span<const HeardProcess> processes() const { return processes_; }
+  // Empty unless `steps` is a block's worth within the credit.
+  std::optional<TileView> view(StepRange steps) const;
+
+ private:
+  struct Parcel {
+    std::shared_ptr<const std::string> data;
+    uint64_t end_step = 0;
+  };
+  struct Slot {
+    Slab slab;  // None if there is no row.
+    uint32_t row = 0;
+  };
+
+  // Null if the rank is not this tile's, or belongs to another ring.
+  HeardProcess* claim(const wire::Rows::Batch& batch,
+                      const std::shared_ptr<const std::string>& host);
+  // `senders` has each batch's process, or null.
+  void take_rows(wire::Rows& rows, std::span<HeardProcess* const> senders);
+  std::shared_ptr<const RegionTable> table_for(const std::string& bytes);
+  Slot* slots_of(uint64_t step) { return &slots_[slot_offset(step)]; }
+  size_t slot_offset(uint64_t step) const;
+
+  RankRange ranks_;
+  Schedule schedule_;
+  uint64_t credit_steps_;
+  uint64_t released_;
+  std::vector<HeardProcess> processes_;
+  std::vector<Slot> slots_;
+  std::deque<Parcel> parcels_;
+  std::map<std::string, std::shared_ptr<const RegionTable>> tables_;
+  std::map<uint32_t, wire::Pace> paces_;  // Each agent's latest, by its first rank here.
+  uint32_t ring_rows_ = 0;
+  bool may_drop_ = false;
+  uint64_t flush_through_ = 0;
+};
+
+}  // namespace laggard::tree

@@ -1,0 +1,144 @@
+#include "tree/leaf/tile_buffer.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "format/manifest.h"
+#include "model/error.h"
+#include "summary/summary.h"
+#include "tree/census/region_census.h"
+#include "tree/leaf/tile_task.h"
+#include "tree/wire/plan.h"
+#include "tree/wire/row_packing.h"
+
+namespace laggard::tree {
+namespace {
+
+using format::Gap;
+using Values = std::vector<uint64_t>;
+
+struct Offer {
+  uint32_t rank = 0;
+  StepRange steps;
+  std::map<uint64_t, Values> rows;
+  std::string regions = "ab";  // One letter each.
+  wire::Rows::State state = wire::Rows::RUNNING;
+  int64_t opened_unix_ns = 100;
+};
+
+class TileBufferTest : public testing::Test {
+ protected:
+  // Returns the step that the leaf asks for next.
+  uint64_t offer(const Offer& offer) {
+    wire::Rows rows;
+
+    std::string& table = *rows.add_tables();
+    for (const char name : offer.regions) table += {'\0', '\1', name};
+    const auto read = [&](uint32_t /*batch*/, StepRange steps, std::string& data) {
+      for (const auto& [step, values] : offer.rows) {
+        if (!steps.contains(step)) continue;
+        const RowHeader header{step, 0,           0, 0, static_cast<uint16_t>(values.size()),
+                               8,    Lack::kNone, 0};
+        data.append(reinterpret_cast<const char*>(&header), sizeof header);
+        data.append(reinterpret_cast<const char*>(values.data()), 8 * values.size());
+      }
+    };
+    wire::Rows::Batch& batch = *rows.add_batches();
+    batch.set_rank(offer.rank);
+    batch.set_opened_unix_ns(offer.opened_unix_ns);
+    batch.set_first_step(offer.steps.first);
+    batch.set_steps(offer.steps.count);
+    batch.set_recorded(offer.steps.end());
+    batch.set_state(offer.state);
+    pack_rows(read, rows);
+    wire::Credit credit;
+    tile_.take(rows, {}, credit);
+    return credit.next_steps(0);
+  }
+
+  wire::Task task(uint64_t steps) const {
+    wire::Task task;
+    task.mutable_header()->set_ranks(2);
+    task.mutable_header()->set_tile_ranks(2);
+    task.mutable_header()->set_fan_in(2);
+    task.mutable_block()->set_window_steps(1);
+    task.set_end_step(steps);
+    return task;
+  }
+
+  wire::Census census(uint64_t steps) const {
+    wire::Task census = task(steps);
+    census.mutable_census();
+    return do_tile_task(census, *tile_.view({0, steps})).census();
+  }
+
+  Summary summary_of(uint64_t steps) const {
+    wire::Task request = task(steps);
+    request.mutable_summarize();
+    describe_regions(census(steps), *request.mutable_block());
+    return unpack_summary(format::shape_of(request.header(), request.block(), steps),
+                          do_tile_task(request, *tile_.view({0, steps})).summary());
+  }
+
+  TileBuffer tile_{{0, 2}, Plan(1)};
+};
+
+TEST_F(TileBufferTest, MatchesRegionsByNameAndCountsAResentRowOnce) {
+  offer({.rank = 0, .steps = {0, 1}, .rows = {{0, {1, 20}}}});
+  offer({.rank = 0, .steps = {0, 1}, .rows = {{0, {1, 20}}}});
+  offer({.rank = 1, .steps = {0, 1}, .rows = {{0, {300, 4000}}}, .regions = "cb"});
+  const Summary summary = summary_of(1);
+  ASSERT_EQ(summary.windows.regions(), 3);
+  EXPECT_TRUE(summary.windows.at(0, 0).sum_ns == 1);
+  EXPECT_TRUE(summary.windows.at(0, 1).sum_ns == 4020);
+  EXPECT_TRUE(summary.windows.at(0, 2).sum_ns == 300);
+}
+
+TEST_F(TileBufferTest, AsksAgainForRowsAfterAHoleAndTakesNonePastTheCredit) {
+  EXPECT_EQ(offer({.steps = {1, 1}, .rows = {{1, {5, 5}}}}), 0);
+  EXPECT_EQ(offer({.steps = {0, 1000}, .rows = {}}), Plan(1).credit_steps());
+  tile_.release(10);
+  EXPECT_EQ(offer({.steps = {0, 1000}, .rows = {}}), Plan(1).credit_steps() + 10);
+}
+
+TEST_F(TileBufferTest, TellsDroppedFromLateFromDead) {
+  offer({.rank = 0, .steps = {0, 2}, .rows = {{0, {1, 1}}}});
+  offer({.rank = 1,
+         .steps = {0, 3},
+         .rows = {{0, {1, 1}}, {1, {1, 1}}, {2, {1, 1}}},
+         .state = wire::Rows::DIED});
+  std::vector<Gap::Cause> causes;
+  const wire::Census found = census(4);
+  for (const auto& step : found.steps()) causes.push_back(step.lack());
+  EXPECT_THAT(causes,
+              testing::ElementsAre(Gap::UNKNOWN, Gap::RING_FULL, Gap::MISSING, Gap::PROCESS_DIED));
+  EXPECT_EQ(tile_.progress({}).complete(), 2);
+  EXPECT_THROW(summary_of(2), Error);
+}
+
+TEST_F(TileBufferTest, AnOlderRingTakesItsRankBackWithNoneOfTheOthersRows) {
+  offer({.steps = {0, 2}, .rows = {{0, {9, 9}}, {1, {9, 9}}}, .opened_unix_ns = 200});
+  const uint64_t intruded = tile_.progress({}).launch();
+  offer({.rank = 1, .steps = {0, 2}, .rows = {{0, {0, 0}}, {1, {0, 0}}}, .opened_unix_ns = 0});
+  EXPECT_EQ(offer({.steps = {0, 1}, .rows = {{0, {1, 2}}}}), 1);
+  EXPECT_NE(tile_.progress({}).launch(), intruded);
+  EXPECT_EQ(summary_of(1).windows.at(0, 0).max_ns(), 1);
+  EXPECT_EQ(census(2).steps(1).lack(), Gap::MISSING);
+}
+
+TEST_F(TileBufferTest, AFinishedProcessIsZero) {
+  offer({.rank = 0, .steps = {0, 0}, .rows = {}, .state = wire::Rows::FINISHED});
+  offer({.rank = 1, .steps = {0, 1}, .rows = {{0, {7, 8}}}});
+  EXPECT_THAT(summary_of(1).windows.at(0, 1).slowest(),
+              testing::ElementsAre(RankValue{1, 8}, RankValue{0, 0}));
+}
+
+TEST_F(TileBufferTest, LeavesOutAnImpossibleValueAndASecondClaimToARank) {
+  offer({.steps = {0, 1}, .rows = {{0, {UINT64_MAX, 1}}}});
+  EXPECT_EQ(offer({.steps = {0, 2}, .rows = {{1, {1, 1}}}, .opened_unix_ns = 101}), kNever);
+  EXPECT_EQ(tile_.processes()[0].why_no_row(0), Gap::RING_DAMAGED);
+  EXPECT_EQ(census(2).steps(1).lacking().ranges(0).first(), 0);
+}
+
+}  // namespace
+}  // namespace laggard::tree

@@ -1,0 +1,218 @@
+#include "tree/root/block_clock.h"
+
+#include <algorithm>
+
+#include "model/check.h"
+#include "tree/timing.h"
+
+namespace laggard::tree {
+namespace {
+
+constexpr size_t kMaxSightings = 100'000;
+// A leaf holds two blocks. With 40 regions, this many rows are 200 MB.
+constexpr uint64_t kMostRowsInATile = 1'000'000;
+
+// How long the latest rows waited for their agent's heartbeat.
+net::Time held_for(const wire::Pace& pace) {
+  if (pace.stepped_ns() <= 0 || pace.stepped_ns() > pace.sent_ns()) return {};
+  return std::min(net::Time(pace.sent_ns() - pace.stepped_ns()), kAgentHeartbeat);
+}
+
+}  // namespace
+
+void BlockClock::observe(const wire::Progress& progress, net::Time now) {
+  // Processes that go on after the run was told to end must not keep it open for ever.
+  const bool cut_off =
+      told_to_end_at_ && now - *told_to_end_at_ >= kLastRows && progress_.silent() == 0;
+  const uint64_t recorded = std::max(progress_.recorded(), cut_off ? 0 : progress.recorded());
+  // `complete` also rises when a gap is marked, which is no sign of life.
+  const uint64_t complete = std::min(progress.complete(), recorded);
+  in_outage_ |= progress_.silent() > 0 && most_complete_ > 0 && has_stalled(now);
+  if (progress.silent() == 0 && std::exchange(in_outage_, false)) held_up_end_ = recorded;
+  if (complete > std::max(most_complete_, settled_)) note_movement(now, held_for(progress.pace()));
+  most_complete_ = std::max(most_complete_, complete);
+  if (recorded > progress_.recorded()) {
+    measure_pace({recorded, now});
+    if (!sightings_.empty() &&
+        (now - sightings_.back().at < 1s || sightings_.size() >= kMaxSightings)) {
+      sightings_.back().recorded = recorded;
+    } else {
+      sightings_.push_back({recorded, now});
+    }
+  }
+  if (progress.active() > 0 || !progress.some_ended()) active_at_ = now;
+  progress_ = progress;
+  progress_.set_recorded(recorded);
+  if (progress.recorded() > recorded) progress_.set_died(true);  // So it ends as interrupted.
+  flush_through(progress.flush_through());
+}
+
+void BlockClock::note_movement(net::Time now, net::Time held_for) {
+  moved_at_ = now;
+  held_for_ = held_for;
+}
+
+void BlockClock::measure_pace(Sighting latest) {
+  if (!paced_from_ || paced_from_->recorded >= latest.recorded) paced_from_ = latest;
+  const net::Time took = latest.at - paced_from_->at;
+  if (took >= kHeartbeat)
+    step_time_ = took / static_cast<int64_t>(latest.recorded - paced_from_->recorded);
+}
+
+bool BlockClock::has_stalled(net::Time now) const { return now - moved_at_ + held_for_ >= kHang; }
+
+void BlockClock::end_run(net::Time now) {
+  if (!told_to_end_at_) told_to_end_at_ = now;
+}
+
+void BlockClock::settle(uint64_t steps) {
+  settled_ = steps;
+  if (paced_from_ && !sightings_.empty() && sightings_.back().at - paced_from_->at >= kHeartbeat)
+    paced_from_ = sightings_.back();
+  while (!sightings_.empty() && sightings_.front().recorded <= steps) sightings_.pop_front();
+}
+
+void BlockClock::resume(const format::Ledger& ledger) {
+  wire::Schedule saved;
+  LAGGARD_CHECK(saved.ParseFromString(ledger.cut()));
+  schedule_ = schedule_of(saved);
+}
+
+void BlockClock::review_schedule(uint32_t ranks, net::Time now) {
+  ranks_ = ranks;
+  const bool is_over = run_is_over(now);
+  const uint64_t whole_end = std::min(progress_.complete(), progress_.recorded());
+  const ScheduleChooser::Advice advice =
+      chooser_.advise(schedule_, {.progress = progress_,
+                                  .settled = settled_,
+                                  .ranks = ranks,
+                                  .run_is_over = is_over,
+                                  .gives_up_on_rows = is_over || overdue_end(now) > settled_,
+                                  .is_hurrying = flush_through_ > settled_,
+                                  .now = now});
+  save_below_ = advice.save_below;
+  if (advice.hurry) flush_through(std::min(whole_end, save_below_));
+  if (!advice.change) return;
+
+  LAGGARD_CHECK(advice.change->first_step == settled_ &&
+                advice.change->begin == schedule_.mark_of(settled_));
+  if (!advice.change->by_clock() || !schedule_.by_clock()) least_block_steps_ = 0;
+  schedule_ = *advice.change;
+  progress_ = no_progress({0, ranks});
+  most_complete_ = flush_through_ = held_up_end_ = 0;
+  sightings_.clear();
+  paced_from_.reset();
+  step_time_ = {};
+  restart_patience(now);
+}
+
+void BlockClock::widen_to(uint64_t steps) {
+  if (schedule_.by_clock() && steps > most_block_steps() &&
+      least_block_steps_ >= most_block_steps()) {
+    chooser_.lengthen_ticks(schedule_.tick_level);
+  }
+  least_block_steps_ = std::min(steps, most_block_steps());
+  if (least_block_steps_ > std::max(widest_block_steps_, kBlockSteps)) {
+    widest_block_steps_ = least_block_steps_;
+  }
+}
+
+// A ring must be able to hold one block while the next is recorded.
+uint64_t BlockClock::most_block_steps() const {
+  const uint64_t half_ring = progress_.ring_rows() == 0 ? kBlockSteps : progress_.ring_rows() / 2;
+  const uint64_t fits_a_leaf =
+      kMostRowsInATile / 2 / std::min(ranks_, settings_.tiling(ranks_).tile_ranks);
+  return std::clamp<uint64_t>(half_ring, 1,
+                              std::clamp<uint64_t>(fits_a_leaf, kBlockSteps, kMaxWideBlockSteps));
+}
+
+uint64_t BlockClock::full_block_steps() const {
+  return std::min(most_block_steps(),
+                  std::max<uint64_t>(least_block_steps_, settings_.block_steps));
+}
+
+bool BlockClock::is_calm_for(net::Time time, net::Time now) const {
+  if (progress_.silent() > 0 || told_to_end_at_ || flush_through_ > settled_) return false;
+  const uint64_t full_end = settled_ + full_block_steps();
+  if (progress_.recorded() >= full_end) return has_stalled(now) && progress_.complete() <= settled_;
+  const bool has_whole_steps = std::min(progress_.complete(), progress_.recorded()) > settled_;
+  if (has_stalled(now + kAgentHeartbeat)) return !has_whole_steps;
+  // What it knows of the steps may be a heartbeat old.
+  const auto steps_left = static_cast<int64_t>(full_end - progress_.recorded());
+  return step_time_ >= (time + kAgentHeartbeat) / steps_left;
+}
+
+bool BlockClock::has_time_for_moves(net::Time now) const {
+  return progress_.recorded() <= settled_ + full_block_steps() / 2 || has_stalled(now);
+}
+
+std::optional<BlockOrder> BlockClock::due_block(net::Time now) const {
+  // The step that leads back from the clock is of neither kind, so it is a block of its own.
+  const bool leads_back = !schedule_.by_clock() && !schedule_.is_own(settled_);
+  const uint64_t most_steps = leads_back ? 1 : most_block_steps();
+  const uint64_t least_end = settled_ + std::min(least_block_steps_, most_steps);
+  const uint64_t full_end = settled_ + std::min(most_steps, full_block_steps());
+  const uint64_t whole_end = std::min(progress_.complete(), progress_.recorded());
+  const uint64_t overdue = overdue_end(now);
+  const uint64_t end = std::min({std::max(whole_end, overdue), full_end, save_below_});
+  if (end <= settled_) return std::nullopt;
+
+  const bool is_last = run_is_over(now) && end == progress_.recorded();
+  // After an outage every step is old, and waiting for the backlog makes whole blocks of it.
+  const bool catching_up = progress_.recorded() >= full_end && now - moved_at_ < kStall;
+  const bool is_old = seen_before(now, settings_.block_seconds) > settled_ && !catching_up;
+  const bool may_hang = progress_.may_drop() && has_stalled(now);
+  // The outage closed a block early, and the rest of its steps should not wait for a whole new one.
+  const bool was_held_up = held_up_end_ > settled_ && end >= held_up_end_;
+  const bool may_be_short = (is_old || may_hang || was_held_up) && end >= least_end;
+  const bool cannot_wait = overdue > settled_ || flush_through_ > settled_ ||
+                           (told_to_end_at_ && now - *told_to_end_at_ > kFailure);
+  if (end < full_end && !is_last && !cannot_wait && !may_be_short) return std::nullopt;
+
+  BlockOrder order{{settled_, end - settled_}, end > whole_end, is_last};
+  const bool has_more = !is_last && end >= least_end && (!cannot_wait || end < whole_end);
+  order.can_widen = has_more && (order.steps.count < most_steps ||
+                                 (schedule_.by_clock() && schedule_.tick_level + 1 < kTickLevels));
+  if (!schedule_.is_own(settled_)) order.tick_us = tick_ns_at(schedule_.tick_level) / 1000;
+  order.cut = cut_for_ledger();
+  return order;
+}
+
+uint64_t BlockClock::overdue_end(net::Time now) const {
+  if (gave_up_on_last_rows(now)) return progress_.recorded();
+  if (now - moved_at_ < kStall) return 0;
+
+  // A process that is merely slow, with its agent in touch, is what the trace is for: no deadline.
+  uint64_t end = progress_.silent() > 0 ? seen_before(now, settings_.deadline_seconds) : 0;
+  // Other rings are about to overflow. Giving up an eighth of them at a time keeps records few.
+  // Ticks only get longer.
+  const uint64_t ring = progress_.ring_rows();
+  if (progress_.may_drop() && !schedule_.by_clock() &&
+      progress_.recorded() > settled_ + ring - ring / 8) {
+    end = std::max(end, progress_.recorded() - (ring - ring / 4));
+  }
+  return end;
+}
+
+uint64_t BlockClock::seen_before(net::Time now, uint64_t seconds) const {
+  const auto newer =
+      std::ranges::upper_bound(sightings_, now - std::chrono::seconds(seconds), {}, &Sighting::at);
+  return newer == sightings_.begin() ? 0 : std::prev(newer)->recorded;
+}
+
+bool BlockClock::gave_up_on_last_rows(net::Time now) const {
+  // All that can be heard have ended, and the rest are on hosts that were lost.
+  const net::Time deadline = std::chrono::seconds(settings_.deadline_seconds);
+  if (progress_.silent() > 0 && progress_.some_ended() && now - active_at_ >= deadline &&
+      now - moved_at_ >= kStall)
+    return true;
+  if (!told_to_end_at_) return false;
+  const bool all_in_touch = progress_.silent() == 0;
+  return now - std::max(moved_at_, *told_to_end_at_) >= (all_in_touch ? kLastRows : kStall);
+}
+
+bool BlockClock::run_is_over(net::Time now) const {
+  return progress_.running() == 0 || gave_up_on_last_rows(now);
+}
+
+}  // namespace laggard::tree

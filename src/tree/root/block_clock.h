@@ -1,0 +1,92 @@
+// Decides when the next block closes, how its steps are cut, and when to stop waiting for rows. One
+// thread.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "net/node.h"
+#include "tree/merge.h"
+#include "tree/root/block_job.h"
+#include "tree/run_settings.h"
+#include "tree/schedule/pace.h"
+#include "tree/schedule/schedule_chooser.h"
+
+namespace laggard::tree {
+
+class BlockClock {
+ public:
+  BlockClock(const RunSettings& settings, net::Time now)
+      : settings_(settings), progress_(no_progress({0, 1})), moved_at_(now), active_at_(now) {}
+
+  void observe(const wire::Progress& progress, net::Time now);
+  // Nodes have moved or this process was paused, so rows may be late through no fault of their own.
+  void restart_patience(net::Time now) { note_movement(now, {}); }
+  void flush_through(uint64_t step) { flush_through_ = std::max(flush_through_, step); }
+  void end_run(net::Time now);
+  // Every step below is saved or marked as a gap.
+  void settle(uint64_t steps);
+
+  // For a new root: the schedule that the last saved record was cut by.
+  void resume(const format::Ledger& ledger);
+  // Only between blocks. After a change of schedule, all progress is forgotten.
+  void review_schedule(uint32_t ranks, net::Time now);
+  const Schedule& schedule() const { return schedule_; }
+  std::string cut_for_ledger() const { return to_wire(schedule_).SerializeAsString(); }
+
+  // The budget has room for the next block only if it has so many steps, or any number if zero.
+  void widen_to(uint64_t steps);
+  uint32_t widest_block_steps() const { return widest_block_steps_; }
+
+  const wire::Progress& progress() const { return progress_; }
+  std::optional<BlockOrder> due_block(net::Time now) const;
+  // How many steps the next block has, unless something closes it early.
+  uint64_t full_block_steps() const;
+  // Whether all ranks are heard, and nothing will probably be due for so long.
+  bool is_calm_for(net::Time time, net::Time now) const;
+  // Whether a tile that moved now would have its rows again well before they are needed.
+  bool has_time_for_moves(net::Time now) const;
+  // Whether no step will be recorded beyond progress().recorded().
+  bool run_is_over(net::Time now) const;
+
+ private:
+  struct Sighting {
+    uint64_t recorded;
+    net::Time at;
+  };
+
+  void note_movement(net::Time now, net::Time held_for);
+  void measure_pace(Sighting latest);
+  bool has_stalled(net::Time now) const;
+  // The most that a block can have.
+  uint64_t most_block_steps() const;
+  // The end of the steps that had been seen so many seconds ago.
+  uint64_t seen_before(net::Time now, uint64_t seconds) const;
+  // The end of the steps that may wait no longer for their missing rows.
+  uint64_t overdue_end(net::Time now) const;
+  bool gave_up_on_last_rows(net::Time now) const;
+
+  const RunSettings settings_;
+  uint32_t ranks_ = 1;
+  ScheduleChooser chooser_;
+  Schedule schedule_;
+  uint64_t save_below_ = UINT64_MAX;
+  uint64_t least_block_steps_ = 0;
+  uint32_t widest_block_steps_ = 0;
+
+  wire::Progress progress_;
+  uint64_t settled_ = 0;
+  uint64_t most_complete_ = 0;
+  net::Time moved_at_;
+  net::Time held_for_{};  // How long the rows that came then had waited in their rings.
+  net::Time active_at_;   // When a running rank was last in touch, or none had ended.
+  std::deque<Sighting> sightings_;
+  std::optional<Sighting> paced_from_;  // About when the last block closed.
+  net::Time step_time_{};               // Zero until it has been measured.
+  uint64_t flush_through_ = 0;
+  bool in_outage_ = false;    // A silent agent has held everything up for as long as a hang would.
+  uint64_t held_up_end_ = 0;  // Of the steps that were recorded when the last outage ended.
+  std::optional<net::Time> told_to_end_at_;
+};
+
+}  // namespace laggard::tree

@@ -1,0 +1,134 @@
+#include "tree/root/block_clock.h"
+
+#include <gtest/gtest.h>
+
+#include "tree/timing.h"
+#include "tree/wire/plan.h"
+
+namespace laggard::tree {
+namespace {
+
+wire::Progress running(uint64_t complete, uint64_t recorded, uint32_t silent = 0) {
+  wire::Progress progress;
+  progress.set_complete(complete);
+  progress.set_recorded(recorded);
+  progress.set_running(4);
+  progress.set_silent(silent);
+  progress.set_ring_rows(1024);
+  progress.set_may_drop(true);
+  return progress;
+}
+
+class BlockClockTest : public testing::Test {
+ protected:
+  BlockClock clock_{RunSettings{}, 0s};
+};
+
+TEST_F(BlockClockTest, ClosesAFullBlockAtOnceAndAShortOneAtItsTimeLimit) {
+  clock_.observe(running(70, 71), 1s);
+  EXPECT_EQ(clock_.due_block(1s)->steps, (StepRange{0, 64}));
+  clock_.settle(64);
+  clock_.observe(running(71, 71), 119s);
+  EXPECT_FALSE(clock_.due_block(120s));
+  EXPECT_EQ(clock_.due_block(121s)->steps, (StepRange{64, 7}));
+  EXPECT_FALSE(clock_.due_block(121s)->give_up_on_late_rows);
+}
+
+TEST_F(BlockClockTest, SavesWhatASilentAgentHeldUpAsSoonAsItHasArrived) {
+  clock_.observe(running(63, 63), 1s);
+  clock_.observe(running(63, 70, 1), 8s);
+  EXPECT_EQ(clock_.due_block(8s)->steps, (StepRange{0, 63}));
+  clock_.settle(63);
+  clock_.observe(running(63, 74, 1), 12s);
+  clock_.observe(running(67, 74), 13s);
+  EXPECT_FALSE(clock_.due_block(13s));
+  clock_.observe(running(75, 75), 14s);
+  EXPECT_EQ(clock_.due_block(14s)->steps, (StepRange{63, 12}));
+  clock_.settle(75);
+  clock_.observe(running(77, 77), 15s);
+  EXPECT_FALSE(clock_.due_block(15s));
+}
+
+TEST_F(BlockClockTest, CountsAHangFromTheLastStepAndNotFromWhenItWasSent) {
+  wire::Progress held = running(20, 20);
+  held.mutable_pace()->set_stepped_ns(1s / 1ns);
+  held.mutable_pace()->set_sent_ns(2s / 1ns);
+  clock_.observe(held, 2s);
+  EXPECT_FALSE(clock_.due_block(6900ms));
+  EXPECT_TRUE(clock_.due_block(7s));
+}
+
+TEST_F(BlockClockTest, SavesWhatIsWholeSoonAfterAHang) {
+  clock_.observe(running(20, 21), 1s);
+  EXPECT_FALSE(clock_.due_block(3s));
+  EXPECT_EQ(clock_.due_block(8s)->steps, (StepRange{0, 20}));
+  EXPECT_FALSE(clock_.due_block(8s)->give_up_on_late_rows);
+}
+
+TEST_F(BlockClockTest, WidensAsFarAsHalfARingAndWaitsForThat) {
+  clock_.observe(running(100, 100), 1s);
+  EXPECT_TRUE(clock_.due_block(1s)->can_widen);
+  clock_.widen_to(128);
+  EXPECT_FALSE(clock_.due_block(500s));
+  clock_.observe(running(600, 600), 501s);
+  EXPECT_EQ(clock_.due_block(501s)->steps, (StepRange{0, 128}));
+  clock_.widen_to(1024);
+  EXPECT_EQ(clock_.due_block(501s)->steps, (StepRange{0, 512}));
+  EXPECT_FALSE(clock_.due_block(501s)->can_widen);
+  EXPECT_EQ(clock_.widest_block_steps(), 512);
+}
+
+TEST_F(BlockClockTest, DoesNotCutABacklogIntoShortBlocks) {
+  clock_.observe(running(0, 300), 1s);
+  clock_.observe(running(4, 300), 200s);
+  EXPECT_FALSE(clock_.due_block(200s));
+  EXPECT_EQ(clock_.due_block(200s + kStall)->steps, (StepRange{0, 4}));
+}
+
+TEST_F(BlockClockTest, UsesHalfOfASmallRing) {
+  wire::Progress progress = running(10, 10);
+  progress.set_ring_rows(16);
+  clock_.observe(progress, 1s);
+  EXPECT_EQ(clock_.due_block(1s)->steps, (StepRange{0, 8}));
+}
+
+TEST_F(BlockClockTest, WaitsForeverForASlowProcessButNotForASilentHost) {
+  clock_.observe(running(0, 2), 1s);
+  EXPECT_FALSE(clock_.due_block(10h));
+  clock_.observe(running(0, 2, 1), 5s);
+  EXPECT_FALSE(clock_.due_block(900s));
+  EXPECT_TRUE(clock_.due_block(901s)->give_up_on_late_rows);
+}
+
+TEST_F(BlockClockTest, GivesUpRowsOnlyWhenRingsAreNearlyFullAndNothingMoves) {
+  clock_.observe(running(0, 890, 1), 1s);
+  EXPECT_FALSE(clock_.due_block(60s));
+  clock_.observe(running(0, 1024, 1), 60s);
+  EXPECT_TRUE(clock_.due_block(60s)->give_up_on_late_rows);
+  // After an outage every ring is full, and its agent must get the time to reconnect.
+  clock_.restart_patience(60s);
+  EXPECT_FALSE(clock_.due_block(60s + kStall - 1ms));
+}
+
+TEST_F(BlockClockTest, NeverGivesUpForRingsThatWait) {
+  wire::Progress progress = running(0, 1024);
+  progress.set_may_drop(false);
+  clock_.observe(progress, 1s);
+  EXPECT_FALSE(clock_.due_block(10h));
+}
+
+TEST_F(BlockClockTest, EndsAtOnceWhenAllHaveFinishedAndLaterWhenTold) {
+  clock_.observe(running(3, 5, 1), 1s);
+  clock_.end_run(2s);
+  EXPECT_FALSE(clock_.run_is_over(2s + kStall - 1ms));
+  EXPECT_TRUE(clock_.run_is_over(2s + kStall));
+  wire::Progress finished;
+  finished.set_complete(kNever);
+  finished.set_recorded(5);
+  clock_.observe(finished, 3s);
+  EXPECT_EQ(clock_.due_block(3s)->steps, (StepRange{0, 5}));
+  EXPECT_TRUE(clock_.due_block(3s)->is_last);
+}
+
+}  // namespace
+}  // namespace laggard::tree

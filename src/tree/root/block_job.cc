@@ -1,0 +1,263 @@
+#include "tree/root/block_job.h"
+
+#include <algorithm>
+
+#include "format/first_record.h"
+#include "format/manifest.h"
+#include "format/process_facts.h"
+#include "format/record.h"
+#include "model/error.h"
+#include "summary/summary.h"
+#include "tree/fitting/noise.h"
+#include "tree/root/block_manifest.h"
+
+namespace laggard::tree {
+
+using format::Gap;
+
+namespace {
+
+// A size and a checksum.
+constexpr double kManifestBytesPerSection = 11;
+// A block that was too large is cut to this much of the limit, since its steps are not all alike.
+constexpr double kShareOfLargestBlock = 0.8;
+
+}  // namespace
+
+uint64_t BlockJob::Record::bytes() const {
+  return sizeof(format::RecordHeader) + manifest.ByteSizeLong() + body.size();
+}
+
+BlockJob::BlockJob(const format::Header& header, const format::Ledger& ledger,
+                   const BlockOrder& order)
+    : header_(header), ledger_before_(ledger), order_(order) {}
+
+wire::Task BlockJob::start() {
+  start_manifest();
+  wire::Task census = task();
+  census.mutable_census()->set_with_placement(!ledger_before_.placement_saved());
+  return census;
+}
+
+wire::Task BlockJob::start_shorter(uint64_t steps) {
+  order_.steps.count = steps;
+  order_.is_last = order_.can_widen = false;
+  summary_.reset();
+  first_miss_.reset();
+  fit_.reset();
+  best_.reset();
+  return start();
+}
+
+void BlockJob::start_manifest() {
+  *manifest_.mutable_ledger() = ledger_before_;
+  manifest_.mutable_ledger()->set_next_step(order_.steps.end());
+  manifest_.mutable_ledger()->set_cut(order_.cut);
+  format::Block& block = *manifest_.mutable_block();
+  block.Clear();
+  block.set_first_step(order_.steps.first);
+  block.set_tick_us(order_.tick_us);
+  for (const Whereabouts& some : order_.whereabouts)
+    *block.add_whereabouts() = format::to_message(some);
+  format::copy_header_if_due(header_, manifest_);
+}
+
+wire::Task BlockJob::task() const {
+  wire::Task task;
+  *task.mutable_header() = header_;
+  *task.mutable_block() = manifest_.block();
+  // No node needs these. Some differ after a tile has moved, and leaves would not know the task
+  // again.
+  format::Block& block = *task.mutable_block();
+  block.clear_placement();
+  block.clear_profiles();
+  block.clear_departures();
+  block.clear_whereabouts();
+  block.clear_interference();
+  block.clear_more_interference();
+  block.clear_scheduler_read();
+  block.clear_fewest_calls();
+  block.clear_shortest_call_ns();
+  block.clear_labels();
+  block.clear_wall_us();
+  block.clear_begin_us();
+  task.set_end_step(order_.steps.end());
+  return task;
+}
+
+BlockJob::Next BlockJob::take(wire::Result result) {
+  if (result.has_census()) return take_census(std::move(*result.mutable_census()), result.launch());
+  if (times_.empty() || result.launch() != manifest_.ledger().launch()) return Failure{};
+  if (result.has_summary()) return take_summary(result.summary());
+  if (!summary_) return Failure{};
+  if (result.has_noise() && !fit_) return take_noise(result.noise());
+  if (result.has_coded()) return take_coding(result.coded());
+  return Failure{};
+}
+
+BlockJob::Next BlockJob::take_census(wire::Census census, uint64_t launch) {
+  const auto is_late = [](const auto& step) { return step.lack() == Gap::MISSING; };
+  if (!order_.give_up_on_late_rows && std::ranges::any_of(census.steps(), is_late))
+    return Failure{};
+  census_ = std::move(census);
+  format::Block& block = *manifest_.mutable_block();
+  format::Ledger& ledger = *manifest_.mutable_ledger();
+  const size_t saved_runs = describe_gaps(census_, Gap::UNKNOWN, block);
+  if (saved_runs == 0) return Record{manifest_, {}};
+  if (saved_runs > kBlockSteps) return start_shorter(kBlockSteps);
+  // Every saved window comes from the very processes that the first one came from.
+  if (ledger.placement_saved() && launch != ledger.launch()) return Failure{};
+  ledger.set_launch(launch);
+
+  times_ = time_steps(census_, block, ledger);
+  room_ = format::room_for(header_, ledger, order_.is_last);
+  if (header_.no_clock()) {
+    for (format::StepTime& time : times_) time = {time.step, time.label};
+  }
+  describe_processes(header_, census_, manifest_);
+  block.set_codec_version(kCodecVersion);
+  // A wide block is ordered only when nothing finer fits.
+  return attempt(is_wide() ? least_detail(order_.steps.count) : full_detail(header_));
+}
+
+BlockShape BlockJob::shape() const {
+  return format::shape_of(header_, manifest_.block(), order_.steps.end());
+}
+
+BlockJob::Next BlockJob::attempt(const Rung& rung) {
+  rung.write_to(*manifest_.mutable_block());
+  const BlockShape now = shape();
+  format::write_times(times_, now, *manifest_.mutable_block());
+  if (summary_ && summary_->windows == now.windows && summary_->step_lists == now.step_lists) {
+    return encoding();
+  }
+  wire::Task request = task();
+  request.mutable_summarize();
+  return request;
+}
+
+BlockJob::Next BlockJob::take_summary(const std::string& packed) {
+  const BlockShape now = shape();
+  summary_ = {now.windows, now.step_lists, packed,
+              encode_summary(now, unpack_summary(now, packed))};
+  if (!fit_) {
+    return !is_wide() && expects_to_miss(ledger_before_, order_.steps) ? noise_measuring()
+                                                                       : encoding();
+  }
+  // Only full detail goes on regardless, to measure what it would take.
+  if (fit_->at_full_detail() || summary_->stored.size() <= allowed_bytes()) return encoding();
+  const auto value_bytes = static_cast<uint64_t>(fit_->rung().value_bytes);
+  return take_miss({value_bytes, summary_->stored.size() + value_bytes});
+}
+
+wire::Task BlockJob::noise_measuring() const {
+  wire::Task request = task();
+  request.mutable_measure_noise()->set_summary(summary_->packed);
+  return request;
+}
+
+BlockJob::Next BlockJob::take_noise(const wire::Noise& noise) {
+  Measured block;
+  block.shape = shape();
+  block.tallies = unpack_summary(block.shape, summary_->packed).windows;
+  block.noise = no_noise(block.shape);
+  add_noise(block.noise, noise);
+  block.summary_bytes = summary_->stored.size();
+  block.manifest_bytes =
+      Record{manifest_, {}}.bytes() + kManifestBytesPerSection * block.shape.tiling.tiles();
+  fit_.emplace(block, first_miss_, ledger_before_, room_.paced_bytes, order_.is_last);
+  return search_on();
+}
+
+BlockJob::Next BlockJob::search_on() {
+  if (fit_->advance()) return attempt(fit_->rung());
+  return best_ ? *std::move(best_) : give_up();
+}
+
+wire::Task BlockJob::encoding() const {
+  wire::Task encode = task();
+  encode.mutable_encode()->set_summary(summary_->packed);
+  encode.mutable_encode()->set_byte_limit(allowed_bytes());
+  return encode;
+}
+
+uint64_t BlockJob::allowed_bytes() const {
+  const bool last_resort = (fit_ ? fit_->at_least_detail() : is_wide()) && !can_widen();
+  return std::min<uint64_t>(last_resort ? room_.last_resort_bytes : room_.paced_bytes,
+                            kMaxBlockBytes);
+}
+
+BlockJob::Next BlockJob::take_coding(const wire::Coded& coded) {
+  const Tiling tiling = format::tiling_of(header_);
+  std::vector<std::string_view> sections(format::section_of(tiling, tiling.top()) + 1);
+  sections[0] = summary_->stored;
+  for (const wire::Coded::Section& section : coded.sections()) {
+    if (section.place() == 0 || section.place() >= sections.size()) return Failure{};
+    sections[section.place()] = section.stored();
+  }
+
+  Record record{manifest_, {}};
+  for (const std::string_view section : sections) {
+    record.manifest.mutable_block()->add_section_bytes(section.size());
+    record.manifest.mutable_block()->add_section_checksums(format::checksum(section));
+  }
+  note_cost(coded.bytes(), record.manifest);
+  const uint64_t body_bytes = summary_->stored.size() + coded.bytes();
+  const uint64_t bytes = record.bytes() + body_bytes;
+  if (bytes > allowed_bytes()) return take_miss({coded.bytes(), bytes});
+
+  record.body.reserve(bytes);  // The log puts the rest in front.
+  for (const std::string_view section : sections) record.body += section;
+  if (record.body.size() != body_bytes) return Failure{};
+  // What blocks leave unspent adds up, so narrower ones are tried again as soon as they could fit.
+  if (is_wide()) {
+    const uint64_t halves = 2 * bytes <= allowed_bytes() ? 2 : 1;
+    record.next_steps = std::max<uint64_t>(order_.steps.count / halves, kBlockSteps);
+  }
+  if (!fit_) return record;
+  best_ = std::move(record);
+  fit_->note({coded.bytes(), bytes}, true);
+  return search_on();
+}
+
+// For users, what full detail would have taken. For the next block, where to start its search.
+void BlockJob::note_cost(uint64_t value_bytes, format::Manifest& manifest) const {
+  format::Block& block = *manifest.mutable_block();
+  format::Ledger& ledger = *manifest.mutable_ledger();
+  if (fit_ && !fit_->at_full_detail()) {
+    block.set_full_detail_bytes(fit_->full_detail_bytes());
+    return fit_->write_scales(value_bytes, ledger);
+  }
+  ledger.clear_noise_scale();
+  ledger.clear_full_detail_scale();
+  // Each step would have cost about as much as the one window.
+  if (is_wide())
+    block.set_full_detail_bytes((summary_->stored.size() + value_bytes) * times_.size());
+}
+
+BlockJob::Next BlockJob::take_miss(RecordSize size) {
+  // Within the budget but too large for one record: fewer steps lose nothing.
+  if (size.bytes <= room_.paced_bytes && order_.steps.count > 1) {
+    return start_shorter(std::max<uint64_t>(
+        1, order_.steps.count * kShareOfLargestBlock * kMaxBlockBytes / size.bytes));
+  }
+  if (fit_) {
+    fit_->note(size, false);
+    return search_on();
+  }
+  first_miss_ = size;
+  return is_wide() ? give_up() : noise_measuring();
+}
+
+BlockJob::Next BlockJob::give_up() {
+  if (can_widen()) {
+    return TooNarrow{std::min<uint64_t>(2 * order_.steps.count, kMaxWideBlockSteps)};
+  }
+  start_manifest();
+  describe_gaps(census_, Gap::BUDGET, *manifest_.mutable_block());
+  manifest_.mutable_block()->set_full_detail_bytes(fit_ ? fit_->full_detail_bytes()
+                                                        : first_miss_.value_or(RecordSize{}).bytes);
+  return Record{manifest_, {}, std::max<uint64_t>(order_.steps.count, kBlockSteps)};
+}
+
+}  // namespace laggard::tree

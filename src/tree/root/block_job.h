@@ -1,0 +1,96 @@
+// The root's way from some steps to one record: a census, a summary and an encoding. If that does
+// not fit the budget, or the last block did not, it measures the noise and tries rungs of the
+// ladder that follows from it. It only turns results into tasks. One thread at a time.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "format/budget.h"
+#include "format/step_times.h"
+#include "model/process_facts.h"
+#include "model/range.h"
+#include "tree/fitting/budget_fit.h"
+#include "tree/wire/tree.pb.h"
+
+namespace laggard::tree {
+
+struct BlockOrder {
+  StepRange steps;
+  bool give_up_on_late_rows = false;
+  bool is_last = false;
+  bool can_widen = false;                  // A block of more steps could be ordered instead.
+  uint64_t tick_us = 0;                    // Zero unless the clock cut these steps.
+  std::string cut{};                       // For the ledger.
+  std::vector<Whereabouts> whereabouts{};  // To keep, in case this is the last block that is saved.
+};
+
+class BlockJob {
+ public:
+  struct Record {
+    format::Manifest manifest;
+    std::string body;
+    uint64_t next_steps = kBlockSteps;  // How many the budget wants in the next block.
+
+    uint64_t bytes() const;
+  };
+  // The tree could not do it, or rows that were thought to have arrived have not.
+  struct Failure {};
+  // Not even one window of all the steps fits the budget's pace. One of so many steps may.
+  struct TooNarrow {
+    uint64_t steps = 0;
+  };
+  using Next = std::variant<wire::Task, Record, Failure, TooNarrow>;
+
+  // `ledger` is that of the trace so far, with the size of all its records.
+  BlockJob(const format::Header& header, const format::Ledger& ledger, const BlockOrder& order);
+
+  wire::Task start();
+  // Takes the top node's answer to the last task.
+  Next take(wire::Result result);
+
+ private:
+  Next take_census(wire::Census census, uint64_t launch);
+  Next take_summary(const std::string& packed);
+  Next take_noise(const wire::Noise& noise);
+  Next take_coding(const wire::Coded& coded);
+  Next attempt(const Rung& rung);
+  Next take_miss(RecordSize size);
+  Next search_on();
+  Next give_up();
+  wire::Task encoding() const;
+  wire::Task noise_measuring() const;
+  void note_cost(uint64_t value_bytes, format::Manifest& manifest) const;
+  BlockShape shape() const;
+  bool is_wide() const { return order_.steps.count > kBlockSteps; }
+  wire::Task start_shorter(uint64_t steps);
+  void start_manifest();
+  wire::Task task() const;
+  uint64_t allowed_bytes() const;
+  bool can_widen() const { return order_.can_widen && order_.steps.count < kMaxWideBlockSteps; }
+
+  const format::Header header_;
+  const format::Ledger ledger_before_;
+  BlockOrder order_;
+
+  wire::Census census_;
+  format::Manifest manifest_;
+  std::vector<format::StepTime> times_;
+  format::BlockRoom room_;
+
+  // The summary of the attempt at hand. Those with the same windows share one.
+  struct Summarized {
+    std::vector<StepRange> windows;
+    bool step_lists = true;
+    std::string packed, stored;
+  };
+  std::optional<Summarized> summary_;
+
+  std::optional<RecordSize> first_miss_;  // Before the noise was measured.
+  std::optional<BudgetFit> fit_;
+  std::optional<Record> best_;  // The finest that has fitted.
+};
+
+}  // namespace laggard::tree

@@ -1,0 +1,257 @@
+#include "tree/root/block_job.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "query/block_reader.h"
+#include "support/rows_to_trace.h"
+
+namespace laggard::tree {
+namespace {
+
+using ::testing::ElementsAre;
+using testing::FakeProcess;
+using testing::RowsToTrace;
+
+constexpr int64_t kMs = 1'000'000;
+
+// Each region takes that many milliseconds in every step.
+FakeProcess steady(const std::vector<std::pair<Region, int64_t>>& regions) {
+  FakeProcess process;
+  for (const auto& [region, ms] : regions) process.regions.push_back(region);
+  process.ns = [regions](uint64_t, size_t place) { return regions[place].second * kMs; };
+  return process;
+}
+
+std::vector<FakeProcess> ranks_of(size_t count, const FakeProcess& process) {
+  return {count, process};
+}
+
+std::vector<Group> groups_of(std::vector<FakeProcess> processes, uint64_t tick_us = 0) {
+  RowsToTrace run(std::move(processes));
+  run.add_block(8, {.steps = {}, .tick_us = tick_us});
+  return run.open().groups();
+}
+
+TEST(BlockJob, GroupsRanksByGivenNameThenExecutableThenWork) {
+  auto ranks = ranks_of(10, steady({{{"atm"}, 50}, {{"pack"}, 10}}));
+  for (const int rank : {1, 5, 9}) ranks[rank] = steady({{{"pack"}, 10}, {{"ocn"}, 30}});
+  const std::vector<RankRange> odd = {{1, 1}, {5, 1}, {9, 1}};
+  EXPECT_THAT(groups_of(ranks),
+              ElementsAre(Group{"atm", {{0, 1}, {2, 3}, {6, 3}}}, Group{"ocn", odd}));
+
+  for (FakeProcess& rank : ranks) rank.observation.set_executable("/bin/model");
+  for (const int rank : {1, 5, 9}) ranks[rank].observation.set_executable("/opt/nemo");
+  EXPECT_THAT(groups_of(ranks),
+              ElementsAre(Group{"model", {{0, 1}, {2, 3}, {6, 3}}}, Group{"nemo", odd}));
+
+  for (int rank = 0; rank < 10; ++rank) ranks[rank].observation.set_group(rank < 7 ? "a" : "b");
+  EXPECT_THAT(groups_of(ranks), ElementsAre(Group{"a", {{0, 7}}}, Group{"b", {{7, 3}}}));
+}
+
+TEST(BlockJob, KeepsAnOrdinaryRunInOneGroup) {
+  auto ranks = ranks_of(10, steady({{{"a"}, 20}, {{"b"}, 1}}));
+  ranks[0] = steady({{{"a"}, 20}, {{"b"}, 1}, {{"output"}, 9000}});
+  for (int rank = 5; rank < 9; ++rank) ranks[rank] = steady({{{"a"}, 1}, {{"b"}, 20}});
+  ranks[9] = steady({{{"wait", RegionKind::kWait}, 20}});
+  EXPECT_THAT(groups_of(ranks), ElementsAre(Group{"all", {{0, 10}}}));
+}
+
+TEST(BlockJob, KeepsRanksThatWereDealtNextToNothingWithThoseTheyWaitFor) {
+  const Region reduce{"reduce", RegionKind::kWait};
+  auto ranks = ranks_of(2, steady({{{"forces"}, 800}, {reduce, 8}}));
+  ranks.resize(6, steady({{{"check"}, 8}, {reduce, 800}}));
+  EXPECT_THAT(groups_of(ranks), ElementsAre(Group{"all", {{0, 6}}}));
+
+  // A light component has a wait of its own, or more to do.
+  ranks.resize(2);
+  ranks.push_back(steady({{{"write"}, 8}, {{"serve", RegionKind::kWait}, 800}}));
+  ranks.push_back(steady({{{"rivers"}, 200}, {reduce, 608}}));
+  EXPECT_EQ(groups_of(ranks).size(), 3);
+}
+
+TEST(BlockJob, SetsAFewRanksThatMarkNoStepsApart) {
+  auto ranks = ranks_of(5, steady({{{"main"}, 20}}));
+  ranks[4].marks_steps = false;
+  EXPECT_THAT(groups_of(ranks, 1000),
+              ElementsAre(Group{"main", {{0, 4}}}, Group{"servers", {{4, 1}}}));
+  for (int rank = 1; rank < 5; ++rank) ranks[rank].marks_steps = false;
+  EXPECT_EQ(groups_of(ranks, 1000).size(), 1);
+}
+
+TEST(BlockJob, TheGroupsAreThoseThatHeldTheLongestAndOutliveRanksThatFinish) {
+  RowsToTrace run(ranks_of(6, steady({{{"setup"}, 20}})));
+  run.add_block(8);
+  for (int rank = 0; rank < 6; ++rank)
+    run.processes[rank] = steady({{{rank < 4 ? "atm" : "ocn"}, 9}});
+  run.add_block(4);
+  EXPECT_EQ(run.open().groups().size(), 1);
+  run.processes[4].finishes_after = run.processes[5].finishes_after = 14;
+  run.add_block(8);
+  run.add_block(64);
+  const query::Trace trace = run.open();
+  EXPECT_THAT(trace.groups(), ElementsAre(Group{"atm", {{0, 4}}}, Group{"ocn", {{4, 2}}}));
+  EXPECT_THAT(trace.departures(), ElementsAre(Departure{{{4, 2}}, 14, false}));
+}
+
+TEST(BlockJob, MostRanksDecideARegionsKindAndTheDisputeIsKept) {
+  auto ranks = ranks_of(6, steady({{{"solve"}, 5}, {{"halo", RegionKind::kWait}, 1}, {{"io"}, 1}}));
+  ranks[0] = steady({{{"solve", RegionKind::kWait}, 9}, {{"halo"}, 1}});
+  RowsToTrace run(ranks);
+  run.add_block(4);
+  EXPECT_THAT(run.open().regions(),
+              ElementsAre(Region{"solve", RegionKind::kWork, "", "", true},
+                          Region{"halo", RegionKind::kWait, "", "", true}, Region{"io"}));
+}
+
+TEST(BlockJob, FoldsTheSmallestRegionsAndLosesNoTime) {
+  std::vector<FakeProcess> ranks;
+  int64_t sums_ns[2] = {};
+  for (int rank = 0; rank < 9; ++rank) {
+    std::vector<std::pair<Region, int64_t>> regions = {{{std::string(kOtherWork)}, 3}};
+    for (int i = 0; i < 200; ++i) {
+      regions.push_back({{fmt::format("{} {}", rank, i), static_cast<RegionKind>(i % 2)}, i});
+    }
+    for (const auto& [region, ms] : regions) sums_ns[static_cast<int>(region.kind)] += ms * kMs;
+    ranks.push_back(steady(regions));
+  }
+  RowsToTrace run(ranks);
+  run.add_block(3);
+  const query::Trace trace = run.open();
+  ASSERT_EQ(trace.regions().size(), kMaxRegions);
+  EXPECT_TRUE(trace.column_of("4 199") && trace.column_of(kOtherWaits) && !trace.column_of("0 1"));
+  const Summary summary = query::read_summary(trace, 0);
+  for (size_t column = 0; column < kMaxRegions; ++column) {
+    sums_ns[static_cast<int>(trace.regions()[column].kind)] -=
+        static_cast<int64_t>(summary.windows.at(2, column).sum_ns);
+  }
+  EXPECT_THAT(sums_ns, ElementsAre(0, 0));
+}
+
+TEST(BlockJob, TimesStepsByTheLastRankToEndThemThoughHostsClocksDisagree) {
+  auto ranks = ranks_of(6, steady({{{"a"}, 5}}));
+  ranks[5].clock_error_ns = 600'000 * kMs;
+  ranks[2].step_ns = 400 * kMs;
+  RowsToTrace run(ranks);
+  run.add_block(3);
+  run.add_block(3);
+  const query::Trace trace = run.open();
+  for (int64_t step = 0; step < 6; ++step) {
+    EXPECT_EQ(trace.time_of(step).begin_ns(), step * 400 * kMs);
+    EXPECT_EQ(trace.time_of(step).wall_ns, 400 * kMs);
+    EXPECT_EQ(trace.time_of(step).label, step + 1);
+  }
+}
+
+TEST(BlockJob, CountsAPauseOnceThoughItFallsInAStepForSomeAndTheFirstTickForOthers) {
+  constexpr int64_t kPauseNs = 50'000 * kMs;
+  for (const uint64_t paused_step_of_the_rest : {3, 4}) {
+    auto ranks = ranks_of(6, steady({{{"a"}, 5}}));
+    for (uint64_t rank = 0; rank < 6; ++rank) {
+      ranks[rank].paused_step = rank < 3 ? paused_step_of_the_rest : 4;
+      ranks[rank].pause_ns = kPauseNs;
+    }
+    RowsToTrace run(ranks);
+    tree::BlockOrder by_clock;
+    by_clock.tick_us = ranks[0].step_ns / 1000;
+    run.add_block(4);
+    run.add_block(4, by_clock);
+    EXPECT_EQ(run.open().elapsed_ns(), 8 * ranks[0].step_ns + kPauseNs);
+  }
+}
+
+TEST(BlockJob, KeepsTheFewestCallsAndTheShortestOfEachWait) {
+  RowsToTrace run(ranks_of(6, steady({{{"reduce", RegionKind::kWait}, 5}})));
+  for (const uint64_t calls : {100, 250}) {
+    for (uint64_t rank = 1; rank < 6; ++rank) {
+      wire::Observation& seen = run.processes[rank].observation = {};
+      seen.add_calls(calls + rank);
+      seen.add_shortest_call_ns(900 - rank);
+    }
+    run.add_block(4);
+  }
+  const query::Trace trace = run.open();
+  EXPECT_EQ(trace.block(0).calls.at(0).fewest, 101);
+  EXPECT_EQ(trace.block(1).calls.at(0).fewest, 150);
+  EXPECT_EQ(trace.block(1).calls.at(0).shortest_ns, 895);
+}
+
+void add_interval(FakeProcess& process, StepRange steps, uint64_t off_core_ms,
+                  uint64_t stopped_ms = 0) {
+  wire::Observation::Interval& interval = *process.observation.add_intervals();
+  interval.set_first_step(steps.first);
+  interval.set_steps(steps.count);
+  interval.set_off_core_us(off_core_ms * 1000);
+  interval.set_stopped_us(stopped_ms * 1000);
+}
+
+TEST(BlockJob, JoinsLikeIntervalsOfInterferenceAndSplitsThemAtBlocks) {
+  auto ranks = ranks_of(12, steady({{{"a"}, 5}}));
+  for (FakeProcess& rank : ranks) rank.observation.set_threads(2);
+  for (const int rank : {3, 4, 11}) {
+    add_interval(ranks[rank], {10, 2}, 100);
+    add_interval(ranks[rank], {12, 8}, 400);
+  }
+  add_interval(ranks[7], {11, 1}, 0, 5000);
+  RowsToTrace run(ranks);
+  run.add_block(16);
+  run.add_block(16);
+  const query::Trace trace = run.open();
+  const std::vector<RankRange> busy = {{3, 2}, {11, 1}};
+  EXPECT_THAT(trace.block(0).interference,
+              ElementsAre(Interference{{{7, 1}}, {11, 1}, 0, 5000 * kMs},
+                          Interference{busy, {10, 6}, 300 * kMs, 0}));
+  EXPECT_THAT(trace.block(1).interference, ElementsAre(Interference{busy, {16, 4}, 200 * kMs, 0}));
+  EXPECT_TRUE(trace.block(0).scheduler_read && !trace.block(0).more_interference);
+  EXPECT_EQ(trace.threads_of(5), 2);
+}
+
+TEST(BlockJob, KeepsTheWorstInterferenceAndSaysThatThereWasMore) {
+  auto ranks = ranks_of(20, steady({{{"a"}, 5}}));
+  for (uint64_t rank = 0; rank < 20; ++rank) add_interval(ranks[rank], {3 * rank, 1}, 10 + rank);
+  RowsToTrace run(ranks);
+  run.add_block(64);
+  const query::Trace trace = run.open();
+  EXPECT_TRUE(trace.block(0).more_interference);
+  EXPECT_EQ(trace.block(0).interference.front(), (Interference{{{19, 1}}, {57, 1}, 29 * kMs, 0}));
+}
+
+TEST(BlockJob, SavesBlocksThatAreCutShortOfWhatARecordTakes) {
+  constexpr uint64_t kPlannedSteps = 10'000;
+  FakeProcess process = steady({{{"a"}, 0}, {{"b"}, 0}, {{"c"}, 0}});
+  process.ns = [](uint64_t step, size_t place) { return kMs + (step * 7919 + place) % 100'003; };
+  RowsToTrace run(ranks_of(8, process), 20 * kPlannedSteps, kPlannedSteps);
+  for (const uint64_t steps : {64, 3, 1, 2, 64, 1, 64, 64, 64}) run.add_block(steps);
+  const query::Trace trace = run.open();
+  EXPECT_TRUE(std::ranges::all_of(trace.windows(), &query::Window::saved));
+  EXPECT_LE(trace.stored_bytes(), 18 * trace.steps());  // It has paid back what it borrowed.
+}
+
+TEST(BlockJob, WidensPastABlockBeforeAnyGap) {
+  constexpr uint64_t kSteps = 20'000;
+  FakeProcess process = steady({{{"a"}, 0}, {{"b"}, 0}, {{"c"}, 0}});
+  process.ns = [](uint64_t step, size_t place) { return kMs + (step * 7919 + place) % 100'003; };
+  RowsToTrace run(ranks_of(8, process), kSteps, kSteps);
+  for (uint64_t steps = kBlockSteps; run.open().steps() + steps <= kSteps;) {
+    const BlockJob::Next next = run.add_block(steps, {.steps = {}, .can_widen = true});
+    const auto* too_narrow = std::get_if<BlockJob::TooNarrow>(&next);
+    steps = too_narrow ? too_narrow->steps : std::get<BlockJob::Record>(next).next_steps;
+  }
+  const query::Trace trace = run.open();
+  EXPECT_TRUE(std::ranges::all_of(trace.windows(), &query::Window::saved));
+  EXPECT_LE(trace.stored_bytes(), kSteps);
+  EXPECT_GT(trace.stored_bytes(), kSteps * 8 / 10);
+
+  const query::Window& last = trace.windows().back();
+  ASSERT_GT(last.steps.count, kBlockSteps);
+  int64_t sum_ns = 0;
+  for (uint64_t step = last.steps.first; step < last.steps.end(); ++step)
+    sum_ns += process.ns(step, 1);
+  Grid values;
+  query::BlockReader(trace, last.block).decode_tile(1, values);
+  EXPECT_EQ(values.line(0, 1)[3], sum_ns);
+  EXPECT_EQ(trace.elapsed_ns(), static_cast<int64_t>(trace.steps()) * process.step_ns);
+}
+
+}  // namespace
+}  // namespace laggard::tree

@@ -1,0 +1,144 @@
+#include "tree/root/block_manifest.h"
+
+#include <algorithm>
+
+#include "format/manifest.h"
+#include "format/record.h"
+#include "tree/census/grouping.h"
+#include "tree/census/region_census.h"
+#include "tree/merge.h"
+
+namespace laggard::tree {
+namespace {
+
+using format::Gap;
+
+// Fifty years. No clock that is wrong by more can overflow a sum.
+constexpr int64_t kLongestNs = int64_t{50} * 365 * 24 * 3600 * 1'000'000'000;
+
+// Steps of one cause become one gap, which names every rank that any of them lacked.
+void add_gap(format::Block& block, uint64_t step, Gap::Cause cause, const wire::Ranks& lacking) {
+  auto& gaps = *block.mutable_gaps();
+  if (gaps.empty() || gaps.rbegin()->cause() != cause ||
+      gaps.rbegin()->first_step() + gaps.rbegin()->steps() != step) {
+    gaps.Add()->set_first_step(step);
+  }
+  Gap& gap = *gaps.rbegin();
+  gap.set_cause(cause);
+  gap.set_steps(gap.steps() + 1);
+
+  std::vector<RankRange> ranges;
+  for (const auto* list : {&gap.missing(), &lacking.ranges()}) {
+    for (const format::RankRange& range : *list) ranges.push_back({range.first(), range.count()});
+  }
+  wire::Ranks all;
+  for (const RankRange range : merged(std::move(ranges))) add_ranks(all, range);
+  *gap.mutable_missing() = all.ranges();
+  gap.set_more_missing(gap.more_missing() || lacking.more() || all.more());
+}
+
+// Zero for the one nameless group of single threads that a reader assumes. Names that only tell
+// groups apart may change from block to block, and do not count.
+uint32_t digest_of(format::Profiles profiles) {
+  const auto& first = profiles.profiles(0);
+  if (profiles.profiles_size() == 1 && first.group().empty() && first.threads() == 1) return 0;
+  std::vector<std::string> names;
+  for (format::Profiles::Profile& profile : *profiles.mutable_profiles()) {
+    const size_t number = std::ranges::find(names, profile.group()) - names.begin();
+    if (number == names.size()) names.push_back(profile.group());
+    profile.set_group(std::to_string(number));
+  }
+  return static_cast<uint32_t>(format::checksum(profiles.SerializeAsString())) | 1;
+}
+
+// A step ends when its last rank ends it. That moves on by no less than the shortest length that a
+// rank measured, and no more than the longest, whatever happens to a host's calendar. So it is with
+// the first tick too, which begins earlier for the ranks that were ahead.
+int64_t measured_length_ns(const wire::Census::Step& step, int64_t begin_ns, int64_t tick_ns) {
+  const int64_t longest_ns = std::clamp<int64_t>(step.longest_ns(), 0, kMaxStepNs);
+  if (longest_ns == tick_ns) return longest_ns;  // A process's last tick is cut short.
+  const int64_t end_ns = std::clamp<int64_t>(step.since_open_ns(), 0, kLongestNs);
+  return std::clamp(end_ns - begin_ns, std::clamp<int64_t>(step.shortest_ns(), 0, longest_ns),
+                    longest_ns);
+}
+
+}  // namespace
+
+size_t describe_gaps(const wire::Census& census, Gap::Cause cause_of_whole_steps,
+                     format::Block& block) {
+  size_t runs = 0;
+  bool in_run = false;
+  uint64_t step = block.first_step();
+  for (const wire::Census::Step& found : census.steps()) {
+    const Gap::Cause cause = found.lack() != Gap::UNKNOWN ? found.lack() : cause_of_whole_steps;
+    if (cause != Gap::UNKNOWN) {
+      add_gap(block, step, cause, found.lacking());
+    } else {
+      runs += !in_run;
+      block.set_unbalanced_calls(block.unbalanced_calls() + found.unbalanced_calls());
+    }
+    in_run = cause == Gap::UNKNOWN;
+    ++step;
+  }
+  *block.mutable_departures() = census.departures();
+  return runs;
+}
+
+void describe_processes(const format::Header& header, const wire::Census& census,
+                        format::Manifest& manifest) {
+  format::Block& block = *manifest.mutable_block();
+  format::Ledger& ledger = *manifest.mutable_ledger();
+  describe_regions(census, block);
+  *block.mutable_interference() = census.interference();
+  block.set_more_interference(census.more_interference());
+  block.set_scheduler_read(!census.scheduler_unread());
+
+  // Ranks that have ended show nothing of their job, so the groups then stay as they were.
+  if (!ledger.placement_saved() || !census.some_gone()) {
+    const format::Profiles profiles = choose_groups(census, header.ranks());
+    const uint32_t digest = digest_of(profiles);
+    if (digest != 0 && (digest != ledger.profiles() || manifest.has_header_copy())) {
+      block.set_profiles(format::compress_profiles(profiles));
+    }
+    ledger.set_profiles(digest);
+  }
+  if (!ledger.placement_saved() && !header.no_hosts()) {
+    block.set_placement(format::compress_placement(census.placement()));
+  }
+  ledger.set_placement_saved(true);
+}
+
+// Lengths that processes measured are added up, which no host's calendar can disturb. The calendar
+// only bridges gaps, and times the steps that no process did.
+std::vector<format::StepTime> time_steps(const wire::Census& census, const format::Block& block,
+                                         format::Ledger& ledger) {
+  std::vector<format::StepTime> times;
+  const auto tick_ns = static_cast<int64_t>(block.tick_us()) * 1000;
+  int64_t elapsed_ns = static_cast<int64_t>(ledger.elapsed_us()) * 1000;
+  for (int i = 0; i < census.steps_size(); ++i) {
+    const wire::Census::Step& found = census.steps(i);
+    if (found.lack() != Gap::UNKNOWN) continue;
+    const uint64_t step = block.first_step() + i, skipped = step - ledger.saved_through();
+    const int64_t measured_ns = measured_length_ns(found, elapsed_ns, tick_ns);
+    const bool adds_up = measured_ns > 0 && skipped == 0;
+    if (ledger.start_unix_ms() == 0) {
+      const int64_t since_start_ns = adds_up ? measured_ns : found.since_open_ns();
+      ledger.set_start_unix_ms((found.end_unix_ns() - since_start_ns) / 1'000'000);
+    }
+    const __int128 by_calendar_ns =
+        found.end_unix_ns() - __int128{ledger.start_unix_ms()} * 1'000'000 - elapsed_ns;
+    const int64_t passed_ns =
+        adds_up
+            ? measured_ns
+            : static_cast<int64_t>(std::clamp<__int128>(by_calendar_ns, measured_ns, kLongestNs));
+    elapsed_ns = std::min(elapsed_ns + passed_ns, kLongestNs);
+    const auto shared_ns = static_cast<int64_t>(passed_ns / (skipped + 1));
+    times.push_back(
+        {step, found.label(), 0, elapsed_ns, measured_ns > 0 ? measured_ns : shared_ns});
+    ledger.set_saved_through(step + 1);
+  }
+  ledger.set_elapsed_us(elapsed_ns / 1000);
+  return times;
+}
+
+}  // namespace laggard::tree

@@ -1,0 +1,70 @@
+#include "tree/root/election.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "store/protocol.h"
+#include "tree/timing.h"
+
+namespace laggard::tree {
+
+using Role = store::Proposer::Role;
+
+Election::Election(store::Proposer& log, const FailureTimeout& timeout, uint32_t index,
+                   net::Time now)
+    : log_(log),
+      timeout_(timeout),
+      index_(index),
+      campaign_at_(index == 0 ? now : now + campaign_delay(now)) {}
+
+// Aggregators campaign in groups that double in size. A failover is then no stampede, and losing
+// a whole rack of them delays it only a little.
+net::Time Election::stagger() const { return std::bit_width(index_) * kCampaignStagger; }
+
+net::Time Election::campaign_delay(net::Time now) const { return timeout_.at(now) + stagger(); }
+
+void Election::root_has_died(net::Time now) {
+  campaign_at_ = std::min(campaign_at_, now + stagger());
+}
+
+void Election::heard_root(uint32_t root, net::Time rest, net::Time now) {
+  campaign_at_ = now + rest + campaign_delay(now);
+  stepped_down_in_vain_ = stepped_down_in_vain_ && root == index_;
+  // A campaign that may already have fenced the root gets the time to win, or neither would lead.
+  if (log_.role() == Role::kCampaigning && !concede_at_) concede_at_ = now + kGrace;
+}
+
+void Election::follow(bool run_has_ended, net::Time now) {
+  if (concede_at_ && now >= *concede_at_) log_.resign();
+  if (log_.role() != Role::kIdle) return;
+  concede_at_.reset();
+  // The old lease must be over before the campaign, or the next group would catch up with it.
+  if (run_has_ended || now < campaign_at_ - store::kDoubtTime - kCampaignStagger) return;
+  now < campaign_at_ ? log_.canvass() : log_.campaign();
+}
+
+void Election::won(net::Time now) {
+  concede_at_.reset();
+  isolated_since_ = now + kFailure;  // Agents need that long to find a new root.
+}
+
+void Election::lead(bool isolated, bool hears_most, bool run_has_ended, net::Time now) {
+  if (!isolated) {
+    stepped_down_in_vain_ = stepped_down_in_vain_ && !hears_most;
+    isolated_since_.reset();
+    return;
+  }
+  if (!isolated_since_) isolated_since_ = now;
+  // If nobody took over the last time, the others are dead, and a poor root is better than none.
+  const bool too_long = now - *isolated_since_ >= kGrace + timeout_.at(now) - kFailure;
+  if (!too_long || stepped_down_in_vain_ || run_has_ended) return;
+  stepped_down_in_vain_ = true;
+  log_.resign();
+  campaign_at_ = now + campaign_delay(now) + kFailure;  // The others get the first turn.
+}
+
+void Election::lost(net::Time now) {
+  campaign_at_ = std::max(campaign_at_, now + campaign_delay(now));
+}
+
+}  // namespace laggard::tree

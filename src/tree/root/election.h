@@ -1,0 +1,45 @@
+// When one aggregator stands for root, gives way to another, or steps down. The stores' vote
+// decides who leads, so a wrong choice here costs only time. One thread.
+#pragma once
+
+#include <optional>
+
+#include "net/node.h"
+#include "store/proposer.h"
+#include "tree/root/failure_timeout.h"
+
+namespace laggard::tree {
+
+class Election {
+ public:
+  // `index` is this aggregator's. Aggregator 0 stands at once.
+  Election(store::Proposer& log, const FailureTimeout& timeout, uint32_t index, net::Time now);
+
+  // This process did not run for so long, and so could hear no root.
+  void discount_pause(net::Time pause) { campaign_at_ += pause; }
+
+  // While this aggregator is not the root:
+  void heard_root(uint32_t root, net::Time rest, net::Time now);
+  void root_has_died(net::Time now);
+  void follow(bool run_has_ended, net::Time now);
+
+  // While it is. `isolated` and `hears_most` are the root's own words.
+  void won(net::Time now);
+  void lead(bool isolated, bool hears_most, bool run_has_ended, net::Time now);
+  void lost(net::Time now);
+
+ private:
+  net::Time stagger() const;
+  net::Time campaign_delay(net::Time now) const;
+
+  store::Proposer& log_;
+  const FailureTimeout& timeout_;
+  const uint32_t index_;
+  net::Time campaign_at_;
+  std::optional<net::Time> concede_at_;
+  std::optional<net::Time> isolated_since_;
+  // It stepped down for being isolated, and no other root has been heard since.
+  bool stepped_down_in_vain_ = false;
+};
+
+}  // namespace laggard::tree

@@ -1,0 +1,73 @@
+// The root's view of which aggregators can be given work. One thread.
+#pragma once
+
+#include <vector>
+
+#include "net/node.h"
+#include "tree/timing.h"
+#include "tree/wire/tree.pb.h"
+
+namespace laggard::tree {
+
+// The most that an aggregator takes on when others fail, in weighted tiles.
+inline constexpr uint32_t kTilesInAGigabyte = 32;
+
+class Liveness {
+ public:
+  // Starts from the plan of the root before, so that a failover does not find its failures anew.
+  Liveness(uint32_t aggregators, uint32_t self, const wire::Plan& inherited, net::Time now);
+
+  void set_timeout(net::Time timeout) { timeout_ = timeout; }
+  // How long nobody is suspected after a change.
+  void set_settling(net::Time settling) { settling_ = settling; }
+  // The root sends a heartbeat. Those that answer it may be silent for `rest` longer than usual.
+  void note_heartbeat(net::Time rest, net::Time now);
+  // Whether all but those that were given up have answered it.
+  bool has_all_replies() const;
+  // Returns how much later than a heartbeat this came after its last reply, unless it was absent.
+  net::Time heard_from(uint32_t aggregator, net::Time now);
+  // Nobody listens at its address. One that has never replied may still be starting.
+  void note_refusal(uint32_t aggregator);
+  // Leaves it without nodes for a while, because it and some other cannot reach each other.
+  // Returns whether that is news.
+  bool suspect(uint32_t aggregator, net::Time now);
+  // After a pause of this process, in which it could hear nobody.
+  void discount_pause(net::Time pause);
+
+  // Who should be absent from the plan, given who is. A change costs resends, so aggregators come
+  // back only at a `good_moment`, and together.
+  std::vector<uint32_t> review(std::vector<uint32_t> absent, uint32_t tiles, bool good_moment,
+                               net::Time now);
+  // Whether the last review found a reply overdue, so that the next should come soon.
+  bool awaits_reply() const { return overdue_ > 0; }
+  bool hears_most(net::Time now) const;
+
+ private:
+  struct Peer {
+    net::Time heard_at{};
+    bool has_replied = false;
+    bool rests = false;     // It has replied since the last heartbeat.
+    bool given_up = false;  // Only a reply brings it back, not a longer timeout.
+    net::Time unsuspected_until{};
+    net::Time benched_until{};
+    int returns = 0;
+    net::Time returned_at{};
+  };
+
+  net::Time silence_of(const Peer& peer, net::Time now) const;
+  bool hears(uint32_t aggregator, net::Time now) const;
+  bool is_overdue(uint32_t aggregator, net::Time now) const;
+  std::vector<uint32_t> unfit(net::Time now, bool with_benched) const;
+  bool can_spare(size_t aggregators, uint32_t tiles) const;
+
+  uint32_t self_;
+  net::Time timeout_ = kFailure;
+  net::Time settling_ = kSettling;
+  std::vector<Peer> peers_;
+  uint32_t overdue_ = 0;
+  net::Time changed_at_;
+  net::Time heartbeat_at_{};
+  net::Time rest_{};
+};
+
+}  // namespace laggard::tree

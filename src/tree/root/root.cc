@@ -1,0 +1,341 @@
+#include "tree/root/root.h"
+
+#include <spdlog/spdlog.h>
+
+#include "format/first_record.h"
+#include "format/manifest.h"
+#include "model/check.h"
+#include "model/error.h"
+#include "tree/census/whereabouts.h"
+#include "tree/timing.h"
+
+namespace laggard::tree {
+namespace {
+
+// A task can fail once or twice by chance, as when an aggregator restarts in the middle of it.
+constexpr int kMostFailedTries = 3;
+// A shorter gap goes through the tree block by block, which finds all the ranks that it lacks.
+constexpr uint64_t kLongGapSteps = uint64_t{16} * kBlockSteps;
+
+}  // namespace
+
+Root::Root(net::Io& io, Outbox& outbox, store::Proposer& log, FailureTimeout& timeout,
+           const net::Cluster& cluster, const RunSettings& settings, uint32_t self,
+           const wire::Plan& inherited)
+    : io_(io),
+      outbox_(outbox),
+      log_(log),
+      timeout_(timeout),
+      run_(cluster.run),
+      settings_(settings),
+      liveness_(cluster.aggregators.size(), self, inherited, io.now()),
+      clock_(settings, io.now()) {
+  plan_.set_epoch(log.epoch());
+  plan_.set_root(self);
+  read_log();
+  clock_.resume(ledger_);
+  *plan_.mutable_schedule() = to_wire(clock_.schedule());
+  update_owners(false);
+}
+
+void Root::read_log() {
+  format::Manifest first, last;
+  if (!log_.last_saved()) return;
+  if (!first.ParseFromString(log_.first_saved()->manifest) ||
+      !last.ParseFromString(log_.last_saved()->manifest)) {
+    throw Error("the run '{}' on these stores is not one that this program wrote", run_);
+  }
+  header_ = first.header();
+  ledger_ = last.ledger();
+  ledger_.set_bytes_before(ledger_.bytes_before() + log_.last_saved()->header.record_bytes());
+  exhausted_ = last.has_exhausted();
+  clock_.settle(ledger_.next_step());
+
+  const format::Block& block = last.block();
+  if (!block.gaps().empty()) last_gap_ = *block.gaps().rbegin();
+  plan_.set_saved_through(ledger_.saved_through());
+  plan_.set_released(exhausted_ ? kNever : ledger_.next_step());
+  plan_.set_ended(last.has_end());
+}
+
+void Root::advance() {
+  if (appending_ && !log_.appending()) {
+    appending_ = false;
+    const uint64_t first = ledger_.next_step(), bytes = ledger_.bytes_before();
+    times_.note("stores", io_.now());
+    read_log();
+    LAGGARD_CHECK(ledger_.next_step() >= first && ledger_.bytes_before() > bytes);
+    if (ledger_.next_step() > first) {
+      failed_tries_ = 0;
+      spdlog::info(
+          "settled steps {}-{} in {} bytes, {} ms after they were due ({}); the last saved step "
+          "ended at {}",
+          first, ledger_.next_step() - 1, ledger_.bytes_before() - bytes, times_.total() / 1ms,
+          times_.text(), ledger_.start_unix_ms() + format::elapsed_ms(ledger_));
+    }
+    update_owners(true);
+  }
+  if (retry_at_ && io_.now() >= *retry_at_) retry_at_.reset();
+  if (!appending_ && !job_ && plan_.ranks() != 0 && !exhausted_ && !plan_.ended())
+    update_schedule();
+  if (!appending_ && !job_ && !plan_.ended() && !retry_at_) start_next();
+  plan_.set_block_steps(clock_.full_block_steps());
+}
+
+net::Time Root::idle_until() const {
+  return liveness_.awaits_reply() || has_suspects_ ? net::kAtOnce
+                                                   : retry_at_.value_or(net::kNoDeadline);
+}
+
+bool Root::may_rest() const {
+  if (job_ || appending_ || retry_at_ || plan_.ended()) return false;
+  return !header_ || clock_.is_calm_for(resending_time(plan_.ranks()), io_.now());
+}
+
+void Root::update_owners(bool just_settled) {
+  liveness_.set_timeout(timeout_.at(io_.now()));
+  const bool good_moment = !job_ && (just_settled || clock_.has_time_for_moves(io_.now()));
+  const Tiling tiling = header_ ? format::tiling_of(*header_) : Tiling{};
+  liveness_.set_settling(resending_time(tiling.ranks));
+  has_suspects_ = false;
+  const std::vector<uint32_t> absent =
+      liveness_.review({plan_.absent().begin(), plan_.absent().end()}, tiling.weighted_tiles(),
+                       good_moment, io_.now());
+  if (std::ranges::equal(absent, plan_.absent()) && tiling.ranks == plan_.ranks()) return;
+  if (!std::ranges::equal(absent, plan_.absent()))
+    spdlog::info("absent aggregators: [{}]", fmt::join(absent, ", "));
+  plan_.mutable_absent()->Assign(absent.begin(), absent.end());
+  plan_.set_ranks(tiling.ranks);
+  plan_.set_tile_ranks(tiling.tile_ranks);
+  plan_.set_fan_in(tiling.fan_in);
+  announce_new_plan();
+}
+
+// A schedule needs no record of its own: it counts once a block that was cut by it is saved.
+void Root::update_schedule() {
+  clock_.review_schedule(plan_.ranks(), io_.now());
+  const Schedule& schedule = clock_.schedule();
+  const bool is_new = schedule != schedule_of(plan_.schedule());
+  if (!is_new && clock_.widest_block_steps() == plan_.widest_block_steps()) return;
+  if (is_new) {
+    spdlog::info("from step {} on, {}", schedule.first_step,
+                 schedule.by_clock() ? fmt::format("the clock cuts ticks of {} ms",
+                                                   tick_ns_at(schedule.tick_level) / 1'000'000)
+                                     : "the program's steps count again");
+  }
+  *plan_.mutable_schedule() = to_wire(schedule);
+  plan_.set_widest_block_steps(clock_.widest_block_steps());
+  announce_new_plan();
+}
+
+// Nodes forget their children's progress when the plan changes, so the root does too. It starts the
+// block again, and the leaves that stay answer from memory.
+void Root::announce_new_plan() {
+  plan_.set_version(plan_.version() + 1);
+  job_.reset();
+  clock_.observe(no_progress({0, std::max(plan_.ranks(), 1U)}), io_.now());
+  clock_.restart_patience(io_.now());
+}
+
+void Root::start_next() {
+  const net::Time now = io_.now();
+  times_ = BlockTimes(now);
+  if (!header_) {
+    if (ranks_heard_ != 0 || clock_.run_is_over(now)) append_header();
+  } else if (!exhausted_ &&
+             clock_.progress().dropped_until() >= ledger_.next_step() + kLongGapSteps) {
+    append_dropped_steps();
+  } else if (const auto order = exhausted_ ? std::nullopt : clock_.due_block(now)) {
+    start_block(*order);
+  } else if (clock_.run_is_over(now) || header_->ranks() == 0) {
+    if (exhausted_ || ledger_.next_step() >= clock_.progress().recorded()) append_end();
+  }
+}
+
+// A block that cannot be coded is tried again a step at a time, and a step that cannot be is a gap.
+void Root::start_block(BlockOrder order) {
+  LAGGARD_CHECK(order.steps.first == ledger_.next_step() && order.steps.count > 0);
+  if (failed_tries_ >= kMostFailedTries) {
+    if (order.steps.first < one_by_one_until_) return append_uncodable_step();
+    one_by_one_until_ = order.steps.end();
+    failed_tries_ = 0;
+  }
+  if (order.steps.first < one_by_one_until_ && order.steps.count > 1) {
+    order.steps.count = 1;
+    order.is_last = order.can_widen = false;
+  }
+  order.whereabouts = whereabouts_if_hung(clock_.progress());
+  job_ = std::make_shared<BlockJob>(*header_, ledger_, order);
+  follow(job_->start());
+}
+
+void Root::append_uncodable_step() {
+  spdlog::error("step {} cannot be coded, and is a gap", ledger_.next_step());
+  append_gap(ledger_.next_step() + 1, format::Gap::UNCODABLE, {});
+}
+
+void Root::append_dropped_steps() {
+  const wire::Progress& progress = clock_.progress();
+  append_gap(progress.dropped_until(), format::Gap::RING_FULL, progress.dropping());
+}
+
+void Root::append_gap(uint64_t end_step, format::Gap::Cause cause, const wire::Ranks& lacking) {
+  const uint64_t step = ledger_.next_step();
+  format::Manifest manifest = manifest_at(end_step);
+  manifest.mutable_block()->set_first_step(step);
+  format::Gap& gap = *manifest.mutable_block()->add_gaps();
+  gap.set_first_step(step);
+  gap.set_steps(end_step - step);
+  gap.set_cause(cause);
+  *gap.mutable_missing() = lacking.ranges();
+  gap.set_more_missing(lacking.more());
+  follow(BlockJob::Record{manifest, {}});
+}
+
+void Root::take_result(wire::Result result) {
+  if (!job_ || result.job() != last_task_) return;
+  ++last_task_;  // A job takes one result at a time, even if this one comes twice.
+  times_.note_task(result, format::tiling_of(*header_).tiles(), io_.now());
+  const auto next = std::make_shared<std::optional<BlockJob::Next>>();  // Empty if coding failed.
+  outbox_.offload(
+      [next, job = job_, result = std::move(result)]() mutable {
+        try {
+          if (result.outcome_case() == wire::Result::OUTCOME_NOT_SET) return;
+          *next = job->take(std::move(result));
+        } catch (const std::exception& error) {
+          spdlog::warn("a block must start again: {}", error.what());
+        }
+      },
+      [weak = weak_from_this(), next, job = job_] {
+        const auto root = weak.lock();
+        if (!root || root->job_ != job) return;
+        root->times_.note("root", root->io_.now());
+        if (!*next) ++root->failed_tries_;
+        root->follow(std::move(*next).value_or(BlockJob::Failure{}));
+      });
+}
+
+void Root::follow(BlockJob::Next next) {
+  if (auto* task = std::get_if<wire::Task>(&next)) {
+    task->set_job(++last_task_);
+    *task->mutable_node() = to_wire(format::tiling_of(*header_).top());
+    wire::Message message;
+    *message.mutable_task() = std::move(*task);
+    return outbox_.to_aggregator(plan_.root(), std::move(message));
+  }
+  job_.reset();
+  if (const auto* narrow = std::get_if<BlockJob::TooNarrow>(&next)) {
+    return clock_.widen_to(narrow->steps);
+  }
+  auto* record = std::get_if<BlockJob::Record>(&next);
+  if (!record) {
+    retry_at_ = io_.now() + kBlockRetry;
+  } else if (ledger_.bytes_before() + record->bytes() + format::kReservedBytes <=
+             header_->budget_bytes()) {
+    clock_.widen_to(record->next_steps > kBlockSteps ? record->next_steps : 0);
+    append(record->manifest, std::move(record->body));
+  } else {
+    spdlog::warn("the budget is spent: every step from {} on is a gap", ledger_.next_step());
+    format::Manifest manifest = manifest_at(ledger_.next_step());
+    manifest.mutable_exhausted();
+    append(manifest);
+  }
+}
+
+void Root::append_header() {
+  format::Manifest manifest = manifest_at(0);
+  format::Header& header = *manifest.mutable_header();
+  header.set_run(run_);
+  header.set_ranks(ranks_heard_);
+  const Tiling tiling = settings_.tiling(ranks_heard_);
+  header.set_tile_ranks(tiling.tile_ranks);
+  header.set_fan_in(tiling.fan_in);
+  header.set_no_clock(settings_.no_clock);
+  header.set_no_hosts(settings_.no_hosts);
+  header.set_budget_bytes(settings_.budget_bytes);
+  header.set_expected_steps(settings_.expected_steps);
+  header.set_expected_seconds(settings_.expected_steps == 0 ? settings_.expected_seconds : 0);
+  header.set_window_error_ppm(settings_.window_error_ppm);
+  header.set_region_error_ppm(settings_.region_error_ppm);
+  append(manifest);
+}
+
+void Root::append_end() {
+  const wire::Progress& progress = clock_.progress();
+  format::Manifest manifest = manifest_at(std::max(ledger_.next_step(), progress.recorded()));
+  const bool finished = progress.running() == 0 && !progress.died();
+  manifest.mutable_end()->set_how(finished ? format::End::FINISHED : format::End::INTERRUPTED);
+  format::copy_header_if_due(*header_, manifest);
+  if (!finished) note_whereabouts(progress, *header_, manifest);
+  append(manifest);
+}
+
+format::Manifest Root::manifest_at(uint64_t next_step) const {
+  format::Manifest manifest;
+  *manifest.mutable_ledger() = ledger_;
+  manifest.mutable_ledger()->set_next_step(next_step);
+  manifest.mutable_ledger()->set_cut(clock_.cut_for_ledger());
+  return manifest;
+}
+
+void Root::append(const format::Manifest& manifest, std::string body) {
+  LAGGARD_CHECK(!appending_ && !plan_.ended() && manifest.has_header() == !header_);
+  LAGGARD_CHECK(manifest.ledger().bytes_before() == ledger_.bytes_before());
+  appending_since_ = io_.now();
+  appending_ = true;
+  log_.append(manifest.SerializeAsString(), std::move(body), manifest.has_end());
+  times_.note("sealing", io_.now());
+}
+
+void Root::take_reply(const wire::HeartbeatReply& reply) {
+  timeout_.note_delay(liveness_.heard_from(reply.aggregator(), io_.now()), io_.now());
+  for (const uint32_t suspect : reply.suspects())
+    has_suspects_ |= liveness_.suspect(suspect, io_.now());
+  if (ranks_heard_ == 0 && reply.ranks() <= kMaxRanks) ranks_heard_ = reply.ranks();
+  clock_.flush_through(reply.flush_through());
+}
+
+void Root::take_refusal(uint32_t aggregator) {
+  liveness_.note_refusal(aggregator);
+  update_owners(false);
+}
+
+void Root::take_progress(const wire::Progress& progress) {
+  // A damaged ring reads as a process that died, and no longer says whose it was.
+  const bool all_known = progress.silent() == 0 && !progress.died();
+  const bool foreign =
+      ledger_.placement_saved() && all_known && progress.launch() != ledger_.launch();
+  if (foreign && !told_of_other_launch_) {
+    spdlog::error(
+        "the run '{}' hears processes of another launch and saves nothing from them; each launch "
+        "needs a new name",
+        run_);
+    told_of_other_launch_ = true;
+  }
+  clock_.observe(foreign ? no_progress({0, header_->ranks()}) : progress, io_.now());
+}
+
+wire::Status Root::take_request(const wire::Ask& ask) {
+  if (ask.end_run()) clock_.end_run(io_.now());
+  wire::Status status;
+  *status.mutable_progress() = clock_.progress();
+  status.set_bytes(ledger_.bytes_before());
+  status.set_settled_steps(ledger_.next_step());
+  if (appending_) status.set_saving_ms((io_.now() - appending_since_) / 1ms);
+  if (last_gap_) *status.mutable_last_gap() = *last_gap_;
+  if (header_) {
+    *status.mutable_header() = *header_;
+    status.set_paced_bytes(
+        format::paced_bytes(*header_, ledger_.next_step(), format::elapsed_ms(ledger_)));
+  }
+  return status;
+}
+
+void Root::discount_pause(net::Time pause) {
+  liveness_.discount_pause(pause);
+  clock_.restart_patience(io_.now());
+}
+
+bool Root::is_isolated() const { return !hears_most() && clock_.progress().silent() > 0; }
+
+}  // namespace laggard::tree

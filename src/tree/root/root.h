@@ -1,0 +1,91 @@
+// The part of an aggregator that exists while it leads the run's log: it makes the plan, closes
+// blocks, sends their tasks down the tree and appends their records, one at a time. All that it
+// knows about the past comes from the log's first and last records. One thread.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "store/proposer.h"
+#include "tree/owned_nodes.h"
+#include "tree/root/block_clock.h"
+#include "tree/root/block_job.h"
+#include "tree/root/failure_timeout.h"
+#include "tree/root/liveness.h"
+
+namespace laggard::tree {
+
+class Root : public std::enable_shared_from_this<Root> {
+ public:
+  Root(net::Io& io, Outbox& outbox, store::Proposer& log, FailureTimeout& timeout,
+       const net::Cluster& cluster, const RunSettings& settings, uint32_t self,
+       const wire::Plan& inherited);
+
+  // Does whatever has become due. Call it after every event, and then follow plan().
+  void advance();
+  // Silence is judged only here, when the messages that had arrived have been read.
+  void on_tick() { update_owners(false); }
+  // Besides this, a tick with each heartbeat is enough.
+  net::Time idle_until() const;
+  // Whether a failure could be noticed a little later at no cost to the next block.
+  bool may_rest() const;
+  void note_heartbeat(net::Time rest) { liveness_.note_heartbeat(rest, io_.now()); }
+  bool has_all_replies() const { return liveness_.has_all_replies(); }
+  const wire::Plan& plan() const { return plan_; }
+
+  void take_reply(const wire::HeartbeatReply& reply);
+  void take_refusal(uint32_t aggregator);
+  void take_progress(const wire::Progress& progress);
+  void take_result(wire::Result result);
+  wire::Status take_request(const wire::Ask& ask);
+  void discount_pause(net::Time pause);
+
+  // Whether it hears neither most aggregators nor all agents, so that another root may do better.
+  bool is_isolated() const;
+  bool hears_most() const { return liveness_.hears_most(io_.now()); }
+
+ private:
+  void read_log();
+  void update_owners(bool just_settled);
+  void update_schedule();
+  void announce_new_plan();
+  void start_next();
+  void start_block(BlockOrder order);
+  void append_uncodable_step();
+  void append_dropped_steps();
+  void append_gap(uint64_t end_step, format::Gap::Cause cause, const wire::Ranks& lacking);
+  void follow(BlockJob::Next next);
+  void append_header();
+  void append_end();
+  void append(const format::Manifest& manifest, std::string body = {});
+  format::Manifest manifest_at(uint64_t next_step) const;
+
+  net::Io& io_;
+  Outbox& outbox_;
+  store::Proposer& log_;
+  FailureTimeout& timeout_;
+  const std::string run_;
+  const RunSettings settings_;
+  wire::Plan plan_;
+  Liveness liveness_;
+  BlockClock clock_;
+  uint32_t ranks_heard_ = 0;
+  bool has_suspects_ = false;  // Since the last review.
+
+  std::optional<format::Header> header_;
+  format::Ledger ledger_;  // Its `bytes_before` counts every saved record.
+  bool exhausted_ = false;
+  bool appending_ = false;
+  bool told_of_other_launch_ = false;
+  net::Time appending_since_{};
+  std::optional<format::Gap> last_gap_;
+
+  std::shared_ptr<BlockJob> job_;
+  uint64_t last_task_ = 0;
+  int failed_tries_ = 0;  // At coding the steps that come next.
+  uint64_t one_by_one_until_ = 0;
+  BlockTimes times_;
+  std::optional<net::Time> retry_at_;
+};
+
+}  // namespace laggard::tree

@@ -1,0 +1,76 @@
+#include "tree/schedule/pace.h"
+
+#include <algorithm>
+
+namespace laggard::tree {
+
+wire::Schedule to_wire(const Schedule& schedule) {
+  wire::Schedule message;
+  if (schedule.kind == Schedule::Kind::kSteps) return message;
+  message.set_kind(static_cast<uint32_t>(schedule.kind));
+  message.set_first_step(schedule.first_step);
+  message.set_begin_steps(schedule.begin.own_steps);
+  message.set_begin_ns(schedule.begin.ns);
+  message.set_first_end_steps(schedule.first_end.own_steps);
+  message.set_first_end_ns(schedule.first_end.ns);
+  message.set_tick_level(schedule.tick_level);
+  message.set_least_tick_level(schedule.least_tick_level);
+  return message;
+}
+
+Schedule schedule_of(const wire::Schedule& message) {
+  const auto kind = static_cast<Schedule::Kind>(message.kind());
+  if (kind != Schedule::Kind::kClock && kind != Schedule::Kind::kBackToSteps) return {};
+  return {.kind = kind,
+          .first_step = message.first_step(),
+          .begin = {message.begin_steps(), message.begin_ns()},
+          .first_end = {message.first_end_steps(), std::max<int64_t>(message.first_end_ns(), 0)},
+          .tick_level = std::min(message.tick_level(), kTickLevels - 1),
+          .least_tick_level = std::min(message.least_tick_level(), kTickLevels - 1)};
+}
+
+void join_pace(wire::Pace& into, const wire::Pace& other) {
+  into.set_keeps_steps(into.keeps_steps() || other.keeps_steps());
+  into.set_sent_ns(std::max(into.sent_ns(), other.sent_ns()));
+  into.set_stepped_ns(std::max(into.stepped_ns(), other.stepped_ns()));
+  if (!other.has_most()) return;
+
+  // Among equal counts, those that show the widest difference in pace.
+  const auto order = [](const wire::Pace::Count& count) {
+    return std::pair(count.steps(), -count.at_ns());
+  };
+  into.set_opened_ns(into.has_most() ? std::min(into.opened_ns(), other.opened_ns())
+                                     : other.opened_ns());
+  if (!into.has_most() || order(other.most()) > order(into.most())) {
+    *into.mutable_most() = other.most();
+  }
+  if (other.has_fewest_running() &&
+      (!into.has_fewest_running() ||
+       order(other.fewest_running()) < order(into.fewest_running()))) {
+    *into.mutable_fewest_running() = other.fewest_running();
+  }
+  if (other.has_fewest_ended() &&
+      (!into.has_fewest_ended() || order(other.fewest_ended()) < order(into.fewest_ended()))) {
+    *into.mutable_fewest_ended() = other.fewest_ended();
+  }
+  if (other.has_last_step_end_ns() &&
+      (!into.has_last_step_end_ns() || other.last_step_end_ns() < into.last_step_end_ns())) {
+    into.set_last_step_end_ns(other.last_step_end_ns());
+  }
+
+  if (other.long_tail() &&
+      (!into.long_tail() || other.steps_before_tail() < into.steps_before_tail())) {
+    into.set_steps_before_tail(other.steps_before_tail());
+  }
+  into.set_wants_clock(into.wants_clock() || other.wants_clock());
+  into.set_too_fast(into.too_fast() || other.too_fast());
+  into.set_never_waits(into.never_waits() || other.never_waits());
+  into.set_has_regions(into.has_regions() || other.has_regions());
+  into.set_busy(into.busy() || other.busy());
+  into.set_long_tail(into.long_tail() || other.long_tail());
+  into.set_stepless(into.stepless() || other.stepless());
+  into.set_tick_level(std::max(into.tick_level(), other.tick_level()));
+  into.set_unreleased_ns(std::max(into.unreleased_ns(), other.unreleased_ns()));
+}
+
+}  // namespace laggard::tree

@@ -1,0 +1,15 @@
+// Schedules on the wire, and the joining of paces on their way up the tree. Pure functions.
+#pragma once
+
+#include "model/schedule.h"
+#include "tree/wire/schedule.pb.h"
+
+namespace laggard::tree {
+
+// The schedule that every run starts with takes no bytes.
+wire::Schedule to_wire(const Schedule& schedule);
+Schedule schedule_of(const wire::Schedule& message);
+
+void join_pace(wire::Pace& into, const wire::Pace& other);
+
+}  // namespace laggard::tree

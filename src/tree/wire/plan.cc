@@ -1,0 +1,98 @@
+#include "tree/wire/plan.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "model/check.h"
+
+namespace laggard::tree {
+
+wire::Node to_wire(TreeNode node) {
+  wire::Node message;
+  message.set_level(node.level);
+  message.set_index(node.index);
+  return message;
+}
+
+Plan::Change Plan::learn(const wire::Plan& other) {
+  if (!is_valid(other)) return {};
+  const Change change{.owners = std::pair(other.epoch(), other.version()) >
+                                std::pair(plan_.epoch(), plan_.version()),
+                      .settled = other.released() > released() || (other.ended() && !ended())};
+  const uint64_t released = std::max(plan_.released(), other.released());
+  const uint64_t saved_through = std::max(plan_.saved_through(), other.saved_through());
+  const bool ended = plan_.ended() || other.ended();
+  if (change.owners) {
+    plan_ = other;
+    present_.clear();
+    for (uint32_t aggregator = 0; aggregator < aggregators_; ++aggregator) {
+      if (!std::ranges::binary_search(plan_.absent(), aggregator)) present_.push_back(aggregator);
+    }
+  }
+  if (change.settled) plan_.set_block_steps(other.block_steps());
+  plan_.set_released(released);
+  plan_.set_saved_through(saved_through);
+  plan_.set_ended(ended);
+  return change;
+}
+
+bool Plan::is_valid(const wire::Plan& other) const {
+  const auto& absent = other.absent();
+  return other.root() < aggregators_ && other.released() <= kNever &&
+         (other.ranks() == 0 ||
+          Tiling{other.ranks(), other.tile_ranks(), other.fan_in()}.valid()) &&
+         static_cast<uint32_t>(absent.size()) < aggregators_ &&
+         std::ranges::adjacent_find(absent, std::greater_equal{}) == absent.end();
+}
+
+uint64_t Plan::block_start(uint64_t step) const {
+  return step <= released() ? released() : step - (step - released()) % block_steps();
+}
+
+bool Plan::has_same_owners(const wire::Plan& other) const {
+  return other.epoch() == plan_.epoch() && other.version() == plan_.version();
+}
+
+// An inner node lives with the tile in its middle, so most of its children's messages cross no
+// link. A tile leaves its home only while that aggregator is absent.
+uint32_t Plan::owner(TreeNode node) const {
+  LAGGARD_CHECK(has_tree() && !present_.empty());
+  if (node == tiling().top()) return plan_.root();
+  const RankRange ranks = tiling().ranks_of(node);
+  const uint32_t tile = tiling().tile_of(ranks.first + ranks.count / 2);
+  const uint32_t home = home_of(tile);
+  if (!std::ranges::binary_search(plan_.absent(), home)) return home;
+  return present_[(tile + 1) % present_.size()];
+}
+
+// Each aggregator has a run of neighbouring tiles. Aggregator 0 starts as the root, so it comes
+// last, and the longer runs first. A run's only tile is at home with the root, which saves a
+// message each way for every task.
+uint32_t Plan::home_of(uint32_t tile) const {
+  const uint32_t tiles = tiling().tiles();
+  if (tiles == 1) return plan_.root();
+  const uint32_t each = tiles / aggregators_, longer_runs = tiles % aggregators_;
+  const uint32_t run =
+      tile < longer_runs * (each + 1) ? tile / (each + 1) : (tile - longer_runs) / each;
+  return (run + 1) % aggregators_;
+}
+
+void post(net::Io& io, const net::Address& to, const std::string& run, const Plan& plan,
+          wire::Message message) {
+  message.set_run(run);
+  *message.mutable_plan() = plan.wire();
+  message.set_run_clock_ns(plan.clock().ns_at(io.now()));
+  io.send(to, net::Service::kTree, net::serialize(message));
+}
+
+std::optional<wire::Message> open_message(net::Service channel, std::string_view bytes,
+                                          const std::string& run) {
+  wire::Message message;
+  if (channel != net::Service::kTree || !message.ParseFromArray(bytes.data(), bytes.size()) ||
+      message.run() != run) {
+    return std::nullopt;
+  }
+  return message;
+}
+
+}  // namespace laggard::tree

@@ -1,0 +1,76 @@
+// A plan says which aggregator does each tree node's work, and how far the run is settled. Everyone
+// derives the same owners from it, and everyone passes on the newest that they have seen.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "model/limits.h"
+#include "model/tiling.h"
+#include "net/cluster.h"
+#include "tree/schedule/pace.h"
+#include "tree/schedule/run_clock.h"
+#include "tree/wire/tree.pb.h"
+
+namespace laggard::tree {
+
+// Past every real step, with room to add to it.
+inline constexpr uint64_t kNever = uint64_t{1} << 62;
+
+inline TreeNode node_of(const wire::Node& node) { return {node.level(), node.index()}; }
+wire::Node to_wire(TreeNode node);
+
+class Plan {
+ public:
+  // How much of a plan was news.
+  struct Change {
+    bool owners = false;
+    bool settled = false;
+  };
+
+  explicit Plan(uint32_t aggregators) : aggregators_(aggregators) {}
+
+  // Takes from `other` what is newer. Ignores one that is malformed.
+  Change learn(const wire::Plan& other);
+
+  const wire::Plan& wire() const { return plan_; }
+  // Work done under one set of owners counts under no other, so a moved tile cannot count twice.
+  bool has_same_owners(const wire::Plan& other) const;
+  bool has_tree() const { return plan_.ranks() != 0; }
+  Tiling tiling() const { return {plan_.ranks(), plan_.tile_ranks(), plan_.fan_in()}; }
+  uint32_t owner(TreeNode node) const;
+  uint64_t released() const { return plan_.released(); }
+  bool ended() const { return plan_.ended(); }
+  Schedule schedule() const { return schedule_of(plan_.schedule()); }
+  // A leaf takes rows this far past the settled steps: one block to code while the next arrives.
+  uint64_t credit_steps() const {
+    return uint64_t{2} * std::clamp(plan_.widest_block_steps(), kBlockSteps, kMaxWideBlockSteps);
+  }
+
+  // The last step up to `step` at which a block will probably begin. Nothing waits for other steps.
+  uint64_t block_start(uint64_t step) const;
+  uint64_t block_steps() const { return std::max(plan_.block_steps(), 1U); }
+
+  // It travels with the plan.
+  RunClock& clock() { return clock_; }
+  const RunClock& clock() const { return clock_; }
+
+ private:
+  bool is_valid(const wire::Plan& other) const;
+  uint32_t home_of(uint32_t tile) const;
+
+  uint32_t aggregators_;
+  wire::Plan plan_;
+  RunClock clock_;
+  std::vector<uint32_t> present_;
+};
+
+// Puts the run's name and the sender's plan and clock on a message, and sends it.
+void post(net::Io& io, const net::Address& to, const std::string& run, const Plan& plan,
+          wire::Message message);
+// Empty unless `bytes` is a message of that run.
+std::optional<wire::Message> open_message(net::Service channel, std::string_view bytes,
+                                          const std::string& run);
+
+}  // namespace laggard::tree

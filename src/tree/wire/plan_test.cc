@@ -1,0 +1,72 @@
+#include "tree/wire/plan.h"
+
+#include <gtest/gtest.h>
+
+namespace laggard::tree {
+namespace {
+
+wire::Plan plan_of(uint64_t epoch, uint64_t version, const std::vector<uint32_t>& absent = {}) {
+  wire::Plan plan;
+  plan.set_epoch(epoch);
+  plan.set_version(version);
+  plan.set_ranks(32'768);
+  plan.set_tile_ranks(1024);
+  plan.set_fan_in(16);
+  plan.mutable_absent()->Assign(absent.begin(), absent.end());
+  return plan;
+}
+
+TEST(Plan, MovesOnlyTheTilesOfAnAbsentAggregatorAndSpreadsThem) {
+  Plan before(8), after(8);
+  before.learn(plan_of(1, 1));
+  after.learn(plan_of(1, 2, {3}));
+  std::vector<int> tiles(8);
+  for (uint32_t tile = 0; tile < 32; ++tile) {
+    const uint32_t owner = after.owner({0, tile});
+    ++tiles[owner];
+    EXPECT_EQ(owner == before.owner({0, tile}), before.owner({0, tile}) != 3);
+  }
+  EXPECT_EQ(tiles[3], 0);
+  EXPECT_EQ(std::ranges::max(tiles), 5);
+}
+
+TEST(Plan, KeepsAnInnerNodeAndItsTilesTogether) {
+  Plan plan(2);
+  plan.learn(plan_of(1, 1));
+  for (uint32_t tile = 0; tile < 32; ++tile) {
+    EXPECT_EQ(plan.owner({0, tile}), tile < 16 ? 1 : 0);
+    EXPECT_EQ(plan.owner({0, tile}), plan.owner({1, tile / 16}));
+  }
+}
+
+TEST(Plan, GivesTheFirstRootNoMoreTilesThanAnyOther) {
+  for (uint32_t aggregators = 1; aggregators <= 40; ++aggregators) {
+    Plan plan(aggregators);
+    plan.learn(plan_of(1, 1));
+    std::vector<int> tiles(aggregators);
+    for (uint32_t tile = 0; tile < 32; ++tile) ++tiles.at(plan.owner({0, tile}));
+    EXPECT_EQ(tiles[0], std::ranges::min(tiles));
+    EXPECT_LE(std::ranges::max(tiles), tiles[0] + 1);
+  }
+}
+
+TEST(Plan, TakesOwnersFromTheNewestAndSettledStepsFromAny) {
+  Plan plan(4);
+  plan.learn(plan_of(2, 1));
+  wire::Plan older = plan_of(1, 9, {1});
+  older.set_released(64);
+  const Plan::Change change = plan.learn(older);
+  EXPECT_FALSE(change.owners);
+  EXPECT_TRUE(change.settled);
+  EXPECT_TRUE(plan.learn(plan_of(2, 2)).owners);
+  EXPECT_EQ(plan.released(), 64);
+}
+
+TEST(Plan, IgnoresOneWithNobodyPresent) {
+  Plan plan(2);
+  EXPECT_FALSE(plan.learn(plan_of(1, 1, {0, 1})).owners);
+  EXPECT_FALSE(plan.has_tree());
+}
+
+}  // namespace
+}  // namespace laggard::tree
