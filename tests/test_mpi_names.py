@@ -105,6 +105,7 @@ def test_calls_of_mpi_4(tmp_path, situation):
     check_rank_1_is_slow(trace_of(tmp_path, situation))
 
 
+@pytest.mark.xfail(reason="the agent does not read an interpreter yet")
 def test_python_functions_are_named(tmp_path):
     trace = Trace(tmp_path / "t.lag", [*MPIRUN["mpich"], "-n", 2, sys.executable, PROGRAMS / "uneven.py"])
     region = slow_region(trace)

@@ -11,7 +11,6 @@
 #include "next_symbol.h"
 #include "path_file.h"
 #include "program.h"
-#include "python_sampler.h"
 
 namespace laggard::mpi {
 
@@ -104,7 +103,6 @@ void stop_timing() {
 void start_timing(const char* folder) {
   void* memory = map_unnamed(sizeof(CallTimer));
   if (memory == nullptr || !own_file.create(folder)) return;
-  if (owns_recorder) start_python_sampler(own_file);
 
   void* stack = nullptr;
   size_t stack_bytes = 0;
