@@ -182,12 +182,12 @@ TEST_F(Damage, AnotherRunsRecordsAreNotTakenIn) {
 
 TEST_F(Damage, AnUnknownVersionIsRefusedByName) {
   format::RecordHeader header = header_at(0);
-  header.version = 3;
+  header.version = format::kFormatVersion + 1;
   header.self = format::checksum(
       {reinterpret_cast<const char*>(&header), offsetof(format::RecordHeader, self)});
   std::string bytes = intact_;
   std::memcpy(bytes.data(), &header, sizeof header);
-  EXPECT_THAT([&] { open(bytes); }, ThrowsMessage<Error>(HasSubstr("format version 3")));
+  EXPECT_THAT([&] { open(bytes); }, ThrowsMessage<Error>(HasSubstr("format version 4")));
 }
 
 }  // namespace
