@@ -56,12 +56,14 @@ Region to_message(const laggard::Region& region) {
   message.set_parent(region.parent);
   message.set_source(region.source);
   message.set_kind_disputed(region.kind_disputed);
+  message.set_nature(static_cast<uint32_t>(region.nature));
   return message;
 }
 
 laggard::Region from_message(const Region& message) {
-  return {message.name(), message.wait() ? RegionKind::kWait : RegionKind::kWork, message.parent(),
-          message.source(), message.kind_disputed()};
+  return {message.name(),          message.wait() ? RegionKind::kWait : RegionKind::kWork,
+          message.parent(),        message.source(),
+          message.kind_disputed(), nature_numbered(message.nature())};
 }
 
 void write_regions(const std::vector<laggard::Region>& regions, Block& block) {

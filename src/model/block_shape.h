@@ -24,12 +24,32 @@ inline constexpr uint32_t kCodecVersion = 2;
 inline constexpr std::string_view kOtherWork = "other work";
 inline constexpr std::string_view kOtherWaits = "other waits";
 
+// What sets apart a region that is named after an unmodified program's code. These numbers are
+// stored.
+enum class Nature : uint8_t {
+  kPlain,
+  kOffProcessor,  // Its parent was blocked, in I/O or asleep.
+  kIdleThreads,   // What its parent took beyond the mean of the process's threads.
+  // In the rest, names are missing.
+  kStripped,      // A function with no symbol. Its source is its file's build id.
+  kUnreadFile,    // All code of a file that could not be read, or was no longer the one that ran.
+  kUnsampled,     // All inside a function, because the kernel refused samples.
+  kUnreadMemory,  // Python code or blocked time, because the kernel refused a look into the
+                  // process.
+};
+// One that this release does not know is plain.
+inline Nature nature_numbered(uint32_t number) {
+  return number <= static_cast<uint32_t>(Nature::kUnreadMemory) ? static_cast<Nature>(number)
+                                                                : Nature::kPlain;
+}
+
 struct Region {
   std::string name;
   RegionKind kind = RegionKind::kWork;
   std::string parent{};        // The name of the region that it lies in. Empty at the top.
   std::string source{};        // Such as "solver.c:120". Empty if unknown.
   bool kind_disputed = false;  // Some ranks marked it as a wait and others did not. Most won.
+  Nature nature = Nature::kPlain;
 
   bool operator==(const Region&) const = default;
 };

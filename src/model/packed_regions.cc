@@ -1,5 +1,5 @@
-// Each region is a byte for its kind and then its name. If that byte has kHasPlace, its parent and
-// its source follow. Each text has its length in one byte before it.
+// Each region is a byte for its kind and nature, and then its name. If that byte has kHasPlace, its
+// parent and its source follow. Each text has its length in one byte before it.
 #include "model/packed_regions.h"
 
 #include "model/limits.h"
@@ -9,6 +9,7 @@ namespace {
 
 constexpr uint8_t kIsWait = 1;
 constexpr uint8_t kHasPlace = 2;
+constexpr int kNatureShift = 2;
 
 void put_text(std::string& bytes, std::string_view text) {
   text = text.substr(0, kMaxRegionNameBytes);
@@ -30,7 +31,8 @@ std::string pack_regions(std::span<const Region> regions) {
   for (const Region& region : regions) {
     const bool has_place = !region.parent.empty() || !region.source.empty();
     bytes += static_cast<char>((region.kind == RegionKind::kWait ? kIsWait : 0) |
-                               (has_place ? kHasPlace : 0));
+                               (has_place ? kHasPlace : 0) |
+                               static_cast<int>(region.nature) << kNatureShift);
     put_text(bytes, region.name);
     if (!has_place) continue;
     put_text(bytes, region.parent);
@@ -46,6 +48,7 @@ std::vector<Region> unpack_regions(std::string_view bytes) {
     bytes.remove_prefix(1);
     Region region;
     region.kind = (flags & kIsWait) != 0 ? RegionKind::kWait : RegionKind::kWork;
+    region.nature = nature_numbered(flags >> kNatureShift);
     if (!take_text(bytes, region.name)) break;
     if ((flags & kHasPlace) != 0 &&
         !(take_text(bytes, region.parent) && take_text(bytes, region.source))) {

@@ -255,7 +255,8 @@ std::vector<uint32_t> Trace::add_columns(const SharedRegions& regions) {
     }
     if (column == regions_.size()) regions_.push_back(region);
     if (regions_[column].parent.empty()) regions_[column].parent = region.parent;
-    if (regions_[column].source.empty()) regions_[column].source = region.source;
+    if (!region.source.empty()) regions_[column].source = region.source;
+    regions_[column].nature = std::max(regions_[column].nature, region.nature);
     if (region.kind_disputed) {
       regions_[column].kind = region.kind;
       regions_[column].kind_disputed = true;

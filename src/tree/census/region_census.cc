@@ -31,6 +31,8 @@ class RegionList {
     const auto found = by_name_.find(more.region().name());
     if (found != by_name_.end()) {
       wire::Census::Region& listed = *found->second;
+      listed.mutable_region()->set_nature(
+          std::max(listed.region().nature(), more.region().nature()));
       listed.set_work_ranks(listed.work_ranks() + more.work_ranks());
       listed.set_wait_ranks(listed.wait_ranks() + more.wait_ranks());
       listed.set_most_ns(std::max(listed.most_ns(), more.most_ns()));
