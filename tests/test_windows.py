@@ -95,6 +95,15 @@ def test_a_program_may_insist_on_one_kind(tmp_path, paces, windows):
     assert cuts_of(trace) == [windows]
 
 
+@pytest.mark.parametrize("windows", ["steps", "clock"])
+@pytest.mark.parametrize("jump_seconds", [86_400, -86_400])
+def test_setting_the_calendar_changes_no_duration(tmp_path, windows, jump_seconds):
+    program = build(tmp_path, "cc", PROGRAMS / "calendar.c", "-rdynamic", *RECORDER)
+    trace = Trace(tmp_path / "t.lag", [program, str(jump_seconds)], LAGGARD_WINDOWS=windows, LAGGARD_RING_BYTES="20000")
+    assert ("gap" in trace.states()) == (windows == "steps")
+    assert 0.6e9 <= trace.read("info")[0]["elapsed_ns"] < 3600e9
+
+
 def test_a_small_budget_widens_past_a_block_before_any_gap(tmp_path):
     path = tmp_path / "t.lag"
     call(LAGGARD, "simulate", "--pattern", "tidewater", "--ranks", 16, "--steps", 4096, "--budget", 40_000,

@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "format/file.h"
+#include "paths/layout.h"
 #include "recorder/library/layout.h"
 
 namespace laggard::launch {
@@ -40,6 +41,16 @@ void erase_saved_pieces(std::string& ring) {
   }
 }
 
+// The stacks that a process copied for the agent to unwind hold the program's own data.
+void erase_stacks(std::string& file) {
+  using paths::PathFile;
+  if (file.size() < sizeof(PathFile) || field_at<uint64_t>(file, 0) != paths::kPathFileMagic)
+    return;
+  std::memset(&file[offsetof(PathFile, stacks)], 0, sizeof PathFile::stacks);
+  std::memcpy(&file[offsetof(PathFile, stacks_copied)], &file[offsetof(PathFile, stacks_unwound)],
+              sizeof PathFile::stacks_copied);
+}
+
 void write_with_holes(const fs::path& path, std::string_view bytes) {
   format::File file(path, O_WRONLY | O_CREAT | O_EXCL);
   file.truncate(bytes.size());
@@ -63,6 +74,7 @@ void copy_ring_folder(const fs::path& from, const fs::path& to) {
       const format::File file(entry, O_RDONLY);
       std::string bytes = file.read(0, file.size());
       erase_saved_pieces(bytes);
+      erase_stacks(bytes);
       write_with_holes(copy, bytes);
     }
   }

@@ -1,5 +1,6 @@
-// Copies a ring folder to disk, with holes in the place of the rows that are already saved. The
-// processes may still be recording. It blocks, and throws if it fails. Any thread.
+// Copies a ring folder to disk, with holes in the place of the rows that are already saved, and
+// of all that was copied from a program's stack. The processes may still be recording. It blocks,
+// and throws if it fails. Any thread.
 #pragma once
 
 #include <filesystem>

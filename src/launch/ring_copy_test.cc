@@ -4,8 +4,11 @@
 #include <sys/stat.h>
 
 #include <cstdlib>
+#include <cstring>
+#include <fstream>
 
 #include "laggard/laggard.h"
+#include "paths/layout.h"
 #include "recorder/ring.h"
 
 namespace laggard::launch {
@@ -44,6 +47,28 @@ TEST(RingCopy, HasEveryUnsavedRowAndLittleElse) {
   struct stat status = {};
   ASSERT_EQ(stat((copy / "0.ring").c_str(), &status), 0);
   EXPECT_LT(status.st_blocks * 512, status.st_size / 8);
+  fs::remove_all(top);
+}
+
+TEST(RingCopy, HoldsNothingOfAProgramsStack) {
+  std::string top = testing::TempDir() + "ring-copy-XXXXXX";
+  ASSERT_NE(mkdtemp(top.data()), nullptr);
+  const fs::path rings = fs::path(top) / "rings", copy = fs::path(top) / "copy";
+  const auto file = std::make_unique<paths::PathFile>();
+  file->magic = paths::kPathFileMagic;
+  file->stacks_copied = 1;
+  std::memcpy(&file->sites[0].pc, "a caller", 8);
+  for (paths::StackCopy& stack : file->stacks) std::memcpy(&stack.stack[9], "password", 8);
+  fs::create_directory(rings);
+  std::ofstream(rings / paths::kPathFileTemplate)
+      .write(reinterpret_cast<const char*>(file.get()), sizeof *file);
+
+  copy_ring_folder(rings, copy);
+  std::ifstream copied(copy / paths::kPathFileTemplate);
+  const std::string bytes(std::istreambuf_iterator<char>(copied), {});
+  EXPECT_EQ(bytes.size(), sizeof *file);
+  EXPECT_NE(bytes.find("a caller"), std::string::npos);
+  EXPECT_EQ(bytes.find("password"), std::string::npos);
   fs::remove_all(top);
 }
 

@@ -24,7 +24,7 @@ enum class Lack : uint8_t {
 struct RowHeader {
   uint64_t step;
   int64_t label;        // The application's own number for this step. For a tick, its steps so far.
-  int64_t end_unix_ns;  // Wall-clock time at the end of the step. Orders nothing.
+  int64_t end_unix_ns;  // The calendar when the ring was opened, and the steady time since.
   int64_t wall_ns;      // The step's length, or zero if the values were measured elsewhere.
   uint16_t regions;
   uint8_t value_bytes;  // 4 when every value of the row fits, else 8. Zero if it has a `lack`.

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <fstream>
 #include <optional>
 
 #include "model/error.h"
@@ -85,16 +86,25 @@ class KernelProbe final : public ProcessProbe {
   bool ended_ = false;
 };
 
-// Only the wall clock relates another time namespace to ours, or a ring copied from another host.
+// See time_namespaces(7). `process` is a name in /proc.
+int64_t monotonic_offset_ns(const std::string& process) {
+  std::string clock;
+  int64_t seconds = 0, ns = 0;
+  std::ifstream("/proc/" + process + "/timens_offsets") >> clock >> seconds >> ns;
+  return seconds * 1'000'000'000 + ns;
+}
+
+// Only the calendar relates our clock to that of a process that we cannot see, as on another host.
 int64_t clock_ahead_ns(RingHeader* ring, const RingShape& shape) {
   if (shape.magic != kRingMagic) return 0;
   static const uint64_t own_identity = monotonic_clock_identity();
   if (part_of<RingState>(ring, sizeof(RingHeader))->clock_identity == own_identity) return 0;
+  if (shape.process.pid_namespace == this_process().pid_namespace && !has_ended(shape.process)) {
+    return monotonic_offset_ns(std::to_string(shape.process.pid)) - monotonic_offset_ns("self");
+  }
   PieceReader pieces(ring, shape);
   pieces.refresh();
-  const PieceStart& start = pieces.start();
-  return (clock_ns(CLOCK_REALTIME) - clock_ns(CLOCK_MONOTONIC)) -
-         (start.unix_ns - (start.ns - start.drift_ns));
+  return clock_ns(CLOCK_REALTIME) - clock_ns(CLOCK_MONOTONIC) - pieces.unix_ahead_ns();
 }
 
 Lack check_shape(const RingShape& shape, const IndexEntry& entry, size_t file_bytes) {

@@ -41,6 +41,7 @@ class PieceReader {
   // The last sound one that was seen. All zero in version 1.
   const PieceStart& start() const { return start_; }
   int64_t last_call_ns() const;
+  int64_t unix_ahead_ns() const { return start_.unix_ns - (start_.ns - start_.drift_ns); }
 
   // Takes the open piece as going on until `ns`, if no call can add to it any more.
   void close_open_piece(int64_t ns);

@@ -70,6 +70,7 @@ class ProcessRing final : public Ring {
     status.patient = shape_.patient != 0;
     status.regions = names_.packed_regions();
     status.opened_unix_ns = shape_.opened_unix_ns;
+    status.unix_ahead_ns = pieces_.unix_ahead_ns();
     if (state_ != nullptr) status.lived_ns = lived_ns();
     status.pid = pid_;
     status.executable = names_.executable();

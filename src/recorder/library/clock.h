@@ -31,7 +31,10 @@ class Clock {
 
   // Simulations pass their own `read_ns`.
   explicit Clock(ClockSource source, int64_t (*read_ns)(clockid_t) = clock_ns)
-      : source_(source), read_ns_(read_ns), first_(read_both()) {}
+      : source_(source),
+        read_ns_(read_ns),
+        first_(read_both()),
+        unix_ahead_ns_(read_ns(CLOCK_REALTIME) - first_.ns) {}
 
   int64_t ticks() const {
 #ifdef __x86_64__
@@ -42,7 +45,8 @@ class Clock {
     return read_ns_(CLOCK_MONOTONIC);
   }
 
-  int64_t unix_ns() const { return read_ns_(CLOCK_REALTIME); }
+  // The calendar is read only once, so setting it changes no duration.
+  int64_t unix_ns() const { return read_ns_(CLOCK_MONOTONIC) + unix_ahead_ns_; }
   Reading read_both() const;
   // Zero if the counter stood still or stepped back.
   double ns_a_tick(Reading from, Reading to) const;
@@ -53,6 +57,7 @@ class Clock {
   ClockSource source_;
   int64_t (*read_ns_)(clockid_t);
   Reading first_;
+  int64_t unix_ahead_ns_;
 };
 
 }  // namespace laggard

@@ -21,9 +21,10 @@ net::Time held_for(const wire::Pace& pace) {
 }  // namespace
 
 void BlockClock::observe(const wire::Progress& progress, net::Time now) {
-  // Processes that go on after the run was told to end must not keep it open for ever.
-  const bool cut_off =
-      told_to_end_at_ && now - *told_to_end_at_ >= kLastRows && progress_.silent() == 0;
+  // Processes that go on after the run was told to end must not keep it open for ever. If they end
+  // before it does, all their steps count.
+  const bool cut_off = told_to_end_at_ && now - *told_to_end_at_ >= kLastRows &&
+                       progress_.silent() == 0 && progress.running() > 0;
   const uint64_t recorded = std::max(progress_.recorded(), cut_off ? 0 : progress.recorded());
   // `complete` also rises when a gap is marked, which is no sign of life.
   const uint64_t complete = std::min(progress.complete(), recorded);

@@ -130,5 +130,19 @@ TEST_F(BlockClockTest, EndsAtOnceWhenAllHaveFinishedAndLaterWhenTold) {
   EXPECT_TRUE(clock_.due_block(3s)->is_last);
 }
 
+TEST_F(BlockClockTest, KeepsEveryStepOfProcessesThatFinishAfterTheRunWasToldToEnd) {
+  clock_.observe(running(3, 5), 1s);
+  clock_.end_run(2s);
+  clock_.observe(running(20, 20), 2s + kLastRows);
+  EXPECT_EQ(clock_.progress().recorded(), 5);
+  EXPECT_TRUE(clock_.progress().died());
+  wire::Progress finished;
+  finished.set_complete(kNever);
+  finished.set_recorded(30);
+  clock_.observe(finished, 3s + kLastRows);
+  EXPECT_EQ(clock_.due_block(3s + kLastRows)->steps, (StepRange{0, 30}));
+  EXPECT_FALSE(clock_.progress().died());
+}
+
 }  // namespace
 }  // namespace laggard::tree

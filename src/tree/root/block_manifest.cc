@@ -108,8 +108,8 @@ void describe_processes(const format::Header& header, const wire::Census& census
   ledger.set_placement_saved(true);
 }
 
-// Lengths that processes measured are added up, which no host's calendar can disturb. The calendar
-// only bridges gaps, and times the steps that no process did.
+// Lengths that processes measured are added up. The processes' ages bridge gaps, and time the steps
+// that none measured. The calendar only dates the run's start.
 std::vector<format::StepTime> time_steps(const wire::Census& census, const format::Block& block,
                                          format::Ledger& ledger) {
   std::vector<format::StepTime> times;
@@ -125,12 +125,8 @@ std::vector<format::StepTime> time_steps(const wire::Census& census, const forma
       const int64_t since_start_ns = adds_up ? measured_ns : found.since_open_ns();
       ledger.set_start_unix_ms((found.end_unix_ns() - since_start_ns) / 1'000'000);
     }
-    const __int128 by_calendar_ns =
-        found.end_unix_ns() - __int128{ledger.start_unix_ms()} * 1'000'000 - elapsed_ns;
-    const int64_t passed_ns =
-        adds_up
-            ? measured_ns
-            : static_cast<int64_t>(std::clamp<__int128>(by_calendar_ns, measured_ns, kLongestNs));
+    const int64_t age_ns = std::clamp<int64_t>(found.since_open_ns(), 0, kLongestNs);
+    const int64_t passed_ns = adds_up ? measured_ns : std::max(age_ns - elapsed_ns, measured_ns);
     elapsed_ns = std::min(elapsed_ns + passed_ns, kLongestNs);
     const auto shared_ns = static_cast<int64_t>(passed_ns / (skipped + 1));
     times.push_back(
