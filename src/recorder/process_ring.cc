@@ -71,7 +71,10 @@ class ProcessRing final : public Ring {
     status.regions = names_.packed_regions();
     status.opened_unix_ns = shape_.opened_unix_ns;
     status.unix_ahead_ns = pieces_.unix_ahead_ns();
-    if (state_ != nullptr) status.lived_ns = lived_ns();
+    if (state_ != nullptr) {
+      status.age_ns = process_->now_ns() - pieces_.start().opened_ns;
+      status.lived_ns = lived_ns();
+    }
     status.pid = pid_;
     status.executable = names_.executable();
     status.group = names_.group();

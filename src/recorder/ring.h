@@ -51,7 +51,8 @@ struct RingStatus {
   std::string_view regions;    // See model/packed_regions.h. Covers every row below `steps`.
   int64_t opened_unix_ns = 0;  // Tells this ring from one of the same rank in another launch.
   int64_t unix_ahead_ns = 0;   // Its rows' Unix times less the process's monotonic clock.
-  int64_t lived_ns = 0;        // From then until it was last known for certain to be alive.
+  int64_t age_ns = 0;          // From its opening until now, by the process's monotonic clock.
+  int64_t lived_ns = 0;        // From its opening until it was last known for certain to be alive.
 
   uint64_t dropped_until = 0;  // If not zero, all rows from released() up to here were dropped.
   uint64_t ready_steps = UINT64_MAX;  // Rows from here on will soon have better names.

@@ -9,6 +9,8 @@ from functools import partial
 from itertools import groupby
 
 import check_history
+import check_mirrors
+import check_values
 from cluster import HERE, HUNG_SECONDS
 from job import BUSY, EXIT_STATUS, SPARE, Job, Site
 from machines import system
@@ -39,23 +41,33 @@ class TimedJob(Job):
     """Few enough ranks that the lists of the slowest hold every value."""
 
     RANKS = 9
+    PROGRAM = SOURCE / "tests/programs/paces.c"
 
     def __init__(self, site, windows):
         self._windows = windows
         super().__init__(site, "--aggregator-count=3")
 
     def _application(self, local):
-        library, program = self.trial.laggard.parent, self.folder / "paces"
-        system("cc", SOURCE / "tests/programs/paces.c", f"-I{SOURCE}/include", f"-L{library}",
+        library, program = self.trial.laggard.parent, self.folder / self.PROGRAM.stem
+        system("cc", self.PROGRAM, f"-I{SOURCE}/include", f"-L{library}",
                f"-Wl,-rpath,{library}", "-llaggard", "-o", program)
         self.start_time = time.time() + 5
         lines = []
         for rank in range(self.RANKS):
             host = BUSY[rank % len(BUSY)]
             words = [*self.site.on(host), "env", f"PMI_RANK={rank}", f"PMI_SIZE={self.RANKS}",
-                     f"LAGGARD_WINDOWS={self._windows}", program, "seasons", self.start_time + CLOCKS_AHEAD[host]]
+                     f"LAGGARD_WINDOWS={self._windows}", program, *self._words(self.start_time + CLOCKS_AHEAD[host])]
             lines.append(shlex.join(map(str, words)) + " &\n")
         return "".join(lines) + f"wait; exit {EXIT_STATUS}\n"
+
+    def _words(self, start):
+        return ["seasons", start]
+
+    def _check_values(self, trace):
+        totals = Counter()
+        for line in map(json.loads, trace.ask("slowest", "--regions=turns", "--json").splitlines()):
+            totals.update(dict(zip(line["ranks"], line["ns"])))
+        self.trial.require(totals == dict.fromkeys(range(self.RANKS), TURNS * TURN_NS), f"wrong value: {totals}")
 
     def saved_steps(self):
         return len(objects(self.trial.command("windows", "--cluster", self.file, "--json", status=None)))
@@ -72,19 +84,30 @@ class TimedJob(Job):
         found = check_history.breaches(check_history.load([self.history]), trace)
         self.trial.require(not found and trace.info["state"] == "finished", f"{trace.info['state']}: {found[:3]}")
         self.trial.require(trace.info["gap_steps"] == 0, f"needless gap: {trace.info['gap_steps']} steps")
-        totals = Counter()
-        for line in map(json.loads, trace.ask("slowest", "--regions=turns", "--json").splitlines()):
-            totals.update(dict(zip(line["ranks"], line["ns"])))
-        self.trial.require(totals == dict.fromkeys(range(self.RANKS), TURNS * TURN_NS), f"wrong value: {totals}")
+        self._check_values(trace)
         # Ticks that followed each host's own clock would spread the run over the minutes between them.
         elapsed = trace.info["elapsed_ns"] / 1e9
         self.trial.require(SECONDS - 1 < elapsed < min(filter(None, CLOCKS_AHEAD.values())), f"wrong time: {elapsed}")
         return [kind for kind, _ in groupby(cut["cut"] for cut in trace.info["cuts"])]
 
 
-def storm(trial, windows):
+class MirroredJob(TimedJob):
+    """Enough ranks that most values are coded with a loss."""
+
+    RANKS = 36
+    PROGRAM = HERE / "mirrored.c"
+
+    def _words(self, start):
+        return [start, SECONDS + 1]
+
+    def _check_values(self, trace):
+        found = check_mirrors.breaches(check_values.read_contents(trace))
+        self.trial.require(not found, str(found[:3]))
+
+
+def storm(trial, windows, kind_of_job=TimedJob):
     site = SiteWithWrongClocks(trial)
-    job = TimedJob(site, windows).watched()
+    job = kind_of_job(site, windows).watched()
     while time.time() < job.start_time + SECONDS:
         host = trial.draw.choice(BUSY + SPARE)
         victims = site.processes(trial.draw.choice(["store", "aggregator", "aggregator", "agent"]), host=host)[:1]
@@ -103,4 +126,5 @@ def storm(trial, windows):
 
 
 SCENARIOS.update({"ticks_in_a_storm": partial(storm, windows="clock"),
+                  "bounds_of_ticks_in_a_storm": partial(storm, windows="clock", kind_of_job=MirroredJob),
                   "changes_of_kind_in_a_storm": partial(storm, windows="auto")})
