@@ -35,6 +35,7 @@ class Processes {
   const Groups& groups() const { return *groups_; }
   const std::vector<Departure>& departures() const { return departures_; }
   const std::vector<Whereabouts>& whereabouts() const { return whereabouts_; }
+  const std::vector<Whereabouts>& at_last_block() const { return at_last_block_; }
 
  private:
   struct Grouping {

@@ -130,6 +130,10 @@ class Trace {
   const std::vector<Departure>& departures() const { return processes_.departures(); }
   // Where the processes were at the end of a run that did not finish.
   const std::vector<Whereabouts>& whereabouts() const { return processes_.whereabouts(); }
+  // Where they were when the last block was saved, if the run hung then.
+  const std::vector<Whereabouts>& whereabouts_at_last_block() const {
+    return processes_.at_last_block();
+  }
 
   std::span<const Window> windows() const { return windows_; }
   // Those that overlap `steps`, whole.
