@@ -1,5 +1,6 @@
 """Long-lived stores as an operator meets them: the commands store, runs and close."""
 
+import json
 import os
 import resource
 import shutil
@@ -60,6 +61,62 @@ def test_a_store_that_starts_alone_says_what_it_waits_for(stores, wait_until):
     stores.start(1)
     wait_until(lambda: stores.addresses[0] in stores.listing("store")[1]["problem"])
     assert "fewer than two" in stores("runs", status=1).stderr
+
+
+def test_any_store_that_has_a_runs_end_serves_it_alone(stores, laggard, wait_until):
+    trace = stores.record("tide")
+    os.killpg(stores.start_endless_run("open").pid, signal.SIGKILL)
+    stores.await_three_copies()
+    for index in range(3):
+        stores.kill(index)
+    for index in range(3):
+        stores.start(index)
+        wait_until(lambda: stores.listing("store")[index]["state"] == "recovering")
+        stores("close", "tide", "--out", f"from{index}.lag")
+        assert (laggard.folder / f"from{index}.lag").read_bytes() == trace
+        if index == 0:  # An unfinished run may have windows that this store lacks.
+            assert "without two stores" in stores("windows", "open", status=1).stderr
+        stores.kill(index)
+
+
+def test_another_clusters_folder_is_refused_and_left_alone(stores, laggard):
+    trace = stores.record("tide")
+    stores.await_three_copies()
+    for index in range(3):
+        stores.kill(index)
+    roster = (laggard.folder / "store0" / "roster").read_bytes()
+    stores.file.rename(laggard.folder / "first.json")
+    (laggard.folder / "cluster.json.secret").unlink()
+    laggard("new-cluster", stores.file, "--stores", ",".join(stores.addresses))
+    for flags in ((), ("--replace-at", stores.free_address())):
+        assert "another cluster" in stores("store", "--index", 0, "--data", "store0", *flags, status=1).stderr
+    assert (laggard.folder / "store0" / "roster").read_bytes() == roster
+
+    (laggard.folder / "store1" / "roster").unlink()  # As after a change of the secret.
+    stores.start(1)
+    for index in (0, 2):
+        stores.start(index, data=f"new{index}")
+    stores.await_three_copies()
+    assert (laggard.folder / "new2" / "runs" / "tide.log").read_bytes() == trace
+    stores.kill(2)
+    mixed = laggard("close", "--data", "store0", "--data", "new2", "--out", "mixed.lag", status=1)
+    assert "different clusters" in mixed.stderr
+
+
+def test_two_replacements_fill_each_other_only_when_told_to(stores, laggard, wait_until):
+    stores.await_three_copies()
+    addresses = {1: stores.free_address(), 2: stores.free_address()}
+    for index in addresses:
+        stores.kill(index)
+    stores.file.write_text(json.dumps({"secret_file": "cluster.json.secret",
+                                       "stores": [stores.addresses[0], *addresses.values()]}))
+    for index, address in addresses.items():
+        stores.start(index, "--replace-at", address, data=f"spare{index}")
+    wait_until(lambda: all("--replace-together" in stores.listing("store")[index]["problem"] for index in addresses))
+
+    stores.kill(1)
+    stores.start(1, "--replace-at", addresses[1], "--replace-together", data="spare1")
+    stores.await_three_copies()
 
 
 def test_status_with_only_the_stores_named_still_tells_of_a_run(stores, wait_until):

@@ -19,14 +19,16 @@ struct Flags {
   std::filesystem::path data;
   std::string listen;
   std::string replace_at;
-  bool replace_alone = false;
+  bool replace_alone = store::StoreOptions{}.replace_alone;
   bool scratch = false;
   uint64_t scrub_mb_per_second = store::StoreOptions{}.scrub_bytes_per_second / 1'000'000;
 };
 
 int serve(const Flags& flags) {
   const net::Cluster cluster = flags.cluster.cluster();
+  const std::string secret = net::read_secret_file(cluster.secret_file);
   store::StoreOptions options;
+  options.cluster = net::cluster_identity(secret);
   options.index = flags.index;
   options.stores = cluster.stores;
   options.scrub_bytes_per_second = flags.scrub_mb_per_second * 1'000'000;
@@ -39,7 +41,7 @@ int serve(const Flags& flags) {
   std::signal(SIGXFSZ, SIG_IGN);  // A file size limit is then a full disk like any other.
 
   // Listening comes first, so that a mistaken address leaves no folder behind.
-  net::EventLoop loop({.secret = net::read_secret_file(cluster.secret_file),
+  net::EventLoop loop({.secret = secret,
                        .listen = flags.listen.empty() ? options.stores[flags.index] : flags.listen,
                        .tick = kTick,
                        .worker_threads = flags.scratch ? 0 : store::kStoreThreads});
@@ -67,8 +69,9 @@ Action define(CLI::App& app) {
   app.add_option("--replace-at", flags->replace_at,
                  "Take over this index at a new address, and retire the old store for good")
       ->type_name("HOST:PORT");
-  app.add_flag("--replace-alone", flags->replace_alone,
-               "Wait rather than be filled from another replacement that is still being filled")
+  app.add_flag("--replace-alone,!--replace-together", flags->replace_alone,
+               "Wait for another replacement to be filled first, as by default, or give up what "
+               "only the two old stores held")
       ->needs("--replace-at");
   app.add_option("--scrub-mb-per-second", flags->scrub_mb_per_second,
                  "How fast to read the logs in search of damage")

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <openssl/rand.h>
+#include <openssl/sha.h>
 #include <unistd.h>
 
 #include <array>
@@ -102,6 +103,16 @@ std::string read_secret_file(const fs::path& path) {
     throw Error("the secret {} has fewer than {} characters", path.string(), kLeastSecretBytes);
   }
   return secret;
+}
+
+uint64_t cluster_identity(std::string_view secret) {
+  // Without the prefix, the digest would be the key of the cluster's connections.
+  const std::string text = fmt::format("identity of {}", secret);
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest;
+  SHA256(reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data());
+  uint64_t identity = 0;
+  std::memcpy(&identity, digest.data(), sizeof identity);
+  return identity;
 }
 
 }  // namespace laggard::net

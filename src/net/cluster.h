@@ -37,5 +37,7 @@ void write_cluster_file(const std::filesystem::path& path, const Cluster& cluste
 void create_secret_file(const std::filesystem::path& path);
 // Throws Error if anyone but its owner can read it.
 std::string read_secret_file(const std::filesystem::path& path);
+// Every cluster has a random secret of its own. This tells them apart without giving it away.
+uint64_t cluster_identity(std::string_view secret);
 
 }  // namespace laggard::net

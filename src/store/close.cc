@@ -107,8 +107,13 @@ std::string choose_run(const std::vector<std::unique_ptr<Disk>>& disks, const st
 class Holdings {
  public:
   Holdings(const std::vector<fs::path>& folders, InUse in_use) {
-    for (const fs::path& folder : folders)
+    std::set<uint64_t> clusters;
+    for (const fs::path& folder : folders) {
       disks.push_back(open_data_folder_to_read(folder, in_use));
+      const uint64_t cluster = read_roster(*disks.back()).value_or(Roster()).cluster();
+      if (cluster != 0) clusters.insert(cluster);
+    }
+    if (clusters.size() > 1) throw Error("these folders belong to different clusters");
   }
 
   void load(const std::string& run) {

@@ -15,11 +15,13 @@ namespace laggard::store {
 struct StoreOptions {
   uint32_t index = 0;
   std::vector<net::Address> stores;
+  uint64_t cluster = 0;  // A folder remembers this identity, and serves no other cluster.
   // Takes the place of the store that had this index, unless this folder has done so already.
   bool replace = false;
   // As a replacement, it waits rather than fill itself from another that is still being filled:
-  // what only the two old stores held would be lost.
-  bool replace_alone = false;
+  // what only the two old stores held would be lost. Turn it off once both of those are gone for
+  // good, to get the cluster going again. See journal/store-identity.md.
+  bool replace_alone = true;
   // Records travel in pieces of this size, so that heartbeats never wait long behind one.
   uint64_t piece_bytes = uint64_t{2} << 20;
   uint64_t scrub_bytes_per_second = 8'000'000;

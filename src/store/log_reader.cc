@@ -6,6 +6,8 @@ namespace laggard::store {
 namespace {
 
 constexpr net::Time kAskInterval = std::chrono::milliseconds(50);
+// An end that two stores hold is one that every later reader finds, so they get this long.
+constexpr net::Time kPatienceForTwo = std::chrono::milliseconds(250);
 
 // Only a store with the folder of another cluster can send a chain that leads elsewhere.
 bool leads_to(const Mark& mark, const Mark& to) {
@@ -30,11 +32,18 @@ void LogReader::on_message(const net::Address& from, net::Service channel, std::
 
 void LogReader::on_tick() {
   fetcher_.on_tick();
-  if (finding_ && io_.now() >= ask_at_) ask_all();
+  if (!finding_) return;
+  const std::optional<Status>& ended = quorum_.with_end();
+  if (ended && io_.now() >= one_will_do_at_) {
+    found(ended->state().committed(), ended->index());
+  } else if (io_.now() >= ask_at_) {
+    ask_all();
+  }
 }
 
 void LogReader::find_saved() {
   finding_ = true;
+  one_will_do_at_ = io_.now() + kPatienceForTwo;
   candidate_.reset();
   quorum_.forget();
   ask_all();
@@ -57,13 +66,17 @@ void LogReader::weigh_answers() {
   const auto holders = quorum_.two(
       [this](const Status& status) { return leads_to(*candidate_, status.state().committed()); });
   if (holders) {
-    finding_ = false;
-    saved_ = *candidate_;
-    led_ = quorum_.two(&Status::led).has_value();
-    fetcher_.prefer((*holders)[io_.random() % 2]->index());
+    found(*candidate_, (*holders)[io_.random() % 2]->index());
   } else if (first_look) {
     ask_all();
   }
+}
+
+void LogReader::found(const Mark& saved, uint32_t holder) {
+  finding_ = false;
+  saved_ = saved;
+  led_ = quorum_.two(&Status::led).has_value();
+  fetcher_.prefer(holder);
 }
 
 std::string_view LogReader::answer_of(uint32_t store) const {

@@ -4,6 +4,9 @@
 // Two stores' answers include every commit mark that was ever on two stores, so the longer of them
 // is at least what any earlier reader saw. But it may be on one store only, where a later reader
 // could miss it. So the reader passes it on, and uses it only once it is on two.
+//
+// A committed end needs no second store: nothing can follow it, and every window before it was on
+// two stores before the end was proposed.
 #pragma once
 
 #include <functional>
@@ -50,6 +53,7 @@ class LogReader : public net::Node {
  private:
   void ask_all();
   void weigh_answers();
+  void found(const Mark& saved, uint32_t holder);
 
   net::Io& io_;
   std::string run_;
@@ -59,6 +63,7 @@ class LogReader : public net::Node {
 
   bool finding_ = false;
   net::Time ask_at_{};
+  net::Time one_will_do_at_{};
   std::optional<Mark> candidate_;
   Mark saved_;
   bool led_ = false;

@@ -18,6 +18,10 @@ constexpr net::Time kLedGossipDelay = std::chrono::seconds(10);
 // A store that missed the word of its replacement finds out by asking.
 constexpr net::Time kLongestSilence = std::chrono::minutes(1);
 
+constexpr const char* kAlsoEmpty =
+    ", which is a replacement too; if both old stores' folders are lost, give up what only they "
+    "held with --replace-together";
+
 SlotFile roster_file(Disk& disk) { return {disk, ".", "roster"}; }
 
 std::optional<Roster> load(SlotFile& file) {
@@ -42,6 +46,11 @@ Membership::Membership(Context& context, std::function<void(Gossip&)> add_runs,
       on_joined_(std::move(on_joined)),
       file_(roster_file(context.disk)) {
   if (const std::optional<Roster> roster = load(file_)) {
+    if (roster->cluster() != 0 && roster->cluster() != context_.options.cluster) {
+      throw Error(
+          "this data folder belongs to another cluster; if only the cluster's secret has changed, "
+          "remove the folder's file `roster`");
+    }
     if (roster->index() != self_) {
       throw Error("this data folder belongs to store {}, not to store {}", roster->index(), self_);
     }
@@ -52,6 +61,7 @@ Membership::Membership(Context& context, std::function<void(Gossip&)> add_runs,
   }
   while (synced_.members_size() < int{kStores}) synced_.add_members();
   synced_.set_index(self_);
+  synced_.set_cluster(context_.options.cluster);
   replacing_ = context_.options.replace && synced_.replaced_at() != own_address();
   if (replacing_) synced_.set_filling(true);
   // A replacement first has to learn which generation it follows.
@@ -106,9 +116,8 @@ Membership::Holdings Membership::on_gossip(const net::Address& from, const Gossi
     peer.reply_may_ask = current;
   }
   if (!current || !claim_ || !is_same(gossip.members(self_), *claim_)) return Holdings::kStale;
-  if (context_.options.replace_alone && synced_.filling() && gossip.filling()) {
-    return Holdings::kStale;
-  }
+  peer.is_shunned = context_.options.replace_alone && synced_.filling() && gossip.filling();
+  if (peer.is_shunned) return Holdings::kStale;
   if (confirmed(sender)) return Holdings::kLater;
   peer.confirmed_by = gossip.members(sender);
   return Holdings::kConfirming;
@@ -236,7 +245,8 @@ std::string Membership::awaited() const {
   std::vector<std::string> names;
   for (const uint32_t peer : others_) {
     if (confirmed(peer)) continue;
-    names.push_back(fmt::format("store {} at {}", peer, context_.directory.address(peer)));
+    names.push_back(fmt::format("store {} at {}{}", peer, context_.directory.address(peer),
+                                peers_[peer].is_shunned ? kAlsoEmpty : ""));
   }
   return fmt::format("{}", fmt::join(names, " and "));
 }

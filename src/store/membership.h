@@ -28,7 +28,8 @@ class Membership {
     kLater,
   };
 
-  // `add_runs` completes outgoing gossip. Throws Error if the folder is another store's.
+  // `add_runs` completes outgoing gossip. Throws Error if the folder is another store's, or
+  // another cluster's.
   Membership(Context& context, std::function<void(Gossip&)> add_runs,
              std::function<void()> on_joined);
 
@@ -63,7 +64,8 @@ class Membership {
     std::optional<net::Address> reply_to;
     bool reply_may_ask = false;
     bool is_level = false;
-    Members members;  // In its latest gossip.
+    bool is_shunned = false;  // Both it and this store are replacements that are being filled.
+    Members members;          // In its latest gossip.
   };
 
   const net::Address& own_address() const;

@@ -28,6 +28,7 @@ Quorum::Quorum(net::Io& io, Directory& directory, std::string run)
 void Quorum::forget() {
   first_serial_ = next_serial_;
   statuses_ = {};
+  with_end_.reset();
 }
 
 uint64_t Quorum::ask(uint32_t store, Ask ask) {
@@ -41,7 +42,9 @@ uint64_t Quorum::ask(uint32_t store, Ask ask) {
 
 bool Quorum::on_status(const Status& status) {
   if (status.serial() < first_serial_ || status.serial() >= next_serial_) return false;
-  if (!status.ready() || !is_well_formed(status.index(), status.members())) return false;
+  if (!is_well_formed(status.index(), status.members())) return false;
+  if (status.state().committed().ended()) with_end_ = status;
+  if (!status.ready()) return false;
   directory_.learn(status.members());
   std::optional<Status>& latest = statuses_[status.index()];
   if (latest && !is_newer(status, *latest)) return false;
