@@ -1,11 +1,15 @@
 #include "store/store.h"
 
+#include <spdlog/spdlog.h>
+
 #include <csignal>
 
 #include "cli/cluster_flags.h"
 #include "cli/command.h"
+#include "format/file.h"
 #include "model/error.h"
 #include "net/event_loop.h"
+#include "store/stand_in.h"
 
 namespace laggard::cli {
 namespace {
@@ -23,6 +27,18 @@ struct Flags {
   bool scratch = false;
   uint64_t scrub_mb_per_second = store::StoreOptions{}.scrub_bytes_per_second / 1'000'000;
 };
+
+// Only opening the folder can throw a DiskFault: a store that runs tries its writes again.
+void serve_folder(net::EventLoop& loop, const Flags& flags, const store::StoreOptions& options) {
+  const std::unique_ptr<store::Disk> disk = store::open_data_folder(
+      flags.data, flags.scratch ? store::Keeping::kScratch : store::Keeping::kLasting);
+  store::Store store(loop, *disk, options);
+  loop.serve(store);
+  if (store.retirement()) {
+    throw Error("{}; to take its place, give --replace-at and an empty folder",
+                *store.retirement());
+  }
+}
 
 int serve(const Flags& flags) {
   const net::Cluster cluster = flags.cluster.cluster();
@@ -45,15 +61,17 @@ int serve(const Flags& flags) {
                        .listen = flags.listen.empty() ? options.stores[flags.index] : flags.listen,
                        .tick = kTick,
                        .worker_threads = flags.scratch ? 0 : store::kStoreThreads});
-  const std::unique_ptr<store::Disk> disk = store::open_data_folder(
-      flags.data, flags.scratch ? store::Keeping::kScratch : store::Keeping::kLasting);
-  store::Store store(loop, *disk, options);
-  loop.serve(store);
-  if (store.retirement()) {
-    throw Error("{}; to take its place, give --replace-at and an empty folder",
-                *store.retirement());
+  for (bool first = true;; first = false) {
+    try {
+      serve_folder(loop, flags, options);
+      return 0;
+    } catch (const format::DiskFault& fault) {
+      if (first) spdlog::error("store {}: {}; retrying", flags.index, fault.what());
+      store::StandIn stand_in(loop, flags.index, fault.what());
+      loop.serve(stand_in);
+      if (stand_in.was_stopped()) return 0;
+    }
   }
-  return 0;
 }
 
 Action define(CLI::App& app) {

@@ -10,7 +10,6 @@
 #include <system_error>
 #include <utility>
 
-#include "model/error.h"
 #include "model/text.h"
 
 namespace laggard::format {
@@ -20,6 +19,14 @@ bool has_appeared(const std::filesystem::path& path) {
     ::closedir(folder);
   }
   return ::access(path.c_str(), F_OK) == 0;
+}
+
+void fail_to(std::string_view action, const std::filesystem::path& path) {
+  const int cause = errno;
+  const std::string text = fmt::format("cannot {} {}: {}", action, printable(path.string()),
+                                       std::generic_category().message(cause));
+  if (cause == ENOSPC || cause == EDQUOT || cause == EIO) throw DiskFault("{}", text);
+  throw Error("{}", text);
 }
 
 File::File(std::filesystem::path path, int flags) : path_(std::move(path)) {
@@ -35,11 +42,6 @@ File::~File() {
 
 void File::close() {
   if (::close(std::exchange(descriptor_, -1)) != 0) fail("write");
-}
-
-void File::fail(std::string_view action) const {
-  const std::string cause = std::generic_category().message(errno);
-  throw Error("cannot {} {}: {}", action, printable(path_.string()), cause);
 }
 
 std::string File::read(uint64_t offset, uint64_t bytes) const {

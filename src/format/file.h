@@ -6,11 +6,21 @@
 #include <string>
 #include <string_view>
 
+#include "model/error.h"
+
 namespace laggard::format {
 
 // Whether `path` exists. Unlike stat, it sees what another host has just made: NFS remembers for up
 // to a minute that a name was missing, unless its folder is opened again.
 bool has_appeared(const std::filesystem::path& path);
+
+// The disk is full or failing, so the same call may work later.
+struct DiskFault : Error {
+  using Error::Error;
+};
+
+// Throws an Error, or a DiskFault, for the present `errno`.
+[[noreturn]] void fail_to(std::string_view action, const std::filesystem::path& path);
 
 class File {
  public:
@@ -35,7 +45,7 @@ class File {
   Lock try_lock(int kind) const;
 
  private:
-  [[noreturn]] void fail(std::string_view action) const;
+  [[noreturn]] void fail(std::string_view action) const { fail_to(action, path_); }
 
   std::filesystem::path path_;
   int descriptor_ = -1;

@@ -150,6 +150,16 @@ TEST_F(Stores, ReadersRefuseWithOneStore) {
   EXPECT_THAT([&] { saved_trace(); }, ThrowsMessage<Error>(HasSubstr("without two stores")));
 }
 
+TEST_F(Stores, NewStoresGoOnFromWhatOneRecoveringStoreHolds) {
+  append(3);
+  await_three_copies();
+  stop_all();
+  stores_.start(1);
+  const fs::path copy = stores_.folder() / "copy";
+  copy_to_new_stores(stores_.cluster(), "tide", {copy});
+  EXPECT_EQ(contents(copy / "runs/tide.log"), log_);
+}
+
 TEST_F(Stores, AReplacementIsFoundWithTheOldClusterFileAndTheOldStoreRetires) {
   append(5);
   await_three_copies();

@@ -129,8 +129,7 @@ class Holdings {
   }
 
   // Passes on the records in order, and returns the head of the last.
-  format::RecordHead read(const std::string& run,
-                          const std::function<void(const std::string&)>& take) const {
+  format::RecordHead read(const std::string& run, const TakeRecords& take) const {
     format::RecordHead last;
     for (Mark from; from.records() < furthest.records();) {
       const std::string records = next_records(copies_, from, run);
@@ -151,6 +150,20 @@ class Holdings {
  private:
   std::vector<Copy> copies_;
 };
+
+void fill(const std::vector<fs::path>& folders, const std::string& run,
+          const std::function<void(const TakeRecords&)>& read_log) {
+  for (const fs::path& folder : folders) {
+    const std::unique_ptr<Disk> disk = open_data_folder(folder);
+    RunFiles files(*disk, run);
+    RunState state;
+    read_log([&](std::string_view records) {
+      const Mark from = state.committed();
+      *state.mutable_committed() = extend(from, records);
+      files.save(state, from.bytes(), records);
+    });
+  }
+}
 
 }  // namespace
 
@@ -186,16 +199,14 @@ void copy_to_new_stores(const std::vector<fs::path>& folders, const std::string&
                         const std::vector<fs::path>& copies) {
   Holdings holdings(folders, InUse::kRead);
   holdings.load(run);
-  for (const fs::path& copy : copies) {
-    const std::unique_ptr<Disk> disk = open_data_folder(copy);
-    RunFiles files(*disk, run);
-    RunState state;
-    holdings.read(run, [&](const std::string& records) {
-      const Mark from = state.committed();
-      *state.mutable_committed() = extend(from, records);
-      files.save(state, from.bytes(), records);
-    });
-  }
+  fill(copies, run, [&](const TakeRecords& take) { holdings.read(run, take); });
+}
+
+void copy_to_new_stores(const net::Cluster& cluster, const std::string& run,
+                        const std::vector<fs::path>& copies) {
+  Session session(client_options(cluster), Directory(cluster.stores), run);
+  const Mark saved = session.find_saved(Session::Stores::kAny);
+  fill(copies, run, [&](const TakeRecords& take) { session.read_records(saved, take); });
 }
 
 Closed close_from_folders(const std::vector<fs::path>& folders, std::string run,
@@ -208,7 +219,7 @@ Closed close_from_folders(const std::vector<fs::path>& folders, std::string run,
 
   format::NewFile file(out);
   const format::RecordHead last =
-      holdings.read(run, [&](const std::string& records) { file.append(records); });
+      holdings.read(run, [&](std::string_view records) { file.append(records); });
   Closed closed = describe(last, run);
   if (!closed.had_ended) {
     closed.may_lack_windows = holdings.witnesses.size() < 2;

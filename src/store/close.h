@@ -31,5 +31,8 @@ Closed close_from_folders(const std::vector<std::filesystem::path>& folders, std
 // on from there. `folders` are not changed, and may be in use or hold nothing.
 void copy_to_new_stores(const std::vector<std::filesystem::path>& folders, const std::string& run,
                         const std::vector<std::filesystem::path>& copies);
+// The same from live stores. If two cannot be had, it copies the most that any one holds.
+void copy_to_new_stores(const net::Cluster& cluster, const std::string& run,
+                        const std::vector<std::filesystem::path>& copies);
 
 }  // namespace laggard::store

@@ -80,17 +80,18 @@ class Folder : public Disk {
 // Returns whether the folder is new.
 bool make_private_folder(const fs::path& folder) {
   if (::mkdir(folder.c_str(), 0700) == 0) return true;
-  if (errno == EEXIST) return false;
-  const std::string cause = std::generic_category().message(errno);
-  throw Error("cannot create {}: {}", folder.string(), cause);
+  if (errno != EEXIST) format::fail_to("create", folder);
+  return false;
 }
 
 }  // namespace
 
 std::unique_ptr<Disk> open_data_folder(const fs::path& folder, Keeping keeping) {
   const fs::path parent = (fs::absolute(folder) / "").parent_path().parent_path();
-  std::error_code reported_below;
-  fs::create_directories(parent, reported_below);
+  std::error_code error;
+  fs::create_directories(parent, error);
+  errno = error.value();
+  if (error) format::fail_to("create", parent);
   if (make_private_folder(folder)) File(parent, O_RDONLY).sync();
   auto disk = std::make_unique<Folder>(folder, FolderLock::Use::kWriting, keeping);
   make_private_folder(folder / kRunsFolder);

@@ -33,9 +33,9 @@ void LogReader::on_message(const net::Address& from, net::Service channel, std::
 void LogReader::on_tick() {
   fetcher_.on_tick();
   if (!finding_) return;
-  const std::optional<Status>& ended = quorum_.with_end();
-  if (ended && io_.now() >= one_will_do_at_) {
-    found(ended->state().committed(), ended->index());
+  const std::optional<Status>& furthest = quorum_.furthest();
+  if (furthest && furthest->state().committed().ended() && io_.now() >= one_will_do_at_) {
+    make_do();
   } else if (io_.now() >= ask_at_) {
     ask_all();
   }
@@ -47,6 +47,12 @@ void LogReader::find_saved() {
   candidate_.reset();
   quorum_.forget();
   ask_all();
+}
+
+bool LogReader::make_do() {
+  const std::optional<Status>& furthest = quorum_.furthest();
+  if (furthest) found(furthest->state().committed(), furthest->index());
+  return furthest.has_value();
 }
 
 void LogReader::ask_all() {

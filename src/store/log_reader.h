@@ -28,6 +28,8 @@ class LogReader : public net::Node {
 
   // Finds how much is saved. It keeps trying until it knows.
   void find_saved();
+  // Stops finding, and takes the most that any store has said. False if none has answered.
+  bool make_do();
   // Each of these checks what it reads, and calls `take` unless it gives up. The first two read one
   // or more of the records between the marks, and pass on the mark after them.
   void read_heads(const Mark& from, const Mark& to,

@@ -138,6 +138,7 @@ bool Membership::is_synced() const {
   for (uint32_t index = 0; index < kStores; ++index) {
     if (!is_same(synced_.members(index), context_.directory.member(index))) return false;
   }
+  if (recovered_ && synced_.filling()) return false;
   return !joined_ || synced_.recovered() == recovered_;
 }
 

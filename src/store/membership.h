@@ -49,6 +49,7 @@ class Membership {
 
   // Both peers have synced this incarnation and sent their holdings.
   bool joined() const { return joined_; }
+  bool filling() const { return synced_.filling(); }
   // Set once another store has taken this one's place.
   const std::optional<std::string>& retirement() const { return retirement_; }
   // Which peers it has yet to hear from, in words.

@@ -5,6 +5,8 @@ namespace {
 
 const Member& sender(const Status& status) { return status.members(status.index()); }
 
+uint64_t records(const Status& status) { return status.state().committed().records(); }
+
 bool agree(const Status& a, const Status& b) {
   return is_same(sender(a), b.members(a.index())) && is_same(sender(b), a.members(b.index()));
 }
@@ -28,7 +30,7 @@ Quorum::Quorum(net::Io& io, Directory& directory, std::string run)
 void Quorum::forget() {
   first_serial_ = next_serial_;
   statuses_ = {};
-  with_end_.reset();
+  furthest_.reset();
 }
 
 uint64_t Quorum::ask(uint32_t store, Ask ask) {
@@ -43,7 +45,7 @@ uint64_t Quorum::ask(uint32_t store, Ask ask) {
 bool Quorum::on_status(const Status& status) {
   if (status.serial() < first_serial_ || status.serial() >= next_serial_) return false;
   if (!is_well_formed(status.index(), status.members())) return false;
-  if (status.state().committed().ended()) with_end_ = status;
+  if (!furthest_ || records(status) > records(*furthest_)) furthest_ = status;
   if (!status.ready()) return false;
   directory_.learn(status.members());
   std::optional<Status>& latest = statuses_[status.index()];

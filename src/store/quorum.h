@@ -26,8 +26,9 @@ class Quorum {
   // Returns whether it was news. Only a store that has recovered the run brings any.
   bool on_status(const Status& status);
 
-  // A status whose commit mark is the run's end, even from a store that has not recovered.
-  const std::optional<Status>& with_end() const { return with_end_; }
+  // The status with the longest commit mark, even from a store that has not recovered. Those
+  // records are final, but later ones may have been saved.
+  const std::optional<Status>& furthest() const { return furthest_; }
   const std::optional<Status>& status(uint32_t store) const { return statuses_.at(store); }
   // Two statuses for which `holds` does, and which agree on each other's incarnation. Without that
   // agreement, one may come from a disk that was lost before the other was written.
@@ -40,7 +41,7 @@ class Quorum {
   uint64_t next_serial_;
   uint64_t first_serial_;
   std::array<std::optional<Status>, kStores> statuses_;
-  std::optional<Status> with_end_;
+  std::optional<Status> furthest_;
 };
 
 // The longer of the two commit marks.

@@ -27,9 +27,9 @@ bool Session::wait(net::Time timeout) {
       reader_, [this] { return !reader_.busy(); }, timeout);
 }
 
-const Mark& Session::find_saved() {
+const Mark& Session::find_saved(Stores needed) {
   reader_.find_saved();
-  if (wait(kQuorumTimeout)) return reader_.saved();
+  if (wait(kQuorumTimeout) || (needed == Stores::kAny && reader_.make_do())) return reader_.saved();
   std::vector<std::string> states;
   for (uint32_t store = 0; store < kStores; ++store) {
     const net::Address& address = reader_.directory().address(store);
@@ -40,6 +40,18 @@ const Mark& Session::find_saved() {
   }
   throw Error("cannot read run {} without two stores that hold it ({})", run_,
               fmt::join(states, "; "));
+}
+
+void Session::read_records(const Mark& to, const TakeRecords& take) {
+  for (Mark from; from.records() < to.records();) {
+    bool done = false;
+    const auto advance = [&](std::string_view records, const Mark& after) {
+      take(records);
+      from = after;
+      done = true;
+    };
+    read(from.records(), done, [&](LogReader& reader) { reader.read_records(from, to, advance); });
+  }
 }
 
 void Session::read(uint64_t index, const bool& done, const std::function<void(LogReader&)>& start) {

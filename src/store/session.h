@@ -10,6 +10,8 @@
 
 namespace laggard::store {
 
+using TakeRecords = std::function<void(std::string_view)>;
+
 net::LoopOptions client_options(const net::Cluster& cluster);
 
 // Each call throws Error if the stores do not answer, or every copy is damaged.
@@ -17,7 +19,11 @@ class Session {
  public:
   Session(const net::LoopOptions& options, const Directory& directory, const std::string& run);
 
-  const Mark& find_saved();
+  // With kAny, a prefix of what is saved will do if two stores cannot be had.
+  enum class Stores { kTwo, kAny };
+  const Mark& find_saved(Stores needed = Stores::kTwo);
+  // Passes on the log up to `to`, some whole records at a time.
+  void read_records(const Mark& to, const TakeRecords& take);
   // Calls `start` to begin a read of record `index`, and again if it gives up, until `done` is set.
   void read(uint64_t index, const bool& done, const std::function<void(LogReader&)>& start);
 

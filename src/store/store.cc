@@ -46,7 +46,7 @@ bool Store::ready(const Replica* replica) const {
   return membership_.joined() && (replica == nullptr || replica->recovered());
 }
 
-bool Store::serving() const {
+bool Store::recovered() const {
   return membership_.joined() &&
          std::ranges::all_of(replicas_, [](const auto& entry) { return entry.second.recovered(); });
 }
@@ -84,15 +84,15 @@ void Store::forget_old_watches() {
 }
 
 net::Time Store::idle_until() const {
-  if (retirement() || !was_serving_ || some_behind_ || context_.retries_a_write()) {
+  if (retirement() || !has_recovered_ || some_behind_ || context_.retries_a_write()) {
     return net::kAtOnce;
   }
   return std::min(membership_.idle_until(), scrubber_.idle_until());
 }
 
 void Store::note_recovery() {
-  if (was_serving_ || !serving()) return;
-  was_serving_ = true;
+  if (has_recovered_ || !recovered()) return;
+  has_recovered_ = true;
   spdlog::info("store {} is serving", context_.options.index);
   membership_.on_recovered();
 }

@@ -29,8 +29,9 @@ class Store : public net::Node {
   void on_stop_request() override { context_.stop(); }
   bool done() const override { return context_.stopped(); }
 
-  // It has merged all that its peers held when it started.
-  bool serving() const;
+  // It has merged all that its peers held when it started. A replacement has also noted that on
+  // disk, so the next replacement can be filled from it even after a loss of power.
+  bool serving() const { return recovered() && !membership_.filling(); }
   // Why it stopped by itself, if it did.
   const std::optional<std::string>& retirement() const { return membership_.retirement(); }
 
@@ -50,6 +51,7 @@ class Store : public net::Node {
   Replica* find(std::string_view run);
   Replica* find_or_add(const std::string& run);
   bool ready(const Replica* replica) const;
+  bool recovered() const;
 
   void on_ask(const net::Address& from, Ask& ask);
   void on_read(const net::Address& from, Read read);
@@ -81,7 +83,7 @@ class Store : public net::Node {
   std::map<std::string, Replica*> copying_;
   std::string last_to_copy_;
   bool some_behind_ = false;  // A run may have something to copy.
-  bool was_serving_ = false;
+  bool has_recovered_ = false;
 };
 
 }  // namespace laggard::store
