@@ -5,7 +5,7 @@
     run.py --seed 7 root_down    the same schedule again
     run.py --full-size           32,768 ranks at one step a second, with time and memory limits
 
-It needs root, for network namespaces and loop devices. docs/promises.md says what is checked.
+It needs root, for network namespaces and loop devices. docs/spec/promises.md says what is checked.
 """
 
 import argparse
