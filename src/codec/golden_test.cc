@@ -1,9 +1,11 @@
 // Stored bytes must decode to the same values forever, with every compiler and instruction set.
 #include <gtest/gtest.h>
 
+#include <cfenv>
 #include <fstream>
 
 #include "codec/lanes.h"
+#include "codec/plain_floats.h"
 #include "support/codec_blocks.h"
 
 namespace laggard::codec {
@@ -126,6 +128,20 @@ TEST(Golden, StoredBytesDecodeToTheSameValues) {
 
 TEST(Golden, StepwiseBytesDecodeToTheSameValues) {
   expect_stored_values(stepwise_blocks(), kStepwisePath, kStepwiseChecksums);
+}
+
+TEST(Golden, TheCallersRoundingChangesNothing) {
+  const std::vector<TestBlock> blocks = golden_blocks(std::nullopt);
+  const PlainFloats restores_the_rounding;
+  for (const TestBlock& block : blocks) {
+    const std::vector<Grid> decoded = block.decode();
+    std::fesetround(FE_UPWARD);
+    EXPECT_TRUE(block.decode() == decoded);
+    EXPECT_TRUE(encode_block(block.shape, block.tallies, block.tiles).tiles ==
+                block.sections.tiles);
+    EXPECT_EQ(std::fegetround(), FE_UPWARD);
+    std::fesetround(FE_TONEAREST);
+  }
 }
 
 // So a tile that moves to another machine is coded the same again.

@@ -3,6 +3,7 @@
 #include "codec/decode/v1/tile.h"
 #include "codec/decode/v2/modes.h"
 #include "codec/lanes.h"
+#include "codec/plain_floats.h"
 
 namespace laggard::codec {
 namespace {
@@ -39,6 +40,7 @@ struct BlockDecoder::State {
 
 // The coarse band holds values capped at tenth place; the lists give back what was cut off.
 Overview BlockDecoder::State::overview(size_t region) const {
+  const PlainFloats floats;
   Overview view;
   for (uint32_t tile = 0; tile < shape.tiling.tiles(); ++tile) {
     const auto groups = groups_of(frame, shape.tiling.ranks_of({0, tile}), region);
@@ -63,12 +65,15 @@ Overview BlockDecoder::State::overview(size_t region) const {
   return view;
 }
 
-BlockDecoder::BlockDecoder(BlockShape shape, Tallies tallies, std::span<const std::string> inner)
-    : state_(std::make_unique<State>(std::move(shape), std::move(tallies), inner)) {}
+BlockDecoder::BlockDecoder(BlockShape shape, Tallies tallies, std::span<const std::string> inner) {
+  const PlainFloats floats;
+  state_ = std::make_unique<State>(std::move(shape), std::move(tallies), inner);
+}
 
 BlockDecoder::~BlockDecoder() = default;
 
 void BlockDecoder::decode_tile(uint32_t index, std::string_view stored, Grid& windows) const {
+  const PlainFloats floats;
   const Tile tile = state_->tile(index);
   windows.reshape(tile.frame.windows(), tile.frame.regions(), tile.ranks);
   read_values(tile, stored, Output(windows));
@@ -76,11 +81,13 @@ void BlockDecoder::decode_tile(uint32_t index, std::string_view stored, Grid& wi
 
 void BlockDecoder::decode_lines(uint32_t index, std::string_view stored, TilePart part,
                                 const TakeLine& take) const {
+  const PlainFloats floats;
   const Tile tile = state_->tile(index);
   read_values(tile, stored, Output(tile, part, take));
 }
 
 void BlockDecoder::decode_levels(uint32_t index, std::string_view stored, Grid& levels) const {
+  const PlainFloats floats;
   const Tile tile = state_->tile(index);
   if (tile.frame.windows() == 0) throw Error("the block has no windows");
   levels.reshape(1, tile.frame.regions(), tile.ranks);

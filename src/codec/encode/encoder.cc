@@ -13,6 +13,7 @@
 #include "codec/encode/offset_fit.h"
 #include "codec/encode/stepwise_fit.h"
 #include "codec/encode/wait_fit.h"
+#include "codec/plain_floats.h"
 
 namespace laggard::codec {
 namespace {
@@ -77,6 +78,7 @@ std::string write_tile(Mode mode, const Tile& tile, const TileSource& source) {
 
 Coded encode_tile(const BlockShape& shape, const Tallies& tallies, const GridSource& windows,
                   std::optional<Mode> mode) {
+  const PlainFloats floats;
   const Frame frame(shape, tallies);
   thread_local TileSource source;
   Bands bands = source.load(shape, frame, windows);
@@ -92,6 +94,7 @@ Coded encode_tile(const BlockShape& shape, const Tallies& tallies, const GridSou
 
 Coded encode_inner(const BlockShape& shape, const Tallies& tallies, TreeNode node,
                    std::span<const std::string> children_coarse) {
+  const PlainFloats floats;
   return lift_children(Frame(shape, tallies), shape.tiling, node, children_coarse);
 }
 
