@@ -1,4 +1,4 @@
-"""A build whose floats would round otherwise is refused. tests/codec_builds.sh shows that the usual such flags are undone."""
+"""A build whose floats would round otherwise is refused. codec_builds.sh shows that the usual flags are undone."""
 
 import platform
 import subprocess

@@ -65,7 +65,7 @@ inline Blocks summarize_blocks(const std::string& input) {
     for (uint32_t tile = 0; tile < shape.tiling.tiles(); ++tile) {
       read_tile(*source, shape, tile, grid);
       seconds += cpu_seconds_of([&] {
-        const Summary part = summarize_tile(shape, grid, grid);
+        const Summary part = summarize_tile(shape, grid);
         tile == 0 ? void(block.second = part) : merge_summary(block.first, block.second, part);
       });
     }

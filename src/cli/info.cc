@@ -26,6 +26,8 @@ std::string steps_text(const query::Trace& trace) {
   std::string text = fmt::format("{}: {} saved, {} in gaps", trace.steps(), steps.saved, steps.gap);
   if (steps.loosened > 0) text += fmt::format(", {} with a looser bound", steps.loosened);
   if (steps.widened > 0) text += fmt::format(", {} in widened windows", steps.widened);
+  if (steps.widened > steps.estimated)
+    text += fmt::format(" ({} keep their own work)", steps.widened - steps.estimated);
   if (steps.unlisted > 0) text += fmt::format(", {} without their own lists", steps.unlisted);
   return text;
 }

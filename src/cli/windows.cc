@@ -30,6 +30,10 @@ std::string line_for_people(const query::Trace& trace, const query::Window& wind
     state += fmt::format("; {} of {} regions keep {:g}%", kept, bounds.own_ppm.size(),
                          trace.header().region_error_ppm() / 1e4);
   }
+  if (window.steps.count > 1) {
+    state += query::has_work_steps(trace, window) ? "; single steps' waits are estimates"
+                                                  : "; single steps are estimates";
+  }
   if (!query::has_step_lists(trace, window)) state += "; no lists for single steps";
   const auto times = trace.times(window);
   return fmt::format(kColumns, to_text(window.steps), begin, length,

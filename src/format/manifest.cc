@@ -116,6 +116,9 @@ BlockShape shape_of(const Header& header, const Block& block, uint64_t next_step
   shape.codec_version = std::max(block.codec_version(), 1U);
   require(shape.codec_version <= kCodecVersion);
   shape.step_shifts = block.step_shifts();
+  shape.work_steps = block.work_steps();
+  shape.folded = block.folded();
+  require(!shape.folded || shape.regions.size() > 2);
   const uint64_t most_steps =
       shape.step_lists || shape.step_shifts ? kBlockSteps : kMaxWideBlockSteps;
 
@@ -142,13 +145,18 @@ BlockShape shape_of(const Header& header, const Block& block, uint64_t next_step
   save_until(next_step);
   require(shape.windows.size() <= kBlockSteps &&
           std::cmp_greater_equal(shape.windows.size(), block.window_widths_size()));
+  require(!shape.work_steps || (shape.step_lists && shape.widened()));
   return shape;
 }
 
-size_t section_of(const Tiling& tiling, TreeNode node) {
-  size_t section = 1 + node.index;
+size_t section_of(const Tiling& tiling, TreeNode node, Layer layer) {
+  size_t section = layer == Layer::kWindows ? 1 : section_of(tiling, tiling.top()) + 1;
   for (uint32_t level = 0; level < node.level; ++level) section += tiling.nodes_at(level);
-  return section;
+  return section + node.index;
+}
+
+size_t section_count(const BlockShape& shape) {
+  return section_of(shape.tiling, shape.tiling.top(), shape.layers().back()) + 1;
 }
 
 std::string compress_placement(const Placement& placement) { return compress(placement); }

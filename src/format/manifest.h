@@ -26,7 +26,8 @@ BlockShape shape_of(const Header& header, const Block& block, uint64_t next_step
                     SharedRegions regions);
 
 // Where a node's section lies among a block's sections. The summary is section 0.
-size_t section_of(const Tiling& tiling, TreeNode node);
+size_t section_of(const Tiling& tiling, TreeNode node, Layer layer = Layer::kWindows);
+size_t section_count(const BlockShape& shape);
 
 std::string compress_placement(const Placement& placement);
 // Throws Error unless it places exactly `ranks` ranks.

@@ -23,6 +23,11 @@ int64_t ErrorBounds::tolerance(size_t region, int64_t window_max, int64_t region
   return ppm ? std::min(by_window, share(region_max, *ppm)) : by_window;
 }
 
+std::vector<Layer> BlockShape::layers() const {
+  if (work_steps) return {Layer::kWindows, Layer::kWorkSteps};
+  return {Layer::kWindows};
+}
+
 size_t BlockShape::saved_steps() const {
   size_t steps = 0;
   for (const StepRange& window : windows) steps += window.count;

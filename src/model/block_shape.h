@@ -88,6 +88,10 @@ struct ErrorBounds {
   bool operator==(const ErrorBounds&) const = default;
 };
 
+// A grid that the codec stores. Every block has its windows. One whose waits gave way to the budget
+// also has its work, step by step.
+enum class Layer : uint8_t { kWindows, kWorkSteps };
+
 struct BlockShape {
   Tiling tiling;
   SharedRegions regions;
@@ -95,11 +99,16 @@ struct BlockShape {
   ErrorBounds bounds;
   bool step_lists = true;    // Whether the steps inside widened windows keep their own tallies.
   bool step_shifts = false;  // Whether its tiles keep the StepShifts of those steps.
+  bool work_steps = false;   // Whether they also keep those steps' work, within the bounds.
+  bool folded = false;       // Whether the last two regions are sums of those past kMaxRegions.
   uint32_t codec_version = kCodecVersion;
 
+  std::vector<Layer> layers() const;  // In the order of their sections.
   size_t saved_steps() const;
   std::vector<StepRange> single_steps() const;  // Each saved step as a range of its own.
   bool widened() const { return saved_steps() > windows.size(); }
+  // Whether every value of work is stored for each single step.
+  bool has_work_steps() const { return work_steps || !widened(); }
   // Then single steps keep only their labels: no tallies, stalls or times.
   bool wide() const { return saved_steps() > kBlockSteps; }
 };

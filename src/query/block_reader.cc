@@ -8,6 +8,7 @@
 #include "format/manifest.h"
 #include "model/error.h"
 #include "model/text.h"
+#include "summary/layers.h"
 
 namespace laggard::query {
 namespace {
@@ -22,9 +23,11 @@ auto naming_the_place(const Block& block, size_t section, Read read) {
     return read();
   } catch (const Error& error) {
     const Tiling& tiling = block.shape.tiling;
-    const bool is_tile = section >= 1 && section <= tiling.tiles();
-    const RankRange ranks = is_tile ? tiling.ranks_of({0, static_cast<uint32_t>(section - 1)})
-                                    : RankRange{0, tiling.ranks};
+    RankRange ranks = {0, tiling.ranks};
+    for (const Layer layer : block.shape.layers()) {
+      const size_t tile = section - format::section_of(tiling, {0, 0}, layer);
+      if (tile < tiling.tiles()) ranks = tiling.ranks_of({0, static_cast<uint32_t>(tile)});
+    }
     throw Error("cannot read steps {} of ranks {}: {}", to_text(block.steps()), to_text(ranks),
                 error.what());
   }
@@ -53,9 +56,10 @@ BlockReader::BlockReader(const Trace& trace, size_t block)
     : trace_(trace), block_(trace.block(block)), summary_(read_summary(trace, block)) {
   all_zero_.listed = std::min(kSlowest, trace.ranks());
   for (uint32_t rank = 0; rank < all_zero_.listed; ++rank) all_zero_.entries[rank].rank = rank;
-  for (size_t plane = 0; plane < summary_.windows.planes(); ++plane) {
-    maxima_ns_.push_back(summary_.windows.max_ns(plane));
-  }
+  for (size_t plane = 0; plane < summary_.windows.planes(); ++plane)
+    window_maxima_ns_.push_back(summary_.windows.max_ns(block_.shape, plane));
+  for (size_t plane = 0; plane < summary_.steps.planes(); ++plane)
+    step_maxima_ns_.push_back(summary_.steps.max_ns(block_.shape, plane));
 }
 
 const Tally& BlockReader::tally(const Tallies& tallies, size_t plane, size_t column) const {
@@ -66,32 +70,50 @@ const Tally& BlockReader::tally(const Tallies& tallies, size_t plane, size_t col
 int64_t BlockReader::tolerance_ns(size_t plane, size_t column) const {
   const std::optional<size_t> own = block_.region_of(column);
   if (!own) return 0;
-  return block_.shape.bounds.tolerance(*own, maxima_ns_[plane],
+  return block_.shape.bounds.tolerance(*own, window_maxima_ns_[plane],
                                        summary_.windows.at(plane, *own).max_ns());
 }
 
-const codec::BlockDecoder& BlockReader::decoder() const {
+std::optional<int64_t> BlockReader::step_tolerance_ns(size_t step_plane, size_t column) const {
+  const std::optional<size_t> own = block_.region_of(column);
+  if (!own) return 0;
+  if (block_.has_steps_of(column)) {
+    return block_.shape.bounds.tolerance(*own, step_maxima_ns_[step_plane],
+                                         summary_.steps.at(step_plane, *own).max_ns());
+  }
+  const Window window = block_.window_of_step(step_plane);
+  if (window.steps.count > 1) return std::nullopt;
+  return tolerance_ns(window.plane, column);
+}
+
+const codec::BlockDecoder& BlockReader::decoder(Layer layer) const {
   const std::scoped_lock lock(decoder_mutex_);
-  if (!decoder_) {
+  std::unique_ptr<const codec::BlockDecoder>& decoder = decoders_[static_cast<size_t>(layer)];
+  if (!decoder) {
+    const Tiling& tiling = block_.shape.tiling;
+    const size_t first = format::section_of(tiling, {1, 0}, layer);
+    const size_t last = format::section_of(tiling, tiling.top(), layer);
     std::vector<std::string> inner;
-    const size_t first = format::section_of(block_.shape.tiling, {1, 0});
-    for (size_t section = first; section < block_.sections.size(); ++section) {
+    for (size_t section = first; section <= last; ++section) {
       inner.push_back(read_section(trace_, block_, section));
     }
-    decoder_ = naming_the_place(block_, first, [&] {
-      return std::make_unique<codec::BlockDecoder>(block_.shape, summary_.windows, inner);
+    decoder = naming_the_place(block_, first, [&] {
+      auto [shape, tallies] = facts_of(layer, block_.shape, summary_);
+      return std::make_unique<codec::BlockDecoder>(std::move(shape), std::move(tallies), inner);
     });
   }
-  return *decoder_;
+  return *decoder;
 }
 
 codec::Overview BlockReader::overview(size_t column) const {
   const std::optional<size_t> region = block_.region_of(column);
   if (!region) return {{{0, trace_.ranks()}}, std::vector<float>(block_.shape.windows.size())};
-  return decoder().overview(*region);
+  return decoder(Layer::kWindows).overview(*region);
 }
 
-codec::Overview BlockReader::total_work_overview() const { return decoder().total_work_overview(); }
+codec::Overview BlockReader::total_work_overview() const {
+  return decoder(Layer::kWindows).total_work_overview();
+}
 
 std::shared_ptr<const StepShifts> BlockReader::step_shifts(uint32_t tile) const {
   if (!block_.shape.step_shifts) return nullptr;
@@ -112,17 +134,17 @@ std::shared_ptr<const StepShifts> BlockReader::step_shifts(uint32_t tile) const 
   return shifts_.emplace_front(tile, std::move(shifts)).second;
 }
 
-void BlockReader::with_section(uint32_t tile, const Decode& decode) const {
-  const size_t section = format::section_of(block_.shape.tiling, {0, tile});
+void BlockReader::with_section(uint32_t tile, Layer layer, const Decode& decode) const {
+  const size_t section = format::section_of(block_.shape.tiling, {0, tile}, layer);
   const std::string stored = read_section(trace_, block_, section);
-  const codec::BlockDecoder& tiles = decoder();
-  naming_the_place(block_, section, [&] {
-    decode(tiles, block_.shape.step_shifts ? StepShifts::past(stored) : stored);
-  });
+  const codec::BlockDecoder& tiles = decoder(layer);
+  const bool has_shifts = block_.shape.step_shifts && layer == Layer::kWindows;
+  naming_the_place(block_, section,
+                   [&] { decode(tiles, has_shifts ? StepShifts::past(stored) : stored); });
 }
 
 void BlockReader::decode_lines(uint32_t tile, const TileSelection& part,
-                               const codec::TakeLine& take) const {
+                               const codec::TakeLine& take, Layer layer) const {
   codec::TilePart own{.windows = part.planes, .regions = {}, .ranks = part.ranks};
   std::set<size_t> absent;
   for (const size_t column : part.columns) {
@@ -132,7 +154,7 @@ void BlockReader::decode_lines(uint32_t tile, const TileSelection& part,
       absent.insert(column);
     }
   }
-  with_section(tile, [&](const codec::BlockDecoder& tiles, std::string_view stored) {
+  with_section(tile, layer, [&](const codec::BlockDecoder& tiles, std::string_view stored) {
     tiles.decode_lines(tile, stored, own,
                        [&](size_t plane, size_t region, std::span<const int64_t> ns) {
                          take(plane, block_.columns[region], ns);
@@ -140,8 +162,9 @@ void BlockReader::decode_lines(uint32_t tile, const TileSelection& part,
   });
   const std::vector<int64_t> zeros(
       part.ranks.within(block_.shape.tiling.ranks_of({0, tile})).count);
+  const size_t planes = (layer == Layer::kWindows ? summary_.windows : summary_.steps).planes();
   for (const size_t column : absent) {
-    for (size_t plane = 0; plane < block_.shape.windows.size(); ++plane) {
+    for (size_t plane = 0; plane < planes; ++plane) {
       if (part.planes[plane]) take(plane, column, zeros);
     }
   }
@@ -150,7 +173,7 @@ void BlockReader::decode_lines(uint32_t tile, const TileSelection& part,
 void BlockReader::decode_tile(uint32_t tile, Grid& windows) const {
   TileSelection all{std::vector<size_t>(trace_.regions().size())};
   if (has_every_column_in_order(block_, all.columns.size())) {
-    return with_section(tile, [&](const codec::BlockDecoder& tiles, std::string_view stored) {
+    return with_section(tile, Layer::kWindows, [&](const auto& tiles, std::string_view stored) {
       tiles.decode_tile(tile, stored, windows);
     });
   }
@@ -163,13 +186,15 @@ void BlockReader::decode_tile(uint32_t tile, Grid& windows) const {
 }
 
 void BlockReader::check_tile(uint32_t tile) const {
-  with_section(tile, [&](const codec::BlockDecoder& tiles, std::string_view stored) {
-    tiles.decode_lines(tile, stored, {}, [](size_t, size_t, std::span<const int64_t>) {});
-  });
+  for (const Layer layer : block_.shape.layers()) {
+    with_section(tile, layer, [&](const codec::BlockDecoder& tiles, std::string_view stored) {
+      tiles.decode_lines(tile, stored, {}, [](size_t, size_t, std::span<const int64_t>) {});
+    });
+  }
 }
 
 void BlockReader::decode_levels(uint32_t tile, Grid& levels) const {
-  with_section(tile, [&](const codec::BlockDecoder& tiles, std::string_view stored) {
+  with_section(tile, Layer::kWindows, [&](const auto& tiles, std::string_view stored) {
     tiles.decode_levels(tile, stored, levels);
   });
   if (has_every_column_in_order(block_, trace_.regions().size())) return;

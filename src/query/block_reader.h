@@ -3,10 +3,12 @@
 // several threads at once. The trace must outlive the reader.
 #pragma once
 
+#include <array>
 #include <bitset>
 #include <deque>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -43,11 +45,15 @@ class BlockReader {
   const Tally& tally(const Tallies& tallies, size_t plane, size_t column) const;
   // The most by which a decoded value of that window and column can differ from the true one.
   int64_t tolerance_ns(size_t plane, size_t column) const;
+  // The same for one of the block's saved steps, as decode_steps() gives it. Empty if the block
+  // keeps only the window's sum, so that the step's values are estimates.
+  std::optional<int64_t> step_tolerance_ns(size_t step_plane, size_t column) const;
 
   // Calls `take(plane, column, ns)` once for each of the part's lines, in any order, with the
   // part's ranks that lie in the tile. It holds one line at a time, and reads no further than it
-  // must: waits cost most, and in noisy tiles so do late windows.
-  void decode_lines(uint32_t tile, const TileSelection& part, const codec::TakeLine& take) const;
+  // must: waits cost most, and in noisy tiles so do late windows. Planes are those of the layer.
+  void decode_lines(uint32_t tile, const TileSelection& part, const codec::TakeLine& take,
+                    Layer layer = Layer::kWindows) const;
   // Fills `windows` with a plane for each of the block's windows, in the trace's columns. That can
   // take a gigabyte.
   void decode_tile(uint32_t tile, Grid& windows) const;
@@ -65,16 +71,16 @@ class BlockReader {
  private:
   using Decode = std::function<void(const codec::BlockDecoder&, std::string_view stored)>;
 
-  const codec::BlockDecoder& decoder() const;
-  void with_section(uint32_t tile, const Decode& decode) const;
+  const codec::BlockDecoder& decoder(Layer layer) const;
+  void with_section(uint32_t tile, Layer layer, const Decode& decode) const;
 
   const Trace& trace_;
   const Block& block_;
   Summary summary_;
   Tally all_zero_;
-  std::vector<int64_t> maxima_ns_;  // Of each window.
+  std::vector<int64_t> window_maxima_ns_, step_maxima_ns_;
   mutable std::mutex decoder_mutex_;
-  mutable std::unique_ptr<const codec::BlockDecoder> decoder_;
+  mutable std::array<std::unique_ptr<const codec::BlockDecoder>, 2> decoders_;  // By layer.
   mutable std::mutex shifts_mutex_;
   mutable std::deque<std::pair<uint32_t, std::shared_ptr<const StepShifts>>> shifts_;  // By tile.
 };

@@ -96,6 +96,7 @@ StepCounts count_steps(const Trace& trace) {
     if (trace.block(window.block).cut() == Cut::kClock) counts.ticks += steps;
     if (steps > 1) counts.widened += steps;
     if (is_loosened(trace, trace.block(window.block))) counts.loosened += steps;
+    if (!has_work_steps(trace, window)) counts.estimated += steps;
     if (!has_step_lists(trace, window)) counts.unlisted += steps;
   }
   return counts;
@@ -109,6 +110,10 @@ bool is_loosened(const Trace& trace, const Block& block) {
 
 bool has_step_lists(const Trace& trace, const Window& window) {
   return window.steps.count == 1 || trace.block(window.block).shape.step_lists;
+}
+
+bool has_work_steps(const Trace& trace, const Window& window) {
+  return window.steps.count == 1 || trace.block(window.block).shape.work_steps;
 }
 
 std::string_view kind_name(RegionKind kind) { return kind == RegionKind::kWait ? "wait" : "work"; }
@@ -184,6 +189,7 @@ Json describe_window(const Trace& trace, const Window& window) {
     if (!bounds.own_ppm.empty())
       line["region_errors"] = describe_bounds(trace.block(window.block).shape);
     line["step_lists"] = has_step_lists(trace, window);
+    line["work_steps"] = has_work_steps(trace, window);
     line["label"] = trace.times(window).front().label;
     line["end_unix_ms"] = trace.has_clock() ? Json(trace.times(window).back().end_unix_ms) : Json();
     line["cut"] = cut_name(trace.block(window.block).cut());

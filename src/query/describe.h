@@ -17,8 +17,9 @@ struct StepCounts {
   uint64_t gap = 0;
   uint64_t ticks = 0;  // Saved ones that the clock cut.
   uint64_t widened = 0;
-  uint64_t loosened = 0;  // With a looser bound for each region than was asked for.
-  uint64_t unlisted = 0;  // Inside widened windows, without lists of their own.
+  uint64_t loosened = 0;   // With a looser bound for each region than was asked for.
+  uint64_t estimated = 0;  // Inside widened windows, and even their work is an estimate.
+  uint64_t unlisted = 0;   // Inside widened windows, without lists of their own.
 };
 
 StepCounts count_steps(const Trace& trace);
@@ -26,6 +27,8 @@ StepCounts count_steps(const Trace& trace);
 bool is_loosened(const Trace& trace, const Block& block);
 // Whether each step of a saved window has its own ten-slowest lists.
 bool has_step_lists(const Trace& trace, const Window& window);
+// Whether each of its steps has its own values of work, within the bounds.
+bool has_work_steps(const Trace& trace, const Window& window);
 std::string_view kind_name(RegionKind kind);
 std::string_view cut_name(Cut cut);
 // Which kind of window the trace has, as a phrase: "the application's steps", "ticks of 100 ms", or

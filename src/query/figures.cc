@@ -51,14 +51,14 @@ class TileTallier {
   Summary tally() && {
     Grid windows_work(part_.windows.planes(), 1, all_);
     Grid steps_work(part_.steps.planes(), 1, all_);
-    const auto add_step = std::bind_front(&TileTallier::add_line, this, &part_.steps, &steps_work);
     const std::vector<uint32_t>& columns = reader_.block().columns;
-    reader_.decode_lines(tile_, {{columns.begin(), columns.end()}},
-                         [&](size_t plane, size_t column, std::span<const int64_t> ns) {
-                           add_line(&part_.windows, &windows_work, plane, column, ns);
-                           if (part_.steps.planes() == 0) return;
-                           share_out_line(reader_, tile_, plane, column, ns, add_step);
-                         });
+    const TileSelection all = {{columns.begin(), columns.end()}};
+    reader_.decode_lines(
+        tile_, all, std::bind_front(&TileTallier::add_line, this, &part_.windows, &windows_work));
+    if (part_.steps.planes() > 0) {
+      decode_steps(reader_, tile_, all,
+                   std::bind_front(&TileTallier::add_line, this, &part_.steps, &steps_work));
+    }
     add_work(part_.windows, windows_work);
     add_work(part_.steps, steps_work);
     return std::move(part_);
@@ -148,6 +148,28 @@ int64_t Figures::tolerance_ns(size_t window, std::optional<size_t> column) const
       sum_ns += reader_.tolerance_ns(window, work);
   }
   return sum_ns;
+}
+
+// A window's slowest rank need not be that of any step, so its figure is only the least that the
+// steps' can add up to. At the most, each step had a rank that took as long as the whole window.
+Interval Figures::imbalance_ns(size_t place, std::optional<size_t> column) const {
+  const Block& block = reader_.block();
+  const bool by_step = summary().steps.planes() > 0;
+  const double steps = by_step ? 1 : block.shape.windows[place].count;
+  double error_ns = 0;
+  for (const size_t part :
+       column ? std::vector{*column} : trace_.columns_of_kind(RegionKind::kWork)) {
+    if (!of_group_ || lists_hold_every_rank(trace_)) break;
+    error_ns += by_step
+                    ? reader_.step_tolerance_ns(place, part)
+                          .value_or(reader_.tally(reader_.summary().steps, place, part).max_ns())
+                    : reader_.tolerance_ns(place, part);
+  }
+  const Tally& own = tally(finest(), place, column);
+  const auto sum_ns = static_cast<double>(own.sum_ns);
+  const double max_ns = own.max_ns(), mean_ns = sum_ns / ranks_;
+  const double most_ns = std::min(steps * (max_ns + error_ns), sum_ns + ranks_ * error_ns);
+  return {std::max(max_ns - mean_ns - 2 * error_ns, 0.0), most_ns - mean_ns + error_ns};
 }
 
 }  // namespace laggard::query

@@ -39,7 +39,8 @@ TEST(Golden, LevelsAndOverviewsReadAsTheyAlwaysHave) {
   std::map<std::string, uint64_t> digests;
   std::ifstream listed(kGolden / "levels-and-overviews.txt");
   for (std::string name; listed >> name;) listed >> digests[name];
-  for (const std::filesystem::path path : std::filesystem::directory_iterator(kGolden)) {
+  for (const auto& entry : std::filesystem::directory_iterator(kGolden)) {
+    const std::filesystem::path& path = entry.path();
     if (path.extension() != ".lag") continue;
     EXPECT_EQ(digest_of_levels_and_overviews(Trace::open_file(path)), digests[path.filename()])
         << path;

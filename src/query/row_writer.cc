@@ -1,6 +1,7 @@
 #include "query/row_writer.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace laggard::query {
 namespace {
@@ -10,30 +11,13 @@ constexpr size_t kRanksAtOnce = 32;
 
 }  // namespace
 
-std::span<const StepShares> RowWriter::shares_of(const Window& window) {
-  const Window whole = reader_.block().whole(window);
-  if (whole.steps == window.steps) return {};
-  if (shares_.empty() || plane_of_shares_ != window.plane) {
-    shares_.clear();
-    for (const size_t column : columns_) shares_.emplace_back(reader_, whole, column);
-    plane_of_shares_ = window.plane;
-  }
-  return shares_;
-}
-
-void RowWriter::write_values(const Window& window, const Grid& tile, size_t plane,
-                             std::span<const uint32_t> ranks, double* ns) {
-  const std::span<const StepShares> shares = shares_of(window);
-  step_.reshape(1, shares.size(), tile.ranks());
-  for (size_t c = 0; c < shares.size(); ++c) {
-    shares[c].share_out(window.steps.first, tile.ranks(), tile.line(plane, c), step_.line(0, c));
-  }
+void write_rows(const Grid& tile, size_t plane, std::span<const uint32_t> ranks, double* ns) {
   const uint32_t tile_first = tile.ranks().first;
-  const size_t columns = columns_.size();
+  const size_t columns = tile.regions();
   for (size_t first = 0; first < ranks.size(); first += kRanksAtOnce) {
     const size_t end = std::min(first + kRanksAtOnce, ranks.size());
     for (size_t c = 0; c < columns; ++c) {
-      const int64_t* line = shares.empty() ? tile.line(plane, c).data() : step_.line(0, c).data();
+      const int64_t* line = tile.line(plane, c).data();
       for (size_t r = first; r < end; ++r) {
         ns[r * columns + c] = static_cast<double>(line[ranks[r] - tile_first]);
       }
@@ -41,26 +25,39 @@ void RowWriter::write_values(const Window& window, const Grid& tile, size_t plan
   }
 }
 
-void RowWriter::write_errors(const Window& window, std::span<const uint32_t> ranks,
-                             const double* ns, double* error_ns) {
+const StepShares& ErrorWriter::shares_of(const Window& whole, size_t place) {
+  if (std::exchange(plane_of_shares_, whole.plane) != whole.plane) {
+    for (std::optional<StepShares>& shares : shares_) shares.reset();
+  }
+  std::optional<StepShares>& shares = shares_[place];
+  return shares ? *shares : shares.emplace(reader_, whole, columns_[place]);
+}
+
+void ErrorWriter::write(const Window& window, std::span<const uint32_t> ranks, const double* ns,
+                        double* error_ns) {
+  const Window whole = reader_.block().whole(window);
+  const bool is_whole = whole.steps == window.steps;
   const size_t columns = columns_.size();
-  if (const std::span<const StepShares> shares = shares_of(window); !shares.empty()) {
-    for (const uint32_t rank : ranks) {
-      for (const StepShares& of_column : shares) {
-        *error_ns++ = static_cast<double>(
-            of_column.error_ns(window.steps.first, rank, static_cast<int64_t>(*ns++)));
-      }
+  std::vector<std::optional<int64_t>> tolerances_ns;
+  for (const size_t column : columns_) {
+    tolerances_ns.push_back(is_whole ? reader_.tolerance_ns(window.plane, column)
+                                     : reader_.step_tolerance_ns(window.step_plane, column));
+  }
+  for (size_t i = 0; const uint32_t rank : ranks) {
+    for (size_t c = 0; c < columns; ++c, ++i) {
+      const std::optional<int64_t>& tolerance_ns = tolerances_ns[c];
+      error_ns[i] = static_cast<double>(
+          tolerance_ns ? *tolerance_ns
+                       : shares_of(whole, c).error_ns(window.steps.first, rank,
+                                                      static_cast<int64_t>(ns[i])));
     }
-    return;
   }
-  if (ranks.empty()) return;
+  const Summary& summary = reader_.summary();
   for (size_t c = 0; c < columns; ++c) {
-    error_ns[c] = static_cast<double>(reader_.tolerance_ns(window.plane, columns_[c]));
-  }
-  for (size_t r = 1; r < ranks.size(); ++r) std::copy_n(error_ns, columns, error_ns + r * columns);
-  for (size_t c = 0; c < columns; ++c) {
-    for (const RankValue& exact :
-         reader_.tally(reader_.summary().windows, window.plane, columns_[c]).slowest()) {
+    if (tolerances_ns[c].value_or(0) == 0) continue;
+    const Tally& tally = is_whole ? reader_.tally(summary.windows, window.plane, columns_[c])
+                                  : reader_.tally(summary.steps, window.step_plane, columns_[c]);
+    for (const RankValue& exact : tally.slowest()) {
       const auto found = std::ranges::lower_bound(ranks, exact.rank);
       if (found == ranks.end() || *found != exact.rank) continue;
       error_ns[(found - ranks.begin()) * columns + c] = 0;

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "model/check.h"
 #include "model/quantile.h"
 
 namespace laggard::query {
@@ -157,38 +158,59 @@ int64_t StepShares::error_ns(uint64_t step, uint32_t rank, int64_t ns) const {
   return is_exact(step, rank) ? 0 : std::max(ns, steps_[step - first_step_].most_ns - ns);
 }
 
-void share_out_line(const BlockReader& reader, uint32_t tile, size_t plane, size_t column,
-                    std::span<const int64_t> window_ns, const codec::TakeLine& take) {
-  const Window window = reader.block().window(plane);
-  const RankRange ranks = reader.block().shape.tiling.ranks_of({0, tile});
-  const StepShares shares(reader, window, column);
-  std::vector<int64_t> step_ns(ranks.count);
-  for (uint64_t i = 0; i < window.steps.count; ++i) {
-    shares.share_out(window.steps.first + i, ranks, window_ns, step_ns);
-    take(window.step_plane + i, column, step_ns);
+void decode_steps(const BlockReader& reader, uint32_t tile, const TileSelection& part,
+                  const codec::TakeLine& take, size_t first_step_plane) {
+  const Block& block = reader.block();
+  LAGGARD_CHECK(first_step_plane == 0 || block.shape.wide());
+  if (!block.shape.widened()) return reader.decode_lines(tile, part, take);
+  TileSelection stored = {{}, part.planes, part.ranks};
+  TileSelection summed = {{}, {}};  // Steps are shared out from whole lines.
+  for (const size_t column : part.columns)
+    (block.has_steps_of(column) ? stored : summed).columns.push_back(column);
+  if (!stored.columns.empty()) reader.decode_lines(tile, stored, take, Layer::kWorkSteps);
+  if (summed.columns.empty()) return;
+
+  std::array<std::vector<size_t>, kBlockSteps> wanted;  // Planes, by their window.
+  for (size_t i = 0; i < std::min<size_t>(kBlockSteps, block.times.size() - first_step_plane);
+       ++i) {
+    if (!part.planes[i]) continue;
+    const size_t window = block.window_of_step(first_step_plane + i).plane;
+    summed.planes.set(window);
+    wanted[window].push_back(i);
   }
+  const RankRange all = block.shape.tiling.ranks_of({0, tile}), ranks = part.ranks.within(all);
+  if (ranks.count == 0) return;
+  std::vector<int64_t> step_ns(all.count);
+  reader.decode_lines(tile, summed, [&](size_t window, size_t column, std::span<const int64_t> ns) {
+    const auto pass_on = [&](size_t plane, std::span<const int64_t> line) {
+      take(plane, column, line.subspan(ranks.first - all.first, ranks.count));
+    };
+    if (block.shape.windows[window].count == 1) return pass_on(wanted[window][0], ns);
+    const StepShares shares(reader, block.window(window), column);
+    for (const size_t plane : wanted[window]) {
+      shares.share_out(block.times[first_step_plane + plane].step, all, ns, step_ns);
+      pass_on(plane, step_ns);
+    }
+  });
 }
 
-Grid add_up_finest(const BlockReader& reader, uint32_t tile, const TileSelection& part) {
-  const BlockShape& shape = reader.block().shape;
-  const RankRange all = shape.tiling.ranks_of({0, tile});
-  const size_t steps = reader.summary().steps.planes();
-  Grid sums(steps > 0 ? steps : shape.windows.size(), 1, part.ranks.within(all));
-  const auto add = [&](size_t line, size_t, std::span<const int64_t> ns) {
-    const std::span into = sums.line(line, 0);
+void decode_finest(const BlockReader& reader, uint32_t tile, const TileSelection& part,
+                   const codec::TakeLine& take) {
+  if (reader.summary().steps.planes() > 0) return decode_steps(reader, tile, part, take);
+  reader.decode_lines(tile, part, take);
+}
+
+Grid add_up_finest(const BlockReader& reader, uint32_t tile, TileSelection part) {
+  const Block& block = reader.block();
+  Grid sums(reader.summary().finest().planes(), 1,
+            part.ranks.within(block.shape.tiling.ranks_of({0, tile})));
+  const auto windows = part.planes;
+  for (size_t step = 0; step < reader.summary().steps.planes(); ++step)
+    part.planes[step] = windows[block.window_of_step(step).plane];
+  decode_finest(reader, tile, part, [&](size_t plane, size_t, std::span<const int64_t> ns) {
+    const std::span into = sums.line(plane, 0);
     std::ranges::transform(into, ns, into.begin(), std::plus());
-  };
-  if (steps == 0) {
-    reader.decode_lines(tile, part, add);
-    return sums;
-  }
-  const auto add_part = [&](size_t line, size_t column, std::span<const int64_t> ns) {
-    add(line, column, ns.subspan(sums.ranks().first - all.first));
-  };
-  reader.decode_lines(tile, {part.columns, part.planes},
-                      [&](size_t plane, size_t column, std::span<const int64_t> ns) {
-                        share_out_line(reader, tile, plane, column, ns, add_part);
-                      });
+  });
   return sums;
 }
 

@@ -1,8 +1,8 @@
-// Estimates single steps inside a widened window. Listed values and stalls are exact. Otherwise the
-// ranks' mean follows the steps' exact sums, and a rank's distance from it goes mostly to the steps
-// whose ranks lay furthest apart, so that work which only some ranks do now and then stays in its
-// own step. Where a block keeps no step lists, the shares are even. A tile's StepShifts then
-// correct them. Const methods may run on any thread.
+// Single steps inside a widened window. Where the block does not store them, they are estimated.
+// Listed values and stalls are exact. Otherwise the ranks' mean follows the steps' exact sums, and
+// a rank's distance from it goes mostly to the steps whose ranks lay furthest apart, so that work
+// which only some ranks do now and then stays in its own step. Where a block keeps no step lists,
+// the shares are even. A tile's StepShifts then correct them. Const methods may run on any thread.
 #pragma once
 
 #include <boost/range/iterator_range_core.hpp>
@@ -59,13 +59,17 @@ class StepShares {
   ListedRanks listed_;
 };
 
-// Shares out one of a tile's decoded lines, which has all of its ranks. Calls `take` for each step
-// of that window, with the step's place among the block's saved steps.
-void share_out_line(const BlockReader& reader, uint32_t tile, size_t plane, size_t column,
-                    std::span<const int64_t> window_ns, const codec::TakeLine& take);
+// As BlockReader::decode_lines(), but planes are the block's saved steps from `first_step_plane`
+// on, which only a wide block needs. BlockReader::step_tolerance_ns() tells estimates from values
+// that are bounded.
+void decode_steps(const BlockReader& reader, uint32_t tile, const TileSelection& part,
+                  const codec::TakeLine& take, size_t first_step_plane = 0);
+// The same for the planes of Summary::finest().
+void decode_finest(const BlockReader& reader, uint32_t tile, const TileSelection& part,
+                   const codec::TakeLine& take);
 
-// A tile's values, added up over the part's columns: a line for each saved step if the block has
-// its steps' lists, and else for each window. Those outside the part's planes are zero.
-Grid add_up_finest(const BlockReader& reader, uint32_t tile, const TileSelection& part);
+// A tile's values, added up over the part's columns, for each plane of Summary::finest(). The
+// part's planes are windows, and lines outside them are zero.
+Grid add_up_finest(const BlockReader& reader, uint32_t tile, TileSelection part);
 
 }  // namespace laggard::query

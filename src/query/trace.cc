@@ -23,8 +23,8 @@ void require(bool holds, const format::RecordHead& head) {
 }
 
 std::vector<Block::Section> sections_of(const format::RecordHead& head,
-                                        const format::Block& manifest, const Tiling& tiling) {
-  const auto count = static_cast<int>(format::section_of(tiling, tiling.top()) + 1);
+                                        const format::Block& manifest, const BlockShape& shape) {
+  const auto count = static_cast<int>(format::section_count(shape));
   require(manifest.section_bytes_size() == count && manifest.section_checksums_size() == count,
           head);
   std::vector<Block::Section> sections;
@@ -58,6 +58,17 @@ Window Block::window(size_t plane) const {
   for (; window.plane < plane; ++window.plane)
     window.step_plane += shape.windows[window.plane].count;
   return window;
+}
+
+Window Block::window_of_step(size_t step_plane) const {
+  return window(
+      std::ranges::upper_bound(shape.windows, times[step_plane].step, {}, &StepRange::end) -
+      shape.windows.begin());
+}
+
+bool Block::has_steps_of(size_t column) const {
+  const std::optional<size_t> region = region_of(column);
+  return shape.work_steps && (!region || shape.regions[*region].kind == RegionKind::kWork);
 }
 
 Window Block::whole(const Window& window) const {
@@ -166,7 +177,7 @@ void Trace::take_block(const format::RecordHead& head, const format::Manifest& r
   if (!saved.empty()) {
     block->record = head.header.index;
     block->times = read_times(record, block->shape);
-    block->sections = sections_of(head, manifest, block->shape.tiling);
+    block->sections = sections_of(head, manifest, block->shape);
     block->columns = alike ? alike->columns : add_columns(block->shape.regions);
     last_table_ = std::move(table);
     block->unbalanced_calls = manifest.unbalanced_calls();

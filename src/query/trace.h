@@ -71,6 +71,10 @@ struct Block {
   StepRange steps() const;
   // The stored window in that plane, but for its `block`.
   Window window(size_t plane) const;
+  // The same for the one that holds a saved step.
+  Window window_of_step(size_t step_plane) const;
+  // Whether the layer of work steps has one of the trace's columns.
+  bool has_steps_of(size_t column) const;
   // The stored window that `window` is, or in Trace::by_step() a part of.
   Window whole(const Window& window) const;
   // The place in shape.regions of one of the trace's columns. Empty if that is all zero here.
@@ -88,7 +92,7 @@ class Trace {
   bool refresh();
 
   // A copy for query/values.h and the exports, in which each of `steps` is a window or a gap of its
-  // own. Their values are then shared out from the stored windows'. Throws Error if they are too
+  // own. Their values are then those of decode_steps(). Throws Error if they are too
   // many.
   Trace by_step(StepRange steps) const;
 

@@ -40,41 +40,50 @@ struct Excerpt {
   const BlockReader& reader;
   std::span<const Window> windows;  // Perhaps with gaps between.
   const Grid& grid;                 // Its regions are the selected columns.
+  bool by_step;                     // Whether its planes are steps, and not stored windows.
   size_t first_plane;               // The block's plane that is the grid's first.
+
+  size_t plane_of(const Window& window) const {
+    return (by_step ? window.step_plane : window.plane) - first_plane;
+  }
 };
 
 void decode_into(Grid& grid, const BlockReader& reader, uint32_t tile,
-                 std::span<const size_t> columns, size_t first_plane) {
+                 std::span<const size_t> columns, bool by_step, size_t first_plane) {
+  const size_t skipped = by_step && reader.block().shape.wide() ? first_plane : 0;
   TileSelection part{{columns.begin(), columns.end()}, {}, grid.ranks()};
-  for (size_t i = 0; i < grid.windows(); ++i) part.planes.set(first_plane + i);
+  for (size_t i = 0; i < grid.windows(); ++i) part.planes.set(first_plane - skipped + i);
   std::multimap<size_t, size_t> places;  // A column may be selected twice.
   for (const size_t column : columns) places.emplace(column, places.size());
-  reader.decode_lines(tile, part, [&](size_t plane, size_t column, std::span<const int64_t> ns) {
+  const auto take = [&](size_t plane, size_t column, std::span<const int64_t> ns) {
     for (auto [place, end] = places.equal_range(column); place != end; ++place) {
-      std::ranges::copy(ns, grid.line(plane - first_plane, place->second).begin());
+      std::ranges::copy(ns, grid.line(skipped + plane - first_plane, place->second).begin());
     }
-  });
+  };
+  by_step ? decode_steps(reader, tile, part, take, skipped) : reader.decode_lines(tile, part, take);
 }
 
 // A tile that is too large to hold is decoded several times, for some of its windows each.
 void visit_tile(const Trace& trace, const Selection& selection, const BlockReader& reader,
                 uint32_t tile, const std::function<void(const Excerpt&)>& visit) {
-  const std::vector<StepRange>& stored = reader.block().shape.windows;
-  // Steps are shared out from whole lines.
-  const RankRange all = trace.tiling().ranks_of({0, tile});
-  const RankRange ranks = reader.block().shape.widened() ? all : selection.span_in(all);
+  const Block& block = reader.block();
+  const bool by_step = std::ranges::any_of(
+      trace.windows(block.steps().within(selection.steps)),
+      [&](const Window& of) { return of.saved() && block.whole(of).steps != of.steps; });
+  const std::vector<StepRange> stored = by_step ? block.shape.single_steps() : block.shape.windows;
+  const RankRange ranks = selection.span_in(trace.tiling().ranks_of({0, tile}));
   const size_t plane_bytes = sizeof(int64_t) * ranks.count * selection.columns.size();
-  const size_t most_planes =
-      std::max<size_t>(BorrowedGrid::kMostBytes / std::max<size_t>(plane_bytes, 1), 1);
+  const size_t most_planes = std::clamp<size_t>(
+      BorrowedGrid::kMostBytes / std::max<size_t>(plane_bytes, 1), 1, kBlockSteps);
   const auto selected = [&](StepRange steps) { return steps.overlaps(selection.steps); };
   const size_t end = stored.rend() - std::find_if(stored.rbegin(), stored.rend(), selected);
   for (size_t first = std::ranges::find_if(stored, selected) - stored.begin(); first < end;
        first += most_planes) {
     BorrowedGrid grid(std::min(most_planes, end - first), selection.columns.size(), ranks);
-    decode_into(grid, reader, tile, selection.columns, first);
+    decode_into(grid, reader, tile, selection.columns, by_step, first);
     const StepRange steps{stored[first].first,
                           stored[first + grid.windows() - 1].end() - stored[first].first};
-    visit({reader, trace.windows(steps.within(selection.steps)), grid, first});
+    visit({reader, trace.windows(steps.within(selection.steps)), grid, by_step, first});
   }
 }
 
@@ -118,9 +127,9 @@ void visit_by_way_of_a_file(const format::File& file, const Trace& trace,
   });
 
   std::optional<BlockReader> reader;
-  std::optional<RowWriter> rows;
+  std::optional<ErrorWriter> errors;
   if (with_errors && windows[0].saved()) {
-    rows.emplace(reader.emplace(trace, windows[0].block), selection.columns);
+    errors.emplace(reader.emplace(trace, windows[0].block), selection.columns);
   }
   const std::vector<uint32_t> all_ranks = selection.rank_list();
   const size_t rows_at_once =
@@ -134,7 +143,7 @@ void visit_by_way_of_a_file(const format::File& file, const Trace& trace,
       const std::string bytes = file.read(offset, ns.size() * sizeof(double));
       std::ranges::copy(bytes, reinterpret_cast<char*>(ns.data()));
       error_ns.assign(with_errors ? ns.size() : 0, kNan);
-      if (rows) rows->write_errors(window, some, ns.data(), error_ns.data());
+      if (errors) errors->write(window, some, ns.data(), error_ns.data());
       visit({{&window, 1}, some, ns, error_ns});
       offset += bytes.size();
       ranks = ranks.subspan(some.size());
@@ -163,12 +172,12 @@ void read_values(const Trace& trace, const Selection& selection, std::span<doubl
   }
   for_each_excerpt(trace, selection, [&](const Excerpt& tile) {
     const TileRanks own(ranks, tile.grid.ranks());
-    RowWriter rows(tile.reader, columns);
+    ErrorWriter errors(tile.reader, columns);
     for (const Window& window : tile.windows) {
       if (!window.saved()) continue;
       const size_t first = (&window - windows.data()) * plane_size + own.place * columns.size();
-      rows.write_values(window, tile.grid, window.plane - tile.first_plane, own.ranks, &ns[first]);
-      if (!error_ns.empty()) rows.write_errors(window, own.ranks, &ns[first], &error_ns[first]);
+      write_rows(tile.grid, tile.plane_of(window), own.ranks, &ns[first]);
+      if (!error_ns.empty()) errors.write(window, own.ranks, &ns[first], &error_ns[first]);
     }
   });
 }
@@ -191,10 +200,9 @@ void for_each_run(const Trace& trace, const Selection& selection,
   for_each_excerpt(trace, selection, [&](const Excerpt& tile) {
     const TileRanks own(ranks, tile.grid.ranks());
     std::vector<double> ns(own.ranks.size() * columns);
-    RowWriter rows(tile.reader, selection.columns);
     for (const Window& window : tile.windows) {
       if (!window.saved()) continue;
-      rows.write_values(window, tile.grid, window.plane - tile.first_plane, own.ranks, ns.data());
+      write_rows(tile.grid, tile.plane_of(window), own.ranks, ns.data());
       visit(start_of(window, own.place), ns);
     }
   });

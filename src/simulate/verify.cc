@@ -12,6 +12,7 @@
 #include "model/vectorised.h"
 #include "query/block_reader.h"
 #include "query/parallel.h"
+#include "query/step_shares.h"
 #include "query/verify.h"
 
 namespace laggard::simulate {
@@ -74,10 +75,11 @@ class TileCheck {
         total_work_(ranks_.count) {}
 
   TileFindings run() && {
+    if (shape_.work_steps) decode_work_steps();
     thread_local Grid decoded;
     reader_.decode_tile(tile_, decoded);
     for (size_t plane = 0; plane < shape_.windows.size(); ++plane) {
-      const int64_t window_max = max_of(plane);
+      const int64_t window_max = max_of(reader_.summary().windows, plane);
       read_window(shape_.windows[plane], [&](size_t region, std::span<const int64_t> truth) {
         const Tally& tally = reader_.summary().windows.at(plane, region);
         const std::span<const int64_t> line =
@@ -91,14 +93,32 @@ class TileCheck {
   }
 
  private:
+  void decode_work_steps() {
+    query::TileSelection work;
+    for (size_t region = 0; region < regions_; ++region) {
+      if (shape_.regions[region].kind == RegionKind::kWork) work.columns.push_back(region);
+    }
+    work_steps_.reshape(shape_.saved_steps(), regions_, ranks_);
+    query::decode_steps(reader_, tile_, work,
+                        [&](size_t step, size_t region, std::span<const int64_t> ns) {
+                          std::ranges::copy(ns, work_steps_.line(step, region).begin());
+                        });
+  }
+
   // These two give the true line of each region, and then that of total work as one more.
   void read_step(uint64_t step, const Source::TakeLine& take) {
     steps_ = {step, 1};
     const bool has_lists = shape_.widened() && shape_.step_lists;
     const auto pass_on = [&](size_t region, std::span<const int64_t> truth) {
       if (has_lists) {
-        check_tally(truth, facts_of(truth, truth.data()),
-                    reader_.summary().steps.at(step_plane_, region), region);
+        const Tallies& tallies = reader_.summary().steps;
+        const bool stored = region < regions_ && reader_.block().has_steps_of(region);
+        const std::span<const int64_t> line =
+            stored ? work_steps_.line(step_plane_, region) : truth;
+        const LineFacts facts = facts_of(truth, line.data());
+        const Tally& tally = tallies.at(step_plane_, region);
+        check_tally(truth, facts, tally, region);
+        if (stored) check_values(line, facts.error, tally, max_of(tallies, step_plane_), region);
       }
       take(region, truth);
     };
@@ -161,10 +181,10 @@ class TileCheck {
   }
 
   // The maxima come from the lists, which the tiles check between them.
-  int64_t max_of(size_t plane) const {
+  int64_t max_of(const Tallies& tallies, size_t plane) const {
     int64_t window_max = 0;
     for (size_t region = 0; region < regions_; ++region) {
-      window_max = std::max(window_max, reader_.summary().windows.at(plane, region).max_ns());
+      window_max = std::max(window_max, tallies.at(plane, region).max_ns());
     }
     return window_max;
   }
@@ -201,6 +221,7 @@ class TileCheck {
   uint32_t tile_;
   RankRange ranks_;
 
+  Grid work_steps_;
   std::vector<int64_t> total_work_;
   StepRange steps_;  // What is being checked.
   size_t step_plane_ = 0;

@@ -118,6 +118,7 @@ class Unpacker {
 std::string pack_summary(const Summary& summary) {
   Packer packer;
   packer.put(summary.windows);
+  packer.put(static_cast<uint8_t>(summary.steps.planes() > 0));
   packer.put(summary.steps);
   packer.put(uint8_t{summary.stalls_dropped});
   for (const Stall& stall : summary.stalls) packer.put(stall);
@@ -128,7 +129,7 @@ Summary unpack_summary(const BlockShape& shape, std::string_view bytes) {
   Unpacker unpacker(shape, bytes);
   Summary summary;
   summary.windows = unpacker.tallies(shape.windows.size());
-  if (shape.widened() && shape.step_lists) summary.steps = unpacker.tallies(shape.saved_steps());
+  if (unpacker.flag()) summary.steps = unpacker.tallies(shape.saved_steps());
   summary.stalls_dropped = unpacker.flag();
   summary.stalls = unpacker.stalls();
   summary.most_stalls = stall_limit(shape);

@@ -87,7 +87,7 @@ class Visibility {
   Visibility(const BlockShape& shape, const Summary& summary)
       : shape_(shape), tallies_(summary.windows) {
     for (size_t plane = 0; plane < tallies_.planes(); ++plane) {
-      window_maxima_.push_back(tallies_.max_ns(plane));
+      window_maxima_.push_back(tallies_.max_ns(shape, plane));
     }
   }
 

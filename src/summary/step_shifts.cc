@@ -86,7 +86,7 @@ StepShifts::StepShifts(const BlockShape& shape, const Summary& summary, uint32_t
       lines_(shape.regions.size() * shape.saved_steps()) {
   for (size_t plane = 0; plane < shape.windows.size(); ++plane) {
     const uint64_t steps = shape.windows[plane].count;
-    const double unit_ns = summary.windows.max_ns(plane) / kUnitsInMaximum / steps;
+    const double unit_ns = summary.windows.max_ns(shape, plane) / kUnitsInMaximum / steps;
     units_ns_.insert(units_ns_.end(), steps, steps > 1 ? unit_ns : 0);
   }
 }

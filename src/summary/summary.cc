@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/check.h"
 #include "summary/line_tallier.h"
 #include "summary/stalls.h"
 
@@ -69,36 +70,39 @@ void merge_tallies(Tallies& into, const Tallies& other) {
 
 }  // namespace
 
-int64_t Tallies::max_ns(size_t plane) const {
+int64_t Tallies::max_ns(const BlockShape& shape, size_t plane) const {
   int64_t most_ns = 0;
-  for (size_t region = 0; region < regions_; ++region) {
+  for (size_t region = 0; region < regions_ - (shape.folded ? 2 : 0); ++region) {
     most_ns = std::max(most_ns, at(plane, region).max_ns());
   }
   return most_ns;
 }
 
-Summary summarize_tile(const BlockShape& shape, const GridSource& steps,
-                       const GridSource& windows) {
+Summary summarize_tile(const BlockShape& shape, const GridSource& windows) {
   Summary summary;
   summary.most_stalls = stall_limit(shape);
   Grid work;
-  if (shape.widened() || shape.wide()) summary.windows = tally_grid(shape, windows, nullptr, work);
-  if (shape.wide()) return summary;
-  ExcursionFinder finder(sheet_of(shape, steps));
-  Tallies of_steps = tally_grid(shape, steps, &finder, work);
-  if (!shape.widened()) {
-    summary.windows = std::move(of_steps);
-  } else if (shape.step_lists) {
-    summary.steps = std::move(of_steps);
+  if (shape.widened()) {
+    summary.windows = tally_grid(shape, windows, nullptr, work);
+    return summary;
   }
+  ExcursionFinder finder(sheet_of(shape, windows));
+  summary.windows = tally_grid(shape, windows, &finder, work);
   summary.stalls_dropped = !finder.examined_all();
-  set_stalls(std::move(finder).finish(&work), shape, steps, summary);
+  set_stalls(std::move(finder).finish(&work), shape, windows, summary);
   return summary;
+}
+
+void add_steps(const BlockShape& shape, const Summary& full_detail, Summary& widened) {
+  LAGGARD_CHECK(shape.widened() && full_detail.windows.planes() == shape.saved_steps());
+  if (shape.step_lists) widened.steps = full_detail.windows;
+  widened.stalls = full_detail.stalls;
+  widened.stalls_dropped = full_detail.stalls_dropped;
+  if (!shape.work_steps) keep_worst_stalls(shape, widened);
 }
 
 void add_summary(Summary& into, const Summary& other) {
   merge_tallies(into.windows, other.windows);
-  merge_tallies(into.steps, other.steps);
   into.stalls.insert(into.stalls.end(), other.stalls.begin(), other.stalls.end());
   into.stalls_dropped |= other.stalls_dropped;
 }

@@ -64,8 +64,8 @@ class Tallies {
   }
   Tally& total_work(size_t plane) { return at(plane, regions_); }
   const Tally& total_work(size_t plane) const { return at(plane, regions_); }
-  // The plane's largest value in any region.
-  int64_t max_ns(size_t plane) const;
+  // The plane's largest value that a process recorded, which its tolerances are a share of.
+  int64_t max_ns(const BlockShape& shape, size_t plane) const;
 
   bool operator==(const Tallies&) const = default;
 
@@ -98,12 +98,16 @@ struct Summary {
   bool stalls_dropped = false;  // There were more than it has room for.
   uint32_t most_stalls = 0;     // stall_limit() of the block.
 
+  // Those of the steps if the block has them, and else those of its windows.
+  const Tallies& finest() const { return steps.planes() > 0 ? steps : windows; }
   bool operator==(const Summary&) const = default;
 };
 
-// `steps` has a plane for each saved step and `windows` one for each window; they are the same grid
-// unless the block is widened.
-Summary summarize_tile(const BlockShape& shape, const GridSource& steps, const GridSource& windows);
+// `windows` has a plane for each window. If they are widened, that leaves out all about their
+// steps.
+Summary summarize_tile(const BlockShape& shape, const GridSource& windows);
+// Adds what a widened block keeps of its steps, from the same ranks' summary at full detail.
+void add_steps(const BlockShape& shape, const Summary& full_detail, Summary& widened);
 // The two must cover different ranks.
 void merge_summary(const BlockShape& shape, Summary& into, const Summary& other);
 // The same for all but the last of several. It leaves the choice among the stalls to that one.

@@ -1,10 +1,12 @@
 #include "tree/merge.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "codec/codec.h"
 #include "format/manifest.h"
-#include "summary/summary.h"
+#include "model/error.h"
+#include "summary/layers.h"
 #include "tree/census/census.h"
 #include "tree/census/whereabouts.h"
 #include "tree/fitting/noise.h"
@@ -33,16 +35,22 @@ wire::Noise join_noise(const BlockShape& shape, std::span<const wire::Result> ch
 wire::Coded join_codings(const BlockShape& shape, const wire::Task& task,
                          std::span<wire::Result> children) {
   wire::Coded joined;
-  std::vector<std::string> coarse;
   for (wire::Result& child : children) {
     wire::Coded& part = *child.mutable_coded();
+    if (std::cmp_not_equal(part.coarse_size(), shape.layers().size()))
+      throw Error("a coding has other layers than its block");
     joined.set_bytes(joined.bytes() + part.bytes());
-    coarse.push_back(std::move(*part.mutable_coarse()));
     for (auto& section : *part.mutable_sections()) *joined.add_sections() = std::move(section);
   }
   const Summary summary = unpack_summary(shape, task.encode().summary());
-  add_coding(joined, task,
-             codec::encode_inner(shape, summary.windows, node_of(task.node()), coarse));
+  for (const Layer layer : shape.layers()) {
+    std::vector<std::string> coarse;
+    for (const wire::Result& child : children)
+      coarse.push_back(child.coded().coarse(static_cast<int>(layer)));
+    const LayerFacts facts = facts_of(layer, shape, summary);
+    add_coding(joined, task, layer,
+               codec::encode_inner(facts.shape, facts.tallies, node_of(task.node()), coarse));
+  }
   return joined;
 }
 
@@ -102,11 +110,12 @@ void merge_progress(wire::Progress& into, const wire::Progress& higher) {
   join_whereabouts(into, higher);
 }
 
-void add_coding(wire::Coded& coded, const wire::Task& task, codec::Coded own) {
-  coded.set_coarse(std::move(own.coarse));
+void add_coding(wire::Coded& coded, const wire::Task& task, Layer layer, codec::Coded own) {
+  coded.add_coarse(std::move(own.coarse));
   coded.set_bytes(coded.bytes() + own.stored.size());
   wire::Coded::Section& section = *coded.add_sections();
-  section.set_place(format::section_of(format::tiling_of(task.header()), node_of(task.node())));
+  section.set_place(
+      format::section_of(format::tiling_of(task.header()), node_of(task.node()), layer));
   section.set_stored(std::move(own.stored));
   if (coded.bytes() > task.encode().byte_limit()) coded.clear_sections();
 }

@@ -24,12 +24,17 @@ inline Summary summarize(const BlockShape& shape, const Grid& steps) {
     }
     Grid windows;
     sum_into_windows(part, shape, windows);
-    Summary summary = unpack_summary(shape, pack_summary(summarize_tile(shape, part, windows)));
+    Summary summary = unpack_summary(shape, pack_summary(summarize_tile(shape, windows)));
     if (tile == 0) {
       whole = std::move(summary);
     } else {
       merge_summary(shape, whole, summary);
     }
+  }
+  if (shape.widened() && !shape.wide()) {
+    BlockShape full_detail = shape;
+    full_detail.windows = shape.single_steps();
+    add_steps(shape, summarize(full_detail, steps), whole);
   }
   return whole;
 }

@@ -9,7 +9,7 @@
 #include "format/first_record.h"
 #include "format/manifest.h"
 #include "format/process_facts.h"
-#include "summary/summary.h"
+#include "summary/layers.h"
 #include "support/whole_block.h"
 
 namespace laggard::query {
@@ -32,23 +32,26 @@ Grid tile_of(const Grid& steps, const std::vector<size_t>& planes, RankRange ran
 std::vector<std::string> encode_sections(const BlockShape& shape, const Grid& steps,
                                          const std::vector<size_t>& planes) {
   const Tiling& tiling = shape.tiling;
-  std::vector<Grid> windows(tiling.tiles());
-  Summary summary;
+  std::vector<Grid> windows(tiling.tiles()), singles;
   for (uint32_t tile = 0; tile < tiling.tiles(); ++tile) {
-    const Grid own = tile_of(steps, planes, tiling.ranks_of({0, tile}));
-    sum_into_windows(own, shape, windows[tile]);
-    Summary part = summarize_tile(shape, own, windows[tile]);
-    if (tile == 0) {
-      summary = std::move(part);
-    } else {
-      merge_summary(shape, summary, part);
-    }
+    singles.push_back(tile_of(steps, planes, tiling.ranks_of({0, tile})));
+    sum_into_windows(singles.back(), shape, windows[tile]);
+  }
+  Summary summary = codec::summarize_block(shape, windows);
+  if (shape.widened() && !shape.wide()) {
+    BlockShape full_detail = shape;
+    full_detail.windows = shape.single_steps();
+    add_steps(shape, codec::summarize_block(full_detail, singles), summary);
   }
 
-  const codec::Sections coded = codec::encode_block(shape, summary.windows, windows);
   std::vector<std::string> sections = {encode_summary(shape, summary)};
-  sections.insert(sections.end(), coded.tiles.begin(), coded.tiles.end());
-  sections.insert(sections.end(), coded.inner.begin(), coded.inner.end());
+  for (const Layer layer : shape.layers()) {
+    const LayerFacts facts = facts_of(layer, shape, summary);
+    const codec::Sections coded = codec::encode_block(facts.shape, facts.tallies,
+                                                      layer == Layer::kWindows ? windows : singles);
+    sections.insert(sections.end(), coded.tiles.begin(), coded.tiles.end());
+    sections.insert(sections.end(), coded.inner.begin(), coded.inner.end());
+  }
   return sections;
 }
 
@@ -64,6 +67,7 @@ void describe_block(format::Block& block, StepRange span, const BlockOptions& op
   block.set_window_steps(options.window_steps);
   block.set_region_error_ppm(options.region_error_ppm);
   block.set_step_lists(options.step_lists);
+  block.set_work_steps(options.work_steps && span.count > 1);
   block.set_tick_us(options.tick_ns / 1000);
   for (const StepRange& gap : options.gaps) {
     if (gap.overlaps(span)) describe_gap(*block.add_gaps(), gap.within(span), format::Gap::MISSING);

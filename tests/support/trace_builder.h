@@ -21,6 +21,7 @@ struct BlockOptions {
   uint32_t window_steps = 1;
   uint32_t region_error_ppm = 100'000;  // Zero for none.
   bool step_lists = true;
+  bool work_steps = false;
   std::vector<StepRange> gaps{};  // In the run's step numbers. The grid's planes there are ignored.
   int64_t tick_ns = 0;            // Unless zero, the clock cut these steps.
   // For each plane. If empty, each step takes one tick, or else one second.

@@ -7,9 +7,9 @@
 namespace laggard::codec {
 
 Summary summarize_block(const BlockShape& shape, std::span<const Grid> tiles) {
-  Summary summary = summarize_tile(shape, tiles[0], tiles[0]);
+  Summary summary = summarize_tile(shape, tiles[0]);
   for (const Grid& tile : tiles.subspan(1)) {
-    merge_summary(shape, summary, summarize_tile(shape, tile, tile));
+    merge_summary(shape, summary, summarize_tile(shape, tile));
   }
   return summary;
 }

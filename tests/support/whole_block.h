@@ -10,7 +10,7 @@
 
 namespace laggard::codec {
 
-// `tiles` holds each tile's windows, which must be single steps.
+// `tiles` holds each tile's windows.
 Summary summarize_block(const BlockShape& shape, std::span<const Grid> tiles);
 
 struct Sections {

@@ -69,7 +69,9 @@ Bands TileSource::load(const BlockShape& shape, const Frame& frame, const GridSo
         prefetch(std::span(&frame.line(window, region + 1), 1));
       }
       float sum_ns = 0;
-      if (facts.max_ns > INT32_MAX) {
+      if (!facts.live() && share == 0) {
+        // Nothing needs a wait that its list holds whole.
+      } else if (facts.max_ns > INT32_MAX) {
         sum_ns = convert<int64_t>(exact(window, region), facts.ceiling_ns, line, level, share,
                                   total_[0]);
       } else if (facts.max_ns > 0 && windows.read_narrow(window, region, narrow_)) {

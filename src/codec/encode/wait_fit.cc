@@ -61,6 +61,7 @@ class PhaseSearch {
     int failures = 0;
     for (const size_t wait : waits) {
       if (phases.size() == kMaxPhases || failures == kMostFailures) break;
+      if (tile_.frame.region(wait).live_windows.empty()) continue;
       phase_.wait = wait;
       phase_.team = {0, tile_.ranks.count};
       if (spread_ms() * 1e6F < kLeastSpreadUnits * tile_.frame.region(wait).unit_ns) continue;

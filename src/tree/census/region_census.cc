@@ -109,6 +109,7 @@ void describe_regions(const wire::Census& census, format::Block& block) {
                              [&](int place) { return census.regions(place).most_ns(); });
     chosen.resize(std::min(chosen.size(), kMaxRegions - folds.size()));
     std::ranges::sort(chosen);
+    block.set_folded(!chosen.empty());
   }
   std::vector<Region> regions;
   regions.reserve(chosen.size() + folds.size());

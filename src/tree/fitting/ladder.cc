@@ -54,10 +54,12 @@ class LadderBuilder {
       if (!past_loose) add(single_steps(Notches(regions_, loose_notch_)));
       end_kind();
     }
-    add_widenings(notches, {.step_lists = true, .step_shifts = true});
-    add_widenings(none, {.step_lists = true, .step_shifts = false});
+    add_widenings(notches, {.step_lists = true, .work_steps = true});
     end_kind();
-    add_widenings(notches, {.step_lists = false, .step_shifts = true});
+    add_widenings(notches, {.step_lists = true, .step_shifts = true});
+    add_widenings(none, {.step_lists = true});
+    end_kind();
+    add_widenings(notches, {.step_shifts = true});
     end_with_least_detail(none);
     return std::move(ladder_);
   }
@@ -69,8 +71,9 @@ class LadderBuilder {
 
   // What the steps inside a widened window keep.
   struct Kept {
-    bool step_lists;
-    bool step_shifts;
+    bool step_lists = false;
+    bool step_shifts = false;
+    bool work_steps = false;
   };
 
   // One region's bound becomes one notch looser.
@@ -101,6 +104,17 @@ class LadderBuilder {
   }
   double value_bytes(const Notches& notches) const {
     return step_bytes(notches) + level_bytes(notches);
+  }
+
+  double work_bytes(const Notches& notches) const {
+    double sum = 0;
+    for (size_t region = 0; region < regions_; ++region) {
+      if (block_.shape.regions[region].kind != RegionKind::kWork) continue;
+      sum += figure(block_.noise.step_bytes(), region, notches[region]) +
+             figure(block_.noise.level_bytes(), region, notches[region]) +
+             scale_ * kQuietRegionBytes * block_.shape.tiling.tiles();
+    }
+    return sum;
   }
 
   std::vector<Loosening> loosenings() const {
@@ -179,7 +193,7 @@ class LadderBuilder {
         step_lists ? block_.noise : without_sums(block_.noise, block_.shape, block_.tallies);
     for (Widening& widening : widenings_of(block_.shape, noise, bytes_of)) {
       Rung rung = rung_of(notches);
-      rung.value_bytes = level_bytes(notches);
+      rung.value_bytes = level_bytes(notches) + (kept.work_steps ? work_bytes(notches) : 0);
       for (const uint32_t width : widening.widths) {
         rung.value_bytes += values_of(width);
         rung.other_bytes += lists_of(width);
@@ -188,6 +202,7 @@ class LadderBuilder {
         rung.widths = std::move(widening.widths);
         rung.step_lists = step_lists;
         rung.step_shifts = kept.step_shifts;
+        rung.work_steps = kept.work_steps;
       }
       add(std::move(rung));
     }
@@ -234,6 +249,7 @@ void Rung::write_to(format::Block& block) const {
   block.mutable_window_widths()->Assign(widths.begin(), widths.end());
   block.set_step_lists(step_lists);
   block.set_step_shifts(step_shifts);
+  block.set_work_steps(work_steps);
 }
 
 Rung full_detail(const format::Header& header) {

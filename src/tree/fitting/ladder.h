@@ -18,6 +18,7 @@ struct Rung {
   uint32_t window_steps = 1;
   bool step_lists = true;
   bool step_shifts = false;
+  bool work_steps = false;
 
   // Estimates of the record's parts.
   double value_bytes = 0;

@@ -39,7 +39,7 @@ Measured measured_block() {
       steps.line(step, kQuiet)[rank] = 5000 + random() % 50;
     }
   }
-  const Summary summary = summarize_tile(block.shape, steps, steps);
+  const Summary summary = summarize_tile(block.shape, steps);
   block.tallies = summary.windows;
   block.noise = measure_noise(block.shape, block.tallies, steps);
   block.summary_bytes = encode_summary(block.shape, summary).size();

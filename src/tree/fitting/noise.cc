@@ -150,7 +150,7 @@ wire::Noise measure_noise(const BlockShape& shape, const Tallies& tallies,
   std::vector<int64_t> maxima_ns(steps.windows());
   Series per_ns{};
   for (size_t step = 0; step < steps.windows(); ++step) {
-    maxima_ns[step] = tallies.max_ns(step);
+    maxima_ns[step] = tallies.max_ns(shape, step);
     per_ns[step] = 1 / static_cast<float>(maxima_ns[step] + 1);
   }
 
@@ -180,8 +180,8 @@ wire::Noise measure_noise(const BlockShape& shape, const Tallies& tallies,
 wire::Noise without_sums(wire::Noise noise, const BlockShape& shape, const Tallies& tallies) {
   for (size_t later = 0; later < tallies.planes(); ++later) {
     for (size_t step = 0; step < later; ++step) {
-      const auto max_ns =
-          static_cast<double>(std::min(tallies.max_ns(step), tallies.max_ns(later)) + 1);
+      const auto max_ns = static_cast<double>(
+          std::min(tallies.max_ns(shape, step), tallies.max_ns(shape, later)) + 1);
       float& unlikeness = noise.mutable_unlikeness()->at(pair_of(step, later));
       for (size_t region = 0; region < tallies.regions(); ++region) {
         const __int128 more_ns = tallies.at(later, region).sum_ns - tallies.at(step, region).sum_ns;

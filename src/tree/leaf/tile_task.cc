@@ -1,10 +1,9 @@
 #include "tree/leaf/tile_task.h"
 
-#include <optional>
-
 #include "codec/codec.h"
 #include "format/manifest.h"
 #include "model/error.h"
+#include "summary/layers.h"
 #include "summary/step_shifts.h"
 #include "summary/summary.h"
 #include "tree/census/census.h"
@@ -13,6 +12,27 @@
 #include "tree/merge.h"
 
 namespace laggard::tree {
+namespace {
+
+wire::Coded encode(const wire::Task& task, const BlockShape& shape, const TileView& tile,
+                   const TileGrid& windows) {
+  const Summary summary = unpack_summary(shape, task.encode().summary());
+  codec::Coded of_windows = codec::encode_tile(shape, summary.windows, windows);
+  if (shape.step_shifts) {
+    const TileGrid steps(tile, shape.regions, shape.single_steps());
+    of_windows.stored.insert(0, StepShifts(shape, summary, steps).stored());
+  }
+  wire::Coded coded;
+  add_coding(coded, task, Layer::kWindows, std::move(of_windows));
+  if (shape.work_steps) {
+    const LayerFacts work = facts_of(Layer::kWorkSteps, shape, summary);
+    const TileGrid steps(tile, shape.regions, work.shape.windows);
+    add_coding(coded, task, Layer::kWorkSteps, codec::encode_tile(work.shape, work.tallies, steps));
+  }
+  return coded;
+}
+
+}  // namespace
 
 wire::Result do_tile_task(const wire::Task& task, const TileView& tile) {
   wire::Result result;
@@ -25,22 +45,12 @@ wire::Result do_tile_task(const wire::Task& task, const TileView& tile) {
   const BlockShape shape = format::shape_of(task.header(), task.block(), task.end_step());
   if (shape.windows.empty()) throw Error("a block without windows has nothing to code");
   const TileGrid windows(tile, shape.regions, shape.windows);
-  // Nothing reads the single steps of a wide block.
-  std::optional<TileGrid> single;
-  if (shape.widened() && !shape.wide()) single.emplace(tile, shape.regions, shape.single_steps());
-  const TileGrid& steps = single ? *single : windows;
-
-  if (task.has_summarize()) result.set_summary(pack_summary(summarize_tile(shape, steps, windows)));
+  if (task.has_summarize()) result.set_summary(pack_summary(summarize_tile(shape, windows)));
   if (task.has_measure_noise()) {
     const Summary summary = unpack_summary(shape, task.measure_noise().summary());
-    *result.mutable_noise() = measure_noise(shape, summary.windows, steps);
+    *result.mutable_noise() = measure_noise(shape, summary.windows, windows);
   }
-  if (task.has_encode()) {
-    const Summary summary = unpack_summary(shape, task.encode().summary());
-    codec::Coded coded = codec::encode_tile(shape, summary.windows, windows);
-    if (shape.step_shifts) coded.stored.insert(0, StepShifts(shape, summary, steps).stored());
-    add_coding(*result.mutable_coded(), task, std::move(coded));
-  }
+  if (task.has_encode()) *result.mutable_coded() = encode(task, shape, tile, windows);
   return result;
 }
 

@@ -1,6 +1,7 @@
 #include "tree/root/block_job.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "format/first_record.h"
 #include "format/manifest.h"
@@ -43,6 +44,7 @@ wire::Task BlockJob::start_shorter(uint64_t steps) {
   order_.steps.count = steps;
   order_.is_last = order_.can_widen = false;
   summary_.reset();
+  full_detail_.reset();
   first_miss_.reset();
   fit_.reset();
   best_.reset();
@@ -88,7 +90,7 @@ wire::Task BlockJob::task() const {
 BlockJob::Next BlockJob::take(wire::Result result) {
   if (result.has_census()) return take_census(std::move(*result.mutable_census()), result.launch());
   if (times_.empty() || result.launch() != manifest_.ledger().launch()) return Failure{};
-  if (result.has_summary()) return take_summary(result.summary());
+  if (result.has_summary()) return take_summary(unpack_summary(shape(), result.summary()));
   if (!summary_) return Failure{};
   if (result.has_noise() && !fit_) return take_noise(result.noise());
   if (result.has_coded()) return take_coding(result.coded());
@@ -128,18 +130,21 @@ BlockJob::Next BlockJob::attempt(const Rung& rung) {
   rung.write_to(*manifest_.mutable_block());
   const BlockShape now = shape();
   format::write_times(times_, now, *manifest_.mutable_block());
-  if (summary_ && summary_->windows == now.windows && summary_->step_lists == now.step_lists) {
-    return encoding();
-  }
+  const auto kept = [](const BlockShape& of) {
+    return std::tie(of.windows, of.step_lists, of.work_steps);
+  };
+  if (summary_ && kept(summary_->shape) == kept(now)) return encoding();
+  if (full_detail_ && !now.widened()) return take_summary(*full_detail_);
   wire::Task request = task();
   request.mutable_summarize();
   return request;
 }
 
-BlockJob::Next BlockJob::take_summary(const std::string& packed) {
+BlockJob::Next BlockJob::take_summary(Summary summary) {
   const BlockShape now = shape();
-  summary_ = {now.windows, now.step_lists, packed,
-              encode_summary(now, unpack_summary(now, packed))};
+  if (now.widened() && full_detail_) add_steps(now, *full_detail_, summary);
+  summary_ = {now, pack_summary(summary), encode_summary(now, summary)};
+  if (!now.widened()) full_detail_ = std::move(summary);
   if (!fit_) {
     return !is_wide() && expects_to_miss(ledger_before_, order_.steps) ? noise_measuring()
                                                                        : encoding();
@@ -188,8 +193,7 @@ uint64_t BlockJob::allowed_bytes() const {
 }
 
 BlockJob::Next BlockJob::take_coding(const wire::Coded& coded) {
-  const Tiling tiling = format::tiling_of(header_);
-  std::vector<std::string_view> sections(format::section_of(tiling, tiling.top()) + 1);
+  std::vector<std::string_view> sections(format::section_count(summary_->shape));
   sections[0] = summary_->stored;
   for (const wire::Coded::Section& section : coded.sections()) {
     if (section.place() == 0 || section.place() >= sections.size()) return Failure{};

@@ -53,7 +53,7 @@ class BlockJob {
 
  private:
   Next take_census(wire::Census census, uint64_t launch);
-  Next take_summary(const std::string& packed);
+  Next take_summary(Summary summary);
   Next take_noise(const wire::Noise& noise);
   Next take_coding(const wire::Coded& coded);
   Next attempt(const Rung& rung);
@@ -80,13 +80,13 @@ class BlockJob {
   std::vector<format::StepTime> times_;
   format::BlockRoom room_;
 
-  // The summary of the attempt at hand. Those with the same windows share one.
+  // The summary of the attempt at hand. Those that differ only in their bounds share one.
   struct Summarized {
-    std::vector<StepRange> windows;
-    bool step_lists = true;
+    BlockShape shape;
     std::string packed, stored;
   };
   std::optional<Summarized> summary_;
+  std::optional<Summary> full_detail_;  // Of single steps. Widened attempts take theirs from it.
 
   std::optional<RecordSize> first_miss_;  // Before the noise was measured.
   std::optional<BudgetFit> fit_;

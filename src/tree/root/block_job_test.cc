@@ -126,6 +126,10 @@ TEST(BlockJob, FoldsTheSmallestRegionsAndLosesNoTime) {
         static_cast<int64_t>(summary.windows.at(2, column).sum_ns);
   }
   EXPECT_THAT(sums_ns, ElementsAre(0, 0));
+  // The folds are far larger than any value that was recorded, and must not loosen its bound.
+  const query::BlockReader reader(trace, 0);
+  for (size_t column = 0; column < kMaxRegions; ++column)
+    EXPECT_LE(reader.tolerance_ns(2, column), 199 * kMs / 50);
 }
 
 TEST(BlockJob, TimesStepsByTheLastRankToEndThemThoughHostsClocksDisagree) {

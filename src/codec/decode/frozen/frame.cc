@@ -43,11 +43,10 @@ Frame::Frame(const BlockShape& shape, const Tallies& tallies)
     malformed("the tallies do not fit the block");
   }
   for (size_t window = 0; window < windows_; ++window) {
-    int64_t window_max = 0;
+    const int64_t window_max = std::max<int64_t>(tallies.max_ns(shape, window), 0);
     for (size_t region = 0; region < regions(); ++region) {
       const Tally& tally = tallies.at(window, region);
       lines_[region * windows_ + window] = read_tally(tally, shape.tiling.ranks, kMaxWindowNs);
-      window_max = std::max(window_max, tally.max_ns());
     }
     for (size_t region = 0; region < regions(); ++region) {
       const int64_t region_max = tallies.at(window, region).max_ns();
