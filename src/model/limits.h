@@ -8,6 +8,8 @@ namespace laggard {
 
 inline constexpr uint32_t kMaxRanks = 1U << 22;
 inline constexpr uint32_t kMaxRegions = 256;
+// A program may name kMaxRegions, and the MPI library adds its own. A block keeps the largest.
+inline constexpr uint32_t kMaxProcessRegions = 2 * kMaxRegions;
 inline constexpr uint32_t kMaxRegionNameBytes = 255;
 // 39 hours in one region of one step. A block's worth of such values is still exact in a double.
 inline constexpr int64_t kMaxStepNs = (int64_t{1} << 47) - 1;

@@ -43,7 +43,7 @@ std::string pack_regions(std::span<const Region> regions) {
 
 std::vector<Region> unpack_regions(std::string_view bytes) {
   std::vector<Region> regions;
-  while (!bytes.empty() && regions.size() < kMaxRegions) {
+  while (!bytes.empty() && regions.size() < kMaxProcessRegions) {
     const auto flags = static_cast<uint8_t>(bytes[0]);
     bytes.remove_prefix(1);
     Region region;

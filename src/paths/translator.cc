@@ -47,7 +47,7 @@ uint16_t Translator::place(const Region& region) {
     regions_[known->second] = region;  // Its parent may have changed.
     return known->second;
   }
-  if (regions_.size() >= kMaxRegions - 2 && region != other(region.kind)) {
+  if (regions_.size() >= kMaxProcessRegions - 2 && region != other(region.kind)) {
     return place(other(region.kind));
   }
   regions_.push_back(region);

@@ -79,12 +79,12 @@ TEST(Translator, AnExceptionHoldsOnlyInItsTime) {
 
 TEST(Translator, PastTheLimitRegionsFold) {
   std::vector<Region> sent;
-  for (uint32_t i = 0; i < kMaxRegions - 2; ++i) sent.push_back({std::to_string(i)});
+  for (uint32_t i = 0; i < kMaxProcessRegions - 2; ++i) sent.push_back({std::to_string(i)});
   Translator translator(sent);
   translator.learn(std::vector{meter(0), meter(1, RegionKind::kWait)},
                    naming_of({{"a"}, {"b", RegionKind::kWait}}, {{{0, 1}}, {{1, 1}}}));
   const std::vector<int64_t> ns = translated(translator, {1, 2});
-  EXPECT_EQ(ns.size(), kMaxRegions);
+  EXPECT_EQ(ns.size(), kMaxProcessRegions);
   EXPECT_EQ(std::accumulate(ns.begin(), ns.end(), int64_t{0}), 3);
 }
 

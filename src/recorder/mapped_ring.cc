@@ -117,11 +117,12 @@ Lack check_shape(const RingShape& shape, const IndexEntry& entry, size_t file_by
   const size_t saving = is_version_1 ? sizeof(PieceHeader) - kVersion1HeaderBytes : 0;
   const size_t least_table_offset =
       is_version_1 ? sizeof(RingHeader) : RingOffsets(shape.max_regions).recorder;
-  const bool is_sound =
-      shape.rank == entry.rank && shape.ranks == entry.ranks && shape.max_regions <= kMaxRegions &&
-      shape.table_offset >= least_table_offset && shape.table_offset <= shape.pieces_offset &&
-      shape.ring_bytes >= piece_bytes(shape.max_regions, true) - saving &&
-      ring_file_bytes(shape) - saving == file_bytes;
+  const bool is_sound = shape.rank == entry.rank && shape.ranks == entry.ranks &&
+                        shape.max_regions <= kMaxProcessRegions &&
+                        shape.table_offset >= least_table_offset &&
+                        shape.table_offset <= shape.pieces_offset &&
+                        shape.ring_bytes >= piece_bytes(shape.max_regions, true) - saving &&
+                        ring_file_bytes(shape) - saving == file_bytes;
   return is_sound ? Lack::kNone : Lack::kDamaged;
 }
 

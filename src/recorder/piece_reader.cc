@@ -13,7 +13,7 @@ constexpr size_t kAlignment = 8;
 
 struct alignas(64) Copy {
   PieceHeader header;
-  char values[kMaxRegions * sizeof(int64_t)];
+  char values[kMaxProcessRegions * sizeof(int64_t)];
 };
 thread_local Copy copied;
 

@@ -47,7 +47,8 @@ class Sum {
     }
     row.value_bytes = bits > UINT32_MAX ? sizeof(int64_t) : sizeof(uint32_t);
     if (bits > UINT32_MAX) return append_row(row, ns.data(), rows);
-    std::array<uint32_t, kMaxRegions + 1> narrow;  // NOLINT(*-member-init): filled as far as used.
+    std::array<uint32_t, kMaxProcessRegions + 1>
+        narrow;  // NOLINT(*-member-init): filled as far as used.
     *std::ranges::copy(ns, narrow.begin()).out = 0;
     append_row(row, narrow.data(), rows);
   }
@@ -65,7 +66,7 @@ class Sum {
   }
 
   size_t regions_;
-  std::array<int64_t, kMaxRegions> ns_;
+  std::array<int64_t, kMaxProcessRegions> ns_;
 };
 
 }  // namespace
