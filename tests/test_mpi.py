@@ -121,20 +121,6 @@ def test_other_programs_of_a_job_are_left_alone(tmp_path):
     check_waits(Trace(tmp_path / "t.lag", ["sh", "-c", script], ASAN_OPTIONS="detect_leaks=0"))
 
 
-def test_a_program_that_asks_which_calls_mpi_has_gets_the_truth(tmp_path):
-    library = build(tmp_path, "cc", PROGRAMS / "empty_mpi.c", "-shared", "-fPIC")
-    program = build(tmp_path, "cc", PROGRAMS / "optional_calls.c", library, "-fPIC", "-Wl,-z,now,-z,relro")
-    assert call(program, LD_PRELOAD=str(BUILD / "liblaggard_mpi.so")).stdout == call(program).stdout == "1 0\n"
-
-
-def test_library_brings_nothing_into_a_process_but_mpi_names():
-    library = BUILD / "liblaggard_mpi.so"
-    needed = re.findall(r"NEEDED\s+(\w+)", call("objdump", "-p", library).stdout)
-    assert set(needed) <= {"liblaggard", "libc", "libdl", "libpthread", "ld"}
-    names = call("nm", "--dynamic", "--defined-only", "--just-symbols", library).stdout.split()
-    assert [name for name in names if not name.lower().startswith("mpi_")] == []
-
-
 def test_unmodified_lammps_blames_the_rank_with_the_most_atoms(tmp_path):
     script = (SOURCE / "examples" / "slab.lammps").read_text()
     # Rank 0 gets nearly all atoms, since on a busy machine rank 1 can take as long for half as many.

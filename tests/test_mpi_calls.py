@@ -20,7 +20,7 @@ LOCAL = re.compile(r"""
   | Cartdim_get | Dims_create | Topo_test | Graph_(get|map|neighbors\w*) | Graphdims_get | Dist_graph_neighbors\w*
   | Abort | Address | Alloc_mem | Free_mem | Buffer_iflush | Cancel | Request_free | Test_cancelled | Reduce_local
   | Initialized | Finalized | Is_thread_main | Query_thread | Open_port | Close_port | Register_datarep
-  | Win_(shared_query|sync) | File_(delete|seek|i?(read|write)(_at|_shared)?) | [A-Z_]+
+  | Win_shared_query | File_(delete|seek|i?(read|write)(_at|_shared)?) | [A-Z_]+
 """, re.X)
 
 

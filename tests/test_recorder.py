@@ -22,7 +22,7 @@ def rings():
 
 @pytest.mark.parametrize("library, exports, needs", [
     ("liblaggard.so", "laggard_", set()),
-    ("liblaggard_mpi.so", "(MPI|mpi)_", {"liblaggard"}),
+    ("liblaggard_mpi.so", "P?MPI_|mpi_|__gmon_start__$", {"liblaggard"}),
     ("liblaggard_kokkos.so", "kokkosp_", {"liblaggard"}),
 ])
 def test_libraries_cannot_clash_with_the_application(library, exports, needs):
@@ -31,8 +31,9 @@ def test_libraries_cannot_clash_with_the_application(library, exports, needs):
 
     assert all(re.match(exports, name) for name in symbols("--defined-only"))
     assert not [name for name in symbols("--undefined-only") if re.search("^_Z|alloc$|^sig|pthread_create", name)]
-    needed = re.findall(r"NEEDED.*\[(lib\w+)", call("readelf", "-d", BUILD / library).stdout)
-    assert set(needed) == {"libc"} | needs
+    headers = call("objdump", "-p", BUILD / library).stdout
+    assert set(re.findall(r"NEEDED\s+(\w+)", headers)) == {"libc", "libpthread"} | needs
+    assert "Version References" not in headers  # An older glibc would refuse to start the program.
 
 
 @pytest.mark.parametrize("clock", ["", "monotonic"])
@@ -78,6 +79,14 @@ def test_minimal_example_names_the_rank_that_it_slows(tmp_path):
     [only] = trace.read("stragglers")
     assert (only["ranks"], only["region"], only["first_step"], only["steps"]) == ([2], "solve", 20, 10)
     assert only["ns"] == 600_000_000
+
+
+@pytest.mark.parametrize("around", ["", "TORCHELASTIC_RUN_ID=none SLURM_PROCID=0 SLURM_STEP_NUM_TASKS=1"],
+                         ids=["alone", "inside srun"])
+def test_torchruns_workers_make_one_trace(tmp_path, around):
+    program = build(tmp_path, "cc", SOURCE / "examples" / "minimal.c", *RECORDER)
+    workers = f"for rank in 0 1 2 3; do {around} RANK=$rank WORLD_SIZE=4 {program} & done; wait"
+    assert Trace(tmp_path / "t.lag", ["sh", "-c", workers]).read("info")[0]["ranks"] == 4
 
 
 def test_each_launch_gets_a_trace(tmp_path):

@@ -18,33 +18,37 @@ namespace {
 constexpr auto kRelaxed = std::memory_order_relaxed;
 constexpr int16_t kNoMeter = MeterTable::kNoMeter;
 
-// Polls that follow each other this closely have no work between them worth the name.
-constexpr double kSpinGapNs = 1000;
+// Polls that follow each other this closely have no work between them worth the name. Nor have
+// one-sided calls, with which a program polls another's memory.
+constexpr int64_t kSpinGapNs = 1000;
 // A spin's first call is timed, then every second, every fourth and so on, up to this.
 constexpr uint32_t kLongestSkip = 63;
 // A spin that handles a message and is back this soon goes on where it was.
-constexpr double kSpinPauseNs = 50e3;
-// Leaves a program that names its own regions most of the room.
+constexpr int64_t kSpinPauseNs = 50'000;
+// A block has room for 256 regions, and most of that is for those that a program names itself.
 constexpr uint32_t kMetersBesideOwnRegions = 64;
 constexpr uint32_t kMetersAlone = 240;
 
 }  // namespace
 
-CallTimer::CallTimer(paths::PathFile& file, const Settings& settings)
-    : file_(file),
-      times_work_(settings.times_work),
-      spin_gap_ticks_(static_cast<int64_t>(kSpinGapNs / file.ns_per_tick)),
-      spin_pause_ticks_(static_cast<int64_t>(kSpinPauseNs / file.ns_per_tick)),
-      logged_visit_ticks_(static_cast<int64_t>(paths::kShortestLoggedVisitNs / file.ns_per_tick)),
-      sites_(file, settings.stack_start, settings.stack_end),
-      meters_(file, settings.file_name, times_work_ ? kMetersAlone : kMetersBesideOwnRegions) {
+CallTimer::CallTimer(const OwnPathFile& file, bool times_work)
+    : file_(file.contents()),
+      times_work_(times_work),
+      rate_(file.rate()),
+      spin_gap_ticks_(rate_.to_ticks(kSpinGapNs)),
+      spin_pause_ticks_(rate_.to_ticks(kSpinPauseNs)),
+      logged_visit_ticks_(rate_.to_ticks(paths::kShortestLoggedVisitNs)),
+      sites_(file_, stack_),
+      meters_(file, times_work_ ? kMetersAlone : kMetersBesideOwnRegions) {
   for (auto& meters : meter_after_) std::ranges::fill(meters, kNoMeter);
   if (times_work_) switch_to({}, meters_.shared_meter(Activity::kWork), laggard_ticks());
 }
 
-bool CallTimer::enter(const Call& call) {
+void CallTimer::enter(const Call& call) {
   const int64_t now = laggard_ticks();
-  if (now == 0) return false;
+  if (now == 0) return;
+  if (is_in_call_) [[unlikely]]
+    forget_call(now);
   const auto within = static_cast<int16_t>(std::max<int>(laggard_innermost(), kNoRegion));
   if (within != within_) polled_in_vain_ = false;
   within_ = within;
@@ -52,21 +56,35 @@ bool CallTimer::enter(const Call& call) {
     changed_at_ = now;
     site_ = kNoSite;
     polls_to_skip_ = skips_given_ = 0;
-    return false;
+    return;
   }
+  is_in_call_ = true;
   if (ends_spin(call, now)) begin_call(call, now);
   // The agent gives the time of a long call to the open region, before the call has ended.
   if (within != kNoRegion) {
     begun_region_ = meters_.region(meters_.meter_for(*call_bid_));
     laggard_begin_lasting(begun_region_);
   }
-  return true;
+}
+
+void CallTimer::forget_call(int64_t now) {
+  is_in_call_ = polled_in_vain_ = false;
+  if (within_ == kNoRegion || laggard_innermost() != begun_region_) return;
+  laggard_switch(within_, -1, now);
+  laggard_end(begun_region_);
 }
 
 void CallTimer::begin_call(const Call& call, int64_t now) {
   const uint16_t before = site_;
   site_ = within_ == kNoRegion ? sites_.find(call.caller, before) : kNoSite;
-  if (polled_in_vain_ && call.is_poll) {
+  // Programs also put syncs around their work. Only one that is repeated is a poll.
+  const uint64_t sync_pc = call.kind == CallKind::kSync ? call.caller.pc : 0;
+  const bool polls_again = std::exchange(sync_pc_, sync_pc) == sync_pc && call.is_poll();
+  const bool is_one_sided = call.kind == CallKind::kOneSided;
+  if (std::exchange(was_one_sided_, is_one_sided) && is_one_sided &&
+      now - changed_at_ <= spin_gap_ticks_) {
+    past_region_ = meters_.region(meters_.meter_for(*call_bid_));
+  } else if (polled_in_vain_ && polls_again) {
     book_work({Activity::kBetweenPolls, call.number, within_, before, site_}, call.caller, now);
   } else if (within_ == kNoRegion) {
     book_work({.before = before, .after = site_}, call.caller, now);
@@ -86,8 +104,8 @@ bool CallTimer::ends_spin(const Call& call, int64_t now) {
 
   const int64_t ticks = now - changed_at_;
   const int64_t polling_ticks = skipped * poll_ticks_;
-  const bool spins = call.is_poll && ticks <= polling_ticks + (skipped + 1) * spin_gap_ticks_;
-  if (call.is_poll) skip_length_ = spins ? std::min(2 * skip_length_ + 1, kLongestSkip) : 0;
+  const bool spins = call.is_poll() && ticks <= polling_ticks + (skipped + 1) * spin_gap_ticks_;
+  if (call.is_poll()) skip_length_ = spins ? std::min(2 * skip_length_ + 1, kLongestSkip) : 0;
   if (!spins && skipped == 0) return true;
 
   const int64_t spun_ticks = spins ? ticks : std::min(ticks, polling_ticks);
@@ -95,7 +113,7 @@ bool CallTimer::ends_spin(const Call& call, int64_t now) {
   past_region_ = meters_.region(meter);
   switch_to(call_bid_->purpose, meter, changed_at_ + spun_ticks);
   spun_until_ = changed_at_;
-  if (!spins && call.is_poll) {
+  if (!spins && call.is_poll()) {
     file_.broken_spin_ticks.store(file_.broken_spin_ticks.load(kRelaxed) + ticks - spun_ticks,
                                   kRelaxed);
   }
@@ -103,6 +121,7 @@ bool CallTimer::ends_spin(const Call& call, int64_t now) {
 }
 
 void CallTimer::leave(bool polled_in_vain) {
+  if (!std::exchange(is_in_call_, false)) return;
   const int64_t now = laggard_ticks();
   poll_ticks_ = now - changed_at_;
   past_region_ = meters_.region(meters_.book(*call_bid_, poll_ticks_, now));
@@ -141,10 +160,9 @@ void CallTimer::book_work(Purpose purpose, const paths::Registers& caller, int64
 
 void CallTimer::log_visit(int16_t meter, int64_t ticks) {
   const uint64_t logged = file_.visits_logged.load(kRelaxed);
-  file_.visits[logged % paths::kVisits] = {
-      .end_ns = clock_ns(CLOCK_MONOTONIC),
-      .ns = static_cast<int64_t>(static_cast<double>(ticks) * file_.ns_per_tick),
-      .meter = static_cast<uint16_t>(meter)};
+  file_.visits[logged % paths::kVisits] = {.end_ns = clock_ns(CLOCK_MONOTONIC),
+                                           .ns = rate_.to_ns(ticks),
+                                           .meter = static_cast<uint16_t>(meter)};
   file_.visits_logged.store(logged + 1, std::memory_order_release);
 }
 

@@ -1,5 +1,5 @@
-// Books the time of each MPI call, and of the work before it, under its call path. It makes no
-// system call, waits for no lock and allocates nothing. The recording thread only.
+// Books the time of each MPI call, and of the work before it, under its call path. It waits for no
+// lock, allocates nothing, and makes no system call but OwnStack's. The recording thread only.
 #pragma once
 
 #include "meter_table.h"
@@ -7,25 +7,26 @@
 
 namespace laggard::mpi {
 
+// kSync is a poll that does not say whether it found anything.
+enum class CallKind : uint8_t { kPoll, kSync, kOneSided, kOther };
+
 struct Call {
   uint8_t number;  // Its place in kCallNames.
-  bool is_poll;
+  CallKind kind;
   paths::Registers caller;
+
+  bool is_poll() const { return kind == CallKind::kPoll || kind == CallKind::kSync; }
 };
 
 class CallTimer {
  public:
-  struct Settings {
-    const char* file_name;
-    bool times_work;  // Otherwise work counts only inside the program's own regions.
-    uint64_t stack_start;
-    uint64_t stack_end;
-  };
+  // Unless it `times_work`, work counts only inside the program's own regions.
+  CallTimer(const OwnPathFile& file, bool times_work);
 
-  CallTimer(paths::PathFile& file, const Settings& settings);
+  const OwnStack& stack() const { return stack_; }
 
-  // False if the call is not to be timed. Otherwise leave() must follow it.
-  bool enter(const Call& call);
+  // If leave() does not follow, the call was given up at once, and the time since is work.
+  void enter(const Call& call);
   void leave(bool polled_in_vain);
 
   // A loop that only polls makes millions of calls a second, and reading the clock would double its
@@ -40,6 +41,7 @@ class CallTimer {
   void finish(const paths::Registers& caller);
 
  private:
+  void forget_call(int64_t now);
   bool ends_spin(const Call& call, int64_t now);
   void begin_call(const Call& call, int64_t now);
   void book_work(paths::Purpose purpose, const paths::Registers& caller, int64_t now);
@@ -48,6 +50,7 @@ class CallTimer {
 
   paths::PathFile& file_;
   const bool times_work_;
+  const TickRate rate_;
   const int64_t spin_gap_ticks_;
   const int64_t spin_pause_ticks_;
   const int64_t logged_visit_ticks_;
@@ -58,6 +61,9 @@ class CallTimer {
   uint16_t site_ = paths::kNoSite;
   int16_t within_ = paths::kNoRegion;
   MeterTable::Bid* call_bid_ = nullptr;
+  bool is_in_call_ = false;
+  bool was_one_sided_ = false;
+  uint64_t sync_pc_ = 0;  // Of the last call, if that was a kSync.
 
   bool polled_in_vain_ = false;
   int64_t poll_ticks_ = 0;  // How long the last timed call took.
@@ -66,6 +72,7 @@ class CallTimer {
   uint32_t skips_given_ = 0;  // After the last timed call.
   uint32_t polls_to_skip_ = 0;
 
+  OwnStack stack_;
   SiteTable sites_;
   MeterTable meters_;
   // The meter of the work that last followed each site, by whether it had polled in vain: a guess

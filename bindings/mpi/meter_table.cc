@@ -13,23 +13,24 @@ namespace {
 constexpr auto kRelaxed = std::memory_order_relaxed;
 
 // A purpose must take its price within about this long, so that what is steadily small never does.
-constexpr double kEpochNs = 8e9;
+constexpr int64_t kEpochNs = 8'000'000'000;
 // The first tenth of the meters cost nothing, so that a small program is named in full. Then the
 // price grows evenly in ratio from the first to the last: a tenth of an epoch.
 constexpr uint32_t kFreeShare = 10;
-constexpr double kFirstPriceNs = 200e3;
+constexpr int64_t kFirstPriceNs = 200'000;
 constexpr uint32_t kPriceDoublings = 12;
 
 constexpr uint32_t kLongestSearch = 8;
 
 }  // namespace
 
-MeterTable::MeterTable(paths::PathFile& file, const char* file_name, uint32_t most_meters)
-    : file_(file),
-      file_name_(file_name),
+MeterTable::MeterTable(const OwnPathFile& file, uint32_t most_meters)
+    : file_(file.contents()),
+      file_name_(file.name()),
       most_meters_(most_meters),
       epoch_shift_(static_cast<int>(
-          std::bit_width(static_cast<uint64_t>(kEpochNs / file.ns_per_tick * 2 / 3)))) {}
+          std::bit_width(static_cast<uint64_t>(file.rate().to_ticks(kEpochNs) * 2 / 3)))),
+      first_price_ticks_(file.rate().to_ticks(kFirstPriceNs)) {}
 
 // When all nearby places are taken, the bid that has offered the least of late gives way.
 MeterTable::Bid& MeterTable::search(paths::Purpose purpose) {
@@ -69,12 +70,11 @@ bool MeterTable::earns_meter(Bid& bid, int64_t ticks, int64_t now) const {
   const auto epoch = static_cast<uint32_t>(now >> epoch_shift_);
   bid.ticks = (bid.epoch == epoch ? bid.ticks : 0) + ticks;
   bid.epoch = epoch;
-  return bid.ticks >= price_ticks_ &&
-         file_.meters_used.load(kRelaxed) + std::size(shared_meters_) < most_meters_;
+  return bid.ticks >= price_ticks_ && used_ + std::size(shared_meters_) < most_meters_;
 }
 
 int16_t MeterTable::add_meter(paths::Purpose purpose) {
-  const uint32_t meter = file_.meters_used.load(kRelaxed);
+  const uint32_t meter = used_;
   file_.meters[meter].purpose = purpose;
   file_.meters[meter].shortest_ticks.store(INT64_MAX, kRelaxed);
 
@@ -85,11 +85,10 @@ int16_t MeterTable::add_meter(paths::Purpose purpose) {
   const int region = laggard_try_region(name, is_call ? LAGGARD_WAIT : LAGGARD_WORK);
   if (region < 0) return kNoMeter;
   regions_[meter] = static_cast<int16_t>(region);
-  file_.meters_used.store(meter + 1, std::memory_order_release);
+  file_.meters_used.store(++used_, std::memory_order_release);
 
   if (meter >= most_meters_ / kFreeShare) {
-    price_ticks_ = static_cast<int64_t>(kFirstPriceNs / file_.ns_per_tick)
-                   << (kPriceDoublings * meter / most_meters_);
+    price_ticks_ = first_price_ticks_ << (kPriceDoublings * meter / most_meters_);
   }
   return static_cast<int16_t>(meter);
 }

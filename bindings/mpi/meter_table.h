@@ -6,7 +6,7 @@
 #include <bit>
 
 #include "hash.h"
-#include "paths/layout.h"
+#include "path_file.h"
 
 namespace laggard::mpi {
 
@@ -23,7 +23,7 @@ class MeterTable {
     int64_t ticks = 0;
   };
 
-  MeterTable(paths::PathFile& file, const char* file_name, uint32_t most_meters);
+  MeterTable(const OwnPathFile& file, uint32_t most_meters);
 
   Bid& bid_of(paths::Purpose purpose) {
     Bid& bid = bids_[home_of(purpose)];
@@ -63,7 +63,9 @@ class MeterTable {
   paths::PathFile& file_;
   const char* file_name_;
   uint32_t most_meters_;
+  uint32_t used_ = 0;
   int epoch_shift_;
+  int64_t first_price_ticks_;
   int64_t price_ticks_ = 0;
   int16_t shared_meters_[3] = {kNoMeter, kNoMeter, kNoMeter};
   int16_t regions_[kMaxRegions] = {};

@@ -5,14 +5,6 @@
 
 namespace laggard::mpi {
 
-// What the program itself means by `name`, also in libraries that it loaded privately, as Python
-// does. Null if there is none.
-void* find_symbol(const char* name);
-
-// The definition of `name` after this library's. Null if there is none.
-void* find_next_symbol(const char* name);
-bool is_in_this_library(void* address);
-
 // The definition after this library's. That is MPI's own, or another tool's, which keeps working.
 class NextSymbol {
  public:
@@ -32,9 +24,9 @@ class NextSymbol {
     return reinterpret_cast<int (*)(Arguments...)>(address)(arguments...);
   }
 
-  // Finding a symbol takes the loader's lock and allocates. This does it ahead of time for each
-  // one declared with LAGGARD_NEXT_SYMBOL that the MPI library of `known` defines.
-  static void find_all(const NextSymbol& known);
+  // Finding a symbol takes the loader's lock. This does it ahead of time for each one that is
+  // declared with LAGGARD_NEXT_SYMBOL.
+  static void find_all();
 
  private:
   void* find() const;

@@ -67,7 +67,8 @@ bool OwnPathFile::create(const char* folder) {
   contents_->process = this_process();
   contents_->thread = static_cast<int32_t>(syscall(SYS_gettid));
   contents_->opened_ns = clock_ns(CLOCK_MONOTONIC);
-  contents_->ns_per_tick = clock.usual_ns_a_tick(clock.read_both());
+  rate_ = clock.usual_rate(clock.read_both());
+  contents_->ns_per_tick = rate_.ns_a_tick();
   contents_->magic = paths::kPathFileMagic;
   return true;
 }

@@ -5,6 +5,7 @@
 #include <cstddef>
 
 #include "paths/layout.h"
+#include "recorder/library/tick_rate.h"
 
 namespace laggard::mpi {
 
@@ -17,8 +18,7 @@ class OwnPathFile {
   bool create(const char* folder);
 
   paths::PathFile& contents() const { return *contents_; }
-  bool is_shared() const { return is_shared_; }
-  const char* path() const { return path_; }
+  TickRate rate() const { return rate_; }
   const char* name() const;
 
   // Notes where the program's libraries lie now.
@@ -26,6 +26,7 @@ class OwnPathFile {
 
  private:
   paths::PathFile* contents_ = nullptr;
+  TickRate rate_;
   bool is_shared_ = false;
   char path_[PATH_MAX] = {};
 };

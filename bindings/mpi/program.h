@@ -1,4 +1,4 @@
-// Looks at the program that this library was loaded into, through the loader's tables. Any thread.
+// Looks at the program that this library was loaded into. Any thread.
 #pragma once
 
 #include <cstdint>
@@ -12,10 +12,5 @@ enum class Program : uint8_t {
 };
 
 Program inspect_program();
-
-// A program that serves several MPIs, as mpi4py does, asks whether a call exists by a weak
-// reference. This library defines them all. So clear those references that no MPI behind it could
-// answer.
-void hide_calls_that_mpi_lacks();
 
 }  // namespace laggard::mpi

@@ -1,16 +1,18 @@
 #include "session.h"
 
-#include <pthread.h>
 #include <strings.h>
 
 #include <cstdio>
 #include <cstdlib>
 #include <new>
+#include <utility>
 
-#include "laggard/laggard.h"
+#include "laggard/tool.h"
+#include "loaded_object.h"
 #include "next_symbol.h"
 #include "path_file.h"
 #include "program.h"
+#include "recorder/library/c_library.h"
 
 namespace laggard::mpi {
 
@@ -31,6 +33,7 @@ constexpr uint8_t kCollectives = 0
 // A program that is given no step soon goes over to the clock.
 constexpr char kFirstStepSeconds[] = "3";
 
+LAGGARD_NEXT_SYMBOL(initialized, "PMPI_Initialized");
 LAGGARD_NEXT_SYMBOL(comm_rank, "PMPI_Comm_rank");
 LAGGARD_NEXT_SYMBOL(comm_size, "PMPI_Comm_size");
 LAGGARD_NEXT_SYMBOL(fortran_comm_size, "pmpi_comm_size_");
@@ -39,6 +42,11 @@ constinit OwnPathFile own_file;
 constinit std::atomic<bool> started = false;
 constinit bool owns_recorder = false;
 constinit bool pcontrol_ends_steps = false;
+constinit bool pcontrol_switches = true;
+constinit bool is_switched_off = false;
+
+// The program may set the recorder up before it starts MPI.
+[[gnu::constructor]] void make_room_for_meters() { laggard_make_room(); }
 
 const char* variable(const char* name, const char* otherwise) {
   const char* text = std::getenv(name);
@@ -79,6 +87,7 @@ bool start_recorder(Model model, bool unasked) {
   const bool launched = variable("PMIX_RANK", variable("PMI_RANK", nullptr)) != nullptr;
   if (unasked && size == 1 && !launched) return false;
 
+  pcontrol_switches = variable("LAGGARD_MPI_STEP", nullptr) == nullptr;
   const char* choice = variable("LAGGARD_MPI_STEP", "MPI_Pcontrol");
   const bool known = choose_step_call(choice);
   if (step_call == paths::kNoCall && variable("LAGGARD_FIRST_STEP_SECONDS", nullptr) == nullptr) {
@@ -104,22 +113,17 @@ void start_timing(const char* folder) {
   void* memory = map_unnamed(sizeof(CallTimer));
   if (memory == nullptr || !own_file.create(folder)) return;
 
-  void* stack = nullptr;
-  size_t stack_bytes = 0;
-  if (pthread_attr_t attributes; pthread_getattr_np(pthread_self(), &attributes) == 0) {
-    pthread_attr_getstack(&attributes, &stack, &stack_bytes);
-    pthread_attr_destroy(&attributes);
-  }
-  const auto stack_start = reinterpret_cast<uint64_t>(stack);
-  timer = new (memory) CallTimer(own_file.contents(), {own_file.name(), owns_recorder, stack_start,
-                                                       stack_start + stack_bytes});
+  timer = new (memory) CallTimer(own_file, /*times_work=*/owns_recorder);
   path_file = &own_file.contents();
-  pthread_atfork(nullptr, nullptr, stop_timing);
+  in_forked_children(stop_timing);
 }
 
 }  // namespace
 
 void start(Model model) {
+  int has_begun = 1;
+  if (model == Model::kWorld && initialized.is_found()) initialized(&has_begun);
+  if (has_begun == 0) return;
   const char* folder = variable("LAGGARD_RINGS", nullptr);
   if (started.exchange(true) || (folder == nullptr && laggard_rank() < 0)) return;
   // `laggard run` says "auto" when it has preloaded this library without being asked to.
@@ -151,8 +155,12 @@ void end_step_if_all_took_part(Word communicator, Language language) {
   if (size == laggard_size()) laggard_step_within();
 }
 
-void on_pcontrol() {
-  if (timer != nullptr && pcontrol_ends_steps) laggard_step_within();
+// In the standard, level 0 turns profiling off and the others turn it on. A call that would change
+// nothing by that is taken for a mark.
+void on_pcontrol(int level) {
+  if (timer == nullptr || !pcontrol_ends_steps) return;
+  const bool switches = std::exchange(is_switched_off, level == 0) != (level == 0);
+  if (!(switches && pcontrol_switches)) laggard_step_within();
 }
 
 }  // namespace laggard::mpi

@@ -29,6 +29,6 @@ void finish(const paths::Registers& caller);
 
 // A collective of only some processes cannot end a step: the others' steps would not match.
 void end_step_if_all_took_part(Word communicator, Language language);
-void on_pcontrol();
+void on_pcontrol(int level);
 
 }  // namespace laggard::mpi

@@ -2,16 +2,17 @@
 // only.
 #pragma once
 
+#include "own_stack.h"
 #include "paths/layout.h"
 
 namespace laggard::mpi {
 
 class SiteTable {
  public:
-  // `stack_start` and `stack_end` bound the thread's stack.
-  SiteTable(paths::PathFile& file, uint64_t stack_start, uint64_t stack_end);
+  SiteTable(paths::PathFile& file, OwnStack& stack);
 
-  // The site of the call that is being made, or kNoSite once the table is full.
+  // The site of the call that is being made, or kNoSite once the table is full. Calls on a
+  // coroutine's stack are told apart only by their instruction, and their site's `sp` is zero.
   uint16_t find(const paths::Registers& caller, uint16_t previous);
 
   // One site for all paths that end in the same instruction.
@@ -36,13 +37,13 @@ class SiteTable {
 
   static constexpr int kBucketBits = 12;
 
-  bool matches(uint16_t site, const paths::Registers& caller) const;
-  uint16_t search(const paths::Registers& caller);
+  bool matches(uint16_t site, uint64_t pc, uint64_t sp) const;
+  uint16_t search(uint64_t pc, uint64_t sp);
   void try_to_copy_stack(uint16_t site, const paths::Registers& caller, bool matters);
 
   paths::PathFile& file_;
-  uint64_t stack_start_;
-  uint64_t stack_end_;
+  OwnStack& stack_;
+  uint16_t used_ = 0;
   Links links_[paths::kMaxSites] = {};
   uint16_t buckets_[1 << kBucketBits];
   uint16_t site_of_pc_[1 << kBucketBits];  // A collision only makes two meters of one name.

@@ -24,6 +24,9 @@ LAGGARD_API int laggard_innermost(void);
 /* LAGGARD_WORK or LAGGARD_WAIT, or a failure. */
 LAGGARD_API int laggard_region_kind(int region);
 
+/* Before set-up: makes room for 256 regions of laggard_try_region's, beside the program's own. */
+LAGGARD_API void laggard_make_room(void);
+
 /* Like laggard_region, but it never waits or complains. LAGGARD_FULL may also mean that another
  * thread is naming a region. */
 LAGGARD_API int laggard_try_region(const char* name, int kind);

@@ -1,4 +1,6 @@
 // laggard run: traces an application.
+#include <regex>
+
 #include "cli/command.h"
 #include "cli/recording_flags.h"
 #include "launch/application.h"
@@ -44,24 +46,37 @@ bool can_preload() {
   return false;
 }
 
-launch::Variables variables_for(const Flags& flags) {
+// Ours come first, so that they see the program's own calls, and pass them on to a site's tools.
+// A command that sets the variable itself, as `-genv LD_PRELOAD` does, gets them there too.
+void preload(launch::Arguments& command, launch::Variables& variables) {
+  // Without ours it would get the recorder that the program was linked with, which may be too old.
+  const std::string ours = own_library(kMpiLibrary) + ':' + own_library(kRecorderLibrary);
+  const std::string others = launch::variable("LD_PRELOAD");
+  variables["LD_PRELOAD"] = others.empty() ? ours : ours + ':' + others;
+  const std::regex assignment(R"(\bLD_PRELOAD=(?=\S))");
+  for (size_t i = 1; i < command.size(); ++i) {
+    command[i] = std::regex_replace(command[i], assignment, "$&" + ours + ':');
+    if (i > 1 && command[i - 1] == "LD_PRELOAD" &&
+        (command[i - 2] == "-genv" || command[i - 2] == "-env")) {
+      command[i].insert(0, ours + ':');
+    }
+  }
+}
+
+launch::Variables variables_for(const Flags& flags, launch::Arguments& command) {
   launch::Variables variables;
-  const auto add_library = [&](const char* list, char separator, const char* name) {
-    const std::string others = variables.contains(list) ? variables[list] : launch::variable(list);
-    variables[list] = others.empty() ? own_library(name) : others + separator + own_library(name);
-  };
   const bool asked_for_mpi = flags.mpi || !flags.mpi_step.empty();
   // A sanitized library works in no ordinary program.
   if ((asked_for_mpi || (!flags.no_mpi && !LAGGARD_SANITIZED)) && can_preload()) {
-    add_library("LD_PRELOAD", ':', kMpiLibrary);
-    // Otherwise it would get the recorder that the program was linked with, which may be too old.
-    add_library("LD_PRELOAD", ':', kRecorderLibrary);
+    preload(command, variables);
     variables["LAGGARD_MPI"] = asked_for_mpi ? "on" : "auto";
     // The address sanitizer otherwise refuses to run after any preloaded library.
     variables["ASAN_OPTIONS"] = "verify_asan_link_order=0:" + launch::variable("ASAN_OPTIONS");
   }
   if (flags.kokkos) {
-    add_library("KOKKOS_TOOLS_LIBS", ';', "liblaggard_kokkos.so");
+    const std::string others = launch::variable("KOKKOS_TOOLS_LIBS");
+    variables["KOKKOS_TOOLS_LIBS"] =
+        others + (others.empty() ? "" : ";") + own_library("liblaggard_kokkos.so");
     // Debian 12's Kokkos knows only this name. Later ones accept it if both agree.
     variables["KOKKOS_PROFILE_LIBRARY"] = variables["KOKKOS_TOOLS_LIBS"];
   }
@@ -91,7 +106,7 @@ launch::Arguments words_after_dashes(const std::string& program) {
 }
 
 int perform(Flags& flags) {
-  const launch::Arguments command = words_after_dashes(flags.command->results().front());
+  launch::Arguments command = words_after_dashes(flags.command->results().front());
   tree::check_budget(flags.recording.run().settings);
   launch::TracerOptions tracer;
   tracer.recording = flags.recording.options();
@@ -107,7 +122,8 @@ int perform(Flags& flags) {
   if (!flags.host_launcher.empty()) {
     tracer.host_launcher = {"sh", "-c", flags.host_launcher + R"( "$@")", "sh"};
   }
-  return launch::run_application({command, variables_for(flags), tracer});
+  const launch::Variables variables = variables_for(flags, command);
+  return launch::run_application({command, variables, tracer});
 }
 
 Action define(CLI::App& app) {

@@ -2,7 +2,8 @@
 // file that includes this list defines:
 //
 //   COLLECTIVE(Name, name, arguments, forms)     may end a step; its last argument is the communicator
-//   POLL(Name, name, arguments, found)           its argument `found` says whether anything had come
+//   POLL(Name, name, arguments, found)           its argument `found` says whether anything had come,
+//                                                or is NONE
 //   WAIT(Name, name, arguments, strings, forms)  any other call
 //
 // `arguments` counts those of the C call, and `strings` those of them that are text. `forms` is BOTH
@@ -42,6 +43,7 @@ POLL(Test, test, 3, 1)
 POLL(Testall, testall, 4, 2)
 POLL(Testany, testany, 5, 3)
 POLL(Testsome, testsome, 5, 2)
+POLL(Win_sync, win_sync, 1, NONE)
 POLL(Win_test, win_test, 2, 1)
 
 // Starting collectives
@@ -164,7 +166,7 @@ WAIT(Comm_spawn, comm_spawn, 8, 2, ONE)
 WAIT(Comm_spawn_multiple, comm_spawn_multiple, 9, 2, ONE)
 WAIT(Lookup_name, lookup_name, 3, 2, ONE)
 
-// One-sided
+// One-sided, from Accumulate to Win_wait
 WAIT(Accumulate, accumulate, 9, 0, BOTH)
 WAIT(Compare_and_swap, compare_and_swap, 7, 0, ONE)
 WAIT(Fetch_and_op, fetch_and_op, 7, 0, ONE)

@@ -1,6 +1,6 @@
 #!/bin/bash
-# Cross-compiles the program and the codec's tests into build-aarch64, against Debian's arm64
-# libraries. These are unpacked there and not installed, so the machine's own stay as they are.
+# Cross-compiles the program, its libraries and the codec's tests into build-aarch64, against
+# Debian's arm64 libraries. These are unpacked there, so the machine's own stay as they are.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 build=$PWD/build-aarch64
@@ -28,7 +28,7 @@ PKG_CONFIG_LIBDIR=$root/usr/lib/aarch64-linux-gnu/pkgconfig:$root/usr/share/pkgc
   -DCMAKE_SYSTEM_NAME=Linux -DCMAKE_SYSTEM_PROCESSOR=aarch64 -DCMAKE_SYSROOT="$root" \
   -DCMAKE_C_COMPILER=aarch64-linux-gnu-gcc -DCMAKE_CXX_COMPILER=aarch64-linux-gnu-g++ \
   -DCMAKE_FIND_ROOT_PATH_MODE_{INCLUDE,LIBRARY,PACKAGE}=ONLY -DCMAKE_FIND_ROOT_PATH_MODE_PROGRAM=NEVER
-cmake --build "$build" --target laggard codec_test
+cmake --build "$build" --target laggard laggard_mpi laggard_kokkos codec_test
 
 for program in laggard codec_test; do
   cat >"$build/emulated_$program" <<END

@@ -4,7 +4,7 @@
 """
 
 import pytest
-from applications import PROGRAMS, Trace, as_ranks, call
+from applications import PROGRAMS, Trace, as_ranks, build, call
 from site_of_hosts import Site, namespaces_work
 from stepper import require_steps
 from test_golden_traces import DIGESTS, GOLDEN, digests_of
@@ -57,6 +57,25 @@ def test_the_tarball_traces_an_mpi_program_on_glibc_2_28_without_root(laggard, p
     assert any("main" in region["name"] for region in laggard.json("info", "job/t.lag")[0]["regions"])
 
 
+def test_this_machines_libraries_record_on_glibc_2_28(tmp_path):
+    old = TOOLS / "x86_64-conda-linux-gnu" / "sysroot" / "lib64"
+    mpi = build(tmp_path, OLD_COMPILER, PROGRAMS / "empty_mpi.c", "-shared", "-fPIC")
+    program = build(tmp_path, OLD_COMPILER, PROGRAMS / "quiet_mpi.c", mpi, "-Wl,-z,now")
+    call(old / "ld-linux-x86-64.so.2", "--library-path", old, program,
+         LD_PRELOAD=str(SOURCE / "build" / "liblaggard_mpi.so"), LAGGARD_RINGS=str(tmp_path / "rings"))
+    assert (tmp_path / "rings" / "0.ring").read_bytes().count(b"paths-") > 10
+
+
+def test_the_mpi_library_records_on_aarch64(tmp_path):
+    compiler = "aarch64-linux-gnu-gcc"
+    mpi = build(tmp_path, compiler, PROGRAMS / "empty_mpi.c", "-shared", "-fPIC")
+    program = build(tmp_path, compiler, PROGRAMS / "floating_point.c", mpi, f"-I{SOURCE}/include",
+                    AARCH64 / "liblaggard.so", "-lm")
+    call("qemu-aarch64", "-L", "/usr/aarch64-linux-gnu", "-E", f"LD_PRELOAD={AARCH64}/liblaggard_mpi.so",
+         "-E", f"LD_LIBRARY_PATH={AARCH64}", program, LAGGARD_RINGS=str(tmp_path / "rings"))
+    assert (tmp_path / "rings" / "0.ring").read_bytes().count(b"paths-") >= 2
+
+
 def test_programs_build_against_the_tarball_with_this_machines_compilers(prefix, tmp_path):
     call("cmake", "-S", prefix / "share/doc/laggard/examples", "-B", tmp_path, f"-DCMAKE_PREFIX_PATH={prefix}")
     call("cmake", "--build", tmp_path)
@@ -87,9 +106,9 @@ def test_open_mpi_5_reaches_the_hosts_of_its_default_host_file(laggard, prefix, 
 
 
 @pytest.mark.parametrize("name", DIGESTS)
-@pytest.mark.parametrize("build", ["tarball", "aarch64"])
-def test_a_golden_trace_reads_alike(laggard, prefix, build, name):
-    laggard.path = prefix / "bin" / "laggard" if build == "tarball" else AARCH64 / "emulated_laggard"
+@pytest.mark.parametrize("made_as", ["tarball", "aarch64"])
+def test_a_golden_trace_reads_alike(laggard, prefix, made_as, name):
+    laggard.path = prefix / "bin" / "laggard" if made_as == "tarball" else AARCH64 / "emulated_laggard"
     assert digests_of(laggard, GOLDEN / name) == DIGESTS[name]
 
 

@@ -20,7 +20,7 @@ struct Arguments<int(Types...)> {
   static constexpr int kCount = sizeof...(Types);
   static constexpr int kStrings = (IsText<Types>::value + ... + 0);
   template <int kIndex>
-  using At = std::tuple_element_t<kIndex, std::tuple<Types...>>;
+  using At = std::tuple_element_t<kIndex, std::tuple<Types..., int*>>;
 };
 
 #define WAIT(Name, name, arguments, strings, forms)                      \
@@ -32,3 +32,4 @@ struct Arguments<int(Types...)> {
 #define POLL(Name, name, arguments, found) \
   WAIT(Name, name, arguments, 0, ONE)      \
   static_assert(std::is_same_v<Arguments<decltype(MPI_##Name)>::At<found>, int*>);
+#define NONE 1

@@ -1,10 +1,10 @@
 #include "recorder/library/clock.h"
 
 #include <fcntl.h>
-#include <sys/stat.h>
 
 #include <cstring>
 
+#include "recorder/library/c_library.h"
 #include "recorder/library/descriptor.h"
 #include "recorder/library/layout.h"
 #include "recorder/library/warm_up.h"
@@ -37,7 +37,7 @@ uint64_t monotonic_clock_identity() {
   char boot[40] = {};
   if (read(file.get(), boot, sizeof boot) <= 0) return 0;
   struct stat time_namespace {};
-  stat("/proc/self/ns/time", &time_namespace);  // Old kernels have only the one.
+  read_status("/proc/self/ns/time", time_namespace);  // Old kernels have only the one.
   return checksum_of(boot, sizeof boot, time_namespace.st_ino);
 }
 
@@ -63,10 +63,9 @@ LAGGARD_PUBLISHES Clock::Reading Clock::read_both() const {
   return best;
 }
 
-LAGGARD_PUBLISHES double Clock::ns_a_tick(Reading from, Reading to) const {
-  if (source_ == ClockSource::kMonotonic) return 1;
-  if (to.ticks <= from.ticks || to.ns <= from.ns) return 0;
-  return static_cast<double>(to.ns - from.ns) / static_cast<double>(to.ticks - from.ticks);
+LAGGARD_PUBLISHES TickRate Clock::rate(Reading from, Reading to) const {
+  if (source_ == ClockSource::kMonotonic) return {};
+  return {to.ns - from.ns, to.ticks - from.ticks};
 }
 
 }  // namespace laggard

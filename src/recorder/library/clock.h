@@ -6,6 +6,8 @@
 #include <cstdint>
 #include <ctime>
 
+#include "recorder/library/tick_rate.h"
+
 namespace laggard {
 
 enum class ClockSource : uint8_t { kCycleCounter, kMonotonic };
@@ -49,12 +51,14 @@ class Clock {
   int64_t unix_ns() const { return read_ns_(CLOCK_MONOTONIC) + unix_ahead_ns_; }
   Reading read_both() const;
   // Zero if the counter stood still or stepped back.
-  double ns_a_tick(Reading from, Reading to) const;
+  TickRate rate(Reading from, Reading to) const;
   // The same since this clock was made, which is good for a forecast.
-  double usual_ns_a_tick(Reading now) const { return ns_a_tick(first_, now); }
+  TickRate usual_rate(Reading now) const { return rate(first_, now); }
 
  private:
   ClockSource source_;
+  uint8_t unused_[7] =
+      {};  // A copy lies in the ring, and padding would bring the stack's bytes there.
   int64_t (*read_ns_)(clockid_t);
   Reading first_;
   int64_t unix_ahead_ns_;

@@ -3,9 +3,10 @@
 #include <fcntl.h>
 #include <sys/socket.h>
 
+#include <charconv>
 #include <cstdio>
-#include <cstdlib>
 #include <cstring>
+#include <iterator>
 
 #include "recorder/library/descriptor.h"
 
@@ -24,8 +25,11 @@ int hydra_control_port(int pmi_socket) {
   const char* previous = "";
   for (ssize_t offset = 0; offset < bytes; offset += std::strlen(previous) + 1) {
     const char* colon = std::strrchr(words + offset, ':');
-    if (colon != nullptr && std::strcmp(previous, "--control-port") == 0)
-      return std::atoi(colon + 1);
+    if (colon != nullptr && std::strcmp(previous, "--control-port") == 0) {
+      int port = 0;
+      std::from_chars(colon + 1, std::end(words), port);
+      return port;
+    }
     previous = words + offset;
   }
   return 0;

@@ -15,16 +15,20 @@ namespace {
 struct Launcher {
   const char* rank;
   const char* size;
+  const char* sign = size;  // Without this variable, the others may be anyone's.
 };
 
-// Slurm's come last: mpirun inside a job inherits those of the step that started its daemon.
+// Innermost first: torchrun may be started by any other, and mpirun inside a job inherits Slurm's
+// from the step that started its daemon.
 // PALS and prterun do not say how many ranks there are, so `laggard run` does.
-constexpr Launcher kLaunchers[] = {{"OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE"},
+constexpr Launcher kLaunchers[] = {{"RANK", "WORLD_SIZE", "TORCHELASTIC_RUN_ID"},
+                                   {"OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE"},
                                    {"PMI_RANK", "PMI_SIZE"},
                                    {"FLUX_TASK_RANK", "FLUX_JOB_SIZE"},
                                    {"PALS_RANKID", "LAGGARD_RANKS"},
                                    {"PMIX_RANK", "LAGGARD_RANKS"},
-                                   {"SLURM_PROCID", "SLURM_STEP_NUM_TASKS"}};
+                                   {"SLURM_PROCID", "SLURM_STEP_NUM_TASKS"},
+                                   {"RANK", "WORLD_SIZE"}};
 
 // What tells one launch of a job from the next, innermost first.
 constexpr const char* kLaunchVariables[] = {"I_MPI_HYDRA_UUID", "PMIX_NAMESPACE", "PALS_APID",
@@ -88,7 +92,9 @@ bool read_settings(Options& options) {
 
 bool read_rank_and_size(int32_t& rank, int32_t& size) {
   for (const Launcher& launcher : kLaunchers) {
-    if (variable(launcher.rank) == nullptr || variable(launcher.size) == nullptr) continue;
+    if (std::ranges::count(std::array{launcher.rank, launcher.size, launcher.sign}, nullptr,
+                           variable) > 0)
+      continue;
     return parse(variable(launcher.rank), rank) && parse(variable(launcher.size), size);
   }
   // With a rank but no size, each would take itself for the only process. Open MPI gives rank 0
@@ -121,6 +127,12 @@ void name_launch(Options& options) {
   int32_t rank = 0;
   int32_t size = 0;
   if (!read_rank_and_size(rank, size) || size != options.size) return;
+  if (const char* id = variable("TORCHELASTIC_RUN_ID");
+      id != nullptr && std::strcmp(id, "none") != 0) {
+    const char* restarts = variable("TORCHELASTIC_RESTART_COUNT");
+    std::snprintf(name, room, "torch%s-%s", restarts != nullptr ? restarts : "", id);
+    return;
+  }
   if (const int port = hydra_launch(); port != 0) {
     std::snprintf(name, room, "port%d", port);
     return;

@@ -35,12 +35,6 @@ uint32_t level_within(int64_t ns) {
   return std::min<uint32_t>(std::bit_width(ticks) - 1, kUsualTickLevel);
 }
 
-// A counter that stepped back gives zero. One that leapt gives a value that the ring refuses.
-int64_t to_ns(int64_t ticks, double ns_a_tick) {
-  constexpr auto kRefused = static_cast<double>(kMaxStepNs + 1);
-  return static_cast<int64_t>(std::clamp(static_cast<double>(ticks) * ns_a_tick, 0.0, kRefused));
-}
-
 }  // namespace
 
 PieceWriter::PieceWriter(RingHeader* ring, const RegionTable& regions, const Clock& clock,
@@ -95,7 +89,7 @@ LAGGARD_PUBLISHES void PieceWriter::end_tick(Still still) {
   if (ring_.has_room_for_tick(largest_piece_bytes())) {
     return publish(Reason::kTick, still, Lack::kNone);
   }
-  deadline_ticks_ = open_.last_ticks + to_ns(kShortestTickNs, 1 / start_.ns_a_tick);
+  deadline_ticks_ = open_.last_ticks + usual_rate_.to_ticks(kShortestTickNs);
 }
 
 // Without room, the step's end is passed over, and only the clock can still make use of its time.
@@ -136,9 +130,9 @@ LAGGARD_PUBLISHES bool PieceWriter::is_intact() const {
   return sum_of(timed) == open_.last_ticks && sum_of({ns_, regions_.size()}) == open_.added_ns;
 }
 
-LAGGARD_PUBLISHES void PieceWriter::convert_ticks(double ns_a_tick) {
+LAGGARD_PUBLISHES void PieceWriter::convert_ticks(TickRate rate) {
   for (size_t region = 0, end = regions_.size(); region < end; ++region) {
-    ns_[region] += to_ns(ticks_[region], ns_a_tick);
+    ns_[region] += rate.to_ns(ticks_[region]);
   }
 }
 
@@ -146,9 +140,8 @@ LAGGARD_PUBLISHES void PieceWriter::publish(Reason reason, Still still, Lack lac
   mend_start();
   const Clock::Reading now = clock_.read_both();
   const int64_t begin_ns = start_.ns - start_.drift_ns;
-  const double ns_a_tick = clock_.ns_a_tick({start_.ticks, begin_ns}, now);
-  const int64_t end_ns =
-      std::max(now.ns - to_ns(now.ticks - open_.last_ticks, ns_a_tick), begin_ns);
+  const TickRate rate = clock_.rate({start_.ticks, begin_ns}, now);
+  const int64_t end_ns = std::max(now.ns - rate.to_ns(now.ticks - open_.last_ticks), begin_ns);
 
   const bool ends_step = reason == Reason::kStep || reason == Reason::kLastStep;
   const bool merged = start_.step != ring_.steps();
@@ -159,7 +152,7 @@ LAGGARD_PUBLISHES void PieceWriter::publish(Reason reason, Still still, Lack lac
   piece.end_unix_ns = clock_.unix_ns();
   piece.begin_ns = start_.ns;
   piece.end_ns = end_ns + start_.drift_ns;
-  piece.still_ns = std::min(to_ns(still.ticks, ns_a_tick), end_ns - begin_ns);
+  piece.still_ns = std::min(rate.to_ns(still.ticks), end_ns - begin_ns);
   piece.still_region = still.region;
   piece.lack = is_intact() ? lack : Lack::kDamaged;
   piece.begins_step = begins_step_;
@@ -168,7 +161,7 @@ LAGGARD_PUBLISHES void PieceWriter::publish(Reason reason, Still still, Lack lac
   const bool for_tick = reason == Reason::kTick;
   if (ring_.is_wanted()) {
     if (piece.lack == Lack::kNone) {
-      convert_ticks(ns_a_tick);
+      convert_ticks(rate);
       if (!ring_.append(piece, {ns_, regions_.size()}, for_tick)) piece.lack = Lack::kDropped;
     }
     if (piece.lack != Lack::kNone) (void)ring_.append(piece, {}, for_tick);
@@ -238,8 +231,8 @@ LAGGARD_PUBLISHES void PieceWriter::start_piece(int64_t ns, int64_t unix_ns, Clo
   start_.ns = ns;
   start_.unix_ns = unix_ns;
   start_.ticks = open_.last_ticks;
-  const double ns_a_tick = clock_.usual_ns_a_tick(now);
-  start_.ns_a_tick = ns_a_tick > 0 ? ns_a_tick : 1;
+  if (const TickRate rate = clock_.usual_rate(now); !rate.is_zero()) usual_rate_ = rate;
+  start_.ns_a_tick = usual_rate_.ns_a_tick();
   if (follows_ticks()) {
     start_.tick_level = next_tick_level(ns);
     // Only the phase matters, and any base leaves that in range.
@@ -247,7 +240,7 @@ LAGGARD_PUBLISHES void PieceWriter::start_piece(int64_t ns, int64_t unix_ns, Clo
         state_.base_ns.load(std::memory_order_relaxed) % tick_ns_at(kTickLevels - 1);
     const int64_t run_ns = ns + phase_ns + tick_ns_at(kTickLevels - 1);
     const int64_t left_ns = tick_end(run_ns, start_.tick_level) - run_ns + kLateByNs;
-    deadline_ticks_ = start_.ticks + to_ns(left_ns, 1 / start_.ns_a_tick);
+    deadline_ticks_ = start_.ticks + usual_rate_.to_ticks(left_ns);
   }
   start_.deadline_ticks = deadline_ticks_;
   start_.checksum = seal_of(&start_, sizeof start_);

@@ -68,7 +68,7 @@ class PieceWriter {
   int64_t take_drift();
   void mend_start();
   bool is_intact() const;
-  void convert_ticks(double ns_a_tick);
+  void convert_ticks(TickRate rate);
   bool is_too_fast(int64_t step_ns) const;
   void note_pace(Reason reason, int64_t end_ns);
   uint32_t next_tick_level(int64_t now_ns) const;
@@ -85,6 +85,7 @@ class PieceWriter {
   int64_t deadline_ticks_ = INT64_MAX;
 
   Clock clock_;
+  TickRate usual_rate_;
   PieceStart start_{};  // The agent reads a copy.
   // On the wall clock. At first it lies far from any count of ticks.
   Clock::Reading handed_in_{INT64_MIN / 2, 0};

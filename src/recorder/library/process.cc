@@ -1,14 +1,16 @@
 #include "recorder/library/process.h"
 
 #include <fcntl.h>
-#include <sys/stat.h>
 
+#include <charconv>
 #include <cinttypes>
 #include <csignal>
 #include <cstdio>
 #include <cstring>
+#include <iterator>
 #include <optional>
 
+#include "recorder/library/c_library.h"
 #include "recorder/library/descriptor.h"
 
 namespace laggard {
@@ -26,16 +28,22 @@ std::optional<ProcStat> read_proc_stat(const char* path) {
   const Descriptor file(open(path, O_RDONLY | O_CLOEXEC));
   char text[1024] = {};
   if (!file.is_open() || read(file.get(), text, sizeof text - 1) <= 0) return std::nullopt;
-  const char* name_end = std::strrchr(text, ')');
+  const char* field = std::strrchr(text, ')');
   ProcStat stat;
-  if (name_end == nullptr || std::sscanf(text, "%" SCNd64, &stat.pid) != 1 ||
-      std::sscanf(name_end,
-                  ") %c %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s "
-                  "%d %*s %" SCNu64,
-                  &stat.state, &stat.threads, &stat.start_ticks) != 3) {
-    return std::nullopt;
+  std::from_chars(text, std::end(text), stat.pid);
+  constexpr int kState = 3;
+  constexpr int kThreads = 20;
+  constexpr int kStart = 22;
+  for (int number = kState; field != nullptr && (field = std::strchr(field, ' ')) != nullptr;
+       ++number) {
+    ++field;
+    if (number == kState) stat.state = *field;
+    if (number == kThreads) std::from_chars(field, std::end(text), stat.threads);
+    if (number == kStart &&
+        std::from_chars(field, std::end(text), stat.start_ticks).ec == std::errc{})
+      return stat;
   }
-  return stat;
+  return std::nullopt;
 }
 
 std::optional<ProcStat> read_proc_stat(int64_t pid) {
@@ -50,7 +58,7 @@ ProcessId this_process() {
   struct stat pid_namespace {};
   const std::optional<ProcStat> self = read_proc_stat("/proc/self/stat");
   // A /proc that was mounted in another namespace numbers processes differently.
-  if (!self || self->pid != getpid() || stat("/proc/self/ns/pid", &pid_namespace) != 0) return {};
+  if (!self || self->pid != getpid() || !read_status("/proc/self/ns/pid", pid_namespace)) return {};
   return {pid_namespace.st_ino, self->start_ticks, self->pid};
 }
 

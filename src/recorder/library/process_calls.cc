@@ -9,6 +9,7 @@
 
 #include "laggard/laggard.h"
 #include "laggard/tool.h"
+#include "recorder/library/c_library.h"
 #include "recorder/library/ring_file.h"
 #include "recorder/library/warm_up.h"
 
@@ -32,6 +33,10 @@ std::atomic<uint32_t> early_used_bytes;
 constinit RegionTable early_regions(early_entries, early_bytes, &early_used_bytes);
 
 std::atomic<RegionTable*> regions = &early_regions;  // Null in the child of a recording process.
+
+// The tool's regions take none of the program's. Both are guarded by `changes`.
+uint32_t room_for_tool = 0;
+uint32_t most_regions = kMaxRegions;  // As many as the program may name, and the tool's so far.
 
 enum class Stage : uint8_t { kBefore, kRecording, kOver };
 std::atomic<Stage> stage = Stage::kBefore;
@@ -72,7 +77,7 @@ void report_failure(int result) {
 
 int start(const laggard_options& options) {
   Recorder* recorder = nullptr;
-  const int result = open_recorder(options, /*is_handle=*/false, &recorder);
+  const int result = open_recorder(options, /*is_handle=*/false, room_for_tool, &recorder);
   if (result != LAGGARD_OK) {
     if (result != LAGGARD_OFF) report_failure(result);
     stage = Stage::kOver;
@@ -82,7 +87,7 @@ int start(const laggard_options& options) {
   regions = &recorder->regions();
   recording = recorder;
   stage = Stage::kRecording;
-  pthread_atfork(nullptr, nullptr, leave_recording_to_parent);
+  in_forked_children(leave_recording_to_parent);
   on_exit(finish_if_successful, nullptr);
   return LAGGARD_OK;
 }
@@ -134,7 +139,7 @@ int laggard_region(const char* name, int kind) {
   if (const int known = table->find(name); known >= 0) return known;
 
   const ChangeLock lock;
-  const int region = regions.load()->find_or_add(name, kind);
+  const int region = regions.load()->find_or_add(name, kind, most_regions);
   if (region == LAGGARD_FULL) complain("ignored regions past the limit of 256");
   if (region == LAGGARD_INVALID) {
     complain("ignored a region: its name must have 1 to 255 bytes, and its kind be work or wait");
@@ -203,12 +208,19 @@ int laggard_region_kind(int region) {
   return table->has(region) ? static_cast<int>(table->kind_of(region)) : LAGGARD_INVALID;
 }
 
+void laggard_make_room(void) {
+  using namespace laggard;
+  const ChangeLock lock;
+  room_for_tool = kMaxProcessRegions - kMaxRegions;
+}
+
 int laggard_try_region(const char* name, int kind) {
   using namespace laggard;
   if (recording == nullptr) return LAGGARD_OFF;
   if (const int known = recording->regions().find(name); known >= 0) return known;
   if (pthread_mutex_trylock(&changes) != 0) return LAGGARD_FULL;
   const int region = recording->regions().find_or_add(name, kind);
+  if (region >= 0) ++most_regions;
   pthread_mutex_unlock(&changes);
   return region;
 }

@@ -1,9 +1,9 @@
 #include "recorder/library/recorder.h"
 
-#include <pthread.h>
-
 #include <cstring>
 #include <new>
+
+#include "recorder/library/c_library.h"
 
 namespace laggard {
 namespace {
@@ -62,7 +62,7 @@ RingShape shape_for(const Options& options, uint64_t room_bytes) {
 
 // Code is mapped in on first use too, the C library's included. So record one step into scrap.
 void Recorder::prepare_process(ClockSource clock) {
-  pthread_atfork(nullptr, nullptr, [] { ++forks_; });
+  in_forked_children([] { ++forks_; });
   Options options;
   options.ring_bytes = 256;
   options.max_regions = options.name_bytes = 1;

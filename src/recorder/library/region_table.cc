@@ -31,11 +31,11 @@ int RegionTable::find(const char* name) const {
   return LAGGARD_INVALID;
 }
 
-int RegionTable::find_or_add(const char* name, int kind) {
+int RegionTable::find_or_add(const char* name, int kind, uint32_t most) {
   if (const int known = find(name); known >= 0) return known;
   const std::string_view text = checked(name);
   if (text.empty() || (kind != LAGGARD_WORK && kind != LAGGARD_WAIT)) return LAGGARD_INVALID;
-  return append(text, static_cast<RegionKind>(kind));
+  return size() < most ? append(text, static_cast<RegionKind>(kind)) : LAGGARD_FULL;
 }
 
 void RegionTable::copy_from(const RegionTable& other) {

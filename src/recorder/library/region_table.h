@@ -25,7 +25,8 @@ class RegionTable {
 
   // Both return the region's number, or a failure from laggard.h.
   int find(const char* name) const;
-  int find_or_add(const char* name, int kind);
+  // It adds none if there are `most` already.
+  int find_or_add(const char* name, int kind, uint32_t most = kMaxProcessRegions);
 
   RegionKind kind_of(uint32_t region) const { return header_of(region).kind; }
   std::string_view name_of(uint32_t region) const;

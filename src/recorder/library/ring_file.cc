@@ -12,6 +12,7 @@
 #include <cstring>
 
 #include "laggard/laggard.h"
+#include "recorder/library/c_library.h"
 #include "recorder/library/descriptor.h"
 
 namespace laggard {
@@ -58,7 +59,7 @@ int open_folder(const char* folder) {
 // Anyone else who could write there could swap rings, or cut one short and so crash the program.
 bool is_private(const Descriptor& folder) {
   struct stat status {};
-  return fstat(folder.get(), &status) == 0 && status.st_uid == geteuid() &&
+  return read_status("", status, folder.get()) && status.st_uid == geteuid() &&
          (status.st_mode & (S_IWGRP | S_IWOTH)) == 0;
 }
 
@@ -141,10 +142,13 @@ int create_in(const char* folder_path, const Options& options, Recorder** record
 
 }  // namespace
 
-int open_recorder(const laggard_options& given, bool is_handle, Recorder** recorder) {
+int open_recorder(const laggard_options& given, bool is_handle, uint32_t tools_regions,
+                  Recorder** recorder) {
+  if (!has_glibc()) return LAGGARD_OFF;
   Options options;
   if (const int result = complete_options(given, options); result != LAGGARD_OK) return result;
   options.is_handle = is_handle;
+  options.max_regions += tools_regions;
   // The processes that one program plays have no time of their own.
   if (is_handle) options.windows = Windows::kSteps;
   copy_name(std::string_view(program_invocation_short_name,

@@ -1,0 +1,95 @@
+"""The preloaded libraries change nothing that a program does, and book its time right whatever its habits."""
+
+import sys
+
+import pytest
+from applications import MPIRUN, PROGRAMS, RECORDER, Trace, build, call
+from test_mpi import check_waits
+from under_test import BUILD, unsanitized
+
+pytestmark = unsanitized
+PRELOAD = f"{BUILD}/liblaggard_mpi.so:{BUILD}/liblaggard.so"
+TWO_RANKS = [*MPIRUN["openmpi"], "-n", 2]
+
+
+@pytest.fixture(scope="module")
+def awkward(tmp_path_factory):
+    return build(tmp_path_factory.mktemp("awkward"), "mpicxx.openmpi", PROGRAMS / "awkward_mpi.cc")
+
+
+@pytest.fixture(scope="module")
+def empty_mpi(tmp_path_factory):
+    return build(tmp_path_factory.mktemp("empty"), "cc", PROGRAMS / "empty_mpi.c", "-shared", "-fPIC")
+
+
+@pytest.mark.parametrize("habit", ["exception", "long_jump", "coroutines", "sync_spin", "get_spin"])
+def test_the_trace_has_the_work_and_waiting_that_the_program_measures(tmp_path, awkward, habit):
+    unlimited_stack = ["sh", "-c", 'ulimit -s unlimited; exec "$@"', "sh"]
+    # A spin that loses its core between two calls looks like work, so these go before other programs.
+    trace = Trace(tmp_path / "t.lag", [*unlimited_stack, *TWO_RANKS, "nice", "-n", -20, awkward, habit])
+    worked_ns, waited_ns = map(int, trace.run.stdout.split())
+    totals = trace.totals_ns()
+    assert trace.work_ns()[0] > 0.85 * worked_ns
+    assert sum(totals[name][0] for name, kind in trace.kinds().items() if kind == "wait") > 0.85 * waited_ns
+
+
+def test_switching_profiling_ends_no_step(tmp_path, awkward):
+    trace = Trace(tmp_path / "t.lag", [*TWO_RANKS, awkward, "switches"])
+    assert {window["cut"] for window in trace.read("windows")} == {"clock"}
+
+
+def test_steps_are_marked_between_switches(tmp_path, awkward):
+    trace = Trace(tmp_path / "t.lag", [*TWO_RANKS, awkward, "switches_and_marks"])
+    assert [window["cut"] for window in trace.read("windows")] == ["steps"] * 20
+
+
+@pytest.mark.parametrize("flags", [["-fPIE", "-pie"], ["-fPIC", "-no-pie"], ["-Wl,-z,now,-z,relro"]], ids=" ".join)
+@pytest.mark.parametrize("has_mpi", [False, True])
+def test_a_program_that_asks_which_calls_it_has_gets_the_truth(tmp_path, empty_mpi, flags, has_mpi):
+    libraries = ["-Wl,--no-as-needed", empty_mpi] * has_mpi
+    program = build(tmp_path, "cc", PROGRAMS / "optional_calls.c", *libraries, *flags)
+    assert call(program, LD_PRELOAD=PRELOAD).stdout == call(program).stdout == f"{has_mpi:d} {has_mpi:d} 0 0\n"
+
+
+@pytest.mark.parametrize("hash_style", ["gnu", "sysv"])
+def test_a_library_that_asks_gets_the_truth_whenever_it_is_loaded(tmp_path, hash_style):
+    shared = ["-shared", "-fPIC", f"-Wl,--hash-style={hash_style}"]
+    mpi = build(tmp_path, "cc", PROGRAMS / "empty_mpi.c", *shared)
+    library = build(tmp_path, "cc", PROGRAMS / "optional_calls.c", *shared)
+    assert call("true", LD_PRELOAD=f"{PRELOAD}:{library}").stdout == "0 0 0 0\n"
+    load = "import ctypes, sys; [ctypes.CDLL(path, ctypes.RTLD_GLOBAL) for path in sys.argv[1:]]"
+    assert call(sys.executable, "-c", load, library, LD_PRELOAD=PRELOAD).stdout == "0 0 0 0\n"
+    assert call(sys.executable, "-c", load, mpi, library, LD_PRELOAD=PRELOAD).stdout == "1 1 0 0\n"
+
+
+def test_floating_point_flags_and_errno_stay_the_programs(tmp_path, empty_mpi):
+    program = build(tmp_path, "cc", PROGRAMS / "floating_point.c", empty_mpi, *RECORDER, "-lm")
+    call(program, LD_PRELOAD=PRELOAD, LAGGARD_RINGS=str(tmp_path / "rings"))
+
+
+def test_a_program_of_musl_starts(tmp_path):
+    program = build(tmp_path, "musl-gcc", PROGRAMS / "optional_calls.c")
+    done = call("env", f"LD_PRELOAD={PRELOAD}", program)
+    assert (done.stdout, done.stderr) == ("0 0 0 0\n", "")
+
+
+def test_waits_take_none_of_a_programs_regions(tmp_path):
+    program = build(tmp_path, "mpicc.openmpi", PROGRAMS / "many_regions.c", *RECORDER)
+    totals = Trace(tmp_path / "t.lag", [*TWO_RANKS, program]).totals_ns()
+    assert totals["phase255"][1] >= 500e6
+
+
+@pytest.mark.parametrize("mpi, words", [
+    ("mpich", []),
+    ("mpich", ["-genv", "LD_PRELOAD", "{}"]),
+    ("openmpi", ["-x", "LD_PRELOAD={}"]),
+    ("mpich", ["./job"]),
+], ids=["inherited", "genv", "x", "put first by a script"])
+def test_a_sites_tool_works_beside_us(tmp_path, mpi, words):
+    tool = build(tmp_path, f"mpicc.{mpi}", PROGRAMS / "site_tool.c", "-shared", "-fPIC")
+    waits = build(tmp_path, f"mpicc.{mpi}", PROGRAMS / "waits.c")
+    (tmp_path / "job").write_text(f'#!/bin/sh\nLD_PRELOAD={tool}:$LD_PRELOAD exec "$@"\n')
+    (tmp_path / "job").chmod(0o755)
+    command = [*MPIRUN[mpi], "-n", 3, *(word.format(tool) for word in words), waits]
+    check_waits(Trace(tmp_path / "t.lag", command, LD_PRELOAD="" if words else str(tool)))
+    assert (tmp_path / "tool.log").read_text() == "5\n" * 3
