@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
+#include <numeric>
 
-#include "analysis/diff/hidden_time.h"
 #include "model/quantile.h"
+#include "query/rank_sums.h"
 
 namespace laggard::analysis {
 namespace {
@@ -16,77 +18,62 @@ constexpr double kLeastWallChange = 0.02;
 // Larger ones always are, however unlike the runs' parts are.
 constexpr double kSureChange = 0.2;
 constexpr double kStandardErrors = 3;
-// Neighbouring steps are alike, so noise is judged from this many long parts of each run.
+// Neighbouring steps are alike, so noise is also judged from this many long parts of each run.
 constexpr size_t kParts = 16;
-constexpr size_t kLeastParts = 4;
-// One part that changed for good reason, as a warm-up may, counts as this many usual differences.
-constexpr double kLargestPartDifference = 4;
 // With more or fewer steps, a step is still the same thing if its work is within this ratio.
 constexpr double kLikeWork = 1.1;
 
-double time_of(const RunProfile::Row& row, bool by_wall_clock) {
-  return by_wall_clock ? std::max(row.wall_ns, row.recorded_ns) : row.recorded_ns;
+double time_of(const RunProfile::Row& row, WallSource source) {
+  return wall_ns(source, row.clock_ns, row.all_regions_ns, row.work.max_ns);
 }
 
-// The share of the run's time in each of `parts` equal numbers of steps. All ticks are equally
-// long, so there it is the share of its work.
-std::vector<double> shares_of_parts(const RunProfile& run, size_t parts, bool by_wall_clock) {
-  std::vector<double> shares(parts);
-  const double part_steps = static_cast<double>(run.saved_steps) / static_cast<double>(parts);
-  double first = 0;
-  double total_ns = 0;
-  for (const RunProfile::Row& row : run.rows) {
-    const double length = static_cast<double>(row.steps.count) / part_steps;
-    const double ns = run.counts_steps ? time_of(row, by_wall_clock) : row.work_ns;
-    for (auto part = static_cast<size_t>(first); part < parts && part < first + length; ++part)
-      shares[part] +=
-          ns / length * (std::min(first + length, part + 1.0) - std::max<double>(first, part));
-    first += length;
-    total_ns += ns;
+// The median step in each of `parts` equal numbers of rows, which a program's own rare long steps
+// do not move. All ticks are equally long, so there it is their work.
+std::vector<double> times_of_parts(const RunProfile& run, WallSource source, size_t parts) {
+  std::vector<std::vector<double>> steps_ns(parts);
+  for (size_t i = 0; i < run.rows.size(); ++i) {
+    const RunProfile::Row& row = run.rows[i];
+    const double ns = run.counts_steps ? time_of(row, source) : row.work.mean_ns;
+    steps_ns[i * parts / run.rows.size()].push_back(ns / static_cast<double>(row.steps.count));
   }
-  for (double& share : shares) share /= std::max(total_ns, 1.0);
-  return shares;
+  std::vector<double> medians_ns(parts);
+  for (size_t part = 0; part < parts; ++part) medians_ns[part] = quantile(steps_ns[part], 0.5) + 1;
+  return medians_ns;
 }
 
-// The standard error of the total, as a share, if each step varies alone and in proportion to its
-// length. That is most of the noise where a few long steps are much of the run.
-double error_of_long_steps(const std::array<RunProfile, 2>& runs, bool by_wall_clock) {
-  if (runs[0].rows.size() != runs[1].rows.size()) return 0;
+// The standard error of B's total over A's, if each part varies alone and in proportion to its
+// length. Ratios remove the phases that both runs have, and their differences remove a trend.
+double standard_error(const std::vector<double>& a_ns, const std::vector<double>& b_ns) {
   std::vector<double> differences;
-  double before = 0;
-  double sum_ns = 0;
-  double squares = 0;
-  for (size_t row = 0; row < runs[0].rows.size(); ++row) {
-    const double a_ns = time_of(runs[0].rows[row], by_wall_clock) + 1;
-    const double b_ns = time_of(runs[1].rows[row], by_wall_clock) + 1;
-    const double ratio = std::log(b_ns / a_ns);
-    if (row > 0) differences.push_back(std::abs(ratio - before));
-    before = ratio;
-    sum_ns += std::min(a_ns, b_ns);
-    squares += std::pow(std::min(a_ns, b_ns), 2);
-  }
+  for (size_t i = 1; i < a_ns.size(); ++i)
+    differences.push_back(std::abs(std::log(b_ns[i] / a_ns[i] * a_ns[i - 1] / b_ns[i - 1])));
+  const double squares = std::inner_product(a_ns.begin(), a_ns.end(), a_ns.begin(), 0.0);
   // The median difference of two normal draws is about their standard deviation.
-  return quantile(std::move(differences), 0.5) * std::sqrt(squares) / sum_ns;
+  return quantile(std::move(differences), 0.5) * std::sqrt(squares) /
+         std::reduce(a_ns.begin(), a_ns.end());
 }
 
-// The share by which two such runs may differ by chance. Taking B's parts from A's removes the
-// phases that both have, and taking each difference from the next removes a trend.
+// The share by which two such runs may differ by chance. Single steps count where a few long ones
+// are much of the run.
 double noise_share(const std::array<RunProfile, 2>& runs, bool by_wall_clock) {
-  const size_t parts = std::min({kParts, runs[0].rows.size(), runs[1].rows.size()});
-  const double least = by_wall_clock ? kLeastWallChange : kLeastChange;
-  if (parts < kLeastParts) return least;
-  const std::vector<double> a = shares_of_parts(runs[0], parts, by_wall_clock);
-  const std::vector<double> b = shares_of_parts(runs[1], parts, by_wall_clock);
-  std::vector<double> differences;
-  for (size_t part = 1; part < parts; ++part)
-    differences.push_back(std::abs(b[part] - a[part] - (b[part - 1] - a[part - 1])));
-  const double largest = kLargestPartDifference * quantile(differences, 0.5);
-  double squares = 0;
-  for (const double difference : differences) squares += std::pow(std::min(difference, largest), 2);
-  const double error =
-      std::sqrt(squares / 2 / static_cast<double>(parts - 1) * static_cast<double>(parts));
-  return std::clamp(kStandardErrors * std::max(error, error_of_long_steps(runs, by_wall_clock)),
-                    least, kSureChange);
+  const auto& [a, b] = runs;
+  const size_t rows = std::min(a.rows.size(), b.rows.size());
+  double error = 0;
+  for (const size_t parts : {kParts, a.rows.size() == b.rows.size() ? rows : kParts}) {
+    const auto times = [&](const RunProfile& of) {
+      return times_of_parts(of, of.source(by_wall_clock), std::min(parts, rows));
+    };
+    error = std::max(error, standard_error(times(a), times(b)));
+  }
+  return std::clamp(kStandardErrors * error, by_wall_clock ? kLeastWallChange : kLeastChange,
+                    kSureChange);
+}
+
+// The one measure of a run without clock or waits that is the same at every width of window.
+double busiest_rank_ns(const ComparedRun& run) {
+  query::Selection work = run.selection;
+  work.columns = run.trace.columns_of_kind(RegionKind::kWork);
+  return std::ranges::max(query::sum_by_rank(run.trace, work));
 }
 
 // Where a library guesses the steps, a change to the program can cut the same job differently.
@@ -113,6 +100,60 @@ std::vector<RegionChange> match_regions(const std::array<RunProfile, 2>& runs) {
       found->step_loads[side] = {load.max_ns / steps, load.mean_ns / steps};
     }
   }
+  return regions;
+}
+
+// Samples name the functions inside a region in one run, and may name others or none in the next.
+// Such regions are counted with the nearest one around them that both runs have, if that explains
+// its change.
+void fold_lone_regions(std::vector<RegionChange>& regions, const query::Trace& a,
+                       const query::Trace& b) {
+  const auto find = [&](const std::string& name) {
+    return std::ranges::find(regions, name, [](const RegionChange& of) { return of.region.name; });
+  };
+  std::map<std::string, std::vector<RegionChange>> inside;
+  for (const RegionChange& lone : regions) {
+    const query::Trace& own = lone.step_loads[0] ? a : b;
+    const query::Trace& other = lone.step_loads[0] ? b : a;
+    if (lone.step_loads[0] && lone.step_loads[1]) continue;
+    std::optional<size_t> outer = own.column_of(lone.region.name);
+    do outer = own.parent_of(outer.value_or(0));
+    while (outer && !other.column_of(own.regions()[*outer].name));
+    if (outer && own.regions()[*outer].kind == lone.region.kind)
+      inside[own.regions()[*outer].name].push_back(lone);
+  }
+  for (const auto& [name, parts] : inside) {
+    if (find(name) == regions.end()) continue;
+    RegionChange whole = *find(name);
+    for (const RegionChange& part : parts) {
+      const size_t side = part.step_loads[0] ? 0 : 1;
+      whole.total_ns[side] += part.total_ns[side];
+      whole.step_loads[side] = whole.step_loads[side].value_or(Load{}) +=
+          part.step_loads[side].value_or(Load{});
+      whole.included.push_back(part.region.name);
+    }
+    if (std::abs(whole.change_ns()) >= std::abs(find(name)->change_ns())) continue;
+    for (const RegionChange& part : parts) regions.erase(find(part.region.name));
+    *find(name) = std::move(whole);
+  }
+}
+
+// A region that grew may only have taken over the time of names that are gone, and the reverse.
+void mark_doubtful(std::vector<RegionChange>& regions) {
+  for (RegionChange& change : regions) {
+    const size_t side = change.change_ns() > 0 ? 0 : 1;
+    double lone_ns = 0;
+    for (const RegionChange& of : regions) {
+      if (!of.step_loads[1 - side] && of.region.kind == change.region.kind)
+        lone_ns += of.total_ns[side];
+    }
+    change.doubtful = change.step_loads[0] && change.step_loads[1] &&
+                      2 * lone_ns > std::abs(change.change_ns()) &&
+                      std::abs(change.change_ns()) > kSureChange * change.total_ns[0];
+  }
+}
+
+void sort_by_change(std::vector<RegionChange>& regions, const std::array<RunProfile, 2>& runs) {
   // Work that was only dealt out differently has the same mean, but its slowest process shows it.
   const bool knows_slowest = !runs[0].coarse && !runs[1].coarse;
   std::ranges::stable_sort(regions, std::greater{}, [&](const RegionChange& of) {
@@ -122,7 +163,6 @@ std::vector<RegionChange> match_regions(const std::array<RunProfile, 2>& runs) {
     const bool counts = knows_slowest && of.region.kind == RegionKind::kWork;
     return std::max(std::abs(of.change_ns()), counts ? std::abs(slowest_ns(1) - slowest_ns(0)) : 0);
   });
-  return regions;
 }
 
 }  // namespace
@@ -136,13 +176,18 @@ Comparison::Comparison(const ComparedRun& a, const ComparedRun& b)
     : runs{RunProfile(a.trace, a.selection, a.name), RunProfile(b.trace, b.selection, b.name)},
       by_wall_clock(runs[0].has_wall_clock && runs[1].has_wall_clock),
       regions(match_regions(runs)) {
+  fold_lone_regions(regions, a.trace, b.trace);
+  mark_doubtful(regions);
+  sort_by_change(regions, runs);
+  by_busiest = std::ranges::any_of(runs, [&](const RunProfile& run) {
+    return run.coarse && run.source(by_wall_clock) == WallSource::kSupposed;
+  });
   TimeChange each_step;
   for (size_t side = 0; side < runs.size(); ++side) {
     const RunProfile& run = runs[side];
-    if (run.coarse && !by_wall_clock && runs[1 - side].group.empty())
-      hidden_ns[side] = analysis::hidden_ns(run, runs[1 - side], (side == 0 ? b : a).trace);
-    double ns = hidden_ns[side];
-    for (const RunProfile::Row& row : run.rows) ns += time_of(row, by_wall_clock);
+    double ns = 0;
+    for (const RunProfile::Row& row : run.rows) ns += time_of(row, run.source(by_wall_clock));
+    if (by_busiest && !run.has_waits) ns = busiest_rank_ns(side == 0 ? a : b);
     each_step.ns[side] = by_wall_clock
                              ? (ns + run.inner_gap_ns) / (run.saved_steps + run.inner_gap_steps)
                              : ns / run.saved_steps;
@@ -156,8 +201,8 @@ Comparison::Comparison(const ComparedRun& a, const ComparedRun& b)
 }
 
 bool Comparison::exact() const {
-  return std::ranges::none_of(runs, [&](const RunProfile& run) {
-    return run.gap_steps > 0 || run.decoded || (run.coarse && !by_wall_clock);
+  return !by_busiest && std::ranges::none_of(runs, [](const RunProfile& run) {
+    return run.gap_steps > 0 || run.decoded;
   });
 }
 

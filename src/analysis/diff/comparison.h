@@ -30,6 +30,9 @@ struct RegionChange {
   std::array<double, 2> total_ns = {};
   // In an average saved step. Empty for a run that has no such region.
   std::array<std::optional<Load>, 2> step_loads = {};
+  // The regions inside it that only one run names, and that are counted with it.
+  std::vector<std::string> included{};
+  bool doubtful = false;  // Much of its change may be time that the other run calls otherwise.
 
   double change_ns() const { return total_ns[1] - total_ns[0]; }
 };
@@ -53,7 +56,7 @@ struct Comparison {
   std::array<RunProfile, 2> runs;
   bool by_wall_clock = false;  // If not, the time is what the regions recorded.
   TimeChange total;
-  std::array<double, 2> hidden_ns = {};  // The part of it that is estimated for widened windows.
+  bool by_busiest = false;  // It is the busiest rank's work, since single steps are unknown.
   // An average step. Empty unless a step means the same in both runs.
   std::optional<TimeChange> step;
   // The largest change first: of the mean process or, for work, of the slowest.

@@ -106,9 +106,7 @@ TEST(Diff, EqualTimingsAtTwoBudgetsAreTheSame) {
   for (const query::BlockOptions& narrow :
        {query::BlockOptions{}, {.window_steps = 2, .step_lists = false}, {.window_steps = 32}}) {
     const Comparison same = compare(trace_of(grid, narrow), trace_of(grid, wide));
-    if (narrow.window_steps < wide.window_steps) {
-      EXPECT_EQ(compare(trace_of(slower, wide), trace_of(grid, narrow)).verdict(), "faster");
-    }
+    EXPECT_EQ(compare(trace_of(slower, wide), trace_of(grid, narrow)).verdict(), "faster");
     EXPECT_EQ(same.verdict(), "same") << narrow.window_steps;
     EXPECT_FALSE(same.exact());
   }
@@ -150,6 +148,48 @@ TEST(Diff, SaysWhenCoresWereTakenAway) {
   EXPECT_THAT(
       describe_verdict(compare(run(1'000'000'000, 2'000'000), run(1'100'000'000, 20'000'000'000))),
       HasSubstr("off its core for 10.0 s against 1.00 ms"));
+}
+
+TEST(Diff, DelaysThatOverlapDoNotRaiseTheTime) {
+  // In each step another rank works for 100 ms and the others for 20.
+  const auto run = [](int64_t step_ms, bool has_clock) {
+    Grid grid(64, Model::regions().size(), {0, 16});
+    for (size_t step = 0; step < 64; ++step) {
+      std::ranges::fill(grid.line(step, 0), 20'000'000);
+      grid.line(step, 0)[step % 16] = 100'000'000;
+      std::ranges::fill(grid.line(step, Model::kWait), (step_ms - 25) * 1'000'000);
+    }
+    return query::TraceBuilder({.ranks = 16}, 16, {.has_clock = has_clock})
+        .add_steps(Model::regions(), grid, {.wall_ns = std::vector(64, step_ms * 1'000'000)})
+        .end()
+        .open();
+  };
+  for (const bool has_clock : {true, false}) {
+    const Comparison changed = compare(run(100, has_clock), run(62, has_clock));
+    EXPECT_EQ(changed.verdict(), "faster");
+    EXPECT_NEAR(changed.total.change_ns(), -64 * 38e6, 1e6);
+  }
+}
+
+TEST(Diff, TimeThatOnlyChangedItsNameIsNoChange) {
+  // A's samples put nearly all of work1 into a function that B does not know.
+  Grid sampled = kCalm.grid();
+  Grid plain = sampled;
+  slow_down(plain, {0, 160}, {0, 32}, {2, 1}, 0);
+  for (size_t step = 0; step < 160; ++step)
+    std::ranges::copy(plain.line(step, 1), sampled.line(step, 2).begin());
+  slow_down(sampled, {0, 160}, {0, 32}, {1, 1}, 0.1);
+  slow_down(sampled, {0, 160}, {0, 32}, {2, 1}, 0.9);
+  for (const std::string parent : {"work1", ""}) {
+    std::vector<Region> regions = Model::regions();
+    regions[2] = {.name = "kernel", .parent = parent};
+    const Comparison same =
+        compare(trace_of(sampled, {}, format::End::FINISHED, regions), trace_of(plain));
+    EXPECT_EQ(same.verdict(), "same");
+    const std::string text = to_terminal(to_document(same, 20), nullptr);
+    EXPECT_THAT(text, ::testing::Not(HasSubstr("+900%")));
+    EXPECT_THAT(text, HasSubstr(parent.empty() ? "calls otherwise" : "work1 and 1 inside"));
+  }
 }
 
 TEST(Diff, RefusesAnEmptyRun) {

@@ -13,8 +13,6 @@ namespace {
 using Json = nlohmann::ordered_json;
 using Pair = std::array<double, 2>;
 
-// Time in no region gets a row from this share of a run.
-constexpr double kLeastOutsideShare = 0.001;
 // Time off the core is mentioned from this share of the change. It costs more than its mean, since
 // the others wait for each process that loses its core.
 constexpr double kTellingOffCoreShare = 0.1;
@@ -65,8 +63,7 @@ Section totals_section(const Comparison& comparison) {
   });
   if (waits[0] + waits[1] > 0) add("  Waits", waits);
   const Pair outside = comparison.outside.ns;
-  if (std::abs(outside[0]) + std::abs(outside[1]) > kLeastOutsideShare * comparison.total.ns[0])
-    add("  In no region", outside);
+  if (std::max(outside[0], outside[1]) > comparison.total.noise_ns) add("  In no region", outside);
   if (comparison.step) add("A step", comparison.step->ns);
   if (comparison.runs[0].ranks != comparison.runs[1].ranks) {
     add("Time of all processes", {comparison.total.ns[0] * comparison.runs[0].ranks,
@@ -90,19 +87,25 @@ Section region_section(const Comparison& comparison, size_t rows) {
     section.table.sides += ">>";
   }
   Pair rest = {};
+  bool doubts = false;
   for (const RegionChange& change : comparison.regions) {
     if (section.table.rows.size() == rows) {
       rest = {rest[0] + change.total_ns[0], rest[1] + change.total_ns[1]};
       continue;
     }
-    std::vector<std::string> row = {printable(change.region.name),
+    const std::string inside =
+        change.included.empty() ? "" : fmt::format(" and {} inside", change.included.size());
+    std::vector<std::string> row = {printable(change.region.name) + inside,
                                     std::string(query::kind_name(change.region.kind))};
     for (size_t side = 0; side < 2; ++side)
       row.push_back(change.step_loads[side] ? duration_text(change.total_ns[side]) : "-");
     row.push_back(difference_text(change.total_ns));
-    row.push_back(change.step_loads[1] ? change_text(change.total_ns) : "gone");
+    row.push_back(!change.step_loads[1] ? "gone"
+                  : change.doubtful     ? "?"
+                                        : change_text(change.total_ns));
+    doubts |= change.doubtful;
     for (const std::optional<Load>& load : change.step_loads) {
-      const bool shown = load && change.region.kind == RegionKind::kWork;
+      const bool shown = load && change.region.kind == RegionKind::kWork && inside.empty();
       if (balances) row.push_back(shown ? fmt::format("{:.2f}", load->balance()) : "");
     }
     section.table.rows.push_back(std::move(row));
@@ -111,6 +114,8 @@ Section region_section(const Comparison& comparison, size_t rows) {
     section.lines.push_back(fmt::format("{} more changed less, by {} together; --top shows them.",
                                         comparison.regions.size() - rows, difference_text(rest)));
   }
+  if (doubts)
+    section.lines.emplace_back("?: It may be the same time, which the other run calls otherwise.");
   return section;
 }
 
@@ -124,17 +129,14 @@ Section notes_section(const Comparison& comparison) {
     for (const std::string& gap : run.gaps) note(gap);
     if (run.gap_steps > 0) note("Its regions' totals count each step in a gap as an average one.");
     if (run.decoded) note("A group's figures are estimates, from decoded values.");
-    if (!run.coarse || comparison.by_wall_clock) continue;
-    note(std::round(comparison.hidden_ns[side]) > 0
-             ? fmt::format("Widened windows hide imbalance that moves from step to step. Its total "
-                           "includes {} for that, estimated from the other run.",
-                           duration_text(comparison.hidden_ns[side]))
-             : "Widened windows may hide imbalance that moves from step to step.");
   }
   notes.lines.push_back(
       fmt::format("The total is {}. A difference of up to {} counts as noise; repeat a run to see "
                   "if yours vary more.",
-                  comparison.by_wall_clock ? "wall time" : "the time that regions recorded",
+                  comparison.by_wall_clock ? "wall time"
+                  : comparison.by_busiest
+                      ? "the busiest process's work, because widened windows hide single steps"
+                      : "the time that regions recorded",
                   percent_text(comparison.total.noise_ns / std::max(comparison.total.ns[0], 1.0))));
   return notes;
 }
@@ -156,7 +158,10 @@ Json region_json(const RegionChange& change) {
   Json json = {{"name", valid_utf8(change.region.name)},
                {"kind", query::kind_name(change.region.kind)},
                {"total_change_ns", change.change_ns()},
-               {"change_ns", step_ns(1) - step_ns(0)}};
+               {"change_ns", step_ns(1) - step_ns(0)},
+               {"includes", Json::array()},
+               {"doubtful", change.doubtful}};
+  for (const std::string& name : change.included) json["includes"].push_back(valid_utf8(name));
   for (size_t side = 0; side < 2; ++side) {
     const std::optional<Load>& load = change.step_loads[side];
     json[kSides[side]] = load ? load_json(*load) : Json();
@@ -170,8 +175,13 @@ Json region_json(const RegionChange& change) {
 std::string describe_verdict(const Comparison& comparison) {
   const auto& [a, b] = comparison.runs;
   const bool by_step = comparison.decided_by_step();
-  const std::string times = by_step ? "a step takes " + against_text(comparison.step->ns)
-                                    : "it took " + against_text(comparison.total.ns);
+  const std::string times =
+      by_step ? "a step takes " + against_text(comparison.step->ns)
+              : fmt::format("{} took {}",
+                            comparison.by_wall_clock || !(a.has_waits && b.has_waits)
+                                ? "it"
+                                : "the mean process",
+                            against_text(comparison.total.ns));
   std::string text = comparison.verdict() == "same"
                          ? fmt::format("B shows no clear change: {}.", times)
                          : fmt::format("B is {}: {}.", comparison.verdict(), times);

@@ -14,7 +14,6 @@ namespace {
 struct Piece {
   std::optional<std::string> complaint;
   std::vector<RunProfile::Row> rows;
-  Load work;
   std::vector<Load> regions;
 };
 
@@ -35,17 +34,14 @@ Piece read_piece(const query::Trace& trace, size_t index, StepRange selected,
   auto time = block.times.begin();
   for (size_t index = 0; index < tallies.planes(); ++index) {
     RunProfile::Row row = {by_step ? StepRange{time->step, 1} : block.shape.windows[index]};
-    for (uint64_t i = 0; i < row.steps.count; ++i) row.wall_ns += (time++)->wall_ns;
+    for (uint64_t i = 0; i < row.steps.count; ++i) row.clock_ns += (time++)->wall_ns;
     if (!selected.overlaps(row.steps)) continue;
     for (size_t region = 0; region < tallies.regions(); ++region) {
       const Load load = Load::of(tallies.at(index, region), figures->ranks());
       piece.regions[region] += load;
-      row.recorded_ns += load.mean_ns;
+      row.all_regions_ns += load.mean_ns;
     }
-    const Load work = Load::of(tallies.total_work(index), figures->ranks());
-    piece.work += work;
-    row.work_ns = work.mean_ns;
-    row.recorded_ns = std::max(row.recorded_ns, work.max_ns);
+    row.work = Load::of(tallies.total_work(index), figures->ranks());
     piece.rows.push_back(row);
   }
   return piece;
@@ -57,16 +53,12 @@ RunProfile::RunProfile(const query::Trace& trace, const query::Selection& select
                        std::string name)
     : name(std::move(name)),
       ranks(count_of(selection.peers(trace))),
-      // Format 1 does not say whether its clock was the application's or that of a replay.
-      has_wall_clock(trace.has_clock() && trace.format_version() > 1) {
+      has_wall_clock(wall_source(trace, false) == WallSource::kClock) {
   const std::optional<size_t> only = trace.groups().size() > 1 ? selection.group : std::nullopt;
   if (only) group = trace.groups()[*only].name;
   decoded = only && !query::lists_hold_every_rank(trace);
   const std::vector<RankRange> peers = selection.peers(trace);
-  const StepRange selected = {
-      selection.steps.first,
-      std::min(selection.steps.count,
-               trace.steps() - std::min(trace.steps(), selection.steps.first))};
+  const StepRange selected = selection.steps.within({0, trace.steps()});
   cut_short = trace.state() != "finished" && selection.steps.count > selected.count;
   const Range<size_t> blocks = trace.blocks(selected);
   std::vector<Load> by_column(trace.regions().size());
@@ -76,7 +68,6 @@ RunProfile::RunProfile(const query::Trace& trace, const query::Selection& select
         const query::Block& block = trace.block(blocks.first + i);
         if (piece.complaint) return unreadable.push_back({block.steps(), *piece.complaint});
         counts_steps &= block.cut() == query::Cut::kSteps;
-        work += piece.work;
         for (const Interference& spell : block.interference) {
           if (selected.overlaps(spell.steps))
             off_core_ns += static_cast<double>(spell.off_core_ns + spell.stopped_ns) *
@@ -99,11 +90,14 @@ RunProfile::RunProfile(const query::Trace& trace, const query::Selection& select
     next = row.steps.end();
     saved_steps += row.steps.count;
     coarse |= row.steps.count > 1;
+    work += row.work;
+    all_regions_ns += row.all_regions_ns;
   }
   gap_steps = std::max(selected.end(), rows.back().steps.end()) -
               std::min(selected.first, rows.front().steps.first) - saved_steps;
   gaps = describe_gaps(trace, selected, unreadable);
-  for (const Load& load : by_column) all_regions_ns += load.mean_ns;
+  for (const size_t column : trace.columns_of_kind(RegionKind::kWait))
+    has_waits |= by_column[column].max_ns > 0;
   for (const size_t column : selection.columns) {
     if (by_column[column].max_ns > 0)
       regions.emplace_back(trace.regions()[column], by_column[column]);

@@ -7,6 +7,7 @@
 
 #include "analysis/series/coverage.h"
 #include "analysis/series/load.h"
+#include "analysis/series/wall.h"
 #include "query/selection.h"
 #include "query/trace.h"
 
@@ -16,16 +17,20 @@ struct RunProfile {
   // A step, or a widened window that kept no lists for its steps.
   struct Row {
     StepRange steps;
-    // The slowest process's work, or the mean of work and waits together if that is more.
-    double recorded_ns = 0;
-    double wall_ns = 0;
-    double work_ns = 0;  // The mean.
+    double clock_ns = 0;
+    double all_regions_ns = 0;  // The mean of work and waits together.
+    Load work{};
   };
 
   // Throws Error if no selected step is saved.
   RunProfile(const query::Trace& trace, const query::Selection& selection, std::string name);
 
   uint64_t steps() const { return saved_steps + gap_steps; }
+  // Where either run lacks a clock, neither's is used.
+  WallSource source(bool other_has_clock) const {
+    if (has_wall_clock && other_has_clock) return WallSource::kClock;
+    return has_waits ? WallSource::kSums : WallSource::kSupposed;
+  }
   // A sum over the saved steps, with the gaps filled by their mean.
   double with_gaps(double ns) const { return ns / saved_steps * steps(); }
 
@@ -35,6 +40,7 @@ struct RunProfile {
   uint64_t saved_steps = 0;
   uint64_t gap_steps = 0;  // Unreadable ones too.
   bool has_wall_clock = false;
+  bool has_waits = false;
   bool counts_steps = true;  // If not, the clock cut some of them.
   bool cut_short = false;    // The selection reaches the end of a run that did not finish.
   bool coarse = false;       // Some rows are whole windows, whose slowest times are too low.
