@@ -239,7 +239,9 @@ std::vector<Excursion> ExcursionFinder::finish(const Grid* total_work) && {
     std::vector<Excursion> own;
     for (const uint32_t rank = next->rank; next != found_.end() && next->rank == rank; ++next) {
       const auto covers = [&](const Excursion& of) {
-        return of.region == next->region && of.planes.overlaps(next->planes);
+        const bool on_top = sheet_.nested && next->planes.count <= kBriefPoints &&
+                            next->ns * of.planes.count >= kLikeRatios * of.ns * next->planes.count;
+        return of.region == next->region && of.planes.overlaps(next->planes) && !on_top;
       };
       if (std::ranges::none_of(own, covers)) own.push_back(std::move(*next));
     }

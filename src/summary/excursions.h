@@ -39,6 +39,7 @@ struct Sheet {
   size_t values_per_jump = 1;
   double severe_ratio = kSevereRatio;  // Lower where errors can flatten a stall.
   bool ticks = false;  // The clock cut the planes, so what others do not spend here goes elsewhere.
+  bool nested = false;  // Also give a brief excursion that stands on top of a longer one.
 };
 
 struct Excursion {  // NOLINT(bugprone-exception-escape): moving a small_vector does not throw.

@@ -4,12 +4,16 @@
 #include <mutex>
 
 #include "model/error.h"
+#include "model/quantile.h"
 #include "model/vectorised.h"
 #include "query/parallel.h"
 #include "summary/jumps.h"
 
 namespace laggard::analysis {
 namespace {
+
+// A rank is at its lightest for this share of the time.
+constexpr double kLightShare = 0.1;
 
 // No step is longer than kMostLevelledNs.
 LAGGARD_VECTORISED void take_levels(std::span<const int64_t> line, Level* __restrict levels) {
@@ -46,22 +50,28 @@ void decode_tile(const WindowPlanes& planes, const WindowPlanes::Source& source,
     }
     take_levels(line, levels.data());
     for (DecodedLevels& group : groups) {
-      const std::span ranks(std::ranges::lower_bound(group.ranks, tile.first),
-                            std::ranges::lower_bound(group.ranks, tile.end()));
-      Level* into = group.columns[column].data() + plane * group.ranks.size() +
-                    (ranks.data() - group.ranks.data());
-      if (ranks.size() == tile.count) {
-        std::ranges::copy(levels, into);
-      } else {
-        for (const uint32_t rank : ranks) *into++ = levels[rank - tile.first];
-      }
+      const auto first = std::ranges::lower_bound(group.ranks, tile.first);
+      std::transform(
+          first, std::ranges::lower_bound(group.ranks, tile.end()),
+          group.columns[column].data() + plane * group.ranks.size() + (first - group.ranks.begin()),
+          [&](uint32_t rank) { return levels[rank - tile.first]; });
     }
   };
-  source.reader->decode_lines(index, {planes.trace().columns_of_kind(RegionKind::kWork)},
-                              copy_line);
+  source.reader->decode_lines(
+      index, {planes.trace().columns_of_kind(RegionKind::kWork)}, copy_line,
+      source.reader->block().shape.work_steps ? Layer::kWorkSteps : Layer::kWindows);
 }
 
 }  // namespace
+
+std::vector<StepRange> planes_in(const query::Block& block) {
+  if (!block.shape.work_steps) return block.shape.windows;
+  std::vector<StepRange> steps(block.times.size());
+  std::ranges::transform(block.times, steps.begin(), [](const query::StepTime& of) {
+    return StepRange{of.step, 1};
+  });
+  return steps;
+}
 
 WindowPlanes::WindowPlanes(const query::Trace& trace, Range<size_t> blocks,
                            std::vector<Unreadable>& unreadable)
@@ -79,37 +89,70 @@ WindowPlanes::WindowPlanes(const query::Trace& trace, Range<size_t> blocks,
   for (Source& source : sources_) {
     source.first_plane = planes_.size();
     uint32_t plane = 0;
-    for (const StepRange& steps : source.reader->block().shape.windows)
+    for (const StepRange& steps : planes_in(source.reader->block()))
       planes_.push_back({steps, source.reader.get(), plane++});
   }
 }
 
-size_t WindowPlanes::plane_of(uint64_t step) const {
-  return std::ranges::upper_bound(planes_, step, {},
-                                  [](const Plane& of) { return of.steps.end(); }) -
-         planes_.begin();
+Range<size_t> WindowPlanes::planes_of(StepRange steps) const {
+  const auto first = std::ranges::partition_point(
+      planes_, [&](const Plane& of) { return of.steps.end() <= steps.first; });
+  const auto end = std::partition_point(
+      first, planes_.end(), [&](const Plane& of) { return of.steps.first < steps.end(); });
+  return {static_cast<size_t>(first - planes_.begin()), static_cast<size_t>(end - first)};
 }
 
-double WindowPlanes::tolerance_ns(size_t plane, size_t column) const {
-  return static_cast<double>(reader(plane).tolerance_ns(planes_[plane].plane_in_block, column)) /
-         static_cast<double>(steps(plane).count);
+const Tally& WindowPlanes::tally(size_t plane, size_t column) const {
+  const auto& [steps, reader, row] = planes_[plane];
+  const Summary& summary = reader->summary();
+  return reader->tally(block(plane).shape.work_steps ? summary.steps : summary.windows, row,
+                       column);
+}
+
+double WindowPlanes::error_ns(size_t plane, size_t column, uint32_t rank) const {
+  const auto& [steps, reader, row] = planes_[plane];
+  if (exact_ns(plane, column, rank)) return 0;
+  if (block(plane).shape.work_steps) return reader->step_tolerance_ns(row, column).value_or(0);
+  return static_cast<double>(reader->tolerance_ns(row, column)) / static_cast<double>(steps.count);
 }
 
 double WindowPlanes::ordinary_ns(size_t plane, size_t column) const {
-  const query::BlockReader& of = reader(plane);
-  const Tally& tally = of.tally(of.summary().windows, planes_[plane].plane_in_block, column);
-  const auto slowest = tally.slowest().first(std::min(tally.listed, trace_.ranks() / 2));
-  __int128 sum_ns = tally.sum_ns;
+  const Tally& all = tally(plane, column);
+  const auto slowest = all.slowest().first(std::min(all.listed, trace_.ranks() / 2));
+  __int128 sum_ns = all.sum_ns;
   for (const RankValue& entry : slowest) sum_ns -= entry.ns;
   return static_cast<double>(sum_ns) /
          static_cast<double>((trace_.ranks() - slowest.size()) * steps(plane).count);
 }
 
 std::optional<int64_t> WindowPlanes::exact_ns(size_t plane, size_t column, uint32_t rank) const {
-  const query::BlockReader& of = reader(plane);
-  const auto list = of.tally(of.summary().windows, planes_[plane].plane_in_block, column).slowest();
+  const auto list = tally(plane, column).slowest();
   const auto entry = std::ranges::find(list, rank, &RankValue::rank);
   return entry != list.end() ? std::optional(entry->ns) : std::nullopt;
+}
+
+std::vector<double> DecodedLevels::swells_ns(size_t column, size_t width) const {
+  const size_t count = std::max<size_t>(columns[column].size() / ranks.size() / width, 1);
+  const size_t planes = std::min(width, columns[column].size() / ranks.size());
+  std::vector<double> most_ns(count);
+  std::vector<double> least_ns(count, INFINITY);
+  std::vector<Level> lows(count);
+  for (size_t place = 0; place < ranks.size(); ++place) {
+    std::ranges::fill(lows, INT16_MAX);
+    for (size_t plane = 0; plane < count * planes; ++plane)
+      lows[plane / planes] =
+          std::min(lows[plane / planes], columns[column][plane * ranks.size() + place]);
+    std::vector<Level> ran = lows;
+    std::erase(ran, 0);
+    const double light_ns = ns_of(quantile(std::move(ran), kLightShare));
+    for (size_t i = 0; i < count; ++i) {
+      const double over_ns = std::max(ns_of(lows[i]) - light_ns, 0.0);
+      most_ns[i] = std::max(most_ns[i], over_ns);
+      least_ns[i] = std::min(least_ns[i], over_ns);
+    }
+  }
+  std::ranges::transform(most_ns, least_ns, most_ns.begin(), std::minus{});
+  return most_ns;
 }
 
 std::vector<DecodedLevels> decode_levels(const WindowPlanes& planes,

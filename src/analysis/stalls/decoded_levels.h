@@ -1,4 +1,4 @@
-// The decoded work of some ranks over consecutive blocks, as levels of each window's mean step.
+// The decoded work of some ranks over consecutive blocks, as levels of each plane's mean step.
 // Immutable once made, which uses all workers.
 #pragma once
 
@@ -13,7 +13,10 @@
 
 namespace laggard::analysis {
 
-// The saved windows of those blocks that can be read, as planes.
+// The shortest spans for which the block stores its work: steps, or else windows.
+std::vector<StepRange> planes_in(const query::Block& block);
+
+// The planes of those blocks that can be read.
 class WindowPlanes {
  public:
   WindowPlanes(const query::Trace& trace, Range<size_t> blocks,
@@ -22,14 +25,14 @@ class WindowPlanes {
   const query::Trace& trace() const { return trace_; }
   size_t size() const { return planes_.size(); }
   StepRange steps(size_t plane) const { return planes_[plane].steps; }
-  const query::BlockReader& reader(size_t plane) const { return *planes_[plane].reader; }
-  // The first plane that ends after `step`.
-  size_t plane_of(uint64_t step) const;
-  // The most by which a decoded mean step can be wrong.
-  double tolerance_ns(size_t plane, size_t column) const;
+  const query::Block& block(size_t plane) const { return planes_[plane].reader->block(); }
+  Range<size_t> planes_of(StepRange steps) const;
+  bool ran(size_t plane, size_t column) const { return tally(plane, column).sum_ns > 0; }
+  // The most by which a rank's decoded mean step can be wrong.
+  double error_ns(size_t plane, size_t column, uint32_t rank) const;
   // The exact mean step of the ranks, without the slowest half or ten of them.
   double ordinary_ns(size_t plane, size_t column) const;
-  // The whole window's, if the rank is among its slowest.
+  // The whole plane's, if the rank is among its slowest.
   std::optional<int64_t> exact_ns(size_t plane, size_t column, uint32_t rank) const;
 
   // Each reader, and its first plane.
@@ -46,6 +49,8 @@ class WindowPlanes {
     uint32_t plane_in_block;
   };
 
+  const Tally& tally(size_t plane, size_t column) const;
+
   const query::Trace& trace_;
   std::vector<Source> sources_;
   std::vector<Plane> planes_;
@@ -57,13 +62,12 @@ struct DecodedLevels {
   // For each column, a line for each plane. Empty for a wait.
   std::vector<std::vector<Level>> columns;
 
-  std::span<const Level> lines(size_t column, Range<size_t> planes) const {
-    return std::span(columns[column])
-        .subspan(planes.first * ranks.size(), planes.count * ranks.size());
-  }
   double ns(size_t column, size_t plane, size_t place) const {
     return columns[column].empty() ? 0 : ns_of(columns[column][plane * ranks.size() + place]);
   }
+  // The height of the load that moves, for each `width` planes: the most by which any rank stays
+  // above its own light times for all of them, less what all ranks share.
+  std::vector<double> swells_ns(size_t column, size_t width) const;
 };
 
 // One for each group that has enough ranks in `tiles`, which rise; the others join the largest.

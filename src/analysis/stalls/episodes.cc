@@ -18,8 +18,6 @@ constexpr size_t kCrowdOverChance = 3;
 // Evenly spaced ranks are a pattern from three. With some missing, it takes more.
 constexpr size_t kLeastSpaced = 3;
 constexpr size_t kLeastSampled = 8;
-// From this share of a group's ranks, the group as a whole had more to do.
-constexpr double kWholeGroup = 0.9;
 // So many equal intervals are a period wherever they lie. Fewer must span most of the run.
 constexpr size_t kSureIntervals = 6;
 
@@ -216,15 +214,6 @@ std::vector<Draft> draft_region(const query::Hosts& hosts, Members& spells, Step
   return drafts;
 }
 
-bool is_whole_group(const query::Trace& trace, const Draft& draft) {
-  if (trace.groups().size() < 2 || draft.members.size() < 2) return false;
-  std::map<size_t, size_t> counts;
-  for (const Spell* spell : draft.members) ++counts[trace.group_of(spell->rank)];
-  return std::ranges::all_of(counts, [&](const auto& of) {
-    return static_cast<double>(of.second) >= kWholeGroup * count_of(trace.groups()[of.first].ranks);
-  });
-}
-
 // `series` are by step, and of the same ranks and region.
 void mark_period(std::span<Draft> series, StepRange searched) {
   if (series.size() < 3) return;
@@ -298,7 +287,6 @@ void list_episodes(const query::Trace& trace, const std::vector<Spell>& spells, 
       [&](size_t i) {
         std::vector<Draft> drafts =
             draft_region(trace.hosts(), by_column[selection.columns[i]], searched);
-        std::erase_if(drafts, [&](const Draft& draft) { return is_whole_group(trace, draft); });
         mark_periods(drafts, searched);
         return drafts;
       },

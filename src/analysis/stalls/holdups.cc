@@ -4,7 +4,6 @@
 #include <cmath>
 #include <map>
 
-#include "analysis/stalls/stored_spells.h"
 #include "model/quantile.h"
 #include "summary/excursions.h"
 
@@ -15,124 +14,147 @@ namespace {
 // usual work.
 constexpr double kBusyShare = 0.8;
 constexpr double kHeldShare = 0.5;
-// If ranks are held up in more than this share of the ticks, and this often, then that is how the
-// program runs, and only a far longer holdup than most is a stall.
-constexpr double kRoutineShare = 0.05;
-constexpr size_t kRoutineHoldups = 8;
-constexpr double kRoutineQuantile = 0.75;
-// A region swings if it is absent, or changes by this ratio, in this share of the ticks.
-constexpr double kSwingRatio = 1.3;
-constexpr double kSwingShare = 0.2;
 
 Tick::Busy busy_rank(const query::Block& block, const Tallies& tallies, size_t plane,
                      RankValue work) {
-  Tick::Busy busy = {.rank = work.rank, .work_ns = work.ns};
+  Tick::Busy busy = {.rank = work.rank, .excess_ns = work.ns};
   for (size_t region = 0; region < tallies.regions(); ++region) {
     if (block.shape.regions[region].kind == RegionKind::kWait) continue;
     for (const RankValue& entry : tallies.at(plane, region).slowest()) {
-      if (entry.rank != work.rank) continue;
-      Tick::Part& least = *std::ranges::min_element(busy.parts, {}, &Tick::Part::ns);
-      if (entry.ns > least.ns) least = {block.columns[region], entry.ns};
+      if (entry.rank == work.rank && entry.ns > 0)
+        busy.columns_ns[block.columns[region]] = entry.ns;
     }
   }
   return busy;
 }
 
-// The spell of a rank that was busy in the holdup's last tick, back to where it was not.
-Spell spell_of(std::span<const Tick> holdup, uint32_t rank) {
-  struct Share {
-    int64_t ns = 0;
-    uint64_t ticks = 0;
-  };
-  std::map<uint32_t, Share> shares;
-  double excess_ns = 0;
-  Spell spell = {.steps = {holdup.back().step + 1, 0}, .rank = rank};
-  for (auto tick = holdup.rbegin(); tick != holdup.rend(); ++tick) {
-    const auto busy = std::ranges::find(tick->busy, rank, &Tick::Busy::rank);
-    if (busy == tick->busy.end()) break;
-    spell.steps = {tick->step, spell.steps.count + 1};
-    for (const Tick::Part& part : busy->parts) {
-      shares[part.column].ns += part.ns;
-      shares[part.column].ticks += part.ns > 0 ? 1 : 0;
-    }
-    excess_ns += static_cast<double>(busy->work_ns) - tick->others_ns;
+// Consecutive ticks in which one rank was busy and the others were held up.
+struct Hold {
+  uint32_t rank = 0;
+  std::vector<const Tick::Busy*> parts{};
+  StepRange ticks{};
+  int64_t excess_ns = 0;
+  bool to_blame = false;  // The others went on when it was done.
+};
+
+// `routine_ns` of the hold's excess are usual for its rank.
+std::optional<Spell> spell_of(const Hold& hold, int64_t routine_ns) {
+  std::map<uint32_t, std::pair<int64_t, uint64_t>> columns;  // Each one's time, and its ticks.
+  for (const Tick::Busy* busy : hold.parts) {
+    for (const auto& [column, ns] : busy->columns_ns)
+      columns[column] = {columns[column].first + ns, columns[column].second + 1};
   }
+  if (columns.empty()) return std::nullopt;
   const auto& [column, share] =
-      *std::ranges::max_element(shares, {}, [](const auto& of) { return of.second.ns; });
-  spell.column = column;
-  spell.ns = share.ns;
-  spell.exact = share.ticks == spell.steps.count;
-  spell.usual_ns = std::max<int64_t>(spell.ns - std::llround(excess_ns), 0);
-  spell.elsewhere_ns = std::max<int64_t>(std::llround(excess_ns) - spell.ns, 0);
-  return spell;
+      *std::ranges::max_element(columns, {}, &decltype(columns)::value_type::second);
+  const int64_t excess_ns = hold.excess_ns - routine_ns;
+  const int64_t here_ns = std::min(excess_ns, share.first);
+  return Spell{hold.ticks,
+               hold.rank,
+               column,
+               share.first,
+               share.first - here_ns,
+               excess_ns - here_ns,
+               share.second == hold.ticks.count};
+}
+
+// By rank and tick.
+std::vector<Hold> holds_in(std::span<const Tick> ticks) {
+  std::vector<double> shares(ticks.size());
+  std::ranges::transform(ticks, shares.begin(), &Tick::others_share);
+  const double held_share = kHeldShare * quantile(std::move(shares), 0.75);
+  const auto held_among = [&](Range<size_t> places) -> size_t {
+    places = places.within({0, ticks.size()});
+    return std::ranges::count_if(ticks.subspan(std::min(places.first, ticks.size()), places.count),
+                                 [&](const Tick& of) { return of.others_share < held_share; });
+  };
+  std::map<uint32_t, std::vector<Hold>> by_rank;
+  for (size_t i = 0; i < ticks.size(); ++i) {
+    const Tick& tick = ticks[i];
+    if (tick.others_share >= held_share) continue;
+    for (const Tick::Busy& busy : tick.busy) {
+      std::vector<Hold>& own = by_rank[busy.rank];
+      if (own.empty() || own.back().ticks.end() != tick.step)
+        own.push_back({.rank = busy.rank, .ticks = {tick.step, 0}});
+      Hold& hold = own.back();
+      hold.parts.push_back(&busy);
+      ++hold.ticks.count;
+      hold.excess_ns += busy.excess_ns;
+      // A full list is a chance few of many. And where the others often run out of work, a rank
+      // that goes on briefly may only be catching up.
+      hold.to_blame = tick.busy.size() < kSlowest && held_among({i + 1, 2}) < 2 &&
+                      (hold.ticks.count > kBriefSteps ||
+                       held_among(widened_by({i, 1}, 2 * kSideSteps)) == hold.ticks.count);
+    }
+  }
+  std::vector<Hold> holds;
+  for (auto& [rank, own] : by_rank) std::ranges::move(own, std::back_inserter(holds));
+  return holds;
+}
+
+// How far the rank stood above the others in the median tick on one side of its hold.
+int64_t excess_beside(std::span<const Tick> ticks, const Hold& hold, StepRange side) {
+  std::vector<int64_t> excess_ns;
+  for (auto tick = std::ranges::lower_bound(ticks, side.first, {}, &Tick::step);
+       tick != ticks.end() && tick->step < side.end(); ++tick) {
+    const auto busy = std::ranges::find(tick->busy, hold.rank, &Tick::Busy::rank);
+    excess_ns.push_back(busy != tick->busy.end() ? busy->excess_ns : 0);
+  }
+  return quantile(std::move(excess_ns), 0.5);
 }
 
 }  // namespace
 
 std::vector<Tick> ticks_in(const query::Block& block, const Summary& summary) {
-  const Tallies* tallies = step_tallies(block, summary);
-  if (block.cut() != query::Cut::kClock || tallies == nullptr) return {};
-  std::vector<Tick> ticks(tallies->planes());
+  const Tallies& tallies = block.shape.widened() ? summary.steps : summary.windows;
+  if (block.cut() != query::Cut::kClock) return {};
+  std::vector<Tick> ticks(tallies.planes());
   for (size_t plane = 0; plane < ticks.size(); ++plane) {
     Tick& tick = ticks[plane];
     tick.step = block.times[plane].step;
-    auto others_ns = static_cast<double>(tallies->total_work(plane).sum_ns);
-    for (const RankValue& entry : tallies->total_work(plane).slowest()) {
+    auto others_ns = static_cast<double>(tallies.total_work(plane).sum_ns);
+    double recorded_ns = 1;
+    for (size_t region = 0; region < tallies.regions(); ++region)
+      recorded_ns += static_cast<double>(tallies.at(plane, region).sum_ns);
+    for (const RankValue& entry : tallies.total_work(plane).slowest()) {
       // One rank is left to stand for the others.
       if (static_cast<double>(entry.ns) < kBusyShare * static_cast<double>(block.tick_ns) ||
           tick.busy.size() + 1 == block.shape.tiling.ranks)
         break;
-      tick.busy.push_back(busy_rank(block, *tallies, plane, entry));
+      tick.busy.push_back(busy_rank(block, tallies, plane, entry));
       others_ns -= static_cast<double>(entry.ns);
+      recorded_ns -= static_cast<double>(entry.ns);
     }
-    tick.others_ns = others_ns / static_cast<double>(block.shape.tiling.ranks - tick.busy.size());
+    // Ranks that have finished record nothing, and are not held up.
+    tick.others_share = (others_ns + 1) / recorded_ns;
+    for (Tick::Busy& busy : tick.busy)
+      busy.excess_ns -= std::llround(tick.others_share * block.tick_ns);
   }
   return ticks;
 }
 
-bool swings_between_ticks(std::span<const double> ns) {
-  size_t swings = 0;
-  for (size_t i = 1; i < ns.size(); ++i)
-    swings += std::max(ns[i], ns[i - 1]) >= kSwingRatio * std::min(ns[i], ns[i - 1]) ? 1 : 0;
-  return static_cast<double>(swings) > kSwingShare * static_cast<double>(ns.size());
-}
-
+// A heavy rank holds the others up all the time, or in step after step. So a hold is a stall only
+// if it is far more than its rank does beside it, and in its holds before and after.
 std::vector<Spell> find_holdups(std::span<const Tick> ticks) {
-  std::vector<double> others_ns(ticks.size());
-  std::ranges::transform(ticks, others_ns.begin(), &Tick::others_ns);
-  const double usual_ns = quantile(std::move(others_ns), kRoutineQuantile);
-  const auto held = [&](const Tick& tick) {
-    return !tick.busy.empty() && tick.others_ns < kHeldShare * usual_ns;
-  };
-
+  const std::vector<Hold> holds = holds_in(ticks);
   std::vector<Spell> spells;
-  std::vector<int64_t> sizes_ns;
-  size_t held_ticks = 0;
-  for (size_t first = 0, end = 1; first < ticks.size(); first = end++) {
-    if (!held(ticks[first])) continue;
-    while (end < ticks.size() && held(ticks[end]) && ticks[end].step == ticks[end - 1].step + 1)
-      ++end;
-    held_ticks += end - first;
-    sizes_ns.push_back(0);
-    // The others go on when the last busy rank is done, so that one is to blame.
-    for (const Tick::Busy& busy : ticks[end - 1].busy) {
-      if (busy.parts[0].ns == 0) continue;  // No list says where it was.
-      spells.push_back(spell_of(ticks.subspan(first, end - first), busy.rank));
-      sizes_ns.back() = std::max(sizes_ns.back(), spells.back().excess_ns());
+  for (size_t i = 0; i < holds.size(); ++i) {
+    const Hold& hold = holds[i];
+    const StepRange around = widened_by(hold.ticks, kSideSteps * (hold.ticks.count + 1));
+    int64_t routine_ns = 0;
+    for (const size_t other : {i - 1, i + 1}) {
+      if (other < holds.size() && holds[other].rank == hold.rank &&
+          holds[other].ticks.overlaps(around))
+        routine_ns = std::max(routine_ns, holds[other].excess_ns);
     }
-  }
-  if (sizes_ns.size() < kRoutineHoldups ||
-      static_cast<double>(held_ticks) < kRoutineShare * static_cast<double>(ticks.size()))
-    return spells;
-
-  const int64_t routine_ns = quantile(std::move(sizes_ns), kRoutineQuantile);
-  std::erase_if(spells, [&](const Spell& of) {
-    return static_cast<double>(of.excess_ns()) < kSevereRatio * static_cast<double>(routine_ns);
-  });
-  for (Spell& spell : spells) {
-    const int64_t here_ns = std::min(routine_ns, spell.ns - spell.usual_ns);
-    spell.usual_ns += here_ns;
-    spell.elsewhere_ns -= routine_ns - here_ns;
+    int64_t beside_ns = 0;
+    for (const StepRange side : sides_of(hold.ticks))
+      beside_ns = std::max<int64_t>(beside_ns, excess_beside(ticks, hold, side) * hold.ticks.count);
+    if (!hold.to_blame ||
+        hold.excess_ns < std::max(kSevereRatio * routine_ns, kLikeness * beside_ns))
+      continue;
+    if (const std::optional<Spell> spell = spell_of(hold, std::max(routine_ns, beside_ns)))
+      spells.push_back(*spell);
   }
   return spells;
 }

@@ -3,7 +3,7 @@
 // functions.
 #pragma once
 
-#include <array>
+#include <map>
 #include <span>
 #include <vector>
 
@@ -14,28 +14,20 @@
 namespace laggard::analysis {
 
 struct Tick {
-  struct Part {
-    uint32_t column = 0;
-    int64_t ns = 0;
-  };
   // A rank that worked nearly all through it.
   struct Busy {
     uint32_t rank = 0;
-    int64_t work_ns = 0;
-    std::array<Part, 4> parts{};  // Where it spent most, as far as the lists show.
+    int64_t excess_ns = 0;                     // Over the others.
+    std::map<uint32_t, int64_t> columns_ns{};  // As far as the lists show.
   };
 
   uint64_t step = 0;
-  double others_ns = 0;  // The mean work of the ranks that are not listed as busy.
+  double others_share = 0;  // How much of their time the ranks that are not listed as busy worked.
   std::vector<Busy> busy;
 };
 
 // None unless the clock cut the block, and it keeps lists for each tick.
 std::vector<Tick> ticks_in(const query::Block& block, const Summary& summary);
-
-// Whether a region's mean, or sum, changes much from one tick to the next. Then the program's
-// phases are about as long as a tick or longer, and a rank's time in one tick says little.
-bool swings_between_ticks(std::span<const double> ns);
 
 // `ticks` are in order.
 std::vector<Spell> find_holdups(std::span<const Tick> ticks);

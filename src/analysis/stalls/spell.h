@@ -1,18 +1,34 @@
 // What the searches for stragglers find, before ranks are joined into episodes. Plain data.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <cstdint>
 
 #include "model/range.h"
 
 namespace laggard::analysis {
 
-// Up to this many steps, a rise whose end the trace does not show may still be a stall.
+// A rise of up to this many steps is a stall wherever it is. A longer one must be seen to fall
+// back, and must stand above the load that moves among the ranks.
 inline constexpr uint64_t kBriefSteps = 3;
-// Load is new, and no stall, if it is there beside a spell and still there this many steps on.
-inline constexpr uint64_t kLastingSteps = 8;
+// A spell's surroundings are this many steps on each side.
+inline constexpr uint64_t kSideSteps = 8;
 // Two figures are alike if they are within this ratio of each other.
 inline constexpr double kLikeness = 1.5;
+// Anything less than this ratio over a usual time is no rise.
+inline constexpr double kLeastRise = 1.2;
+
+// The steps with up to `reach` more on each side.
+inline StepRange widened_by(StepRange steps, uint64_t reach) {
+  const uint64_t before = std::min(steps.first, reach);
+  return {steps.first - before, before + steps.count + reach};
+}
+
+inline std::array<StepRange, 2> sides_of(StepRange steps) {
+  const uint64_t before = std::min(steps.first, kSideSteps);
+  return {{{steps.first - before, before}, {steps.end(), kSideSteps}}};
+}
 
 // Consecutive steps in which one rank took far longer in a work region than it usually does.
 struct Spell {
@@ -32,8 +48,9 @@ struct Spell {
     return ratio() - 1 < kLikeness * (other.ratio() - 1) &&
            other.ratio() - 1 < kLikeness * (ratio() - 1);
   }
-  // A step that takes this long is more like the spell than like the usual.
-  double halfway_ns() const { return static_cast<double>(ns + usual_ns) / 2 / steps.count; }
+  double per_step(int64_t sum_ns) const {
+    return static_cast<double>(sum_ns) / static_cast<double>(steps.count);
+  }
 };
 
 }  // namespace laggard::analysis

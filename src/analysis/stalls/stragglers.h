@@ -11,7 +11,8 @@
 #include <vector>
 
 #include "analysis/series/coverage.h"
-#include "analysis/stalls/spell.h"
+#include "analysis/stalls/digests.h"
+#include "analysis/stalls/value_search.h"
 #include "analysis/wording/document.h"
 #include "query/selection.h"
 #include "summary/summary.h"
@@ -59,38 +60,30 @@ class StragglerSearch {
  public:
   StragglerSearch(const query::Trace& trace, query::Selection selection, double most_values,
                   Leads leads);
-  ~StragglerSearch();
 
   bool searches_all_values() const { return whole_; }
 
   // From any thread and in any order, but once for a block.
-  void add(size_t block, const Summary& summary);
+  void add(size_t block, const Summary& summary) { digests_.add(block, summary); }
   // Reads whatever else it needs.
   Stragglers finish() &&;
 
  private:
-  struct Digest;
-
   void read_the_rest(std::vector<Unreadable>& unreadable);
-  std::vector<Range<size_t>> leads_to_follow();
-  bool may_end(const Spell& spell) const;
+  std::vector<Chapter> choose_chapters() const;
 
   const query::Trace& trace_;
   query::Selection selection_;
   double most_values_;
   Leads leads_;
-  bool whole_ = false;  // All selected values will be searched.
-  Range<size_t> blocks_;
-  std::vector<Digest> digests_;
+  Digests digests_;
+  bool whole_;  // All selected values will be searched.
 };
 
 inline Stragglers find_stragglers(const query::Trace& trace, const query::Selection& selection,
                                   double most_values = kUsualSearchValues) {
   return StragglerSearch(trace, selection, most_values, Leads::kFollowed).finish();
 }
-
-// Whether the trace ends before the episode does, so that it may be a lasting change.
-bool is_ongoing(const query::Trace& trace, const Episode& episode);
 
 // At most `most` rows, and one for each periodic series.
 Table episode_table(const query::Trace& trace, std::span<const Episode> episodes, size_t most);

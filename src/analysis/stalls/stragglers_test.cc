@@ -86,6 +86,8 @@ TEST(Stragglers, ACrowdIsListedWholeThoughItFillsTilesAndTheBlocksRoom) {
     slow_down(grid, {50, 1}, {7, 1}, {5, 1}, 3);
     const std::vector<Episode> found = episodes_of(grid);
     EXPECT_THAT(found, ElementsAre(is({25, 10}, ranks), is({50, 1}, {7, 1})));
+    EXPECT_THAT(episodes_of(grid, {.window_steps = 8, .work_steps = true}),
+                ElementsAre(is({25, 10}, ranks), is({50, 1}, {7, 1})));
   }
 }
 
@@ -108,6 +110,40 @@ TEST(Stragglers, NewLoadIsNoneAtABlocksEdgeOrTheRunsEnd) {
   slow_down(grid, {0, 66}, {50, 1}, {1, 1}, 3);
   EXPECT_THAT(episodes_of(grid), IsEmpty());
   EXPECT_THAT(episodes_of(grid, {.window_steps = 4}), IsEmpty());
+}
+
+TEST(Stragglers, LoadThatMovesIsNoneButAStallAboveItIs) {
+  for (const size_t stay : {12, 40, 100}) {
+    Grid grid = Model{.ranks = 128, .steps = 400, .spread = 0.01}.grid();
+    for (size_t step = 0; step < 400; ++step)
+      slow_down(grid, {step, 1}, {static_cast<uint32_t>(2 * step / stay), 2}, {1, 1}, 3);
+    slow_down(grid, {150, 1}, {100, 1}, {1, 1}, 3);
+    slow_down(grid, {270, 30}, {110, 1}, {1, 1}, 6);
+    for (const double most_values : {kUsualSearchValues, kStoredOnly}) {
+      EXPECT_THAT(episodes_of(grid, {}, most_values),
+                  ElementsAre(is({270, 30}, {110, 1}), is({150, 1}, {100, 1})))
+          << stay << most_values;
+    }
+  }
+}
+
+TEST(Stragglers, ALongSpellIsListedThoughOthersAreAlwaysSlower) {
+  Grid grid = kCalm.grid();
+  slow_down(grid, {0, 160}, {32, 32}, {1, 1}, 3);
+  slow_down(grid, {50, 40}, {9, 1}, {1, 1}, 2);
+  EXPECT_THAT(episodes_of(grid), ElementsAre(is({50, 40}, {9, 1})));
+}
+
+TEST(Stragglers, FrequentPausesAreAllListed) {
+  Grid grid = Model{.ranks = 256, .steps = 200, .spread = 0.01}.grid();
+  for (uint32_t rank = 0; rank < 256; ++rank) {
+    for (const size_t first : {3, 101})
+      slow_down(grid, {first + rank * 37 % 95, 1}, {rank, 1}, {0, 1}, 3);
+  }
+  const Stragglers found = search(trace_of(grid));
+  size_t listed = 0;
+  for (const Episode& episode : found.episodes) listed += episode.ranks.size();
+  EXPECT_EQ(listed, 512U);
 }
 
 TEST(Stragglers, OneInTheLastStepMayGoOn) {
@@ -154,7 +190,8 @@ TEST(Stragglers, OutputThatOverfillsTheBlocksIsSetAside) {
         slow_down(grid, {step, 1}, {rank, 1}, {1, 1}, 8);
     }
     slow_down(grid, {42, 1}, {77, 1}, {0, 1}, 3);
-    EXPECT_THAT(episodes_of(grid), ElementsAre(is({42, 1}, {77, 1})));
+    for (const double most_values : {kUsualSearchValues, kStoredOnly})
+      EXPECT_THAT(episodes_of(grid, {}, most_values), ElementsAre(is({42, 1}, {77, 1})));
   }
 }
 
@@ -278,6 +315,18 @@ Grid ticks_of(double work_ms, double heavy_share, double stall_ms) {
     now_ms = next_ms;
   }
   return grid;
+}
+
+TEST(Stragglers, ARankThatIsBusyInEveryTickIsNone) {
+  Grid grid(300, 7, {0, 8});
+  for (size_t tick = 0; tick < 300; ++tick) {
+    const int64_t work_ns = tick >= 100 && tick < 170 ? 2'000'000 : 15'000'000;
+    std::ranges::fill(grid.line(tick, 1), work_ns);
+    std::ranges::fill(grid.line(tick, Model::kWait), 100'000'000 - work_ns);
+    grid.line(tick, 1)[2] = 100'000'000;
+    grid.line(tick, Model::kWait)[2] = 0;
+  }
+  EXPECT_THAT(episodes_of(grid, {.tick_ns = 100'000'000}), IsEmpty());
 }
 
 TEST(Stragglers, WhereTheClockCutsAStallIsTheTimeThatOthersWaited) {

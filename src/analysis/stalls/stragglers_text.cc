@@ -11,6 +11,11 @@
 namespace laggard::analysis {
 namespace {
 
+// Whether the trace ends before the episode does, so that it may be a lasting change.
+bool is_ongoing(const query::Trace& trace, const Episode& episode) {
+  return episode.steps.end() == trace.block(trace.block_count() - 1).steps().end();
+}
+
 std::string hosts_text(const query::Hosts& hosts, const Episode& episode) {
   std::set<uint32_t> places;
   for (const uint32_t rank : episode.ranks) places.insert(hosts.of_rank[rank]);

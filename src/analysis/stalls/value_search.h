@@ -1,5 +1,5 @@
 // Searches a trace's decoded values for spells, across blocks and tiles and within each group of
-// ranks. It reports only what the values' error bounds cannot explain. Uses all workers.
+// ranks, and holds the writer's spells against them. Uses all workers.
 #pragma once
 
 #include <span>
@@ -11,20 +11,19 @@
 
 namespace laggard::analysis {
 
-// The steps that search_widely() decodes, to see where spells begin and end.
-StepRange with_surroundings(const query::Trace& trace, StepRange steps);
-
-struct ValueSearch {
-  std::vector<Spell> spells;
-  std::vector<Unreadable> unreadable;
+// Steps to search, and those to decode in order to see where their spells begin and end.
+struct Chapter {
+  StepRange steps;
+  StepRange seen;
 };
 
-// Both search at least the selected ranks. `stored` are the writer's spells; those that the values
-// refute are removed. The first finds the same in `steps` whichever others are searched with them.
-ValueSearch search_widely(const query::Trace& trace, StepRange steps,
-                          const query::Selection& selection, std::vector<Spell>& stored);
-// This one decodes nothing else, so a long spell at either end is not found.
-ValueSearch search_within(const query::Trace& trace, StepRange steps,
-                          const query::Selection& selection, std::vector<Spell>& stored);
+// They are counted from the trace's start, so that a selection changes no verdict.
+std::vector<Chapter> chapters_of(const query::Trace& trace, StepRange steps);
+
+// The stalls that start in the chapters, of at least the selected ranks: those of `stored` that the
+// values bear out, and others that the error bounds cannot explain. The two kinds may overlap.
+std::vector<Spell> search_values(const query::Trace& trace, std::span<const Chapter> chapters,
+                                 const query::Selection& selection, std::span<const Spell> stored,
+                                 std::vector<Unreadable>& unreadable);
 
 }  // namespace laggard::analysis
