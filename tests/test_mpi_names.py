@@ -34,6 +34,16 @@ def slow_region(trace):
     return max(regions, key=lambda region: totals[region["name"]][1] - totals[region["name"]][0])
 
 
+def time_in(trace, function):
+    """On the processor or off it."""
+    totals = trace.totals_ns()
+    return totals[function] + totals[f"{function} (off the processor)"]
+
+
+def parents(trace):
+    return {region["name"]: region.get("parent") for region in trace.read("info")[0]["regions"]}
+
+
 def check_rank_1_is_slow(trace):
     """It has six times the work."""
     work = trace.work_ns()
@@ -47,7 +57,7 @@ def test_the_uneven_function_is_named_with_its_source(tmp_path, mpi):
     region = slow_region(trace)
     assert region["name"] == "melt_ice"
     file, line = region["source"].split(":")
-    assert file == "unmodified.c" and "void melt_ice" in SOURCE_LINES[int(line) - 1]
+    assert file == "unmodified.c" and "sink += i" in SOURCE_LINES[int(line) - 1]
     assert trace.kinds()["MPI_Allreduce in sum_up"] == "wait"
     advect = trace.totals_ns()["advect"]
     assert 0.5 < advect[0] / advect[1] < 2
@@ -70,11 +80,67 @@ def test_a_rare_long_function_is_named_where_it_ran(tmp_path):
     assert len(windows) < len(trace.states()) * 0.6
 
 
+@sampled
+def test_a_small_function_that_grows_late_gets_the_time(tmp_path):
+    trace = trace_of(tmp_path, "late_change")
+    assert slow_region(trace)["name"] == "sea_ice"
+    totals = trace.totals_ns()
+    assert totals["sea_ice"][1] - totals["sea_ice"][0] > 2 * (totals["advect"][1] - totals["advect"][0])
+
+
+@sampled
+def test_time_off_the_processor_is_the_function_s_that_blocked(tmp_path):
+    trace = trace_of(tmp_path, "blocked")
+    assert slow_region(trace)["name"] == "read_forcing (off the processor)"
+    assert parents(trace)["read_forcing (off the processor)"] == "read_forcing"
+
+
+@sampled
+def test_reading_the_clock_counts_for_the_caller(tmp_path):
+    trace = trace_of(tmp_path, "clock_reads")
+    assert trace.totals_ns()["read_clock"][1] > 0.7 * trace.work_ns()[1]
+
+
+@sampled
+def test_a_function_has_its_time_under_each_large_caller(tmp_path):
+    trace = trace_of(tmp_path, "two_callers")
+    for caller in ["dynamics", "mixing"]:
+        assert parents(trace)[f"sea_ice in {caller}"] == caller
+        assert trace.totals_ns()[f"sea_ice in {caller}"][0] > 0.3 * trace.work_ns()[0]
+
+
+@sampled
+def test_a_library_that_takes_another_s_place_gets_its_own_names(tmp_path):
+    for name in ["first", "second"]:
+        (tmp_path / "p.c").write_text(f"volatile int x; void {name}() {{ for (int i = 0; i < 3000000; ++i) ++x; }}"
+                                      f"void (*entry)() = {name};")
+        call("cc", "-O2", "-shared", "-fPIC", "p.c", "-o", f"{name}.so", cwd=tmp_path)
+    trace = trace_of(tmp_path, "plug_ins")
+    assert 0.25 < trace.totals_ns()["second"][0] / trace.work_ns()[0] < 0.75
+
+
+@sampled
+def test_threads_that_wait_for_one_are_idle_in_its_function(tmp_path):
+    program = build(tmp_path, "mpicc.mpich", PROGRAMS / "unmodified.c", "-g", "-fopenmp")
+    trace = Trace(tmp_path / "t.lag", [*MPIRUN["mpich"], "-n", 1, "nice", "-n", -20, program, "uneven_threads"])
+    assert 0.2 < trace.totals_ns()["sea_ice (idle threads)"][0] / trace.work_ns()[0] < 0.7
+
+
+@sampled
+@pytest.mark.skipif(os.geteuid() != 0, reason="it mounts a file")
+def test_a_rank_with_mounts_of_its_own_is_named_from_its_own_files(tmp_path):
+    *launcher, program, situation = command_for(tmp_path, "two_functions", flags=["-Dmelt_ice=never_ran"])
+    program.rename(tmp_path / "other")
+    command_for(tmp_path, situation)
+    script = f"mount --bind {program} other && exec ./other {situation}"
+    trace = Trace(tmp_path / "t.lag", [*launcher, "unshare", "--mount", "sh", "-c", script])
+    assert slow_region(trace)["name"] == "melt_ice"
+
+
 def test_paths_with_one_instruction_and_depth_are_kept_apart(tmp_path):
     trace = trace_of(tmp_path, "two_paths")
-    assert slow_region(trace)["name"] == "ocean"
-    land = trace.totals_ns()["land"]
-    assert 0 < land[1] < trace.totals_ns()["ocean"][1] / 2
+    assert slow_region(trace)["name"].split()[0] == "ocean"
+    assert 0 < time_in(trace, "land")[1] < time_in(trace, "ocean")[1] / 2
 
 
 @sampled

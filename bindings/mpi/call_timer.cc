@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "laggard/tool.h"
-#include "recorder/library/clock.h"
 
 namespace laggard::mpi {
 
@@ -153,16 +152,14 @@ void CallTimer::book_work(Purpose purpose, const paths::Registers& caller, int64
   past_region_ = meters_.region(meter);
   sites_.copy_stack(purpose.after, caller, /*matters=*/bid.meter != kNoMeter);
   if (purpose.before != kNoSite) meter_after_[polled_in_vain_][purpose.before] = meter;
-  if (ticks >= logged_visit_ticks_ && file_.sampling.load(kRelaxed) != 0) {
-    log_visit(meter, ticks);
-  }
+  if (ticks >= logged_visit_ticks_) log_visit(meter, ticks, now);
 }
 
-void CallTimer::log_visit(int16_t meter, int64_t ticks) {
+void CallTimer::log_visit(int16_t meter, int64_t ticks, int64_t now) {
   const uint64_t logged = file_.visits_logged.load(kRelaxed);
-  file_.visits[logged % paths::kVisits] = {.end_ns = clock_ns(CLOCK_MONOTONIC),
-                                           .ns = rate_.to_ns(ticks),
-                                           .meter = static_cast<uint16_t>(meter)};
+
+  file_.visits[logged % paths::kVisits] = {now, static_cast<uint64_t>(ticks),
+                                           static_cast<uint8_t>(meter)};
   file_.visits_logged.store(logged + 1, std::memory_order_release);
 }
 
@@ -171,7 +168,7 @@ void CallTimer::switch_to(Purpose purpose, int16_t meter, int64_t now) {
   changed_at_ = now;
   file_.now.purpose.store(purpose, kRelaxed);
   file_.now.meter.store(static_cast<uint32_t>(meter), kRelaxed);
-  file_.now.changes.store(file_.now.changes.load(kRelaxed) + 1, kRelaxed);
+  file_.now.since_ticks.store(now, kRelaxed);
 }
 
 }  // namespace laggard::mpi

@@ -45,7 +45,7 @@ class CallTimer {
   bool ends_spin(const Call& call, int64_t now);
   void begin_call(const Call& call, int64_t now);
   void book_work(paths::Purpose purpose, const paths::Registers& caller, int64_t now);
-  void log_visit(int16_t meter, int64_t ticks);
+  void log_visit(int16_t meter, int64_t ticks, int64_t now);
   void switch_to(paths::Purpose purpose, int16_t meter, int64_t now);
 
   paths::PathFile& file_;

@@ -67,6 +67,7 @@ bool OwnPathFile::create(const char* folder) {
   contents_->process = this_process();
   contents_->thread = static_cast<int32_t>(syscall(SYS_gettid));
   contents_->opened_ns = clock_ns(CLOCK_MONOTONIC);
+  contents_->clock = recorders_clock_source();
   rate_ = clock.usual_rate(clock.read_both());
   contents_->ns_per_tick = rate_.ns_a_tick();
   contents_->magic = paths::kPathFileMagic;

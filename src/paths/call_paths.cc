@@ -2,37 +2,50 @@
 // checked before it is used as a size or a place.
 #include "paths/call_paths.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <bit>
+#include <boost/container_hash/hash.hpp>
 #include <utility>
 
 namespace laggard::paths {
 namespace {
 
-// Stacks of ever new depths must not fill the memory.
-constexpr size_t kMostSampledStacks = 20'000;
+// Ever new stacks must not fill the memory.
+constexpr size_t kMostSampledStacks = 50'000;
+// Only to weigh samples against stretches, where they disagree on a function's callers.
+constexpr double kSampleNs = 20e6;
 
-MemoryMap read_map(const std::filesystem::path& path) {
-  MemoryMap map;
+MemoryMap read_map(const std::filesystem::path& path, int pid) {
+  MemoryMap map(pid);
   map.read(path);
   return map;
 }
 
 }  // namespace
 
-CallPaths::CallPaths(PathFile& file, std::filesystem::path saved_maps,
-                     std::filesystem::path live_maps, Programs& programs, Names& names)
+CallPaths::CallPaths(PathFile& file, std::filesystem::path saved_maps, int pid, Programs& programs,
+                     Names& names)
     : file_(file),
       saved_maps_(std::move(saved_maps)),
-      live_maps_(std::move(live_maps)),
-      map_(read_map(saved_maps_)),
-      program_(programs[map_.program()]),
+      map_(read_map(saved_maps_, pid)),
+      code_(programs[map_.program()]),
+      program_(code_.program),
       names_(names) {}
 
-// The program may have loaded a library since. Once a look is enough to find out.
+// The program may have loaded a library while it was not sampled. Once a look is enough to find
+// out.
 void CallPaths::know_code_at(uint64_t address) {
   if (map_.find(address) != nullptr || std::exchange(map_is_fresh_, true)) return;
+  map_.read(fmt::format("/proc/{}/maps", map_.pid()));
   map_.read(saved_maps_);
-  map_.read(live_maps_);
+}
+
+void CallPaths::note_mapping(Mapping mapping) {
+  if (!map_.replace(std::move(mapping))) return;
+  code_was_replaced_ = true;
+  stacks_.clear();
 }
 
 bool CallPaths::unwind_new_sites() {
@@ -45,7 +58,7 @@ bool CallPaths::unwind_new_sites() {
     Registers registers = copy.registers;
     know_code_at(--registers.pc);
     const std::vector<ReturnAddress> callers = program_.unwind(
-        map_, registers, {copy.stack, std::min(copy.bytes, kStackCopyBytes) / sizeof(uint64_t)});
+        map_, {registers, {copy.stack, std::min(copy.bytes, kStackCopyBytes) / sizeof(uint64_t)}});
 
     Site& site = file_.sites[number];
     const uint32_t first = file_.return_addresses_used;
@@ -59,7 +72,7 @@ bool CallPaths::unwind_new_sites() {
     }
     file_.stacks_unwound.store(next + 1, std::memory_order_release);
   }
-  return copied != unwound;
+  return std::exchange(code_was_replaced_, false) || copied != unwound;
 }
 
 CallPaths::Stack CallPaths::stack_from(uint64_t address, uint64_t sp,
@@ -71,6 +84,10 @@ CallPaths::Stack CallPaths::stack_from(uint64_t address, uint64_t sp,
     stack.push_back(
         {call, sp + caller.words_above_sp * sizeof(uint64_t), &program_.function_at(map_, call)});
   }
+  const auto python = std::ranges::find(stack, FunctionKind::kInterpreter,
+                                        [](const Frame& frame) { return frame.function->kind; });
+  has_seen_python_ |= python != stack.end();
+  stack.erase(python, stack.end());
   return stack;
 }
 
@@ -82,8 +99,18 @@ const CallPaths::Stack& CallPaths::stack_of(uint16_t number) {
   const uint32_t count =
       std::min({site.return_addresses.load(), kMaxFrames, kMaxReturnAddresses - first});
   stack = stack_from(site.pc - 1, site.sp, {file_.return_addresses + first, count});
-  for (const Frame& frame : stack) callers_of_mpi_.insert(frame.function);
+  for (const Frame& frame : stack) code_.callers_of_mpi.insert(frame.function->name);
   return stack;
+}
+
+uint64_t CallPaths::key_of(uint16_t site) {
+  size_t key = 0;
+  for (const Frame& frame : stack_of(site)) {
+    constexpr uint64_t kSmallestPage = 4096;  // Files are loaded by whole pages.
+    boost::hash_combine(key, frame.function->name);
+    boost::hash_combine(key, frame.address % kSmallestPage);
+  }
+  return key;
 }
 
 // Two frames are one call of a function if they return along the same way. Either stack may have
@@ -94,7 +121,7 @@ size_t CallPaths::innermost_shared(const Stack& stack, const Stack& other) {
   };
   size_t outermost = 0;
   for (size_t i = 0; i < stack.size(); ++i) {
-    if (stack[i].function->kind == FunctionKind::kRuntime) continue;
+    if (!stack[i].function->has_own_time()) continue;
     for (auto frame = other.begin(); frame != other.end(); ++frame) {
       if (frame->function->name != stack[i].function->name) continue;
       const auto [mine, theirs] =
@@ -112,9 +139,9 @@ size_t CallPaths::innermost_shared(const Stack& stack, const Stack& other) {
 // Stripping leaves a library its public names. Such a function says more than an offset inside it.
 size_t CallPaths::best_named(const Stack& stack, size_t first) {
   const size_t end = stack.size();
-  while (first < end && stack[first].function->kind == FunctionKind::kRuntime) ++first;
+  while (first < end && !stack[first].function->has_own_time()) ++first;
   for (size_t i = first; i < end && stack[i].function->file == stack[first].function->file; ++i) {
-    if (stack[i].function->has_symbol) return i;
+    if (stack[i].function->has_symbol()) return i;
   }
   return first;
 }
@@ -130,12 +157,13 @@ Name CallPaths::name_of_frame(const Stack& stack, size_t frame) {
   }
   const Function& function = *stack[frame].function;
   Name name{{.name = function.name, .source = function.source}};
+  if (!is_mathematics) name.region.nature = function.nature;
   for (const Frame& caller : std::span(stack).subspan(frame + 1)) {
     name.callers.push_back(caller.function->name);
   }
   if (const size_t caller = best_named(stack, frame + 1);
       caller < stack.size() &&
-      (is_mathematics || (!function.has_symbol && stack[caller].function->has_symbol))) {
+      (is_mathematics || (!function.has_symbol() && stack[caller].function->has_symbol()))) {
     name.region.name += " in " + stack[caller].function->name;
   }
   return name;
@@ -155,42 +183,67 @@ Name CallPaths::name_of_call(const char* call, uint16_t site, double seen_ns) {
   return name;
 }
 
+// Python makes all its calls by one path, so a stretch may have left any function that made one.
 Name CallPaths::name_of_stretch(uint16_t before, uint16_t after) {
   const Stack& stack = stack_of(after);
+  if (has_seen_python_) return {{"Python code"}};
   return name_of_frame(stack, innermost_shared(stack, stack_of(before)));
 }
 
-bool CallPaths::needs_stack(const Registers& registers) {
-  know_code_at(registers.pc);
-  return !sampled_.contains({&program_.function_at(map_, registers.pc), registers.sp});
+void CallPaths::learn(Code::Known& known, const Stack& stack, Name* python) {
+  known.frame = best_named(stack, 0);
+  const auto innermost = std::ranges::find_if(
+      stack, [](const Frame& frame) { return frame.function->kind != FunctionKind::kRuntime; });
+  known.sighted.waits_for_threads =
+      innermost != stack.end() && innermost->function->kind == FunctionKind::kThreads;
+  known.sighted.function = python;
+  if (known.frame == stack.size()) return;
+
+  const Function& function = *stack[known.frame].function;
+  Name name = name_of_frame(stack, known.frame);
+  name.made_by = python;
+  const bool has_no_caller_in_name = name.region.name == function.name;
+  size_t caller = known.frame;
+  while (caller < stack.size() && stack[caller].function->name == function.name)
+    caller = best_named(stack, caller + 1);
+  // A worker's stack ends in its thread's start, which says nothing of where the function belongs.
+  if (caller < stack.size() || python != nullptr) name.seen_ns = known.samples * kSampleNs;
+  Name* whole = known.sighted.function = names_.intern(std::move(name));
+
+  Name* parent = caller < stack.size() ? names_.intern(name_of_frame(stack, caller)) : nullptr;
+  if (python != nullptr) parent = python;
+  if (parent == nullptr || !has_no_caller_in_name || !function.has_symbol()) return;
+  known.sighted.by_caller = names_.intern({.region = {function.name + " in " + parent->region.name},
+                                           .made_by = parent,
+                                           .whole = whole});
 }
 
-Name* CallPaths::name_of_sample(const CpuSample& sample) {
-  const Registers& registers = sample.registers;
+Sighted CallPaths::name_of_sample(const Snapshot& snapshot, Name* python) {
+  const Registers& registers = snapshot.registers;
   know_code_at(registers.pc);
-  const Function& running = program_.function_at(map_, registers.pc);
-  if (sampled_.size() >= kMostSampledStacks && !sample.stack.empty()) sampled_.clear();
-  // Unwinding is slow, and a function at the same depth nearly always has the same caller.
-  const auto [entry, is_new] = sampled_.try_emplace({&running, registers.sp});
-  Sampled& sampled = entry->second;
-  if (is_new) {
-    const Stack stack =
-        stack_from(registers.pc, registers.sp, program_.unwind(map_, registers, sample.stack));
-    const size_t frame = best_named(stack, 0);
-    sampled = {name_of_frame(stack, frame), stack[frame < stack.size() ? frame : 0]};
-  }
-  sampled.name.seen_ns += CpuSampler::kPeriodNs;
+  const Stack stack = stack_from(registers.pc, registers.sp, program_.unwind(map_, snapshot));
+  size_t key = boost::hash_value(python);
+  for (const Frame& frame : stack) boost::hash_combine(key, frame.function);
+  if (code_.stacks.size() >= kMostSampledStacks) code_.stacks.clear();
+  Code::Known& known = code_.stacks[key];
+  if (std::has_single_bit(++known.samples)) learn(known, stack, python);
+  Sighted sighted = known.sighted;
+  if (known.frame >= stack.size() || sighted.waits_for_threads) return sighted;
 
   // A small program's compiler puts all its work into the function that calls MPI.
-  const Function& function = *sampled.frame.function;
-  if (!callers_of_mpi_.contains(&function)) return names_.intern(sampled.name);
-  const Function& inlined =
-      program_.inlined_at(map_, &function == &running ? registers.pc : sampled.frame.address);
-  if (inlined.name == function.name) return names_.intern(sampled.name);
-  Name name{
-      {.name = inlined.name, .source = inlined.source}, sampled.name.callers, sampled.name.seen_ns};
-  name.callers.insert(name.callers.begin(), function.name);
-  return names_.intern(std::move(name));
+  const Frame& frame = stack[known.frame];
+  if (frame.function->source.empty() || !frame.function->has_symbol()) return sighted;
+  if (code_.callers_of_mpi.contains(frame.function->name)) {
+    if (const Function& inlined = program_.inlined_at(map_, frame.address);
+        inlined.name != frame.function->name) {
+      const Region region{.name = inlined.name, .source = inlined.source};
+      Name name{region, sighted.function->callers, known.samples * kSampleNs};
+      name.callers.insert(name.callers.begin(), frame.function->name);
+      sighted = {names_.intern(std::move(name))};
+    }
+  }
+  names_.count_line(*sighted.function, program_.source_at(map_, frame.address));
+  return sighted;
 }
 
 }  // namespace laggard::paths

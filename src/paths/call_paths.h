@@ -4,36 +4,57 @@
 
 #include <filesystem>
 #include <map>
-#include <set>
+#include <unordered_set>
 
-#include "paths/cpu_sampler.h"
 #include "paths/names.h"
 #include "paths/program.h"
 
 namespace laggard::paths {
 
-// By the path of the executable.
-using Programs = std::map<std::string, Program>;
+// What a sample's stack says. It depends on the sample alone, so it is alike on all ranks.
+struct Sighted {
+  Name* function = nullptr;   // Null if the stack holds only run-time libraries.
+  Name* by_caller = nullptr;  // "f in g", if the caller is known.
+  bool waits_for_threads = false;
+};
+
+// What all processes of one program share.
+struct Code {
+  struct Known {
+    Sighted sighted;
+    size_t frame = 0;  // That of the function.
+    uint32_t samples = 0;
+  };
+
+  Program program;
+  std::unordered_set<std::string_view> callers_of_mpi;
+  std::unordered_map<uint64_t, Known> stacks;  // By a hash of their functions.
+};
+using Programs = std::map<std::string, Code>;
 
 class CallPaths {
  public:
-  // `saved_maps` is the process's own copy of `live_maps`, which is empty if it is out of reach.
-  CallPaths(PathFile& file, std::filesystem::path saved_maps, std::filesystem::path live_maps,
-            Programs& programs, Names& names);
+  // `saved_maps` is the process's own copy of its map. `pid` is zero if it is out of reach.
+  CallPaths(PathFile& file, std::filesystem::path saved_maps, int pid, Programs& programs,
+            Names& names);
 
   // Unwinds the copies that are waiting, and gives the process each site's return addresses. False
-  // if there were none.
+  // if no site has a new name since the last call.
   bool unwind_new_sites();
+  void note_mapping(Mapping mapping);
+  const MemoryMap& map() const { return map_; }
+  bool has_seen_python() const { return has_seen_python_; }
 
   // "MPI_Wait in exchange", after the function that made the call.
   Name name_of_call(const char* call, uint16_t site, double seen_ns);
   // The innermost function that ran from one site to the other. The same work may end in different
   // calls on different ranks, but it lies in the same function.
   Name name_of_stretch(uint16_t before, uint16_t after);
-  // The function that was running. It depends on the sample alone, so it is alike on all ranks.
-  Name* name_of_sample(const CpuSample& sample);
-  // Whether name_of_sample() would need the stack of a sample with these.
-  bool needs_stack(const Registers& registers);
+  // Equal for all processes of the program that take this path, under any agent.
+  uint64_t key_of(uint16_t site);
+
+  // `python` is the Python function that was running, if that is known.
+  Sighted name_of_sample(const Snapshot& snapshot, Name* python);
 
  private:
   struct Frame {
@@ -41,31 +62,27 @@ class CallPaths {
     uint64_t place;    // Where on the stack that was found. Zero for the innermost.
     const Function* function;
   };
-  using Stack = std::vector<Frame>;  // Innermost first.
-
-  struct Sampled {
-    Name name;
-    Frame frame;  // The innermost that is not of a run-time library.
-  };
+  using Stack = std::vector<Frame>;  // Innermost first. It ends before Python's interpreter.
 
   static size_t innermost_shared(const Stack& stack, const Stack& other);
   static size_t best_named(const Stack& stack, size_t first);
+  static Name name_of_frame(const Stack& stack, size_t frame);
 
   void know_code_at(uint64_t address);
   Stack stack_from(uint64_t address, uint64_t sp, std::span<const ReturnAddress> callers);
   const Stack& stack_of(uint16_t site);
-  static Name name_of_frame(const Stack& stack, size_t frame);
+  void learn(Code::Known& known, const Stack& stack, Name* python);
 
   PathFile& file_;
   const std::filesystem::path saved_maps_;
-  const std::filesystem::path live_maps_;
   MemoryMap map_;
   bool map_is_fresh_ = false;
+  bool code_was_replaced_ = false;
+  bool has_seen_python_ = false;
+  Code& code_;
   Program& program_;
   Names& names_;
   std::map<uint16_t, Stack> stacks_;
-  std::set<const Function*> callers_of_mpi_;
-  std::map<std::pair<const Function*, uint64_t>, Sampled> sampled_;
 };
 
 }  // namespace laggard::paths

@@ -12,6 +12,7 @@ constexpr double kRecentNs = 2e9;
 constexpr double kNapCostNs = 10e3;
 // The scheduler's counts lag by a tick, so shares this close to none or all are taken as such.
 constexpr double kDoubt = 0.1;
+constexpr double kTickNs = 4e6;
 
 double rounded_share(double part, double whole) {
   const double share = part / whole;
@@ -26,6 +27,7 @@ void Idleness::note(const Reading& reading) {
   const double running_ns = reading.scheduler.running_ns - last.scheduler.running_ns;
   const double runnable_ns = reading.scheduler.runnable_ns - last.scheduler.runnable_ns;
   const double asleep_ns = wall_ns - running_ns - runnable_ns;
+  asleep_ns_ = std::max(asleep_ns - kTickNs, 0.0);
   if (running_ns > 0) on_core_ = running_ns / (running_ns + runnable_ns);
 
   // A nap also takes the wait for a core after it. So does a spin that lost its core.

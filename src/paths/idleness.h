@@ -28,10 +28,13 @@ class Idleness {
   double share_behind_other_threads() const;
   // Of the time for which the thread lately wanted a core, the share for which it had one.
   double share_on_core() const { return on_core_; }
+  // How long it surely slept between the last two readings.
+  double asleep_ns() const { return asleep_ns_; }
 
  private:
   std::optional<Reading> last_;
   double on_core_ = 1;
+  double asleep_ns_ = 0;
   // Sums that fade.
   double between_polls_ns_ = 0;
   double idle_ns_ = 0;

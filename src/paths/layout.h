@@ -12,6 +12,7 @@
 #include <cstdint>
 
 #include "model/limits.h"
+#include "recorder/library/clock.h"
 #include "recorder/library/process.h"
 
 namespace laggard::paths {
@@ -23,9 +24,8 @@ inline constexpr char kMeterMark = '\x01';
 inline constexpr char kPathFileTemplate[] = "paths-XXXXXX";
 inline constexpr uint32_t kPathFileNameBytes = sizeof kPathFileTemplate - 1;
 // Beside the path file are the process's copies of /proc/PID/maps, for when it has gone, and what
-// an agent leaves for the next: its samples, and the regions that it has sent.
+// an agent leaves for the next: the regions that it has sent.
 inline constexpr char kMapsSuffix[] = ".maps";
-inline constexpr char kProfileSuffix[] = ".profile";
 inline constexpr char kRegionsSuffix[] = ".regions";
 
 inline constexpr const char* kCallNames[] = {
@@ -43,10 +43,9 @@ inline constexpr uint16_t kNoSite = UINT16_MAX;
 // Copying this much takes just over a microsecond.
 inline constexpr uint32_t kStackCopyBytes = 16 << 10;
 inline constexpr uint32_t kStackCopies = 32;
-// Shorter visits are not logged, so the log lasts for at least one look of the agent's.
+// Shorter visits are not logged, so the log lasts for a seventh of a second at the least.
 inline constexpr int64_t kShortestLoggedVisitNs = 10'000;
-inline constexpr uint32_t kVisits = 8192;
-inline constexpr uint32_t kPythonSamples = 256;
+inline constexpr uint32_t kVisits = 16384;
 
 // The registers that unwinding starts from.
 struct Registers {
@@ -107,21 +106,15 @@ struct Meter {
 
 // One pass through a stretch. It tells the agent where a sample belongs.
 struct Visit {
-  int64_t end_ns;  // On CLOCK_MONOTONIC.
-  int64_t ns;
-  uint16_t meter;
+  int64_t end_ticks;
+  uint64_t ticks : 56;
+  uint64_t meter : 8;
 };
+static_assert(kMaxRegions <= 1 << 8);
 
-// python_sampler.cc writes these, from Python.
-struct PythonSample {
-  int64_t at_ns;
-  char function[120];
-  char source[64];
-};
-
-// What the process is doing. `changes` counts MPI calls begun and ended.
+// What the process is doing.
 struct Present {
-  std::atomic<uint64_t> changes;
+  std::atomic<int64_t> since_ticks;
   std::atomic<Purpose> purpose;
   std::atomic<uint32_t> meter;  // The one that the recorder takes to be open.
 };
@@ -131,6 +124,7 @@ struct PathFile {
   ProcessId process;
   int32_t thread;
   int64_t opened_ns;  // On CLOCK_MONOTONIC.
+  ClockSource clock;
   double ns_per_tick;
 
   // The process writes these.
@@ -140,23 +134,19 @@ struct PathFile {
   std::atomic<uint32_t> sites_used;
   std::atomic<uint32_t> meters_used;
   std::atomic<uint32_t> stacks_copied;
-  std::atomic<uint32_t> is_python;
 
   // Its other threads write these.
   alignas(64) std::atomic<uint32_t> other_threads_in_calls;
   std::atomic<uint32_t> other_thread_polls;  // The last call of any was a poll that found nothing.
-  std::atomic<uint64_t> python_samples_taken;
 
   // The agent writes these.
-  alignas(64) std::atomic<uint32_t> sampling;
-  std::atomic<uint32_t> stacks_unwound;
+  alignas(64) std::atomic<uint32_t> stacks_unwound;
   uint32_t return_addresses_used;
 
   Meter meters[kMaxRegions];
   Site sites[kMaxSites];
   ReturnAddress return_addresses[kMaxReturnAddresses];
   Visit visits[kVisits];
-  PythonSample python_samples[kPythonSamples];
   StackCopy stacks[kStackCopies];
 };
 

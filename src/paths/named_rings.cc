@@ -8,6 +8,7 @@
 #include "paths/layout.h"
 #include "paths/namer.h"
 #include "paths/note.h"
+#include "paths/stretch.h"
 #include "paths/translator.h"
 #include "recorder/library/clock.h"
 
@@ -16,9 +17,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Names must never cost a window: rows wait for them no longer than this, and fill no more than
-// this share of the ring.
-constexpr int64_t kLongestWaitNs = 4'000'000'000;
+// Names must never cost a window: rows wait for them no longer than kSettlingNs, and fill no more
+// than this share of the ring.
 constexpr uint64_t kShareOfRing = 4;
 
 // A process makes its path file before it knows its launch, in the folder of the job's first. That
@@ -50,6 +50,7 @@ class NamedRing final : public Ring {
     if (named_) {
       learn_names(status);
       hold_back(status);
+      named_->unix_ahead_ns = status.unix_ahead_ns;
       status.regions = named_->sent_regions;
       name_open_region(status);
     }
@@ -70,7 +71,7 @@ class NamedRing final : public Ring {
     if (!named_) return ring_->read(first, end, rows);
     std::string unnamed;
     ring_->read(first, end, unnamed);
-    named_->translator.translate(unnamed, rows);
+    named_->translator.translate(unnamed, named_->unix_ahead_ns, rows);
   }
 
   void expect_status() override { ring_->expect_status(); }
@@ -81,8 +82,9 @@ class NamedRing final : public Ring {
   std::vector<RegionCalls> calls() override {
     if (!named_) return {};
     std::vector<RegionCalls> calls(named_->translator.regions().size());
-    for (size_t region = 0; region < named_->naming->calls.size(); ++region) {
-      add_calls(calls[named_->translator.place_of(region)], named_->naming->calls[region]);
+    const std::vector<RegionCalls>& named_calls = named_->translator.naming().calls;
+    for (size_t region = 0; region < named_calls.size(); ++region) {
+      add_calls(calls[named_->translator.place_of(region)], named_calls[region]);
     }
     return calls;
   }
@@ -99,8 +101,7 @@ class NamedRing final : public Ring {
     Translator translator{unpack_regions(sent_regions)};
     std::shared_ptr<Exchange> exchange = std::make_shared<Exchange>();
     std::string packed_ring_regions{};
-    std::vector<Region> ring_regions{};
-    std::shared_ptr<const Naming> naming = std::make_shared<Naming>();
+    int64_t unix_ahead_ns = 0;
     std::deque<Sighting> held{};
     uint64_t ready_steps = 0;
     Schedule schedule{};
@@ -127,21 +128,20 @@ class NamedRing final : public Ring {
     if (status.state != ProcessState::kRunning && !std::exchange(exchange.ended, true)) {
       namer_->hurry();
     }
-    const bool is_renamed = exchange.naming && exchange.naming != named.naming;
-    if (!is_renamed && status.regions == named.packed_ring_regions) return;
-    if (is_renamed) named.naming = exchange.naming;
+    const size_t sent = named.translator.regions().size();
+    bool has_changed =
+        exchange.naming && named.translator.learn(std::exchange(exchange.naming, {}));
     if (status.regions != named.packed_ring_regions) {
       named.packed_ring_regions = status.regions;
-      named.ring_regions = unpack_regions(status.regions);
-      exchange.own_regions = without_names_of_meters(named.ring_regions);
+      const std::vector<Region> ring_regions = unpack_regions(status.regions);
+      exchange.own_regions = without_names_of_meters(ring_regions);
+      has_changed |= named.translator.learn(ring_regions);
     }
     lock.unlock();
 
-    named.translator.learn(named.ring_regions, *named.naming);
+    if (has_changed) named.sent_regions = pack_regions(named.translator.regions());
     // A leaf takes it that a process's regions only grow, whichever agent sends them.
-    if (std::string packed = pack_regions(named.translator.regions());
-        packed != named.sent_regions) {
-      named.sent_regions = std::move(packed);
+    if (named.translator.regions().size() != sent) {
       write_note(with_suffix(named.path_file, kRegionsSuffix), named.sent_regions);
     }
   }
@@ -151,7 +151,7 @@ class NamedRing final : public Ring {
     if (status.open_region < 0) return;
     status.open_region = translator.main_region(status.open_region);
     // A call that is made for the first time has no meter of its own yet.
-    const std::optional<uint16_t> call = named_->naming->stuck_in;
+    const std::optional<uint16_t> call = translator.naming().stuck_in;
     if (call && translator.regions()[status.open_region].name == kOtherWaits) {
       status.open_region = translator.place_of(*call);
     }
@@ -160,7 +160,8 @@ class NamedRing final : public Ring {
   void hold_back(RingStatus& status) {
     Named& named = *named_;
     const int64_t now_ns = clock_ns(CLOCK_MONOTONIC);
-    const int64_t ready_ns = std::max(named.naming->good_through_ns, now_ns - kLongestWaitNs);
+    const int64_t ready_ns =
+        std::max(named.translator.naming().good_through_ns, now_ns - kSettlingNs);
     if (named.held.empty() || named.held.back().steps != status.steps) {
       named.held.push_back({now_ns, status.steps});
     }
@@ -181,9 +182,12 @@ class NamedRing final : public Ring {
 class NamedRingFinder final : public RingFinder {
  public:
   NamedRingFinder(std::unique_ptr<RingFinder> finder, const fs::path& folder)
-      : finder_(std::move(finder)), folder_(std::make_shared<fs::path>(folder)) {}
+      : finder_(std::move(finder)),
+        folder_(std::make_shared<fs::path>(folder)),
+        namer_(std::make_shared<Namer>(folder)) {}
 
   std::vector<std::unique_ptr<Ring>> find_new() override {
+    namer_->beat();
     std::vector<std::unique_ptr<Ring>> rings = finder_->find_new();
     for (std::unique_ptr<Ring>& ring : rings) {
       ring = std::make_unique<NamedRing>(std::move(ring), folder_, namer_);
@@ -195,7 +199,7 @@ class NamedRingFinder final : public RingFinder {
  private:
   const std::unique_ptr<RingFinder> finder_;
   const std::shared_ptr<const fs::path> folder_;
-  const std::shared_ptr<Namer> namer_ = std::make_shared<Namer>();
+  const std::shared_ptr<Namer> namer_;
 };
 
 }  // namespace

@@ -1,65 +1,158 @@
 #include "paths/namer.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
 
 #include <algorithm>
+#include <array>
+#include <bit>
+#include <cmath>
 #include <list>
 #include <utility>
 
-#include "model/beat.h"
+#include "paths/note.h"
 #include "paths/watched_process.h"
 
 namespace laggard::paths {
 namespace {
 
-struct Watch {
-  std::filesystem::path path_file;
-  std::shared_ptr<Exchange> exchange;
-  std::optional<WatchedProcess> process;
+// Looks come with the agent's beats, but no more often than this, and without them no more rarely.
+constexpr int64_t kShortestBeatNs = 1'000'000'000;
+constexpr int64_t kLongestBeatNs = 3'000'000'000;
+
+// A sample costs its thread some 20 microseconds, and a balanced program waits for each. So all
+// threads of a host together take about one in this period, and none takes over a quarter of those.
+// It is not round, so as not to keep step with the program.
+constexpr int64_t kPeriodNs = 10'123'457;
+constexpr unsigned kFewestThreads = 4;
+// Each sample of a Python process also wakes the agent.
+constexpr unsigned kPythonWeight = 4;
+
+// A few processes whose time is in doubt are sampled closely: one sample in each period.
+constexpr size_t kMostClose = 4;
+constexpr int kThreadsOfClose = 8;
+// The doubt that it takes doubles with each so many seconds of close sampling in the last minute.
+constexpr double kLeastDoubt = 0.03;
+constexpr double kCloseNsPerDoubling = 20e9;
+constexpr double kMinuteNs = 60e9;
+// If one of them sleeps, the agent looks where.
+constexpr int64_t kPeekNs = 23'000'000;
+
+// The next agent lacks the samples of a third of the run, or of this long.
+constexpr int64_t kLongestSavingNs = 60'000'000'000;
+constexpr char kStretchesNote[] = "paths-stretches";
+
+int64_t now_ns() { return clock_ns(CLOCK_MONOTONIC); }
+
+// The processes of the host, and how closely each is sampled.
+class Watches {
+ public:
+  Watches(const std::filesystem::path& folder, int epoll)
+      : note_(folder / kStretchesNote), host_{epoll} {
+    host_.stretches = load_stretches(read_note(note_), host_.names);
+  }
+
+  // A process that cannot be watched goes without names.
+  void add(const std::filesystem::path& path_file, std::shared_ptr<Exchange> exchange) {
+    try {
+      watches_.emplace_back(path_file, host_, exchange).process.sample_every(thin_period_ns_);
+    } catch (const std::exception& error) {
+      spdlog::warn("cannot name the code of a process: {}", error.what());
+      const std::lock_guard lock(exchange->mutex);
+      exchange->naming = std::make_shared<Naming>(
+          Naming{.regions = host_.names.regions(), .good_through_ns = INT64_MAX});
+    }
+  }
+
+  // Returns how long the next look can wait.
+  int64_t look() {
+    for (Watch& watch : watches_) {
+      std::unique_lock lock(watch.exchange->mutex);
+      const OwnRegions own_regions = watch.exchange->own_regions;
+      watch.ended = watch.exchange->ended;
+      lock.unlock();
+      watch.process.look(own_regions, watch.ended, thin_period_ns_);
+    }
+    for (Watch& watch : watches_) watch.process.name_meters();
+    int64_t wait_ns = kLongestBeatNs;
+    for (Watch& watch : watches_) {
+      auto naming = std::make_shared<const Naming>(watch.process.naming());
+      wait_ns = std::min(wait_ns, watch.process.urgent_look_ns().value_or(wait_ns));
+      const std::lock_guard lock(watch.exchange->mutex);
+      watch.exchange->naming = std::move(naming);
+    }
+    watches_.remove_if([](const Watch& watch) { return watch.ended; });
+    choose_periods();
+    if (now_ns() >= save_at_ns_) {
+      write_note(note_, save_stretches(host_.stretches));
+      save_at_ns_ = now_ns() + std::min((now_ns() - started_ns_) / 2, kLongestSavingNs);
+    }
+    return wait_ns;
+  }
+
+  bool has_sleepers() const { return !sleepers_.empty(); }
+  void peek() {
+    for (WatchedProcess* process : sleepers_) process->collector().peek();
+  }
+
+ private:
+  struct Watch {
+    Watch(const std::filesystem::path& path_file, Host& host, std::shared_ptr<Exchange> with)
+        : process(path_file, host), exchange(std::move(with)) {}
+
+    WatchedProcess process;
+    std::shared_ptr<Exchange> exchange;
+    bool ended = false;
+  };
+
+  void choose_periods() {
+    const auto passed_ns = static_cast<double>(now_ns() - std::exchange(chosen_ns_, now_ns()));
+    close_ns_ = close_ns_ * std::exp(-passed_ns / kMinuteNs) +
+                passed_ns * static_cast<double>(close_.size());
+    const double least_doubt = kLeastDoubt * std::exp2(close_ns_ / kCloseNsPerDoubling);
+    unsigned threads = 0;
+    close_.clear();
+    for (Watch& watch : watches_) {
+      const SampleCollector& collector = watch.process.collector();
+      threads += collector.working_threads() + (collector.runs_python() ? kPythonWeight - 1 : 0);
+      if (watch.process.doubt() >= least_doubt) close_.push_back(&watch.process);
+    }
+    std::ranges::stable_sort(close_, std::greater(), &WatchedProcess::doubt);
+    close_.resize(std::min(close_.size(), kMostClose));
+    sleepers_.clear();
+    std::ranges::copy_if(close_, std::back_inserter(sleepers_), &WatchedProcess::sleeps);
+
+    thin_period_ns_ = kPeriodNs * std::bit_ceil(std::max(threads, kFewestThreads));
+    for (Watch& watch : watches_) {
+      const int64_t close_period_ns =
+          kPeriodNs * (1 + (watch.process.collector().working_threads() - 1) / kThreadsOfClose);
+      const bool is_close = std::ranges::find(close_, &watch.process) != close_.end();
+      watch.process.sample_every(is_close ? close_period_ns : thin_period_ns_);
+    }
+  }
+
+  const std::filesystem::path note_;
+  Host host_;
+  std::list<Watch> watches_;
+  std::vector<WatchedProcess*> close_;
+  std::vector<WatchedProcess*> sleepers_;
+  int64_t thin_period_ns_ = kPeriodNs * kFewestThreads;
+  double close_ns_ = 0;  // A sum that fades.
+  const int64_t started_ns_ = now_ns();
+  int64_t chosen_ns_ = started_ns_;
+  int64_t save_at_ns_ = 0;
 };
-
-// Returns whether the watch is over. A process that cannot be watched keeps its last names.
-bool look(Watch& watch, Programs& programs, Names& names) {
-  std::optional<WatchedProcess>& process = watch.process;
-  Exchange& exchange = *watch.exchange;
-  std::unique_lock lock(exchange.mutex);
-  const OwnRegions own_regions = exchange.own_regions;
-  const bool ended = exchange.ended;
-  std::optional<Naming> naming;
-  try {
-    lock.unlock();
-    if (!process) process.emplace(watch.path_file, programs, names);
-    naming = process->look(own_regions, ended);
-    lock.lock();
-  } catch (const std::exception& error) {
-    spdlog::warn("cannot name the code of a process: {}", error.what());
-    lock.lock();
-    naming = exchange.naming ? *exchange.naming : Naming{};
-    naming->good_through_ns = INT64_MAX;
-  }
-  if (naming) exchange.naming = std::make_shared<const Naming>(std::move(*naming));
-  return exchange.naming && exchange.naming->is_final();
-}
-
-// Each sample interrupts its process. Samplers that start on a beat stay in step with each other.
-void start_samplers(std::list<Watch>& watches) {
-  const auto awaits_start = [](const Watch& watch) { return watch.process->awaits_sampling(); };
-  if (std::ranges::none_of(watches, awaits_start)) return;
-  std::this_thread::sleep_for(time_to_beat(std::chrono::nanoseconds(CpuSampler::kPeriodNs)));
-  for (Watch& watch : watches) {
-    if (awaits_start(watch)) watch.process->start_sampling();
-  }
-}
 
 }  // namespace
 
+Namer::Namer(std::filesystem::path folder)
+    : folder_(std::move(folder)), alarm_(eventfd(0, EFD_CLOEXEC)) {}
+
 Namer::~Namer() {
   if (!thread_.joinable()) return;
-  {
-    const std::lock_guard lock(mutex_);
-    stopping_ = true;
-  }
-  changed_.notify_one();
+  stopping_ = true;
+  hurry();
   thread_.join();
 }
 
@@ -67,34 +160,43 @@ void Namer::watch(const std::filesystem::path& path_file, std::shared_ptr<Exchan
   const std::lock_guard lock(mutex_);
   requests_.push_back({path_file, std::move(exchange)});
   if (!thread_.joinable()) thread_ = std::thread([this] { run(); });
-  hurried_ = true;
-  changed_.notify_one();
+  hurry();
 }
 
-void Namer::hurry() {
-  const std::lock_guard lock(mutex_);
-  hurried_ = true;
-  changed_.notify_one();
+void Namer::hurry() { eventfd_write(alarm_.get(), 1); }
+
+void Namer::beat() {
+  if (now_ns() - kShortestBeatNs >= looked_ns_) hurry();
 }
 
 void Namer::run() {
-  Programs programs;
-  Names names;
-  std::list<Watch> watches;
-  for (std::unique_lock lock(mutex_); !stopping_;) {
-    hurried_ = false;
-    for (Request& request : std::exchange(requests_, {})) {
-      Watch& watch = watches.emplace_back();
-      watch.path_file = std::move(request.path_file);
-      watch.exchange = std::move(request.exchange);
+  const Descriptor epoll(epoll_create1(EPOLL_CLOEXEC));
+  epoll_event alarm{EPOLLIN | EPOLLET, {.ptr = nullptr}};
+  epoll_ctl(epoll.get(), EPOLL_CTL_ADD, alarm_.get(), &alarm);
+  Watches watches(folder_, epoll.get());
+  for (int64_t look_ns = 0, peek_ns = 0; !stopping_;) {
+    const int64_t wake_ns = watches.has_sleepers() ? std::min(look_ns, peek_ns) : look_ns;
+    const auto wait = std::chrono::ceil<std::chrono::milliseconds>(
+        std::chrono::nanoseconds(std::max<int64_t>(wake_ns - now_ns(), 0)));
+    std::array<epoll_event, 16> events;
+    const int ready =
+        epoll_wait(epoll.get(), events.data(), events.size(), static_cast<int>(wait.count()));
+    for (const epoll_event& event : std::span(events).first(std::max(ready, 0))) {
+      if (event.data.ptr == nullptr) look_ns = 0;
+      if (event.data.ptr != nullptr) static_cast<SampleCollector*>(event.data.ptr)->take();
     }
+    if (now_ns() >= peek_ns) {
+      watches.peek();
+      peek_ns = now_ns() + kPeekNs;
+    }
+    if (now_ns() < look_ns) continue;
+
+    looked_ns_ = now_ns();
+    std::unique_lock lock(mutex_);
+    const std::vector<Request> requests = std::exchange(requests_, {});
     lock.unlock();
-    watches.remove_if([&](Watch& watch) { return look(watch, programs, names); });
-    start_samplers(watches);
-    std::chrono::nanoseconds period = WatchedProcess::kLongestLookPeriod;
-    for (const Watch& watch : watches) period = std::min(period, watch.process->look_period());
-    lock.lock();
-    changed_.wait_for(lock, time_to_beat(period), [&] { return stopping_ || hurried_; });
+    for (const Request& request : requests) watches.add(request.path_file, request.exchange);
+    look_ns = looked_ns_ + watches.look();
   }
 }
 

@@ -3,7 +3,7 @@
 // thread.
 #pragma once
 
-#include <condition_variable>
+#include <atomic>
 #include <filesystem>
 #include <memory>
 #include <mutex>
@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "paths/naming.h"
+#include "recorder/library/descriptor.h"
 
 namespace laggard::paths {
 
@@ -19,18 +20,22 @@ struct Exchange {
   std::mutex mutex;
   OwnRegions own_regions = std::make_shared<std::vector<Region>>();
   bool ended = false;
-  std::shared_ptr<const Naming> naming;  // Null at first.
+  std::shared_ptr<const Naming> naming;  // Null unless it is new to the ring.
 };
 
 class Namer {
  public:
-  Namer() = default;
+  // What the next agent should know goes into `folder`.
+  explicit Namer(std::filesystem::path folder);
   ~Namer();
 
   // Watches until the exchange says that the process has ended.
   void watch(const std::filesystem::path& path_file, std::shared_ptr<Exchange> exchange);
-  // Looks now, and not on the next beat.
+  // Looks now.
   void hurry();
+  // The agent's thread calls this whenever it wakes. A look that is due then costs no further
+  // delay.
+  void beat();
 
  private:
   struct Request {
@@ -40,11 +45,12 @@ class Namer {
 
   void run();
 
+  const std::filesystem::path folder_;
+  const Descriptor alarm_;
   std::mutex mutex_;
-  std::condition_variable changed_;
   std::vector<Request> requests_;
-  bool hurried_ = false;
-  bool stopping_ = false;
+  std::atomic<int64_t> looked_ns_ = INT64_MAX;
+  std::atomic<bool> stopping_ = false;
   std::thread thread_;  // Started with the first request.
 };
 

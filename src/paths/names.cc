@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace laggard::paths {
 namespace {
@@ -26,18 +27,41 @@ Name* Names::intern(Name name) {
   if (name.seen_ns > known.seen_ns) {
     known.callers = std::move(name.callers);
     known.seen_ns = name.seen_ns;
+    if (name.made_by != nullptr) known.made_by = name.made_by;
+    if (known.number && known.made_by != nullptr) admit(*known.made_by);
+    may_have_changed_ = true;
   }
   return &known;
 }
 
+Name* Names::part_of(Name& function, Nature nature) {
+  const char* mark = nature == Nature::kOffProcessor ? " (off the processor)" : " (idle threads)";
+  return intern({.region = {.name = function.region.name + mark,
+                            .source = function.region.source,
+                            .nature = nature},
+                 .made_by = &function});
+}
+
+// Each change makes the trace store its table of regions again, so a line must win clearly.
+void Names::count_line(Name& name, const std::string& line) {
+  if (line.empty()) return;
+  const int samples = ++name.samples_of_line[line];
+  if (samples <= 3 * name.samples_of_line[name.region.source] / 2) return;
+  name.region.source = line;
+  may_have_changed_ = true;
+}
+
+void Names::mark(Name& name, Nature nature) {
+  may_have_changed_ |= std::exchange(name.region.nature, nature) != nature;
+}
+
 const Name* Names::enclosing_region(const Name& name) const {
-  if (name.made_by != nullptr) return name.made_by;
   for (const std::string& caller : name.callers) {
     const auto found = names_.find({caller, RegionKind::kWork});
     if (found != names_.end() && found->second.number && &found->second != &name)
       return &found->second;
   }
-  return nullptr;
+  return name.made_by != nullptr && name.made_by->number ? name.made_by : nullptr;
 }
 
 void Names::offer(Name& name, double share) {
@@ -49,16 +73,19 @@ void Names::offer(Name& name, double share) {
 
 void Names::admit(Name& name) {
   if (name.number) return;
-  if (name.made_by != nullptr) admit(*name.made_by);
   name.number = admitted_.size();
   admitted_.push_back(&name);
+  may_have_changed_ = true;
+  if (name.made_by != nullptr) admit(*name.made_by);
 }
 
 std::shared_ptr<const std::vector<Region>> Names::regions() {
+  if (!std::exchange(may_have_changed_, false)) return regions_;
   std::vector<Region> regions;
   for (const Name* name : admitted_) {
     Region& region = regions.emplace_back(name->region);
     if (const Name* parent = enclosing_region(*name)) region.parent = parent->region.name;
+    if (name->whole != nullptr) region.source = name->whole->region.source;
   }
   if (regions != *regions_) regions_ = std::make_shared<std::vector<Region>>(std::move(regions));
   return regions_;
@@ -66,6 +93,7 @@ std::shared_ptr<const std::vector<Region>> Names::regions() {
 
 uint16_t Names::number_of(const Name& name) {
   if (name.number) return *name.number;
+  if (name.whole != nullptr) return number_of(*name.whole);
   const Name* caller = name.region.kind == RegionKind::kWork ? enclosing_region(name) : nullptr;
   if (caller != nullptr) return caller->number.value_or(0);
   Name& rest = *other(name.region.kind);

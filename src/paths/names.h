@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "model/block_shape.h"
@@ -19,9 +20,12 @@ struct Name {
   std::vector<std::string> callers{};
   double seen_ns = 0;
   std::optional<uint16_t> number{};  // Its place among the regions, if it is one.
-  // For a wait: the function that made the call. It is a region whenever the wait is, even if no
-  // sample falls in it, so the wait's parent does not depend on luck.
+  // Its parent otherwise, such as the function that made a wait. That is a region whenever this is,
+  // even if no sample falls in it, so the tree does not depend on luck.
   Name* made_by = nullptr;
+  // For "f in g", which is a region only if f has another large caller: f.
+  Name* whole = nullptr;
+  std::unordered_map<std::string, int> samples_of_line{};
 };
 
 class Names {
@@ -31,6 +35,13 @@ class Names {
   // The one Name that is so called. It lasts as long as this object.
   Name* intern(Name name);
   Name* other(RegionKind kind) { return kind == RegionKind::kWork ? other_work_ : other_waits_; }
+  // The time that a function spent off the processor, or its threads idle.
+  Name* part_of(Name& function, Nature nature);
+
+  // A name's source is its hottest line.
+  void count_line(Name& name, const std::string& line);
+  // Says why the name lacks detail.
+  void mark(Name& name, Nature nature);
 
   // Makes a region of a name that has taken `share` of a process's time, if that is enough. It
   // takes more as the regions run out, so there is always room for a large one.
@@ -47,6 +58,7 @@ class Names {
 
   std::map<std::pair<std::string, RegionKind>, Name> names_;
   std::shared_ptr<const std::vector<Region>> regions_;
+  bool may_have_changed_ = false;
   std::vector<const Name*> admitted_;
   Name* other_work_;
   Name* other_waits_;

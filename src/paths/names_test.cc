@@ -38,8 +38,17 @@ TEST(Names, AWaitLiesInTheFunctionThatMadeItThoughThatWasNeverSampled) {
               1);
   EXPECT_EQ(*names.regions(),
             (std::vector<Region>{{"step"},
-                                 {"check", RegionKind::kWork, "step"},
-                                 {"MPI_Wait in check", RegionKind::kWait, "check"}}));
+                                 {"MPI_Wait in check", RegionKind::kWait, "check"},
+                                 {"check", RegionKind::kWork, "step"}}));
+}
+
+TEST(Names, TheSourceIsTheHottestLine) {
+  Names names;
+  Name* solve = names.intern({{.name = "solve", .source = "a.c:1"}});
+  names.offer(*solve, 1);
+  for (const char* line : {"a.c:3", "a.c:5", "", "", "", "a.c:5", "a.c:4"})
+    names.count_line(*solve, line);
+  EXPECT_EQ(names.regions()->front().source, "a.c:5");
 }
 
 TEST(Names, ThereIsRoomForALargeNameThatComesLast) {

@@ -19,7 +19,7 @@ struct Share {
   uint16_t region;  // Among Naming::regions.
   float part;
 };
-// The parts add up to 1.
+// The parts add up to 1, and the largest comes first.
 using Split = std::vector<Share>;
 
 inline void add_calls(RegionCalls& sum, const RegionCalls& more) {
@@ -28,22 +28,32 @@ inline void add_calls(RegionCalls& sum, const RegionCalls& more) {
   sum.count += more.count;
 }
 
+// How a meter is split from some time on. All times here are on CLOCK_MONOTONIC.
+struct SplitSince {
+  int64_t since_ns;
+  Split split;
+};
+// In order. The first also holds for all earlier time.
+using Timeline = std::vector<SplitSince>;
+
 struct Naming {
-  // In its time, a meter is split in another way.
+  // In its time, a meter is split in another way. These are in order, and do not overlap.
   struct Exception {
     uint16_t meter;
-    int64_t begin_unix_ns;
-    int64_t end_unix_ns;
+    int64_t begin_ns;
+    int64_t end_ns;
     Split split;
   };
 
-  std::shared_ptr<const std::vector<Region>> regions;  // Shared by the processes of the host.
-  std::vector<Split> meters;
-  std::vector<Exception> exceptions;
-  std::vector<RegionCalls> calls;      // For each region, since the start.
+  // What has not changed is shared with the Naming before, and the regions with other processes.
+  std::shared_ptr<const std::vector<Region>> regions;
+  std::vector<std::shared_ptr<const Timeline>> meters{};
+  std::shared_ptr<const std::vector<Exception>> exceptions =
+      std::make_shared<std::vector<Exception>>();
+  std::vector<RegionCalls> calls{};    // For each region, since the start.
   std::optional<uint16_t> stuck_in{};  // The call that has lasted since the look before.
 
-  // On CLOCK_MONOTONIC. Rows that were there by then are best named as this says.
+  // Rows that were there by then are best named as this says.
   int64_t good_through_ns = 0;
 
   bool is_final() const { return good_through_ns == INT64_MAX; }

@@ -2,10 +2,15 @@
 
 #include <dwarf.h>
 #include <elfutils/libdwfl.h>
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <gelf.h>
+#include <sys/auxv.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "model/error.h"
@@ -17,6 +22,8 @@ namespace {
 // Each library gets its own place in the Dwfl, this far from the next, and clear of any stack.
 constexpr uint64_t kFileSpacing = uint64_t{1} << 33;
 constexpr uint64_t kAddressMask = (uint64_t{1} << 48) - 1;  // Arm may sign a return address.
+constexpr uint64_t kInLink = UINT16_MAX;
+constexpr int kLinkRegister = 30;
 
 // Bounds the search for a path that is known. Real codes had up to 48 to one MPI call.
 constexpr size_t kPathsOfFunction = 128;
@@ -32,13 +39,23 @@ constexpr int kFrameRegister = 29;
 #endif
 
 constexpr std::string_view kRuntimeLibraries[] = {
-    "ld-",       "libc.so", "libc-",    "libc++",     "libgcc_s",  "libgfortran", "libgomp",
-    "libifcore", "libimf",  "libintlc", "libiomp",    "libirc",    "liblaggard",  "libm.so",
-    "libm-",     "libmvec", "libomp",   "libpthread", "libstdc++", "libsvml"};
+    kKernelsCode, "ld-",        "libc.so",     "libc-",       "libc++",      "libfabric",
+    "libffi",     "libgcc_s",   "libgfortran", "libifcore",   "libimf",      "libintlc",
+    "libirc",     "liblaggard", "libm.so",     "libm-",       "libmpi.",     "libmpi_",
+    "libmpich",   "libmpifort", "libmvec",     "libopen-pal", "libopen-rte", "libpmi",
+    "libpthread", "libstdc++",  "libsvml",     "libucp",      "libucs",      "libuct",
+    "libevent",   "mca_"};
+// Python's own modules, and its way to MPI.
+constexpr std::string_view kRuntimeFolders[] = {"/lib-dynload/", "/mpi4py/"};
+constexpr std::string_view kThreadLibraries[] = {"libgomp", "libiomp", "libnvomp", "libomp"};
+constexpr std::string_view kInterpreters[] = {"libpython", "python"};
 
 constexpr std::string_view kMathematicalLibraries[] = {
     "libarmpl",     "libblas",   "libblis", "libessl", "libfftw",     "libflame",
     "libflexiblas", "liblapack", "libmkl",  "libnvpl", "libopenblas", "libsci_"};
+
+constexpr std::string_view kSystemHeaders[] = {"/usr/include/", "/include/c++/", "/lib/gcc/",
+                                               "/lib/clang/", "/sysroot/"};
 
 // Debug information comes from this machine alone: a server could keep the agent waiting.
 constexpr Dwfl_Callbacks kLocalFiles{.find_elf = nullptr,
@@ -46,7 +63,57 @@ constexpr Dwfl_Callbacks kLocalFiles{.find_elf = nullptr,
                                      .section_address = nullptr,
                                      .debuginfo_path = nullptr};
 
-std::string base_name(const char* path) { return std::filesystem::path(path).filename(); }
+std::string base_name(std::string_view path) { return std::filesystem::path(path).filename(); }
+
+bool lies_in(std::string_view path, std::span<const std::string_view> folders) {
+  return std::ranges::any_of(folders, [&](auto folder) { return path.find(folder) != path.npos; });
+}
+
+FunctionKind kind_of(std::string_view path) {
+  const auto is_among = [file = base_name(path)](std::span<const std::string_view> libraries) {
+    return std::ranges::any_of(libraries, [&](auto library) { return file.starts_with(library); });
+  };
+  if (is_among(kRuntimeLibraries) || lies_in(path, kRuntimeFolders)) return FunctionKind::kRuntime;
+  if (is_among(kThreadLibraries)) return FunctionKind::kThreads;
+  if (is_among(kInterpreters)) return FunctionKind::kInterpreter;
+  return is_among(kMathematicalLibraries) ? FunctionKind::kMathematics : FunctionKind::kProgram;
+}
+
+// Where its build id lies in the Dwfl, and the bytes of that.
+std::pair<uint64_t, std::span<const uint8_t>> build_id_of(Dwfl_Module* module) {
+  const uint8_t* bytes = nullptr;
+  GElf_Addr location = 0;
+  const int size = dwfl_module_build_id(module, &bytes, &location);
+  return {location, {bytes, static_cast<size_t>(std::max(size, 0))}};
+}
+
+// The inlined calls that hold a location, outermost first.
+std::vector<Dwarf_Die> inlined_calls(Dwfl* dwfl, uint64_t location) {
+  std::vector<Dwarf_Die> calls;
+  Dwarf_Addr bias = 0;
+  Dwarf_Die* unit = dwfl_addrdie(dwfl, location, &bias);
+  Dwarf_Die scope;
+  for (int end = unit == nullptr ? 1 : dwarf_child(unit, &scope); end == 0;) {
+    const bool holds_it = dwarf_haspc(&scope, location - bias) == 1;
+    if (holds_it && dwarf_tag(&scope) == DW_TAG_inlined_subroutine) calls.push_back(scope);
+    end = holds_it ? dwarf_child(&scope, &scope) : dwarf_siblingof(&scope, &scope);
+  }
+  return calls;
+}
+
+// Null if the debug information does not say.
+const char* calling_file(Dwarf_Die& call, int& line) {
+  Dwarf_Attribute attribute;
+  Dwarf_Word file = 0;
+  Dwarf_Word number = 0;
+  Dwarf_Die unit;
+  Dwarf_Files* files = nullptr;
+  dwarf_formudata(dwarf_attr(&call, DW_AT_call_file, &attribute), &file);
+  dwarf_formudata(dwarf_attr(&call, DW_AT_call_line, &attribute), &number);
+  dwarf_getsrcfiles(dwarf_diecu(&call, &unit, nullptr, nullptr), &files, nullptr);
+  line = static_cast<int>(number);
+  return dwarf_filesrc(files, file, nullptr, nullptr);
+}
 
 std::vector<GElf_Phdr> segments_of(Elf* elf, uint32_t type) {
   std::vector<GElf_Phdr> segments;
@@ -88,31 +155,33 @@ std::pair<uint64_t, uint64_t> unnamed_extent(Elf* elf, uint64_t address) {
 
 }  // namespace
 
-struct Program::File {
-  Dwarf_Addr bias = 0;
-  std::vector<GElf_Phdr> segments;  // None if it cannot be read.
-};
-
 // What elfutils' callbacks work on. It sees every address of code as a location in the Dwfl.
 struct Program::Unwinding {
   static bool read_word(Dwfl* /*dwfl*/, Dwarf_Addr address, Dwarf_Word* value, void* self) {
     auto& state = *static_cast<Unwinding*>(self);
-    const uint64_t word = (address - state.registers.sp) / sizeof(uint64_t);
-    if (word >= state.stack.size()) {
+    const uint64_t word = (address - state.snapshot.registers.sp) / sizeof(uint64_t);
+    const std::span stack = state.snapshot.stack;
+    if (word >= stack.size()) {
       state.path.missing_word = std::min(state.path.missing_word, word);
       return false;
     }
-    const uint64_t location = state.program->locate(*state.map, state.stack[word] & kAddressMask);
-    *value = location != 0 ? location : state.stack[word];
+    const uint64_t location = state.program->locate(*state.map, stack[word] & kAddressMask);
+    *value = location != 0 ? location : stack[word];
     if (location != 0) state.reads.push_back({word, location});
     return true;
   }
 
   static bool set_registers(Dwfl_Thread* thread, void* self) {
-    const auto& state = *static_cast<Unwinding*>(self);
-    dwfl_thread_state_register_pc(thread, state.registers.pc);
-    return dwfl_thread_state_registers(thread, kStackRegister, 1, &state.registers.sp) &&
-           dwfl_thread_state_registers(thread, kFrameRegister, 1, &state.registers.fp);
+    auto& state = *static_cast<Unwinding*>(self);
+    const Registers& registers = state.snapshot.registers;
+    dwfl_thread_state_register_pc(thread, state.program->locate(*state.map, registers.pc));
+    if (const uint64_t link =
+            state.program->locate(*state.map, state.snapshot.link & kAddressMask)) {
+      state.reads.push_back({kInLink, link});
+      dwfl_thread_state_registers(thread, kLinkRegister, 1, &link);
+    }
+    return dwfl_thread_state_registers(thread, kStackRegister, 1, &registers.sp) &&
+           dwfl_thread_state_registers(thread, kFrameRegister, 1, &registers.fp);
   }
 
   static bool get_thread(Dwfl* /*dwfl*/, pid_t /*thread*/, void* self, void** argument) {
@@ -129,8 +198,8 @@ struct Program::Unwinding {
     Dwarf_Addr location = 0;
     dwfl_frame_pc(frame, &location, nullptr);
     const auto reads = std::exchange(state.reads, {});
-    const auto read = std::ranges::find(reads, location, &Return::location);
-    if (read == reads.end()) return DWARF_CB_ABORT;
+    const auto read = std::ranges::find(reads.rbegin(), reads.rend(), location, &Return::location);
+    if (read == reads.rend()) return DWARF_CB_ABORT;
     state.path.returns.push_back(*read);
     return state.path.returns.size() < kMaxFrames ? DWARF_CB_OK : DWARF_CB_ABORT;
   }
@@ -140,8 +209,7 @@ struct Program::Unwinding {
 
   Program* program = nullptr;
   const MemoryMap* map = nullptr;
-  Registers registers{};
-  std::span<const uint64_t> stack{};
+  Snapshot snapshot{};
   bool past_first_frame = false;
   std::vector<Return> reads{};
   Path path{};
@@ -153,91 +221,128 @@ Program::Program() : dwfl_(dwfl_begin(&kLocalFiles)), unwinding_(std::make_uniqu
 
 Program::~Program() { dwfl_end(dwfl_); }
 
-const Program::File& Program::open(const std::string& path) {
-  std::unique_ptr<File>& file = files_[path];
-  if (file) return *file;
-  file = std::make_unique<File>();
+Dwfl_Module* Program::add_module(const std::string& name, const Descriptor& file) {
+  const int copy = fcntl(file.get(), F_DUPFD_CLOEXEC, 0);
+  if (copy < 0) return nullptr;
   dwfl_report_begin_add(dwfl_);
-  Dwfl_Module* module = dwfl_report_elf(dwfl_, base_name(path.c_str()).c_str(), path.c_str(), -1,
-                                        files_.size() * kFileSpacing, /*add_p_vaddr=*/true);
+  Dwfl_Module* module = dwfl_report_elf(dwfl_, name.c_str(), name.c_str(), copy,
+                                        modules_.size() * kFileSpacing, /*add_p_vaddr=*/true);
   dwfl_report_end(dwfl_, nullptr, nullptr);
-  if (Elf* elf = dwfl_module_getelf(module, &file->bias)) {
-    file->segments = segments_of(elf, PT_LOAD);
-    if (dwfl_pid(dwfl_) < 0) dwfl_attach_state(dwfl_, elf, 1, &Unwinding::kCallbacks, &*unwinding_);
+  if (module == nullptr) close(copy);
+  Dwarf_Addr bias = 0;
+  if (Elf* elf = dwfl_module_getelf(module, &bias); elf != nullptr && dwfl_pid(dwfl_) < 0) {
+    dwfl_attach_state(dwfl_, elf, 1, &Unwinding::kCallbacks, &*unwinding_);
   }
-  return *file;
+  return module;
+}
+
+// A process in a container has files of its own, and any file may have been replaced since it was
+// loaded. It is the right one if it has the mapping's inode, or the build id that the process
+// holds.
+void Program::open(const MemoryMap& map, const Mapping& mapping) {
+  const auto take = [&](Dwfl_Module* module, bool is_certain) {
+    Dwarf_Addr bias = 0;
+    for (const GElf_Phdr& code : segments_of(dwfl_module_getelf(module, &bias), PT_LOAD)) {
+      if ((code.p_flags & PF_X) == 0 || code.p_offset + code.p_filesz <= mapping.file_offset)
+        continue;
+      mapping.shift = bias + code.p_vaddr - code.p_offset + mapping.file_offset - mapping.start;
+      const auto [location, id] = build_id_of(module);
+      std::vector<uint8_t> held(id.size());
+      is_certain = is_certain || (map.copy_memory(location - mapping.shift,
+                                                  std::as_writable_bytes(std::span(held))) > 0 &&
+                                  std::ranges::equal(held, id));
+      if (is_certain) mapping.state = Mapping::State::kOpen;
+      return is_certain;
+    }
+    return false;
+  };
+  mapping.state = Mapping::State::kUnreadable;
+  Dwfl_Module*& known = modules_[{mapping.file, mapping.inode}];
+  if (known == nullptr && mapping.file == kKernelsCode) {
+    // All processes of a host have the same.
+    const Descriptor own(memfd_create("vdso", MFD_CLOEXEC));
+    const void* code = std::bit_cast<const void*>(getauxval(AT_SYSINFO_EHDR));
+    if (write(own.get(), code, mapping.end - mapping.start) > 0)
+      known = add_module(mapping.file, own);
+  }
+  if (take(known, /*is_certain=*/true)) return;
+
+  const std::string process = fmt::format("/proc/{}/", map.pid());
+  for (const std::string& path : {process + "root" + mapping.file, mapping.file, process + "exe"}) {
+    const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+    struct stat status {};
+    if (fstat(file.get(), &status) != 0) continue;
+    Dwfl_Module*& module = modules_[{mapping.file, status.st_ino}];
+    if (module == nullptr) module = add_module(mapping.file, file);
+    if (take(module, status.st_ino == mapping.inode)) return void(known = module);
+  }
 }
 
 uint64_t Program::locate(const MemoryMap& map, uint64_t address) {
-  const MemoryMap::Mapping* mapping = map.find(address);
+  const Mapping* mapping = map.find(address);
   if (mapping == nullptr || mapping->file.empty()) return 0;
-  const File& file = open(mapping->file);
-  const uint64_t offset = address - mapping->start + mapping->file_offset;
-  for (const GElf_Phdr& segment : file.segments) {
-    const uint64_t within = offset - segment.p_offset;
-    if (within < segment.p_filesz) return file.bias + segment.p_vaddr + within;
-  }
-  return 0;
+  if (mapping->state == Mapping::State::kUnopened) open(map, *mapping);
+  return mapping->state == Mapping::State::kOpen ? address + mapping->shift : 0;
 }
 
-std::vector<ReturnAddress> Program::unwind(const MemoryMap& map, const Registers& registers,
-                                           std::span<const uint64_t> stack) {
-  const uint64_t location = locate(map, registers.pc);
-  if (location == 0) return {};
-  std::deque<Path>& paths = paths_[&function_at(map, registers.pc)];
+std::vector<ReturnAddress> Program::unwind(const MemoryMap& map, const Snapshot& snapshot) {
+  if (locate(map, snapshot.registers.pc) == 0) return {};
+  std::deque<Path>& paths = paths_[&function_at(map, snapshot.registers.pc)];
   for (const Path& path : paths) {
-    if (auto callers = follow(path, map, stack)) return *std::move(callers);
+    if (auto callers = follow(path, map, snapshot)) return *std::move(callers);
   }
 
-  *unwinding_ = {this, &map, {location, registers.sp, registers.fp}, stack};
+  *unwinding_ = {this, &map, snapshot};
   dwfl_getthread_frames(dwfl_, 1, Unwinding::on_frame, &*unwinding_);
   if (unwinding_->path.returns.size() >= kShortestKeptPath) {
     if (paths.size() == kPathsOfFunction) paths.pop_back();
     paths.push_front(unwinding_->path);
   }
-  return follow(unwinding_->path, map, stack).value_or(std::vector<ReturnAddress>{});
+  return follow(unwinding_->path, map, snapshot).value_or(std::vector<ReturnAddress>{});
 }
 
 std::optional<std::vector<ReturnAddress>> Program::follow(const Path& path, const MemoryMap& map,
-                                                          std::span<const uint64_t> stack) {
+                                                          const Snapshot& snapshot) {
+  const std::span stack = snapshot.stack;
   if (path.missing_word < stack.size()) return {};
   std::vector<ReturnAddress> callers;
   for (const auto& [word, location] : path.returns) {
-    if (word >= stack.size() || locate(map, stack[word] & kAddressMask) != location) return {};
-    callers.push_back({stack[word] & kAddressMask, word & UINT16_MAX});
+    if (word >= stack.size() && word != kInLink) return {};
+    const uint64_t address = (word == kInLink ? snapshot.link : stack[word]) & kAddressMask;
+    if (locate(map, address) != location) return {};
+    callers.push_back({address, word & UINT16_MAX});
   }
   return callers;
 }
 
 const Function& Program::function_at(const MemoryMap& map, uint64_t address) {
-  static const Function unknown{
-      .name = "unknown code", .source = "", .kind = FunctionKind::kRuntime};
+  static const Function unknown{.name = "unknown code", .kind = FunctionKind::kRuntime};
   const uint64_t location = locate(map, address);
   const auto known = functions_by_end_.upper_bound(location);
   if (known != functions_by_end_.end() && known->second.start <= location) {
     return known->second.function;
   }
   Dwfl_Module* module = location == 0 ? nullptr : dwfl_addrmodule(dwfl_, location);
-  if (module == nullptr) return unknown;
+  const Mapping* mapping = map.find(address);
+  if (mapping == nullptr || mapping->file.empty()) return unknown;
+  const std::string file = base_name(mapping->file);
+  Function function{.name = file, .file = module, .kind = kind_of(mapping->file)};
+  if (module == nullptr) {
+    function.nature = Nature::kUnreadFile;
+    return unread_files_.try_emplace(mapping->file, function).first->second;
+  }
 
-  const std::string_view file =
-      dwfl_module_info(module, nullptr, nullptr, nullptr, nullptr, nullptr, nullptr, nullptr);
-  Function function{.name = "", .source = "", .file = module};
-  const auto is_file = [&](std::string_view library) { return file.starts_with(library); };
-  if (std::ranges::any_of(kRuntimeLibraries, is_file)) function.kind = FunctionKind::kRuntime;
-  if (std::ranges::any_of(kMathematicalLibraries, is_file))
-    function.kind = FunctionKind::kMathematics;
   // Nothing is named after a run-time library, whose symbols may lie in a large compressed file.
   const Symbols::Symbol* symbol =
-      function.kind == FunctionKind::kRuntime
-          ? nullptr
-          : symbols_.try_emplace(module, module).first->second.find(location);
-  function.has_symbol = symbol != nullptr;
+      function.has_own_time() ? symbols_.try_emplace(module, module).first->second.find(location)
+                              : nullptr;
   uint64_t start = 0;
   uint64_t end = 0;
-  if (function.has_symbol) {
+  if (symbol != nullptr) {
     function.name = function_name(symbol->name);
-    if (function.name == "_start") function.kind = FunctionKind::kRuntime;
+    // Another tool's wrappers may stand between the program and ours.
+    if (function.name == "_start" || function.name.starts_with("MPI_"))
+      function.kind = FunctionKind::kRuntime;
     start = symbol->start;
     end = symbol->end;
   } else {
@@ -245,14 +350,19 @@ const Function& Program::function_at(const MemoryMap& map, uint64_t address) {
     Elf* elf = dwfl_module_getelf(module, &bias);
     std::tie(start, end) = unnamed_extent(elf, location - bias);
     function.name = fmt::format("{}+{:#x}", file, start);
+    function.nature = Nature::kStripped;
     start += bias;
     end += bias;
   }
   // The inner names of such a library mean nothing to its users.
-  const bool is_public = function.has_symbol && symbol->is_public;
-  if (function.kind == FunctionKind::kMathematics && !is_public)
-    function.name = file.substr(0, file.find('.'));
-  if (function.kind == FunctionKind::kProgram) function.source = source_of(start);
+  if (function.kind == FunctionKind::kMathematics) {
+    if (symbol == nullptr || !symbol->is_public) function.name = file.substr(0, file.find('.'));
+  } else if (symbol != nullptr) {
+    function.source = source_of(start);
+  } else if (const auto id = build_id_of(module).second; !id.empty()) {
+    function.source =
+        fmt::format("build {:02x}", fmt::join(id.first(std::min<size_t>(id.size(), 6)), ""));
+  }
   return functions_by_end_.try_emplace(end, Extent{start, function}).first->second.function;
 }
 
@@ -260,43 +370,39 @@ const Function& Program::inlined_at(const MemoryMap& map, uint64_t address) {
   const uint64_t location = locate(map, address);
   const auto [entry, is_new] = inlined_.try_emplace(location, function_at(map, address));
   Function& function = entry->second;
-  Dwarf_Addr bias = 0;
-  Dwarf_Die* unit = is_new ? dwfl_addrdie(dwfl_, location, &bias) : nullptr;
-  if (unit == nullptr) return function;
+  if (!is_new) return function;
+  std::vector<Dwarf_Die> calls = inlined_calls(dwfl_, location);
+  if (calls.empty()) return function;
 
-  // Goes down through the scopes that hold the address, to the first that is an inlined call.
-  Dwarf_Die scope;
-  for (int end = dwarf_child(unit, &scope); end == 0;) {
-    if (dwarf_haspc(&scope, location - bias) != 1) {
-      end = dwarf_siblingof(&scope, &scope);
-    } else if (dwarf_tag(&scope) != DW_TAG_inlined_subroutine) {
-      end = dwarf_child(&scope, &scope);
-    } else {
-      Dwarf_Attribute attribute;
-      const char* name =
-          dwarf_formstring(dwarf_attr_integrate(&scope, DW_AT_linkage_name, &attribute));
-      if (name == nullptr) name = dwarf_diename(&scope);
-      const char* file = dwarf_decl_file(&scope);
-      if (int line = 0; name != nullptr && file != nullptr && dwarf_decl_line(&scope, &line) == 0 &&
-                        function.source.starts_with(base_name(file) + ":")) {
-        function.name = function_name(name);
-        function.source = fmt::format("{}:{}", base_name(file), line);
-      }
-      break;
-    }
+  Dwarf_Die* call = calls.data();
+  Dwarf_Attribute attribute;
+  const char* name = dwarf_formstring(dwarf_attr_integrate(call, DW_AT_linkage_name, &attribute));
+  if (name == nullptr) name = dwarf_diename(call);
+  const char* file = dwarf_decl_file(call);
+  if (int line = 0; name != nullptr && file != nullptr && dwarf_decl_line(call, &line) == 0 &&
+                    function.source.starts_with(base_name(file) + ":")) {
+    function.name = function_name(name);
+    function.source = fmt::format("{}:{}", base_name(file), line);
   }
   return function;
 }
 
-std::string Program::source_at(const MemoryMap& map, uint64_t address) {
+const std::string& Program::source_at(const MemoryMap& map, uint64_t address) {
   return source_of(locate(map, address));
 }
 
-std::string Program::source_of(uint64_t location) const {
+const std::string& Program::source_of(uint64_t location) {
+  const auto [entry, is_new] = sources_.try_emplace(location);
+  if (!is_new) return entry->second;
   int line = 0;
   const char* file =
       dwfl_lineinfo(dwfl_getsrc(dwfl_, location), nullptr, &line, nullptr, nullptr, nullptr);
-  return file == nullptr ? "" : fmt::format("{}:{}", base_name(file), line);
+  const auto is_foreign = [&] { return file != nullptr && lies_in(file, kSystemHeaders); };
+  std::vector<Dwarf_Die> calls;
+  if (is_foreign()) calls = inlined_calls(dwfl_, location);
+  for (; is_foreign() && !calls.empty(); calls.pop_back()) file = calling_file(calls.back(), line);
+  if (file != nullptr && !is_foreign()) entry->second = fmt::format("{}:{}", base_name(file), line);
+  return entry->second;
 }
 
 }  // namespace laggard::paths

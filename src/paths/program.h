@@ -12,8 +12,8 @@
 #include <unordered_map>
 #include <vector>
 
-#include "paths/layout.h"
-#include "paths/memory_map.h"
+#include "model/block_shape.h"
+#include "paths/sampler.h"
 #include "paths/symbols.h"
 
 struct Dwfl;
@@ -23,15 +23,23 @@ namespace laggard::paths {
 enum class FunctionKind : uint8_t {
   kProgram,
   kRuntime,      // The C library and the like. Its time counts for its caller.
+  kThreads,      // The same, but a thread that is in it waits for others: OpenMP's library.
+  kInterpreter,  // Python's. Its time counts for the Python function that it runs.
   kMathematics,  // BLAS and the like. Its time counts for the routine that the program called.
 };
 
 struct Function {
-  std::string name;    // Without a symbol, its file and offset: "libm.so.6+0x1f40".
-  std::string source;  // Where it begins: "solver.c:120". Empty without debug information.
+  std::string name;  // Without a symbol, its file and offset: "libm.so.6+0x1f40".
+  // Where it begins, as in "solver.c:120". Without a symbol, its file's build id. It may be empty.
+  std::string source{};
   const void* file = nullptr;
-  bool has_symbol = false;
+  Nature nature = Nature::kPlain;  // Or why it has no symbol.
   FunctionKind kind = FunctionKind::kProgram;
+
+  bool has_symbol() const { return nature == Nature::kPlain; }
+  bool has_own_time() const {
+    return kind == FunctionKind::kProgram || kind == FunctionKind::kMathematics;
+  }
 };
 
 class Program {
@@ -41,17 +49,16 @@ class Program {
   Program(const Program&) = delete;
 
   // The return addresses in a copy of a stack, innermost first, as far as they can be found.
-  std::vector<ReturnAddress> unwind(const MemoryMap& map, const Registers& registers,
-                                    std::span<const uint64_t> stack);
+  std::vector<ReturnAddress> unwind(const MemoryMap& map, const Snapshot& snapshot);
 
   // These take the address of any byte of an instruction. Functions last as long as the Program.
   const Function& function_at(const MemoryMap& map, uint64_t address);
   // The function that function_at() has inlined there from its own source file, or else that one.
   const Function& inlined_at(const MemoryMap& map, uint64_t address);
-  std::string source_at(const MemoryMap& map, uint64_t address);
+  // Its line. For code from a header of the system or the compiler, the line that used that code.
+  const std::string& source_at(const MemoryMap& map, uint64_t address);
 
  private:
-  struct File;
   struct Unwinding;
   struct Extent {
     uint64_t start;
@@ -59,7 +66,7 @@ class Program {
   };
   // A return address in terms that hold for every process of the program.
   struct Return {
-    uint64_t word;
+    uint64_t word;  // Its place in the stack, or kInLink.
     uint64_t location;
   };
   struct Path {
@@ -67,22 +74,26 @@ class Program {
     uint64_t missing_word = UINT64_MAX;  // A longer copy of the stack would have led further.
   };
 
-  // The return addresses of `stack`, if it holds that path.
+  // The return addresses of `snapshot`, if it holds that path.
   std::optional<std::vector<ReturnAddress>> follow(const Path& path, const MemoryMap& map,
-                                                   std::span<const uint64_t> stack);
+                                                   const Snapshot& snapshot);
   // Where that byte of a process lies in `dwfl_`. Zero if it is not known code.
   uint64_t locate(const MemoryMap& map, uint64_t address);
-  const File& open(const std::string& path);
-  std::string source_of(uint64_t location) const;
+  void open(const MemoryMap& map, const Mapping& mapping);
+  // Null if that is no ELF file.
+  Dwfl_Module* add_module(const std::string& name, const Descriptor& file);
+  const std::string& source_of(uint64_t location);
 
   Dwfl* dwfl_;
   std::unique_ptr<Unwinding> unwinding_;
-  std::map<std::string, std::unique_ptr<File>> files_;
+  std::map<std::pair<std::string, uint64_t>, Dwfl_Module*> modules_;  // By name and inode.
+  std::map<std::string, Function> unread_files_;
   std::map<Dwfl_Module*, Symbols> symbols_;
   // By their innermost function. Most processes take the same ones, and unwinding is slow.
   std::unordered_map<const Function*, std::deque<Path>> paths_;
   std::map<uint64_t, Extent> functions_by_end_;
   std::unordered_map<uint64_t, Function> inlined_;
+  std::unordered_map<uint64_t, std::string> sources_;
 };
 
 }  // namespace laggard::paths

@@ -1,144 +1,186 @@
 #include "paths/sample_collector.h"
 
-#include <algorithm>
-#include <cstring>
-#include <utility>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/syscall.h>
 
-#include "recorder/library/clock.h"
+#include <algorithm>
+#include <array>
+#include <cinttypes>
 
 namespace laggard::paths {
 namespace {
 
-// It takes this long to see what a program does.
-constexpr int64_t kShortestSamplingNs = 2'000'000'000;
-// A longer silence of Python's sampler says nothing of the function that it then finds.
-constexpr int64_t kLongestPythonSampleNs = 1'000'000'000;
-// Python's samples are written some milliseconds after their time.
-constexpr int64_t kSampleDelayNs = 20'000'000;
-
-template <size_t kBytes>
-std::string text_of(const char (&bytes)[kBytes]) {
-  return {bytes, strnlen(bytes, kBytes)};
-}
+// A thread counts as working for this many periods after a sample showed it so.
+constexpr int64_t kWorkingPeriods = 30;
+constexpr int64_t kShortestWorkingNs = 10'000'000'000;
+constexpr size_t kPeriodsKept = 16;
 
 }  // namespace
 
-SampleCollector::SampleCollector(PathFile& file, CallPaths& paths, Names& names,
-                                 WorkProfile& profile)
-    : file_(file), paths_(paths), names_(names), profile_(profile) {}
-
-void SampleCollector::prepare(int64_t now_ns) {
-  if (file_.is_python == 0) {
-    sampler_ = CpuSampler::prepare(file_.thread);
-    refused_ = sampler_ == nullptr;
-    if (refused_) return;
-  }
-  // Python samples itself from its start.
-  if (sampler_ == nullptr && started_ns_ == 0 && file_.sampling != 0 &&
-      file_.python_samples_taken < kPythonSamples) {
-    now_ns = file_.opened_ns;
-  } else {
-    visits_read_ = file_.visits_logged;
-    python_samples_read_ = file_.python_samples_taken;
-  }
-  started_ns_ = watched_from_ns_ = last_python_sample_ns_ = now_ns;
-  file_.sampling = sampling_ = true;
-}
+SampleCollector::SampleCollector(const PathFile& file, VisitLog& log, CallPaths& paths,
+                                 Names& names, int epoll)
+    : file_(file), log_(log), paths_(paths), names_(names), epoll_(epoll) {}
 
 void SampleCollector::start() {
-  sampler_->start();
-  started_ = true;
-  started_ns_ = watched_from_ns_ = clock_ns(CLOCK_MONOTONIC);
-}
-
-void SampleCollector::stop() {
-  file_.sampling = sampling_ = started_ = false;
-  sampler_.reset();
-  samples_.clear();
-}
-
-void SampleCollector::take_python_samples() {
-  const uint64_t taken = file_.python_samples_taken;
-  if (taken - python_samples_read_ > kPythonSamples) python_samples_read_ = taken;
-  for (; python_samples_read_ < taken; ++python_samples_read_) {
-    const PythonSample sample = file_.python_samples[python_samples_read_ % kPythonSamples];
-    const int64_t ns = sample.at_ns - std::exchange(last_python_sample_ns_, sample.at_ns);
-    if (ns <= 0 || ns > kLongestPythonSampleNs || sample.function[0] == '\0') continue;
-    Name* name =
-        names_.intern({{.name = text_of(sample.function), .source = text_of(sample.source)}});
-    samples_.push_back({sample.at_ns, static_cast<double>(ns), name, {}});
+  const int pid = paths_.map().pid();
+  started_with_python_ = paths_.has_seen_python();
+  threads_.clear();
+  auto main = Sampler::open(file_.thread, Sampler::Role::kMain, epoll_, this);
+  is_refused_ = main == nullptr && errno != ESRCH;
+  if (main == nullptr) return;
+  threads_.push_back({file_.thread, std::move(main)});
+  std::error_code gone;
+  for (std::filesystem::directory_iterator task(fmt::format("/proc/{}/task", pid), gone), end;
+       task != end; task.increment(gone)) {
+    on_new_thread(std::stoi(task->path().filename()));
   }
 }
 
-void SampleCollector::take_samples(int64_t now_ns) {
-  if (sampler_ == nullptr) return take_python_samples();
-  std::vector<CpuSample> taken;
-  const auto needs_stack = [&](const Registers& at) { return paths_.needs_stack(at); };
-  if (!sampler_->take(taken, needs_stack)) watched_from_ns_ = now_ns;
-  for (CpuSample& sample : taken) {
-    samples_.push_back({sample.at_ns, CpuSampler::kPeriodNs, nullptr, std::move(sample)});
+void SampleCollector::on_new_thread(int thread) {
+  if (std::ranges::find(threads_, thread, &Thread::id) != threads_.end()) return;
+  auto sampler = Sampler::open(thread, Sampler::Role::kWorker, epoll_, this);
+  if (sampler == nullptr) return;
+  if (period_ns() != 0) sampler->set_period(period_ns());
+  threads_.push_back({thread, std::move(sampler)});
+}
+
+void SampleCollector::set_period(int64_t period_ns) {
+  const bool starts =
+      periods_.back().since_ns == 0 || started_with_python_ != paths_.has_seen_python();
+  if (!starts && (period_ns == this->period_ns() || threads_.empty())) return;
+  is_refused_ |= period_ns != 0 && paths_.map().pid() == 0 && !has_ended(file_.process);
+  if (period_ns == 0) {
+    threads_.clear();
+  } else if (starts && !is_refused_ && paths_.map().pid() != 0) {
+    start();
+  }
+  for (const Thread& thread : threads_) thread.sampler->set_period(period_ns);
+  add_period({clock_ns(CLOCK_MONOTONIC), threads_.empty() ? 0 : period_ns});
+}
+
+void SampleCollector::add_period(Period period) {
+  if (periods_.size() == kPeriodsKept) periods_.pop_front();
+  period.since_ns = std::max(period.since_ns, periods_.back().since_ns);
+  periods_.push_back(period);
+}
+
+void SampleCollector::on_loss(int64_t since_ns) {
+  if (heard_ != &threads_.front()) return;
+  const int64_t period = period_ns();
+  add_period({since_ns, 0});
+  add_period({log_.now_ns(), period});
+}
+
+double SampleCollector::rate(int64_t begin_ns, int64_t end_ns) const {
+  double samples = 0;
+  int64_t until_ns = end_ns;
+  for (auto period = periods_.rbegin(); period != periods_.rend() && until_ns > begin_ns;
+       ++period) {
+    const int64_t from_ns = std::clamp(period->since_ns, begin_ns, until_ns);
+    if (period->ns != 0)
+      samples += static_cast<double>(until_ns - from_ns) / static_cast<double>(period->ns);
+    until_ns = from_ns;
+  }
+  return samples / static_cast<double>(std::max<int64_t>(end_ns - begin_ns, 1));
+}
+
+int SampleCollector::working_threads() const {
+  const int64_t since_ns =
+      log_.now_ns() - std::max(kWorkingPeriods * period_ns(), kShortestWorkingNs);
+  return 1 + static_cast<int>(std::ranges::count_if(threads_, [&](const Thread& thread) {
+           return thread.worked_ns > std::max<int64_t>(since_ns, 0);
+         }));
+}
+
+void SampleCollector::take() {
+  log_.refresh();
+  for (Thread& thread : threads_) {
+    heard_ = &thread;
+    thread.sampler->take(*this);
+  }
+  threads_.remove_if(
+      [&](const Thread& thread) { return thread.has_ended && thread.id != file_.thread; });
+  for (Sample& sample : samples_) {
+    if (sample.meter) continue;
+    if (const std::optional<Span> visit = log_.visit_at(sample.at_ns)) sample.meter = visit->meter;
   }
 }
 
-// Samples before `begin_ns` fell in calls, or in visits too short to log.
-SampledTime SampleCollector::sampled_up_to(int64_t begin_ns, int64_t end_ns, double share_on_core) {
-  SampledTime sampled;
-  begin_ns = std::max(begin_ns, watched_from_ns_);
-  for (; !samples_.empty() && samples_.front().at_ns <= end_ns; samples_.pop_front()) {
-    const Sample& sample = samples_.front();
-    if (sample.at_ns < begin_ns) continue;
-    sampled.ns[sample.name != nullptr ? sample.name : paths_.name_of_sample(sample.cpu)] +=
-        sample.ns;
+void SampleCollector::on_sample(int64_t at_ns, const Snapshot& snapshot) {
+  const bool is_present = at_ns >= log_.present().begin_ns;
+  const std::optional<Span> visit = is_present ? std::nullopt : log_.visit_at(at_ns);
+  if (is_present ? log_.purpose().activity == Activity::kCall : !visit) return;
+
+  const bool is_main = heard_ == &threads_.front();
+  const Sighted sighted = paths_.name_of_sample(snapshot, nullptr);
+  Sample sample{at_ns, visit ? std::optional(visit->meter) : std::nullopt, &Evidence::running,
+                sighted.function, sighted.by_caller};
+  if (!is_main) {
+    if (sighted.function != nullptr || sighted.waits_for_threads) heard_->worked_ns = at_ns;
+    if (sighted.function == nullptr || sighted.waits_for_threads) return;
+    sample = {at_ns, sample.meter, &Evidence::beside, sighted.function};
+  } else if (sighted.waits_for_threads && sighted.function != nullptr) {
+    sample.name = names_.part_of(*sighted.function, Nature::kIdleThreads);
+    sample.by_caller = nullptr;
   }
-  // Python's sampler sees a function that sleeps, too, so there is no other time.
-  if (sampler_ != nullptr && begin_ns < end_ns) {
-    sampled.expected_ns = static_cast<double>(end_ns - begin_ns) * share_on_core;
-  }
-  watched_from_ns_ = std::max(watched_from_ns_, end_ns);
-  return sampled;
+  samples_.push_back(sample);
 }
 
-void SampleCollector::collect(int64_t now_ns, int64_t steady_since_ns, double share_on_core,
-                              bool may_sample) {
-  const Purpose purpose = file_.now.purpose;
-  const auto open_meter = static_cast<uint16_t>(file_.now.meter % kMaxRegions);
-  const bool works_on = steady_since_ns < now_ns && purpose.activity == Activity::kWork;
+// See proc_pid_syscall(5). The kernel's own samples of a thread that goes to sleep need a
+// privilege.
+void SampleCollector::peek() {
+  if (is_memory_refused_ || threads_.empty() ||
+      file_.now.purpose.load().activity != Activity::kWork)
+    return;
+  const Descriptor file(
+      open(fmt::format("/proc/{}/task/{}/syscall", paths_.map().pid(), file_.thread).c_str(),
+           O_RDONLY | O_CLOEXEC));
+  const auto read_state = [&] {
+    std::string text(256, '\0');
+    text.resize(std::max<ssize_t>(pread(file.get(), text.data(), text.size(), 0), 0));
+    return text;
+  };
+  const std::string state = read_state();
+  is_memory_refused_ = state.empty() && (!file.is_open() ? errno == EACCES : errno == EPERM);
+  // It ends with the stack pointer and the instruction.
+  Registers registers{};
+  const size_t ending = state.rfind(' ', state.rfind(' ') - 1);
+  if (ending == state.npos ||
+      std::sscanf(&state[ending], "%" SCNx64 " %" SCNx64, &registers.sp, &registers.pc) != 2)
+    return;
 
-  if (sampling_) {
-    const uint64_t logged = file_.visits_logged.load(std::memory_order_acquire);
-    take_samples(now_ns);
-    visits_read_ = std::max(visits_read_, logged - std::min<uint64_t>(logged, kVisits * 7 / 8));
-    const int64_t settled_ns = may_sample ? now_ns - kSampleDelayNs : INT64_MAX;
-    for (; visits_read_ < logged; ++visits_read_) {
-      const Visit visit = file_.visits[visits_read_ % kVisits];
-      if (visit.end_ns > settled_ns) break;
-      if (visit.end_ns <= started_ns_ || visit.ns <= 0 || visit.meter >= kMaxRegions) continue;
-      SampledTime sampled = sampled_up_to(visit.end_ns - visit.ns, visit.end_ns, share_on_core);
-      if (open_visit_) sampled.add(std::exchange(open_visit_, {})->sampled);
-      const int64_t watched_ns = std::clamp<int64_t>(visit.end_ns - started_ns_, 1, visit.ns);
-      profile_.add_visit(visit.meter, visit.end_ns, visit.ns, watched_ns, sampled);
-    }
-    if (works_on && visits_read_ == logged) {
-      if (!open_visit_) open_visit_ = {open_meter, file_.opened_ns, INT64_MAX, {}};
-      open_visit_->begin_ns = steady_since_ns;
-      open_visit_->sampled.add(
-          sampled_up_to(steady_since_ns, now_ns - kSampleDelayNs, share_on_core));
-    }
-    while (!samples_.empty() && samples_.front().at_ns < now_ns - kShortestSamplingNs) {
-      samples_.pop_front();
-    }
-  }
+  const int64_t at_ns = clock_ns(CLOCK_MONOTONIC);
+  std::array<uint64_t, kStackCopyBytes / sizeof(uint64_t)> stack;
+  const size_t bytes =
+      paths_.map().copy_memory(registers.sp, std::as_writable_bytes(std::span(stack)));
 
-  const bool just_begun = started_ns_ == 0 || now_ns - started_ns_ < kShortestSamplingNs;
-  const bool unusual = works_on && profile_.is_unusual(open_meter, now_ns - steady_since_ns);
-  const bool wanted = profile_.wants_samples(sampling_) || just_begun || unusual ||
-                      (open_visit_ && visits_read_ < file_.visits_logged);
-  if (may_sample && wanted && !sampling_ && !refused_) {
-    prepare(now_ns);
-  } else if ((sampling_ || file_.sampling != 0) && !(may_sample && wanted)) {
-    stop();
-    if (may_sample) open_visit_.reset();
-  }
+  if (read_state() != state) return;
+  const Sighted sighted =
+      paths_.name_of_sample({registers, std::span(stack).first(bytes / sizeof(uint64_t))}, nullptr);
+  const bool waits_for_threads =
+      sighted.waits_for_threads || (std::atoi(state.c_str()) == SYS_futex && working_threads() > 1);
+  Name* name = sighted.function == nullptr
+                   ? nullptr
+                   : names_.part_of(*sighted.function, waits_for_threads ? Nature::kIdleThreads
+                                                                         : Nature::kOffProcessor);
+  samples_.push_back({at_ns, std::nullopt, &Evidence::blocked, name});
+}
+
+void SampleCollector::move_samples(const Span& span, Evidence& evidence) {
+  evidence.threads = working_threads();
+  std::erase_if(samples_, [&](const Sample& sample) {
+    const bool is_in_meter =
+        sample.meter ? sample.meter == span.meter : span.begin_ns >= log_.present().begin_ns;
+    if (!is_in_meter || sample.at_ns < span.begin_ns || sample.at_ns > span.end_ns) return false;
+    ++(evidence.*sample.kind)[sample.name];
+    if (sample.by_caller != nullptr) ++evidence.by_caller[sample.by_caller];
+    return true;
+  });
+}
+
+void SampleCollector::forget_before(int64_t at_ns) {
+  std::erase_if(samples_, [&](const Sample& sample) { return sample.at_ns < at_ns; });
 }
 
 }  // namespace laggard::paths

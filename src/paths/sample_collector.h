@@ -1,62 +1,85 @@
-// Samples one process for as long as its profile needs it, and credits each sample to the visit in
-// which it fell. One thread at a time.
+// Samples all threads of one process, names each sample, and keeps it until its visit has ended.
+// One thread at a time.
 #pragma once
 
 #include <deque>
-#include <optional>
+#include <list>
 
 #include "paths/call_paths.h"
-#include "paths/work_profile.h"
+#include "paths/evidence.h"
+
+#include "paths/visit_log.h"
 
 namespace laggard::paths {
 
-class SampleCollector {
+class SampleCollector final : private Sampler::Listener {
  public:
-  SampleCollector(PathFile& file, CallPaths& paths, Names& names, WorkProfile& profile);
+  // `epoll` wakes with this object when take() is due before the next look.
+  SampleCollector(const PathFile& file, VisitLog& log, CallPaths& paths, Names& names, int epoll);
 
-  // Call it at each look. `steady_since_ns` is since when the process has neither begun nor ended a
-  // call. `may_sample` false ends sampling.
-  void collect(int64_t now_ns, int64_t steady_since_ns, double share_on_core, bool may_sample);
+  // Starts the samplers, or changes their period. Zero ends them for good.
+  void set_period(int64_t period_ns);
+  int64_t period_ns() const { return periods_.back().ns; }
+  // Takes the samples that wait in the kernel's buffers. Refreshes the log.
+  void take();
+  // Finds out where the main thread sleeps, if it does so now and outside MPI.
+  void peek();
 
-  // Sampling that collect() has prepared begins with start(), so that the samples of all processes
-  // can come at the same moments.
-  bool awaits_start() const { return sampling_ && sampler_ != nullptr && !started_; }
-  void start();
+  // Adds the samples in those visits of a meter that lie within the span, and forgets them.
+  void move_samples(const Span& span, Evidence& evidence);
+  void forget_before(int64_t at_ns);
+  // The samples that a thread which ran through that time would have had in each nanosecond.
+  double rate(int64_t begin_ns, int64_t end_ns) const;
 
-  bool is_sampling() const { return sampling_; }
-  // The visit that is under way, if it has lasted since the last look and has been sampled.
-  const std::optional<LongVisit>& open_visit() const { return open_visit_; }
+  // Those that have lately worked, with the main one.
+  int working_threads() const;
+  bool is_refused() const { return is_refused_; }
+  bool is_memory_refused() const { return is_memory_refused_; }
+  bool runs_python() const { return paths_.has_seen_python(); }
 
  private:
+  struct Thread {
+    int id;
+    std::unique_ptr<Sampler> sampler;
+    int64_t worked_ns = 0;
+    bool has_ended = false;
+  };
   struct Sample {
     int64_t at_ns;
-    double ns;      // The time that it stands for.
-    Name* name;     // Python's come with one.
-    CpuSample cpu;  // Otherwise this.
+    std::optional<uint16_t> meter;  // None while its visit lasts.
+    ByName Evidence::*kind;
+    Name* name;
+    Name* by_caller = nullptr;
+  };
+  // From then on samples came after so much processor time. Zero if none came.
+  struct Period {
+    int64_t since_ns;
+    int64_t ns;
   };
 
-  void prepare(int64_t now_ns);
-  void stop();
-  void take_samples(int64_t now_ns);
-  void take_python_samples();
-  SampledTime sampled_up_to(int64_t begin_ns, int64_t end_ns, double share_on_core);
+  void on_sample(int64_t at_ns, const Snapshot& snapshot) override;
+  void on_mapping(Mapping mapping) override { paths_.note_mapping(std::move(mapping)); }
+  void on_new_thread(int thread) override;
+  void on_exit() override { heard_->has_ended = true; }
+  void on_loss(int64_t since_ns) override;
 
-  PathFile& file_;
+  void start();
+  void add_period(Period period);
+
+  const PathFile& file_;
+  VisitLog& log_;
   CallPaths& paths_;
   Names& names_;
-  WorkProfile& profile_;
+  const int epoll_;
 
-  bool sampling_ = false;
-  bool started_ = false;
-  bool refused_ = false;
-  std::unique_ptr<CpuSampler> sampler_;
-  int64_t started_ns_ = 0;
-  int64_t watched_from_ns_ = 0;  // Later time has all its samples, and has not been credited.
-  std::deque<Sample> samples_;
-  uint64_t visits_read_ = 0;
-  uint64_t python_samples_read_ = 0;
-  int64_t last_python_sample_ns_ = 0;
-  std::optional<LongVisit> open_visit_;
+  std::list<Thread> threads_;  // The main one first.
+  Thread* heard_ = nullptr;
+
+  bool started_with_python_ = false;
+  bool is_refused_ = false;
+  bool is_memory_refused_ = false;
+  std::deque<Period> periods_{{0, 0}};
+  std::vector<Sample> samples_;
 };
 
 }  // namespace laggard::paths

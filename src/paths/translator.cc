@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <charconv>
 #include <cstring>
+#include <numeric>
+#include <utility>
 
 #include "paths/layout.h"
 
@@ -11,17 +13,6 @@ namespace {
 
 Region other(RegionKind kind) {
   return {std::string(kind == RegionKind::kWork ? kOtherWork : kOtherWaits), kind};
-}
-
-// The largest share comes first, and takes what rounding leaves.
-void share_out(int64_t ns, const Split& split, std::span<int64_t> named) {
-  int64_t left_ns = ns;
-  for (const Share& share : std::span(split).subspan(1)) {
-    const auto part_ns = static_cast<int64_t>(static_cast<double>(ns) * share.part);
-    named[share.region] += part_ns;
-    left_ns -= part_ns;
-  }
-  named[split.front().region] += left_ns;
 }
 
 }  // namespace
@@ -44,66 +35,90 @@ Translator::Translator(std::vector<Region> regions) : regions_(std::move(regions
 uint16_t Translator::place(const Region& region) {
   const std::pair key(region.name, region.kind);
   if (const auto known = places_.find(key); known != places_.end()) {
-    regions_[known->second] = region;  // Its parent may have changed.
+    has_changed_ |= std::exchange(regions_[known->second], region) != region;
     return known->second;
   }
   if (regions_.size() >= kMaxProcessRegions - 2 && region != other(region.kind)) {
     return place(other(region.kind));
   }
   regions_.push_back(region);
+  has_changed_ = true;
   return places_[key] = regions_.size() - 1;
 }
 
-Split Translator::placed(Split split) const {
-  for (Share& share : split) share.region = named_places_[share.region];
-  std::ranges::sort(split, std::greater(), &Share::part);
-  return split;
+const Timeline* Translator::timeline_of(size_t ring_region) const {
+  const uint32_t meter = ring_regions_[ring_region].meter.value_or(UINT32_MAX);
+  return meter < naming_->meters.size() ? naming_->meters[meter].get() : nullptr;
 }
 
-void Translator::learn(std::span<const Region> ring_regions, const Naming& naming) {
-  named_places_.clear();
-  if (naming.regions) {
-    for (const Region& region : *naming.regions) named_places_.push_back(place(region));
-  }
-
-  splits_.clear();
-  exceptions_.clear();
+bool Translator::learn(std::span<const Region> ring_regions) {
+  ring_regions_.clear();
   for (const Region& region : ring_regions) {
     const std::optional<MeterName> name = meter_named(region);
-    if (!name || name->meter >= naming.meters.size()) {
-      splits_.push_back({{place(name ? other(region.kind) : region), 1}});
-      continue;
-    }
-    for (const auto& [meter, begin_unix_ns, end_unix_ns, split] : naming.exceptions) {
-      if (meter != name->meter) continue;
-      exceptions_.push_back(
-          {static_cast<uint16_t>(splits_.size()), begin_unix_ns, end_unix_ns, placed(split)});
-    }
-    splits_.push_back(placed(naming.meters[name->meter]));
+    RingRegion& known = ring_regions_.emplace_back(RingRegion{{}, 0});
+    if (name) known.meter = name->meter;
+    if (timeline_of(ring_regions_.size() - 1) == nullptr)
+      known.place = place(name ? other(region.kind) : region);
   }
+  return std::exchange(has_changed_, false);
+}
+
+bool Translator::learn(std::shared_ptr<const Naming> naming) {
+  if (naming->regions != naming_->regions) {
+    named_places_.clear();
+    for (const Region& region : *naming->regions) named_places_.push_back(place(region));
+  }
+  naming_ = std::move(naming);
+  return std::exchange(has_changed_, false);
 }
 
 uint16_t Translator::main_region(uint32_t ring_region) const {
-  return splits_.at(ring_region).front().region;
+  const uint16_t place = ring_regions_.at(ring_region).place;
+  const Timeline* timeline = timeline_of(ring_region);
+  return timeline != nullptr ? place_of(timeline->back().split.front().region) : place;
 }
 
-void Translator::translate_values(std::span<int64_t> ns, const RowHeader& row,
+// The largest share takes what rounding leaves.
+void Translator::share_out(int64_t ns, const Split& split, std::span<int64_t> named) const {
+  int64_t left_ns = ns;
+  for (const Share& share : std::span(split).subspan(1)) {
+    const auto part_ns = static_cast<int64_t>(static_cast<double>(ns) * share.part);
+    named[place_of(share.region)] += part_ns;
+    left_ns -= part_ns;
+  }
+  named[place_of(split.front().region)] += left_ns;
+}
+
+void Translator::translate_values(std::span<int64_t> ns, int64_t begin_ns, int64_t end_ns,
                                   std::span<int64_t> named) const {
-  for (const Naming::Exception& exception : exceptions_) {
-    if (exception.meter >= ns.size()) continue;
-    const int64_t overlap_ns = std::min(row.end_unix_ns, exception.end_unix_ns) -
-                               std::max(row.end_unix_ns - row.wall_ns, exception.begin_unix_ns);
-    const int64_t taken_ns = std::min(overlap_ns, ns[exception.meter]);
-    if (taken_ns <= 0) continue;
-    share_out(taken_ns, exception.split, named);
-    ns[exception.meter] -= taken_ns;
+  const auto& exceptions = *naming_->exceptions;
+  for (auto exception =
+           std::ranges::upper_bound(exceptions, begin_ns, {}, &Naming::Exception::end_ns);
+       exception != exceptions.end() && exception->begin_ns < end_ns; ++exception) {
+    const size_t region = std::ranges::find(ring_regions_, exception->meter, &RingRegion::meter) -
+                          ring_regions_.begin();
+    if (region >= ns.size()) continue;
+    const int64_t overlap_ns =
+        std::min(end_ns, exception->end_ns) - std::max(begin_ns, exception->begin_ns);
+    const int64_t taken_ns = std::clamp<int64_t>(overlap_ns, 0, ns[region]);
+    share_out(taken_ns, exception->split, named);
+    ns[region] -= taken_ns;
   }
+  const int64_t middle_ns = std::midpoint(begin_ns, end_ns);
   for (size_t region = 0; region < ns.size(); ++region) {
-    if (ns[region] != 0) share_out(ns[region], splits_[region], named);
+    if (ns[region] == 0) continue;
+    if (const Timeline* timeline = timeline_of(region)) {
+      const auto next = std::ranges::upper_bound(timeline->begin() + 1, timeline->end(), middle_ns,
+                                                 {}, &SplitSince::since_ns);
+      share_out(ns[region], next[-1].split, named);
+    } else {
+      named[ring_regions_[region].place] += ns[region];
+    }
   }
 }
 
-void Translator::translate(std::string_view rows, std::string& translated) const {
+void Translator::translate(std::string_view rows, int64_t unix_ahead_ns,
+                           std::string& translated) const {
   std::vector<int64_t> ns;
   std::vector<int64_t> named;
   for (RowHeader row{}; !rows.empty();) {
@@ -112,13 +127,14 @@ void Translator::translate(std::string_view rows, std::string& translated) const
     rows.remove_prefix(row.row_bytes());
 
     if (row.value_bytes != 0) {
-      ns.assign(std::min<size_t>(row.regions, splits_.size()), 0);
+      ns.assign(std::min<size_t>(row.regions, ring_regions_.size()), 0);
       for (size_t i = 0; i < ns.size(); ++i) {
         std::memcpy(&ns[i], values + i * row.value_bytes, row.value_bytes);
         ns[i] &= kMaxStepNs;
       }
       named.assign(regions_.size(), 0);
-      translate_values(ns, row, named);
+      const int64_t end_ns = row.end_unix_ns - unix_ahead_ns;
+      translate_values(ns, end_ns - row.wall_ns, end_ns, named);
       row.regions = static_cast<uint16_t>(named.size());
       row.value_bytes =
           std::ranges::any_of(named, [](int64_t value) { return value > UINT32_MAX; }) ? 8 : 4;

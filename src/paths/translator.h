@@ -23,8 +23,11 @@ class Translator {
   // `regions` are those that have been sent for this ring so far. They keep their places.
   explicit Translator(std::vector<Region> regions);
 
-  // Meters that `naming` does not know count as other work or other waits.
-  void learn(std::span<const Region> ring_regions, const Naming& naming);
+  // Call these after each change. Meters that `naming` does not know count as other work or other
+  // waits. Each says whether regions() has changed.
+  bool learn(std::span<const Region> ring_regions);
+  bool learn(std::shared_ptr<const Naming> naming);
+  const Naming& naming() const { return *naming_; }
 
   // Only ever grows.
   const std::vector<Region>& regions() const { return regions_; }
@@ -32,20 +35,27 @@ class Translator {
   uint16_t main_region(uint32_t ring_region) const;
   uint16_t place_of(uint16_t named_region) const { return named_places_[named_region]; }
 
-  void translate(std::string_view rows, std::string& translated) const;
+  // `unix_ahead_ns` is the rows' time less that of the Naming.
+  void translate(std::string_view rows, int64_t unix_ahead_ns, std::string& translated) const;
 
  private:
+  struct RingRegion {
+    std::optional<uint32_t> meter;
+    uint16_t place;  // For a meter: while it has no name.
+  };
+
   uint16_t place(const Region& region);
-  Split placed(Split split) const;
-  void translate_values(std::span<int64_t> ns, const RowHeader& row,
+  const Timeline* timeline_of(size_t ring_region) const;
+  void share_out(int64_t ns, const Split& split, std::span<int64_t> named) const;
+  void translate_values(std::span<int64_t> ns, int64_t begin_ns, int64_t end_ns,
                         std::span<int64_t> named) const;
 
   std::vector<Region> regions_;
   std::map<std::pair<std::string, RegionKind>, uint16_t> places_;
   std::vector<uint16_t> named_places_;
-  // In these, meters are the ring's regions, and the shares' regions are places.
-  std::vector<Split> splits_;
-  std::vector<Naming::Exception> exceptions_;
+  std::vector<RingRegion> ring_regions_;
+  std::shared_ptr<const Naming> naming_ = std::make_shared<Naming>();
+  bool has_changed_ = false;
 };
 
 }  // namespace laggard::paths

@@ -16,11 +16,17 @@ Region meter(int number, RegionKind kind = RegionKind::kWork) {
   return {kMeterMark + std::string(kPathFileTemplate) + std::to_string(number), kind};
 }
 
-Naming naming_of(std::vector<Region> regions, std::vector<Split> meters) {
+Naming naming_of(std::vector<Region> regions, const std::vector<Split>& meters) {
   Naming naming;
   naming.regions = std::make_shared<std::vector<Region>>(std::move(regions));
-  naming.meters = std::move(meters);
+  for (const Split& split : meters)
+    naming.meters.push_back(std::make_shared<Timeline>(Timeline{{0, split}}));
   return naming;
+}
+
+void learn(Translator& translator, const std::vector<Region>& ring_regions, const Naming& naming) {
+  translator.learn(std::make_shared<Naming>(naming));
+  translator.learn(ring_regions);
 }
 
 std::vector<int64_t> translated(const Translator& translator, const std::vector<int64_t>& ns,
@@ -34,7 +40,7 @@ std::vector<int64_t> translated(const Translator& translator, const std::vector<
   bytes.append(reinterpret_cast<const char*>(ns.data()), ns.size() * sizeof(int64_t));
 
   std::string named;
-  translator.translate(bytes, named);
+  translator.translate(bytes, 0, named);
   std::memcpy(&row, named.data(), sizeof row);
   EXPECT_EQ(named.size(), row.row_bytes());
   std::vector<int64_t> values(row.regions);
@@ -46,8 +52,8 @@ std::vector<int64_t> translated(const Translator& translator, const std::vector<
 
 TEST(Translator, SplitsAndMergesMetersWithoutLosingANanosecond) {
   Translator translator({});
-  translator.learn(std::vector{meter(0), Region{"own"}, meter(1)},
-                   naming_of({{"a"}, {"b"}}, {{{0, 0.25}, {1, 0.75}}, {{0, 1}}}));
+  learn(translator, {meter(0), Region{"own"}, meter(1)},
+        naming_of({{"a"}, {"b"}}, {{{1, 0.75}, {0, 0.25}}, {{0, 1}}}));
   EXPECT_THAT(translator.regions(), ElementsAre(Region{"a"}, Region{"b"}, Region{"own"}));
   EXPECT_THAT(translated(translator, {1001, 7, 5'000'000'000}), ElementsAre(5'000'000'250, 751, 7));
   EXPECT_EQ(translator.main_region(0), 1);
@@ -55,34 +61,44 @@ TEST(Translator, SplitsAndMergesMetersWithoutLosingANanosecond) {
 
 TEST(Translator, UnnamedMetersKeepTheirKind) {
   Translator translator({});
-  translator.learn(std::vector{meter(0), meter(1, RegionKind::kWait), meter(2)}, {});
+  learn(translator, {meter(0), meter(1, RegionKind::kWait), meter(2)}, {});
   EXPECT_EQ(translator.regions()[1].kind, RegionKind::kWait);
   EXPECT_THAT(translated(translator, {1, 20, 300}), ElementsAre(301, 20));
 }
 
 TEST(Translator, RegionsThatAnEarlierAgentSentKeepTheirPlaces) {
   Translator translator({{"b"}, {"gone"}});
-  translator.learn(std::vector{meter(0), meter(1)},
-                   naming_of({{"a"}, {"b"}}, {{{0, 1}}, {{1, 1}}}));
+  learn(translator, {meter(0), meter(1)}, naming_of({{"a"}, {"b"}}, {{{0, 1}}, {{1, 1}}}));
   EXPECT_THAT(translated(translator, {1, 2}), ElementsAre(2, 0, 1));
 }
 
 TEST(Translator, AnExceptionHoldsOnlyInItsTime) {
   Naming naming = naming_of({{"step"}, {"checkpoint"}}, {{{0, 1}}});
-  naming.exceptions = {{0, 1050, 1500, {{1, 1}}}};
+  naming.exceptions = std::make_shared<std::vector<Naming::Exception>>(
+      1, Naming::Exception{0, 1050, 1500, {{1, 1}}});
   Translator translator({});
-  translator.learn(std::vector{meter(0)}, naming);
+  learn(translator, {meter(0)}, naming);
   EXPECT_THAT(translated(translator, {100}, 1000), ElementsAre(100, 0));
   EXPECT_THAT(translated(translator, {100}, 1100), ElementsAre(50, 50));
   EXPECT_THAT(translated(translator, {100}, 1200), ElementsAre(0, 100));
+}
+
+TEST(Translator, ARowIsSplitAsItsOwnTimeWas) {
+  Naming naming = naming_of({{"a"}, {"b"}}, {});
+  naming.meters = {std::make_shared<Timeline>(Timeline{{500, {{0, 1}}}, {1000, {{1, 1}}}})};
+  Translator translator({});
+  learn(translator, {meter(0)}, naming);
+  EXPECT_THAT(translated(translator, {100}, 100), ElementsAre(100, 0));
+  EXPECT_THAT(translated(translator, {100}, 1000), ElementsAre(100, 0));
+  EXPECT_THAT(translated(translator, {100}, 1100), ElementsAre(0, 100));
 }
 
 TEST(Translator, PastTheLimitRegionsFold) {
   std::vector<Region> sent;
   for (uint32_t i = 0; i < kMaxProcessRegions - 2; ++i) sent.push_back({std::to_string(i)});
   Translator translator(sent);
-  translator.learn(std::vector{meter(0), meter(1, RegionKind::kWait)},
-                   naming_of({{"a"}, {"b", RegionKind::kWait}}, {{{0, 1}}, {{1, 1}}}));
+  learn(translator, {meter(0), meter(1, RegionKind::kWait)},
+        naming_of({{"a"}, {"b", RegionKind::kWait}}, {{{0, 1}}, {{1, 1}}}));
   const std::vector<int64_t> ns = translated(translator, {1, 2});
   EXPECT_EQ(ns.size(), kMaxProcessRegions);
   EXPECT_EQ(std::accumulate(ns.begin(), ns.end(), int64_t{0}), 3);

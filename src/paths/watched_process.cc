@@ -6,52 +6,51 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <bit>
 #include <iterator>
+#include <numeric>
 #include <utility>
 
 #include "model/error.h"
 #include "paths/note.h"
-#include "recorder/library/clock.h"
 
 namespace laggard::paths {
 namespace {
 
 namespace fs = std::filesystem;
 
-// The period grows with a process's age, unless it has new meters or stays in one place.
-constexpr int64_t kNamingsOfAge = 3;
-constexpr int64_t kShortNamingPeriodNs = 240'000'000;
-constexpr int64_t kNamingPeriodNs = 1'990'000'000;
-// Nothing of a process is in the agent's caches, so taking its samples in batches costs far less.
-// Their buffer lasts for 0.7 s.
-constexpr int64_t kCollectingPeriodNs = 490'000'000;
-// Without samples, there is only to see whether the work has changed.
-constexpr int64_t kCheckingPeriodNs = 990'000'000;
-// A young process shows new paths all the time.
-constexpr int64_t kYouthNs = 1'000'000'000;
-constexpr std::chrono::milliseconds kYoungLookPeriod(100);
-// While a process has more stacks or visits to tell of than its file holds in the usual period.
-constexpr std::chrono::milliseconds kHurriedLookPeriod(25);
-// If the agent dies, the next one lacks the samples of so long.
-constexpr int64_t kSavingPeriodNs = 4'000'000'000;
-// While samples come in, a row waits this long for those that follow it.
-constexpr int64_t kSamplingLagNs = 1'500'000'000;
+// A young process shows new paths all the time, and may soon be over.
+constexpr int64_t kYouthNs = 4'000'000'000;
+constexpr int64_t kLooksInAge = 3;
+// While a process has more stacks to tell of than its file holds.
+constexpr int64_t kHurriedLookNs = 25'000'000;
+// An estimate is renewed when its spell has grown by a third, or after this long.
+constexpr int64_t kLongestRenewalNs = 60'000'000'000;
+// Rows wait for more samples while this share of the process's time is in doubt.
+constexpr double kLeastDoubt = 0.03;
+// They also wait for the end of a visit that has lasted this long. It may prove longer than usual.
+constexpr int64_t kLastingNs = 250'000'000;
+// The agent's own thread sees its rows at about the time of a look.
+constexpr int64_t kSameLookNs = 50'000'000;
+// Rows are read within minutes, unless they cannot be saved. Those of an outage get later names.
+constexpr size_t kSplitsKept = 128;
+constexpr size_t kExceptionsKept = 512;
+
 // A name that is small in the whole run still matters if it takes this much in one period.
 constexpr double kBurstNs = 60e6;
 // The first moments of a run say little of what will matter, so shares are of at least this long.
 constexpr int64_t kShortestRunNs = 10'000'000'000;
 // A process with no more meters than this has a region for each call, however small.
 constexpr size_t kFewMeters = 16;
+// A function is divided among its callers if two have this share of the process's time in it.
+constexpr double kLargeCallerShare = 0.04;
+// A function with this share of a stretch shows what enclosed the stretch.
+constexpr double kLeadingShare = 0.1;
 
-constexpr char kPythonCode[] = "Python code";
 constexpr char kOtherThreads[] = "MPI on other threads";
 
-fs::path thread_folder(const PathFile& file) {
-  if (file.process.pid_namespace != this_process().pid_namespace || has_ended(file.process)) {
-    return {};
-  }
-  return fmt::format("/proc/{}/task/{}", file.process.pid, file.thread);
+int pid_of(const PathFile& file) {
+  const bool is_here = file.process.pid_namespace == this_process().pid_namespace;
+  return is_here && !has_ended(file.process) ? static_cast<int>(file.process.pid) : 0;
 }
 
 const Region* own_region(const Purpose& purpose, const std::vector<Region>& own_regions) {
@@ -60,7 +59,7 @@ const Region* own_region(const Purpose& purpose, const std::vector<Region>& own_
                                                                           : nullptr;
 }
 
-void give_part(std::map<Name*, double>& shares, Name* name, double part) {
+void give_part(ByName& shares, Name* name, double part) {
   if (part == 0) return;
   if (part == 1) shares.clear();
   for (auto& [other, share] : shares) share *= 1 - part;
@@ -82,101 +81,70 @@ WatchedProcess::Mapped WatchedProcess::map(const fs::path& path) {
   return mapped;
 }
 
-WatchedProcess::WatchedProcess(const fs::path& path, Programs& programs, Names& names)
+WatchedProcess::WatchedProcess(const fs::path& path, Host& host)
     : file_(map(path)),
-      profile_path_(with_suffix(path, kProfileSuffix)),
-      thread_folder_(thread_folder(*file_)),
-      names_(names),
-      paths_(*file_, with_suffix(path, kMapsSuffix),
-             thread_folder_.empty() ? "" : thread_folder_ / "maps", programs, names),
-      collector_(*file_, paths_, names, profile_),
-      named_at_ns_(clock_ns(CLOCK_MONOTONIC)) {
-  profile_.load(read_note(profile_path_), names);
+      pid_(pid_of(*file_)),
+      thread_times_(fmt::format("/proc/{}/task/{}", pid_, file_->thread)),
+      names_(host.names),
+      log_(*file_),
+      paths_(*file_, with_suffix(path, kMapsSuffix), pid_, host.programs, names_),
+      collector_(*file_, log_, paths_, names_, host.epoll),
+      profile_(*file_, log_, paths_, collector_, host.stretches),
+      looked_ns_(file_->opened_ns),
+      offered_ns_(file_->opened_ns) {}
+
+void WatchedProcess::look(const OwnRegions& own_regions, bool ended, int64_t thin_period_ns) {
+  ended_ = ended;
+  has_more_stacks_ = file_->stacks_copied - file_->stacks_unwound >= kStackCopies / 2;
+  // Stacks that were copied before a library was replaced need the map as it was.
+  bool sites_changed = paths_.unwind_new_sites();
+  collector_.take();
+  sites_changed |= paths_.unwind_new_sites();
+  profile_.read_meters(sites_changed);
+  period_ns_ = static_cast<double>(log_.now_ns() - std::exchange(looked_ns_, log_.now_ns()));
+  named_.resize(profile_.uses().size());
+  all_are_due_ = std::exchange(own_regions_, own_regions) != own_regions || sites_changed || ended;
+  for (Named& named : named_) named.own = all_are_due_ ? nullptr : named.own;
+  note_idleness();
+  profile_.credit_samples(
+      {idleness_.share_on_core(), idleness_.asleep_ns()},
+      static_cast<double>(collector_.period_ns()) / static_cast<double>(thin_period_ns));
 }
 
-std::optional<Naming> WatchedProcess::look(const OwnRegions& own_regions, bool ended) {
-  if (std::exchange(own_regions_, own_regions) != own_regions) own_names_.clear();
-  const int64_t now_ns = clock_ns(CLOCK_MONOTONIC);
-  note_pace(now_ns);
-  if (!ended && !is_collecting_due(now_ns)) return {};
-  note_use(now_ns);
-  if (paths_.unwind_new_sites()) own_names_.clear();
+void WatchedProcess::note_idleness() {
+  const std::optional<ThreadTimes> counts = thread_times_.read();
+  if (!counts) return;
+  Idleness::Reading reading{static_cast<double>(log_.now_ns()), *counts};
+  for (const WorkProfile::Use& use : profile_.uses()) {
+    if (use.purpose.activity == Activity::kCall) reading.in_calls_ns += use.ns;
+    if (use.purpose.activity == Activity::kBetweenPolls) reading.between_polls_ns += use.ns;
+  }
+  reading.broken_spin_ns = static_cast<double>(file_->broken_spin_ticks) * file_->ns_per_tick;
+  reading.other_thread_waits = file_->other_threads_in_calls + file_->other_thread_polls > 0;
+  const auto shares = [&] {
+    return std::pair(idleness_.share_of_naps(), idleness_.share_behind_other_threads());
+  };
+  const auto before = shares();
+  idleness_.note(reading);
+  all_are_due_ |= shares() != before;
+}
 
-  // The visits of a program with regions of its own take in those regions' time.
+bool WatchedProcess::sleeps() const {
+  return idleness_.asleep_ns() > kLeastDoubt * period_ns_ && !collector_.is_memory_refused();
+}
+
+// The visits of a program with regions of its own take in those regions' time.
+void WatchedProcess::sample_every(int64_t period_ns) {
   const bool has_own_regions =
       std::ranges::any_of(*own_regions_, [](const Region& region) { return !region.name.empty(); });
-  const bool was_sampling = collector_.is_sampling();
-  collector_.collect(now_ns, steady_since_ns_, idleness_.share_on_core(),
-                     !ended && !has_own_regions && !thread_folder_.empty());
-  const bool sampling = collector_.is_sampling();
-  if (!is_naming_due(now_ns) && sampling == was_sampling && !ended) return {};
-
-  if (was_sampling && (!sampling || now_ns - saved_at_ns_ >= kSavingPeriodNs)) {
-    write_note(profile_path_, profile_.save());
-    saved_at_ns_ = now_ns;
-  }
-  Naming naming = name_meters(now_ns, ended);
-  naming.good_through_ns = ended ? INT64_MAX : now_ns - (sampling ? kSamplingLagNs : 0);
-  return naming;
+  collector_.set_period(has_own_regions ? 0 : period_ns);
 }
 
-std::chrono::nanoseconds WatchedProcess::look_period() const {
-  if (is_behind_) return kHurriedLookPeriod;
-  const bool is_young = clock_ns(CLOCK_MONOTONIC) - file_->opened_ns < kYouthNs;
-  return is_young ? kYoungLookPeriod : kLongestLookPeriod;
-}
-
-void WatchedProcess::note_pace(int64_t now_ns) {
-  if (const uint64_t changes = file_->now.changes; std::exchange(changes_, changes) != changes) {
-    steady_since_ns_ = now_ns;
-  }
-  is_behind_ = file_->visits_logged - visits_logged_ > kVisits / 4 ||
-               file_->stacks_copied - file_->stacks_unwound >= kStackCopies / 2;
-}
-
-bool WatchedProcess::is_collecting_due(int64_t now_ns) const {
-  const int64_t period_ns = collector_.is_sampling() ? kCollectingPeriodNs : kCheckingPeriodNs;
-  return now_ns - looked_at_ns_ >= period_ns || is_behind_ || steady_since_ns_ < now_ns ||
-         collector_.open_visit() || file_->stacks_copied != file_->stacks_unwound ||
-         file_->meters_used != named_meters_ ||
-         file_->other_threads_in_calls + file_->other_thread_polls > 0;
-}
-
-bool WatchedProcess::is_naming_due(int64_t now_ns) const {
-  const bool is_urgent = uses_.size() != named_meters_ || steady_since_ns_ < now_ns;
-  const int64_t usual_ns = std::clamp((now_ns - file_->opened_ns) / kNamingsOfAge,
-                                      kShortNamingPeriodNs, kNamingPeriodNs);
-  return now_ns - named_at_ns_ >= (is_urgent ? kShortNamingPeriodNs : usual_ns);
-}
-
-void WatchedProcess::note_use(int64_t now_ns) {
-  Idleness::Reading reading;
-  reading.now_ns = static_cast<double>(now_ns);
-  uses_.resize(std::min(file_->meters_used.load(std::memory_order_acquire), kMaxRegions));
-  for (size_t number = 0; number < uses_.size(); ++number) {
-    const Meter& meter = file_->meters[number];
-    Use& use = uses_[number];
-    const Use last = use;
-    use.ns = static_cast<double>(meter.ticks) * file_->ns_per_tick;
-    use.visits = static_cast<double>(meter.visits);
-    if (meter.purpose.activity == Activity::kCall) {
-      reading.in_calls_ns += use.ns;
-      continue;
-    }
-    if (meter.purpose.activity == Activity::kBetweenPolls) reading.between_polls_ns += use.ns;
-    if (looked_at_ns_ != 0) profile_.note_use(number, use.ns - last.ns, use.visits - last.visits);
-  }
-  if (looked_at_ns_ != 0) profile_.note_time(static_cast<double>(now_ns - looked_at_ns_));
-  looked_at_ns_ = now_ns;
-  visits_logged_ = file_->visits_logged;
-
-  if (thread_folder_.empty()) return;
-  if (const auto counts = thread_times_.read()) {
-    reading.scheduler = *counts;
-    reading.broken_spin_ns = static_cast<double>(file_->broken_spin_ticks) * file_->ns_per_tick;
-    reading.other_thread_waits = file_->other_threads_in_calls + file_->other_thread_polls > 0;
-    idleness_.note(reading);
-  }
+std::optional<int64_t> WatchedProcess::urgent_look_ns() const {
+  const int64_t age_ns = looked_ns_ - file_->opened_ns;
+  if (has_more_stacks_) return kHurriedLookNs;
+  if (age_ns < kYouthNs) return std::max(age_ns / kLooksInAge, 2 * kHurriedLookNs);
+  return {};
 }
 
 Name* WatchedProcess::name_of_call(const Purpose& purpose) {
@@ -186,19 +154,15 @@ Name* WatchedProcess::name_of_call(const Purpose& purpose) {
     return names_.intern(
         {{fmt::format("{} in {}", call, own->name), RegionKind::kWait, own->name}});
   }
-  if (file_->is_python != 0 || purpose.after >= kMaxSites) {
-    return names_.intern({{call, RegionKind::kWait}});
-  }
+  if (purpose.after >= kMaxSites) return names_.intern({{call, RegionKind::kWait}});
   // Its meter is for all paths to one instruction. The work that leads there shows the main one.
   uint16_t site = purpose.after;
   double seen_ns = 0;
-  for (size_t meter = 0; meter < uses_.size(); ++meter) {
-    const Purpose work = file_->meters[meter].purpose;
-    if (work.activity != Activity::kCall && work.after < kMaxSites &&
-        file_->sites[work.after].pc == file_->sites[purpose.after].pc &&
-        uses_[meter].ns > seen_ns) {
-      site = work.after;
-      seen_ns = uses_[meter].ns;
+  for (const WorkProfile::Use& work : profile_.uses()) {
+    if (work.stretch != nullptr && work.purpose.after < kMaxSites && work.ns > seen_ns &&
+        file_->sites[work.purpose.after].pc == file_->sites[purpose.after].pc) {
+      site = work.purpose.after;
+      seen_ns = work.ns;
     }
   }
   return names_.intern(paths_.name_of_call(call, site, seen_ns));
@@ -206,123 +170,215 @@ Name* WatchedProcess::name_of_call(const Purpose& purpose) {
 
 Name* WatchedProcess::name_of_work(const Purpose& purpose, double ns) {
   if (const Region* own = own_region(purpose, *own_regions_)) return names_.intern({*own});
-  if (file_->is_python != 0) return names_.intern({{kPythonCode}});
   Name name = paths_.name_of_stretch(purpose.before, purpose.after);
   name.seen_ns = ns;
   return names_.intern(std::move(name));
 }
 
-Name* WatchedProcess::own_name(const Purpose& purpose, double ns) {
-  Name*& name = own_names_[std::bit_cast<uint64_t>(purpose)];
-  if (name == nullptr) {
-    name = purpose.activity == Activity::kWork ? name_of_work(purpose, ns) : name_of_call(purpose);
+// Two calls from one function may be two calls of that function. Then the work between them lies
+// further out, where the samples' callers join the stretch's.
+Name* WatchedProcess::enclosing(Name* own, const ByName& shares) {
+  size_t depth = 0;
+  for (const auto& [part, share] : shares) {
+    if (part == nullptr || share < kLeadingShare) continue;
+    const Name* name = part->whole != nullptr                              ? part->whole
+                       : part->callers.empty() && part->made_by != nullptr ? part->made_by
+                                                                           : part;
+    const auto holds_it = [&](const std::string& function) {
+      return function == name->region.name ||
+             std::ranges::find(name->callers, function) != name->callers.end();
+    };
+    const auto caller = std::ranges::find_if(own->callers, holds_it);
+    if (holds_it(own->region.name) || caller == own->callers.end()) continue;
+    depth = std::max<size_t>(depth, caller + 1 - own->callers.begin());
   }
-  return name;
+  if (depth == 0) return own;
+  const Region region{own->callers[depth - 1]};
+  const std::span further = std::span(own->callers).subspan(depth);
+  return names_.intern({region, {further.begin(), further.end()}});
 }
 
-WatchedProcess::Shares WatchedProcess::shares_of(const Purpose& purpose,
-                                                 const SampledTime& sampled) {
-  if (purpose.activity == Activity::kCall) return {{own_name(purpose), 1}};
-  Shares shares = sampled.shares(purpose.activity == Activity::kWork ? own_name(purpose)
-                                                                     : name_of_work(purpose, 0));
+ByName WatchedProcess::completed(ByName shares, const Purpose& purpose, double ns) {
+  if (const auto found = shares.find(nullptr); found != shares.end()) {
+    const double unexplained = found->second;
+    shares.erase(found);
+    Name* outer = enclosing(name_of_work(purpose, ns), shares);
+    shares[outer] += unexplained;
+    if (collector_.is_refused()) names_.mark(*outer, Nature::kUnsampled);
+    if (collector_.is_memory_refused()) names_.mark(*outer, Nature::kUnreadMemory);
+  }
   if (purpose.activity == Activity::kBetweenPolls) {
-    give_part(shares, own_name(purpose), idleness_.share_of_naps());
+    give_part(shares, name_of_call(purpose), idleness_.share_of_naps());
   } else if (const double part = idleness_.share_behind_other_threads(); part > 0) {
     give_part(shares, names_.intern({{kOtherThreads, RegionKind::kWait}}), part);
   }
   return shares;
 }
 
-void WatchedProcess::offer_names(const std::vector<Shares>& meters, int64_t now_ns, bool ended) {
-  std::map<Name*, Use> uses;
-  for (size_t meter = 0; meter < meters.size(); ++meter) {
-    Shares shares = meters[meter];
-    // The function of a stretch counts all the time in it, however little is its own.
-    if (const Purpose purpose = file_->meters[meter].purpose;
-        purpose.activity == Activity::kWork && purpose.after != kNoSite && file_->is_python == 0) {
-      shares[own_name(purpose)] = 1;
-    }
-    for (const auto& [name, share] : shares) {
-      uses[name].ns += share * uses_[meter].ns;
-      uses[name].named_ns += share * uses_[meter].named_ns;
-    }
-    uses_[meter].named_ns = uses_[meter].ns;
-  }
+bool WatchedProcess::is_due(size_t meter) const {
+  const WorkProfile::Use& use = profile_.uses()[meter];
+  const Named& named = named_[meter];
+  if (all_are_due_ || named.own == nullptr) return true;
+  if (use.stretch == nullptr) return !named.own->number && use.recent_ns >= kBurstNs;
+  const int64_t age_ns = looked_ns_ - std::max(use.own.spells().back().begin_ns, file_->opened_ns);
+  return age_ns < kSettlingNs ||
+         (use.visits > named.named_visits &&
+          (named.doubt * use.recent_ns > kLeastDoubt * period_ns_ ||
+           looked_ns_ - named.at_ns >= std::min(age_ns / kLooksInAge, kLongestRenewalNs)));
+}
 
+void WatchedProcess::offer_names() {
   const auto elapsed_ns =
-      static_cast<double>(std::max(now_ns - file_->opened_ns, ended ? 1 : kShortestRunNs));
-  const auto period_ns = static_cast<double>(now_ns - named_at_ns_);
-  for (const auto& [name, use] : uses) {
-    const double recent_ns = use.ns - use.named_ns;
-    double share = std::max(use.ns / elapsed_ns, recent_ns >= kBurstNs ? recent_ns / period_ns : 0);
-    const bool is_under_own_region = !name->region.parent.empty();
-    if (name->region.kind == RegionKind::kWait &&
-        (meters.size() <= kFewMeters || is_under_own_region)) {
-      share = 1;
+      static_cast<double>(std::max(looked_ns_ - file_->opened_ns, ended_ ? 1 : kShortestRunNs));
+  const auto period_ns = static_cast<double>(looked_ns_ - std::exchange(offered_ns_, looked_ns_));
+  ByName in_all;
+  ByName lately;
+  for (size_t meter = 0; meter < named_.size(); ++meter) {
+    const WorkProfile::Use& use = profile_.uses()[meter];
+    Named& named = named_[meter];
+    const auto count = [&](Name* name, double part) {
+      in_all[name] += part * use.ns / elapsed_ns;
+      lately[name] += part * (use.ns - named.offered_ns);
+    };
+    for (const auto& [name, part] : named.shares) {
+      count(name, part);
+      if (name->whole != nullptr) count(name->whole, part);
     }
-    names_.offer(*name, std::min(share, 1.0));
+    // The function of a stretch counts all the time in it, however little is its own.
+    if (use.purpose.activity == Activity::kWork && use.purpose.after != kNoSite &&
+        !collector_.runs_python())
+      count(named.own, 1);
+    named.offered_ns = use.ns;
+  }
+  const auto share_of = [&](Name* name) {
+    return std::min(
+        1.0, std::max(in_all[name], lately[name] >= kBurstNs ? lately[name] / period_ns : 0));
+  };
+  for (const auto& [name, share_in_all] : in_all) {
+    const bool is_wanted = name->region.kind == RegionKind::kWait &&
+                           (named_.size() <= kFewMeters || !name->region.parent.empty());
+    if (name->whole != nullptr) {
+      const double least =
+          kLargeCallerShare *
+          std::min(1.0, static_cast<double>(looked_ns_ - file_->opened_ns) / elapsed_ns);
+      if (std::min(share_in_all, in_all[name->whole] - share_in_all) < least ||
+          doubt_ >= kLeastDoubt)
+        continue;
+    }
+    names_.offer(*name, is_wanted ? 1 : share_of(name));
   }
 }
 
-Naming WatchedProcess::name_meters(int64_t now_ns, bool ended) {
-  // A name's callers are those of its longest path, which may have changed.
-  if (ended || now_ns - file_->opened_ns >= 2 * own_names_age_ns_) {
-    own_names_.clear();
-    own_names_age_ns_ = now_ns - file_->opened_ns;
-  }
-  std::vector<Shares> meters;
-  for (size_t meter = 0; meter < uses_.size(); ++meter) {
-    own_name(file_->meters[meter].purpose, uses_[meter].ns);
-    meters.push_back(shares_of(file_->meters[meter].purpose, profile_.sampled(meter)));
-  }
-  offer_names(meters, now_ns, ended);
-  named_at_ns_ = now_ns;
-  named_meters_ = meters.size();
+Split WatchedProcess::split_of(const ByName& shares) {
+  std::map<uint16_t, double> parts;
+  for (const auto& [name, part] : shares) parts[names_.number_of(*name)] += part;
+  Split split;
+  for (const auto& [region, part] : parts) split.push_back({region, static_cast<float>(part)});
+  std::ranges::sort(split, std::greater(), &Share::part);
+  return split;
+}
 
-  const auto split_of = [&](const Shares& shares) {
-    Split split;
-    for (const auto& [name, part] : shares) {
-      split.push_back({names_.number_of(*name), static_cast<float>(part)});
-    }
-    return split;
-  };
-  Naming naming;
-  for (const Shares& shares : meters) naming.meters.push_back(split_of(shares));
+void WatchedProcess::name_long_visits() {
+  const Span& present = log_.present();
+  const bool is_stuck = log_.purpose().activity == Activity::kCall &&
+                        present.ns() >= std::min<double>(period_ns_, kLastingNs);
+  naming_.stuck_in.reset();
+  if (profile_.long_visits().empty() && !is_stuck) return;
 
-  const int64_t unix_offset_ns = clock_ns(CLOCK_REALTIME) - clock_ns(CLOCK_MONOTONIC);
-  const auto add_exception = [&](const LongVisit& visit, const Purpose& purpose) {
-    const Shares shares = shares_of(purpose, visit.sampled);
-    const int64_t end_ns = std::min(visit.end_ns, now_ns);
+  std::vector<Naming::Exception> exceptions = *naming_.exceptions;
+  const auto add = [&](const Span& span, const ByName& shares) {
     for (const auto& [name, part] : shares) {
-      if (part * static_cast<double>(end_ns - visit.begin_ns) >= kBurstNs)
-        names_.offer(*name, part);
+      if (part * span.ns() >= kBurstNs)
+        names_.offer(name->whole != nullptr ? *name->whole : *name, part);
     }
-    naming.exceptions.push_back(
-        {visit.meter, visit.begin_ns + unix_offset_ns, end_ns + unix_offset_ns, split_of(shares)});
+    // It takes the place of what was said of it before, give or take the clock's rate.
+    const int64_t middle_ns = std::midpoint(span.begin_ns, span.end_ns);
+    std::erase_if(exceptions, [&](const Naming::Exception& old) {
+      return old.begin_ns < middle_ns && std::midpoint(old.begin_ns, old.end_ns) > span.begin_ns;
+    });
+    exceptions.insert(
+        std::ranges::upper_bound(exceptions, span.end_ns, {}, &Naming::Exception::end_ns),
+        {span.meter, span.begin_ns, span.end_ns, split_of(shares)});
+    if (exceptions.size() > kExceptionsKept) exceptions.erase(exceptions.begin());
   };
-  for (const LongVisit& visit : profile_.long_visits()) {
-    add_exception(visit, file_->meters[visit.meter].purpose);
+  for (const auto& [span, evidence, is_open] : profile_.long_visits()) {
+    const WorkProfile::Use& use = profile_.uses()[span.meter];
+    const Estimate estimate = use.stretch->estimate_long_visit(span, evidence, names_);
+    doubt_ += estimate.doubt * span.ns() / kSettlingNs;
+    add(span, completed(estimate.shares, use.purpose, 0));
   }
-  const Purpose purpose = file_->now.purpose;
-  if (const std::optional<LongVisit>& visit = collector_.open_visit()) {
-    add_exception(*visit, file_->meters[visit->meter].purpose);
-  } else if (purpose.activity == Activity::kCall && steady_since_ns_ < now_ns) {
-    Name* call = name_of_call(purpose);
+  if (is_stuck) {
+    Name* call = name_of_call(log_.purpose());
     names_.offer(*call, 1);
-    naming.stuck_in = names_.number_of(*call);
-    add_exception({static_cast<uint16_t>(file_->now.meter), steady_since_ns_, now_ns, {}}, purpose);
+    naming_.stuck_in = names_.number_of(*call);
+    add(present, {{call, 1}});
   }
+  naming_.exceptions = std::make_shared<std::vector<Naming::Exception>>(std::move(exceptions));
+}
 
-  naming.regions = names_.regions();
-  naming.calls.resize(naming.regions->size());
-  for (size_t number = 0; number < meters.size(); ++number) {
-    const Meter& meter = file_->meters[number];
-    if (meter.purpose.activity != Activity::kCall || meter.visits == 0) continue;
-    const double shortest_ns = static_cast<double>(meter.shortest_ticks) * file_->ns_per_tick;
-    add_calls(naming.calls[naming.meters[number].front().region],
-              {static_cast<uint64_t>(meter.visits), static_cast<int64_t>(shortest_ns)});
+void WatchedProcess::name_meters() {
+  std::vector<std::pair<size_t, std::vector<ByName>>> renewed;
+  doubt_ = 0;
+  for (size_t meter = 0; meter < named_.size(); ++meter) {
+    const WorkProfile::Use& use = profile_.uses()[meter];
+    Named& named = named_[meter];
+    if (is_due(meter)) {
+      if (named.own == nullptr)
+        named.own =
+            use.stretch != nullptr ? name_of_work(use.purpose, use.ns) : name_of_call(use.purpose);
+      std::vector<ByName>& spells = renewed.emplace_back(meter, 0).second;
+      for (const OwnStretch::Spell& spell : use.own.spells()) {
+        const Estimate estimate = use.stretch != nullptr
+                                      ? use.own.estimate(*use.stretch, spell, names_)
+                                      : Estimate{{{named.own, 1}}};
+        spells.push_back(use.stretch != nullptr ? completed(estimate.shares, use.purpose, use.ns)
+                                                : estimate.shares);
+        named.doubt = estimate.doubt;
+      }
+      named.shares = spells.back();
+      named.at_ns = looked_ns_;
+      named.named_visits = use.visits;
+    }
+    const bool can_be_sampled = use.recent_ns > 2 * kShortestLoggedVisitNs * use.recent_visits &&
+                                use.purpose.activity == Activity::kWork;
+    if (can_be_sampled) doubt_ += named.doubt * use.recent_ns / period_ns_;
   }
-  return naming;
+  name_long_visits();
+  if (collector_.period_ns() == 0) doubt_ = 0;
+  if (renewed.empty()) return;
+
+  offer_names();
+  naming_.meters.resize(named_.size());
+  for (const auto& [meter, shares] : renewed) {
+    const auto& spells = profile_.uses()[meter].own.spells();
+    Timeline timeline = naming_.meters[meter] ? *naming_.meters[meter] : Timeline{};
+    std::erase_if(timeline,
+                  [&](const SplitSince& old) { return old.since_ns >= spells.front().begin_ns; });
+    if (timeline.size() >= kSplitsKept)
+      timeline.erase(timeline.begin(), timeline.end() - kSplitsKept / 2);
+    for (size_t spell = 0; spell < spells.size(); ++spell)
+      timeline.push_back({spells[spell].begin_ns, split_of(shares[spell])});
+    naming_.meters[meter] = std::make_shared<Timeline>(std::move(timeline));
+  }
+}
+
+Naming WatchedProcess::naming() {
+  naming_.regions = names_.regions();
+  naming_.calls.assign(naming_.regions->size(), {});
+  for (size_t number = 0; number < named_.size(); ++number) {
+    const WorkProfile::Use& use = profile_.uses()[number];
+    if (use.stretch != nullptr || use.visits == 0) continue;
+    const double shortest_ns =
+        static_cast<double>(file_->meters[number].shortest_ticks) * file_->ns_per_tick;
+    add_calls(naming_.calls[naming_.meters[number]->back().split.front().region],
+              {static_cast<uint64_t>(use.visits), static_cast<int64_t>(shortest_ns)});
+  }
+  const bool lasts =
+      log_.purpose().activity != Activity::kCall && log_.present().ns() >= kLastingNs;
+  if (doubt_ < kLeastDoubt)
+    naming_.good_through_ns = lasts ? log_.present().begin_ns : looked_ns_ + kSameLookNs;
+  if (ended_) naming_.good_through_ns = INT64_MAX;
+  return naming_;
 }
 
 }  // namespace laggard::paths

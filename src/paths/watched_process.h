@@ -1,80 +1,86 @@
-// Follows one process through its path file, and names its meters. All that it learns is in that
-// file or beside it, so an agent that starts later gives the same names. One thread at a time.
+// Follows one process through its path file, and names its meters. One thread at a time.
 #pragma once
 
-#include <chrono>
 #include <filesystem>
-#include <unordered_map>
 
 #include "paths/idleness.h"
 #include "paths/naming.h"
-#include "paths/sample_collector.h"
+#include "paths/work_profile.h"
 
 namespace laggard::paths {
 
+// What the processes of a host share.
+struct Host {
+  int epoll;  // See SampleCollector.
+  Programs programs{};
+  Names names{};
+  Stretches stretches{};
+};
+
 class WatchedProcess {
  public:
-  // The shortest visit that is sampled for its own sake lasts so long.
-  static constexpr std::chrono::milliseconds kLongestLookPeriod{250};
-
   // Throws Error if the file is missing or damaged.
-  WatchedProcess(const std::filesystem::path& path, Programs& programs, Names& names);
+  WatchedProcess(const std::filesystem::path& path, Host& host);
 
-  // Gives a new Naming when one is due.
-  std::optional<Naming> look(const OwnRegions& own_regions, bool ended);
-  // How soon the next look should come.
-  std::chrono::nanoseconds look_period() const;
+  // Call these in turn, each for all processes before the next, so that each gains from the others'
+  // samples and has their regions. `thin_period_ns` is that of a process that is in no doubt.
+  void look(const OwnRegions& own_regions, bool ended, int64_t thin_period_ns);
+  void name_meters();
+  Naming naming();
 
-  // See SampleCollector::start().
-  bool awaits_sampling() const { return collector_.awaits_start(); }
-  void start_sampling() { collector_.start(); }
+  // The share of its time that its own samples would help to name.
+  double doubt() const { return doubt_; }
+  bool sleeps() const;
+  void sample_every(int64_t period_ns);
+  SampleCollector& collector() { return collector_; }
+  // How soon the process needs another look, if that is before the next beat.
+  std::optional<int64_t> urgent_look_ns() const;
 
  private:
-  using Shares = std::map<Name*, double>;
   using Mapped = std::unique_ptr<PathFile, void (*)(PathFile*)>;
 
-  struct Use {
-    double ns = 0;
-    double visits = 0;
-    double named_ns = 0;  // As at the last Naming.
+  struct Named {
+    Name* own = nullptr;  // That of the stretch or the call, without samples.
+    ByName shares;        // The latest.
+    double doubt = 0;
+    int64_t at_ns = 0;
+    double offered_ns = 0;  // The meter's time when its names were last offered.
+    double named_visits = 0;
   };
 
   static Mapped map(const std::filesystem::path& path);
 
-  void note_pace(int64_t now_ns);
-  bool is_collecting_due(int64_t now_ns) const;
-  bool is_naming_due(int64_t now_ns) const;
-  void note_use(int64_t now_ns);
+  void note_idleness();
   Name* name_of_call(const Purpose& purpose);
   Name* name_of_work(const Purpose& purpose, double ns);
-  // That of the stretch or the call, without samples. `ns` is the time that it has taken.
-  Name* own_name(const Purpose& purpose, double ns = 0);
-  Shares shares_of(const Purpose& purpose, const SampledTime& sampled);
-  void offer_names(const std::vector<Shares>& meters, int64_t now_ns, bool ended);
-  Naming name_meters(int64_t now_ns, bool ended);
+  Name* enclosing(Name* own, const ByName& shares);
+  // Gives unexplained time to the function that enclosed it, and naps to their call.
+  ByName completed(ByName shares, const Purpose& purpose, double ns);
+  bool is_due(size_t meter) const;
+  void offer_names();
+  Split split_of(const ByName& shares);
+  void name_long_visits();
 
   const Mapped file_;
-  const std::filesystem::path profile_path_;
-  const std::filesystem::path thread_folder_;  // In /proc. Empty if the process is out of reach.
-  ThreadTimesFile thread_times_{thread_folder_};
+  const int pid_;  // Zero if the process is out of reach.
+  ThreadTimesFile thread_times_;
   Names& names_;
+  VisitLog log_;
   CallPaths paths_;
-  WorkProfile profile_;
   SampleCollector collector_;
+  WorkProfile profile_;
   Idleness idleness_;
 
-  OwnRegions own_regions_;
-  std::unordered_map<uint64_t, Name*> own_names_;  // By purpose.
-  int64_t own_names_age_ns_ = 0;                   // The process's, when they were last forgotten.
-  std::vector<Use> uses_;
-  int64_t looked_at_ns_ = 0;
-  int64_t named_at_ns_;
-  size_t named_meters_ = 0;
-  int64_t saved_at_ns_ = 0;
-  uint64_t visits_logged_ = 0;
-  bool is_behind_ = false;
-  uint64_t changes_ = UINT64_MAX;
-  int64_t steady_since_ns_ = 0;
+  OwnRegions own_regions_ = std::make_shared<std::vector<Region>>();
+  bool ended_ = false;
+  bool all_are_due_ = false;
+  bool has_more_stacks_ = false;
+  int64_t looked_ns_;
+  double period_ns_ = 0;  // Since the look before.
+  int64_t offered_ns_;
+  double doubt_ = 0;
+  std::vector<Named> named_;
+  Naming naming_;
 };
 
 }  // namespace laggard::paths

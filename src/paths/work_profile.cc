@@ -1,156 +1,170 @@
 #include "paths/work_profile.h"
 
 #include <algorithm>
-#include <cmath>
-#include <nlohmann/json.hpp>
-
-#include "paths/layout.h"
+#include <boost/container_hash/hash.hpp>
+#include <utility>
 
 namespace laggard::paths {
 namespace {
 
-// Samples fall short of the time by chance, and by page faults. This much is taken to be all of it.
-constexpr double kFullCoverage = 0.8;
-// A meter is known once it has had its share of this much sampling: 900 samples in all. That is for
-// stretches that two functions share evenly. The less mixed they are, the fewer samples give the
-// same error, down to so many that a function with 3% of the time is hardly missed.
-constexpr double kEnoughNs = 20e9;
-constexpr double kEvenMix = 0.5;
-constexpr double kLeastEnoughNs = 3e9;
-// Smaller meters than this are not worth sampling for.
-constexpr double kSmallestShare = 0.03;
-// Work whose visits have changed in length by this factor may have changed in kind.
-constexpr double kChange = 1.5;
-constexpr double kKeptAfterChange = 0.2;
-constexpr double kRecentNs = 4e9;
-
-// A long visit lasts this many usual visits, and long enough for some ten samples.
+// A long visit lasts this many usual ones, and long enough to be a finding by itself.
 constexpr double kLongVisitFactor = 4;
-constexpr int64_t kShortestLongVisitNs = 250'000'000;
-constexpr size_t kLongVisitsKept = 32;
+constexpr double kShortestLongVisitNs = 50e6;
+constexpr double kLongFirstVisitNs = 1e9;
+// A visit that goes on is cut into parts with so many samples, since its work may change.
+constexpr double kSamplesOfPart = 200;
+// A meter's change matters if it is this much of the process's time. Only then is the log read.
+constexpr double kSmallestChange = 0.02;
+constexpr double kSmallestChangeNs = 10e6;
+// The log can place a change if it has this share of the visits.
+constexpr double kWellLogged = 0.9;
 
 }  // namespace
 
-void SampledTime::add(const SampledTime& other) {
-  for (const auto& [name, time] : other.ns) ns[name] += time;
-  expected_ns += other.expected_ns;
-}
+WorkProfile::WorkProfile(const PathFile& file, const VisitLog& log, CallPaths& paths,
+                         SampleCollector& collector, Stretches& stretches)
+    : file_(file),
+      log_(log),
+      paths_(paths),
+      collector_(collector),
+      stretches_(stretches),
+      credited_ns_(file.opened_ns),
+      looked_ns_(file.opened_ns) {}
 
-std::map<Name*, double> SampledTime::shares(Name* rest) const {
-  double sampled_ns = 0;
-  for (const auto& [name, time] : ns) sampled_ns += time;
-  const double whole_ns = std::max({sampled_ns, kFullCoverage * expected_ns, 1.0});
-  std::map<Name*, double> shares;
-  for (const auto& [name, time] : ns) shares[name] = time / whole_ns;
-  if (sampled_ns < whole_ns) shares[rest] += 1 - sampled_ns / whole_ns;
-  return shares;
-}
-
-double SampledTime::mix() const {
-  double alike = 0;
-  for (const auto& [name, share] : shares(nullptr)) alike += share * share;
-  return 1 - alike;
-}
-
-WorkProfile::Meter& WorkProfile::meter_at(uint16_t number) {
-  meters_used_ = std::max<size_t>(meters_used_, number + 1);
-  return meters_[number];
-}
-
-bool WorkProfile::is_unusual(uint16_t number, int64_t visit_ns) const {
-  const Meter& meter = meters_[number];
-  return visit_ns >= kShortestLongVisitNs && static_cast<double>(visit_ns) * meter.watched_visits >=
-                                                 kLongVisitFactor * meter.watched_ns;
-}
-
-void WorkProfile::add_visit(uint16_t number, int64_t end_ns, int64_t ns, int64_t watched_ns,
-                            const SampledTime& sampled) {
-  Meter& meter = meters_[number];
-  if (is_unusual(number, ns)) {
-    if (long_visits_.size() == kLongVisitsKept) long_visits_.pop_front();
-    long_visits_.push_back({number, end_ns - ns, end_ns, sampled});
-    if (meter.watched_visits > 0) return;
-  }
-  meter.sampled.add(sampled);
-  meter.watched_ns += static_cast<double>(watched_ns);
-  meter.watched_visits += static_cast<double>(watched_ns) / static_cast<double>(ns);
-}
-
-void WorkProfile::note_use(uint16_t meter, double ns, double visits) {
-  meter_at(meter).recent_ns += ns;
-  meter_at(meter).recent_visits += visits;
-}
-
-void WorkProfile::note_time(double ns) {
-  const double kept = std::exp(-ns / kRecentNs);
-  recent_ns_ = (recent_ns_ + ns) * kept;
-  for (Meter& meter : used_meters()) {
-    meter.recent_ns *= kept;
-    meter.recent_visits *= kept;
+void WorkProfile::read_meters(bool sites_changed) {
+  const size_t known = uses_.size();
+  uses_.resize(
+      std::clamp<size_t>(file_.meters_used.load(std::memory_order_acquire), known, kMaxRegions));
+  for (size_t number = 0; number < uses_.size(); ++number) {
+    const Meter& meter = file_.meters[number];
+    Use& use = uses_[number];
+    use.recent_ns = static_cast<double>(meter.ticks) * file_.ns_per_tick - use.ns;
+    use.recent_visits = static_cast<double>(meter.visits) - use.visits;
+    use.ns += use.recent_ns;
+    use.visits += use.recent_visits;
+    if (number >= known) use.purpose = meter.purpose;
+    if (use.purpose.activity == Activity::kCall || (number < known && !sites_changed)) continue;
+    size_t key = boost::hash_value(paths_.map().program());
+    boost::hash_combine(key, use.purpose.activity);
+    for (const uint16_t site : {use.purpose.before, use.purpose.after})
+      boost::hash_combine(key, paths_.key_of(site));
+    use.stretch = &stretches_[key];
   }
 }
 
-double WorkProfile::enough_ns() {
-  double work_ns = 1;
-  double mixed_ns = 0;
-  for (const Meter& meter : used_meters()) {
-    work_ns += meter.recent_ns;
-    if (!meter.sampled.ns.empty()) mixed_ns += meter.recent_ns * meter.sampled.mix();
-  }
-  return std::clamp(kEnoughNs * mixed_ns / work_ns / kEvenMix, kLeastEnoughNs, kEnoughNs);
+bool WorkProfile::is_long(const Span& visit) const {
+  if (visit.ns() < kShortestLongVisitNs || visit.meter >= uses_.size() ||
+      uses_[visit.meter].stretch == nullptr)
+    return false;
+  if (!long_visits_.empty() && long_visits_.back().is_open &&
+      visit.begin_ns < long_visits_.back().span.end_ns)
+    return true;
+  const Use& use = uses_[visit.meter];
+  const double ended = visit.end_ns < log_.now_ns() ? 1 : 0;
+  const double others = use.visits - ended;
+  return visit.ns() >= (others > 0 ? kLongVisitFactor * (use.ns - ended * visit.ns()) / others
+                                   : kLongFirstVisitNs);
 }
 
-bool WorkProfile::wants_samples(bool sampling) {
-  const double needed_ns = enough_ns() * (sampling ? 1 : 0.5);
-  bool wanted = false;
-  for (Meter& meter : used_meters()) {
-    const double share = std::min(1.0, meter.recent_ns / recent_ns_);
-    const double visit_ns = meter.recent_ns / meter.recent_visits;
-    if (!(share >= kSmallestShare && visit_ns >= 2 * kShortestLoggedVisitNs)) continue;
+Evidence WorkProfile::gather(const Span& span, double ns, double visits) {
+  Evidence evidence;
+  collector_.move_samples(span, evidence);
+  const int64_t logged_ns =
+      std::clamp(log_.whole_since_ns(next_visit_), span.begin_ns, span.end_ns);
+  const double rate = collector_.rate(logged_ns, span.end_ns) *
+                      static_cast<double>(span.end_ns - logged_ns) / (span.ns() + 1);
+  evidence.expected = rate * ns * scheduling_.share_on_core;
+  evidence.visits = rate * visits;
+  evidence.asleep = std::min(rate * scheduling_.asleep_ns, evidence.expected);
+  return evidence;
+}
 
-    const double change = visit_ns * meter.watched_visits / meter.watched_ns;
-    if (!sampling && (change > kChange || change < 1 / kChange)) {
-      for (auto& [name, ns] : meter.sampled.ns) ns *= kKeptAfterChange;
-      meter.sampled.expected_ns *= kKeptAfterChange;
-      meter.watched_ns *= kKeptAfterChange;
-      meter.watched_visits *= kKeptAfterChange;
+void WorkProfile::add_long_visit(Span visit, bool is_open) {
+  bool goes_on = false;
+  if (!long_visits_.empty() && std::exchange(long_visits_.back().is_open, false) &&
+      visit.begin_ns < long_visits_.back().span.end_ns) {
+    // The meter of its earlier parts was a guess.
+    for (LongVisit& part : long_visits_) {
+      if (part.span.end_ns > visit.begin_ns) part.span.meter = visit.meter;
     }
-    wanted |= meter.watched_ns < share * needed_ns;
+    visit.begin_ns = std::min(long_visits_.back().span.end_ns, visit.end_ns);
+    goes_on =
+        long_visits_.back().evidence.expected < kSamplesOfPart || visit.ns() < kLongFirstVisitNs;
   }
-  return wanted;
+  LongVisit& part = goes_on ? long_visits_.back() : long_visits_.emplace_back(LongVisit{visit});
+  part.span.end_ns = visit.end_ns;
+  part.evidence.add(gather(visit, visit.ns(), 1));
+  part.is_open = is_open;
+  if (!is_open) uses_[visit.meter].stretch->add_long_visit(part.span, part.evidence);
 }
 
-// Names may hold any bytes, which a binary form of JSON keeps.
-std::string WorkProfile::save() const {
-  auto saved = nlohmann::json::array();
-  for (size_t number = 0; number < meters_.size(); ++number) {
-    const Meter& meter = meters_[number];
-    if (meter.watched_visits == 0) continue;
-    auto samples = nlohmann::json::array();
-    for (const auto& [name, ns] : meter.sampled.ns) {
-      const Region& region = name->region;
-      samples.push_back({region.name, region.source, name->callers, ns});
-    }
-    saved.push_back(
-        {number, meter.sampled.expected_ns, meter.watched_ns, meter.watched_visits, samples});
+void WorkProfile::credit_usual_visits(uint16_t meter, std::span<const Span> logged, double least_ns,
+                                      double weight) {
+  Use& use = uses_[meter];
+  Span span{meter, credited_ns_, log_.present().begin_ns};
+  OwnStretch::Spell all{.ns = use.recent_ns, .visits = use.recent_visits};
+  std::vector<Span> usual;
+  std::ranges::copy_if(logged, std::back_inserter(usual),
+                       [&](const Span& visit) { return visit.meter == meter; });
+  const auto credit = [&](const Span& part, double ns, double visits) {
+    if (ns <= 0 || visits <= 0) return;
+    OwnStretch::Spell more{0, {gather(part, ns, visits)}, ns, visits};
+    more.thin_samples = weight * more.evidence.expected;
+    use.own.add(*use.stretch, more, log_.now_ns());
+  };
+  if (static_cast<double>(usual.size()) < kWellLogged * all.visits) {
+    if (use.own.differ(all.ns, all.visits, least_ns)) use.own.begin_spell(credited_ns_);
+  } else if (const std::optional<size_t> first = use.own.find_change(usual, least_ns)) {
+    double before_ns = 0;
+    for (const Span& visit : std::span(usual).first(*first)) before_ns += visit.ns();
+    const int64_t change_ns = usual[*first].begin_ns;
+    credit({meter, span.begin_ns, change_ns}, before_ns, static_cast<double>(*first));
+    use.own.begin_spell(change_ns);
+    span.begin_ns = change_ns;
+    all.ns -= before_ns;
+    all.visits -= static_cast<double>(*first);
   }
-  std::string bytes;
-  nlohmann::json::to_cbor(saved, bytes);
-  return bytes;
+  credit(span, all.ns, all.visits);
 }
 
-void WorkProfile::load(const std::string& bytes, Names& names) {
-  if (bytes.empty()) return;
-  for (const nlohmann::json& entry : nlohmann::json::from_cbor(bytes)) {
-    Meter& meter = meters_.at(entry.at(0));
-    meter.sampled.expected_ns = entry.at(1);
-    meter.watched_ns = entry.at(2);
-    meter.watched_visits = entry.at(3);
-    for (const nlohmann::json& sample : entry.at(4)) {
-      const Region region{.name = sample.at(0), .source = sample.at(1)};
-      meter.sampled.ns[names.intern({region, sample.at(2)})] = sample.at(3);
+void WorkProfile::credit_samples(const Scheduling& scheduling, double weight) {
+  scheduling_ = scheduling;
+  while (!long_visits_.empty() && long_visits_.front().span.end_ns < looked_ns_ - kSettlingNs)
+    long_visits_.pop_front();
+  const double least_ns = std::max(
+      kSmallestChange * static_cast<double>(log_.now_ns() - looked_ns_), kSmallestChangeNs);
+  const bool is_calm =
+      std::ranges::all_of(uses_,
+                          [&](const Use& use) {
+                            return use.stretch == nullptr ||
+                                   std::abs(use.own.excess_ns(use.recent_ns, use.recent_visits)) <
+                                       least_ns;
+                          }) &&
+      (long_visits_.empty() || !long_visits_.back().is_open);
+
+  std::vector<Span> usual;
+  for (const Span& visit : is_calm ? std::vector<Span>{} : log_.visits_from(next_visit_)) {
+    if (!is_long(visit)) {
+      usual.push_back(visit);
+      continue;
     }
+    add_long_visit(visit, /*is_open=*/false);
+    uses_[visit.meter].recent_ns -= visit.ns();
+    uses_[visit.meter].recent_visits -= 1;
   }
+  for (size_t meter = 0; meter < uses_.size(); ++meter) {
+    if (uses_[meter].stretch != nullptr && uses_[meter].recent_visits > 0)
+      credit_usual_visits(meter, usual, least_ns, weight);
+  }
+  if (log_.purpose().activity != Activity::kCall && is_long(log_.present())) {
+    add_long_visit(log_.present(), /*is_open=*/true);
+  } else if (!long_visits_.empty()) {
+    long_visits_.back().is_open = false;
+  }
+  next_visit_ = log_.count();
+  credited_ns_ = log_.present().begin_ns;
+  looked_ns_ = log_.now_ns();
+  collector_.forget_before(credited_ns_);
 }
 
 }  // namespace laggard::paths

@@ -1,76 +1,68 @@
-// What samples say of one process: which functions share the time of each meter, and whether more
-// samples are needed. One thread at a time.
+// Follows the meters of one process from look to look, and credits its samples to the spells and
+// long visits in which they fell. One thread at a time.
 #pragma once
 
-#include <array>
-#include <deque>
-#include <map>
-#include <span>
-#include <string>
-
-#include "paths/names.h"
+#include "paths/sample_collector.h"
+#include "paths/stretch.h"
 
 namespace laggard::paths {
 
-// The samples of one or more visits.
-struct SampledTime {
-  std::map<Name*, double> ns;  // The time that the samples stand for.
-  double expected_ns = 0;      // What they would stand for if the code had run all the time.
-
-  void add(const SampledTime& other);
-  // They add up to 1. Time that no sample shows, asleep or in the kernel, goes to `rest`.
-  std::map<Name*, double> shares(Name* rest) const;
-  // The chance that two moments lie in different functions.
-  double mix() const;
-};
-
-// A visit that took far longer than usual, such as one that wrote a checkpoint. It is split by its
-// own samples, and says nothing of other visits.
-struct LongVisit {
-  uint16_t meter;
-  int64_t begin_ns;  // On CLOCK_MONOTONIC.
-  int64_t end_ns;
-  SampledTime sampled;
-};
-
 class WorkProfile {
  public:
-  // A visit of `ns` that has ended, of which `watched_ns` were sampled.
-  void add_visit(uint16_t meter, int64_t end_ns, int64_t ns, int64_t watched_ns,
-                 const SampledTime& sampled);
-  bool is_unusual(uint16_t meter, int64_t visit_ns) const;
-
-  // Call both at each look: what each meter took since the last one, and how long ago that was.
-  void note_use(uint16_t meter, double ns, double visits);
-  void note_time(double ns);
-
-  // Whether sampling should go on or, if it has stopped, begin again.
-  bool wants_samples(bool sampling);
-
-  const SampledTime& sampled(uint16_t meter) const { return meters_[meter].sampled; }
-  const std::deque<LongVisit>& long_visits() const { return long_visits_; }
-
-  // For the agent that follows this one.
-  std::string save() const;
-  void load(const std::string& bytes, Names& names);
-
- private:
-  struct Meter {
-    SampledTime sampled;
-    double watched_ns = 0;
-    double watched_visits = 0;
-    double recent_ns = 0;
+  struct Use {
+    Purpose purpose;
+    double ns = 0;  // These two are totals.
+    double visits = 0;
+    double recent_ns = 0;  // Since the look before, but for long visits.
     double recent_visits = 0;
+    Stretch* stretch = nullptr;  // Null for a call.
+    OwnStretch own;
   };
 
-  Meter& meter_at(uint16_t number);
-  double enough_ns();
-  std::span<Meter> used_meters() { return {meters_.data(), meters_used_}; }
+  // A visit that took far longer than usual, or a part of it. It says nothing of the usual ones.
+  struct LongVisit {
+    Span span;
+    Evidence evidence{};
+    bool is_open = false;
+  };
 
-  std::array<Meter, kMaxRegions> meters_;
-  size_t meters_used_ = 0;
-  double recent_ns_ = 0;
+  // What the scheduler says of the time since the look before.
+  struct Scheduling {
+    double share_on_core;
+    double asleep_ns;
+  };
+
+  WorkProfile(const PathFile& file, const VisitLog& log, CallPaths& paths,
+              SampleCollector& collector, Stretches& stretches);
+
+  // Call both at each look. `weight` is the period of its samples over that of thin sampling.
+  void read_meters(bool sites_changed);
+  void credit_samples(const Scheduling& scheduling, double weight);
+
+  const std::vector<Use>& uses() const { return uses_; }
+  // Those that have not settled, in order.
+  const std::deque<LongVisit>& long_visits() const { return long_visits_; }
+
+ private:
+  bool is_long(const Span& visit) const;
+  Evidence gather(const Span& span, double ns, double visits);
+  void add_long_visit(Span visit, bool is_open);
+  void credit_usual_visits(uint16_t meter, std::span<const Span> logged, double least_ns,
+                           double weight);
+
+  const PathFile& file_;
+  const VisitLog& log_;
+  CallPaths& paths_;
+  SampleCollector& collector_;
+  Stretches& stretches_;
+
+  std::vector<Use> uses_;
   std::deque<LongVisit> long_visits_;
+  Scheduling scheduling_{};
+  // The first visit that has not been credited, and a time before its beginning.
+  uint64_t next_visit_ = 0;
+  int64_t credited_ns_;
+  int64_t looked_ns_;
 };
 
 }  // namespace laggard::paths

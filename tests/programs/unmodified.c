@@ -1,5 +1,6 @@
 /* MPI programs that know nothing of Laggard. The argument names one. In each, rank 1 is the slow
  * one. They compute for a set time on the clock, so that a busy machine changes little. */
+#include <dlfcn.h>
 #include <mpi.h>
 #include <pthread.h>
 #include <stdio.h>
@@ -35,6 +36,56 @@ static APART void sum_up(void) {
 static APART void two_functions(void) {
   for (int round = 0; round < 2 * kRounds; ++round) advect(), melt_ice(), sum_up();
 }
+
+/* Only after the first samples have all been taken does the smaller function grow. */
+static APART void sea_ice(double ms) { compute(ms); }
+static APART void late_change(void) {
+  for (int round = 0; round < 8 * kRounds; ++round) {
+    advect(), sea_ice(rank == 1 && round >= 6 * kRounds ? kLongMs : 2), sum_up();
+  }
+}
+
+static APART void read_forcing(void) { usleep(1000 * my_ms()), sink = 4; }
+static APART void blocked(void) {
+  for (int round = 0; round < kRounds; ++round) read_forcing(), advect(), sum_up();
+}
+
+static APART void read_clock(void) {
+  struct timespec now;
+  for (const double end = MPI_Wtime() + my_ms() / 1000; MPI_Wtime() < end;) {
+    for (int i = 0; i < 1000; ++i) clock_gettime(CLOCK_MONOTONIC, &now);
+  }
+}
+static APART void clock_reads(void) {
+  for (int round = 0; round < kRounds; ++round) read_clock(), sum_up();
+}
+
+static APART void dynamics(void) { sea_ice(kLongMs / 2.0), sum_up(), sink = 5; }
+static APART void mixing(void) { sea_ice(kLongMs / 2.0), sum_up(), sink = 6; }
+static APART void two_callers(void) {
+  for (int round = 0; round < 2 * kRounds; ++round) dynamics(), mixing();
+}
+
+/* The second library is loaded where the first one lay. */
+static APART void plug_ins(void) {
+  for (int second = 0; second < 2; ++second) {
+    void* library = dlopen(second ? "./second.so" : "./first.so", RTLD_NOW);
+    void (*kernel)(void) = *(void (**)(void))dlsym(library, "entry");
+    for (const double end = MPI_Wtime() + 2; MPI_Wtime() < end; MPI_Barrier(MPI_COMM_SELF))
+      kernel();
+    dlclose(library);
+  }
+}
+
+#ifdef _OPENMP
+static APART void uneven_threads(void) {
+  for (int round = 0; round < 2 * kRounds; ++round) {
+#pragma omp parallel for num_threads(2) schedule(static)
+    for (int thread = 0; thread < 2; ++thread) sea_ice(thread == 1 ? kLongMs : kShortMs);
+    sum_up();
+  }
+}
+#endif
 
 static APART void checkpoint(void) {
   for (int round = 0; round < 4 * kRounds; ++round) {
@@ -149,6 +200,14 @@ int main(int argc, char** argv) {
   MPI_Init_thread(&argc, &argv, MPI_THREAD_SERIALIZED, &provided);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   RUN_IF_NAMED(two_functions);
+  RUN_IF_NAMED(late_change);
+  RUN_IF_NAMED(blocked);
+  RUN_IF_NAMED(clock_reads);
+  RUN_IF_NAMED(two_callers);
+  RUN_IF_NAMED(plug_ins);
+#ifdef _OPENMP
+  RUN_IF_NAMED(uneven_threads);
+#endif
   RUN_IF_NAMED(checkpoint);
   RUN_IF_NAMED(two_paths);
   RUN_IF_NAMED(many_paths);

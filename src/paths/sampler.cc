@@ -1,0 +1,144 @@
+// See perf_event_open(2).
+#include "paths/sampler.h"
+
+#include <asm/perf_regs.h>
+#include <linux/perf_event.h>
+#include <sys/epoll.h>
+#include <sys/ioctl.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <atomic>
+#include <bit>
+#include <ctime>
+#include <vector>
+
+#include "recorder/kept_descriptor.h"
+
+namespace laggard::paths {
+namespace {
+
+// A user may lock 516 KiB for each core. That is one main thread's buffer, and three others'.
+constexpr uint32_t kMainStackBytes = 8 << 10;
+constexpr uint32_t kWorkerStackBytes = 2 << 10;
+constexpr size_t kStacksInBuffer = 32;
+constexpr size_t kWordBytes = sizeof(uint64_t);
+
+// The words of a sample's record. The stack is followed by the number of its bytes that are valid.
+#if defined(__x86_64__)
+constexpr uint64_t kRegisters = 1 << PERF_REG_X86_BP | 1 << PERF_REG_X86_SP | 1 << PERF_REG_X86_IP;
+enum Word : uint8_t { kTime = 1, kAbi, kFp, kSp, kPc, kStackSize, kStack };
+uint64_t link_in(std::span<const uint64_t> /*record*/) { return 0; }
+#else
+constexpr uint64_t kRegisters = 1ULL << PERF_REG_ARM64_X29 | 1ULL << PERF_REG_ARM64_LR |
+                                1ULL << PERF_REG_ARM64_SP | 1ULL << PERF_REG_ARM64_PC;
+enum Word : uint8_t { kTime = 1, kAbi, kFp, kLink, kSp, kPc, kStackSize, kStack };
+uint64_t link_in(std::span<const uint64_t> record) { return record[kLink]; }
+#endif
+
+struct MappingRecord {
+  perf_event_header header;
+  uint32_t pid, thread;
+  uint64_t start, bytes, file_offset;
+  uint32_t major, minor;
+  uint64_t inode, generation;
+  uint32_t protection, flags;  // The file's name follows.
+};
+
+struct ThreadRecord {
+  perf_event_header header;
+  int32_t pid, parent_pid, thread, parent_thread;
+};
+
+void tell(std::span<const uint64_t> record, Sampler::Listener& listener) {
+  const auto type = std::bit_cast<perf_event_header>(record[0]).type;
+  if (type == PERF_RECORD_SAMPLE && record.size() > kStack) {
+    listener.on_sample(static_cast<int64_t>(record[kTime]),
+                       {{record[kPc], record[kSp], record[kFp]},
+                        record.subspan(kStack, record.back() / kWordBytes),
+                        link_in(record)});
+  } else if (type == PERF_RECORD_MMAP2) {
+    const auto* made = reinterpret_cast<const MappingRecord*>(record.data());
+    listener.on_mapping({made->start, made->start + made->bytes, made->file_offset, made->inode,
+                         reinterpret_cast<const char*>(made + 1)});
+  } else if (type == PERF_RECORD_FORK) {
+    const auto* made = reinterpret_cast<const ThreadRecord*>(record.data());
+    if (made->pid == made->parent_pid) listener.on_new_thread(made->thread);
+  } else if (type == PERF_RECORD_EXIT) {
+    listener.on_exit();
+  }
+}
+
+}  // namespace
+
+std::unique_ptr<Sampler> Sampler::open(int thread, Role role, int epoll, void* key) {
+  perf_event_attr settings{};
+  settings.size = sizeof settings;
+  settings.type = PERF_TYPE_SOFTWARE;
+  settings.config = PERF_COUNT_SW_CPU_CLOCK;
+  settings.sample_period = INT64_MAX / 4;
+  settings.sample_type = PERF_SAMPLE_TIME | PERF_SAMPLE_REGS_USER | PERF_SAMPLE_STACK_USER;
+  settings.sample_regs_user = kRegisters;
+  settings.sample_stack_user = role == Role::kWorker ? kWorkerStackBytes : kMainStackBytes;
+  settings.mmap = settings.mmap2 = settings.task = settings.use_clockid = settings.exclude_hv = 1;
+  settings.clockid = CLOCK_MONOTONIC;
+  settings.wakeup_events = role == Role::kInterpreter ? 1 : 0;  // Zero means when half full.
+  const auto try_open = [&] {
+    return static_cast<int>(
+        syscall(SYS_perf_event_open, &settings, thread, -1, -1, PERF_FLAG_FD_CLOEXEC));
+  };
+  // Samples in the kernel show whose system call or page fault it was, but they need a privilege.
+  int descriptor = try_open();
+  settings.exclude_kernel = 1;
+  if (descriptor < 0) descriptor = try_open();
+
+  auto sampler = std::make_unique<Sampler>(descriptor, settings.sample_stack_user);
+  epoll_event wish{EPOLLIN | EPOLLET, {.ptr = key}};
+  const bool works = sampler->buffer_ != MAP_FAILED && can_keep_open(sampler->event_) &&
+                     epoll_ctl(epoll, EPOLL_CTL_ADD, descriptor, &wish) == 0;
+  return works ? std::move(sampler) : nullptr;
+}
+
+Sampler::Sampler(int descriptor, uint32_t stack_bytes)
+    : event_(descriptor),
+      stack_bytes_(stack_bytes),
+      buffer_(mmap(nullptr, getpagesize() + kStacksInBuffer * stack_bytes, PROT_READ | PROT_WRITE,
+                   MAP_SHARED, descriptor, 0)) {}
+
+Sampler::~Sampler() {
+  if (buffer_ != MAP_FAILED) munmap(buffer_, getpagesize() + kStacksInBuffer * stack_bytes_);
+}
+
+void Sampler::set_period(int64_t period_ns) {
+  ioctl(event_.get(), PERF_EVENT_IOC_PERIOD, &period_ns);
+}
+
+void Sampler::take(Listener& listener) {
+  auto* page = static_cast<perf_event_mmap_page*>(buffer_);
+  const std::span words(static_cast<const uint64_t*>(buffer_) + page->data_offset / kWordBytes,
+                        page->data_size / kWordBytes);
+  const uint64_t head = std::atomic_ref(page->data_head).load(std::memory_order_acquire);
+  const bool was_full =
+      head - page->data_tail + (kStack + 1) * kWordBytes + stack_bytes_ > page->data_size;
+
+  int64_t last_ns = 0;
+  std::vector<uint64_t> joined;
+  for (uint64_t tail = page->data_tail; tail < head;) {
+    const std::span rest = words.subspan(tail / kWordBytes % words.size());
+    const auto header = std::bit_cast<perf_event_header>(rest[0]);
+    const size_t size = header.size / kWordBytes;
+    if (size > rest.size()) {
+      joined.assign(rest.begin(), rest.end());
+      joined.insert(joined.end(), words.data(), words.data() + size - rest.size());
+    }
+    const std::span<const uint64_t> record = size > rest.size() ? joined : rest.first(size);
+    if (header.type == PERF_RECORD_SAMPLE) last_ns = static_cast<int64_t>(record[kTime]);
+    tell(record, listener);
+    tail += header.size;
+  }
+  std::atomic_ref(page->data_tail).store(head, std::memory_order_release);
+  if (was_full) listener.on_loss(last_ns);
+}
+
+}  // namespace laggard::paths

@@ -1,0 +1,58 @@
+// Samples where one thread of another process runs, through the kernel's perf events. The thread
+// gets no signal, and none of its calls is cut short. One thread at a time.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+
+#include "paths/layout.h"
+#include "paths/memory_map.h"
+#include "recorder/library/descriptor.h"
+
+namespace laggard::paths {
+
+// A thread at one moment.
+struct Snapshot {
+  Registers registers{};
+  std::span<const uint64_t> stack{};
+  uint64_t link = 0;  // On Arm, a function that calls no other keeps its return address here.
+};
+
+class Sampler {
+ public:
+  enum class Role : uint8_t {
+    kMain,
+    kInterpreter,  // A main thread whose every sample must be taken at once.
+    kWorker,       // Only its innermost functions matter.
+  };
+
+  // Hears what the thread did, in order. Times are on CLOCK_MONOTONIC.
+  class Listener {
+   public:
+    virtual void on_sample(int64_t at_ns, const Snapshot& snapshot) = 0;
+    virtual void on_mapping(Mapping mapping) = 0;
+    virtual void on_new_thread(int thread) = 0;
+    virtual void on_exit() = 0;
+    virtual void on_loss(int64_t since_ns) = 0;
+
+   protected:
+    ~Listener() = default;
+  };
+
+  // Null where the kernel refuses it. `epoll` wakes with `key` when there is something to take.
+  static std::unique_ptr<Sampler> open(int thread, Role role, int epoll, void* key);
+  Sampler(int descriptor, uint32_t stack_bytes);
+  ~Sampler();
+
+  // Samples after each so much processor time, counted from now. It takes none before.
+  void set_period(int64_t period_ns);
+  void take(Listener& listener);
+
+ private:
+  Descriptor event_;
+  const uint32_t stack_bytes_;
+  void* buffer_;
+};
+
+}  // namespace laggard::paths

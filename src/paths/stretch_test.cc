@@ -1,0 +1,134 @@
+#include "paths/stretch.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace laggard::paths {
+namespace {
+
+constexpr int64_t kSecond = 1'000'000'000;
+
+// Four processes in one stretch. A visit is given in milliseconds for each function.
+class StretchTest : public testing::TestWithParam<int> {
+ protected:
+  void run_second(size_t rank, const ByName& visit_ms, double samples, Name* sleeper = nullptr) {
+    double ms = 0;
+    std::vector<double> weights;
+    for (const auto& [name, part] : visit_ms) ms += weights.emplace_back(part);
+    OwnStretch::Spell more{.ns = 1e9, .visits = 1000 / ms, .thin_samples = kThin};
+    more.evidence.expected = samples;
+    more.evidence.visits = more.visits * samples / 1e9;
+    std::discrete_distribution<int> draw(weights.begin(), weights.end());
+    for (int sample = 0; sample < samples; ++sample) {
+      Name* name = std::next(visit_ms.begin(), draw(random_))->first;
+      if (name != sleeper) ++more.evidence.running[name];
+    }
+    if (own_[rank].differ(more.ns, more.visits, 0)) own_[rank].begin_spell(now_ns_);
+    own_[rank].add(stretch_, more, now_ns_);
+  }
+
+  void run_evenly(int seconds) {
+    for (int second = 0; second < seconds; ++second, now_ns_ += kSecond) {
+      for (size_t rank = 0; rank < own_.size(); ++rank) run_second(rank, usual(), kThin);
+    }
+  }
+
+  ByName usual() const { return {{dynamics_, 16}, {mixing_, 3}, {ice_, 1}}; }
+  Estimate estimate(size_t rank) {
+    return own_[rank].estimate(stretch_, own_[rank].spells().back(), names_);
+  }
+
+  static constexpr double kThin = 6;
+  Names names_;
+  Name* dynamics_ = names_.intern({{"dynamics"}});
+  Name* mixing_ = names_.intern({{"mixing"}});
+  const Region ice_region_{.name = "ice \xff", .source = "ice.f90:7"};
+  Name* ice_ = names_.intern({ice_region_, {"step", "main"}});
+  Stretch stretch_;
+  std::array<OwnStretch, 4> own_;
+  int64_t now_ns_ = kSecond;
+  std::mt19937 random_{static_cast<unsigned>(GetParam())};
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, StretchTest, testing::Range(0, 10));
+
+TEST_P(StretchTest, EqualProcessesGetEqualShares) {
+  run_evenly(120);
+  EXPECT_NEAR(estimate(0).shares[dynamics_], 0.8, 0.03);
+  EXPECT_NEAR(estimate(0).shares[dynamics_], estimate(3).shares[dynamics_], 1e-9);
+  EXPECT_EQ(estimate(0).doubt, 0);
+}
+
+TEST_P(StretchTest, AnExcessIsNobodysUntilSamplesShowWhose) {
+  run_evenly(120);
+  const ByName slow{{dynamics_, 16}, {mixing_, 3}, {ice_, 6}};
+  run_second(2, slow, kThin);
+  EXPECT_NEAR(estimate(2).shares[nullptr], 0.2, 0.01);
+  EXPECT_NEAR(estimate(2).doubt, 0.2, 0.01);
+  for (int second = 0; second < 3; ++second) run_second(2, slow, 100);
+  EXPECT_NEAR(25 * estimate(2).shares[ice_], 6, 0.5);
+  EXPECT_NEAR(25 * estimate(2).shares[dynamics_], 16, 0.6);
+  EXPECT_EQ(estimate(2).doubt, 0);
+}
+
+TEST_P(StretchTest, TimeThatSamplesMissIsNeverGivenToThoseThatRan) {
+  run_evenly(120);
+  Name* read = names_.intern({{"read"}});
+  for (int second = 0; second < 20; ++second) {
+    run_second(1, {{dynamics_, 16}, {mixing_, 3}, {ice_, 1}, {read, 5}}, 100, read);
+    EXPECT_NEAR(25 * estimate(1).shares[dynamics_], 16, 1.5);
+  }
+  EXPECT_NEAR(estimate(1).shares[nullptr], 0.2, 0.04);
+}
+
+TEST_P(StretchTest, AProcessThatIsSlowEverywhereKeepsItsShares) {
+  run_evenly(120);
+  for (int second = 0; second < 10; ++second)
+    run_second(0, {{dynamics_, 24}, {mixing_, 4.5}, {ice_, 1.5}}, 100);
+  EXPECT_NEAR(estimate(0).shares[dynamics_], 0.8, 0.08);
+  EXPECT_LT(estimate(0).shares[nullptr], 0.01);
+}
+
+TEST_P(StretchTest, AChangeIsPlacedAtItsFirstVisit) {
+  run_evenly(2);
+  std::vector<Span> visits;
+  std::uniform_int_distribution<int64_t> noise_ns(19'500'000, 20'500'000);
+  for (int visit = 0; visit < 60; ++visit) visits.push_back({0, 0, noise_ns(random_)});
+  EXPECT_EQ(own_[0].find_change(visits, 10e6), std::nullopt);
+  for (Span& visit : std::span(visits).subspan(41)) visit.end_ns += 4'000'000;
+  EXPECT_EQ(own_[0].find_change(visits, 10e6), 41);
+}
+
+TEST_P(StretchTest, AnotherAgentGoesOnFromWhatWasSaved) {
+  run_evenly(20);
+  Names names;
+  const Stretches loaded = load_stretches(save_stretches({{7, stretch_}}), names);
+  Name* ice = names.intern({{ice_->region.name}});
+  EXPECT_EQ(ice->region, ice_->region);
+  EXPECT_EQ(ice->callers, ice_->callers);
+  EXPECT_DOUBLE_EQ(loaded.at(7).common.shares(names)[ice], stretch_.common.shares(names_)[ice_]);
+  EXPECT_TRUE(load_stretches("damaged", names).empty());
+}
+
+TEST(Evidence, IdleThreadsAreCountedInTheFunctionThatIsUneven) {
+  Names names;
+  Name* momentum = names.intern({{"momentum"}});
+  Name* tracers = names.intern({{"tracers"}});
+  Name* waiting = names.part_of(*names.intern({{"main"}}), Nature::kIdleThreads);
+  // Of four threads, one has 17 parts of the tracers and the others 1: a worker, or the main one.
+  for (const double own : {10, 170}) {
+    const Evidence evidence{.running = {{momentum, 50}, {tracers, own}, {waiting, 170 - own}},
+                            .by_caller = {},
+                            .beside = {{momentum, 150}, {tracers, 200 - own}},
+                            .blocked = {},
+                            .threads = 4,
+                            .expected = 220};
+    ByName shares = evidence.shares(names);
+    EXPECT_NEAR(22 * shares[momentum], 5, 0.01);
+    EXPECT_NEAR(22 * shares[tracers], 5, 0.01);
+    EXPECT_NEAR(22 * shares[names.part_of(*tracers, Nature::kIdleThreads)], 12, 0.01);
+  }
+}
+
+}  // namespace
+}  // namespace laggard::paths

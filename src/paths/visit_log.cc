@@ -1,0 +1,70 @@
+#include "paths/visit_log.h"
+
+#include <algorithm>
+#include <boost/iterator/counting_iterator.hpp>
+
+namespace laggard::paths {
+namespace {
+
+// The clock's rate is measured over this long, which is within a few parts in a million.
+constexpr int64_t kRateNs = 50'000'000;
+// The process goes on writing over the oldest visits while they are read.
+constexpr uint64_t kSafeVisits = kVisits * 7 / 8;
+
+}  // namespace
+
+VisitLog::VisitLog(const PathFile& file)
+    : file_(file),
+      clock_(file.clock),
+      now_(clock_.read_both()),
+      rate_from_(now_),
+      ns_a_tick_(file.ns_per_tick) {}
+
+void VisitLog::refresh() {
+  const int64_t since_ticks = file_.now.since_ticks;
+  purpose_ = file_.now.purpose;
+  count_ = file_.visits_logged.load(std::memory_order_acquire);
+  now_ = clock_.read_both();
+  if (now_.ns - rate_from_.ns >= kRateNs) {
+    ns_a_tick_ = clock_.rate(rate_from_, now_).ns_a_tick();
+    rate_from_ = now_;
+  }
+  present_ = {static_cast<uint16_t>(file_.now.meter % kMaxRegions), ns_at(since_ticks), now_.ns};
+}
+
+// Whatever the file holds, the time lies between the process's start and now.
+int64_t VisitLog::ns_at(int64_t ticks) const {
+  const double ago_ns = (static_cast<double>(now_.ticks) - static_cast<double>(ticks)) * ns_a_tick_;
+  return now_.ns - static_cast<int64_t>(std::clamp(ago_ns, 0.0, static_cast<double>(now_.ns)));
+}
+
+uint64_t VisitLog::oldest() const { return count_ - std::min(count_, kSafeVisits); }
+
+Span VisitLog::visit(uint64_t number) const {
+  const Visit logged = file_.visits[number % kVisits];
+  const int64_t end_ns = ns_at(logged.end_ticks);
+  return {static_cast<uint16_t>(logged.meter % kMaxRegions),
+          end_ns - static_cast<int64_t>(static_cast<double>(logged.ticks) * ns_a_tick_), end_ns};
+}
+
+std::optional<Span> VisitLog::visit_at(int64_t at_ns) const {
+  const uint64_t number = *std::partition_point(
+      boost::counting_iterator<uint64_t>(oldest()), boost::counting_iterator<uint64_t>(count_),
+      [&](uint64_t earlier) { return visit(earlier).end_ns < at_ns; });
+  if (number == count_ || visit(number).begin_ns > at_ns) return {};
+  return visit(number);
+}
+
+std::vector<Span> VisitLog::visits_from(uint64_t first) const {
+  std::vector<Span> visits;
+  for (uint64_t number = std::max(first, oldest()); number < count_; ++number) {
+    visits.push_back(visit(number));
+  }
+  return visits;
+}
+
+int64_t VisitLog::whole_since_ns(uint64_t first) const {
+  return first < oldest() ? visit(oldest()).begin_ns : 0;
+}
+
+}  // namespace laggard::paths

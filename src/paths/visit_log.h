@@ -1,0 +1,56 @@
+// Reads a process's log of visits, which tells in which meter any recent moment lay. One thread at
+// a time.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "paths/layout.h"
+#include "recorder/library/clock.h"
+
+namespace laggard::paths {
+
+// A visit, or part of one, on CLOCK_MONOTONIC.
+struct Span {
+  uint16_t meter;
+  int64_t begin_ns;
+  int64_t end_ns;
+
+  double ns() const { return static_cast<double>(end_ns - begin_ns); }
+};
+
+class VisitLog {
+ public:
+  explicit VisitLog(const PathFile& file);
+
+  // Notes the time and how far the log has got. All else answers for that moment.
+  void refresh();
+  int64_t now_ns() const { return now_.ns; }
+  uint64_t count() const { return count_; }
+
+  // The work or call that is under way. For work, the meter is the process's guess.
+  const Span& present() const { return present_; }
+  const Purpose& purpose() const { return purpose_; }
+  // The logged visit that holds the moment. There is none in calls, or in the shortest work.
+  std::optional<Span> visit_at(int64_t at_ns) const;
+  // Those from number `first` on that are still there.
+  std::vector<Span> visits_from(uint64_t first) const;
+  // The time from which they are all there.
+  int64_t whole_since_ns(uint64_t first) const;
+
+ private:
+  int64_t ns_at(int64_t ticks) const;
+  uint64_t oldest() const;
+  Span visit(uint64_t number) const;
+
+  const PathFile& file_;
+  const Clock clock_;
+  Clock::Reading now_;
+  Clock::Reading rate_from_;
+  double ns_a_tick_;
+  uint64_t count_ = 0;
+  Span present_{};
+  Purpose purpose_;
+};
+
+}  // namespace laggard::paths
