@@ -52,7 +52,7 @@ golden:
 
 portable: tarball
 	packages/install build test portable
-	packages/install-conda openmpi
+	packages/install-conda openmpi python3.8 python3.10 python3.12 python3.13 python3.15
 	$(CONDA) cmake --build build-tarball -j $(JOBS) --target codec_test
 	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) tests/portable/build_for_aarch64.sh
 	$(PYTHON) -m pytest -q -n $(WORKERS) tests/portable

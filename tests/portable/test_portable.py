@@ -76,6 +76,14 @@ def test_the_mpi_library_records_on_aarch64(tmp_path):
     assert (tmp_path / "rings" / "0.ring").read_bytes().count(b"paths-") >= 2
 
 
+@pytest.mark.parametrize("python", ["python3.8", "python3.10", "python3.12", "python3.13", "python3.15"])
+def test_the_agent_reads_the_frames_of_each_python(python):
+    folder = SOURCE / "build-conda" / python / "bin"
+    assert (folder / "python3").exists()
+    done = call(SOURCE / "build" / "paths_test", "--gtest_filter=Interpreter.*", PATH=f"{folder}:/bin")
+    assert "[  PASSED  ] 0" not in done.stdout
+
+
 def test_programs_build_against_the_tarball_with_this_machines_compilers(prefix, tmp_path):
     call("cmake", "-S", prefix / "share/doc/laggard/examples", "-B", tmp_path, f"-DCMAKE_PREFIX_PATH={prefix}")
     call("cmake", "--build", tmp_path)

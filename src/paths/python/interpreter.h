@@ -1,0 +1,60 @@
+// Reads which function a CPython process is running, from outside and without stopping it. It only
+// copies memory, so the worst that a moving or unknown layout can do is to give no answer. One
+// thread at a time.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <unordered_map>
+
+#include "paths/python/layout.h"
+
+namespace laggard::paths::python {
+
+struct Frame {
+  std::string function;  // "Solver.step", or the file's name for a module's own code.
+  std::string file;      // Without its folder.
+  int first_line = 0;    // Of the function.
+  int line = 0;          // That it is at.
+};
+
+class Interpreter {
+ public:
+  // Null if its frames cannot be read, and then `why_not` has the reason, for the user.
+  static std::unique_ptr<Interpreter> find(int pid, std::string& why_not);
+
+  // The thread's innermost frame of the program's own, or else its innermost. Installed packages,
+  // lambdas and comprehensions are not its own. Before Python 3.11 only the main thread is found.
+  std::optional<Frame> own_frame(int thread);
+
+ private:
+  struct Code {
+    std::array<uint64_t, 3> identity{};  // Another's code may come to lie at the same address.
+    Frame frame;
+    bool is_own = false;
+    std::string line_table;
+  };
+
+  // The start of one of Python's structures.
+  class Copy;
+
+  Interpreter(int pid, const Layout& layout, uint64_t runtime, uint64_t code_type)
+      : pid_(pid), layout_(layout), runtime_(runtime), code_type_(code_type) {}
+
+  uint64_t word_at(uint64_t address) const;
+  uint64_t innermost_frame(int thread) const;
+  const Code* code_at(uint64_t address);
+  std::string text_at(uint64_t address) const;
+  std::string bytes_at(uint64_t address) const;
+
+  const int pid_;
+  const Layout layout_;
+  const uint64_t runtime_;
+  const uint64_t code_type_;
+  std::unordered_map<uint64_t, Code> codes_;
+};
+
+}  // namespace laggard::paths::python
