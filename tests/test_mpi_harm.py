@@ -62,6 +62,21 @@ def test_a_library_that_asks_gets_the_truth_whenever_it_is_loaded(tmp_path, hash
     assert call(sys.executable, "-c", load, mpi, library, LD_PRELOAD=PRELOAD).stdout == "1 1 0 0\n"
 
 
+def test_a_serial_program_that_finds_mpi_by_dlsym_goes_on():
+    script = "import ctypes; mpi = ctypes.CDLL(None); print(mpi.MPI_Init(0, 0) != 0, mpi.MPI_Finalize() != 0)"
+    assert call(sys.executable, "-c", script, LD_PRELOAD=PRELOAD).stdout == "True True\n"
+
+
+@pytest.mark.parametrize("order", ["serial, parallel", "parallel, serial"])
+def test_one_module_uses_mpi_and_another_a_stand_in(tmp_path, empty_mpi, order):
+    (tmp_path / "serial.c").write_text("int MPI_Barrier(int); int solve(void) { return MPI_Barrier(7); }")
+    serial = build(tmp_path, "cc", tmp_path / "serial.c", "-shared", "-fPIC", empty_mpi)
+    parallel = build(tmp_path, "mpicc.mpich", PROGRAMS / "waits.c", "-shared", "-fPIC")
+    script = (f"import ctypes; serial, parallel = '{serial}', '{parallel}'; {order} = map(ctypes.CDLL, [{order}]);"
+              "serial.solve(); parallel.main(0, None); serial.solve()")
+    check_waits(Trace(tmp_path / "t.lag", [*MPIRUN["mpich"], "-n", 3, sys.executable, "-c", script]))
+
+
 def test_floating_point_flags_and_errno_stay_the_programs(tmp_path, empty_mpi):
     program = build(tmp_path, "cc", PROGRAMS / "floating_point.c", empty_mpi, *RECORDER, "-lm")
     call(program, LD_PRELOAD=PRELOAD, LAGGARD_RINGS=str(tmp_path / "rings"))

@@ -25,11 +25,13 @@ uint32_t gnu_hash_of(const char* name) {
 
 void* first_definition(const char* name, bool is_searching) {
   void* address = nullptr;
+  void* stand_ins = nullptr;
   for_each_object([&](const LoadedObject& object) {
-    if (is_searching && address == nullptr) address = object.definition(name);
+    void* found = is_searching && address == nullptr ? object.definition(name) : nullptr;
+    if (found != nullptr) (object.is_late_stand_in() ? stand_ins : address) = found;
     is_searching = is_searching || object.is_this_library();
   });
-  return address;
+  return address != nullptr ? address : stand_ins;
 }
 
 }  // namespace
@@ -46,20 +48,44 @@ const Entry* LoadedObject::table(ElfW(Sxword) tag) const {
   return pointer_at<const Entry>(value != 0 && value < base_ ? base_ + value : value);
 }
 
-LoadedObject::LoadedObject(const dl_phdr_info& info)
-    : base_(info.dlpi_addr), segments_(info.dlpi_phdr, info.dlpi_phnum) {
+LoadedObject::LoadedObject(const dl_phdr_info& info, int number)
+    : number_(number),
+      path_(info.dlpi_name),
+      base_(info.dlpi_addr),
+      segments_(info.dlpi_phdr, info.dlpi_phnum) {
   for (const ElfW(Phdr) & segment : segments_) {
     if (segment.p_type != PT_DYNAMIC) continue;
     const auto* first = pointer_at<const ElfW(Dyn)>(base_ + segment.p_vaddr);
     entries_ = {first,
                 std::ranges::find(first, std::unreachable_sentinel, DT_NULL, &ElfW(Dyn)::d_tag)};
   }
-  // Those that name no symbol come first, and are most.
-  relocations_ = std::span(table<ElfW(Rela)>(DT_RELA), entry(DT_RELASZ) / sizeof(ElfW(Rela)))
-                     .subspan(entry(DT_RELACOUNT));
   names_ = table<char>(DT_STRTAB);
   symbols_ = table<ElfW(Sym)>(DT_SYMTAB);
   gnu_hash_ = table<uint32_t>(DT_GNU_HASH);
+}
+
+// Those that name no symbol come first, and are most.
+std::span<const ElfW(Rela)> LoadedObject::relocations(bool of_calls) const {
+  return std::span(table<ElfW(Rela)>(of_calls ? DT_JMPREL : DT_RELA),
+                   entry(of_calls ? DT_PLTRELSZ : DT_RELASZ) / sizeof(ElfW(Rela)))
+      .subspan(of_calls ? 0 : entry(DT_RELACOUNT));
+}
+
+const char* LoadedObject::name() const {
+  return entry(DT_SONAME) != 0 ? names_ + entry(DT_SONAME) : path_;
+}
+
+void LoadedObject::take_later_ones_as_late() {
+  for_each_object([](const LoadedObject& object) { first_late_ = object.number_ + 1; });
+}
+
+bool LoadedObject::is_late_stand_in() const {
+  const auto mentions = [&](const char* text) {
+    return memmem(names_, entry(DT_STRSZ), text, std::strlen(text)) != nullptr;
+  };
+  return number_ >= first_late_ &&
+         (definition("MPI_Init") != nullptr || definition("mpi_init_") != nullptr) &&
+         !mentions("PMPI_") && !mentions("pmpi_");
 }
 
 bool LoadedObject::holds(uintptr_t address) const {
@@ -136,6 +162,14 @@ void LoadedObject::rebind(uintptr_t place, void* address) const {
   if (!is_data || (is_protected && mprotect(page, 1, PROT_READ | PROT_WRITE) != 0)) return;
   *pointer_at<void*>(place) = address;
   if (is_protected) mprotect(page, 1, PROT_READ);
+}
+
+void LoadedObject::map_in_code() const {
+  for (const ElfW(Phdr) & segment : segments_) {
+    if (segment.p_type != PT_LOAD || segment.p_flags != (PF_R | PF_X)) continue;
+    const auto* code = pointer_at<const volatile char>(base_ + segment.p_vaddr);
+    for (size_t byte = 0; byte < segment.p_filesz; byte += getpagesize()) (void)code[byte];
+  }
 }
 
 void* find_symbol(const char* name) { return first_definition(name, /*is_searching=*/true); }

@@ -18,6 +18,11 @@ void NextSymbol::find_all() {
 
 void* NextSymbol::find() const {
   if (void* address = find_next_symbol(name_)) return address;
+  // Only dlsym can have found this call in a program without MPI. It fails, and the program goes
+  // on.
+  constexpr int kErrOther = 16;
+  if (find_next_symbol("MPI_Init") == nullptr)
+    return reinterpret_cast<void*>(+[] { return kErrOther; });
   // The loader would have ended the program too, had this library not defined the name.
   std::fprintf(stderr, "laggard: no shared MPI library after liblaggard_mpi defines %s\n", name_);
   std::_Exit(127);

@@ -110,6 +110,10 @@ void stop_timing() {
 }
 
 void start_timing(const char* folder) {
+  // A wrapper's first call must not wait for its page, which may lie on a shared file system.
+  for_each_object([](const LoadedObject& object) {
+    if (object.is_this_library()) object.map_in_code();
+  });
   void* memory = map_unnamed(sizeof(CallTimer));
   if (memory == nullptr || !own_file.create(folder)) return;
 
@@ -121,7 +125,7 @@ void start_timing(const char* folder) {
 }  // namespace
 
 void start(Model model) {
-  int has_begun = 1;
+  int has_begun = find_next_symbol("MPI_Init") != nullptr;
   if (model == Model::kWorld && initialized.is_found()) initialized(&has_begun);
   if (has_begun == 0) return;
   const char* folder = variable("LAGGARD_RINGS", nullptr);
