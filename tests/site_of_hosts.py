@@ -5,9 +5,12 @@ lies inside one private network, mount and process namespace, so nothing outside
 nothing outlives it. Needs root.
 """
 
+import contextlib
+import os
 import shlex
 import subprocess
 
+from processes import descendants_of
 from under_test import HUNG_SECONDS
 
 HEAD = "head"
@@ -83,6 +86,7 @@ def namespaces_work():
 class Site:
     def __init__(self, folder, host_count):
         self.folder = folder
+        self._commands = []
         self.hosts = [f"n{index}" for index in range(host_count)]
         self.remote_shell = folder / "remote-shell"
         self.remote_shell.write_text(REMOTE_SHELL)
@@ -105,11 +109,13 @@ class Site:
         # Open MPI names its temporary folders by host and process number, which are alike in every site.
         settings = (f"export TMPDIR=/run SLURM_CONF={self.folder}/slurm.conf; "
                     f"cd {shlex.quote(str(folder or self.folder))}")
-        return subprocess.Popen(
+        command = subprocess.Popen(
             ["nsenter", f"--net={spaces}/net", f"--uts={spaces}/uts", f"--mount={spaces}/mnt",
              f"--pid={spaces}/pid_for_children", f"--root={root}", f"--wd={root}",
              "bash", "-c", f"{settings}\n{script}"],
             text=True, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+        self._commands.append(command)
+        return command
 
     def run(self, script, folder=None, status=0):
         process = self.start(script, folder)
@@ -119,6 +125,28 @@ class Site:
 
     def on(self, host, command):
         return self.run(f"{self.remote_shell} {host} {shlex.quote(command)}")
+
+    def signal(self, number, program, host=None, role=None):
+        """Signals those of this site's own processes that run that file, on that host and in that role."""
+        victims = []
+        for pid, words in self._processes().items():
+            with contextlib.suppress(OSError):
+                network = f"/proc/{self._owner.pid}/root/run/netns/{host}"
+                if (os.path.samefile(f"/proc/{pid}/exe", program) and role in (None, *words[1:2])
+                        and (not host or os.path.samefile(f"/proc/{pid}/ns/net", network))):
+                    victims.append(pid)
+        assert victims
+        for pid in victims:
+            with contextlib.suppress(ProcessLookupError):  # A child dies with its parent.
+                os.kill(pid, number)
+
+    def _processes(self):
+        """Its first process adopts the orphans, and its commands are children of this one."""
+        found = descendants_of(self._owner.pid)
+        for command in self._commands:
+            if command.poll() is None:
+                found |= descendants_of(command.pid)
+        return found
 
     def start_slurm(self):
         (self.folder / "slurm.conf").write_text(SLURM_CONF.format(folder=self.folder, hosts=",".join(self.hosts)))

@@ -383,3 +383,66 @@ def test_long_lived_stores_keep_the_run(laggard, tmp_path, stores):
     laggard("run", "--cluster", stores.file, "--run", "tide-7", "--", "sh", "-c", steppers(laggard, 9, 0))
     require_steps(laggard, "tide-7", RANKS, 9, "--cluster", stores.file)
     assert not list(tmp_path.glob("*.work-*"))
+
+
+def test_two_jobs_with_one_name_and_stores_of_their_own_each_get_their_trace(laggard, tmp_path, wait_until):
+    scripts = [f"touch ready{steps}; cat; {steppers(laggard, steps, 0)}; {steppers(laggard, steps + 1, 0)}"
+               for steps in (5, 9)]
+    jobs = [laggard.start("run", "--run", "tide", "--", "sh", "-c", script, stdin=subprocess.PIPE)
+            for script in scripts]
+    wait_until(lambda: len(list(tmp_path.glob("ready*"))) == 2)
+    for job, number, steps in zip(jobs, ["", ".2"], [5, 9]):
+        said = laggard.finish(job).stderr
+        for name, count in [(f"trace{number}.lag", steps), (f"trace.launch2{number}.lag", steps + 1)]:
+            assert f"wrote {name}" in said and len(laggard.json("windows", name)) == count
+
+
+def test_a_reader_of_a_live_run_does_not_turn_to_another_trace_of_its_name(laggard, tmp_path, wait_until):
+    process = start_endless(laggard, wait_until, "--run", "tide", "--block-steps=4")
+    wait_until(lambda: len(live_windows(laggard)) > 3)
+    laggard("run", "--run", "tide", "--out", "t.lag", "--", "sh", "-c", steppers(laggard, 2, 0))
+    assert len(live_windows(laggard)) > 3
+    os.killpg(process.pid, signal.SIGTERM)
+    assert "wrote t.2.lag" in laggard.finish(process, status=143).stderr
+
+
+def test_a_name_that_a_later_launch_would_get_is_not_given_away(laggard, stores):
+    for name, steps in [("tide.launch2", 3), ("tide", 4)]:
+        laggard("run", "--cluster", stores.file, "--run", name, "--", "sh", "-c",
+                f"{steppers(laggard, steps, 0)}; {steppers(laggard, steps + 2, 0)}")
+    for name, steps in [("tide.launch2.2", 3), ("tide.launch2", 6)]:
+        assert len(laggard.json("windows", name, "--cluster", stores.file)) == steps
+
+
+def test_a_job_gets_its_trace_from_stores_of_which_one_is_down_and_one_has_restarted(laggard, stores):
+    stores.await_three_copies()
+    for index in (2, 0):
+        stores.kill(index)
+    stores.start(0)
+    said = laggard("run", "--cluster", stores.file, "--run", "tide", "--", "sh", "-c", steppers(laggard, 9, 0)).stderr
+    assert "stores of its own" in said
+    require_steps(laggard, "trace.lag", RANKS, 9)
+
+
+def test_launches_without_a_name_that_each_lack_a_rank_do_not_make_one_trace(laggard):
+    lone = [f"PMI_SIZE=2 PMI_RANK={rank} '{laggard.path.parent}/stepper' 5 0" for rank in range(2)]
+    laggard("run", "--out", "t.lag", "--", "sh", "-c", "; sleep 1.1; ".join(lone))
+    for name in ("t.lag", "t.launch2.lag"):
+        assert {window["state"] for window in laggard.json("windows", name)} == {"gap"}
+
+
+def test_a_later_launch_is_traced_when_every_process_of_the_command_is_killed(laggard, tmp_path, wait_until):
+    script = f"{steppers(laggard, 5, 0)}; until [ -e go ]; do sleep 0.1; done; {steppers(laggard, 9, 0)}"
+    process = laggard.start("run", "--out", "t.lag", "--", "sh", "-c", script)
+    wait_until((tmp_path / "t.lag").exists)
+    hosts, victims = wait_until(lambda: host_processes(process.pid)), [process.pid, *roles_of(process.pid, "run")]
+    for blow in (signal.SIGSTOP, signal.SIGKILL):
+        for victim in victims:
+            os.kill(victim, blow)
+    (tmp_path / "go").touch()
+    wait_until(lambda: (tmp_path / "t.launch2.lag").exists() and not list(tmp_path.glob("*.rows")))
+    assert len(laggard.json("windows", "t.launch2.lag")) == 9
+    require_steps(laggard, "t.launch2.lag", RANKS, 9)
+    for host in hosts:  # Or it would wait a minute for another launch.
+        os.kill(host, signal.SIGTERM)
+    wait_until(lambda: not any(map(words_of, hosts)))

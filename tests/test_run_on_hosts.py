@@ -2,6 +2,7 @@
 
 import json
 import shlex
+from signal import SIGCONT, SIGKILL, SIGSTOP
 
 import pytest
 
@@ -50,9 +51,9 @@ def replacements(folder):
     return {notice.stem: json.loads(notice.read_text()) for notice in folder.glob("t.lag.work-*/board/stores/*.json")}
 
 
-def lose(site, host):
-    """Unlike `kill`, `pkill` does not mind that a child has died with its parent."""
-    site.on(host, "pkill -KILL --ns $$ --nslist uts --exact laggard")
+def lose(laggard, site, host):
+    site.signal(SIGSTOP, laggard, host)  # Or one might restart another.
+    site.signal(SIGKILL, laggard, host)
 
 
 def require_finished(laggard, command, steps):
@@ -148,7 +149,7 @@ def test_losing_the_first_stores_host_loses_no_step(laggard, site, tmp_path, wai
                          f"sh -c '{stepper(laggard, 100)}; until [ -e go ]; do sleep 0.1; done'", tmp_path)
     wait_until(lambda: list(tmp_path.glob("t.lag.work-*/board/orders/plan.json")))
     assert plan_of(tmp_path)["stores"][0] == "n2"
-    lose(site, "n2")
+    lose(laggard, site, "n2")
     (tmp_path / "go").touch()
     require_finished(laggard, command, 100)
 
@@ -157,7 +158,7 @@ def test_losing_that_host_after_80_steps_loses_no_step(laggard, site, tmp_path, 
     command = site.start(f"{laggard} run --out t.lag -- {mpirun(site, 'openmpi', 'n0,n1,n2,n3', 2)} "
                          f"sh -c '{stepper(laggard, 100, 50)}; until [ -e go ]; do sleep 0.1; done'", tmp_path)
     wait_until(lambda: steps_done(tmp_path, 2) > 80 and list(tmp_path.glob("t.lag.work-*/board/orders/plan.json")))
-    lose(site, plan_of(tmp_path)["stores"][0])
+    lose(laggard, site, plan_of(tmp_path)["stores"][0])
     (tmp_path / "go").touch()
     require_finished(laggard, command, 100)
 
@@ -178,12 +179,22 @@ def test_a_store_can_restart_after_the_host_of_another_is_lost(laggard, site, tm
     command = site.start(f"{laggard} run --out t.lag -- {mpirun(site, 'openmpi', 'n0,n1,n2,n3', 2)} "
                          f"sh -c '{stepper(laggard, 100, 300)}; until [ -e go ]; do sleep 0.1; done'", tmp_path)
     wait_until(lambda: serving_stores(laggard, site, tmp_path) == 3)
-    lose(site, "n2")
-    site.on("n3", "kill -KILL $(pgrep --ns $$ --nslist uts --full 'laggard stor[e]')")
+    lose(laggard, site, "n2")
+    site.signal(SIGKILL, laggard, "n3", "store")
     wait_until(lambda: replacements(tmp_path) and serving_stores(laggard, site, tmp_path) == 3)
     (tmp_path / "go").touch()
     require_finished(laggard, command, 100)
     assert replacements(tmp_path) == {"0-1": "n0"}
+
+
+def test_a_run_may_end_while_a_store_is_being_replaced(laggard, site, tmp_path, wait_until):
+    """The ranks finish with one store lost and another restarted, so their last steps wait for the replacement."""
+    command = site.start(f"{laggard} run --out t.lag -- {mpirun(site, 'openmpi', 'n0,n1,n2,n3', 2)} "
+                         f"{stepper(laggard, 100, 80)}", tmp_path)
+    wait_until(lambda: serving_stores(laggard, site, tmp_path) == 3)
+    lose(laggard, site, "n2")
+    site.signal(SIGKILL, laggard, "n3", "store")
+    require_finished(laggard, command, 100)
 
 
 @unsanitized
@@ -256,7 +267,7 @@ def test_a_job_that_reaches_its_time_limit_keeps_every_whole_step(laggard, slurm
     # Where Slurm tracks processes by cgroup, the script's death kills all that it started.
     job = submit(slurm, tmp_path, "-N3 -n6 --time=10", f"""
         {laggard} run --out t.lag -- srun {stepper(laggard, 10**6, 100)} &
-        trap "kill -KILL $! $(sleep 1; pgrep -d ' ' -P $!)" TERM
+        trap "kill -KILL $! $(sleep 1; cat /proc/$!/task/$!/children)" TERM
         wait""")
     wait_until(lambda: steps_done(tmp_path, 6) > 20)
     slurm.run(f"scontrol update JobId={job} EndTime=now+1")
@@ -292,16 +303,23 @@ def test_each_step_of_a_script_gets_its_own_trace(laggard, slurm, tmp_path, wait
 def test_a_late_host_has_its_rows_on_disk_before_a_batch_job_ends(laggard, slurm, tmp_path, wait_until):
     submit(slurm, tmp_path, "-N3 -n3", f"{laggard} run --out t.lag -- srun {stepper(laggard, 10**6, 50)}")
     wait_until(lambda: serving_stores(laggard, slurm, tmp_path) == 3 and steps_done(tmp_path, 3))
-    slurm.on("n1", "kill -STOP $(pgrep --ns $$ --nslist uts --exact laggard)")
+    slurm.signal(SIGSTOP, laggard, "n1")
     # The last steps are then lost to that rank's death, which must not hide that others can be had.
-    slurm.on("n2", "kill -STOP $(pgrep --ns $$ --nslist uts --exact stepper)")
+    slurm.signal(SIGSTOP, laggard.path.with_name("stepper"), "n2")
     wait_until(lambda: steps_done(tmp_path, 1) > steps_done(tmp_path, 3) + 2)
-    slurm.run("pkill -KILL --exact stepper")
+    slurm.signal(SIGKILL, laggard.path.with_name("stepper"))
     output = tmp_path / "job.out"
     wait_until(lambda: "waiting for the rows of n1" in output.read_text() or not slurm.run("squeue --noheader"))
-    slurm.on("n1", "kill -CONT $(pgrep --ns $$ --nslist uts --exact laggard)")
+    slurm.signal(SIGCONT, laggard, "n1")
     wait_for_jobs(slurm, wait_until)
-    laggard(*shlex.split(output.read_text().split("To complete it, run:\n")[1].splitlines()[0])[1:])
+    close = shlex.split(output.read_text().split("To complete it, run:\n")[1].splitlines()[0])[1:]
+    [rows] = tmp_path.glob("*.rows")
+    rows.rename(tmp_path / "away")
+    assert "no rows are kept" in laggard(*close, status=1).stderr
+    (tmp_path / "away").rename(rows)
+    (tmp_path / "next").mkdir()
+    laggard("run", "--run", close[1], "--out", "next.lag", "--", "env", "--chdir=next", *stepper(laggard, 3).split())
+    laggard(*close)
     require_steps(laggard, "t.2.lag", 3, steps_done(tmp_path, 3))
 
 

@@ -16,6 +16,7 @@ struct Flags {
   std::string run;
   std::vector<std::filesystem::path> folders;
   std::vector<std::filesystem::path> rows;
+  bool if_any = false;
   std::filesystem::path out;
   ClusterFlags cluster;
 };
@@ -39,8 +40,14 @@ int complete(const Flags& flags) {
                                 .out = flags.out};
   if (flags.cluster.given()) completion.cluster = flags.cluster.cluster();
   if (completion.run.empty()) throw Error("name the run whose rows these are");
+  const size_t rings = launch::count_kept_rings(flags.rows);
+  if (rings == 0 && !flags.if_any) {
+    throw Error("no rows are kept in {}; add --if-any for a trace of only what the stores hold",
+                printable(flags.rows.front().string()));
+  }
   launch::complete_run(completion);
-  fmt::print("Run {} is closed, with the rows that were kept.\n", printable(completion.run));
+  fmt::print("Run {} is closed, with the kept rows of {}.\n", printable(completion.run),
+             count_text(rings, "rank"));
   if (!flags.out.empty()) fmt::print("Wrote {}.\n", printable(launch::describe_trace(flags.out)));
   return 0;
 }
@@ -78,6 +85,7 @@ Action define(CLI::App& app) {
                  "First save the rows that `laggard run` kept in this folder")
       ->type_name("DIR")
       ->allow_extra_args(false);
+  app.add_flag("--if-any", flags->if_any, "Go on if no rows were kept")->needs("--rows");
   flags->cluster.add_to(app);
   app.footer(
       "Examples:\n"

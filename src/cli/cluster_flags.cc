@@ -19,6 +19,7 @@ void ClusterFlags::add_to(CLI::App& app) {
       ->allow_extra_args(false);
   add("--secret-file", flags_.secret_file, "FILE", "The file that holds the cluster's secret");
   add("--run", flags_.run, "NAME", "The run's name on the stores");
+  app.add_option("--run-identity", flags_.run_identity)->group("");  // From `run` to its roles.
 }
 
 net::Cluster ClusterFlags::cluster() const {
@@ -29,7 +30,11 @@ net::Cluster ClusterFlags::cluster() const {
   }
   if (!flags_.aggregators.empty()) cluster.aggregators = flags_.aggregators;
   if (!flags_.secret_file.empty()) cluster.secret_file = flags_.secret_file;
-  if (!flags_.run.empty()) cluster.run = flags_.run;
+  if (!flags_.run.empty() && flags_.run != cluster.run) {
+    cluster.run = flags_.run;
+    cluster.run_identity.clear();
+  }
+  if (!flags_.run_identity.empty()) cluster.run_identity = flags_.run_identity;
 
   if (cluster.stores.size() != 3) {
     throw Error("a cluster needs three stores, not {}: give --cluster or --stores",

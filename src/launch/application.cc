@@ -7,7 +7,6 @@
 #include <functional>
 #include <utility>
 
-#include "format/file.h"
 #include "launch/coordinator_child.h"
 #include "launch/host/ring_folder.h"
 #include "launch/launch_notes.h"
@@ -20,6 +19,7 @@
 #include "launch/site/interface.h"
 #include "launch/site/listening.h"
 #include "launch/site/site.h"
+#include "store/client.h"
 
 namespace laggard::launch {
 namespace {
@@ -47,7 +47,6 @@ void add_users_settings(Variables& variables) {
 Prepared prepare(ApplicationOptions& options, std::optional<ReservedPort>& port) {
   TracerOptions& tracer = options.tracer;
   RecordingOptions& recording = tracer.recording;
-  if (recording.out.empty() && recording.owns_stores()) recording.out = first_free(kUsualTrace);
   // A job that is requeued or restarted from a checkpoint runs the same command again.
   if (in_batch_job()) {
     step_aside(recording.out);
@@ -66,7 +65,9 @@ Prepared prepare(ApplicationOptions& options, std::optional<ReservedPort>& port)
   tracer.address = port->address();
   tracer.advice_on_unheard_ranks = advice_on_unheard_ranks(launcher, !alone);
   tracer.rings = RingFolder::fresh_path();
-  Prepared prepared = prepare_run(recording, IfTaken::kRename);
+  claim_run(recording, /*must_record=*/true);
+  if (recording.out.empty() && recording.owns_stores()) recording.out = first_free(kUsualTrace);
+  Prepared prepared = prepare_run(recording);
   options.variables["LAGGARD_RINGS"] = tracer.rings;
   options.variables["LAGGARD_LAUNCHES"] = std::string("1");
   add_users_settings(options.variables);
@@ -77,7 +78,7 @@ Prepared prepare(ApplicationOptions& options, std::optional<ReservedPort>& port)
 // Without the coordinator, only the disk can tell.
 bool is_written(const wire::Launch& launch) {
   return launch.assignment().has_outcome() ||
-         (!launch.out().empty() && format::has_appeared(launch.out()));
+         store::is_trace_of(launch.out(), launch.run(), launch.identity());
 }
 
 class Application {

@@ -39,6 +39,7 @@ CoordinatorOptions coordinator_options(const TracerOptions& options, const Prepa
   const RecordingOptions& recording = options.recording;
   wire::Launch first;
   first.set_run(prepared.cluster.run);
+  first.set_identity(prepared.cluster.run_identity);
   if (!recording.out.empty()) first.set_out(fs::absolute(recording.out));
   first.set_folder(prepared.folder.path);
   first.set_secret_file(prepared.cluster.secret_file);

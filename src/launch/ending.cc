@@ -16,13 +16,13 @@ constexpr auto kPatience = 25s;
 constexpr auto kFirstQuestion = 300ms;
 constexpr auto kBetweenQuestions = 2s;
 
+}  // namespace
+
 bool stores_hold_the_end(const net::Cluster& cluster) {
   return std::ranges::any_of(store::check_health(cluster).runs, [&](const store::RunListing& run) {
     return run.name == cluster.run && run.stores_with_end >= 2;
   });
 }
-
-}  // namespace
 
 bool wait_for_end(const net::Cluster& cluster,
                   const std::function<tree::NextMove(const tree::RunProgress&)>& decide,

@@ -8,6 +8,8 @@
 
 namespace laggard::launch {
 
+bool stores_hold_the_end(const net::Cluster& cluster);
+
 // Like tree::watch_run. Aggregators leave soon after the end, perhaps before this process hears of
 // it, so once `rows_are_in` it also asks the stores now and then.
 bool wait_for_end(const net::Cluster& cluster,

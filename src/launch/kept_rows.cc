@@ -24,6 +24,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kSettingsName = "settings";  // The aggregators' flags, one a line.
+constexpr const char* kIdentityName = "identity";  // The run's. Release 1.0 wrote none.
 
 // Those that are still being written have a dot in front.
 std::vector<fs::path> hosts_in(const std::vector<fs::path>& folders) {
@@ -48,6 +49,7 @@ void keep_in(const fs::path& rows, const wire::Launch& launch, const std::string
     copy_ring_folder(rings, draft);
     net::replace_file(draft / kSettingsName,
                       fmt::format("{}\n", fmt::join(launch.settings(), "\n")));
+    net::replace_file(draft / kIdentityName, launch.identity());
     fs::rename(draft, rows / host);
   } catch (const std::exception&) {
     fs::remove_all(draft);
@@ -63,6 +65,12 @@ Arguments read_settings(const fs::path& host) {
   return settings;
 }
 
+std::string read_identity(const fs::path& host) {
+  std::string identity;
+  std::ifstream(host / kIdentityName) >> identity;
+  return identity;
+}
+
 uint32_t aggregators_for_rings(const fs::path& host) {
   const auto rings = watch_ring_folder(host)->find_new();
   const uint32_t ranks = rings.empty() ? 0 : rings.front()->status().ranks;
@@ -74,8 +82,9 @@ uint32_t aggregators_for_rings(const fs::path& host) {
 std::vector<fs::path> rows_folders_of(const wire::Launch& launch) {
   const fs::path beside =
       launch.out().empty() ? fs::path(launch.folder()) : fs::path(launch.out()).parent_path();
-  const std::string name = launch.run() + ".rows";
-  return {beside / name, fs::path(launch.spare_folder()) / name};
+  const fs::path spare = launch.spare_folder();  // Its name is the job's identity.
+  const std::string name = fmt::format("{}.{}.rows", launch.run(), spare.filename().string());
+  return {beside / name, spare / name};
 }
 
 fs::path make_spare_folder(const wire::Launch& launch) {
@@ -123,6 +132,10 @@ size_t count_kept_rings(const std::vector<fs::path>& rows) {
 
 void complete_run(const Completion& completion) {
   const std::vector<fs::path> hosts = hosts_in(completion.rows);
+  for (const fs::path& host : hosts) {
+    if (read_identity(host) == read_identity(hosts.front())) continue;
+    throw Error("{} and {} hold the rows of different runs", hosts.front().string(), host.string());
+  }
   std::vector<fs::path> folders = completion.folders;
   std::erase_if(folders, [](const fs::path& folder) {
     return !format::has_appeared(folder / store::kRunsFolder);
@@ -140,17 +153,15 @@ void complete_run(const Completion& completion) {
   RecordingOptions options;
   options.out = completion.out;
   options.run = completion.run;
-  options.cluster = completion.cluster;
-  if (options.cluster) {
-    options.cluster->run = completion.run;
-    options.cluster->aggregators.clear();
-  }
-  Recording recording(options, Upkeep::kInBatchJob, IfTaken::kResume);
+  options.run_identity = read_identity(hosts.front());
+  if (!completion.only_reads_cluster) options.cluster = completion.cluster;
+  if (options.cluster) options.cluster->aggregators.clear();
+  Recording recording(options, Upkeep::kInBatchJob);
   const WorkFolder& scratch = recording.folder();
-  if (options.owns_stores()) {
-    store::copy_to_new_stores(folders, completion.run,
-                              {scratch.store_folder(0), scratch.store_folder(1)});
-  }
+  const std::vector<fs::path> copies = {scratch.store_folder(0), scratch.store_folder(1)};
+  if (!completion.cluster) store::copy_to_new_stores(folders, completion.run, copies);
+  if (completion.only_reads_cluster)
+    store::copy_to_new_stores(*completion.cluster, completion.run, copies);
   // Agents free the rows that are saved, so they get copies.
   for (const fs::path& host : hosts)
     copy_ring_folder(host, scratch.path / "rows" / host.filename());

@@ -35,6 +35,7 @@ struct Completion {
   std::vector<std::filesystem::path> folders;
   std::optional<net::Cluster> cluster;
   std::filesystem::path out;
+  bool only_reads_cluster = false;  // Its stores cannot save, so the run goes on in a copy.
 };
 
 // Saves the rows, ends the run and writes its trace. It changes neither `rows` nor `folders`, so it

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <utility>
 
 #include "launch/kept_rows.h"
 #include "launch/protocol/assignment.h"
@@ -19,7 +20,8 @@ std::vector<fs::path> store_folders_of(const wire::Launch& launch) {
   const WorkFolder folder{launch.folder()};
   const wire::Assignment& assignment = launch.assignment();
   std::vector<fs::path> folders;
-  for (uint32_t store = 0; store < kStores && !launch.lasting_stores(); ++store) {
+  for (uint32_t store = 0;
+       std::cmp_less(store, assignment.stores_size()) && !launch.lasting_stores(); ++store) {
     folders.push_back(folder.store_folder(store, assignment.stores(store).generation()));
     if (const wire::Place* replacement = replacement_of(assignment, store)) {
       folders.push_back(folder.store_folder(store, replacement->generation()));
@@ -46,13 +48,18 @@ class TraceWriter {
     cluster_.secret_file = launch.lasting_stores() ? fs::path(launch.secret_file()) : secret_file;
   }
 
-  wire::Outcome write() const {
+  wire::Outcome write() {
     wire::Outcome outcome;
     try {
+      stores_are_out_ =
+          launch_.lasting_stores() && !launch_.assignment().ended() && !launch_.out().empty() &&
+          std::ranges::count(store::check_health(cluster_).stores,
+                             store::StoreHealth::State::kServing, &store::StoreHealth::state) < 2;
       const size_t kept_rings =
           launch_.assignment().ended() ? 0 : count_kept_rings(rows_folders_of(launch_));
       write_somewhere(outcome);
       if (!outcome.trace().empty()) check(query::Trace::open_file(outcome.trace()), kept_rings);
+      if (stores_are_out_) throw Error("the stores lack the run's last steps, which the trace has");
       outcome.set_verified(true);
       discard_kept_rows(launch_, "");
     } catch (const std::exception& error) {
@@ -80,14 +87,18 @@ class TraceWriter {
     }
   }
 
+  bool is_own(const fs::path& trace) const {
+    return store::is_trace_of(trace, launch_.run(), launch_.identity());
+  }
+
   // Another host may be quicker, at any moment.
   fs::path write_unless_written(const fs::path& wanted) const {
-    if (store::is_trace_of(wanted, launch_.run())) return wanted;
+    if (is_own(wanted)) return wanted;
     fs::path out = first_free(wanted);
     try {
       write_anew(out);
     } catch (const Error&) {
-      if (!store::is_trace_of(out, launch_.run())) throw;
+      if (!is_own(out)) throw;
     }
     return out;
   }
@@ -105,13 +116,16 @@ class TraceWriter {
                   .run = launch_.run(),
                   .folders = store_folders_of(launch_),
                   .cluster = launch_.lasting_stores() ? std::optional(cluster_) : std::nullopt,
-                  .out = out});
+                  .out = out,
+                  .only_reads_cluster = stores_are_out_});
   }
 
   void check(const query::Trace& trace, size_t kept_rings) const {
     const std::vector<std::string> damage =
         query::find_damage(trace, query::Thoroughness::kChecksums);
     if (!damage.empty()) throw Error("the trace was damaged as it was written: {}", damage.front());
+    if (!launch_.identity().empty() && trace.header().identity() != launch_.identity())
+      throw Error("the trace is that of another run of the same name");
     if (!trace.ended()) throw Error("the trace was copied without its end");
     if (launch_.assignment().ended() || launch_.lasting_stores()) return;
     // Those rows may yet come, from a host that was cut off.
@@ -126,6 +140,7 @@ class TraceWriter {
 
   const wire::Launch& launch_;
   net::Cluster cluster_;
+  bool stores_are_out_ = false;
 };
 
 }  // namespace
@@ -141,6 +156,8 @@ std::string how_to_complete(const wire::Launch& launch, const fs::path& out) {
   }
   for (const fs::path& folder : store_folders_of(launch)) close = join(close, {"--data", folder});
   for (const fs::path& rows : rows_folders_of(launch)) close = join(close, {"--rows", rows});
+  if (!launch.assignment().abandoned() || launch.assignment().ended())
+    close.emplace_back("--if-any");
   if (!out.empty()) close = join(close, {"--out", out});
   return "To complete it, run:\n  " + shell_line(close);
 }

@@ -7,9 +7,11 @@
 #include <algorithm>
 #include <cstring>
 #include <random>
+#include <regex>
 #include <thread>
 
 #include "format/new_file.h"
+#include "launch/ending.h"
 #include "launch/process/console.h"
 #include "launch/process/shell_words.h"
 #include "launch/site/interface.h"
@@ -30,28 +32,20 @@ using store::kStores;
 constexpr auto kRootIsForgotten = 2s;
 constexpr int kMostNames = 10'000;
 
-std::string fresh_run_name() {
-  return fmt::format("run-{:%Y%m%d-%H%M%S}-{:08x}", fmt::gmtime(std::time(nullptr)),
-                     std::random_device()());
-}
-
 // A job array, or a job that is requeued, runs the same command again.
-void reserve_name(net::Cluster& cluster, IfTaken if_taken) {
+store::Reservation reserve_name(net::Cluster& cluster, bool may_rename) {
+  static const std::regex of_a_later_launch(R"(.*\.launch\d+)");  // Those come with the first's.
   const std::string wanted = cluster.run;
-  for (int number = 2; number < kMostNames; ++number) {
-    const store::Reservation reservation = store::reserve_run(cluster);
-    if (reservation == store::Reservation::kReserved) break;
-    if (if_taken == IfTaken::kRefuse) {
-      if (reservation == store::Reservation::kUnanswered) return;
+  for (int number = 2;; ++number) {
+    store::require_run_name(cluster.run);
+    const store::Reservation reservation = std::regex_match(cluster.run, of_a_later_launch)
+                                               ? store::Reservation::kTaken
+                                               : store::reserve_run(cluster);
+    if (reservation != store::Reservation::kTaken) return reservation;
+    if (!may_rename)
       throw Error("the stores have a run called {} already; give another --run", wanted);
-    }
-    if (reservation == store::Reservation::kUnanswered || number + 1 == kMostNames) {
-      cluster.run = fmt::format("{}.{:08x}", wanted, std::random_device()());
-      return say("the stores did not reserve the name {}; using {} instead", wanted, cluster.run);
-    }
     cluster.run = fmt::format("{}.{}", wanted, number);
   }
-  if (cluster.run != wanted) say("the name {} is taken; using {} instead", wanted, cluster.run);
 }
 
 WorkFolder make_folder(const RecordingOptions& options) {
@@ -75,24 +69,45 @@ WorkFolder make_folder(const RecordingOptions& options) {
 
 }  // namespace
 
-Prepared prepare_run(const RecordingOptions& options, IfTaken if_taken) {
+void claim_run(RecordingOptions& options, bool must_record) {
+  if (!options.out.empty()) format::NewFile::check(options.out);  // Before a name is used up.
+  if (options.cluster) options.run = options.cluster->run;
+  if (!options.owns_aggregators()) {
+    options.run_identity = options.cluster->run_identity;
+    if (!must_record || !stores_hold_the_end(*options.cluster)) return;
+    throw Error("the run {} has ended already; start the aggregators of a new one", options.run);
+  }
+  std::random_device random;
+  options.run_identity = fmt::format("{:08x}{:08x}", random(), random());
+  if (options.run.empty()) {
+    options.run = fmt::format("run-{:%Y%m%d-%H%M%S}-{:.8}", fmt::gmtime(std::time(nullptr)),
+                              options.run_identity);
+  }
+  if (options.owns_stores()) return;
+  net::Cluster& cluster = *options.cluster;
+  cluster.run = options.run;
+  if (reserve_name(cluster, must_record) == store::Reservation::kUnanswered && must_record) {
+    options.cluster.reset();
+    return say("two of the given stores do not answer, so this run gets stores of its own");
+  }
+  if (cluster.run != options.run)
+    say("the name {} is taken; using {} instead", options.run, cluster.run);
+  options.run = cluster.run;
+}
+
+Prepared prepare_run(const RecordingOptions& options) {
   if (!options.out.empty()) {
     format::NewFile::check(options.out);  // Refuses a bad path now rather than after the run.
   } else if (options.owns_stores()) {
     throw Error("give --out, the trace file to write");
   }
+  store::require_run_name(options.run);
   net::Cluster cluster = options.cluster.value_or(net::Cluster{});
-  if (cluster.run.empty()) cluster.run = options.run;
-  const bool is_named = !cluster.run.empty();
-  if (!is_named) cluster.run = fresh_run_name();
-  store::require_run_name(cluster.run);
+  cluster.run = options.run;
+  cluster.run_identity = options.run_identity;
   if (options.cluster) {
     cluster.secret_file = fs::absolute(cluster.secret_file);
     net::read_secret_file(cluster.secret_file);
-    if (is_named && options.owns_aggregators() && if_taken != IfTaken::kResume) {
-      reserve_name(cluster, if_taken);
-    }
-    store::require_run_name(cluster.run);
   }
   const WorkFolder folder = make_folder(options);
   if (options.owns_stores()) {
@@ -124,9 +139,9 @@ std::string describe_trace(const fs::path& path) {
                      trace.stored_bytes());
 }
 
-Recording::Recording(RecordingOptions options, Upkeep upkeep, IfTaken if_taken)
+Recording::Recording(RecordingOptions options, Upkeep upkeep)
     : options_(std::move(options)), stores_(upkeep), aggregators_(upkeep), agents_(upkeep) {
-  Prepared prepared = prepare_run(options_, if_taken);
+  Prepared prepared = prepare_run(options_);
   folder_ = std::move(prepared.folder);
   cluster_ = std::move(prepared.cluster);
 }

@@ -18,7 +18,8 @@ namespace laggard::launch {
 struct RecordingOptions {
   std::filesystem::path out;          // May be empty if the stores are someone else's.
   std::filesystem::path work_folder;  // If given, it is kept.
-  std::string run;                    // Its name, unless the cluster has one. May be empty.
+  std::string run;                    // Its name. See claim_run().
+  std::string run_identity;
   // Stores, and perhaps aggregators, that someone else runs.
   std::optional<net::Cluster> cluster;
   uint32_t aggregator_count = 0;   // If zero, it follows from the run's size.
@@ -30,17 +31,19 @@ struct RecordingOptions {
   bool owns_aggregators() const { return !cluster || cluster->aggregators.empty(); }
 };
 
-// What to do if lasting stores have a run of the chosen name.
-enum class IfTaken { kRefuse, kRename, kResume };
-
 struct Prepared {
   WorkFolder folder;
   net::Cluster cluster;  // Without the addresses of the roles that have yet to start.
 };
 
-// Makes the working folder and the secret, and gives the run a name that is its alone. Throws Error
-// if that cannot be done, or the trace could not be written.
-Prepared prepare_run(const RecordingOptions& options, IfTaken if_taken);
+// Gives a new run its identity, and a name that no other has on its stores. One that `must_record`
+// takes the next free name, or stores of its own if the lasting ones do not answer, and says so.
+// Otherwise a name that is taken throws Error.
+void claim_run(RecordingOptions& options, bool must_record);
+
+// Makes the working folder and the secret. Throws Error if that cannot be done, or the trace could
+// not be written.
+Prepared prepare_run(const RecordingOptions& options);
 
 // `wanted` if nothing has that name, or else the first free one of T.2.lag, T.3.lag and so on.
 std::filesystem::path first_free(const std::filesystem::path& wanted);
@@ -51,7 +54,7 @@ std::string describe_trace(const std::filesystem::path& path);
 class Recording {
  public:
   // Throws Error if the trace or the working folder cannot be made. Starts nothing.
-  Recording(RecordingOptions options, Upkeep upkeep, IfTaken if_taken = IfTaken::kRefuse);
+  Recording(RecordingOptions options, Upkeep upkeep);
   Recording(const Recording&) = delete;
   Recording& operator=(const Recording&) = delete;
   ~Recording();

@@ -47,6 +47,7 @@ Cluster read_cluster_file(const fs::path& path) {
             .stores = json.at("stores").get<std::vector<Address>>(),
             .aggregators = json.value("aggregators", std::vector<Address>{}),
             .run = json.value("run", ""),
+            .run_identity = json.value("run_identity", ""),
             .trace_file = json.value("trace_file", ""),
             .file = path};
   } catch (const nlohmann::json::exception& error) {
@@ -59,6 +60,7 @@ void write_cluster_file(const fs::path& path, const Cluster& cluster) {
                                  {"stores", cluster.stores}};
   if (!cluster.aggregators.empty()) json["aggregators"] = cluster.aggregators;
   if (!cluster.run.empty()) json["run"] = cluster.run;
+  if (!cluster.run_identity.empty()) json["run_identity"] = cluster.run_identity;
   if (!cluster.trace_file.empty()) json["trace_file"] = valid_utf8(cluster.trace_file.string());
   replace_file(path, json.dump(2) + '\n');
 }

@@ -14,6 +14,8 @@ struct Cluster {
   std::vector<Address> stores;        // Three.
   std::vector<Address> aggregators;   // Those of `run`. Stores and readers need none.
   std::string run;
+  // Tells `run` from any other of its name. If empty, its first root chooses one.
+  std::string run_identity = {};
   // Where a run with stores of its own will leave its trace. Readers turn to it once it is there.
   std::filesystem::path trace_file = {};
   // The cluster file that this was read from, if any. It is rewritten when a role moves.

@@ -147,7 +147,10 @@ class LiveLog : public format::LogSource {
 class LogThenFile : public format::LogSource {
  public:
   LogThenFile(const net::Cluster& cluster, const std::string& run)
-      : live_(cluster, run), path_(cluster.trace_file), run_(run) {}
+      : live_(cluster, run),
+        path_(cluster.trace_file),
+        run_(run),
+        identity_(cluster.run_identity) {}
 
   std::vector<format::RecordHead> heads(uint64_t first) override {
     look_for_file();
@@ -180,7 +183,7 @@ class LogThenFile : public format::LogSource {
 
   void look_for_file() {
     const std::lock_guard lock(mutex_);
-    if (file_ || !is_trace_of(path_, run_)) return;
+    if (file_ || !is_trace_of(path_, run_, identity_)) return;
     file_ = format::open_file_log(path_);
     file_->heads(0);
   }
@@ -188,19 +191,21 @@ class LogThenFile : public format::LogSource {
   LiveLog live_;
   const std::filesystem::path path_;
   const std::string run_;
+  const std::string identity_;
   std::mutex mutex_;
   std::unique_ptr<LogSource> file_;
 };
 
 }  // namespace
 
-bool is_trace_of(const std::filesystem::path& path, const std::string& run) {
+bool is_trace_of(const std::filesystem::path& path, const std::string& run,
+                 const std::string& identity) {
   if (!format::has_appeared(path)) return false;
   try {
     const std::vector<format::RecordHead> heads = format::open_file_log(path)->heads(0);
     format::Manifest first;
     return !heads.empty() && first.ParseFromString(heads.front().manifest) &&
-           first.header().run() == run;
+           first.header().run() == run && first.header().identity() == identity;
   } catch (const Error&) {
     return false;
   }

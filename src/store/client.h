@@ -31,8 +31,9 @@ enum class Reservation { kReserved, kTaken, kUnanswered };
 // later.
 Reservation reserve_run(const net::Cluster& cluster);
 
-// Whether `path` is the trace of `run`. False if it is absent or cannot be read.
-bool is_trace_of(const std::filesystem::path& path, const std::string& run);
+// Whether `path` is the trace of that very run. False if it is absent or cannot be read.
+bool is_trace_of(const std::filesystem::path& path, const std::string& run,
+                 const std::string& identity);
 
 struct StoreHealth {
   enum class State { kUnreachable, kRecovering, kServing };

@@ -101,8 +101,6 @@ def empty_disk(cluster, store):
     with killed(cluster, store):
         shutil.rmtree(store.data)
         yield
-    # A store that cannot even make its folder refuses to start, so a full disk must not come sooner.
-    cluster.wait_until(f"{store.name} has made its folder", (store.data / "runs").exists)
 
 
 def back_up(cluster, store):

@@ -52,16 +52,17 @@ std::vector<Machine*> JobHost::processes() const {
 
 net::Address JobHost::reserve_address() { return fmt::format("{}:{}", name, ++ports_); }
 
-std::vector<launch::Platform::Rings> JobHost::look_at_rings() {
+std::vector<launch::wire::RingSet> JobHost::look_at_rings() {
   if (job_.world.now() < rings_appear_at) return {};
-  Rings rings;
+  launch::wire::RingSet rings;
   for (const Process& process : job_.application.processes()) {
     if (process.host != ring_host || !process.started) continue;
-    rings.set.set_ranks(job_.scenario.ranks);
-    rings.set.set_rings(rings.set.rings() + 1);
-    rings.running |= process.state == ProcessState::kRunning;
+    rings.set_ranks(job_.scenario.ranks);
+    rings.set_rings(rings.rings() + 1);
+    if (process.state == ProcessState::kRunning) rings.set_running(true);
   }
-  return rings.set.rings() == 0 ? std::vector<Rings>() : std::vector{rings};
+  if (rings.rings() == 0) return {};
+  return {rings};
 }
 
 void JobHost::run_roles(const launch::wire::Launch& launch, const std::vector<Duty>& duties) {
@@ -98,10 +99,8 @@ std::unique_ptr<net::Node> JobHost::start_role(Machine& machine, const Duty& dut
     machine.disk = std::make_unique<MemoryDisk>(job_.world.random);
     job_.disks.push_back(machine.disk.get());
   }
-  store::StoreOptions options{.index = duty.index,
-                              .stores = cluster_.stores,
-                              .replace = duty.generation > 0,
-                              .replace_alone = true};
+  store::StoreOptions options{
+      .index = duty.index, .stores = cluster_.stores, .replace = duty.generation > 0};
   options.stores[duty.index] = duty.address;
   return std::make_unique<store::Store>(machine, *machine.disk, options);
 }

@@ -32,7 +32,7 @@ class JobHost final : public launch::Platform {
   bool has_left() const { return !supervisor->node() && has_exited_; }
 
   net::Address reserve_address() override;
-  std::vector<Rings> look_at_rings() override;
+  std::vector<launch::wire::RingSet> look_at_rings() override;
   void close_ring_set(uint32_t) override {}
   void run_roles(const launch::wire::Launch& launch,
                  const std::vector<launch::Duty>& duties) override;
@@ -42,6 +42,10 @@ class JobHost final : public launch::Platform {
                  std::function<void()> done) override;
   void write_trace(const launch::wire::Launch& launch,
                    std::function<void(launch::wire::Outcome)> done) override;
+  void rescue(const launch::wire::Launch& launch, uint32_t ring_set,
+              std::function<void()> done) override {
+    keep_rows(launch, ring_set, std::move(done));
+  }
   void tidy(const launch::wire::Launch&, std::optional<uint32_t>) override { has_exited_ = true; }
   void say(const std::string& text) override;
   std::string complaint() override { return {}; }

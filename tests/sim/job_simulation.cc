@@ -221,7 +221,7 @@ class JobTrial {
     require(job_.written_at.has_value(), "no trace is written within a minute of the application");
     // A process that hangs may yet record, so its host keeps nothing until it is told to.
     const auto is_safe = [&](JobHost& host) {
-      return !host.has_ranks() || host.has_kept_rows || host.look_at_rings().front().running;
+      return !host.has_ranks() || host.has_kept_rows || host.look_at_rings().front().running();
     };
     require(job_.assignment()->ended() || std::ranges::all_of(job_.hosts, is_safe),
             "the trace is written before some host has kept its rows");

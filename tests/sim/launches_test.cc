@@ -45,12 +45,12 @@ struct BareHost final : launch::Platform {
     folder->ranks.push_back({launch, rank, machine->now(), machine->now() + length});
   }
 
-  std::vector<Rings> look_at_rings() override {
-    std::vector<Rings> all;
+  std::vector<wire::RingSet> look_at_rings() override {
+    std::vector<wire::RingSet> all;
     for (const Folder& folder : folders) {
       const Time ends_at = std::ranges::max(folder.ranks, {}, &Rank::ends_at).ends_at;
-      all.push_back({.set = {}, .running = machine->now() < ends_at});
-      wire::RingSet& set = all.back().set;
+      wire::RingSet& set = all.emplace_back();
+      set.set_running(machine->now() < ends_at);
       set.set_ranks(folder.size);
       set.set_rings(folder.ranks.size());
       set.set_began_ns(folder.ranks.front().began_at.count());
@@ -71,6 +71,9 @@ struct BareHost final : launch::Platform {
     machine->offload([] {}, std::move(done));
   }
   void write_trace(const wire::Launch&, std::function<void(wire::Outcome)>) override {}
+  void rescue(const wire::Launch& launch, uint32_t, std::function<void()> done) override {
+    machine->offload([this, launch] { rescued.push_back(launch.identity()); }, std::move(done));
+  }
   void tidy(const wire::Launch&, std::optional<uint32_t>) override {}
   void say(const std::string&) override {}
   std::string complaint() override { return {}; }
@@ -80,6 +83,7 @@ struct BareHost final : launch::Platform {
   uint32_t ports = 0;
   uint32_t most_ports = UINT32_MAX;
   std::vector<Folder> folders;
+  std::vector<std::string> rescued;
   wire::Memory memory;
 };
 
@@ -227,6 +231,33 @@ TEST(Coordinator, NeverTracesRanksOfTwoLaunchesAsOne) {
     }
   }
   EXPECT_GT(traces, 60U);
+}
+
+TEST(Coordinator, DoesNotFillALaunchThatIsOverWithTheNext) {
+  spdlog::set_level(spdlog::level::off);
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    Script script(seed);
+    script.launch(2, 0, 0s, 1s, 1);
+    script.wait(script.world.random.between(2s, 20s));
+    script.launch(2, 0, 0s, 1s, 0);
+    script.wait(10s);
+    EXPECT_EQ(script.traces(), (std::map<uint32_t, std::multiset<uint32_t>>{{1, {1}}, {2, {2}}}));
+  }
+}
+
+TEST(HostNode, RescuesEachLaunchThatComesAfterTheCoordinator) {
+  spdlog::set_level(spdlog::level::off);
+  Script script(0);
+  script.wait(5s);
+  script.coordinator->crash(1000h);
+  script.launch(1, 0, 0s, 1s);
+  script.wait(10s);
+  script.launch(1, 0, 0s, 2 * launch::kLeaveAlone);
+  script.wait(3 * launch::kLeaveAlone);
+  const std::vector<std::string>& rescued = script.hosts[0].rescued;
+  ASSERT_EQ(rescued.size(), 2U);
+  EXPECT_NE(rescued[0], rescued[1]);
+  EXPECT_EQ(script.hosts_alive(), 0U);
 }
 
 TEST(Coordinator, EndsThoughALaunchNeverGotItsRoles) {

@@ -21,7 +21,10 @@ constexpr net::Time kPatienceWithDisk = 2s;
 // Roles get the secret as their input, and everything else as flags, so they read no shared disk.
 Arguments cluster_flags(const wire::Launch& launch) {
   const net::Cluster cluster = cluster_of(launch);
-  return {"--run=" + cluster.run, "--secret-file=/dev/stdin",
+  return {"--run=" + cluster.run,
+          "--run-identity",
+          cluster.run_identity,
+          "--secret-file=/dev/stdin",
           fmt::format("--stores={}", fmt::join(cluster.stores, ",")),
           fmt::format("--aggregators={}", fmt::join(cluster.aggregators, ","))};
 }
@@ -116,14 +119,14 @@ net::Address HostPlatform::reserve_address() {
   }
 }
 
-std::vector<Platform::Rings> HostPlatform::look_at_rings() {
+std::vector<wire::RingSet> HostPlatform::look_at_rings() {
   for (;;) {
     const fs::path folder = launch_folder(rings_->path(), ring_sets_.size() + 1);
     std::error_code absent;
     if (!fs::is_directory(folder, absent)) break;
     ring_sets_.push_back({folder, watch_ring_folder(folder), {}, {}});
   }
-  std::vector<Rings> all;
+  std::vector<wire::RingSet> all;
   for (RingSet& set : ring_sets_) {
     try {
       if (set.finder) {
@@ -137,11 +140,11 @@ std::vector<Platform::Rings> HostPlatform::look_at_rings() {
       const RingStatus status = ring->status();
       if (opened_at) {
         const int64_t alive_ns = opened_at->count() + status.lived_ns;
-        set.seen.set.set_alive_ns(std::max(set.seen.set.alive_ns(), alive_ns));
+        set.seen.set_alive_ns(std::max(set.seen.alive_ns(), alive_ns));
       }
       if (status.state == ProcessState::kRunning) break;
     }
-    set.seen.running = !set.running.empty();
+    set.seen.set_running(!set.running.empty());
     all.push_back(set.seen);
   }
   return all;
@@ -149,7 +152,7 @@ std::vector<Platform::Rings> HostPlatform::look_at_rings() {
 
 void HostPlatform::add_ring(RingSet& set, std::unique_ptr<Ring> ring) const {
   const std::optional<net::Time> opened_at = opening_of(*ring, loop_);
-  wire::RingSet& seen = set.seen.set;
+  wire::RingSet& seen = set.seen;
   seen.set_grew_ns(opened_at.value_or(loop_.now()).count());
   if (seen.rings() == 0) {
     seen.set_name(launch_name(set.folder));
@@ -175,7 +178,7 @@ Role HostPlatform::role_for(const wire::Launch& launch, const Duty& duty) {
   Arguments flags = cluster_flags(launch);
   Role role;
   if (duty.role == Duty::Role::kStore) {
-    if (duty.generation > 0) flags = join(flags, {"--replace-at", duty.address, "--replace-alone"});
+    if (duty.generation > 0) flags = join(flags, {"--replace-at", duty.address});
     role = folder.store(flags, duty.index, duty.generation);
   } else if (duty.role == Duty::Role::kAggregator) {
     flags.insert(flags.end(), launch.settings().begin(), launch.settings().end());
@@ -241,6 +244,20 @@ void HostPlatform::write_trace(const wire::Launch& launch,
         if (!failure.empty()) outcome->set_problem(failure);
         done(*outcome);
       });
+}
+
+void HostPlatform::rescue(const wire::Launch& launch, uint32_t ring_set,
+                          std::function<void()> done) {
+  keep_rows(launch, ring_set, [=, this, ranks = ring_sets_.at(ring_set).seen.ranks()] {
+    in_background(
+        [=, secret = secret_.path()] {
+          const bool is_whole = count_kept_rings(rows_folders_of(launch)) >= ranks;
+          launch::say("a launch came after the coordinator's end. {}",
+                      is_whole ? write_trace_of(launch, secret).problem()
+                               : how_to_complete(launch, launch.out()));
+        },
+        [done](const std::string&) { done(); });
+  });
 }
 
 void HostPlatform::tidy(const wire::Launch& launch, std::optional<uint32_t> ring_set) {

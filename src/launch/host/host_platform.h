@@ -40,7 +40,7 @@ class HostPlatform final : public Platform {
   void complain(std::string text) { complaint_ = std::move(text); }
 
   net::Address reserve_address() override;
-  std::vector<Rings> look_at_rings() override;
+  std::vector<wire::RingSet> look_at_rings() override;
   void close_ring_set(uint32_t ring_set) override;
   void run_roles(const wire::Launch& launch, const std::vector<Duty>& duties) override;
   void remember(const wire::Memory& memory) override;
@@ -48,6 +48,7 @@ class HostPlatform final : public Platform {
   void keep_rows(const wire::Launch& launch, uint32_t ring_set,
                  std::function<void()> done) override;
   void write_trace(const wire::Launch& launch, std::function<void(wire::Outcome)> done) override;
+  void rescue(const wire::Launch& launch, uint32_t ring_set, std::function<void()> done) override;
   void tidy(const wire::Launch& launch, std::optional<uint32_t> ring_set) override;
   void say(const std::string& text) override;
   std::string complaint() override;
@@ -62,7 +63,7 @@ class HostPlatform final : public Platform {
     std::filesystem::path folder;
     std::unique_ptr<RingFinder> finder;  // Null once its launch is over.
     std::vector<Running> running;
-    Rings seen;
+    wire::RingSet seen;
     bool is_closed = false;
     bool has_kept_rows = false;
   };

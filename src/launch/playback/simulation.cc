@@ -102,8 +102,10 @@ class Simulation {
         const RingFolder swept(path);  // Waits until this process is gone, even if it is killed.
       }));
     }
-    if (own_rings_ || options.wait_for_end)
-      recording_.emplace(options.recording, follows_run() ? Upkeep::kAlways : Upkeep::kUntilDone);
+    if (!own_rings_ && !options.wait_for_end) return;
+    RecordingOptions recording = options.recording;
+    claim_run(recording, /*must_record=*/false);
+    recording_.emplace(recording, follows_run() ? Upkeep::kAlways : Upkeep::kUntilDone);
   }
 
   Simulated run() {

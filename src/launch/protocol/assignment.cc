@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <tuple>
 
 #include "format/record.h"
@@ -111,11 +112,26 @@ bool has_other_replacement(const wire::Assignment& assignment, uint32_t store) {
          replacement_of(assignment, (store + 2) % kStores);
 }
 
+wire::Launch later_launch(wire::Launch launch, uint32_t number) {
+  launch.set_number(number);
+  if (number == 1) return launch;
+  const std::string name = fmt::format("launch{}", number);
+  const bool has_room = launch.run().size() + name.size() < store::kMaxRunNameBytes;
+  launch.set_run(fmt::format("{}.{}", has_room ? launch.run() : launch.identity(), name));
+  launch.set_identity(fmt::format("{}-{}", launch.identity(), number));
+  launch.set_folder(std::filesystem::path(launch.folder()) / name);
+  if (std::filesystem::path out = launch.out(); !out.empty()) {
+    launch.set_out(out.replace_extension(name + out.extension().string()));
+  }
+  return launch;
+}
+
 net::Cluster cluster_of(const wire::Launch& launch) {
   return {.secret_file = {},
           .stores = addresses_of(launch.assignment().stores()),
           .aggregators = addresses_of(launch.assignment().aggregators()),
-          .run = launch.run()};
+          .run = launch.run(),
+          .run_identity = launch.identity()};
 }
 
 std::string store_name(uint32_t index, uint64_t generation) {

@@ -32,6 +32,8 @@ const wire::Place& latest_in(const wire::Assignment& assignment, uint32_t place)
 uint64_t next_generation(const wire::Assignment& assignment, uint32_t place);
 bool has_other_replacement(const wire::Assignment& assignment, uint32_t store);
 
+// The names and folders of a job's launch, from those of its first.
+wire::Launch later_launch(wire::Launch launch, uint32_t number);
 // Without the secret, which each host has for itself.
 net::Cluster cluster_of(const wire::Launch& launch);
 // The name of a store's folder and log: "store1", and "store1.2" for its second replacement.

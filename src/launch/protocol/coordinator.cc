@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <filesystem>
 #include <utility>
 
 #include "launch/protocol/layout.h"
@@ -17,18 +16,6 @@ constexpr size_t kMostComplaints = 8;
 
 bool lists(const google::protobuf::RepeatedField<uint32_t>& numbers, uint32_t number) {
   return std::ranges::count(numbers, number) > 0;
-}
-
-wire::Launch later_launch(wire::Launch launch, uint32_t number) {
-  launch.set_number(number);
-  if (number == 1) return launch;
-  const std::string name = fmt::format("launch{}", number);
-  launch.set_run(launch.run().substr(0, store::kMaxRunNameBytes - name.size() - 1) + '.' + name);
-  launch.set_folder(std::filesystem::path(launch.folder()) / name);
-  if (std::filesystem::path out = launch.out(); !out.empty()) {
-    launch.set_out(out.replace_extension(name + out.extension().string()));
-  }
-  return launch;
 }
 
 }  // namespace
@@ -95,6 +82,7 @@ void Coordinator::welcome(const Host& host, bool wants_hello) {
       welcome.add_whole(welcome.owners_size());
     welcome.add_owners(launch && launch->supervisor ? owner : 0);
   }
+  if (host.hello.known().empty()) *welcome.mutable_first() = options_.first;
   welcome.set_hosts(hosts_.size());
   welcome.set_application_ended(application_ended_at_.has_value());
   welcome.set_over(over_);

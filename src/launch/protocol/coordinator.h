@@ -85,6 +85,14 @@ class Coordinator final : public net::Node {
     std::optional<std::pair<uint32_t, uint64_t>> remembered;  // Its rings and its digest then.
   };
 
+  // Of a launch's processes: when the first began, when the last did, and when one was last alive.
+  struct Span {
+    net::Time began_at = net::Time::max();
+    net::Time grew_at = net::Time::min();
+    net::Time alive_at = net::Time::min();
+    bool is_running = false;
+  };
+
   void take_hello(const net::Address& from, wire::Hello hello);
   void welcome(const Host& host, bool wants_hello = false);
   void welcome_all();
@@ -101,9 +109,10 @@ class Coordinator final : public net::Node {
   void count_rings(const std::string& name, uint32_t index);
   std::vector<Stray> strays() const;
   void place_strays();
-  uint32_t owner_for(const std::string& host, const wire::RingSet& set);
+  uint32_t owner_for(const Stray& stray);
+  bool is_named(const wire::RingSet& set) const;
   void find_mixed_launches();
-  std::pair<net::Time, net::Time> start_of(const Launch& launch) const;
+  Span span_of(const Launch& launch) const;
   void refuse(uint32_t number);
   void recall(const wire::LaunchNote& note);
   void remember();

@@ -58,19 +58,29 @@ void Coordinator::place_strays() {
     }
     roll_called_at_.reset();
     Host& host = hosts_.at(stray.host);
-    host.owners[stray.index] = owner_for(stray.host, host.hello.ring_sets(stray.index));
+    host.owners[stray.index] = owner_for(stray);
     count_rings(stray.host, stray.index);
   }
 }
 
+bool Coordinator::is_named(const wire::RingSet& set) const {
+  return !set.name().empty() && !options_.environment.contains(set.name());
+}
+
 // Two launches may have the same name and size, but the first has all its rings before the second.
-uint32_t Coordinator::owner_for(const std::string& host, const wire::RingSet& set) {
+// Without a name, one that lacks some is over once its processes are, as for a recorder.
+uint32_t Coordinator::owner_for(const Stray& stray) {
+  const wire::RingSet& set = hosts_.at(stray.host).hello.ring_sets(stray.index);
   for (uint32_t index = 0; index < launches_.size(); ++index) {
     const Launch& launch = launches_[index];
-    if (launch.set.name() == set.name() && launch.set.ranks() == set.ranks() &&
-        launch.set.rings() < set.ranks() && !launch.members.contains(host)) {
-      return index + 1;
+    if (launch.set.name() != set.name() || launch.set.ranks() != set.ranks() ||
+        launch.set.rings() >= set.ranks() || launch.members.contains(stray.host)) {
+      continue;
     }
+    if (is_named(set)) return index + 1;
+    const Span span = span_of(launch);
+    if (span.is_running || stray.began_at <= std::max(span.alive_at, span.grew_at + kRingsAppear))
+      return index + 1;
   }
   Launch& launch = launches_.emplace_back();
   launch.set = set;
@@ -81,19 +91,23 @@ uint32_t Coordinator::owner_for(const std::string& host, const wire::RingSet& se
   return launches_.size();
 }
 
-// When its first process began, and until when one was alive while others might still be starting.
-std::pair<net::Time, net::Time> Coordinator::start_of(const Launch& launch) const {
-  net::Time first = net::Time::max();
-  net::Time last = net::Time::min();
+// A host that is only recalled may have any process still running.
+Coordinator::Span Coordinator::span_of(const Launch& launch) const {
+  Span span;
   for (const auto& [name, member] : launch.members) {
     const Host& host = hosts_.at(name);
-    if (std::cmp_greater_equal(member.ring_set(), host.hello.ring_sets_size())) continue;
+    if (std::cmp_greater_equal(member.ring_set(), host.hello.ring_sets_size())) {
+      span.is_running = true;
+      continue;
+    }
     const wire::RingSet& set = host.hello.ring_sets(member.ring_set());
-    const net::Time young_until = net::Time(set.grew_ns()) + kLateRingsAppear;
-    first = std::min(first, host.clock.ours(net::Time(set.began_ns())));
-    last = std::max(last, host.clock.ours(std::min(young_until, net::Time(set.alive_ns()))));
+    const auto ours = [&](int64_t ns) { return host.clock.ours(net::Time(ns)); };
+    span.began_at = std::min(span.began_at, ours(set.began_ns()));
+    span.grew_at = std::max(span.grew_at, ours(set.grew_ns()));
+    span.alive_at = std::max(span.alive_at, ours(set.alive_ns()));
+    span.is_running |= set.running();
   }
-  return {first, last};
+  return span;
 }
 
 // A process that lands in the wrong launch is one too many there, or else takes another's place. It
@@ -109,13 +123,13 @@ void Coordinator::find_mixed_launches() {
   for (uint32_t number = 1; number <= launches_.size(); ++number) {
     const wire::RingSet& set = launches_[number - 1].set;
     if (set.rings() > set.ranks()) doubt(number);
-    const bool is_named = !set.name().empty() && !options_.environment.contains(set.name());
-    if (is_named || set.ranks() == 1) continue;
-    const auto [first, last] = start_of(launches_[number - 1]);
-    if (first == net::Time::max()) continue;
+    if (is_named(set) || set.ranks() == 1) continue;
+    const Span span = span_of(launches_[number - 1]);
+    if (span.began_at == net::Time::max()) continue;
+    const net::Time last = std::min(span.grew_at + kLateRingsAppear, span.alive_at);
     const auto [entry, is_new] = starting.try_emplace({set.name(), set.ranks()}, last, number);
     const auto [until, earlier] = entry->second;
-    if (!is_new && first + leeway < until) {
+    if (!is_new && span.began_at + leeway < until) {
       doubt(earlier);
       doubt(number);
     }

@@ -1,8 +1,11 @@
 #include "launch/protocol/host_node.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <utility>
 
+#include "format/record.h"
 #include "launch/protocol/layout.h"
 
 namespace laggard::launch {
@@ -14,6 +17,7 @@ HostNode::HostNode(net::Io& io, Platform& platform, Identity self, uint32_t laun
       self_(std::move(self)),
       launched_(launched),
       owners_(memory.owners().begin(), memory.owners().end()),
+      first_(memory.first()),
       welcomed_at_(io.now()) {
   for (const wire::Launch& launch : memory.launches()) join(launch);
   remember();
@@ -38,6 +42,7 @@ void HostNode::take_welcome(const wire::Welcome& welcome) {
   bool news = !welcome.launches().empty() || (welcome.application_ended() && !application_ended_);
   application_ended_ |= welcome.application_ended();
   over_ |= welcome.over();
+  if (welcome.has_first()) first_ = welcome.first();
   for (std::optional<net::Time>* at : {&terminated_at_, &launcher_stopped_at_}) {
     if (*at && !welcome.terminated() && io_.now() - **at >= kSignalReachesAll) at->reset();
   }
@@ -64,7 +69,7 @@ void HostNode::join(const wire::Launch& launch) {
 }
 
 void HostNode::on_tick() {
-  const std::vector<Platform::Rings> rings = platform_.look_at_rings();
+  const std::vector<wire::RingSet> rings = platform_.look_at_rings();
   for (auto& [number, supervisor] : supervisors_) {
     Circumstances circumstances;
     circumstances.terminated_at = terminated_at_;
@@ -72,12 +77,40 @@ void HostNode::on_tick() {
     const size_t set = std::ranges::find(owners_, number) - owners_.begin();
     if (set < std::min(owners_.size(), rings.size())) {
       circumstances.ring_set = set;
-      circumstances.processes = rings[set].running ? wire::RUNNING : wire::ENDED;
+      circumstances.processes = rings[set].running() ? wire::RUNNING : wire::ENDED;
     }
     supervisor.on_tick(circumstances);
   }
+  rescue_orphans(rings);
   say_hello(rings);
   remember();
+}
+
+// A launch that comes when there is no coordinator any more gets no roles. Its hosts put their rows
+// in a folder that they each name after it, and the last of them makes a trace of those.
+void HostNode::rescue_orphans(const std::vector<wire::RingSet>& rings) {
+  has_orphans_ = false;
+  uint32_t number = supervisors_.empty() ? 0 : supervisors_.rbegin()->first;
+  for (uint32_t index = 0; index < rings.size() && !first_.run().empty(); ++index) {
+    const wire::RingSet& set = rings[index];
+    if (set.rings() == 0 || (index < owners_.size() && owners_[index] != 0)) continue;
+    ++number;
+    const bool is_due = !set.running() && io_.now() - welcomed_at_ >= kKeepRows;
+    has_orphans_ |=
+        !(orphans_.contains(index) && orphans_[index]) && !(set.running() && terminated_at_);
+    if (!is_due || !orphans_.try_emplace(index, false).second) continue;
+    const bool name_is_its_own =
+        !set.name().empty() && std::ranges::count(rings, set.name(), &wire::RingSet::name) == 1;
+    const uint64_t digest =
+        format::checksum(name_is_its_own ? set.name() : fmt::format("{} {}", self_.host, index));
+    wire::Launch launch = later_launch(first_, number);
+    launch.set_identity(fmt::format("{}-{:x}", first_.identity(), digest));
+    launch.set_run(launch.identity());
+    if (launch.out().empty())
+      launch.set_out(fmt::format("{}.launch{}.lag", first_.folder(), number));
+    launch.mutable_assignment()->set_abandoned(true);
+    platform_.rescue(launch, index, [this, index] { orphans_[index] = true; });
+  }
 }
 
 net::Time HostNode::rest() const {
@@ -90,7 +123,7 @@ net::Time HostNode::rest() const {
   return is_calm && !application_ended_ && !launcher_stopped_at_ ? kHostRest : 0s;
 }
 
-void HostNode::say_hello(const std::vector<Platform::Rings>& rings) {
+void HostNode::say_hello(const std::vector<wire::RingSet>& rings) {
   while (offers_.size() < kStores + kMaxAggregatorsOnHost) {
     net::Address address = platform_.reserve_address();
     if (address.empty()) break;
@@ -102,8 +135,7 @@ void HostNode::say_hello(const std::vector<Platform::Rings>& rings) {
   hello.set_host(self_.host);
   hello.set_launched(launched_);
   hello.mutable_offers()->Assign(offers_.begin(), offers_.end());
-  for (const Platform::Rings& folder : rings)
-    (*hello.add_ring_sets() = folder.set).clear_alive_ns();
+  for (const wire::RingSet& set : rings) (*hello.add_ring_sets() = set).clear_alive_ns();
   for (const auto& [number, supervisor] : supervisors_) {
     hello.add_known(number);
     if (supervisor.finished()) hello.add_finished(number);
@@ -117,7 +149,7 @@ void HostNode::say_hello(const std::vector<Platform::Rings>& rings) {
   // These change all the time, and are no reason for a hello.
   hello.set_clock_ns(hello_at_.count());
   for (int set = 0; set < hello.ring_sets_size(); ++set) {
-    hello.mutable_ring_sets(set)->set_alive_ns(rings[set].set.alive_ns());
+    hello.mutable_ring_sets(set)->set_alive_ns(rings[set].alive_ns());
   }
   post(io_, self_.coordinator, message);
 }
@@ -125,6 +157,7 @@ void HostNode::say_hello(const std::vector<Platform::Rings>& rings) {
 void HostNode::remember() {
   wire::Memory memory;
   memory.set_supervisor(self_.address);
+  *memory.mutable_first() = first_;
   memory.mutable_owners()->Assign(owners_.begin(), owners_.end());
   for (const auto& [number, supervisor] : supervisors_)
     *memory.add_launches() = supervisor.launch();
@@ -145,7 +178,7 @@ bool HostNode::done() const {
   if (!std::ranges::all_of(supervisors_, is_finished)) return false;
   net::Time patience = supervisors_.empty() ? kLeaveAlone : kLeaveWithoutCoordinator;
   if (terminated_at_ || launcher_stopped_at_) patience = kMissedReports * hello_interval_;
-  return over_ || io_.now() - welcomed_at_ >= patience;
+  return over_ || (!has_orphans_ && io_.now() - welcomed_at_ >= patience);
 }
 
 }  // namespace laggard::launch

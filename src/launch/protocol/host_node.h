@@ -30,7 +30,8 @@ class HostNode final : public net::Node {
  private:
   void take_welcome(const wire::Welcome& welcome);
   void join(const wire::Launch& launch);
-  void say_hello(const std::vector<Platform::Rings>& rings);
+  void rescue_orphans(const std::vector<wire::RingSet>& rings);
+  void say_hello(const std::vector<wire::RingSet>& rings);
   void remember();
 
   net::Io& io_;
@@ -39,6 +40,9 @@ class HostNode final : public net::Node {
   const uint32_t launched_;
   std::map<uint32_t, Supervisor> supervisors_;  // By launch.
   std::vector<uint32_t> owners_;                // The launch of each ring set, or zero.
+  wire::Launch first_;                          // From which the others get their names.
+  std::map<uint32_t, bool> orphans_;            // By ring set, whether its rescue is done.
+  bool has_orphans_ = false;                    // Some of them have yet to be rescued.
   std::vector<net::Address> offers_;
   std::string remembered_;
 

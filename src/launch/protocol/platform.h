@@ -13,17 +13,12 @@ namespace laggard::launch {
 
 class Platform {
  public:
-  struct Rings {
-    wire::RingSet set;
-    bool running = false;  // Some process of theirs still is.
-  };
-
   virtual ~Platform() = default;
 
   // An address at which a role of this host can listen. Empty if there is none to be had.
   virtual net::Address reserve_address() = 0;
   // This host's ring folders, in an order that only grows.
-  virtual std::vector<Rings> look_at_rings() = 0;
+  virtual std::vector<wire::RingSet> look_at_rings() = 0;
   // No further ring may join that folder.
   virtual void close_ring_set(uint32_t ring_set) = 0;
   // Keeps these processes of the launch running, and no others.
@@ -37,6 +32,9 @@ class Platform {
                          std::function<void()> done) = 0;
   // From the stores if the run has ended, and otherwise from their folders and the kept rows.
   virtual void write_trace(const wire::Launch& launch, std::function<void(wire::Outcome)> done) = 0;
+  // For a launch that never got roles: keeps the rows, and writes the trace if they are the last.
+  virtual void rescue(const wire::Launch& launch, uint32_t ring_set,
+                      std::function<void()> done) = 0;
   // Frees what the launch's outcome makes needless.
   virtual void tidy(const wire::Launch& launch, std::optional<uint32_t> ring_set) = 0;
 

@@ -85,6 +85,26 @@ int join_launch(const Descriptor& folder, const char* launch) {
   return std::strcmp(first, launch) == 0 ? LAGGARD_OK : LAGGARD_TAKEN;
 }
 
+// Where the launcher gives no name, only their lives tell a launch's processes from the next one's.
+// One that is started a second after all in the folder, and finds them ended, is of a later launch.
+bool launch_is_over(const Descriptor& folder) {
+  const Descriptor index(openat(folder.get(), kIndexName, O_RDONLY | O_CLOEXEC));
+  const uint64_t second_in_ticks = sysconf(_SC_CLK_TCK);
+  bool has_rings = false;
+  for (IndexEntry entry{}; read(index.get(), &entry, sizeof entry) == sizeof entry;) {
+    const Descriptor ring(
+        openat(folder.get(), ring_file_name(entry.rank).data(), O_RDONLY | O_CLOEXEC));
+    RingShape shape{};
+    has_rings = true;
+    if (read(ring.get(), &shape, sizeof shape) != sizeof shape) continue;  // It has been freed.
+    if (host().process.start_ticks < shape.process.start_ticks + second_in_ticks ||
+        !has_ended(shape.process)) {
+      return false;
+    }
+  }
+  return has_rings;
+}
+
 // Half of what is free is for all the ranks that the host may have.
 uint64_t fair_share(const Descriptor& folder, const Options& options) {
   constexpr uint32_t kMostRanksOnAHost = 256;
@@ -131,6 +151,8 @@ int create_in(const char* folder_path, const Options& options, Recorder** record
   if (!folder.is_open()) return LAGGARD_SYSTEM;
   if (!is_private(folder)) return fail(EPERM);
   if (const int result = join_launch(folder, options.launch); result != LAGGARD_OK) return result;
+  const char* const dash = std::strchr(options.launch, '-');
+  if (dash != nullptr && dash[1] == '\0' && launch_is_over(folder)) return LAGGARD_TAKEN;
 
   const auto name = ring_file_name(options.rank);
   const Descriptor file(openat(folder.get(), name.data(), kFileFlags | O_EXCL, S_IRUSR | S_IWUSR));

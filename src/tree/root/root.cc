@@ -27,6 +27,7 @@ Root::Root(net::Io& io, Outbox& outbox, store::Proposer& log, FailureTimeout& ti
       log_(log),
       timeout_(timeout),
       run_(cluster.run),
+      identity_(cluster.run_identity),
       settings_(settings),
       liveness_(cluster.aggregators.size(), self, inherited, io.now()),
       clock_(settings, io.now()) {
@@ -44,6 +45,9 @@ void Root::read_log() {
   if (!first.ParseFromString(log_.first_saved()->manifest) ||
       !last.ParseFromString(log_.last_saved()->manifest)) {
     throw Error("the run '{}' on these stores is not one that this program wrote", run_);
+  }
+  if (!identity_.empty() && first.header().identity() != identity_) {
+    throw Error("the run '{}' on these stores is another one of the same name", run_);
   }
   header_ = first.header();
   ledger_ = last.ledger();
@@ -246,6 +250,7 @@ void Root::append_header() {
   format::Manifest manifest = manifest_at(0);
   format::Header& header = *manifest.mutable_header();
   header.set_run(run_);
+  header.set_identity(identity_.empty() ? fmt::format("{:x}", log_.epoch()) : identity_);
   header.set_ranks(ranks_heard_);
   const Tiling tiling = settings_.tiling(ranks_heard_);
   header.set_tile_ranks(tiling.tile_ranks);

@@ -65,6 +65,7 @@ class Root : public std::enable_shared_from_this<Root> {
   store::Proposer& log_;
   FailureTimeout& timeout_;
   const std::string run_;
+  const std::string identity_;
   const RunSettings settings_;
   wire::Plan plan_;
   Liveness liveness_;

@@ -120,6 +120,19 @@ def full_disks(trial):
 
 
 @scenario
+def emptied_disk_fills(trial):
+    """The disk is full before the store has made its folder again."""
+    trial.start_run()
+    for store in trial.draw.sample(trial.stores, 2):
+        with ExitStack() as until_room_is_made:
+            with faults.empty_disk(trial, store):
+                until_room_is_made.enter_context(faults.full_disk(trial, store))
+            trial.sleep(4)
+            trial.saves_again("a start on a disk that is emptied and full")
+        trial.heal("a disk that was emptied and full")
+
+
+@scenario
 def damaged_logs(trial):
     """Readers get every window all along. Afterwards the damaged store's folder alone holds them."""
     run = trial.start_run()

@@ -124,7 +124,7 @@ def job_is_completed_when_a_host_returns(trial):
         job.wait()
         last = trial.command("windows", job.trace, "--json").splitlines()[-1]
         trial.require('"missing"' in last, f"unmarked: the trace ends with {last}")
-    trial.wait_until("the host has kept its rows", (job.folder / "job.rows" / "n0").exists)
+    trial.wait_until("the host has kept its rows", lambda: list(job.folder.glob("job.*.rows/n0")))
     job.check(job.complete())
 
 
@@ -163,6 +163,49 @@ def job_is_completed_when_lasting_stores_return(trial):
         job.wait()
     trial.wait_for_stores()
     trial.wait_until("the tracer has given up", lambda: not site.processes("run"))
+    job.check(job.complete())
+
+
+@scenario
+def job_outlasts_the_quorum_of_lasting_stores(trial):
+    """One is down and another restarts, so it waits for the first. The job must have its trace all the same."""
+    site, job = start(trial, "--cluster", trial.file)
+    down, restarted, _ = trial.draw.sample(trial.stores, 3)
+    with killed(trial, down):
+        with killed(trial, restarted):
+            pass
+        job.says("saving has stopped")
+        job.end_application()
+        job.wait()
+        job.check(job.trace)
+    trial.wait_for_stores()
+    job.check(job.complete())
+
+
+def ends_amid_a_replacement(trial, moment):
+    """If another store restarts as the first is lost, the run's end has to wait for the replacement."""
+    site, job = start(trial)
+    lost, restarted = trial.draw.sample(SPARE, 2)
+    site.destroy(lost)
+    if trial.draw.random() < 0.5 or moment == "before":
+        site.send(site.processes("store", host=restarted), signal.SIGKILL)
+    if moment == "as":
+        trial.wait_until("a replacement has started", lambda: site.processes("store", "--replace-at"), 0.01)
+    job.finish()
+
+
+for moment in ["before", "as"]:
+    SCENARIOS[f"job_ends_{moment}_a_store_is_replaced"] = partial(ends_amid_a_replacement, moment=moment)
+
+
+@scenario
+def job_keeps_its_rows_from_the_next_of_its_name(trial):
+    site, job = start(trial)
+    with site.paused(site.processes(host="n0")):
+        job.end_application()
+        job.wait()
+    trial.wait_until("the host has kept its rows", lambda: list(job.folder.glob("job.*.rows/n0")))
+    Job(site, name="next", out=job.folder / "next.lag").watched().finish()
     job.check(job.complete())
 
 

@@ -63,7 +63,7 @@ def completed_later(trial, launcher, kind):
         job.end_application()
         job.wait()
         job.check(job.trace, gaps=["missing"], state="interrupted")
-    trial.wait_until("the host has kept its rows", (job.folder / "job.rows" / "n1").exists)
+    trial.wait_until("the host has kept its rows", lambda: list(job.folder.glob("job.*.rows/n1")))
     job.check(job.complete())
 
 
