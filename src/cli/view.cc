@@ -4,12 +4,14 @@
 #include <cstdio>
 #include <cstdlib>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <thread>
 
 #include "cli/command.h"
 #include "cli/freed_memory.h"
 #include "cli/trace_flags.h"
+#include "launch/process/shell_words.h"
 #include "store/client.h"
 #include "tree/census/whereabouts.h"
 #include "tree/control.h"
@@ -28,16 +30,48 @@ struct Flags {
 };
 
 view::Pulse take_pulse(const net::Cluster& cluster, const std::string& name) {
-  view::Pulse pulse;
-  pulse.recording = std::ranges::any_of(store::check_health(cluster).runs, [&](const auto& run) {
-    return run.name == name && run.has_root;
-  });
   // Only the run's own cluster file names its aggregators.
-  if (!pulse.recording || cluster.run != name || cluster.aggregators.empty()) return pulse;
-  if (const auto root = tree::ask_root(cluster)) {
-    pulse.whereabouts = tree::whereabouts_of(root->status().progress());
+  if (cluster.run != name || cluster.aggregators.empty()) {
+    return {std::ranges::any_of(store::check_health(cluster).runs,
+                                [&](const auto& run) { return run.name == name && run.has_root; })};
   }
-  return pulse;
+  const auto root = tree::ask_root(cluster);
+  return root ? view::Pulse{true, tree::whereabouts_of(root->status().progress())} : view::Pulse{};
+}
+
+// The flags by which `laggard close` finds the stores, or else the folders that they left.
+std::vector<std::string> close_flags(const net::Cluster& cluster, bool stores_answer) {
+  if (stores_answer && !cluster.file.empty()) return {"--cluster", cluster.file};
+  if (stores_answer) {
+    return {"--stores", fmt::format("{}", fmt::join(cluster.stores, ",")), "--secret-file",
+            cluster.secret_file};
+  }
+  std::vector<std::string> flags;
+  std::error_code unreadable;
+  for (const auto& entry :
+       std::filesystem::directory_iterator(cluster.file.parent_path(), unreadable)) {
+    if (entry.is_directory(unreadable) && entry.path().filename().string().starts_with("store")) {
+      flags.insert(flags.end(), {"--data", entry.path()});
+    }
+  }
+  return flags;
+}
+
+std::string advise(const net::Cluster& cluster, const std::string& name, bool stores_answer) {
+  const std::string_view state =
+      stores_answer ? "Nothing is saving this run."
+                    : "The run's stores do not answer, so this is what was read from them.";
+  std::vector<std::string> words = close_flags(cluster, stores_answer);
+  if (words.empty()) {
+    return fmt::format(
+        "{} If they have gone for good, `laggard close --help` says how to make "
+        "the trace from their folders.",
+        state);
+  }
+  const std::string out = cluster.trace_file.empty() ? name + ".lag" : cluster.trace_file.string();
+  words.insert(words.begin(), {"laggard", "close", name, "--out", out});
+  return fmt::format("{} If its job was killed, this makes its trace: `{}`", state,
+                     launch::shell_line(words));
 }
 
 view::Api open_run(const TraceFlags& flags, const std::string& name, size_t runs) {
@@ -45,7 +79,9 @@ view::Api open_run(const TraceFlags& flags, const std::string& name, size_t runs
   if (!flags.live(name)) return {title, flags.open(name), {}, runs};
   const net::Cluster cluster = flags.cluster().cluster();
   return {title, flags.open(std::make_shared<view::KeptLog>(flags.source(name))),
-          [cluster, name] { return take_pulse(cluster, name); }, runs};
+          view::Live{std::bind_front(take_pulse, cluster, name),
+                     std::bind_front(advise, cluster, name)},
+          runs};
 }
 
 [[noreturn]] void serve(uint16_t port, view::Handler handler, const std::vector<view::Api*>& runs) {
@@ -53,6 +89,7 @@ view::Api open_run(const TraceFlags& flags, const std::string& name, size_t runs
   std::thread([runs] {
     for (view::Api* run : runs) run->warm_up();
     if (runs.size() == 1) runs[0]->warm_up_report();
+    for (view::Api* run : runs) run->check();
   }).detach();
   fmt::print("{}\n", server.url());
   std::fflush(stdout);

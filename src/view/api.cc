@@ -64,10 +64,10 @@ std::optional<Response> in_stages(const Request& request, const query::Trace& tr
 }
 
 StepBins step_bins_of(const Request& request) {
-  return {.first_step = request.number("first_step", 0, kMostStep),
-          .count = static_cast<uint32_t>(request.number("columns", 1, kMostBins)),
-          .steps_each = request.number("column_steps", 1, kMostBinSteps),
-          .in_view = request.range("steps", query::kEveryStep)};
+  return {request.number("first_step", 0, kMostStep),
+          static_cast<uint32_t>(request.number("columns", 1, kMostBins)),
+          request.numbers("column_steps", 1, kMostBinSteps),
+          request.range("steps", query::kEveryStep)};
 }
 
 std::optional<Backdrop> source_of(const Request& request) {
@@ -113,13 +113,11 @@ Who selected_in(const Request& request, const query::Trace& trace) {
 }
 
 // A finding that names no ranks is about all of them.
-Who found_in(const json& finding, const query::Trace& trace) {
-  auto ranks = finding.at("ranks").get<std::vector<uint32_t>>();
+Who found_in(const std::vector<RankRange>& ranks, const query::Trace& trace) {
   if (ranks.empty()) return {"All ranks", {{0, trace.ranks()}}};
-  std::ranges::sort(ranks);
-  return {ranks.size() == 1 ? fmt::format("Rank {}", count_text(ranks[0]))
-                            : fmt::format("The finding's {} ranks", count_text(ranks.size())),
-          query::ranges_of(ranks)};
+  return {count_of(ranks) == 1 ? fmt::format("Rank {}", count_text(ranks[0].first))
+                               : fmt::format("The finding's {} ranks", count_text(count_of(ranks))),
+          ranks};
 }
 
 std::string describe_peers(const query::Trace& trace, const Who& who) {
@@ -133,9 +131,21 @@ std::string describe_peers(const query::Trace& trace, const Who& who) {
 
 }  // namespace
 
-Api::Api(std::string name, query::Trace trace, TakePulse take_pulse, size_t runs)
+Api::Findings::Findings(const json& report) {
+  for (const json& finding : report.at("findings")) {
+    ranks.push_back(query::ranges_of(finding.at("ranks").get<std::vector<uint32_t>>()));
+  }
+}
+
+size_t Api::Findings::bytes() const {
+  size_t ranges = 0;
+  for (const std::vector<RankRange>& some : ranks) ranges += some.size();
+  return ranges * sizeof(RankRange);
+}
+
+Api::Api(std::string name, query::Trace trace, std::optional<Live> live, size_t runs)
     : name_(std::move(name)),
-      watch_(std::move(trace), std::move(take_pulse)),
+      watch_(std::move(trace), std::move(live)),
       library_(state()->trace.ranks(), runs),
       room_(kRoomBytes / runs) {}
 
@@ -145,7 +155,10 @@ Response Api::answer(const Request& request) {
 
   const std::shared_ptr<const RunState> held = state();
   const query::Trace& trace = held->trace;
-  if (path == "api/run") return json_reply(describe_run(*held, name_));
+  if (path == "api/run") {
+    watch_.note_a_look();
+    return json_reply(describe_run(*held, name_));
+  }
   if (path == "api/hosts") return json_reply(describe_hosts(trace));
   if (path == "api/gaps") return json_reply(describe_gaps(trace));
   if (path == "api/report") return json_reply(*report(trace, scope_of(request, trace)));
@@ -180,7 +193,9 @@ void Api::warm_up_report() {
 std::shared_ptr<const json> Api::report(const query::Trace& trace, Scope scope) {
   return report_.get({trace.steps(), trace.ended(), scope}, [&] {
     const std::shared_ptr<void> shrunk = library_.shrink();
-    return json(to_json(analysis::Report(trace, selection_of(trace, scope))));
+    json report(to_json(analysis::Report(trace, selection_of(trace, scope))));
+    findings_.insert({trace.steps(), scope}, Findings(report));
+    return report;
   });
 }
 
@@ -234,7 +249,7 @@ Response Api::picture(const query::Trace& trace, const Request& request) {
   const Subject subject{series_of(request, trace), measure_of(request), scope_of(request, trace)};
   const StepBins across = step_bins_of(request);
   // The reply is a copy of the cells.
-  const size_t cells = across.count * request.number("rows", 1, kMostBins);
+  const size_t cells = across.count() * request.number("rows", 1, kMostBins);
   std::shared_ptr<void> room =
       room_.take(kDecoderBytes + 2 * sizeof(Cell) * cells + kLaneBytes * trace.ranks());
   const LaneBins down = lane_bins(trace, request);
@@ -253,9 +268,12 @@ Response Api::profile(const query::Trace& trace, const Request& request) {
                               : request.range("steps", query::kEveryStep);
   const auto chosen = [&] {
     if (!request.has("finding")) return selected_in(request, trace);
-    const std::shared_ptr<const json> answer = report(trace, scope_of(request, trace));
-    const json& findings = answer->at("findings");
-    return found_in(findings[index_of(request, "finding", findings.size())], trace);
+    const Scope scope = scope_of(request, trace);
+    const uint64_t of_steps =
+        request.has("report_steps") ? request.number("report_steps", 0, kMostStep) : trace.steps();
+    std::shared_ptr<const Findings> found = findings_.find({of_steps, scope});
+    if (!found) found = std::make_shared<Findings>(*report(trace, scope));
+    return found_in(found->ranks[index_of(request, "finding", found->ranks.size())], trace);
   };
   const Who who = chosen();
   const std::shared_ptr<void> room = room_.take(kDecoderBytes + kLaneBytes * trace.ranks());

@@ -23,13 +23,15 @@ namespace laggard::view {
 class Api {
  public:
   // `runs` is how many the process serves, which divide the memory.
-  Api(std::string name, query::Trace trace, TakePulse take_pulse, size_t runs);
+  Api(std::string name, query::Trace trace, std::optional<Live> live, size_t runs);
 
   Response answer(const Request& request);
   // Prepares the first picture, for while the user is still reaching for a browser.
   void warm_up();
   // Likewise for the report, which the page asks for next.
   void warm_up_report();
+  // Looks for damage that no view has met yet.
+  void check() { watch_.check(); }
 
   const std::string& name() const { return name_; }
   std::shared_ptr<const RunState> state() const { return watch_.state(); }
@@ -37,6 +39,13 @@ class Api {
  private:
   // Kept until the run grows or ends, or another scope is asked for.
   using Analysis = Memo<std::tuple<uint64_t, bool, Scope>, nlohmann::json>;
+  // The ranks of each finding in a report. A page may still show an earlier one of a live run.
+  struct Findings {
+    std::vector<std::vector<RankRange>> ranks;
+
+    explicit Findings(const nlohmann::json& report);
+    size_t bytes() const;
+  };
 
   std::shared_ptr<const nlohmann::json> report(const query::Trace& trace, Scope scope);
   std::shared_ptr<const nlohmann::json> episodes(const query::Trace& trace, Scope scope);
@@ -54,6 +63,7 @@ class Api {
   Room room_;
   Analysis report_;
   Analysis episodes_;
+  Cache<std::pair<uint64_t, Scope>, Findings> findings_{size_t{4} << 20};  // By the run's length.
 };
 
 }  // namespace laggard::view

@@ -1,6 +1,21 @@
 #include "view/bins.h"
 
+#include <algorithm>
+
 namespace laggard::view {
+
+StepBins::StepBins(uint64_t first_step, uint32_t count, std::span<const uint64_t> widths,
+                   StepRange in_view)
+    : edges_{first_step}, in_view_(in_view) {
+  for (size_t bin = 0; bin < count; ++bin) {
+    edges_.push_back(edges_.back() + widths[std::min(bin, widths.size() - 1)]);
+  }
+}
+
+uint32_t StepBins::bins_before(uint64_t step) const {
+  const std::span ends = std::span(edges_).subspan(1);
+  return static_cast<uint32_t>(std::ranges::upper_bound(ends, step) - ends.begin());
+}
 
 LaneBins::LaneBins(const Tiling& tiling, std::span<const uint32_t> lane_of_rank, LaneGrid grid)
     : count_(grid.count), bin_of_rank_(tiling.ranks, grid.count) {

@@ -1,8 +1,7 @@
-// How a chart gathers steps, and processes, into equal bins. The bins at the edges hold only what
+// How a chart gathers steps, and processes, into bins. The bins at the edges hold only what
 // is in view, so no figure takes in anything else. Immutable values.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -14,27 +13,36 @@
 
 namespace laggard::view {
 
-struct StepBins {
-  uint64_t first_step = 0;
-  uint32_t count = 0;
-  uint64_t steps_each = 1;
-  StepRange in_view = query::kEveryStep;
+class StepBins {
+ public:
+  // The last of `widths` holds for all further bins. They differ where the axis is one of time.
+  StepBins(uint64_t first_step, uint32_t count, std::span<const uint64_t> widths,
+           StepRange in_view);
+  StepBins(uint64_t first_step, uint32_t count, uint64_t steps_each,
+           StepRange in_view = query::kEveryStep)
+      : StepBins(first_step, count, {&steps_each, 1}, in_view) {}
 
-  StepRange steps() const { return in_view.within({first_step, count * steps_each}); }
-  // Where a bin would begin if it were all in view.
-  uint64_t start_of(size_t bin) const { return first_step + bin * steps_each; }
+  uint32_t count() const { return static_cast<uint32_t>(edges_.size() - 1); }
+  StepRange steps() const { return in_view_.within({edges_[0], edges_.back() - edges_[0]}); }
+  // With any steps that are out of view.
+  StepRange whole(size_t bin) const { return {edges_[bin], edges_[bin + 1] - edges_[bin]}; }
+  // How many bins end at or before `step`.
+  uint32_t bins_before(uint64_t step) const;
+  void keep_first(uint32_t bins) { edges_.resize(bins + 1); }
 
   // Calls `visit(bin, steps)` with each bin's share of `span`.
   template <typename Visit>
   void split(StepRange span, Visit visit) const {
     const StepRange shown = span.within(steps());
-    for (uint64_t step = shown.first; step < shown.end();) {
-      const size_t bin = (step - first_step) / steps_each;
-      const uint64_t stop = std::min(shown.end(), start_of(bin + 1));
-      visit(bin, StepRange{step, stop - step});
-      step = stop;
+    if (shown.count == 0) return;
+    for (size_t bin = bins_before(shown.first); edges_[bin] < shown.end(); ++bin) {
+      visit(bin, whole(bin).within(shown));
     }
   }
+
+ private:
+  std::vector<uint64_t> edges_;
+  StepRange in_view_;
 };
 
 // A lane is a line of the heat map: a rank, at its place in some order, or a host with its ranks.

@@ -7,27 +7,29 @@
 namespace laggard::view {
 namespace {
 
+auto sureness(const Cell& cell) { return std::tuple(cell.basis, cell.shared, !cell.averaged); }
+
 // Ties go to the surer value, then to the earlier step and the lower rank.
 bool outranks(const Cell& a, const Cell& b) {
   if (b.basis == Evidence::kNone) return true;
   if (a.ns != b.ns) return a.ns > b.ns;
-  return std::tuple(a.basis, b.averaged, b.step, b.rank) >
-         std::tuple(b.basis, a.averaged, a.step, a.rank);
+  return std::tuple(sureness(a), b.step, b.rank) > std::tuple(sureness(b), a.step, a.rank);
 }
 
-bool surer(const Cell& a, const Cell& b) {
-  return std::tuple(a.basis, b.averaged) > std::tuple(b.basis, a.averaged);
+Evidence evidence_of(float error_ns) {
+  if (error_ns == kUnbounded) return Evidence::kEstimate;
+  return error_ns > 0 ? Evidence::kBounded : Evidence::kExact;
 }
 
 }  // namespace
 
-Canvas::Canvas(StepBins across, const LaneBins& down, Measure measure)
+Canvas::Canvas(const StepBins& across, const LaneBins& down, Measure measure)
     : across_(across),
       down_(down),
       measure_(measure),
-      single_values_(across.steps_each == 1 && down.one_rank_each()),
-      cells_(size_t{across.count} * down.count()),
-      bin_mutexes_(across.count) {}
+      cells_(size_t{across.count()} * down.count()),
+      errors_ns_(across.count()),
+      bin_mutexes_(across.count()) {}
 
 template <typename Paint>
 void Canvas::for_each_bin(const Listings& listings, Paint paint) {
@@ -40,19 +42,24 @@ void Canvas::for_each_bin(const Listings& listings, Paint paint) {
                 });
 }
 
-void Canvas::offer(size_t bin, uint32_t lane_bin, StepRange steps, Cell offered) {
+void Canvas::offer(size_t bin, uint32_t lane_bin, StepRange steps, Cell offered, float error_ns) {
   Cell& cell = cells_[bin * down_.count() + lane_bin];
-  if (!single_values_ && cell.basis != Evidence::kNone && offered.ns < cell.ns) return;
-  const uint64_t start = across_.start_of(bin);
-  offered.step = std::max({steps.first, start, across_.in_view.first}) - start;
+  const StepRange whole = across_.whole(bin);
+  // A value that loses may yet be the true worst, so its bound counts too.
+  if (error_ns != kUnbounded) errors_ns_[bin] = std::max(errors_ns_[bin], error_ns);
+  const bool single_value = whole.count == 1 && down_.one_rank_each();
+  if (!single_value && cell.basis != Evidence::kNone && offered.ns < cell.ns) return;
+  offered.step = std::max({steps.first, whole.first, across_.steps().first}) - whole.first;
+  offered.basis = evidence_of(error_ns);
   offered.averaged = steps.count > 1;
   offered.damaged = cell.damaged;
+  if (offered.basis != Evidence::kEstimate) offered.shared = 0;
   // Where a cell is a single value, the surest account of it wins, not the largest.
-  if (single_values_ ? surer(offered, cell) : outranks(offered, cell)) cell = offered;
+  if (single_value ? sureness(offered) > sureness(cell) : outranks(offered, cell)) cell = offered;
 }
 
-void Canvas::paint_estimates(const Listings& listings, std::span<const float> ns, size_t skipped,
-                             std::span<const Spot> spots, Cell kind) {
+void Canvas::paint_lines(const Listings& listings, std::span<const float> ns, size_t skipped,
+                         std::span<const Spot> spots, bool decoded) {
   if (spots.empty()) return;
   const size_t width = ns.size() / listings.all().size();
   const size_t first = spots.front().value;
@@ -77,9 +84,10 @@ void Canvas::paint_estimates(const Listings& listings, std::span<const float> ns
     const std::scoped_lock lock(bin_mutexes_[bin]);
     for (const Spot& spot : spots) {
       const size_t i = spot.value - first;
-      kind.ns = worst_ns[i];
-      kind.rank = spot.rank;
-      offer(bin, spot.bin, listings.all()[worst_place[i]].steps, kind);
+      const Listing& listing = listings.all()[worst_place[i]];
+      offer(bin, spot.bin, listing.steps,
+            Cell{.ns = worst_ns[i], .rank = spot.rank, .shared = decoded},
+            decoded ? listing.error_ns + zero_error_ns(listings, worst_place[i]) : kUnbounded);
     }
   });
 }
@@ -97,40 +105,42 @@ void Canvas::paint_levels(const Listings& windows, std::span<const float> ns,
     const StepRange step{windows.all()[places.first].steps.first, 1};
     const std::scoped_lock lock(bin_mutexes_[bin]);
     for (const Spot& spot : spots) {
-      offer(bin, spot.bin, step,
-            Cell{.ns = ns[spot.value] - zero,
-                 .rank = spot.rank,
-                 .basis = Evidence::kMean,
-                 .level = 1});
+      offer(bin, spot.bin, step, Cell{.ns = ns[spot.value] - zero, .rank = spot.rank, .level = 1},
+            kUnbounded);
     }
   });
 }
 
-void Canvas::paint_lists(const Listings& listings, Cell kind) {
+void Canvas::paint_lists(const Listings& listings) {
   for_each_bin(listings, [&](size_t bin, Range<size_t> places) {
     const std::scoped_lock lock(bin_mutexes_[bin]);
     for (size_t place = places.first; place < places.end(); ++place) {
       const Listing& listing = listings.all()[place];
       const double share = listing.per_step(1);
       const double zero = zero_ns(listing);
+      const float error_ns = listings.listed_error_ns(place) + zero_error_ns(listings, place);
       for (const auto [rank, ns] : listings.slowest(place)) {
         const std::optional<uint32_t> lane_bin = down_.bin_of(rank);
         if (!lane_bin) continue;
-        kind.ns = static_cast<float>(ns * share - zero);
-        kind.rank = rank;
-        offer(bin, *lane_bin, listing.steps, kind);
+        offer(bin, *lane_bin, listing.steps,
+              Cell{.ns = static_cast<float>(ns * share - zero), .rank = rank, .shared = 1},
+              error_ns);
       }
     }
   });
 }
 
-void Canvas::paint_exact(uint64_t step, uint32_t rank, double ns) {
-  const std::optional<uint32_t> lane_bin = down_.bin_of(rank);
+void Canvas::paint_stall(const Listings& listings, const Stall& stall) {
+  const std::optional<uint32_t> lane_bin = down_.bin_of(stall.rank);
   if (!lane_bin) return;
-  across_.split({step, 1}, [&](size_t bin, StepRange steps) {
+  const size_t place = listings.overlapping({stall.step, 1}).first;
+  const bool over_usual = measure_ == Measure::kStalls;  // The usual time is an estimate.
+  const double ns = over_usual ? stall.excess_ns() : stall.ns - zero_ns(listings.all()[place]);
+  across_.split({stall.step, 1}, [&](size_t bin, StepRange steps) {
     const std::scoped_lock lock(bin_mutexes_[bin]);
     offer(bin, *lane_bin, steps,
-          Cell{.ns = static_cast<float>(ns), .rank = rank, .basis = Evidence::kExact});
+          Cell{.ns = static_cast<float>(ns), .rank = stall.rank, .shared = 1},
+          over_usual ? kUnbounded : zero_error_ns(listings, place));
   });
 }
 

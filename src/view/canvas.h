@@ -12,8 +12,8 @@
 
 namespace laggard::view {
 
-// What a cell's value rests on, from the weakest up.
-enum class Evidence : uint32_t { kNone, kMean, kBounded, kExact };
+// What a cell's value rests on, from the weakest up. It follows from the value's bound alone.
+enum class Evidence : uint32_t { kNone, kEstimate, kBounded, kExact };
 
 // The page reads these as they lie in memory.
 struct Cell {
@@ -22,9 +22,9 @@ struct Cell {
   uint32_t rank : 24 = 0;
   Evidence basis : 2 = Evidence::kNone;
   uint32_t averaged : 1 = 0;  // It is the mean step of a widened window.
-  uint32_t level : 1 = 0;     // The mean is that rank's over a block, not that of neighbours.
+  uint32_t level : 1 = 0;     // The estimate is that rank's mean over a block.
   uint32_t damaged : 1 = 0;   // Some of the cell's values cannot be read.
-  uint32_t shared : 3 = 0;    // One if the mean is a step's share of its widened window.
+  uint32_t shared : 3 = 0;    // One if the estimate is from that rank's time in its widened window.
 };
 static_assert(sizeof(Cell) == 12);
 
@@ -36,24 +36,22 @@ enum class Measure {
 
 class Canvas {
  public:
-  Canvas(StepBins across, const LaneBins& down, Measure measure);
+  Canvas(const StepBins& across, const LaneBins& down, Measure measure);
 
-  // `ns` has a line of values for each listing. `spots` pick from these, after the first `skipped`
-  // of each line. `kind` says what they are.
-  void paint_estimates(const Listings& listings, std::span<const float> ns, size_t skipped,
-                       std::span<const Spot> spots, Cell kind);
+  // `ns` has a line of values for each listing: decoded ones, or else means of neighbours. `spots`
+  // pick from these, after the first `skipped` of each line.
+  void paint_lines(const Listings& listings, std::span<const float> ns, size_t skipped,
+                   std::span<const Spot> spots, bool decoded);
   // `ns` is one line, of mean steps over all of `windows`.
   void paint_levels(const Listings& windows, std::span<const float> ns,
                     std::span<const Spot> spots);
-  void paint_lists(const Listings& listings, Cell kind);
-  void paint_exact(uint64_t step, uint32_t rank, double ns);
+  void paint_lists(const Listings& listings);
+  // The stall lies in one of the listings.
+  void paint_stall(const Listings& listings, const Stall& stall);
   void mark_damaged(const Listings& windows, std::span<const Spot> spots);
 
-  // The time for one step that is shown as zero.
-  double zero_ns(const Listing& listing) const {
-    return measure_ == Measure::kOverMean ? listing.per_step(listing.load.mean_ns) : 0;
-  }
-
+  // For each bin of steps, the most by which any of its bounded cells is off.
+  const std::vector<float>& errors_ns() const { return errors_ns_; }
   // Bin of steps by bin of steps.
   std::vector<Cell> take() { return std::move(cells_); }
 
@@ -61,14 +59,21 @@ class Canvas {
   // Calls `paint(bin, places)` for each bin that some of the listings overlap.
   template <typename Paint>
   void for_each_bin(const Listings& listings, Paint paint);
+  // The time for one step that is shown as zero, and the most by which that is off.
+  double zero_ns(const Listing& listing) const {
+    return measure_ == Measure::kOverMean ? listing.per_step(listing.load.mean_ns) : 0;
+  }
+  float zero_error_ns(const Listings& listings, size_t place) const {
+    return measure_ == Measure::kOverMean ? listings.listed_error_ns(place) : 0;
+  }
   // The caller holds the bin's lock.
-  void offer(size_t bin, uint32_t lane_bin, StepRange steps, Cell offered);
+  void offer(size_t bin, uint32_t lane_bin, StepRange steps, Cell offered, float error_ns);
 
-  StepBins across_;
+  const StepBins& across_;
   const LaneBins& down_;
   Measure measure_;
-  bool single_values_;  // Each cell is one rank in one step.
   std::vector<Cell> cells_;
+  std::vector<float> errors_ns_;
   std::vector<std::mutex> bin_mutexes_;
 };
 

@@ -24,9 +24,10 @@ constexpr StepRange kGap{70, 9};
 constexpr size_t kIce = 1;
 constexpr uint64_t kStallStep = 101;
 constexpr uint32_t kStallRank = 128;
-constexpr StepBins kEveryStep{0, kSteps, 1};
+const StepBins kEveryStep{0, kSteps, 1};
 constexpr LaneGrid kEveryRank{.count = kTiling.ranks};
-constexpr double kRoundingNs = 100;  // Cells are floats.
+constexpr double kToleranceNs = 8e6;  // Of a single step.
+constexpr double kRoundingNs = 100;   // Cells are floats.
 
 std::vector<Region> regions() { return {{"dynamics"}, {"ice"}, {"halo", RegionKind::kWait}}; }
 
@@ -69,15 +70,15 @@ class Charts : public testing::Test {
   }
 
   // For each cell, or -1 if it holds no value.
-  std::vector<double> true_worst(Series series, StepBins columns, LaneGrid lanes) const {
-    std::vector<double> worst(size_t{columns.count} * lanes.count, -1);
+  std::vector<double> true_worst(Series series, const StepBins& columns, LaneGrid lanes) const {
+    std::vector<double> worst(size_t{columns.count()} * lanes.count, -1);
     for (uint64_t step = 0; step < kSteps; ++step) {
       if (kGap.contains(step) || !columns.steps().contains(step)) continue;
       for (uint32_t rank = 0; rank < kTiling.ranks; ++rank) {
         const uint32_t lane = by_host_ ? rank / kRanksPerHost : rank;
         if (!RankRange{lanes.first_lane, lanes.count * lanes.lanes_each}.contains(lane)) continue;
         if (!lanes.in_view.contains(lane)) continue;
-        double& cell = worst[(step - columns.first_step) / columns.steps_each * lanes.count +
+        double& cell = worst[columns.bins_before(step) * lanes.count +
                              (lane - lanes.first_lane) / lanes.lanes_each];
         cell = std::max(cell, value(series, step, rank));
       }
@@ -85,7 +86,7 @@ class Charts : public testing::Test {
     return worst;
   }
 
-  Picture paint(const query::Trace& trace, Series series, StepBins columns, LaneGrid lanes,
+  Picture paint(const query::Trace& trace, Series series, const StepBins& columns, LaneGrid lanes,
                 std::optional<Backdrop> source, Measure measure = Measure::kTime) {
     std::vector<uint32_t> lane_of_rank = trace.hosts().of_rank;
     if (!by_host_) std::iota(lane_of_rank.begin(), lane_of_rank.end(), 0);
@@ -94,20 +95,23 @@ class Charts : public testing::Test {
   }
 
   // Strip by strip, as the page does.
-  Picture decode(const query::Trace& trace, Series series, StepBins columns, LaneGrid lanes) {
+  Picture decode(const query::Trace& trace, Series series, const StepBins& columns,
+                 LaneGrid lanes) {
     Picture whole;
-    while (columns.count > 0) {
-      const Picture strip = paint(trace, series, columns, lanes, Backdrop::kTiles);
+    while (whole.step_bins < columns.count()) {
+      const StepRange next = columns.whole(whole.step_bins);
+      const StepBins rest(next.first, columns.count() - whole.step_bins, next.count,
+                          columns.steps());
+      const Picture strip = paint(trace, series, rest, lanes, Backdrop::kTiles);
       whole.cells.insert(whole.cells.end(), strip.cells.begin(), strip.cells.end());
-      whole.error_ns = std::max(whole.error_ns, strip.error_ns);
+      whole.errors_ns.insert(whole.errors_ns.end(), strip.errors_ns.begin(), strip.errors_ns.end());
       whole.problem += strip.problem;
-      columns.first_step += strip.step_bins * columns.steps_each;
-      columns.count -= strip.step_bins;
+      whole.step_bins += strip.step_bins;
     }
     return whole;
   }
 
-  void expect_worst_values(const query::Trace& trace, Series series, StepBins columns,
+  void expect_worst_values(const query::Trace& trace, Series series, const StepBins& columns,
                            LaneGrid lanes) {
     const Picture picture = decode(trace, series, columns, lanes);
     const std::vector<double> worst = true_worst(series, columns, lanes);
@@ -116,9 +120,11 @@ class Charts : public testing::Test {
       const Cell& cell = picture.cells[i];
       ASSERT_EQ(cell.basis == Evidence::kNone, worst[i] < 0) << "cell " << i;
       if (worst[i] < 0) continue;
-      ASSERT_NEAR(cell.ns, worst[i], picture.error_ns + kRoundingNs) << "cell " << i;
-      const uint64_t step = columns.start_of(i / lanes.count) + cell.step;
-      const double error_ns = cell.basis == Evidence::kExact ? 0 : picture.error_ns;
+      ASSERT_NEAR(cell.ns, worst[i], picture.errors_ns[i / lanes.count] + kRoundingNs)
+          << "cell " << i;
+      const uint64_t step = columns.whole(i / lanes.count).first + cell.step;
+      const double error_ns =
+          cell.basis == Evidence::kExact ? 0 : picture.errors_ns[i / lanes.count];
       ASSERT_NEAR(cell.ns, value(series, step, cell.rank), error_ns + kRoundingNs) << "cell " << i;
     }
   }
@@ -150,7 +156,7 @@ TEST_F(Charts, ASketchHasEachBinsTrueMaximumAndNothingAboveIt) {
   const std::vector<double> worst =
       true_worst(kTotalWork, columns, {.count = 1, .lanes_each = 300});
   EXPECT_EQ(sketch.undecoded, 3 * kTiling.tiles());
-  for (size_t column = 0; column < columns.count; ++column) {
+  for (size_t column = 0; column < columns.count(); ++column) {
     const auto cells = std::span(sketch.cells).subspan(column * lanes.count, lanes.count);
     for (const Cell& cell : cells) EXPECT_EQ(cell.basis == Evidence::kNone, worst[column] < 0);
     if (worst[column] < 0) continue;
@@ -179,12 +185,13 @@ TEST_F(Charts, OverTheMeanTakesEachStepsMeanOffEveryCell) {
   const StepBins columns{kStallStep - 1, 3, 1};
   const Picture picture =
       paint(build().open(), kIce, columns, kEveryRank, Backdrop::kTiles, Measure::kOverMean);
-  ASSERT_EQ(picture.cells.size(), columns.count * kTiling.ranks);
+  ASSERT_EQ(picture.cells.size(), columns.count() * kTiling.ranks);
   for (size_t i = 0; i < picture.cells.size(); ++i) {
     const std::span<const int64_t> line =
-        values_.line(columns.first_step + i / kTiling.ranks, kIce);
+        values_.line(columns.steps().first + i / kTiling.ranks, kIce);
     const double mean = std::accumulate(line.begin(), line.end(), 0.0) / line.size();
-    const double error_ns = picture.cells[i].basis == Evidence::kExact ? 0 : picture.error_ns;
+    const double error_ns =
+        picture.cells[i].basis == Evidence::kExact ? 0 : picture.errors_ns[i / kTiling.ranks];
     ASSERT_NEAR(picture.cells[i].ns, line[i % kTiling.ranks] - mean, error_ns + kRoundingNs);
   }
 }
@@ -205,7 +212,7 @@ TEST_F(Charts, AWidenedWindowIsSharedOutUnderTheExactSteps) {
     const Cell& cell = picture.cells[i];
     const double ns = value(kIce, i / kTiling.ranks, cell.rank);
     EXPECT_NE(cell.shared != 0, cell.basis == Evidence::kExact);
-    EXPECT_NEAR(cell.ns, ns, cell.shared ? 2 * picture.error_ns : kRoundingNs);
+    EXPECT_NEAR(cell.ns, ns, cell.shared ? 2 * kToleranceNs : kRoundingNs);
     exact_steps += cell.basis == Evidence::kExact ? 1 : 0;
   }
   EXPECT_GE(exact_steps, 4 * kSlowest);
@@ -217,7 +224,7 @@ TEST_F(Charts, LevelsShowEveryRankAndKeepTheStall) {
     const Cell& cell = picture.cells[rank];
     EXPECT_EQ(cell.rank, rank);
     EXPECT_NEAR(cell.ns, value(kIce, 64 + cell.step, rank),
-                cell.level ? 2 * picture.error_ns : kRoundingNs);
+                cell.level ? 2 * kToleranceNs : kRoundingNs);
   }
   EXPECT_EQ(64 + picture.cells[kStallRank].step, kStallStep);
 }
@@ -314,7 +321,7 @@ TEST_F(Charts, TheTimelineIsExactAndCountsGaps) {
   const StepBins columns{65, 20, 5};
   const BinnedTimeline timeline = make_timeline(trace, library_, kIce, columns);
   double total_ns = 0;
-  for (size_t i = 0; i < columns.count; ++i) {
+  for (size_t i = 0; i < columns.count(); ++i) {
     TimelineBin expected;
     columns.split({0, kSteps}, [&](size_t column, StepRange steps) {
       for (uint64_t step = steps.first; column == i && step < steps.end(); ++step) {
@@ -333,7 +340,7 @@ TEST_F(Charts, TheTimelineIsExactAndCountsGaps) {
   }
   EXPECT_NEAR(timeline.totals[1 + kIce].imbalance_ns(), total_ns, total_ns * 1e-6);
   EXPECT_EQ(timeline.bins[0].first_ns, 65'000'000'000);
-  EXPECT_EQ(timeline.bins[0].last_ns, 69'000'000'000);
+  EXPECT_EQ(timeline.bins[0].end_ns, 70'000'000'000);
   EXPECT_EQ(timeline.bins[0].widened_steps, 5);
   EXPECT_TRUE(timeline.exact);
 }

@@ -19,8 +19,11 @@ using nlohmann::json;
 
 constexpr size_t kListedEpisodes = 50;
 constexpr size_t kListedWhereabouts = 5;
-constexpr int64_t kNotableStayMs = 5000;
+// A process holds the run up if it stays in one region for this long, and for this many steps.
+constexpr int64_t kLongStayMs = 5000;
+constexpr int64_t kLongStaySteps = 3;
 constexpr size_t kListedGaps = 200;
+constexpr int64_t kStretchesOfARun = 256;
 
 json describe_gap(StepRange steps, std::string_view reason, std::span<const std::string> missing) {
   return {{"state", "gap"},
@@ -60,18 +63,28 @@ json describe_groups(const query::Trace& trace) {
   return groups;
 }
 
-bool is_notable(const Whereabouts& some) {
-  if (some.state == Whereabouts::State::kFinished) return false;
-  return some.state != Whereabouts::State::kRunning || some.longest_ms >= kNotableStayMs;
+bool is_held_up(const query::Trace& trace, const std::vector<Whereabouts>& all) {
+  const int64_t step_ns =
+      trace.block_count() > 0 ? trace.block(trace.block_count() - 1).times.back().wall_ns : 0;
+  const int64_t long_ms = std::max(kLongStayMs, kLongStaySteps * (step_ns / kNsPerMs));
+  return std::ranges::any_of(all, [&](const Whereabouts& some) {
+    if (some.state == Whereabouts::State::kFinished) return false;
+    return some.state != Whereabouts::State::kRunning || some.longest_ms >= long_ms;
+  });
 }
 
-// Where the processes are, or were at the end. The fewest come first.
-json describe_processes(const RunState& state) {
+// Where the processes are, or were last seen. In a run that is going well that changes from moment
+// to moment and says nothing.
+std::vector<Whereabouts> notable_whereabouts(const RunState& state) {
+  const query::Trace& trace = state.trace;
+  if (trace.ended()) return trace.whereabouts();
+  if (is_held_up(trace, state.pulse.whereabouts)) return state.pulse.whereabouts;
+  return state.pulse.recording ? std::vector<Whereabouts>() : trace.whereabouts_at_last_block();
+}
+
+// The fewest come first.
+json describe_processes(std::vector<Whereabouts> all) {
   json lines = json::array();
-  std::vector<Whereabouts> all =
-      state.may_grow ? state.pulse.whereabouts : state.trace.whereabouts();
-  // In a run that is going well, they change from moment to moment and say nothing.
-  if (state.may_grow && std::ranges::none_of(all, is_notable)) return lines;
   std::ranges::stable_sort(all, {}, &Whereabouts::count);
   for (const Whereabouts& some : all) {
     if (some.ranks.empty() || lines.size() == kListedWhereabouts) continue;
@@ -82,6 +95,39 @@ json describe_processes(const RunState& state) {
 
 json elapsed_ms(const query::Trace& trace, int64_t ns) {
   return trace.has_clock() ? json(static_cast<double>(ns) / kNsPerMs) : json();
+}
+
+// Cuts a run with ticks into stretches whose steps are alike in length, or that are too short for
+// it to show. The last entry is the end of the last saved step.
+json describe_stretches(const query::Trace& trace) {
+  json stretches = json::array();
+  const int64_t short_ns = trace.elapsed_ns() / kStretchesOfARun;
+  struct Moment {
+    uint64_t step = 0;
+    int64_t ns = 0;  // When it begins.
+  } start, next;
+  int64_t tick_ns = 0;
+  const auto begin = [&](Moment at, int64_t own_tick_ns) {
+    if (!stretches.empty() && at.step == start.step) stretches.erase(stretches.size() - 1);
+    stretches.push_back({{"step", at.step}, {"ns", at.ns}, {"tick_ns", own_tick_ns}});
+    start = at;
+    tick_ns = own_tick_ns;
+  };
+  begin({}, 0);
+  for (size_t index = 0; index < trace.block_count(); ++index) {
+    const query::Block& block = trace.block(index);
+    for (const query::StepTime& time : block.times) {
+      const bool after_long_gap = time.step > next.step && time.begin_ns() - next.ns > short_ns;
+      if (after_long_gap) begin(next, 0);
+      if (after_long_gap || block.tick_ns != tick_ns ||
+          (tick_ns == 0 && time.end_ns - start.ns > short_ns)) {
+        begin({time.step, time.begin_ns()}, block.tick_ns);
+      }
+      next = {time.step + 1, time.end_ns};
+    }
+  }
+  begin(next, tick_ns);
+  return stretches;
 }
 
 json describe_saved(const query::Trace& trace, const query::Window& window, uint64_t step,
@@ -126,10 +172,11 @@ json describe_run(const RunState& state, std::string_view name) {
     if (trace.block(block).cut() == query::Cut::kClock)
       clock_steps += trace.block(block).times.size();
   }
-  std::vector<std::string> damage = trace.damage();
+  std::vector<std::string> damage = state.damage.empty() ? trace.damage() : state.damage;
   for (std::string& flaw : damage) flaw = valid_utf8(flaw);
-  std::string_view standing = state.pulse.recording ? "live" : trace.state();
-  if (!damage.empty() && !trace.ended()) standing = "damaged";
+  const std::vector<Whereabouts> whereabouts = notable_whereabouts(state);
+  std::string_view standing = damage.empty() ? trace.state() : "damaged";
+  if (state.pulse.recording) standing = whereabouts.empty() ? "live" : "held up";
   return {{"name", valid_utf8(name)},
           {"ranks", trace.ranks()},
           {"hosts", trace.hosts().names.size()},
@@ -137,10 +184,12 @@ json describe_run(const RunState& state, std::string_view name) {
           {"gap_steps", trace.steps() - saved_steps},
           {"clock_steps", clock_steps},
           {"elapsed_ms", elapsed_ms(trace, trace.elapsed_ns())},
+          {"stretches",
+           clock_steps > 0 && trace.has_clock() ? describe_stretches(trace) : json::array()},
           {"ends_in_gap", trace.steps() > 0 && !trace.windows().back().saved()},
           {"regions", describe_regions(trace)},
           {"groups", describe_groups(trace)},
-          {"whereabouts", describe_processes(state)},
+          {"whereabouts", describe_processes(whereabouts)},
           {"live", state.may_grow},
           {"state", standing},
           {"advice", valid_utf8(state.advice)},

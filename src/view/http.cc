@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <tuple>
 #include <utility>
 
 #include "query/selection.h"
@@ -14,6 +15,14 @@ std::pair<std::string_view, std::string_view> cut(std::string_view text, char se
   const size_t at = text.find(separator);
   if (at == std::string_view::npos) return {text, {}};
   return {text.substr(0, at), text.substr(at + 1)};
+}
+
+uint64_t number_in(std::string_view text, const std::string& name, uint64_t least, uint64_t most) {
+  const char* end = text.data() + text.size();
+  uint64_t number = 0;
+  const auto [stop, error] = std::from_chars(text.data(), end, number);
+  if (error == std::errc{} && stop == end && number >= least && number <= most) return number;
+  throw BadRequest("'{}' must be a whole number from {} to {}", name, least, most);
 }
 
 }  // namespace
@@ -30,14 +39,19 @@ Request::Request(std::string_view target) {
 }
 
 uint64_t Request::number(const std::string& name, uint64_t least, uint64_t most) const {
-  if (const auto found = values_.find(name); found != values_.end()) {
-    const std::string& text = found->second;
-    const char* end = text.data() + text.size();
-    uint64_t number = 0;
-    const auto [stop, error] = std::from_chars(text.data(), end, number);
-    if (error == std::errc{} && stop == end && number >= least && number <= most) return number;
-  }
-  throw BadRequest("'{}' must be a whole number from {} to {}", name, least, most);
+  return number_in(has(name) ? values_.at(name) : "", name, least, most);
+}
+
+std::vector<uint64_t> Request::numbers(const std::string& name, uint64_t least,
+                                       uint64_t most) const {
+  std::vector<uint64_t> numbers;
+  std::string_view first;
+  std::string_view rest = has(name) ? values_.at(name) : std::string_view();
+  do {
+    std::tie(first, rest) = cut(rest, ',');
+    numbers.push_back(number_in(first, name, least, most));
+  } while (!rest.empty());
+  return numbers;
 }
 
 Request Request::inside(std::string_view folder) const {

@@ -8,6 +8,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "model/error.h"
 #include "model/range.h"
@@ -20,7 +21,7 @@ class BadRequest : public Error {
   using Error::Error;
 };
 
-// "path?name=value&...". Every value is a number, a range or a plain word, so nothing is unescaped.
+// "path?name=value&...". Every value is numbers, a range or a plain word, so nothing is unescaped.
 class Request {
  public:
   explicit Request(std::string_view target);
@@ -31,6 +32,8 @@ class Request {
   bool has(const std::string& name) const { return values_.contains(name); }
   // Throws BadRequest unless it is there, and a whole number from `least` to `most`.
   uint64_t number(const std::string& name, uint64_t least, uint64_t most) const;
+  // Likewise for one or more, with commas between them.
+  std::vector<uint64_t> numbers(const std::string& name, uint64_t least, uint64_t most) const;
   // "10-19" holds ten. It is `otherwise` if absent. Throws BadRequest if it is no such range.
   StepRange range(const std::string& name, StepRange otherwise) const;
   // The first of `words` if it is absent. Throws BadRequest if it is none of them.

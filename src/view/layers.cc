@@ -12,6 +12,18 @@ std::vector<size_t> columns_of(const query::Trace& trace, Series series) {
   return series ? std::vector{*series} : trace.columns_of_kind(RegionKind::kWork);
 }
 
+// Of the sum of these columns. Empty if any of them is an estimate.
+std::optional<int64_t> step_tolerance_ns(const query::BlockReader& reader, size_t step_plane,
+                                         std::span<const size_t> columns) {
+  int64_t sum_ns = 0;
+  for (const size_t column : columns) {
+    const std::optional<int64_t> ns = reader.step_tolerance_ns(step_plane, column);
+    if (!ns) return std::nullopt;
+    sum_ns += *ns;
+  }
+  return sum_ns;
+}
+
 std::vector<float> add_up_levels(const query::BlockReader& reader, uint32_t tile,
                                  const query::TileSelection& part) {
   std::vector<double> sums(part.ranks.count);
@@ -40,8 +52,8 @@ std::vector<float> RoughTimes::ns() const {
   return ns;
 }
 
-void Listings::reserve(size_t count, size_t entries_each) {
-  entries_each_ = entries_each;
+Listings::Listings(size_t count, size_t entries_each, bool stored)
+    : entries_each_(entries_each), stored_(stored) {
   listings_.reserve(count);
   entries_.reserve(count * entries_each);
 }
@@ -104,9 +116,10 @@ Sketch make_sketch(const query::Trace& trace, size_t block, Series series, Scope
   const query::BlockReader& reader = figures.reader();
   const Summary& summary = figures.summary();
   const std::vector<size_t> waits = trace.columns_of_kind(RegionKind::kWait);
+  const std::vector<size_t> columns = columns_of(trace, series);
   const auto list = [&](const Tallies& tallies, bool of_windows) {
-    Listings listings;
-    listings.reserve(tallies.planes(), std::min(kSlowest, figures.ranks()));
+    Listings listings(tallies.planes(), std::min(kSlowest, figures.ranks()),
+                      is_exact(trace, scope));
     for (size_t place = 0; place < tallies.planes(); ++place) {
       const Tally& tally = figures.tally(tallies, place, series);
       Listing listing{of_windows ? reader.block().shape.windows[place]
@@ -116,11 +129,12 @@ Sketch make_sketch(const query::Trace& trace, size_t block, Series series, Scope
         listing.waits_ns +=
             static_cast<float>(load_of(figures, figures.tally(tallies, place, wait)).mean_ns);
       }
-      if (of_windows) {
+      if (&tallies == &figures.finest() && listing.steps.count == 1) {
         // Nobody outside the trace's list can exceed its last entry, and ranks inside it are exact.
         const int64_t most_ns = scope ? INT64_MAX : tally.slowest().back().ns;
-        listing.error_ns = static_cast<float>(
-            listing.per_step(std::min(figures.tolerance_ns(place, series), most_ns)));
+        const std::optional<int64_t> ns = of_windows ? figures.tolerance_ns(place, series)
+                                                     : step_tolerance_ns(reader, place, columns);
+        if (ns) listing.error_ns = static_cast<float>(std::min(*ns, most_ns));
       }
       listings.add(listing, tally);
     }

@@ -5,7 +5,7 @@
 #include <bitset>
 #include <cstddef>
 #include <cstdint>
-#include <optional>
+#include <limits>
 #include <span>
 #include <vector>
 
@@ -29,12 +29,16 @@ class RoughTimes {
   std::vector<RoughNs> times_;
 };
 
+// The error of a figure for which the trace promises nothing. That of an exact one is zero.
+inline constexpr float kUnbounded = std::numeric_limits<float>::infinity();
+
 // The figures of a window or of a single step. Small, because a run may have millions.
 struct Listing {
   StepRange steps;
   analysis::Load load;
   float waits_ns = 0;  // The mean rank's, in all waits together.
-  float error_ns = 0;  // For a window: the most by which one step of it in a plane is off.
+  // The most by which a rank's decoded time in one of these steps is off.
+  float error_ns = kUnbounded;
 
   // So that widened windows and single steps share one scale.
   double per_step(double ns) const { return ns / static_cast<double>(steps.count); }
@@ -48,12 +52,19 @@ class Listings {
     float ns = 0;
   };
 
-  void reserve(size_t count, size_t entries_each);
+  Listings() = default;
+  // `stored` says that the sums and lists are the trace's own, and not from decoded values.
+  Listings(size_t count, size_t entries_each, bool stored);
+
   void add(const Listing& listing, const Tally& tally);
 
   std::span<const Listing> all() const { return listings_; }
   std::span<const Entry> slowest(size_t place) const {
     return std::span(entries_).subspan(place * entries_each_, entries_each_);
+  }
+  // The most by which the mean, or a listed rank's time, is off in one step of that listing.
+  float listed_error_ns(size_t place) const {
+    return stored_ && listings_[place].steps.count == 1 ? 0 : listings_[place].error_ns;
   }
   // The places of those that overlap `steps`.
   Range<size_t> overlapping(StepRange steps) const;
@@ -63,6 +74,7 @@ class Listings {
   std::vector<Listing> listings_;
   std::vector<Entry> entries_;
   size_t entries_each_ = 0;
+  bool stored_ = false;
 };
 
 // The loads of total work and then of each column, summed over some listings.
@@ -87,7 +99,7 @@ struct Sketch {
 // One series in one block, for some ranks of one tile. It has either values or levels.
 struct Plane {
   RankRange ranks;
-  // A line for each of the finest listings. The steps of a widened window are estimates.
+  // A line for each of the finest listings. They have its bound.
   std::vector<float> ns{};
   RoughTimes levels{};
 

@@ -28,10 +28,10 @@ struct Effort {
   uint32_t quick_bins = 0;  // How many, from the first, cost little enough.
 };
 
-Effort effort_for(const query::Trace& trace, Library& library, Series series, StepBins across,
-                  const LaneBins& down, Depth depth) {
+Effort effort_for(const query::Trace& trace, Library& library, Series series,
+                  const StepBins& across, const LaneBins& down, Depth depth) {
   const Range<size_t> blocks = trace.blocks(across.steps());
-  Effort effort{.quick_bins = across.count};
+  Effort effort{.quick_bins = across.count()};
   for (size_t block = blocks.first; block < blocks.end(); ++block) {
     const double before = effort.cost;
     const size_t undecoded = library.undecoded(trace, block, down.spans(), series, depth);
@@ -41,8 +41,7 @@ Effort effort_for(const query::Trace& trace, Library& library, Series series, St
     // Stop before this block, unless that would get nothing done.
     const StepRange steps = trace.block(block).steps();
     const uint64_t end = before > 0 ? steps.first : steps.end();
-    effort.quick_bins =
-        std::clamp<uint64_t>((end - across.first_step) / across.steps_each, 1, across.count);
+    effort.quick_bins = std::max(across.bins_before(end), 1U);
   }
   return effort;
 }
@@ -56,23 +55,10 @@ void keep_worst_stalls(std::vector<Stall>& stalls) {
   }
 }
 
-std::vector<int64_t> longest_ticks(const query::Trace& trace, StepBins across) {
-  std::vector<int64_t> ticks_ns;
-  for (const size_t index : blocks_in(trace, across.steps())) {
-    const query::Block& block = trace.block(index);
-    if (block.cut() != query::Cut::kClock) continue;
-    ticks_ns.resize(across.count);
-    across.split(block.steps(), [&](size_t bin, StepRange) {
-      ticks_ns[bin] = std::max(ticks_ns[bin], block.tick_ns);
-    });
-  }
-  return ticks_ns;
-}
-
 // Paints one picture, from several blocks at once.
 class Painter {
  public:
-  Painter(const query::Trace& trace, Library& library, Subject subject, StepBins across,
+  Painter(const query::Trace& trace, Library& library, Subject subject, const StepBins& across,
           const LaneBins& down, Backdrop source)
       : trace_(trace),
         library_(library),
@@ -80,9 +66,8 @@ class Painter {
         across_(across),
         down_(down),
         canvas_(across, down, subject.measure) {
-    picture_.step_bins = across.count;
+    picture_.step_bins = across.count();
     picture_.source = source;
-    picture_.ticks_ns = longest_ticks(trace, across);
   }
 
   Picture paint(std::span<const size_t> blocks) {
@@ -93,6 +78,7 @@ class Painter {
                                  paint_values(block, sketch);
                              });
     keep_worst_stalls(picture_.stalls);
+    picture_.errors_ns = canvas_.errors_ns();
     picture_.cells = canvas_.take();
     picture_.problem = attempts_.problem();
     return std::move(picture_);
@@ -100,26 +86,14 @@ class Painter {
 
  private:
   void paint_values(size_t block, const Sketch& sketch) {
-    const Cell decoded = sketch.steps.all().empty() ? Cell{.basis = Evidence::kBounded}
-                                                    : Cell{.basis = Evidence::kMean, .shared = 1};
-    canvas_.paint_lists(sketch.finest(), is_exact(trace_, subject_.scope)
-                                             ? Cell{.basis = Evidence::kExact}
-                                             : decoded);
+    canvas_.paint_lists(sketch.finest());
     if (query::lists_hold_every_rank(trace_)) return;
-    if (picture_.source <= Backdrop::kSketch) {
-      canvas_.paint_estimates(sketch.windows, sketch.means.ns(), 0, down_.spots(sketch.neighbours),
-                              Cell{.basis = Evidence::kMean});
-    } else {
-      paint_planes(block, sketch, decoded);
-    }
-    const Range<size_t> shown = sketch.windows.overlapping(across_.steps());
-    const std::scoped_lock lock(mutex_);
-    for (const Listing& window : sketch.windows.all().subspan(shown.first, shown.count)) {
-      picture_.error_ns = std::max(picture_.error_ns, window.error_ns);
-    }
+    if (picture_.source > Backdrop::kSketch) return paint_planes(block, sketch);
+    canvas_.paint_lines(sketch.windows, sketch.means.ns(), 0, down_.spots(sketch.neighbours),
+                        /*decoded=*/false);
   }
 
-  void paint_planes(size_t block, const Sketch& sketch, Cell kind) {
+  void paint_planes(size_t block, const Sketch& sketch) {
     const Listings& windows = sketch.windows;
     const Depth depth = depth_of(picture_.source);
     const auto paint = [&](size_t span, const Plane* plane) {
@@ -130,7 +104,7 @@ class Painter {
         const std::vector<float> levels = plane->levels.ns();
         return canvas_.paint_levels(windows, std::span(levels).subspan(skipped), spots);
       }
-      canvas_.paint_estimates(sketch.finest(), plane->ns, skipped, spots, kind);
+      canvas_.paint_lines(sketch.finest(), plane->ns, skipped, spots, /*decoded=*/true);
     };
     library_.for_each_plane(trace_, block, down_.spans(), subject_.series, depth, attempts_, paint);
   }
@@ -140,12 +114,8 @@ class Painter {
     for (const Stall& stall : sketch.stalls) {
       if (!across_.steps().contains(stall.step) || !down_.bin_of(stall.rank)) continue;
       in_view.push_back(stall);
-      if (subject_.measure == Measure::kStalls) {
-        canvas_.paint_exact(stall.step, stall.rank, stall.excess_ns());
-      } else if (subject_.series != kTotalWork && is_exact(trace_, subject_.scope)) {
-        const Listings& finest = sketch.finest();
-        const Listing& listing = finest.all()[finest.overlapping({stall.step, 1}).first];
-        canvas_.paint_exact(stall.step, stall.rank, stall.ns - canvas_.zero_ns(listing));
+      if (subject_.measure == Measure::kStalls || subject_.series != kTotalWork) {
+        canvas_.paint_stall(sketch.finest(), stall);
       }
     }
     // Regions fill ticks unevenly, so there only the search can tell a stall from the rhythm.
@@ -158,7 +128,7 @@ class Painter {
   const query::Trace& trace_;
   Library& library_;
   Subject subject_;
-  StepBins across_;
+  const StepBins& across_;
   const LaneBins& down_;
   Canvas canvas_;
   Attempts attempts_;
@@ -183,7 +153,7 @@ Picture paint_picture(const query::Trace& trace, Library& library, Subject subje
     return paint(Backdrop::kTiles);
   }
   if (source && source != Backdrop::kSketch) {
-    across.count = effort(depth_of(*source)).quick_bins;
+    across.keep_first(effort(depth_of(*source)).quick_bins);
     return paint(*source);
   }
 
@@ -199,9 +169,9 @@ Picture paint_picture(const query::Trace& trace, Library& library, Subject subje
 }
 
 std::optional<Picture> paint_glance(const query::Trace& trace, Library& library, Subject subject,
-                                    StepBins across, const LaneBins& down) {
+                                    const StepBins& across, const LaneBins& down) {
   const std::vector<size_t> blocks = blocks_in(trace, across.steps());
-  if (subject.scope || blocks.size() < kGlanceFactor * across.count ||
+  if (subject.scope || blocks.size() < kGlanceFactor * across.count() ||
       library.sketching_cost(trace, blocks, subject.series) < kGlanceFactor * quick_cost()) {
     return std::nullopt;
   }

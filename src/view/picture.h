@@ -33,11 +33,9 @@ struct Picture {
   Backdrop source = Backdrop::kTiles;
   std::optional<Backdrop> next;  // A better one that is worth waiting for.
   size_t undecoded = 0;          // Tiles between it and every value.
-  float error_ns = 0;            // The most by which a bounded cell can be off.
+  std::vector<float> errors_ns;  // As in Canvas.
   std::vector<Stall> stalls;     // The worst in view, worst first. None in ticks.
-  // For each bin of steps, its longest tick or else zero. Empty if the clock cut none.
-  std::vector<int64_t> ticks_ns;
-  std::string problem;  // Why some of it is blank.
+  std::string problem;           // Why some of it is blank.
 };
 
 // With no source, it takes the best that is quick for all bins.
@@ -47,6 +45,6 @@ Picture paint_picture(const query::Trace& trace, Library& library, Subject subje
 // A first look, for a view of so many blocks that even their sketches would keep the user waiting.
 // Empty for any other view.
 std::optional<Picture> paint_glance(const query::Trace& trace, Library& library, Subject subject,
-                                    StepBins across, const LaneBins& down);
+                                    const StepBins& across, const LaneBins& down);
 
 }  // namespace laggard::view

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <cmath>
@@ -20,11 +21,12 @@ json to_json(const TimelineBin& bin) {
           {"saved_steps", bin.saved_steps},
           {"gap_steps", bin.gap_steps},
           {"widened_steps", bin.widened_steps},
+          {"work_steps", bin.work_steps},
           {"unlisted_steps", bin.unlisted_steps},
           {"loosened_steps", bin.loosened_steps},
           {"clock_steps", bin.clock_steps},
           {"first_ms", static_cast<double>(bin.first_ns) / kNsPerMs},
-          {"last_ms", static_cast<double>(bin.last_ns) / kNsPerMs},
+          {"end_ms", static_cast<double>(bin.end_ns) / kNsPerMs},
           {"mean_ns", std::llround(bin.mean_ns)},
           {"imbalance_ns", std::llround(bin.imbalance_ns)},
           {"wait_ns", std::llround(bin.waits_ns)},
@@ -82,8 +84,8 @@ Response picture_reply(const Picture& picture) {
                                 {"source", name_of(picture.source)},
                                 {"next", picture.next ? name_of(*picture.next) : ""},
                                 {"undecoded", picture.undecoded},
-                                {"error_ns", picture.error_ns},
-                                {"ticks_ns", picture.ticks_ns},
+                                {"error_ns", std::ranges::max(picture.errors_ns)},
+                                {"errors_ns", picture.errors_ns},
                                 {"stalls", std::move(stalls)},
                                 {"problem", valid_utf8(picture.problem)}}
                                .dump();

@@ -22,11 +22,12 @@ void merge(TimelineBin& into, const TimelineBin& part) {
   }
   into.saved_steps += part.saved_steps;
   into.widened_steps += part.widened_steps;
+  into.work_steps += part.work_steps;
   into.unlisted_steps += part.unlisted_steps;
   into.loosened_steps += part.loosened_steps;
   into.clock_steps += part.clock_steps;
   into.first_ns = std::min(into.first_ns, part.first_ns);
-  into.last_ns = std::max(into.last_ns, part.last_ns);
+  into.end_ns = std::max(into.end_ns, part.end_ns);
   into.mean_ns += part.mean_ns;
   into.imbalance_ns += part.imbalance_ns;
   into.waits_ns += part.waits_ns;
@@ -43,7 +44,7 @@ TimelineBin part_of(const Listing& listing, std::span<const query::StepTime> tim
   TimelineBin part{.saved_steps = times.size(),
                    .unlisted_steps = listing.steps.count > 1 ? times.size() : 0,
                    .first_ns = times.front().begin_ns(),
-                   .last_ns = times.back().begin_ns(),
+                   .end_ns = times.back().end_ns,
                    .mean_ns = steps * share * listing.load.mean_ns,
                    .imbalance_ns = steps * share * listing.load.imbalance_ns(),
                    .waits_ns = steps * share * listing.waits_ns,
@@ -72,6 +73,7 @@ TimelineBin part_of(const query::Trace& trace, const query::Block& block, const 
   for (const Listing& window : sketch.windows.all().subspan(windows.first, windows.count)) {
     if (window.steps.count > 1) part.widened_steps += window.steps.within(steps).count;
   }
+  if (block.shape.work_steps) part.work_steps = part.widened_steps;
   if (query::is_loosened(trace, block)) part.loosened_steps = part.saved_steps;
   if (block.cut() == query::Cut::kClock) part.clock_steps = part.saved_steps;
   return part;
@@ -80,10 +82,10 @@ TimelineBin part_of(const query::Trace& trace, const query::Block& block, const 
 // Adds blocks up, from several threads at once.
 class Accumulator {
  public:
-  Accumulator(const query::Trace& trace, StepBins across, Scope scope)
+  Accumulator(const query::Trace& trace, const StepBins& across, Scope scope)
       : trace_(trace), across_(across), scope_(scope) {
     timeline_.decoded = !is_exact(trace, scope);
-    timeline_.bins.resize(across.count);
+    timeline_.bins.resize(across.count());
     timeline_.steps = across.steps().within({0, trace.steps()});
     timeline_.totals.resize(trace.regions().size() + 1);
   }
@@ -134,7 +136,7 @@ class Accumulator {
   }
 
   const query::Trace& trace_;
-  StepBins across_;
+  const StepBins& across_;
   Scope scope_;
   std::mutex mutex_;
   BinnedTimeline timeline_;
@@ -143,7 +145,7 @@ class Accumulator {
 }  // namespace
 
 BinnedTimeline make_timeline(const query::Trace& trace, Library& library, Series series,
-                             StepBins across, Scope scope) {
+                             const StepBins& across, Scope scope) {
   Accumulator accumulator(trace, across, scope);
   Attempts attempts;
   library.for_each_sketch(trace, blocks_in(trace, across.steps()), series, scope, attempts,

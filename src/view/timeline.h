@@ -19,12 +19,13 @@ struct TimelineBin {
   uint64_t gap_steps = 0;  // With those that cannot be read.
   // These are among the saved.
   uint64_t widened_steps = 0;
+  uint64_t work_steps = 0;  // Widened, but with each step's work kept.
   uint64_t unlisted_steps = 0;
   uint64_t loosened_steps = 0;
   uint64_t clock_steps = 0;
-  // From the run's start to the starts of the first and last saved steps.
+  // From the run's start to the start of the first saved step, and to the end of the last.
   int64_t first_ns = 0;
-  int64_t last_ns = 0;
+  int64_t end_ns = 0;
   // Averages over the saved steps.
   double mean_ns = 0;
   double imbalance_ns = 0;
@@ -48,6 +49,6 @@ struct BinnedTimeline {
 };
 
 BinnedTimeline make_timeline(const query::Trace& trace, Library& library, Series series,
-                             StepBins across, Scope scope = kAllRanks);
+                             const StepBins& across, Scope scope = kAllRanks);
 
 }  // namespace laggard::view

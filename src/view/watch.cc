@@ -1,31 +1,17 @@
 #include "view/watch.h"
 
-#include <chrono>
-
 #include "model/error.h"
 #include "query/block_reader.h"
+#include "query/parallel.h"
+#include "query/verify.h"
 #include "view/decoding.h"
 
 namespace laggard::view {
-namespace {
 
-constexpr std::chrono::milliseconds kPollEvery{500};
-
-constexpr std::string_view kUnsaved =
-    "Nothing is saving this run. If its job was killed, `laggard close RUN --cluster FILE --out "
-    "RUN.lag` ends it and writes its trace.";
-constexpr std::string_view kUnreachable =
-    "The run's stores do not answer, so this is what was read from them. If its job was killed, "
-    "`laggard close --data WORK/store0 --data WORK/store1 --data WORK/store2 --out RUN.lag` makes "
-    "its trace. WORK is the folder of its cluster file.";
-
-}  // namespace
-
-Watch::Watch(query::Trace trace, TakePulse take_pulse) : take_pulse_(std::move(take_pulse)) {
-  const bool may_grow = take_pulse_ && !trace.ended();
-  state_ = std::make_shared<RunState>(
-      RunState{std::move(trace), may_grow, may_grow ? take_pulse_() : Pulse{}});
-  if (take_pulse_) follower_ = std::jthread([this](const std::stop_token& stop) { follow(stop); });
+Watch::Watch(query::Trace trace, std::optional<Live> live) : live_(std::move(live)) {
+  const bool may_grow = live_ && !trace.ended();
+  publish({std::move(trace), may_grow, may_grow ? live_->take_pulse() : Pulse{}});
+  if (live_) follower_ = std::jthread([this](const std::stop_token& stop) { follow(stop); });
 }
 
 std::shared_ptr<const RunState> Watch::state() const {
@@ -33,10 +19,24 @@ std::shared_ptr<const RunState> Watch::state() const {
   return state_;
 }
 
+void Watch::publish(RunState next) {
+  const std::scoped_lock lock(mutex_);
+  state_ = std::make_shared<RunState>(std::move(next));
+}
+
+void Watch::check() {
+  if (live_) return;
+  RunState next = *state();
+  query::in_background(
+      [&] { next.damage = query::find_damage(next.trace, query::Thoroughness::kChecksums); });
+  if (!next.damage.empty()) publish(std::move(next));
+}
+
 void Watch::follow(const std::stop_token& stop) {
-  while (!stop.stop_requested()) {
-    const auto next_poll = std::chrono::steady_clock::now() + kPollEvery;
-    if (state()->may_grow) refresh();
+  for (bool with_pulse = true; !stop.stop_requested();) {
+    const auto next_poll = std::chrono::steady_clock::now() + live_->poll_every;
+    with_pulse = !with_pulse && looked_at_.exchange(false);
+    if (state()->may_grow) refresh(with_pulse);
     const std::shared_ptr<const RunState> now = state();
     const auto more = [&] { return kept_blocks_ < now->trace.block_count(); };
     while (more() && keep_block(now->trace) && std::chrono::steady_clock::now() < next_poll) {
@@ -46,17 +46,21 @@ void Watch::follow(const std::stop_token& stop) {
   }
 }
 
-void Watch::refresh() {
-  RunState next{state()->trace};
-  Attempts attempts;
+void Watch::refresh(bool with_pulse) {
+  RunState next = *state();
   bool grew = false;
-  const bool answered = attempts.run([&] { grew = next.trace.refresh(); });
+  const bool answered = Attempts().run([&] { grew = next.trace.refresh(); });
   next.may_grow = !next.trace.ended();
-  if (next.may_grow && answered) attempts.run([&] { next.pulse = take_pulse_(); });
-  next.pulse.recording = next.may_grow && (next.pulse.recording || grew);
-  if (next.may_grow && !next.pulse.recording) next.advice = answered ? kUnsaved : kUnreachable;
-  const std::scoped_lock lock(mutex_);
-  state_ = std::make_shared<RunState>(std::move(next));
+  if (next.may_grow && answered && with_pulse) {
+    Pulse pulse;
+    Attempts().run([&] { pulse = live_->take_pulse(); });
+    // The last word on a run that was killed is worth keeping.
+    if (!pulse.recording) pulse.whereabouts = std::move(next.pulse.whereabouts);
+    next.pulse = std::move(pulse);
+  }
+  next.pulse.recording = next.may_grow && answered && (next.pulse.recording || grew);
+  next.advice = next.may_grow && !next.pulse.recording ? live_->advise(answered) : "";
+  publish(std::move(next));
 }
 
 bool Watch::keep_block(const query::Trace& trace) {

@@ -2,8 +2,9 @@
 
 import os
 import re
+import shlex
 import signal
-from collections import namedtuple
+from urllib.parse import urlsplit
 
 import psutil
 import pytest
@@ -11,25 +12,20 @@ import pytest
 from slow_link import SlowLink
 from stepper import steps_done
 from under_test import BUILD
-from viewer_page import STEPS, serving
+from viewer_page import STEPS, records, serving
 
-Record = namedtuple("Record", "manifest body end")
-HEADER_BYTES = 56
 FIGURES = "#step, #balance, #fidelity, #scale, #selected, #tooltip"
-
-
-def records(trace):
-    """Where the parts of each record lie."""
-    found = []
-    for match in re.finditer(b"LAGREC", trace):
-        manifest = match.start() + HEADER_BYTES
-        sizes = [int.from_bytes(trace[match.start() + at:match.start() + at + 4], "little") for at in (16, 20)]
-        found.append(Record(manifest, manifest + sizes[0], manifest + sum(sizes)))
-    return found
 
 
 def steps_saved(page):
     return int(re.search(r"([\d,]+) steps", page.text("#run-facts"))[1].replace(",", ""))
+
+
+def kill_all_of(run):
+    family = [psutil.Process(run.pid), *psutil.Process(run.pid).children(recursive=True)]
+    for kill in (signal.SIGSTOP, signal.SIGKILL):  # Stopped first, so that none starts another.
+        for process in family:
+            os.kill(process.pid, kill)
 
 
 def test_a_paused_server_leaves_nothing_of_the_old_region(laggard, page, samples):
@@ -98,6 +94,26 @@ def test_a_damaged_block_is_named_and_the_rest_is_shown(laggard, page, samples):
         assert "rank" in page.hover(200 / STEPS, 0.5)
 
 
+def test_sums_say_what_damage_and_gaps_leave_out_and_damage_stays_named(laggard, page, samples):
+    damaged = bytearray((samples / "eventful.lag").read_bytes())
+    damaged[records(damaged)[2].body] ^= 1
+    (laggard.folder / "damaged.lag").write_bytes(damaged)
+    with serving(laggard, "view", laggard.folder / "damaged.lag") as viewer:
+        page.open(viewer.url + "#steps=300-309").wait_for(lambda: "steps 64-127" in page.shown_text("#problem"))
+        assert page.text("#run-state") == "damaged"
+        page.open(viewer.url + "#steps=0-399&rank=5")
+        assert page.text("#profile h2 .tag") == "less 64 steps" and "less 64 steps" in page.text("#regions-title")
+        assert page.text("#answer .tag") == page.text("#episodes .tag") == "less 124 steps"
+
+
+def test_a_viewer_that_was_restarted_is_told_from_one_that_is_gone(laggard, page, samples):
+    with serving(laggard, "view", samples / "tiny.lag") as viewer:
+        page.open(viewer.url)
+    assert "Is it still running?" in page.press("]").text("#problem")
+    with serving(laggard, "view", samples / "tiny.lag", "--port", urlsplit(viewer.url).port):
+        page.wait_for(lambda: "Open the one that it printed" in page.text("#problem"))
+
+
 def test_a_damaged_tile_does_not_look_like_low_values(laggard, page, samples):
     damaged = bytearray((samples / "eventful.lag").read_bytes())
     damaged[records(damaged)[2].end - 500] ^= 1  # Only the small inner sections follow the tiles.
@@ -158,20 +174,22 @@ def test_a_live_run_is_followed_to_its_end(laggard, page, live):
     assert not page.shown_text("#problem, #notice")
 
 
-def test_a_killed_run_says_how_to_close_it_and_stays_browsable(page, live):
+def test_a_killed_run_says_how_to_close_it_and_stays_browsable(laggard, page, live):
     run, url = live
     assert "rank" in page.open(url).hover(0.01, 0.5)
-    family = [psutil.Process(run.pid), *psutil.Process(run.pid).children(recursive=True)]
-    for kill in (signal.SIGSTOP, signal.SIGKILL):  # Stopped first, so that none starts another.
-        for process in family:
-            os.kill(process.pid, kill)
-    page.wait_for(lambda: "laggard close --data" in page.text("#notice"))
+    kill_all_of(run)
+    page.wait_for(lambda: "--data" in page.text("#notice"))
     assert page.open(url + "#region=7&steps=0-20").text("#run-state") == "unfinished"
     assert "rank" in page.hover(0.5, 0.5)
     assert not page.shown_text("#problem")
+    seen = steps_saved(page)
+    laggard(*shlex.split(page.text("#notice code"))[1:])
+    assert laggard.json("info", "live.lag")[0]["steps"] >= seen
 
 
-def test_a_stopped_rank_is_named_and_the_run_is_seen_to_finish(laggard, page, wait_until):
+@pytest.fixture
+def stopped(laggard, page, wait_until):
+    """A run whose second rank is stopped, that rank's process, and the address of a page that has seen it."""
     ranks = f"for rank in 0 1; do PMI_SIZE=2 PMI_RANK=$rank '{BUILD}/stepper' 300 20 & echo $! >pid.$rank; done; wait"
     run = laggard.start("run", "--out", "t.lag", "--work-dir", "work", "--", "sh", "-c", ranks)
     wait_until(lambda: steps_done(laggard.folder, 2) > 0)
@@ -181,9 +199,23 @@ def test_a_stopped_rank_is_named_and_the_run_is_seen_to_finish(laggard, page, wa
     wait_until(lambda: laggard("info", *cluster, status=None).returncode == 0)
     with serving(laggard, "view", *cluster) as viewer:
         page.open(viewer.url).wait_for(lambda: "rank 1 is stopped" in page.text("#whereabouts"))
-        os.kill(second, signal.SIGCONT)
-        laggard.finish(run)
-        page.wait_for(lambda: page.text("#run-state") == "finished")
-        assert steps_saved(page.open(viewer.url)) == laggard.json("info", "t.lag")[0]["steps"]
-        assert "rank" in page.hover(0.01, 0.9)
-        assert not page.shown_text("#problem, #notice, #whereabouts")
+        yield run, second, viewer.url
+
+
+def test_a_hang_is_in_plain_sight_and_stays_when_the_job_is_killed(page, stopped):
+    run, _, url = stopped
+    page.each("#answer", "node.scrollTo(0, 1e6)")
+    assert page.text("#run-state") == "held up" and page.is_whole("#whereabouts .entry:first-of-type")
+    kill_all_of(run)
+    page.wait_for(lambda: page.text("#run-state") == "unfinished")
+    assert "rank 1 is stopped" in page.open(url).text("#whereabouts")
+
+
+def test_a_stopped_rank_is_named_and_the_run_is_seen_to_finish(laggard, page, stopped):
+    run, second, url = stopped
+    os.kill(second, signal.SIGCONT)
+    laggard.finish(run)
+    page.wait_for(lambda: page.text("#run-state") == "finished")
+    assert steps_saved(page.open(url)) == laggard.json("info", "t.lag")[0]["steps"]
+    assert "rank" in page.hover(0.01, 0.9)
+    assert not page.shown_text("#problem, #notice, #whereabouts")

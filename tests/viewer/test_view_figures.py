@@ -7,18 +7,9 @@ import numpy as np
 import pytest
 from selenium.webdriver.support.select import Select
 
-from viewer_page import serving
+from viewer_page import duration, durations, serving
 
-NS_OF_UNIT = {"ns": 1, "µs": 1e3, "ms": 1e6, "s": 1e9, "h": 3.6e12}
 THREE_DIGITS = 0.0051
-
-
-def durations(text):
-    return [float(number) * NS_OF_UNIT[unit] for number, unit in re.findall(r"([\d.]+) (ns|µs|ms|s|h)\b", text)]
-
-
-def duration(text):
-    return durations(text)[0] if text != "0" else 0
 
 
 def exported(laggard, trace, *selection):
@@ -99,8 +90,8 @@ def test_captions_claim_no_more_than_the_trace_holds(page, url):
     assert "may be a small part" in page.open(url + "#show=stalls").text("#fidelity")
     assert "loosened" not in page.open(url + "#steps=0-99").text("#fidelity")
     caption = page.open(url + "#steps=830-849").text("#fidelity")
-    assert "Each window's ten slowest" in caption and "dropped the lists of 20 steps" in caption
-    assert "loosened the bound for 20 steps" in caption
+    assert "All are estimates" in caption and "left 20 steps without lists" in caption
+    assert "loosened 20 steps" in caption
     assert "steps 828–851" in page.text("#regions-title")
     page.open(url + "#steps=650-660")
     assert "exact" not in page.shown_text("#regions-title, #fidelity, #step")
@@ -124,6 +115,36 @@ def test_two_traces_are_compared_as_diff_compares_them(laggard, page, samples):
         page.find("#open-b").click()
         page.wait_for(lambda: page.texts("#run-name") == ["balanced.lag"])
         assert "upwind" in page.settle().text("#series-name")
+
+
+def test_the_chosen_finding_stays_itself_while_the_run_grows(laggard, page):
+    work = np.random.default_rng(1).normal(1e8, 1e6, (600, 64))
+    work[:, 3] *= 1.5
+    work[200:, 40:44] *= 4
+    values = np.stack([work, work.max(axis=1, keepdims=True) - work], axis=2).astype(np.int64)
+    for name, steps in (("early", 200), ("late", 600)):
+        np.save(laggard.folder / f"{name}.npy", values[:steps])
+        laggard("replay", f"{name}.npy", "--wait-regions", 1, "--out", f"{name}.lag")
+    with serving(laggard, "view", laggard.folder / "early.lag", laggard.folder / "late.lag") as viewer:
+        assert page.open(viewer.url + "a/").click(".finding").link()["finding"] == "0"
+        page.browser.execute_script("const ask = fetch; window.fetch = (path, how) => ask(`../b/${path}`, how)")
+        page.wait_for(lambda: len(page.texts(".finding")) == 2)
+        assert page.settle().link()["finding"] == "1" and "Rank 3 in" in page.text("#profile h2")
+
+
+def test_two_traces_keep_their_zoom_and_rest_when_one_lacks_the_region(laggard, page, samples):
+    with serving(laggard, "view", samples / "coupled.lag", samples / "eventful.lag") as viewer:
+        page.open(viewer.url).click("#changes [data-key='region mixing']")
+        assert "no such region" in page.text("#fidelity-b")
+        assert page.requests_during(0.5, "api/(picture|timeline)") == 0
+
+        whole = page.labels("#heatmap-a")
+        page.mouse_at(0.5, 0.5, canvas="#heatmap-a").double_click().perform()
+        fields, zoomed = page.settle().link(), page.labels("#heatmap-a")
+        assert zoomed != whole and page.open(page.browser.current_url).labels("#heatmap-a") == zoomed
+        assert page.click("#whole-run").link() != fields
+        page.browser.back()
+        page.wait_for(lambda: page.settle().labels("#heatmap-a") == zoomed)
 
 
 def test_a_groups_figures_are_of_that_group_alone(laggard, page, samples, coupled):

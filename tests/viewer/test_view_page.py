@@ -1,18 +1,28 @@
 """The viewer's page as its users meet it: its pictures, lists, keys, mouse and links."""
 
+import math
+import re
+from itertools import combinations
+
 import pytest
 from selenium.webdriver import ActionChains, Keys
 from selenium.webdriver.common.actions.wheel_input import ScrollOrigin
 
-from viewer_page import RANKS, STALL_RANK, STALL_STEP, STEPS, serving
+from viewer_page import RANKS, STALL_RANK, STALL_STEP, STEPS, duration, serving
+
+
+def is_marked(colour):
+    """The heat map's own colours have no such blue."""
+    red, green, blue = colour
+    return red + 40 < green < blue
 
 
 def test_the_first_picture_refines_and_states_its_bounds(page, url):
     page.open(url)
     assert "2,048 processes on 64 hosts" in page.text("#run-facts")
     assert "60 in gaps" in page.text("#run-facts")
-    assert "ten slowest are exact, and the rest within ±" in page.text("#fidelity")
-    assert "merged 192 steps" in page.text("#fidelity")
+    assert re.search(r"are exact, \d+% are within ±.*, \d+% are estimates", page.text("#fidelity"))
+    assert "widened 192 steps" in page.text("#fidelity")
     assert "rank 0" in page.text("#step .entry")
 
 
@@ -23,7 +33,7 @@ def test_a_light_ranks_stall_is_found_from_the_whole_run(page, url):
     page.mouse_at(*place).double_click().perform()
     assert page.settle().link() == {"steps": "252-347", "ranks": "1468-1531", "step": "300", "rank": "1500"}
     assert "A cell is one rank in one step" in page.text("#fidelity")
-    assert "Rank 1,500 in steps 252–347" in page.text("#profile")
+    assert "Rank 1,500 in step 300" in page.text("#profile")
 
 
 def test_a_cell_is_drawn_where_its_axes_say(page, url):
@@ -44,7 +54,7 @@ def test_an_episode_is_one_key_away(page, url):
 def test_an_episode_in_ticks_is_ringed_and_the_rhythm_is_not(laggard, page, samples):
     with serving(laggard, "view", samples / "ticked.lag") as viewer:
         tooltip = page.open(viewer.url + "#region=0&steps=0-199").hover(100.5 / 200, 5.5 / 64)
-        assert "Stall of +" in tooltip and "rank 5 on host0, step 100" in tooltip
+        assert "Stall of +" in tooltip and "rank 5 on host0, tick 100" in tooltip
         assert "Stall" not in page.open(viewer.url + "#region=1&steps=0-199").hover(150.5 / 200, 9.5 / 64)
 
 
@@ -54,13 +64,38 @@ def test_a_stall_outshines_its_peers_in_a_region_that_seldom_runs(laggard, page,
         assert page.brightness(48.5 / 96, 9.5 / 64) > page.brightness(48.5 / 96, 30.5 / 64) + 300
 
 
-def test_a_longer_tick_does_not_look_slower(laggard, page, samples):
+def test_ticks_are_shares_on_an_axis_of_time(laggard, page, samples):
     with serving(laggard, "view", samples / "ticked.lag") as viewer:
-        page.open(viewer.url + "#region=0&steps=190-209&ranks=10-19")
-        assert "in a tick of 2.56 s" in page.text("#scale")
+        page.open(viewer.url + "#region=0&steps=190-209&ranks=10-19&rank=10")
+        assert page.text("#heat-title") == "Share of the time" and "%" in page.text("#scale")
+        # Ten short ticks take a third of the width, and ten long ones the rest.
+        ticks = [page.hover(across, 0.5).split(", tick ")[1][:3] for across in (0.32, 0.35, 0.98)]
+        assert ticks == ["199", "200", "209"]
+        assert {"4:10", "4:20"} <= page.labels("#heatmap") and "50%" in page.labels("#lengths")
         for row in (0.15, 0.55, 0.85):
             assert abs(page.brightness(0.22, row) - page.brightness(0.78, row)) < 40
-        assert "in a tick" not in page.open(viewer.url + "#steps=0-199").text("#scale")
+        for chart in ("#lengths", "#timeline", "#minimap"):
+            before, after = ([page.colour(across, down / 8, chart) for down in range(1, 8)] for across in (0.22, 0.9))
+            assert sum(a != b for a, b in zip(before, after)) <= 1
+        assert "% of the time" in page.hover(0.8, 0.5, "#timeline")
+
+        page.mouse_at(0.9, 0.5, page.mouse_at(0.4, 0.5).click_and_hold()).release().perform()
+        assert page.settle().link()["steps"] in ("175-202", "175-201")  # The same 38 s.
+
+
+def test_a_region_with_no_time_is_dark(page, coupled):
+    assert page.open(coupled + "#region=sea_ice&ranks=0-99").brightness(0.5, 0.5) < 100
+
+
+def test_no_two_meanings_share_a_colour(page, coupled):
+    page.open(coupled).browser.execute_script("""for (const part of ["turns", "held", "communication"]) {
+        document.body.appendChild(document.createElement("i")).className = `key part ${part}`;
+    }""")
+    keys = ".key.work, .key.wait, .key.area, i.key"
+    colours = {tuple(map(int, re.findall(r"\d+", text)))
+               for text in page.each(keys, "getComputedStyle(node, '::before').backgroundColor")}
+    assert len(colours) == 6
+    assert all(math.dist(a, b) > 55 for a, b in combinations(colours, 2))
 
 
 def test_a_gap_shows_as_a_gap_with_its_cause(page, url):
@@ -125,7 +160,7 @@ def test_a_link_beyond_the_trace_says_so_and_shows_no_other_steps(page, url):
 
 
 @pytest.mark.parametrize("name, where, expected", [
-    ("tiny", "#fidelity", "values are exact"),
+    ("tiny", "#fidelity", "All are exact"),
     ("all_gap", "#run-facts", "10 in gaps"),
     ("empty", "#run-facts", "0 steps"),
     ("crashed", "#run-facts", "25 steps (20 cut by the clock) in more than 20 s"),
@@ -205,10 +240,54 @@ def test_long_names_and_a_small_window_hide_no_figure(page, coupled):
     ("step 500", {"step": "500"}),
     ("steps 31-989", {"steps": "31-989"}),
     ("mixing", {"region": "2"}),
+    ("rank 100 on host3, step 500", {"rank": "100", "step": "500"}),
+    ("Rank 7 in steps 100–299", {"rank": "7", "steps": "100-299"}),
+    ("ranks 1,2", {"mark": "1,2", "ranks": "1-2"}),
+    ("ranks 100,200", {"mark": "100,200"}),
+    ("ranks 98-101, 126 and 135", {"mark": "98-101,126,135", "ranks": "98-135"}),
 ])
 def test_typing_goes_there(page, coupled, typed, fields):
     page.open(coupled).press("g").browser.switch_to.active_element.send_keys(typed, Keys.ENTER)
     assert page.settle().link().items() >= fields.items()
+
+
+def test_the_pages_own_words_lead_back_and_are_marked(page, url):
+    def go(text):
+        page.open(url).find("#goto").send_keys(text, Keys.ENTER)
+        page.wait_for(page.link)
+        return page.settle().link()
+
+    assert go(page.open(url).text("#episodes .name")).items() >= {"rank": "1500", "step": "300"}.items()
+    time = min(label for label in page.open(url + "#steps=500-509").labels("#heatmap") if ":" in label)
+    assert go(time)["step"] == "500" and time == "8:20.000"
+    assert any(is_marked(page.colour(0.5 + shift / 1000, 0.3)) for shift in range(20))
+    assert go("rank 1,000")["rank"] == "1000"
+    assert any(is_marked(page.colour(0.3, 0.5 + shift / 1000)) for shift in range(0, 30, 2))
+
+
+def test_slowness_keeps_the_rank_that_was_chosen_in_view(page, url):
+    page.open(url + "#order=slowness&region=1").press("n")
+    assert page.link().items() >= {"rank": "1500", "ranks": "1468-1531"}.items()
+    page.open(url + "#order=slowness&region=0&steps=0-19&rows=0-19&step=5&rank=0").click("#regions [data-key='2']")
+    first, last = map(int, page.link()["rows"].split("-"))
+    assert last - first == 19 and first > RANKS - 100  # It works longest, so it waits least.
+    assert any("rank 0 " in text for text in page.tooltips("#heatmap", [(0.9, (row + 0.5) / 20) for row in range(20)]))
+
+
+def test_a_small_screen_shows_the_findings(page, coupled):
+    with page.sized(1280, 720):
+        page.open(coupled)
+        assert page.is_whole(".finding:first-of-type") and page.is_whole("#minimap")
+
+
+def test_choosing_stalls_shows_them_and_their_region_comes_first(laggard, page, samples):
+    with serving(laggard, "view", samples / "stalling.lag") as viewer:
+        page.open(viewer.url).click("#episodes .entry")
+        assert page.text("#profile .name") == "part39" and f"in step {page.link()['step']}" in page.text("#profile h2")
+        assert duration(page.text("#profile .value")) == pytest.approx(390e6, rel=0.05)
+        [report] = laggard.json("report", samples / "stalling.lag")
+        place = [finding["kind"] for finding in report["findings"]].index("stalls")
+        assert page.open(viewer.url).click(f".finding[data-key='{place}']").link()["show"] == "stalls"
 
 
 def test_typing_a_time_goes_to_its_step(laggard, samples, page, url):

@@ -1,9 +1,11 @@
 """Starts `laggard view` and drives its page in Chromium or Firefox. bench/viewer.py uses this too."""
 
 import os
+import re
 import shutil
 import signal
 import subprocess
+from collections import namedtuple
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -19,6 +21,28 @@ PATIENCE_S = 120
 STEPS, RANKS, STALL_STEP, STALL_RANK = 892, 2048, 300, 1500
 # Around the heat map's cells: see viewer/page/plot.js.
 LEFT, RIGHT, TOP, BOTTOM = 76, 2, 6, 32
+NS_OF_UNIT = {"ns": 1, "µs": 1e3, "ms": 1e6, "s": 1e9, "h": 3.6e12}
+RECORD_HEADER_BYTES = 56
+
+Record = namedtuple("Record", "manifest body end")
+
+
+def records(trace):
+    """Where the parts of each record lie."""
+    found = []
+    for match in re.finditer(b"LAGREC", trace):
+        manifest = match.start() + RECORD_HEADER_BYTES
+        sizes = [int.from_bytes(trace[match.start() + at:match.start() + at + 4], "little") for at in (16, 20)]
+        found.append(Record(manifest, manifest + sizes[0], manifest + sum(sizes)))
+    return found
+
+
+def durations(text):
+    return [float(number) * NS_OF_UNIT[unit] for number, unit in re.findall(r"([\d.]+) (ns|µs|ms|s|h)\b", text)]
+
+
+def duration(text):
+    return durations(text)[0] if text != "0" else 0
 
 
 @contextmanager
@@ -161,8 +185,9 @@ class Page:
     def place(self, across, down, canvas="#heatmap"):
         """The page's coordinates of a point of a chart, given as shares of its width and height."""
         box = self.find(canvas).rect
+        bottom = BOTTOM if "heatmap" in canvas else TOP
         return (round(box["x"] + LEFT + across * (box["width"] - LEFT - RIGHT)),
-                round(box["y"] + TOP + down * (box["height"] - TOP - BOTTOM)))
+                round(box["y"] + TOP + down * (box["height"] - TOP - bottom)))
 
     def mouse_at(self, across, down, actions=None, canvas="#heatmap"):
         actions = actions or ActionChains(self.browser, duration=0)
@@ -175,13 +200,39 @@ class Page:
         self.mouse_at(across, down, self.mouse_at(0, 0, canvas=canvas), canvas).perform()
         return self.settle().text("#tooltip")
 
+    def tooltips(self, canvas, shares):
+        """As hover() gives them, for many points at once."""
+        return self.browser.execute_async_script("""
+            const [selector, points, answer] = arguments, texts = [];
+            const point = (type, [clientX, clientY]) =>
+              document.querySelector(selector).dispatchEvent(new PointerEvent(type, {clientX, clientY}));
+            (async () => {
+              for (const place of points) {
+                point("pointermove", place);
+                await new Promise(requestAnimationFrame);
+                if (!tooltip.hidden) texts.push(tooltip.innerText);
+              }
+              point("pointerleave", [0, 0]);
+              answer(texts);
+            })();""", canvas, [self.place(*share, canvas) for share in shares])
+
+    def colour(self, across, down, canvas="#heatmap"):
+        """Red, green and blue at that point of a chart."""
+        box = self.find(canvas).rect
+        x, y = self.place(across, down, canvas)
+        return tuple(self.browser.execute_script(
+            "const [node, x, y] = arguments; return [...node.getContext('2d').getImageData(x, y, 1, 1).data]",
+            self.find(canvas), x - box["x"], y - box["y"])[:3])
+
     def brightness(self, across, down):
-        """The sum of red, green and blue at that point of the heat map."""
-        box = self.find("#heatmap").rect
-        x, y = self.place(across, down)
-        return sum(self.browser.execute_script(
-            "return [...heatmap.getContext('2d').getImageData(...arguments, 1, 1).data]",
-            x - box["x"], y - box["y"])[:3])
+        return sum(self.colour(across, down))
+
+    def requests_during(self, seconds, pattern):
+        return self.browser.execute_async_script("""
+            const [seconds, pattern, answer] = arguments;
+            performance.clearResourceTimings();
+            const asked = () => performance.getEntriesByType("resource").filter(({name}) => name.match(pattern));
+            setTimeout(() => answer(asked().length), 1000 * seconds);""", seconds, pattern)
 
     def errors(self):
         """The page's own errors since the last call. A request that failed is not one."""

@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdio>
 #include <filesystem>
+#include <fstream>
 #include <random>
 
 #include "support/trace_builder.h"
@@ -123,12 +124,85 @@ void write_ticked(const std::filesystem::path& path) {
       .write(path);
 }
 
+// Every rung of the budget and both kinds of gap, in two groups, with so much noise that no share
+// of a window is near a step's time. The true values go beside it, by step, region and rank.
+void write_rungs(std::filesystem::path path, uint32_t ranks, bool in_ticks) {
+  const std::vector<Region> names = {{"flow"}, {"ice"}, {"halo", RegionKind::kWait}};
+  const std::vector<query::BlockOptions> blocks = {
+      {.gaps = {{20, 5}}},
+      {.region_error_ppm = 0},
+      {.window_steps = 4},
+      {.window_steps = 8, .gaps = {{208, 8}}},
+      {.window_steps = 8, .work_steps = true},
+      {.window_steps = 8, .region_error_ppm = 0, .step_lists = false},
+      {.window_steps = 128, .region_error_ppm = 0, .step_lists = false}};
+  const uint32_t ocean = ranks * 3 / 4;
+  query::TraceBuilder builder({.ranks = ranks, .tile_ranks = 128});
+  builder.set_groups({{"ocean", {{0, ocean}}}, {"ice", {{ocean, ranks - ocean}}}});
+  std::ofstream truth(std::filesystem::path(path).replace_extension("truth"), std::ios::binary);
+  std::mt19937 random(3);
+  std::uniform_real_distribution<double> noise(0.6, 1.4);
+  int64_t length_ns = 40'000'000;
+  for (query::BlockOptions options : blocks) {
+    if (in_ticks) options.tick_ns = length_ns *= 2;
+    Grid grid(std::max(options.window_steps, kBlockSteps), names.size(), {0, ranks});
+    for (size_t line = 0; line < grid.windows() * names.size(); ++line) {
+      const size_t region = line % names.size();
+      const std::span<int64_t> ns = grid.line(line / names.size(), region);
+      for (uint32_t rank = 0; rank < ranks; ++rank) {
+        const double share = region == 1 && rank < ocean ? 0 : 0.1 + 0.01 * (rank % 7);
+        const double stall = random() % 2000 == 0 ? 3 : 1;
+        ns[rank] = static_cast<int64_t>(length_ns * share * stall * noise(random));
+      }
+      truth.write(reinterpret_cast<const char*>(ns.data()), std::ssize(ns) * 8);
+    }
+    builder.add_steps(names, grid, options);
+  }
+  builder.end().write(path);
+}
+
+// Of 64 ranks, four neighbours take three times as long, and which they are moves from the first to
+// the last. In `stalling` nothing moves, but now and then some rank stalls in the last of 40
+// regions.
+void write_moving(const std::filesystem::path& path, bool stalling) {
+  std::vector<Region> names(stalling ? 40 : 2);
+  for (size_t i = 0; i < names.size(); ++i) names[i].name = "part" + std::to_string(i);
+  names.push_back({"barrier", RegionKind::kWait});
+  const size_t last = names.size() - 2;
+  std::mt19937 random(4);
+  std::uniform_real_distribution<double> noise(0.99, 1.01);
+  Grid grid(480, names.size(), {0, 64});
+  std::vector<int64_t> wall_ns;
+  for (size_t step = 0; step < grid.windows(); ++step) {
+    std::array<int64_t, 64> work{};
+    for (size_t region = 0; region <= last; ++region) {
+      for (uint32_t rank = 0; rank < work.size(); ++rank) {
+        const bool heavy = stalling ? step % 40 == 7 + step / 80 && rank == step * 7 % 64
+                                    : rank >= step / 8 && rank < step / 8 + 4;
+        const double uneven = stalling && region < last ? 1 + 0.0004 * rank : 1;
+        const double load = heavy && region == last ? (stalling ? 40 : 3) : uneven;
+        work[rank] += grid.line(step, region)[rank] =
+            static_cast<int64_t>(1e7 * load * noise(random));
+      }
+    }
+    wall_ns.push_back(std::ranges::max(work));
+    std::ranges::transform(work, grid.line(step, last + 1).begin(),
+                           [&](int64_t ns) { return wall_ns.back() - ns; });
+  }
+  query::TraceBuilder({.ranks = 64}).add_steps(names, grid, {.wall_ns = wall_ns}).end().write(path);
+}
+
 void write_samples(const std::filesystem::path& folder) {
   write_eventful(folder / "eventful.lag");
   build_coupled(2).write(folder / "coupled.lag");
   build_coupled(1).write(folder / "balanced.lag");
   write_crashed(folder / "crashed.lag");
   write_ticked(folder / "ticked.lag");
+  write_rungs(folder / "rungs.lag", 200, false);
+  write_rungs(folder / "rungs_in_ticks.lag", 200, true);
+  write_rungs(folder / "rungs_of_few.lag", 8, false);
+  write_moving(folder / "moving.lag", false);
+  write_moving(folder / "stalling.lag", true);
   const Tiling one_rank{.ranks = 1};
   query::TraceBuilder(one_rank)
       .add_steps(regions(), make_steps(1, 1))

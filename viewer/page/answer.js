@@ -1,7 +1,16 @@
 // What `laggard report` concludes: where the wall time went, and the findings.
 
-import { duration, element, percent, range } from "./format.js";
-import { entry, fill, heading, note } from "./lists.js";
+import {
+  counted,
+  duration,
+  element,
+  less,
+  percent,
+  range,
+  signed,
+  signedDuration,
+} from "./format.js";
+import { entry, fill, heading, note, row } from "./lists.js";
 import { showFinding, showRanks } from "./moves.js";
 
 /** @import {Part, Report} from "./api.js" */
@@ -21,15 +30,16 @@ function account({ wall_ns, account }) {
     .map((part) => {
       const piece = bar.appendChild(element("span", `part ${part.part}`));
       piece.style.flexGrow = String(part.ns / wall_ns);
-      return element(
-        "div",
-        "entry",
-        element("span", `name key part ${part.part}`, part.label),
-        element("span", "detail", duration(part.ns)),
-        element("span", "value", shareText(part, wall_ns)),
-      );
+      const name = element("span", `name key part ${part.part}`, part.label);
+      return row(name, duration(part.ns), shareText(part, wall_ns));
     });
-  return [element("p", "total", duration(wall_ns)), bar, ...lines];
+  const title = element(
+    "h2",
+    "",
+    "Where the time went",
+    element("span", "total", duration(wall_ns)),
+  );
+  return [title, bar, ...lines];
 }
 
 /** A finding's text opens with its title, which its card has already.
@@ -57,26 +67,67 @@ function findings(model, { findings, wall_ns }) {
   });
 }
 
+/** What each way of dealing the work out would save. @param {Model} model @param {Report} report */
+function rebalancing({ run }, { remedies, wall_ns }) {
+  if (!remedies) return [];
+  const noun = run.clock_steps * 2 > run.steps - run.gap_steps ? "tick" : "step";
+  const ways = [
+    { name: "Fixed weights", saved_ns: remedies.weights_ns, advised: false },
+    ...remedies.intervals.map(({ steps, saved_ns }) => ({
+      name: steps === 1 ? `Every ${noun}` : `Every ${counted(steps, noun)}`,
+      saved_ns,
+      advised: steps === remedies.interval_steps,
+    })),
+  ];
+  const most_ns = Math.max(...ways.map(({ saved_ns }) => saved_ns));
+  const lines = ways.map(({ name, saved_ns, advised }) => {
+    const line = row(
+      element("span", "name", name),
+      signedDuration(-saved_ns),
+      signed(-saved_ns / wall_ns, percent),
+    );
+    line.style.setProperty("--share", String(Math.max(0, saved_ns / most_ns) || 0));
+    line.classList.toggle("advised", advised);
+    return line;
+  });
+  return [
+    element(
+      "section",
+      "rebalancing",
+      heading("Rebalancing"),
+      element("p", "", remedies.text),
+      ...lines,
+    ),
+  ];
+}
+
+/** The steps that the findings and episodes are of. @param {Model} model */
+export function coverage({ run, feeds }) {
+  const report = feeds.report.value;
+  if (!report) return "";
+  const lacking = less(report.steps, report.saved_steps);
+  if (run.steps === report.steps) return lacking || "whole run";
+  return [range("step", report.first_step, report.steps), lacking].filter(Boolean).join(", ");
+}
+
 /** @param {Model} model */
 function reportList(model) {
   const { value: report, problem } = model.feeds.report;
-  const title = "Where the time went";
-  if (problem) return [heading(title), note("The analysis failed.")];
-  if (!report) return [heading(title), note(model.run.steps ? "Working it out…" : "No steps yet.")];
+  const title = heading("What to fix", coverage(model));
+  if (problem) return [title, note("The analysis failed.")];
+  if (!report) return [title, note(model.run.steps ? "Working it out…" : "No steps yet.")];
   return [
-    heading(
-      title,
-      model.run.steps > report.steps ? range("step", report.first_step, report.steps) : "whole run",
-    ),
-    ...(report.wall_ns > 0 ? account(report) : []),
+    title,
     ...(report.findings.length ? findings(model, report) : [note(report.headline)]),
+    ...(report.wall_ns > 0 ? account(report) : []),
+    ...rebalancing(model, report),
     ...report.notes.map(note),
   ];
 }
 
 /** Where the processes are now, or were when the run broke off. @param {Model} model */
 function whereabouts(model) {
-  const { whereabouts, live } = model.run;
+  const { whereabouts, live, state } = model.run;
   if (whereabouts.length === 0) return [];
   const lines = whereabouts.map(({ text, rank }) =>
     entry({
@@ -88,16 +139,14 @@ function whereabouts(model) {
       choose: () => showRanks(model, rank, "rank"),
     }),
   );
-  return [
-    heading(live ? "Where the processes are now" : "Where the processes were at the end"),
-    ...lines,
-  ];
+  const when = state === "held up" ? "Held up now" : live ? "When last seen" : "At the end";
+  return [heading(when), ...lines];
 }
 
 /** @param {Model} model */
 export function showAnswer(model) {
   const { feeds, view, run } = model;
   fill("whereabouts", [run], () => whereabouts(model));
-  const inputs = [feeds.report.shown, feeds.report.problem, run.steps > 0, view.finding];
+  const inputs = [feeds.report.shown, feeds.report.problem, run.steps, view.finding];
   fill("answer", inputs, () => reportList(model));
 }

@@ -5,16 +5,18 @@
  * @typedef {{name: string, kind: "work" | "wait", parent: ?number, source: string}} Region
  * @typedef {{name: string, ranks: RankSet}} Group
  * @typedef {{text: string, rank: number}} Whereabouts
+ * @typedef {{step: number, ns: number, tick_ns: number}} Stretch
  * @typedef {{name: string, ranks: number, steps: number, gap_steps: number, clock_steps: number,
  *            elapsed_ms: ?number, ends_in_gap: boolean, live: boolean, state: string, advice: string, damage: string[],
- *            regions: Region[], groups: Group[], hosts: number, whereabouts: Whereabouts[]}} Run
+ *            regions: Region[], groups: Group[], hosts: number, whereabouts: Whereabouts[],
+ *            stretches: Stretch[]}} Run
  * @typedef {{names: string[], hosts: number[], counts: number[]}} Placement
- * @typedef {{first_step: number, columns: number, column_steps: number, steps: string}} Columns
+ * @typedef {{edges: number[]}} Columns
  * @typedef {{first_lane: number, rows: number, row_lanes: number, within: string}} Rows
  * @typedef {{first_step: number, steps: number}} Steps
  * @typedef {{first_step: number, saved_steps: number, gap_steps: number, widened_steps: number,
- *            unlisted_steps: number, loosened_steps: number, clock_steps: number,
- *            first_ms: number, last_ms: number, mean_ns: number, slowest_ns: number,
+ *            work_steps: number, unlisted_steps: number, loosened_steps: number, clock_steps: number,
+ *            first_ms: number, end_ms: number, mean_ns: number, slowest_ns: number,
  *            imbalance_ns: number, worst_imbalance_ns: number, worst_step: number,
  *            wait_ns: number, length_ns: number, longest_ns: number}} TimelineColumn
  * @typedef {Steps & {columns: TimelineColumn[], saved_steps: number, imbalance_ns: number[],
@@ -22,8 +24,8 @@
  *            problem: string}} Timeline
  * @typedef {{step: number, rank: number, region: number, ns: number, usual_ns: number,
  *            steps?: number, exact?: boolean}} Stall
- * @typedef {{columns: number, source: string, next: string, undecoded: number, error_ns: number,
- *            ticks_ns: number[], stalls: Stall[], problem: string}} PictureHead
+ * @typedef {{columns: number, source: string, next: string, undecoded: number,
+ *            errors_ns: number[], stalls: Stall[], problem: string}} PictureHead
  * @typedef {Steps & {state: "gap", reason: string, missing: string}} Gap
  * @typedef {Steps & {state: "saved", label: number, elapsed_ms: ?number, clock: boolean,
  *            mean_ns: number, of_ranks: number, exact: boolean, ranks: number[],
@@ -34,9 +36,13 @@
  * @typedef {Steps & {rank: number, other_ranks: number, region: number, excess_ns: number,
  *            ns: number, usual_ns: number, exact: boolean}} Episode
  * @typedef {{part: string, label: string, ns: number, least_ns: number, most_ns: number}} Part
- * @typedef {Steps & {title: string, text: string, ranks: number[], region: ?string,
- *            lost_ns: number}} Finding
- * @typedef {Steps & {wall_ns: number, headline: string, account: Part[], findings: Finding[],
+ * @typedef {Steps & {ranks: string, ns: number, mean_ns: number}} Moment
+ * @typedef {Steps & {kind: string, title: string, text: string, ranks: number[], region: ?string,
+ *            lost_ns: number, path?: Moment[]}} Finding
+ * @typedef {{weights_ns: number, intervals: {steps: number, saved_ns: number}[],
+ *            interval_steps: ?number, text: string}} Remedies
+ * @typedef {Steps & {saved_steps: number, wall_ns: number, headline: string, account: Part[], findings: Finding[],
+ *            remedies: ?Remedies, regions: {name: string, ranks?: number}[],
  *            notes: string[]}} Report
  * @typedef {{name: string, kind: string, total_ns: number[]}} RegionChange
  * @typedef {{verdict: string, text: string, total_ns: number[], same_steps: boolean,
@@ -45,20 +51,35 @@
  */
 
 export const NO_ANSWER = "No answer from `laggard view`. Is it still running? Trying again…";
+export const RESTARTED =
+  "`laggard view` has started anew, with another address. Open the one that it printed. " +
+  "To keep this view, add what follows the # in this page's address.";
+
+/** The fields that ask for the bins between these steps.
+ * @param {number[]} edges */
+export function columnFields(edges) {
+  const widths = edges.slice(1).map((edge, i) => edge - edges[i]);
+  return {
+    first_step: edges[0],
+    columns: widths.length,
+    column_steps: widths.join(),
+  };
+}
 
 /**
- * @param {string} path @param {Query} query Empty values are left out.
+ * @param {string} path @param {Query} query Empty values are left out. None needs escaping.
  * @param {AbortSignal} [signal]
  */
 async function getBytes(path, query, signal) {
   const pairs = Object.entries(query)
     .filter(([, value]) => value !== "" && value !== null)
-    .map(([key, value]) => [key, String(value)]);
+    .map((pair) => pair.join("="));
   const fail = () => {
     throw new Error(NO_ANSWER);
   };
-  const response = await fetch(`${path}?${new URLSearchParams(pairs)}`, { signal }).catch(fail);
+  const response = await fetch(`${path}?${pairs.join("&")}`, { signal }).catch(fail);
   const bytes = await response.arrayBuffer().catch(fail);
+  if (response.status === 403) throw new Error(RESTARTED);
   if (!response.ok) throw new Error(new TextDecoder().decode(bytes));
   return bytes;
 }

@@ -1,5 +1,6 @@
 // The text and buttons around the charts. Above all it says how far the picture can be trusted.
 
+import { inTicks } from "./charts.js";
 import { bound, byId, counted, duration, element, percent, setTexts, whole } from "./format.js";
 import { MEASURES, possible } from "./link.js";
 import { fill } from "./lists.js";
@@ -9,9 +10,10 @@ import { describeCell } from "./probe.js";
 /** @import {Model} from "./model.js" */
 /** @import {Picture} from "./picture.js" */
 
+const LOST_FINDING = "The finding that you chose is not among those of the run so far.";
 /** For each of MEASURES. */
 const TITLES = ["Time in a step", "Time over the step's mean", "Time over its usual"];
-const LISTED = 10; // How many ranks a step's exact list holds.
+const TITLES_IN_TICKS = ["Share of the time", "Share of the time, over the mean", TITLES[2]];
 
 /** @param {Timeline | undefined} timeline @param {keyof TimelineColumn} field */
 const total = (timeline, field) => timeline?.columns.reduce((sum, c) => sum + c[field], 0) ?? 0;
@@ -33,41 +35,56 @@ export function runFacts(run) {
 }
 
 /** @param {Picture} picture */
-function cellSentence({ query }) {
-  const lanes = counted(query.row_lanes, query.lanes === "hosts" ? "host" : "rank");
-  if (query.column_steps === 1 && lanes === "1 rank") return "A cell is one rank in one step.";
-  return `A cell is the worst known value of ${lanes} × ${counted(query.column_steps, "step")}.`;
+function cellSentence({ query: { edges, row_lanes, lanes: kind }, inShares }) {
+  const lanes = counted(row_lanes, kind === "hosts" ? "host" : "rank");
+  const widths = edges.slice(1).map((edge, i) => edge - edges[i]);
+  const steps = counted(Math.max(...widths), inShares ? "tick" : "step");
+  const one = steps.startsWith("1 ");
+  if (one && lanes === "1 rank") return `A cell is one rank in one ${steps.slice(2)}.`;
+  return `A cell is the worst known value of ${lanes} × ${inShares && !one ? "up to " : ""}${steps}.`;
 }
 
-/** @param {Model} model @param {Picture} picture @param {Timeline} timeline */
-function basisSentence({ run }, { query, head, refining, refinedColumns }, timeline) {
+/** It counts the cells themselves, so it can claim nothing that they do not. @param {Picture} picture */
+function surenessSentence(picture) {
+  const { query, head, refining, refinedColumns, columns } = picture;
   if (query.show === "stalls") {
     return "Only the stalls that the trace indexed are drawn, which may be a small part of them.";
   }
   if (refining) {
     const what = refining === "tiles" ? "every value" : "every rank's level";
-    return `Decoding ${what}: ${percent(refinedColumns / query.columns)}.`;
+    return `Decoding ${what}: ${percent(refinedColumns / columns)}.`;
   }
-  const each = total(timeline, "unlisted_steps") ? "window" : "step";
-  if (run.ranks <= LISTED) return `Each ${each}'s values are exact.`;
-  if (timeline.decoded && query.show === "over-mean") return "Values and their mean are estimates.";
-  const lists = `Each ${each}'s ten slowest ${timeline.decoded ? "of all ranks " : ""}are exact`;
-  if (head.source === "tiles") return `${lists}, and the rest within ${bound(head.error_ns)}.`;
-  return `${lists}, over each rank's mean in blocks of steps. Zoom in for every value.`;
+  const { exact, bounded, widened, means, error_ns } = picture.sureness();
+  const all = exact + bounded + widened + means;
+  const zoom = head.source === "tiles" ? "" : " Zoom in for every value.";
+  /** @type {[number, string][]} */
+  const kinds = [
+    [exact, "exact"],
+    [bounded, `within ${bounded && bound(error_ns)}`],
+    [widened, "estimates from widened windows"],
+    [means, "means over blocks of steps"],
+  ];
+  const present = kinds.filter(([count]) => count > 0);
+  if (present.length === 1) return `All are ${present[0][1]}.${zoom}`;
+  const parts = present.map(
+    ([count, kind]) => `${percent(Math.min(count / all, 0.99))} are ${kind}`,
+  );
+  return all ? `${parts.join(", ")}.${zoom}` : "";
 }
 
 /** What the budget gave up in the steps in view. @param {Timeline} timeline */
 function budgetSentence(timeline) {
-  const [widened, unlisted, loosened] = /** @type {const} */ ([
+  const [widened, work, unlisted, loosened] = /** @type {const} */ ([
     "widened_steps",
+    "work_steps",
     "unlisted_steps",
     "loosened_steps",
   ]).map((field) => total(timeline, field));
   const losses = [
-    widened &&
-      `merged ${counted(widened, "step")} into wider windows (where single steps are estimates)`,
-    unlisted && `dropped the lists of ${counted(unlisted, "step")}`,
-    loosened && `loosened the bound for ${counted(loosened, "step")}`,
+    work && `kept the work of ${counted(work, "step")} but summed their waits`,
+    widened > work && `widened ${counted(widened - work, "step")}`,
+    unlisted && `left ${counted(unlisted, "step")} without lists`,
+    loosened && `loosened ${counted(loosened, "step")}`,
   ].filter(Boolean);
   return losses.length ? `The budget ${losses.join(", ")}.` : "";
 }
@@ -79,13 +96,12 @@ export function fidelity(model) {
   if (picture?.head.source === "glance") {
     return "A first look, from one block of steps in each column. Decoding the others…";
   }
-  if (!picture || !timeline || picture.query.steps !== totalWork.shown?.query.steps) return "";
+  if (!timeline || !picture?.isOver(totalWork.shown?.query)) return "";
   if (timeline.saved_steps === 0) return "These steps have no values.";
   return [
     cellSentence(picture),
-    basisSentence(model, picture, timeline),
+    surenessSentence(picture),
     budgetSentence(timeline),
-    total(timeline, "clock_steps") ? "Where the clock cut the windows, a step is one tick." : "",
     picture.problem && "Grey checks are damaged.",
   ]
     .filter(Boolean)
@@ -105,7 +121,7 @@ function balanceNote({ timeline: { value, stale }, run, view }) {
 /** @param {Model} model */
 function processTitle({ view: { rank }, timeline }) {
   if (rank === null) return "Click a cell to set its process against the mean";
-  const several = (timeline.shown?.query.column_steps ?? 1) > 1;
+  const several = timeline.value?.columns.some((column) => column.saved_steps > 1);
   return `Rank ${whole(rank)}${several ? ", at its worst," : ""} against the mean`;
 }
 
@@ -114,7 +130,7 @@ function selectedValue(model) {
   const picture = model.feeds.cell.value;
   const cell = picture?.cellAt(picture.steps.first, picture.lanes.first);
   if (!picture || !cell) return "";
-  return `Step ${whole(cell.step)}: ${describeCell(model, picture, cell)[0]}`;
+  return `In ${model.stepsText(cell.step)}: ${describeCell(model, picture, cell)[0]}`;
 }
 
 /** @param {string} id @param {boolean} pressed */
@@ -144,23 +160,36 @@ function showButtons({ run, view, feeds }) {
   byId("decode").hidden = picture?.head.source !== "levels" || picture.refining !== "";
 }
 
-/** The title, keys and switch of one or two heat maps. @param {Model[]} models */
-export function showHeatCaption(models) {
+/** The titles, keys and switch of the charts of one or two runs. @param {Model[]} models */
+export function showChartCaptions(models) {
   const { show } = models[0].view;
   /** @param {keyof TimelineColumn} field */
   const none = (field) => models.every(({ feeds }) => !total(feeds.totalWork.value, field));
-  setTexts({ "heat-title": TITLES[MEASURES.indexOf(show)] });
+  const ticked = models.map(({ feeds }) => inTicks(feeds.totalWork.value));
+  /** @param {string} inSteps @param {string} amongTicks */
+  const title = (inSteps, amongTicks) =>
+    [...new Set(ticked.map((it) => (it ? amongTicks : inSteps)))].join(" | ");
+  setTexts({
+    "lengths-title": title("Length of a step", "The mean rank's time"),
+    "timeline-title": title("Imbalance in a step", "Imbalance, as a share of the time"),
+    "heat-title": title(TITLES[MEASURES.indexOf(show)], TITLES_IN_TICKS[MEASURES.indexOf(show)]),
+  });
+  byId("key-longest").hidden = !ticked.includes(false);
   for (const measure of MEASURES) press(`show-${measure}`, show === measure);
   byId("key-ring").hidden = models.every((m) => m.ringed.length === 0);
   byId("key-gap").hidden = none("gap_steps");
   byId("key-widened").hidden = none("widened_steps");
 }
 
+/** What stands between backticks is a command, which one click selects. @param {string} text */
+const withCode = (text) =>
+  text.split("`").map((part, i) => (i % 2 ? element("code", "", part) : part));
+
 /** @param {string[]} problems @param {string[]} notices */
 export function showBanners(problems, notices) {
   for (const [id, lines] of Object.entries({ problem: problems, notice: notices })) {
     byId(id).hidden = lines.length === 0;
-    fill(id, [lines.join()], () => lines.map((line) => element("p", "", line)));
+    fill(id, [lines.join()], () => lines.map((line) => element("p", "", ...withCode(line))));
   }
 }
 
@@ -170,7 +199,10 @@ export function showCaptions(model) {
   const unfit = ignored.length
     ? `This trace has nothing to show for ${ignored.join(", ")} in the link.`
     : "";
-  showBanners(model.problems, [run.advice, unfit].filter(Boolean));
+  showBanners(
+    model.problems,
+    [run.advice, unfit, model.lostFinding ? LOST_FINDING : ""].filter(Boolean),
+  );
   setTexts({
     "run-name": run.name,
     "run-state": run.state,
@@ -183,9 +215,10 @@ export function showCaptions(model) {
     selected: selectedValue(model),
   });
   byId("run-state").dataset.state = run.state;
-  for (const id of ["run-facts", "series-name"]) byId(id).title = byId(id).textContent ?? "";
+  for (const id of ["run-facts", "series-name", "fidelity"])
+    byId(id).title = byId(id).textContent ?? "";
   byId("fidelity").classList.toggle("stale", model.feeds.heat.stale);
   document.title = run.name ? `${run.name} · Laggard` : "Laggard";
-  showHeatCaption([model]);
+  showChartCaptions([model]);
   showButtons(model);
 }

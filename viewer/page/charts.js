@@ -1,66 +1,90 @@
 // The charts around the heat map: step length and waiting, imbalance, one process against the mean,
 // and the whole run.
 
-import { Basis } from "./picture.js";
 import { colour } from "./plot.js";
 
 /** @import {Timeline, TimelineColumn} from "./api.js" */
 /** @import {Model} from "./model.js" */
 /** @import {Plot} from "./plot.js" */
 /**
- * For each bar of a column, from the back to the front: its colour and its height.
- * @typedef {[string, (column: TimelineColumn) => number][]} Bars
+ * A figure to draw for each column: its colour, its nanoseconds, and the length of the step that it
+ * is a share of.
+ * @typedef {(column: TimelineColumn) => number} Figure
+ * @typedef {[colour: string, ns: Figure, of_ns: Figure]} Series
  */
 
 const HEADROOM = 1.08;
 const SPACED_PIXELS = 8; // Wider bars have a pixel between them.
 
-/** @type {Bars} */
+/** @type {Figure} */
+const usualStep = (column) => column.length_ns;
+/** @type {Figure} */
+const longestStep = (column) => column.longest_ns;
+
+/** From the back to the front. @type {Series[]} */
 const IMBALANCE = [
-  ["peak", (column) => column.worst_imbalance_ns],
-  ["area", (column) => column.imbalance_ns],
+  ["peak", (column) => column.worst_imbalance_ns, longestStep],
+  ["area", (column) => column.imbalance_ns, usualStep],
 ];
-/** @type {Bars} */
+/** @type {Series[]} */
 const LENGTH = [
-  ["longest", (column) => column.longest_ns],
-  ["untimed", (column) => column.length_ns],
-  ["wait", (column) => column.mean_ns + column.wait_ns],
-  ["work", (column) => column.mean_ns],
+  ["longest", longestStep, longestStep],
+  ["untimed", usualStep, usualStep],
+  ["wait", (column) => column.mean_ns + column.wait_ns, usualStep],
+  ["work", (column) => column.mean_ns, usualStep],
 ];
 
-/** @param {Timeline | undefined} timeline */
-const savedColumns = (timeline) => timeline?.columns.filter((c) => c.saved_steps) ?? [];
-
-/** @param {(Timeline | undefined)[]} timelines @param {Bars} bars */
-function topOf(timelines, [[, tallest]]) {
-  return HEADROOM * Math.max(1, ...timelines.flatMap(savedColumns).map(tallest));
+/** A series' height in a column. Ticks differ in length, so among them it is a percentage.
+ * @param {Series} series @param {Timeline} timeline @returns {Figure} */
+function heightOf([, ns, of_ns], timeline) {
+  const inShares = inTicks(timeline);
+  return (column) => {
+    if (!column.saved_steps) return NaN;
+    return inShares ? (100 * ns(column)) / (of_ns(column) || 1) : ns(column);
+  };
 }
 
-/** @param {Plot} plot @param {Timeline | undefined} timeline @param {Bars} bars */
+/** @param {Timeline | undefined} timeline */
+export const inTicks = (timeline) => timeline?.columns.some((c) => c.clock_steps) ?? false;
+
+/** @param {(Timeline | undefined)[]} timelines @param {Series[]} all */
+const heightsIn = (timelines, all) =>
+  timelines
+    .flatMap((it) => (it ? all.flatMap((series) => it.columns.map(heightOf(series, it))) : []))
+    .filter((height) => !Number.isNaN(height));
+
+/** @param {(Timeline | undefined)[]} timelines @param {Series[]} bars */
+const topOf = (timelines, bars) => HEADROOM * (Math.max(0, ...heightsIn(timelines, bars)) || 1);
+
+/** @param {Plot} plot @param {Timeline | undefined} timeline @param {Series[]} bars */
 function drawBars(plot, timeline, bars) {
+  if (!timeline) return;
   const floor = plot.y(0);
-  for (const [name, heightOf] of bars) {
-    plot.pen.fillStyle = colour(name);
+  for (const bar of bars) {
+    const height = heightOf(bar, timeline);
+    plot.pen.fillStyle = colour(bar[0]);
     plot.eachColumn(timeline, (column, left, right) => {
       const width = right - left > SPACED_PIXELS ? right - left - 1 : right - left;
-      plot.pen.fillRect(left, floor, width, plot.y(heightOf(column)) - floor);
+      plot.pen.fillRect(left, floor, width, plot.y(height(column)) - floor);
     });
   }
   plot.gaps(timeline);
 }
 
 /**
- * A chart of bars. Several runs may share its scale.
- * @param {Bars} bars @param {(model: Model) => Model["timeline"]} feedOf
- * @returns {(plot: Plot, model: Model, alike?: Model[]) => void}
+ * A chart of bars. Several runs may share its scale, if they share its unit.
+ * @param {Series[]} bars @param {(model: Model) => Model["timeline"]} feedOf
+ * @returns {(plot: Plot, model: Model, others?: Model[]) => void}
  */
 const barChart =
   (bars, feedOf) =>
-  (plot, model, alike = [model]) => {
-    const timelines = alike.map((each) => feedOf(each).value);
+  (plot, model, others = []) => {
     const { value, stale } = feedOf(model);
-    const ns = value ? { first: 0, count: topOf(timelines, bars) } : null;
-    plot.resetForDurations(model.steps, ns, stale);
+    const alike = [model, ...others]
+      .map((each) => feedOf(each).value)
+      .filter((timeline) => inTicks(timeline) === inTicks(value));
+    const up = value ? { first: 0, count: topOf(alike, bars) } : null;
+    plot.resetForFigures(model, up, inTicks(value), stale);
     plot.clip();
     drawBars(plot, value, bars);
     plot.cursor(model.view.step);
@@ -74,7 +98,7 @@ export function drawMinimap(plot, model) {
   const { pen } = plot;
   const timeline = model.feeds.wholeRun.value;
   const top = topOf([timeline], IMBALANCE);
-  plot.reset(model.allSteps, { first: top, count: -top }, false);
+  plot.reset({ axis: model.axis, steps: model.allSteps }, { first: top, count: -top }, false);
   plot.leftLabel("whole run", plot.top + plot.height / 2);
   plot.clip();
   pen.globalAlpha = 0.45;
@@ -86,23 +110,21 @@ export function drawMinimap(plot, model) {
   pen.strokeRect(left, plot.top, Math.max(2, width), plot.height);
 }
 
-/**
- * Draws a staircase, broken where there is no value.
- * @param {Plot} plot @param {Timeline} timeline @param {string} colourName
- * @param {(column: TimelineColumn) => number} valueOf
- */
-function staircase(plot, timeline, colourName, valueOf) {
+/** Draws a staircase, broken where there is no value.
+ * @param {Plot} plot @param {Timeline} timeline @param {Series} series */
+function staircase(plot, timeline, series) {
   const { pen } = plot;
+  const height = heightOf(series, timeline);
   let joined = false;
   pen.beginPath();
   plot.eachColumn(timeline, (column, left, right) => {
-    const y = column.saved_steps ? plot.y(valueOf(column)) : NaN;
+    const y = plot.y(height(column));
     if (!joined) pen.moveTo(left, y);
     joined = !Number.isNaN(y);
     pen.lineTo(left, y);
     pen.lineTo(right, y);
   });
-  pen.strokeStyle = colour(colourName);
+  pen.strokeStyle = colour(series[0]);
   pen.lineWidth = 1.25;
   pen.stroke();
 }
@@ -111,38 +133,29 @@ function staircase(plot, timeline, colourName, valueOf) {
  * @param {Model} model @param {TimelineColumn} column */
 export function processCell({ feeds, timeline }, column) {
   const picture = feeds.process.value;
-  // Its bins must be the timeline's.
-  if (
-    !picture ||
-    picture.head.source === "glance" ||
-    picture.query.steps !== timeline.shown?.query.steps
-  )
-    return null;
+  if (!picture?.isOver(timeline.shown?.query) || picture.head.source === "glance") return null;
   const cell = picture.cellAt(column.first_step, picture.query.first_lane);
-  return cell && (cell.basis >= Basis.BOUNDED || cell.shared) ? cell : null;
+  return cell && (cell.error_ns !== null || cell.shared) ? cell : null;
 }
 
 /** @param {Plot} plot @param {Model} model */
 export function drawProcess(plot, model) {
   const { value: timeline, stale } = model.timeline;
-  /** @param {TimelineColumn} column */
-  const own = (column) => processCell(model, column)?.ns ?? NaN;
-  const all = savedColumns(timeline)
-    .flatMap((column) => [column.mean_ns, column.slowest_ns, own(column)])
-    .filter((ns) => !Number.isNaN(ns));
+  /** @type {Series[]} */
+  const lines = [
+    ["area", (column) => column.slowest_ns, longestStep],
+    ["dim", (column) => column.mean_ns, usualStep],
+    ["select", (column) => processCell(model, column)?.ns ?? NaN, longestStep],
+  ];
+  const all = heightsIn([timeline], lines);
   const [least, most] = [Math.min(...all), Math.max(...all)];
-  const margin = Math.max(1, (most - least) * (HEADROOM - 1));
+  const margin = (most - least) * (HEADROOM - 1) || 1;
   const first = Math.max(least - margin, -margin / 4);
-  plot.resetForDurations(
-    model.steps,
-    all.length ? { first, count: most + margin - first } : null,
-    stale,
-  );
+  const up = all.length ? { first, count: most + margin - first } : null;
+  plot.resetForFigures(model, up, inTicks(timeline), stale);
   plot.clip();
   if (!timeline) return;
   plot.gaps(timeline);
-  staircase(plot, timeline, "area", (column) => column.slowest_ns);
-  staircase(plot, timeline, "dim", (column) => column.mean_ns);
-  staircase(plot, timeline, "select", own);
+  for (const line of lines) staircase(plot, timeline, line);
   plot.cursor(model.view.step);
 }

@@ -1,5 +1,6 @@
 // What the keys and buttons do.
 
+import { Axis } from "./axis.js";
 import { byId, element } from "./format.js";
 import { MEASURES, ORDERS, possible } from "./link.js";
 import { closeUp, reorder, selectNeighbour, showEpisode, showFinding, showGroup } from "./moves.js";
@@ -16,31 +17,40 @@ const COPIED_MS = 1500;
 /** @param {Span} span */
 const middle = (span) => span.first + span.count / 2;
 
-/** Zooms around the selection if it is in view. @param {Span} span @param {number} factor
+/** Moves a span of the zoomed view, so that rounding does not push the selection out.
+ * @param {Span} span @param {number} selected */
+const holding = ({ first, count }, selected) => ({
+  first: clamp(Math.round(first), selected + 1 - Math.max(1, Math.round(count)), selected),
+  count,
+});
+
+/** Zooms around the selection if it is in view.
+ * @param {Axis} axis @param {Span} span @param {number} total @param {number} factor
  * @param {?number} selected */
-function zoomed(span, factor, selected) {
-  if (selected === null || !holds(span, selected)) return scale(span, factor, middle(span));
-  const { first, count } = scale(span, factor, selected + 0.5);
-  // Rounding must not push the selection out.
-  return { first: clamp(Math.round(first), selected + 1 - Math.round(count), selected), count };
+function zoomed(axis, span, total, factor, selected) {
+  const held = selected !== null && holds(span, selected);
+  const around = held ? axis.placeOf(selected + 0.5) : middle(axis.placesOf(span));
+  const moved = axis.moved(span, total, (places) => scale(places, factor, around));
+  return held ? holding(moved, selected) : moved;
 }
 
 /** @param {Model} model @param {number} across @param {number} down */
 function zoom(model, across, down) {
   const { step, rank } = model.view;
+  const lane = model.feeds.lanes.value?.laneOfRank[rank ?? -1] ?? null;
   model.change({
-    steps: zoomed(model.steps, across, step),
-    lanes: zoomed(model.lanes, down, model.feeds.lanes.value?.laneOfRank[rank ?? -1] ?? null),
+    steps: zoomed(model.axis, model.steps, model.allSteps.count, across, step),
+    lanes: zoomed(new Axis([]), model.lanes, model.laneCount, down, lane),
   });
 }
 
 /** @param {Model} model @param {number} across @param {number} down */
 function pan(model, across, down) {
-  /** @param {Span} span @param {number} sign */
-  const moved = (span, sign) => shift(span, sign * Math.ceil(span.count * PAN_SHARE));
-  model.change(
-    across ? { steps: moved(model.steps, across) } : { lanes: moved(model.lanes, down) },
-  );
+  /** @param {Span} span @param {number} least */
+  const stride = (span, least) => Math.max(least, Math.ceil(span.count * PAN_SHARE));
+  if (!across) return model.change({ lanes: shift(model.lanes, down * stride(model.lanes, 1)) });
+  const oneStep = model.axis.lengthAt(model.steps.first);
+  model.moveSteps((places) => shift(places, across * stride(places, oneStep)));
 }
 
 /** With nothing selected, it starts from the slowest process of the step that the panel shows.
@@ -156,7 +166,7 @@ const KEYS = [
   [
     "Esc",
     "Clear the selection",
-    { Escape: (m) => m.change({ step: null, rank: null, finding: null }) },
+    { Escape: (m) => m.change({ step: null, rank: null, mark: null, finding: null }) },
   ],
   [
     "]  [",

@@ -23,26 +23,49 @@ const UNITS = [
 /** @param {number} ns @returns {[number, string]} */
 const unitOf = (ns) => UNITS.find(([size]) => Math.abs(ns) >= size) ?? [1, "ns"];
 
+/** As it is printed. @param {number} ns @param {number} digits */
+function rounded(ns, digits) {
+  const [size] = unitOf(ns);
+  const number = ns / size;
+  return (
+    size * (Math.abs(number) >= 10 ** digits ? Math.round(number) : +number.toPrecision(digits))
+  );
+}
+
 /** @param {number} ns */
 export function duration(ns, digits = 3) {
   if (ns === 0) return "0";
   const [size, unit] = unitOf(ns);
-  const number = ns / size;
-  return `${number >= 10 ** digits ? whole(number) : Number(number.toPrecision(digits))} ${unit}`;
+  const number = rounded(ns, digits) / size;
+  return `${number >= 10 ** digits ? whole(number) : +number.toPrecision(digits)} ${unit}`;
 }
 
+/** @param {number} value @param {(size: number) => string} text */
+export const signed = (value, text) => ["−", "", "+"][Math.sign(value) + 1] + text(Math.abs(value));
+
 /** @param {number} ns */
-export function signedDuration(ns, digits = 3) {
-  return ["−", "", "+"][Math.sign(ns) + 1] + duration(Math.abs(ns), digits);
-}
+export const signedDuration = (ns, digits = 3) => signed(ns, (size) => duration(size, digits));
 
 /** An error bound, rounded up so that it still holds. @param {number} ns */
 export function bound(ns) {
-  if (ns === 0) return "±0";
   const size = unitOf(ns)[0];
   const lastDigit = size * 10 ** (Math.floor(Math.log10(ns / size)) - 1);
   return `±${duration(Math.ceil(ns / lastDigit) * lastDigit)}`;
 }
+
+/**
+ * A time with how sure it is, which only its own bound decides. The printed bound takes in the rounding.
+ * @param {number} ns @param {?number} error_ns Null for an estimate.
+ */
+export function figure(ns, error_ns, text = duration) {
+  if (error_ns === null) return `about ${text(ns)}`;
+  if (error_ns === 0) return `${text(ns, 4)}, exact`;
+  return `${text(ns)} ${bound(error_ns + Math.abs(ns - rounded(ns, 3)))}`;
+}
+
+/** What a sum over some steps leaves out. @param {number} steps @param {number} saved_steps */
+export const less = (steps, saved_steps) =>
+  steps > saved_steps ? `less ${counted(steps - saved_steps, "step")}` : "";
 
 /** @param {number} share */
 export function percent(share) {
@@ -53,12 +76,12 @@ export function percent(share) {
 /** Time since the run began, as "2:05" or "1:30:00".
  * @param {number} ms @param {boolean} fine Adds the milliseconds. */
 export function clock(ms, fine = false) {
-  const rounded = fine ? Math.round(ms) : 1000 * Math.round(ms / 1000);
-  const [hours, minutes, seconds] = [rounded / 3.6e6, (rounded / 6e4) % 60, (rounded / 1e3) % 60];
+  const shown = fine ? Math.round(ms) : 1000 * Math.round(ms / 1000);
+  const [hours, minutes, seconds] = [shown / 3.6e6, (shown / 6e4) % 60, (shown / 1e3) % 60];
   /** @param {number} n */
   const padded = (n, digits = 2) => String(Math.floor(n)).padStart(digits, "0");
   const lead = hours >= 1 ? `${Math.floor(hours)}:${padded(minutes)}` : Math.floor(minutes);
-  return `${lead}:${padded(seconds)}${fine ? `.${padded(rounded % 1000, 3)}` : ""}`;
+  return `${lead}:${padded(seconds)}${fine ? `.${padded(shown % 1000, 3)}` : ""}`;
 }
 
 /** With places to break a function's name, after "::" and "_". @param {string} name */

@@ -1,20 +1,32 @@
 // The heat map of processes by steps, with its axes, legend and markers.
 
-import { byId, clock, duration, signedDuration, whole } from "./format.js";
-import { DAMAGE_PIXELS, RAMP, scaleFor, stretchTo } from "./palette.js";
+import {
+  byId,
+  clock,
+  duration,
+  percent,
+  setTexts,
+  signed,
+  signedDuration,
+  whole,
+} from "./format.js";
+import { DAMAGE_PIXELS, levelOf, RAMP, scaleFor } from "./palette.js";
 import { colour, penOf, ticks } from "./plot.js";
-import { clamp, holds } from "./span.js";
+import { clamp, holds, membersOf, parseSpans, spanOf } from "./span.js";
 
 /** @import {Model} from "./model.js" */
 /** @import {Scale} from "./palette.js" */
 /** @import {Picture} from "./picture.js" */
 /** @import {Plot} from "./plot.js" */
+/** @import {Span} from "./span.js" */
 
 export const RING_PIXELS = 6;
 const FAINT_RINGS = 0.5; // Their opacity while something that costs more is marked.
 const STEP_LABEL_PIXELS = 80; // The least distance between two labels.
 const FINE_CLOCK_MS = 20_000; // A shorter view has milliseconds on its axis.
+const CLOCK_UNITS_NS = [3600e9, 1800e9, 60e9, 30e9, 1e9];
 const LANE_LABEL_PIXELS = 22;
+const MOST_FRAMES = 8; // At one moment of a moving load. More would hide it.
 const MARK_PIXELS = 4; // The width of the marks beside ranks and under widened windows.
 
 /** @type {WeakMap<Picture, {values: Float32Array, scale: ?Scale}>} */
@@ -27,7 +39,7 @@ function measure(picture) {
   let known = measured.get(picture);
   if (!known) {
     const values = picture.values();
-    const scale = scaleFor(values, picture.ticks);
+    const scale = scaleFor(values, picture.inShares);
     if (scale && picture.query.show === "stalls") scale.low = 0;
     measured.set(picture, (known = { values, scale }));
   }
@@ -43,18 +55,15 @@ export function scaleOf({ feeds }) {
 function paint(picture, scale) {
   const before = painted.get(picture);
   if (before && JSON.stringify(before.scale) === JSON.stringify(scale)) return before.canvas;
-  const { columns, rows } = picture.query;
-  const { low, high } = scale ?? { low: 0, high: 0 };
-  const stretch = scale ? stretchTo(picture, scale) : 1;
+  const [columns, rows] = [picture.columns, picture.query.rows];
   const image = new ImageData(columns, rows);
   const pixels = new Uint32Array(image.data.buffer);
-  measure(picture).values.forEach((ns, i) => {
+  measure(picture).values.forEach((value, i) => {
     const [column, row] = [Math.floor(i / rows), i % rows];
-    // Cells that are all alike take the middle colour.
-    const share = high > low ? clamp((ns * stretch - low) / (high - low), 0, 1) : 0.5;
     const at = row * columns + column;
     if (picture.damaged(i)) pixels[at] = DAMAGE_PIXELS[(row + column) % DAMAGE_PIXELS.length];
-    else if (!Number.isNaN(ns)) pixels[at] = RAMP[Math.round(share * (RAMP.length - 1))];
+    else if (scale && !Number.isNaN(value))
+      pixels[at] = RAMP[Math.round(levelOf(scale, value) * (RAMP.length - 1))];
   });
   const canvas = Object.assign(document.createElement("canvas"), { width: columns, height: rows });
   penOf(canvas).putImageData(image, 0, 0);
@@ -78,27 +87,44 @@ export function rings(plot, model) {
 function elapsedAt(model, step) {
   const columns = model.feeds.totalWork.value?.columns ?? [];
   const column = columns.find((c) => holds({ first: c.first_step, count: c.saved_steps }, step));
-  if (!column || column.gap_steps) return null;
-  const share = (step - column.first_step) / Math.max(1, column.saved_steps - 1);
-  return column.first_ms + share * (column.last_ms - column.first_ms);
+  if (!column || column.gap_steps || model.run.elapsed_ms === null) return null;
+  const share = (step - column.first_step) / column.saved_steps;
+  return column.first_ms + share * (column.end_ms - column.first_ms);
 }
 
-/** @param {Plot} plot @param {Model} model */
+/** Round times in nanoseconds: seconds and minutes go by sixties. @param {Span} span @param {number} most */
+function roundTimes({ first, count }, most) {
+  const unit = CLOCK_UNITS_NS.find((ns) => count / most > ns / 2) ?? 1e6;
+  return ticks({ first: first / unit, count: count / unit }, most).map((time) => time * unit);
+}
+
+/** Among ticks the marks are at round times, and otherwise at round steps.
+ * @param {Plot} plot @param {Model} model */
 function drawStepAxis(plot, model) {
-  const { run } = model;
+  const { run, axis, steps } = model;
   const base = plot.top + plot.height;
-  const timed = run.elapsed_ms !== null;
-  const fine = (run.elapsed_ms ?? 0) * (model.steps.count / run.steps) < FINE_CLOCK_MS;
-  plot.leftLabel(run.clock_steps * 2 > run.steps - run.gap_steps ? "tick" : "step", base + 12);
-  if (timed) plot.leftLabel("elapsed", base + 25);
-  for (const step of ticks(model.steps, plot.width / STEP_LABEL_PIXELS)) {
-    const x = plot.x(step + 0.5);
+  const byTime = axis.hasTicks(steps);
+  const most = plot.width / STEP_LABEL_PIXELS;
+  const [stepLine, timeLine] = byTime ? [base + 25, base + 12] : [base + 12, base + 25];
+  const view_ms = byTime
+    ? plot.across.count / 1e6
+    : ((run.elapsed_ms ?? 0) * steps.count) / run.steps;
+  plot.leftLabel(
+    byTime && run.clock_steps * 2 > run.steps - run.gap_steps ? "tick" : "step",
+    stepLine,
+  );
+  if (run.elapsed_ms !== null) plot.leftLabel("elapsed", timeLine);
+  const marks = byTime
+    ? roundTimes(plot.across, most).map((ns) => axis.stepAt(ns))
+    : ticks(steps, most);
+  for (const step of marks) {
+    const x = plot.x(byTime ? step : step + 0.5);
     if (x > plot.left + plot.width - STEP_LABEL_PIXELS / 4) continue;
     const align = x < plot.left + STEP_LABEL_PIXELS / 4 ? "left" : "center";
-    plot.label(whole(step), x, base + 12, align);
+    plot.label(whole(Math.floor(step)), x, stepLine, align);
     plot.pen.fillRect(Math.floor(x), base, 1, 4);
-    const ms = timed ? elapsedAt(model, step) : null;
-    if (ms !== null) plot.label(clock(ms, fine), x, base + 25, align);
+    const ms = elapsedAt(model, step);
+    if (ms !== null) plot.label(clock(ms, view_ms < FINE_CLOCK_MS), x, timeLine, align);
   }
 }
 
@@ -133,19 +159,25 @@ function drawMarked(plot, { marked, feeds, lanes, steps }) {
   if (to > from) pen.fillRect(from, top - MARK_PIXELS - 1, Math.max(2, to - from), MARK_PIXELS);
 }
 
-/** The bins at its edges reach past the steps and lanes that they hold, so they are cut off there.
+/** The rows at its edges reach past the lanes that they hold, so they are cut off there.
  * @param {Plot} plot @param {Picture} picture @param {?Scale} scale */
 function drawCells(plot, picture, scale) {
-  const { first_step, columns, column_steps, first_lane, rows, row_lanes } = picture.query;
+  const { edges, first_lane, rows, row_lanes } = picture.query;
   const { pen } = plot;
   pen.save();
   const held = new Path2D();
   held.rect(...plot.rectangle(picture.steps, picture.lanes));
   pen.clip(held);
   pen.imageSmoothingEnabled = false;
-  const across = { first: first_step, count: columns * column_steps };
-  const down = { first: first_lane, count: rows * row_lanes };
-  pen.drawImage(paint(picture, scale), ...plot.rectangle(across, down));
+  const image = paint(picture, scale);
+  const [, top, , height] = plot.rectangle(picture.steps, {
+    first: first_lane,
+    count: rows * row_lanes,
+  });
+  const xs = edges.map((step) => Math.round(plot.x(step)));
+  for (let column = 0; column < picture.columns; column++) {
+    pen.drawImage(image, column, 0, 1, rows, xs[column], top, xs[column + 1] - xs[column], height);
+  }
   pen.restore();
 }
 
@@ -157,7 +189,7 @@ function outline({ pen }, path, colourName) {
 }
 
 /** @param {Plot} plot @param {Model} model */
-function drawMarkers(plot, model) {
+function drawRings(plot, model) {
   plot.pen.globalAlpha = model.marked ? FAINT_RINGS : 1;
   for (const { x, y } of rings(plot, model)) {
     const ring = new Path2D();
@@ -165,24 +197,60 @@ function drawMarkers(plot, model) {
     outline(plot, ring, "text");
   }
   plot.pen.globalAlpha = 1;
-  const { view } = model;
-  const lane = model.feeds.lanes.value?.laneOfRank[view.rank ?? -1];
-  if (view.step === null || lane === undefined) return;
-  const width = Math.max(RING_PIXELS * 2, plot.x(1) - plot.x(0)) + 4;
-  const height = Math.max(RING_PIXELS * 2, plot.y(1) - plot.y(0)) + 4;
-  const square = new Path2D();
-  square.rect(plot.x(view.step + 0.5) - width / 2, plot.y(lane + 0.5) - height / 2, width, height);
-  outline(plot, square, "select");
 }
 
-/** @param {?Scale} scale @param {string} show */
-export function showLegend(scale, show) {
-  byId("scale").hidden = !scale;
-  if (!scale) return;
-  const text = show === "time" ? duration : signedDuration;
-  byId("scale-low").textContent = text(scale.low);
-  const tick = scale.ticks.length > 1 ? ` in a tick of ${duration(Math.max(...scale.ticks))}` : "";
-  byId("scale-high").textContent = text(scale.high) + (scale.clipped ? " or more" : "") + tick;
+/** Frames the ranks that a moving load lay on at each of its moments, and joins the largest frames.
+ * @param {Plot} plot @param {Model} model */
+function drawPath(plot, { marked, feeds, run }) {
+  const lanes = feeds.lanes.value;
+  if (!lanes || !marked?.path?.length) return;
+  const [frames, line] = [new Path2D(), new Path2D()];
+  for (const moment of marked.path) {
+    const bands = lanes.bandsOf(membersOf(parseSpans(moment.ranks, run.ranks) ?? []));
+    const boxes = bands.map((band) => plot.rectangle(spanOf(moment), band));
+    for (const box of boxes.slice(0, MOST_FRAMES)) frames.rect(...box);
+    if (boxes.length === 0) continue;
+    const [left, top, width, height] = boxes[0];
+    line.lineTo(left + width / 2, top + height / 2);
+  }
+  outline(plot, frames, "select");
+  plot.pen.setLineDash([5, 3]);
+  outline(plot, line, "select");
+  plot.pen.setLineDash([]);
+}
+
+/** Frames the selected cell, or the row or column if only a rank or a step is selected.
+ * @param {Plot} plot @param {Model} model */
+function drawSelection(plot, { view: { step, rank }, feeds, steps, lanes }) {
+  const lane = feeds.lanes.value?.laneOfRank[rank ?? -1];
+  if (rank === null ? step === null : lane === undefined) return;
+  const [left, top, width, height] = plot.rectangle(
+    step === null ? steps : { first: step, count: 1 },
+    lane === undefined ? lanes : { first: lane, count: 1 },
+  );
+  const least = step === null || rank === null ? 0 : RING_PIXELS * 2;
+  const [across, down] = [width, height].map((size) => Math.max(least, size) + 4);
+  const frame = new Path2D();
+  frame.rect(left + (width - across) / 2, top + (height - down) / 2, across, down);
+  outline(plot, frame, "select");
+}
+
+/** Runs that differ in their unit have a pair of ends each.
+ * @param {(?Scale)[]} scales @param {string} show */
+export function showLegend(scales, show) {
+  const known = scales.flatMap((scale) => scale ?? []);
+  byId("scale").hidden = known.length === 0;
+  /** @param {Scale} scale @param {number} end */
+  const text = ({ inShares }, end) => {
+    if (show === "time") return inShares ? percent(end) : duration(end);
+    return inShares ? signed(end, percent) : signedDuration(end);
+  };
+  /** @param {(scale: Scale) => string} describe */
+  const each = (describe) => [...new Set(known.map(describe))].join(" | ");
+  setTexts({
+    "scale-low": each((scale) => text(scale, scale.low)),
+    "scale-high": each((scale) => text(scale, scale.high) + (scale.clipped ? " or more" : "")),
+  });
   const image = new ImageData(new Uint8ClampedArray(RAMP.buffer), RAMP.length);
   penOf(/** @type {HTMLCanvasElement} */ (byId("ramp"))).putImageData(image, 0, 0);
 }
@@ -190,7 +258,7 @@ export function showLegend(scale, show) {
 /** @param {Plot} plot @param {Model} model @param {?Scale} scale */
 export function drawHeatmap(plot, model, scale) {
   const { run, feeds } = model;
-  plot.reset(model.steps, model.lanes, feeds.heat.stale);
+  plot.reset(model, model.lanes, feeds.heat.stale);
   if (run.steps > 0) {
     drawStepAxis(plot, model);
     drawLaneAxis(plot, model);
@@ -206,6 +274,8 @@ export function drawHeatmap(plot, model, scale) {
     const top = plot.top + plot.height - MARK_PIXELS;
     if (column.widened_steps) plot.pen.fillRect(left, top, right - left, MARK_PIXELS);
   });
-  drawMarkers(plot, model);
+  drawPath(plot, model);
+  drawRings(plot, model);
+  drawSelection(plot, model);
   plot.dragBox();
 }

@@ -3,6 +3,7 @@
 import { whole } from "./format.js";
 
 /** @import {Placement, Run} from "./api.js" */
+/** @import {Span} from "./span.js" */
 
 export class Places {
   /** @param {Run} run @param {Placement} placement */
@@ -55,6 +56,20 @@ export class Lanes {
     const rank = this.rankAt(lane);
     if (order === "host") return places.hostName(rank);
     return order === "group" ? places.groupNames[places.groupOf[rank]] : whole(rank);
+  }
+
+  /** The stretches of lanes that these ranks fill, the longest first. @param {number[]} ranks */
+  bandsOf(ranks) {
+    /** @type {Span[]} */
+    const bands = [];
+    for (const lane of Uint32Array.from(
+      new Set(ranks.map((rank) => this.laneOfRank[rank])),
+    ).sort()) {
+      const last = bands.at(-1);
+      if (last && last.first + last.count === lane) last.count++;
+      else bands.push({ first: lane, count: 1 });
+    }
+    return bands.sort((a, b) => b.count - a.count);
   }
 
   /** From the first lane of these ranks to the last. @param {number[]} ranks */

@@ -1,6 +1,6 @@
 // What the user is looking at, and its form in the address bar.
 
-import { clip, parseSpan, spanText } from "./span.js";
+import { clip, parseSpan, parseSpans, spansText, spanText } from "./span.js";
 
 /** @import {Run} from "./api.js" */
 /** @import {Span} from "./span.js" */
@@ -17,6 +17,7 @@ import { clip, parseSpan, spanText } from "./span.js";
  * @property {?number} step The selected one.
  * @property {?number} rank The selected one.
  * @property {string} who One of WHO: how many ranks the selected one stands for.
+ * @property {?Span[]} mark Ranks that were asked for by number.
  * @property {?number} finding The chosen one.
  * @property {boolean} follow Keeps the newest step of a live run in view.
  */
@@ -40,6 +41,7 @@ export const WHOLE_RUN = {
   step: null,
   rank: null,
   who: WHO[0],
+  mark: null,
   finding: null,
   follow: true,
 };
@@ -105,6 +107,7 @@ export function parseLink(hash, run) {
     step: take("step", index(run.steps)),
     rank: take("rank", index(run.ranks)),
     who: take("who", word(WHO)) ?? WHO[0],
+    mark: take("mark", (text) => parseSpans(text, run.ranks)),
     finding: take("finding", index(Infinity)),
     follow: take("follow", word(["1"])) !== null || steps === null,
   };
@@ -126,6 +129,7 @@ export function link(view) {
     step: view.step,
     rank: view.rank,
     who: unlessDefault("who"),
+    mark: view.mark && spansText(view.mark),
     finding: view.finding,
     follow: view.follow && view.steps ? 1 : null,
   };

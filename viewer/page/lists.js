@@ -26,6 +26,10 @@ export function entry({ key, name, detail = "", below = "", value, share, ...res
   return button;
 }
 
+/** Like an entry, but with nothing to choose. @param {Node} name @param {string} detail @param {string} value */
+export const row = (name, detail, value) =>
+  element("div", "entry", name, element("span", "detail", detail), element("span", "value", value));
+
 /** @param {string} title @param {string} tag */
 export const heading = (title, tag = "") => element("h2", "", title, element("span", "tag", tag));
 

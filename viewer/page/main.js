@@ -34,7 +34,7 @@ function draw() {
   loadDetails(model, heatmap.measure());
   loadCharts(model, heatmap);
   showCaptions(model);
-  showLegend(scaleOf(model), model.view.show);
+  showLegend([scaleOf(model)], model.view.show);
   showAnswer(model);
   showRegions(model);
   showPanels(model);
@@ -44,7 +44,7 @@ function draw() {
   drawProcess(process, model);
   drawMinimap(minimap, model);
   for (const pointer of pointers) pointer.showTooltip();
-  if (model.run.steps > 0) address.show(model.link, model.changedByUser);
+  if (model.run.steps > 0 && !model.aiming) address.show(model.link, model.changedByUser);
   return model.busy;
 }
 

@@ -1,20 +1,25 @@
 // One run, the view of it, and the data on screen. Controls change it; charts and panels read it.
 
-import { getInStages, getJson, NO_ANSWER } from "./api.js";
+import { columnFields, getInStages, getJson, NO_ANSWER, RESTARTED } from "./api.js";
+import { Axis } from "./axis.js";
 import { Feed } from "./feed.js";
+import { placeAmong } from "./findings.js";
+import { range } from "./format.js";
 import { Lanes, Places } from "./lanes.js";
 import { laneCount, link, parseLink, WHOLE_RUN } from "./link.js";
 import { loadPicture } from "./picture.js";
-import { clip, confine, holds } from "./span.js";
+import { centredOn, clip, confine, holds, membersOf, spanOf } from "./span.js";
 
-/** @import {Columns, Episode, Gap, Profile, Query, Report, Run} from "./api.js" */
+/** @import {Columns, Episode, Gap, Moment, Profile, Query, Report, Run} from "./api.js" */
 /** @import {SavedStep, Stall, Timeline} from "./api.js" */
 /** @import {View} from "./link.js" */
 /** @import {Picture, PictureQuery} from "./picture.js" */
 /** @import {Span} from "./span.js" */
 /** @typedef {Feed<Columns & {region?: ?number, group?: ?number}, Timeline>} TimelineFeed */
+/** Picks the lanes to show, once it is known where the ranks lie. @typedef {(lanes: Lanes) => ?Span} Aim */
 
 const POLL_MS = 2000;
+const MOST_FLAWS = 2;
 const SILENCE_MS = 5000; // A server that takes longer to describe the run is taken to be gone.
 
 /** @type {Run} */
@@ -29,12 +34,17 @@ const NO_RUN = {
     regions: [],
     groups: [],
     whereabouts: [],
+    stretches: [],
   },
 };
+
+/** Null for all. @param {?Span} span @param {number} total */
+const inside = (span, total) => (span && span.count < total ? confine(span, total) : null);
 
 export class Model {
   run = NO_RUN;
   places = new Places(NO_RUN, { names: [], hosts: [], counts: [] });
+  axis = new Axis([]);
   view = WHOLE_RUN;
   /** The step under the pointer. @type {?number} */
   hoverStep = null;
@@ -44,6 +54,12 @@ export class Model {
   changedByUser = false;
   /** The fields of the link that did not fit the run. @type {string[]} */
   ignored = [];
+  /** Whether the chosen finding is missing from a live run's latest report. */
+  lostFinding = false;
+  /** @type {?Aim} */
+  #aim = null;
+  /** The one in which `view.finding` is a place. @type {Report | undefined} */
+  #report;
   #pollProblem = "";
   #api;
 
@@ -55,19 +71,24 @@ export class Model {
     const api = (this.#api = `${folder}api/`);
     /** @param {string} name @returns {Feed<any, any>} */
     const jsonFeed = (name) => new Feed((query) => getJson(api + name, query), changed);
-    /** @param {string} name @returns {Feed<any, any>} */
-    const stagedFeed = (name) => new Feed((query) => getInStages(api + name, query), changed);
+    /** @returns {TimelineFeed} */
+    const timelineFeed = () =>
+      new Feed(
+        ({ edges, ...query }) =>
+          getInStages(`${api}timeline`, { ...query, ...columnFields(edges) }),
+        changed,
+      );
     /** @returns {Feed<PictureQuery, Picture>} */
     const pictureFeed = () =>
-      new Feed((query) => loadPicture(`${api}picture`, query, () => this.analysing), changed);
+      new Feed(
+        (query) => loadPicture(`${api}picture`, query, this.axis, () => this.analysing),
+        changed,
+      );
     this.changed = changed;
     this.feeds = {
-      /** @type {TimelineFeed} */
-      totalWork: stagedFeed("timeline"),
-      /** @type {TimelineFeed} */
-      region: stagedFeed("timeline"),
-      /** @type {TimelineFeed} */
-      wholeRun: stagedFeed("timeline"),
+      totalWork: timelineFeed(),
+      region: timelineFeed(),
+      wholeRun: timelineFeed(),
       /** @type {Feed<Query, Lanes>} */
       lanes: new Feed((query) => this.#loadLanes(query), changed),
       heat: pictureFeed(),
@@ -76,7 +97,7 @@ export class Model {
       /** @type {Feed<{region: ?number, group: ?number, step: number}, Gap | SavedStep>} */
       step: jsonFeed("step"),
       /** @type {Feed<Query, Profile>} */
-      profile: stagedFeed("process"),
+      profile: new Feed((query) => getInStages(`${api}process`, query), changed),
       /** @type {Feed<Query, Report>} */
       report: jsonFeed("report"),
       /** @type {Feed<Query, Episode[]>} */
@@ -106,7 +127,7 @@ export class Model {
    * @param {() => void} begun Called once, when the run first has steps.
    */
   async watch(begun) {
-    for (;;) {
+    while (this.#pollProblem !== RESTARTED) {
       const hadSteps = this.run.steps > 0;
       try {
         await this.#refresh();
@@ -117,6 +138,7 @@ export class Model {
         this.changed();
       }
       await new Promise((resolve) => setTimeout(resolve, POLL_MS));
+      await new Promise(requestAnimationFrame); // A hidden page has no frames, and so asks nothing.
     }
   }
 
@@ -141,6 +163,7 @@ export class Model {
     const keepUp = this.run.live && this.view.steps && this.view.follow;
     const { count } = this.steps;
     this.run = run;
+    this.axis = new Axis(run.stretches);
     if (keepUp) this.view = { ...this.view, steps: { first: run.steps - count, count } };
     this.changedByUser &&= !keepUp;
     this.changed();
@@ -168,17 +191,30 @@ export class Model {
   get finding() {
     return this.feeds.report.value?.findings[this.view.finding ?? -1];
   }
-  /** What is marked on the heat map's edges: the selected host or group, else the chosen finding,
-   * else the first. @returns {?{name: string, ranks: number[], steps: ?Span}} */
+  /** What is marked on the heat map's edges: the selected host or group, else the ranks that were
+   * asked for, else the chosen finding, else the first.
+   * @returns {?{name: string, ranks: number[], steps: ?Span, path?: Moment[]}} */
   get marked() {
-    const { rank, who } = this.view;
+    const { rank, who, mark } = this.view;
     if (rank !== null && who !== "rank") {
       return { name: `this ${who}`, ranks: this.places.fellows(rank, who), steps: null };
     }
+    if (mark) return { name: "these ranks", ranks: membersOf(mark), steps: null };
     const finding = this.finding ?? this.feeds.report.value?.findings[0];
     if (!finding) return null;
-    const steps = { first: finding.first_step, count: finding.steps };
-    return { name: this.finding ? "this finding" : "first finding", ranks: finding.ranks, steps };
+    return {
+      ...finding,
+      name: this.finding ? "this finding" : "first finding",
+      steps: spanOf(finding),
+    };
+  }
+  /** The steps of the episode or stall that begins at the selected cell. */
+  get selectedStall() {
+    const { episodes, heat } = this.feeds;
+    const stalls = heat.value?.head.stalls.map((it) => ({ ...it, first_step: it.step, steps: 1 }));
+    return [...(episodes.value ?? []), ...(stalls ?? [])].find(
+      ({ first_step, rank }) => first_step === this.view.step && rank === this.view.rank,
+    );
   }
   /** The listed episodes in view, and the index's worst stalls there. The index holds candidates,
    * which the search may all take for noise. @returns {Stall[]} */
@@ -209,6 +245,10 @@ export class Model {
   get busy() {
     return !this.run.state || Object.values(this.feeds).some((feed) => feed.busy);
   }
+  /** Whether the lanes in view wait for a new order of rows. */
+  get aiming() {
+    return this.#aim !== null;
+  }
   get link() {
     const { steps, lanes } = this.view;
     const open = steps?.count === Infinity;
@@ -223,13 +263,18 @@ export class Model {
   get problems() {
     const { heat, totalWork, profile } = this.feeds;
     const failures = [this.#pollProblem, ...Object.values(this.feeds).map((feed) => feed.problem)];
-    if (failures.includes(NO_ANSWER)) return [NO_ANSWER];
+    const cutOff = [RESTARTED, NO_ANSWER].find((problem) => failures.includes(problem));
+    if (cutOff) return [cutOff];
     const unreadable = [heat, totalWork, profile].map((feed) => feed.value?.problem);
-    return [
-      failures.find(Boolean),
-      ...this.run.damage.slice(0, 2),
-      unreadable.find(Boolean),
-    ].flatMap((problem) => problem || []);
+    const flaws = [...new Set([...unreadable, ...this.run.damage])].filter(Boolean);
+    const more = flaws.length > MOST_FLAWS && "There is more damage, which `laggard verify` lists.";
+    return [failures.find(Boolean), ...flaws.slice(0, MOST_FLAWS), more].flatMap((it) => it || []);
+  }
+
+  /** "step 5", or "ticks 5–8" where the clock cut both ends. @param {number} first */
+  stepsText(first, count = 1) {
+    const inTicks = this.axis.tickAt(first) && this.axis.tickAt(first + count - 1);
+    return range(inTicks ? "tick" : "step", first, count);
   }
 
   /** @param {?number} region */
@@ -247,15 +292,15 @@ export class Model {
   open(hash) {
     const { view, ignored } = parseLink(hash, this.run);
     this.#set(view);
-    this.ignored = ignored;
+    [this.ignored, this.#aim] = [ignored, null];
   }
 
   /** Spans are moved back inside the run, so that a pan stops at its edge.
-   * @param {Partial<View>} changes */
-  change(changes) {
+   * @param {Partial<View>} changes @param {?Aim} aim */
+  change(changes, aim = null) {
     const view = { ...this.view, ...changes };
-    /** @param {?Span} span @param {number} total */
-    const inside = (span, total) => (span && span.count < total ? confine(span, total) : null);
+    if (aim || changes.lanes !== undefined) this.#aim = aim;
+    else if (view.order === "slowness" && view.region !== this.view.region) this.#keepSelection();
     if (changes.steps !== undefined) {
       view.steps = inside(view.steps, this.run.steps);
       view.follow = changes.follow ?? view.steps === null;
@@ -263,7 +308,38 @@ export class Model {
     view.lanes = inside(view.lanes, laneCount(this.run, view));
     this.#set(view);
     this.changedByUser = true;
-    this.ignored = [];
+    [this.ignored, this.lostFinding] = [[], false];
+  }
+
+  /** Pans or zooms across. @param {(places: Span) => Span} move @param {Span} from */
+  moveSteps(move, from = this.steps) {
+    this.change({ steps: this.axis.moved(from, this.allSteps.count, move) });
+  }
+
+  /** Another region's slowness puts the selected rank elsewhere. */
+  #keepSelection() {
+    const [{ rank }, { count }] = [this.view, this.lanes];
+    if (rank !== null) this.#aim ??= ({ laneOfRank }) => centredOn(laneOfRank[rank], count);
+  }
+
+  /** Goes to the lanes that were aimed at, once the order of the present view is known. */
+  takeAim() {
+    const { value: lanes, problem } = this.feeds.lanes;
+    if (!this.#aim || !(lanes || problem)) return;
+    if (lanes) this.#set({ ...this.view, lanes: inside(this.#aim(lanes), this.laneCount) });
+    this.#aim = null;
+  }
+
+  /** Keeps the same finding chosen when a live run's report changes. */
+  followFinding() {
+    const [before, now] = [this.#report, this.feeds.report.value];
+    const chosen = before?.findings[this.view.finding ?? -1];
+    this.#report = now;
+    if (!chosen || !now || now === before) return;
+    const finding = placeAmong(now.findings, chosen);
+    this.changedByUser &&= finding === this.view.finding;
+    this.lostFinding = finding === null;
+    this.view = { ...this.view, finding };
   }
 
   /** @param {View} view */

@@ -1,10 +1,10 @@
 // Ways to move the view to something: a cell, an episode, a finding, a host or another order.
 
 import { Lanes } from "./lanes.js";
-import { centredOn, clamp, holds, reveal } from "./span.js";
+import { centredOn, clamp, holds, membersOf, reveal, spanOf } from "./span.js";
 
 /** @import {Episode, Steps} from "./api.js" */
-/** @import {Model} from "./model.js" */
+/** @import {Aim, Model} from "./model.js" */
 /** @import {Span} from "./span.js" */
 
 const CLOSE_UP = { steps: 96, lanes: 64 }; // Few enough to tell a cell from its neighbours.
@@ -15,19 +15,11 @@ const SCATTERED_RANGES = 4; // A finding with more stretches of ranks is gathere
 const withSurroundings = ({ first, count }, least) =>
   centredOn(first + Math.floor(count / 2), Math.max(least, 3 * count));
 
-/** @param {Steps} steps */
-const spanOf = ({ first_step, steps }) => ({ first: first_step, count: steps });
-
-/** Where a rank lies, or null while the order is on its way.
- * @param {Model} model @param {number} rank */
-const laneOf = (model, rank) => model.feeds.lanes.value?.laneOfRank[rank] ?? null;
-
 /** Selects a process and step, and pans to them if need be.
  * @param {Model} model @param {number} step @param {number} rank */
 export function select(model, step, rank) {
-  const lane = laneOf(model, rank) ?? model.lanes.first;
   if (!holds(model.steps, step)) model.change({ steps: reveal(model.steps, step) });
-  model.change({ step, rank, lanes: reveal(model.lanes, lane) });
+  model.change({ step, rank }, ({ laneOfRank }) => reveal(model.lanes, laneOfRank[rank]));
 }
 
 /** Moves the selection to a neighbouring cell.
@@ -43,10 +35,9 @@ export function selectNeighbour(model, { step, rank }, across, down) {
 /** Selects them, and zooms in until they can be told from their neighbours.
  * @param {Model} model @param {number} step @param {number} rank */
 export function closeUp(model, step, rank) {
-  const lane = laneOf(model, rank);
   const steps = centredOn(step, Math.min(CLOSE_UP.steps, model.steps.count));
-  const lanes = lane === null ? null : centredOn(lane, Math.min(CLOSE_UP.lanes, model.lanes.count));
-  model.change({ step, rank, steps, lanes });
+  const count = Math.min(CLOSE_UP.lanes, model.lanes.count);
+  model.change({ step, rank, steps }, ({ laneOfRank }) => centredOn(laneOfRank[rank], count));
 }
 
 /** Selects the first of these steps, and shows what surrounds them.
@@ -58,17 +49,24 @@ export function showSteps(model, steps) {
 /** Selects a rank, or its host or group, and shows what surrounds it.
  * @param {Model} model @param {number} rank @param {string} who */
 export function showRanks(model, rank, who) {
-  const { places, view, feeds } = model;
-  /** @param {number} other */
-  const inScope = (other) => [null, places.groupOf[other]].includes(view.group);
-  if (!inScope(rank)) return model.change({ rank, who, group: null, finding: null, lanes: null });
-  const span = feeds.lanes.value?.spanOf(places.fellows(rank, who).filter(inScope));
-  model.change({ rank, who, lanes: span ? withSurroundings(span, CLOSE_UP.lanes) : null });
+  const { groupOf } = model.places;
+  if (![null, groupOf[rank]].includes(model.view.group)) showGroup(model, null);
+  const fellows = model.places.fellows(rank, who);
+  const shown = fellows.filter((other) => [null, groupOf[other]].includes(model.view.group));
+  model.change({ rank, who, mark: null }, (lanes) =>
+    withSurroundings(lanes.spanOf(shown), CLOSE_UP.lanes),
+  );
+}
+
+/** Shows just these ranks and those between, and marks them. @param {Model} model @param {Span[]} mark */
+export function markRanks(model, mark) {
+  if (model.view.group !== null) showGroup(model, null);
+  model.change({ mark, order: "rank", rank: null }, (lanes) => lanes.spanOf(membersOf(mark)));
 }
 
 /** @param {Model} model @param {Episode} episode */
 export function showEpisode(model, episode) {
-  // Another region's slowness would put the rank elsewhere.
+  // Slowness over other steps says nothing of it.
   if (model.view.order === "slowness") reorder(model, "rank");
   showRanks(model, episode.rank, "rank");
   showSteps(model, episode);
@@ -81,25 +79,34 @@ export function showFinding(model, index) {
   if (!finding) return;
   const ranks = Uint32Array.from(finding.ranks).sort();
   const scattered = ranks.filter((rank, i) => rank !== ranks[i - 1] + 1).length > SCATTERED_RANGES;
-  const first = scattered ? 0 : ranks[0];
-  const count = scattered ? ranks.length : ranks[ranks.length - 1] - first + 1;
-  const placed = ranks.length > 0 && (scattered || model.view.group === null);
-  model.change({
-    finding: index,
-    region: model.regionNamed(finding.region),
-    ...(model.view.show === "stalls" && { show: "time" }),
-    order: scattered ? "slowness" : "rank",
-    ordered: spanOf(finding),
-    steps: withSurroundings(spanOf(finding), CLOSE_UP.steps),
-    lanes: placed ? withSurroundings({ first, count }, 2 * CLOSE_UP.lanes) : null,
-    step: null,
-    rank: null,
-  });
+  // Stalls of no fixed ranks show best by themselves, and a load that moves against the mean.
+  const unplaced = finding.kind === "stalls" ? "stalls" : "over-mean";
+  const kept = model.view.show === "stalls" ? "time" : model.view.show;
+  /** @type {Aim} */
+  const aim = (lanes) => {
+    if (ranks.length === 0) return null;
+    const own = scattered ? { first: 0, count: ranks.length } : lanes.spanOf(finding.ranks);
+    return withSurroundings(own, 2 * CLOSE_UP.lanes);
+  };
+  model.change(
+    {
+      finding: index,
+      region: model.regionNamed(finding.region),
+      show: ranks.length || finding.kind === "slowdown" ? kept : unplaced,
+      order: scattered ? "slowness" : "rank",
+      ordered: spanOf(finding),
+      steps: withSurroundings(spanOf(finding), CLOSE_UP.steps),
+      step: null,
+      rank: null,
+      mark: null,
+    },
+    aim,
+  );
 }
 
 /** Makes every figure that of one group, or of all ranks. @param {Model} model @param {?number} group */
 export function showGroup(model, group) {
-  model.change({ group, lanes: null, rank: null, finding: null });
+  model.change({ group, lanes: null, rank: null, mark: null, finding: null });
 }
 
 /** Between ranks and hosts, it keeps the same processes in view.

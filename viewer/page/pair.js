@@ -3,7 +3,7 @@
 
 import { Address } from "./address.js";
 import { getJson } from "./api.js";
-import { fidelity, runFacts, showBanners, showHeatCaption } from "./captions.js";
+import { fidelity, runFacts, showBanners, showChartCaptions } from "./captions.js";
 import { drawImbalance, drawLengths } from "./charts.js";
 import { Feed } from "./feed.js";
 import { byId, duration, element, setTexts, signedDuration } from "./format.js";
@@ -19,6 +19,8 @@ import { loadCharts } from "./queries.js";
 import { redrawing } from "./redraw.js";
 
 /** @import {Diff, Query} from "./api.js" */
+
+const ZOOMS = ["steps", "ranks"];
 
 const changed = redrawing(draw);
 const address = new Address();
@@ -44,7 +46,23 @@ class Side {
     /** As it was last drawn. */
     this.view = this.model.view;
     new ResizeObserver(changed).observe(this.heatmap.canvas);
-    this.model.watch(changed);
+    this.model.watch(openAddress);
+  }
+
+  /** Zooms as the address says. */
+  open() {
+    const fields = new URLSearchParams(location.hash.slice(1));
+    const own = ZOOMS.map((name) => [name, fields.get(`${this.letter}_${name}`) ?? ""]);
+    this.model.open(`#${new URLSearchParams(own)}`);
+    this.view = this.model.view;
+  }
+
+  /** Its fields of the address. */
+  get zoom() {
+    const fields = [...new URLSearchParams(this.model.link.slice(1))];
+    return fields
+      .filter(([name]) => ZOOMS.includes(name))
+      .map(([name, span]) => [`${this.letter}_${name}`, span]);
   }
 
   get lacksRegion() {
@@ -67,8 +85,7 @@ class Side {
       region: model.regionNamed(chosen.region),
       show: chosen.show,
     };
-    loadCharts(model, this.heatmap.measure());
-    if (this.lacksRegion) model.feeds.heat.want(null);
+    loadCharts(model, this.heatmap.measure(), !this.lacksRegion);
   }
 
   /** @param {Model[]} both @param {ReturnType<typeof sharedScale>} scale */
@@ -102,7 +119,7 @@ function choose(changes) {
 }
 
 function link() {
-  const fields = new URLSearchParams();
+  const fields = new URLSearchParams(sides.flatMap((side) => side.zoom));
   if (chosen.region !== null) fields.set("region", chosen.region);
   if (chosen.show !== MEASURES[0]) fields.set("show", chosen.show);
   return `#${fields}`;
@@ -112,6 +129,7 @@ function openAddress() {
   const fields = new URLSearchParams(location.hash.slice(1));
   const show = MEASURES.find((measure) => measure === fields.get("show")) ?? MEASURES[0];
   choose({ region: fields.get("region"), show });
+  for (const side of sides) side.open();
   address.opened(link());
 }
 
@@ -162,7 +180,7 @@ function draw() {
     {},
     models.map(({ run, problems }) => [run.steps, problems]),
   );
-  const scale = sharedScale(models.map(scaleOf));
+  const scales = models.map(scaleOf).map((own, _, all) => sharedScale(own, all));
   const names = models.map(({ run }) => run.name).join(" and ");
   const problems = [...models.flatMap((model) => model.problems), diff.problem];
   showBanners(
@@ -174,12 +192,12 @@ function draw() {
     "series-name": chosen.region ?? "Total work",
   });
   document.title = `${names} · Laggard`;
-  showHeatCaption(models);
-  showLegend(scale, chosen.show);
+  showChartCaptions(models);
+  showLegend(scales, chosen.show);
   fill("verdict", [diff.shown, diff.problem], verdict);
   fill("changes", [diff.shown, chosen.region], changes);
-  for (const side of sides) side.draw(models, scale);
-  address.show(link(), true);
+  sides.forEach((side, i) => side.draw(models, scales[i]));
+  if (models.every(({ run }) => run.state)) address.show(link(), true);
   return diff.busy || models.some((model) => model.busy);
 }
 

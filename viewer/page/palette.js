@@ -1,6 +1,8 @@
 // The heat map's colour scale. Its lightness rises all the way, so it reads the same with any kind
 // of colour blindness, and in grey.
 
+import { clamp } from "./span.js";
+
 // Nine evenly spaced colours of Matplotlib's "inferno" (CC0).
 const STOPS = [
   0x000004, 0x210c4a, 0x57106e, 0x8a226a, 0xbc3754, 0xe45a31, 0xf98e09, 0xf9cb35, 0xfcffa4,
@@ -23,16 +25,16 @@ export const DAMAGE_PIXELS = [0xff98877d, 0xff352822];
 const USUAL_QUANTILE = 0.99; // Cells beyond it are the extremes.
 const MOST_REACH = 2.5; // The scale is at most this many times as long as the usual cells need.
 
-/** `ticks` are the lengths of those that it colours, rising. Its ends are for the longest.
- * @typedef {{low: number, high: number, clipped: boolean, ticks: number[]}} Scale */
+/** Its ends are nanoseconds, or shares of time.
+ * @typedef {{low: number, high: number, clipped: boolean, inShares: boolean}} Scale */
 
 /**
  * The values at the two ends of the scale. A few extreme cells must not flatten all the others, so
  * the top is cut short when it lies far beyond them; those cells take the brightest colour.
- * @param {Float32Array} values NaN where there is none. @param {number[]} ticks
+ * @param {Float32Array} values NaN where there is none. @param {boolean} inShares
  * @returns {?Scale}
  */
-export function scaleFor(values, ticks) {
+export function scaleFor(values, inShares) {
   const sorted = values.filter((value) => !Number.isNaN(value)).sort();
   if (sorted.length === 0) return null;
   /** @param {Float32Array} among @param {number} share */
@@ -44,23 +46,26 @@ export function scaleFor(values, ticks) {
     USUAL_QUANTILE,
   );
   const high = most > low ? Math.min(most, low + MOST_REACH * (usual - low)) : most;
-  return { low, high, clipped: high < most, ticks };
+  return { low, high, clipped: high < most, inShares };
 }
 
-/** The factor from the ends of one scale to those of a shared one.
- * @param {{ticks: number[]}} own @param {{ticks: number[]}} shared */
-export const stretchTo = (own, shared) =>
-  Math.max(...shared.ticks) / (own.ticks.at(-1) ?? NaN) || 1;
+/** Where a value lies on the scale, from 0 to 1. Cells that are all alike take the middle, unless
+ * they have no time at all. @param {Scale} scale @param {number} value */
+export function levelOf({ low, high }, value) {
+  if (high > low) return clamp((value - low) / (high - low), 0, 1);
+  return value === 0 ? 0 : 0.5;
+}
 
-/** One scale for several pictures. @param {(?Scale)[]} scales @returns {?Scale} */
-export function sharedScale(scales) {
-  const known = scales.flatMap((scale) => scale ?? []);
-  if (known.length === 0) return null;
-  const ticks = [...new Set(known.flatMap((scale) => scale.ticks))].sort((a, b) => a - b);
-  return {
-    low: Math.min(...known.map((scale) => scale.low * stretchTo(scale, { ticks }))),
-    high: Math.max(...known.map((scale) => scale.high * stretchTo(scale, { ticks }))),
-    clipped: known.some(({ clipped }) => clipped),
-    ticks,
-  };
+/** A picture's scale, widened to take in those of the others that have its unit.
+ * @param {?Scale} own @param {(?Scale)[]} all @returns {?Scale} */
+export function sharedScale(own, all) {
+  const alike = all.flatMap((scale) => (scale && scale.inShares === own?.inShares ? scale : []));
+  return (
+    own && {
+      low: Math.min(...alike.map(({ low }) => low)),
+      high: Math.max(...alike.map(({ high }) => high)),
+      clipped: alike.some(({ clipped }) => clipped),
+      inShares: own.inShares,
+    }
+  );
 }

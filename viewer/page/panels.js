@@ -1,12 +1,13 @@
 // The right-hand panels: the step at the cursor, the selected processes against their peers, the
 // worst episodes and the gaps.
 
-import { bound, clock, counted, duration, element, percent, range } from "./format.js";
-import { signedDuration, whole } from "./format.js";
-import { entry, fill, heading, note } from "./lists.js";
+import { coverage } from "./answer.js";
+import { clock, counted, duration, element, figure, less, percent } from "./format.js";
+import { range, signedDuration, whole } from "./format.js";
+import { entry, fill, heading, note, row } from "./lists.js";
 import { select, showEpisode, showSteps } from "./moves.js";
 
-/** @import {Episode, Gap, SavedStep, Share} from "./api.js" */
+/** @import {Episode, Gap, SavedStep} from "./api.js" */
 /** @import {Model} from "./model.js" */
 
 /** @param {Gap} gap */
@@ -24,6 +25,7 @@ function slowestList(model, saved, { step, region }) {
   const facts = [
     ...(elapsed_ms === null ? [] : [`at ${clock(elapsed_ms, true)}`]),
     ...(saved.clock || label === step ? [] : [`labelled ${label}`]),
+    ...(saved.clock && steps === 1 ? [`${duration(model.axis.tickAt(step))} long`] : []),
     model.regionName(region),
   ];
   const lines = ranks.map((rank, i) =>
@@ -38,16 +40,15 @@ function slowestList(model, saved, { step, region }) {
       choose: () => select(model, step, rank),
     }),
   );
-  const span = range(saved.clock ? "tick" : "step", first_step, steps);
+  const span = model.stepsText(first_step, steps);
   return [
     heading(`Slowest ${steps > 1 ? "over" : "in"} ${span}`, saved.exact ? "exact" : "estimated"),
     element("p", "dim one-line", facts.join(" · ")),
     ...lines,
-    element(
-      "div",
-      "entry",
+    row(
       element("span", "name dim", `mean of ${counted(saved.of_ranks, "rank")}`),
-      element("span", "value", duration(mean_ns, 4)),
+      "",
+      duration(mean_ns, 4),
     ),
   ];
 }
@@ -60,13 +61,8 @@ function stepDetails(model) {
   return value.state === "gap" ? gapDetails(value) : slowestList(model, value, query);
 }
 
-/** @param {Share} share */
-function ownTime({ ns, error_ns }) {
-  if (error_ns === null) return `about ${duration(ns)}`;
-  return `${duration(ns)} ${error_ns ? bound(error_ns) : "exact"}`;
-}
-
-/** The selected processes' regions: work and then waits, furthest over their peers first.
+/** The selected processes' regions: the pictured one, then work and waits, each with those
+ * furthest over their peers first.
  * @param {Model} model */
 function profileList(model) {
   const { value: profile, progress } = model.feeds.profile;
@@ -74,16 +70,20 @@ function profileList(model) {
   if (!profile && (model.view.rank !== null || model.finding)) return [note("Summing…")];
   if (!profile) return [note("Choose a cell or a finding to set its regions against its peers.")];
   const { who, peers, first_step, steps, saved_steps } = profile;
-  const title = heading(`${who} in ${range("step", first_step, steps)}`);
+  const title = heading(
+    `${who} in ${model.stepsText(first_step, steps)}`,
+    less(steps, saved_steps),
+  );
   if (saved_steps === 0) return [title, note("These steps have no values.")];
   const shares = profile.regions
     .filter(({ ns, peers_ns, region }) => ns + peers_ns > 0 && model.run.regions[region])
     .map((share) => ({
       ...share,
       over: share.ns - share.peers_ns,
+      pictured: share.region === model.view.region,
       wait: model.run.regions[share.region].kind === "wait",
     }))
-    .sort((a, b) => Number(a.wait) - Number(b.wait) || b.over - a.over);
+    .sort((a, b) => +b.pictured - +a.pictured || +a.wait - +b.wait || b.over - a.over);
   const most = Math.max(...shares.map(({ over }) => Math.abs(over)));
   const lines = shares.map((share) => {
     const { region, over, peers_ns, wait } = share;
@@ -92,7 +92,7 @@ function profileList(model) {
       name: model.regionName(region),
       detail: wait ? "waited" : "",
       value: peers ? signedDuration(over) : "",
-      below: ownTime(share) + (peers ? `, against ${duration(peers_ns)}` : ""),
+      below: figure(share.ns, share.error_ns) + (peers ? `, against ${duration(peers_ns)}` : ""),
       share: over / most,
       choose: () => model.change({ region }),
     });
@@ -125,7 +125,7 @@ function episodeList(model) {
     const others = other_ranks ? ` +${whole(other_ranks)}` : "";
     return entry({
       key: [first_step, rank, region].join(),
-      name: `rank ${whole(rank)}${others}, ${range("step", first_step, steps)}`,
+      name: `rank ${whole(rank)}${others}, ${model.stepsText(first_step, steps)}`,
       below: model.regionName(region) + ofRun(excess_ns),
       value: signedDuration(excess_ns),
       share: excess_ns / episodes[0].excess_ns,
@@ -162,12 +162,15 @@ export function showPanels(model) {
   fill("step", [feeds.step.shown, rank], () => stepDetails(model), feeds.step.stale);
   fill(
     "profile",
-    [profile.shown, profile.progress, rank, model.finding],
+    [profile.shown, profile.progress, rank, region, model.finding],
     () => profileList(model),
     profile.stale && profile.progress === null,
   );
   fill("gaps", [feeds.gaps.shown], () => gapList(model));
-  fill("episodes", [episodes.shown, episodes.problem, run.steps, region, step, rank], () =>
-    episodeList(model),
-  );
+  const searched = [episodes.shown, episodes.problem, feeds.report.shown, run.steps];
+  fill("episodes", [...searched, region, step, rank], () => [
+    heading("Worst episodes", coverage(model)),
+    note("Time over the process's usual"),
+    ...episodeList(model),
+  ]);
 }

@@ -1,9 +1,11 @@
 // A canvas with steps running across it, and what every chart draws: axes, gaps and the cursor.
 
+import { Axis } from "./axis.js";
 import { byId, duration } from "./format.js";
 
 /** @import {Timeline, TimelineColumn} from "./api.js" */
 /** @import {Span} from "./span.js" */
+/** @typedef {{axis: Axis, steps: Span}} Across */
 
 // The margins around what is plotted, in pixels.
 const LEFT = 76;
@@ -11,7 +13,7 @@ const RIGHT = 2;
 const TOP = 6;
 const STEP_LABELS = 32; // Under a heat map.
 const LABEL_LETTERS = 11; // What fits in the left margin.
-const DURATION_LABEL_PIXELS = 16; // The least distance between two labels.
+const FIGURE_LABEL_PIXELS = 16; // The least distance between two labels.
 
 const style = getComputedStyle(document.documentElement);
 /** A colour of the style sheet. @param {string} name */
@@ -20,9 +22,10 @@ export const colour = (name) => style.getPropertyValue(`--${name}`);
 /** @param {HTMLCanvasElement} canvas */
 export const penOf = (canvas) => /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
 
-/** Round whole numbers in a span, no more than `most`. @param {Span} span @param {number} most */
-export function ticks({ first, count }, most) {
-  const least = Math.max(1, count / Math.max(1, most));
+/** Round numbers in a span, no more than `most`, and no closer than `finest`.
+ * @param {Span} span @param {number} most */
+export function ticks({ first, count }, most, finest = 1) {
+  const least = Math.max(finest, count / Math.max(1, most));
   const power = 10 ** Math.floor(Math.log10(least));
   const pitch = power * ([1, 2, 5].find((factor) => factor * power >= least) ?? 10);
   const start = Math.ceil(first / pitch) * pitch;
@@ -45,9 +48,10 @@ export class Plot {
   top = TOP;
   width = 1;
   height = 1;
-  /** @type {Span} */
+  axis = new Axis([]);
+  /** The places on it that are in view. @type {Span} */
   across = { first: 0, count: 1 };
-  /** What runs from top to bottom: lanes, or a negative count of nanoseconds. @type {Span} */
+  /** What runs from top to bottom: lanes, or a negative count of nanoseconds or percent. @type {Span} */
   down = { first: 0, count: 1 };
   /** The corners of a box that is being dragged, in pixels. @type {?number[]} */
   box = null;
@@ -70,15 +74,19 @@ export class Plot {
 
   /** @param {number} step */
   x(step) {
-    return LEFT + ((step - this.across.first) / this.across.count) * this.width;
+    return LEFT + ((this.axis.placeOf(step) - this.across.first) / this.across.count) * this.width;
   }
   /** @param {number} value */
   y(value) {
     return TOP + ((value - this.down.first) / this.down.count) * this.height;
   }
   /** @param {number} x */
-  stepAt(x) {
+  placeAt(x) {
     return this.across.first + ((x - LEFT) / this.width) * this.across.count;
+  }
+  /** @param {number} x */
+  stepAt(x) {
+    return this.axis.stepAt(this.placeAt(x));
   }
   /** @param {number} y */
   laneAt(y) {
@@ -98,11 +106,11 @@ export class Plot {
   }
 
   /** Starts a new drawing, dimmed if it is of stale data.
-   * @param {Span} across @param {Span} down @param {boolean} stale */
-  reset(across, down, stale) {
+   * @param {Across} across @param {Span} down @param {boolean} stale */
+  reset({ axis, steps }, down, stale) {
     const { canvas, pen } = this.measure();
     canvas.classList.toggle("stale", stale);
-    [this.across, this.down] = [across, down];
+    [this.axis, this.across, this.down] = [axis, axis.placesOf(steps), down];
     canvas.width = Math.round(canvas.clientWidth * devicePixelRatio);
     canvas.height = Math.round(canvas.clientHeight * devicePixelRatio);
     pen.scale(devicePixelRatio, devicePixelRatio);
@@ -112,12 +120,13 @@ export class Plot {
     pen.fillRect(LEFT, TOP, this.width, this.height);
   }
 
-  /** Starts one with durations up the side, once they are known.
-   * @param {Span} across @param {?Span} ns @param {boolean} stale */
-  resetForDurations(across, ns, stale) {
-    this.reset(across, ns ? { first: ns.first + ns.count, count: -ns.count } : this.down, stale);
-    for (const tick of ns ? ticks(ns, this.height / DURATION_LABEL_PIXELS) : []) {
-      this.leftLabel(duration(tick, 5), this.y(tick));
+  /** Starts one with durations or percentages up the side, once they are known.
+   * @param {Across} across @param {?Span} up @param {boolean} inShares @param {boolean} stale */
+  resetForFigures(across, up, inShares, stale) {
+    this.reset(across, up ? { first: up.first + up.count, count: -up.count } : this.down, stale);
+    const most = this.height / FIGURE_LABEL_PIXELS;
+    for (const tick of up ? ticks(up, most, inShares ? 1e-6 : 1) : []) {
+      this.leftLabel(inShares ? `${+tick.toPrecision(5)}%` : duration(tick, 5), this.y(tick));
       this.pen.fillStyle = colour("line");
       this.pen.fillRect(LEFT, Math.round(this.y(tick)), this.width, 1);
     }

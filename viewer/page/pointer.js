@@ -129,10 +129,9 @@ export class Pointer {
       ];
       return;
     }
-    model.change({
-      steps: shift(press.steps, (-dx / plot.width) * press.steps.count),
-      lanes: shift(press.lanes, hasLanes ? (-dy / plot.height) * press.lanes.count : 0),
-    });
+    model.moveSteps((places) => shift(places, (-dx / plot.width) * places.count), press.steps);
+    if (hasLanes)
+      model.change({ lanes: shift(press.lanes, (-dy / plot.height) * press.lanes.count) });
   }
 
   /** @param {PointerEvent} event */
@@ -165,13 +164,13 @@ export class Pointer {
     const steps = unrounded(model.view.steps, model.steps);
     const lanes = unrounded(model.view.lanes, model.lanes);
     if (Math.abs(deltaX) > Math.abs(deltaY)) {
-      model.change({ steps: shift(steps, (deltaX / plot.width) * steps.count) });
+      model.moveSteps((places) => shift(places, (deltaX / plot.width) * places.count), steps);
       return;
     }
     const factor = Math.exp(
       clamp(deltaY, -MOST_WHEEL_PIXELS, MOST_WHEEL_PIXELS) * ZOOM_PER_WHEEL_PIXEL,
     );
-    if (x >= plot.left) model.change({ steps: scale(steps, factor, plot.stepAt(x)) });
+    if (x >= plot.left) model.moveSteps((places) => scale(places, factor, plot.placeAt(x)), steps);
     if (this.plot.hasLanes && y < plot.top + plot.height) {
       model.change({ lanes: scale(lanes, factor, plot.laneAt(y)) });
     }
@@ -185,7 +184,7 @@ export function listenToMinimap(plot, model) {
   const move = ({ buttons, offsetX, pointerId }) => {
     if (buttons !== 1) return;
     plot.canvas.setPointerCapture(pointerId);
-    model.change({ steps: centredOn(plot.stepAt(offsetX), model.steps.count) });
+    model.moveSteps(({ count }) => centredOn(plot.placeAt(offsetX), count));
   };
   plot.canvas.onpointerdown = plot.canvas.onpointermove = move;
 }

@@ -1,9 +1,8 @@
 // What lies under the pointer: the step and process that a click selects, and the tooltip's lines.
 
 import { processCell } from "./charts.js";
-import { bound, counted, duration, percent, range, signedDuration, whole } from "./format.js";
+import { counted, duration, figure, percent, signedDuration, whole } from "./format.js";
 import { RING_PIXELS, rings } from "./heatmap.js";
-import { Basis } from "./picture.js";
 import { holds } from "./span.js";
 
 /** @import {Timeline, TimelineColumn} from "./api.js" */
@@ -18,38 +17,39 @@ import { holds } from "./span.js";
 /** @param {Model} model @param {number} rank @param {number} step */
 function who(model, rank, step) {
   const host = model.places.hostName(rank);
-  return `rank ${whole(rank)}${host && ` on ${host}`}, step ${whole(step)}`;
+  return `rank ${whole(rank)}${host && ` on ${host}`}, ${model.stepsText(step)}`;
 }
+
+/** @type {typeof duration} */
+const overMean = (ns, digits) => `mean ${signedDuration(ns, digits)}`;
 
 /** Its value, whose it is, and what it rests on.
  * @param {Model} model @param {Picture} picture @param {Cell} cell */
-export function describeCell(model, picture, { ns, rank, step, basis, ...kind }) {
+export function describeCell(model, picture, { ns, error_ns, rank, step, ...kind }) {
   const place = who(model, rank, step);
   const { show } = picture.query;
-  if (basis === Basis.NONE) return ["Damaged", "These values cannot be read"];
-  if (show === "stalls") return [`${signedDuration(ns)} over its usual`, place];
-  /** @param {number} digits */
-  const value = (digits) =>
-    show === "time" ? duration(ns, digits) : `mean ${signedDuration(ns, digits)}`;
-  const notes = [
-    ...(kind.averaged ? ["The mean step of a widened window"] : []),
-    ...(kind.damaged ? ["Damaged: other values here cannot be read"] : []),
-  ];
-  if (basis === Basis.EXACT) return [`${value(4)}, exact`, place, ...notes];
-  if (basis === Basis.BOUNDED) {
-    // A group's mean is from decoded values too.
-    const bounds = show === "over-mean" && model.view.group !== null ? 2 : 1;
-    return [`${value(3)} ${bound(bounds * picture.head.error_ns)}`, place, ...notes];
-  }
-  if (kind.shared) return [`about ${value(2)}`, place, "Its share of a widened window", ...notes];
-  return kind.level
-    ? [`about ${value(2)}`, place, "Its mean over the block of steps around it", ...notes]
-    : [`about ${value(2)}`, `near ${place}`, "A mean of neighbouring ranks", ...notes];
+  if (Number.isNaN(ns)) return ["Damaged", "These values cannot be read"];
+  if (show === "stalls") return [`${figure(ns, error_ns, signedDuration)} over its usual`, place];
+  const value = show === "time" ? figure(ns, error_ns) : figure(ns, error_ns, overMean);
+  const ofNeighbours = error_ns === null && !kind.shared && !kind.level;
+  const tick_ns = model.axis.tickAt(step);
+  return [
+    value,
+    ofNeighbours ? `near ${place}` : place,
+    tick_ns && `${percent(Math.abs(ns) / tick_ns)} of a tick of ${duration(tick_ns)}`,
+    ofNeighbours && "A mean of neighbouring ranks",
+    kind.level && "Its mean over the block of steps around it",
+    kind.averaged
+      ? "The mean step of a widened window"
+      : kind.shared && "Its share of a widened window",
+    kind.damaged && "Damaged: other values here cannot be read",
+  ].flatMap((line) => line || []);
 }
 
 /**
  * @param {(model: Model) => Timeline | undefined} timelineOf
- * @param {(column: TimelineColumn, model: Model) => string[]} describe
+ * @param {(column: TimelineColumn, about: string, model: Model) => string[]} describe
+ *   `about` is the word before a figure from the sums and lists, if it is an estimate.
  * @returns {Probe}
  */
 const columnProbe = (timelineOf, describe) => (plot, model, x) => {
@@ -58,39 +58,49 @@ const columnProbe = (timelineOf, describe) => (plot, model, x) => {
     first: column.first_step,
     count: column.saved_steps + column.gap_steps,
   });
-  const column = timelineOf(model)?.columns.find((each) => holds(spanOf(each), plot.stepAt(x)));
+  const timeline = timelineOf(model);
+  const column = timeline?.columns.find((each) => holds(spanOf(each), plot.stepAt(x)));
   if (!column) return null;
   const { first, count } = spanOf(column);
-  const steps = range("step", first, count);
+  const steps = model.stepsText(first, count);
   if (column.saved_steps === 0) return { step: first, lines: ["Gap: no values", steps] };
-  const [title, ...details] = describe(column, model);
+  const about = timeline?.decoded || column.unlisted_steps ? "about " : "";
+  const [title, ...details] = describe(column, about, model);
+  if (column.unlisted_steps) details.push("From the mean steps of widened windows");
   if (column.gap_steps) details.push(`${counted(column.gap_steps, "step")} in gaps`);
   return { step: column.worst_step, lines: [title, steps, ...details] };
 };
 
 export const probeLengths = columnProbe(
   (model) => model.feeds.totalWork.value,
-  ({ length_ns, longest_ns, mean_ns, wait_ns, saved_steps }) => [
-    `${duration(length_ns)} a step`,
-    `the mean rank works ${duration(mean_ns)} and waits ${duration(wait_ns)} (${percent(wait_ns / length_ns || 0)})`,
-    ...(saved_steps > 1 ? [`the longest took ${duration(longest_ns)}`] : []),
-  ],
+  ({ length_ns, longest_ns, mean_ns, wait_ns, saved_steps, clock_steps }, about) => {
+    const [works, waits] = [mean_ns, wait_ns].map((ns) => about + percent(ns / length_ns || 0));
+    if (clock_steps) return [`The mean rank works ${works} of the time, and waits ${waits}`];
+    return [
+      `${duration(length_ns)} a step`,
+      `the mean rank works ${about}${duration(mean_ns)} and waits ${about}${duration(wait_ns)} (${waits})`,
+      ...(saved_steps > 1 ? [`the longest took ${duration(longest_ns)}`] : []),
+    ];
+  },
 );
 
 export const probeImbalance = columnProbe(
   (model) => model.timeline.value,
-  (column, model) => {
+  (column, about, model) => {
+    const { imbalance_ns, length_ns, worst_imbalance_ns, worst_step } = column;
     const several = column.saved_steps > 1;
-    const least = column.unlisted_steps ? "at least " : "";
     const own = processCell(model, column);
     const atWorst = several ? " at its worst" : "";
+    const size = column.clock_steps
+      ? `${percent(imbalance_ns / length_ns)} of the time`
+      : `${duration(imbalance_ns)} a step`;
     return [
-      `Imbalance ${least}${duration(column.imbalance_ns)} a step`,
+      `Imbalance ${about}${size}`,
       ...(several
-        ? [`${duration(column.worst_imbalance_ns)} in step ${whole(column.worst_step)}`]
+        ? [`${about}${duration(worst_imbalance_ns)} in ${model.stepsText(worst_step)}`]
         : []),
-      `mean ${duration(column.mean_ns)}, slowest ${duration(column.slowest_ns)}${atWorst}`,
-      ...(own ? [`rank ${whole(own.rank)} about ${duration(own.ns)}${atWorst}`] : []),
+      `mean ${about}${duration(column.mean_ns)}, slowest ${about}${duration(column.slowest_ns)}${atWorst}`,
+      ...(own ? [`rank ${whole(own.rank)}${atWorst}: ${figure(own.ns, own.error_ns)}`] : []),
     ];
   },
 );
@@ -103,15 +113,15 @@ export function probeHeatmap(plot, model, x, y) {
   if (ringed) {
     const { step, rank, region, ns, usual_ns, steps = 1, exact = true } = ringed.stall;
     const title = `Stall of ${signedDuration(ns - usual_ns)} in ${model.regionName(region)}`;
-    const took = exact ? `${duration(ns, 4)} exactly` : `About ${duration(ns)}`;
+    const took = figure(ns, exact ? 0 : null);
     const span = steps > 1 ? ` in ${counted(steps, "step")}` : "";
-    const times = `${took}${span}; usually about ${duration(usual_ns)}`;
+    const times = `Took ${took}${span && `,${span}`}; usually about ${duration(usual_ns)}`;
     return { step, rank, lines: [title, who(model, rank, step), times] };
   }
   const picture = model.feeds.heat.value;
   const cell = picture?.cellAt(plot.stepAt(x), plot.laneAt(y));
   if (!picture || !cell) return probeImbalance(plot, model, x, y);
   const lines = describeCell(model, picture, cell);
-  if (cell.basis === Basis.NONE) return { step: Math.floor(plot.stepAt(x)), lines };
+  if (Number.isNaN(cell.ns)) return { step: Math.floor(plot.stepAt(x)), lines };
   return { step: cell.step, rank: cell.rank, lines };
 }

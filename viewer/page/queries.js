@@ -1,6 +1,6 @@
 // What a view needs from the server: each feed's subject and extent.
 
-import { bins, spanText } from "./span.js";
+import { overlap, spanOf, spanText } from "./span.js";
 
 /** @import {Columns} from "./api.js" */
 /** @import {Model} from "./model.js" */
@@ -9,61 +9,79 @@ import { bins, spanText } from "./span.js";
 const CELL_PIXELS = 3; // Large enough for one cell to catch the eye.
 const MOST_CELLS = 1024; // Along each axis.
 
-/** @param {Span} span @param {number} pixels @returns {Columns} */
-function columnsOf(span, pixels) {
-  const { first, count, size } = bins(span, Math.min(MOST_CELLS, pixels / CELL_PIXELS));
-  return { first_step: first, columns: count, column_steps: size, steps: spanText(span) };
-}
+/** @param {number} pixels */
+const cellsIn = (pixels) => Math.max(1, Math.min(MOST_CELLS, pixels / CELL_PIXELS));
 
-/** @param {Span} span @param {number} pixels */
-function rowsOf(span, pixels) {
-  const { first, count, size } = bins(span, Math.min(MOST_CELLS, pixels / CELL_PIXELS));
-  return { first_lane: first, rows: count, row_lanes: size, within: spanText(span) };
+/** @param {Model} model @param {Span} steps @param {number} pixels @returns {Columns} */
+const columnsOf = ({ axis }, steps, pixels) => ({ edges: axis.edges(steps, cellsIn(pixels)) });
+
+/** They start at multiples of their size, so the picture does not shimmer as it pans.
+ * @param {Span} lanes @param {number} pixels */
+function rowsOf(lanes, pixels) {
+  const row_lanes = Math.ceil(lanes.count / cellsIn(pixels));
+  const first_lane = Math.floor(lanes.first / row_lanes) * row_lanes;
+  const rows = Math.ceil((lanes.first + lanes.count - first_lane) / row_lanes);
+  return { first_lane, rows, row_lanes, within: spanText(lanes) };
 }
 
 /** Asks for what the charts need.
- * @param {Model} model @param {{width: number, height: number}} heatPixels */
-export function loadCharts(model, { width, height }) {
+ * @param {Model} model @param {{width: number, height: number}} heatPixels
+ * @param {boolean} pictured Whether the heat map is shown. */
+export function loadCharts(model, { width, height }, pictured = true) {
   const { run, view, feeds, steps } = model;
   if (run.steps === 0) return;
   const { region, group, show, ordered } = view;
-  const across = columnsOf(steps, width);
+  const across = columnsOf(model, steps, width);
   const order = view.order === "hosts" ? { lanes: "hosts" } : { order: view.order };
   const lanes = ordered
     ? { ...order, group, region, ordered: spanText(ordered) }
     : { ...order, group };
-  const down = rowsOf(model.lanes, height);
   const placed = [run.hosts, run.groups];
   feeds.lanes.want(lanes, {}, placed);
+  model.takeAim();
   feeds.totalWork.want({ group }, across, run.regions.length);
   feeds.region.want(region === null ? null : { region, group }, across);
   // A group's means are worked out for the timeline, in stages that can be abandoned.
-  if (group !== null && show === "over-mean" && model.timeline.stale) return feeds.heat.want(null);
-  const extent = { ...across, ...down, all: model.decodeAll };
+  const lacksMeans = group !== null && show === "over-mean" && model.timeline.stale;
+  if (!pictured || lacksMeans || model.aiming) return feeds.heat.want(null);
+  const extent = { ...across, ...rowsOf(model.lanes, height), all: model.decodeAll };
   feeds.heat.want({ region, show, ...lanes }, extent, [placed, model.analysing]);
 }
 
 /** Asks for what the rest of the page needs.
  * @param {Model} model @param {{width: number}} heatPixels */
 export function loadDetails(model, { width }) {
-  const { run, view, feeds, steps, cursorStep: step } = model;
+  const { run, feeds, steps, cursorStep: step } = model;
   if (run.steps === 0) return;
-  const { region, group, rank, who, finding } = view;
+  const { region, group, rank } = model.view;
+  // These would compete with the first picture, and with each other, for the processors.
+  if (feeds.totalWork.shown) feeds.report.want({ group }, {}, [run.steps, run.state]);
+  if (feeds.report.shown || feeds.report.problem) feeds.episodes.want({ group }, {}, run.steps);
+  model.followFinding();
+  const { view } = model;
   const oneRank = {
     region,
     show: "time",
     all: true,
     ...rowsOf({ first: rank ?? 0, count: 1 }, 1),
   };
-  const oneStep = columnsOf({ first: view.step ?? 0, count: 1 }, 1);
-  feeds.wholeRun.want({}, columnsOf(model.allSteps, width));
-  feeds.process.want(rank === null ? null : oneRank, columnsOf(steps, width));
+  const oneStep = columnsOf(model, { first: view.step ?? 0, count: 1 }, 1);
+  feeds.wholeRun.want({}, columnsOf(model, model.allSteps, width));
+  feeds.process.want(rank === null ? null : oneRank, columnsOf(model, steps, width));
   feeds.cell.want(rank === null || view.step === null ? null : { ...oneRank, ...oneStep });
   feeds.step.want(step === null ? null : { region, group }, { step: step ?? 0 });
-  const chosen = rank !== null ? { rank, who } : model.finding ? { finding, group } : null;
-  feeds.profile.want(chosen, { steps: spanText(steps) }, model.finding?.text);
+  loadProfile(model);
   feeds.gaps.want({}, {}, run.gap_steps);
-  // These would compete with the first picture, and with each other, for the processors.
-  if (feeds.totalWork.shown) feeds.report.want({ group }, {}, [run.steps, run.state]);
-  if (feeds.report.shown || feeds.report.problem) feeds.episodes.want({ group }, {}, run.steps);
+}
+
+/** A stall or a finding is set against its peers in its own steps, which others would drown.
+ * @param {Model} model */
+function loadProfile(model) {
+  const { view, feeds, steps, finding } = model;
+  const event = view.rank === null ? finding : model.selectedStall;
+  const extent = { steps: spanText((event && overlap(spanOf(event), steps)) ?? steps) };
+  if (view.rank !== null) return feeds.profile.want({ rank: view.rank, who: view.who }, extent);
+  const report_steps = feeds.report.value?.steps ?? null;
+  const chosen = finding ? { finding: view.finding, group: view.group } : null;
+  feeds.profile.want(chosen, { ...extent, report_steps }, finding?.text);
 }

@@ -1,6 +1,6 @@
 // The list of regions: work and then waits, or the tree where regions nest. The worst come first.
 
-import { byId, counted, duration, element, percent, range } from "./format.js";
+import { byId, duration, element, less, percent } from "./format.js";
 import { entry, fill, heading, note } from "./lists.js";
 
 /** @import {Model} from "./model.js" */
@@ -43,20 +43,21 @@ export function regionsInOrder(model) {
 }
 
 /** Says which steps the figures are of, and how sure they are. @param {Model} model */
-function title({ feeds, run, view }) {
+function title(model) {
+  const { feeds, run, view } = model;
   const { value: timeline, progress } = feeds.totalWork;
   if (progress !== null)
     return [heading("Imbalance time"), note(`Decoding the group: ${percent(progress)}`)];
   if (!timeline) return [heading("Imbalance time"), note("…")];
   const { first_step, steps, saved_steps, exact, decoded } = timeline;
   const among = run.groups.length > 1 && view.group === null ? ", across all groups" : "";
-  const span = range("step", first_step, steps);
+  const span = model.stepsText(first_step, steps);
   if (saved_steps === 0)
     return [heading("Imbalance time", "unknown"), note(`No values for ${span}`)];
-  const gaps = steps > saved_steps ? `, less ${counted(steps - saved_steps, "step")} in gaps` : "";
+  const covered = [span, less(steps, saved_steps)].filter(Boolean).join(", ");
   return [
     heading("Imbalance time", decoded ? "estimated" : exact ? "exact" : "at least"),
-    note(`Slowest minus mean, over ${span}${gaps}${among}`),
+    note(`Slowest minus mean, over ${covered}${among}`),
   ];
 }
 

@@ -33,6 +33,33 @@ export function parseSpan(text) {
 export const spanText = ({ first, count }) =>
   `${first}-${count === Infinity ? "" : first + count - 1}`;
 
+/** The whole parts of "1,4-7" within 0 to `total`, or null if one has none.
+ * @param {string} text @param {number} total */
+export function parseSpans(text, total) {
+  const spans = text
+    .split(",")
+    .map(parseSpan)
+    .map((span) => span && clip(span, total));
+  return spans.every((span) => span !== null) ? spans : null;
+}
+
+/** @param {Span[]} spans */
+export const spansText = (spans) =>
+  spans.map((span) => (span.count > 1 ? spanText(span) : span.first)).join();
+
+/** @param {Span[]} spans */
+export const membersOf = (spans) =>
+  spans.flatMap(({ first, count }) => Array.from({ length: count }, (_, i) => first + i));
+
+/** @param {{first_step: number, steps: number}} steps */
+export const spanOf = ({ first_step, steps }) => ({ first: first_step, count: steps });
+
+/** What two spans share, or null. @param {Span} a @param {Span} b */
+export function overlap(a, b) {
+  const [first, end] = [Math.max(a.first, b.first), Math.min(a.first + a.count, b.first + b.count)];
+  return end > first ? between(first, end) : null;
+}
+
 /**
  * Scales it by `factor`, keeping the point `around` in its place.
  * @param {Span} span @param {number} factor @param {number} around
@@ -58,15 +85,4 @@ export const centredOn = (index, count) => ({ first: index - Math.floor(count / 
 /** Moves it, if need be, so that it shows `index`. @param {Span} span @param {number} index */
 export function reveal(span, index) {
   return holds(span, index) ? span : centredOn(index, span.count);
-}
-
-/**
- * Covers a whole span with about `most` equal bins or fewer. They start at multiples of their size, so the
- * picture does not shimmer as it pans.
- * @param {Span} span @param {number} most
- */
-export function bins(span, most) {
-  const size = Math.ceil(span.count / Math.max(1, most));
-  const first = Math.floor(span.first / size) * size;
-  return { first, size, count: Math.ceil((span.first + span.count - first) / size) };
 }
