@@ -64,12 +64,24 @@ def test_the_uneven_function_is_named_with_its_source(tmp_path, mpi):
 
 
 @sampled
-def test_a_stripped_program_gets_its_file_and_offset(tmp_path):
-    name = slow_region(trace_of(tmp_path, "two_functions", "mpich", ["-s"]))["name"]
-    command_for(tmp_path, "two_functions")
-    [address] = [line.split()[0] for line in call("nm", tmp_path / "unmodified").stdout.splitlines()
-                 if line.endswith(" melt_ice")]
-    assert name == f"unmodified+{int(address, 16):#x}"
+def test_a_stripped_program_gets_its_names_afterwards(tmp_path):
+    *launcher, program, situation = command_for(tmp_path, "two_functions")
+    call("strip", program, "-o", tmp_path / "bare")
+    trace = Trace(tmp_path / "t.lag", [*launcher, tmp_path / "bare", situation])
+    [address] = [line.split()[0] for line in call("nm", program).stdout.splitlines() if line.endswith(" melt_ice")]
+    offset = f"bare+{int(address, 16):#x}"
+    assert slow_region(trace)["name"] == offset
+
+    command = [LAGGARD, "name", trace.path, "--out", tmp_path / "named.lag", "--from"]
+    assert "no stripped function" in call(*command, LAGGARD, status=1).stderr
+    assert "stripped too" in call(*command, tmp_path / "bare", status=1).stderr
+    assert "no program" in call(*command, trace.path, status=1).stderr
+    call(*command, program)
+    named = Trace.of_file(tmp_path / "named.lag")
+    assert named.read("verify", "--decode")[0]["intact"]
+    assert named.totals_ns()["melt_ice"] == trace.totals_ns()[offset]
+    assert slow_region(named)["source"].startswith("unmodified.c:")
+    assert parents(named)["MPI_Allreduce in sum_up"] == "sum_up"
 
 
 @sampled
@@ -171,11 +183,11 @@ def test_calls_of_mpi_4(tmp_path, situation):
     check_rank_1_is_slow(trace_of(tmp_path, situation))
 
 
-@pytest.mark.xfail(reason="the agent does not read an interpreter yet")
+@sampled
 def test_python_functions_are_named(tmp_path):
     trace = Trace(tmp_path / "t.lag", [*MPIRUN["mpich"], "-n", 2, sys.executable, PROGRAMS / "uneven.py"])
     region = slow_region(trace)
-    assert region["name"] == "read_input" and region["source"].startswith("uneven.py:")
+    assert region["name"] == "read_input (off the processor)" and region["source"].startswith("uneven.py:")
     assert trace.kinds()["busy_for"] == "work"
 
 

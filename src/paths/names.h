@@ -49,6 +49,7 @@ class Names {
   // The region that takes a name's time: its own, a caller's, or that of all the rest.
   uint16_t number_of(const Name& name);
 
+  size_t count() const { return admitted_.size(); }
   // The same object until something in it changes.
   std::shared_ptr<const std::vector<Region>> regions();
 

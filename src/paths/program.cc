@@ -87,6 +87,14 @@ std::pair<uint64_t, std::span<const uint8_t>> build_id_of(Dwfl_Module* module) {
   return {location, {bytes, static_cast<size_t>(std::max(size, 0))}};
 }
 
+std::string build_text(Dwfl_Module* module) {
+  constexpr size_t kBytesShown = 6;
+  const std::span id = build_id_of(module).second;
+  return id.empty() ? ""
+                    : fmt::format("build {:02x}",
+                                  fmt::join(id.first(std::min(id.size(), kBytesShown)), ""));
+}
+
 // The inlined calls that hold a location, outermost first.
 std::vector<Dwarf_Die> inlined_calls(Dwfl* dwfl, uint64_t location) {
   std::vector<Dwarf_Die> calls;
@@ -278,6 +286,21 @@ void Program::open(const MemoryMap& map, const Mapping& mapping) {
   }
 }
 
+std::pair<MemoryMap, std::string> Program::load_alone(const std::filesystem::path& path) {
+  Dwfl_Module*& module = modules_[{path, 0}];
+  module = add_module(path, Descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC)));
+  Dwarf_Addr bias = 0;
+  if (dwfl_module_getelf(module, &bias) == nullptr || build_text(module).empty())
+    throw Error("{} is no program or library with a build id", path.string());
+  MemoryMap map;
+  map.replace({.end = kFileSpacing,
+               .inode = 1,
+               .file = path,
+               .state = Mapping::State::kOpen,
+               .shift = bias});
+  return {map, build_text(module)};
+}
+
 uint64_t Program::locate(const MemoryMap& map, uint64_t address) {
   const Mapping* mapping = map.find(address);
   if (mapping == nullptr || mapping->file.empty()) return 0;
@@ -359,9 +382,8 @@ const Function& Program::function_at(const MemoryMap& map, uint64_t address) {
     if (symbol == nullptr || !symbol->is_public) function.name = file.substr(0, file.find('.'));
   } else if (symbol != nullptr) {
     function.source = source_of(start);
-  } else if (const auto id = build_id_of(module).second; !id.empty()) {
-    function.source =
-        fmt::format("build {:02x}", fmt::join(id.first(std::min<size_t>(id.size(), 6)), ""));
+  } else {
+    function.source = build_text(module);
   }
   return functions_by_end_.try_emplace(end, Extent{start, function}).first->second.function;
 }

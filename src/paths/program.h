@@ -51,6 +51,10 @@ class Program {
   // The return addresses in a copy of a stack, innermost first, as far as they can be found.
   std::vector<ReturnAddress> unwind(const MemoryMap& map, const Snapshot& snapshot);
 
+  // A map in which a file lies at its own addresses, and its build id as a source gives it. Throws
+  // Error if it is no ELF file.
+  std::pair<MemoryMap, std::string> load_alone(const std::filesystem::path& path);
+
   // These take the address of any byte of an instruction. Functions last as long as the Program.
   const Function& function_at(const MemoryMap& map, uint64_t address);
   // The function that function_at() has inlined there from its own source file, or else that one.

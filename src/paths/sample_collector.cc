@@ -11,6 +11,8 @@
 namespace laggard::paths {
 namespace {
 
+// Python's frames can only be read as they are now, which says little of an older sample.
+constexpr int64_t kFreshSampleNs = 5'000'000;
 // A thread counts as working for this many periods after a sample showed it so.
 constexpr int64_t kWorkingPeriods = 30;
 constexpr int64_t kShortestWorkingNs = 10'000'000'000;
@@ -25,8 +27,13 @@ SampleCollector::SampleCollector(const PathFile& file, VisitLog& log, CallPaths&
 void SampleCollector::start() {
   const int pid = paths_.map().pid();
   started_with_python_ = paths_.has_seen_python();
+  if (std::string why_not; started_with_python_) {
+    python_ = python::Interpreter::find(pid, why_not);
+    is_memory_refused_ = python_ == nullptr;
+  }
   threads_.clear();
-  auto main = Sampler::open(file_.thread, Sampler::Role::kMain, epoll_, this);
+  auto main = Sampler::open(
+      file_.thread, python_ ? Sampler::Role::kInterpreter : Sampler::Role::kMain, epoll_, this);
   is_refused_ = main == nullptr && errno != ESRCH;
   if (main == nullptr) return;
   threads_.push_back({file_.thread, std::move(main)});
@@ -107,13 +114,23 @@ void SampleCollector::take() {
   }
 }
 
+Name* SampleCollector::python_function() {
+  if (python_ == nullptr) return nullptr;
+  const std::optional<python::Frame> frame = python_->own_frame(file_.thread);
+  if (!frame) return nullptr;
+  Name* name = names_.intern({{frame->function}});
+  names_.count_line(*name, fmt::format("{}:{}", frame->file, frame->line));
+  return name;
+}
+
 void SampleCollector::on_sample(int64_t at_ns, const Snapshot& snapshot) {
   const bool is_present = at_ns >= log_.present().begin_ns;
   const std::optional<Span> visit = is_present ? std::nullopt : log_.visit_at(at_ns);
   if (is_present ? log_.purpose().activity == Activity::kCall : !visit) return;
 
   const bool is_main = heard_ == &threads_.front();
-  const Sighted sighted = paths_.name_of_sample(snapshot, nullptr);
+  const bool is_fresh = is_main && is_present && log_.now_ns() - at_ns < kFreshSampleNs;
+  const Sighted sighted = paths_.name_of_sample(snapshot, is_fresh ? python_function() : nullptr);
   Sample sample{at_ns, visit ? std::optional(visit->meter) : std::nullopt, &Evidence::running,
                 sighted.function, sighted.by_caller};
   if (!is_main) {
@@ -154,10 +171,10 @@ void SampleCollector::peek() {
   std::array<uint64_t, kStackCopyBytes / sizeof(uint64_t)> stack;
   const size_t bytes =
       paths_.map().copy_memory(registers.sp, std::as_writable_bytes(std::span(stack)));
-
+  Name* python = python_function();
   if (read_state() != state) return;
   const Sighted sighted =
-      paths_.name_of_sample({registers, std::span(stack).first(bytes / sizeof(uint64_t))}, nullptr);
+      paths_.name_of_sample({registers, std::span(stack).first(bytes / sizeof(uint64_t))}, python);
   const bool waits_for_threads =
       sighted.waits_for_threads || (std::atoi(state.c_str()) == SYS_futex && working_threads() > 1);
   Name* name = sighted.function == nullptr

@@ -7,7 +7,7 @@
 
 #include "paths/call_paths.h"
 #include "paths/evidence.h"
-
+#include "paths/python/interpreter.h"
 #include "paths/visit_log.h"
 
 namespace laggard::paths {
@@ -35,7 +35,7 @@ class SampleCollector final : private Sampler::Listener {
   int working_threads() const;
   bool is_refused() const { return is_refused_; }
   bool is_memory_refused() const { return is_memory_refused_; }
-  bool runs_python() const { return paths_.has_seen_python(); }
+  bool runs_python() const { return python_ != nullptr; }
 
  private:
   struct Thread {
@@ -65,6 +65,7 @@ class SampleCollector final : private Sampler::Listener {
 
   void start();
   void add_period(Period period);
+  Name* python_function();
 
   const PathFile& file_;
   VisitLog& log_;
@@ -74,7 +75,7 @@ class SampleCollector final : private Sampler::Listener {
 
   std::list<Thread> threads_;  // The main one first.
   Thread* heard_ = nullptr;
-
+  std::unique_ptr<python::Interpreter> python_;
   bool started_with_python_ = false;
   bool is_refused_ = false;
   bool is_memory_refused_ = false;

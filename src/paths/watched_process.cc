@@ -317,6 +317,8 @@ void WatchedProcess::name_long_visits() {
 }
 
 void WatchedProcess::name_meters() {
+  // A name that was folded into another may have become a region.
+  all_are_due_ |= std::exchange(regions_known_, names_.count()) != names_.count();
   std::vector<std::pair<size_t, std::vector<ByName>>> renewed;
   doubt_ = 0;
   for (size_t meter = 0; meter < named_.size(); ++meter) {

@@ -75,6 +75,7 @@ class WatchedProcess {
   bool ended_ = false;
   bool all_are_due_ = false;
   bool has_more_stacks_ = false;
+  size_t regions_known_ = 0;
   int64_t looked_ns_;
   double period_ns_ = 0;  // Since the look before.
   int64_t offered_ns_;
