@@ -85,6 +85,34 @@ def test_hosts_and_clock_are_never_invented(laggard, tmp_path):
     assert hosts_of(laggard, "again.lag") == ["b", "a", "b", "a"]
 
 
+@pytest.mark.parametrize("text, hosts", [
+    ("n[08-09,11]\n", "n08 n08 n09 n09 n11 n11"),
+    ("r[1-2]n[1-2]", "r1n1 r1n1 r1n2 r1n2 r2n1 r2n2"),
+    ("a\nb\n", "a a a b b b"),
+    ("a,b,a,b,c*2\n", "a b a b c c"),
+    ("\ufeff# Open MPI\r\na slots=4 max_slots=8  # Large, and new\r\n\r\nb\tslots=4\r\nc slots=4\r\n", "a a a a b b"),
+    ("a.lab:1\nb.lab:5\n", "a.lab b.lab b.lab b.lab b.lab b.lab"),
+    (" 5: a\n 0: b\n 1: b\n 2: a\n 4: c\n 3: a\n", "b b a a c a"),
+    ("".join(f"rank {rank}=n{rank % 2} slot=0:1,2\n" for rank in range(6)), "n0 n1 n0 n1 n0 n1"),
+])
+def test_host_files_of_slurm_and_mpi_are_read(laggard, tmp_path, text, hosts):
+    np.save(tmp_path / "in.npy", timings(2, 6, 1))
+    (tmp_path / "hosts").write_bytes(text.encode())
+    laggard("replay", "in.npy", "--out", "t.lag", "--host-file", "hosts")
+    assert hosts_of(laggard, "t.lag") == hosts.split()
+
+
+@pytest.mark.parametrize("text, complaint", [
+    ("a slots=2\nb slots=2\n", "places for 4 ranks"), ("a\na\nb\n", "places for 3 ranks"), ("", "places for 0 ranks"),
+    ("n[1-7]", "places for 7 ranks"), ("a\nn[3-1]", "line 2"), ("n[1-2", "brackets"), ("a b\n", "line 1"),
+    ("0: a\n0: b\n", "rank 1"), ("n[0-999999999]", "too many"),
+])
+def test_a_host_file_that_does_not_fit_is_refused(laggard, tmp_path, text, complaint):
+    np.save(tmp_path / "in.npy", timings(2, 6, 1))
+    (tmp_path / "hosts").write_text(text)
+    assert complaint in laggard("replay", "in.npy", "--out", "t.lag", "--host-file", "hosts", status=1).stderr
+
+
 def test_many_hosts_keep_their_ranks_without_an_agent_each(laggard, tmp_path):
     np.save(tmp_path / "in.npy", timings(2, 600, 1))
     hosts = [f"node{rank % 250}" for rank in range(600)]

@@ -41,7 +41,8 @@ Action define(CLI::App& app) {
       ->type_name("ROLE=NAME")
       ->allow_extra_args(false);
   flags->playback.add_to(app);
-  app.add_option("--host-file", flags->options.host_file, "Each rank's host, a line for each")
+  app.add_option("--host-file", flags->options.host_file,
+                 "Each rank's host: a Slurm node list, an MPI host file, or a line for each")
       ->type_name("FILE")
       ->excludes("--hosts")
       ->excludes("--host");

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <string_view>
 #include <unordered_map>
@@ -23,7 +24,9 @@ class HostNames {
   std::unordered_map<std::string, uint32_t> places_;
 };
 
-// The file has a line for each rank, in order. Empty lines and `#` comments do not count.
-query::Hosts read_host_file(const std::filesystem::path& path, uint32_t ranks);
+// Reads the forms that Slurm and MPI write and take; docs/csv-input.md lists them. Tells of what
+// it had to assume.
+query::Hosts read_host_file(const std::filesystem::path& path, uint32_t ranks,
+                            const std::function<void(const std::string&)>& tell);
 
 }  // namespace laggard::importer
