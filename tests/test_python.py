@@ -133,6 +133,21 @@ def test_stragglers_and_the_report_match_the_command_line(package, laggard):
     assert trace.report() == laggard.json("report", "t.lag")[0]
 
 
+def test_times_patches_and_weights_match_the_command_line(package, laggard, samples):
+    path = samples / "levels.lag"
+    trace = package.open(path, grid=(9, 37))
+    np.testing.assert_array_equal(trace["2s-5s", "1-2x36", 0], trace[2:5, [73, 110], 0])
+    assert trace["0:03", "7"].shape == (1, 1, len(trace.regions))
+    laggard("export", path, "--steps", "2s-", "--grid", "9x37", "--ranks", "1-2x0-", "--out", "w.weights")
+    weights = trace.weights("2s-", "1-2x0-")
+    assert weights.tolist() == np.loadtxt(laggard.folder / "w.weights", int).tolist()
+    work = [region["kind"] == "work" for region in trace.info["regions"]]
+    sums = np.nansum(trace[2:, 37:111][:, :, work], (0, 2))
+    np.testing.assert_allclose(weights, 1000 * sums / sums.mean(), atol=1)
+    with pytest.raises(package.Error, match="333 ranks"):
+        package.open(path, grid=(10, 10))
+
+
 @pytest.mark.parametrize("kind", ["widened", "gaps", "coupled"])
 def test_each_step_has_a_plane_with_honest_errors(package, laggard, samples, kind):
     trace = package.open(samples / f"{kind}.lag")

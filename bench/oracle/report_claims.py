@@ -52,7 +52,7 @@ class Reading:
         self.marks.check(f"saving: {kind}", likely, detail)
 
     def line(self, region: str | None) -> Array:
-        return self.values[:, :, self.truth.column(region)] if region else self.work
+        return np.asarray(self.values[:, :, self.truth.column(region)] if region else self.work)
 
     def steps(self) -> slice:
         return slice(self.finding["first_step"], self.finding["first_step"] + self.finding["steps"])
@@ -62,7 +62,7 @@ class Reading:
 
     def span(self) -> Array:
         """The finding's region and steps."""
-        return self.line(self.finding["region"])[self.steps()]
+        return np.asarray(self.line(self.finding["region"])[self.steps()])
 
     def compared(self) -> tuple[Array, Array]:
         """The mean of the finding's ranks and of their peers, in each step of its claim."""
@@ -349,7 +349,7 @@ def path(read: Reading) -> None:
 
 @says(r"^At {S} they have {N} times the mean")
 def times_the_mean(read: Reading, place: str, told: str) -> None:
-    stop = min(read.finding["path"], key=lambda stop: abs(stop["first_step"] - read.step_at(place)))
+    stop = min(read.finding["path"], key=lambda stop: abs(int(stop["first_step"]) - read.step_at(place)))
     line = read.line(read.finding["region"])[stop["first_step"]:][:stop["steps"]].mean(0)
     read.near("times the mean", told, line[numbers_in(stop["ranks"])].mean() / line.mean(), ESTIMATE)
 
@@ -442,7 +442,7 @@ def own_rebalancing(read: Reading, period: str, cost: str) -> None:
 @says(r"^No other interval would save much")
 def no_other_interval(read: Reading) -> None:
     now = read.program.interval
-    best: float = max(saved_by(read, *rebalanced(read, now * by)) for by in (0.25, 0.5, 2, 4))
+    best = max([saved_by(read, *rebalanced(read, now * by)) for by in (0.25, 0.5, 2, 4)])
     read.check("no other interval", not now or best < 0.05 * read.wall, f"{best / read.wall:.0%}")
 
 

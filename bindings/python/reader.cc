@@ -11,6 +11,7 @@
 #include "query/describe.h"
 #include "query/lists.h"
 #include "query/parallel.h"
+#include "query/rank_sums.h"
 #include "query/values.h"
 #include "store/client.h"
 
@@ -93,6 +94,7 @@ laggard_reader_window window_record(const Trace& trace, const Window& window) {
   record.end_unix_ms = trace.times(window).back().end_unix_ms;
   record.region_error_ppm = static_cast<int32_t>(block.shape.bounds.region_ppm.value_or(0));
   record.saved = true;
+  record.work_steps = has_work_steps(trace, window);
   record.step_lists = has_step_lists(trace, window);
   record.by_clock = block.cut() == Cut::kClock;
   return record;
@@ -281,6 +283,22 @@ laggard_reader_result laggard_reader_hosts(const laggard_reader_trace* trace) {
   });
 }
 
+laggard_reader_result laggard_reader_select(const laggard_reader_trace* trace, const char* steps,
+                                            const char* ranks, const char* grid) {
+  return answer([&] {
+    const Selection chosen = select(*trace, {steps, ranks, {}, "", grid});
+    const laggard::StepRange saved = chosen.steps.within({0, trace->steps()});
+    return nlohmann::json{{"steps", {saved.first, saved.end()}}, {"ranks", chosen.rank_list()}}
+        .dump();
+  });
+}
+
+laggard_reader_result laggard_reader_weights(const laggard_reader_trace* trace,
+                                             const laggard_reader_selection* selection) {
+  return answer(
+      [&] { return nlohmann::json(weights_of(*trace, selection_of(*selection))).dump(); });
+}
+
 laggard_reader_result laggard_reader_windows(const laggard_reader_trace* trace,
                                              const laggard_reader_selection* selection) {
   return answer([&] { return windows(*trace, selection_of(*selection)); });
@@ -315,7 +333,11 @@ laggard_reader_result laggard_reader_stragglers(const laggard_reader_trace* trac
 
 laggard_reader_result laggard_reader_report(const laggard_reader_trace* trace,
                                             const laggard_reader_selection* selection) {
-  return answer([&] { return report(*trace, selection_of(*selection)); });
+  return answer([&] {
+    Selection chosen = selection_of(*selection);
+    if (*selection->grid != 0) chosen.grid = RankGrid::parse(selection->grid, trace->ranks());
+    return report(*trace, chosen);
+  });
 }
 
 laggard_reader_result laggard_reader_entries(const laggard_reader_trace* trace,

@@ -23,7 +23,8 @@ struct laggard_reader_selection {
   size_t rank_count;
   const uint32_t* columns;
   size_t column_count;
-  int64_t group;  // -1 for none.
+  int64_t group;     // -1 for none.
+  const char* grid;  // As the command line takes it, or empty.
 };
 
 // A saved window or a gap. Unknown times are -1, and a gap's other fields are zero.
@@ -37,6 +38,7 @@ struct laggard_reader_window {
   int32_t region_error_ppm;
   bool saved;
   bool step_lists;
+  bool work_steps;
   bool by_clock;
 };
 
@@ -97,6 +99,11 @@ void laggard_reader_close(laggard_reader_trace* trace);
 // These answer in JSON.
 laggard_reader_result laggard_reader_info(const laggard_reader_trace* trace);
 laggard_reader_result laggard_reader_hosts(const laggard_reader_trace* trace);
+// Reads steps, ranks and a grid as the command line takes them.
+laggard_reader_result laggard_reader_select(const laggard_reader_trace* trace, const char* steps,
+                                            const char* ranks, const char* grid);
+laggard_reader_result laggard_reader_weights(const laggard_reader_trace* trace,
+                                             const laggard_reader_selection* selection);
 laggard_reader_result laggard_reader_gaps(const laggard_reader_trace* trace,
                                           const laggard_reader_selection* selection);
 laggard_reader_result laggard_reader_interference(const laggard_reader_trace* trace,

@@ -31,7 +31,8 @@ Action define(CLI::App& app) {
   flags->trace.add_to(app);
   app.add_option("OTHER", flags->other, "The trace after the change")->required();
   flags->trace.add_selection_to(app);
-  app.remove_option(app.get_option("--ranks"));  // Sums are over all ranks, or over a group.
+  // Sums are over all ranks, or over a group.
+  for (const char* name : {"--ranks", "--grid"}) app.remove_option(app.get_option(name));
   app.add_flag("--json", flags->json, "Print one JSON object, with every region");
   app.add_option("--top", flags->top, "Rows in the table of regions")
       ->transform(whole_number(1, UINT32_MAX))

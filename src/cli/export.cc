@@ -16,6 +16,7 @@
 #include "model/error.h"
 #include "model/text.h"
 #include "query/describe.h"
+#include "query/rank_sums.h"
 
 namespace laggard::cli {
 namespace {
@@ -28,8 +29,11 @@ struct Format {
   std::string_view extension;
 };
 
-constexpr std::array<Format, 4> kFormats = {
-    {{"csv", ".csv"}, {"jsonl", ".jsonl"}, {"npy", ".npy"}, {"perfetto", ".json"}}};
+constexpr std::array<Format, 5> kFormats = {{{"csv", ".csv"},
+                                             {"jsonl", ".jsonl"},
+                                             {"npy", ".npy"},
+                                             {"perfetto", ".json"},
+                                             {"weights", ".weights"}}};
 
 struct Flags {
   TraceFlags trace;
@@ -44,7 +48,7 @@ const Format& choose_format(const Flags& flags) {
   const auto* found = flags.format.empty()
                           ? std::ranges::find(kFormats, extension, &Format::extension)
                           : std::ranges::find(kFormats, flags.format, &Format::name);
-  if (found == kFormats.end()) throw Error("give --format csv, jsonl, npy or perfetto");
+  if (found == kFormats.end()) throw Error("give --format csv, jsonl, npy, perfetto or weights");
   return *found;
 }
 
@@ -54,6 +58,8 @@ void write(const Flags& flags, const query::Trace& trace, const query::Selection
   if (format == "csv") return query::export_csv(trace, selection, output, flags.times);
   if (format == "jsonl") return query::export_json_lines(trace, selection, output, flags.times);
   if (format == "npy") return query::export_npy(trace, selection, output);
+  if (format == "weights")
+    return output(fmt::format("{}\n", fmt::join(weights_of(trace, selection), "\n")));
   query::export_perfetto(trace, selection, output);
 }
 
@@ -74,6 +80,9 @@ void remove_on_signal(const std::string& path) {
 
 void tell_what_was_written(const Flags& flags, const query::Trace& trace,
                            const query::Selection& selection) {
+  if (choose_format(flags).name == "weights")
+    return fmt::print(stderr, "Wrote {}: a weight for each of {}. Their mean is 1000.\n",
+                      printable(flags.out.string()), count_text(selection.rank_count(), "rank"));
   const auto windows = trace.windows(selection.steps);
   const auto saved = static_cast<size_t>(std::ranges::count_if(windows, &query::Window::saved));
   fmt::print(
@@ -111,6 +120,8 @@ int run(const Flags& flags) {
   }
   query::Trace trace = flags.trace.open();
   const query::Selection selection = flags.trace.selection(trace);
+  if (format.name == "weights" && (flags.times || flags.each_step))
+    throw Error("weights are sums over the steps: leave out --times and --each-step");
   if (flags.each_step) trace = trace.by_step(selection.steps);
   if (goes_to_stdout(flags.out)) {
     if (format.name == "npy" && isatty(STDOUT_FILENO) != 0)
@@ -135,7 +146,8 @@ Action define(CLI::App& app) {
   const auto flags = std::make_shared<Flags>();
   flags->trace.add_to(app);
   flags->trace.add_selection_to(app);
-  app.add_option("--format", flags->format, "csv, jsonl, npy or perfetto; by default as --out ends")
+  app.add_option("--format", flags->format,
+                 "csv, jsonl, npy, perfetto or weights; by default as --out ends")
       ->type_name("NAME");
   app.add_option("-o,--out", flags->out, "A new file; by default the standard output")
       ->type_name("FILE");
@@ -146,6 +158,7 @@ Action define(CLI::App& app) {
   app.footer(
       "Examples:\n"
       "  laggard export run.lag --ranks 17 --out rank17.csv\n"
+      "  laggard export run.lag --steps 1h- --regions advect,ice --out ranks.weights\n"
       "  laggard export run.lag --steps 0-63 --format npy --out start.npy\n"
       "  laggard export run.lag --steps 1200-1210 --ranks 0-255 --format perfetto --out "
       "stall.json");
@@ -153,7 +166,8 @@ Action define(CLI::App& app) {
 }
 
 const Command kExport(Topic::kRead, "export",
-                      "Write values as CSV, JSON Lines, .npy or for Perfetto", define);
+                      "Write values as CSV, JSON Lines or .npy, for Perfetto, or as weights",
+                      define);
 
 }  // namespace
 }  // namespace laggard::cli

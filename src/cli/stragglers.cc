@@ -36,10 +36,11 @@ void print_json(const query::Trace& trace, std::span<const analysis::Episode> ep
                            [](size_t, const std::string& text) { write_stdout(text); });
 }
 
-void print_table(const query::Trace& trace, const analysis::Stragglers& found, const Flags& flags) {
+void print_table(const query::Trace& trace, const analysis::Stragglers& found, const Flags& flags,
+                 const query::RankGrid& grid) {
   const auto& episodes = flags.periodic ? found.periodic : found.episodes;
   const analysis::Table table =
-      episode_table(trace, episodes, flags.top != 0 ? flags.top : kScreenRows);
+      episode_table(trace, episodes, flags.top != 0 ? flags.top : kScreenRows, grid);
   const size_t rows = table.rows.size();
   std::string text = rows > 0 ? to_terminal(table) : "";
   if (episodes.empty()) {
@@ -65,7 +66,7 @@ int run(const Flags& flags) {
     print_json(trace,
                flags.top != 0 ? episodes.first(std::min(flags.top, episodes.size())) : episodes);
   } else {
-    print_table(trace, found, flags);
+    print_table(trace, found, flags, selection.grid);
   }
   std::vector<std::string> notes = describe_limits(found);
   if (!flags.periodic && !found.periodic.empty()) {

@@ -16,9 +16,13 @@ void TraceFlags::add_to(CLI::App& app) {
 
 void TraceFlags::add_selection_to(CLI::App& app) {
   app.add_option("--steps", selection_.steps,
-                 "Only the windows with these steps: 7, 100-199 or 100-")
+                 "Only these steps or times: 7, 100-199, 100-, 90s-2min or 1:30-2:00")
       ->type_name("RANGE");
-  app.add_option("--ranks", selection_.ranks, "Only these ranks: 0-31,64")->type_name("LIST");
+  app.add_option("--ranks", selection_.ranks, "Only these ranks: 0-31,64, or with --grid 3-5x10-12")
+      ->type_name("LIST");
+  app.add_option("--grid", selection_.grid,
+                 "The ranks lie in so many rows and columns: 32x48 or 4x32x48")
+      ->type_name("SHAPE");
   app.add_option("--group", selection_.group, "Only this group of ranks, with figures of it alone")
       ->type_name("NAME");
   app.add_option("--regions", selection_.regions,

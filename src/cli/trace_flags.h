@@ -17,7 +17,7 @@ class TraceFlags {
   // Adds TRACE, which is a .lag file or with the cluster's flags a run's name, and those flags.
   // For a second trace, add an argument and pass it to open(name).
   void add_to(CLI::App& app);
-  // Adds --steps, --ranks, --group and --regions.
+  // Adds --steps, --ranks, --grid, --group and --regions.
   void add_selection_to(CLI::App& app);
 
   // Warns of any damage, which also fails the command. Throws Error if there is no such trace.

@@ -1,7 +1,11 @@
 #include "query/rank_sums.h"
 
+#include <algorithm>
+#include <cmath>
 #include <mutex>
+#include <numeric>
 
+#include "model/error.h"
 #include "query/block_reader.h"
 #include "query/parallel.h"
 
@@ -49,6 +53,19 @@ std::vector<double> sum_by_rank(const Trace& trace, const Selection& selection) 
   std::vector<double> sums_ns;
   for (const uint32_t rank : selection.rank_list()) sums_ns.push_back(all_ns[rank]);
   return sums_ns;
+}
+
+std::vector<int64_t> weights_of(const Trace& trace, Selection selection) {
+  std::erase_if(selection.columns,
+                [&](size_t of) { return trace.regions()[of].kind == RegionKind::kWait; });
+  const std::vector<double> sums_ns = sum_by_rank(trace, selection);
+  const double all_ns = std::reduce(sums_ns.begin(), sums_ns.end());
+  if (all_ns == 0) throw Error("there are no weights: those steps and regions hold no work");
+  std::vector<int64_t> weights(sums_ns.size());
+  std::ranges::transform(sums_ns, weights.begin(), [&](double ns) {
+    return std::max<int64_t>(std::llround(1000 * ns * sums_ns.size() / all_ns), 1);
+  });
+  return weights;
 }
 
 }  // namespace laggard::query

@@ -4,7 +4,11 @@
 
 #include <algorithm>
 #include <charconv>
+#include <cmath>
+#include <map>
 #include <numeric>
+#include <ranges>
+#include <regex>
 
 #include "model/error.h"
 #include "model/text.h"
@@ -12,9 +16,9 @@
 namespace laggard::query {
 namespace {
 
-std::vector<std::string> split_at_commas(std::string_view text) {
+std::vector<std::string> split_at(char mark, std::string_view text) {
   std::vector<std::string> parts;
-  return boost::split(parts, text, [](char c) { return c == ','; });
+  return boost::split(parts, text, [=](char c) { return c == mark; });
 }
 
 std::optional<uint64_t> parse_number(std::string_view text) {
@@ -35,6 +39,62 @@ std::optional<Range<uint64_t>> parse_range(std::string_view text, uint64_t end) 
   }
   if (!first || !last || *first > *last || *last >= end || end == 0) return std::nullopt;
   return Range<uint64_t>{*first, *last - *first + 1};
+}
+
+// In nanoseconds: "1.5h", or "1:30:00" as the commands show it. A bare number is in `unit`.
+std::optional<double> parse_time(const std::string& text, std::string& unit) {
+  static const std::regex form(
+      R"((?:(?:(\d{1,9}):)?(\d{1,9}):)?(\d{1,9}(?:\.\d{1,9})?) ?([a-z]{0,3}))");
+  static const std::map<std::string, double> ns_of_unit = {
+      {"ms", 1e6}, {"s", 1e9}, {"m", 60e9}, {"min", 60e9}, {"h", 3600e9}};
+  std::smatch found;
+  if (!std::regex_match(text, found, form) || (found[2].matched && found.length(4) > 0))
+    return std::nullopt;
+  const auto part = [&](size_t i) { return found[i].matched ? std::stod(found[i]) : 0; };
+  if (found[2].matched) return 1e9 * (3600 * part(1) + 60 * part(2) + part(3));
+  if (found.length(4) > 0) unit = found[4];
+  return ns_of_unit.contains(unit) ? std::optional(part(3) * ns_of_unit.at(unit)) : std::nullopt;
+}
+
+// The steps that ran at some moment in a range of times.
+StepRange steps_during(const std::string& text, const Trace& trace) {
+  const std::vector<std::string> ends = split_at('-', text);
+  std::string unit;
+  const std::optional<double> last_ns =
+      ends.back().empty() ? INFINITY : parse_time(ends.back(), unit);
+  const std::optional<double> first_ns = parse_time(ends[0], unit);
+  if (ends.size() > 2 || !first_ns || !last_ns || *first_ns > *last_ns)
+    throw Error(
+        "'{}' is not a range of steps or times, such as 7, 100-199, 100-, 90s-2min or 1:30-2:00",
+        printable(text));
+  if (!trace.has_clock()) throw Error("this trace has no clock, so give steps and not times");
+  const auto steps_ended_by = [&](double ns) {
+    const auto steps = std::views::iota(uint64_t{0}, trace.steps());
+    return static_cast<uint64_t>(
+        std::ranges::partition_point(
+            steps,
+            [&](uint64_t step) {
+              const std::optional<Range<int64_t>> when = trace.when({step, 1});
+              return when && static_cast<double>(when->end()) <= ns;
+            }) -
+        steps.begin());
+  };
+  if (*first_ns >= static_cast<double>(trace.elapsed_ns()))
+    throw Error("there is no step at {}: the trace ends at {}", ends[0],
+                elapsed_text(trace.elapsed_ns()));
+  const uint64_t first = steps_ended_by(*first_ns);
+  if (*last_ns > static_cast<double>(trace.elapsed_ns())) return {first, kEveryStep.end() - first};
+  return {first, std::max(steps_ended_by(*last_ns - 1), first) + 1 - first};
+}
+
+std::vector<RankRange> parse_patch(const std::string& text, const RankGrid& grid) {
+  const std::vector<std::string> axes = split_at('x', text);
+  if (axes.size() != grid.sides.size())
+    throw Error("'{}' needs a --grid that has {} axes", printable(text), axes.size());
+  std::vector<std::vector<RankRange>> places;
+  for (const std::string& axis : axes)
+    places.push_back(parse_ranks(axis, grid.sides[places.size()]));
+  return grid.ranks_at(places);
 }
 
 // As the commands show it, or by its bytes.
@@ -113,7 +173,7 @@ StepRange parse_steps(std::string_view text) {
 
 std::vector<RankRange> parse_ranks(std::string_view text, uint32_t ranks) {
   std::vector<RankRange> ranges;
-  for (const std::string& part : split_at_commas(text)) {
+  for (const std::string& part : split_at(',', text)) {
     const auto range = parse_range(part, ranks);
     if (!range) {
       throw Error("'{}' is not a rank or a range of ranks within 0-{}", printable(part), ranks - 1);
@@ -126,8 +186,7 @@ std::vector<RankRange> parse_ranks(std::string_view text, uint32_t ranks) {
 std::vector<size_t> parse_regions(const std::vector<std::string>& texts, const Trace& trace) {
   std::vector<size_t> columns;
   for (const std::string& text : texts) {
-    for (const auto& part :
-         column_called(text, trace) ? std::vector{text} : split_at_commas(text)) {
+    for (const auto& part : column_called(text, trace) ? std::vector{text} : split_at(',', text)) {
       const Range<uint64_t> named = columns_named(part, trace);
       for (size_t column = named.first; column < named.end(); ++column) {
         if (std::ranges::find(columns, column) == columns.end()) columns.push_back(column);
@@ -147,8 +206,16 @@ size_t parse_group(std::string_view text, const Trace& trace) {
 
 Selection select(const Trace& trace, const SelectionText& text) {
   Selection selection = Selection::all(trace);
-  if (!text.steps.empty()) selection.steps = parse_steps(text.steps);
-  if (!text.ranks.empty()) selection.ranks = parse_ranks(text.ranks, trace.ranks());
+  if (!text.grid.empty()) selection.grid = RankGrid::parse(text.grid, trace.ranks());
+  if (!text.steps.empty()) {
+    const bool times = text.steps.find_first_not_of("0123456789-") != std::string::npos;
+    selection.steps = times ? steps_during(text.steps, trace) : parse_steps(text.steps);
+  }
+  if (!text.ranks.empty()) {
+    const bool patch = text.ranks.find('x') != std::string::npos;
+    selection.ranks =
+        patch ? parse_patch(text.ranks, selection.grid) : parse_ranks(text.ranks, trace.ranks());
+  }
   if (!text.group.empty()) {
     selection.group = parse_group(text.group, trace);
     selection.ranks = overlap(selection.ranks, selection.peers(trace));

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "model/range.h"
+#include "query/rank_grid.h"
 #include "query/trace.h"
 
 namespace laggard::query {
@@ -21,6 +22,7 @@ struct Selection {
   std::vector<size_t> columns;   // Places in Trace::regions(), in the order wanted.
   // A place in Trace::groups(). Then `ranks` lie in that group, and figures are of it alone.
   std::optional<size_t> group{};
+  RankGrid grid{};  // For naming ranks.
 
   static Selection all(const Trace& trace);
 
@@ -50,10 +52,11 @@ std::vector<size_t> parse_regions(const std::vector<std::string>& texts, const T
 size_t parse_group(std::string_view text, const Trace& trace);
 
 struct SelectionText {
-  std::string steps;
-  std::string ranks;
+  std::string steps;  // Or times since the run's start: "90s-2min", "1:30-2:00".
+  std::string ranks;  // Or places in the grid: "3-5x10-12".
   std::vector<std::string> regions;
   std::string group{};
+  std::string grid{};
 };
 
 // Whatever is left empty selects everything.

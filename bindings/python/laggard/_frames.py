@@ -41,6 +41,7 @@ def windows(records: NDArray[Any], gaps: list[dict[str, Any]], window_error: flo
         "window_error": np.where(saved, window_error, np.nan),
         "region_error": np.where(records["region_ppm"] > 0, records["region_ppm"] / 1e6, np.nan),
         "step_lists": pd.arrays.BooleanArray(records["step_lists"], ~saved),
+        "work_steps": pd.arrays.BooleanArray(records["work_steps"], ~saved),
         "label": pd.arrays.IntegerArray(records["label"], ~saved),
         "end_unix_ms": pd.arrays.IntegerArray(records["end_unix_ms"], untimed | ~saved),
         "missing_ranks": of_gaps("missing_ranks"),

@@ -9,8 +9,10 @@ from typing import Any, SupportsIndex, Union
 import numpy as np
 from numpy.typing import NDArray
 
-Steps = Union[SupportsIndex, slice, range, None]
-Ranks = Union[SupportsIndex, slice, Sequence[int], NDArray[Any], None]
+from ._reader import Snapshot
+
+Steps = Union[SupportsIndex, str, slice, range, None]
+Ranks = Union[SupportsIndex, str, slice, Sequence[int], NDArray[Any], None]
 Regions = Union[SupportsIndex, str, slice, Sequence[Union[int, str]], NDArray[Any], None]
 Group = Union[int, str, None]
 
@@ -20,7 +22,10 @@ def is_single(key: object) -> bool:
     return key is not None and not isinstance(key, slice) and np.ndim(key) == 0  # type: ignore[arg-type]
 
 
-def steps_of(key: Steps, count: int) -> range:
+def steps_of(key: Steps, snapshot: Snapshot) -> range:
+    count = snapshot.info["steps"]
+    if isinstance(key, str):
+        return range(*snapshot.select(steps=key)["steps"])
     if key is None:
         return range(count)
     if isinstance(key, range):
@@ -47,8 +52,8 @@ def _pick(key: Any, count: int, noun: str) -> NDArray[np.int64]:
     return np.atleast_1d(picked)
 
 
-def ranks_of(key: Ranks, count: int) -> NDArray[np.int64]:
-    return _pick(key, count, "ranks")
+def ranks_of(key: Ranks, snapshot: Snapshot) -> NDArray[np.int64]:
+    return _pick(snapshot.select(ranks=key)["ranks"] if isinstance(key, str) else key, snapshot.info["ranks"], "ranks")
 
 
 def group_of(key: Group, names: list[str]) -> int | None:

@@ -23,8 +23,9 @@ TALLY = np.dtype(
 )
 WINDOW = np.dtype(
     {
-        "names": "first_step steps label end_unix_ms begin_ns wall_ns region_ppm saved step_lists by_clock".split(),
-        "formats": "i8 i8 i8 i8 i8 i8 i4 ? ? ?".split(),
+        "names": "first_step steps label end_unix_ms begin_ns wall_ns region_ppm".split()
+        + "saved step_lists work_steps by_clock".split(),
+        "formats": "i8 i8 i8 i8 i8 i8 i4 ? ? ? ?".split(),
     },
     align=True,
 )
@@ -51,13 +52,15 @@ class Selection(ctypes.Structure):
         ("columns", ctypes.c_void_p),
         ("column_count", ctypes.c_size_t),
         ("group", ctypes.c_int64),
+        ("grid", ctypes.c_char_p),
     ]
 
-    def __init__(self, steps: range, ranks: NDArray[Any], columns: NDArray[Any], group: int | None = None) -> None:
+    def __init__(self, steps: range, ranks: NDArray[Any], columns: NDArray[Any], group: int | None, grid: str) -> None:
         """The ranks must rise, and all numbers must lie within the trace."""
         self._arrays = ranks, columns = ranks.astype(np.uint32), columns.astype(np.uint32)
         super().__init__(steps.start, len(steps), ranks.ctypes.data, ranks.size, columns.ctypes.data, columns.size)
         self.group = -1 if group is None else group
+        self.grid = grid.encode()
 
 
 def _call(name: str, *arguments: object) -> Any:
@@ -84,7 +87,8 @@ class _Handle(ctypes.c_void_p):
 class Snapshot:
     """A trace as it was at one moment."""
 
-    def __init__(self, opener: str, *arguments: object) -> None:
+    def __init__(self, opener: str, *arguments: object, grid: str) -> None:
+        self.grid = grid
         self._handle = _Handle(opener, *arguments)
         self.info: dict[str, Any] = self.json("info")
         self.regions: list[str] = [region["name"] for region in self.info["regions"]]
@@ -94,7 +98,12 @@ class Snapshot:
         }
 
     def newer(self) -> Snapshot:
-        return Snapshot("reopen", self._handle)
+        return Snapshot("reopen", self._handle, grid=self.grid)
+
+    def select(self, steps: str = "", ranks: str = "") -> Any:
+        """Reads them as the command line does."""
+        texts = [text.replace("\0", "?").encode() for text in (steps, ranks, self.grid)]
+        return json.loads(_call("select", self._handle, *texts).raw)
 
     def json(self, name: str, *selection: Selection) -> Any:
         return json.loads(_call(name, self._handle, *map(ctypes.byref, selection)).raw)

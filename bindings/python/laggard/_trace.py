@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import os
 import warnings
+from collections.abc import Sequence
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -17,12 +18,19 @@ if TYPE_CHECKING:
     import pandas as pd
 
 
-def open(name: str | os.PathLike[str], *, cluster: str | os.PathLike[str] | None = None) -> Trace:
-    """Opens a .lag file or, with the path of a cluster file, the run of that name on its stores."""
+def open(
+    name: str | os.PathLike[str], *, cluster: str | os.PathLike[str] | None = None, grid: Sequence[int] = ()
+) -> Trace:
+    """Opens a .lag file or, with the path of a cluster file, the run of that name on its stores.
+
+    `grid` is the ranks' shape, such as (32, 48), by which they can then be selected and are named.
+    """
     paths = [None if path is None else os.fsencode(path) for path in (name, cluster)]
     if any(path and b"\0" in path for path in paths):
         raise ValueError("embedded null byte")
-    trace = Trace(Snapshot("open", *paths))
+    snapshot = Snapshot("open", *paths, grid="x".join(map(str, grid)))
+    snapshot.select()  # Refuses a grid of another size.
+    trace = Trace(snapshot)
     for flaw in trace.info["damage"]:
         warnings.warn(flaw, stacklevel=2)
     return trace
@@ -30,7 +38,7 @@ def open(name: str | os.PathLike[str], *, cluster: str | os.PathLike[str] | None
 
 def _ranks(snapshot: Snapshot, ranks: Ranks, group: int | None) -> NDArray[np.int64]:
     """In the order wanted."""
-    wanted = ranks_of(ranks, snapshot.info["ranks"])
+    wanted = ranks_of(ranks, snapshot)
     if group is None:
         return wanted
     inside = np.isin(wanted, list(snapshot.groups.values())[group])
@@ -44,10 +52,11 @@ def _select(
 ) -> Selection:
     place = group_of(group, list(snapshot.groups))
     return Selection(
-        steps_of(steps, snapshot.info["steps"]),
+        steps_of(steps, snapshot),
         np.unique(_ranks(snapshot, ranks, place)),
         columns_of(regions, snapshot.regions),
         place,
+        snapshot.grid,
     )
 
 
@@ -73,7 +82,8 @@ def _array(
     wanted = _ranks(snapshot, ranks, group_of(group, list(snapshot.groups)))
     if np.any(np.diff(wanted) <= 0):
         values = values[:, np.unique(wanted, return_inverse=True)[1]]
-    axes: Any = [0 if is_single(key) else slice(None) for key in (steps, ranks, regions)]
+    single = [is_single(key) and not isinstance(key, str) for key in (steps, ranks)] + [is_single(regions)]
+    axes: Any = [0 if dropped else slice(None) for dropped in single]
     result: NDArray[np.float64] = values[tuple(axes)]
     return result
 
@@ -88,7 +98,8 @@ class Trace:
 
     `steps` is a step or a slice of them, and selects every window that holds one. `ranks` and `regions` index as
     in NumPy, and regions can also be named. None selects all. `group` keeps only the ranks of one of
-    `groups`, and makes every figure one of that group alone.
+    `groups`, and makes every figure one of that group alone. Steps and ranks may also be text as on the command
+    line, such as "90s-2min" and "3-5x10-12".
     """
 
     def __init__(self, snapshot: Snapshot) -> None:
@@ -236,6 +247,13 @@ class Trace:
         snapshot = self._snapshot
         records = snapshot.records("stragglers", STRAGGLER, _select(snapshot, steps, ranks, regions, group))
         return _frames.stragglers(records, snapshot.regions, snapshot.hosts() or [""] * snapshot.info["ranks"])
+
+    def weights(
+        self, steps: Steps = None, ranks: Ranks = None, regions: Regions = None, *, group: Group = None
+    ) -> NDArray[np.int64]:
+        """Each rank's work, in rising order of rank, as `laggard export --format weights` gives it."""
+        snapshot = self._snapshot
+        return np.array(snapshot.json("weights", _select(snapshot, steps, ranks, regions, group)), np.int64)
 
     def report(
         self, steps: Steps = None, ranks: Ranks = None, regions: Regions = None, *, group: Group = None

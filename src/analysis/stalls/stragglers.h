@@ -86,7 +86,8 @@ inline Stragglers find_stragglers(const query::Trace& trace, const query::Select
 }
 
 // At most `most` rows, and one for each periodic series.
-Table episode_table(const query::Trace& trace, std::span<const Episode> episodes, size_t most);
+Table episode_table(const query::Trace& trace, std::span<const Episode> episodes, size_t most,
+                    const query::RankGrid& grid = {});
 // A sentence for each way in which the list may be incomplete.
 std::vector<std::string> describe_limits(const Stragglers& found);
 std::string to_json_line(const query::Trace& trace, const Episode& episode);

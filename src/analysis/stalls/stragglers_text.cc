@@ -33,7 +33,8 @@ std::string region_text(const query::Trace& trace, const Episode& episode) {
 
 }  // namespace
 
-Table episode_table(const query::Trace& trace, std::span<const Episode> episodes, size_t most) {
+Table episode_table(const query::Trace& trace, std::span<const Episode> episodes, size_t most,
+                    const query::RankGrid& grid) {
   Table table;
   const auto add_head = [&](const char* head, char side) {
     table.heads.emplace_back(head);
@@ -43,6 +44,7 @@ Table episode_table(const query::Trace& trace, std::span<const Episode> episodes
   add_head("Steps", '>');
   if (trace.has_clock()) add_head("At", '>');
   add_head("Ranks", '>');
+  if (!grid.sides.empty()) add_head("Place", '<');
   if (hosts) add_head("Host", '<');
   add_head("Region", '<');
   for (const char* head : {"Took", "Usually", "Excess"}) add_head(head, '>');
@@ -59,6 +61,7 @@ Table episode_table(const query::Trace& trace, std::span<const Episode> episodes
     if (trace.has_clock())
       row.push_back(elapsed_text(trace.time_of(episode.steps.first).begin_ns()));
     row.push_back(ranks_text(episode.rank_span(), 2));
+    if (!grid.sides.empty()) row.push_back(grid.describe(episode.rank_span()));
     if (hosts) row.push_back(hosts_text(trace.hosts(), episode));
     row.insert(row.end(), {region_text(trace, episode),
                            fmt::format("{}{}", episode.exact ? "" : "~", duration_text(episode.ns)),
