@@ -87,7 +87,8 @@ def perf_seconds(program: Program, rank: int) -> dict[str, float]:
 
 def small_functions(program: Program) -> list[str]:
     """Those that were seen to run, and that every rank calls often and through the dynamic linker."""
-    exported = {line.split()[-1] for line in output("nm", "-D", "--defined-only", program.library).splitlines()}
+    exported = {line.split()[-1] for line in output("nm", "-D", "--defined-only", program.library).splitlines()
+                if " _Z" in line}
     run(program, [], TRIAL_SECONDS, [])
     seconds = perf_seconds(program, 0)
     small = sorted(symbol for symbol in exported & set(seconds) if seconds[symbol] < 0.1 * TRIAL_SECONDS)

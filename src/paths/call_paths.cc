@@ -183,11 +183,18 @@ Name CallPaths::name_of_call(const char* call, uint16_t site, double seen_ns) {
   return name;
 }
 
-// Python makes all its calls by one path, so a stretch may have left any function that made one.
 Name CallPaths::name_of_stretch(uint16_t before, uint16_t after) {
   const Stack& stack = stack_of(after);
-  if (has_seen_python_) return {{"Python code"}};
-  return name_of_frame(stack, innermost_shared(stack, stack_of(before)));
+  const Stack& earlier = stack_of(before);
+  // Stacks end at Python's interpreter. Unless both begin alike there, Python ran between them.
+  const auto entry = [](const Stack& of) {
+    const auto frame =
+        std::ranges::find_if(of.rbegin(), of.rend(), &Function::has_own_time, &Frame::function);
+    return frame != of.rend() ? frame->function : nullptr;
+  };
+  if (has_seen_python_ && (entry(stack) == nullptr || entry(stack) != entry(earlier)))
+    return {{"Python code"}};
+  return name_of_frame(stack, innermost_shared(stack, earlier));
 }
 
 void CallPaths::learn(Code::Known& known, const Stack& stack, Name* python) {

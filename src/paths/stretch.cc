@@ -23,6 +23,10 @@ constexpr int kRecurring = 4;
 // A process's own samples of a function's callers outweigh the host's from about so many on.
 constexpr double kCommonCallers = 30;
 
+bool is_off_processor(const Name* name) {
+  return name != nullptr && name->region.nature == Nature::kOffProcessor;
+}
+
 int length_class(const Span& visit) { return std::ilogb(visit.ns()); }
 
 // Divides each function's share among its callers.
@@ -215,6 +219,13 @@ Estimate OwnStretch::estimate(const Stretch& stretch, const Spell& spell, Names&
         !departed.empty() || (unproven == 0 && seen.visit_ns > profile.visit_ns);
     if (!has_own_answer) departed = borrowed_departures(stretch, common, profile, seen, names);
     profile = refine(profile, seen, departed);
+  }
+  // Others' sleep is not this one's, which the scheduler has counted.
+  double off = 0;
+  for (const auto& [name, share] : profile.shares) off += is_off_processor(name) ? share : 0;
+  if (const double most = latest.asleep / latest.expected; off > most && off < 1) {
+    for (auto& [name, share] : profile.shares)
+      share *= is_off_processor(name) ? most / off : (1 - most) / (1 - off);
   }
   if (latest.asleep > kAlike * latest.expected && latest.expected < 2 * kEnoughSamples)
     doubt = std::max(doubt, profile.unexplained());

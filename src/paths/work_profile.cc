@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/container_hash/hash.hpp>
+#include <cmath>
 #include <utility>
 
 namespace laggard::paths {
@@ -18,6 +19,9 @@ constexpr double kSmallestChange = 0.02;
 constexpr double kSmallestChangeNs = 10e6;
 // The log can place a change if it has this share of the visits.
 constexpr double kWellLogged = 0.9;
+
+// Other stretches can speak for one if they take this share of its time.
+constexpr double kLeastWitness = 0.05;
 
 }  // namespace
 
@@ -98,6 +102,27 @@ void WorkProfile::add_long_visit(Span visit, bool is_open) {
   if (!is_open) uses_[visit.meter].stretch->add_long_visit(part.span, part.evidence);
 }
 
+// A slow core, or more cells, make all of a process's stretches longer. As far as its others show
+// that, a stretch is doing more of the same, and needs no samples to prove it.
+double WorkProfile::pace_of(uint16_t meter) const {
+  const auto ratio = [](const Use& use) {
+    return use.recent_ns / (use.recent_visits * use.stretch->common.visit_ns());
+  };
+  std::vector<std::pair<double, double>> others;
+  double others_ns = 0;
+  for (const Use& use : uses_) {
+    if (use.stretch == nullptr || &use == &uses_[meter] || !std::isfinite(ratio(use))) continue;
+    others.emplace_back(ratio(use), use.recent_ns);
+    others_ns += use.recent_ns;
+  }
+  const double own = ratio(uses_[meter]);
+  if (!(others_ns > kLeastWitness * uses_[meter].recent_ns && std::isfinite(own))) return 1;
+  std::ranges::sort(others);
+  auto median = others.begin();
+  for (double ns = median->second; ns < others_ns / 2; ns += median->second) ++median;
+  return std::clamp(median->first, std::min(own, 1.0), std::max(own, 1.0));
+}
+
 void WorkProfile::credit_usual_visits(uint16_t meter, std::span<const Span> logged, double least_ns,
                                       double weight) {
   Use& use = uses_[meter];
@@ -106,9 +131,10 @@ void WorkProfile::credit_usual_visits(uint16_t meter, std::span<const Span> logg
   std::vector<Span> usual;
   std::ranges::copy_if(logged, std::back_inserter(usual),
                        [&](const Span& visit) { return visit.meter == meter; });
+  const double pace = use.recent_ns >= least_ns ? pace_of(meter) : 1;
   const auto credit = [&](const Span& part, double ns, double visits) {
     if (ns <= 0 || visits <= 0) return;
-    OwnStretch::Spell more{0, {gather(part, ns, visits)}, ns, visits};
+    OwnStretch::Spell more{0, {gather(part, ns, visits * pace)}, ns, visits};
     more.thin_samples = weight * more.evidence.expected;
     use.own.add(*use.stretch, more, log_.now_ns());
   };

@@ -45,6 +45,7 @@ class WorkProfile {
 
  private:
   bool is_long(const Span& visit) const;
+  double pace_of(uint16_t meter) const;
   Evidence gather(const Span& span, double ns, double visits);
   void add_long_visit(Span visit, bool is_open);
   void credit_usual_visits(uint16_t meter, std::span<const Span> logged, double least_ns,
