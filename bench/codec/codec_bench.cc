@@ -29,6 +29,7 @@ struct Ours {
   double summary_seconds = 0;
   double overview_seconds = 0;
   double levels_seconds = 0;
+  std::vector<codec::Trial> trials;
   Grid decoded;  // Kept from block to block, as readers do.
 };
 
@@ -37,8 +38,10 @@ Tallies run_ours(const Block& block, std::optional<codec::Mode> mode, Ours& ours
   timed(ours.summary_seconds, [&] { summary = codec::summarize_block(block.shape, block.tiles); });
   ours.summary_bytes += encode_summary(block.shape, summary).size();
   codec::Sections sections;
-  timed(ours.tiles.encode_seconds,
-        [&] { sections = codec::encode_block(block.shape, summary.windows, block.tiles, mode); });
+  timed(ours.tiles.encode_seconds, [&] {
+    sections = codec::encode_block(block.shape, summary.windows, block.tiles, mode, ours.trials);
+  });
+  ours.trials = sections.trials;
   for (const std::string& section : sections.tiles) ours.tiles.bytes += section.size();
   for (const std::string& section : sections.inner) ours.inner_bytes += section.size();
 
@@ -113,6 +116,10 @@ int main(int argc, char** argv) try {
   app.add_option("--tile-ranks", options.tile_ranks)->check(CLI::Range(1, 8192));
   app.add_option("--block-steps", options.block_steps)->check(CLI::Range(1U, laggard::kBlockSteps));
   app.add_option("--window-ppm", options.bounds.window_ppm, "The bound, of the window's maximum");
+  app.add_option_function<uint32_t>(
+      "--region-ppm",
+      [&](uint32_t ppm) { options.bounds.region_ppm = ppm ? std::optional(ppm) : std::nullopt; },
+      "The bound, of the region's maximum; 0 for none");
   app.add_flag_callback(
       "--wavelet", [&] { options.mode = Mode::kWavelet; }, "For every tile");
   app.add_flag_callback(

@@ -22,22 +22,33 @@
 
 namespace laggard::codec {
 
-// What a node hands to its parent.
-struct Coded {
-  std::string stored;  // This node's section of the block.
-  std::string coarse;  // Coefficients for the parent to continue on. Empty at the top.
-};
-
 // The two ways to code a tile.
 enum class Mode : char {
   kWavelet,   // A transform of the whole tile, for structure that lasts.
   kStepwise,  // A prediction of each line from those before it, for noise.
 };
 
-// `tallies` are those of the block's windows over all ranks. They fix the tolerances. Only
-// tests and benchmarks need to give a mode.
+// What came of coding a tile in both modes. Nothing cheaper tells which is the smaller, but a run
+// changes slowly, so the verdict serves for the tile's next blocks too.
+struct Trial {
+  Mode winner = Mode::kWavelet;
+  uint32_t bytes = 0;  // Zero if there has been none.
+};
+
+// What a node hands to its parent.
+struct Coded {
+  std::string stored;  // This node's section of the block.
+  std::string coarse;  // Coefficients for the parent to continue on. Empty at the top.
+  Trial trial{};       // A tile's latest.
+};
+
+// `tallies` are those of the block's windows over all ranks. They fix the tolerances. It holds a
+// new trial unless the winner of the `last` takes about as many bytes as it did then.
 Coded encode_tile(const BlockShape& shape, const Tallies& tallies, const GridSource& windows,
-                  std::optional<Mode> mode = {});
+                  Trial last = {});
+// For tests and benchmarks.
+Coded encode_tile(const BlockShape& shape, const Tallies& tallies, const GridSource& windows,
+                  Mode mode);
 Coded encode_inner(const BlockShape& shape, const Tallies& tallies, TreeNode node,
                    std::span<const std::string> children_coarse);
 

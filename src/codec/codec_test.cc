@@ -191,6 +191,38 @@ TEST(Codec, TakesTheSmallerModeForEachTile) {
   EXPECT_LT(stepwise.sections.tiles[1].size(), wavelet.sections.tiles[1].size());
 }
 
+TEST(Codec, TrustsATrialWhileTheTileKeepsItsSize) {
+  const TestBlock block(shape_of({300, 300, 2}, 64, 7, 2), shared_machines);
+  const auto after = [&](Trial last) {
+    return encode_tile(block.shape, block.tallies, block.tiles[0], last);
+  };
+  const Trial own = block.sections.trials[0];
+  ASSERT_EQ(own.winner, Mode::kStepwise);
+  const Coded trusting = after({Mode::kWavelet, own.bytes + 1});
+  EXPECT_GT(trusting.stored.size(), own.bytes);
+  EXPECT_EQ(trusting.trial.bytes, own.bytes + 1);
+  for (const uint32_t bytes : {own.bytes / 2, own.bytes * 3})
+    EXPECT_EQ(after({Mode::kWavelet, bytes}).stored, block.sections.tiles[0]);
+}
+
+TEST(Codec, GivesARegionOfEveryThirdStepErasOfItsOwn) {
+  constexpr uint32_t kRanks = 600;
+  const auto bytes = [](size_t period) {
+    const auto work = [=](size_t window, size_t region, uint32_t rank) -> int64_t {
+      if (region == 1 && window % period != 0) return 0;
+      return (20'000'000 + draw(20'000'000, region, rank)) * (1 + 2 * region);
+    };
+    const auto value = [=](size_t window, size_t region, uint32_t rank) {
+      if (region < 2) return work(window, region, rank);
+      const auto arrival = [&](uint32_t of) { return work(window, 0, of) + work(window, 1, of); };
+      const uint32_t left = (rank + kRanks - 1) % kRanks, right = (rank + 1) % kRanks;
+      return std::max({arrival(left), arrival(rank), arrival(right)}) - arrival(rank);
+    };
+    return TestBlock(shape_of({kRanks, 1024, 2}, 64, 3, 1), value, Mode::kWavelet).bytes();
+  };
+  EXPECT_LT(bytes(3), 3 * bytes(1));
+}
+
 TEST(Codec, KeepsTheWaveletForNoiseThatHidesRegrids) {
   const BlockShape shape = shape_of({300, 300, 2}, 64, 12);
   const auto value = [](size_t window, size_t region, uint32_t rank) {

@@ -40,6 +40,7 @@ wire::Coded join_codings(const BlockShape& shape, const wire::Task& task,
     if (std::cmp_not_equal(part.coarse_size(), shape.layers().size()))
       throw Error("a coding has other layers than its block");
     joined.set_bytes(joined.bytes() + part.bytes());
+    joined.mutable_trials()->MergeFrom(part.trials());
     for (auto& section : *part.mutable_sections()) *joined.add_sections() = std::move(section);
   }
   const Summary summary = unpack_summary(shape, task.encode().summary());

@@ -15,11 +15,14 @@ Summary summarize_block(const BlockShape& shape, std::span<const Grid> tiles) {
 }
 
 Sections encode_block(const BlockShape& shape, const Tallies& tallies, std::span<const Grid> tiles,
-                      std::optional<Mode> mode) {
+                      std::optional<Mode> mode, std::span<const Trial> trials) {
   Sections sections;
   std::vector<std::string> coarse;
   for (const Grid& tile : tiles) {
-    Coded coded = encode_tile(shape, tallies, tile, mode);
+    const Trial last = trials.empty() ? Trial{} : trials[coarse.size()];
+    Coded coded =
+        mode ? encode_tile(shape, tallies, tile, *mode) : encode_tile(shape, tallies, tile, last);
+    sections.trials.push_back(coded.trial);
     sections.tiles.push_back(std::move(coded.stored));
     coarse.push_back(std::move(coded.coarse));
   }

@@ -9,7 +9,6 @@
 #include "codec/encode/grain_fit.h"
 #include "codec/encode/graph_fit.h"
 #include "codec/encode/lifting.h"
-#include "codec/encode/mode_fit.h"
 #include "codec/encode/offset_fit.h"
 #include "codec/encode/stepwise_fit.h"
 #include "codec/encode/wait_fit.h"
@@ -18,11 +17,17 @@
 namespace laggard::codec {
 namespace {
 
+// A trial is out of date once the tile has grown or shrunk by this factor.
+constexpr double kMostDrift = 1.4;
+// With so many waits that follow from the work of single steps, the wavelet mode always wins.
+constexpr size_t kSurePhases = 2;
+
 class TileWriter final : WaitChoices {
  public:
   TileWriter(const Tile& tile, const TileSource& source) : tile_(tile), source_(source) {}
 
-  std::string write() && {
+  size_t phase_count() const { return phases_.size(); }
+  std::string write() {
     code_tile_v2(pass_, *this, nullptr);
     return std::move(channel_).finish_writing();
   }
@@ -69,27 +74,58 @@ class TileWriter final : WaitChoices {
   std::optional<EraWaitFit> wait_;
 };
 
-std::string write_tile(Mode mode, const Tile& tile, const TileSource& source) {
-  return static_cast<char>(mode) + (mode == Mode::kWavelet ? TileWriter(tile, source).write()
-                                                           : encode_stepwise(tile, source));
-}
+// One tile's values, ready to be coded in either mode.
+class TileEncoder {
+ public:
+  TileEncoder(const BlockShape& shape, const Tallies& tallies, const GridSource& windows)
+      : frame_(shape, tallies),
+        bands_(source_.load(shape, frame_, windows)),
+        tile_{shape, tallies, frame_, windows.ranks(), tile_means(frame_, bands_, 0)} {}
+
+  Coded encode(Mode mode) {
+    std::string stored(1, static_cast<char>(mode));
+    if (mode == Mode::kWavelet) {
+      TileWriter writer(tile_, source_);
+      stored += writer.write();
+      sure_ = writer.phase_count() >= kSurePhases && !tile_.shape.widened();
+    } else {
+      stored += encode_stepwise(tile_, source_);
+    }
+    const Trial alone = {mode, static_cast<uint32_t>(stored.size())};
+    return {std::move(stored), pack_bands(frame_, bands_), alone};
+  }
+
+  Coded encode(Trial last) {
+    Coded coded = encode(last.winner);
+    const uint32_t bytes = coded.trial.bytes;
+    if (std::max(bytes, last.bytes) < kMostDrift * std::min(bytes, last.bytes)) {
+      coded.trial = last;
+    } else if (!sure_) {
+      Coded other = encode(last.winner == Mode::kWavelet ? Mode::kStepwise : Mode::kWavelet);
+      if (other.trial.bytes < bytes) return other;
+    }
+    return coded;
+  }
+
+ private:
+  static inline thread_local TileSource source_;
+  const PlainFloats floats_;
+  const Frame frame_;
+  const Bands bands_;
+  const Tile tile_;
+  bool sure_ = false;  // That the stepwise mode would lose.
+};
 
 }  // namespace
 
 Coded encode_tile(const BlockShape& shape, const Tallies& tallies, const GridSource& windows,
-                  std::optional<Mode> mode) {
-  const PlainFloats floats;
-  const Frame frame(shape, tallies);
-  thread_local TileSource source;
-  Bands bands = source.load(shape, frame, windows);
-  const Tile tile{shape, tallies, frame, windows.ranks(), tile_means(frame, bands, 0)};
-  if (!mode) mode = choose_mode(tile, source);
-  std::string stored = write_tile(mode.value_or(Mode::kWavelet), tile, source);
-  if (!mode) {
-    std::string other = write_tile(Mode::kStepwise, tile, source);
-    if (other.size() < stored.size()) stored = std::move(other);
-  }
-  return {std::move(stored), pack_bands(frame, std::move(bands))};
+                  Trial last) {
+  return TileEncoder(shape, tallies, windows).encode(last);
+}
+
+Coded encode_tile(const BlockShape& shape, const Tallies& tallies, const GridSource& windows,
+                  Mode mode) {
+  return TileEncoder(shape, tallies, windows).encode(mode);
 }
 
 Coded encode_inner(const BlockShape& shape, const Tallies& tallies, TreeNode node,

@@ -1,5 +1,7 @@
 #include "codec/encode/factor_fit.h"
 
+#include <boost/range/adaptor/reversed.hpp>
+
 #include <cmath>
 
 #include "codec/decode/frozen/algebra.h"
@@ -24,6 +26,10 @@ constexpr float kRounding = 0.47F;  // Outside the dead zone.
 constexpr float kStepCodeRounding = 0.3F;
 constexpr float kBitsOfRarity = 2;  // More for a symbol, with each halving of their number.
 constexpr float kHaarFindsLikeness = 0.97F;  // If it leaves under this share of the bits.
+// A region that runs now and then has eras of its own if its ranks differ by this many units of its
+// wait, and each of those eras has so many windows.
+constexpr float kLeastRhythmUnits = 2.5F;
+constexpr int kLeastRhythmWindows = 4;
 
 thread_local Lines lines;  // The true factors, by window and then factor.
 thread_local Lines scratch;
@@ -185,6 +191,58 @@ void lift(const Basis& basis, Split& join, Cluster& early, const Cluster& late) 
   early.detailed |= join.parts_eras || late.detailed;
 }
 
+// The windows of the region that most upsets a wait by running in only some of them. None if no
+// region does.
+WindowSet find_rhythm(const Tile& tile, const TileSource& source, std::span<const Phase> phases) {
+  WindowSet rhythm = 0;
+  float most_units = kLeastRhythmUnits;
+  for (const Phase& phase : phases) {
+    for (const size_t region : phase.members) {
+      const auto& live = tile.frame.region(region).live_windows;
+      const int rarer = std::min(live.size(), tile.frame.windows() - live.size());
+      if (rarer < kLeastRhythmWindows) continue;
+      const ConstLine level = source.level(region);
+      const float mean = sum(level) / level.size();
+      const float units =
+          sum_lanes(level.size(), [=](size_t i) { return std::abs(level[i] - mean); }) /
+          (level.size() * live.size() * tile.frame.region(phase.wait).unit_ns);
+      if (units < most_units) continue;
+      most_units = units;
+      rhythm = 0;
+      for (const size_t window : live) rhythm |= WindowSet{1} << window;
+    }
+  }
+  return rhythm;
+}
+
+// Waits are predicted from one usual window of each era, which a rhythm must not blur. Parting an
+// era drops its finer detail, so one with more than a coefficient for each rank stays whole.
+void part_eras_by(WindowSet rhythm, const Tile& tile, FactorPlan& plan) {
+  std::vector<WindowSet> eras = {all_windows(tile.frame.windows())};
+  for (const Split& split : boost::adaptors::reverse(plan.splits)) {
+    if (!split.parts_eras) continue;
+    std::erase(eras, split.early | split.late);
+    eras.insert(eras.end(), {split.early, split.late});
+  }
+  for (const WindowSet era : eras) {
+    const WindowSet early = era & ((rhythm >> first_of(era) & 1) != 0 ? rhythm : ~rhythm);
+    if (std::min(std::popcount(early), std::popcount(era & ~early)) < kLeastRhythmWindows) continue;
+    const auto inside = [&](const Split& split) {
+      return ((split.early | split.late) & ~era) == 0;
+    };
+    size_t coefficients = 0;
+    for (const Split& split : plan.splits) {
+      if (!inside(split)) continue;
+      for (const QuantizedLine& line : split.differences) {
+        for (const Symbols& band : line.bands) coefficients += band.size();
+      }
+    }
+    if (coefficients > tile.ranks.count) continue;
+    std::erase_if(plan.splits, inside);
+    plan.splits.push_back({early, era & ~early, true, {}});
+  }
+}
+
 }  // namespace
 
 FactorPlan fit_factors(const Tile& tile, const TileSource& source, std::span<const Phase> phases) {
@@ -203,6 +261,7 @@ FactorPlan fit_factors(const Tile& tile, const TileSource& source, std::span<con
   for (size_t k = 0; k < basis.weights.size(); ++k) {
     plan.means.push_back(quantize(lines[k], basis.prices[k].of(windows, clusters[0].eras)));
   }
+  part_eras_by(find_rhythm(tile, source, phases), tile, plan);
   return plan;
 }
 

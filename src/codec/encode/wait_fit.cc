@@ -264,7 +264,8 @@ class PhaseSearch {
     phase_.softness = static_cast<int>(
         lesser(kSoftnessForNoise * source_.noise(phase_.wait) + 0.5F, kMaxSoftness));
     if (least < kGoodFit * spread) return true;
-    if (!whole_clock) return false;
+    // A wait for any partners mirrors the rank's own clock. Without that, arrivals meet by chance.
+    if (!whole_clock || (!on_graph_ && least > kHopelessFit * spread)) return false;
     const bool usable = least < kUsableFit * spread;
     return (usable && phase_.distances.empty()) || fit_graph_phase() || usable;
   }

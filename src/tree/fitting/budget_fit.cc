@@ -5,8 +5,9 @@
 namespace laggard::tree {
 namespace {
 
-// A run that is over its budget still tries full detail this often, to say what that would cost.
-constexpr uint64_t kStepsBetweenFullTries = uint64_t{32} * kBlockSteps;
+// This often, tiles try both of the codec's modes, and a run that is over its budget tries full
+// detail, to say what that would cost.
+constexpr uint64_t kStepsBetweenFreshTries = uint64_t{32} * kBlockSteps;
 // What a block leaves unspent goes to the next, so the search need not be exact: it may leave this
 // share of the trace so far, but no more than the second share of its own room.
 constexpr double kSlackOfTrace = 0.04;
@@ -19,9 +20,12 @@ uint64_t enough_of(uint64_t room_bytes, uint64_t trace_bytes) {
 
 }  // namespace
 
+bool is_time_to_try_afresh(StepRange steps) {
+  return steps.first / kStepsBetweenFreshTries != steps.end() / kStepsBetweenFreshTries;
+}
+
 bool expects_to_miss(const format::Ledger& before, StepRange steps) {
-  return before.noise_scale() > 0 &&
-         steps.first / kStepsBetweenFullTries == steps.end() / kStepsBetweenFullTries;
+  return before.noise_scale() > 0 && !is_time_to_try_afresh(steps);
 }
 
 BudgetFit::BudgetFit(const Measured& block, const std::optional<RecordSize>& full_detail,

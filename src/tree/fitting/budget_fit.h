@@ -11,6 +11,8 @@
 
 namespace laggard::tree {
 
+// Now and then a block trusts nothing that earlier ones have learned.
+bool is_time_to_try_afresh(StepRange steps);
 // Whether a block had better be measured before it is coded at full detail.
 bool expects_to_miss(const format::Ledger& before, StepRange steps);
 

@@ -1,5 +1,8 @@
 #include "tree/leaf/tile_task.h"
 
+#include <algorithm>
+#include <optional>
+
 #include "codec/codec.h"
 #include "format/manifest.h"
 #include "model/error.h"
@@ -10,26 +13,43 @@
 #include "tree/fitting/noise.h"
 #include "tree/leaf/tile_grid.h"
 #include "tree/merge.h"
+#include "tree/wire/plan.h"
 
 namespace laggard::tree {
 namespace {
 
+// Starts from the root's word on the tile's last trial, and passes the latest back.
+codec::Coded encode_layer(const wire::Task& task, Layer layer, const LayerFacts& facts,
+                          const GridSource& grid, wire::Coded& result) {
+  wire::Trial& trial = *result.add_trials();
+  trial.set_place(format::section_of(facts.shape.tiling, node_of(task.node()), layer));
+  const auto& known = task.encode().trials();
+  const auto last = std::ranges::find(known, trial.place(), &wire::Trial::place);
+  if (last != known.end()) trial = *last;
+  codec::Coded coded = codec::encode_tile(
+      facts.shape, facts.tallies, grid,
+      {trial.stepwise() ? codec::Mode::kStepwise : codec::Mode::kWavelet, trial.bytes()});
+  trial.set_stepwise(coded.trial.winner == codec::Mode::kStepwise);
+  trial.set_bytes(coded.trial.bytes);
+  return coded;
+}
+
 wire::Coded encode(const wire::Task& task, const BlockShape& shape, const TileView& tile,
                    const TileGrid& windows) {
   const Summary summary = unpack_summary(shape, task.encode().summary());
-  codec::Coded of_windows = codec::encode_tile(shape, summary.windows, windows);
-  if (shape.step_shifts) {
-    const TileGrid steps(tile, shape.regions, shape.single_steps());
-    of_windows.stored.insert(0, StepShifts(shape, summary, steps).stored());
+  std::optional<TileGrid> steps;
+  if (shape.step_shifts || shape.work_steps)
+    steps.emplace(tile, shape.regions, shape.single_steps());
+  wire::Coded result;
+  for (const Layer layer : shape.layers()) {
+    const bool of_windows = layer == Layer::kWindows;
+    codec::Coded coded = encode_layer(task, layer, facts_of(layer, shape, summary),
+                                      of_windows ? windows : *steps, result);
+    if (of_windows && shape.step_shifts)
+      coded.stored.insert(0, StepShifts(shape, summary, *steps).stored());
+    add_coding(result, task, layer, std::move(coded));
   }
-  wire::Coded coded;
-  add_coding(coded, task, Layer::kWindows, std::move(of_windows));
-  if (shape.work_steps) {
-    const LayerFacts work = facts_of(Layer::kWorkSteps, shape, summary);
-    const TileGrid steps(tile, shape.regions, work.shape.windows);
-    add_coding(coded, task, Layer::kWorkSteps, codec::encode_tile(work.shape, work.tallies, steps));
-  }
-  return coded;
+  return result;
 }
 
 }  // namespace

@@ -31,7 +31,10 @@ uint64_t BlockJob::Record::bytes() const {
 
 BlockJob::BlockJob(const format::Header& header, const format::Ledger& ledger,
                    const BlockOrder& order)
-    : header_(header), ledger_before_(ledger), order_(order) {}
+    : header_(header), ledger_before_(ledger), order_(order) {
+  if (!is_time_to_try_afresh(order.steps)) return;
+  (ledger.noise_scale() > 0 ? order_.trials.over_budget : order_.trials.at_full_detail).clear();
+}
 
 wire::Task BlockJob::start() {
   start_manifest();
@@ -179,9 +182,14 @@ BlockJob::Next BlockJob::search_on() {
   return best_ ? *std::move(best_) : give_up();
 }
 
-wire::Task BlockJob::encoding() const {
+std::vector<wire::Trial>& BlockJob::trials() {
+  return fit_ && !fit_->at_full_detail() ? order_.trials.over_budget : order_.trials.at_full_detail;
+}
+
+wire::Task BlockJob::encoding() {
   wire::Task encode = task();
   encode.mutable_encode()->set_summary(summary_->packed);
+  encode.mutable_encode()->mutable_trials()->Assign(trials().begin(), trials().end());
   encode.mutable_encode()->set_byte_limit(allowed_bytes());
   return encode;
 }
@@ -200,7 +208,8 @@ BlockJob::Next BlockJob::take_coding(const wire::Coded& coded) {
     sections[section.place()] = section.stored();
   }
 
-  Record record{manifest_, {}};
+  trials().assign(coded.trials().begin(), coded.trials().end());
+  Record record{.manifest = manifest_, .body = {}, .trials = order_.trials};
   for (const std::string_view section : sections) {
     record.manifest.mutable_block()->add_section_bytes(section.size());
     record.manifest.mutable_block()->add_section_checksums(format::checksum(section));

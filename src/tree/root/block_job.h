@@ -17,6 +17,11 @@
 
 namespace laggard::tree {
 
+// Which mode of the codec won on each tile. A new root knows none, which only costs time.
+struct Trials {
+  std::vector<wire::Trial> at_full_detail{}, over_budget{};
+};
+
 struct BlockOrder {
   StepRange steps;
   bool give_up_on_late_rows = false;
@@ -25,6 +30,7 @@ struct BlockOrder {
   uint64_t tick_us = 0;                    // Zero unless the clock cut these steps.
   std::string cut{};                       // For the ledger.
   std::vector<Whereabouts> whereabouts{};  // To keep, in case this is the last block that is saved.
+  Trials trials{};                         // As the last record left them.
 };
 
 class BlockJob {
@@ -33,6 +39,7 @@ class BlockJob {
     format::Manifest manifest;
     std::string body;
     uint64_t next_steps = kBlockSteps;  // How many the budget wants in the next block.
+    Trials trials{};
 
     uint64_t bytes() const;
   };
@@ -60,9 +67,10 @@ class BlockJob {
   Next take_miss(RecordSize size);
   Next search_on();
   Next give_up();
-  wire::Task encoding() const;
+  wire::Task encoding();
   wire::Task noise_measuring() const;
   void note_cost(uint64_t value_bytes, format::Manifest& manifest) const;
+  std::vector<wire::Trial>& trials();
   BlockShape shape() const;
   bool is_wide() const { return order_.steps.count > kBlockSteps; }
   wire::Task start_shorter(uint64_t steps);

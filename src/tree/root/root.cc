@@ -169,6 +169,7 @@ void Root::start_block(BlockOrder order) {
     order.is_last = order.can_widen = false;
   }
   order.whereabouts = whereabouts_if_hung(clock_.progress());
+  order.trials = trials_;
   job_ = std::make_shared<BlockJob>(*header_, ledger_, order);
   follow(job_->start());
 }
@@ -237,6 +238,7 @@ void Root::follow(BlockJob::Next next) {
   } else if (ledger_.bytes_before() + record->bytes() + format::kReservedBytes <=
              header_->budget_bytes()) {
     clock_.widen_to(record->next_steps > kBlockSteps ? record->next_steps : 0);
+    trials_ = std::move(record->trials);
     append(record->manifest, std::move(record->body));
   } else {
     spdlog::warn("the budget is spent: every step from {} on is a gap", ledger_.next_step());

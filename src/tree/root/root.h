@@ -82,6 +82,7 @@ class Root : public std::enable_shared_from_this<Root> {
   std::optional<format::Gap> last_gap_;
 
   std::shared_ptr<BlockJob> job_;
+  Trials trials_;
   uint64_t last_task_ = 0;
   int failed_tries_ = 0;  // At coding the steps that come next.
   uint64_t one_by_one_until_ = 0;
