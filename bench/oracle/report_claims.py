@@ -330,7 +330,7 @@ def sawtooth(read: Reading, region: str, period: str) -> None:
     read.check("sawtooth", np.ptp(teeth) > 0.1 * teeth.max() and (climbs > -0.15 * np.ptp(teeth)).mean() > 0.8)
 
 
-@says(r"extra work.* (?:travels through the ranks|moves from rank to rank)")
+@says(r"extra work.* (?:travels through the ranks|moves from rank to rank)|which one it is changes gradually")
 def moves(read: Reading) -> None:
     span = read.span()[read.span().max(1) > 0]
     over = (span.max(1) - span.mean(1)).mean()
@@ -461,7 +461,8 @@ def unsavable(read: Reading, told: str, *_: str) -> None:
     read.check("unsavable", number(told) < 2 * left + 0.05 * read.wall, f"{left / 1e9:.3g} s")
 
 
-@says(r"^(?:That is noise, or work that varies at random|Savings suppose that they meet about every|They waited)")
+@says(r"^(?:That is noise, or work that varies at random|Savings suppose that they meet about every|They waited"
+      r"|That is load that moves, or noise that lingers|Suppose that it is load)")
 def supposition(read: Reading) -> None:
     """These claim nothing that the sentence before them did not."""
 

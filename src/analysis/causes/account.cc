@@ -40,22 +40,55 @@ double least_turns_ns(const Replay& replay, size_t plane) {
   }
   const double between_phases_ns =
       replay.paced_ns(plane) - largest(replay.read(plane, std::nullopt, ranks));
-  return std::clamp(std::max(between_phases_ns, waited_ns - most_transfer_ns), 0.0, waited_ns);
+  return std::clamp(std::max(between_phases_ns, waited_ns - most_transfer_ns), 0.0,
+                    std::max(waited_ns, 0.0));
+}
+
+Account& Account::operator+=(const Account& other) {
+  for (double Account::*part :
+       {&Account::work_ns, &Account::imbalance_ns, &Account::turns_ns, &Account::communication_ns,
+        &Account::held_ns, &Account::untimed_ns, &Account::doubtful_ns, &Account::unlisted_ns})
+    this->*part += other.*part;
+  return *this;
+}
+
+Account take_account(const query::Trace& trace, const Series& series) {
+  // The ranks' sums may pass the clock a little, and then the last parts give way.
+  double left_ns = series.wall_ns;
+  const auto take = [&](double ns) {
+    ns = std::clamp(ns, 0.0, left_ns);
+    left_ns -= ns;
+    return ns;
+  };
+  Account account = {.work_ns = take(series.work.mean_ns)};
+  const double waited_ns = series.recorded_ns - series.work.mean_ns;
+  account.imbalance_ns = take(series.work.imbalance_ns());
+  account.communication_ns = take(waited_ns - account.imbalance_ns);
+  account.untimed_ns = left_ns;
+  account.doubtful_ns = std::max(account.communication_ns - least_transfer_ns(trace, series), 0.0);
+  for (const Moment& moment : series.moments)
+    account.unlisted_ns += moment.steps.count > 1 ? moment.recorded_ns - moment.work.max_ns : 0;
+  account.unlisted_ns = std::clamp(account.unlisted_ns, 0.0, account.communication_ns);
+  return account;
 }
 
 Account take_account(const Replay& replay) {
-  const Series& series = replay.series;
-  const double waited_ns = std::max(series.recorded_ns - series.work.max_ns, 0.0);
-  const double transfer_ns = std::min(least_transfer_ns(replay.trace, series), waited_ns);
-  const double turns_ns =
+  Account account = take_account(replay.trace, replay.series);
+  if (replay.horizon() > 1) {
+    // Delays that overlap cost less than their sum.
+    const double overlap_ns = std::clamp(account.work_ns + account.imbalance_ns - replay.play_ns(),
+                                         0.0, account.imbalance_ns);
+    account.imbalance_ns -= overlap_ns;
+    account.communication_ns += overlap_ns;
+    account.doubtful_ns += overlap_ns;
+    return account;
+  }
+  account.turns_ns =
       std::min(replay.over_run([&](size_t plane) { return least_turns_ns(replay, plane); }),
-               waited_ns - transfer_ns);
-  return {.work_ns = series.work.mean_ns,
-          .imbalance_ns = series.work.imbalance_ns(),
-          .turns_ns = turns_ns,
-          .communication_ns = waited_ns - turns_ns,
-          .untimed_ns = std::max(series.wall_ns - series.recorded_ns, 0.0),
-          .doubtful_ns = waited_ns - turns_ns - transfer_ns};
+               account.doubtful_ns);
+  account.communication_ns -= account.turns_ns;
+  account.doubtful_ns -= account.turns_ns;
+  return account;
 }
 
 void book_held(const Cause& cause, Account& account) {
@@ -64,7 +97,15 @@ void book_held(const Cause& cause, Account& account) {
   account.turns_ns -= turns_ns;
   account.communication_ns -= rest_ns;
   account.doubtful_ns = std::max(account.doubtful_ns - rest_ns, 0.0);
-  account.held_ns += turns_ns + rest_ns;
+  // A stop in a work region looks like that rank's work.
+  const Finding& finding = cause.finding;
+  const double stopped_ns =
+      finding.kind == Finding::Kind::kStopped
+          ? std::clamp(finding.excess_ns * finding.touched_steps - cause.held_ns, 0.0,
+                       account.imbalance_ns)
+          : 0;
+  account.imbalance_ns -= stopped_ns;
+  account.held_ns += turns_ns + rest_ns + stopped_ns;
 }
 
 }  // namespace laggard::analysis

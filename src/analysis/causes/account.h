@@ -12,11 +12,18 @@ struct Account {
   double imbalance_ns = 0;      // Waiting for the processes with the most work.
   double turns_ns = 0;          // Waiting because processes take turns, or their phases cancel.
   double communication_ns = 0;  // The rest of the waiting.
-  double held_ns = 0;           // Waiting for a process that could not run, and was in a wait too.
+  double held_ns = 0;           // Waiting for a process that could not run.
   double untimed_ns = 0;        // In no region.
   // So much of the communication may be turns that the trace cannot see.
   double doubtful_ns = 0;
+  // So much of both may be imbalance, in windows that lost their steps' lists.
+  double unlisted_ns = 0;
+
+  Account& operator+=(const Account& other);
 };
+
+// From the exact series alone, in which no turns can be seen.
+Account take_account(const query::Trace& trace, const Series& series);
 
 // Before anything is taken out of the replay.
 Account take_account(const Replay& replay);
@@ -24,7 +31,7 @@ Account take_account(const Replay& replay);
 // How much of one step's waiting counts as turns in that account.
 double least_turns_ns(const Replay& replay, size_t plane);
 
-// Moves what a cause held all ranks up in their waits to a part of its own.
+// Moves what all ranks waited for one that could not run to a part of its own.
 void book_held(const Cause& cause, Account& account);
 
 }  // namespace laggard::analysis

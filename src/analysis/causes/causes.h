@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "analysis/causes/regrids.h"
 #include "analysis/sample/replay.h"
 
 namespace laggard::analysis {
@@ -11,37 +12,43 @@ namespace laggard::analysis {
 // Ranks that could not run, as the scheduler counted.
 std::vector<Cause> take_interference(Replay& replay);
 
-// Steps, spells and drifts in which all ranks were slower. These need no pricing. `known` are the
-// causes so far, whose steps are left alone.
+// Losses of all ranks alike, which need no pricing: single steps, spells and drifts in which all
+// were slower, and waiting that comes with a region. The steps of `known` causes are left alone.
 std::vector<Finding> take_long_steps(Replay& replay, std::span<const Cause> known);
 std::vector<Finding> find_slowdowns(const Replay& replay, std::span<const Cause> known);
+std::optional<Finding> find_turns(const Replay& replay, const Regrids& regrids);
+
+// The time that the threads of a rank wait for each other.
+void take_idle_threads(Replay& replay, std::vector<Cause>& causes);
+
+// Load that moves from rank to rank, where fixed sets would cut it into scraps.
+void take_fields(Replay& replay, const Regrids& regrids, std::vector<Cause>& causes);
 
 // Sets of ranks that stand out from their peers in some regions at some times, the largest first.
 void take_slow_ranks(Replay& replay, std::vector<Cause>& causes);
 
 // A group that the others wait for.
-std::optional<Cause> take_slow_group(Replay& replay, std::span<const Cause> known);
+std::optional<Cause> take_slow_group(Replay& replay);
 
 // Joins those that a reader would take for one, such as two fits of the same ranks.
-void join_causes(const Replay& replay, std::vector<Cause>& causes);
+void join_causes(const Series& series, std::vector<Cause>& causes);
 
-// The findings in the order in which to fix them. Those that would save too little are put back,
-// and the rest stay taken away.
-std::vector<Finding> price(Replay& replay, std::vector<Cause> causes);
+// Whatever stands briefly above its own rank's load, on whichever ranks.
+void take_stalls(Replay& replay, std::vector<Cause>& causes);
 
-// The imbalance that no cause explains.
-struct Remainder {
-  std::vector<Finding> findings;  // What can be said of it, if it is large.
-  double unexplained_ns = 0;      // What those leave.
-};
+// Puts them in the order in which to fix them. Those that would save too little are put back and
+// dropped, and the rest stay taken away.
+void price(Replay& replay, std::vector<Cause>& causes);
 
-// `stalls` is what the episodes that no cause explains would cost by themselves.
-Remainder describe_remainder(const Replay& replay, std::optional<Finding> stalls);
-
-// What to call some ranks' excess.
-Finding::Kind kind_of(const Replay& replay, const Finding& finding);
+// Adds what can be said of the imbalance that is left, if that is large. Returns what stays unsaid.
+double add_remainder(const Replay& replay, const Regrids& regrids, std::vector<Cause>& causes);
 
 // The column that has most of these times, if one has.
 std::optional<size_t> main_column(std::span<const double> ns_by_column);
+// Names that one, or the innermost region that holds most, and says where the largest part lies.
+void name_region(const query::Trace& trace, std::span<const double> ns_by_column, Finding& finding);
+
+// A cause that touches these ranks in every plane.
+Cause lasting_cause(const Replay& replay, const Peers& peers, std::vector<uint32_t> ranks);
 
 }  // namespace laggard::analysis

@@ -30,8 +30,4 @@ std::vector<Culprit> find_culprits(const query::Trace& trace, const Series& seri
 // Whether a finding already tells of it.
 bool is_explained(const Episode& episode, std::span<const Finding> findings);
 
-// What the episodes cost that are part of none of the findings. Empty if that is next to nothing.
-std::optional<Finding> price_stalls(const Series& series, std::span<const Episode> episodes,
-                                    std::span<const Finding> findings);
-
 }  // namespace laggard::analysis

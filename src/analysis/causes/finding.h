@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <optional>
 #include <string>
-#include <string_view>
 #include <vector>
 
 #include "analysis/patterns/when.h"
@@ -16,11 +15,27 @@ namespace laggard::analysis {
 inline constexpr double kLeastSaving = 0.02;
 // Work this far over the peers' holds them up. Less is within most machines' noise.
 inline constexpr double kLeastExcess = 0.03;
+// A loss of this share of the run is large, and is told even if it has no pattern.
+inline constexpr double kLargeLoss = 0.1;
+
+// A comparison that was measured on the untouched values, and that anyone can test.
+struct Claim {
+  std::optional<size_t> column = {};  // With the regions inside it. Empty for all work.
+  std::vector<uint32_t> ranks = {};
+  std::vector<uint32_t> peers = {};
+  std::vector<StepRange> steps = {};
+  // The means of one rank in one step.
+  double ns = 0;
+  double peers_ns = 0;
+  double step_ns = 0;
+
+  double excess_ns() const { return ns - peers_ns; }
+};
 
 struct Finding {
   enum class Kind : uint8_t {
     kOverloaded,          // The same ranks take longer than their peers.
-    kSlowHost,            // They are just those of some hosts.
+    kSlowHost,            // They are just those of some hosts, and slower in all their work.
     kDrift,               // They get steadily slower.
     kPeriodicWork,        // They take longer at even intervals.
     kStalls,              // They, or any ranks, do so briefly.
@@ -29,8 +44,11 @@ struct Finding {
     kCoreTaken,           // They were ready to run, but had no core.
     kStopped,             // A signal or a debugger stopped them.
     kSlowdown,            // All ranks take longer than they did.
+    kStandstill,          // None works any more.
+    kIdleThreads,         // The threads of a rank wait for one of them.
+    kTurns,               // Ranks run a region one after another.
     kGrowsToRegrid,       // Imbalance builds up, falls at once, and builds up again.
-    kFront,               // The slowest ranks move steadily through the rank order.
+    kFront,               // The heavy ranks move steadily through the rank order.
     kLastingDifferences,  // Ranks differ by degrees, with no set apart from the rest.
     kMovingLoad,          // Some rank is always behind, and stays so for a while.
     kNoise,               // Some rank is always behind, and another in the next step.
@@ -38,9 +56,11 @@ struct Finding {
 
   Kind kind = Kind::kOverloaded;
   std::vector<uint32_t> ranks = {};  // Rising. Empty if the cause is no particular ranks.
-  std::string group = {};            // Of kSlowGroup.
+  std::string group = {};            // Of kSlowGroup, and the one that it is compared with.
+  std::string next_group = {};
   std::optional<size_t> column = {};
   std::optional<size_t> top_column = {};  // If it is in no one region: where most of it is.
+  std::optional<uint32_t> top_host = {};  // If it is on no fixed ranks: one with much of it.
 
   When::Shape shape = When::Shape::kAlways;
   StepRange steps = {};  // From the first that it touched to the last.
@@ -48,13 +68,21 @@ struct Finding {
   uint64_t period = 0;
   std::optional<size_t> regrid_column = {};  // What runs when the load moves.
 
-  // In a step that it touched: the extra time, what the peers took there, and all their work.
+  // In a step that it touched: the extra time, and all the work of the peers.
   double excess_ns = 0;
-  double usual_ns = 0;
   double work_ns = 0;
 
-  // The wall time saved by taking it away, once the findings before it are fixed.
+  std::optional<Claim> claim = {};
+  bool steady = true;            // Each quarter of its steps bears the claim out.
+  std::vector<Claim> path = {};  // Of load that moves: the heavy ranks beside all, now and then.
+  bool shaped = false;           // It is no noise: neighbours share it, or it moves at regrids.
+  double stay_steps = 0;         // For how long a rank stays heavy. Zero if that is not known.
+
+  // The wall time saved by taking it away, once the findings before it are fixed, and how much less
+  // and more that might be.
   double lost_ns = 0;
+  double less_ns = 0;
+  double more_ns = 0;
   // The same if the extra work cannot go, but is dealt out among the peers.
   std::optional<double> shared_ns = {};
   bool masked = false;  // It saves far more once later findings are fixed too.

@@ -21,6 +21,9 @@ constexpr double kDoubtOfGrowth = 1.5;
 
 constexpr double kShareOfMainSpell = 0.4;
 
+// A rank that runs behind the others may have a longer step than the clock's.
+double length_ns(const Moment& moment) { return std::max(moment.wall_ns, moment.work.max_ns); }
+
 // An Interference, over a series' moments.
 struct Interval {
   const Interference* of = nullptr;
@@ -41,7 +44,7 @@ std::vector<Interval> intervals_of(const query::Trace& trace, const Series& seri
       uint64_t steps = 0;
       for (; end < series.moments.size() && series.moments[end].steps.overlaps(interval.steps);
            ++end) {
-        wall_ns += series.moments[end].wall_ns;
+        wall_ns += length_ns(series.moments[end]);
         steps += series.moments[end].steps.count;
       }
       // The selection may hold only a part of it.
@@ -104,7 +107,7 @@ class Search {
     std::vector<double> walls;
     std::vector<uint64_t> steps;
     for (const Moment& moment : moments_) {
-      walls.push_back(moment.wall_ns);
+      walls.push_back(length_ns(moment));
       steps.push_back(moment.steps.first);
     }
     std::optional<When> when = find_when(shares, walls, steps);
@@ -137,7 +140,7 @@ class Search {
     for (const Interval& interval : intervals_) {
       double ns = 0;
       for (size_t i = interval.moments.first; i < interval.moments.end(); ++i)
-        ns += counted[i] ? interval.share * moments_[i].wall_ns : 0;
+        ns += counted[i] ? interval.share * length_ns(moments_[i]) : 0;
       for (const uint32_t rank : rank_list(interval.of->ranks)) lost[rank] += spent_[rank] ? 0 : ns;
     }
     return lost;
@@ -214,16 +217,15 @@ class Search {
                                   kLeastShareOfStep * moment.wall_ns / moment.steps.count)
         continue;
       idle.push_back(removal.planes[place]);
-      for (size_t phase = 0; phase < replay_.phase_count(); ++phase) {
-        const std::span<float> taken =
-            std::span(removal.ns)
-                .subspan((place * replay_.phase_count() + phase) * removal.ranks.size(),
-                         removal.ranks.size());
-        finding.lost_ns += removal.weights[place] * largest(taken);
-        std::ranges::fill(taken, 0.0F);
-      }
+      const std::span<float> taken(&removal.ns[removal.offset(place, 0)], removal.offset(1, 0));
+      for (size_t k = 0; k < removal.columns.size(); ++k)
+        finding.lost_ns += removal.weights[place] *
+                           largest(taken.subspan(removal.offset(0, k), removal.ranks.size()));
+      std::ranges::fill(taken, 0.0F);
     }
-    replay_.set_aside(idle);
+    const std::vector<uint32_t> others = all_but(idle, replay_.planes());
+    for (size_t i = 0; i < idle.size() && !others.empty(); ++i)
+      replay_.set_aside(idle[i], others[others.size() - 1 - i % others.size()]);
   }
 
   Replay& replay_;

@@ -10,9 +10,6 @@
 namespace laggard::analysis {
 namespace {
 
-// To make up for less would magnify noise.
-constexpr double kLeastShareSeen = 0.5;
-
 // Even and odd planes. But a sample's planes lie in a few blocks, and load that stays through one
 // of those need not last, so there it is every other block.
 std::vector<uint8_t> halves_of(const Replay& replay) {
@@ -28,18 +25,32 @@ std::vector<uint8_t> halves_of(const Replay& replay) {
 
 }  // namespace
 
+void deal(std::span<const float> weights, const Peers& peers, std::span<float> ns) {
+  double even = 0;
+  for (const uint32_t rank : peers.ranks) even += weights[rank];
+  even /= peers.ranks.size();
+  double shed_ns = 0;
+  double room = 0;
+  for (const uint32_t rank : peers.ranks) {
+    const double share = weights[rank] > even && even > 0 ? 1 - even / weights[rank] : 0;
+    shed_ns += share * ns[rank];
+    ns[rank] -= static_cast<float>(share * ns[rank]);
+    room += std::max(even - weights[rank], 0.0);
+  }
+  const double each_ns = room > 0 ? shed_ns / room : 0;
+  for (const uint32_t rank : peers.ranks)
+    ns[rank] += static_cast<float>(each_ns * std::max(even - weights[rank], 0.0));
+}
+
 Levels::Levels(const Replay& replay)
     : replay_(replay),
       halves_(halves_of(replay)),
-      means_(replay.planes() * replay.phase_count() * replay.groups.size()),
       shares_(2 * replay.phase_count(), std::vector<float>(replay.sample.ranks())) {
-  for_each_plane(replay.planes(), [&](size_t plane) {
-    for (size_t phase = 0; phase < replay.phase_count(); ++phase) {
-      for (size_t group = 0; group < replay.groups.size(); ++group)
-        means_[place(plane, phase, group)] =
-            mean(gather(replay.sums(plane, phase), replay.groups[group].ranks));
-    }
-  });
+  for (size_t phase = 0; phase < replay.phase_count(); ++phase) {
+    for (const Peers& peers : replay.groups)
+      means_ns_.push_back(replay.over_run(
+          [&](size_t plane) { return mean(gather(replay.sums(plane, phase), peers.few)); }));
+  }
   for_each_plane(shares_.size(), [&](size_t i) { learn(i / 2, i % 2); });
   for (size_t phase = 0; !replay.sample.whole() && phase < replay.phase_count(); ++phase)
     discount_chance(phase);
@@ -82,31 +93,34 @@ void Levels::discount_chance(size_t phase) {
   }
 }
 
-double Levels::share_seen() const {
-  return lasting_variance_ > 0 ? std::max(seen_variance_ / lasting_variance_, kLeastShareSeen) : 1;
+double Levels::even_ns(const Replay& replay, std::span<const double> weights) {
+  return replay.play_ns(replay.horizon(), weights, [&](size_t, size_t, std::span<float> sums) {
+    for (const Peers& peers : replay.groups) {
+      const auto mean_ns = static_cast<float>(mean(gather(sums, peers.ranks)));
+      for (const uint32_t rank : peers.ranks) sums[rank] = mean_ns;
+    }
+  });
 }
 
-double Levels::mean_over_run_ns(size_t phase, size_t group) const {
-  return replay_.over_run([&](size_t plane) { return means_[place(plane, phase, group)]; });
-}
-
-double Levels::even_ns(size_t plane) const {
-  double ns = 0;
-  for (size_t phase = 0; phase < replay_.phase_count(); ++phase)
-    ns +=
-        std::ranges::max(std::span(means_).subspan(place(plane, phase, 0), replay_.groups.size()));
-  return ns;
-}
-
-std::vector<float> Levels::levelled(size_t plane, size_t phase) const {
-  const std::span<const float> sums = replay_.sums(plane, phase);
-  std::vector<float> line(sums.begin(), sums.end());
-  const std::vector<float>& others = shares(phase, halves_[plane] + 1);
-  for (size_t group = 0; group < replay_.groups.size(); ++group) {
-    const auto mean_ns = static_cast<float>(means_[place(plane, phase, group)]);
-    for (const uint32_t rank : replay_.groups[group].ranks) line[rank] -= others[rank] * mean_ns;
+double Levels::saving_ns(Weights kind) const {
+  std::vector<std::vector<float>> weights(shares_.size(),
+                                          std::vector<float>(replay_.sample.ranks()));
+  for (size_t i = 0; i < weights.size(); ++i) {
+    for (size_t phase = 0; phase < replay_.phase_count(); ++phase) {
+      if (kind == Weights::kOneForEachPhase && phase != i / 2) continue;
+      for (size_t group = 0; group < replay_.groups.size(); ++group) {
+        for (const uint32_t rank : replay_.groups[group].ranks)
+          weights[i][rank] += (1 + shares(phase, i)[rank]) * mean_over_run_ns(phase, group);
+      }
+    }
   }
-  return line;
+  const double dealt_ns = replay_.play_ns([&](size_t plane, size_t phase, std::span<float> sums) {
+    for (const Peers& peers : replay_.groups)
+      deal(weights[2 * phase + 1 - halves_[plane]], peers, sums);
+  });
+  // A sample's few steps tell only a share of the levels. To make up for more would magnify noise.
+  const double seen = lasting_variance_ > 0 ? std::max(seen_variance_ / lasting_variance_, 0.5) : 1;
+  return std::max(replay_.play_ns() - dealt_ns, 0.0) / seen;
 }
 
 std::vector<double> Levels::excess_ns() const {

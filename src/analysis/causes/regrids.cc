@@ -5,53 +5,158 @@
 
 #include "analysis/patterns/pattern.h"
 #include "analysis/patterns/statistics.h"
+#include "analysis/sample/sample.h"
 
 namespace laggard::analysis {
 namespace {
 
-using Kind = Finding::Kind;
-
+// The imbalance grows between regrids if it is correlated so much with the time since the last.
+constexpr double kGrows = 0.5;
 // A regrid brings this many times the usual number of new ranks into the ten slowest.
 constexpr double kNewcomers = 1.5;
-constexpr size_t kLeastRegrids = 3;
+
+double imbalance_ns(const Series& series, size_t moment) {
+  return series.moments[moment].work.imbalance_ns();
+}
+
+// The places at which the imbalance halves, and stays down.
+std::vector<uint32_t> find_falls(const Series& series) {
+  std::vector<uint32_t> falls;
+  for (uint32_t i = 2; i + 1 < series.moments.size(); ++i) {
+    const double before_ns = std::min(imbalance_ns(series, i - 2), imbalance_ns(series, i - 1));
+    const double fall_ns =
+        before_ns - std::min(imbalance_ns(series, i), imbalance_ns(series, i + 1));
+    if (imbalance_ns(series, i - 1) > 2 * imbalance_ns(series, i) &&
+        fall_ns > kLeastExcess * series.moments[i - 1].recorded_ns &&
+        imbalance_ns(series, i + 1) < before_ns && (falls.empty() || falls.back() + 1 < i))
+      falls.push_back(i);
+  }
+  return falls;
+}
+
+// The last of each stretch of moments in which a region runs, if it mostly does not.
+std::vector<uint32_t> find_runs(const Series& series, size_t column) {
+  std::vector<uint32_t> runs;
+  size_t count = 0;
+  for (uint32_t i = 0; i < series.moments.size(); ++i) {
+    if (series.load_of(i, column).max_ns == 0) continue;
+    if (count++ > 0 && runs.back() + 1 == i) runs.pop_back();
+    runs.push_back(i);
+  }
+  return 2 * count > series.moments.size() ? std::vector<uint32_t>() : runs;
+}
+
+// Zero if they keep no rhythm. In ticks, one that holds only a few waits is that of the program's
+// own steps, in each of which ranks fall idle one by one.
+uint64_t period_of(const query::Trace& trace, const Series& series,
+                   std::span<const uint32_t> moments) {
+  std::vector<double> distances;
+  for (size_t i = 1; i < moments.size(); ++i) distances.push_back(moments[i] - moments[i - 1]);
+  const double period = 1.0 * series.moments.size() / (moments.size() + 1);
+  if (2 * median(distances) < period || 2 * spread(distances) > median(distances)) return 0;
+  const query::Block& block = trace.block(series.moments[moments[0]].block);
+  uint64_t waits = block.calls.empty() || !series.in_ticks() ? UINT64_MAX : 0;
+  for (size_t region = 0; region < block.calls.size(); ++region)
+    waits = std::max(waits, is_wait(trace, block.columns[region]) ? block.calls[region].fewest : 0);
+  return median(distances) * waits < kFewestPlanes / 2.0 * block.steps().count
+             ? 0
+             : std::llround(middle(distances));
+}
+
+bool is_regridding(const Series& series, const Regrids& regrids, size_t moment) {
+  return regrids.column ? series.load_of(moment, *regrids.column).max_ns > 0
+                        : std::ranges::binary_search(regrids.moments, moment);
+}
+
+// Zero unless it climbs all the way, in the earlier half of a period as in the later.
+double growth_ns(const Series& series, const Regrids& regrids) {
+  std::array<std::vector<double>, 3> ages;
+  std::array<std::vector<double>, 3> losses;
+  for (size_t i = 0; i < series.moments.size(); ++i) {
+    if (is_regridding(series, regrids, i)) continue;
+    const size_t age = regrids.age_of(i);
+    if (age > 2 * regrids.period) continue;
+    for (const size_t part : {0, 1, 2}) {
+      if ((part == 1 && 2 * age > regrids.period + 1) || (part == 2 && 2 * age < regrids.period))
+        continue;
+      ages[part].push_back(age);
+      losses[part].push_back(imbalance_ns(series, i));
+    }
+  }
+  const auto slope = [&](size_t part) {
+    double products = 0;
+    double squares = 0;
+    const double centre = mean(ages[part]);
+    for (size_t i = 0; i < ages[part].size(); ++i) {
+      products += (ages[part][i] - centre) * losses[part][i];
+      squares += (ages[part][i] - centre) * (ages[part][i] - centre);
+    }
+    return squares > 0 ? products / squares : 0;
+  };
+  const bool grows = correlation(ages[0], losses[0]) > kGrows &&
+                     std::min(slope(1), slope(2)) > kGrows * kGrows * slope(0) &&
+                     slope(0) * sum(ages[0]) > kLeastSaving * series.recorded_ns;
+  return grows ? slope(0) : 0;
+}
+
+// What those steps take beyond the others, apart from the load's own imbalance.
+std::optional<double> cost_ns(const Series& series, const Regrids& regrids) {
+  if (series.in_ticks() && !regrids.column) return std::nullopt;
+  std::array<std::vector<double>, 2> times;
+  for (size_t i = 0; i < series.moments.size(); ++i) {
+    const Moment& moment = series.moments[i];
+    const double waited_ns = moment.recorded_ns - moment.work.max_ns;
+    times[is_regridding(series, regrids, i) ? 1 : 0].push_back(
+        waited_ns +
+        (regrids.column ? series.load_of(i, *regrids.column).max_ns : moment.work.mean_ns));
+  }
+  return std::max(sum(times[1]) - times[1].size() * median(times[0]), 0.0) / regrids.moments.size();
+}
 
 }  // namespace
 
-void find_regrid(const Series& series, Finding& finding) {
-  if (finding.kind != Kind::kGrowsToRegrid && finding.kind != Kind::kMovingLoad) return;
+size_t Regrids::age_of(size_t moment) const {
+  const auto next = std::ranges::upper_bound(moments, moment);
+  return next == moments.begin() ? moment : moment - next[-1];
+}
+
+void Regrids::explain(Finding& finding) const {
+  if (finding.kind == Finding::Kind::kTurns || finding.kind == Finding::Kind::kNoise) return;
+  finding.regrid_column = column;
+  finding.period = period;
+  finding.shaped |= column.has_value();
+}
+
+Regrids find_regrids(const query::Trace& trace, const Series& series) {
   const std::vector<Moment>& moments = series.moments;
-  if (moments.size() != series.saved_steps)
-    return;  // A wider window hides how often a region runs.
+  if (moments.size() != series.saved_steps) return {};  // A window hides how often a region runs.
+  std::vector<Regrids> candidates;
+  for (size_t column = 0; column < series.regions.size(); ++column) {
+    if (!is_wait(trace, column)) candidates.push_back({find_runs(series, column), column});
+  }
+  std::ranges::stable_sort(candidates, std::greater{},
+                           [&](const Regrids& of) { return series.regions[*of.column].mean_ns; });
+  candidates.push_back({find_falls(series)});
+  std::erase_if(candidates, [](const Regrids& of) { return of.moments.size() < 3; });
+
   // New load shows in the regrid's own step or in the next, so each change spans two.
   std::vector<double> changes(moments.size());
   for (size_t i = 1; i + 1 < moments.size(); ++i)
     changes[i] = newcomers(moments[i - 1], moments[i + 1]);
   double most = kNewcomers * median(changes) + 1;
-  for (size_t column = 0; column < series.regions.size(); ++column) {
-    std::vector<uint32_t> runs;
-    for (uint32_t i = 0; i < moments.size(); ++i) {
-      if (series.load_of(i, column).max_ns > 0) runs.push_back(i);
+  Regrids best;
+  for (Regrids& regrids : candidates) {
+    regrids.period = period_of(trace, series, regrids.moments);
+    if (regrids.period == 0) continue;
+    regrids.growth_ns = growth_ns(series, regrids);
+    if (regrids.growth_ns > 0) {
+      regrids.cost_ns = cost_ns(series, regrids);
+      return regrids;
     }
-    if (runs.size() < kLeastRegrids || 2 * runs.size() > moments.size()) continue;
-    const auto period =
-        static_cast<uint64_t>(std::lround((runs.back() - runs.front()) / (runs.size() - 1.0)));
-    const bool fits = finding.kind == Kind::kGrowsToRegrid ? period == finding.period
-                                                           : median(pick(changes, runs)) > most;
-    if (!fits) continue;
-    most = median(pick(changes, runs));
-    finding.regrid_column = column;
-    finding.period = period;
+    const double change = median(pick(changes, regrids.moments));
+    if (regrids.column && change > most) std::tie(most, best) = std::pair(change, regrids);
   }
-}
-
-std::optional<When> find_growth(const Series& series) {
-  std::vector<double> over_mean;
-  std::vector<uint64_t> steps;
-  for (const Moment& moment : series.moments) {
-    over_mean.push_back(moment.work.over_mean());
-    steps.push_back(moment.steps.first);
-  }
-  return find_sawtooth(over_mean, steps);
+  return best;
 }
 
 }  // namespace laggard::analysis

@@ -1,12 +1,9 @@
 // Describes the imbalance that is left when the causes are gone: what lasts, what moves, and noise.
 #include <algorithm>
-#include <cmath>
-#include <set>
 
 #include "analysis/causes/causes.h"
 #include "analysis/causes/levels.h"
-#include "analysis/causes/regrids.h"
-#include "analysis/patterns/pattern.h"
+#include "analysis/causes/motion.h"
 #include "analysis/patterns/statistics.h"
 
 namespace laggard::analysis {
@@ -14,178 +11,96 @@ namespace {
 
 using Kind = Finding::Kind;
 
-// As shares of the recorded time: what makes a finding of lasting differences, of load that moves
-// in a known way, and of any other. Among many ranks the slowest is always some deviations over the
-// mean.
-constexpr double kLeastLasting = 0.05;
-constexpr double kLeastWithShape = 0.05;
-constexpr double kLeastShapeless = 0.10;
-// Stalls under this share of a large remainder are just its peaks. If they touch the second share
-// of the steps, they are up to the third.
-constexpr double kPeaks = 0.1;
-constexpr double kOftenStalled = 0.3;
-constexpr double kPeaksIfOften = 0.5;
-// Of a large remainder, a lasting part of this share is told too.
-constexpr double kNotablePart = 0.1;
-// Ranks this far over the mean are overloaded, even if others follow close behind.
-constexpr double kOverloaded = 0.25;
-// The heaviest ranks are those with this share of the highest excess.
-constexpr double kHeaviest = 0.6;
-// Load moves, rather than being noise, if neighbouring windows are correlated this much.
-constexpr double kLingers = 0.4;
-constexpr size_t kPairsCompared = 64;
-// A front's slowest rank is compared this many steps apart, and goes back once in so many times.
-constexpr uint64_t kFrontStride = 8;
-constexpr size_t kFrontMovesPerReturn = 8;
-constexpr size_t kLeastFrontMoves = 6;
-
-std::optional<size_t> uneven_column(const Replay& replay, std::span<const uint32_t> ranks) {
+// Where the slowest of `ranks` lies over the mean of its peers, in each phase of a few planes.
+std::vector<double> excess_by_column(const Replay& replay, const Peers& peers,
+                                     std::span<const uint32_t> ranks) {
   std::vector<double> excess(replay.sample.columns());
-  const std::vector<uint32_t> few = thinned(ranks, kFewRanks);
-  const Peers& peers = *std::ranges::find_if(replay.groups, [&](const Peers& of) {
-    return std::ranges::binary_search(of.ranks, ranks[0]);
-  });
-  for (const size_t plane : thinned<uint32_t>(all_but({}, replay.planes()), kPairsCompared)) {
-    for (const std::vector<size_t>& phase : replay.phases.columns) {
-      for (const size_t column : phase)
-        excess[column] +=
-            mean(replay.read(plane, column, few)) - mean(replay.read(plane, column, peers.few));
-    }
-  }
-  return main_column(excess);
-}
-
-Finding lasting_finding(const Replay& replay, const Levels& levels, Finding finding,
-                        bool most_of_it) {
-  const std::vector<double> excess = levels.excess_ns();
-  finding.excess_ns = std::ranges::max(excess);
-  for (uint32_t rank = 0; rank < excess.size(); ++rank) {
-    if (excess[rank] >= kHeaviest * finding.excess_ns) finding.ranks.push_back(rank);
-  }
-  finding.column = uneven_column(replay, finding.ranks);
-  finding.kind = Kind::kLastingDifferences;
-  if (most_of_it && finding.over_mean() >= kOverloaded) {
-    finding.kind = Kind::kOverloaded;
-    finding.excess_ns = mean(pick(excess, finding.ranks));
-    finding.shared_ns = finding.lost_ns;
-  }
-  return finding;
-}
-
-bool has_front(const Replay& replay) {
-  size_t up = 0;
-  size_t down = 0;
-  std::set<size_t> visited;
-  std::optional<std::pair<uint64_t, size_t>> last;
-  const std::vector<uint32_t> all = all_but({}, replay.sample.ranks());
-  for (size_t plane = 0; plane < replay.planes(); ++plane) {
-    const uint64_t step = replay.steps()[plane];
-    if (last && step < last->first + kFrontStride) continue;
-    const std::vector<float> totals = replay.read(plane, std::nullopt, all);
-    const size_t slowest = std::ranges::max_element(totals) - totals.begin();
-    if (last && step < last->first + kBlockSteps) {
-      up += slowest > last->second ? 1 : 0;
-      down += slowest < last->second ? 1 : 0;
-    }
-    last = {step, slowest};
-    visited.insert(slowest);
-  }
-  return visited.size() >= kLeastFrontMoves && up + down >= kLeastFrontMoves &&
-         std::min(up, down) * kFrontMovesPerReturn <= up + down;
-}
-
-// Whether the ranks that are slow in one window tend to be slow in the next.
-bool lingers(const Replay& replay, const Levels& levels) {
-  std::vector<uint32_t> planes;
-  for (uint32_t plane = 1; plane < replay.planes(); ++plane) {
-    const Moment& a = replay.moment(plane - 1);
-    const Moment& b = replay.moment(plane);
-    if (a.block == b.block && a.window_row + 1 == b.window_row) planes.push_back(plane);
-  }
-  std::vector<double> correlations;
-  for (const size_t plane : thinned<uint32_t>(planes, kPairsCompared)) {
-    double products = 0;
-    double squares = 1;
+  for (const size_t plane : thinned<uint32_t>(replay.all_planes(), kFewPlanes)) {
     for (size_t phase = 0; phase < replay.phase_count(); ++phase) {
-      const std::vector<float> before = levels.levelled(plane - 1, phase);
-      const std::vector<float> after = levels.levelled(plane, phase);
-      for (const Peers& peers : replay.groups) {
-        const double before_mean = mean(gather(before, peers.few));
-        const double after_mean = mean(gather(after, peers.few));
-        for (const uint32_t rank : peers.few) {
-          products += (before[rank] - before_mean) * (after[rank] - after_mean);
-          squares +=
-              (std::pow(before[rank] - before_mean, 2) + std::pow(after[rank] - after_mean, 2)) / 2;
-        }
-      }
+      const uint32_t slowest =
+          std::ranges::max(ranks, {}, [&](uint32_t of) { return replay.sums(plane, phase)[of]; });
+      for (const size_t column : replay.phases.columns[phase])
+        excess[column] += replay.weights()[plane] * (replay.sample.line(plane, column)[slowest] -
+                                                     mean(replay.read(plane, column, peers.few)));
     }
-    correlations.push_back(products / squares);
   }
-  return median(correlations) > kLingers;
+  return excess;
+}
+
+Cause lasting_differences(const Replay& replay, const Levels& levels) {
+  const std::vector<double> excess = levels.excess_ns();
+  const auto heaviest = std::ranges::max_element(excess);
+  const Peers& peers = *std::ranges::max_element(
+      replay.groups, {}, [&](const Peers& of) { return std::ranges::max(pick(excess, of.ranks)); });
+  std::vector<uint32_t> ranks = peers.ranks;
+  std::erase_if(ranks, [&](uint32_t rank) { return 2 * excess[rank] < *heaviest; });
+  Cause cause = lasting_cause(replay, peers, ranks);
+  cause.finding.kind = Kind::kLastingDifferences;
+  name_region(replay.trace, excess_by_column(replay, peers, ranks), cause.finding);
+  return cause;
+}
+
+Cause changing_load(const Replay& replay) {
+  const Peers& peers = *std::ranges::max_element(replay.groups, {}, [&](const Peers& of) {
+    return replay.over_run([&](size_t plane) {
+      const std::vector<float> totals = replay.read(plane, std::nullopt, of.few);
+      return largest(totals) - mean(totals);
+    });
+  });
+  Cause cause = lasting_cause(replay, peers, {});
+  Finding& finding = cause.finding;
+  name_region(replay.trace, excess_by_column(replay, peers, peers.ranks), finding);
+  finding.kind = Kind::kNoise;
+  if (const Band band(replay, peers, finding.column); band.lingers())
+    Motion(band).describe(finding);
+  return cause;
 }
 
 }  // namespace
 
-Remainder describe_remainder(const Replay& replay, std::optional<Finding> stalls) {
+Cause lasting_cause(const Replay& replay, const Peers& peers, std::vector<uint32_t> ranks) {
+  Cause cause = {{.ranks = ranks}, {{std::move(ranks), replay.all_planes()}}, &peers};
+  cause.removals[0].weights.assign(replay.weights().begin(), replay.weights().end());
+  replay.date({When::Shape::kAlways, replay.all_planes()}, cause.finding);
+  return cause;
+}
+
+double add_remainder(const Replay& replay, const Regrids& regrids, std::vector<Cause>& causes) {
+  const double even_ns = Levels::even_ns(replay);
+  double left_ns = std::max(replay.play_ns() - even_ns, 0.0);
+  // Among many ranks the slowest is always some deviations over the mean.
+  const double least_ns = kLargeLoss * replay.series.recorded_ns;
+  if (2 * left_ns < least_ns) return left_ns;
+  const auto add = [&](Cause cause, double ns) {
+    Finding& finding = cause.finding;
+    finding.lost_ns = ns;
+    finding.work_ns = even_ns / replay.counted_steps();
+    finding.excess_ns = ns / replay.counted_steps();
+    left_ns -= ns;
+    // It may be what a fit left of a known cause, as it is in ticks, which show regions poorly.
+    for (Cause& known : causes) {
+      const Finding& of = known.finding;
+      if (of.ranks != finding.ranks ||
+          (of.ranks.empty() ? of.path.empty() || finding.path.empty() || of.column != finding.column
+                            : of.kind != Kind::kOverloaded))
+        continue;
+      known.finding.lost_ns += ns;
+      if (known.finding.shared_ns) *known.finding.shared_ns += ns;
+      return;
+    }
+    causes.push_back(std::move(cause));
+  };
   const Levels levels(replay);
-  const double even_ns = replay.over_run([&](size_t plane) { return levels.even_ns(plane); });
-  const double uneven_ns = std::max(
-      replay.over_run([&](size_t plane) { return replay.paced_ns(plane); }) - even_ns, 0.0);
-  const double run_ns = replay.series.recorded_ns;
-  const auto steps = static_cast<double>(replay.series.saved_steps);
-  if (stalls && stalls->ranks.empty() && uneven_ns > kLeastShapeless * run_ns &&
-      stalls->lost_ns <
-          (stalls->touched_steps > kOftenStalled * steps ? kPeaksIfOften : kPeaks) * uneven_ns)
-    stalls.reset();
-  if (stalls) stalls->lost_ns = std::min(stalls->lost_ns, uneven_ns);
-  const double stalled_ns = stalls ? stalls->lost_ns : 0;
-  const double all_ns = uneven_ns - stalled_ns;
-  const double levelled_ns = replay.over_run([&](size_t plane) {
-    double ns = 0;
-    for (size_t phase = 0; phase < replay.phase_count(); ++phase)
-      ns += largest(levels.levelled(plane, phase));
-    return ns;
-  });
-  double lasting_ns =
-      std::clamp((uneven_ns - (levelled_ns - even_ns)) / levels.share_seen(), 0.0, all_ns);
-  // In ticks work comes in bursts, and levelling those shows little. But no run is shorter than its
-  // heaviest rank's work.
-  if (replay.series.moments.back().by_clock)
-    lasting_ns = std::clamp(levels.heaviest_ns(), lasting_ns, all_ns);
-  Finding finding = {.usual_ns = even_ns / steps, .work_ns = even_ns / steps};
-  replay.date({When::Shape::kAlways, all_but({}, replay.planes())}, finding);
-
-  Remainder remainder = {{}, all_ns};
-  if (stalls) remainder.findings.push_back(*stalls);
-  const bool front = has_front(replay);
-  const std::optional<When> growth = find_growth(replay.series);
-  // Load that visits some ranks in turn raises their means too.
-  const bool passing = front || (growth && 2 * lasting_ns < all_ns);
-  const bool notable = all_ns >= kLeastShapeless * run_ns && lasting_ns >= kNotablePart * all_ns;
-  if ((lasting_ns >= kLeastLasting * run_ns || notable) && !passing) {
-    finding.lost_ns = lasting_ns;
-    remainder.findings.push_back(lasting_finding(replay, levels, finding, 2 * lasting_ns > all_ns));
-    remainder.unexplained_ns -= lasting_ns;
-  }
-  finding.lost_ns = remainder.unexplained_ns;
-  finding.excess_ns = finding.lost_ns / steps;
-  if (finding.lost_ns < kLeastWithShape * run_ns) return remainder;
-  if (growth) {
-    finding.kind = Kind::kGrowsToRegrid;
-    finding.shape = growth->shape;
-    finding.period = growth->period;
-    finding.excess_ns = growth->level * finding.work_ns;
-  } else if (front) {
-    finding.kind = Kind::kFront;
-  } else if (all_ns < kLeastShapeless * run_ns) {
-    return remainder;
-  } else {
-    finding.kind = lingers(replay, levels) ? Kind::kMovingLoad : Kind::kNoise;
-  }
-
-  remainder.findings.push_back(finding);
-  remainder.unexplained_ns = 0;
-  return remainder;
+  const double lasting_ns = std::min(levels.saving_ns(Weights::kOneForEachPhase), left_ns);
+  const bool is_large = left_ns >= least_ns;
+  if (2 * lasting_ns >= least_ns ||
+      (is_large && lasting_ns >= kLeastSaving * replay.series.recorded_ns))
+    add(lasting_differences(replay, levels), lasting_ns);
+  if (2 * left_ns < least_ns) return left_ns;
+  Cause cause = changing_load(replay);
+  regrids.explain(cause.finding);
+  if (is_large || cause.finding.kind == Kind::kFront) add(std::move(cause), left_ns);
+  return left_ns;
 }
 
 }  // namespace laggard::analysis

@@ -24,7 +24,6 @@ constexpr double kSureDeviations = 5;
 // The ranks at this quantile must have the second share of the lead.
 constexpr double kQuickerRanks = 0.25;
 constexpr double kLeastCommonLead = 0.5;
-constexpr size_t kPlanesForColumn = 16;
 
 // One group beside the others.
 class Race {
@@ -82,9 +81,9 @@ class Race {
 
   // Where its time rose when it fell behind, or else where it lies in the phases that it leads.
   std::optional<size_t> column(const When& when) const {
-    const std::vector<uint32_t> behind = thinned<uint32_t>(when.members, kPlanesForColumn);
+    const std::vector<uint32_t> behind = thinned<uint32_t>(when.members, kFewestPlanes);
     std::vector<uint32_t> level =
-        thinned<uint32_t>(all_but(when.members, replay_.planes()), kPlanesForColumn);
+        thinned<uint32_t>(all_but(when.members, replay_.planes()), kFewestPlanes);
     if (when.shape == When::Shape::kDrift) level = {0};
     if (replay_.series.moments.back().by_clock) level.clear();  // A tick is full either way.
     std::vector<double> by_column(replay_.sample.columns());
@@ -131,10 +130,7 @@ class Race {
 
 }  // namespace
 
-std::optional<Cause> take_slow_group(Replay& replay, std::span<const Cause> known) {
-  const bool lone_rank_was_slower = std::ranges::any_of(known, [](const Cause& of) {
-    return of.finding.kind == Finding::Kind::kSlowGroup && of.finding.ranks.size() == 1;
-  });
+std::optional<Cause> take_slow_group(Replay& replay) {
   const size_t all_ranks = replay.rank_count();
   const Peers* slow = nullptr;
   double most_ns = kLeastSaving * replay.series.recorded_ns;
@@ -143,8 +139,7 @@ std::optional<Cause> take_slow_group(Replay& replay, std::span<const Cause> know
     if (waiting < kLeastShareWaiting * all_ranks) continue;
     const Race race(replay, peers);
     const double ns = replay.over_run([&](size_t plane) { return race.lead_ns(plane); });
-    if (waiting == 1 && all_ranks > 2 && (lone_rank_was_slower || !race.keeps_a_worker_waiting()))
-      continue;
+    if (waiting == 1 && all_ranks > 2 && !race.keeps_a_worker_waiting()) continue;
     if (ns > most_ns) std::tie(most_ns, slow) = std::pair(ns, &peers);
   }
   if (slow == nullptr) return std::nullopt;
@@ -152,8 +147,7 @@ std::optional<Cause> take_slow_group(Replay& replay, std::span<const Cause> know
   const double step_ns = replay.series.recorded_ns / replay.series.saved_steps;
   const std::vector<double> leads =
       replay.by_plane([&](size_t plane) { return race.lead_ns(plane) / step_ns; });
-  When when =
-      fit_course(replay, leads, white_noise(replay.planes(), kLeastNoiseOfLead), true, 1).when;
+  When when = fit_course(replay, leads, white_noise(replay.planes(), kLeastNoiseOfLead), true).when;
   if (when.level < (when.shape == When::Shape::kScattered ? kLeastBurst : kLeastExcess))
     return std::nullopt;
   const std::vector<double> common =
@@ -164,7 +158,9 @@ std::optional<Cause> take_slow_group(Replay& replay, std::span<const Cause> know
 
   Cause cause = {{.kind = Finding::Kind::kSlowGroup, .ranks = slow->ranks, .group = slow->name},
                  {{slow->ranks, {}}},
+                 slow,
                  all_ranks,
+                 false,
                  most_ns,
                  when.level > kSureDeviations * spread(common) * step_ns};
   Finding& finding = cause.finding;
@@ -173,8 +169,7 @@ std::optional<Cause> take_slow_group(Replay& replay, std::span<const Cause> know
       replay.by_plane([&](size_t plane) { return race.typical_ns(plane, std::nullopt, *slow); });
   finding.column = race.column(when);
   finding.excess_ns = when.level;
-  finding.work_ns = finding.usual_ns =
-      std::max(middle(pick(levels, when.members)) - when.level, 1.0);
+  finding.work_ns = std::max(middle(pick(levels, when.members)) - when.level, 1.0);
   std::vector<std::vector<double>> shares;
   for (size_t phase = 0; phase < replay.phase_count(); ++phase)
     shares.push_back(

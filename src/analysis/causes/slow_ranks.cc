@@ -5,41 +5,20 @@
 #include "analysis/fit/search.h"
 #include "analysis/patterns/pattern.h"
 #include "analysis/patterns/statistics.h"
-#include "analysis/patterns/structure.h"
 
 namespace laggard::analysis {
 namespace {
 
-using Kind = Finding::Kind;
-using Shape = When::Shape;
-
-// One region is named if it has this share, or where all regions are raised alike, the second.
-constexpr double kMainShare = 0.5;
+// Where all regions are raised alike, one is named only if it has this share.
 constexpr double kMainShareOfAll = 0.9;
-constexpr double kMainShareOfUnlike = 0.7;  // Where all are raised, but not alike.
-// Regions are raised alike if the main one rises by no more than so many times what the rest do.
-constexpr double kLikeRise = 2;
-// Up to so many steps of a spell are a stall, and so are scattered steps up to this share of all.
-constexpr uint64_t kLongestStall = 8;
-constexpr double kMostStalled = 0.2;
 // A value gives up no more than this many times the excess, so that another cause keeps its own.
 // One that dwarfs the usual time varies more, and may give up more.
 constexpr double kMostOfOwn = 1.4;
 
-// The innermost region that holds most of the excess, with those inside it. The whole program would
-// say nothing, so then it is the main one after all.
-std::optional<size_t> enclosing_column(const query::Trace& trace, std::span<const double> excess,
-                                       size_t main) {
-  if (!trace.parent_of(main)) return main_column(excess);
-  for (std::optional<size_t> outer = main; outer && trace.parent_of(*outer);
-       outer = trace.parent_of(*outer)) {
-    double inside_ns = 0;
-    for (size_t column = 0; column < excess.size(); ++column)
-      inside_ns += lies_within(trace, column, *outer) ? excess[column] : 0;
-    if (inside_ns >= kMainShare * sum(excess)) return outer;
-  }
-  return main;
-}
+// Peers are no yardstick if they are nearly idle, while this share of them does this many times
+// their work. That work cannot vanish; it can only be dealt out.
+constexpr double kLargeSet = 0.25;
+constexpr double kIdlePeers = 2.5;
 
 void note_location(const Team& team, const Term& term, Finding& finding) {
   const query::Trace& trace = team.replay.trace;
@@ -48,17 +27,19 @@ void note_location(const Team& team, const Term& term, Finding& finding) {
     excess[column] = term.extra_ns(team, column);
   finding.work_ns = std::max(sum(term.usual_ns), 1.0);
   finding.excess_ns = sum(excess);
+  double usual_ns = 0;
   for (size_t column = 0; column < excess.size(); ++column)
-    finding.usual_ns += excess[column] > 0 ? term.usual_ns[column] : 0;
+    usual_ns += excess[column] > 0 ? term.usual_ns[column] : 0;
+  name_region(trace, excess, finding);
   const size_t main = std::ranges::max_element(excess) - excess.begin();
-  const bool alike = excess[main] * (finding.usual_ns - term.usual_ns[main]) <=
-                     kLikeRise * (finding.excess_ns - excess[main]) * term.usual_ns[main];
-  const bool everywhere = finding.usual_ns > kMainShareOfAll * finding.work_ns &&
-                          (alike || excess[main] < kMainShareOfUnlike * finding.excess_ns);
+  const bool alike = excess[main] * (usual_ns - term.usual_ns[main]) <=
+                     2 * (finding.excess_ns - excess[main]) * term.usual_ns[main];
   // Functions are told apart by samples, so there a program is always slower in several.
-  if (!everywhere || trace.parent_of(main) || excess[main] >= kMainShareOfAll * finding.excess_ns)
-    finding.column = enclosing_column(trace, excess, main);
-  if (finding.column != main) finding.top_column = main;
+  if (usual_ns > kMainShareOfAll * finding.work_ns && alike && !trace.parent_of(main) &&
+      excess[main] < kMainShareOfAll * finding.excess_ns) {
+    finding.column.reset();
+    finding.top_column = main;
+  }
 }
 
 // In a tick, how much a rank works in a region depends on how long the others keep it waiting. So
@@ -79,17 +60,28 @@ void level_tick(const Replay& replay, const Who& who, size_t plane, size_t colum
 Cause take_away(Replay& replay, const Team& team, const Model& model) {
   const Term& term = *model.terms.back();
   const std::vector<uint32_t>& ranks = term.who.ranks;
-  Cause cause = {
-      {.ranks = ranks}, {{ranks, {}}}, team.peers.ranks.size(), term.excess_ns, term.sure};
-  note_location(team, term, cause.finding);
-  replay.date(term.course.when, cause.removals[0], cause.finding);
+  Cause cause = {.finding = {.ranks = ranks},
+                 .removals = {{ranks, {}}},
+                 .peers = &team.peers,
+                 .excess_ns = term.excess_ns,
+                 .sure = term.sure};
+  Finding& finding = cause.finding;
+  note_location(team, term, finding);
+  replay.date(term.course.when, cause.removals[0], finding);
+  if (!(finding.column && is_wait(replay.trace, *finding.column)))
+    cause.sharers = team.peers.ranks.size();
+  cause.must_be_shared = cause.sharers > 0 && ranks.size() >= kLargeSet * cause.sharers &&
+                         2 * finding.touched_steps > replay.counted_steps() &&
+                         finding.work_ns + finding.excess_ns > kIdlePeers * finding.work_ns;
+  for (const size_t column : replay.phases.pace_columns()) {
+    if (term.rises[column] > 0) cause.removals[0].columns.push_back(column);
+  }
   Model rest = model;
   rest.terms.pop_back();
   std::vector<std::pair<Residual, Residual>> residuals;
   for (size_t column = 0; column < team.columns(); ++column)
     residuals.emplace_back(Residual(team, model, column), Residual(team, rest, column));
   replay.take_away(cause.removals[0], [&](size_t plane, size_t column, std::span<float> values) {
-    if (term.rises[column] == 0) return;
     if (replay.moment(plane).by_clock) return level_tick(replay, term.who, plane, column, values);
     const std::vector<float> with = residuals[column].first.factors(plane, ranks);
     const std::vector<float> without = residuals[column].second.factors(plane, ranks);
@@ -111,8 +103,25 @@ std::optional<size_t> main_column(std::span<const double> ns_by_column) {
   double all_ns = 0;
   for (const double ns : ns_by_column) all_ns += std::max(ns, 0.0);
   const auto most = std::ranges::max_element(ns_by_column);
-  if (all_ns == 0 || *most < kMainShare * all_ns) return std::nullopt;
+  if (all_ns == 0 || 2 * *most < all_ns) return std::nullopt;
   return most - ns_by_column.begin();
+}
+
+// The whole program would say nothing, so then it is the main one after all.
+void name_region(const query::Trace& trace, std::span<const double> ns_by_column,
+                 Finding& finding) {
+  const size_t main = std::ranges::max_element(ns_by_column) - ns_by_column.begin();
+  finding.column = trace.parent_of(main) ? main : main_column(ns_by_column);
+  for (std::optional<size_t> outer = main; outer && trace.parent_of(*outer);
+       outer = trace.parent_of(*outer)) {
+    double inside_ns = 0;
+    for (size_t column = 0; column < ns_by_column.size(); ++column)
+      inside_ns += lies_within(trace, column, *outer) ? ns_by_column[column] : 0;
+    if (2 * inside_ns < sum(ns_by_column)) continue;
+    finding.column = outer;
+    break;
+  }
+  if (finding.column != main) finding.top_column = main;
 }
 
 void take_slow_ranks(Replay& replay, std::vector<Cause>& causes) {
@@ -121,24 +130,9 @@ void take_slow_ranks(Replay& replay, std::vector<Cause>& causes) {
     Model model = fit_model(team);
     // The largest is fixed first as a rule, and takes with it what it multiplied.
     std::ranges::stable_sort(model.terms, {}, [](const auto& term) { return term->excess_ns; });
-    for (; !model.terms.empty(); model.terms.pop_back()) {
-      Finding& finding = causes.emplace_back(take_away(replay, team, model)).finding;
-      finding.kind = kind_of(replay, finding);
-    }
+    for (; !model.terms.empty(); model.terms.pop_back())
+      causes.push_back(take_away(replay, team, model));
   }
-}
-
-Finding::Kind kind_of(const Replay& replay, const Finding& finding) {
-  const bool brief = finding.shape == Shape::kScattered
-                         ? finding.touched_steps <= kMostStalled * replay.counted_steps()
-                         : finding.shape == Shape::kSpell && finding.touched_steps <= kLongestStall;
-  if (finding.column && is_wait(replay.trace, *finding.column)) return Kind::kSlowCommunication;
-  if (finding.shape == Shape::kSawtooth) return Kind::kGrowsToRegrid;
-  if (brief) return Kind::kStalls;
-  if (finding.shape == Shape::kDrift) return Kind::kDrift;
-  if (finding.shape == Shape::kPeriodic) return Kind::kPeriodicWork;
-  return structure_of(replay.trace, finding.ranks).hosts.empty() ? Kind::kOverloaded
-                                                                 : Kind::kSlowHost;
 }
 
 }  // namespace laggard::analysis

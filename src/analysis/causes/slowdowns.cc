@@ -108,7 +108,8 @@ std::optional<Finding> find_slowdown(const Replay& replay, const std::vector<dou
                                      std::span<const size_t> columns) {
   std::vector<double> raised = despiked(series, kReachOfSpikes);
   const double noise = jitter(series);
-  const double lowest = quantile(raised, kRestQuantile);
+  const double lowest =
+      std::min(quantile(raised, kRestQuantile), std::ranges::min(raised) + 2 * noise);
   for (double& ns : raised) ns -= lowest;
   const std::optional<When> when = find_when(raised, replay.weights(), replay.steps());
   if (!when || (when->shape != Shape::kSpell && when->shape != Shape::kDrift)) return std::nullopt;
@@ -118,13 +119,16 @@ std::optional<Finding> find_slowdown(const Replay& replay, const std::vector<dou
     return std::nullopt;
 
   std::vector<uint32_t> usual = all_but(slow, raised.size());
+  // A few quick steps are a set-up, and no yardstick.
+  if (when->shape == Shape::kSpell && usual.size() < kRestQuantile * raised.size())
+    return std::nullopt;
   if (usual.size() < kLeastPlanes / 2) usual = all_but({}, kLeastPlanes / 2);
   const double rest_ns = middle(pick(raised, usual));
   Finding finding = {.kind = Finding::Kind::kSlowdown, .excess_ns = when->level - rest_ns};
   std::vector<double> steps;
   steps.reserve(usual.size());
   for (const size_t plane : usual) steps.push_back(step_ns(replay, plane));
-  finding.usual_ns = finding.work_ns = middle(steps);
+  finding.work_ns = middle(steps);
   if (finding.excess_ns < std::max(kLeastSlowdown * finding.work_ns, kLeastDeviations * noise))
     return std::nullopt;
   replay.date(*when, finding);
@@ -166,7 +170,6 @@ std::vector<Finding> take_long_steps(Replay& replay, std::span<const Cause> know
   for (const auto& [plane, other] : found) {
     Finding finding = {.kind = Finding::Kind::kSlowdown,
                        .excess_ns = steps[plane] - usual[plane],
-                       .usual_ns = usual[plane],
                        .work_ns = usual[plane]};
     replay.date({Shape::kSpell, {plane}}, finding);
     finding.lost_ns = finding.excess_ns * finding.touched_steps;
@@ -176,10 +179,52 @@ std::vector<Finding> take_long_steps(Replay& replay, std::span<const Cause> know
     finding.column =
         risen_column(replay, waited ? replay.phases.slack : replay.phases.pace_columns(),
                      {&plane, 1}, {&other, 1});
-    replay.copy_plane(other, plane);
+    replay.set_aside(plane, other);
     findings.push_back(std::move(finding));
   }
   return findings;
+}
+
+// A region that runs now and then may bring waiting that no rank's work accounts for.
+std::optional<Finding> find_turns(const Replay& replay, const Regrids& regrids) {
+  std::optional<Finding> best;
+  for (const size_t column : replay.phases.pace_columns()) {
+    std::vector<uint32_t> runs = replay.all_planes();
+    const auto load = [&](size_t plane) {
+      return replay.series.load_of(replay.sample.moment_of(plane), column);
+    };
+    std::erase_if(runs, [&](uint32_t plane) {
+      return load(plane).max_ns == 0 || replay.moment(plane).by_clock;
+    });
+    if (runs.empty() || 2 * runs.size() > replay.planes() || is_wait(replay.trace, column) ||
+        column == regrids.column)
+      continue;
+    std::vector<double> usual;
+    for (const size_t plane : all_but(runs, replay.planes()))
+      usual.push_back(replay.unpaced_ns(plane));
+    const double usual_ns = median(usual);
+    Finding finding = {.kind = Finding::Kind::kTurns, .column = column};
+    double common_ns = 0;
+    for (const size_t plane : runs) {
+      const double ns = replay.weights()[plane] * (replay.unpaced_ns(plane) - usual_ns);
+      finding.lost_ns += ns;
+      finding.work_ns += replay.weights()[plane] * load(plane).mean_ns;
+      common_ns += replay.weights()[plane] * (common_wait_ns(replay, plane) - usual_ns);
+    }
+    // What every rank waits in one place may be communication, unless it is just the others' turns.
+    const double turns_ns = finding.work_ns * (replay.rank_count() - 1);
+    const bool proven = (replay.horizon() == 1 && 2 * common_ns < finding.lost_ns &&
+                         finding.lost_ns > finding.work_ns / 2) ||
+                        std::abs(finding.lost_ns - turns_ns) < kLargeLoss * turns_ns;
+    if (!proven || finding.lost_ns <
+                       std::max(kLeastExcess * replay.series.recorded_ns, best ? best->lost_ns : 0))
+      continue;
+    replay.date({Shape::kScattered, runs}, finding);
+    finding.excess_ns = finding.lost_ns / finding.touched_steps;
+    finding.work_ns /= finding.touched_steps;
+    best = finding;
+  }
+  return best;
 }
 
 std::vector<Finding> find_slowdowns(const Replay& replay, std::span<const Cause> known) {

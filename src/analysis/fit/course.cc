@@ -215,14 +215,7 @@ Course lasting_course(const Replay& replay) {
 Course rising_course(const Replay& replay) { return ramp(replay.steps(), 0, replay.planes()); }
 
 Course fit_course(const Replay& replay, std::span<const double> excess, const Noise& noise,
-                  bool may_last, double usual_steps) {
-  std::vector<double> in_steps(excess.begin(), excess.end());
-  for (double& share : in_steps) share *= usual_steps;
-  if (std::optional<When> teeth = find_sawtooth(in_steps, replay.steps())) {
-    for (double& share : in_steps) share = std::max(share / teeth->level, 0.0);
-    teeth->level /= usual_steps;
-    return {std::move(*teeth), std::move(in_steps), kCostOfShape + 2 * std::log(excess.size())};
-  }
+                  bool may_last) {
   Contest contest(replay, excess, noise);
   const Trial best = contest.best();
   const Course& course = best.course;

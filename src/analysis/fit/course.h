@@ -22,9 +22,8 @@ Course lasting_course(const Replay& replay);
 Course rising_course(const Replay& replay);
 
 // `excess` has a share of the usual time for each plane. What it has even at rest is left for a
-// cause of its own. With `may_last`, that comes first if it is the larger part. `usual_steps` is
-// the usual time as a share of a step.
+// cause of its own. With `may_last`, that comes first if it is the larger part.
 Course fit_course(const Replay& replay, std::span<const double> excess, const Noise& noise,
-                  bool may_last, double usual_steps);
+                  bool may_last);
 
 }  // namespace laggard::analysis

@@ -53,7 +53,7 @@ Course course_of_upper_ranks(const TermFit& fit) {
   // They lie over the others even at rest.
   Noise noise = white_noise(excess.size(), jitter(excess));
   noise.level = std::ranges::max(excess);
-  return fit_course(replay, excess, noise.at_least(kLeastNoiseOfRanks), false, 1);
+  return fit_course(replay, excess, noise.at_least(kLeastNoiseOfRanks), false);
 }
 
 bool is_merely_their_turn(const Replay& replay, const When& when,

@@ -11,6 +11,8 @@ namespace laggard::analysis {
 namespace {
 
 constexpr size_t kMostRounds = 10;
+// More terms than this are slices of a load that has no sets, and each costs more than the last.
+constexpr size_t kMostTerms = 5;
 constexpr size_t kMostPasses = 2;
 // In natural logarithms, what each other doubtful term adds to the significance that one needs.
 constexpr double kCostOfCompany = 1;
@@ -66,13 +68,13 @@ Model fit_model(const Team& team) {
   // Settling may let go of ranks that have a cause of their own, so the search then goes on.
   for (size_t pass = 0; pass < kMostPasses && team.peers.ranks.size() > 1; ++pass) {
     const size_t before = tried.size();
-    while (tried.size() < kMostRounds) {
+    while (tried.size() < kMostRounds && model.terms.size() < kMostTerms) {
       std::optional<Term> term = next_term(team, model, tried);
       if (!term) break;
       model.terms.push_back(tried.emplace_back(std::make_shared<const Term>(std::move(*term))));
       model = settle_rivals(team, std::move(model));
     }
-    if (tried.size() == before) break;
+    if (tried.size() == before || model.terms.size() >= kMostTerms) break;
     const size_t ranks = named_ranks(model);
     model = settle_all(team, std::move(model));
     if (named_ranks(model) == ranks) break;

@@ -106,8 +106,7 @@ Course TermFit::course_of(const Who& who, bool may_last) const {
       who.ranks.size() >= kLargePart * team.peers.ranks.size() && who.others.size() >= kLeastOthers;
   const Noise noise = (apart ? residual_.noise_of(who.others, Outliers::kIgnored) : noise_)
                           .times(std::sqrt(1 / who.independent + 1.0 / who.others.size()));
-  return fit_course(team.replay, residual_.excess(who), noise, may_last,
-                    usual_ns_ / team.step_ns());
+  return fit_course(team.replay, residual_.excess(who), noise, may_last);
 }
 
 std::optional<FirstGuess> TermFit::sketch(const Course& guess) const {

@@ -77,10 +77,11 @@ inline double jitter(std::span<const double> series) {
   return spread(std::move(changes)) / std::numbers::sqrt2;
 }
 
-// For each place, the median of the lines' values there. It sorts many places at once, which is
-// several times quicker than selecting in each.
-inline std::vector<float> medians_across(std::vector<std::vector<float>>& lines) {
-  const size_t wanted = lines.size() / 2;
+// For each place, the median of the lines' values there, or the value that another `share` lie
+// below. It sorts many places at once, which is several times quicker than selecting in each.
+inline std::vector<float> medians_across(std::vector<std::vector<float>>& lines,
+                                         double share = 0.5) {
+  const auto wanted = static_cast<size_t>(lines.size() * share);
   for (size_t low = 0; low <= wanted; ++low) {
     for (size_t other = low + 1; other < lines.size(); ++other) {
       float* a = lines[low].data();
@@ -117,6 +118,20 @@ inline std::vector<double> despiked(std::span<const double> series, size_t reach
     smooth.push_back(median(series.subspan(first, width)));
   }
   return smooth;
+}
+
+// From -1 to 1, and zero if either has all values alike.
+template <typename Values>
+double correlation(const Values& a, const Values& b) {
+  const double centre_a = mean(a);
+  const double centre_b = mean(b);
+  std::array<double, 3> products{};
+  for (size_t i = 0; i < a.size(); ++i) {
+    products[0] += (a[i] - centre_a) * (b[i] - centre_b);
+    products[1] += (a[i] - centre_a) * (a[i] - centre_a);
+    products[2] += (b[i] - centre_b) * (b[i] - centre_b);
+  }
+  return products[1] * products[2] > 0 ? products[0] / std::sqrt(products[1] * products[2]) : 0;
 }
 
 // How far two series rise and fall together from one value to the next, from -1 to 1. The largest

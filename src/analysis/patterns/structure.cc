@@ -23,7 +23,19 @@ std::string hosts_text(const query::Trace& trace, std::span<const uint32_t> host
   return fmt::format("{}{}", fmt::join(names, ", "), more);
 }
 
-// "ranks 0-15, 64-79, ... 192-207" for runs at a fixed distance, else "ranks 3, 8-11 and 20 more".
+// The classes of these ranks, if those have no other members.
+std::vector<uint32_t> whole_classes(std::span<const uint32_t> classes,
+                                    std::span<const uint32_t> ranks) {
+  if (classes.empty()) return {};
+  std::set<uint32_t> own;
+  for (const uint32_t rank : ranks) own.insert(classes[rank]);
+  const size_t members = std::ranges::count_if(classes, [&](auto of) { return own.contains(of); });
+  if (members != ranks.size() || members == classes.size()) return {};
+  return {own.begin(), own.end()};
+}
+
+}  // namespace
+
 std::string numbers_text(std::span<const uint32_t> ranks) {
   std::vector<RankRange> runs = query::ranges_of(ranks);
   bool even = runs.size() >= kLeastStructure;
@@ -38,19 +50,6 @@ std::string numbers_text(std::span<const uint32_t> ranks) {
   return fmt::format("ranks {}, {}, ... {}", to_text(runs[0]), to_text(runs[1]),
                      to_text(runs.back()));
 }
-
-// The classes of these ranks, if those have no other members.
-std::vector<uint32_t> whole_classes(std::span<const uint32_t> classes,
-                                    std::span<const uint32_t> ranks) {
-  if (classes.empty()) return {};
-  std::set<uint32_t> own;
-  for (const uint32_t rank : ranks) own.insert(classes[rank]);
-  const size_t members = std::ranges::count_if(classes, [&](auto of) { return own.contains(of); });
-  if (members != ranks.size() || members == classes.size()) return {};
-  return {own.begin(), own.end()};
-}
-
-}  // namespace
 
 std::array<std::vector<uint32_t>, 2> placement_of(const query::Trace& trace,
                                                   std::span<const uint32_t> ranks) {

@@ -21,6 +21,9 @@ struct Structure {
   bool placed = false;  // Whether where they run tells them from the rest, more than their numbers.
 };
 
+// "ranks 0-15, 64-79, ... 192-207" for runs at a fixed distance, else "ranks 3, 8-11 and 20 more".
+std::string numbers_text(std::span<const uint32_t> ranks);
+
 Structure structure_of(const query::Trace& trace, std::span<const uint32_t> ranks);
 
 // Each rank's host, and its place among that host's ranks. Empty if hosts tell no ranks apart.

@@ -13,8 +13,7 @@ struct When {
     kAlways,
     kSpell,  // One stretch, which may be a single step or last to the end.
     kPeriodic,
-    kDrift,     // It climbs from the first of its steps to the last.
-    kSawtooth,  // It climbs, falls at once, and climbs again.
+    kDrift,  // It climbs from the first of its steps to the last.
     kScattered,
   };
 
@@ -35,9 +34,5 @@ std::vector<double> likely_levels(std::span<const double> values);
 // this is the one that holds most of their weighted sum. `steps` has each value's step.
 std::optional<When> find_when(std::span<const double> values, std::span<const double> weights,
                               std::span<const uint64_t> steps, double least_noise = 0);
-
-// `over_mean` is an excess as a share of the work. The result's level is that of the peaks.
-std::optional<When> find_sawtooth(std::span<const double> over_mean,
-                                  std::span<const uint64_t> steps);
 
 }  // namespace laggard::analysis

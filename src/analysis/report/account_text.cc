@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "analysis/report/missing_names.h"
 #include "analysis/report/wording.h"
 #include "analysis/wording/figures.h"
 #include "query/whereabouts.h"
@@ -13,22 +14,10 @@ namespace {
 // The POP centre's thresholds.
 constexpr double kPoorBalance = 0.8;
 constexpr double kGoodBalance = 0.95;
-// Parts under this share of the wall time are left out of the sentence, and so are ranges.
+// Parts under this share of the wall time are left out of the sentence.
 constexpr double kLeastPart = 0.005;
-constexpr double kLeastRange = 0.03;
-// Waiting beyond the imbalance is worth placing from this share of the wall time on.
-constexpr double kMuchWaiting = 0.1;
-// Ranks never finish at quite the same time. Within this share of the steps, that is no news.
-constexpr double kLastStretch = 0.05;
 constexpr double kLeastCoreHours = 0.1;
 constexpr size_t kMostListed = 3;
-
-bool saw_waits(const Report& report) {
-  for (size_t column = 0; column < report.series.regions.size(); ++column) {
-    if (is_wait(report.trace, column) && report.series.regions[column].max_ns > 0) return true;
-  }
-  return false;
-}
 
 std::string share_text(const Report& report, const AccountPart& part) {
   const double wall_ns = report.series.wall_ns;
@@ -55,17 +44,33 @@ std::string balance_text(const Report& report) {
   const auto small = [&](const Finding& of) {
     return of.lost_ns < (1 - kGoodBalance) * report.series.wall_ns;
   };
-  const bool good = work.balance() >= kGoodBalance && saw_waits(report) &&
+  const bool good = work.balance() >= kGoodBalance && report.series.has_waits &&
                     std::ranges::all_of(report.findings, small) &&
                     report.account.work_ns >= kPoorBalance * report.series.wall_ns;
-  return fmt::format(" Load balance is {:.2f}{}, and imbalance cost {}{}.", work.balance(),
+  const Account& account = report.account;
+  const double core_hours = account.imbalance_ns * report.cores / 3.6e12;
+  return fmt::format(" Load balance is {}{:.2f}{}, and imbalance cost {}{}{}.",
+                     account.unlisted_ns > 0 ? "at most " : "", work.balance(),
                      work.balance() < kPoorBalance ? ", which is poor"
                      : good                        ? ", which is good"
                                                    : "",
-                     duration_text(work.imbalance_ns()),
-                     report.core_hours_lost() < kLeastCoreHours
+                     duration_text(account.imbalance_ns),
+                     account.unlisted_ns > 0
+                         ? " to " + duration_text(account.imbalance_ns + account.unlisted_ns)
+                         : "",
+                     core_hours < kLeastCoreHours || account.unlisted_ns > 0
                          ? ""
-                         : fmt::format(" ({} core-hours)", number_text(report.core_hours_lost())));
+                         : fmt::format(" ({} core-hours)", number_text(core_hours)));
+}
+
+std::string coupling_text(const Report& report, const Part& part) {
+  if (part.horizon_steps >= part.steps.count)
+    return "Processes do not all wait for each other from step to step, so only their totals "
+           "count.";
+  return fmt::format(
+      "Processes do not all wait for each other in every step, so their delays overlap. Savings "
+      "suppose that they meet about every {}.",
+      length_text(report.trace, part.steps.first, std::max(part.horizon_steps, 2.0)));
 }
 
 std::string waiting_text(const Report& report) {
@@ -82,7 +87,7 @@ std::string waiting_text(const Report& report) {
   std::vector<std::string> places;
   for (const size_t column : std::span(waits).first(std::min(waits.size(), kMostListed))) {
     const double share = series.regions[column].mean_ns / series.wall_ns;
-    if (share >= kLeastRange || places.empty())
+    if (share >= kLeastExcess || places.empty())
       places.push_back(
           fmt::format("{} in {}", percent_text(share), region_text(report.trace, column)));
   }
@@ -111,13 +116,18 @@ void add_branches(const std::vector<std::vector<Branch>>& children, size_t paren
 
 std::vector<AccountPart> parts_of(const Report& report) {
   const Account& of = report.account;
-  const bool doubtful = of.doubtful_ns >= kMuchWaiting * report.series.wall_ns;
+  const bool doubtful = of.doubtful_ns >= kLargeLoss * report.series.wall_ns;
+  const bool unlisted = 2 * of.unlisted_ns > of.communication_ns + of.turns_ns;
+  const double least_turns_ns = std::max(of.turns_ns - of.unlisted_ns, 0.0);
   return {{"work", "work", of.work_ns, of.work_ns, of.work_ns},
           {"imbalance", "waiting for heavier processes", of.imbalance_ns, of.imbalance_ns,
-           of.imbalance_ns},
-          {"turns", "waiting as they take turns", of.turns_ns, of.turns_ns,
+           of.imbalance_ns + of.unlisted_ns},
+          {"turns", "waiting as they take turns", of.turns_ns, least_turns_ns,
            of.turns_ns + of.doubtful_ns},
-          {"communication", doubtful ? "communication or turns too short to see" : "communication",
+          {"communication",
+           unlisted   ? "communication or imbalance that the budget hid"
+           : doubtful ? "communication or turns too short to see"
+                      : "communication",
            of.communication_ns, of.communication_ns - of.doubtful_ns, of.communication_ns},
           {"held", "waiting for a process that could not run", of.held_ns, of.held_ns, of.held_ns},
           {"untimed", "outside any region", of.untimed_ns, of.untimed_ns, of.untimed_ns}};
@@ -133,8 +143,11 @@ std::string headline(const Report& report) {
     if (part.ns >= kLeastPart * series.wall_ns) shares.push_back(share_text(report, part));
   }
   const bool all_of_it = series.saved_steps == report.trace.steps();
-  return fmt::format("{} took {}: {}.{}", all_of_it ? "The run" : "These steps",
-                     duration_text(series.wall_ns), fmt::join(shares, ", "), balance_text(report));
+  const bool supposed = series.source == WallSource::kSupposed && report.rank_count > 1;
+  return fmt::format("{} took {}{}: {}.{}", all_of_it ? "The run" : "These steps",
+                     duration_text(series.wall_ns),
+                     supposed ? ", if each step ended with its slowest process" : "",
+                     fmt::join(shares, ", "), balance_text(report));
 }
 
 std::vector<std::string> notes(const Report& report) {
@@ -149,7 +162,7 @@ std::vector<std::string> notes(const Report& report) {
     const StepRange steps = report.series.steps;
     const bool notable = departure.died
                              ? trace.whereabouts().empty()
-                             : departure.step + kLastStretch * steps.count + 1 < steps.end();
+                             : departure.step + kLeastExcess * steps.count + 1 < steps.end();
     if (notable && departure.step < steps.end() && departures.size() <= kMostListed)
       departures.push_back(departures.size() < kMostListed ? query::departure_text(departure)
                                                            : "others followed");
@@ -158,17 +171,20 @@ std::vector<std::string> notes(const Report& report) {
     found.push_back(fmt::format("Before the end, {}. The rest are compared among themselves.",
                                 fmt::join(departures, "; ")));
 
-  if (report.series.work.max_ns > 0 && trace.ranks() > 1 && !saw_waits(report)) {
+  if (report.series.work.max_ns > 0 && trace.ranks() > 1 && !report.series.has_waits) {
     found.emplace_back(
         "No wait was recorded, so the run's communication was not seen. If processes waited inside "
         "their work regions, the imbalance is greater than it looks.");
-  } else if (account.turns_ns + account.communication_ns > kMuchWaiting * wall_ns) {
+  } else if (account.turns_ns + account.communication_ns > kLargeLoss * wall_ns) {
     std::string& text = found.emplace_back(waiting_text(report));
     const double least_ns = account.communication_ns - account.doubtful_ns;
-    if (account.doubtful_ns >= kLeastRange * wall_ns && least_ns >= kLeastPart * wall_ns)
+    if (account.doubtful_ns >= kLeastExcess * wall_ns && least_ns >= kLeastPart * wall_ns)
       text += fmt::format(" Communication itself took {} to {}.", percent_text(least_ns / wall_ns),
                           percent_text(account.communication_ns / wall_ns));
   }
+  const auto longest = std::ranges::max_element(report.parts, {}, &Part::wall_ns);
+  if (longest != report.parts.end() && longest->horizon_steps > 1)
+    found.push_back(coupling_text(report, *longest));
   if (!report.hiding_columns.empty())
     found.push_back(
         fmt::format("Processes wait for each other inside {}, which counts as work above.",
@@ -181,6 +197,13 @@ std::vector<std::string> notes(const Report& report) {
     found.push_back(fmt::format(
         "Some processes marked {} as a wait and others as work. It counts as work on all.",
         names_text(trace, disputed)));
+  std::vector<size_t> blamed;
+  for (const Finding& finding : report.findings) {
+    for (const std::optional<size_t> column : {finding.column, finding.top_column}) {
+      if (column) blamed.push_back(*column);
+    }
+  }
+  std::ranges::move(missing_names(trace.regions(), blamed), std::back_inserter(found));
   return found;
 }
 

@@ -1,5 +1,9 @@
 // A finding in words.
+#include <fmt/ranges.h>
+
 #include <algorithm>
+#include <cmath>
+#include <set>
 
 #include "analysis/patterns/structure.h"
 #include "analysis/report/wording.h"
@@ -11,218 +15,254 @@ namespace {
 using Kind = Finding::Kind;
 using Shape = When::Shape;
 
-// Beyond this many times the usual, a percentage is hard to read.
-constexpr double kLargestPercentage = 1;
-// The saving from dealing work out is told if it is under this share of that from removing it.
+// A second figure for a saving is told if the lesser is under this share of the greater.
 constexpr double kNotablyLess = 0.85;
 
-// The name in JSON, and the title.
-std::pair<std::string_view, std::string_view> names_of(Kind kind) {
-  switch (kind) {
-    case Kind::kOverloaded:
-      return {"overloaded", "Overloaded"};
-    case Kind::kSlowHost:
-      return {"slow_host", "Slow host"};
-    case Kind::kDrift:
-      return {"drift", "Drift"};
-    case Kind::kPeriodicWork:
-      return {"periodic_work", "Periodic work"};
-    case Kind::kStalls:
-      return {"stalls", "Stalls"};
-    case Kind::kSlowGroup:
-      return {"slow_group", "Slow group"};
-    case Kind::kSlowCommunication:
-      return {"slow_communication", "Slow communication"};
-    case Kind::kCoreTaken:
-      return {"core_taken", "Core taken away"};
-    case Kind::kStopped:
-      return {"stopped", "Stopped"};
-    case Kind::kSlowdown:
-      return {"slowdown", "Slowdown"};
-    case Kind::kGrowsToRegrid:
-      return {"grows_until_regrid", "Grows until a regrid"};
-    case Kind::kFront:
-      return {"front", "Moving front"};
-    case Kind::kLastingDifferences:
-      return {"uneven_load", "Lasting differences"};
-    case Kind::kMovingLoad:
-      return {"uneven_load", "Moving load"};
-    case Kind::kNoise:
-      break;
-  }
-  return {"uneven_load", "Uneven steps"};
+// The name in JSON and the title, in the order of the kinds.
+constexpr std::pair<std::string_view, std::string_view> kNames[] = {
+    {"overloaded", "Overloaded"},
+    {"slow_host", "Slow host"},
+    {"drift", "Drift"},
+    {"periodic_work", "Periodic work"},
+    {"stalls", "Stalls"},
+    {"slow_group", "Slow group"},
+    {"slow_communication", "Slow communication"},
+    {"core_taken", "Core taken away"},
+    {"stopped", "Stopped"},
+    {"slowdown", "Slowdown"},
+    {"standstill", "Standstill"},
+    {"idle_threads", "Uneven threads"},
+    {"turns", "Taking turns"},
+    {"grows_until_regrid", "Grows until a regrid"},
+    {"front", "Moving front"},
+    {"uneven_load", "Lasting differences"},
+    {"uneven_load", "Moving load"},
+    {"uneven_load", "Uneven steps"}};
+static_assert(std::size(kNames) == static_cast<size_t>(Kind::kNoise) + 1);
+
+bool is_tick(const query::Trace& trace, uint64_t step) {
+  return trace.block(trace.blocks({step, 1}).first).cut() == query::Cut::kClock;
+}
+
+std::string saving_text(const Report& report, double ns) {
+  return fmt::format("{} ({})", duration_text(ns), percent_text(ns / report.series.wall_ns));
 }
 
 class Writer {
  public:
   Writer(const Report& report, const Finding& finding)
       : report_(report),
+        trace_(report.trace),
         finding_(finding),
-        by_clock_(report.trace.block(report.trace.blocks(finding.steps).first).cut() ==
-                  query::Cut::kClock),
-        unit_(by_clock_ ? "tick" : "step"),
-        in_region_(finding.column ? " in " + region_text(report.trace, finding.column) : "") {}
+        by_clock_(is_tick(trace_, finding.steps.end() - 1)),
+        unit_(by_clock_ ? "tick" : "step") {}
 
   std::string when() const {
     const StepRange steps = finding_.steps;
     const std::vector<Moment>& moments = report_.series.moments;
     const bool to_the_end = steps.end() >= moments.back().steps.end();
-    const bool whole = to_the_end && steps.first <= moments.front().steps.first;
-    const std::string first = span_text(report_.trace, {steps.first, 1});
-    const std::string span = span_text(report_.trace, steps);
-    switch (finding_.shape) {
-      case Shape::kAlways:
-        return "throughout";
-      case Shape::kSawtooth:
-      case Shape::kPeriodic:
-        return fmt::format("every {} from {}", period(), first);
-      case Shape::kScattered:
-        if (steps.count > finding_.touched_steps)
-          return fmt::format("in {} {} {}", count_text(finding_.touched_steps, unit_),
-                             by_clock_ ? "from" : "among", span);
-        break;
-      case Shape::kSpell:
-      case Shape::kDrift:
-        break;
-    }
-    if (whole) return "throughout";
+    const std::string first = span_text(trace_, {steps.first, 1});
+    const std::string span = span_text(trace_, steps);
+    if (finding_.shape == Shape::kPeriodic) return fmt::format("every {} from {}", period(), first);
+    if (finding_.shape == Shape::kScattered && steps.count > finding_.touched_steps)
+      return fmt::format("in {} {} {}", count_text(finding_.touched_steps, unit_),
+                         by_clock_ ? "from" : "among", span);
+    const uint64_t all = moments.back().steps.end() - moments.front().steps.first;
+    const bool whole =
+        steps.count >= all * (finding_.shape == Shape::kAlways ? 1 - kLeastExcess : 1);
+    if (whole) return finding_.steady ? "throughout" : "on average, though not at all times";
     if (steps.count == 1) return "at " + first;
-    return to_the_end ? fmt::format("from {} on", first) : (by_clock_ ? "from " : "in ") + span;
+    return (to_the_end ? fmt::format("from {} on", first) : (by_clock_ ? "from " : "in ") + span) +
+           (finding_.steady ? "" : ", on average");
   }
 
   std::string what(const std::string& who) const {
     const std::string over = percent_text(finding_.over_mean());
     const std::string lost = duration_text(finding_.excess_ns * finding_.touched_steps);
     const std::string_view was = finding_.ranks.size() == 1 ? "was" : "were";
+    const std::string place = in(finding_.column);
+    const std::string most = finding_.top_column ? ", most of all" + in(finding_.top_column) : "";
     switch (finding_.kind) {
       case Kind::kDrift:
-        return fmt::format("{} got steadily slower{} {}, and at last took {}.", who, in_region_,
-                           when(), longer());
+        return fmt::format("{} got steadily slower{} {}, and at last {}.", who, place, when(),
+                           took());
       case Kind::kSlowGroup:
-        return fmt::format("{} (rank{} {}) took {}{} {}, and they waited for it.",
-                           printable(finding_.group), finding_.ranks.size() == 1 ? "" : "s",
-                           ranks_text(finding_.ranks), longer("the other groups"),
-                           region_text(report_.trace, finding_.column) == printable(finding_.group)
-                               ? ""
-                               : in_region_,
-                           when());
+        return fmt::format(
+            "{} (rank{} {}) {} {}{}.", printable(finding_.group),
+            finding_.ranks.size() == 1 ? "" : "s", ranks_text(finding_.ranks),
+            took(printable(finding_.next_group)), when(),
+            finding_.column && region_text(trace_, finding_.column) != printable(finding_.group)
+                ? ", most of all" + place
+                : "");
       case Kind::kSlowCommunication:
-        return fmt::format("{} spent {}{} {}, though no slower rank kept them.", who, longer(),
-                           in_region_, when());
+        return fmt::format("{} {}{} {}, though no slower rank kept them.", who, took(), place,
+                           when());
       case Kind::kCoreTaken:
         return fmt::format("{} {} ready to run but had no core for {}, {} of the time {}.", who,
                            was, lost, over, when());
       case Kind::kStopped:
         return fmt::format("{} {} stopped by a signal or a debugger for {}{}, {}.", who, was, lost,
-                           in_region_, when());
+                           place, when());
       case Kind::kSlowdown:
         return fmt::format(
             "all processes {}{} {}, {} {}.",
-            finding_.shape == Shape::kDrift ? "got steadily slower" : "took longer", in_region_,
-            when(), finding_.shape == Shape::kDrift ? "at last by" : "by",
+            finding_.shape == Shape::kDrift ? "got steadily slower" : "took longer", place, when(),
+            finding_.shape == Shape::kDrift ? "at last by" : "by",
             by_clock_ ? over + " of the time"
                       : fmt::format("{}{} beside the usual {}", duration_text(finding_.excess_ns),
-                                    each(), duration_text(finding_.usual_ns)));
+                                    each(), duration_text(finding_.work_ns)));
+      case Kind::kStandstill:
+        return fmt::format("no process worked {}. They waited{}.", when(),
+                           place.empty() ? "" : ", most of all" + place);
+      case Kind::kIdleThreads:
+        return fmt::format(
+            "on {}, some threads were idle{} for {} while others still worked. Deal its work out "
+            "evenly among the threads.",
+            finding_.ranks.size() == report_.rank_count ? "every process" : who, place, lost);
+      case Kind::kTurns:
+        return turns();
       case Kind::kGrowsToRegrid:
-        return fmt::format(
-            "imbalance{}{} climbs for about {}, then falls {}. Rebalancing more often would keep "
-            "it low.",
-            who.empty() ? "" : " on " + who, in_region_, period(),
-            finding_.regrid_column ? when_regridding() : "at once");
+        return fmt::format("imbalance{} climbs for about {}, then falls {}.", place, period(),
+                           finding_.regrid_column ? when_regridding() : "at once");
       case Kind::kFront:
-        return fmt::format("a band with {} more work than the mean travels through the ranks.",
-                           over);
-      case Kind::kLastingDifferences:
-        return fmt::format(
-            "ranks differ by degrees, by up to {} over the mean{}. The heaviest: {}.", over,
-            in_region_, who);
       case Kind::kMovingLoad:
-        return fmt::format(
-            "the slowest process is {} over the mean{}, and which one it is changes {}.", over,
-            others_aside(),
-            finding_.regrid_column ? fmt::format("{}, about every {}", when_regridding(), period())
-                                   : "gradually");
+        return motion(finding_.column ? place : most.empty() ? "" : most + ",");
       case Kind::kNoise:
         return fmt::format(
-            "the slowest process is {} over the mean{}, and is another from one {} to the "
-            "next. That is noise, or work that varies at random.",
-            over, others_aside(), unit_);
+            "{}some process is always behind{}, and it is another from one {} to the next. That is "
+            "noise, or work that varies at random.",
+            &finding_ == report_.findings.data() ? "" : "apart from the above, ",
+            place.empty() ? "" : ", most of all" + place, unit_);
+      case Kind::kLastingDifferences:
+        return fmt::format("ranks differ by degrees{}. The heaviest, {}, {} {}.", place + most, who,
+                           took(), when());
       case Kind::kStalls:
-        if (finding_.work_ns > 0) break;
-        return fmt::format("{} held the others up for as much as {} at a time, {}.",
-                           who.empty() ? "single processes" : who,
-                           duration_text(finding_.excess_ns), when());
+        if (finding_.work_ns == 0) return stalls(who, place);
+        break;
       case Kind::kOverloaded:
       case Kind::kSlowHost:
       case Kind::kPeriodicWork:
         break;
     }
-    const std::string most =
-        finding_.top_column ? ", most of all in " + region_text(report_.trace, finding_.top_column)
-                            : "";
-    return fmt::format("{} took {}{} {}{}.{}", who, longer(), in_region_, when(), most, why());
+    return fmt::format("{} {}{} {}{}.{}", who, took(), place, when(), most, why());
   }
 
   std::string saving() const {
-    const double share = finding_.lost_ns / report_.series.wall_ns;
-    const bool uneven = names_of(finding_.kind).first == "uneven_load";
+    const double least_ns = finding_.lost_ns - finding_.less_ns;
+    const double most_ns = finding_.lost_ns + finding_.more_ns;
     const bool dealt = finding_.shared_ns == finding_.lost_ns;
-    std::string text = fmt::format("{} would save {} ({})",
-                                   dealt    ? "Dealing that work out evenly"
-                                   : uneven ? "Evening it out"
-                                            : "Fixing it",
-                                   duration_text(finding_.lost_ns), percent_text(share));
-    if ((dealt || uneven) && finding_.lost_ns > report_.series.work.imbalance_ns())
-      text += ", partly in time spent taking turns";
-    if (finding_.shared_ns &&
-        *finding_.shared_ns<kNotablyLess * finding_.lost_ns&& * finding_.shared_ns> 0 &&
-        !finding_.masked)
-      text +=
-          fmt::format(", or {} if that work must be dealt out", duration_text(*finding_.shared_ns));
+    std::string text =
+        fmt::format("{} would save {}",
+                    finding_.kind == Kind::kTurns           ? "Running it on all at once"
+                    : dealt                                 ? "Dealing that work out evenly"
+                    : finding_.kind >= Kind::kGrowsToRegrid ? "Evening it out"
+                                                            : "Fixing it",
+                    least_ns >= kNotablyLess * most_ns ? saving_text(report_, finding_.lost_ns)
+                    : least_ns < kLeastSaving * most_ns
+                        ? "up to " + saving_text(report_, most_ns)
+                        : fmt::format("{} to {}", saving_text(report_, least_ns),
+                                      saving_text(report_, most_ns)));
+    const double shared_ns = finding_.shared_ns.value_or(0);
+    if (shared_ns > 0 && shared_ns < kNotablyLess * finding_.lost_ns && !finding_.masked)
+      text += fmt::format(", or {} if that work must be dealt out", duration_text(shared_ns));
     return text + (finding_.masked ? ", and clears the way for what follows." : ".");
   }
 
  private:
+  // With its place in the source, if that is known.
+  std::string in(std::optional<size_t> column) const {
+    if (!column) return "";
+    const Region& region = trace_.regions()[*column];
+    const bool placed = !region.source.empty() && region.nature == Nature::kPlain;
+    return fmt::format(" in {}{}", printable(region.name),
+                       placed ? " (" + printable(region.source) + ")" : "");
+  }
+
   std::string period() const {
-    if (!by_clock_) return count_text(finding_.period, "step");
-    return duration_text(finding_.period * report_.trace.time_of(finding_.steps.first).wall_ns);
+    return length_text(trace_, finding_.steps.end() - 1, finding_.period);
   }
 
   std::string each() const {
     return finding_.touched_steps == 1 ? "" : fmt::format(" a {}", unit_);
   }
 
-  std::string_view others_aside() const {
-    return report_.findings.size() > 1 ? " without the other findings" : "";
-  }
-
   std::string when_regridding() const {
-    return fmt::format("when {} runs", region_text(report_.trace, finding_.regrid_column));
+    return fmt::format("when {} runs", region_text(trace_, finding_.regrid_column));
   }
 
-  std::string longer(std::string_view others = "the others") const {
-    // Ticks cut each occasion into pieces.
-    if (by_clock_ && finding_.shape == Shape::kPeriodic) {
-      const uint64_t occasions = (finding_.steps.count - 1) / finding_.period + 1;
-      return fmt::format("{} longer than {}",
-                         duration_text(finding_.excess_ns * finding_.touched_steps / occasions),
+  // Every figure here is the claim's.
+  std::string took(std::string_view others = "the others") const {
+    const Claim& claim = finding_.claim.value();
+    if (claim.ns <= 2 * claim.peers_ns)
+      return fmt::format("took {} longer than {}", percent_text(claim.excess_ns() / claim.peers_ns),
                          others);
+    const bool none = claim.peers_ns < kLeastSaving * claim.ns;
+    const std::string little = claim.peers_ns < 1 ? "none" : "next to none";
+    if (by_clock_)
+      return fmt::format("spent {} of the time, against {} for {},",
+                         percent_text(std::min(claim.ns / claim.step_ns, 1.0)),
+                         none ? little : percent_text(claim.peers_ns / claim.step_ns), others);
+    return fmt::format("took {}{} against {} for {}", duration_text(claim.ns), each(),
+                       none ? little : duration_text(claim.peers_ns), others);
+  }
+
+  std::string motion(const std::string& place) const {
+    const std::vector<Claim>& path = finding_.path;
+    if (!finding_.shaped)
+      return fmt::format(
+          "some process is always behind{}, and which one it is changes gradually. That is load "
+          "that moves, or noise that lingers.",
+          place);
+    std::string text = fmt::format(
+        "extra work{} {}", place,
+        finding_.kind == Kind::kFront ? "travels through the ranks" : "moves from rank to rank");
+    if (finding_.regrid_column)
+      text += fmt::format(" {}, about every {}", when_regridding(), period());
+    if (path.empty()) return text + ".";
+    std::vector<std::string> stops;
+    for (const size_t i : std::set{size_t{0}, path.size() / 2, path.size() - 1}) {
+      const std::string place = report_.grid.describe(path[i].ranks);
+      stops.push_back(fmt::format("{} at {}", place.empty() ? ranks_text(path[i].ranks, 2) : place,
+                                  span_text(trace_, {path[i].steps[0].first, 1})));
     }
-    if (finding_.excess_ns <= kLargestPercentage * finding_.usual_ns)
-      return fmt::format("{} longer than {}",
-                         percent_text(finding_.excess_ns / std::max(finding_.usual_ns, 1.0)),
-                         others);
-    return fmt::format("{}{} against {} for {}",
-                       duration_text(finding_.usual_ns + finding_.excess_ns), each(),
-                       finding_.usual_ns <= 1 ? "none" : duration_text(finding_.usual_ns), others);
+    const Claim& middle = path[path.size() / 2];
+    text += fmt::format(". The heavy ranks are {}. At {} they have {:.1f} times the mean.",
+                        fmt::join(stops, "; "), span_text(trace_, {middle.steps[0].first, 1}),
+                        middle.ns / middle.peers_ns);
+    if (finding_.stay_steps == 0) return text;
+    return text + fmt::format(" A rank stays heavy for about {}.",
+                              length_text(trace_, middle.steps[0].first, finding_.stay_steps));
+  }
+
+  std::string turns() const {
+    const std::string region = region_text(trace_, finding_.column);
+    if (finding_.work_ns == 0)
+      return fmt::format("processes run {} one after another, while the rest wait.", region);
+    return fmt::format(
+        "{} takes each process {} {}, but they then wait {} more than usual, for no heavier one. "
+        "They run it one after another.",
+        region, duration_text(finding_.work_ns), when(), duration_text(finding_.excess_ns));
+  }
+
+  std::string stalls(const std::string& who, const std::string& place) const {
+    std::string text = fmt::format("{} lost about {} at a time{}, {}.",
+                                   who.empty() ? "one process or another" : who,
+                                   duration_text(finding_.excess_ns), place, when());
+    if (finding_.top_host)
+      text += fmt::format(" Most of those times, one was on {}.",
+                          printable(trace_.hosts().names[*finding_.top_host]));
+    if (finding_.period != 0)
+      text += fmt::format(" Each does so about every {}{}.", period(),
+                          who.empty() ? ", so have them all do it in the same step" : "");
+    return text;
   }
 
   // The scheduler's counts can rule one reason out.
   std::string_view why() const {
-    const Range<size_t> blocks = report_.trace.blocks(finding_.steps);
+    const Range<size_t> blocks = trace_.blocks(finding_.steps);
     for (size_t index = blocks.first; index < blocks.end(); ++index) {
-      const query::Block& block = report_.trace.block(index);
-      if (!block.scheduler_read || !report_.trace.has_clock() || block.more_interference) return "";
+      const query::Block& block = trace_.block(index);
+      if (!block.scheduler_read || !trace_.has_clock() || block.more_interference) return "";
       for (const Interference& interval : block.interference) {
         const auto named = [&](RankRange ranks) {
           const auto first = std::ranges::lower_bound(finding_.ranks, ranks.first);
@@ -236,10 +276,10 @@ class Writer {
   }
 
   const Report& report_;
+  const query::Trace& trace_;
   const Finding& finding_;
   bool by_clock_;
   std::string_view unit_;
-  std::string in_region_;
 };
 
 }  // namespace
@@ -252,19 +292,68 @@ std::string span_text(const query::Trace& trace, StepRange steps) {
   if (!trace.has_clock() || trace.format_version() == 1) return steps_text(steps);
   std::string times = elapsed_text(trace.time_of(steps.first).begin_ns());
   if (steps.count > 1) times += " to " + elapsed_text(trace.time_of(steps.end() - 1).end_ns);
-  const bool by_clock = trace.block(trace.blocks(steps).first).cut() == query::Cut::kClock;
-  return by_clock ? times : fmt::format("{} ({})", steps_text(steps), times);
+  return is_tick(trace, steps.first) ? times : fmt::format("{} ({})", steps_text(steps), times);
+}
+
+std::string length_text(const query::Trace& trace, uint64_t step, double steps) {
+  return is_tick(trace, step) ? duration_text(steps * trace.time_of(step).wall_ns)
+                              : count_text(std::llround(steps), "step");
+}
+
+std::string remedies_text(const Report& report) {
+  const auto is_of_load = [](const Finding& of) {
+    return of.kind >= Kind::kGrowsToRegrid || (of.shared_ns && of.kind == Kind::kDrift);
+  };
+  if (!report.remedies || std::ranges::none_of(report.findings, is_of_load)) return "";
+  const Remedies& of = *report.remedies;
+  const auto every = [&](double steps) {
+    return length_text(report.trace, of.steps.end() - 1, steps);
+  };
+  const double least_ns = kLeastSaving / 2 * report.series.wall_ns;
+  std::string text =
+      "Fixed weights in the partitioner would save " +
+      (of.weights_ns < least_ns ? "next to nothing" : saving_text(report, of.weights_ns)) + ".";
+  const Regrids& own = of.rebalances;
+  if (own.period != 0) {
+    text += fmt::format(" The load is rebalanced every {}{}.", every(own.period),
+                        own.cost_ns ? ", at " + duration_text(*own.cost_ns) + " a time" : "");
+    if (!of.advice) text += " No other interval would save much.";
+  }
+  const auto is_sure = [](const Finding& finding) {
+    return finding.shaped || finding.kind == Kind::kGrowsToRegrid || finding.kind == Kind::kDrift;
+  };
+  if (of.advice) {
+    if (std::ranges::none_of(report.findings, is_sure))
+      text += " Suppose that it is load, and no noise.";
+    text += fmt::format(" Rebalancing every {} would save {}", every(of.advice->steps),
+                        saving_text(report, of.advice->saved_ns));
+    const double added =
+        of.steps.count * (1.0 / of.advice->steps - (own.period == 0 ? 0 : 1.0 / own.period));
+    text += own.cost_ns
+                ? "."
+                : fmt::format(" less its own cost, and pays if one rebalance takes under {}.",
+                              duration_text(of.advice->saved_ns / added));
+  }
+  if (of.unsavable_ns >= least_ns)
+    text += fmt::format(" No partition can save the {} that changes within a few steps.",
+                        saving_text(report, of.unsavable_ns));
+  return text;
 }
 
 FindingText describe(const Report& report, const Finding& finding) {
   const Writer writer(report, finding);
   FindingText text;
-  std::tie(text.kind, text.title) = names_of(finding.kind);
+  std::tie(text.kind, text.title) = kNames[static_cast<size_t>(finding.kind)];
   if (!finding.ranks.empty()) {
     const Structure structure = structure_of(report.trace, finding.ranks);
-    text.who = structure.text;
+    // Several hosts' names would lay the blame on the machines.
+    const bool of_load = structure.hosts.size() > 1 && finding.kind == Kind::kOverloaded;
+    text.who = of_load ? numbers_text(finding.ranks) : structure.text;
+    if (const std::string place = report.grid.describe(finding.ranks); !place.empty())
+      text.who += fmt::format(" ({})", place);
     if (structure.hosts.size() == 1) text.host = structure.hosts[0];
   }
+  if (finding.kind == Kind::kMovingLoad && !finding.shaped) text.title = "Changing load or noise";
   text.when = writer.when();
   text.sentences = fmt::format("{}: {} {}", text.title, writer.what(text.who), writer.saving());
   return text;

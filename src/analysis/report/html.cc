@@ -119,7 +119,8 @@ class Chart {
                over("mean", bar, bar.work.over_mean() / top, tip);
     }
     const std::vector<Moment>& moments = report_.series.moments;
-    const auto end_text = [&](uint64_t step, uint64_t saved) {
+    const auto end_text = [&](size_t end, uint64_t step, uint64_t saved) {
+      if (timeline_.ends[end] != std::to_string(step)) return timeline_.ends[end];
       return step == saved ? span_text(report_.trace, {step, 1}) : steps_text({step, 1});
     };
     return fmt::format(
@@ -127,35 +128,38 @@ class Chart {
                "<small class=\"ends\"><span>{}</span><span>{}</span></small>\n",
                key("mean", "average"), key("worst", "worst step"), key("gap", "gap"),
                percent_text(top), picture("Imbalance over time", kTimelinePixels, boxes),
-               end_text(timeline_.steps.first, moments.front().steps.first),
-               end_text(timeline_.steps.end() - 1, moments.back().steps.end() - 1)) +
+               end_text(0, timeline_.steps.first, moments.front().steps.first),
+               end_text(1, timeline_.steps.end() - 1, moments.back().steps.end() - 1)) +
            strips();
   }
 
  private:
   std::string over(std::string_view style, const Bar& bar, double height, const std::string& tip,
                    double opacity = 1) const {
-    const double scale = kUnitsWide / timeline_.steps.count;
-    return box(style, scale * (bar.steps.first - timeline_.steps.first), scale * bar.steps.count,
-               height, steps_text(bar.steps) + ": " + tip, opacity);
+    const std::string span = bar.saved_steps == bar.steps.count
+                                 ? span_text(report_.trace, bar.steps)
+                                 : steps_text(bar.steps);
+    return box(style, kUnitsWide * bar.from, kUnitsWide * (bar.to - bar.from), height,
+               span + ": " + tip, opacity);
   }
 
   std::string strips() const {
     const auto columns =
         std::span(report_.columns).first(std::min(report_.columns.size(), kStrips));
-    const auto each_step_ns = [](const Bar& bar, size_t column) {
-      return bar.saved_steps == 0 ? 0 : bar.regions[column].imbalance_ns() / bar.saved_steps;
+    const auto share_lost = [](const Bar& bar, size_t column) {
+      return bar.wall_ns == 0 ? 0 : bar.regions[column].imbalance_ns() / bar.wall_ns;
     };
-    double top = 1;
+    double top = 0;
     for (const size_t column : columns) {
-      for (const Bar& bar : timeline_.bars) top = std::max(top, each_step_ns(bar, column));
+      for (const Bar& bar : timeline_.bars) top = std::max(top, share_lost(bar, column));
     }
     std::string out = "<p>Imbalance time by region: the stronger the colour, the more.</p>\n";
     for (const size_t column : columns) {
       std::string boxes;
       for (const Bar& bar : timeline_.bars) {
-        const double ns = each_step_ns(bar, column);
-        if (ns > 0) boxes += over("mean", bar, 1, duration_text(ns) + " a step", ns / top);
+        const double share = share_lost(bar, column);
+        if (share > 0)
+          boxes += over("mean", bar, 1, percent_text(share) + " of the time", share / top);
       }
       out += fmt::format("<small>{}</small>{}", escaped(region_text(report_.trace, column)),
                          picture("Its imbalance over time", kStripPixels, boxes));

@@ -3,15 +3,12 @@
 #include <algorithm>
 #include <future>
 
-#include "analysis/causes/causes.h"
-#include "analysis/causes/regrids.h"
 #include "analysis/patterns/statistics.h"
-#include "analysis/sample/ticks.h"
+#include "analysis/series/parts.h"
 
 namespace laggard::analysis {
 namespace {
 
-constexpr size_t kMostSlowGroups = 2;
 // Reading a region's list takes as long as searching so many values for stalls.
 constexpr double kValuesLikeList = 100;
 
@@ -26,111 +23,102 @@ std::vector<size_t> costliest_columns(const query::Trace& trace, std::span<const
 }
 
 // Groups that have no work in a region are left out of its mean.
-Load load_among_peers(const Replay& replay, size_t column) {
-  std::vector<double> means_ns;
-  for (const Peers& peers : replay.groups) {
-    means_ns.push_back(
-        replay.over_run([&](size_t plane) { return mean(replay.read(plane, column, peers.few)); }));
+void note_groups(const Sample& sample, const std::vector<Peers>& groups, Report& report) {
+  const std::vector<size_t> work = work_columns(report.trace);
+  std::vector<std::vector<double>> means_ns(sample.columns(), std::vector<double>(groups.size()));
+  std::vector<float> totals(sample.ranks());
+  for (const Peers& peers : groups) report.groups.push_back({peers.name, peers.ranks, {}});
+  for (size_t plane = 0; plane < sample.planes(); ++plane) {
+    const double steps = sample.weight(plane);
+    sample.add_up(plane, work, totals);
+    for (size_t i = 0; i < groups.size(); ++i) {
+      const std::vector<float> own = gather(totals, groups[i].ranks);
+      report.groups[i].work += {steps * largest(own), steps * mean(own)};
+      for (size_t column = 0; column < sample.columns(); ++column)
+        means_ns[column][i] += steps * mean(gather(sample.line(plane, column), groups[i].few));
+    }
   }
-  size_t working = 0;
-  for (size_t i = 0; i < means_ns.size(); ++i) {
-    if (means_ns[i] >= kLeastShareOfRegion * std::ranges::max(means_ns))
-      working += replay.groups[i].ranks.size();
-  }
-  const Load& all = replay.series.regions[column];
-  return {all.max_ns, std::min(all.mean_ns * replay.rank_count() / working, all.max_ns)};
-}
-
-GroupLoad load_of(const Replay& replay, const Peers& peers) {
-  const auto totals = [&](size_t plane) { return replay.read(plane, std::nullopt, peers.ranks); };
-  return {peers.name,
-          peers.ranks,
-          {replay.over_run([&](size_t plane) { return largest(totals(plane)); }),
-           replay.over_run([&](size_t plane) { return mean(totals(plane)); })}};
-}
-
-// Findings that no other can hide go wherever their cost puts them.
-void insert_by_cost(std::vector<Finding>& findings, std::span<const Finding> more) {
-  for (const Finding& finding : more) {
-    const auto larger = [&](const Finding& of) { return of.lost_ns >= finding.lost_ns; };
-    findings.insert(std::find_if(findings.rbegin(), findings.rend(), larger).base(), finding);
+  for (size_t column = 0; column < sample.columns(); ++column) {
+    size_t& working = report.working_ranks[column] = 0;
+    for (size_t i = 0; i < groups.size(); ++i) {
+      if (means_ns[column][i] >= kLeastShareOfRegion * std::ranges::max(means_ns[column]))
+        working += groups[i].ranks.size();
+    }
+    Load& load = report.loads[column];
+    load.mean_ns = std::min(load.mean_ns * report.rank_count / working, load.max_ns);
   }
 }
 
-// Ticks show regions poorly, so what is left of an overloaded rank is the same overload.
-void fold_into(std::vector<Finding>& findings, std::vector<Finding>& rest) {
-  std::erase_if(rest, [&](const Finding& left) {
-    const auto same = std::ranges::find_if(findings, [&](const Finding& of) {
-      return of.kind == Finding::Kind::kOverloaded && of.ranks == left.ranks;
-    });
-    if (same == findings.end()) return false;
-    same->lost_ns += left.lost_ns;
-    if (same->shared_ns) *same->shared_ns += left.lost_ns;
-    return true;
+// Without a clock, a run lasts as long as its longest rank. A slight lead is an error of decoding.
+void measure_longest_rank(const Sample& sample, std::span<const uint32_t> ranks, Series& series) {
+  if (series.source != WallSource::kSums || !sample.whole()) return;
+  std::vector<std::vector<double>> sums(sample.columns(), std::vector<double>(sample.ranks()));
+  for_each_plane(sample.columns(), [&](size_t column) {
+    for (size_t plane = 0; plane < sample.planes(); ++plane) {
+      const double steps = sample.weight(plane);
+      std::ranges::transform(sums[column], sample.line(plane, column), sums[column].begin(),
+                             [&](double sum_ns, float ns) { return sum_ns + steps * ns; });
+    }
   });
+  for (size_t column = 1; column < sums.size(); ++column)
+    std::ranges::transform(sums[0], sums[column], sums[0].begin(), std::plus{});
+  const double ratio = std::ranges::max(sums[0]) / mean(pick(sums[0], ranks));
+  if (ratio <= 1 + kLeastExcess) return;
+  series.longest_over_mean = ratio;
+  series.add_up();
 }
 
-void explain(Report& report, Replay& replay, std::future<Stragglers>& stragglers) {
-  std::vector<Cause> causes = take_interference(replay);
-  for (const Cause& cause : causes) book_held(cause, report.account);
-  const std::vector<Finding> long_steps = take_long_steps(replay, causes);
-  const size_t interferences = causes.size();
-  const size_t reach = replay.sample.whole() ? reach_of_steps(report.series, replay.weights()) : 0;
-  if (reach > 0) replay.blur_ticks(reach);
-  take_slow_ranks(replay, causes);
-  for (size_t turn = 0; turn < std::min(replay.groups.size(), kMostSlowGroups); ++turn) {
-    if (std::optional<Cause> group = take_slow_group(replay, causes))
-      causes.push_back(std::move(*group));
+void add_part(Explanation found, Report& report) {
+  const auto longest = std::ranges::max_element(report.parts, {}, &Part::wall_ns);
+  if (longest == report.parts.end() || found.part.wall_ns > longest->wall_ns)
+    report.remedies = found.remedies;
+  report.parts.push_back(found.part);
+  report.account += found.account;
+  report.unexplained_ns += found.unexplained_ns;
+  for (const size_t column : found.hiding_columns) {
+    if (std::ranges::count(report.hiding_columns, column) == 0)
+      report.hiding_columns.push_back(column);
   }
-  join_causes(replay, causes);
-  const std::vector<Finding> slowdowns =
-      find_slowdowns(replay, std::span(causes).first(interferences));
-
-  report.findings = price(replay, std::move(causes));
-  insert_by_cost(report.findings, long_steps);
-  insert_by_cost(report.findings, slowdowns);
-  report.stragglers = stragglers.get();
-  // In ticks that short, a stall is the program's own rhythm.
-  Remainder remainder = describe_remainder(
-      replay, reach > 0 ? std::nullopt
-                        : price_stalls(report.series, report.stragglers.episodes, report.findings));
-  if (report.series.moments.back().by_clock) fold_into(report.findings, remainder.findings);
-  insert_by_cost(report.findings, remainder.findings);
-  report.unexplained_ns = remainder.unexplained_ns;
-  for (Finding& finding : report.findings) find_regrid(report.series, finding);
+  // What is large for a short part may be nothing to the run.
+  std::erase_if(found.findings, [&](const Finding& of) {
+    return !of.masked && 2 * found.part.wall_ns < report.series.wall_ns &&
+           of.lost_ns < kLeastSaving * report.series.wall_ns;
+  });
+  merge_by_cost(report.findings, found.findings);
 }
 
-void decode_and_explain(Report& report, const Effort& effort, std::future<Stragglers>& stragglers) {
+void decode_and_explain(Report& report, const Effort& effort) {
   const query::Trace& trace = report.trace;
-  Sample sample(trace, report.series, effort);
-  if (report.group) narrow_to(trace, trace.groups()[*report.group], sample, report.series);
+  Series& series = report.series;
+  Sample sample(trace, series, effort);
+  if (report.group) narrow_to(trace, trace.groups()[*report.group], sample, series);
   report.decoded_moments = sample.planes();
-  report.loads = report.series.regions;
-  if (report.series.work.max_ns == 0) return;
-
-  const std::vector<Peers> groups = find_peers(trace, report.series, sample, report.group);
-  stand_in_for_finished(trace, report.series, groups, sample);
-  const Peers& largest_group =
-      *std::ranges::max_element(groups, {}, [](const Peers& of) { return of.ranks.size(); });
-  Phases phases = find_roles(trace, report.series, sample, largest_group);
-  split_phases(report.series, sample, groups, phases);
-  for (const size_t column : phases.slack) {
-    if (!is_wait(trace, column)) report.hiding_columns.push_back(column);
+  report.loads = series.regions;
+  report.working_ranks.assign(series.regions.size(), report.rank_count);
+  if (series.work.max_ns == 0) {
+    report.account = take_account(trace, series);
+    return;
   }
-  Replay replay(trace, report.series, sample, groups, phases);
-  report.account = take_account(replay);
-  if (groups.size() > 1) {
-    for (const Peers& peers : groups) report.groups.push_back(load_of(replay, peers));
-    for (size_t column = 0; column < sample.columns(); ++column)
-      report.loads[column] = load_among_peers(replay, column);
+  measure_longest_rank(
+      sample,
+      report.group ? rank_list(trace.groups()[*report.group].ranks) : all_but({}, trace.ranks()),
+      series);
+  const std::vector<Peers> groups = find_peers(trace, series, sample, report.group);
+  stand_in_for_finished(trace, series, groups, sample);
+  if (groups.size() > 1) note_groups(sample, groups, report);
+  const std::vector<Range<size_t>> parts = find_parts(trace, series);
+  if (parts.size() == 1) return add_part(explain(trace, series, sample, groups), report);
+  for (const Range<size_t> moments : parts) {
+    const Series own = series.slice(moments);
+    Sample values(sample, series, moments);
+    add_part(explain(trace, own, values, find_peers(trace, own, values, report.group)), report);
   }
-  explain(report, replay, stragglers);
 }
 
 }  // namespace
 
 Report::Report(const query::Trace& trace, const query::Selection& selection, const Effort& effort)
-    : trace(trace), group(selection.group) {
+    : trace(trace), group(selection.group), grid(selection.grid) {
   for (const uint32_t rank : rank_list(selection.peers(trace))) {
     ++rank_count;
     cores += trace.threads_of(rank);
@@ -147,8 +135,8 @@ Report::Report(const query::Trace& trace, const query::Selection& selection, con
       std::async(searches_values ? std::launch::deferred : std::launch::async,
                  [&] { return std::move(search).finish(); });
   if (searches_values) found.wait();
-  decode_and_explain(*this, effort, found);
-  if (found.valid()) stragglers = found.get();
+  decode_and_explain(*this, effort);
+  stragglers = found.get();
 
   columns = costliest_columns(trace, loads);
   std::erase_if(columns, [&](size_t column) { return !selection.has_column(column); });

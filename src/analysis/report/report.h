@@ -8,9 +8,8 @@
 #include <string>
 #include <vector>
 
-#include "analysis/causes/account.h"
 #include "analysis/causes/culprits.h"
-#include "analysis/causes/finding.h"
+#include "analysis/causes/explanation.h"
 #include "analysis/series/series.h"
 #include "analysis/series/timeline.h"
 #include "analysis/stalls/stragglers.h"
@@ -35,19 +34,24 @@ struct Report {
 
   const query::Trace& trace;
   std::optional<size_t> group;
+  query::RankGrid grid;
   uint32_t rank_count = 0;
   uint64_t cores = 0;  // One for each thread of those ranks.
   Series series;
   size_t decoded_moments = 0;
 
+  // These are of all parts together, but for the remedies, which are those of the longest.
+  std::vector<Part> parts;
   Account account;
   std::vector<Finding> findings;  // In the order in which to fix them.
   double unexplained_ns = 0;      // Imbalance that is in no finding.
+  std::optional<Remedies> remedies;
   std::vector<GroupLoad> groups;
   std::vector<size_t> hiding_columns;  // Work regions in which ranks wait for each other.
 
-  std::vector<Load> loads;      // By column, among the groups that work there.
-  std::vector<size_t> columns;  // The work regions that ran, the costliest first.
+  std::vector<Load> loads;            // By column, among the groups that work there.
+  std::vector<size_t> working_ranks;  // By column: how many those groups have.
+  std::vector<size_t> columns;        // The work regions that ran, the costliest first.
   Timeline timeline;
   std::optional<Change> change;
   std::vector<Culprit> ranks;

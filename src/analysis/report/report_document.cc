@@ -2,6 +2,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 
 #include "analysis/report/wording.h"
@@ -12,8 +13,6 @@ namespace laggard::analysis {
 namespace {
 
 constexpr size_t kShortAnswerFindings = 3;
-// Findings beyond a table's length are shown all the same if they save this share of the wall time.
-constexpr double kLargeSaving = 0.05;
 // Less of the wall time than this is not mentioned as unexplained, or shown in the tree.
 constexpr double kLeastMentioned = 0.01;
 
@@ -28,7 +27,7 @@ Section causes(const Report& report, size_t rows) {
   const double wall_ns = report.series.wall_ns;
   size_t shown = std::min(rows, report.findings.size());
   for (size_t i = shown; i < std::min(2 * rows, report.findings.size()); ++i) {
-    if (report.findings[i].lost_ns >= kLargeSaving * wall_ns) shown = i + 1;
+    if (report.findings[i].lost_ns >= kLargeLoss / 2 * wall_ns) shown = i + 1;
   }
   double rest_ns = 0;
   for (size_t i = 0; i < report.findings.size(); ++i) {
@@ -62,6 +61,7 @@ Section rest(const Report& report) {
         report.findings.empty() ? "The" : "A further", duration_text(report.unexplained_ns),
         percent_text(share)));
   }
+  if (std::string text = remedies_text(report); !text.empty()) sentences.push_back(std::move(text));
   if (sentences.empty()) return {};
   return {"", {fmt::format("{}", fmt::join(sentences, " "))}};
 }
@@ -71,7 +71,7 @@ Section stalls(const Report& report, size_t rows) {
   for (const Episode& episode : report.stragglers.episodes) {
     if (apart.size() < rows && !is_explained(episode, report.findings)) apart.push_back(episode);
   }
-  return {"Worst stalls", {}, episode_table(report.trace, apart, rows)};
+  return {"Worst stalls", {}, episode_table(report.trace, apart, rows, report.grid)};
 }
 
 Section spare(int order, Section section) {
@@ -181,8 +181,10 @@ std::string exactness_text(const Report& report) {
                                                count_text(report.decoded_moments));
   return fmt::format(
       "{} estimates, from decoded values{}.",
-      report.group
-          ? "A group's figures are"
+      report.group ? "A group's figures are"
+      : moments < report.series.saved_steps ||
+              report.account.imbalance_ns < std::floor(report.series.work.imbalance_ns())
+          ? "Work is exact. Findings, savings and the split of the waiting are"
           : "Work and imbalance are exact. Findings, savings and the split of other waiting are",
       sample);
 }

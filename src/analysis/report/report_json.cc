@@ -1,4 +1,5 @@
 // A report as one JSON object. docs/reading.md describes its fields.
+#include <fmt/ranges.h>
 #include <nlohmann/json.hpp>
 
 #include <algorithm>
@@ -41,6 +42,55 @@ Json array_of(const std::vector<Item>& items, Convert convert, size_t most = SIZ
   return array;
 }
 
+// Such as "0-15,32".
+template <typename Number>
+std::string list_text(const std::vector<Range<Number>>& ranges) {
+  std::vector<std::string> texts;
+  for (const Range<Number>& range : ranges) texts.push_back(to_text(range));
+  return fmt::format("{}", fmt::join(texts, ","));
+}
+
+Json claim_json(const query::Trace& trace, const std::optional<Claim>& claim) {
+  if (!claim) return {};
+  return {{"region", region_name(trace, claim->column)},
+          {"peers", list_text(query::ranges_of(claim->peers))},
+          {"steps", list_text(claim->steps)},
+          {"ns", std::round(claim->ns)},
+          {"peers_ns", std::round(claim->peers_ns)}};
+}
+
+Json stop_json(const Claim& stop) {
+  return {{"first_step", stop.steps[0].first},
+          {"steps", stop.steps[0].count},
+          {"ranks", list_text(query::ranges_of(stop.ranks))},
+          {"ns", std::round(stop.ns)},
+          {"mean_ns", std::round(stop.peers_ns)}};
+}
+
+Json remedies_json(const Report& report) {
+  if (!report.remedies) return {};
+  const Remedies& of = *report.remedies;
+  const Regrids& own = of.rebalances;
+  return {
+      {"first_step", of.steps.first},
+      {"steps", of.steps.count},
+      {"uneven_ns", std::round(of.uneven_ns)},
+      {"weights_ns", std::round(of.weights_ns)},
+      {"unsavable_ns", std::round(of.unsavable_ns)},
+      {"intervals",
+       array_of(
+           of.intervals,
+           [](const Interval& interval) {
+             return Json{{"steps", interval.steps}, {"saved_ns", std::round(interval.saved_ns)}};
+           })},
+      {"interval_steps", of.advice ? Json(of.advice->steps) : Json()},
+      {"saved_ns", std::round(of.advice ? of.advice->saved_ns : 0)},
+      {"current_interval_steps", or_null(own.period != 0, own.period)},
+      {"cost_ns", own.cost_ns ? Json(std::round(*own.cost_ns)) : Json()},
+      {"region", region_name(report.trace, own.column)},
+      {"text", remedies_text(report)}};
+}
+
 Json finding_json(const Report& report, const Finding& finding) {
   const FindingText text = describe(report, finding);
   return {{"kind", text.kind},
@@ -53,11 +103,15 @@ Json finding_json(const Report& report, const Finding& finding) {
           {"ranks", finding.ranks},
           {"host", text.host ? Json(valid_utf8(report.trace.hosts().names[*text.host])) : Json()},
           {"who", text.who},
-          {"region",
-           region_name(report.trace, finding.column ? finding.column : finding.regrid_column)},
+          {"region", region_name(report.trace, finding.column)},
           {"percent_over_mean", 100 * finding.over_mean()},
           {"lost_ns", std::round(finding.lost_ns)},
+          {"least_ns", std::round(finding.lost_ns - finding.less_ns)},
+          {"most_ns", std::round(finding.lost_ns + finding.more_ns)},
           {"dealt_out_ns", finding.shared_ns ? Json(std::round(*finding.shared_ns)) : Json()},
+          {"claim", claim_json(report.trace, finding.claim)},
+          {"path", array_of(finding.path, stop_json)},
+          {"stay_steps", or_null(finding.stay_steps > 0, std::round(finding.stay_steps))},
           {"text", text.sentences}};
 }
 
@@ -91,6 +145,14 @@ Json change_json(const std::optional<Change>& change) {
 
 void add_answer(const Report& report, Json& json) {
   json["wall_ns"] = std::round(report.series.wall_ns);
+  constexpr std::array kSources = {"clock", "sums", "supposed"};
+  json["wall_source"] = kSources.at(static_cast<size_t>(report.series.source));
+  json["parts"] = array_of(report.parts, [&](const Part& part) {
+    return Json{
+        {"first_step", part.steps.first},      {"steps", part.steps.count},
+        {"wall_ns", std::round(part.wall_ns)}, {"region", region_name(report.trace, part.column)},
+        {"horizon_steps", part.horizon_steps}, {"phases", part.phases}};
+  });
   json["headline"] = headline(report);
   json["account"] = array_of(parts_of(report), [](const AccountPart& part) {
     return Json{{"part", part.name},
@@ -102,6 +164,7 @@ void add_answer(const Report& report, Json& json) {
   json["findings"] =
       array_of(report.findings, [&](const Finding& of) { return finding_json(report, of); });
   json["unexplained_ns"] = std::round(report.unexplained_ns);
+  json["remedies"] = remedies_json(report);
   json["notes"] = notes(report);
   json["groups"] = array_of(report.groups, [](const GroupLoad& of) {
     return with_load({{"name", valid_utf8(of.name)},
@@ -117,7 +180,9 @@ void add_tables(const Report& report, Json& json) {
   std::ranges::stable_sort(columns, std::greater{},
                            [&](size_t of) { return report.series.regions[of].imbalance_ns(); });
   json["regions"] = array_of(columns, [&](size_t column) {
-    return with_load({{"name", region_name(trace, column)}}, report.series.regions[column]);
+    return with_load(
+        {{"name", region_name(trace, column)}, {"working_ranks", report.working_ranks[column]}},
+        report.series.regions[column]);
   });
   json["tree"] = array_of(region_tree(trace, report.series), [&](const Branch& of) {
     return Json{{"name", region_name(trace, of.column)},

@@ -66,7 +66,7 @@ TEST(Report, BlamesTheSlowRankOfATinyRunAndNotThoseWaiting) {
   EXPECT_THAT(run.report.findings[0].ranks, ElementsAre(2));
   EXPECT_EQ(run.report.findings[0].column, 1U);
   EXPECT_EQ(run.report.ranks[0].slowest_steps, 20U);
-  EXPECT_THAT(run.text(), HasSubstr("for the others in work1 throughout"));
+  EXPECT_THAT(run.text(), HasSubstr("than the others in work1 throughout"));
 }
 
 TEST(Report, BlamesNobodyInABalancedRun) {
@@ -121,21 +121,21 @@ TEST(Report, TellsASlowHostFromHeavyRanks) {
   }
 }
 
-TEST(Report, SeesImbalanceGrowUntilEachRegrid) {
-  for (const size_t period : {5, 20, 70}) {
-    for (const bool same_rank : {true, false}) {
-      Grid grid = kCalm.grid();
-      for (size_t step = 0; step < 160; ++step) {
-        const uint32_t rank = same_rank ? 9 : step / period * 37 % 128;
-        slow_down(grid, {step, 1}, {rank, 1}, kAllWork, 1 + 0.6 * (step % period) / period);
-        if (step % period != 0) slow_down(grid, {step, 1}, {0, 128}, {5, 1}, 0);
-      }
-      const Case run(grid);
-      ASSERT_THAT(run.kinds(), ElementsAre(Kind::kGrowsToRegrid)) << period << run.text();
-      EXPECT_EQ(run.report.findings[0].period, period);
-      EXPECT_EQ(run.report.findings[0].regrid_column, 5U);
-    }
-  }
+TEST(Report, DrawsTicksOnAnAxisOfTime) {
+  Grid grid = Model{.ranks = 4, .steps = 64}.grid();
+  const query::Trace trace = query::TraceBuilder({.ranks = 4})
+                                 .add_steps(Model::regions(), grid, {.tick_ns = 250'000'000})
+                                 .add_steps(Model::regions(), grid, {.tick_ns = 750'000'000})
+                                 .end()
+                                 .open();
+  const Report report(trace, query::Selection::all(trace));
+  const auto later =
+      std::ranges::find(report.timeline.bars, 64U, [](const Bar& of) { return of.steps.first; });
+  ASSERT_NE(later, report.timeline.bars.end());
+  EXPECT_DOUBLE_EQ(later->from, 0.25);
+  EXPECT_THAT(to_html(to_document(report, "t", 3), report), HasSubstr(R"(x="240.0")"));
+  EXPECT_THAT(to_terminal(to_document(report, "t", 3), &report.timeline),
+              HasSubstr(" 1:04.000  ("));
 }
 
 TEST(Report, NamesALongSlowdown) {

@@ -21,6 +21,9 @@ struct FindingText {
 
 FindingText describe(const Report& report, const Finding& finding);
 
+// What fixed weights and rebalancing would save. Empty if neither is worth a thought.
+std::string remedies_text(const Report& report);
+
 struct AccountPart {
   std::string_view name;  // For JSON.
   std::string_view label;
@@ -40,6 +43,8 @@ std::vector<std::string> notes(const Report& report);
 
 // "step 7", "steps 7-26 (0:07.000 to 0:27.000)", or for ticks of the clock their times alone.
 std::string span_text(const query::Trace& trace, StepRange steps);
+// "12 steps", or the time that so many ticks take around a step.
+std::string length_text(const query::Trace& trace, uint64_t step, double steps);
 // Empty for none.
 std::string region_text(const query::Trace& trace, std::optional<size_t> column);
 

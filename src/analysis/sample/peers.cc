@@ -31,9 +31,7 @@ class Habits {
     if (!std::ranges::all_of(planes, is_stopped)) std::erase_if(planes, is_stopped);
     planes = thinned<uint32_t>(
         planes, std::max(kPlanesToCompare, kValuesToCompare / (sample.ranks() * sample.columns())));
-    for (size_t column = 0; column < sample.columns(); ++column) {
-      if (!is_wait(trace, column)) columns_.push_back(column);
-    }
+    columns_ = work_columns(trace);
     sums_.assign(columns_.size(), std::vector<float>(sample.ranks()));
     for_each_plane(columns_.size(), [&](size_t i) {
       for (const size_t plane : planes)
@@ -173,8 +171,7 @@ void narrow_to(const query::Trace& trace, const Group& group, Sample& sample, Se
     };
     moment.work = all_steps(own.work);
     moment.running_ranks = ranks.size();
-    moment.recorded_ns = std::max(own.recorded_ns * steps, moment.work.max_ns);
-    moment.wall_ns = std::max(moment.wall_ns, moment.recorded_ns);
+    moment.recorded_ns = own.recorded_ns * steps;
     moment.slowest_column = own.slowest_column;
     moment.listed = own.listed;
     moment.entries = own.entries;

@@ -4,8 +4,9 @@
 #include <deque>
 #include <numeric>
 
-#include "analysis/patterns/pattern.h"
 #include "analysis/patterns/statistics.h"
+#include "analysis/sample/coupling.h"
+#include "model/check.h"
 
 namespace laggard::analysis {
 namespace {
@@ -23,6 +24,11 @@ bool lists_any(const Moment& moment, std::span<const uint32_t> ranks, size_t pla
       [&](const RankValue& entry) { return std::ranges::binary_search(ranks, entry.rank); });
 }
 
+// A tick may hold parts of several phases, but lasts no longer for that.
+double within_tick_ns(const Moment& moment, double ns) {
+  return moment.by_clock ? std::min(ns, moment.wall_ns / moment.steps.count) : ns;
+}
+
 // A few planes show a period or an edge poorly. All the moments that they stand for show it well.
 void date_by_moments(const Series& series, std::span<const double> touched, Finding& finding) {
   std::vector<uint64_t> steps;
@@ -33,6 +39,17 @@ void date_by_moments(const Series& series, std::span<const double> touched, Find
   finding.period = when->period;
   finding.steps.first = steps[when->members.front()];
   finding.steps.count = series.moments[when->members.back()].steps.end() - finding.steps.first;
+}
+
+template <typename Visit>
+void for_each_line(const Cause& cause, const Visit& visit) {
+  for (const Removal& removal : cause.removals) {
+    for (size_t place = 0; place < removal.planes.size(); ++place) {
+      for (size_t k = 0; k < removal.columns.size(); ++k)
+        visit(removal, removal.columns[k], removal.weights[place],
+              &removal.ns[removal.offset(place, k)]);
+    }
+  }
 }
 
 }  // namespace
@@ -55,6 +72,61 @@ Replay::Replay(const query::Trace& trace, const Series& series, Sample& sample,
       sample.add_up(plane, phases.columns[phase], own_sums(plane, phase));
     return moment(plane).recorded_ns / moment(plane).steps.count - paced_ns(plane);
   });
+  horizon_ = fit_horizon();
+}
+
+// With a barrier, the most work and the least waiting add up to the step. If they come to more, the
+// ranks have not all waited for the slowest.
+double Replay::fit_horizon() const {
+  if (series.in_ticks() || series.source == WallSource::kSupposed) return 1;
+  const std::vector<uint32_t> ranks = all_but({}, sample.ranks());
+  const double transfer_ns = over_run([&](size_t plane) {
+    std::vector<float> waits(ranks.size());
+    sample.add_up(plane, phases.slack, waits);
+    double ns = INFINITY;
+    for (const Peers& peers : groups)
+      ns = std::min<double>(ns, std::ranges::min(gather(waits, peers.ranks)));
+    // A step's share of a window's waits says nothing of who came last in it.
+    const Moment& own = moment(plane);
+    const bool shared = trace.windows(own.steps).front().steps.count > 1;
+    return shared ? std::clamp((own.recorded_ns - own.work.max_ns) / own.steps.count, 0.0, ns) : ns;
+  });
+  const double took_ns =
+      over_run([&](size_t plane) { return moment(plane).wall_ns / moment(plane).steps.count; });
+  const Coupling totals(planes(), ranks.size(), [&](size_t plane, std::span<float> line) {
+    std::ranges::transform(read(plane, std::nullopt, ranks), line.begin(),
+                           [&](float ns) { return static_cast<float>(weights_[plane] * ns); });
+  });
+  if (totals.time_ns(1) + transfer_ns < (1 + kLeastSaving) * took_ns) return 1;
+  return totals.horizon_for(took_ns - transfer_ns);
+}
+
+double Replay::play_ns(double horizon, std::span<const double> weights,
+                       const Change& change) const {
+  LAGGARD_CHECK(weights.size() == planes());
+  const auto write = [&](size_t plane, size_t phase, std::span<float> line) {
+    std::ranges::copy(sums(plane, phase), line.begin());
+    if (change) change(plane, phase, line);
+  };
+  double ns = 0;
+  for (size_t phase = 0; horizon > 1 && phase < phase_count(); ++phase) {
+    ns += Coupling(planes(), sample.ranks(), [&](size_t plane, std::span<float> line) {
+            write(plane, phase, line);
+            for (float& value : line) value *= static_cast<float>(weights[plane]);
+          }).time_ns(horizon);
+  }
+  if (horizon > 1) return ns;
+  return sum(by_plane([&](size_t plane) {
+    if (weights[plane] == 0 || !change)
+      return weights[plane] == 0 ? 0 : weights[plane] * paced_ns(plane);
+    std::vector<float> line(sample.ranks());
+    double step_ns = 0;
+    for (size_t phase = 0; phase < phase_count(); ++phase) {
+      write(plane, phase, line);
+      step_ns += largest(line);
+    }
+    return weights[plane] * (phase_count() > 1 ? within_tick_ns(moment(plane), step_ns) : step_ns);
+  }));
 }
 
 size_t Replay::rank_count() const {
@@ -96,9 +168,7 @@ std::vector<float> Replay::read(size_t plane, Where where, std::span<const uint3
 double Replay::paced_ns(size_t plane) const {
   double ns = 0;
   for (size_t phase = 0; phase < phase_count(); ++phase) ns += largest(sums(plane, phase));
-  // A tick may hold parts of several phases, but lasts no longer for that.
-  const Moment& own = moment(plane);
-  return own.by_clock && phase_count() > 1 ? std::min(ns, own.wall_ns / own.steps.count) : ns;
+  return phase_count() > 1 ? within_tick_ns(moment(plane), ns) : ns;
 }
 
 double Replay::yardstick_ns(size_t plane, Where where, const Peers& peers) const {
@@ -106,39 +176,33 @@ double Replay::yardstick_ns(size_t plane, Where where, const Peers& peers) const
 }
 
 void Replay::take_away(Removal& removal, const Scale& scale) {
-  const size_t count = removal.ranks.size();
-  removal.ns.assign(removal.planes.size() * phase_count() * count, 0);
+  LAGGARD_CHECK(removal.weights.size() == removal.planes.size());
+  if (removal.columns.empty()) removal.columns = phases.pace_columns();
+  removal.ns.assign(removal.offset(removal.planes.size(), 0), 0);
   for_each_plane(removal.planes.size(), [&](size_t place) {
     const size_t plane = removal.planes[place];
-    for (size_t phase = 0; phase < phase_count(); ++phase) {
-      float* removed = &removal.ns[(place * phase_count() + phase) * count];
-      for (const size_t column : phases.columns[phase]) {
-        const std::span<float> line = values_.line(plane, column);
-        std::vector<float> values = gather(line, removal.ranks);
-        scale(plane, column, values);
-        for (size_t i = 0; i < count; ++i)
-          removed[i] += std::exchange(line[removal.ranks[i]], values[i]) - values[i];
+    for (size_t k = 0; k < removal.columns.size(); ++k) {
+      const size_t column = removal.columns[k];
+      const std::span<float> line = values_.line(plane, column);
+      const std::span<float> own = own_sums(plane, phases.phase_of(column));
+      float* removed = &removal.ns[removal.offset(place, k)];
+      std::vector<float> values = gather(line, removal.ranks);
+      scale(plane, column, values);
+      for (size_t i = 0; i < values.size(); ++i) {
+        removed[i] = std::exchange(line[removal.ranks[i]], values[i]) - values[i];
+        own[removal.ranks[i]] -= removed[i];
       }
-      const std::span<float> line = own_sums(plane, phase);
-      for (size_t i = 0; i < count; ++i) line[removal.ranks[i]] -= removed[i];
     }
   });
 }
 
-void Replay::copy_plane(size_t from, size_t to) {
+void Replay::set_aside(size_t plane, size_t usual) {
   for (size_t column = 0; column < sample.columns(); ++column)
-    std::ranges::copy(sample.line(from, column), values_.line(to, column).begin());
+    std::ranges::copy(sample.line(usual, column), values_.line(plane, column).begin());
   for (size_t phase = 0; phase < phase_count(); ++phase)
-    std::ranges::copy(sums(from, phase), own_sums(to, phase).begin());
-  unpaced_ns_[to] = unpaced_ns_[from];
-}
-
-void Replay::set_aside(std::span<const uint32_t> idle) {
-  const std::vector<uint32_t> others = all_but(idle, planes());
-  for (size_t i = 0; i < idle.size() && !others.empty(); ++i) {
-    copy_plane(others[others.size() - 1 - i % others.size()], idle[i]);
-    weights_[idle[i]] = 0;
-  }
+    std::ranges::copy(sums(usual, phase), own_sums(plane, phase).begin());
+  unpaced_ns_[plane] = unpaced_ns_[usual];
+  weights_[plane] = 0;
 }
 
 void Replay::blur_ticks(size_t reach) {
@@ -174,12 +238,16 @@ void Replay::blur_ticks(size_t reach) {
 
 void Replay::shift(const Cause& cause, float sign) {
   for (const Removal& removal : cause.removals) {
-    const size_t count = removal.ranks.size();
     for_each_plane(removal.planes.size(), [&](size_t place) {
-      for (size_t phase = 0; phase < phase_count(); ++phase) {
-        const std::span<float> line = own_sums(removal.planes[place], phase);
-        const float* removed = &removal.ns[(place * phase_count() + phase) * count];
-        for (size_t i = 0; i < count; ++i) line[removal.ranks[i]] += sign * removed[i];
+      const size_t plane = removal.planes[place];
+      for (size_t k = 0; k < removal.columns.size(); ++k) {
+        const std::span<float> line = values_.line(plane, removal.columns[k]);
+        const std::span<float> own = own_sums(plane, phases.phase_of(removal.columns[k]));
+        const float* removed = &removal.ns[removal.offset(place, k)];
+        for (size_t i = 0; i < removal.ranks.size(); ++i) {
+          line[removal.ranks[i]] += sign * removed[i];
+          own[removal.ranks[i]] += sign * removed[i];
+        }
       }
     });
   }
@@ -229,24 +297,21 @@ void Replay::date(const When& when, Finding& finding) const {
   date(when, of_nobody, finding);
 }
 
-void Cause::add_by_rank(std::vector<double>& by_rank) const {
-  for (const Removal& removal : removals) {
-    const size_t count = removal.ranks.size();
-    const size_t lines = removal.ns.size() / count;
-    for (size_t line = 0; line < lines; ++line) {
-      const double weight = removal.weights[line * removal.planes.size() / lines];
-      for (size_t i = 0; i < count; ++i)
-        by_rank[removal.ranks[i]] += weight * removal.ns[line * count + i];
-    }
-  }
+std::vector<double> Cause::by_rank(size_t ranks) const {
+  std::vector<double> ns(ranks);
+  for_each_line(*this, [&](const Removal& removal, size_t, double weight, const float* line) {
+    for (size_t i = 0; i < removal.ranks.size(); ++i) ns[removal.ranks[i]] += weight * line[i];
+  });
+  return ns;
 }
 
-void name_the_heavier(std::span<const double> by_rank, size_t peers, Finding& finding) {
-  const double even_ns = sum(by_rank) / peers;
-  finding.ranks.clear();
-  for (uint32_t rank = 0; rank < by_rank.size(); ++rank) {
-    if (by_rank[rank] > even_ns) finding.ranks.push_back(rank);
-  }
+std::vector<double> Cause::by_column(size_t columns) const {
+  std::vector<double> ns(columns);
+  for_each_line(*this,
+                [&](const Removal& removal, size_t column, double weight, const float* line) {
+                  ns[column] += weight * largest({line, removal.ranks.size()});
+                });
+  return ns;
 }
 
 }  // namespace laggard::analysis

@@ -1,5 +1,6 @@
-// Plays a sample's steps through its phases, so that a cause can be taken away and the time saved
-// be read off. Its methods use all workers; the const ones may run on several threads at once.
+// Plays a sample's steps through its phases and its coupling, so that a cause can be taken away and
+// the time saved be read off. Its methods use all workers; the const ones may run on several
+// threads at once.
 #pragma once
 
 #include <functional>
@@ -8,6 +9,7 @@
 #include <vector>
 
 #include "analysis/causes/finding.h"
+#include "analysis/patterns/pattern.h"
 #include "analysis/sample/phases.h"
 
 namespace laggard::analysis {
@@ -23,29 +25,33 @@ inline constexpr double kYardstickQuantile = 0.2;
 struct Removal {
   std::vector<uint32_t> ranks;
   std::vector<uint32_t> planes;
+  std::vector<size_t> columns = {};  // If none are given, all that set the pace.
   std::vector<double> weights = {};  // For each of `planes`, the steps that it stands for here.
-  std::vector<float> ns = {};        // By place in `planes`, phase, and place in `ranks`.
+  std::vector<float> ns = {};        // By place in `planes`, in `columns` and in `ranks`.
+
+  size_t offset(size_t place, size_t column_place) const {
+    return (place * columns.size() + column_place) * ranks.size();
+  }
 };
 
 // A finding before it is priced.
 struct Cause {
-  Finding finding;
-  std::vector<Removal> removals;
-  size_t peers = 0;      // How many ranks could share the extra work. Zero if it is not work.
-  double excess_ns = 0;  // Of one of its ranks, over the whole run.
-  bool sure = true;      // Far beyond any noise.
+  Finding finding = {};
+  std::vector<Removal> removals = {};
+  const Peers* peers = nullptr;  // Those among which it was found.
+  size_t sharers = 0;            // How many ranks could share the extra work. Zero if it is none.
+  bool must_be_shared = false;   // That work cannot vanish.
+  double excess_ns = 0;          // Of one of its ranks, over the whole run.
+  bool sure = true;              // Far beyond any noise.
   // Time that they lost inside a wait while all others waited too, and how much of it looked like
   // taking turns.
   double held_ns = 0;
   double held_as_turns_ns = 0;
 
-  // Adds what was taken from each of its ranks over the whole run.
-  void add_by_rank(std::vector<double>& by_rank) const;
+  // What was taken over the whole run: from each rank, and in each column from whoever gave most.
+  std::vector<double> by_rank(size_t ranks) const;
+  std::vector<double> by_column(size_t columns) const;
 };
-
-// Names only those with more than an even share of the extra work. The others would get more work
-// if it were dealt out.
-void name_the_heavier(std::span<const double> by_rank, size_t peers, Finding& finding);
 
 class Replay {
  public:
@@ -62,6 +68,7 @@ class Replay {
   size_t planes() const { return sample.planes(); }
   size_t rank_count() const;  // Of all its groups.
   size_t phase_count() const { return phases.columns.size(); }
+  std::vector<uint32_t> all_planes() const { return all_but({}, planes()); }
   const Moment& moment(size_t plane) const { return series.moments[sample.moment_of(plane)]; }
   // For each plane.
   std::span<const uint64_t> steps() const { return steps_; }
@@ -78,22 +85,27 @@ class Replay {
   double paced_ns(size_t plane) const;
   double yardstick_ns(size_t plane, Where where, const Peers& peers) const;
 
+  // Changes a copy of a phase's sums in one plane.
+  using Change = std::function<void(size_t plane, size_t phase, std::span<float> sums)>;
+  // How long the run would take, but for its communication, if the ranks met once in `horizon`
+  // planes and each plane stood for so many steps.
+  double play_ns(double horizon, std::span<const double> weights, const Change& change = {}) const;
+  double play_ns(const Change& change = {}) const { return play_ns(horizon_, weights_, change); }
+  // The one with which the recorded work gives the recorded time.
+  double horizon() const { return horizon_; }
+
   // What the phases did not explain of a step, before anything was taken away.
   double unpaced_ns(size_t plane) const { return unpaced_ns_[plane]; }
 
   // Multiplies the values of the removal's ranks in its planes, and notes what that took.
   using Scale = std::function<void(size_t plane, size_t column, std::span<float> values)>;
   void take_away(Removal& removal, const Scale& scale);
-  // Gives one plane another's values, as if its step had been like that one.
-  void copy_plane(size_t from, size_t to);
-
-  // Fills these planes with the values of the others, and gives them no weight.
-  void set_aside(std::span<const uint32_t> planes);
+  // Gives a plane the values of a `usual` one, and no weight.
+  void set_aside(size_t plane, size_t usual);
 
   // Averages each tick with those within `reach` of it.
   void blur_ticks(size_t reach);
 
-  // These two change the sums alone, for pricing.
   void put_back(const Cause& cause) { shift(cause, 1); }
   void take_again(const Cause& cause) { shift(cause, -1); }
 
@@ -104,6 +116,7 @@ class Replay {
   void date(const When& when, Finding& finding) const;
 
  private:
+  double fit_horizon() const;
   std::span<float> own_sums(size_t plane, size_t phase);
   void shift(const Cause& cause, float sign);
 
@@ -112,6 +125,7 @@ class Replay {
   std::vector<double> weights_;
   std::unique_ptr<float[]> sums_;
   std::vector<double> unpaced_ns_;
+  double horizon_ = 1;
 };
 
 }  // namespace laggard::analysis

@@ -17,26 +17,10 @@ namespace {
 // Enough tasks to keep the workers evenly busy, and few enough to cost nothing.
 constexpr size_t kTasksPerWorker = 4;
 
-// Turns a line of a widened window into that of one of its steps.
-void share_out(const query::StepShares& shares, const Tiling& tiling, uint64_t step,
-               std::span<float> line) {
-  std::vector<int64_t> step_ns;
-  for (uint32_t tile = 0; tile < tiling.tiles(); ++tile) {
-    const RankRange ranks = tiling.ranks_of({0, tile});
-    const std::span<float> own = line.subspan(ranks.first, ranks.count);
-    step_ns.resize(ranks.count);
-    shares.share_out(step, ranks, std::vector<int64_t>(own.begin(), own.end()), step_ns);
-    std::ranges::copy(step_ns, own.begin());
-  }
-}
-
 // The errors of a rank's regions add up, but the largest totals are known exactly.
 void match_total_work(const query::Trace& trace, const Moment& moment, size_t plane,
                       Sample& sample) {
-  std::vector<size_t> work;
-  for (size_t column = 0; column < sample.columns(); ++column) {
-    if (!is_wait(trace, column)) work.push_back(column);
-  }
+  const std::vector<size_t> work = work_columns(trace);
   std::vector<float> totals(sample.ranks());
   sample.add_up(plane, work, totals);
   std::vector<float> factors(sample.ranks());
@@ -51,14 +35,8 @@ void match_total_work(const query::Trace& trace, const Moment& moment, size_t pl
   }
 }
 
-// Turns the values of a moment's window into those of one of its steps.
-void refine(const query::Trace& trace, const query::BlockReader& reader, const Moment& moment,
-            size_t plane, Sample& sample) {
-  const query::Window& window = trace.windows(moment.steps).front();
-  for (size_t column = 0; window.steps != moment.steps && column < sample.columns(); ++column) {
-    share_out(query::StepShares(reader, window, column), trace.tiling(), moment.steps.first,
-              sample.line(plane, column));
-  }
+// Turns a moment's values into those of one of its steps.
+void refine(const query::Trace& trace, const Moment& moment, size_t plane, Sample& sample) {
   match_total_work(trace, moment, plane, sample);
   for (size_t column = 0; moment.steps.count > 1 && column < sample.columns(); ++column) {
     for (float& ns : sample.line(plane, column)) ns /= moment.steps.count;
@@ -91,9 +69,26 @@ Sample::Sample(const query::Trace& trace, Series& series, const Effort& effort)
     if (damaged.empty()) break;
     for (const Unreadable& part : damaged) leave_out(series, part);
   }
+  weigh(series.moments);
+}
+
+Sample::Sample(const Sample& whole, const Series& series, Range<size_t> moments)
+    : ranks_(whole.ranks_), columns_(whole.columns_) {
+  const std::vector<uint32_t>& all = whole.choice_.moments;
+  const size_t first = std::ranges::lower_bound(all, moments.first) - all.begin();
+  const size_t end = std::ranges::lower_bound(all, moments.end()) - all.begin();
+  if (first == end) return;
+  for (size_t plane = first; plane < end; ++plane)
+    choice_.moments.push_back(all[plane] - moments.first);
+  for (size_t moment = moments.first; moment < moments.end(); ++moment)
+    choice_.stand_ins.push_back(std::clamp(whole.plane_for(moment), first, end - 1) - first);
+  values_ = {whole.values_, &whole.values_[first * columns_ * ranks_]};
+  weigh(std::span(series.moments).subspan(moments.first, moments.count));
+}
+
+void Sample::weigh(std::span<const Moment> moments) {
   weights_.resize(planes());
-  for (size_t i = 0; i < series.moments.size(); ++i)
-    weights_[plane_for(i)] += series.moments[i].steps.count;
+  for (size_t i = 0; i < moments.size(); ++i) weights_[plane_for(i)] += moments[i].steps.count;
 }
 
 std::vector<Unreadable> Sample::decode(const query::Trace& trace, const Series& series) {
@@ -111,21 +106,20 @@ std::vector<Unreadable> Sample::decode(const query::Trace& trace, const Series& 
     const query::BlockReader reader(trace, moment(own.first).block);
     query::TileSelection part{std::vector<size_t>(columns_), {}};
     std::iota(part.columns.begin(), part.columns.end(), 0);
-    std::array<std::vector<size_t>, kBlockSteps> planes_of_row;
+    std::array<size_t, kBlockSteps> plane_of_row{};
     for (size_t plane = own.first; plane < own.end(); ++plane) {
-      part.planes.set(moment(plane).window_row);
-      planes_of_row[moment(plane).window_row].push_back(plane);
+      part.planes.set(moment(plane).tally_row);
+      plane_of_row.at(moment(plane).tally_row) = plane;
     }
     query::parallel_for(trace.tiling().tiles(), [&](size_t tile) {
       const size_t first_rank = tile * trace.tiling().tile_ranks;
-      reader.decode_lines(tile, part, [&](size_t row, size_t column, std::span<const int64_t> ns) {
-        for (const size_t plane : planes_of_row[row])
-          std::ranges::copy(ns, line(plane, column).begin() + first_rank);
-      });
+      query::decode_finest(
+          reader, tile, part, [&](size_t row, size_t column, std::span<const int64_t> ns) {
+            std::ranges::copy(ns, line(plane_of_row[row], column).begin() + first_rank);
+          });
     });
-    query::parallel_for(own.count, [&](size_t i) {
-      refine(trace, reader, moment(own.first + i), own.first + i, *this);
-    });
+    query::parallel_for(
+        own.count, [&](size_t i) { refine(trace, moment(own.first + i), own.first + i, *this); });
   };
   query::parallel_for(blocks.size(), [&](size_t index) {
     try {

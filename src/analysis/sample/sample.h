@@ -13,10 +13,17 @@
 
 namespace laggard::analysis {
 
+// So many planes from all over a run are enough to tell what is typical of it.
+inline constexpr size_t kFewPlanes = 48;
+// And so many, where each costs much.
+inline constexpr size_t kFewestPlanes = 16;
+
 class Sample {
  public:
   // Tiles that cannot be read are added to the series' `unreadable`, and their blocks left out.
   Sample(const query::Trace& trace, Series& series, const Effort& effort);
+  // The planes of some of its moments, which may be none. The two share their values.
+  Sample(const Sample& whole, const Series& series, Range<size_t> moments);
 
   size_t planes() const { return choice_.moments.size(); }
   size_t columns() const { return columns_; }
@@ -40,12 +47,13 @@ class Sample {
 
  private:
   std::vector<Unreadable> decode(const query::Trace& trace, const Series& series);
+  void weigh(std::span<const Moment> moments);
 
   uint32_t ranks_;
   size_t columns_;
   Choice choice_;
   std::vector<double> weights_;
-  std::unique_ptr<float[]> values_;  // Not a vector: the workers are the first to touch its pages.
+  std::shared_ptr<float[]> values_;  // Not a vector: the workers are the first to touch its pages.
 };
 
 // The values of some ranks.

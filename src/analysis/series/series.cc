@@ -2,7 +2,10 @@
 
 #include <algorithm>
 #include <optional>
+#include <unordered_map>
 
+#include "analysis/causes/finding.h"
+#include "model/check.h"
 #include "model/error.h"
 #include "query/block_reader.h"
 #include "query/parallel.h"
@@ -30,11 +33,6 @@ uint32_t running_ranks(const query::Trace& trace, uint64_t step) {
   return running;
 }
 
-// Format 1 does not say whether its times are a program's, or those of a replay.
-bool has_real_clock(const query::Trace& trace) {
-  return trace.has_clock() && trace.format_version() > 1;
-}
-
 void measure(const query::Trace& trace, const Tallies& tallies, Moment& moment,
              std::span<Load> loads) {
   const query::Block& block = trace.block(moment.block);
@@ -56,8 +54,6 @@ void measure(const query::Trace& trace, const Tallies& tallies, Moment& moment,
       moment.slowest_column = column;
     }
   }
-  moment.recorded_ns = std::max(moment.recorded_ns, moment.work.max_ns);
-  moment.wall_ns = std::max(moment.wall_ns, moment.recorded_ns);
 }
 
 Piece piece_of(const query::Trace& trace, size_t index, const Summary& summary, StepRange steps) {
@@ -81,7 +77,7 @@ Piece piece_of(const query::Trace& trace, size_t index, const Summary& summary, 
       moment.running_ranks = running_ranks(trace, step);
       moment.by_clock = block.cut() == query::Cut::kClock;
       for (const query::StepTime& time : std::span(block.times).subspan(step_row, length))
-        moment.wall_ns += has_real_clock(trace) ? time.wall_ns : 0;
+        moment.wall_ns += time.wall_ns;
       measure(trace, finest_tallies(summary), moment, loads);
       for (size_t column = 0; column < columns; ++column) {
         piece.loads.emplace_back(loads[column]);
@@ -90,6 +86,18 @@ Piece piece_of(const query::Trace& trace, size_t index, const Summary& summary, 
     }
   }
   return piece;
+}
+
+// Whether some rank's work alone is longer than all that the average one recorded.
+bool lacks_waits(const Series& series) {
+  std::unordered_map<uint32_t, double> work_ns;
+  double recorded_ns = 0;
+  double most_ns = 0;
+  for (const Moment& moment : series.moments) {
+    recorded_ns += moment.recorded_ns;
+    most_ns = std::max(most_ns, work_ns[moment.entries[0].rank] += moment.work.max_ns);
+  }
+  return most_ns > (1 + kLeastSaving) * recorded_ns;
 }
 
 StepRange whole_windows(const query::Trace& trace, StepRange steps) {
@@ -135,16 +143,38 @@ void Series::add_up() {
   saved_steps = 0;
   wall_ns = recorded_ns = 0;
   work = {};
-  std::ranges::fill(regions, Load{});
-  for (size_t i = 0; i < moments.size(); ++i) {
-    saved_steps += moments[i].steps.count;
-    wall_ns += moments[i].wall_ns;
-    recorded_ns += moments[i].recorded_ns;
-    work += moments[i].work;
+  for (Moment& moment : moments) {
+    if (!has_waits || source == WallSource::kSupposed)
+      moment.recorded_ns = std::max(moment.recorded_ns, moment.work.max_ns);
+    moment.wall_ns = longest_over_mean * analysis::wall_ns(source, moment.wall_ns,
+                                                           moment.recorded_ns, moment.work.max_ns);
+    saved_steps += moment.steps.count;
+    wall_ns += moment.wall_ns;
+    recorded_ns += moment.recorded_ns;
+    work += moment.work;
   }
+  std::ranges::fill(regions, Load{});
   for (const auto& [block, sums] : block_loads) {
     for (size_t column = 0; column < sums.size(); ++column) regions[column] += sums[column];
   }
+}
+
+Series Series::slice(Range<size_t> part) const {
+  LAGGARD_CHECK(part.count > 0 && part.end() <= moments.size());
+  const uint64_t first = moments[part.first].steps.first;
+  Series own;
+  own.steps = {first, moments[part.end() - 1].steps.end() - first};
+  own.source = source;
+  own.has_waits = has_waits;
+  own.longest_over_mean = longest_over_mean;
+  own.moments.assign(moments.begin() + part.first, moments.begin() + part.end());
+  own.loads.assign(loads.begin() + part.first * regions.size(),
+                   loads.begin() + part.end() * regions.size());
+  own.regions.resize(regions.size());
+  std::vector<Load>& sums = own.block_loads[0] = own.regions;
+  for (size_t i = 0; i < own.loads.size(); ++i) sums[i % sums.size()] += own.loads[i].load();
+  own.add_up();
+  return own;
 }
 
 Series read_series(const query::Trace& trace, StepRange steps,
@@ -174,6 +204,11 @@ Series read_series(const query::Trace& trace, StepRange steps,
         if (series.unreadable.size() == kMostUnreadable) throw Error("{}", *piece.complaint);
         series.unreadable.push_back({trace.block(blocks.first + i).steps(), *piece.complaint});
       });
+  for (const auto& [block, sums] : series.block_loads) {
+    for (size_t column = 0; column < sums.size(); ++column)
+      series.has_waits |= is_wait(trace, column) && sums[column].max_ns > 0;
+  }
+  series.source = wall_source(trace, series.has_waits && !lacks_waits(series));
   series.add_up();
   return series;
 }

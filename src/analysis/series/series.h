@@ -12,6 +12,7 @@
 
 #include "analysis/series/coverage.h"
 #include "analysis/series/load.h"
+#include "analysis/series/wall.h"
 #include "model/rough_ns.h"
 #include "query/trace.h"
 #include "summary/summary.h"
@@ -28,8 +29,8 @@ struct Moment {
   uint32_t running_ranks = 0;
   bool by_clock = false;
   Load work;
-  double recorded_ns = 0;  // The mean of work and waits together, or the slowest's work if more.
-  double wall_ns = 0;      // By the clock if that is real and gives more, else the same.
+  double recorded_ns = 0;  // The mean of work and waits. In a run without waits, the most work.
+  double wall_ns = 0;
   uint32_t listed = 0;
   std::array<RankValue, kSlowest> entries{};
   std::optional<uint32_t> slowest_column;  // Where the slowest rank was furthest over the mean.
@@ -54,6 +55,9 @@ struct RoughLoad {
 struct Series {
   StepRange steps;  // Whole windows, gaps included.
   uint64_t saved_steps = 0;
+  bool has_waits = false;
+  WallSource source = WallSource::kSums;
+  double longest_over_mean = 1;  // Of the ranks' own sums, if those give the wall time.
   std::vector<Moment> moments;
   std::vector<RoughLoad> loads;                       // By moment, then by column.
   std::map<uint32_t, std::vector<Load>> block_loads;  // Their exact sums, by column.
@@ -69,7 +73,10 @@ struct Series {
   }
   // The first that ends after `step`, or their number.
   size_t moment_from(uint64_t step) const;
+  bool in_ticks() const { return moments.back().by_clock; }
   void add_up();
+  // Some of its moments as a run of their own. The regions' sums are then rough.
+  Series slice(Range<size_t> part) const;
 };
 
 // Shows each summary to `visit` as well, from any thread, so that none is decoded twice. Throws
@@ -88,6 +95,14 @@ bool lies_within(const query::Trace& trace, size_t column, size_t outer);
 
 inline bool is_wait(const query::Trace& trace, size_t column) {
   return trace.regions()[column].kind == RegionKind::kWait;
+}
+
+inline std::vector<size_t> work_columns(const query::Trace& trace) {
+  std::vector<size_t> columns;
+  for (size_t column = 0; column < trace.regions().size(); ++column) {
+    if (!is_wait(trace, column)) columns.push_back(column);
+  }
+  return columns;
 }
 
 }  // namespace laggard::analysis

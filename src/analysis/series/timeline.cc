@@ -1,9 +1,11 @@
 #include "analysis/series/timeline.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "analysis/patterns/pattern.h"
 #include "analysis/patterns/statistics.h"
+#include "model/text.h"
 
 namespace laggard::analysis {
 namespace {
@@ -54,18 +56,38 @@ std::pair<Range<size_t>, double> stretch_above(std::span<const double> values, d
 
 Timeline draw_up_timeline(const query::Trace& trace, const Series& series) {
   Timeline timeline = {series.steps, {}};
-  const uint64_t length = (series.steps.count + kBars - 1) / kBars;
+  const std::vector<Moment>& moments = series.moments;
+  // Ticks differ in length, so their numbers would distort the picture.
+  const bool in_time =
+      series.source == WallSource::kClock && std::ranges::any_of(moments, &Moment::by_clock);
+  const auto place_of = [&](uint64_t step) -> double {
+    if (!in_time) return step;
+    const size_t moment = series.moment_from(step);
+    return moment < moments.size() ? trace.time_of(moments[moment].steps.first).begin_ns()
+                                   : trace.time_of(moments.back().steps.end() - 1).end_ns;
+  };
+  const double start = place_of(series.steps.first);
+  const double length = std::max(place_of(series.steps.end()) - start, 1.0);
+  timeline.ends = {std::to_string(series.steps.first), std::to_string(series.steps.end() - 1)};
+  if (in_time) timeline.ends = {elapsed_text(start), elapsed_text(start + length)};
   size_t next = 0;
   for (uint64_t first = series.steps.first; first < series.steps.end();) {
-    uint64_t end = first + std::min(length, series.steps.end() - first);
+    const auto later = std::views::iota(first + 1, series.steps.end());
+    uint64_t end =
+        first + 1 +
+        (std::ranges::lower_bound(later, place_of(first) + length / kBars, {}, place_of) -
+         later.begin());
     if (const query::Window& last = trace.windows({end - 1, 1})[0]; last.saved())
       end = last.steps.end();
     Bar& bar = timeline.bars.emplace_back();
     bar.steps = {first, end - first};
+    bar.from = (place_of(first) - start) / length;
+    bar.to = (place_of(end) - start) / length;
     bar.regions.resize(series.regions.size());
     for (; next < series.moments.size() && series.moments[next].steps.first < end; ++next) {
       const Moment& moment = series.moments[next];
       bar.saved_steps += moment.steps.count;
+      bar.wall_ns += moment.wall_ns;
       bar.work += moment.work;
       bar.worst_over_mean = std::max(bar.worst_over_mean, over_mean(series, moment));
       for (size_t column = 0; column < bar.regions.size(); ++column)

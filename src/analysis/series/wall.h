@@ -11,7 +11,8 @@ namespace laggard::analysis {
 enum class WallSource : uint8_t {
   kClock,
   kSums,      // What the average rank spent in all its regions.
-  kSupposed,  // There is no clock and no wait, so a step is taken to end with its slowest rank.
+  kSupposed,  // There is no clock and waits are missing, so a step is taken to end with its slowest
+              // rank.
 };
 
 inline WallSource wall_source(const query::Trace& trace, bool any_wait_recorded) {

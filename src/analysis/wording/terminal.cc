@@ -58,12 +58,11 @@ std::string bars_text(const Timeline& timeline) {
   const size_t count = std::min<uint64_t>(timeline.steps.count, kBars);
   std::vector<Load> bars(count);
   std::string gaps(count, ' ');
-  const auto bar_of = [&](uint64_t step) {
-    return static_cast<size_t>(static_cast<__int128>(step - timeline.steps.first) * count /
-                               timeline.steps.count);
-  };
   for (const Bar& period : timeline.bars) {
-    for (size_t i = bar_of(period.steps.first); i <= bar_of(period.steps.end() - 1); ++i) {
+    // A sliver of the next one is an error of rounding.
+    const double sliver = (period.to - period.from) / kWidth;
+    const size_t first = std::min<size_t>((period.from + sliver) * count, count - 1);
+    for (size_t i = first; i <= std::min<size_t>((period.to - sliver) * count, count - 1); ++i) {
       bars[i] += period.work;
       if (period.saved_steps < period.steps.count) gaps[i] = 'x';
     }
@@ -73,8 +72,8 @@ std::string bars_text(const Timeline& timeline) {
   std::string line;
   for (const Load& bar : bars)
     line += bar.max_ns > 0 ? kHeights[std::lround(bar.over_mean() / top * 7)] : " ";
-  const std::string start = fmt::format("  {} ", timeline.steps.first);
-  line = fmt::format("{}{} {}  (█ {})\n", start, line, timeline.steps.end() - 1, percent_text(top));
+  const std::string start = fmt::format("  {} ", timeline.ends[0]);
+  line = fmt::format("{}{} {}  (█ {})\n", start, line, timeline.ends[1], percent_text(top));
   if (gaps.find('x') == std::string::npos) return line;
   return fmt::format("{}{:{}}{}  (x gap)\n", line, "", start.size(), gaps);
 }

@@ -5,8 +5,8 @@
 
 #include <random>
 
-#include "analysis/report/wording.h"
 #include "support/planted_run.h"
+#include "support/program.h"
 
 namespace laggard::analysis {
 namespace {
@@ -15,99 +15,8 @@ using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 using ::testing::Not;
+using namespace laggard::testing;  // NOLINT(google-build-using-namespace)
 using Kind = Finding::Kind;
-
-constexpr double kMs = 1e6;
-constexpr size_t kSteps = 128;
-
-// A program of `ranks` processes, written region by region in milliseconds.
-class Program {
- public:
-  using Times = std::function<double(size_t step, uint32_t rank)>;
-
-  explicit Program(uint32_t ranks, size_t steps = kSteps)
-      : ranks_(ranks), steps_(steps), clocks_(steps * ranks) {}
-
-  Program& add(Region region, const Times& ms) {
-    std::vector<double>& values = column(std::move(region));
-    for (size_t i = 0; i < values.size(); ++i) {
-      const double ns =
-          kMs * ms(i / ranks_, i % ranks_) * (0.98 + 0.04 * random_() / std::mt19937::max());
-      values[i] += ns;
-      clocks_[i] += ns;
-    }
-    return *this;
-  }
-
-  Program& barrier(Region region = {"barrier", RegionKind::kWait}) {
-    std::vector<double>& values = column(std::move(region));
-    for (size_t first = 0; first < values.size(); first += ranks_) {
-      const double end = std::ranges::max(std::span(clocks_).subspan(first, ranks_)) + 0.2 * kMs;
-      for (size_t i = first; i < first + ranks_; ++i)
-        values[i] += end - std::exchange(clocks_[i], end);
-    }
-    return *this;
-  }
-
-  query::Trace trace(query::TraceBuilder builder, const query::BlockOptions& options = {}) const {
-    Grid grid(steps_, regions_.size(), {0, ranks_});
-    for (size_t step = 0; step < steps_; ++step) {
-      for (size_t i = 0; i < regions_.size(); ++i)
-        std::copy_n(&values_[i][step * ranks_], ranks_, grid.line(step, i).begin());
-    }
-    return builder.add_steps(regions_, grid, options).end().open();
-  }
-  query::TraceBuilder builder(query::RunOptions options = {.has_clock = false}) const {
-    return query::TraceBuilder({.ranks = ranks_}, 8, options);
-  }
-  query::Trace trace() const { return trace(builder()); }
-
- private:
-  std::vector<double>& column(Region region) {
-    const size_t place = std::ranges::find(regions_, region) - regions_.begin();
-    if (place == regions_.size()) {
-      regions_.push_back(std::move(region));
-      values_.emplace_back(clocks_.size());
-    }
-    return values_[place];
-  }
-
-  uint32_t ranks_;
-  size_t steps_;
-  std::mt19937 random_;
-  std::vector<double> clocks_;
-  std::vector<Region> regions_;
-  std::vector<std::vector<double>> values_;
-};
-
-Program::Times all(double ms) {
-  return [=](size_t, uint32_t) { return ms; };
-}
-
-Program::Times some(RankRange ranks, double their_ms, double other_ms) {
-  return [=](size_t, uint32_t rank) { return ranks.contains(rank) ? their_ms : other_ms; };
-}
-
-struct Answer {
-  explicit Answer(query::Trace read, const query::SelectionText& selection = {},
-                  const Effort& effort = {})
-      : trace(std::move(read)), report(trace, query::select(trace, selection), effort) {}
-
-  std::vector<Kind> kinds() const {
-    std::vector<Kind> kinds;
-    for (const Finding& finding : report.findings) kinds.push_back(finding.kind);
-    return kinds;
-  }
-  std::string text(size_t finding = 0) const {
-    return describe(report, report.findings.at(finding)).sentences;
-  }
-  double saved_ms_a_step(size_t finding = 0) const {
-    return report.findings.at(finding).lost_ns / report.series.saved_steps / kMs;
-  }
-
-  query::Trace trace;
-  Report report;
-};
 
 TEST(Causes, PhasesThatCancelAreTurnsAndEachIsNamed) {
   const Answer answer(Program(64)
@@ -116,9 +25,9 @@ TEST(Causes, PhasesThatCancelAreTurnsAndEachIsNamed) {
                           .add({"fields"}, some({48, 16}, 80, 20))
                           .barrier()
                           .trace());
-  ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kSlowHost, Kind::kSlowHost));
-  EXPECT_NEAR(answer.saved_ms_a_step(0), 60, 3);
-  EXPECT_NEAR(answer.saved_ms_a_step(1), 60, 3);
+  ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kOverloaded, Kind::kOverloaded));
+  EXPECT_NEAR(answer.saved_ms_a_step(0), 45, 3);
+  EXPECT_NEAR(answer.saved_ms_a_step(1), 45, 3);
   const Account& account = answer.report.account;
   EXPECT_NEAR(account.turns_ns / kSteps, 60 * kMs, 3 * kMs);
   EXPECT_NEAR(account.work_ns + account.imbalance_ns + account.turns_ns + account.communication_ns +
@@ -129,7 +38,7 @@ TEST(Causes, PhasesThatCancelAreTurnsAndEachIsNamed) {
 TEST(Causes, TheSecondIsPricedWithTheFirstFixed) {
   const Answer answer(Program(64)
                           .add({"solve"}, some({16, 8}, 140, 100))
-                          .add({"chemistry"}, some({41, 3}, 42, 10))
+                          .add({"chemistry"}, some({41, 3}, 40, 8))
                           .barrier()
                           .trace());
   ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kSlowHost, Kind::kOverloaded));

@@ -1,0 +1,113 @@
+#include "analysis/causes/band.h"
+
+#include "analysis/patterns/statistics.h"
+
+namespace laggard::analysis {
+namespace {
+
+// Load lingers, rather than being noise, if neighbouring windows are correlated this much.
+constexpr double kLingers = 0.4;
+
+Load load_in(const Series& series, size_t moment, Where where) {
+  return where ? series.load_of(moment, *where) : series.moments[moment].work;
+}
+
+// The planes of a sample lie far apart, but the exact series shows how high the load stood nearby.
+double usual_top_ns(const Series& series, size_t moment, Where where, size_t reach) {
+  std::vector<double> tops;
+  for (size_t i = moment - std::min(moment, reach);
+       i <= moment + reach && i < series.moments.size(); ++i) {
+    if (const Load load = load_in(series, i, where); load.max_ns > 0)
+      tops.push_back(load.imbalance_ns() / series.moments[i].steps.count);
+  }
+  return load_in(series, moment, where).mean_ns / series.moments[moment].steps.count + median(tops);
+}
+
+}  // namespace
+
+Band::Band(const Replay& replay, const Peers& peers, Where where, size_t stall_steps,
+           std::span<const uint32_t> at_rest)
+    : replay(replay), peers(peers), where(where), stall_steps_(stall_steps) {
+  const auto moment_of = [&](size_t plane) { return replay.sample.moment_of(plane); };
+  for (uint32_t plane = 0; plane < replay.planes(); ++plane) {
+    if (load_in(replay.series, moment_of(plane), where).max_ns > 0) planes_.push_back(plane);
+  }
+  excess_.resize(planes_.size());
+  tops_.resize(planes_.size());
+  for_each_plane(planes_.size(), [&](size_t place) {
+    const size_t plane = planes_[place];
+    const auto yardstick_ns = static_cast<float>(replay.yardstick_ns(plane, where, peers));
+    excess_[place] = replay.read(plane, where, peers.ranks);
+    for (float& ns : excess_[place]) ns -= yardstick_ns;
+    tops_[place] =
+        replay.sample.whole()
+            ? largest(excess_[place])
+            : usual_top_ns(replay.series, moment_of(plane), where, stall_steps) - yardstick_ns;
+  });
+  if (replay.sample.whole()) tops_ = despiked(tops_, stall_steps);
+  std::vector<uint32_t> places = all_but({}, planes_.size());
+  const auto is_loaded = [&](uint32_t place) {
+    return !std::ranges::binary_search(at_rest, planes_[place]);
+  };
+  if (!std::ranges::all_of(places, is_loaded)) std::erase_if(places, is_loaded);
+  places = thinned<uint32_t>(places, kFewPlanes);
+  std::vector<std::vector<float>> lines(places.size());
+  for_each_plane(places.size(), [&](size_t i) { lines[i] = low(places[i]); });
+  if (!lines.empty()) lasting_ = medians_across(lines, kYardstickQuantile / 2);
+  for (float& ns : lasting_) ns = std::max(ns, 0.0F);
+}
+
+std::vector<float> Band::low(size_t place) const {
+  if (!replay.sample.whole()) {
+    std::vector<float> line = excess_[place];
+    for (float& ns : line) ns = std::min<float>(ns, tops_[place]);
+    return line;
+  }
+  const size_t width = std::min(2 * stall_steps_ + 1, excess_.size());
+  const auto first =
+      excess_.begin() + std::min(place - std::min(place, stall_steps_), excess_.size() - width);
+  std::vector lines(first, first + width);
+  return medians_across(lines);
+}
+
+std::vector<float> Band::moving(size_t place) const {
+  std::vector<float> line = low(place);
+  for (size_t i = 0; i < line.size(); ++i) line[i] = std::max(line[i] - lasting_[i], 0.0F);
+  return line;
+}
+
+// The low band alone would round off its peaks and edges, and leave those to pass for stalls.
+std::vector<float> Band::field(size_t place) const {
+  std::vector<float> line = moving(place);
+  const auto top_ns = static_cast<float>(tops_[place]);
+  for (size_t i = 0; i < line.size(); ++i) {
+    const float ns = std::min(excess_[place][i], 1.5F * top_ns) - lasting_[i];
+    if (4 * std::max(ns, line[i]) > top_ns) line[i] = std::max(ns, 0.0F);
+  }
+  return line;
+}
+
+bool Band::lingers() const {
+  std::vector<uint32_t> places;
+  for (uint32_t place = 1; place < planes_.size(); ++place) {
+    const Moment& a = replay.moment(planes_[place - 1]);
+    const Moment& b = replay.moment(planes_[place]);
+    const bool apart = a.block != b.block || a.window_row != b.window_row;
+    if (apart &&
+        (replay.sample.whole() || (a.block == b.block && a.window_row + 1 == b.window_row)))
+      places.push_back(place);
+  }
+  double agreed_ns = 0;
+  double all_ns = 0;
+  for (const size_t place : thinned<uint32_t>(places, kFewPlanes)) {
+    std::array pair = {excess_[place - 1], excess_[place]};
+    for (std::vector<float>& line : pair)
+      std::ranges::transform(line, lasting_, line.begin(), std::minus{});
+    const double ns = std::min(largest(pair[0]), largest(pair[1]));
+    agreed_ns += ns * correlation(pair[0], pair[1]);
+    all_ns += ns;
+  }
+  return agreed_ns > kLingers * all_ns;
+}
+
+}  // namespace laggard::analysis

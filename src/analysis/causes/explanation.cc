@@ -1,0 +1,109 @@
+#include "analysis/causes/explanation.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "analysis/causes/causes.h"
+#include "analysis/causes/claims.h"
+#include "analysis/sample/ticks.h"
+#include "analysis/series/parts.h"
+
+namespace laggard::analysis {
+namespace {
+
+std::optional<size_t> largest_column(const query::Trace& trace, const Series& series, bool wait) {
+  std::optional<size_t> found;
+  double most_ns = 0;
+  for (size_t column = 0; column < series.regions.size(); ++column) {
+    if (is_wait(trace, column) == wait && series.regions[column].mean_ns > most_ns)
+      std::tie(most_ns, found) = std::pair(series.regions[column].mean_ns, column);
+  }
+  return found;
+}
+
+Finding standstill(const query::Trace& trace, const Series& series) {
+  return {.kind = Finding::Kind::kStandstill,
+          .column = largest_column(trace, series, true),
+          .shape = When::Shape::kSpell,
+          .steps = series.steps,
+          .touched_steps = series.saved_steps,
+          .lost_ns = series.wall_ns};
+}
+
+void find_causes(Replay& replay, Explanation& found) {
+  const Series& series = replay.series;
+  std::vector<Cause> causes = take_interference(replay);
+  const size_t interferences = causes.size();
+  for (const Cause& cause : causes) book_held(cause, found.account);
+  const std::vector<Finding> long_steps = take_long_steps(replay, causes);
+  const Regrids regrids = find_regrids(replay.trace, series);
+  take_idle_threads(replay, causes);
+  take_fields(replay, regrids, causes);
+  const size_t reach = replay.sample.whole() ? reach_of_steps(series, replay.weights()) : 0;
+  if (reach > 0) replay.blur_ticks(reach);
+  take_slow_ranks(replay, causes);
+  if (std::optional<Cause> group = take_slow_group(replay)) causes.push_back(std::move(*group));
+  join_causes(series, causes);
+  // In ticks that short, a stall is the program's own rhythm.
+  if (reach == 0) take_stalls(replay, causes);
+  const std::vector<Finding> slowdowns =
+      find_slowdowns(replay, std::span(causes).first(interferences));
+
+  price(replay, causes);
+  found.unexplained_ns = add_remainder(replay, regrids, causes);
+  for (const Cause& cause : std::views::reverse(causes)) replay.put_back(cause);
+  for (const Cause& cause : causes) {
+    if (std::optional<Finding> finding = confirm(replay, cause)) {
+      found.findings.push_back(std::move(*finding));
+    } else {
+      found.unexplained_ns += cause.finding.lost_ns;
+    }
+  }
+  found.unexplained_ns = std::min(
+      found.unexplained_ns, series.wall_ns - found.account.work_ns - found.account.untimed_ns);
+  found.remedies = price_remedies(replay, regrids);
+  merge_by_cost(found.findings, long_steps);
+  merge_by_cost(found.findings, slowdowns);
+  if (std::optional<Finding> turns = find_turns(replay, regrids))
+    merge_by_cost(found.findings, {&*turns, 1});
+}
+
+}  // namespace
+
+Explanation explain(const query::Trace& trace, const Series& series, Sample& sample,
+                    const std::vector<Peers>& groups) {
+  Explanation found = {{series.steps, series.wall_ns, largest_column(trace, series, false)},
+                       take_account(trace, series)};
+  if (stands_still(series.work, series.recorded_ns, series.in_ticks()) &&
+      series.steps.count < trace.steps()) {
+    found.findings = {standstill(trace, series)};
+    return found;
+  }
+  if (sample.planes() == 0 || series.work.max_ns == 0) return found;
+  const Peers& largest_group =
+      *std::ranges::max_element(groups, {}, [](const Peers& of) { return of.ranks.size(); });
+  Phases phases = find_roles(trace, series, sample, largest_group);
+  split_phases(series, sample, groups, phases);
+  std::ranges::copy_if(phases.slack, std::back_inserter(found.hiding_columns),
+                       [&](size_t column) { return !is_wait(trace, column); });
+  Replay replay(trace, series, sample, groups, phases);
+  found.part.phases = replay.phase_count();
+  if (replay.horizon() > 1)
+    found.part.horizon_steps = replay.horizon() * series.saved_steps / replay.planes();
+  found.account = take_account(replay);
+  find_causes(replay, found);
+  return found;
+}
+
+void merge_by_cost(std::vector<Finding>& findings, std::span<const Finding> more) {
+  size_t place = 0;
+  for (const Finding& finding : more) {
+    const auto larger = [&](const Finding& of) { return of.lost_ns >= finding.lost_ns; };
+    const size_t after =
+        std::find_if(findings.rbegin(), findings.rend(), larger).base() - findings.begin();
+    place = std::max(place, after);
+    findings.insert(findings.begin() + place++, finding);
+  }
+}
+
+}  // namespace laggard::analysis

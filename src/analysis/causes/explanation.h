@@ -1,0 +1,35 @@
+// Explains one part of a run by itself: how its ranks are coupled, where its time went, its causes,
+// and the remedies. Uses all workers.
+#pragma once
+
+#include "analysis/causes/account.h"
+#include "analysis/causes/remedies.h"
+
+namespace laggard::analysis {
+
+// A stretch of the program's own, such as set-up, solve or output.
+struct Part {
+  StepRange steps;
+  double wall_ns = 0;
+  std::optional<size_t> column = {};  // Its largest work region.
+  double horizon_steps = 1;
+  size_t phases = 1;
+};
+
+struct Explanation {
+  Part part;
+  Account account;
+  std::vector<Finding> findings = {};  // In the order in which to fix them.
+  double unexplained_ns = 0;           // Imbalance that is in no finding.
+  std::optional<Remedies> remedies = {};
+  std::vector<size_t> hiding_columns = {};  // Work regions in which ranks wait for each other.
+};
+
+// It may change the sample's values.
+Explanation explain(const query::Trace& trace, const Series& series, Sample& sample,
+                    const std::vector<Peers>& groups);
+
+// For findings that cannot hide each other. Both lists keep their own order.
+void merge_by_cost(std::vector<Finding>& findings, std::span<const Finding> more);
+
+}  // namespace laggard::analysis

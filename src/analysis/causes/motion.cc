@@ -1,0 +1,170 @@
+#include "analysis/causes/motion.h"
+
+#include "analysis/patterns/statistics.h"
+
+namespace laggard::analysis {
+namespace {
+
+// Load moves if so many fixed sets of ranks leave this share of its squares unexplained, and if
+// none of them explains the second share.
+constexpr size_t kFewSets = 3;
+constexpr double kLeftBySets = 0.04;
+constexpr double kOneSet = 0.6;
+// The middle of a front's load is correlated so much with time.
+constexpr double kSteadyTravel = 0.8;
+// Load has a shape if neighbours in rank are correlated so much. Noise that lingers has none.
+constexpr double kSmooth = 0.25;
+constexpr size_t kPathMoments = 8;
+
+double product(std::span<const float> a, std::span<const float> b) {
+  return std::transform_reduce(a.begin(), a.end(), b.begin(), 0.0);
+}
+
+double squares_of(std::span<const std::vector<float>> lines) {
+  double squares = 0;
+  for (const std::vector<float>& line : lines) squares += product(line, line);
+  return squares;
+}
+
+}  // namespace
+
+Motion::Motion(const Band& band) : band_(band) {
+  const std::vector<uint32_t> places =
+      thinned<uint32_t>(all_but({}, band.planes().size()), kFewPlanes);
+  pictures_.resize(places.size());
+  for_each_plane(places.size(), [&](size_t i) {
+    std::vector<float> ns = band.moving(places[i]);
+    const float lead_ns = largest(ns);
+    pictures_[i] = {band.planes()[places[i]], std::move(ns), lead_ns};
+  });
+  double mean_ns = 0;
+  for (const Picture& picture : pictures_) mean_ns += picture.lead_ns / pictures_.size();
+  lead_ns_ = mean_ns * sum(pick(band.replay.weights(), band.planes()));
+  std::erase_if(pictures_, [&](const Picture& of) { return of.lead_ns <= mean_ns / 2; });
+}
+
+// Each set is the picture that explains most of what the earlier ones leave.
+std::vector<std::vector<float>> Motion::left_by_sets() const {
+  std::vector<std::vector<float>> left;
+  for (const Picture& picture : pictures_) {
+    // Less may be noise, of which many ranks together have much.
+    for (float& ns : left.emplace_back(picture.ns)) ns = 4 * ns > picture.lead_ns ? ns : 0;
+  }
+  const double all = squares_of(left);
+  for (size_t set = 0; !left.empty() && set < std::min(kFewSets, band_.peers.ranks.size() - 1);
+       ++set) {
+    std::vector<double> explained(left.size());
+    for_each_plane(left.size(), [&](size_t a) {
+      for (const std::vector<float>& other : left)
+        explained[a] += std::pow(product(left[a], other), 2);
+      explained[a] /= product(left[a], left[a]) + 1;
+    });
+    const auto most = std::ranges::max_element(explained);
+    if (*most > kOneSet * all) return {};
+    const std::vector<float> best = left[most - explained.begin()];
+    for (std::vector<float>& line : left) {
+      const auto share = static_cast<float>(product(line, best) / (product(best, best) + 1));
+      for (size_t i = 0; i < line.size(); ++i) line[i] -= share * best[i];
+    }
+  }
+  if (squares_of(left) <= kLeftBySets * all) left.clear();
+  return left;
+}
+
+bool Motion::travels() const {
+  std::vector<double> times;
+  std::vector<double> middles;
+  for (const Picture& picture : pictures_) {
+    times.push_back(band_.replay.steps()[picture.plane]);
+    middles.push_back(mean(heavy_ranks(picture)));
+  }
+  // One jump is no travel, so each half must show it too.
+  const auto trend = [&](size_t first, size_t count) {
+    return correlation(std::span(times).subspan(first, count),
+                       std::span(middles).subspan(first, count));
+  };
+  const size_t half = times.size() / 2;
+  const double whole = trend(0, times.size());
+  return std::abs(whole) > kSteadyTravel && whole * trend(0, half) > kSteadyTravel / 2 &&
+         whole * trend(half, half) > kSteadyTravel / 2;
+}
+
+bool Motion::beats_sets() const {
+  const std::vector<std::vector<float>> left = left_by_sets();
+  double neighbours = 0;
+  for (const std::span<const float> line : left) {
+    const double centre = mean(line);
+    neighbours +=
+        product(line.first(line.size() - 1), line.subspan(1)) - centre * centre * line.size();
+  }
+  return !left.empty() && (neighbours > kSmooth * squares_of(left) || travels());
+}
+
+std::vector<uint32_t> Motion::heavy_ranks(const Picture& picture) const {
+  std::vector<uint32_t> ranks;
+  for (size_t i = 0; i < picture.ns.size(); ++i) {
+    if (2 * picture.ns[i] > picture.lead_ns) ranks.push_back(band_.peers.ranks[i]);
+  }
+  return ranks;
+}
+
+std::vector<double> Motion::rises() const {
+  const Replay& replay = band_.replay;
+  const std::vector<size_t> columns = replay.phases.pace_columns();
+  std::vector<double> rises(replay.sample.columns());
+  for_each_plane(columns.size(), [&](size_t k) {
+    double products = 0;
+    double squares = 1;
+    for (const Picture& picture : thinned<Picture>(pictures_, kFewestPlanes)) {
+      const std::vector<float> own = replay.read(picture.plane, columns[k], band_.peers.ranks);
+      const double centre = mean(picture.ns);
+      for (size_t i = 0; i < own.size(); ++i) {
+        products += (picture.ns[i] - centre) * own[i];
+        squares += (picture.ns[i] - centre) * (picture.ns[i] - centre);
+      }
+    }
+    rises[columns[k]] = products / squares;
+  });
+  const double least = kLeastExcess * std::ranges::max(rises);
+  for (double& rise : rises) rise = rise > least ? rise : 0;
+  return rises;
+}
+
+// The steps that ranks are heavy in, over the times that one becomes so.
+double Motion::stay_steps() const {
+  const Replay& replay = band_.replay;
+  if (!replay.sample.whole()) return 0;
+  std::vector<float> leads;
+  for (const Picture& picture : pictures_) leads.push_back(picture.lead_ns);
+  const double half_ns = median(leads) / 2;
+  std::vector<bool> heavy(band_.peers.ranks.size());
+  double steps = 0;
+  double rises = 0;
+  for (size_t place = 0; place < band_.planes().size(); ++place) {
+    const std::vector<float> ns = band_.moving(place);
+    const size_t plane = band_.planes()[place];
+    const uint64_t end = place + 1 < band_.planes().size() && !replay.moment(plane).by_clock
+                             ? replay.steps()[band_.planes()[place + 1]]
+                             : replay.moment(plane).steps.end();
+    for (size_t i = 0; i < ns.size(); ++i) {
+      rises += !heavy[i] && ns[i] > half_ns ? 1 : 0;
+      heavy[i] = ns[i] > half_ns || (heavy[i] && ns[i] > half_ns / 2);
+      steps += ns[i] > half_ns ? end - replay.steps()[plane] : 0;
+    }
+  }
+  return steps / std::max(rises, 1.0);
+}
+
+void Motion::describe(Finding& finding) const {
+  const size_t count = std::min(kPathMoments, pictures_.size());
+  for (size_t i = 0; i < count; ++i) {
+    const Picture& picture = pictures_[i * (pictures_.size() - 1) / std::max<size_t>(count - 1, 1)];
+    finding.path.push_back(
+        {.ranks = heavy_ranks(picture), .steps = {band_.replay.moment(picture.plane).steps}});
+  }
+  finding.shaped = beats_sets();
+  finding.kind = finding.shaped && travels() ? Finding::Kind::kFront : Finding::Kind::kMovingLoad;
+  finding.stay_steps = stay_steps();
+}
+
+}  // namespace laggard::analysis

@@ -1,0 +1,130 @@
+#include "analysis/causes/remedies.h"
+
+#include <algorithm>
+#include <set>
+
+#include "analysis/causes/band.h"
+#include "analysis/causes/levels.h"
+#include "analysis/patterns/statistics.h"
+
+namespace laggard::analysis {
+namespace {
+
+// The simplest remedy is advised that has this share of the best one's saving.
+constexpr double kGoodEnough = 0.85;
+// An interval is extrapolated to so many times the program's own.
+constexpr uint64_t kFurthest = 4;
+
+// Deals the work out anew every `steps`, as the load then lies. The second plane of each interval
+// gives the weights, since the first may hold a regrid. Its own come from the first, so that no
+// noise explains itself.
+double saving_ns(const Replay& replay, uint64_t first_step, uint64_t steps, double uneven_ns,
+                 Weights kind) {
+  std::vector<size_t> sources(replay.planes());
+  std::vector<double> weights(replay.planes());
+  const auto interval_of = [&](size_t plane) {
+    return (replay.steps()[plane] + steps - first_step % steps) / steps;
+  };
+  for (size_t first = 0, end = 0; first < replay.planes(); first = end) {
+    while (end < replay.planes() && interval_of(end) == interval_of(first)) ++end;
+    for (size_t plane = first; plane < end; ++plane) {
+      sources[plane] = plane == first + 1 ? first : std::min(first + 1, end - 1);
+      weights[plane] = end - first > 1 ? replay.weights()[plane] : 0;
+    }
+  }
+  const double before_ns = replay.play_ns(replay.horizon(), weights);
+  const double after_ns = replay.play_ns(
+      replay.horizon(), weights, [&](size_t plane, size_t phase, std::span<float> sums) {
+        std::vector<float> load(sums.size());
+        for (size_t other = 0; other < replay.phase_count(); ++other) {
+          if (other == phase || kind == Weights::kOneForEachRank)
+            std::ranges::transform(load, replay.sums(sources[plane], other), load.begin(),
+                                   std::plus{});
+        }
+        for (const Peers& peers : replay.groups) deal(load, peers, sums);
+      });
+  const double seen_ns = before_ns - Levels::even_ns(replay, weights);
+  return seen_ns > 0 ? std::min((before_ns - after_ns) / seen_ns, 1.0) * uneven_ns : 0;
+}
+
+// 5, 10, 20, 50 and so on, or such multiples of the regrids' period. With weights for each phase,
+// only the shortest.
+std::vector<Interval> play_intervals(const Replay& replay, const Regrids& regrids, double uneven_ns,
+                                     Weights kind) {
+  const Series& series = replay.series;
+  const uint64_t unit = std::max<uint64_t>(regrids.period, 1);
+  const uint64_t first_step =
+      series.moments[regrids.moments.empty() ? 0 : regrids.moments[0]].steps.first;
+  const uint64_t window = replay.trace.windows(series.moments.back().steps).front().steps.count;
+  std::vector<Interval> intervals;
+  for (uint64_t power = unit; 2 * power <= series.steps.count; power *= 10) {
+    for (const uint64_t steps : {power, 2 * power, 5 * power}) {
+      if (steps > std::max<uint64_t>(window, unit > 1 ? 1 : kStallSteps) &&
+          2 * steps <= series.steps.count &&
+          (kind == Weights::kOneForEachRank || intervals.empty()))
+        intervals.push_back({steps, saving_ns(replay, first_step, steps, uneven_ns, kind)});
+    }
+  }
+  return intervals;
+}
+
+// The mean imbalance rises with the interval, while the cost of each rebalance is spread over it.
+std::vector<Interval> extrapolate_intervals(const Series& series, const Regrids& regrids) {
+  const auto loss_ns = [&](double steps) {
+    return series.saved_steps *
+           (regrids.growth_ns * (steps - 1) / 2 + regrids.cost_ns.value_or(0) / steps);
+  };
+  const uint64_t now = regrids.period;
+  std::set<uint64_t> tried = {now / kFurthest, now / 2, now, 2 * now, kFurthest * now};
+  if (regrids.cost_ns)
+    tried.insert(std::clamp<uint64_t>(
+        std::llround(std::sqrt(2 * *regrids.cost_ns / regrids.growth_ns)), 1, kFurthest * now));
+  tried.erase(0);
+  std::vector<Interval> intervals;
+  for (const uint64_t steps : tried) intervals.push_back({steps, loss_ns(now) - loss_ns(steps)});
+  return intervals;
+}
+
+}  // namespace
+
+Remedies price_remedies(const Replay& replay, const Regrids& regrids) {
+  Remedies remedies = {replay.series.steps,
+                       std::max(replay.play_ns() - Levels::even_ns(replay), 0.0)};
+  const double least_ns = kLeastSaving * replay.series.recorded_ns;
+  remedies.unsavable_ns = remedies.uneven_ns;
+  if (remedies.uneven_ns < least_ns) return remedies;
+  const Levels levels(replay);
+  remedies.weights_ns = std::min(levels.saving_ns(Weights::kOneForEachRank), remedies.uneven_ns);
+  // A fall that costs nothing is the load's own.
+  const bool rebalances =
+      regrids.growth_ns > 0 &&
+      (regrids.column ||
+       regrids.cost_ns > kLargeLoss * replay.series.recorded_ns / replay.series.saved_steps);
+  if (rebalances) remedies.rebalances = regrids;
+  remedies.intervals =
+      rebalances ? extrapolate_intervals(replay.series, regrids)
+                 : play_intervals(replay, regrids, remedies.uneven_ns, Weights::kOneForEachRank);
+  double most_ns = 0;
+  for (const Interval& interval : remedies.intervals)
+    most_ns = std::max(most_ns, interval.saved_ns);
+  double savable_ns =
+      std::max({remedies.weights_ns, rebalances ? 0 : most_ns,
+                regrids.growth_ns * (regrids.period - 1.0) / 2 * replay.series.saved_steps});
+  if (replay.phase_count() > 1) {
+    savable_ns = std::max(savable_ns, levels.saving_ns(Weights::kOneForEachPhase));
+    for (const Interval& shortest :
+         play_intervals(replay, regrids, remedies.uneven_ns, Weights::kOneForEachPhase))
+      savable_ns = std::max(savable_ns, shortest.saved_ns);
+  }
+  remedies.unsavable_ns = std::max(remedies.uneven_ns - savable_ns, 0.0);
+  if (rebalances ? 2 * most_ns < least_ns
+                 : kGoodEnough * most_ns < std::max(remedies.weights_ns, least_ns))
+    return remedies;
+  for (const Interval& interval : remedies.intervals) {
+    if (interval.saved_ns >= (remedies.rebalances.cost_ns ? 1 : kGoodEnough) * most_ns)
+      remedies.advice = interval;
+  }
+  return remedies;
+}
+
+}  // namespace laggard::analysis

@@ -1,0 +1,28 @@
+// What a partitioner could do about a run's imbalance, whatever its causes. Uses all workers.
+#pragma once
+
+#include "analysis/causes/regrids.h"
+#include "analysis/sample/replay.h"
+
+namespace laggard::analysis {
+
+struct Interval {
+  uint64_t steps = 0;
+  double saved_ns =
+      0;  // Against the run as it was, and less the rebalances' cost if that is known.
+};
+
+struct Remedies {
+  StepRange steps;
+  double uneven_ns = 0;                  // Saved if every phase were even within each group.
+  double weights_ns = 0;                 // Saved by the best fixed weights.
+  double unsavable_ns = 0;               // Changes faster than any partition can follow.
+  std::vector<Interval> intervals = {};  // Of rebalancing, the shortest first.
+  std::optional<Interval> advice = {};   // Empty if none is worth its trouble.
+  Regrids rebalances = {};               // The program's own, if it has any.
+};
+
+// Every cause must have been put back.
+Remedies price_remedies(const Replay& replay, const Regrids& regrids);
+
+}  // namespace laggard::analysis

@@ -1,0 +1,67 @@
+// The advice to a partitioner, held against the same program with the advice followed.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "support/program.h"
+
+namespace laggard::analysis {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using namespace laggard::testing;  // NOLINT(google-build-using-namespace)
+using Kind = Finding::Kind;
+
+// Load gathers on some ranks, others after each rebalance.
+Program rebalanced(size_t period, double cost_ms, bool same_ranks = false) {
+  const auto hydro = [=](size_t step, uint32_t rank) {
+    const double pull =
+        std::sin((rank + (same_ranks ? 0 : step / period * 23)) * std::numbers::pi / 16);
+    return 100 + 1.0 * (step % period) * pull;
+  };
+  const auto rebalance = [=](size_t step, uint32_t) { return step % period == 0 ? cost_ms : 0; };
+  return Program(64, 480).add({"hydro"}, hydro).add({"rebalance"}, rebalance).barrier();
+}
+
+TEST(Remedies, TheAdvisedIntervalIsNearTheBestAndSavesWhatWasPromised) {
+  for (const auto& [period, cost_ms] : {std::pair<size_t, double>{12, 500}, {60, 50}}) {
+    for (const bool same_ranks : {false, true}) {
+      const Answer answer(rebalanced(period, cost_ms, same_ranks).trace());
+      ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kGrowsToRegrid)) << answer.page();
+      EXPECT_EQ(answer.finding().period, period);
+      EXPECT_THAT(answer.text(), HasSubstr("when rebalance runs"));
+      const Interval advice = answer.report.remedies.value().advice.value();
+      EXPECT_NEAR(advice.steps / std::sqrt(2 * cost_ms), 1, 0.15);
+      const double saved_ns =
+          answer.report.series.wall_ns - rebalanced(advice.steps, cost_ms).wall_ns();
+      EXPECT_NEAR(advice.saved_ns / saved_ns, 1, 0.2);
+    }
+  }
+}
+
+TEST(Remedies, NoOtherIntervalIsAdvisedWhereTheBestIsInUse) {
+  const Answer answer(rebalanced(20, 200).trace());
+  EXPECT_FALSE(answer.report.remedies.value().advice);
+  EXPECT_THAT(remedies_text(answer.report), HasSubstr("No other interval"));
+}
+
+TEST(Remedies, EachTimeScaleHasItsOwn) {
+  const auto remedies = [](size_t lasts) {
+    const auto solve = [=](size_t step, uint32_t rank) {
+      return 100 + 60 * draw(step / lasts, rank);
+    };
+    return Answer(Program(64, 400).add({"solve"}, solve).barrier().trace()).report.remedies.value();
+  };
+  const Remedies fixed = remedies(400);
+  EXPECT_GT(fixed.weights_ns, 0.85 * fixed.uneven_ns);
+  EXPECT_FALSE(fixed.advice);
+  const Remedies slow = remedies(50);
+  EXPECT_LT(slow.weights_ns, 0.3 * slow.uneven_ns);
+  EXPECT_GT(slow.advice.value().saved_ns, 0.7 * slow.uneven_ns);
+  const Remedies noise = remedies(1);
+  EXPECT_GT(noise.unsavable_ns, 0.95 * noise.uneven_ns);
+  EXPECT_FALSE(noise.advice);
+}
+
+}  // namespace
+}  // namespace laggard::analysis
