@@ -55,6 +55,8 @@ net::Address JobHost::reserve_address() { return fmt::format("{}:{}", name, ++po
 std::vector<launch::wire::RingSet> JobHost::look_at_rings() {
   if (job_.world.now() < rings_appear_at) return {};
   launch::wire::RingSet rings;
+  rings.set_began_ns((supervisor->now() - job_.world.now()).count());  // With the world.
+  rings.set_grew_ns(rings.began_ns());
   for (const Process& process : job_.application.processes()) {
     if (process.host != ring_host || !process.started) continue;
     rings.set_ranks(job_.scenario.ranks);
