@@ -1,4 +1,5 @@
 #include "codec/encode/correction_fit.h"
+#include "model/check.h"
 
 namespace laggard::codec {
 namespace {
@@ -33,6 +34,7 @@ int64_t CorrectionFit::exact_strides(uint32_t at, float value_ns, float predicte
 // Floats clear nearly all values, with a margin for their rounding.
 void find_corrections(const Tile& tile, const TileSource& source, size_t window, size_t region,
                       Grain grain, ConstLine predicted, Symbols& corrections) {
+  LAGGARD_CHECK(tile.frame.line(window, region).live() && corrections.empty());
   const ConstLine values = source.capped(window, region);
   const Lattice lattice(tile.frame.line(window, region), grain);
   const CorrectionFit fit(tile, source, window, region, lattice);

@@ -4,6 +4,7 @@
 
 #include "codec/encode/graph_fit.h"
 #include "codec/encode/price.h"
+#include "model/check.h"
 
 namespace laggard::codec {
 namespace {
@@ -87,6 +88,7 @@ WorkErrors measure_work_errors(const Pass& pass, const TileSource& source, const
 
 EraWaitFit::EraWaitFit(const Tile& tile, const TileSource& source, const EraWait& wait)
     : wait_(wait), values_(kept_values), windows_(wait.clocks.usual()) {
+  LAGGARD_CHECK(wait.live != 0 && wait.lattices.size() == windows_);
   const size_t region = wait.phase.wait;
   const std::vector<size_t> live = windows_in(wait.live);
   samples_ = {live.front(), live[live.size() / 2], live.back()};

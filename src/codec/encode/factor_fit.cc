@@ -6,6 +6,7 @@
 
 #include "codec/decode/frozen/algebra.h"
 #include "codec/encode/basis_fit.h"
+#include "model/check.h"
 
 namespace laggard::codec {
 namespace {
@@ -89,6 +90,7 @@ std::vector<Split> join_windows(SquareMatrix loss) {
            size * loss(early, late)) /
           (early_size + late_size + size);
     }
+    LAGGARD_CHECK(early < late && (sets[early] & sets[late]) == 0);
     joins.push_back({sets[early], sets[late], false, {}});
     sets[early] |= std::exchange(sets[late], 0);
   }
@@ -221,7 +223,8 @@ void part_eras_by(WindowSet rhythm, const Tile& tile, FactorPlan& plan) {
   std::vector<WindowSet> eras = {all_windows(tile.frame.windows())};
   for (const Split& split : boost::adaptors::reverse(plan.splits)) {
     if (!split.parts_eras) continue;
-    std::erase(eras, split.early | split.late);
+    const size_t parents = std::erase(eras, split.early | split.late);
+    LAGGARD_CHECK(parents == 1);
     eras.insert(eras.end(), {split.early, split.late});
   }
   for (const WindowSet era : eras) {

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "model/check.h"
+
 namespace laggard::codec {
 namespace {
 
@@ -29,6 +31,7 @@ std::string write_bands(const Frame& frame, size_t skipped, Bands& bands) {
 // A coefficient holds its value while that is close enough, so noise does not make it flicker.
 Band quantize_means(const Frame& frame, size_t region, size_t width,
                     std::span<const float> means_ns) {
+  LAGGARD_CHECK(means_ns.size() == frame.windows() * width);
   Band band{width, std::vector<int32_t>(frame.windows() * width)};
   const auto step_ns = static_cast<double>(frame.region(region).coarse_step_ns);
   std::vector<int32_t> held(width);

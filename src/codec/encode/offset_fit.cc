@@ -4,6 +4,7 @@
 
 #include "codec/decode/frozen/lattice.h"
 #include "codec/encode/price.h"
+#include "model/check.h"
 
 namespace laggard::codec {
 namespace {
@@ -209,6 +210,7 @@ class OffsetSearch {
 
 Offsets fit_offsets(const Pass& pass, const TileSource& source, const Place& place,
                     std::span<const size_t> windows, ConstLine previous) {
+  LAGGARD_CHECK(windows.size() >= 2 && previous.size() == pass.ranks());
   const Frame& frame = pass.tile.frame;
   const size_t region = place.region;
   std::vector<Errors> errors;

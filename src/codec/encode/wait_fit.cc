@@ -4,7 +4,7 @@
 
 #include "codec/decode/v2/partners.h"
 #include "codec/encode/cut_fit.h"
-#include "codec/encode/member_fit.h"
+#include "model/check.h"
 
 namespace laggard::codec {
 namespace {
@@ -12,12 +12,10 @@ namespace {
 constexpr size_t kSamples = 3;  // Adjacent, so that a region of every third step is among them.
 constexpr uint32_t kFewestRanks = 32;
 constexpr uint32_t kFarthest = 512;
-constexpr size_t kMostCandidates = 96;
 constexpr int kMostFailures = 3;
-// The error that a phase leaves, as a share of its wait's spread. Under the first its members are
-// settled, and under the second its partners. Over the third the factors serve better, since they
-// can follow the wait's own runs of ranks.
-constexpr float kExactFit = 0.1F;
+// The error that a phase leaves, as a share of its wait's spread. Under the first its partners are
+// settled. Over the second the factors serve better, since they can follow the wait's own runs of
+// ranks.
 constexpr float kGoodFit = 0.2F;
 constexpr float kUsableFit = 0.4F;
 constexpr float kLeastSpreadUnits = 0.2F;  // A wait that varies less needs no prediction.
@@ -77,6 +75,9 @@ class PhaseSearch {
       phase_.members.clear();
       if (!phase_.distances.empty()) known_distances_ = phase_.distances;
     }
+    // No region is lost, or in two phases.
+    LAGGARD_CHECK(placed_.size() + unplaced_.size() + waits.size() ==
+                  tile_.frame.regions() + phases.size());
     return phases;
   }
 
@@ -121,7 +122,7 @@ class PhaseSearch {
     return total / (samples_ * tile_.ranks.count);
   }
 
-  // Regions are mostly listed in the order in which they run, so this tries each cut first.
+  // Recorders list regions in the order in which they first ran, so a phase ends at some cut.
   float choose_cut() {
     keep_first(0);
     float least = misfit();
@@ -133,37 +134,6 @@ class PhaseSearch {
     }
     keep_first(best);
     return least;
-  }
-
-  void move(size_t region, bool joining) {
-    advance(region, joining ? 1 : -1);
-    std::erase(joining ? unplaced_ : phase_.members, region);
-    auto& to = joining ? phase_.members : unplaced_;
-    to.insert(std::ranges::lower_bound(to, region), region);
-  }
-
-  // If the cut fits badly, least squares may pick the members from anywhere.
-  float choose_any_members(float least) {
-    std::vector<size_t> regions = phase_.members;
-    const size_t members = regions.size();
-    regions.insert(regions.end(), unplaced_.begin(), unplaced_.end());
-    if (regions.size() > kMostCandidates) return least;
-    std::vector<PhaseSample> samples;
-    for (size_t sample = 0; sample < samples_; ++sample) {
-      samples.push_back({clock(sample), values(sample, phase_.wait), {}});
-      for (const size_t region : regions) samples.back().regions.push_back(values(sample, region));
-    }
-    const std::vector<float> changes = fit_member_changes(phase_, samples);
-    const auto move_all = [&](bool forth) {
-      for (size_t i = 0; i < regions.size(); ++i) {
-        const bool joining = i >= members;
-        if (changes[i] * (joining ? 1 : -1) > 0.5F) move(regions[i], joining == forth);
-      }
-    };
-    move_all(true);
-    const float error = misfit();
-    if (error >= least) move_all(false);
-    return std::min(error, least);
   }
 
   // How much of the wait these latest arrivals explain at the best scale, so that neighbours can be
@@ -258,9 +228,7 @@ class PhaseSearch {
   bool fit(bool whole_clock) {
     const float spread = spread_ms();
     choose_partners(spread);
-    float least = choose_cut();
-    const bool promising = least > kExactFit * spread && least < kHopelessFit * spread;
-    if (promising && !on_graph_) least = choose_any_members(least);
+    const float least = choose_cut();
     phase_.softness = static_cast<int>(
         lesser(kSoftnessForNoise * source_.noise(phase_.wait) + 0.5F, kMaxSoftness));
     if (least < kGoodFit * spread) return true;
@@ -271,14 +239,12 @@ class PhaseSearch {
   }
 
   bool fit_graph_phase() {
-    std::vector<size_t> regions = phase_.members;
-    regions.insert(regions.end(), unplaced_.begin(), unplaced_.end());
-    std::ranges::sort(regions);
-    const PhaseEnd cut = fit_cut(tile_, source_, placed_, regions, phase_.wait);
-    if (cut.gap > (on_graph_ ? kGapOfAFurtherPhase : kGapOfAGraph)) return false;
+    const size_t members = phase_.members.size();
     keep_first(0);
-    unplaced_ = regions;
-    keep_first(cut.members);
+    const PhaseEnd cut = fit_cut(tile_, source_, placed_, unplaced_, phase_.wait);
+    const bool fits = cut.gap <= (on_graph_ ? kGapOfAFurtherPhase : kGapOfAGraph);
+    keep_first(fits ? cut.members : members);
+    if (!fits) return false;
     phase_.distances.clear();
     phase_.team = {0, 1};
     return on_graph_ = true;

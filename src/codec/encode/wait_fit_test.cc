@@ -9,7 +9,6 @@ namespace laggard::codec {
 namespace {
 
 using testing::ElementsAre;
-using testing::UnorderedElementsAre;
 
 constexpr uint32_t kRanks = 600;
 constexpr size_t kWindows = 8;
@@ -22,17 +21,13 @@ std::vector<Phase> phases_of(size_t regions, size_t waits, const ValueAt& value)
   return fit_phases({block.shape, block.tallies, frame, {0, kRanks}, {}}, source);
 }
 
-TEST(WaitFit, LearnsNeighboursAndPhasesInAnyOrderOfRegions) {
-  const Stencil stencil(kRanks, kWindows, 1, 20'000);
-  constexpr size_t kColumns[] = {3, 0, 4, 1, 5, 2, 6, 7, 8};
-  const auto phases = phases_of(Stencil::kRegions, Stencil::kWaits,
-                                [&](size_t window, size_t region, uint32_t rank) {
-                                  return stencil(window, kColumns[region], rank);
-                                });
+TEST(WaitFit, LearnsNeighboursAndPhases) {
+  const auto phases =
+      phases_of(Stencil::kRegions, Stencil::kWaits, Stencil(kRanks, kWindows, 1, 20'000));
   ASSERT_EQ(phases.size(), 3);
-  EXPECT_THAT(phases[0].members, UnorderedElementsAre(1, 3, 5));
+  EXPECT_THAT(phases[0].members, ElementsAre(0, 1, 2));
   EXPECT_THAT(phases[0].distances, ElementsAre(1, 9));
-  EXPECT_THAT(phases[1].members, UnorderedElementsAre(0, 2, 4));
+  EXPECT_THAT(phases[1].members, ElementsAre(3, 4, 5));
   EXPECT_THAT(phases[1].distances, ElementsAre(1, 9));
   EXPECT_TRUE(phases[2].waits_for_all(kRanks));
 }
