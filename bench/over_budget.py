@@ -46,7 +46,7 @@ def plant(values: NDArray[Any], work: list[int], waits: list[int], seed: int) ->
     random = np.random.default_rng(seed)
     steps, ranks, _ = values.shape
     means = values.mean(axis=(0, 1))
-    largest = sorted(work, key=lambda region: -means[region])
+    largest = sorted(work, key=lambda region: -float(means[region]))
     before = values[:, :, work].sum(axis=2, dtype=np.int64)
     slowest_ns = np.median(before.max(axis=1))
     chosen = random.permutation(ranks // 64) * 64
@@ -61,7 +61,7 @@ def plant(values: NDArray[Any], work: list[int], waits: list[int], seed: int) ->
     for step, rank in places[STALLS:]:
         values[step, rank, random.choice([r for r in work if means[r] > LEAST_REGION_SHARE * means[work].sum()])] *= 3
     after = values[:, :, work].sum(axis=2, dtype=np.int64)
-    wait = max(waits, key=lambda region: means[region])
+    wait = max(waits, key=lambda region: float(means[region]))
     later = (after.max(axis=1) - before.max(axis=1))[:, None]
     values[:, :, wait] = (values[:, :, wait] + later - (after - before)).clip(0, np.iinfo(values.dtype).max)
     return Planted(places[:STALLS], places[STALLS:], causes)

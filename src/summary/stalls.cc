@@ -4,6 +4,8 @@
 #include <bit>
 #include <tuple>
 
+#include "model/check.h"
+
 namespace laggard {
 namespace {
 
@@ -217,6 +219,7 @@ void keep_worst_stalls(const BlockShape& shape, Summary& summary,
     summary.stalls_dropped |= kept.size() < summary.stalls.size();
     summary.stalls = std::move(kept);
   }
+  LAGGARD_CHECK(summary.stalls.size() <= kMostStalls);
   std::ranges::sort(summary.stalls);
 }
 

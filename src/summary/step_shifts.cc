@@ -93,8 +93,10 @@ StepShifts::StepShifts(const BlockShape& shape, const Summary& summary, uint32_t
 
 StepShifts::StepShifts(const BlockShape& shape, const Summary& summary, const GridSource& steps)
     : StepShifts(shape, summary, steps.ranks().count) {
-  for (size_t region = 0; region < steps.regions(); ++region)
-    measure(shape, summary, steps, region);
+  for (size_t region = 0; region < steps.regions(); ++region) {
+    const bool has_steps = shape.work_steps && shape.regions[region].kind == RegionKind::kWork;
+    if (!has_steps) measure(shape, summary, steps, region);
+  }
 }
 
 StepShifts::StepShifts(const BlockShape& shape, const Summary& summary, uint32_t ranks,

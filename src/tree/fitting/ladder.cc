@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "model/check.h"
 #include "tree/fitting/noise.h"
 #include "tree/fitting/widening.h"
 
@@ -54,13 +55,14 @@ class LadderBuilder {
       if (!past_loose) add(single_steps(Notches(regions_, loose_notch_)));
       end_kind();
     }
-    add_widenings(notches, {.step_lists = true, .work_steps = true});
+    add_widenings(notches, {.step_lists = true, .step_shifts = true, .work_steps = true});
     end_kind();
     add_widenings(notches, {.step_lists = true, .step_shifts = true});
     add_widenings(none, {.step_lists = true});
     end_kind();
     add_widenings(notches, {.step_shifts = true});
     end_with_least_detail(none);
+    LAGGARD_CHECK(std::ranges::is_sorted(ladder_, std::greater{}, &Rung::bytes));
     return std::move(ladder_);
   }
 

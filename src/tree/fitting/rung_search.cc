@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "model/check.h"
+
 namespace laggard::tree {
 namespace {
 
@@ -50,6 +52,7 @@ std::optional<size_t> RungSearch::next() const {
 }
 
 void RungSearch::note(size_t rung, RecordSize size, bool fits) {
+  LAGGARD_CHECK((!too_large_ || rung > too_large_->rung) && (!fitting_ || rung < fitting_->rung));
   attempts_.push_back(
       {rung, static_cast<double>(size.value_bytes + 1), static_cast<double>(size.bytes)});
   (fits ? fitting_ : too_large_) = attempts_.back();

@@ -72,6 +72,7 @@ class BlockJob {
   void note_cost(uint64_t value_bytes, format::Manifest& manifest) const;
   std::vector<wire::Trial>& trials();
   BlockShape shape() const;
+  bool keeps_region_bounds(const BlockShape& shape) const;
   bool is_wide() const { return order_.steps.count > kBlockSteps; }
   wire::Task start_shorter(uint64_t steps);
   void start_manifest();
@@ -88,7 +89,7 @@ class BlockJob {
   std::vector<format::StepTime> times_;
   format::BlockRoom room_;
 
-  // The summary of the attempt at hand. Those that differ only in their bounds share one.
+  // The summary of the attempt at hand. Those that keep the same of their steps share one.
   struct Summarized {
     BlockShape shape;
     std::string packed, stored;
