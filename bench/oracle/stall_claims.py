@@ -80,16 +80,18 @@ def check_stragglers(truth: Truth, marks: Marks) -> None:
     episodes = truth.ask("stragglers")
     for episode in episodes[:HEAD] + episodes[HEAD::max(len(episodes) // HEAD, 1)]:
         check_episode(truth, episode, marks)
-    if truth.by_ticks:
-        return
     listed = np.zeros(truth.values.shape[:2], bool)
     for episode in episodes + truth.ask("stragglers", "--periodic"):
         listed[episode["first_step"]:episode["first_step"] + episode["steps"], episode["ranks"]] = True
     stalls = plain_stalls(truth)
     for first, steps, rank, column in stalls[::max(len(stalls) // 10, 1)]:
-        marks.aim(f"{'brief' if steps <= BRIEF_STEPS else 'long'} stall listed{', summed' if truth.summed else ''}",
-                  listed[first:first + steps, rank].any(),
-                  f"rank {rank}, {truth.program.names[column]}, {steps} steps from {first}")
+        where = f"rank {rank}, {truth.program.names[column]}, {steps} steps from {first}"
+        if not truth.by_ticks:
+            marks.aim(f"{'brief' if steps <= BRIEF_STEPS else 'long'} stall listed{', summed' if truth.summed else ''}",
+                      listed[first:first + steps, rank].any(), where)
+        elif steps == 1 and np.diff(truth.run.values[first - 1:first + 1, rank, column]) > 2 * truth.tracing.tick:
+            begin, end = (truth.run.ends[first - 1:first + 1, rank] / truth.tracing.tick).astype(int)
+            marks.aim("stall of two ticks listed", listed[begin:end + 1, rank].any(), where)
 
 
 def check_diff(a: Truth, b: Truth, marks: Marks) -> None:

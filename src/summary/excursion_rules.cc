@@ -37,8 +37,7 @@ void ExcursionFinder::raise_baseline(std::span<const Level> levels, const RankSe
       stretch.first > 0 ? stretch.first - 1 : std::min(stretch.last + 1, series.size() - 1);
   const int fall = common_at(beside) - common_at(middle);
   // The others did less, and this rank went on as before.
-  if (fall > 0 && (sheet_.ticks || std::abs(stretch.height() - fall) < kUnchanged))
-    stretch.baseline += fall;
+  if (fall > 0 && std::abs(stretch.height() - fall) < kUnchanged) stretch.baseline += fall;
   if (!series.mixed) return;
   // Its place among the ranks in steps of another kind says nothing of its place in this one.
   const auto line = levels.subspan(series.points[middle].plane * sheet_.ranks, sheet_.ranks);

@@ -38,7 +38,6 @@ struct Sheet {
   // In noisy timings only the largest jumps are examined: one for every so many values.
   size_t values_per_jump = 1;
   double severe_ratio = kSevereRatio;  // Lower where errors can flatten a stall.
-  bool ticks = false;  // The clock cut the planes, so what others do not spend here goes elsewhere.
   bool nested = false;  // Also give a brief excursion that stands on top of a longer one.
 };
 

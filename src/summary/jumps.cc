@@ -124,7 +124,7 @@ void Jumps::find_bystanders(std::span<const Level> levels) {
   const int least = quantile(usual, kBusyQuantile) - kBystanderDepth;
   bystanders_.clear();
   for (uint32_t rank = 0; rank < ranks_; ++rank) {
-    if (usual[rank] != 0 && usual[rank] < least) bystanders_.push_back(rank);
+    if (usual[rank] < least) bystanders_.push_back(rank);
   }
 }
 

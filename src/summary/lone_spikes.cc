@@ -62,7 +62,7 @@ std::optional<int> ExcursionFinder::spike_height(std::span<const Level> levels, 
 // Those from `first_found` on are the region's excursions so far.
 void ExcursionFinder::add_lone_spikes(uint32_t region, std::span<const Level> levels,
                                       size_t first_found) {
-  if (sheet_.planes < kLeastPlanes || sheet_.ticks || !sheet_.peers) return;
+  if (sheet_.planes < kLeastPlanes || !sheet_.peers) return;
   std::vector<Level> first(sheet_.ranks);
   std::vector<Level> second(sheet_.ranks);
   for (size_t plane = 0; plane < sheet_.planes; ++plane)

@@ -65,6 +65,7 @@ void decode_tile(const WindowPlanes& planes, const WindowPlanes::Source& source,
 }  // namespace
 
 std::vector<StepRange> planes_in(const query::Block& block) {
+  if (block.cut() == query::Cut::kClock) return {};
   if (!block.shape.work_steps) return block.shape.windows;
   std::vector<StepRange> steps(block.times.size());
   std::ranges::transform(block.times, steps.begin(), [](const query::StepTime& of) {
@@ -85,7 +86,9 @@ WindowPlanes::WindowPlanes(const query::Trace& trace, Range<size_t> blocks,
       unreadable.push_back({trace.block(blocks.first + i).steps(), error.what()});
     }
   });
-  std::erase_if(sources_, [](const Source& of) { return !of.reader; });
+  std::erase_if(sources_, [](const Source& of) {
+    return !of.reader || planes_in(of.reader->block()).empty();
+  });
   for (Source& source : sources_) {
     source.first_plane = planes_.size();
     uint32_t plane = 0;
@@ -114,15 +117,6 @@ double WindowPlanes::error_ns(size_t plane, size_t column, uint32_t rank) const 
   if (exact_ns(plane, column, rank)) return 0;
   if (block(plane).shape.work_steps) return reader->step_tolerance_ns(row, column).value_or(0);
   return static_cast<double>(reader->tolerance_ns(row, column)) / static_cast<double>(steps.count);
-}
-
-double WindowPlanes::ordinary_ns(size_t plane, size_t column) const {
-  const Tally& all = tally(plane, column);
-  const auto slowest = all.slowest().first(std::min(all.listed, trace_.ranks() / 2));
-  __int128 sum_ns = all.sum_ns;
-  for (const RankValue& entry : slowest) sum_ns -= entry.ns;
-  return static_cast<double>(sum_ns) /
-         static_cast<double>((trace_.ranks() - slowest.size()) * steps(plane).count);
 }
 
 std::optional<int64_t> WindowPlanes::exact_ns(size_t plane, size_t column, uint32_t rank) const {

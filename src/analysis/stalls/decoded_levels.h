@@ -13,7 +13,8 @@
 
 namespace laggard::analysis {
 
-// The shortest spans for which the block stores its work: steps, or else windows.
+// The shortest spans for which the block stores its work: steps, or else windows. Ticks have
+// none, because a rank's time in one of them says little.
 std::vector<StepRange> planes_in(const query::Block& block);
 
 // The planes of those blocks that can be read.
@@ -30,8 +31,6 @@ class WindowPlanes {
   bool ran(size_t plane, size_t column) const { return tally(plane, column).sum_ns > 0; }
   // The most by which a rank's decoded mean step can be wrong.
   double error_ns(size_t plane, size_t column, uint32_t rank) const;
-  // The exact mean step of the ranks, without the slowest half or ten of them.
-  double ordinary_ns(size_t plane, size_t column) const;
   // The whole plane's, if the rank is among its slowest.
   std::optional<int64_t> exact_ns(size_t plane, size_t column, uint32_t rank) const;
 

@@ -1,7 +1,6 @@
 #include "analysis/stalls/digests.h"
 
 #include <algorithm>
-#include <tuple>
 
 #include "model/quantile.h"
 #include "query/parallel.h"
@@ -28,38 +27,17 @@ double unseen_rise(const query::Block& block, const Summary& summary, const Stal
   return std::max(now_ns / (quantile(std::move(sums_ns), 0.5) + 1), 1.0);
 }
 
-std::vector<Spell> joined(std::vector<Spell> spells) {
-  std::ranges::sort(spells, {},
-                    [](const Spell& of) { return std::tie(of.rank, of.column, of.steps.first); });
-  std::vector<Spell> wholes;
-  for (const Spell& spell : spells) {
-    if (wholes.empty() || wholes.back().rank != spell.rank ||
-        wholes.back().column != spell.column || wholes.back().steps.end() != spell.steps.first) {
-      wholes.push_back(spell);
-      continue;
-    }
-    Spell& whole = wholes.back();
-    whole.steps.count += spell.steps.count;
-    whole.ns += spell.ns;
-    whole.usual_ns += spell.usual_ns;
-    whole.elsewhere_ns += spell.elsewhere_ns;
-  }
-  return wholes;
-}
-
 }  // namespace
 
 void Digests::add(size_t index, const Summary& summary) {
   if (!blocks_.contains(index)) return;
   const query::Block& block = trace_.block(index);
   Digest& digest = digests_[index - blocks_.first];
-  digest = {.read = true,
-            .overfull = summary.stalls_dropped,
-            .spells = {},
-            .ticks = ticks_in(block, summary),
-            .peaks = {},
-            .listed = {}};
-  // The writer takes ticks for steps, and so a rank that goes on while others wait for a slow one.
+  digest.read = true;
+  digest.ticks = ticks_in(block, summary);
+  digest.peaks.resize(trace_.regions().size());
+  if (block.cut() == query::Cut::kClock) return;
+  digest.overfull = summary.stalls_dropped;
   for (const Stall& stall : summary.stalls) {
     const double rise = unseen_rise(block, summary, stall);
     const Spell spell = {{stall.step, 1},
@@ -68,14 +46,12 @@ void Digests::add(size_t index, const Summary& summary) {
                          stall.ns,
                          static_cast<int64_t>(stall.usual_ns * rise),
                          stall.elsewhere_ns};
-    if (block.cut() == query::Cut::kSteps && (rise == 1 || spell.ratio() >= kLikeness))
-      digest.spells.push_back(spell);
+    if (rise == 1 || spell.ratio() >= kLikeness) digest.spells.push_back(spell);
   }
 
   const std::vector<StepRange>& windows = block.shape.windows;
   const StepRange whole = block.steps();
   const uint64_t depth = std::min(kSideSteps, whole.count - 1);
-  digest.peaks.resize(trace_.regions().size());
   for (size_t region = 0; region < block.columns.size(); ++region) {
     if (block.shape.regions[region].kind == RegionKind::kWait) continue;
     const uint32_t column = block.columns[region];

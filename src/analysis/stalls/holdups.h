@@ -1,9 +1,8 @@
 // Finds stalls where the clock cut the steps. No rank can take longer than a tick, so there a stall
-// shows as ticks in which a few ranks keep working while the others have run out of work. Pure
+// shows as ticks that a few ranks spend in one region while the others have run out of work. Pure
 // functions.
 #pragma once
 
-#include <map>
 #include <span>
 #include <vector>
 
@@ -14,16 +13,10 @@
 namespace laggard::analysis {
 
 struct Tick {
-  // A rank that worked nearly all through it.
-  struct Busy {
-    uint32_t rank = 0;
-    int64_t excess_ns = 0;                     // Over the others.
-    std::map<uint32_t, int64_t> columns_ns{};  // As far as the lists show.
-  };
-
   uint64_t step = 0;
-  double others_share = 0;  // How much of their time the ranks that are not listed as busy worked.
-  std::vector<Busy> busy;
+  // The ranks that spent nearly all of it in one work region. The others' work is their usual.
+  std::vector<Spell> busy;
+  double others_share = 0;  // How much of their time the others worked.
 };
 
 // None unless the clock cut the block, and it keeps lists for each tick.

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <vector>
 
 #include "model/range.h"
 
@@ -52,5 +53,8 @@ struct Spell {
     return static_cast<double>(sum_ns) / static_cast<double>(steps.count);
   }
 };
+
+// Joins the spells of one rank and region that follow each other.
+std::vector<Spell> joined(std::vector<Spell> spells);
 
 }  // namespace laggard::analysis

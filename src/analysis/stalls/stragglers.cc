@@ -28,10 +28,10 @@ StepRange steps_of(const query::Trace& trace, Range<size_t> blocks) {
 }
 
 Range<size_t> blocks_around(const query::Trace& trace, StepRange steps) {
-  const std::vector<Chapter> chapters = chapters_of(trace, steps);
-  if (chapters.empty()) return {};
-  return trace.blocks(
-      {chapters[0].seen.first, chapters.back().seen.end() - chapters[0].seen.first});
+  StepRange all = widened_by(steps.within({0, trace.steps()}), kLongestStallSteps);
+  for (const Chapter& chapter : chapters_of(trace, steps))
+    all = merged<uint64_t>({all, chapter.seen})[0];
+  return trace.blocks(all);
 }
 
 // Of two accounts of one event, the longer is better unless it only adds steps without excess, as
@@ -140,7 +140,8 @@ Stragglers StragglerSearch::finish() && {
   for (size_t index = blocks.first; index < blocks.end(); ++index) {
     const query::Block& block = trace_.block(index);
     if (!digests_.has(index) || !block.steps().overlaps(selection_.steps)) continue;
-    if (!is_searched(block.steps())) found.unsearched_steps += block.shape.saved_steps();
+    if (!is_searched(block.steps()) && !planes_in(block).empty())
+      found.unsearched_steps += block.shape.saved_steps();
     if (digests_.is_overfull(index)) found.overfull_steps += block.shape.saved_steps();
   }
   std::vector<Unreadable>& unreadable = found.unreadable;

@@ -48,31 +48,18 @@ class GroupSearch {
     const auto work_ns = [&](size_t column, size_t plane, size_t place) {
       return levels_.ns(column, plane, place);
     };
-    const bool ticks = planes_.size() > 0 && planes_.block(planes_.size() - 1).tick_ns != 0;
     const ExcursionFinder fresh({planes_.size(), levels_.ranks.size(), levels_.columns.size(),
-                                 work_ns, true, kValuesPerJump, kDecodedSevereRatio, ticks, true});
+                                 work_ns, true, kValuesPerJump, kDecodedSevereRatio, true});
     ExcursionFinder all = fresh;
     query::parallel_in_order(
         levels_.columns.size(),
         [&](size_t column) {
           ExcursionFinder finder = fresh;
-          if (!levels_.columns[column].empty() && !(ticks && swings(column)))
-            finder.examine(column, levels_.columns[column]);
+          if (!levels_.columns[column].empty()) finder.examine(column, levels_.columns[column]);
           return finder;
         },
         [&](size_t, const ExcursionFinder& finder) { all.take_from(finder); });
     return std::move(all).finish();
-  }
-
-  // Whether the program's phases are about as long as a tick, so that one tick says little.
-  bool swings(size_t column) const {
-    std::vector<double> ratios;
-    for (size_t plane = 1; plane < planes_.size(); ++plane) {
-      const auto [less_ns, more_ns] =
-          std::minmax({planes_.ordinary_ns(plane - 1, column), planes_.ordinary_ns(plane, column)});
-      ratios.push_back(less_ns > 0 ? more_ns / less_ns : INFINITY);
-    }
-    return quantile(std::move(ratios), 0.8) > kLeastRise;
   }
 
   // One for each run of steps without a gap.
@@ -97,7 +84,7 @@ class GroupSearch {
     }
   }
 
-  // The writer sees no other block, so it is unsure at its edges, and of long mild spells. It also
+  // The writer sees no other block, so it is unsure at its edges. It also
   // knows no groups, and in format 1 no unequal steps: there the values decide if they can.
   bool is_left_to_reader(Spell spell) {
     const Range<size_t> planes = planes_.planes_of(spell.steps);
@@ -105,9 +92,7 @@ class GroupSearch {
     const query::Block& block = planes_.block(planes.first);
     const bool at_edge = spell.steps.first == block.steps().first ||
                          spell.steps.end() == planes_.block(planes.end() - 1).steps().end();
-    const bool brief = spell.steps.count <= kBriefSteps;
-    if (at_edge ? !brief || spell.ratio() < kSevereRatio : !brief && spell.ratio() < kLikeness)
-      return true;
+    if (at_edge && (spell.steps.count > kBriefSteps || spell.ratio() < kSevereRatio)) return true;
     spell.exact = false;
     return (planes_.trace().groups().size() > 1 || block.shape.codec_version == 1) &&
            block.shape.has_work_steps() && is_stall(spell, false);
@@ -120,7 +105,6 @@ class GroupSearch {
     if (levels_.columns[spell.column].empty()) return false;
     const auto steps = static_cast<double>(spell.steps.count);
     const bool brief = spell.steps.count <= kBriefSteps;
-    const bool trusted = stored && brief && spell.ratio() >= kLikeness;
     double beside_ns = 0;
     double error_ns = 0;
     double swell_ns = INFINITY;
@@ -128,7 +112,7 @@ class GroupSearch {
       const std::optional<Side> side = side_of(spell, planes, direction);
       if (!side && !brief) return false;
       if (!side) continue;
-      beside_ns = std::max(beside_ns, side->ns - (trusted ? side->error_ns : 0));
+      beside_ns = std::max(beside_ns, side->ns);
       error_ns = std::max(error_ns, side->error_ns * steps);
       if (!brief) swell_ns = std::min(swell_ns, swell_at(spell.column, side->farthest));
     }
@@ -140,23 +124,19 @@ class GroupSearch {
            (brief || spell.per_step(spell.ns - spell.usual_ns) >= kLikeness * swell_ns);
   }
 
-  // From the nearest planes in which the region ran. Where all ranks took longer than in the spell,
-  // the values are scaled down by as much.
+  // From the nearest planes in which the region ran.
   std::optional<Side> side_of(const Spell& spell, Range<size_t> planes, int direction) const {
     const size_t place =
         std::ranges::lower_bound(levels_.ranks, spell.rank) - levels_.ranks.begin();
     const size_t edge = direction < 0 ? planes.first : planes.end() - 1;
-    const double inside_ns = planes_.ordinary_ns(edge, spell.column);
     std::vector<double> values_ns;
     std::vector<double> errors_ns;
     size_t farthest = edge;
     for (size_t plane = edge + direction; plane < planes_.size() && values_ns.size() < kSideSteps;
          plane += direction) {
       if (!planes_.ran(plane, spell.column)) continue;
-      const double fall =
-          std::min((inside_ns + 1) / (planes_.ordinary_ns(plane, spell.column) + 1), 1.0);
-      values_ns.push_back(levels_.ns(spell.column, plane, place) * fall);
-      errors_ns.push_back(planes_.error_ns(plane, spell.column, spell.rank) * fall);
+      values_ns.push_back(levels_.ns(spell.column, plane, place));
+      errors_ns.push_back(planes_.error_ns(plane, spell.column, spell.rank));
       farthest = plane;
     }
     if (values_ns.empty()) return std::nullopt;
@@ -164,11 +144,9 @@ class GroupSearch {
   }
 
   double swell_at(size_t column, size_t plane) {
-    if (swells_[column].empty()) swells_[column] = levels_.swells_ns(column, kSwellPlanes);
-    return swells_[column][std::min(plane / kSwellPlanes, swells_[column].size() - 1)];
+    if (swells_[column].empty()) swells_[column] = levels_.swells_ns(column, kBriefSteps);
+    return swells_[column][std::min(plane / kBriefSteps, swells_[column].size() - 1)];
   }
-
-  static constexpr size_t kSwellPlanes = kBriefSteps;
 
   const WindowPlanes& planes_;
   const DecodedLevels& levels_;
