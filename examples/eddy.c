@@ -8,13 +8,17 @@
  *     laggard run --out repartitioned.lag -- mpirun -n 4 ./eddy --repartition
  *     laggard diff fixed.lag repartitioned.lag
  *
+ * --repartition=N does so only every N steps. --weights=FILE partitions once, at the start, by what
+ * `laggard export --format weights` says of a run without either. --steps=N sets the run's length.
+ *
  * The MPI library starts the recorder, and keeps the waits inside p4est out of the work regions.
  */
+#include <getopt.h>
 #include <laggard/laggard.h>
 #include <p4est_extended.h>
 #include <p4est_iterate.h>
 
-enum { kSteps = 120, kRegridEvery = 10, kCoarsest = 6, kFinest = 9, kLayers = 48 };
+enum { kRegridEvery = 10, kCoarsest = 6, kFinest = 9, kLayers = 48 };
 
 static const double kCurrent[2] = {1.0, 0.4};
 static const double kTimeStep = 0.6 / (1 << kFinest);
@@ -68,6 +72,23 @@ static void regrid(p4est_t* mesh) {
   p4est_balance_ext(mesh, P4EST_CONNECT_FACE, NULL, replace_cells);
 }
 
+static int own_weight(p4est_t* mesh, p4est_topidx_t tree, p4est_quadrant_t* quadrant) {
+  (void)tree, (void)quadrant;
+  return *(int*)mesh->user_pointer;
+}
+
+/* Ranks start with equally many cells, so a rank's weight serves for each of its cells. */
+static void partition_by_weights(p4est_t* mesh, const char* path) {
+  FILE* file = fopen(path, "r");
+  int weight = 0;
+  for (int rank = 0; rank <= mesh->mpirank; ++rank)
+    SC_CHECK_ABORT(file != NULL && fscanf(file, "%d", &weight) == 1, "a rank has no weight");
+  fclose(file);
+  mesh->user_pointer = &weight;
+  p4est_partition(mesh, 1, own_weight);
+  mesh->user_pointer = NULL;
+}
+
 /* ---- The physics ---- */
 
 /* The cell behind one half of a face. A large cell lies behind both. */
@@ -110,9 +131,30 @@ static void mix_column(p4est_iter_volume_info_t* volume, void* unused) {
   }
 }
 
+typedef struct {
+  int steps;
+  int repartition_every; /* Zero for never. */
+  const char* weights;
+} Options;
+
+static Options read_options(int argc, char** argv) {
+  const struct option known[] = {{"steps", required_argument, NULL, 's'},
+                                 {"repartition", optional_argument, NULL, 'r'},
+                                 {"weights", required_argument, NULL, 'w'},
+                                 {0}};
+  Options options = {.steps = 120};
+  for (int key; (key = getopt_long(argc, argv, "", known, NULL)) != -1;) {
+    SC_CHECK_ABORT(key != '?', "the options are --steps, --repartition and --weights");
+    if (key == 's') options.steps = atoi(optarg);
+    if (key == 'r') options.repartition_every = optarg != NULL ? atoi(optarg) : kRegridEvery;
+    if (key == 'w') options.weights = optarg;
+  }
+  return options;
+}
+
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
-  const int repartition = argc > 1 && strcmp(argv[1], "--repartition") == 0;
+  const Options options = read_options(argc, argv);
   const int regridding = laggard_region("regrid", LAGGARD_WORK);
   const int partitioning = laggard_region("partition", LAGGARD_WORK);
   const int halo = laggard_region("halo", LAGGARD_WORK);
@@ -123,14 +165,15 @@ int main(int argc, char** argv) {
   p4est_connectivity_t* sea = p4est_connectivity_new_periodic();
   p4est_t* mesh =
       p4est_new_ext(MPI_COMM_WORLD, sea, 0, kCoarsest, 1, sizeof(Cell), start_cell, NULL);
+  if (options.weights != NULL) partition_by_weights(mesh, options.weights);
   p4est_ghost_t* ghost_layer = NULL;
   Cell* ghosts = NULL;
 
-  for (int step = 0; step < kSteps; ++step) {
+  for (int step = 0; step < options.steps; ++step) {
     if (step % kRegridEvery == 0) {
       laggard_begin(regridding);
       regrid(mesh);
-      if (repartition) {
+      if (options.repartition_every > 0 && step % options.repartition_every < kRegridEvery) {
         laggard_begin(partitioning);
         p4est_partition(mesh, 1, NULL);
         laggard_end(partitioning);
