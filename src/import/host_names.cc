@@ -52,7 +52,7 @@ void read_entry(const std::string& text, HostNames& names, std::vector<Mention>&
   static const std::regex slots(R"(\s(?:slots|cpus?|count)\s*=\s*(\d{1,7})(?:\s|$))");
   std::smatch parts;
   if (text.size() > 8 * kMostNameBytes || !std::regex_match(text, parts, form))
-    throw Error("'{}' is not a host's name, as in node1, node[1-4], node1:8 or node1 slots=8",
+    throw Error("'{}' is not a host's name, as in nid001, n[01-04], nid001:8 or nid001 slots=8",
                 printable(text.substr(0, 60)));
   const auto number = [](const auto& part) {
     return part.matched ? std::optional<uint32_t>(std::stoul(part)) : std::nullopt;
