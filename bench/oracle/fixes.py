@@ -80,7 +80,7 @@ def generality(finding: Record) -> tuple[int, int]:
     order = ["named", "Stalls", "Slowdown", "Lasting differences", "field", "Uneven steps"]
     named = finding["ranks"] and finding["kind"] != "uneven_load"
     title = "named" if named else finding["title"] if finding["title"] in order else "field"
-    return order.index(title), finding["touched_steps"] * len(finding["ranks"])
+    return order.index(title), finding["touched_steps"]
 
 
 def without_spikes(values: Array, size: float) -> Array:

@@ -118,14 +118,19 @@ class Program:
 
     def in_ticks(self, run: Run, tick: float) -> Array:
         """The run's values as a clock would cut them."""
-        order = [region for phase in self.phases for region in (*phase.work, phase.wait)]
+        # A rank waits for its turn before it works.
+        order, pieces = [], []
+        for phase in self.phases:
+            work, wait = run.values[:, :, phase.work].sum(2), run.values[:, :, phase.wait]
+            early = np.minimum(work.cumsum(1) - work, wait) * phase.in_turn
+            order += [phase.wait, *phase.work, phase.wait]
+            pieces += [early, *np.moveaxis(run.values[:, :, phase.work], 2, 0), wait - early]
         edges = np.arange(np.ceil(run.wall / tick) + 1) * tick
         ticks = np.zeros((len(edges) - 1, self.ranks, len(self.names)))
-        for rank in range(self.ranks):
-            pieces = run.values[:, rank, order]
-            clock = np.append(0, pieces.cumsum())
-            for place, region in enumerate(order):
-                spent = np.append(0, (pieces * (np.arange(len(order)) == place)).cumsum())
+        for rank, own in enumerate(np.stack(pieces, 2).swapaxes(0, 1)):
+            clock = np.append(0, own.cumsum())
+            for region in range(len(self.names)):
+                spent = np.append(0, (own * np.equal(order, region)).cumsum())
                 ticks[:, rank, region] = np.diff(np.interp(edges, clock, spent))
         return ticks
 

@@ -239,8 +239,7 @@ def periodic(read: Reading, period: str, first: str) -> None:
     finding = read.finding
     excess = read.excess() if finding["ranks"] else read.line(finding["region"]).mean(1)
     excess = excess[read.steps()]
-    hit = np.arange(len(excess)) % round(read.steps_in(period)) < max(
-        finding["touched_steps"] * read.steps_in(period) // finding["steps"], 1)
+    hit = np.arange(len(excess)) % round(read.steps_in(period)) == 0
     rise = excess[hit] - (np.median(excess[~hit]) if (~hit).any() else 0)
     read.check("period", (rise > 0.2 * rise.mean()).mean() > 0.7 and rise.mean() > 0)
 
