@@ -64,6 +64,27 @@ static void measure(const char* name, void (*make_call)(unsigned)) {
   printf("%6.1f ns  %s\n", ns[kBatches / 2], name);
 }
 
+/* After work that empties the caches and ends a tick, on 40 paths. */
+static void measure_cold(void) {
+  enum { kCalls = 400, kBytes = 64 << 20 };
+  static volatile char memory[kBytes];
+  static double ns[kCalls];
+  for (int call = 0; call < kCalls; ++call) {
+    for (const double start_ns = now_ns(); now_ns() - start_ns < 20e6;) {
+      for (int byte = 0; byte < kBytes; byte += 64) ++memory[byte];
+    }
+    struct timespec before, after;
+    clock_gettime(CLOCK_MONOTONIC, &before);
+    clock_gettime(CLOCK_MONOTONIC, &before);
+    barrier_below(30 + call % 40);
+    clock_gettime(CLOCK_MONOTONIC, &after);
+    ns[call] = (double)(after.tv_sec - before.tv_sec) * 1e9 + (double)(after.tv_nsec - before.tv_nsec);
+  }
+  qsort(ns, kCalls, sizeof *ns, rising);
+  printf("%6.0f ns  with cold caches; 99 in 100 within %.0f, the longest %.0f\n", ns[kCalls / 2],
+         ns[kCalls - kCalls / 100 - 1], ns[kCalls - 1]);
+}
+
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   measure("one path", shallow);
@@ -71,5 +92,6 @@ int main(int argc, char** argv) {
   measure("64 paths of one depth, in turn", paths_in_turn);
   measure("8 paths of one depth, at random", paths_at_random);
   measure("a poll that finds nothing", poll_in_vain);
+  measure_cold();
   return MPI_Finalize();
 }
