@@ -78,7 +78,8 @@ static void measure_cold(void) {
     clock_gettime(CLOCK_MONOTONIC, &before);
     barrier_below(30 + call % 40);
     clock_gettime(CLOCK_MONOTONIC, &after);
-    ns[call] = (double)(after.tv_sec - before.tv_sec) * 1e9 + (double)(after.tv_nsec - before.tv_nsec);
+    ns[call] =
+        (double)(after.tv_sec - before.tv_sec) * 1e9 + (double)(after.tv_nsec - before.tv_nsec);
   }
   qsort(ns, kCalls, sizeof *ns, rising);
   printf("%6.0f ns  with cold caches; 99 in 100 within %.0f, the longest %.0f\n", ns[kCalls / 2],

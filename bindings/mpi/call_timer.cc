@@ -40,15 +40,15 @@ CallTimer::CallTimer(const OwnPathFile& file, bool times_work)
       sites_(file_, stack_),
       meters_(file, times_work_ ? kMetersAlone : kMetersBesideOwnRegions) {
   for (auto& meters : meter_after_) std::ranges::fill(meters, kNoMeter);
-  if (times_work_) switch_to({}, meters_.shared_meter(Activity::kWork), laggard_ticks());
+  if (times_work_) switch_to({}, meters_.shared_meter(Activity::kWork), laggard_now().ticks);
 }
 
-void CallTimer::enter(const Call& call) {
-  const int64_t now = laggard_ticks();
+[[gnu::flatten]] void CallTimer::enter(const Call& call) {
+  auto [now, innermost] = laggard_now();
   if (now == 0) return;
   if (is_in_call_) [[unlikely]]
-    forget_call(now);
-  const auto within = static_cast<int16_t>(std::max<int>(laggard_innermost(), kNoRegion));
+    innermost = forget_call(now, innermost);
+  const auto within = static_cast<int16_t>(std::max<int>(innermost, kNoRegion));
   if (within != within_) polled_in_vain_ = false;
   within_ = within;
   if (within == kNoRegion ? !times_work_ : laggard_region_kind(within) == LAGGARD_WAIT) {
@@ -66,11 +66,13 @@ void CallTimer::enter(const Call& call) {
   }
 }
 
-void CallTimer::forget_call(int64_t now) {
+// Returns the innermost region that is left.
+int CallTimer::forget_call(int64_t now, int innermost) {
   is_in_call_ = polled_in_vain_ = false;
-  if (within_ == kNoRegion || laggard_innermost() != begun_region_) return;
+  if (within_ == kNoRegion || innermost != begun_region_) return innermost;
   laggard_switch(within_, -1, now);
   laggard_end(begun_region_);
+  return within_;
 }
 
 void CallTimer::begin_call(const Call& call, int64_t now) {
@@ -119,9 +121,9 @@ bool CallTimer::ends_spin(const Call& call, int64_t now) {
   return !spins;
 }
 
-void CallTimer::leave(bool polled_in_vain) {
+[[gnu::flatten]] void CallTimer::leave(bool polled_in_vain) {
   if (!std::exchange(is_in_call_, false)) return;
-  const int64_t now = laggard_ticks();
+  const int64_t now = laggard_now().ticks;
   poll_ticks_ = now - changed_at_;
   past_region_ = meters_.region(meters_.book(*call_bid_, poll_ticks_, now));
   polled_in_vain_ = polled_in_vain;
@@ -139,8 +141,8 @@ void CallTimer::leave(bool polled_in_vain) {
 }
 
 void CallTimer::finish(const paths::Registers& caller) {
-  const int64_t now = laggard_ticks();
-  if (now == 0 || !times_work_ || laggard_innermost() >= 0) return;
+  const auto [now, innermost] = laggard_now();
+  if (now == 0 || !times_work_ || innermost >= 0) return;
   book_work({.before = site_, .after = sites_.find(caller, site_)}, caller, now);
   switch_to({}, kNoMeter, now);
 }

@@ -41,7 +41,7 @@ class CallTimer {
   void finish(const paths::Registers& caller);
 
  private:
-  void forget_call(int64_t now);
+  int forget_call(int64_t now, int innermost);
   bool ends_spin(const Call& call, int64_t now);
   void begin_call(const Call& call, int64_t now);
   void book_work(paths::Purpose purpose, const paths::Registers& caller, int64_t now);

@@ -10,8 +10,6 @@
 namespace laggard::mpi {
 namespace {
 
-constexpr auto kRelaxed = std::memory_order_relaxed;
-
 // A purpose must take its price within about this long, so that what is steadily small never does.
 constexpr int64_t kEpochNs = 8'000'000'000;
 // The first tenth of the meters cost nothing, so that a small program is named in full. Then the
@@ -53,19 +51,6 @@ int16_t MeterTable::shared_meter(paths::Activity activity) {
   return meter;
 }
 
-int16_t MeterTable::book(Bid& bid, int64_t ticks, int64_t now) {
-  if (bid.meter == kNoMeter && earns_meter(bid, ticks, now)) [[unlikely]] {
-    bid.meter = add_meter(bid.purpose);
-  }
-  const int16_t number = meter_for(bid);
-  if (number == kNoMeter) return number;
-  paths::Meter& meter = file_.meters[number];
-  meter.ticks.store(meter.ticks.load(kRelaxed) + ticks, kRelaxed);
-  meter.visits.store(meter.visits.load(kRelaxed) + 1, kRelaxed);
-  meter.shortest_ticks.store(std::min(meter.shortest_ticks.load(kRelaxed), ticks), kRelaxed);
-  return number;
-}
-
 bool MeterTable::earns_meter(Bid& bid, int64_t ticks, int64_t now) const {
   const auto epoch = static_cast<uint32_t>(now >> epoch_shift_);
   bid.ticks = (bid.epoch == epoch ? bid.ticks : 0) + ticks;
@@ -76,7 +61,7 @@ bool MeterTable::earns_meter(Bid& bid, int64_t ticks, int64_t now) const {
 int16_t MeterTable::add_meter(paths::Purpose purpose) {
   const uint32_t meter = used_;
   file_.meters[meter].purpose = purpose;
-  file_.meters[meter].shortest_ticks.store(INT64_MAX, kRelaxed);
+  file_.meters[meter].shortest_ticks.store(INT64_MAX, std::memory_order_relaxed);
 
   char name[paths::kPathFileNameBytes + sizeof "?255"] = {paths::kMeterMark};
   std::to_chars(std::copy_n(file_name_, paths::kPathFileNameBytes, name + 1), std::end(name),

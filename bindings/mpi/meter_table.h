@@ -3,6 +3,7 @@
 // given raises the price of the next. The recording thread only.
 #pragma once
 
+#include <algorithm>
 #include <bit>
 
 #include "hash.h"
@@ -37,7 +38,19 @@ class MeterTable {
   int16_t shared_meter(paths::Activity activity);
 
   // Counts a visit that ended `now`, and returns the meter that its time belongs in.
-  int16_t book(Bid& bid, int64_t ticks, int64_t now);
+  int16_t book(Bid& bid, int64_t ticks, int64_t now) {
+    constexpr auto kRelaxed = std::memory_order_relaxed;
+    if (bid.meter == kNoMeter && earns_meter(bid, ticks, now)) [[unlikely]] {
+      bid.meter = add_meter(bid.purpose);
+    }
+    const int16_t number = meter_for(bid);
+    if (number == kNoMeter) return number;
+    paths::Meter& meter = file_.meters[number];
+    meter.ticks.store(meter.ticks.load(kRelaxed) + ticks, kRelaxed);
+    meter.visits.store(meter.visits.load(kRelaxed) + 1, kRelaxed);
+    meter.shortest_ticks.store(std::min(meter.shortest_ticks.load(kRelaxed), ticks), kRelaxed);
+    return number;
+  }
 
   // The recorder's number for a meter.
   int region(int16_t meter) const { return meter == kNoMeter ? -1 : regions_[meter]; }

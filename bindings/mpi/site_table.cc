@@ -1,6 +1,7 @@
 #include "site_table.h"
 
 #include <algorithm>
+#include <bit>
 #include <span>
 
 #include "address.h"
@@ -14,6 +15,7 @@ namespace {
 
 // Bounds the time of a call. Real codes had up to 48 paths with one instruction and depth.
 constexpr int kLongestSearch = 96;
+constexpr int kAddressBits = 48;  // Of a ReturnAddress.
 
 }  // namespace
 
@@ -37,12 +39,15 @@ bool SiteTable::matches(uint16_t site, uint64_t pc, uint64_t sp) const {
   const uint64_t count = known.return_addresses.load(std::memory_order_acquire);
   const uint64_t first = known.first_return_address;
   if (count == 0 || sp == 0 || first + count > paths::kMaxReturnAddresses) return true;
-  const auto* stack = pointer_at<const paths::ReturnAddress>(sp);
-  const uint64_t words = (stack_.end() - sp) / sizeof *stack;
-  return std::ranges::all_of(
-      std::span(&file_.return_addresses[first], count), [&](paths::ReturnAddress expected) {
-        return expected.words_above_sp >= words || stack[expected.words_above_sp].pc == expected.pc;
-      });
+  const auto* stack = pointer_at<const uint64_t>(sp);
+  const uint64_t last_word = (stack_.end() - sp) / sizeof *stack - 1;
+  uint64_t differences = 0;
+#pragma GCC unroll 4
+  for (const paths::ReturnAddress& expected : std::span(&file_.return_addresses[first], count)) {
+    const uint64_t word = std::min<uint64_t>(expected.words_above_sp, last_word);
+    differences |= stack[word] ^ std::bit_cast<uint64_t>(expected);
+  }
+  return differences << (64 - kAddressBits) == 0;
 }
 
 uint16_t SiteTable::search(uint64_t pc, uint64_t sp) {

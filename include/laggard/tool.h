@@ -10,16 +10,17 @@
 extern "C" {
 #endif
 
-/* A reading of the recorder's clock, or 0 if this thread does not record. */
-LAGGARD_API int64_t laggard_ticks(void);
+typedef struct laggard_moment {
+  int64_t ticks; /* A reading of the recorder's clock, or 0 if this thread does not record. */
+  int innermost; /* The innermost region that is begun and not ended, or LAGGARD_OFF. */
+} laggard_moment;
+
+LAGGARD_API laggard_moment laggard_now(void);
 
 /* For time that is named only when it ends. Gives `past` the time from the last call that changed
  * regions up to the reading `ticks`, and makes `next` the region outside all others. A negative
  * `past` stands for the innermost open region, and a negative `next` changes nothing. */
 LAGGARD_API void laggard_switch(int past, int next, int64_t ticks);
-
-/* The innermost region that is begun and not ended, or LAGGARD_OFF. */
-LAGGARD_API int laggard_innermost(void);
 
 /* LAGGARD_WORK or LAGGARD_WAIT, or a failure. */
 LAGGARD_API int laggard_region_kind(int region);

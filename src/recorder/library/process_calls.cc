@@ -194,13 +194,14 @@ void laggard_finish(void) {
   if (const char* text = complaint) std::fprintf(stderr, "laggard: %s\n", text);
 }
 
-int64_t laggard_ticks(void) { return recording != nullptr ? recording->ticks() : 0; }
+LAGGARD_PUBLISHES laggard_moment laggard_now(void) {
+  if (recording == nullptr) return {0, LAGGARD_OFF};
+  return {recording->ticks(), recording->innermost()};
+}
 
 LAGGARD_PUBLISHES void laggard_switch(int past, int next, int64_t ticks) {
   if (recording != nullptr) recording->switch_outside(past, next, ticks);
 }
-
-int laggard_innermost(void) { return recording != nullptr ? recording->innermost() : LAGGARD_OFF; }
 
 int laggard_region_kind(int region) {
   const laggard::RegionTable* table = laggard::regions;
