@@ -25,8 +25,7 @@ def empty_mpi(tmp_path_factory):
 @pytest.mark.parametrize("habit", ["exception", "long_jump", "coroutines", "sync_spin", "get_spin"])
 def test_the_trace_has_the_work_and_waiting_that_the_program_measures(tmp_path, awkward, habit):
     unlimited_stack = ["sh", "-c", 'ulimit -s unlimited; exec "$@"', "sh"]
-    # A spin that loses its core between two calls looks like work, so these go before other programs.
-    trace = Trace(tmp_path / "t.lag", [*unlimited_stack, *TWO_RANKS, "nice", "-n", -20, awkward, habit])
+    trace = Trace(tmp_path / "t.lag", [*unlimited_stack, *TWO_RANKS, awkward, habit])
     worked_ns, waited_ns = map(int, trace.run.stdout.split())
     totals = trace.totals_ns()
     assert trace.work_ns()[0] > 0.85 * worked_ns

@@ -7,6 +7,7 @@
 #include <csetjmp>
 #include <cstdio>
 #include <cstdlib>
+#include <ctime>
 #include <string>
 
 #define APART __attribute__((noinline))
@@ -22,13 +23,20 @@ void work(int microseconds) {
   worked_seconds += microseconds / 1e6;
 }
 
+// A spin that loses its core between two calls may look like work, so only this much is certain.
+double seconds_on_core() {
+  timespec now{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &now);
+  return static_cast<double>(now.tv_sec) + static_cast<double>(now.tv_nsec) / 1e9;
+}
+
 template <typename Wait>
 APART void steps(Wait wait) {
   for (int step = 1; step <= 20; ++step) {
     work(rank == 1 ? 30000 : 3000);
-    waited_seconds -= MPI_Wtime();
+    waited_seconds -= seconds_on_core();
     wait(step);
-    waited_seconds += MPI_Wtime();
+    waited_seconds += seconds_on_core();
   }
 }
 
