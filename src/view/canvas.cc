@@ -25,6 +25,7 @@ Evidence evidence_of(float error_ns) {
 
 Canvas::Canvas(const StepBins& across, const LaneBins& down, Measure measure)
     : across_(across),
+      first_step_(across.steps().first),
       down_(down),
       measure_(measure),
       cells_(size_t{across.count()} * down.count()),
@@ -42,14 +43,15 @@ void Canvas::for_each_bin(const Listings& listings, Paint paint) {
                 });
 }
 
-void Canvas::offer(size_t bin, uint32_t lane_bin, StepRange steps, Cell offered, float error_ns) {
+inline void Canvas::offer(size_t bin, uint32_t lane_bin, StepRange steps, Cell offered,
+                          float error_ns) {
   Cell& cell = cells_[bin * down_.count() + lane_bin];
   const StepRange whole = across_.whole(bin);
-  // A value that loses may yet be the true worst, so its bound counts too.
-  if (error_ns != kUnbounded) errors_ns_[bin] = std::max(errors_ns_[bin], error_ns);
   const bool single_value = whole.count == 1 && down_.one_rank_each();
+  // A value that loses may yet be the true worst, so its bound counts too.
+  if (error_ns > errors_ns_[bin] && error_ns != kUnbounded) errors_ns_[bin] = error_ns;
   if (!single_value && cell.basis != Evidence::kNone && offered.ns < cell.ns) return;
-  offered.step = std::max({steps.first, whole.first, across_.steps().first}) - whole.first;
+  offered.step = std::max({steps.first, whole.first, first_step_}) - whole.first;
   offered.basis = evidence_of(error_ns);
   offered.averaged = steps.count > 1;
   offered.damaged = cell.damaged;

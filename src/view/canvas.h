@@ -70,6 +70,7 @@ class Canvas {
   void offer(size_t bin, uint32_t lane_bin, StepRange steps, Cell offered, float error_ns);
 
   const StepBins& across_;
+  const uint64_t first_step_;  // In view.
   const LaneBins& down_;
   Measure measure_;
   std::vector<Cell> cells_;

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include <algorithm>
+#include <cmath>
 #include <string>
 #include <vector>
 
@@ -24,6 +25,7 @@ constexpr int64_t kLongStayMs = 5000;
 constexpr int64_t kLongStaySteps = 3;
 constexpr size_t kListedGaps = 200;
 constexpr int64_t kStretchesOfARun = 256;
+constexpr double kMostDriftInTicks = 0.01;  // A tick beside a change of the schedule may be odd.
 
 json describe_gap(StepRange steps, std::string_view reason, std::span<const std::string> missing) {
   return {{"state", "gap"},
@@ -119,8 +121,10 @@ json describe_stretches(const query::Trace& trace) {
     for (const query::StepTime& time : block.times) {
       const bool after_long_gap = time.step > next.step && time.begin_ns() - next.ns > short_ns;
       if (after_long_gap) begin(next, 0);
+      const auto steps = static_cast<int64_t>(time.step + 1 - start.step);
+      const double drift_ns = std::abs(time.end_ns - start.ns - 1.0 * steps * tick_ns);
       if (after_long_gap || block.tick_ns != tick_ns ||
-          (tick_ns == 0 && time.end_ns - start.ns > short_ns)) {
+          drift_ns > (tick_ns > 0 ? kMostDriftInTicks * tick_ns : short_ns)) {
         begin({time.step, time.begin_ns()}, block.tick_ns);
       }
       next = {time.step + 1, time.end_ns};

@@ -11,40 +11,43 @@ const EVEN = [0, 1].map((step) => ({ step, ns: step, tick_ns: 0 }));
 
 export class Axis {
   #stretches;
+  #steps;
+  #places;
 
   /** @param {Stretch[]} stretches Empty for evenly spaced steps. */
   constructor(stretches) {
-    let ns = -1;
+    this.#stretches = stretches.length > 1 ? stretches : EVEN;
+    this.#steps = this.#stretches.map(({ step }) => step);
     // Each takes some room, so that a place has one step.
-    const rising = stretches.map((it) => ({ ...it, ns: (ns = Math.max(it.ns, ns + 1)) }));
-    this.#stretches = rising.length > 1 ? rising : EVEN;
+    let place = -1;
+    this.#places = this.#stretches.map(({ ns }) => (place = Math.max(ns, place + 1)));
   }
 
-  /** The start and end of the stretch that holds a value. The outer ones go on for ever.
-   * @param {"step" | "ns"} key @param {number} value */
-  #around(key, value) {
-    let [low, high] = [0, this.#stretches.length - 1];
-    while (high - low > 1) {
+  /** The place of the stretch that holds a value. The outer ones go on for ever.
+   * @param {number[]} starts @param {number} value */
+  #find(starts, value) {
+    let low = 0;
+    for (let high = starts.length - 1; high - low > 1;) {
       const middle = (low + high) >> 1;
-      if (this.#stretches[middle][key] <= value) low = middle;
+      if (starts[middle] <= value) low = middle;
       else high = middle;
     }
-    return [this.#stretches[low], this.#stretches[high]];
+    return low;
   }
 
-  /** @param {"step" | "ns"} from @param {"step" | "ns"} to @param {number} value */
+  /** @param {number[]} from @param {number[]} to @param {number} value */
   #convert(from, to, value) {
-    const [start, end] = this.#around(from, value);
-    return start[to] + ((value - start[from]) * (end[to] - start[to])) / (end[from] - start[from]);
+    const i = this.#find(from, value);
+    return to[i] + ((value - from[i]) * (to[i + 1] - to[i])) / (from[i + 1] - from[i]);
   }
 
   /** @param {number} step */
   placeOf(step) {
-    return this.#convert("step", "ns", step);
+    return this.#convert(this.#steps, this.#places, step);
   }
   /** @param {number} place */
   stepAt(place) {
-    return this.#convert("ns", "step", place);
+    return this.#convert(this.#places, this.#steps, place);
   }
   /** @param {Span} steps */
   placesOf({ first, count }) {
@@ -53,7 +56,7 @@ export class Axis {
 
   /** A tick's length in nanoseconds, or zero for a step. @param {number} step */
   tickAt(step) {
-    return this.#around("step", step)[0].tick_ns;
+    return this.#stretches[this.#find(this.#steps, step)].tick_ns;
   }
   /** On an axis of time: a tick's length, or that of the steps around one. @param {number} step */
   lengthAt(step) {

@@ -48,13 +48,21 @@ function heightOf([, ns, of_ns], timeline) {
 export const inTicks = (timeline) => timeline?.columns.some((c) => c.clock_steps) ?? false;
 
 /** @param {(Timeline | undefined)[]} timelines @param {Series[]} all */
-const heightsIn = (timelines, all) =>
-  timelines
-    .flatMap((it) => (it ? all.flatMap((series) => it.columns.map(heightOf(series, it))) : []))
-    .filter((height) => !Number.isNaN(height));
+function rangeOf(timelines, all) {
+  let [least, most] = [Infinity, -Infinity];
+  for (const timeline of timelines.flatMap((it) => it ?? [])) {
+    for (const series of all) {
+      for (const height of timeline.columns.map(heightOf(series, timeline))) {
+        if (height < least) least = height;
+        if (height > most) most = height;
+      }
+    }
+  }
+  return { least, most };
+}
 
 /** @param {(Timeline | undefined)[]} timelines @param {Series[]} bars */
-const topOf = (timelines, bars) => HEADROOM * (Math.max(0, ...heightsIn(timelines, bars)) || 1);
+const topOf = (timelines, bars) => HEADROOM * (Math.max(0, rangeOf(timelines, bars).most) || 1);
 
 /** @param {Plot} plot @param {Timeline | undefined} timeline @param {Series[]} bars */
 function drawBars(plot, timeline, bars) {
@@ -147,11 +155,10 @@ export function drawProcess(plot, model) {
     ["dim", (column) => column.mean_ns, usualStep],
     ["select", (column) => processCell(model, column)?.ns ?? NaN, longestStep],
   ];
-  const all = heightsIn([timeline], lines);
-  const [least, most] = [Math.min(...all), Math.max(...all)];
+  const { least, most } = rangeOf([timeline], lines);
   const margin = (most - least) * (HEADROOM - 1) || 1;
   const first = Math.max(least - margin, -margin / 4);
-  const up = all.length ? { first, count: most + margin - first } : null;
+  const up = least <= most ? { first, count: most + margin - first } : null;
   plot.resetForFigures(model, up, inTicks(timeline), stale);
   plot.clip();
   if (!timeline) return;

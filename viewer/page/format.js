@@ -1,7 +1,9 @@
 // Numbers as people read them, and elements whose text is never parsed as markup.
 
+const GROUPED = new Intl.NumberFormat("en-US");
+
 /** @param {number} n */
-export const whole = (n) => Math.round(n).toLocaleString("en-US");
+export const whole = (n) => GROUPED.format(Math.round(n));
 
 /** @param {number} n @param {string} one */
 export const counted = (n, one, many = `${one}s`) => `${whole(n)} ${n === 1 ? one : many}`;
@@ -69,7 +71,7 @@ export const less = (steps, saved_steps) =>
 
 /** @param {number} share */
 export function percent(share) {
-  if (share > 0 && share < 0.001) return "<0.1%";
+  if (share >= 0 && share < 0.001) return share ? "<0.1%" : "0%";
   return `${(100 * share).toFixed(share < 0.0995 ? 1 : 0)}%`;
 }
 

@@ -106,17 +106,15 @@ function drawStepAxis(plot, model) {
   const byTime = axis.hasTicks(steps);
   const most = plot.width / STEP_LABEL_PIXELS;
   const [stepLine, timeLine] = byTime ? [base + 25, base + 12] : [base + 12, base + 25];
-  const view_ms = byTime
-    ? plot.across.count / 1e6
-    : ((run.elapsed_ms ?? 0) * steps.count) / run.steps;
+  const view_ms = ((run.elapsed_ms ?? 0) * steps.count) / run.steps;
   plot.leftLabel(
     byTime && run.clock_steps * 2 > run.steps - run.gap_steps ? "tick" : "step",
     stepLine,
   );
   if (run.elapsed_ms !== null) plot.leftLabel("elapsed", timeLine);
-  const marks = byTime
-    ? roundTimes(plot.across, most).map((ns) => axis.stepAt(ns))
-    : ticks(steps, most);
+  const times = roundTimes(plot.across, most);
+  const marks = byTime ? times.map((ns) => axis.stepAt(ns)) : ticks(steps, most);
+  const fine = byTime ? times.some((ns) => ns % 1e9) : view_ms < FINE_CLOCK_MS;
   for (const step of marks) {
     const x = plot.x(byTime ? step : step + 0.5);
     if (x > plot.left + plot.width - STEP_LABEL_PIXELS / 4) continue;
@@ -124,7 +122,7 @@ function drawStepAxis(plot, model) {
     plot.label(whole(Math.floor(step)), x, stepLine, align);
     plot.pen.fillRect(Math.floor(x), base, 1, 4);
     const ms = elapsedAt(model, step);
-    if (ms !== null) plot.label(clock(ms, view_ms < FINE_CLOCK_MS), x, timeLine, align);
+    if (ms !== null) plot.label(clock(ms, fine), x, timeLine, align);
   }
 }
 
@@ -174,9 +172,13 @@ function drawCells(plot, picture, scale) {
     first: first_lane,
     count: rows * row_lanes,
   });
-  const xs = edges.map((step) => Math.round(plot.x(step)));
-  for (let column = 0; column < picture.columns; column++) {
-    pen.drawImage(image, column, 0, 1, rows, xs[column], top, xs[column + 1] - xs[column], height);
+  const widths = edges.slice(1).map((edge, i) => Math.fround(plot.x(edge) - plot.x(edges[i])));
+  // Columns of one width are drawn together.
+  for (let first = 0, end = 1; first < widths.length; end++) {
+    if (widths[end] === widths[first]) continue;
+    const [left, right] = [first, end].map((column) => Math.round(plot.x(edges[column])));
+    pen.drawImage(image, first, 0, end - first, rows, left, top, right - left, height);
+    first = end;
   }
   pen.restore();
 }

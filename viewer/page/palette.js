@@ -23,10 +23,31 @@ export const RAMP = Uint32Array.from({ length: 256 }, (_, level) => {
 export const DAMAGE_PIXELS = [0xff98877d, 0xff352822];
 
 const USUAL_QUANTILE = 0.99; // Cells beyond it are the extremes.
+const SAMPLE_CELLS = 4096; // Sorting all of them would be a sixth of a drawing.
+const GOLDEN = (Math.sqrt(5) - 1) / 2;
 const MOST_REACH = 2.5; // The scale is at most this many times as long as the usual cells need.
 
 /** Its ends are nanoseconds, or shares of time.
  * @typedef {{low: number, high: number, clipped: boolean, inShares: boolean}} Scale */
+
+/** As filter(), which is several times slower. @param {Float32Array} values @param {number} least */
+function above(values, least) {
+  const kept = new Float32Array(values.length);
+  let count = 0;
+  for (let i = 0; i < values.length; i++) if (values[i] > least) kept[count++] = values[i];
+  return kept.subarray(0, count);
+}
+
+/** @param {Float32Array} values @param {number} share */
+function quantile(values, share) {
+  const sample = values.slice(0, SAMPLE_CELLS);
+  if (values.length > SAMPLE_CELLS) {
+    // An even stride might meet only some of the rows.
+    for (let i = 0; i < SAMPLE_CELLS; i++)
+      sample[i] = values[Math.floor(((i * GOLDEN) % 1) * values.length)];
+  }
+  return sample.sort()[Math.round(share * (sample.length - 1))];
+}
 
 /**
  * The values at the two ends of the scale. A few extreme cells must not flatten all the others, so
@@ -35,16 +56,12 @@ const MOST_REACH = 2.5; // The scale is at most this many times as long as the u
  * @returns {?Scale}
  */
 export function scaleFor(values, inShares) {
-  const sorted = values.filter((value) => !Number.isNaN(value)).sort();
-  if (sorted.length === 0) return null;
-  /** @param {Float32Array} among @param {number} share */
-  const quantile = (among, share) => among[Math.round(share * (among.length - 1))];
-  const [low, most] = [quantile(sorted, 1 - USUAL_QUANTILE), quantile(sorted, 1)];
+  const known = above(values, -Infinity);
+  if (known.length === 0) return null;
+  const low = quantile(known, 1 - USUAL_QUANTILE);
+  const most = known.reduce((a, b) => Math.max(a, b));
   // Where a region seldom runs, nearly all cells are alike, and the others are what matters.
-  const usual = quantile(
-    sorted.filter((value) => value > low),
-    USUAL_QUANTILE,
-  );
+  const usual = quantile(above(known, low), USUAL_QUANTILE);
   const high = most > low ? Math.min(most, low + MOST_REACH * (usual - low)) : most;
   return { low, high, clipped: high < most, inShares };
 }
