@@ -48,3 +48,25 @@ In the same way a chosen finding is looked for again in each new report, by its 
 keeps the ranks of the reports that it has handed out.
 
 The endless requests of two runs came from one feed being told two things in each drawing.
+
+## One figure with the report
+
+With groups, the report's table leaves idle groups out of a region's mean, and the viewer did not: 516 ms against 1 s.
+Only decoding tells which groups are idle, so the page takes their number from the report, and shows both figures with
+whom they are among. It also left finished ranks in its means, which the report does not.
+
+## What the tests found
+
+`test_view_truth.py` makes its own noisy values, so that no share of a window is near a step's time. Putting the old
+fault back (a stored list is exact, however many steps it sums) fails all twelve of its cases. On the measured MITgcm and AMReX
+timings, replayed under six budgets from 1 GB to 9 kB, none of 6.0 million exact or bounded cells missed its claim.
+
+## Speed
+
+The axis made the page's drawing a sixth slower at first: each column was copied by itself, and each place was looked up
+through objects. Columns of one width are now copied together. The colour scale was sorting every cell, a tenth of the page's processor time,
+and a sample of 4,096 more than pays for the axis. On the server, inlining `Canvas::offer` took a third off a pan.
+
+A live viewer asked the cluster for its health and the root's status twice a second, with or without a page. In 20 s it made 161
+connections and 461 sends. It now makes 5 and 44 with a page open, and 0 and 30 without. The price is that a hang
+shows up to four seconds later, and that the copy of a killed run may lack its last two seconds.

@@ -134,13 +134,8 @@ std::string describe_peers(const query::Trace& trace, const Who& who) {
 Api::Findings::Findings(const json& report) {
   for (const json& finding : report.at("findings")) {
     ranks.push_back(query::ranges_of(finding.at("ranks").get<std::vector<uint32_t>>()));
+    ranges += ranks.back().size();
   }
-}
-
-size_t Api::Findings::bytes() const {
-  size_t ranges = 0;
-  for (const std::vector<RankRange>& some : ranks) ranges += some.size();
-  return ranges * sizeof(RankRange);
 }
 
 Api::Api(std::string name, query::Trace trace, std::optional<Live> live, size_t runs)

@@ -42,9 +42,10 @@ class Api {
   // The ranks of each finding in a report. A page may still show an earlier one of a live run.
   struct Findings {
     std::vector<std::vector<RankRange>> ranks;
+    size_t ranges = 0;
 
     explicit Findings(const nlohmann::json& report);
-    size_t bytes() const;
+    size_t bytes() const { return ranges * sizeof(RankRange); }
   };
 
   std::shared_ptr<const nlohmann::json> report(const query::Trace& trace, Scope scope);

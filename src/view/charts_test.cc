@@ -306,6 +306,19 @@ TEST_F(Charts, AGroupsFiguresAreOfItsOwnRanks) {
   }
 }
 
+TEST(FewRanks, LeaveThoseThatFinishedOutOfTheMean) {
+  Grid values(10, 1, {0, 4});
+  for (size_t step = 0; step < 10; ++step) {
+    std::ranges::fill(values.line(step, 0).first(step < 5 ? 4 : 3), 1000);
+  }
+  query::TraceBuilder builder({.ranks = 4});
+  builder.depart({{{3, 1}}, 5}).add_steps(query::testing::work_regions({"a"}), values);
+  Library library(4);
+  const BinnedTimeline timeline = make_timeline(builder.open(), library, kTotalWork, {0, 10, 1});
+  EXPECT_EQ(timeline.bins[7].mean_ns, 1000);
+  EXPECT_EQ(timeline.totals[1].imbalance_ns(), 0);
+}
+
 TEST_F(Charts, SlownessPutsTheSlowestFirst) {
   constexpr StepRange kOver{0, kGap.first};
   const auto ordering = Orderings(library_).find(build().open(), Order::kSlowness, kIce, kOver);

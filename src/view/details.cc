@@ -150,6 +150,7 @@ json describe_saved(const query::Trace& trace, const query::Window& window, uint
     ranks.push_back(entry.rank);
     ns.push_back(entry.ns);
   }
+  const uint32_t running = running_ranks(trace, scope, steps.first);
   const query::StepTime& time = trace.times(window)[offset];
   return {{"state", "saved"},
           {"first_step", steps.first},
@@ -158,8 +159,8 @@ json describe_saved(const query::Trace& trace, const query::Window& window, uint
           {"end_unix_ms", time.end_unix_ms},
           {"elapsed_ms", elapsed_ms(trace, time.begin_ns())},
           {"clock", reader.block().cut() == query::Cut::kClock},
-          {"mean_ns", load_of(figures, tally).mean_ns},
-          {"of_ranks", figures.ranks()},
+          {"mean_ns", analysis::Load::of(tally, running).mean_ns},
+          {"of_ranks", running},
           {"exact", is_exact(trace, scope)},
           {"ranks", ranks},
           {"ns", ns}};

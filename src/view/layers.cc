@@ -85,14 +85,16 @@ size_t Sketch::bytes() const {
          rank_sums.regions() * rank_sums.ranks().count * sizeof(int64_t);
 }
 
-Totals sum_totals(const query::Trace& trace, const query::Figures& figures, Range<size_t> places) {
-  const Tallies& finest = figures.finest();
+Totals sum_totals(const query::Trace& trace, const query::Figures& figures, Scope scope,
+                  const Listings& finest, Range<size_t> places) {
+  const Tallies& tallies = figures.finest();
   Totals totals(trace.regions().size() + 1);
   for (size_t place = places.first; place < places.end(); ++place) {
-    totals[0] += load_of(figures, finest.total_work(place));
-    for (size_t region = 0; region < finest.regions(); ++region) {
+    const uint32_t ranks = running_ranks(trace, scope, finest.all()[place].steps.first);
+    totals[0] += analysis::Load::of(tallies.total_work(place), ranks);
+    for (size_t region = 0; region < tallies.regions(); ++region) {
       totals[1 + figures.reader().block().columns[region]] +=
-          load_of(figures, finest.at(place, region));
+          analysis::Load::of(tallies.at(place, region), ranks);
     }
   }
   return totals;
@@ -122,12 +124,12 @@ Sketch make_sketch(const query::Trace& trace, size_t block, Series series, Scope
                       is_exact(trace, scope));
     for (size_t place = 0; place < tallies.planes(); ++place) {
       const Tally& tally = figures.tally(tallies, place, series);
-      Listing listing{of_windows ? reader.block().shape.windows[place]
-                                 : StepRange{reader.block().times[place].step, 1},
-                      load_of(figures, tally)};
+      const StepRange steps = of_windows ? reader.block().shape.windows[place]
+                                         : StepRange{reader.block().times[place].step, 1};
+      const uint32_t ranks = running_ranks(trace, scope, steps.first);
+      Listing listing{steps, analysis::Load::of(tally, ranks)};
       for (const size_t wait : waits) {
-        listing.waits_ns +=
-            static_cast<float>(load_of(figures, figures.tally(tallies, place, wait)).mean_ns);
+        listing.waits_ns += static_cast<float>(figures.tally(tallies, place, wait).sum_ns) / ranks;
       }
       if (&tallies == &figures.finest() && listing.steps.count == 1) {
         // Nobody outside the trace's list can exceed its last entry, and ranks inside it are exact.
@@ -148,7 +150,8 @@ Sketch make_sketch(const query::Trace& trace, size_t block, Series series, Scope
     stall.region = reader.block().columns[stall.region];
     if (series == kTotalWork || series == stall.region) sketch.stalls.push_back(stall);
   }
-  sketch.totals = sum_totals(trace, figures, {0, sketch.finest().all().size()});
+  sketch.totals =
+      sum_totals(trace, figures, scope, sketch.finest(), {0, sketch.finest().all().size()});
   if (!query::lists_hold_every_rank(trace)) {
     codec::Overview overview = series ? reader.overview(*series) : reader.total_work_overview();
     sketch.neighbours = std::move(overview.groups);

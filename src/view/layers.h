@@ -106,8 +106,9 @@ struct Plane {
   size_t bytes() const { return ns.size() * sizeof(float) + levels.bytes(); }
 };
 
-// `places` are among the block's finest listings.
-Totals sum_totals(const query::Trace& trace, const query::Figures& figures, Range<size_t> places);
+// Over some of the block's finest listings.
+Totals sum_totals(const query::Trace& trace, const query::Figures& figures, Scope scope,
+                  const Listings& finest, Range<size_t> places);
 
 // One plane: each rank's sum over some of a block's windows. The lists must hold every rank.
 Grid sum_listed(const query::Trace& trace, const query::BlockReader& reader,

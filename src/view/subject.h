@@ -1,10 +1,11 @@
 // What the viewer's figures are about. Plain values.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <optional>
+#include <span>
 
-#include "analysis/series/load.h"
 #include "query/figures.h"
 
 namespace laggard::view {
@@ -21,8 +22,19 @@ inline bool is_exact(const query::Trace& trace, Scope scope) {
   return scope == kAllRanks || query::lists_hold_every_rank(trace);
 }
 
-inline analysis::Load load_of(const query::Figures& figures, const Tally& tally) {
-  return analysis::Load::of(tally, figures.ranks());
+// How many ranks a step's means are over. As in the report, those that have left do not count.
+inline uint32_t running_ranks(const query::Trace& trace, Scope scope, uint64_t step) {
+  const RankRange all{0, trace.ranks()};
+  const std::span members = scope ? std::span(trace.groups()[*scope].ranks) : std::span(&all, 1);
+  int64_t running = 0;
+  for (const RankRange some : members) running += some.count;
+  for (const Departure& departure : trace.departures()) {
+    if (departure.step > step) break;
+    for (const RankRange left : departure.ranks) {
+      for (const RankRange some : members) running -= left.within(some).count;
+    }
+  }
+  return static_cast<uint32_t>(std::max<int64_t>(running, 1));
 }
 
 }  // namespace laggard::view

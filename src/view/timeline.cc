@@ -97,7 +97,7 @@ class Accumulator {
     if (shown.count == finest.all().size()) {
       add_totals(sketch.totals, finest.all());
     } else {
-      add_totals(sum_totals(trace_, query::Figures(trace_, block, scope_), shown),
+      add_totals(sum_totals(trace_, query::Figures(trace_, block, scope_), scope_, finest, shown),
                  finest.all().subspan(shown.first, shown.count));
     }
     across_.split(trace_.block(block).steps(), [&](size_t bin, StepRange steps) {

@@ -21,8 +21,8 @@ def exported(laggard, trace, *selection):
 def test_it_opens_on_the_reports_answer(laggard, page, samples, coupled):
     [report] = laggard.json("report", samples / "coupled.lag")
     assert duration(page.open(coupled).text("#answer .total")) == pytest.approx(report["wall_ns"], rel=THREE_DIGITS)
-    parts = {part["label"]: part["ns"] for part in report["account"] if part["most_ns"]}
-    shown = dict(zip(page.texts("#answer div.entry .name"), map(duration, page.texts("#answer div.entry .detail"))))
+    parts = {part["label"]: part["ns"] for part in report["account"] if part["most_ns"] > report["wall_ns"] / 2000}
+    shown = dict(zip(page.texts("#answer > div.entry .name"), map(duration, page.texts("#answer > div > .detail"))))
     assert shown == pytest.approx(parts, rel=THREE_DIGITS)
     texts = zip(page.texts(".finding .name"), page.each(".finding .below", "node.textContent"))
     assert [": ".join(pair) for pair in texts] == [finding["text"] for finding in report["findings"]]
@@ -130,6 +130,36 @@ def test_the_chosen_finding_stays_itself_while_the_run_grows(laggard, page):
         page.browser.execute_script("const ask = fetch; window.fetch = (path, how) => ask(`../b/${path}`, how)")
         page.wait_for(lambda: len(page.texts(".finding")) == 2)
         assert page.settle().link()["finding"] == "1" and "Rank 3 in" in page.text("#profile h2")
+
+
+def test_a_regions_imbalance_among_groups_is_the_reports(laggard, page, samples, coupled):
+    trace = samples / "coupled.lag"
+    printed = re.search(r"^ +sea_ice +([\d.]+ \w+)", laggard("report", trace, "--top", 9).stdout, re.M)[1]
+    [of_all] = [region for region in laggard.json("report", trace)[0]["regions"] if region["name"] == "sea_ice"]
+    assert duration(page.open(coupled).text("#regions [data-key='4'] .value")) == pytest.approx(duration(printed))
+    below = page.text("#regions [data-key='4'] .below")
+    assert "its 64 ranks" in below and duration(below) == pytest.approx(of_all["imbalance_ns"], rel=THREE_DIGITS)
+
+
+def test_a_rank_that_was_stopped_has_one_account(laggard, page, samples):
+    with serving(laggard, "view", samples / "stopped.lag") as viewer:
+        page.open(viewer.url).click(".finding")
+        assert page.texts(".finding .name") == ["Stopped"] and page.text("#series-name") == "advect"
+        assert all("· advect" in text for text in page.texts("#episodes .below"))
+        held, heavier = (sum(map(duration, page.texts(f".entry:has(.{of}) .detail"))) for of in ("held", "imbalance"))
+        assert held > 5e9 and heavier < 0.5e9
+
+
+def test_a_moving_load_has_its_path_and_the_advice_on_rebalancing(laggard, page, samples):
+    [report] = laggard.json("report", samples / "moving.lag")
+    with serving(laggard, "view", samples / "moving.lag") as viewer:
+        assert page.open(viewer.url).click(".rebalancing summary").text(".rebalancing p") == report["remedies"]["text"]
+        assert str(report["remedies"]["interval_steps"]) in page.text(".rebalancing summary")
+        assert page.click(".finding").link().items() >= {"region": "1", "show": "over-mean"}.items()
+        # The load lies on the diagonal, and so does what is drawn over it.
+        marked = page.marked_places()
+        assert len(marked) > 500 and all(abs(across - down) < 0.2 for across, down in marked)
+        assert max(marked)[0] - min(marked)[0] > 0.75
 
 
 def test_two_traces_keep_their_zoom_and_rest_when_one_lacks_the_region(laggard, page, samples):

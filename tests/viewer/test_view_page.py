@@ -11,12 +11,6 @@ from selenium.webdriver.common.actions.wheel_input import ScrollOrigin
 from viewer_page import RANKS, STALL_RANK, STALL_STEP, STEPS, duration, serving
 
 
-def is_marked(colour):
-    """The heat map's own colours have no such blue."""
-    red, green, blue = colour
-    return red + 40 < green < blue
-
-
 def test_the_first_picture_refines_and_states_its_bounds(page, url):
     page.open(url)
     assert "2,048 processes on 64 hosts" in page.text("#run-facts")
@@ -257,12 +251,12 @@ def test_the_pages_own_words_lead_back_and_are_marked(page, url):
         page.wait_for(page.link)
         return page.settle().link()
 
-    assert go(page.open(url).text("#episodes .name")).items() >= {"rank": "1500", "step": "300"}.items()
+    assert go("rank 1,500, step 300").items() >= {"rank": "1500", "step": "300"}.items()
     time = min(label for label in page.open(url + "#steps=500-509").labels("#heatmap") if ":" in label)
     assert go(time)["step"] == "500" and time == "8:20.000"
-    assert any(is_marked(page.colour(0.5 + shift / 1000, 0.3)) for shift in range(20))
+    assert max(abs(across - 0.505) for across, _ in page.marked_places()) < 0.02
     assert go("rank 1,000")["rank"] == "1000"
-    assert any(is_marked(page.colour(0.3, 0.5 + shift / 1000)) for shift in range(0, 30, 2))
+    assert max(abs(down - 0.508) for _, down in page.marked_places()) < 0.03
 
 
 def test_slowness_keeps_the_rank_that_was_chosen_in_view(page, url):

@@ -224,6 +224,18 @@ class Page:
             "const [node, x, y] = arguments; return [...node.getContext('2d').getImageData(x, y, 1, 1).data]",
             self.find(canvas), x - box["x"], y - box["y"])[:3])
 
+    def marked_places(self):
+        """The heat map's pixels that have the selection's blue, as shares of its width and height."""
+        return self.each("#heatmap", f"""{{
+            const [width, height] = [node.width - {LEFT + RIGHT}, node.height - {TOP + BOTTOM}], places = [];
+            const {{data}} = node.getContext("2d").getImageData({LEFT}, {TOP}, width, height);
+            for (let i = 0; i < width * height; i++) {{
+              const [red, green, blue] = data.subarray(4 * i);
+              if (red + 40 < green && green < blue) places.push([(i % width) / width, i / width / height]);
+            }}
+            return places;
+        }}""")[0]
+
     def brightness(self, across, down):
         return sum(self.colour(across, down))
 

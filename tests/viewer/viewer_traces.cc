@@ -126,7 +126,7 @@ void write_ticked(const std::filesystem::path& path) {
 
 // Every rung of the budget and both kinds of gap, in two groups, with so much noise that no share
 // of a window is near a step's time. The true values go beside it, by step, region and rank.
-void write_rungs(std::filesystem::path path, uint32_t ranks, bool in_ticks) {
+void write_rungs(const std::filesystem::path& path, uint32_t ranks, bool in_ticks) {
   const std::vector<Region> names = {{"flow"}, {"ice"}, {"halo", RegionKind::kWait}};
   const std::vector<query::BlockOptions> blocks = {
       {.gaps = {{20, 5}}},
@@ -192,6 +192,30 @@ void write_moving(const std::filesystem::path& path, bool stalling) {
   query::TraceBuilder({.ranks = 64}).add_steps(names, grid, {.wall_ns = wall_ns}).end().write(path);
 }
 
+// Rank 1 is stopped for 100 ticks while it advects, and the others wait for it.
+void write_stopped(const std::filesystem::path& path) {
+  constexpr int64_t kTickNs = 80'000'000;
+  constexpr StepRange kStop{80, 100};
+  const std::vector<Region> names = {{"mix"}, {"advect"}, {"sum", RegionKind::kWait}};
+  std::mt19937 random(5);
+  Grid grid(256, names.size(), {0, 4});
+  query::BlockOptions options{.tick_ns = kTickNs};
+  for (size_t tick = 0; tick < grid.windows(); ++tick) {
+    for (uint32_t rank = 0; rank < grid.ranks().count; ++rank) {
+      const auto some_ns = static_cast<int64_t>(38'000'000 + random() % 1'000'000);
+      const bool stop = kStop.contains(tick);
+      const int64_t mix_ns = grid.line(tick, 0)[rank] = stop ? 0 : some_ns;
+      const int64_t advect_ns = grid.line(tick, 1)[rank] = stop && rank == 1 ? kTickNs : mix_ns;
+      grid.line(tick, 2)[rank] = kTickNs - mix_ns - advect_ns;
+    }
+  }
+  for (const StepRange steps : {kStop.within({64, 64}), kStop.within({128, 64})}) {
+    options.interference.push_back(
+        {{{1, 1}}, steps, 0, static_cast<int64_t>(steps.count) * kTickNs});
+  }
+  query::TraceBuilder({.ranks = 4}).add_steps(names, grid, options).end().write(path);
+}
+
 void write_samples(const std::filesystem::path& folder) {
   write_eventful(folder / "eventful.lag");
   build_coupled(2).write(folder / "coupled.lag");
@@ -201,6 +225,7 @@ void write_samples(const std::filesystem::path& folder) {
   write_rungs(folder / "rungs.lag", 200, false);
   write_rungs(folder / "rungs_in_ticks.lag", 200, true);
   write_rungs(folder / "rungs_of_few.lag", 8, false);
+  write_stopped(folder / "stopped.lag");
   write_moving(folder / "moving.lag", false);
   write_moving(folder / "stalling.lag", true);
   const Tiling one_rank{.ranks = 1};

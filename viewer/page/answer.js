@@ -1,20 +1,13 @@
 // What `laggard report` concludes: where the wall time went, and the findings.
 
-import {
-  counted,
-  duration,
-  element,
-  less,
-  percent,
-  range,
-  signed,
-  signedDuration,
-} from "./format.js";
+import { counted, duration, element, less, percent, range } from "./format.js";
 import { entry, fill, heading, note, row } from "./lists.js";
 import { showFinding, showRanks } from "./moves.js";
 
 /** @import {Part, Report} from "./api.js" */
 /** @import {Model} from "./model.js" */
+
+const LEAST_PART = 0.0005; // Of the wall time. A smaller one is not worth its line.
 
 /** A range, where the trace cannot split two parts. @param {Part} part @param {number} wall_ns */
 function shareText({ ns, least_ns, most_ns }, wall_ns) {
@@ -26,7 +19,7 @@ function shareText({ ns, least_ns, most_ns }, wall_ns) {
 function account({ wall_ns, account }) {
   const bar = element("div", "account");
   const lines = account
-    .filter(({ most_ns }) => most_ns > 0)
+    .filter(({ most_ns }) => most_ns > LEAST_PART * wall_ns)
     .map((part) => {
       const piece = bar.appendChild(element("span", `part ${part.part}`));
       piece.style.flexGrow = String(part.ns / wall_ns);
@@ -67,38 +60,40 @@ function findings(model, { findings, wall_ns }) {
   });
 }
 
-/** What each way of dealing the work out would save. @param {Model} model @param {Report} report */
-function rebalancing({ run }, { remedies, wall_ns }) {
-  if (!remedies) return [];
-  const noun = run.clock_steps * 2 > run.steps - run.gap_steps ? "tick" : "step";
+/** Whether the advice on rebalancing is unfolded. It outlasts the list. */
+let adviceOpen = false;
+
+/** A card with the advice, which unfolds to what each way of dealing the work out would save.
+ * @param {Model} model @param {Report} report */
+function rebalancing({ axis }, { remedies, wall_ns }) {
+  if (!remedies?.text) return [];
+  const tick_ns = axis.tickAt(remedies.first_step + remedies.steps - 1);
+  /** @param {number} steps */
+  const every = (steps) => `every ${tick_ns ? duration(steps * tick_ns) : counted(steps, "step")}`;
   const ways = [
-    { name: "Fixed weights", saved_ns: remedies.weights_ns, advised: false },
+    { name: "fixed weights", saved_ns: remedies.weights_ns, advised: false },
     ...remedies.intervals.map(({ steps, saved_ns }) => ({
-      name: steps === 1 ? `Every ${noun}` : `Every ${counted(steps, noun)}`,
+      name: every(steps),
       saved_ns,
       advised: steps === remedies.interval_steps,
     })),
   ];
   const most_ns = Math.max(...ways.map(({ saved_ns }) => saved_ns));
   const lines = ways.map(({ name, saved_ns, advised }) => {
-    const line = row(
-      element("span", "name", name),
-      signedDuration(-saved_ns),
-      signed(-saved_ns / wall_ns, percent),
-    );
+    const share = saved_ns < 0 ? "costs" : percent(saved_ns / wall_ns);
+    const line = row(element("span", "name", name), duration(Math.abs(saved_ns)), share);
     line.style.setProperty("--share", String(Math.max(0, saved_ns / most_ns) || 0));
     line.classList.toggle("advised", advised);
     return line;
   });
-  return [
-    element(
-      "section",
-      "rebalancing",
-      heading("Rebalancing"),
-      element("p", "", remedies.text),
-      ...lines,
-    ),
-  ];
+  const advised = ways.find((way) => way.advised);
+  const title = advised
+    ? `Rebalance ${advised.name} to save ${percent(advised.saved_ns / wall_ns)}`
+    : "What rebalancing would save";
+  const card = document.createElement("details");
+  card.append(element("summary", "", title), element("p", "", remedies.text), ...lines);
+  card.ontoggle = () => (adviceOpen = card.open);
+  return [Object.assign(card, { className: "rebalancing", open: adviceOpen })];
 }
 
 /** The steps that the findings and episodes are of. @param {Model} model */
@@ -119,8 +114,8 @@ function reportList(model) {
   return [
     title,
     ...(report.findings.length ? findings(model, report) : [note(report.headline)]),
-    ...(report.wall_ns > 0 ? account(report) : []),
     ...rebalancing(model, report),
+    ...(report.wall_ns > 0 ? account(report) : []),
     ...report.notes.map(note),
   ];
 }

@@ -38,11 +38,11 @@
  * @typedef {{part: string, label: string, ns: number, least_ns: number, most_ns: number}} Part
  * @typedef {Steps & {ranks: string, ns: number, mean_ns: number}} Moment
  * @typedef {Steps & {kind: string, title: string, text: string, ranks: number[], region: ?string,
- *            lost_ns: number, path?: Moment[]}} Finding
- * @typedef {{weights_ns: number, intervals: {steps: number, saved_ns: number}[],
+ *            lost_ns: number, path: Moment[]}} Finding
+ * @typedef {Steps & {weights_ns: number, intervals: {steps: number, saved_ns: number}[],
  *            interval_steps: ?number, text: string}} Remedies
  * @typedef {Steps & {saved_steps: number, wall_ns: number, headline: string, account: Part[], findings: Finding[],
- *            remedies: ?Remedies, regions: {name: string, ranks?: number}[],
+ *            remedies: ?Remedies, regions: {name: string, working_ranks: number}[],
  *            notes: string[]}} Report
  * @typedef {{name: string, kind: string, total_ns: number[]}} RegionChange
  * @typedef {{verdict: string, text: string, total_ns: number[], same_steps: boolean,

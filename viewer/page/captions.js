@@ -35,13 +35,14 @@ export function runFacts(run) {
 }
 
 /** @param {Picture} picture */
-function cellSentence({ query: { edges, row_lanes, lanes: kind }, inShares }) {
+function cellSentence({ query: { edges, row_lanes, lanes: kind }, ...picture }) {
+  const byTime = picture.axis.hasTicks(picture.steps);
   const lanes = counted(row_lanes, kind === "hosts" ? "host" : "rank");
   const widths = edges.slice(1).map((edge, i) => edge - edges[i]);
-  const steps = counted(Math.max(...widths), inShares ? "tick" : "step");
+  const steps = counted(Math.max(...widths), byTime ? "tick" : "step");
   const one = steps.startsWith("1 ");
   if (one && lanes === "1 rank") return `A cell is one rank in one ${steps.slice(2)}.`;
-  return `A cell is the worst known value of ${lanes} × ${inShares && !one ? "up to " : ""}${steps}.`;
+  return `A cell is the worst known value of ${lanes} × ${byTime && !one ? "up to " : ""}${steps}.`;
 }
 
 /** It counts the cells themselves, so it can claim nothing that they do not. @param {Picture} picture */

@@ -192,7 +192,7 @@ function outline({ pen }, path, colourName) {
 
 /** @param {Plot} plot @param {Model} model */
 function drawRings(plot, model) {
-  plot.pen.globalAlpha = model.marked ? FAINT_RINGS : 1;
+  plot.pen.globalAlpha = model.marked && model.view.show !== "stalls" ? FAINT_RINGS : 1;
   for (const { x, y } of rings(plot, model)) {
     const ring = new Path2D();
     ring.arc(x, y, RING_PIXELS, 0, 2 * Math.PI);

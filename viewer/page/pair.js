@@ -164,7 +164,7 @@ function changes() {
   });
   return [
     heading("What changed"),
-    note("The mean process's time over the whole run"),
+    note("The mean process's time in each region"),
     entry({ ...totalWork, key: "total", choose: () => choose({ region: null }) }),
     ...lines,
   ];

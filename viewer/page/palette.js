@@ -62,7 +62,9 @@ export function scaleFor(values, inShares) {
   const most = known.reduce((a, b) => Math.max(a, b));
   // Where a region seldom runs, nearly all cells are alike, and the others are what matters.
   const usual = quantile(above(known, low), USUAL_QUANTILE);
-  const high = most > low ? Math.min(most, low + MOST_REACH * (usual - low)) : most;
+  const reach = most > low ? Math.min(most, low + MOST_REACH * (usual - low)) : most;
+  // A tick beside a change of the schedule can be longer for some ranks.
+  const high = inShares && low < 1 ? Math.min(reach, 1) : reach;
   return { low, high, clipped: high < most, inShares };
 }
 

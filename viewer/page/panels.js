@@ -125,8 +125,8 @@ function episodeList(model) {
     const others = other_ranks ? ` +${whole(other_ranks)}` : "";
     return entry({
       key: [first_step, rank, region].join(),
-      name: `rank ${whole(rank)}${others}, ${model.stepsText(first_step, steps)}`,
-      below: model.regionName(region) + ofRun(excess_ns),
+      name: `rank ${whole(rank)}${others}`,
+      below: `${model.stepsText(first_step, steps)} · ${model.regionName(region)}${ofRun(excess_ns)}`,
       value: signedDuration(excess_ns),
       share: excess_ns / episodes[0].excess_ns,
       title: `${model.regionName(region)}\n${model.places.hostName(rank)}`,

@@ -124,7 +124,7 @@ export class Plot {
    * @param {Across} across @param {?Span} up @param {boolean} inShares @param {boolean} stale */
   resetForFigures(across, up, inShares, stale) {
     this.reset(across, up ? { first: up.first + up.count, count: -up.count } : this.down, stale);
-    const most = this.height / FIGURE_LABEL_PIXELS;
+    const most = Math.max(2.5, this.height / FIGURE_LABEL_PIXELS); // So there is one besides zero.
     for (const tick of up ? ticks(up, most, inShares ? 1e-6 : 1) : []) {
       this.leftLabel(inShares ? `${+tick.toPrecision(5)}%` : duration(tick, 5), this.y(tick));
       this.pen.fillStyle = colour("line");

@@ -1,19 +1,40 @@
 // The list of regions: work and then waits, or the tree where regions nest. The worst come first.
 
-import { byId, duration, element, less, percent } from "./format.js";
+import { byId, counted, duration, element, less, percent } from "./format.js";
 import { entry, fill, heading, note } from "./lists.js";
 
 /** @import {Model} from "./model.js" */
 
 const MOST_DEPTH = 8; // Deeper regions are indented no further.
 
+/** How many ranks a region's mean is over. Like the report's table, it leaves out groups with no work there.
+ * @param {Model} model @param {?number} region */
+function workersIn({ feeds, run, view }, region) {
+  if (view.group !== null || run.groups.length === 1 || region === null) return run.ranks;
+  const listed = feeds.report.value?.regions.find(({ name }) => name === run.regions[region].name);
+  return listed?.working_ranks || run.ranks;
+}
+
 /** What the list says of a region: imbalance time for work, and the mean time for a wait.
  * @param {Model} model @param {?number} region */
-function figureOf({ feeds, run }, region) {
+function figureOf(model, region, workers = workersIn(model, region)) {
+  const { feeds, run } = model;
   const timeline = feeds.totalWork.value;
   if (!timeline?.saved_steps || feeds.totalWork.progress !== null) return NaN;
-  const isWait = region !== null && run.regions[region].kind === "wait";
-  return (isWait ? timeline.mean_ns : timeline.imbalance_ns)[(region ?? -1) + 1] ?? 0;
+  const [mean_ns = 0, imbalance_ns = 0] = [timeline.mean_ns, timeline.imbalance_ns].map(
+    (all) => all[(region ?? -1) + 1],
+  );
+  if (region !== null && run.regions[region].kind === "wait") return mean_ns;
+  return Math.max(0, imbalance_ns - mean_ns * (run.ranks / workers - 1));
+}
+
+/** The groups that are left out may have a little work, so only the figure of all ranks is exact.
+ * @param {Model} model @param {?number} region */
+function amongWhom(model, region) {
+  const [workers, all] = [workersIn(model, region), model.run.ranks];
+  const ns = figureOf(model, region, all);
+  if (workers === all || Number.isNaN(ns)) return "";
+  return `among its ${counted(workers, "rank")}; ${duration(ns)} among all`;
 }
 
 /**
@@ -77,11 +98,13 @@ function regionList(model) {
   const entries = [{ region: null, depth: 0 }, ...listed].flatMap((place) => {
     const { region, depth } = place;
     const [name, ns] = [model.regionName(region), figureOf(model, region)];
+    const below = amongWhom(model, region);
     const line = entry({
       key: String(region),
       name,
       detail: nested && isWait(region) ? "waited" : "",
-      value: Number.isNaN(ns) ? "–" : duration(ns),
+      value: Number.isNaN(ns) ? "–" : (below && "about ") + duration(ns),
+      below,
       share: ns / (isWait(region) ? mostWait : mostWork),
       title: [name, regions[region ?? -1]?.source].filter(Boolean).join("\n"),
       depth: Math.min(depth, MOST_DEPTH),
@@ -103,7 +126,7 @@ export function showRegions(model) {
   fill("regions-title", [shown, progress], () => title(model), stale && progress === null);
   fill(
     "regions",
-    [shown, progress, model.run, model.view.region, sought],
+    [shown, progress, model.feeds.report.shown, model.run, model.view.region, sought],
     () => regionList(model),
     stale,
   );
