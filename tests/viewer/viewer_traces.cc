@@ -101,11 +101,15 @@ void write_crashed(const std::filesystem::path& path) {
       .write(path);
 }
 
-// In 200 ticks, and then 20 that are twice as long. Rank 5 stalls for ten of them. The second
+// In 200 ticks, and then 20 that are twice as long. Rank 5 holds all up for ten of them. The second
 // region runs in one, and rank 9 does most of it.
 void write_ticked(const std::filesystem::path& path) {
   Grid grid = make_steps(200, 64);
-  for (size_t tick = 100; tick < 110; ++tick) grid.line(tick, 0)[5] += 500'000'000;
+  for (size_t tick = 100; tick < 110; ++tick) {
+    std::ranges::fill(grid.line(tick, 0), 0);
+    std::ranges::fill(grid.line(tick, 2), 1'280'000'000);
+    std::swap(grid.line(tick, 0)[5], grid.line(tick, 2)[5]);
+  }
   for (size_t tick = 0; tick < grid.windows(); ++tick) {
     for (int64_t& ns : grid.line(tick, 1)) ns = tick == 150 ? ns / 100 : 0;
   }
