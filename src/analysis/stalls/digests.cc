@@ -96,16 +96,18 @@ Digests::Peak Digests::usual_peak(StepRange steps, size_t column) const {
   return *middle;
 }
 
-// Whether the rank is still slow near `step`, if that lies in another block than the spell does.
-bool Digests::is_listed_beside(const Spell& spell, uint64_t step) const {
+// Whether the spell may go on at `step`, in a block that its writer did not see. A mild one always
+// may.
+bool Digests::may_go_on(const Spell& spell, uint64_t step) const {
   const Range<size_t> block = trace_.blocks({step, 1});
   if (block.count == 0 || !has(block.first) || block.overlaps(trace_.blocks(spell.steps)))
     return false;
-  return std::ranges::any_of(at(block.first).listed, [&](const Spell& of) {
-    return of.rank == spell.rank && of.column == spell.column &&
-           of.steps.overlaps(widened_by({step, 1}, kSideSteps)) &&
-           2 * of.per_step(of.ns) >= spell.per_step(spell.ns + spell.usual_ns);
-  });
+  return spell.ratio() < kSevereRatio ||
+         std::ranges::any_of(at(block.first).listed, [&](const Spell& of) {
+           return of.rank == spell.rank && of.column == spell.column &&
+                  of.steps.overlaps(widened_by({step, 1}, kSideSteps)) &&
+                  2 * of.per_step(of.ns) >= spell.per_step(spell.ns + spell.usual_ns);
+         });
 }
 
 bool Digests::uphold(const Spell& spell) const {
@@ -114,7 +116,7 @@ bool Digests::uphold(const Spell& spell) const {
       (steps.first == 0 || steps.end() >= trace_.steps() || steps.count > kLongestStallSteps))
     return false;
   if (steps.count <= kSideSteps)
-    return !is_listed_beside(spell, steps.first - 1) && !is_listed_beside(spell, steps.end());
+    return !may_go_on(spell, steps.first - 1) && !may_go_on(spell, steps.end());
   return std::ranges::all_of(sides_of(steps), [&](StepRange side) {
     return spell.per_step(spell.ns) >= kLeastRise * usual_peak(side, spell.column).slowest_ns;
   });

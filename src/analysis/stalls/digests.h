@@ -52,7 +52,7 @@ class Digests {
   const Digest& at(size_t block) const { return digests_[block - blocks_.first]; }
   // The median over those of the steps in which the region ran.
   Peak usual_peak(StepRange steps, size_t column) const;
-  bool is_listed_beside(const Spell& spell, uint64_t step) const;
+  bool may_go_on(const Spell& spell, uint64_t step) const;
 
   const query::Trace& trace_;
   Range<size_t> blocks_;

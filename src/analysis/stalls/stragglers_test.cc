@@ -105,6 +105,7 @@ TEST(Stragglers, NewLoadIsNoneAtABlocksEdgeOrTheRunsEnd) {
   Grid grid = kCalm.grid();
   slow_down(grid, {62, 98}, {5, 1}, {0, 1}, 3);
   slow_down(grid, {150, 10}, {70, 1}, kAllWork, 2);
+  slow_down(grid, {127, 33}, {90, 20}, kAllWork, 1.5);  // Too many for the lists to show.
   EXPECT_THAT(episodes_of(grid, {}, kStoredOnly), IsEmpty());
   slow_down(grid, {0, 160}, {50, 1}, {1, 1}, 0.25);  // Too light for the lists to show it.
   slow_down(grid, {0, 66}, {50, 1}, {1, 1}, 3);
