@@ -77,10 +77,16 @@ std::vector<Spell> Digests::spells() const {
   return joined(std::move(spells));
 }
 
-std::vector<Tick> Digests::ticks() const {
-  std::vector<Tick> ticks;
-  for (const Digest& of : digests_) ticks.insert(ticks.end(), of.ticks.begin(), of.ticks.end());
-  return ticks;
+Ticks Digests::ticks() const {
+  Ticks all;
+  for (const Digest& of : digests_) {
+    all.ticks.insert(all.ticks.end(), of.ticks.ticks.begin(), of.ticks.ticks.end());
+    for (const auto& [column, time] : of.ticks.regions) {
+      all.regions[column].all_ns += time.all_ns;
+      all.regions[column].busy_ns += time.busy_ns;
+    }
+  }
+  return all;
 }
 
 Digests::Peak Digests::usual_peak(StepRange steps, size_t column) const {
@@ -102,7 +108,7 @@ bool Digests::may_go_on(const Spell& spell, uint64_t step) const {
   const Range<size_t> block = trace_.blocks({step, 1});
   if (block.count == 0 || !has(block.first) || block.overlaps(trace_.blocks(spell.steps)))
     return false;
-  return spell.ratio() < kSevereRatio ||
+  return spell.ratio() < kLikeness ||
          std::ranges::any_of(at(block.first).listed, [&](const Spell& of) {
            return of.rank == spell.rank && of.column == spell.column &&
                   of.steps.overlaps(widened_by({step, 1}, kSideSteps)) &&

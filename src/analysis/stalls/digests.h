@@ -25,7 +25,7 @@ class Digests {
 
   // The writer's, joined across blocks.
   std::vector<Spell> spells() const;
-  std::vector<Tick> ticks() const;
+  Ticks ticks() const;
   // Whether one of the writer's spells is a stall, as far as the lists can tell.
   bool uphold(const Spell& spell) const;
   // Steps in which the slowest ranks stood above their usual, and were more or stood longer than
@@ -43,7 +43,7 @@ class Digests {
     bool read = false;
     bool overfull = false;
     std::vector<Spell> spells;
-    std::vector<Tick> ticks;
+    Ticks ticks;
     std::vector<std::vector<Peak>> peaks;  // By column and window. None for a wait.
     // The work regions' lists, kSideSteps from each end of the block, as spells of a mean step.
     std::vector<Spell> listed;

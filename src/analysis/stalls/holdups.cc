@@ -2,16 +2,19 @@
 
 #include <algorithm>
 #include <cmath>
+#include <span>
 
 #include "model/quantile.h"
+#include "summary/excursions.h"
 
 namespace laggard::analysis {
 namespace {
 
-// A rank is busy from this share of a tick, and the others are held up under this share of their
-// usual work.
+// A rank is busy from this share of a tick.
 constexpr double kBusyShare = 0.8;
-constexpr double kHeldShare = 0.25;
+// Under this share of their usual work, ranks are held up. Under this share of a region's time,
+// busy ticks are rare.
+constexpr double kSeldom = 0.25;
 
 std::span<const Tick> during(std::span<const Tick> ticks, StepRange steps) {
   return {std::ranges::lower_bound(ticks, steps.first, {}, &Tick::step),
@@ -30,48 +33,75 @@ int64_t usual_excess_ns(std::span<const Tick> ticks, uint32_t rank) {
 
 }  // namespace
 
-std::vector<Tick> ticks_in(const query::Block& block, const Summary& summary) {
+Ticks ticks_in(const query::Block& block, const Summary& summary) {
   const Tallies& tallies = block.shape.widened() ? summary.steps : summary.windows;
-  std::vector<Tick> ticks(block.cut() == query::Cut::kClock ? tallies.planes() : 0);
-  for (size_t plane = 0; plane < ticks.size(); ++plane) {
-    Tick& tick = ticks[plane];
+  const uint32_t ranks = block.shape.tiling.ranks;
+  Ticks found;
+  for (size_t plane = 0; block.cut() == query::Cut::kClock && plane < tallies.planes(); ++plane) {
+    Tick& tick = found.ticks.emplace_back();
     tick.step = block.times[plane].step;
     // Ranks that have finished record nothing, and are not held up.
     double recorded_ns = 1;
-    double work_ns = 1 + static_cast<double>(tallies.total_work(plane).sum_ns);
+    double work_ns = 1;
     for (size_t region = 0; region < tallies.regions(); ++region) {
-      recorded_ns += static_cast<double>(tallies.at(plane, region).sum_ns);
-      if (block.shape.regions[region].kind == RegionKind::kWait) continue;
-      for (const auto& [rank, ns] : tallies.at(plane, region).slowest()) {
-        if (static_cast<double>(ns) < kBusyShare * static_cast<double>(block.tick_ns)) break;
-        tick.busy.push_back({{tick.step, 1}, rank, block.columns[region], ns});
-        recorded_ns -= static_cast<double>(ns);
-        work_ns -= static_cast<double>(ns);
+      const Tally& tally = tallies.at(plane, region);
+      auto others_ns = static_cast<double>(tally.sum_ns);
+      if (block.shape.regions[region].kind == RegionKind::kWork) {
+        const std::span busy(
+            tally.slowest().begin(), std::ranges::find_if(tally.slowest(), [&](RankValue of) {
+              return static_cast<double>(of.ns) < kBusyShare * static_cast<double>(block.tick_ns);
+            }));
+        // A full list is a chance few of many.
+        const bool few = busy.size() < tally.listed;
+        for (const RankValue& entry : busy) others_ns -= few ? static_cast<double>(entry.ns) : 0;
+        for (const auto& [rank, ns] : busy.first(few ? busy.size() : 0))
+          tick.busy.push_back({{tick.step, 1},
+                               rank,
+                               block.columns[region],
+                               ns,
+                               std::llround(others_ns / (ranks - busy.size()))});
+        RegionTime& time = found.regions[block.columns[region]];
+        time.all_ns += static_cast<double>(tally.sum_ns);
+        time.busy_ns += static_cast<double>(tally.sum_ns) - (few ? others_ns : 0);
+        work_ns += others_ns;
       }
+      recorded_ns += others_ns;
     }
-    // A full list is a chance few of many.
-    const bool few = tick.busy.size() < std::min<size_t>(kSlowest, block.shape.tiling.ranks);
-    tick.others_share = few ? work_ns / recorded_ns : 1;
-    for (Spell& busy : tick.busy) busy.usual_ns = std::llround(tick.others_share * block.tick_ns);
+    tick.others_share = work_ns / recorded_ns;
   }
-  return ticks;
+  return found;
 }
 
-std::vector<Spell> find_holdups(std::span<const Tick> ticks) {
+std::vector<Spell> find_holdups(const Ticks& all, uint32_t ranks) {
+  const std::span<const Tick> ticks = all.ticks;
   std::vector<double> shares(ticks.size());
   std::ranges::transform(ticks, shares.begin(), &Tick::others_share);
-  const double held_share = kHeldShare * quantile(std::move(shares), 0.75);
+  const double held_share = kSeldom * quantile(std::move(shares), 0.75);
   const auto is_held = [&](const Tick& tick) { return tick.others_share < held_share; };
   std::vector<Spell> holds;
+  std::map<std::pair<uint32_t, uint32_t>, double> busy_ns;  // By rank and column.
   for (const Tick& tick : ticks) {
-    if (is_held(tick)) holds.insert(holds.end(), tick.busy.begin(), tick.busy.end());
+    for (const Spell& busy : tick.busy)
+      busy_ns[{busy.rank, busy.column}] += static_cast<double>(busy.ns);
+    holds.insert(holds.end(), tick.busy.begin(), tick.busy.end());
   }
   std::vector<Spell> stalls;
   for (Spell hold : joined(std::move(holds))) {
+    const RegionTime& time = all.regions.at(hold.column);
+    const double own_ns = busy_ns[{hold.rank, hold.column}] - static_cast<double>(hold.ns);
+    const bool rare =
+        time.busy_ns - hold.ns < kSeldom * time.all_ns && own_ns < time.all_ns / ranks;
     // A rank that goes on briefly may only be catching up, above all where the others often wait.
-    const uint64_t held =
-        std::ranges::count_if(during(ticks, widened_by(hold.steps, 2 * kSideSteps)), is_held);
-    if (hold.steps.count == 1 || (hold.steps.count <= kBriefSteps && held > hold.steps.count))
+    const auto held = [&](StepRange steps) -> uint64_t {
+      return std::ranges::count_if(during(ticks, steps), is_held);
+    };
+    const bool holds_up = 2 * held(hold.steps) > hold.steps.count &&
+                          (hold.steps.count > kBriefSteps ||
+                           held(widened_by(hold.steps, 2 * kSideSteps)) <= hold.steps.count);
+    const bool open =
+        hold.steps.first == ticks.front().step || hold.steps.end() > ticks.back().step;
+    if (hold.steps.count == 1 || (open && hold.steps.count > kBriefSteps) ||
+        hold.ratio() < kSevereRatio || !(rare || holds_up))
       continue;
     // A heavy rank holds the others up all the time.
     int64_t beside_ns = 0;

@@ -133,7 +133,7 @@ Stragglers StragglerSearch::finish() && {
   std::ranges::copy_if(stored, std::back_inserter(spells), [&](const Spell& of) {
     return !is_searched({of.steps.first, 1}) && digests_.uphold(of);
   });
-  std::ranges::copy(find_holdups(digests_.ticks()), std::back_inserter(spells));
+  std::ranges::copy(find_holdups(digests_.ticks(), trace_.ranks()), std::back_inserter(spells));
   list_episodes(trace_, without_repeats(std::move(spells)), steps_of(trace_, blocks), selection_,
                 found);
 

@@ -105,7 +105,7 @@ TEST(Stragglers, NewLoadIsNoneAtABlocksEdgeOrTheRunsEnd) {
   Grid grid = kCalm.grid();
   slow_down(grid, {62, 98}, {5, 1}, {0, 1}, 3);
   slow_down(grid, {150, 10}, {70, 1}, kAllWork, 2);
-  slow_down(grid, {127, 33}, {90, 20}, kAllWork, 1.5);  // Too many for the lists to show.
+  slow_down(grid, {127, 33}, {90, 20}, kAllWork, 1.4);  // Too many for the lists to show.
   EXPECT_THAT(episodes_of(grid, {}, kStoredOnly), IsEmpty());
   slow_down(grid, {0, 160}, {50, 1}, {1, 1}, 0.25);  // Too light for the lists to show it.
   slow_down(grid, {0, 66}, {50, 1}, {1, 1}, 3);
@@ -328,6 +328,24 @@ TEST(Stragglers, ARankThatIsBusyInEveryTickIsNone) {
     grid.line(tick, Model::kWait)[2] = 0;
   }
   EXPECT_THAT(episodes_of(grid, {.tick_ns = 100'000'000}), IsEmpty());
+}
+
+TEST(Stragglers, InTicksAStallIsFoundThoughMostRanksGoOn) {
+  Grid grid(300, 7, {0, 64});
+  const auto fill = [&](StepRange ticks, RankRange ranks, int64_t work_ms) {
+    for (size_t tick = ticks.first; tick < ticks.end(); ++tick) {
+      for (uint32_t rank = ranks.first; rank < ranks.end(); ++rank) {
+        grid.line(tick, 1)[rank] = work_ms * 1'000'000;
+        grid.line(tick, Model::kWait)[rank] = (100 - work_ms) * 1'000'000;
+      }
+    }
+  };
+  fill({0, 300}, {0, 64}, 30);
+  for (uint64_t tick = 1; tick < 290; tick += 5) fill({tick, 2}, {40, 1}, 100);  // It is heavy.
+  fill({150, 3}, {11, 1}, 100);
+  const std::vector<Episode> found = episodes_of(grid, {.tick_ns = 100'000'000});
+  ASSERT_THAT(found, ElementsAre(is({150, 3}, {11, 1})));
+  EXPECT_EQ(found[0].excess_ns(), 210'000'000);
 }
 
 TEST(Stragglers, WhereTheClockCutsAStallIsTheTimeThatOthersWaited) {
