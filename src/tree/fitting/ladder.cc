@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <utility>
 
 #include "model/check.h"
 #include "tree/fitting/noise.h"
@@ -24,6 +25,8 @@ constexpr double kSizePower = 0.5;
 constexpr double kWidthPower = -0.1;
 // A step's shifts take about this share of what its values would.
 constexpr double kShiftsShare = 0.02;
+// Summed waits widen to windows of about so many steps before work gives up its own bounds again.
+constexpr uint32_t kUsualWaitSteps = 8;
 // What a region takes in a tile even without noise.
 constexpr double kQuietRegionBytes = 8;
 
@@ -48,14 +51,15 @@ class LadderBuilder {
     add(single_steps(notches));
     end_kind();
     const std::vector<Loosening> all = loosenings();
-    for (const bool past_loose : {false, true}) {
-      for (const Loosening& loosening : all) {
-        if (loosening.passes_loose == past_loose) loosen(loosening, notches);
-      }
-      if (!past_loose) add(single_steps(Notches(regions_, loose_notch_)));
-      end_kind();
-    }
-    add_widenings(notches, {.step_lists = true, .step_shifts = true, .work_steps = true});
+    const auto first_past_loose = std::ranges::find_if(all, &Loosening::passes_loose);
+    for (const Loosening& loosening : std::span(all.begin(), first_past_loose))
+      loosen(loosening, notches);
+    add(single_steps(Notches(regions_, loose_notch_)));
+    end_kind();
+    for (const Loosening& loosening : std::span(first_past_loose, all.end()))
+      loosen(loosening, notches);
+    end_kind();
+    sum_waits(all, notches);
     end_kind();
     add_widenings(notches, {.step_lists = true, .step_shifts = true});
     add_widenings(none, {.step_lists = true});
@@ -108,10 +112,13 @@ class LadderBuilder {
     return step_bytes(notches) + level_bytes(notches);
   }
 
+  bool is_work(size_t region) const {
+    return block_.shape.regions[region].kind == RegionKind::kWork;
+  }
   double work_bytes(const Notches& notches) const {
     double sum = 0;
     for (size_t region = 0; region < regions_; ++region) {
-      if (block_.shape.regions[region].kind != RegionKind::kWork) continue;
+      if (!is_work(region)) continue;
       sum += figure(block_.noise.step_bytes(), region, notches[region]) +
              figure(block_.noise.level_bytes(), region, notches[region]) +
              scale_ * kQuietRegionBytes * block_.shape.tiling.tiles();
@@ -140,7 +147,7 @@ class LadderBuilder {
     double spare_bytes = kSparedShare * (block_.summary_bytes + value_bytes(none));
     while (!all.empty() && (spare_bytes -= all.back().saved_bytes) >= 0) all.pop_back();
     std::ranges::stable_sort(all, std::greater{}, [&](const Loosening& one) {
-      return one.cost_bytes / worth[one.region];
+      return std::pair(!one.passes_loose, one.cost_bytes / worth[one.region]);
     });
     return all;
   }
@@ -179,34 +186,62 @@ class LadderBuilder {
     add(single_steps(notches));
   }
 
-  void add_widenings(const Notches& notches, Kept kept) {
-    const bool step_lists = kept.step_lists;
+  // Of one window of so many steps, if a single step's values take `one_step_bytes`.
+  static double window_bytes(double one_step_bytes, Kept kept, uint32_t width) {
+    const double shifts = kept.step_shifts && width > 1 ? kShiftsShare * width : 0;
+    return one_step_bytes * (std::pow(width, kWidthPower) + shifts);
+  }
+  // A window has lists of its own, unless they are those of its only step.
+  double list_bytes(Kept kept, uint32_t width) const {
+    return block_.summary_bytes / steps_ * (kept.step_lists && width > 1 ? width + 1 : 1);
+  }
+
+  std::vector<Widening> widenings(const Notches& notches, Kept kept) const {
     const double one_step_bytes = step_bytes(notches) / steps_;
-    const auto values_of = [&](uint32_t width) {
-      const double shifts = kept.step_shifts && width > 1 ? kShiftsShare * width : 0;
-      return one_step_bytes * (std::pow(width, kWidthPower) + shifts);
-    };
-    // A window has lists of its own, unless they are those of its only step.
-    const auto lists_of = [&](uint32_t width) {
-      return block_.summary_bytes / steps_ * (step_lists && width > 1 ? width + 1 : 1);
-    };
-    const auto bytes_of = [&](uint32_t width) { return values_of(width) + lists_of(width); };
-    const wire::Noise noise =
-        step_lists ? block_.noise : without_sums(block_.noise, block_.shape, block_.tallies);
-    for (Widening& widening : widenings_of(block_.shape, noise, bytes_of)) {
-      Rung rung = rung_of(notches);
-      rung.value_bytes = level_bytes(notches) + (kept.work_steps ? work_bytes(notches) : 0);
-      for (const uint32_t width : widening.widths) {
-        rung.value_bytes += values_of(width);
-        rung.other_bytes += lists_of(width);
+    return widenings_of(
+        block_.shape,
+        kept.step_lists ? block_.noise : without_sums(block_.noise, block_.shape, block_.tallies),
+        [&](uint32_t width) {
+          return window_bytes(one_step_bytes, kept, width) + list_bytes(kept, width);
+        });
+  }
+
+  void add_widened(const Notches& notches, Kept kept, const Widening& widening) {
+    if (widening.widths.size() == block_.shape.windows.size()) return add(single_steps(notches));
+    const double one_step_bytes = step_bytes(notches) / steps_;
+    Rung rung = rung_of(notches);
+    rung.widths = widening.widths;
+    rung.step_lists = kept.step_lists;
+    rung.step_shifts = kept.step_shifts;
+    rung.work_steps = kept.work_steps;
+    rung.value_bytes = level_bytes(notches) + (kept.work_steps ? work_bytes(notches) : 0);
+    for (const uint32_t width : widening.widths) {
+      rung.value_bytes += window_bytes(one_step_bytes, kept, width);
+      rung.other_bytes += list_bytes(kept, width);
+    }
+    add(std::move(rung));
+  }
+
+  void add_widenings(const Notches& notches, Kept kept) {
+    for (const Widening& widening : widenings(notches, kept)) add_widened(notches, kept, widening);
+  }
+
+  // What that saves goes first to the bounds of work regions, which show their small stalls.
+  void sum_waits(std::span<const Loosening> loosenings, Notches notches) {
+    constexpr Kept kKept = {.step_lists = true, .step_shifts = true, .work_steps = true};
+    for (size_t region = 0; region < regions_; ++region) {
+      if (is_work(region)) notches[region] = 0;
+    }
+    const std::vector<Widening> all = widenings(notches, kKept);
+    for (const Widening& widening : all) {
+      add_widened(notches, kKept, widening);
+      const bool narrow = widening.widths.size() * kUsualWaitSteps > block_.shape.windows.size();
+      if (narrow && &widening != &all.back()) continue;
+      for (const Loosening& loosening : std::exchange(loosenings, {})) {
+        if (!is_work(loosening.region)) continue;
+        ++notches[loosening.region];
+        add_widened(notches, kKept, widening);
       }
-      if (widening.widths.size() < block_.shape.windows.size()) {
-        rung.widths = std::move(widening.widths);
-        rung.step_lists = step_lists;
-        rung.step_shifts = kept.step_shifts;
-        rung.work_steps = kept.work_steps;
-      }
-      add(std::move(rung));
     }
   }
 

@@ -23,10 +23,10 @@ constexpr uint64_t kOddStep = 21, kGapStep = 40;
 enum Column : uint8_t { kLarge, kNoisy, kQuiet };
 
 // A large region with some noise, and two small ones. In one step every rank has another load.
-Measured measured_block() {
+Measured measured_block(RegionKind of_large = RegionKind::kWork) {
   Measured block;
   block.shape.tiling = {.ranks = kRanks, .tile_ranks = kRanks};
-  block.shape.regions = {{"large"}, {"noisy"}, {"quiet"}};
+  block.shape.regions = {{"large", of_large}, {"noisy"}, {"quiet"}};
   for (uint64_t step = 0; step < kBlockSteps; ++step) {
     if (step != kGapStep) block.shape.windows.push_back({step, 1});
   }
@@ -58,6 +58,17 @@ TEST(Ladder, LoosensOnlyNoisyRegionsThenWidensThenDropsLists) {
   EXPECT_TRUE(std::ranges::is_sorted(ladder, std::greater{}, &Rung::bytes));
   EXPECT_EQ(ladder.back().window_steps, kBlockSteps);
   EXPECT_FALSE(ladder.back().step_lists);
+}
+
+TEST(Ladder, SumsWaitsAndGivesWorkItsBoundsBackBeforeWorkIsSummed) {
+  std::vector<Rung> ladder = ladder_for(measured_block(RegionKind::kWait), 10);
+  std::erase_if(ladder, [](const Rung& rung) { return rung.widths.empty(); });
+  EXPECT_TRUE(std::ranges::is_partitioned(ladder, &Rung::work_steps));
+  ASSERT_TRUE(ladder.front().work_steps);
+  const auto last = std::ranges::partition_point(ladder, &Rung::work_steps) - 1;
+  EXPECT_LT(ladder.front().region_ppm[kNoisy] - 1,
+            last->region_ppm[kNoisy] - 1);  // Zero is loosest.
+  EXPECT_THAT(last->widths, ElementsAre(kGapStep, kBlockSteps - kGapStep - 1));
 }
 
 TEST(Ladder, WidensALittleAtATimeAndNotAcrossAGapOrAnOddStep) {

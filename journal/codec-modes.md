@@ -1,0 +1,55 @@
+# Choosing a tile's mode by trial
+
+**Problem.** The mode came from counts of spikes in a sample, with [five rules](codec-noise.md#choosing-the-mode). On stretched AMReX with
+a bound of 30% for regions they chose the wavelet, which was 26% larger.
+
+We coded one tile of 38 workloads in both modes, in six ways each: with three bounds, as a layer of work steps, and in windows of three and
+eight. Seven are measured, and 24 were drawn at random from families of noise, regrids and waits. Time is over that of the better mode alone.
+
+| Choice | Tiles of 228 over 2% too large | Worst | Time: all; measured sets |
+|---|---|---|---|
+| The rules | 25 | 26% | 1.04; 1.11 |
+| Code 64 ranks both ways, and take the winner | 24 | 16% | 1.20; 1.19 |
+| The same, and the whole tile both ways where that is close | 6 | 11% | 1.38; 1.64 |
+| The same with four runs of 64 ranks | 5 to 10 | 17% | 1.65; 2.10 |
+| Always both | 0 | 0 | 1.71; 2.51 |
+| **Both once, then the winner until the tile's size drifts 1.4 times, or for 32 blocks** | 0 at a trial | | The row above at a trial, and else 1 |
+
+We expected a slice to do. But both modes learn, at different rates, and a slice lacks the partners and the unlike hosts of the whole. Its
+ratio was often off by a tenth, which is the whole difference on real noise. The wavelet mode also has a cost of some 5 µs a line, so a
+slice of a sixth of the ranks took a third of the time.
+
+The best predictor of a tile is the same tile a minute earlier. The root holds the verdicts and sends them with the task, so a leaf's answer
+still depends on its task and rows alone. They are not in the ledger: with thousands of tiles that would swell the records for which the
+budget always keeps room, and a new root loses only one trial. Blocks over budget have verdicts of their own, or the occasional try of
+full detail would upset them each time.
+
+The price is a run's first block, which takes up to five times as long in the stepwise case. Where two waits follow from the work of single
+steps, the wavelet won every time, and the other mode is not tried.
+
+## Partners that were not there
+
+On AMReX in step with no bound for regions, the wavelet mode took 78,070 bytes for a tile, and 46,776 with its phases turned off. Small waits
+had passed the test for [learned partners](codec-partners.md), because their ends met other ranks' arrivals by chance. In every true case the
+first such wait also mirrored the rank's own clock, which left 52 to 82% of its spread; in the false ones over 100% was left. Requiring under 90%
+gives 48,413 bytes, and skips that search on all measured runs.
+
+## Regions of every third step
+
+One workload with such a region and 64 periodic writers had grown by 7% from format 1 to 2. We drew 24 like it. With waits for neighbours, four
+of twelve had grown by 5 to 45%. Taking out the writers changed nothing, and taking out the rhythm removed the growth in two.
+
+Version 2 predicts an era's waits from its one *usual* window: who waits for whom, and by what offset. The factors leave out a region that is mostly
+absent, so eras did not see the rhythm, and their usual window was a blend that fitted neither kind of step.
+
+| Change | The two with that cause | Others |
+|---|---|---|
+| Let the region into the factors | +3%, +12% | Up to +20% |
+| Add its presence to the distance between windows | +10%, +18% | Up to +228%: the tree of windows fell apart |
+| Finer offsets for it | -0.3%, -1% | -3 to +2% |
+| Part every era by the rhythm afterwards | -4.7%, -17% | Up to +7% |
+| **That, if its ranks differ by 2.5 of the wait's tolerances** | **-4.7%, -17%** | +0.4% at most |
+
+The first is now within 1% of format 1, and the second still 21% over it. Two other causes remain, both in the frozen decoder. Noise with a Pareto tail costs
+the waits' filter 13% more than format 1's arrivals. And where each region has a pattern of its own, the [levels](codec-levels.md) say again what the
+offsets say, for 2 to 15%. On average over all 24, today's size is within 0.3% of format 1's.
