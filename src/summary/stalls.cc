@@ -24,7 +24,9 @@ constexpr size_t kValuesPerJump = 256;
 // The worst stalls take this fraction of the room even if the decoded values show them, because the
 // reader of a large trace decodes few.
 constexpr size_t kRoomPerWorst = 4;
-// They do if they are right to this fraction of the usual time.
+// This fraction goes to those with the most excess, whatever their ratio, which readers list first.
+constexpr size_t kRoomPerLongest = 8;
+// Decoded values show a stall if they are right to this fraction of the usual time.
 constexpr int64_t kUsualPerError = 4;
 // A stall that stands out from its own rank's noise may be lost among other ranks' larger ones.
 // With those of up to so many steps, a block holds this many times its limit.
@@ -165,7 +167,9 @@ void set_stalls(const std::vector<Excursion>& excursions, const BlockShape& shap
   std::vector<Stall> recurring;
   for (const Excursion& excursion : excursions) {
     for (uint32_t plane = excursion.planes.first; plane < excursion.planes.end(); ++plane) {
-      const int64_t ns = steps.at(plane, excursion.region, excursion.rank);
+      const int64_t ns = excursion.planes.count == 1
+                             ? static_cast<int64_t>(excursion.ns)
+                             : steps.at(plane, excursion.region, excursion.rank);
       const double usual_ns = excursion.usual_of_plane[plane - excursion.planes.first];
       stalls.push_back(
           {.step = step_of_plane[plane],
@@ -196,17 +200,26 @@ void keep_worst_stalls(const BlockShape& shape, Summary& summary,
     sort_by_claim(streaks);
     const Visibility visibility(shape, summary);
     std::vector<Stall> kept;
-    // The worst come first. After them, the room is better spent on what only the writer can see.
-    for (const bool choosy : {true, false}) {
+    const auto keep = [&](size_t room, const auto& wanted) {
       std::erase_if(streaks, [&](const Streak& streak) {
-        if (kept.size() + streak.stalls.size() > summary.most_stalls) return false;
-        if (choosy && kept.size() >= summary.most_stalls / kRoomPerWorst &&
-            visibility.shows(streak.stalls[0]))
-          return false;
+        if (kept.size() + streak.stalls.size() > room || !wanted(streak)) return false;
         kept.insert(kept.end(), streak.stalls.begin(), streak.stalls.end());
         return true;
       });
-    }
+    };
+    // The longest and the worst come first. After them, the room is better spent on what only the
+    // writer can see.
+    const size_t room = summary.most_stalls;
+    std::vector<int64_t> excesses_ns;
+    for (const Stall& stall : summary.stalls) excesses_ns.push_back(stall.excess_ns());
+    const auto last_long = excesses_ns.begin() + static_cast<ptrdiff_t>(room / kRoomPerLongest);
+    std::ranges::nth_element(excesses_ns, last_long, std::greater{});
+    keep(room / kRoomPerLongest,
+         [&](const Streak& of) { return of.stalls[0].excess_ns() > *last_long; });
+    keep(room, [&](const Streak& of) {
+      return kept.size() < room / kRoomPerWorst || !visibility.shows(of.stalls[0]);
+    });
+    keep(room, [](const Streak&) { return true; });
     // A widened block is short of bytes already.
     const size_t most =
         shape.widened() ? 0 : std::min(kRoomWithLone * summary.most_stalls, kMostStalls);

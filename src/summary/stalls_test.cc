@@ -210,6 +210,14 @@ TEST(Stalls, OneThatTowersOnItsRankIsKeptAmongFarLargerOnes) {
   EXPECT_THAT(places_of(stored_stalls(grid)), ::testing::IsSupersetOf(planted));
 }
 
+TEST(Stalls, TheLongestOutlastManySharperOnes) {
+  Grid grid = Model{.ranks = 1024}.grid();
+  for (uint32_t i = 0; i < 4000; ++i)
+    slow_down(grid, {i * 7 % 64, 1}, {i % 1000, 1}, {2 + i % 2, 1}, 4);
+  slow_down(grid, {9, 1}, {1020, 1}, {0, 1}, 1.8);
+  EXPECT_THAT(places_of(stored_stalls(grid)), ::testing::Contains(Place{9, 1020, 0}));
+}
+
 TEST(Stalls, TheWorstOutlastAFlood) {
   Grid grid = Model{.ranks = 1024}.grid();
   for (uint32_t i = 0; i < 4000; ++i)

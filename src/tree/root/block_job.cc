@@ -8,7 +8,7 @@
 #include "format/process_facts.h"
 #include "format/record.h"
 #include "model/error.h"
-#include "summary/stalls.h"
+#include "summary/summary.h"
 #include "tree/fitting/noise.h"
 #include "tree/root/block_manifest.h"
 
@@ -33,7 +33,7 @@ BlockJob::BlockJob(const format::Header& header, const format::Ledger& ledger,
                    const BlockOrder& order)
     : header_(header), ledger_before_(ledger), order_(order) {
   if (!is_time_to_try_afresh(order.steps)) return;
-  (ledger.noise_scale() > 0 ? order_.trials.over_budget : order_.trials.at_full_detail).clear();
+  (was_over_budget() ? order_.trials.over_budget : order_.trials.at_full_detail).clear();
 }
 
 wire::Task BlockJob::start() {
@@ -129,39 +129,34 @@ BlockShape BlockJob::shape() const {
   return format::shape_of(header_, manifest_.block(), order_.steps.end());
 }
 
-bool BlockJob::keeps_region_bounds(const BlockShape& shape) const {
-  return shape.bounds.region_ppm.value_or(0) == header_.region_error_ppm();
-}
-
 BlockJob::Next BlockJob::attempt(const Rung& rung) {
   rung.write_to(*manifest_.mutable_block());
   const BlockShape now = shape();
   format::write_times(times_, now, *manifest_.mutable_block());
-  const auto kept = [&](const BlockShape& of) {
-    return std::tuple(of.windows, of.step_lists, of.work_steps, keeps_region_bounds(of));
+  const auto kept = [](const BlockShape& of) {
+    return std::tie(of.windows, of.step_lists, of.work_steps);
   };
   if (summary_ && kept(summary_->shape) == kept(now)) return encoding();
   if (full_detail_ && !now.widened()) return take_summary(*full_detail_);
+  return summarizing();
+}
+
+wire::Task BlockJob::summarizing() const {
   wire::Task request = task();
   request.mutable_summarize();
-  // Leaves choose the stalls that a reader could not see, and the budget may yet take these bounds.
-  request.mutable_block()->clear_region_error_ppm();
-  request.mutable_block()->clear_own_error_ppm();
+  // Leaves keep the stalls that a reader could not see, so they must not count on bounds that go.
+  if (first_miss_ || was_over_budget()) request.mutable_block()->clear_region_error_ppm();
   return request;
 }
 
 BlockJob::Next BlockJob::take_summary(Summary summary) {
   const BlockShape now = shape();
-  if (!now.widened()) {
-    full_detail_ = summary;
-    if (keeps_region_bounds(now)) keep_worst_stalls(now, summary);
-  } else if (full_detail_) {
-    add_steps(now, *full_detail_, summary);
-  }
+  if (now.widened() && full_detail_) add_steps(now, *full_detail_, summary);
   summary_ = {now, pack_summary(summary), encode_summary(now, summary)};
+  if (!now.widened()) full_detail_ = std::move(summary);
   if (!fit_) {
-    return !is_wide() && expects_to_miss(ledger_before_, order_.steps) ? noise_measuring()
-                                                                       : encoding();
+    const bool misses = first_miss_ || expects_to_miss(ledger_before_, order_.steps);
+    return misses && !is_wide() ? noise_measuring() : encoding();
   }
   // Only full detail goes on regardless, to measure what it would take.
   if (fit_->at_full_detail() || summary_->stored.size() <= allowed_bytes()) return encoding();
@@ -270,7 +265,8 @@ BlockJob::Next BlockJob::take_miss(RecordSize size) {
     return search_on();
   }
   first_miss_ = size;
-  return is_wide() ? give_up() : noise_measuring();
+  if (is_wide()) return give_up();
+  return was_over_budget() ? noise_measuring() : summarizing();
 }
 
 BlockJob::Next BlockJob::give_up() {

@@ -67,12 +67,13 @@ class BlockJob {
   Next take_miss(RecordSize size);
   Next search_on();
   Next give_up();
+  wire::Task summarizing() const;
   wire::Task encoding();
   wire::Task noise_measuring() const;
   void note_cost(uint64_t value_bytes, format::Manifest& manifest) const;
   std::vector<wire::Trial>& trials();
   BlockShape shape() const;
-  bool keeps_region_bounds(const BlockShape& shape) const;
+  bool was_over_budget() const { return ledger_before_.noise_scale() > 0; }
   bool is_wide() const { return order_.steps.count > kBlockSteps; }
   wire::Task start_shorter(uint64_t steps);
   void start_manifest();
