@@ -97,37 +97,24 @@ bool ExcursionFinder::is_new_load(uint32_t region, const RankSeries& series,
   return stretch.length() > 1 && wide().value_or(stretch.length() > kBriefPoints);
 }
 
-// Regions that ran in only one of the two steps say nothing about load.
-const ExcursionFinder::SharedWork& ExcursionFinder::shared_work(uint32_t rank, size_t inside_plane,
-                                                                size_t outside_plane) const {
-  const auto [entry, is_new] = shared_work_.try_emplace({rank, inside_plane, outside_plane});
-  SharedWork& work = entry->second;
-  if (!is_new) return work;
-  // Each value is a cache miss, and with no branch between them they overlap.
-  std::vector<std::pair<double, double>> values(sheet_.regions);
-  for (size_t region = 0; region < sheet_.regions; ++region) {
-    values[region] = {sheet_.work_ns(region, inside_plane, rank),
-                      sheet_.work_ns(region, outside_plane, rank)};
-  }
-  for (const auto& [inside, outside] : values) {
-    if (inside == 0 || outside == 0) continue;
-    work = {work.inside_ns + inside, work.outside_ns + outside, work.regions + 1};
-  }
-  return work;
-}
-
-// Whether the rank's other work rose by half as much or more. Empty if it has none.
+// Whether the rank's other work rose by half as much or more. Empty if it has none. Regions that
+// ran in only one of the two steps say nothing about load.
 std::optional<bool> ExcursionFinder::rank_wide(uint32_t region, uint32_t rank, size_t inside_plane,
                                                size_t outside_plane) const {
-  SharedWork other = shared_work(rank, inside_plane, outside_plane);
-  const double own_ns = sheet_.work_ns(region, inside_plane, rank);
-  const double before_ns = sheet_.work_ns(region, outside_plane, rank);
-  if (own_ns != 0 && before_ns != 0) {
-    other = {other.inside_ns - own_ns, other.outside_ns - before_ns, other.regions - 1};
+  double inside_ns = 0, outside_ns = 0;
+  for (const size_t other : main_regions_) {
+    if (other == region) continue;
+    const double inside = sheet_.work_ns(other, inside_plane, rank);
+    const double outside = sheet_.work_ns(other, outside_plane, rank);
+    if (inside == 0 || outside == 0) continue;
+    inside_ns += inside;
+    outside_ns += outside;
   }
-  if (other.regions == 0) return std::nullopt;
-  const double rise = before_ns > 0 ? own_ns / before_ns : kSevereRatio;
-  return other.inside_ns / other.outside_ns > std::sqrt(rise);
+  if (outside_ns == 0) return std::nullopt;
+  const double before_ns = sheet_.work_ns(region, outside_plane, rank);
+  const double rise =
+      before_ns > 0 ? sheet_.work_ns(region, inside_plane, rank) / before_ns : kSevereRatio;
+  return inside_ns / outside_ns > std::sqrt(rise);
 }
 
 }  // namespace laggard

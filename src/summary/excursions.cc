@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <climits>
 #include <cmath>
+#include <numeric>
 #include <tuple>
 
 #include "model/quantile.h"
@@ -28,8 +29,10 @@ constexpr int kLeastPoints = 3;
 // this share of the rank's work.
 constexpr double kLikeRatios = 1.5;
 constexpr double kJointShare = 0.75;
-// A rank's average work is estimated from this many cells.
-constexpr size_t kWorkSamples = 128;
+// A rank's average work is estimated from this many planes.
+constexpr size_t kWorkSamples = 19;
+// So many of the largest regions show whether a rank's load as a whole has changed.
+constexpr size_t kMainRegions = 6;
 
 bool stalled_together(const Excursion& a, const Excursion& b) {
   const uint32_t shared =
@@ -45,14 +48,28 @@ bool stalled_together(const Excursion& a, const Excursion& b) {
 ExcursionFinder::ExcursionFinder(Sheet sheet) : sheet_(std::move(sheet)) {
   // Each plane's median of three ranks, so that a stall does not count.
   const size_t planes = std::min(sheet_.planes, kWorkSamples);
+  std::vector<double> region_ns(sheet_.regions);
   for (size_t i = 0; i < planes; ++i) {
     std::vector<double> work_ns(3);
     for (size_t j = 0; j < work_ns.size(); ++j) {
       const size_t rank = (j * planes + i) * sheet_.ranks / (work_ns.size() * planes);
-      work_ns[j] = total_work_ns(i * sheet_.planes / planes, rank);
+      for (size_t region = 0; region < sheet_.regions; ++region) {
+        const double ns = sheet_.work_ns(region, i * sheet_.planes / planes, rank);
+        work_ns[j] += ns;
+        region_ns[region] += ns;
+      }
     }
     step_work_ns_ += quantile(std::move(work_ns), 0.5) / static_cast<double>(planes);
   }
+  least_severe_ = level_of_work(kLeastSevereShare);
+  main_regions_.resize(sheet_.regions);
+  std::iota(main_regions_.begin(), main_regions_.end(), 0);
+  std::ranges::stable_sort(main_regions_, std::greater{}, [&](size_t of) { return region_ns[of]; });
+  main_regions_.resize(std::min(main_regions_.size(), kMainRegions));
+}
+
+Level ExcursionFinder::level_of_work(double share) const {
+  return level_of(static_cast<int64_t>(std::max(step_work_ns_ * share, kLeastExcessNs)));
 }
 
 double ExcursionFinder::total_work_ns(size_t plane, size_t rank) const {
@@ -112,12 +129,8 @@ void ExcursionFinder::examine(uint32_t region, std::span<const Level> levels) {
 
 // Most outliers are small delays, which this turns away before their series is gathered.
 std::vector<Jumps::Outlier> ExcursionFinder::choose_jumps(std::span<const Level> levels) {
-  const auto level_for = [&](double share) {
-    return level_of(static_cast<int64_t>(std::max(step_work_ns_ * share, kLeastExcessNs)));
-  };
   // The high side must be at least the least excess, or three times that of a mild one.
-  const Level least_severe = level_for(kLeastSevereShare);
-  const Level least_mild = level_for(3 * kLeastPartShare);
+  const Level least_mild = level_of_work(3 * kLeastPartShare);
   const auto high_side = [&](const Jumps::Outlier& jump) {
     return levels[jump.high_step * sheet_.ranks + jump.rank];
   };
@@ -125,7 +138,7 @@ std::vector<Jumps::Outlier> ExcursionFinder::choose_jumps(std::span<const Level>
   std::ranges::copy_if(
       jumps_.outliers(), std::back_inserter(chosen), [&](const Jumps::Outlier& jump) {
         return high_side(jump) >=
-               (jump.size + kLeastJump >= kSevereHeight ? least_severe : least_mild);
+               (jump.size + kLeastJump >= kSevereHeight ? least_severe_ : least_mild);
       });
   const size_t most = std::max(levels.size() / sheet_.values_per_jump, kAlwaysExamined);
   if (chosen.size() <= most) return chosen;

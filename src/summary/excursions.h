@@ -6,10 +6,8 @@
 
 #include <boost/container/small_vector.hpp>
 
-#include <array>
 #include <cstdint>
 #include <functional>
-#include <map>
 #include <optional>
 #include <span>
 #include <vector>
@@ -79,15 +77,9 @@ class ExcursionFinder {
   // A lone excursion is this much higher than its rank ever is otherwise (1.47 times).
   static constexpr int kLoneHeight = 284;
 
-  // A rank's work in two planes, in the regions that it ran in both.
-  struct SharedWork {
-    double inside_ns = 0;
-    double outside_ns = 0;
-    size_t regions = 0;
-  };
-
   static bool is_severe(const Stretch& stretch) { return stretch.height() >= kSevereHeight; }
 
+  Level level_of_work(double share) const;
   double total_work_ns(size_t plane, size_t rank) const;
   std::vector<Jumps::Outlier> choose_jumps(std::span<const Level> levels);
   void gather(std::span<const Level> levels, const Jumps::Outlier& jump, RankSeries& series) const;
@@ -95,7 +87,6 @@ class ExcursionFinder {
                       Stretch& stretch) const;
   bool stands_out(const RankSeries& series, const Stretch& stretch) const;
   bool is_new_load(uint32_t region, const RankSeries& series, const Stretch& stretch) const;
-  const SharedWork& shared_work(uint32_t rank, size_t inside_plane, size_t outside_plane) const;
   std::optional<bool> rank_wide(uint32_t region, uint32_t rank, size_t inside_plane,
                                 size_t outside_plane) const;
   void add_lone_spikes(uint32_t region, std::span<const Level> levels, size_t first_found);
@@ -107,12 +98,12 @@ class ExcursionFinder {
   Sheet sheet_;
   const Grid* total_work_ = nullptr;
   double step_work_ns_ = 0;  // A rank's work in an average plane.
+  Level least_severe_ = 0;   // No lower value can be a stall that matters.
+  std::vector<size_t> main_regions_;
   Jumps jumps_;
   int routine_jump_ = 0;
   bool examined_all_ = true;
   std::vector<Excursion> found_;
-  // By rank and planes. After a regrid, region after region asks for the same.
-  mutable std::map<std::array<size_t, 3>, SharedWork> shared_work_;
 };
 
 }  // namespace laggard

@@ -4,6 +4,7 @@
 #include <array>
 #include <cmath>
 #include <cstdlib>
+#include <utility>
 
 #include "model/quantile.h"
 #include "summary/jump_lines.h"
@@ -214,20 +215,18 @@ int Jumps::routine_jump() const {
   const size_t place = ranks_ / kRanksPerRoutineJump;
   if (2 * outliers_.size() < steps_.size() * (place + 1)) return 0;
   std::vector<int> of_step;
-  std::vector<int> largest(place + 1);  // Falling.
+  std::vector<int> sizes;
   auto outlier = outliers_.begin();
   for (size_t step = 0; step < steps_.size(); ++step) {
-    std::ranges::fill(largest, 0);
-    for (; outlier != outliers_.end() && outlier->step == step; ++outlier) {
-      int size = outlier->size;
-      if (size <= largest.back()) continue;
-      for (int& kept : largest) {
-        const int lesser = std::min(kept, size);
-        kept = std::max(kept, size);
-        size = lesser;
-      }
-    }
-    of_step.push_back(largest.back());
+    sizes.clear();
+    for (; outlier != outliers_.end() && outlier->step == step; ++outlier)
+      sizes.push_back(outlier->size);
+    // The one in that place from the top.
+    const auto too_few_above = [&](int size) {
+      return std::cmp_less_equal(std::ranges::count_if(sizes, [=](int of) { return of > size; }),
+                                 place);
+    };
+    of_step.push_back(least_with(0, too_few_above));
   }
   return quantile(std::move(of_step), 0.5);
 }

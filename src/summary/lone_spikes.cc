@@ -35,7 +35,9 @@ std::optional<int> ExcursionFinder::spike_height(std::span<const Level> levels, 
   const std::vector<Jumps::Step>& steps = jumps_.steps();
   const int own = levels[plane * sheet_.ranks + rank];
   std::vector<int> heights;
+  heights.reserve(2 * kSidePlanes);
   std::vector<int> over_like;  // Over the steps in which its peers took as long, near or not.
+  over_like.reserve(sheet_.planes);
   size_t unlike = 0;
   for (size_t other = 0; other < sheet_.planes; ++other) {
     const int level = levels[other * sheet_.ranks + rank];
@@ -77,7 +79,8 @@ void ExcursionFinder::add_lone_spikes(uint32_t region, std::span<const Level> le
     }
   }
   for (uint32_t rank = 0; rank < sheet_.ranks; ++rank) {
-    if (second[rank] == 0 || first[rank] < second[rank] + kLoneHeight) continue;
+    if (second[rank] == 0 || first[rank] < std::max<int>(second[rank] + kLoneHeight, least_severe_))
+      continue;
     uint32_t plane = 0;
     while (levels[plane * sheet_.ranks + rank] != first[rank]) ++plane;
     // At either end, beside a regrid, it may be new load.

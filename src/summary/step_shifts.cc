@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cmath>
 #include <cstring>
 #include <numeric>
 
 #include "entropy/number_coder.h"
+#include "model/vectorised.h"
 
 namespace laggard {
 namespace {
@@ -28,41 +30,59 @@ std::string_view own_part(std::string_view section) {
   return section.substr(sizeof length, length);
 }
 
-// One region of a widened window, without what its steps' lists hold anyway.
-class WindowLines {
- public:
-  WindowLines(const Summary& summary, const GridSource& steps, Range<size_t> planes, size_t region)
-      : steps_(planes.count, 1, steps.ranks()), sums_ns_(steps.ranks().count) {
-    for (size_t step = 0; step < planes.count; ++step) {
-      const size_t plane = planes.first + step;
-      const int64_t ceiling_ns = summary.steps.planes() > 0
-                                     ? summary.steps.at(plane, region).slowest().back().ns
-                                     : kMaxStepNs;
-      const std::span line = steps_.line(step, 0);
-      steps.read(plane, region, 0, line);
-      for (size_t i = 0; i < line.size(); ++i)
-        sums_ns_[i] += line[i] = std::min(line[i], ceiling_ns);
+using Strip = std::array<float, StepShifts::kStripRanks>;
+
+// Folds halves onto each other, which vectorises without changing the order of the additions.
+[[gnu::always_inline]] inline float sum_of(Strip strip) {
+#pragma GCC unroll 5
+  for (size_t half = strip.size() / 2; half > 0; half /= 2) {
+    for (size_t i = 0; i < half; ++i) strip[i] += strip[i + half];
+  }
+  return strip[0];
+}
+
+// Fills `lines` with one region's strips in each step of a window, without what the steps' lists
+// hold anyway. The last strip is padded with zeros.
+LAGGARD_VECTORISED void read_strips(const Summary& summary, const GridSource& steps,
+                                    Range<size_t> planes, size_t region, std::span<Strip> lines) {
+  const size_t strips = lines.size() / planes.count;
+  std::vector<int64_t> line(strips * StepShifts::kStripRanks);
+  for (size_t step = 0; step < planes.count; ++step) {
+    const size_t plane = planes.first + step;
+    const int64_t ceiling_ns = summary.steps.planes() > 0
+                                   ? summary.steps.at(plane, region).slowest().back().ns
+                                   : kMaxStepNs;
+    steps.read(plane, region, 0, std::span(line).first(steps.ranks().count));
+    for (size_t strip = 0; strip < strips; ++strip) {
+      const int64_t* const from = &line[strip * StepShifts::kStripRanks];
+      Strip& into = lines[step * strips + strip];
+      for (size_t i = 0; i < into.size(); ++i) {
+        // Vector units convert no 64-bit integers, but a double just above 2^52 holds one as it is.
+        const int64_t bits = std::min(from[i], ceiling_ns) | std::bit_cast<int64_t>(0x1p52);
+        into[i] = static_cast<float>(std::bit_cast<double>(bits) - 0x1p52);
+      }
     }
   }
+}
 
-  // Adds the squares of what the shift leaves unexplained in single ranks to `squares`.
-  double shift_ns(size_t step, double share, RankRange strip, double& squares) const {
-    const auto line = steps_.line(step, 0).subspan(strip.first, strip.count);
-    const auto sums_ns = std::span(sums_ns_).subspan(strip.first, strip.count);
-    const auto step_ns = static_cast<double>(std::accumulate(line.begin(), line.end(), int64_t{0}));
-    const auto window_ns =
-        static_cast<double>(std::accumulate(sums_ns.begin(), sums_ns.end(), int64_t{1}));
-    for (size_t i = 0; i < strip.count; ++i) {
-      const double rest_ns = line[i] - step_ns / window_ns * sums_ns[i];
-      squares += rest_ns * rest_ns;
-    }
-    return (step_ns - share * window_ns) / strip.count;
+// Puts one strip's sum in each step into `sums_ns`. Returns the squares of what those leave
+// unexplained in single ranks.
+LAGGARD_VECTORISED float add_up_strip(const Strip* first, size_t strips, std::span<float> sums_ns) {
+  Strip window_ns{}, squares{};
+  for (size_t step = 0; step < sums_ns.size(); ++step) {
+    const Strip& line = first[step * strips];
+    sums_ns[step] = sum_of(line);
+    for (size_t i = 0; i < line.size(); ++i) window_ns[i] += line[i];
   }
-
- private:
-  Grid steps_;
-  std::vector<int64_t> sums_ns_;
-};
+  const float whole_ns = sum_of(window_ns) + 1;
+  for (size_t step = 0; step < sums_ns.size(); ++step) {
+    const Strip& line = first[step * strips];
+    const float share = sums_ns[step] / whole_ns;
+    for (size_t i = 0; i < line.size(); ++i)
+      squares[i] += (line[i] - share * window_ns[i]) * (line[i] - share * window_ns[i]);
+  }
+  return sum_of(squares);
+}
 
 }  // namespace
 
@@ -112,20 +132,25 @@ void StepShifts::measure(const BlockShape& shape, const Summary& summary, const 
                          size_t region) {
   const RankRange ranks = {0, steps.ranks().count};
   std::vector<std::vector<double>> shifts(units_ns_.size());
+  std::vector<Strip> lines;
   double squares = 0, values = 1;
   Range<size_t> planes;
   for (size_t window = 0; window < shape.windows.size(); ++window) {
     planes = {planes.end(), shape.windows[window].count};
     const double unit_ns = units_ns_[planes.first];
     if (unit_ns == 0 || summary.windows.at(window, region).max_ns() < unit_ns) continue;
-    const WindowLines lines(summary, steps, planes, region);
+    lines.resize(planes.count * strips_);
+    read_strips(summary, steps, planes, region, lines);
     const std::vector<double> shares = shares_by_sums(summary, planes, region);
+    std::vector<float> sums_ns(planes.count);
     double squares_ns = 0;
-    for (size_t step = 0; step < planes.count; ++step) {
-      for (RankRange strip = {0, kStripRanks}; strip.first < ranks.count;
-           strip.first = strip.end()) {
-        shifts[planes.first + step].push_back(
-            lines.shift_ns(step, shares[step], strip.within(ranks), squares_ns) / unit_ns);
+    for (uint32_t strip = 0; strip < strips_; ++strip) {
+      squares_ns += add_up_strip(&lines[strip], strips_, sums_ns);
+      const double window_ns = std::accumulate(sums_ns.begin(), sums_ns.end(), 0.0);
+      const uint32_t count = RankRange{strip * kStripRanks, kStripRanks}.within(ranks).count;
+      for (size_t step = 0; step < planes.count; ++step) {
+        shifts[planes.first + step].push_back((sums_ns[step] - shares[step] * window_ns) /
+                                              (count * unit_ns));
       }
     }
     squares += squares_ns / (unit_ns * unit_ns);

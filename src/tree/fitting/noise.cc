@@ -2,11 +2,11 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cmath>
 #include <functional>
 #include <numbers>
 #include <numeric>
-#include <utility>
 
 #include "model/error.h"
 #include "model/vectorised.h"
@@ -17,53 +17,55 @@ namespace {
 constexpr std::array<uint32_t, 13> kLooserPpm = {25'000,  50'000,  75'000,  100'000, 125'000,
                                                  150'000, 175'000, 200'000, 250'000, 300'000,
                                                  400'000, 500'000, 700'000};
-// Of each tile. More take longer and choose no better.
-constexpr uint32_t kSampledRanks = 128;
+// Of each tile, in a few runs. More take longer and choose no better.
+constexpr uint32_t kSampledRuns = 4;
+constexpr uint32_t kRunRanks = 32;
 
 using Series = std::array<float, kBlockSteps>;  // A figure for each saved step.
 
 // One from each stretch of the tile, at a place that keeps no rhythm with the ranks of a host.
-std::vector<uint32_t> sample_of(uint32_t ranks) {
-  std::vector<uint32_t> places(std::min(ranks, kSampledRanks));
-  for (uint32_t i = 0; i < places.size(); ++i) {
-    places[i] = static_cast<uint32_t>((i + std::fmod(i * std::numbers::phi, 1)) * ranks /
-                                      static_cast<double>(places.size()));
+std::vector<RankRange> sample_of(uint32_t ranks) {
+  if (ranks <= kSampledRuns * kRunRanks) return {{0, ranks}};
+  std::vector<RankRange> runs;
+  const uint32_t stretch = ranks / kSampledRuns;
+  for (uint32_t i = 0; i < kSampledRuns; ++i) {
+    const double place = std::fmod(i * std::numbers::phi, 1) * (stretch - kRunRanks);
+    runs.push_back({i * stretch + static_cast<uint32_t>(place), kRunRanks});
   }
-  return places;
+  return runs;
 }
 
-// The price of saying which values miss their tolerance, in which direction, and by how far.
-class Misses {
- public:
-  void note(float surprise_ns, float tolerance_ns) {
-    ++values_;
-    if (surprise_ns <= tolerance_ns) return;
-    ++misses_;
-    if (surprise_ns > 2 * tolerance_ns) far_bits_ += std::log2(surprise_ns / (2 * tolerance_ns));
+// The price of saying which of so many values miss their tolerance, in which direction, and by how
+// far. The surprises of those that are not there are zero.
+LAGGARD_VECTORISED double bytes_of_misses(std::span<const Series> surprises_ns,
+                                          const Series& tolerances_ns, double values) {
+  Series per_ns{}, misses{}, far_bits{};
+  for (size_t i = 0; i < kBlockSteps; ++i) per_ns[i] = 1 / (tolerances_ns[i] + 1);
+  for (const Series& surprise_ns : surprises_ns) {
+    for (size_t i = 0; i < kBlockSteps; ++i) {
+      // A float's bits are about its logarithm.
+      const int32_t size = std::bit_cast<int32_t>(surprise_ns[i] * per_ns[i]);
+      misses[i] += static_cast<float>(size > std::bit_cast<int32_t>(1.0F));
+      far_bits[i] +=
+          0x1p-23F * static_cast<float>(std::max(size - std::bit_cast<int32_t>(2.0F), 0));
+    }
   }
-
-  double bytes() const {
-    if (misses_ == 0) return 0;
-    const double chance = std::min(static_cast<double>(misses_) / values_, 0.5);
-    const double entropy = -chance * std::log2(chance) - (1 - chance) * std::log2(1 - chance);
-    return (values_ * entropy + misses_ + far_bits_) / 8;
-  }
-
- private:
-  uint32_t values_ = 0;
-  uint32_t misses_ = 0;
-  float far_bits_ = 0;
-};
+  const double missed = std::reduce(misses.begin(), misses.end());
+  if (missed == 0) return 0;
+  const double chance = std::min(missed / values, 0.5);
+  const double entropy = -chance * std::log2(chance) - (1 - chance) * std::log2(1 - chance);
+  return (values * entropy + missed + std::reduce(far_bits.begin(), far_bits.end())) / 8;
+}
 
 // One region's values for the sampled ranks, as each one's level times each step's mean, and a
 // rest. A reader who shares out a window by its steps' sums misses just that rest.
 struct Sample {
   Sample(const BlockShape& shape, const Tallies& tallies, const GridSource& steps, size_t region,
-         std::span<const uint32_t> places)
-      : levels_ns(places.size()), rests_ns(places.size()) {
+         std::span<const RankRange> runs)
+      : levels_ns(runs.size() * runs[0].count), rests_ns(levels_ns.size()) {
     Series means_ns{};
     float mean_ns = 0;
-    std::vector<int64_t> line(steps.ranks().count);
+    std::vector<int64_t> line(levels_ns.size());
     for (size_t step = 0; step < steps.windows(); ++step) {
       // The lists hold whatever lies above tenth place.
       const Tally& tally = tallies.at(step, region);
@@ -72,39 +74,41 @@ struct Sample {
       for (const RankValue& listed : tally.slowest()) sum_ns -= listed.ns - ceiling_ns;
       means_ns[step] = static_cast<float>(sum_ns) / shape.tiling.ranks;
       mean_ns += means_ns[step] / steps.windows();
-      steps.read(step, region, 0, line);
-      for (size_t i = 0; i < places.size(); ++i) {
-        rests_ns[i][step] = std::min(line[places[i]], ceiling_ns);
+      for (size_t i = 0; i < runs.size(); ++i)
+        steps.read(step, region, runs[i].first,
+                   std::span(line).subspan(i * kRunRanks, runs[i].count));
+      for (size_t i = 0; i < line.size(); ++i) {
+        rests_ns[i][step] = std::min(line[i], ceiling_ns);
         levels_ns[i] += rests_ns[i][step] / steps.windows();
       }
     }
-    for (size_t i = 0; i < places.size() && mean_ns > 0; ++i) {
+    for (size_t i = 0; i < line.size() && mean_ns > 0; ++i) {
       const float load = levels_ns[i] / mean_ns;
       for (size_t step = 0; step < kBlockSteps; ++step) rests_ns[i][step] -= load * means_ns[step];
     }
   }
 
   // A rest that is much like the one before, as after a regrid, is no surprise.
-  double step_bytes(std::span<const float> tolerances_ns) const {
-    Misses misses;
-    for (const Series& rest_ns : rests_ns) {
-      float before_ns = 0;
-      for (size_t step = 0; step < tolerances_ns.size(); ++step) {
-        const float change_ns = rest_ns[step] - std::exchange(before_ns, rest_ns[step]);
-        misses.note(std::min(std::abs(rest_ns[step]), std::abs(change_ns)), tolerances_ns[step]);
+  std::vector<Series> step_surprises_ns() const {
+    std::vector<Series> surprises_ns(rests_ns.size());
+    for (size_t i = 0; i < rests_ns.size(); ++i) {
+      const Series& rest_ns = rests_ns[i];
+      surprises_ns[i][0] = std::abs(rest_ns[0]);
+      for (size_t step = 1; step < kBlockSteps; ++step) {
+        surprises_ns[i][step] =
+            std::min(std::abs(rest_ns[step]), std::abs(rest_ns[step] - rest_ns[step - 1]));
       }
     }
-    return misses.bytes();
+    return surprises_ns;
   }
 
-  double level_bytes(std::span<const float> tolerances_ns) const {
-    const auto mean_of = [](std::span<const float> ns) {
-      return std::accumulate(ns.begin(), ns.end(), 0.0F) / ns.size();
-    };
-    const float mean_ns = mean_of(levels_ns), tolerance_ns = mean_of(tolerances_ns);
-    Misses misses;
-    for (const float level_ns : levels_ns) misses.note(std::abs(level_ns - mean_ns), tolerance_ns);
-    return misses.bytes();
+  // Laid out as if they were steps.
+  std::vector<Series> level_surprises_ns() const {
+    const float mean_ns = std::reduce(levels_ns.begin(), levels_ns.end()) / levels_ns.size();
+    std::vector<Series> surprises_ns(levels_ns.size() / kBlockSteps + 1);
+    for (size_t i = 0; i < levels_ns.size(); ++i)
+      surprises_ns[i / kBlockSteps][i % kBlockSteps] = std::abs(levels_ns[i] - mean_ns);
+    return surprises_ns;
   }
 
   std::vector<float> levels_ns;
@@ -145,8 +149,8 @@ std::vector<uint32_t> notches_from(uint32_t asked_ppm) {
 wire::Noise measure_noise(const BlockShape& shape, const Tallies& tallies,
                           const GridSource& steps) {
   if (shape.widened()) throw Error("noise is measured in single steps");
-  const std::vector<uint32_t> places = sample_of(steps.ranks().count);
-  const double weight = static_cast<double>(steps.ranks().count) / places.size();
+  const std::vector<RankRange> runs = sample_of(steps.ranks().count);
+  const double sampled = runs.size() * runs[0].count, weight = steps.ranks().count / sampled;
   std::vector<int64_t> maxima_ns(steps.windows());
   Series per_ns{};
   for (size_t step = 0; step < steps.windows(); ++step) {
@@ -156,18 +160,30 @@ wire::Noise measure_noise(const BlockShape& shape, const Tallies& tallies,
 
   wire::Noise noise;
   std::vector<Series> distances(steps.windows());
-  std::vector<float> tolerances_ns(steps.windows());
+  Series tolerances_ns{}, mean_tolerance_ns{};
   for (size_t region = 0; region < steps.regions(); ++region) {
-    const Sample sample(shape, tallies, steps, region, places);
+    const Sample sample(shape, tallies, steps, region, runs);
+    const std::vector<Series> of_steps = sample.step_surprises_ns();
+    const std::vector<Series> of_levels = sample.level_surprises_ns();
     add_distances(sample.rests_ns, per_ns, distances);
+    std::optional<double> step_bytes;
+    double level_bytes = 0;
     for (const uint32_t ppm : notches_from(shape.bounds.region_ppm.value_or(0))) {
+      const Series before_ns = tolerances_ns;
       const ErrorBounds bounds = {shape.bounds.window_ppm, std::nullopt, {ppm}};
       for (size_t step = 0; step < steps.windows(); ++step) {
         const int64_t max_ns = tallies.at(step, region).max_ns();
-        tolerances_ns[step] = static_cast<float>(bounds.tolerance(0, maxima_ns[step], max_ns) + 1);
+        tolerances_ns[step] = static_cast<float>(bounds.tolerance(0, maxima_ns[step], max_ns));
       }
-      noise.add_step_bytes(weight * sample.step_bytes(tolerances_ns));
-      noise.add_level_bytes(weight * sample.level_bytes(tolerances_ns));
+      // In a large region the window's bound is the tighter one.
+      if (!step_bytes || tolerances_ns != before_ns) {
+        mean_tolerance_ns.fill(std::reduce(tolerances_ns.begin(), tolerances_ns.end()) /
+                               steps.windows());
+        step_bytes = bytes_of_misses(of_steps, tolerances_ns, sampled * steps.windows());
+        level_bytes = bytes_of_misses(of_levels, mean_tolerance_ns, sampled);
+      }
+      noise.add_step_bytes(weight * *step_bytes);
+      noise.add_level_bytes(weight * level_bytes);
     }
   }
   for (size_t later = 0; later < steps.windows(); ++later) {
