@@ -32,8 +32,9 @@ def test_the_trace_has_the_work_and_waiting_that_the_program_measures(tmp_path, 
     assert sum(totals[name][0] for name, kind in trace.kinds().items() if kind == "wait") > 0.85 * waited_ns
 
 
-def test_switching_profiling_ends_no_step(tmp_path, awkward):
-    trace = Trace(tmp_path / "t.lag", [*TWO_RANKS, awkward, "switches"])
+@pytest.mark.parametrize("habit", ["switches", "on_and_off"])
+def test_switching_profiling_ends_no_step(tmp_path, awkward, habit):
+    trace = Trace(tmp_path / "t.lag", [*TWO_RANKS, awkward, habit])
     assert {window["cut"] for window in trace.read("windows")} == {"clock"}
 
 

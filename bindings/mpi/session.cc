@@ -44,6 +44,7 @@ constinit bool owns_recorder = false;
 constinit bool pcontrol_ends_steps = false;
 constinit bool pcontrol_switches = true;
 constinit bool is_switched_off = false;
+constinit uint64_t marks = 0;
 
 // The program may set the recorder up before it starts MPI.
 [[gnu::constructor]] void make_room_for_meters() { laggard_make_room(); }
@@ -142,6 +143,7 @@ void start(Model model) {
 void finish(const paths::Registers& caller) {
   if (timer == nullptr) return;
   timer->finish(caller);
+  if (marks == 1 && pcontrol_switches) laggard_turn_to_clock();  // It only turned profiling on.
   if (owns_recorder) laggard_finish();
   own_file.save_maps();
   stop_timing();
@@ -164,7 +166,9 @@ void end_step_if_all_took_part(Word communicator, Language language) {
 void on_pcontrol(int level) {
   if (timer == nullptr || !pcontrol_ends_steps) return;
   const bool switches = std::exchange(is_switched_off, level == 0) != (level == 0);
-  if (!(switches && pcontrol_switches)) laggard_step_within();
+  if (switches && pcontrol_switches) return;
+  ++marks;
+  laggard_step_within();
 }
 
 }  // namespace laggard::mpi

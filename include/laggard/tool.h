@@ -22,6 +22,9 @@ LAGGARD_API laggard_moment laggard_now(void);
  * `past` stands for the innermost open region, and a negative `next` changes nothing. */
 LAGGARD_API void laggard_switch(int past, int next, int64_t ticks);
 
+/* Has the clock cut whatever is not saved yet, unless the program insists on steps. */
+LAGGARD_API void laggard_turn_to_clock(void);
+
 /* LAGGARD_WORK or LAGGARD_WAIT, or a failure. */
 LAGGARD_API int laggard_region_kind(int region);
 

@@ -233,22 +233,23 @@ class ProcessRing final : public Ring {
     // A process that runs may just be between counting a step and starting the next piece.
     const bool merges_now =
         pieces_.open_steps() > (process_state_ == ProcessState::kRunning ? 1 : 0);
-    Pace pace{.windows = windows_,
-              .first_step_patience_ns = first_step_seconds_ * int64_t{1'000'000'000},
-              .has_waits = names_.has_waits(),
-              .entered = names_.entered(),
-              .opened_ns = start.opened_ns + base_ns,
-              .drift_ns = start.drift_ns,
-              .unreleased_ns = cutter_.unreleased_ns() + base_ns,
-              .last_step_end_ns = start.last_step_end_ns + base_ns,
-              .last_call_ns = std::min(pieces_.last_call_ns(), seen_ns()) + base_ns,
-              .known_ns = seen_ns() + base_ns,
-              .steps = pieces_.finished() ? start.marked_steps : pieces_.steps(),
-              .usual_step_ns = start.usual_step_ns,
-              .longest_step_ns = start.longest_step_ns,
-              .ticks_since_step = start.pieces_since_step,
-              .too_fast = start.hasty_head > pieces_.tail() || (start.in_haste != 0 && merges_now),
-              .tick_level = 0};
+    Pace pace{
+        .windows = has_clock() && state_->windows == Windows::kClock ? Windows::kClock : windows_,
+        .first_step_patience_ns = first_step_seconds_ * int64_t{1'000'000'000},
+        .has_waits = names_.has_waits(),
+        .entered = names_.entered(),
+        .opened_ns = start.opened_ns + base_ns,
+        .drift_ns = start.drift_ns,
+        .unreleased_ns = cutter_.unreleased_ns() + base_ns,
+        .last_step_end_ns = start.last_step_end_ns + base_ns,
+        .last_call_ns = std::min(pieces_.last_call_ns(), seen_ns()) + base_ns,
+        .known_ns = seen_ns() + base_ns,
+        .steps = pieces_.finished() ? start.marked_steps : pieces_.steps(),
+        .usual_step_ns = start.usual_step_ns,
+        .longest_step_ns = start.longest_step_ns,
+        .ticks_since_step = start.pieces_since_step,
+        .too_fast = start.hasty_head > pieces_.tail() || (start.in_haste != 0 && merges_now),
+        .tick_level = 0};
     for (uint32_t level = 0; level < kTickLevels; ++level) {
       const uint64_t head = state_->level_heads[level].load(std::memory_order_relaxed);
       if (head > pieces_.tail() && head - pieces_.tail() <= shape_.ring_bytes) {

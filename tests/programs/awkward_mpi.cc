@@ -153,6 +153,7 @@ int main(int argc, char** argv) {
   if (habit == "sync_spin") sync_spin();
   if (habit == "get_spin") get_spin();
   if (habit == "switches" || habit == "switches_and_marks") switches(habit != "switches");
+  if (habit == "on_and_off") MPI_Pcontrol(1), steps(barrier), MPI_Pcontrol(0);
   if (rank == 0) std::printf("%.0f %.0f\n", worked_seconds * 1e9, waited_seconds * 1e9);
   return MPI_Finalize();
 }

@@ -1,6 +1,7 @@
 // These run the python3 on the PATH. tests/portable runs them with each version.
 #include "paths/python/interpreter.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <unistd.h>
 
@@ -80,7 +81,7 @@ TEST(Interpreter, FindsALineAfterLongJumpsInBothDirections) {
 
 TEST(Interpreter, ReadsNamesOfEveryWidth) {
   for (const std::string name : {"wärme", "вода", "𐐀"}) {
-    Script script("def " + name + "():\n  ready()\n  time.sleep(999)\n" + name + "()");
+    Script script(fmt::format("def {0}():\n  ready()\n  time.sleep(999)\n{0}()", name));
     EXPECT_THAT(script.frame_at(3), Optional(FieldsAre(name, "ocean.py", 1, 3)));
   }
 }

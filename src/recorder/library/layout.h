@@ -154,7 +154,7 @@ struct RingState {  // NOLINT(clang-analyzer-optin.performance.Padding): by who 
   // In `parents`, followed by one number for each region.
   enum Parent : uint16_t { kNotEntered, kNoOneParent, kFirstParent };
 
-  // Set once.
+  // Set once, but `windows` may turn from kAuto to kClock.
   Windows windows;
   uint8_t is_handle;
   uint32_t step_bytes;  // The part of the ring that pieces cut by the clock leave alone.

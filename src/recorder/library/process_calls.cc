@@ -203,6 +203,10 @@ LAGGARD_PUBLISHES void laggard_switch(int past, int next, int64_t ticks) {
   if (recording != nullptr) recording->switch_outside(past, next, ticks);
 }
 
+void laggard_turn_to_clock(void) {
+  if (recording != nullptr) recording->turn_to_clock();
+}
+
 int laggard_region_kind(int region) {
   const laggard::RegionTable* table = laggard::regions;
   if (table == nullptr) return LAGGARD_OFF;

@@ -34,6 +34,9 @@ class Recorder {
   int size() const { return static_cast<int>(ring()->shape.ranks); }
   RegionTable& regions() { return regions_; }
   int set(const char* name, const char* value);
+  void turn_to_clock() {
+    if (state_.windows == Windows::kAuto) state_.windows = Windows::kClock;
+  }
 
   void begin(int region, bool lasting) {
     if (!regions_.has(region)) [[unlikely]]
