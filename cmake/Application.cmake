@@ -41,7 +41,10 @@ function(laggard_in_application target)
   # Exit and fork handlers point into it, so it must never be unloaded.
   target_link_options(${target} PRIVATE LINKER:--as-needed LINKER:-z,now LINKER:-z,nodelete
                       LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/${arg_EXPORTS})
-  if(NOT LAGGARD_SANITIZE)
+  # Sanitizers need libraries of their own, and so may the flags of a project around this one.
+  if(PROJECT_IS_TOP_LEVEL AND NOT LAGGARD_SANITIZE)
     laggard_link_any_c_library(${target})
+  else()
+    target_link_libraries(${target} PRIVATE pthread)
   endif()
 endfunction()
