@@ -16,6 +16,31 @@ constexpr double kBusyShare = 0.8;
 // busy ticks are rare.
 constexpr double kSeldom = 0.25;
 
+// The ranks of one list that were busy. A full list is a chance few of many, and counts as none.
+struct Busy {
+  Busy(const query::Block& block, const Tally& tally)
+      : others_ns(static_cast<double>(tally.sum_ns)) {
+    const auto end = std::ranges::find_if(tally.slowest(), [&](RankValue of) {
+      return static_cast<double>(of.ns) < kBusyShare * static_cast<double>(block.tick_ns);
+    });
+    few = end != tally.slowest().end();
+    if (few) entries = {tally.slowest().begin(), end};
+    for (const RankValue& entry : entries) others_ns -= static_cast<double>(entry.ns);
+  }
+
+  int64_t ns_of(uint32_t rank) const {
+    const auto entry = std::ranges::find(entries, rank, &RankValue::rank);
+    return entry != entries.end() ? entry->ns : 0;
+  }
+  int64_t usual_ns(const query::Block& block) const {
+    return std::llround(others_ns / static_cast<double>(block.shape.tiling.ranks - entries.size()));
+  }
+
+  std::span<const RankValue> entries;
+  double others_ns;
+  bool few;
+};
+
 std::span<const Tick> during(std::span<const Tick> ticks, StepRange steps) {
   return {std::ranges::lower_bound(ticks, steps.first, {}, &Tick::step),
           std::ranges::lower_bound(ticks, steps.end(), {}, &Tick::step)};
@@ -35,39 +60,43 @@ int64_t usual_excess_ns(std::span<const Tick> ticks, uint32_t rank) {
 
 Ticks ticks_in(const query::Block& block, const Summary& summary) {
   const Tallies& tallies = block.shape.widened() ? summary.steps : summary.windows;
-  const uint32_t ranks = block.shape.tiling.ranks;
   Ticks found;
   for (size_t plane = 0; block.cut() == query::Cut::kClock && plane < tallies.planes(); ++plane) {
     Tick& tick = found.ticks.emplace_back();
     tick.step = block.times[plane].step;
-    // Ranks that have finished record nothing, and are not held up.
-    double recorded_ns = 1;
-    double work_ns = 1;
+    const Busy in_all(block, tallies.total_work(plane));
+    double waits_ns = 1;
+    std::map<uint32_t, Spell> spells;
     for (size_t region = 0; region < tallies.regions(); ++region) {
       const Tally& tally = tallies.at(plane, region);
-      auto others_ns = static_cast<double>(tally.sum_ns);
-      if (block.shape.regions[region].kind == RegionKind::kWork) {
-        const std::span busy(
-            tally.slowest().begin(), std::ranges::find_if(tally.slowest(), [&](RankValue of) {
-              return static_cast<double>(of.ns) < kBusyShare * static_cast<double>(block.tick_ns);
-            }));
-        // A full list is a chance few of many.
-        const bool few = busy.size() < tally.listed;
-        for (const RankValue& entry : busy) others_ns -= few ? static_cast<double>(entry.ns) : 0;
-        for (const auto& [rank, ns] : busy.first(few ? busy.size() : 0))
-          tick.busy.push_back({{tick.step, 1},
-                               rank,
-                               block.columns[region],
-                               ns,
-                               std::llround(others_ns / (ranks - busy.size()))});
-        RegionTime& time = found.regions[block.columns[region]];
-        time.all_ns += static_cast<double>(tally.sum_ns);
-        time.busy_ns += static_cast<double>(tally.sum_ns) - (few ? others_ns : 0);
-        work_ns += others_ns;
+      if (block.shape.regions[region].kind == RegionKind::kWait) {
+        waits_ns += static_cast<double>(tally.sum_ns);
+        continue;
       }
-      recorded_ns += others_ns;
+      const Busy here(block, tally);
+      RegionTime& time = found.regions[block.columns[region]];
+      time.all_ns += static_cast<double>(tally.sum_ns);
+      time.busy_ns += static_cast<double>(tally.sum_ns) - (here.few ? here.others_ns : 0);
+      for (const auto& [rank, ns] : tally.slowest()) {
+        // Samples may spread a stall over several functions. It is then named after the largest.
+        const int64_t work_ns = here.ns_of(rank) > 0 ? ns : in_all.ns_of(rank);
+        if (work_ns == 0 || ns <= spells[rank].ns) continue;
+        const int64_t usual_ns = std::min(here.usual_ns(block), ns);
+        const int64_t elsewhere_ns =
+            std::max<int64_t>(work_ns - in_all.usual_ns(block) - (ns - usual_ns), 0);
+        spells[rank] = {{tick.step, 1},
+                        rank,
+                        block.columns[region],
+                        ns,
+                        usual_ns,
+                        work_ns > ns ? elsewhere_ns : 0};
+      }
     }
-    tick.others_share = work_ns / recorded_ns;
+    for (const auto& [rank, spell] : spells) {
+      if (spell.ns > 0) tick.busy.push_back(spell);
+    }
+    // Ranks that have finished record nothing, and are not held up.
+    tick.others_share = (in_all.others_ns + 1) / (in_all.others_ns + waits_ns);
   }
   return found;
 }
@@ -77,7 +106,10 @@ std::vector<Spell> find_holdups(const Ticks& all, uint32_t ranks) {
   std::vector<double> shares(ticks.size());
   std::ranges::transform(ticks, shares.begin(), &Tick::others_share);
   const double held_share = kSeldom * quantile(std::move(shares), 0.75);
-  const auto is_held = [&](const Tick& tick) { return tick.others_share < held_share; };
+  const auto held = [&](StepRange steps) -> uint64_t {
+    return std::ranges::count_if(during(ticks, steps),
+                                 [&](const Tick& of) { return of.others_share < held_share; });
+  };
   std::vector<Spell> holds;
   std::map<std::pair<uint32_t, uint32_t>, double> busy_ns;  // By rank and column.
   for (const Tick& tick : ticks) {
@@ -89,20 +121,18 @@ std::vector<Spell> find_holdups(const Ticks& all, uint32_t ranks) {
   for (Spell hold : joined(std::move(holds))) {
     const RegionTime& time = all.regions.at(hold.column);
     const double own_ns = busy_ns[{hold.rank, hold.column}] - static_cast<double>(hold.ns);
-    const bool rare =
-        time.busy_ns - hold.ns < kSeldom * time.all_ns && own_ns < time.all_ns / ranks;
+    const bool in_one = hold.elsewhere_ns < kSeldom * hold.excess_ns();
+    const bool rare = in_one && hold.ratio() >= kSevereRatio &&
+                      time.busy_ns - hold.ns < kSeldom * time.all_ns &&
+                      own_ns < time.all_ns / ranks;
     // A rank that goes on briefly may only be catching up, above all where the others often wait.
-    const auto held = [&](StepRange steps) -> uint64_t {
-      return std::ranges::count_if(during(ticks, steps), is_held);
-    };
-    const bool holds_up = 2 * held(hold.steps) > hold.steps.count &&
-                          (hold.steps.count > kBriefSteps ||
-                           held(widened_by(hold.steps, 2 * kSideSteps)) <= hold.steps.count);
+    const bool brief = hold.steps.count <= kBriefSteps;
+    const bool holds_up =
+        2 * held(hold.steps) > hold.steps.count &&
+        (!brief || (in_one && held(widened_by(hold.steps, 2 * kSideSteps)) <= hold.steps.count));
     const bool open =
         hold.steps.first == ticks.front().step || hold.steps.end() > ticks.back().step;
-    if (hold.steps.count == 1 || (open && hold.steps.count > kBriefSteps) ||
-        hold.ratio() < kSevereRatio || !(rare || holds_up))
-      continue;
+    if (hold.steps.count == 1 || (open && !brief) || !(rare || holds_up)) continue;
     // A heavy rank holds the others up all the time.
     int64_t beside_ns = 0;
     for (const StepRange side : sides_of(hold.steps))

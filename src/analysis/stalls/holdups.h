@@ -14,8 +14,7 @@ namespace laggard::analysis {
 
 struct Tick {
   uint64_t step = 0;
-  // The ranks that spent nearly all of it in one work region. The others' time there is their
-  // usual.
+  // The ranks that worked nearly all through it. The others' time is their usual.
   std::vector<Spell> busy;
   double others_share = 0;  // How much of their time the others worked.
 };

@@ -348,6 +348,18 @@ TEST(Stragglers, InTicksAStallIsFoundThoughMostRanksGoOn) {
   EXPECT_EQ(found[0].excess_ns(), 210'000'000);
 }
 
+TEST(Stragglers, InTicksAStallMayBeSpreadOverRegions) {
+  Grid grid = ticks_of(3, 0, 2000);
+  for (size_t tick = 0; tick < grid.windows(); ++tick)
+    std::ranges::copy(grid.line(tick, 1), grid.line(tick, 2).begin());
+  slow_down(grid, {0, grid.windows()}, {0, 16}, {1, 1}, 0.6);
+  slow_down(grid, {0, grid.windows()}, {0, 16}, {2, 1}, 0.4);
+  const std::vector<Episode> found = episodes_of(grid, {.tick_ns = 100'000'000});
+  ASSERT_EQ(found.size(), 1U);
+  EXPECT_EQ(found[0].column, 1U);
+  EXPECT_NEAR(found[0].excess_ns(), 2e9, 0.1e9);
+}
+
 TEST(Stragglers, WhereTheClockCutsAStallIsTheTimeThatOthersWaited) {
   const query::BlockOptions clock = {.tick_ns = 100'000'000};
   for (const double work_ms : {3, 70, 330}) {
