@@ -18,6 +18,10 @@ constexpr uint64_t kUsualRowsPerMessage = 8192;
 constexpr uint64_t kUsualRowBytes = 160;
 // While one ring is read, the rows of the one so far on are on their way from memory.
 constexpr size_t kRingsAhead = 3;
+// After a ring has appeared, more are likely, and the run may be a short one.
+constexpr net::Time kStart = 3s;
+// A ring must last until the next look, even if steps suddenly get this short.
+constexpr net::Time kSuddenStep = 1ms;
 constexpr uint32_t kContacts = 4;
 // An agent that is itself starved gets few answers from anyone, and accuses nobody.
 constexpr uint32_t kAnswersBeforeAccusing = 3;
@@ -32,9 +36,14 @@ uint64_t rows_per_message(std::span<const RingStatus> statuses, uint64_t row_byt
   return in_proportion((patient ? 2 : 1) * kUsualRowsPerMessage, row_bytes);
 }
 
-// Unlike steps, ticks cannot come in a burst, and nobody waits for the end of one.
-bool has_no_steps_to_fetch(const RingStatus& status, const Schedule& schedule) {
-  return status.pace.windows != Windows::kSteps && (schedule.by_clock() || status.pace.steps == 0);
+// The steps that every running process has ready to send.
+uint64_t ready_steps(std::span<const RingStatus> statuses) {
+  uint64_t ready = kNever;
+  for (const RingStatus& status : statuses) {
+    if (status.state == ProcessState::kRunning)
+      ready = std::min({ready, status.steps, status.ready_steps});
+  }
+  return ready;
 }
 
 void squeeze(wire::Rows& rows) {
@@ -48,12 +57,11 @@ void squeeze(wire::Rows& rows) {
 }  // namespace
 
 Agent::Agent(net::Io& io, net::Cluster cluster, std::string host,
-             std::unique_ptr<RingFinder> finder, net::Time rest)
+             std::unique_ptr<RingFinder> finder)
     : io_(io),
       cluster_(std::move(cluster)),
       host_(std::move(host)),
       finder_(std::move(finder)),
-      rest_(rest),
       plan_(cluster_.aggregators.size()),
       last_serial_(io.random() >> 1),
       first_contact_(io.random() % cluster_.aggregators.size()),
@@ -61,8 +69,8 @@ Agent::Agent(net::Io& io, net::Cluster cluster, std::string host,
       heard_at_(io.now() - kSuspicion),
       in_touch_since_(io.now()) {}
 
-void Agent::on_message(const net::Address&, net::Service channel, std::string_view bytes) {
-  const auto message = open_message(channel, bytes, cluster_.run);
+void Agent::on_message(const net::Address&, net::Service service, std::string_view bytes) {
+  const auto message = open_message(service, bytes, cluster_.run);
   if (!message) return;
   if (io_.now() - heard_at_ >= kSuspicion) {
     in_touch_since_ = io_.now();
@@ -88,23 +96,27 @@ void Agent::on_tick() {
   if (moved_at_ && io_.now() - *moved_at_ >= kSettling) moved_at_.reset();
   for (auto& ring : finder_->find_new()) {
     if (newcomers_.empty()) hello_pause_ = kFirstHelloPause;
+    found_at_ = io_.now();
     newcomers_.push_back({std::move(ring)});
   }
   adopt_rings();
   // The tree may be slow to form, and the scheduler's counts do not say when a loss was.
-  for (Source& source : newcomers_) source.watch.look(source.ring->status(), io_.now());
+  for (Source& source : newcomers_) source.watch.look(source.ring->status(), true, io_.now());
   for (auto& [tile, stream] : streams_) poll(tile, stream);
   look_for_plan();
 }
 
-net::Time Agent::rest() const {
-  const auto is_calm = [](const auto& entry) {
-    const Stream& stream = entry.second;
-    return stream.is_calm && stream.in_step && !stream.waiting_since && !stream.needs_plan;
-  };
-  const bool may_rest = !streams_.empty() && newcomers_.empty() && !stop_deadline_ &&
-                        !block_sent_at_ && std::ranges::all_of(streams_, is_calm);
-  return may_rest ? rest_ : 0s;
+net::Time Agent::idle_until() const {
+  if (streams_.empty() || !newcomers_.empty() || stop_deadline_ || io_.now() - found_at_ < kStart) {
+    return net::kAtOnce;
+  }
+  net::Time until = block_sent_at_ ? *block_sent_at_ + kSavePatience : net::kNoDeadline;
+  for (const auto& [tile, stream] : streams_) {
+    if (stream.needs_plan) return net::kAtOnce;
+    until = std::min({until, stream.due_at, stream.look_at});
+    if (stream.waiting_since) until = std::min(until, *stream.waiting_since + kLeafPatience);
+  }
+  return until;
 }
 
 void Agent::on_stop_request() {
@@ -212,16 +224,18 @@ void Agent::poll(uint32_t tile, Stream& stream) {
   std::vector<RingStatus> statuses;
   statuses.reserve(stream.sources.size());
   for (const Source& source : stream.sources) source.ring->expect_status();
-  stream.is_calm = true;
   for (Source& source : stream.sources) {
     if (due || schedule_.by_clock()) source.ring->follow(schedule_, run_clock_ns());
-    const RingStatus& status = statuses.emplace_back(source.ring->status());
-    source.watch.look(status, now);
-    stream.is_calm &= source.watch.is_calm(now) && has_no_steps_to_fetch(status, schedule_);
+    statuses.push_back(source.ring->status());
     source.next_step = std::max(source.next_step, source.ring->released());
     if (due) source.watch.renew();
   }
-  if (!due && !is_urgent(stream, statuses)) return;
+  const bool sends = due || is_urgent(stream, statuses);
+  for (size_t i = 0; i < statuses.size(); ++i) {
+    stream.sources[i].watch.look(statuses[i], sends || now - found_at_ < kStart, now);
+  }
+  stream.look_at = now + time_to_look(stream, statuses, due);
+  if (!sends) return;
 
   // A repeat keeps its serial, so that a slow answer still counts.
   if (!stream.waiting_since) {
@@ -231,15 +245,35 @@ void Agent::poll(uint32_t tile, Stream& stream) {
   }
   // All agents are due at the same moments, so a leaf wakes once for many, and their ranks, which
   // wait for each other, are disturbed once.
-  if (due) stream.due_at = now + kAgentHeartbeat - net::Time(run_clock_ns()) % kAgentHeartbeat;
+  if (due) stream.due_at = plan_.clock().next_beat(now);
   wire::Message message;
   *message.mutable_rows() = gather_rows(stream, statuses);
   message.mutable_rows()->set_tile(tile);
-  stream.had_rows = std::ranges::any_of(message.rows().batches(), &wire::Rows::Batch::steps);
   post(io_, cluster_.aggregators[leaf], cluster_.run, plan_, std::move(message));
 }
 
-// The rings hold the rows anyway, so they wait for the next heartbeat unless the tree may be
+// A block's last row should not wait for the beat, so looks close in on the time that the pace
+// suggests for it. Nobody waits for the end of a tick.
+net::Time Agent::time_to_look(Stream& stream, std::span<const RingStatus> statuses,
+                              bool due) const {
+  const uint64_t ready = ready_steps(statuses);
+  if (due)
+    stream.steps_a_beat = ready - std::min(ready, std::exchange(stream.ready_when_due, ready));
+  net::Time time = kBeat;
+  for (size_t i = 0; i < statuses.size(); ++i) {
+    if (statuses[i].patient || stream.sources[i].watch.is_stopped()) return {};
+    const bool may_step = statuses[i].state == ProcessState::kRunning && !schedule_.by_clock();
+    if (may_step) time = std::min<net::Time>(time, statuses[i].capacity_rows * kSuddenStep);
+  }
+  if (schedule_.by_clock() || ready == kNever) return time;
+  const uint64_t pace =
+      std::max(stream.steps_a_beat, ready - std::min(ready, stream.ready_when_due));
+  const uint64_t left = plan_.block_start(ready) + plan_.block_steps() - ready;
+  if (pace == 0 || left > pace + 1) return time;
+  return std::min(time, kBeat * static_cast<int64_t>(left - 1) / static_cast<int64_t>(pace + 1));
+}
+
+// The rings hold the rows anyway, so they wait for the next beat unless the tree may be
 // waiting for them.
 bool Agent::is_urgent(const Stream& stream, std::span<const RingStatus> statuses) const {
   uint64_t rows = 0, sent = kNever, ready = kNever, small_ring_block = kNever;
@@ -258,9 +292,7 @@ bool Agent::is_urgent(const Stream& stream, std::span<const RingStatus> statuses
   }
   if (has_backlog || rows >= rows_per_message(statuses, stream.row_bytes)) return true;
   if (ready == sent) return false;
-  // Steps that are longer than a heartbeat go as they end, or they would look like a hang.
-  return !stream.had_rows || plan_.block_start(ready) > sent ||
-         small_ring_block < plan_.block_steps();
+  return plan_.block_start(ready) > sent || small_ring_block < plan_.block_steps();
 }
 
 // The second block of the credit only keeps the link busy while the first is coded, which is not

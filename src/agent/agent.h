@@ -16,17 +16,15 @@
 
 namespace laggard::tree {
 
-// Each tick is one poll of the rings.
+// Each tick is one look at the rings. While all is well, there is one on each beat.
 class Agent : public net::Node {
  public:
-  // Polls are `rest` apart while the clock cuts and nothing is amiss.
-  Agent(net::Io& io, net::Cluster cluster, std::string host, std::unique_ptr<RingFinder> finder,
-        net::Time rest = kAgentRest);
+  Agent(net::Io& io, net::Cluster cluster, std::string host, std::unique_ptr<RingFinder> finder);
 
-  void on_message(const net::Address& from, net::Service channel, std::string_view bytes) override;
+  void on_message(const net::Address& from, net::Service service, std::string_view bytes) override;
   void on_gone(const net::Address& peer) override;
   void on_tick() override;
-  net::Time rest() const override;
+  net::Time idle_until() const override;
   void on_stop_request() override;
   bool done() const override;
 
@@ -54,12 +52,15 @@ class Agent : public net::Node {
     bool in_step = false;  // The leaf has answered the last message, so rows are worth sending.
     bool leaf_has_answered = false;
     bool needs_plan = false;  // The leaf has died, or lost the root.
-    bool had_rows = false;    // In the last message.
-    bool is_calm = false;     // Its processes were, at the last poll.
     bool resends = false;     // The tile has moved, and the next block waits for its rows.
     // By this leaf or an earlier one.
     net::Time answered_at = net::Time::min();
     net::Time due_at = net::kAtOnce;
+    net::Time look_at = net::kAtOnce;  // If the rings may hold something urgent before that.
+    // The steps that all had ready when a message was last due, and their gain since the time
+    // before.
+    uint64_t ready_when_due = 0;
+    uint64_t steps_a_beat = 0;
     std::optional<net::Time> waiting_since;
     uint32_t hellos_answered = 0;                         // By others, while it was waiting.
     uint64_t row_bytes = kMaxRegions * sizeof(uint32_t);  // In the last message that had any.
@@ -72,6 +73,7 @@ class Agent : public net::Node {
   net::Time clock_ahead() const { return net::Time(run_clock_ns()) - io_.now(); }
   void follow_plan(Plan::Change change);
   void poll(uint32_t tile, Stream& stream);
+  net::Time time_to_look(Stream& stream, std::span<const RingStatus> statuses, bool due) const;
   bool is_urgent(const Stream& stream, std::span<const RingStatus> statuses) const;
   wire::Rows gather_rows(Stream& stream, std::span<const RingStatus> statuses) const;
   uint64_t credit_end(const Stream& stream) const;
@@ -86,11 +88,11 @@ class Agent : public net::Node {
   const std::string host_;
   std::map<uint32_t, std::string> other_hosts_;  // By rank.
   const std::unique_ptr<RingFinder> finder_;
-  const net::Time rest_;
   Plan plan_;
   Schedule schedule_;              // The plan's, once the rings follow it.
   std::vector<Source> newcomers_;  // Found before the tiles were known.
   std::map<uint32_t, Stream> streams_;
+  net::Time found_at_{};  // When the latest ring was.
   uint64_t last_serial_;
 
   uint32_t first_contact_;

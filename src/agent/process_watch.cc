@@ -10,18 +10,28 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A sample costs a few microseconds for each thread.
+// A sample costs a few microseconds for each thread, and a list of them several times as much.
 constexpr net::Time kSamplePause = 50ms;
-constexpr net::Time kListingPause = 1s;
+constexpr net::Time kLongestListingPause = 10s;
 // Every process waits a little for its core. Less than both of these is no interval.
 constexpr net::Time kLeastLoss = 2ms;
-constexpr int kMostTimePerLoss = 20;
-// A loss this long may be the start of a spell, whose end only close looks can place. The system's
-// own housekeeping takes less.
-constexpr net::Time kNotableLoss = 60ms;
-constexpr net::Time kCloseWatch = 2s;
+constexpr int kMostTimePerLoss = 40;
+// A process may be stopped if it sleeps, or makes no call, for this much longer than it has before.
+constexpr double kUnusualSleepShare = 0.02;
+constexpr net::Time kUnusualSilence = 20ms;
+// What is usual fades, so that a long sleep hides no later stop.
+constexpr double kFading = 0.98;
 // Enough for the steps of a few blocks. In a long outage the oldest go.
 constexpr size_t kMostIntervals = 512;
+
+// A host's processes mostly have one table, which is then unpacked once.
+const Region* region_at(std::string_view packed, int32_t place) {
+  thread_local std::string last_packed;
+  thread_local std::vector<Region> table;
+  if (place < 0) return nullptr;
+  if (packed != last_packed) table = unpack_regions(last_packed = packed);
+  return std::cmp_less(place, table.size()) ? &table[place] : nullptr;
+}
 
 bool is_interval(net::Time lost, net::Time length) {
   return lost >= kLeastLoss && lost * kMostTimePerLoss >= length;
@@ -29,52 +39,85 @@ bool is_interval(net::Time lost, net::Time length) {
 
 }  // namespace
 
-void ProcessWatch::look(const RingStatus& status, net::Time now) {
+void ProcessWatch::look(const RingStatus& status, bool reads_counts, net::Time now) {
   if (ended_) return;
-  if (std::exchange(steps_, status.steps) != status.steps) stepped_at_ = now;
+  if (std::exchange(steps_, status.steps) != status.steps) {
+    stepped_at_ =
+        status.pid == 0 ? now : std::max(stepped_at_, now - net::Time(status.open_for_ns));
+  }
   ended_ = status.state != ProcessState::kRunning;
   if (ended_) return close_interval(status.steps, now);
-  if (status.pid == 0 || (counts_ && now - sampled_at_ < kSamplePause)) return;
-
-  const bool lists = !counts_ || now - listed_at_ >= kListingPause;
+  if (status.pid == 0) return;
   if (!counts_) {
     counts_.emplace(proc_ / std::to_string(status.pid));
+    counts_->read(true);
     open_step_ = status.steps;
-    opened_at_ = sampled_at_ = now;
+    first_seen_at_ = listed_at_ = opened_at_ = sampled_at_ = now;
+  } else if ((reads_counts || stopped_) && now - sampled_at_ >= kSamplePause) {
+    sample(status, now);
   }
+}
+
+// Threads mostly start early, so they are listed ever more rarely.
+void ProcessWatch::sample(const RingStatus& status, net::Time now) {
+  const bool lists =
+      now - listed_at_ >= std::min(listed_at_ - first_seen_at_, kLongestListingPause);
   if (lists) listed_at_ = now;
   const SchedulerCounts::Sample sample = counts_->read(lists);
-  // A stop shows only after a whole interval without running, so the one in which it ends counts.
-  const net::Time stopped = sample.stopped || stopped_ ? now - sampled_at_ : net::Time{};
-  if (is_interval(sample.off_core + stopped, now - sampled_at_)) {
-    if (losses_.size() == kMostIntervals) losses_.pop_front();
-    losses_.push_back({sampled_at_, now, sample.off_core, stopped});
+  const net::Time from = std::exchange(sampled_at_, now), silence(status.open_for_ns);
+  const net::Time asleep = std::max(now - from - sample.awake, net::Time{});
+  const bool was_stopped = stopped_;
+  stopped_ = finds_stop(sample, silence, now - from);
+  if (was_stopped || !stopped_) {
+    return note_loss({from, now, sample.off_core, was_stopped ? asleep : 0s}, status.steps);
   }
-  if (sample.off_core + stopped >= kNotableLoss) calm_at_ = now + kCloseWatch;
-  stopped_for_ += stopped;
-  off_core_ += sample.off_core;
-  stopped_ = sample.stopped;
-  sampled_at_ = now;
-  close_interval(status.steps, now);
+  // A new stop began after the last call, and has been spent asleep.
+  const net::Time began = now - (silence > 0s ? std::min(silence, asleep) : asleep);
+  note_loss({from, began, sample.off_core, {}},
+            schedule_.by_clock() ? std::min(tick_at(began), status.steps) : status.steps);
+  note_loss({began, now, {}, now - began}, status.steps);
+}
+
+// A process's state costs several times as much to read as its counts, so only a suspect's is.
+bool ProcessWatch::finds_stop(const SchedulerCounts::Sample& sample, net::Time silence,
+                              net::Time length) {
+  const double sleep_share = 1 - 1.0 * sample.awake / length;
+  const bool is_suspect =
+      sample.awake == 0s || sleep_share > usual_sleep_share_ + kUnusualSleepShare ||
+      (sleep_share > kUnusualSleepShare && silence > usual_silence_ + kUnusualSilence);
+  if ((stopped_ || is_suspect) && counts_->is_stopped()) return true;
+  if (stopped_) return false;
+  usual_sleep_share_ = std::max(sleep_share, usual_sleep_share_ * kFading);
+  usual_silence_ = std::max(silence, std::chrono::round<net::Time>(usual_silence_ * kFading));
+  return false;
+}
+
+void ProcessWatch::note_loss(const Loss& loss, uint64_t end_step) {
+  if (is_interval(loss.off_core + loss.stopped, loss.to - loss.from)) {
+    if (losses_.size() == kMostIntervals) losses_.pop_front();
+    losses_.push_back(loss);
+  }
+  stopped_for_ += loss.stopped;
+  off_core_ += loss.off_core;
+  close_interval(end_step, loss.to);
 }
 
 void ProcessWatch::follow(const Schedule& schedule, net::Time clock_ahead, net::Time now) {
-  const auto step_at = [&](net::Time time) {
-    return schedule.steps_at({0, (time + clock_ahead).count()});
-  };
+  schedule_ = schedule;
+  clock_ahead_ = clock_ahead;
   intervals_.clear();
   off_core_ = stopped_for_ = {};
   told_through_ = 0;
   open_step_ = schedule.first_step;
   for (const Loss& loss : losses_) {
     if (!schedule.by_clock() || (loss.to + clock_ahead).count() <= schedule.begin.ns) continue;
-    if (step_at(loss.from) > open_step_) close_interval(step_at(loss.from), loss.from);
+    if (tick_at(loss.from) > open_step_) close_interval(tick_at(loss.from), loss.from);
     if (off_core_ + stopped_for_ == net::Time{}) opened_at_ = loss.from;
     off_core_ += loss.off_core;
     stopped_for_ += loss.stopped;
-    close_interval(step_at(loss.to), loss.to);
+    close_interval(tick_at(loss.to), loss.to);
   }
-  close_interval(step_at(now), now);
+  close_interval(tick_at(now), now);
 }
 
 void ProcessWatch::close_interval(uint64_t end_step, net::Time now) {
@@ -114,12 +157,9 @@ std::optional<wire::Observation> ProcessWatch::news(const RingStatus& status, ui
   if (status.pid == 0 && status.open_region < 0 && steps_ > 0)
     stay = std::min(stay, now - stepped_at_);
   observation.set_open_for_ms(stay / 1ms);
-  if (status.open_region >= 0) {
-    const std::vector<Region> table = unpack_regions(status.regions);
-    if (std::cmp_less(status.open_region, table.size())) {
-      observation.set_open_region(table[status.open_region].name);
-      observation.set_in_wait(table[status.open_region].kind == RegionKind::kWait);
-    }
+  if (const Region* open = region_at(status.regions, status.open_region)) {
+    observation.set_open_region(open->name);
+    observation.set_in_wait(open->kind == RegionKind::kWait);
   }
   for (const wire::Observation::Interval& interval : intervals_) {
     if (interval.first_step() >= told_through_) *observation.add_intervals() = interval;

@@ -17,18 +17,17 @@ class ProcessWatch {
  public:
   explicit ProcessWatch(std::filesystem::path proc = "/proc") : proc_(std::move(proc)) {}
 
-  // Call it with each fresh status.
-  void look(const RingStatus& status, net::Time now);
+  // Call it with each fresh status. The scheduler's counts are cumulative, so they are read only if
+  // `reads_counts`, or to see a stop end.
+  void look(const RingStatus& status, bool reads_counts, net::Time now);
   // What the leaf should be told now, if anything. Unless `leaf_is_current`, that is everything
   // about the steps from `released` on.
   std::optional<wire::Observation> news(const RingStatus& status, uint64_t released,
                                         bool leaf_is_current, net::Time now);
   // The next news will say where the process is, even if there is nothing else.
   void renew() { is_stale_ = true; }
-  // It runs, and has lost little time of late. Otherwise looks should be close, to place its
-  // losses.
-  bool is_calm(net::Time now) const { return !ended_ && now >= calm_at_; }
-  // When look() last found a new step.
+  bool is_stopped() const { return stopped_ && !ended_; }
+  // The latest time at which its last step may have ended.
   net::Time stepped_at() const { return stepped_at_; }
   // The steps are now cut by `schedule`. The run's clock is `clock_ahead` of the times given here.
   void follow(const Schedule& schedule, net::Time clock_ahead, net::Time now);
@@ -38,13 +37,24 @@ class ProcessWatch {
     net::Time from, to, off_core, stopped;
   };
 
+  void sample(const RingStatus& status, net::Time now);
+  bool finds_stop(const SchedulerCounts::Sample& sample, net::Time silence, net::Time length);
+  void note_loss(const Loss& loss, uint64_t end_step);
+  uint64_t tick_at(net::Time time) const {
+    return schedule_.steps_at({0, (time + clock_ahead_).count()});
+  }
   void close_interval(uint64_t end_step, net::Time now);
 
   std::filesystem::path proc_;
   std::optional<SchedulerCounts> counts_;
   net::Time sampled_at_{};
   net::Time listed_at_{};
-  net::Time calm_at_{};
+  net::Time first_seen_at_{};
+  // The most that it was found to sleep between two samples, and to make no call, with no stop.
+  double usual_sleep_share_ = 0;
+  net::Time usual_silence_{};
+  Schedule schedule_;
+  net::Time clock_ahead_{};
   bool stopped_ = false;
   bool ended_ = false;
   uint64_t steps_ = 0;

@@ -30,7 +30,7 @@ class Watched : public ::testing::Test {
     write("task/9/schedstat", 1ms, idle_waited_ += idle_waited);
     std::ofstream(proc_ / "7/stat") << "7 (a) T b) " << state << " 1 7";
     status_.steps += steps;
-    watch_.look(status_, now_ += 100ms);
+    watch_.look(status_, true, now_ += 100ms);
   }
 
   void write(const char* file, net::Time ran, net::Time waited) const {
@@ -74,15 +74,19 @@ TEST_F(Watched, AStoppedProcessIsSeenWhereItIsAndItsStepKeepsTheTime) {
   EXPECT_NEAR(news().intervals(0).stopped_us(), 3e6, 1e5);
 }
 
-TEST_F(Watched, OnlyALongLossOrAStopCallsForCloseLooks) {
-  pass(40ms, 0ms, 1);
-  EXPECT_TRUE(watch_.is_calm(now_));
-  pass(70ms, 0ms, 1);
-  EXPECT_FALSE(watch_.is_calm(now_ + 1s));
-  for (int i = 0; i < 30; ++i) pass(0ms, 0ms, 1);
-  EXPECT_TRUE(watch_.is_calm(now_));
-  pass(0ms, 0ms, 0, 'T');
-  EXPECT_FALSE(watch_.is_calm(now_));
+TEST_F(Watched, AStopThatBeganBetweenTwoLooksCountsFromTheLastCall) {
+  for (int i = 0; i < 5; ++i) pass(0ms, 0ms, 1);
+  now_ += 900ms;
+  ran_ += 300ms;
+  status_.open_for_ns = 400'000'000;
+  pass(0ms, 0ms, 30, 'T');
+  EXPECT_TRUE(watch_.is_stopped());
+  pass(0ms, 0ms, 1);
+  EXPECT_FALSE(watch_.is_stopped());
+  const wire::Observation seen = news();
+  ASSERT_EQ(seen.intervals_size(), 1);
+  EXPECT_EQ(seen.intervals(0).first_step(), 35);
+  EXPECT_EQ(seen.intervals(0).stopped_us(), 450'000);
 }
 
 TEST_F(Watched, AHandleThatEndsStepsIsNotStuck) {

@@ -19,21 +19,21 @@ SchedulerCounts::Sample SchedulerCounts::read(bool all_threads) {
   if (all_threads && !knows_all_threads()) find_threads();
   const int64_t least_ns = least_busy_ns();
   Sample sample;
-  bool ran = false;
   for (auto& [folder, thread] : threads_) {
     if (!all_threads && thread.times.running_ns < least_ns) continue;
     const std::optional<ThreadTimes> now = thread.file.read();
     thread.gone = !now;
     if (!now) continue;
-    ran |= now->running_ns > thread.times.running_ns;
     if (!first_ && now->running_ns >= least_ns) {
       const std::chrono::nanoseconds waited(now->runnable_ns - thread.times.runnable_ns);
       sample.off_core = std::max(sample.off_core, waited);
+      sample.awake =
+          std::max(sample.awake,
+                   waited + std::chrono::nanoseconds(now->running_ns - thread.times.running_ns));
     }
     thread.times = *now;
   }
   first_ = false;
-  sample.stopped = !ran && is_stopped();
   return sample;
 }
 

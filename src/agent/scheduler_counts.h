@@ -15,7 +15,7 @@ class SchedulerCounts {
   struct Sample {
     // Since the sample before: the longest that any thread was ready to run, and had no core.
     std::chrono::nanoseconds off_core{};
-    bool stopped = false;
+    std::chrono::nanoseconds awake{};  // The longest that any ran or was ready to.
   };
 
   // `folder` is the process's own, such as /proc/1234.
@@ -25,6 +25,7 @@ class SchedulerCounts {
   Sample read(bool all_threads);
   // Those that have run for a fair share of what the busiest has. Zero if none could be read.
   uint32_t busy_threads() const;
+  bool is_stopped() const;
 
  private:
   struct Thread {
@@ -36,7 +37,6 @@ class SchedulerCounts {
   bool knows_all_threads() const;
   void find_threads();
   int64_t least_busy_ns() const;
-  bool is_stopped() const;
 
   std::filesystem::path folder_;
   std::map<std::filesystem::path, Thread> threads_;  // By each one's folder.

@@ -16,14 +16,12 @@
 namespace laggard::cli {
 namespace {
 
-constexpr uint64_t kUsualPollMs = 100;
-
 struct Flags {
   ClusterFlags cluster;
   std::filesystem::path rings;
   std::string host;
   std::filesystem::path rank_hosts;
-  uint64_t poll_ms = kUsualPollMs;
+  uint64_t poll_ms = 100;
 };
 
 // An agent that missed the run's end finds no aggregator left to tell it, so it asks the stores:
@@ -32,8 +30,7 @@ class EndAwareAgent final : public tree::Agent {
  public:
   EndAwareAgent(net::Io& io, const net::Cluster& cluster, const Flags& flags)
       : Agent(io, cluster, flags.host.empty() ? boost::asio::ip::host_name() : flags.host,
-              paths::with_named_code(watch_ring_folder(flags.rings), flags.rings),
-              flags.poll_ms < kUsualPollMs ? net::Time::zero() : tree::kAgentRest),
+              paths::with_named_code(watch_ring_folder(flags.rings), flags.rings)),
         io_(io),
         cluster_(cluster) {}
 
@@ -92,7 +89,8 @@ Action define(CLI::App& app) {
   app.add_option("--rank-hosts", flags->rank_hosts, "From replay: lines of a rank and its host")
       ->check(CLI::ExistingFile)
       ->group("");
-  app.add_option("--poll-ms,--sip-ms", flags->poll_ms, "How often to look at the rings [100]")
+  app.add_option("--poll-ms,--sip-ms", flags->poll_ms,
+                 "Between looks at the rings, when the beat is not enough [100]")
       ->type_name("N")
       ->transform(whole_number(1, 1000));
   flags->cluster.add_to(app);

@@ -100,10 +100,10 @@ class EventLoop::Impl final : public Link::Owner {
     });
   }
 
-  void send(const Address& to, Service channel, Bytes message) {
+  void send(const Address& to, Service service, Bytes message) {
     if (!links_.contains(to) && !to.starts_with(kInboundMark)) dial(to);
     if (const auto found = links_.find(to); found != links_.end()) {
-      found->second->send(channel, std::move(message));
+      found->second->send(service, std::move(message));
     }
   }
 
@@ -127,11 +127,10 @@ class EventLoop::Impl final : public Link::Owner {
     ticked_on_wall_ = std::chrono::system_clock::now();
   }
 
-  // The first beat after the last tick that is not before `time`.
+  // A deadline is kept exactly. Without one, ticks fall on the beats of their period.
   Time beat_from(Time time, Time rest) const {
-    const Time next_beat = ticked_at_ + time_to_beat(std::max(tick_, rest), ticked_on_wall_);
-    if (time <= next_beat) return next_beat;
-    return next_beat + (time - next_beat + tick_ - 1ns) / tick_ * tick_;
+    if (time > ticked_at_ + tick_ / 4 && rest == Time::zero()) return time;
+    return std::max(time, ticked_at_ + time_to_beat(std::max(tick_, rest), ticked_on_wall_));
   }
 
   // Asio's timed wait returns each second, which lets `finished` depend on other threads. A node
@@ -149,8 +148,8 @@ class EventLoop::Impl final : public Link::Owner {
     context_.run_one();
   }
 
-  void on_frame(const Address& peer, Service channel, std::string_view message) override {
-    node_->on_message(peer, channel, message);
+  void on_frame(const Address& peer, Service service, std::string_view message) override {
+    node_->on_message(peer, service, message);
   }
 
   void dial(const Address& to) {
@@ -240,8 +239,8 @@ Time EventLoop::now() { return steady_now(); }
 
 uint64_t EventLoop::random() { return impl_->random(); }
 
-void EventLoop::send(const Address& to, Service channel, Bytes message) {
-  impl_->send(to, channel, std::move(message));
+void EventLoop::send(const Address& to, Service service, Bytes message) {
+  impl_->send(to, service, std::move(message));
 }
 
 void EventLoop::offload_brief(std::function<void()> work, std::function<void()> done) {

@@ -39,7 +39,7 @@ class EventLoop : public Io {
 
   Time now() override;
   uint64_t random() override;
-  void send(const Address& to, Service channel, Bytes message) override;
+  void send(const Address& to, Service service, Bytes message) override;
   void offload(std::function<void()> work, std::function<void()> done) override;
   void offload_brief(std::function<void()> work, std::function<void()> done) override;
 

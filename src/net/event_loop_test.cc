@@ -39,9 +39,9 @@ class EchoServer : public Node {
               *this, [&] { return stop.stop_requested(); }, kPatience);
         }) {}
 
-  void on_message(const Address& from, Service channel, std::string_view message) override {
+  void on_message(const Address& from, Service service, std::string_view message) override {
     ++heard_;
-    loop_.send(from, channel, std::make_shared<const std::string>(message));
+    loop_.send(from, service, std::make_shared<const std::string>(message));
   }
   void on_tick() override {}
   const Address& address() const { return address_; }

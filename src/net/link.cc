@@ -172,18 +172,18 @@ void Link::take_frames() {
     if (!incoming_) incoming_ = std::make_unique_for_overwrite<char[]>(bytes);
     if (!fill(incoming_.get(), bytes)) return;
     const auto message = std::move(incoming_);
-    owner_.on_frame(peer_, incoming_header_.channel, {message.get(), bytes});
+    owner_.on_frame(peer_, incoming_header_.service, {message.get(), bytes});
   }
 }
 
-void Link::send(Service channel, Bytes message) {
+void Link::send(Service service, Bytes message) {
   const size_t bytes = message->size();
   if (bytes > kMaxMessageBytes || queue_.size() >= kMaxQueuedFrames ||
       queued_bytes_ + bytes > kMaxQueuedBytes) {
     return;
   }
   queued_bytes_ += bytes;
-  queue_.push_back({channel, std::move(message)});
+  queue_.push_back({service, std::move(message)});
   if (open_) write_next();
 }
 
@@ -204,9 +204,9 @@ void Link::write_next() {
 void Link::encrypt_queue() {
   std::string small;
   while (!queue_.empty() && session_.outgoing().size() + small.size() < kMostBytesAtOnce) {
-    const auto& [channel, message] = queue_.front();
+    const auto& [service, message] = queue_.front();
     if (encrypted_ == 0) {
-      const FrameHeader header{static_cast<uint32_t>(message->size()), channel};
+      const FrameHeader header{static_cast<uint32_t>(message->size()), service};
       small.append(reinterpret_cast<const char*>(&header), sizeof header);
     }
     const auto part = std::string_view(*message).substr(encrypted_, kMostBytesAtOnce);

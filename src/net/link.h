@@ -21,7 +21,7 @@ class Link : public std::enable_shared_from_this<Link> {
 
   class Owner {
    public:
-    virtual void on_frame(const Address& peer, Service channel, std::string_view message) = 0;
+    virtual void on_frame(const Address& peer, Service service, std::string_view message) = 0;
     // The last call for a link. Its unsent messages are lost.
     virtual void on_broken(const Address& peer, Ending ending, const std::string& why) = 0;
 
@@ -36,18 +36,18 @@ class Link : public std::enable_shared_from_this<Link> {
   void accept();
 
   // Drops the message if the queue is full.
-  void send(Service channel, Bytes message);
+  void send(Service service, Bytes message);
 
  private:
 #pragma pack(push, 1)
   struct FrameHeader {
     uint32_t bytes;
-    Service channel;
+    Service service;
   };
 #pragma pack(pop)
 
   struct Outgoing {
-    Service channel;
+    Service service;
     Bytes message;
   };
 

@@ -38,7 +38,7 @@ class Io {
   virtual Time now() = 0;
   virtual uint64_t random() = 0;
   // Never blocks. The message may be lost, delayed, duplicated or overtaken, but not altered.
-  virtual void send(const Address& to, Service channel, Bytes message) = 0;
+  virtual void send(const Address& to, Service service, Bytes message) = 0;
   // Runs `work` on another thread, then `done` on the node's own. Neither may throw.
   virtual void offload(std::function<void()> work, std::function<void()> done) = 0;
   // The same for work of a few milliseconds, which may be done at once rather than wake a thread.
@@ -54,7 +54,7 @@ class Node {
 
   // A reply sent to `from` reaches the sender. For a peer that this node dialled, `from` is the
   // address that it dialled; otherwise it says nothing about who the sender is.
-  virtual void on_message(const Address& from, Service channel, std::string_view message) = 0;
+  virtual void on_message(const Address& from, Service service, std::string_view message) = 0;
   // A hint that a process has died: nobody listens at an address that this node dialled, or the
   // connection of a peer that had dialled it is over. It may be wrong, or never come.
   virtual void on_gone(const Address& /*peer*/) {}

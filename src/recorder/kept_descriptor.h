@@ -1,4 +1,4 @@
-// The agent asks the kernel about each process ten times a second, and opening a file of /proc
+// The agent asks the kernel about each process on every beat, and opening a file of /proc
 // costs several times more than reading it. But a host may have more threads than an agent may have
 // descriptors. Any thread.
 #pragma once

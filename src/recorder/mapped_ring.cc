@@ -1,13 +1,14 @@
 #include "recorder/mapped_ring.h"
 
 #include <fcntl.h>
-#include <poll.h>
+#include <sys/epoll.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cstring>
+#include <deque>
 #include <fstream>
 #include <optional>
 
@@ -18,10 +19,42 @@
 #include "recorder/piece_reader.h"
 
 namespace laggard {
-namespace {
 
-// The system call's number on x86-64 and aarch64 alike, which glibc 2.28's headers lack.
-constexpr int kPidfdOpen = 434;
+// One system call tells which of a host's processes have ended: see pidfd_open(2).
+class ProcessHandles {
+ public:
+  // Its place, unless the kernel gives no handle or this process cannot spare one.
+  std::optional<size_t> add(int64_t pid) {
+    // The call's number on x86-64 and aarch64 alike, which glibc 2.28's headers lack.
+    constexpr int kPidfdOpen = 434;
+    const Descriptor& handle = handles_.emplace_back(static_cast<int>(syscall(kPidfdOpen, pid, 0)));
+    epoll_event end{.events = EPOLLIN | EPOLLONESHOT, .data = {.u64 = ended_.size()}};
+    if (!can_keep_open(handle) || epoll_ctl(ends_.get(), EPOLL_CTL_ADD, handle.get(), &end) != 0) {
+      handles_.pop_back();
+      return std::nullopt;
+    }
+    ended_.push_back(false);
+    return ended_.size() - 1;
+  }
+
+  // When it was last known to run, which is just now unless it has ended.
+  std::optional<int64_t> alive_ns(size_t place, int64_t now_ns) {
+    constexpr int64_t kOneLookNs = 2'000'000;
+    if (now_ns - asked_ns_ >= kOneLookNs) {
+      asked_ns_ = now_ns;
+      for (epoll_event end{}; epoll_wait(ends_.get(), &end, 1, 0) > 0;) ended_[end.data.u64] = true;
+    }
+    return ended_[place] ? std::nullopt : std::optional(asked_ns_);
+  }
+
+ private:
+  const Descriptor ends_{epoll_create1(EPOLL_CLOEXEC)};
+  std::deque<Descriptor> handles_;
+  std::vector<bool> ended_;
+  int64_t asked_ns_ = 0;
+};
+
+namespace {
 
 class UnreadableRing final : public Ring {
  public:
@@ -46,8 +79,9 @@ class UnreadableRing final : public Ring {
 class KernelProbe final : public ProcessProbe {
  public:
   // The process's monotonic clock is `ahead_ns` ahead of ours.
-  KernelProbe(const ProcessId& process, int64_t ahead_ns)
+  KernelProbe(const ProcessId& process, int64_t ahead_ns, std::shared_ptr<ProcessHandles> handles)
       : process_(process),
+        handles_(std::move(handles)),
         ahead_ns_(ahead_ns),
         is_visible_(process.pid_namespace == this_process().pid_namespace) {}
 
@@ -57,8 +91,16 @@ class KernelProbe final : public ProcessProbe {
     if (ended_) return true;
     const int64_t now = now_ns();
     if (alive_ns_ != 0 && now - alive_ns_ < within_ns) return false;
-    ended_ = ask_kernel();
-    if (!ended_) alive_ns_ = now;
+    if (alive_ns_ == 0 && is_visible_) place_ = handles_->add(process_.pid);
+    // At first /proc must say that the number is still this process's.
+    if (alive_ns_ == 0 || !place_) {
+      ended_ = laggard::has_ended(process_);
+      if (!ended_) alive_ns_ = now;
+    } else if (const auto ns = handles_->alive_ns(*place_, now - ahead_ns_)) {
+      alive_ns_ = std::max(alive_ns_, *ns + ahead_ns_);
+    } else {
+      ended_ = true;
+    }
     return ended_;
   }
 
@@ -66,20 +108,9 @@ class KernelProbe final : public ProcessProbe {
   int64_t pid() override { return is_visible_ ? process_.pid : 0; }
 
  private:
-  // A handle answers in a twentieth of the time that /proc takes.
-  bool ask_kernel() {
-    if (alive_ns_ == 0 && is_visible_) {
-      handle_.emplace(static_cast<int>(syscall(kPidfdOpen, process_.pid, 0)));
-      if (!can_keep_open(*handle_)) handle_.reset();
-    }
-    // At first /proc must say that the number is still this process's.
-    if (alive_ns_ == 0 || !handle_) return laggard::has_ended(process_);
-    pollfd end{.fd = handle_->get(), .events = POLLIN, .revents = 0};
-    return poll(&end, 1, 0) > 0;
-  }
-
   ProcessId process_;
-  std::optional<Descriptor> handle_;  // See pidfd_open(2).
+  std::shared_ptr<ProcessHandles> handles_;
+  std::optional<size_t> place_;  // Among them.
   int64_t ahead_ns_;
   bool is_visible_;
   int64_t alive_ns_ = 0;
@@ -151,9 +182,11 @@ std::unique_ptr<Ring> map_ring(const std::filesystem::path& folder, const IndexE
   std::shared_ptr<RingHeader> ring(static_cast<RingHeader*>(memory),
                                    [bytes](RingHeader* mapped) { munmap(mapped, bytes); });
   const auto [pid_namespace, start_ticks, pid] = shape.process;
-  std::shared_ptr<ProcessProbe>& probe = probes[{pid_namespace, start_ticks, pid}];
+  std::shared_ptr<ProcessProbe>& probe = probes.by_process[{pid_namespace, start_ticks, pid}];
+  if (!probes.handles) probes.handles = std::make_shared<ProcessHandles>();
   if (!probe) {
-    probe = std::make_shared<KernelProbe>(shape.process, clock_ahead_ns(ring.get(), shape));
+    probe = std::make_shared<KernelProbe>(shape.process, clock_ahead_ns(ring.get(), shape),
+                                          probes.handles);
   }
   return read_ring(std::move(ring), shape, probe);
 }

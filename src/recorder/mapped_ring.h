@@ -10,9 +10,13 @@
 
 namespace laggard {
 
-// So that the kernel is asked about a process once, however many rings it has.
-using ProcessProbes =
-    std::map<std::tuple<uint64_t, uint64_t, int64_t>, std::shared_ptr<ProcessProbe>>;
+class ProcessHandles;
+
+// So that the kernel is asked once about all processes, however many rings they have.
+struct ProcessProbes {
+  std::map<std::tuple<uint64_t, uint64_t, int64_t>, std::shared_ptr<ProcessProbe>> by_process;
+  std::shared_ptr<ProcessHandles> handles;
+};
 
 // A file that is missing, has lost its shape or is of an unknown version gives an unreadable ring.
 // Throws Error when the fault is this process's own, such as having too many mappings.

@@ -29,16 +29,16 @@ Aggregator::Aggregator(net::Io& io, net::Cluster cluster, uint32_t index,
       election_(log_, failure_timeout_, index, io.now()),
       due_at_(io.now()) {}
 
-void Aggregator::on_message(const net::Address& from, net::Service channel,
+void Aggregator::on_message(const net::Address& from, net::Service service,
                             std::string_view bytes) {
   notice_pause();
-  if (channel == net::Service::kStore) {
+  if (service == net::Service::kStore) {
     const net::Time heard_at = log_.heard_at();
     const bool was_awaited = log_.appending();
     log_.on_message(from, bytes);
     if (was_awaited)
       failure_timeout_.note_delay(log_.heard_at() - heard_at - kHeartbeat, io_.now());
-  } else if (auto message = open_message(channel, bytes, cluster_.run)) {
+  } else if (auto message = open_message(service, bytes, cluster_.run)) {
     plan_.clock().hear(message->run_clock_ns(), io_.now());
     dispatch(from, std::move(*message));
   }
@@ -60,7 +60,7 @@ void Aggregator::on_gone(const net::Address& peer) {
 }
 
 void Aggregator::root_has_gone() {
-  root_heard_at_ = std::min(root_heard_at_, io_.now() - kOverdue - rest_);
+  heartbeat_due_at_ = std::min(heartbeat_due_at_, io_.now() - kLate);
   epoch_heard_ = 0;
   election_.root_has_died(io_.now());
 }
@@ -79,7 +79,7 @@ void Aggregator::on_tick() {
   follow_election();
   if (root_) root_->on_tick();
   consider_leadership();
-  if (misses_root()) nodes_.on_heartbeat({});
+  if (misses_root()) nodes_.on_heartbeat();
   if (flush_again_at_ && now >= *flush_again_at_) {
     flush_again_at_.reset();
     flush_through_ = std::max(flush_through_, nodes_.recorded_steps());
@@ -92,13 +92,11 @@ void Aggregator::on_tick() {
 net::Time Aggregator::idle_until() const {
   if (leave_at_) return net::kAtOnce;
   const net::Time own =
-      root_ ? std::min(next_heartbeat(), root_->idle_until()) : root_heard_at_ + rest_ + kOverdue;
+      root_ ? std::min(next_heartbeat(), root_->idle_until()) : heartbeat_due_at_ + kLate;
   return std::min(own, log_.idle_until());
 }
 
-bool Aggregator::misses_root() const {
-  return !root_ && io_.now() - root_heard_at_ >= rest_ + kOverdue;
-}
+bool Aggregator::misses_root() const { return !root_ && io_.now() >= heartbeat_due_at_ + kLate; }
 
 // A process that was stopped or starved must not take its own deafness for the others' silence.
 void Aggregator::notice_pause() {
@@ -115,7 +113,7 @@ void Aggregator::notice_pause() {
 void Aggregator::on_stop_request() {
   notice_pause();
   stopping_ = true;
-  flush_again_at_ = io_.now() + kAgentHeartbeat + kLate;  // For the rows that agents are holding.
+  flush_again_at_ = io_.now() + kBeat + kLate;  // For the rows that agents are holding.
   flush_through_ = nodes_.recorded_steps();
   if (!leave_at_) leave_at_ = io_.now() + kStopPatience;
   reply_to_root();
@@ -191,18 +189,17 @@ void Aggregator::take_heartbeat(const wire::Heartbeat& heartbeat, const wire::Pl
   if (plan.epoch() != plan_.wire().epoch()) return;
   if (heartbeat.resigns()) return root_has_gone();
   const net::Time now = io_.now();
-  const net::Time silence = now - std::exchange(root_heard_at_, now);
-  rested_ = std::clamp(silence - kHeartbeat, net::Time{}, rest_);
-  rest_ = std::min<net::Time>(heartbeat.rest_ms() * 1ms, kRestingHeartbeat);
+  const net::Time delay = now - heartbeat_due_at_;
+  heartbeat_due_at_ = now + std::min<net::Time>(heartbeat.next_ms() * 1ms, 2 * kBeat);
   const bool same_root = std::exchange(epoch_heard_, plan.epoch()) == plan.epoch();
   if (!root_) {
-    if (same_root) failure_timeout_.note_delay(silence - rested_ - kHeartbeat, now);
+    if (same_root) failure_timeout_.note_delay(delay, now);
     failure_timeout_.adopt(heartbeat.timeout_ms() * 1ms, now);
-    election_.heard_root(plan.root(), rest_, now);
+    election_.heard_root(plan.root(), heartbeat_due_at_, now);
   }
   reply_to_root();
   suspect_.reset();
-  nodes_.on_heartbeat(rested_);
+  nodes_.on_heartbeat();
 }
 
 void Aggregator::reply_to_root() {
@@ -214,7 +211,8 @@ void Aggregator::reply_to_root() {
   reply.set_flush_through(flush_through_);
   if (suspect_) reply.add_suspects(*suspect_);
   // Either end may be at fault, and finding out which would take as long again.
-  if (const auto child = nodes_.missed_child(failure_timeout_.suspicion(io_.now()) + rested_);
+  if (const auto child =
+          nodes_.missed_child(failure_timeout_.suspicion(io_.now()) + kBeat - kHeartbeat);
       child && !root_) {
     reply.add_suspects(*child);
     reply.add_suspects(index_);
@@ -283,11 +281,9 @@ void Aggregator::follow_election() {
   }
   if (leads && !root_) {
     spdlog::info("now the root, in epoch {}", log_.epoch());
-    // The root before is taken for failed, unless it is a rival that had only just won.
-    wire::Plan inherited = plan_.wire();
-    if (io_.now() - epoch_learnt_at_ < kGrace) inherited.set_root(index_);
+    const bool follows_rival = io_.now() - epoch_learnt_at_ < kGrace;
     root_ = std::make_shared<Root>(io_, static_cast<Outbox&>(*this), log_, failure_timeout_,
-                                   cluster_, settings_, index_, inherited);
+                                   cluster_, settings_, index_, plan_.wire(), follows_rival);
     election_.won(io_.now());
   }
 }
@@ -299,22 +295,21 @@ void Aggregator::consider_leadership() {
 }
 
 net::Time Aggregator::next_heartbeat() const {
-  const bool rests = rest_until_ > heartbeat_at_ && root_->may_rest() && root_->has_all_replies();
-  return rests ? rest_until_ : heartbeat_at_;
+  const bool rests = root_->may_rest() && root_->has_all_replies();
+  return rests ? heartbeat_due_at_ : std::min(heartbeat_due_at_, heartbeat_sent_at_ + kHeartbeat);
 }
 
-// A resting root keeps time with the agents, so that a wave follows each round of their rows.
+// A resting root keeps the beat, so that a wave follows each round of the agents' rows.
 void Aggregator::send_heartbeats() {
-  const net::Time now = io_.now();
-  const net::Time late = (net::Time(plan_.clock().ns_at(now)) - kHeartbeat) % kRestingHeartbeat;
-  rest_until_ = root_->may_rest() ? now + kRestingHeartbeat - late : now;
-  const net::Time rest = std::max(rest_until_ - now - kHeartbeat, net::Time{});
-  heartbeat_at_ = rest_until_ > now ? rest_until_ - rest : (now / kHeartbeat + 1) * kHeartbeat;
+  const net::Time now = heartbeat_sent_at_ = io_.now();
+  const net::Time next =
+      root_->may_rest() ? plan_.clock().next_beat(now) + kRowsArrive - now : kHeartbeat;
+  heartbeat_due_at_ = now + next;
   if (!root_->has_all_replies()) log_.check_stores();  // The root itself may be deaf.
-  root_->note_heartbeat(rest);
+  root_->note_heartbeat();
   wire::Message message;
   message.mutable_heartbeat()->set_timeout_ms(failure_timeout_.for_load(now) / 1ms);
-  message.mutable_heartbeat()->set_rest_ms(rest / 1ms);
+  message.mutable_heartbeat()->set_next_ms(next / 1ms);
   tell_others(message);
   to_aggregator(index_, std::move(message));
 }

@@ -23,7 +23,7 @@ class Aggregator final : public net::Node, private Outbox {
   Aggregator(net::Io& io, net::Cluster cluster, uint32_t index, const RunSettings& settings,
              CrashGuard* guard = nullptr);
 
-  void on_message(const net::Address& from, net::Service channel, std::string_view bytes) override;
+  void on_message(const net::Address& from, net::Service service, std::string_view bytes) override;
   void on_gone(const net::Address& peer) override;
   void on_link_lost(const net::Address& peer) override;
   void on_tick() override;
@@ -70,11 +70,8 @@ class Aggregator final : public net::Node, private Outbox {
   std::map<net::Address, net::Time> listeners_;
 
   net::Time due_at_;  // When the next event comes at the latest, if this process can run.
-  net::Time heartbeat_at_{};
-  net::Time rest_until_{};  // The root's next heartbeat instead, if all stays well.
-  net::Time root_heard_at_{};
-  net::Time rest_{};    // That the root announced then.
-  net::Time rested_{};  // Between its last two heartbeats.
+  net::Time heartbeat_sent_at_{};
+  net::Time heartbeat_due_at_{};  // As the root promised with the last one.
   uint64_t epoch_heard_ = 0;
   net::Time epoch_learnt_at_{};
 

@@ -19,8 +19,8 @@ class RootWatcher : public net::Node {
         plan_(cluster.aggregators.size()),
         answered_at_(loop_.now()) {}
 
-  void on_message(const net::Address&, net::Service channel, std::string_view bytes) override {
-    auto message = open_message(channel, bytes, cluster_.run);
+  void on_message(const net::Address&, net::Service service, std::string_view bytes) override {
+    auto message = open_message(service, bytes, cluster_.run);
     if (!message) return;
     plan_.learn(message->plan());
     if (message->has_status() && plan_.wire().epoch() == message->plan().epoch()) {

@@ -57,11 +57,10 @@ void OwnedNodes::reassign() {
 }
 
 // An inner node reports when all its children have, so here only if one of them has not.
-void OwnedNodes::on_heartbeat(net::Time rested) {
+void OwnedNodes::on_heartbeat() {
   const net::Time now = io_.now();
   for (auto& [node, owned] : nodes_) {
-    if (now - owned.wave_at >= (owned.tile ? kWaveTime : kOverdue + rested))
-      report_wave(node, owned);
+    if (now - owned.wave_at >= (owned.tile ? kWaveTime : kBeat + kLate)) report_wave(node, owned);
     if (owned.gathering && now - owned.asked_at >= kTaskRetry) ask_children(owned);
   }
 }

@@ -33,8 +33,7 @@ class OwnedNodes {
 
   void follow_plan(Plan::Change change);
   // Reports progress and repeats lost tasks. Without a root, call it as if there were heartbeats.
-  // The root has `rested` for so long since the last one.
-  void on_heartbeat(net::Time rested);
+  void on_heartbeat();
   wire::Credit take_rows(wire::Rows rows);
   // The next three must come from a sender with the same owners in its plan.
   void take_progress(const wire::Progress& progress);

@@ -15,20 +15,17 @@ using namespace std::chrono_literals;
 // How closely an aggregator keeps its deadlines. It wakes only for those, since each wake-up may
 // take a core from the application.
 inline constexpr net::Time kAggregatorTick = 50ms;
-// The root to aggregators. Each starts a wave of progress from the leaves up.
+// The root to aggregators, unless it *rests*. Each starts a wave of progress from the leaves up.
 inline constexpr net::Time kHeartbeat = 500ms;
 // An agent in search of a plan, until some aggregator answers.
 inline constexpr net::Time kHelloPause = 250ms;
 inline constexpr net::Time kFirstHelloPause = 2ms;
-// Between an agent's polls while the clock cuts and nothing is amiss. The start of a stop or of a
-// lost core is known to within this.
-inline constexpr net::Time kAgentRest = 250ms;
-// An agent's rows wait so long, unless a block needs them. With kHeartbeat and a poll, it bounds
-// the age of what `status` shows. Two fit into kSilence.
-inline constexpr net::Time kAgentHeartbeat = 1400ms;
-// The root's heartbeat while it *rests*, since all is well and no block is near. It is the longest
-// that keeps time with the rows, and still shows a pause within two seconds.
-inline constexpr net::Time kRestingHeartbeat = kAgentHeartbeat / 2;
+// While all is well, the roles wake only on the *beat*, which is the same moment on every host:
+// agents send their rows, and the root then sends one heartbeat. Ranks that wait for each other pay
+// once for delays that coincide. It bounds the age of what `status` shows, and two fit into
+// kSilence.
+inline constexpr net::Time kBeat = 1280ms;
+inline constexpr net::Time kRowsArrive = 30ms;
 inline constexpr net::Time kTaskRetry = 1s;
 inline constexpr net::Time kBlockRetry = 250ms;
 

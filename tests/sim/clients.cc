@@ -16,8 +16,8 @@ class Reader : public net::Node {
         history_(history),
         reader_(machine, store::Directory(cluster.stores), history.run()) {}
 
-  void on_message(const net::Address& from, net::Service channel, std::string_view bytes) override {
-    reader_.on_message(from, channel, bytes);
+  void on_message(const net::Address& from, net::Service service, std::string_view bytes) override {
+    reader_.on_message(from, service, bytes);
     advance();
   }
 

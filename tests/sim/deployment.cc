@@ -15,8 +15,8 @@ Deployment::Deployment(World& world, const Scenario& scenario)
       rival_history("rival", [this] { return sound_disks(); }) {
   cluster.run = run_history.run();
   cluster.stores = {"store0", "store1", "store2"};
-  world.on_send = [this](net::Service channel, const std::string& message) {
-    if (channel == net::Service::kStore) overhear(store::parse(message).value().ask());
+  world.on_send = [this](net::Service service, const std::string& message) {
+    if (service == net::Service::kStore) overhear(store::parse(message).value().ask());
   };
   application.on_release = [this](uint64_t step) { run_history.released(step); };
   for (uint32_t index = 0; index < store::kStores; ++index) {

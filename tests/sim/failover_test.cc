@@ -31,7 +31,7 @@ struct Watched {
     spdlog::set_level(spdlog::level::off);
     world.on_delivery = [this](const Delivery& delivery) {
       const auto message =
-          tree::open_message(delivery.channel, *delivery.message, deployment.cluster.run);
+          tree::open_message(delivery.service, *delivery.message, deployment.cluster.run);
       if (!message) return;
       const bool had_tree = plan.has_tree();
       failovers += plan.learn(message->plan()).owners && had_tree;
@@ -75,8 +75,8 @@ TEST(Heartbeats, AreSparserBetweenBlocks) {
   Watched run(1, 2);
   run.world.run_until(20s);
   run.heartbeats = 0;
-  run.world.run_until(20s + 12 * tree::kRestingHeartbeat);
-  EXPECT_EQ(run.heartbeats, 12 * (run.scenario.aggregators - 1));
+  run.world.run_until(20s + 6 * tree::kBeat);
+  EXPECT_EQ(run.heartbeats, 6 * (run.scenario.aggregators - 1));
 }
 
 TEST(Failover, NeverComesOfALoadThatStarvesEveryMachine) {
@@ -133,7 +133,7 @@ TEST(Failover, IsNoSlowerAfterManyOthers) {
 }
 
 TEST(Failover, ComesWithinTwoSecondsWheneverThePauseBegins) {
-  for (Time at = 15s; at < 15s + tree::kAgentHeartbeat; at += 100ms) {
+  for (Time at = 15s; at < 15s + tree::kBeat; at += 100ms) {
     Watched run(1, 8);
     run.world.run_until(at);
     ASSERT_GT(run.tiles_of(1), 0);

@@ -28,8 +28,8 @@ TEST(Root, MarksAStepThatCannotBeCodedAndGoesOn) {
   Deployment deployment(world, scenario);
   // A leaf whose encoder has thrown answers with no outcome.
   std::set<uint64_t> doomed_jobs;
-  world.tamper = [&](net::Service channel, net::Bytes& bytes) {
-    auto message = tree::open_message(channel, *bytes, deployment.cluster.run);
+  world.tamper = [&](net::Service service, net::Bytes& bytes) {
+    auto message = tree::open_message(service, *bytes, deployment.cluster.run);
     if (!message) return;
     const tree::wire::Task& task = message->task();
     if (task.has_encode() && task.block().first_step() <= kBadStep && kBadStep < task.end_step()) {

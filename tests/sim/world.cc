@@ -32,8 +32,8 @@ Time Machine::now() { return world_.now() + clock_offset_; }
 
 uint64_t Machine::random() { return random_.next(); }
 
-void Machine::send(const net::Address& to, net::Service channel, net::Bytes message) {
-  world_.send(*this, to, channel, std::move(message));
+void Machine::send(const net::Address& to, net::Service service, net::Bytes message) {
+  world_.send(*this, to, service, std::move(message));
 }
 
 void Machine::offload(std::function<void()> work, std::function<void()> done) {
@@ -168,9 +168,9 @@ Machine* World::find(const net::Address& address) {
   return nullptr;
 }
 
-void World::send(Machine& from, const net::Address& to, net::Service channel, net::Bytes message) {
-  if (tamper) tamper(channel, message);
-  if (on_send) on_send(channel, *message);
+void World::send(Machine& from, const net::Address& to, net::Service service, net::Bytes message) {
+  if (tamper) tamper(service, message);
+  if (on_send) on_send(service, *message);
   Machine* receiver = find(to);
   if (!receiver || random.percent(weather.loss_percent)) return;
   if (is_severed && is_severed(from, *receiver)) return;
@@ -182,10 +182,10 @@ void World::send(Machine& from, const net::Address& to, net::Service channel, ne
   }
   // A request may even reach a later life of its receiver, which is worse than sockets can do.
   const bool is_reply = to.starts_with('#');
-  const auto arrive = [this, receiver, channel, message, is_reply, life = receiver->life(),
+  const auto arrive = [this, receiver, service, message, is_reply, life = receiver->life(),
                        sender = is_reply ? from.address() : caller_name(from)] {
     if (!is_reply || life == receiver->life())
-      deliver({now_, receiver->id(), sender, channel, message});
+      deliver({now_, receiver->id(), sender, service, message});
   };
   for (int copies = random.percent(weather.repeat_percent) ? 2 : 1; copies > 0; --copies) {
     const bool late = random.percent(weather.late_percent);
@@ -199,7 +199,7 @@ void World::deliver(const Delivery& delivery) {
   if (on_delivery) on_delivery(delivery);
   Machine& machine = machines_[delivery.machine];
   machine.run(machine.life(), [&machine, delivery] {
-    machine.node()->on_message(delivery.from, delivery.channel, *delivery.message);
+    machine.node()->on_message(delivery.from, delivery.service, *delivery.message);
   });
 }
 

@@ -33,7 +33,7 @@ class Machine final : public net::Io {
 
   Time now() override;
   uint64_t random() override;
-  void send(const net::Address& to, net::Service channel, net::Bytes message) override;
+  void send(const net::Address& to, net::Service service, net::Bytes message) override;
   void offload(std::function<void()> work, std::function<void()> done) override;
 
   void start();
@@ -83,7 +83,7 @@ struct Delivery {
   Time at{};
   size_t machine = 0;
   net::Address from;
-  net::Service channel{};
+  net::Service service{};
   net::Bytes message;
 };
 
@@ -100,7 +100,7 @@ class World {
   Machine& add(const net::Address& address, Time tick, Machine::Program program);
   std::deque<Machine>& machines() { return machines_; }
 
-  void send(Machine& from, const net::Address& to, net::Service channel, net::Bytes message);
+  void send(Machine& from, const net::Address& to, net::Service service, net::Bytes message);
   void deliver(const Delivery& delivery);
   // Messages one way are lost or, as TCP would have it, held until the cut ends.
   void cut(const Machine& from, const Machine& to, Time duration, bool holds);

@@ -15,7 +15,7 @@ constexpr uint64_t kMostRowsInATile = 1'000'000;
 // How long the latest rows waited for their agent's heartbeat.
 net::Time held_for(const wire::Pace& pace) {
   if (pace.stepped_ns() <= 0 || pace.stepped_ns() > pace.sent_ns()) return {};
-  return std::min(net::Time(pace.sent_ns() - pace.stepped_ns()), kAgentHeartbeat);
+  return std::min(net::Time(pace.sent_ns() - pace.stepped_ns()), kBeat);
 }
 
 }  // namespace
@@ -132,15 +132,15 @@ uint64_t BlockClock::full_block_steps() const {
                   std::max<uint64_t>(least_block_steps_, settings_.block_steps));
 }
 
-bool BlockClock::is_calm_for(net::Time time, net::Time now) const {
+bool BlockClock::is_calm(net::Time now) const {
   if (progress_.silent() > 0 || told_to_end_at_ || flush_through_ > settled_) return false;
   const uint64_t full_end = settled_ + full_block_steps();
   if (progress_.recorded() >= full_end) return has_stalled(now) && progress_.complete() <= settled_;
   const bool has_whole_steps = std::min(progress_.complete(), progress_.recorded()) > settled_;
-  if (has_stalled(now + kAgentHeartbeat)) return !has_whole_steps;
-  // What it knows of the steps may be a heartbeat old.
+  if (has_stalled(now + kBeat)) return !has_whole_steps;
+  // Its next news may be a beat away, and a rest delays the notice of a failure by almost one.
   const auto steps_left = static_cast<int64_t>(full_end - progress_.recorded());
-  return step_time_ >= (time + kAgentHeartbeat) / steps_left;
+  return step_time_ >= 2 * kBeat / steps_left;
 }
 
 bool BlockClock::has_time_for_moves(net::Time now) const {

@@ -42,8 +42,8 @@ class BlockClock {
   std::optional<BlockOrder> due_block(net::Time now) const;
   // How many steps the next block has, unless something closes it early.
   uint64_t full_block_steps() const;
-  // Whether all ranks are heard, and nothing will probably be due for so long.
-  bool is_calm_for(net::Time time, net::Time now) const;
+  // Whether all ranks are heard, and nothing will probably be due soon.
+  bool is_calm(net::Time now) const;
   // Whether a tile that moved now would have its rows again well before they are needed.
   bool has_time_for_moves(net::Time now) const;
   // Whether no step will be recorded beyond progress().recorded().

@@ -27,8 +27,8 @@ void Election::root_has_died(net::Time now) {
   campaign_at_ = std::min(campaign_at_, now + stagger());
 }
 
-void Election::heard_root(uint32_t root, net::Time rest, net::Time now) {
-  campaign_at_ = now + rest + campaign_delay(now);
+void Election::heard_root(uint32_t root, net::Time next_heartbeat_at, net::Time now) {
+  campaign_at_ = std::max(next_heartbeat_at - kHeartbeat, now) + campaign_delay(now);
   stepped_down_in_vain_ = stepped_down_in_vain_ && root == index_;
   // A campaign that may already have fenced the root gets the time to win, or neither would lead.
   if (log_.role() == Role::kCampaigning && !concede_at_) concede_at_ = now + kGrace;

@@ -19,7 +19,7 @@ class Election {
   void discount_pause(net::Time pause) { campaign_at_ += pause; }
 
   // While this aggregator is not the root:
-  void heard_root(uint32_t root, net::Time rest, net::Time now);
+  void heard_root(uint32_t root, net::Time next_heartbeat_at, net::Time now);
   void root_has_died(net::Time now);
   void follow(bool run_has_ended, net::Time now);
 

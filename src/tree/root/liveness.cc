@@ -15,7 +15,8 @@ constexpr net::Time kPatienceWithSeveral = 1s;
 
 }  // namespace
 
-Liveness::Liveness(uint32_t aggregators, uint32_t self, const wire::Plan& inherited, net::Time now)
+Liveness::Liveness(uint32_t aggregators, uint32_t self, const wire::Plan& inherited, net::Time now,
+                   bool is_rival)
     : self_(self), changed_at_(now) {
   // Whatever took the old root may have taken others, and the failover has already cost time.
   const net::Time patience = inherited.epoch() == 0 ? kFirstContact : kFailure / 2;
@@ -25,25 +26,25 @@ Liveness::Liveness(uint32_t aggregators, uint32_t self, const wire::Plan& inheri
   for (const uint32_t aggregator : inherited.absent()) {
     if (aggregator < aggregators) peers_[aggregator].given_up = true;
   }
-  if (inherited.epoch() != 0) peers_[inherited.root()].given_up = true;
+  if (inherited.epoch() != 0 && !is_rival) peers_[inherited.root()].given_up = true;
 }
 
-void Liveness::note_heartbeat(net::Time rest, net::Time now) {
+void Liveness::note_heartbeat(net::Time now) {
   for (Peer& peer : peers_) {
     peer.heard_at = now - silence_of(peer, now);
-    peer.rests = false;
+    peer.owes_reply = true;
   }
-  heartbeat_at_ = now;
-  rest_ = rest;
 }
 
 bool Liveness::has_all_replies() const {
-  return std::ranges::all_of(peers_, [](const Peer& peer) { return peer.rests || peer.given_up; });
+  return std::ranges::all_of(peers_,
+                             [](const Peer& peer) { return !peer.owes_reply || peer.given_up; });
 }
 
-net::Time Liveness::silence_of(const Peer& peer, net::Time now) const {
-  const net::Time rested = std::clamp(now - heartbeat_at_ - kHeartbeat, net::Time{}, rest_);
-  return now - peer.heard_at - (peer.rests ? rested : 0s);
+// However long the root rests, a heartbeat finds one that answered the last no more silent than
+// usual.
+net::Time Liveness::silence_of(const Peer& peer, net::Time now) {
+  return peer.owes_reply ? now - peer.heard_at : std::min(now - peer.heard_at, kHeartbeat);
 }
 
 net::Time Liveness::heard_from(uint32_t aggregator, net::Time now) {
@@ -65,9 +66,10 @@ net::Time Liveness::heard_from(uint32_t aggregator, net::Time now) {
   if (delay > kHeartbeat + kLate) {
     peer.unsuspected_until = std::max(peer.unsuspected_until, now + kSuspicion);
   }
-  peer.has_replied = peer.rests = true;
+  peer.has_replied = true;
+  peer.owes_reply = false;
   // A first word does not show a link both ways, so it keeps the patience that is left.
-  peer.heard_at += std::max(silence_of(peer, now), net::Time{});
+  peer.heard_at = std::max(peer.heard_at, now);
   peer.given_up = false;
   return delay;
 }

@@ -15,13 +15,15 @@ inline constexpr uint32_t kTilesInAGigabyte = 32;
 class Liveness {
  public:
   // Starts from the plan of the root before, so that a failover does not find its failures anew.
-  Liveness(uint32_t aggregators, uint32_t self, const wire::Plan& inherited, net::Time now);
+  // That root counts as failed, unless it `is_rival`: one that had only just won.
+  Liveness(uint32_t aggregators, uint32_t self, const wire::Plan& inherited, net::Time now,
+           bool is_rival = false);
 
   void set_timeout(net::Time timeout) { timeout_ = timeout; }
   // How long nobody is suspected after a change.
   void set_settling(net::Time settling) { settling_ = settling; }
-  // The root sends a heartbeat. Those that answer it may be silent for `rest` longer than usual.
-  void note_heartbeat(net::Time rest, net::Time now);
+  // The root asks all for a word. Silence counts only while one is owed.
+  void note_heartbeat(net::Time now);
   // Whether all but those that were given up have answered it.
   bool has_all_replies() const;
   // Returns how much later than a heartbeat this came after its last reply, unless it was absent.
@@ -46,7 +48,7 @@ class Liveness {
   struct Peer {
     net::Time heard_at{};
     bool has_replied = false;
-    bool rests = false;     // It has replied since the last heartbeat.
+    bool owes_reply = true;
     bool given_up = false;  // Only a reply brings it back, not a longer timeout.
     net::Time unsuspected_until{};
     net::Time benched_until{};
@@ -54,7 +56,7 @@ class Liveness {
     net::Time returned_at{};
   };
 
-  net::Time silence_of(const Peer& peer, net::Time now) const;
+  static net::Time silence_of(const Peer& peer, net::Time now);
   bool hears(uint32_t aggregator, net::Time now) const;
   bool is_overdue(uint32_t aggregator, net::Time now) const;
   std::vector<uint32_t> unfit(net::Time now, bool with_benched) const;
@@ -66,8 +68,6 @@ class Liveness {
   std::vector<Peer> peers_;
   uint32_t overdue_ = 0;
   net::Time changed_at_;
-  net::Time heartbeat_at_{};
-  net::Time rest_{};
 };
 
 }  // namespace laggard::tree

@@ -26,7 +26,10 @@ TEST(Liveness, DropsTheSilentAtOnceAndTakesThemBackBetweenBlocks) {
 
 TEST(Liveness, KeepsOneThatFlapsOutForLongerEachTime) {
   Liveness liveness(2, 0, {}, kEarly);
-  for (const net::Time at : {2s, 4s, 6s}) liveness.heard_from(1, at);
+  for (const net::Time at : {2s, 4s, 6s}) {
+    liveness.heard_from(1, at);
+    liveness.note_heartbeat(at + kHeartbeat);
+  }
   for (net::Time at = 7s; at <= 16s; at += 1s) {
     liveness.heard_from(1, at);
     EXPECT_EQ(liveness.review({1}, 8, true, at).empty(), at == 16s);
@@ -44,6 +47,7 @@ TEST(Liveness, WaitsLongerForAFirstReplyAndForSeveralAtOnce) {
   for (const uint32_t aggregator : {1, 2}) liveness.heard_from(aggregator, 3s);
   EXPECT_THAT(liveness.review({}, 8, true, 3s), IsEmpty());
   liveness.heard_from(3, 3s);
+  liveness.note_heartbeat(3s + kHeartbeat);
   EXPECT_THAT(liveness.review({}, 8, true, 5s), IsEmpty());
   EXPECT_THAT(liveness.review({}, 8, true, 5500ms), ElementsAre(1, 2, 3));
 }

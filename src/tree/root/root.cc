@@ -21,7 +21,7 @@ constexpr uint64_t kLongGapSteps = uint64_t{16} * kBlockSteps;
 
 Root::Root(net::Io& io, Outbox& outbox, store::Proposer& log, FailureTimeout& timeout,
            const net::Cluster& cluster, const RunSettings& settings, uint32_t self,
-           const wire::Plan& inherited)
+           const wire::Plan& inherited, bool follows_rival)
     : io_(io),
       outbox_(outbox),
       log_(log),
@@ -29,7 +29,7 @@ Root::Root(net::Io& io, Outbox& outbox, store::Proposer& log, FailureTimeout& ti
       run_(cluster.run),
       identity_(cluster.run_identity),
       settings_(settings),
-      liveness_(cluster.aggregators.size(), self, inherited, io.now()),
+      liveness_(cluster.aggregators.size(), self, inherited, io.now(), follows_rival),
       clock_(settings, io.now()) {
   plan_.set_epoch(log.epoch());
   plan_.set_root(self);
@@ -93,7 +93,7 @@ net::Time Root::idle_until() const {
 
 bool Root::may_rest() const {
   if (job_ || appending_ || retry_at_ || plan_.ended()) return false;
-  return !header_ || clock_.is_calm_for(resending_time(plan_.ranks()), io_.now());
+  return !header_ || clock_.is_calm(io_.now());
 }
 
 void Root::update_owners(bool just_settled) {

@@ -19,7 +19,7 @@ class Root : public std::enable_shared_from_this<Root> {
  public:
   Root(net::Io& io, Outbox& outbox, store::Proposer& log, FailureTimeout& timeout,
        const net::Cluster& cluster, const RunSettings& settings, uint32_t self,
-       const wire::Plan& inherited);
+       const wire::Plan& inherited, bool follows_rival);
 
   // Does whatever has become due. Call it after every event, and then follow plan().
   void advance();
@@ -29,7 +29,7 @@ class Root : public std::enable_shared_from_this<Root> {
   net::Time idle_until() const;
   // Whether a failure could be noticed a little later at no cost to the next block.
   bool may_rest() const;
-  void note_heartbeat(net::Time rest) { liveness_.note_heartbeat(rest, io_.now()); }
+  void note_heartbeat() { liveness_.note_heartbeat(io_.now()); }
   bool has_all_replies() const { return liveness_.has_all_replies(); }
   const wire::Plan& plan() const { return plan_; }
 

@@ -9,6 +9,7 @@
 
 #include "model/schedule.h"
 #include "net/node.h"
+#include "tree/timing.h"
 
 namespace laggard::tree {
 
@@ -17,6 +18,9 @@ class RunClock {
   bool is_known() const { return ahead_ns_.has_value(); }
   // Zero until it is known.
   int64_t ns_at(net::Time now) const { return ahead_ns_ ? now.count() + *ahead_ns_ : 0; }
+
+  // The first beat after `now`, on this host's clock. It is the same moment on every host.
+  net::Time next_beat(net::Time now) const { return now + kBeat - net::Time(ns_at(now)) % kBeat; }
 
   void hear(int64_t ns, net::Time now) {
     if (ns > ns_at(now) && ns < 2 * kOriginNs) ahead_ns_ = ns - now.count();

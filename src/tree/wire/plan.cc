@@ -85,10 +85,10 @@ void post(net::Io& io, const net::Address& to, const std::string& run, const Pla
   io.send(to, net::Service::kTree, net::serialize(message));
 }
 
-std::optional<wire::Message> open_message(net::Service channel, std::string_view bytes,
+std::optional<wire::Message> open_message(net::Service service, std::string_view bytes,
                                           const std::string& run) {
   wire::Message message;
-  if (channel != net::Service::kTree || !message.ParseFromArray(bytes.data(), bytes.size()) ||
+  if (service != net::Service::kTree || !message.ParseFromArray(bytes.data(), bytes.size()) ||
       message.run() != run) {
     return std::nullopt;
   }

@@ -70,7 +70,7 @@ class Plan {
 void post(net::Io& io, const net::Address& to, const std::string& run, const Plan& plan,
           wire::Message message);
 // Empty unless `bytes` is a message of that run.
-std::optional<wire::Message> open_message(net::Service channel, std::string_view bytes,
+std::optional<wire::Message> open_message(net::Service service, std::string_view bytes,
                                           const std::string& run);
 
 }  // namespace laggard::tree

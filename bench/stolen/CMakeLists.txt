@@ -1,0 +1,5 @@
+add_executable(stolen_probe probe.c)
+foreach(program ranks packed)
+  add_executable(stolen_${program} ${program}.c)
+  target_link_libraries(stolen_${program} PRIVATE laggard_shared)
+endforeach()
