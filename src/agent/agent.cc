@@ -249,6 +249,7 @@ void Agent::poll(uint32_t tile, Stream& stream) {
   wire::Message message;
   *message.mutable_rows() = gather_rows(stream, statuses);
   message.mutable_rows()->set_tile(tile);
+  *message.mutable_rows()->mutable_own_time() = own_time_.read(io_, plan_.released());
   post(io_, cluster_.aggregators[leaf], cluster_.run, plan_, std::move(message));
 }
 

@@ -11,6 +11,7 @@
 #include "agent/process_watch.h"
 #include "net/cluster.h"
 #include "recorder/ring.h"
+#include "tree/own_time.h"
 #include "tree/timing.h"
 #include "tree/wire/plan.h"
 
@@ -89,6 +90,7 @@ class Agent : public net::Node {
   std::map<uint32_t, std::string> other_hosts_;  // By rank.
   const std::unique_ptr<RingFinder> finder_;
   Plan plan_;
+  OwnTime own_time_;
   Schedule schedule_;              // The plan's, once the rings follow it.
   std::vector<Source> newcomers_;  // Found before the tiles were known.
   std::map<uint32_t, Stream> streams_;

@@ -97,6 +97,12 @@ std::string for_people(const query::Trace& trace, const nlohmann::ordered_json& 
     line("Cut by", query::cuts_text(trace));
     line("Time", time_text(trace, facts));
   }
+  if (trace.tracer_ns() > 0) {
+    line("Tracer",
+         fmt::format("took at most {} from one core, which may have cost {:.2g}% of the run",
+                     duration_text(trace.tracer_ns()),
+                     std::min(100.0 * trace.tracer_ns() / (trace.elapsed_ns() + 1), 99.0)));
+  }
   if (!trace.departures().empty()) line("Left early", departures_text(trace));
   if (!trace.whereabouts().empty())
     line("At the end", query::whereabouts_text(trace.whereabouts()));

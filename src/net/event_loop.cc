@@ -237,6 +237,12 @@ void EventLoop::wake_on(int signal) { impl_->wake_on(signal); }
 
 Time EventLoop::now() { return steady_now(); }
 
+Time EventLoop::processor_time() {
+  timespec used{};
+  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &used);
+  return std::chrono::seconds(used.tv_sec) + Time(used.tv_nsec);
+}
+
 uint64_t EventLoop::random() { return impl_->random(); }
 
 void EventLoop::send(const Address& to, Service service, Bytes message) {

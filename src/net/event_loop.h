@@ -38,6 +38,7 @@ class EventLoop : public Io {
   void wake_on(int signal);
 
   Time now() override;
+  Time processor_time() override;
   uint64_t random() override;
   void send(const Address& to, Service service, Bytes message) override;
   void offload(std::function<void()> work, std::function<void()> done) override;

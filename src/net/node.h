@@ -36,6 +36,8 @@ class Io {
   virtual ~Io() = default;
 
   virtual Time now() = 0;
+  // That this process has used, in all its threads and in the kernel.
+  virtual Time processor_time() { return {}; }
   virtual uint64_t random() = 0;
   // Never blocks. The message may be lost, delayed, duplicated or overtaken, but not altered.
   virtual void send(const Address& to, Service service, Bytes message) = 0;

@@ -152,6 +152,7 @@ Json describe_trace(const Trace& trace) {
       {"groups", describe_groups(trace)},
       {"steps", trace.steps()},
       {"elapsed_ns", timed ? Json(trace.elapsed_ns()) : Json()},
+      {"tracer_ns", trace.tracer_ns() > 0 ? Json(trace.tracer_ns()) : Json()},
       {"cuts", describe_cuts(trace)},
       {"saved_steps", steps.saved},
       {"clock_steps", steps.ticks},

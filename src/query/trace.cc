@@ -183,8 +183,12 @@ void Trace::take_block(const format::RecordHead& head, const format::Manifest& r
     block->unbalanced_calls = manifest.unbalanced_calls();
     block->stored_bytes = head.header.record_bytes();
     block->full_detail_bytes = manifest.full_detail_bytes();
-    block->tick_ns =
-        static_cast<int64_t>(std::min<uint64_t>(manifest.tick_us(), kMaxStepNs)) * 1000;
+    const auto to_ns = [](uint64_t us) {
+      return static_cast<int64_t>(std::min<uint64_t>(us, kMaxStepNs)) * 1000;
+    };
+    block->tick_ns = to_ns(manifest.tick_us());
+    block->tracer_ns = to_ns(record.ledger().tracer_us());
+    block->tracer_burst_ns = to_ns(record.ledger().tracer_burst_us());
     take_calls(manifest, *block);
     block->scheduler_read = manifest.scheduler_read();
     for (const format::Interference& interval : manifest.interference()) {

@@ -60,8 +60,13 @@ struct Block {
   uint64_t stored_bytes = 0;
   uint64_t full_detail_bytes = 0;  // Zero if nothing was given up.
   std::vector<Section> sections;
-  int64_t tick_ns = 0;          // Zero unless the clock cut the steps.
-  std::vector<Calls> calls;     // For each of shape.regions. Empty if unknown.
+  int64_t tick_ns = 0;       // Zero unless the clock cut the steps.
+  std::vector<Calls> calls;  // For each of shape.regions. Empty if unknown.
+  // The most that the tracer may have taken from one core: from the run's start to the end of this
+  // block, and at a stretch during it. A delay up to the latter may be its own doing. Zero if
+  // unknown.
+  int64_t tracer_ns = 0;
+  int64_t tracer_burst_ns = 0;
   bool scheduler_read = false;  // Unless so, nothing is known of interference.
   std::vector<Interference> interference;
   bool more_interference = false;  // Milder intervals were left out.
@@ -103,6 +108,8 @@ class Trace {
   bool has_clock() const { return !header_.no_clock(); }
   // From the run's start to the end of its last saved step.
   int64_t elapsed_ns() const { return blocks_.empty() ? 0 : blocks_.back()->times.back().end_ns; }
+  // The most that the tracer may have taken from one core in that time. Zero if unknown.
+  int64_t tracer_ns() const { return blocks_.empty() ? 0 : blocks_.back()->tracer_ns; }
   uint32_t ranks() const { return header_.ranks(); }
   Tiling tiling() const;
   uint64_t steps() const { return windows_.empty() ? 0 : windows_.back().steps.end(); }

@@ -79,12 +79,12 @@ void Aggregator::on_tick() {
   follow_election();
   if (root_) root_->on_tick();
   consider_leadership();
-  if (misses_root()) nodes_.on_heartbeat();
+  if (misses_root()) nodes_.on_heartbeat(0);
   if (flush_again_at_ && now >= *flush_again_at_) {
     flush_again_at_.reset();
     flush_through_ = std::max(flush_through_, nodes_.recorded_steps());
   }
-  if (root_ && now >= next_heartbeat()) send_heartbeats();
+  if (root_ && now >= next_heartbeat()) send_heartbeats(/*may_relay=*/true);
   settle();
 }
 
@@ -144,7 +144,7 @@ void Aggregator::dispatch(const net::Address& from, wire::Message message) {
       reply.mutable_credit()->set_lost_root(misses_root());
       return to_peer(from, std::move(reply));
     case wire::Message::kHeartbeat:
-      return take_heartbeat(message.heartbeat(), message.plan());
+      return take_heartbeat(message);
     case wire::Message::kHeartbeatReply:
       if (!same_owners || !failure_timeout_.is_calm(io_.now()))
         message.mutable_heartbeat_reply()->clear_suspects();
@@ -185,24 +185,29 @@ void Aggregator::take_hello(const net::Address& from, const wire::Hello& hello) 
   to_peer(from, {});
 }
 
-void Aggregator::take_heartbeat(const wire::Heartbeat& heartbeat, const wire::Plan& plan) {
+void Aggregator::take_heartbeat(const wire::Message& message) {
+  const wire::Heartbeat& heartbeat = message.heartbeat();
+  const wire::Plan& plan = message.plan();
   if (plan.epoch() != plan_.wire().epoch()) return;
   if (heartbeat.resigns()) return root_has_gone();
   const net::Time now = io_.now();
+  const bool same_root = std::exchange(epoch_heard_, plan.epoch()) == plan.epoch();
+  if (same_root && heartbeat.serial() <= heartbeat_heard_) return;
+  heartbeat_heard_ = heartbeat.serial();
   const net::Time delay = now - heartbeat_due_at_;
   heartbeat_due_at_ = now + std::min<net::Time>(heartbeat.next_ms() * 1ms, 2 * kBeat);
-  const bool same_root = std::exchange(epoch_heard_, plan.epoch()) == plan.epoch();
   if (!root_) {
     if (same_root) failure_timeout_.note_delay(delay, now);
     failure_timeout_.adopt(heartbeat.timeout_ms() * 1ms, now);
     election_.heard_root(plan.root(), heartbeat_due_at_, now);
   }
-  reply_to_root();
+  if (heartbeat.relayed()) tell_below(message);
+  reply_to_root(heartbeat.relayed() && plan_.has_nodes(index_));
   suspect_.reset();
-  nodes_.on_heartbeat();
+  nodes_.on_heartbeat(heartbeat.serial());
 }
 
-void Aggregator::reply_to_root() {
+void Aggregator::reply_to_root(bool only_with_news) {
   if (plan_.wire().epoch() == 0) return;
   wire::Message message;
   wire::HeartbeatReply& reply = *message.mutable_heartbeat_reply();
@@ -217,7 +222,8 @@ void Aggregator::reply_to_root() {
     reply.add_suspects(*child);
     reply.add_suspects(index_);
   }
-  to_aggregator(plan_.wire().root(), std::move(message));
+  const bool has_news = !reply.suspects().empty() || flush_through_ > plan_.released();
+  if (has_news || !only_with_news) to_aggregator(plan_.wire().root(), std::move(message));
 }
 
 void Aggregator::learn(const wire::Plan& plan) {
@@ -230,11 +236,27 @@ void Aggregator::learn(const wire::Plan& plan) {
   }
   if (!change.owners && !change.settled) return;
   failure_timeout_.note(change, io_.now());
-  if (root_) change.owners ? send_heartbeats() : tell_others({});
+  if (root_ && change.owners) {
+    send_heartbeats(/*may_relay=*/false);
+  } else if (is_large() && !plan_.ended()) {
+    tell_below({});
+  } else if (root_) {
+    tell_others({});
+  }
   tell_listeners();
   if (change.owners) suspect_.reset();
   if (change.settled && plan_.ended()) leave_at_ = io_.now() + kLinger;
   nodes_.follow_plan(change);
+}
+
+// In a large run the root speaks to all only when something is amiss, so that its load does not
+// grow with their number. A failure then takes one heartbeat longer to find.
+bool Aggregator::is_large() const {
+  return plan_.has_tree() && cluster_.aggregators.size() > 2 * size_t{plan_.tiling().fan_in};
+}
+
+void Aggregator::tell_below(const wire::Message& message) {
+  for (const uint32_t index : nodes_.below()) to_aggregator(index, message);
 }
 
 void Aggregator::tell_others(const wire::Message& message) {
@@ -294,24 +316,33 @@ void Aggregator::consider_leadership() {
   follow_election();
 }
 
+bool Aggregator::is_answered() const {
+  return root_->has_all_replies() && (!is_relayed_ || root_->last_wave() == heartbeats_sent_);
+}
+
 net::Time Aggregator::next_heartbeat() const {
-  const bool rests = root_->may_rest() && root_->has_all_replies();
+  const bool rests = root_->may_rest() && is_answered();
   return rests ? heartbeat_due_at_ : std::min(heartbeat_due_at_, heartbeat_sent_at_ + kHeartbeat);
 }
 
 // A resting root keeps the beat, so that a wave follows each round of the agents' rows.
-void Aggregator::send_heartbeats() {
+void Aggregator::send_heartbeats(bool may_relay) {
   const net::Time now = heartbeat_sent_at_ = io_.now();
   const net::Time next =
-      root_->may_rest() ? plan_.clock().next_beat(now) + kRowsArrive - now : kHeartbeat;
+      root_->may_rest() ? plan_.clock().next_beat(now + kLate) + kRowsArrive - now : kHeartbeat;
   heartbeat_due_at_ = now + next;
-  if (!root_->has_all_replies()) log_.check_stores();  // The root itself may be deaf.
-  root_->note_heartbeat();
+  if (!is_answered()) log_.check_stores();  // The root itself may be deaf.
+  is_relayed_ =
+      may_relay && is_large() && root_->has_all_replies() && root_->last_wave() == heartbeats_sent_;
+  if (!is_relayed_) root_->note_heartbeat();
   wire::Message message;
   message.mutable_heartbeat()->set_timeout_ms(failure_timeout_.for_load(now) / 1ms);
   message.mutable_heartbeat()->set_next_ms(next / 1ms);
-  tell_others(message);
-  to_aggregator(index_, std::move(message));
+  message.mutable_heartbeat()->set_serial(++heartbeats_sent_);
+  message.mutable_heartbeat()->set_relayed(is_relayed_);
+  for (uint32_t index = 0; index < cluster_.aggregators.size(); ++index) {
+    if (!is_relayed_ || index == index_ || !plan_.has_nodes(index)) to_aggregator(index, message);
+  }
 }
 
 void Aggregator::to_aggregator(uint32_t index, wire::Message message) {

@@ -40,8 +40,8 @@ class Aggregator final : public net::Node, private Outbox {
   void to_peer(const net::Address& peer, wire::Message message);
   void dispatch(const net::Address& from, wire::Message message);
   void take_hello(const net::Address& from, const wire::Hello& hello);
-  void take_heartbeat(const wire::Heartbeat& heartbeat, const wire::Plan& plan);
-  void reply_to_root();
+  void take_heartbeat(const wire::Message& message);
+  void reply_to_root(bool only_with_news = false);
   void learn(const wire::Plan& plan);
   void tell_listeners();
   void notice_pause();
@@ -51,7 +51,10 @@ class Aggregator final : public net::Node, private Outbox {
   void consider_leadership();
   void root_has_gone();
   net::Time next_heartbeat() const;
-  void send_heartbeats();
+  void send_heartbeats(bool may_relay);
+  bool is_large() const;
+  bool is_answered() const;
+  void tell_below(const wire::Message& message);
   void tell_others(const wire::Message& message);
 
   net::Io& io_;
@@ -72,6 +75,9 @@ class Aggregator final : public net::Node, private Outbox {
   net::Time due_at_;  // When the next event comes at the latest, if this process can run.
   net::Time heartbeat_sent_at_{};
   net::Time heartbeat_due_at_{};  // As the root promised with the last one.
+  uint64_t heartbeats_sent_ = 0;
+  bool is_relayed_ = false;       // The last of them.
+  uint64_t heartbeat_heard_ = 0;  // Its serial, and its epoch.
   uint64_t epoch_heard_ = 0;
   net::Time epoch_learnt_at_{};
 

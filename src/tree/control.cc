@@ -10,6 +10,8 @@ namespace {
 constexpr net::Time kTick = 10ms;
 constexpr net::Time kSearchPause = 125ms;
 
+}  // namespace
+
 // Asks the root for its status again and again, and other aggregators in turn when it is silent.
 class RootWatcher : public net::Node {
  public:
@@ -31,8 +33,8 @@ class RootWatcher : public net::Node {
 
   void on_tick() override {
     const net::Time now = loop_.now();
-    if (!ending_ && latest_ &&
-        now - asked_at_ < (asked_at_ > answered_at_ ? kSearchPause : kHeartbeat))
+    if (!ending_ && plan_.has_tree() &&
+        now - asked_at_ < (latest_ && asked_at_ < answered_at_ ? kHeartbeat : kSearchPause))
       return;
     asked_at_ = now;
     ask(plan_.wire().root());
@@ -44,6 +46,10 @@ class RootWatcher : public net::Node {
 
   bool wait_until(const std::function<bool()>& finished, net::Time timeout) {
     return loop_.run_until(*this, finished, timeout);
+  }
+  void forget() {
+    latest_.reset();
+    answered_at_ = loop_.now();
   }
   void end_run() { ending_ = true; }
   bool ended() const { return plan_.ended(); }
@@ -58,15 +64,13 @@ class RootWatcher : public net::Node {
   }
 
   net::EventLoop loop_;
-  const net::Cluster& cluster_;
+  const net::Cluster cluster_;
   Plan plan_;
   std::optional<wire::Message> latest_;
   net::Time answered_at_, asked_at_{}, searched_at_{};
   uint32_t contact_ = 0;
   bool ending_ = false;
 };
-
-}  // namespace
 
 bool watch_run(const net::Cluster& cluster,
                const std::function<NextMove(const RunProgress&)>& decide) {
@@ -86,10 +90,13 @@ bool watch_run(const net::Cluster& cluster,
   return progress.ended;
 }
 
-std::optional<wire::Message> ask_root(const net::Cluster& cluster) {
-  RootWatcher watcher(cluster);
-  watcher.wait_until([&] { return watcher.latest().has_value(); }, 2 * kFailure);
-  return watcher.latest();
+RootContact::RootContact(const net::Cluster& cluster)
+    : watcher_(std::make_shared<RootWatcher>(cluster)) {}
+
+std::optional<wire::Message> RootContact::ask() {
+  watcher_->forget();
+  watcher_->wait_until([&] { return watcher_->latest().has_value(); }, 2 * kFailure);
+  return watcher_->latest();
 }
 
 }  // namespace laggard::tree

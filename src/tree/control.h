@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
 
 #include "net/cluster.h"
@@ -30,7 +31,22 @@ enum class NextMove {
 bool watch_run(const net::Cluster& cluster,
                const std::function<NextMove(const RunProgress&)>& decide);
 
-// The root's status, with its plan. Empty if no root answers within a few seconds.
-std::optional<wire::Message> ask_root(const net::Cluster& cluster);
+class RootWatcher;
+
+// Keeps its connections, since a new one takes milliseconds from a core of the application.
+class RootContact {
+ public:
+  explicit RootContact(const net::Cluster& cluster);
+
+  // The root's status, with its plan. Empty if no root answers within a few seconds.
+  std::optional<wire::Message> ask();
+
+ private:
+  std::shared_ptr<RootWatcher> watcher_;
+};
+
+inline std::optional<wire::Message> ask_root(const net::Cluster& cluster) {
+  return RootContact(cluster).ask();
+}
 
 }  // namespace laggard::tree

@@ -10,6 +10,7 @@
 #include "tree/census/census.h"
 #include "tree/census/whereabouts.h"
 #include "tree/fitting/noise.h"
+#include "tree/own_time.h"
 #include "tree/wire/plan.h"
 
 namespace laggard::tree {
@@ -107,6 +108,9 @@ void merge_progress(wire::Progress& into, const wire::Progress& higher) {
   if (higher.dropped_until() == into.dropped_until()) {
     add_ranks(*into.mutable_dropping(), higher.dropping());
   }
+  into.set_heartbeat(std::min(into.heartbeat(), higher.heartbeat()));
+  join_own_time(*into.mutable_agents(), higher.agents());
+  join_own_time(*into.mutable_aggregators(), higher.aggregators());
   join_pace(*into.mutable_pace(), higher.pace());
   join_whereabouts(into, higher);
 }

@@ -31,6 +31,8 @@ void OwnedNodes::follow_plan(Plan::Change change) {
 // else belongs to the old plan, and is forgotten.
 void OwnedNodes::reassign() {
   auto old = std::exchange(nodes_, {});
+  below_.clear();
+  heartbeat_ = 0;
   if (!plan_.has_tree()) return;
   const Tiling tiling = plan_.tiling();
   const bool same_tiles = std::exchange(tiling_, tiling) == tiling;
@@ -43,8 +45,7 @@ void OwnedNodes::reassign() {
       owned.wave_at = io_.now() - kWaveTime;
       for (const TreeNode child : tiling.children(node)) {
         owned.children.push_back({child, no_progress(tiling.ranks_of(child)), io_.now(), {}});
-        // This opens the connection, which the first task would otherwise wait for.
-        if (plan_.owner(child) != self_) outbox_.to_aggregator(plan_.owner(child), {});
+        if (plan_.owner(child) != self_) below_.insert(plan_.owner(child));
       }
       if (level == 0 && same_tiles && old.contains(node) && old[node].tile->suits(plan_)) {
         owned.tile = std::move(old[node].tile);
@@ -54,10 +55,13 @@ void OwnedNodes::reassign() {
       }
     }
   }
+  // This opens the connections, which the first task would otherwise wait for.
+  for (const uint32_t aggregator : below_) outbox_.to_aggregator(aggregator, {});
 }
 
 // An inner node reports when all its children have, so here only if one of them has not.
-void OwnedNodes::on_heartbeat() {
+void OwnedNodes::on_heartbeat(uint64_t serial) {
+  heartbeat_ = serial;
   const net::Time now = io_.now();
   for (auto& [node, owned] : nodes_) {
     if (now - owned.wave_at >= (owned.tile ? kWaveTime : kBeat + kLate)) report_wave(node, owned);
@@ -147,7 +151,11 @@ void OwnedNodes::report(TreeNode node, OwnedNode& owned) {
   for (size_t i = 1; i < owned.children.size(); ++i) {
     merge_progress(progress, owned.children[i].progress);
   }
-  if (owned.tile) list_whereabouts(*owned.tile, io_.now(), progress);
+  if (owned.tile) {
+    list_whereabouts(*owned.tile, io_.now(), progress);
+    progress.set_heartbeat(heartbeat_);
+  }
+  join_own_time(*progress.mutable_aggregators(), own_time_.read(io_, plan_.released()));
   *progress.mutable_node() = to_wire(node);
   progress.set_working_on(owned.gathering || (owned.answer && !*owned.answer) ? owned.job : 0);
   to_parent(node, std::move(message));

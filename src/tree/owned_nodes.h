@@ -5,11 +5,13 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "tree/leaf/next_tasks.h"
 #include "tree/leaf/tile_answers.h"
 #include "tree/leaf/tile_buffer.h"
+#include "tree/own_time.h"
 #include "tree/root/block_times.h"
 #include "tree/wire/plan.h"
 
@@ -33,7 +35,9 @@ class OwnedNodes {
 
   void follow_plan(Plan::Change change);
   // Reports progress and repeats lost tasks. Without a root, call it as if there were heartbeats.
-  void on_heartbeat();
+  void on_heartbeat(uint64_t serial);
+  // The other aggregators that have children of the nodes here.
+  const std::set<uint32_t>& below() const { return below_; }
   wire::Credit take_rows(wire::Rows rows);
   // The next three must come from a sender with the same owners in its plan.
   void take_progress(const wire::Progress& progress);
@@ -102,6 +106,9 @@ class OwnedNodes {
   const uint32_t self_;
   Tiling tiling_;
   std::map<TreeNode, OwnedNode> nodes_;
+  std::set<uint32_t> below_;
+  uint64_t heartbeat_ = 0;
+  OwnTime own_time_;
 };
 
 }  // namespace laggard::tree

@@ -215,7 +215,7 @@ wire::Census take_census(const wire::Task& task, const TileView& tile) {
   list_regions(tile, totals, census);
   list_cohorts(tile, totals, count.marks_steps(task.block().tick_us() != 0), census);
   list_departures(tile, census);
-  list_interference(tile, census);
+  list_interference(tile, task.block().tick_us() != 0, census);
   if (task.census().with_placement()) *census.mutable_placement() = list_hosts(tile);
   return census;
 }

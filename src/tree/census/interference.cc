@@ -4,6 +4,7 @@
 #include <cstdlib>
 
 #include "format/process_facts.h"
+#include "tree/census/loss_dater.h"
 
 namespace laggard::tree {
 namespace {
@@ -86,10 +87,13 @@ void keep_worst(std::vector<Interference> intervals, wire::Census& census) {
     *census.add_interference() = format::to_message(interval, 0);
 }
 
-void add_intervals(const Observed& observed, uint32_t rank, StepRange block,
+void add_intervals(const TileView& tile, uint32_t place, LossDater& dater,
                    std::vector<Interference>& intervals) {
   const size_t others = intervals.size();
-  for (const Observed::Interval& seen : observed.intervals()) {
+  const uint32_t rank = tile.ranks.first + place;
+  const StepRange block = tile.steps;
+  for (Observed::Interval seen : tile.processes[place].observed.intervals()) {
+    if (seen.stopped_ns == 0) seen.steps = dater.narrow(place, seen.steps, seen.off_core_ns);
     const StepRange inside = seen.steps.within(block);
     if (inside.count == 0) continue;
     const auto part = [&](int64_t ns) {
@@ -112,11 +116,12 @@ void add_intervals(const Observed& observed, uint32_t rank, StepRange block,
 
 }  // namespace
 
-void list_interference(const TileView& tile, wire::Census& census) {
+void list_interference(const TileView& tile, bool by_clock, wire::Census& census) {
+  LossDater dater(tile, by_clock);
   std::vector<Interference> intervals;
   for (uint32_t i = 0; i < tile.ranks.count; ++i) {
     const HeardProcess& process = tile.processes[i];
-    add_intervals(process.observed, tile.ranks.first + i, tile.steps, intervals);
+    add_intervals(tile, i, dater, intervals);
     const bool ran = process.state == wire::Rows::RUNNING || process.recorded > tile.steps.first;
     if (ran && process.observed.latest().threads() == 0) {
       census.set_scheduler_unread(true);

@@ -7,7 +7,7 @@
 
 namespace laggard::tree {
 
-void list_interference(const TileView& tile, wire::Census& census);
+void list_interference(const TileView& tile, bool by_clock, wire::Census& census);
 // `higher` is of later ranks in a run of `ranks`.
 void join_interference(wire::Census& into, const wire::Census& higher, uint32_t ranks);
 

@@ -7,6 +7,7 @@
 
 #include "model/packed_regions.h"
 #include "tree/merge.h"
+#include "tree/own_time.h"
 #include "tree/timing.h"
 #include "tree/wire/plan.h"
 #include "tree/wire/row_packing.h"
@@ -125,8 +126,8 @@ void TileBuffer::take(wire::Rows rows, net::Time now, wire::Credit& credit) {
   for (const HeardProcess* process : senders)
     credit.add_next_steps(process ? process->next_step : kNever);
   if (credit.next_steps().empty() || credit.next_steps(0) == kNever) return;
-  wire::Pace& pace = paces_[rows.batches(0).rank()];
-  if (rows.pace().sent_ns() >= pace.sent_ns()) pace = rows.pace();
+  AgentNews& latest = agents_[rows.batches(0).rank()];
+  if (rows.pace().sent_ns() >= latest.pace.sent_ns()) latest = {rows.pace(), rows.own_time()};
 }
 
 // The older ring keeps a rank, whichever comes first, so that every leaf makes the same choice. A
@@ -231,7 +232,10 @@ wire::Progress TileBuffer::progress(net::Time now) const {
     if (processes_[place].dropped_until != dropped_until) continue;
     add_ranks(*progress.mutable_dropping(), RankRange{ranks_.first + place, 1});
   }
-  for (const auto& [rank, pace] : paces_) join_pace(*progress.mutable_pace(), pace);
+  for (const auto& [rank, news] : agents_) {
+    join_pace(*progress.mutable_pace(), news.pace);
+    join_own_time(*progress.mutable_agents(), news.own_time);
+  }
   const auto holds = [&](const HeardProcess& process) {
     return process.next_step == complete && process.owes_rows();
   };

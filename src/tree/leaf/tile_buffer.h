@@ -85,6 +85,10 @@ class TileBuffer {
     std::shared_ptr<const std::string> data;
     uint64_t end_step = 0;
   };
+  struct AgentNews {
+    wire::Pace pace;
+    wire::OwnTime own_time;
+  };
   struct Slot {
     Slab slab;  // None if there is no row.
     uint32_t row = 0;
@@ -107,7 +111,7 @@ class TileBuffer {
   std::vector<Slot> slots_;
   std::deque<Parcel> parcels_;
   std::map<std::string, std::shared_ptr<const RegionTable>> tables_;
-  std::map<uint32_t, wire::Pace> paces_;  // Each agent's latest, by its first rank here.
+  std::map<uint32_t, AgentNews> agents_;  // By each one's first rank here.
   uint32_t ring_rows_ = 0;
   bool may_drop_ = false;
   uint64_t flush_through_ = 0;

@@ -170,8 +170,18 @@ void Root::start_block(BlockOrder order) {
   }
   order.whereabouts = whereabouts_if_hung(clock_.progress());
   order.trials = trials_;
+  note_own_time();
   job_ = std::make_shared<BlockJob>(*header_, ledger_, order);
   follow(job_->start());
+}
+
+// The busiest agent and aggregator may share a core. Processes that wait for room are no real run.
+void Root::note_own_time() {
+  const wire::Progress& progress = clock_.progress();
+  if (!progress.may_drop() || header_->no_clock()) return;
+  const wire::OwnTime &agents = progress.agents(), &aggregators = progress.aggregators();
+  ledger_.set_tracer_us(std::max(ledger_.tracer_us(), agents.total_us() + aggregators.total_us()));
+  ledger_.set_tracer_burst_us(agents.burst_us() + aggregators.burst_us());
 }
 
 void Root::append_uncodable_step() {

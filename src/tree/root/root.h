@@ -31,6 +31,8 @@ class Root : public std::enable_shared_from_this<Root> {
   bool may_rest() const;
   void note_heartbeat() { liveness_.note_heartbeat(io_.now()); }
   bool has_all_replies() const { return liveness_.has_all_replies(); }
+  // The serial of the last heartbeat that every leaf is known to have heard.
+  uint64_t last_wave() const { return clock_.progress().heartbeat(); }
   const wire::Plan& plan() const { return plan_; }
 
   void take_reply(const wire::HeartbeatReply& reply);
@@ -51,6 +53,7 @@ class Root : public std::enable_shared_from_this<Root> {
   void announce_new_plan();
   void start_next();
   void start_block(BlockOrder order);
+  void note_own_time();
   void append_uncodable_step();
   void append_dropped_steps();
   void append_gap(uint64_t end_step, format::Gap::Cause cause, const wire::Ranks& lacking);

@@ -37,6 +37,11 @@ constexpr int kMostHurries = 4;
 
 // What a tree of the usual size takes with room to spare.
 constexpr int64_t kMostRowsASecond = 200'000;
+// A row takes about 3 µs from a core of its agent and its leaf, and a block 10 ms besides. So ticks
+// grow until a run makes only this many rows a second, or they are of the usual length,
+constexpr int64_t kQuietRowsASecond = 200;
+// but a short run still gets this many of them.
+constexpr int64_t kTicksOfAge = 32;
 // Ticks get shorter again only by this many levels or more.
 constexpr uint32_t kLevelsToShorten = 2;
 
@@ -253,6 +258,10 @@ bool ScheduleChooser::steps_are_common_again(const Situation& at) {
 uint32_t ScheduleChooser::least_level(const Schedule& schedule, const Situation& at) const {
   uint32_t level = std::max(least_level_, schedule.least_tick_level);
   while (at.ranks * (1s / 1ns) > kMostRowsASecond * tick_ns_at(level)) ++level;
+  const int64_t age_ns = at.progress.pace().sent_ns() - at.progress.pace().opened_ns();
+  while (level < kUsualTickLevel && at.ranks * (1s / 1ns) > kQuietRowsASecond * tick_ns_at(level) &&
+         tick_ns_at(level + 1) * kTicksOfAge <= age_ns)
+    ++level;
   return level;
 }
 

@@ -28,6 +28,11 @@ Plan::Change Plan::learn(const wire::Plan& other) {
     for (uint32_t aggregator = 0; aggregator < aggregators_; ++aggregator) {
       if (!std::ranges::binary_search(plan_.absent(), aggregator)) present_.push_back(aggregator);
     }
+    // Every inner node but the top lives with a tile.
+    busy_.assign(aggregators_, false);
+    busy_[plan_.root()] = true;
+    for (uint32_t tile = 0; has_tree() && tile < tiling().tiles(); ++tile)
+      busy_[owner({0, tile})] = true;
   }
   if (change.settled) plan_.set_block_steps(other.block_steps());
   plan_.set_released(released);

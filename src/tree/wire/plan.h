@@ -40,6 +40,9 @@ class Plan {
   bool has_tree() const { return plan_.ranks() != 0; }
   Tiling tiling() const { return {plan_.ranks(), plan_.tile_ranks(), plan_.fan_in()}; }
   uint32_t owner(TreeNode node) const;
+  bool has_nodes(uint32_t aggregator) const {
+    return aggregator < busy_.size() && busy_[aggregator];
+  }
   uint64_t released() const { return plan_.released(); }
   bool ended() const { return plan_.ended(); }
   Schedule schedule() const { return schedule_of(plan_.schedule()); }
@@ -64,6 +67,7 @@ class Plan {
   wire::Plan plan_;
   RunClock clock_;
   std::vector<uint32_t> present_;
+  std::vector<bool> busy_;  // By aggregator: it has a node.
 };
 
 // Puts the run's name and the sender's plan and clock on a message, and sends it.
