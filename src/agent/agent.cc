@@ -22,6 +22,8 @@ constexpr size_t kRingsAhead = 3;
 constexpr net::Time kStart = 3s;
 // A ring must last until the next look, even if steps suddenly get this short.
 constexpr net::Time kSuddenStep = 1ms;
+constexpr net::Time kTellAll = 15s;
+constexpr size_t kHostsToSkipBeats = 4;
 constexpr uint32_t kContacts = 4;
 // An agent that is itself starved gets few answers from anyone, and accuses nobody.
 constexpr uint32_t kAnswersBeforeAccusing = 3;
@@ -172,7 +174,9 @@ void Agent::adopt_rings() {
     if (schedule_.by_clock()) source.watch.follow(schedule_, clock_ahead(), io_.now());
     ring->release(plan_.released());
     Stream& stream = streams_[plan_.tiling().tile_of(status.rank)];
-    stream.sources.push_back(std::move(source));
+    source.rank = status.rank;
+    const auto later = std::ranges::upper_bound(stream.sources, source.rank, {}, &Source::rank);
+    stream.sources.insert(later, std::move(source));
     stream.leaf.reset();
   }
 }
@@ -228,13 +232,13 @@ void Agent::poll(uint32_t tile, Stream& stream) {
     if (due || schedule_.by_clock()) source.ring->follow(schedule_, run_clock_ns());
     statuses.push_back(source.ring->status());
     source.next_step = std::max(source.next_step, source.ring->released());
-    if (due) source.watch.renew();
   }
-  const bool sends = due || is_urgent(stream, statuses);
+  const bool sends = (due && !may_skip_beat(stream, statuses)) || is_urgent(stream, statuses);
   for (size_t i = 0; i < statuses.size(); ++i) {
-    stream.sources[i].watch.look(statuses[i], sends || now - found_at_ < kStart, now);
+    stream.sources[i].watch.look(statuses[i], due || sends || now - found_at_ < kStart, now);
   }
   stream.look_at = now + time_to_look(stream, statuses, due);
+  if (due) stream.due_at = plan_.clock().next_beat(now);
   if (!sends) return;
 
   // A repeat keeps its serial, so that a slow answer still counts.
@@ -243,14 +247,27 @@ void Agent::poll(uint32_t tile, Stream& stream) {
     stream.waiting_since = now;
     stream.hellos_answered = 0;
   }
-  // All agents are due at the same moments, so a leaf wakes once for many, and their ranks, which
-  // wait for each other, are disturbed once.
-  if (due) stream.due_at = plan_.clock().next_beat(now);
   wire::Message message;
   *message.mutable_rows() = gather_rows(stream, statuses);
   message.mutable_rows()->set_tile(tile);
   *message.mutable_rows()->mutable_own_time() = own_time_.read(io_, plan_.released());
   post(io_, cluster_.aggregators[leaf], cluster_.run, plan_, std::move(message));
+}
+
+// A message costs a leaf far more than its rows do. So where several hosts share one, they leave
+// out every other beat while all their processes move on. A hang shows in `status` no later for
+// that.
+bool Agent::may_skip_beat(const Stream& stream, std::span<const RingStatus> statuses) const {
+  const auto moves_on = [](const RingStatus& status) {
+    return status.state != ProcessState::kRunning || net::Time(status.open_for_ns) < kBeat;
+  };
+  const bool is_shared = statuses.size() * kHostsToSkipBeats <=
+                         std::min(plan_.tiling().tile_ranks, plan_.tiling().ranks);
+  const bool has_stepped = ready_steps(statuses) > stream.ready_when_due;
+  return is_shared && run_clock_ns() / kBeat.count() % 2 == 1 &&
+         stream.answered_at > io_.now() - kBeat - kLate && stream.in_step && !stream.needs_plan &&
+         !stop_deadline_ && stream.due_at != net::kAtOnce &&
+         (schedule_.by_clock() ? std::ranges::all_of(statuses, moves_on) : has_stepped);
 }
 
 // A block's last row should not wait for the beat, so looks close in on the time that the pace
@@ -322,6 +339,13 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
       stream.in_step
           ? std::max<uint64_t>(1, rows_per_message(statuses, stream.row_bytes) / statuses.size())
           : 0;
+  // What seldom changes goes with a block's last row, and now and then for one that closes early.
+  const net::Time now = io_.now();
+  const uint64_t sent = std::ranges::min_element(stream.sources, {}, &Source::next_step)->next_step;
+  const bool in_full = !stream.in_step || stop_deadline_ ||
+                       now - stream.told_all_at >= std::min((now - found_at_) / 2, kTellAll) ||
+                       plan_.block_start(ready_steps(statuses)) > sent;
+  if (in_full) stream.told_all_at = now;
 
   for (size_t i = 0; i < statuses.size(); ++i) {
     Source& source = stream.sources[i];
@@ -344,14 +368,17 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
     batch.set_state(static_cast<wire::Rows::State>(status.state));
     batch.set_dropped_until(status.dropped_until);
     batch.set_unreadable(static_cast<uint32_t>(status.unreadable));
-    if (auto seen = source.watch.news(status, plan_.released(), stream.in_step, io_.now())) {
-      *batch.mutable_observation() = *std::move(seen);
-      add_calls(source.ring->calls(), *batch.mutable_observation());
-    }
+    source.watch.describe(status, plan_.released(), stream.in_step, in_full, now, batch);
+    if (batch.has_observation()) add_calls(source.ring->calls(), *batch.mutable_observation());
     batch.set_first_step(source.next_step);
     batch.set_steps(std::min(share, steps_to_send(stream, source, status)));
-    if (batch.steps() == 0) continue;
 
+    const size_t table_bytes = status.regions.size();
+    if (std::exchange(source.told_table_bytes, table_bytes) == table_bytes && table_bytes > 0 &&
+        !in_full) {
+      batch.set_told_table_bytes(table_bytes);
+      continue;
+    }
     if (rows.tables().empty() || *rows.tables().rbegin() != status.regions) {
       rows.add_tables(std::string(status.regions));
     }

@@ -38,16 +38,18 @@ class Agent : public net::Node {
  private:
   struct Source {
     std::unique_ptr<Ring> ring;
+    uint32_t rank = 0;
     uint64_t next_step = 0;  // The first one that the leaf lacks.
     // What the leaf was last told.
     uint64_t told_steps = 0;
+    size_t told_table_bytes = 0;
     ProcessState told_state = ProcessState::kRunning;
     ProcessWatch watch{};
   };
 
   // The rings of one tile, and the exchange with its leaf.
   struct Stream {
-    std::vector<Source> sources;
+    std::vector<Source> sources;  // By rank.
     std::optional<uint32_t> leaf;
     uint64_t serial = 0;
     bool in_step = false;  // The leaf has answered the last message, so rows are worth sending.
@@ -56,6 +58,7 @@ class Agent : public net::Node {
     bool resends = false;     // The tile has moved, and the next block waits for its rows.
     // By this leaf or an earlier one.
     net::Time answered_at = net::Time::min();
+    net::Time told_all_at{};
     net::Time due_at = net::kAtOnce;
     net::Time look_at = net::kAtOnce;  // If the rings may hold something urgent before that.
     // The steps that all had ready when a message was last due, and their gain since the time
@@ -75,6 +78,7 @@ class Agent : public net::Node {
   void follow_plan(Plan::Change change);
   void poll(uint32_t tile, Stream& stream);
   net::Time time_to_look(Stream& stream, std::span<const RingStatus> statuses, bool due) const;
+  bool may_skip_beat(const Stream& stream, std::span<const RingStatus> statuses) const;
   bool is_urgent(const Stream& stream, std::span<const RingStatus> statuses) const;
   wire::Rows gather_rows(Stream& stream, std::span<const RingStatus> statuses) const;
   uint64_t credit_end(const Stream& stream) const;

@@ -3,8 +3,6 @@
 #include <string>
 #include <utility>
 
-#include "model/packed_regions.h"
-
 namespace laggard::tree {
 namespace {
 
@@ -20,18 +18,9 @@ constexpr int kMostTimePerLoss = 40;
 constexpr double kUnusualSleepShare = 0.02;
 constexpr net::Time kUnusualSilence = 20ms;
 // What is usual fades, so that a long sleep hides no later stop.
-constexpr double kFading = 0.98;
+constexpr double kFading = 0.995;
 // Enough for the steps of a few blocks. In a long outage the oldest go.
 constexpr size_t kMostIntervals = 512;
-
-// A host's processes mostly have one table, which is then unpacked once.
-const Region* region_at(std::string_view packed, int32_t place) {
-  thread_local std::string last_packed;
-  thread_local std::vector<Region> table;
-  if (place < 0) return nullptr;
-  if (packed != last_packed) table = unpack_regions(last_packed = packed);
-  return std::cmp_less(place, table.size()) ? &table[place] : nullptr;
-}
 
 bool is_interval(net::Time lost, net::Time length) {
   return lost >= kLeastLoss && lost * kMostTimePerLoss >= length;
@@ -136,38 +125,31 @@ void ProcessWatch::close_interval(uint64_t end_step, net::Time now) {
   off_core_ = stopped_for_ = {};
 }
 
-std::optional<wire::Observation> ProcessWatch::news(const RingStatus& status, uint64_t released,
-                                                    bool leaf_is_current, net::Time now) {
+void ProcessWatch::describe(const RingStatus& status, uint64_t released, bool leaf_is_current,
+                            bool in_full, net::Time now, wire::Rows::Batch& batch) {
+  // A handle makes no call that its ring notes, but it has moved on whenever it ends a step.
+  net::Time stay(std::max<int64_t>(status.open_for_ns, 0));
+  if (status.pid == 0 && status.open_region < 0 && steps_ > 0)
+    stay = std::min(stay, now - stepped_at_);
+  batch.set_open_for_ms(stay / 1ms);
+  if (status.open_region >= 0) batch.set_open_region(status.open_region);
+  batch.set_stopped(stopped_);
+
   std::erase_if(intervals_, [&](const auto& interval) {
     return interval.first_step() + interval.steps() <= released;
   });
   if (!leaf_is_current) told_through_ = 0;
   const bool new_interval = !intervals_.empty() && intervals_.back().first_step() >= told_through_;
-  if (leaf_is_current && !new_interval && ended_ == told_ended_ && !is_stale_) {
-    return std::nullopt;
-  }
-
-  wire::Observation observation;
+  if (leaf_is_current && !new_interval && ended_ == told_ended_ && !in_full) return;
+  wire::Observation& observation = *batch.mutable_observation();
   observation.set_group(std::string(status.group));
   observation.set_executable(std::string(status.executable));
   observation.set_threads(counts_ ? counts_->busy_threads() : 0);
-  observation.set_stopped(stopped_);
-  // A handle makes no call that its ring notes, but it has moved on whenever it ends a step.
-  net::Time stay(std::max<int64_t>(status.open_for_ns, 0));
-  if (status.pid == 0 && status.open_region < 0 && steps_ > 0)
-    stay = std::min(stay, now - stepped_at_);
-  observation.set_open_for_ms(stay / 1ms);
-  if (const Region* open = region_at(status.regions, status.open_region)) {
-    observation.set_open_region(open->name);
-    observation.set_in_wait(open->kind == RegionKind::kWait);
-  }
   for (const wire::Observation::Interval& interval : intervals_) {
     if (interval.first_step() >= told_through_) *observation.add_intervals() = interval;
   }
   told_through_ = open_step_;
   told_ended_ = ended_;
-  is_stale_ = false;
-  return observation;
 }
 
 void add_calls(const std::vector<RegionCalls>& calls, wire::Observation& observation) {

@@ -9,7 +9,7 @@
 #include "agent/scheduler_counts.h"
 #include "net/node.h"
 #include "recorder/ring.h"
-#include "tree/wire/observation.pb.h"
+#include "tree/wire/rows.pb.h"
 
 namespace laggard::tree {
 
@@ -20,12 +20,10 @@ class ProcessWatch {
   // Call it with each fresh status. The scheduler's counts are cumulative, so they are read only if
   // `reads_counts`, or to see a stop end.
   void look(const RingStatus& status, bool reads_counts, net::Time now);
-  // What the leaf should be told now, if anything. Unless `leaf_is_current`, that is everything
-  // about the steps from `released` on.
-  std::optional<wire::Observation> news(const RingStatus& status, uint64_t released,
-                                        bool leaf_is_current, net::Time now);
-  // The next news will say where the process is, even if there is nothing else.
-  void renew() { is_stale_ = true; }
+  // Says where the process is, and adds an observation if there is news or `in_full`. Unless
+  // `leaf_is_current`, that has every interval from step `released` on.
+  void describe(const RingStatus& status, uint64_t released, bool leaf_is_current, bool in_full,
+                net::Time now, wire::Rows::Batch& batch);
   bool is_stopped() const { return stopped_ && !ended_; }
   // The latest time at which its last step may have ended.
   net::Time stepped_at() const { return stepped_at_; }
@@ -71,7 +69,6 @@ class ProcessWatch {
   std::deque<wire::Observation::Interval> intervals_;
   uint64_t told_through_ = 0;  // The leaf has been sent the intervals that start below this step.
   bool told_ended_ = false;
-  bool is_stale_ = true;
 };
 
 void add_calls(const std::vector<RegionCalls>& calls, wire::Observation& observation);

@@ -5,8 +5,6 @@
 
 #include <fstream>
 
-#include "model/packed_regions.h"
-
 namespace laggard::tree {
 namespace {
 
@@ -17,7 +15,6 @@ class Watched : public ::testing::Test {
  protected:
   Watched() {
     status_.pid = 7;
-    status_.regions = regions_;
     pass(0ms, 0ms, 0);
   }
   ~Watched() override { std::filesystem::remove_all(proc_); }
@@ -39,14 +36,15 @@ class Watched : public ::testing::Test {
   }
 
   wire::Observation news(bool leaf_is_current = true, uint64_t released = 0) {
-    return watch_.news(status_, released, leaf_is_current, now_).value_or(wire::Observation{});
+    batch_.Clear();
+    watch_.describe(status_, released, leaf_is_current, false, now_, batch_);
+    return batch_.observation();
   }
 
   const std::filesystem::path proc_ = ::testing::TempDir() + "proc" + std::to_string(getpid());
-  const std::string regions_ =
-      pack_regions(std::vector<Region>{{"a"}, {"halo", RegionKind::kWait}});
   ProcessWatch watch_{proc_};
   RingStatus status_;
+  wire::Rows::Batch batch_;
   net::Time now_{}, ran_{}, waited_{}, idle_waited_{};
 };
 
@@ -66,10 +64,10 @@ TEST_F(Watched, AStoppedProcessIsSeenWhereItIsAndItsStepKeepsTheTime) {
   status_.open_region = 1;
   status_.open_for_ns = 3'000'000'000;
   for (int i = 0; i < 30; ++i) pass(0ms, 0ms, 0, 'T');
-  const wire::Observation seen = news();
-  EXPECT_TRUE(seen.stopped() && seen.in_wait());
-  EXPECT_EQ(seen.open_region(), "halo");
-  EXPECT_EQ(seen.open_for_ms(), 3000);
+  news();
+  EXPECT_TRUE(batch_.stopped());
+  EXPECT_EQ(batch_.open_region(), 1);
+  EXPECT_EQ(batch_.open_for_ms(), 3000);
   pass(0ms, 0ms, 1);
   EXPECT_NEAR(news().intervals(0).stopped_us(), 3e6, 1e5);
 }
@@ -94,7 +92,8 @@ TEST_F(Watched, AHandleThatEndsStepsIsNotStuck) {
   status_.open_for_ns = 26'000'000'000;
   pass(0ms, 0ms, 1);
   pass(0ms, 0ms, 0);
-  EXPECT_EQ(news(false).open_for_ms(), 100);
+  news();
+  EXPECT_EQ(batch_.open_for_ms(), 100);
 }
 
 TEST_F(Watched, AnIntervalIsSentOnceUnlessALeafMayLackIt) {

@@ -252,7 +252,7 @@ void Aggregator::learn(const wire::Plan& plan) {
 // In a large run the root speaks to all only when something is amiss, so that its load does not
 // grow with their number. A failure then takes one heartbeat longer to find.
 bool Aggregator::is_large() const {
-  return plan_.has_tree() && cluster_.aggregators.size() > 2 * size_t{plan_.tiling().fan_in};
+  return plan_.has_tree() && cluster_.aggregators.size() > plan_.tiling().fan_in + 1;
 }
 
 void Aggregator::tell_below(const wire::Message& message) {
@@ -334,14 +334,15 @@ void Aggregator::send_heartbeats(bool may_relay) {
   if (!is_answered()) log_.check_stores();  // The root itself may be deaf.
   is_relayed_ =
       may_relay && is_large() && root_->has_all_replies() && root_->last_wave() == heartbeats_sent_;
-  if (!is_relayed_) root_->note_heartbeat();
   wire::Message message;
   message.mutable_heartbeat()->set_timeout_ms(failure_timeout_.for_load(now) / 1ms);
   message.mutable_heartbeat()->set_next_ms(next / 1ms);
   message.mutable_heartbeat()->set_serial(++heartbeats_sent_);
   message.mutable_heartbeat()->set_relayed(is_relayed_);
   for (uint32_t index = 0; index < cluster_.aggregators.size(); ++index) {
-    if (!is_relayed_ || index == index_ || !plan_.has_nodes(index)) to_aggregator(index, message);
+    const bool is_asked = !is_relayed_ || !plan_.has_nodes(index);
+    if (is_asked) root_->note_heartbeat(index);
+    if (is_asked || index == index_) to_aggregator(index, message);
   }
 }
 

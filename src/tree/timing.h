@@ -22,8 +22,8 @@ inline constexpr net::Time kHelloPause = 250ms;
 inline constexpr net::Time kFirstHelloPause = 2ms;
 // While all is well, the roles wake only on the *beat*, which is the same moment on every host:
 // agents send their rows, and the root then sends one heartbeat. Ranks that wait for each other pay
-// once for delays that coincide. It bounds the age of what `status` shows, and two fit into
-// kSilence.
+// once for delays that coincide. It bounds the age of what `status` shows. Two fit into
+// kSilence, since an agent may skip one.
 inline constexpr net::Time kBeat = 1280ms;
 inline constexpr net::Time kRowsArrive = 30ms;
 inline constexpr net::Time kTaskRetry = 1s;
@@ -67,12 +67,12 @@ inline constexpr net::Time kExclusion = 30s;
 // Nothing has moved for so long that the application may hang, so what is whole is saved.
 inline constexpr net::Time kHang = 6s;
 // A rank counts as silent.
-inline constexpr net::Time kSilence = 3s;
+inline constexpr net::Time kSilence = 3500ms;
 // Rows are not given up until nothing has moved for this long, which outlasts a failover, a
 // restart, or everyone's reconnecting after an outage.
 inline constexpr net::Time kStall = 10s;
 // The same for a run that was told to end, if every agent has stayed in touch for all that time.
-inline constexpr net::Time kLastRows = kSilence + 500ms;
+inline constexpr net::Time kLastRows = kSilence + kLate;
 
 // How long a role waits to see its rows saved after SIGTERM, and how long aggregators stay to pass
 // on that the run has ended.

@@ -2,6 +2,8 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "sim/deployment.h"
 #include "tree/timing.h"
 #include "tree/wire/plan.h"
@@ -25,9 +27,19 @@ Scenario eight_tiles(uint64_t blocks) {
   return scenario;
 }
 
+// An aggregator for each tile, and one more for the root.
+Scenario many_tiles(uint32_t tiles, uint64_t blocks) {
+  Scenario scenario = eight_tiles(blocks);
+  scenario.ranks = tiles * scenario.settings.tile_ranks;
+  scenario.hosts = tiles;
+  scenario.aggregators = tiles + 1;
+  return scenario;
+}
+
 // A run whose messages to and from aggregators are overheard.
 struct Watched {
-  Watched(uint64_t seed, uint64_t blocks) : world(seed, false), scenario(eight_tiles(blocks)) {
+  Watched(uint64_t seed, uint64_t blocks) : Watched(seed, eight_tiles(blocks)) {}
+  Watched(uint64_t seed, const Scenario& chosen) : world(seed, false), scenario(chosen) {
     spdlog::set_level(spdlog::level::off);
     world.on_delivery = [this](const Delivery& delivery) {
       const auto message =
@@ -36,6 +48,7 @@ struct Watched {
       const bool had_tree = plan.has_tree();
       failovers += plan.learn(message->plan()).owners && had_tree;
       heartbeats += message->has_heartbeat();
+      ++received[delivery.machine];
       on_message(*message);
     };
   }
@@ -66,6 +79,7 @@ struct Watched {
   tree::Plan plan{scenario.aggregators};
   int failovers = 0;
   int heartbeats = 0;
+  std::map<size_t, int> received;  // By machine.
   std::function<void(const tree::wire::Message&)> on_message = [](const auto&) {};
 };
 
@@ -77,6 +91,33 @@ TEST(Heartbeats, AreSparserBetweenBlocks) {
   run.heartbeats = 0;
   run.world.run_until(20s + 6 * tree::kBeat);
   EXPECT_EQ(run.heartbeats, 6 * (run.scenario.aggregators - 1));
+}
+
+TEST(Heartbeats, BringTheBusiestProcessFewMoreMessagesInAFarLargerRun) {
+  const auto most_messages = [](uint32_t tiles) {
+    Watched run(1, many_tiles(tiles, 3));
+    run.world.run_until(10s);
+    run.received.clear();
+    run.world.run_until(42s);
+    EXPECT_GE(run.plan.released(), 32);
+    EXPECT_EQ(run.failovers, 0);
+    return std::ranges::max(std::views::values(run.received));
+  };
+  EXPECT_LE(most_messages(128), 2 * most_messages(16));
+}
+
+TEST(Failover, HoldsUpABlockOfALargeRunForLessThanThreeSeconds) {
+  constexpr Time kLastRow = 32s;
+  for (Time before = 0ms; before <= 3s; before += 600ms) {
+    for (uint32_t victim = 0; victim <= 8; ++victim) {
+      Watched run(1, many_tiles(8, 3));
+      run.world.run_until(kLastRow - before);
+      run.deployment.aggregators[victim]->pause(1h);
+      EXPECT_TRUE(run.world.run_until(kLastRow + 3s, [&] { return run.plan.released() >= 32; }))
+          << "aggregator " << victim << ", " << before / 1ms << " ms before";
+      EXPECT_EQ(run.failovers, 1) << "aggregator " << victim;
+    }
+  }
 }
 
 TEST(Failover, NeverComesOfALoadThatStarvesEveryMachine) {

@@ -46,17 +46,19 @@ std::vector<std::string> place_stores(const Allocation& hosts) {
   return names;
 }
 
-std::vector<std::string> place_aggregators(const Allocation& hosts, uint32_t tiles,
+std::vector<std::string> place_aggregators(const Allocation& hosts, const Tiling& tiling,
                                            uint32_t count) {
+  const uint32_t tiles = tiling.weighted_tiles();
   const size_t needed = count != 0 ? count : aggregators_for(tiles);
   if (needed <= hosts.spare.size() * kMaxAggregatorsOnHost) {
     const bool one_basket = hosts.spare.size() == 1 && needed > 1 && !hosts.busy.empty();
     return one_basket ? around_one_spare(hosts, tiles, count) : deal(hosts.spare, needed);
   }
   // Beside the application, a burst of coding delays every rank by as long as it lasts. One tile
-  // for each aggregator makes the bursts short and simultaneous.
+  // for each aggregator makes the bursts short and simultaneous, and the root has none.
   const std::vector<std::string> all = by_preference(hosts);
-  const size_t wanted = count != 0 ? count : std::max(needed, std::min<size_t>(tiles, all.size()));
+  const size_t wanted =
+      count != 0 ? count : std::max(needed, std::min<size_t>(tiling.tiles() + 1, all.size()));
   return deal(all, std::min(wanted, all.size() * kMaxAggregatorsOnHost));
 }
 

@@ -59,16 +59,18 @@ void keep_most_telling(std::vector<Whereabouts> places, wire::Progress& progress
 // Ranks come in rising order. This runs for every rank with each heartbeat, so it allocates little.
 void add_process(std::vector<Whereabouts>& places, const HeardProcess& process, uint32_t rank) {
   const bool finished = process.state == wire::Rows::FINISHED;
-  const wire::Observation& seen =
-      finished ? wire::Observation::default_instance() : process.observed.latest();
-  const State living = seen.stopped() ? State::kStopped : State::kRunning;
+  static const Region kNone;
+  const bool is_inside = !finished && process.table && process.open_region < process.table->size();
+  const Region& open = is_inside ? (*process.table)[process.open_region] : kNone;
+  const bool wait = open.kind == RegionKind::kWait;
+  const State living = process.stopped ? State::kStopped : State::kRunning;
   const State state = finished                            ? State::kFinished
                       : process.state == wire::Rows::DIED ? State::kDead
                                                           : living;
-  const auto stay_ms = static_cast<int64_t>(seen.open_for_ms());
-  const auto same = find_place(places, state, seen.in_wait(), seen.open_region());
+  const auto stay_ms = finished ? 0 : static_cast<int64_t>(process.open_for_ms);
+  const auto same = find_place(places, state, wait, open.name);
   if (same == places.end()) {
-    places.push_back({{{rank, 1}}, 1, state, seen.open_region(), seen.in_wait(), stay_ms, stay_ms});
+    places.push_back({{{rank, 1}}, 1, state, open.name, wait, stay_ms, stay_ms});
     return;
   }
   if (same->ranks.back().end() == rank) {

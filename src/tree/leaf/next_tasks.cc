@@ -25,9 +25,10 @@ void NextTasks::note(const wire::Task& task) {
 
 std::vector<wire::Task> NextTasks::take_guesses(const TileBuffer& tile) {
   std::vector<wire::Task> guesses;
-  // Other runs are ahead only after an outage, when a wrong guess would delay their recovery.
-  if (tile.may_drop()) return guesses;
   for (Latest& latest : latest_) {
+    // A real run is a block ahead only after an outage, when a wrong guess would delay its
+    // recovery.
+    if (tile.may_drop() && latest.task.end_step() != tile.released()) continue;
     const uint64_t end = 2 * latest.task.end_step() - latest.task.block().first_step();
     const auto has_rows = [end](const HeardProcess& process) { return process.next_step >= end; };
     if (!latest.guess_is_due || !std::ranges::all_of(tile.processes(), has_rows)) continue;

@@ -1,6 +1,7 @@
-// Guesses a leaf's census and summary of the next block from those of the last ones. Processes that
-// wait for room keep a block ahead, so the leaf can work those out while the root waits for other
-// leaves and the stores. A guess is used only if the root then asks for the very same. One thread.
+// Guesses a leaf's census and summary of the next block from those of the last ones. The leaf
+// works those out as soon as it has the rows, while the root still waits for other leaves or the
+// stores, so that of a block's three tasks only the encoding waits for the slowest leaf. A guess is
+// used only if the root then asks for the very same. One thread.
 #pragma once
 
 #include <array>

@@ -53,11 +53,13 @@ TEST_F(NextTasksTest, DoesNotGuessAfterAChange) {
   EXPECT_TRUE(next_.take_guesses(tile_).empty());
 }
 
-TEST_F(NextTasksTest, DoesNotGuessForProcessesThatNeverWait) {
+TEST_F(NextTasksTest, GuessesOnlyTheBlockThatIsNextForProcessesThatNeverWait) {
   receive(3 * kSteps, /*may_drop=*/true);
   next_.note(summary(0));
   next_.note(summary(1));
   EXPECT_TRUE(next_.take_guesses(tile_).empty());
+  tile_.release(2 * kSteps);
+  EXPECT_EQ(next_.take_guesses(tile_).size(), 1);
 }
 
 }  // namespace

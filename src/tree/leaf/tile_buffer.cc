@@ -107,6 +107,13 @@ void TileBuffer::take(wire::Rows rows, net::Time now, wire::Credit& credit) {
   for (const wire::Rows::Batch& batch : rows.batches()) {
     HeardProcess* process = senders.emplace_back(claim(batch, host));
     if (!process) continue;
+    if (batch.told_table_bytes() != 0) {
+      if (batch.told_table_bytes() != process->table_bytes) return;
+    } else if (batch.table() < tables.size()) {
+      const auto& table = tables[batch.table()];
+      if (!process->table || table->size() >= process->table->size()) process->table = table;
+      process->table_bytes = rows.tables(static_cast<int>(batch.table())).size();
+    }
     process->heard_at = now;
     process->dropped_until = std::clamp(batch.dropped_until(), process->dropped_until, kNever - 1);
     if (process->state == wire::Rows::RUNNING && batch.recorded() >= process->recorded) {
@@ -114,13 +121,11 @@ void TileBuffer::take(wire::Rows rows, net::Time now, wire::Credit& credit) {
       process->state = batch.state();
       process->unreadable = static_cast<Lack>(batch.unreadable());
     }
-    if (batch.has_observation() && batch.state() == process->state) {
-      process->observed.take(batch.observation(), released_);
-    }
-    if (batch.steps() > 0 && batch.table() < tables.size()) {
-      const auto& table = tables[batch.table()];
-      if (!process->table || table->size() >= process->table->size()) process->table = table;
-    }
+    if (batch.state() != process->state) continue;
+    process->stopped = batch.stopped();
+    process->open_region = batch.has_open_region() ? batch.open_region() : UINT32_MAX;
+    process->open_for_ms = batch.open_for_ms();
+    if (batch.has_observation()) process->observed.take(batch.observation(), released_);
   }
   take_rows(rows, senders);
   for (const HeardProcess* process : senders)

@@ -26,6 +26,10 @@ struct HeardProcess {
   uint64_t recorded = 0;
   uint64_t dropped_until = 0;
   wire::Rows::State state = wire::Rows::RUNNING;
+  bool stopped = false;
+  uint32_t open_region = UINT32_MAX;
+  uint64_t open_for_ms = 0;
+  size_t table_bytes = 0;  // As it was last sent.
   std::shared_ptr<const RegionTable> table;
   std::shared_ptr<const std::string> host;  // Null until it has been heard of.
   int64_t opened_unix_ns = 0;
@@ -75,6 +79,7 @@ class TileBuffer {
 
   wire::Progress progress(net::Time now) const;
   RankRange ranks() const { return ranks_; }
+  uint64_t released() const { return released_; }
   bool may_drop() const { return may_drop_; }
   std::span<const HeardProcess> processes() const { return processes_; }
   // Empty unless `steps` is a block's worth within the credit.

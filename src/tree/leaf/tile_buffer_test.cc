@@ -140,5 +140,21 @@ TEST_F(TileBufferTest, LeavesOutAnImpossibleValueAndASecondClaimToARank) {
   EXPECT_EQ(census(2).steps(1).lacking().ranges(0).first(), 0);
 }
 
+TEST_F(TileBufferTest, TakesNothingThatRestsOnATableWhichItLacks) {
+  const auto answers = [&](uint32_t told_table_bytes) {
+    wire::Rows rows;
+    rows.add_batches()->set_rank(tile_.ranks().first);
+    rows.mutable_batches(0)->set_opened_unix_ns(100);
+    rows.mutable_batches(0)->set_told_table_bytes(told_table_bytes);
+    wire::Credit credit;
+    tile_.take(rows, {}, credit);
+    return !credit.next_steps().empty();
+  };
+  EXPECT_FALSE(answers(6));
+  offer({.rank = tile_.ranks().first, .steps = {}, .rows = {}});
+  EXPECT_TRUE(answers(6));
+  EXPECT_FALSE(answers(9));
+}
+
 }  // namespace
 }  // namespace laggard::tree

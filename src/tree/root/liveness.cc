@@ -29,11 +29,10 @@ Liveness::Liveness(uint32_t aggregators, uint32_t self, const wire::Plan& inheri
   if (inherited.epoch() != 0 && !is_rival) peers_[inherited.root()].given_up = true;
 }
 
-void Liveness::note_heartbeat(net::Time now) {
-  for (Peer& peer : peers_) {
-    peer.heard_at = now - silence_of(peer, now);
-    peer.owes_reply = true;
-  }
+void Liveness::note_heartbeat(uint32_t aggregator, net::Time now) {
+  Peer& peer = peers_.at(aggregator);
+  peer.heard_at = now - silence_of(peer, now);
+  peer.owes_reply = true;
 }
 
 bool Liveness::has_all_replies() const {

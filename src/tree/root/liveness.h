@@ -22,8 +22,8 @@ class Liveness {
   void set_timeout(net::Time timeout) { timeout_ = timeout; }
   // How long nobody is suspected after a change.
   void set_settling(net::Time settling) { settling_ = settling; }
-  // The root asks all for a word. Silence counts only while one is owed.
-  void note_heartbeat(net::Time now);
+  // The root asks it for a word. Silence counts only while one is owed.
+  void note_heartbeat(uint32_t aggregator, net::Time now);
   // Whether all but those that were given up have answered it.
   bool has_all_replies() const;
   // Returns how much later than a heartbeat this came after its last reply, unless it was absent.

@@ -28,7 +28,7 @@ TEST(Liveness, KeepsOneThatFlapsOutForLongerEachTime) {
   Liveness liveness(2, 0, {}, kEarly);
   for (const net::Time at : {2s, 4s, 6s}) {
     liveness.heard_from(1, at);
-    liveness.note_heartbeat(at + kHeartbeat);
+    liveness.note_heartbeat(1, at + kHeartbeat);
   }
   for (net::Time at = 7s; at <= 16s; at += 1s) {
     liveness.heard_from(1, at);
@@ -47,7 +47,7 @@ TEST(Liveness, WaitsLongerForAFirstReplyAndForSeveralAtOnce) {
   for (const uint32_t aggregator : {1, 2}) liveness.heard_from(aggregator, 3s);
   EXPECT_THAT(liveness.review({}, 8, true, 3s), IsEmpty());
   liveness.heard_from(3, 3s);
-  liveness.note_heartbeat(3s + kHeartbeat);
+  for (const uint32_t aggregator : {1, 2, 3}) liveness.note_heartbeat(aggregator, 3s + kHeartbeat);
   EXPECT_THAT(liveness.review({}, 8, true, 5s), IsEmpty());
   EXPECT_THAT(liveness.review({}, 8, true, 5500ms), ElementsAre(1, 2, 3));
 }
