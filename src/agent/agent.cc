@@ -279,9 +279,11 @@ net::Time Agent::time_to_look(Stream& stream, std::span<const RingStatus> status
     stream.steps_a_beat = ready - std::min(ready, std::exchange(stream.ready_when_due, ready));
   net::Time time = kBeat;
   for (size_t i = 0; i < statuses.size(); ++i) {
-    if (statuses[i].patient || stream.sources[i].watch.is_stopped()) return {};
-    const bool may_step = statuses[i].state == ProcessState::kRunning && !schedule_.by_clock();
-    if (may_step) time = std::min<net::Time>(time, statuses[i].capacity_rows * kSuddenStep);
+    const bool runs = statuses[i].state == ProcessState::kRunning;
+    const bool awaits_names = !runs && statuses[i].ready_steps < statuses[i].steps;
+    if (statuses[i].patient || awaits_names || stream.sources[i].watch.is_stopped()) return {};
+    if (runs && !schedule_.by_clock())
+      time = std::min<net::Time>(time, statuses[i].capacity_rows * kSuddenStep);
   }
   if (schedule_.by_clock() || ready == kNever) return time;
   const uint64_t pace =

@@ -43,7 +43,10 @@ void allow_many_connections() {
 class EventLoop::Impl final : public Link::Owner {
  public:
   explicit Impl(const LoopOptions& options)
-      : tls_(options.secret), tick_(options.tick), workers_(options.worker_threads) {
+      : tls_(options.secret),
+        tick_(options.tick),
+        keep_alive_(options.keep_alive),
+        workers_(options.worker_threads) {
     if (options.listen) listen(*options.listen);
   }
 
@@ -94,6 +97,7 @@ class EventLoop::Impl final : public Link::Owner {
   }
 
   void wake_on(int signal) {
+    serves_ = true;
     if (!wakers_) wakers_.emplace(context_, signal);
     wakers_->async_wait([this](const error_code& cancelled, int number) {
       if (!cancelled) wake_on(number);
@@ -134,7 +138,7 @@ class EventLoop::Impl final : public Link::Owner {
   }
 
   // Asio's timed wait returns each second, which lets `finished` depend on other threads. A node
-  // that is served has no use for that.
+  // that is served, or woken by a signal, has no use for that.
   void await_event(Clock::time_point until) {
     if (!serves_) {
       context_.run_one_until(until);
@@ -153,7 +157,7 @@ class EventLoop::Impl final : public Link::Owner {
   }
 
   void dial(const Address& to) {
-    const auto link = std::make_shared<Link>(*this, to, tcp::socket(context_), tls_);
+    const auto link = std::make_shared<Link>(*this, to, tcp::socket(context_), tls_, keep_alive_);
     links_.emplace(to, link);
     link->dial(failures_.contains(to) ? kRedialDelay : Time::zero());
   }
@@ -191,7 +195,7 @@ class EventLoop::Impl final : public Link::Owner {
         return;
       }
       const Address name = kInboundMark + std::to_string(++accepted_);
-      const auto link = std::make_shared<Link>(*this, name, std::move(socket), tls_);
+      const auto link = std::make_shared<Link>(*this, name, std::move(socket), tls_, keep_alive_);
       links_.emplace(name, link);
       link->accept();
       accept_next();
@@ -211,6 +215,7 @@ class EventLoop::Impl final : public Link::Owner {
   Node* node_ = nullptr;
   bool serves_ = false;
   const Time tick_;
+  const std::chrono::seconds keep_alive_;
   Time ticked_at_{};
   std::chrono::system_clock::time_point ticked_on_wall_;
   std::optional<asio::signal_set> wakers_;

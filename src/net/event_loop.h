@@ -17,6 +17,8 @@ struct LoopOptions {
   std::optional<Address> listen;  // Port 0 takes a free one. Clients do not listen.
   Time tick = std::chrono::milliseconds(20);
   unsigned worker_threads = 1;
+  // The kernels at both ends of an idle link probe it so often, to notice a lost host.
+  std::chrono::seconds keep_alive{5};
 };
 
 class EventLoop : public Io {

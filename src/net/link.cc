@@ -28,7 +28,7 @@ constexpr size_t kMostBytesAtOnce = size_t{256} << 10;
 // An idle link reads into this much, and a shorter message shares a record with its neighbours.
 constexpr size_t kSmallBytes = size_t{8} << 10;
 
-void tune(asio::ip::tcp::socket& socket) {
+void tune(asio::ip::tcp::socket& socket, std::chrono::seconds keep_alive) {
   const auto set = [&](int level, int option, int value) {
     setsockopt(socket.native_handle(), level, option, &value, sizeof value);
   };
@@ -37,7 +37,7 @@ void tune(asio::ip::tcp::socket& socket) {
   set(IPPROTO_TCP, TCP_USER_TIMEOUT, 5000);
   // An idle root and its stores say nothing. Their kernels notice a lost host without waking them.
   set(SOL_SOCKET, SO_KEEPALIVE, 1);
-  set(IPPROTO_TCP, TCP_KEEPIDLE, 5);
+  set(IPPROTO_TCP, TCP_KEEPIDLE, static_cast<int>(keep_alive.count()));
   set(IPPROTO_TCP, TCP_KEEPINTVL, 2);
 }
 
@@ -65,13 +65,15 @@ bool Link::attempt(Step step) {
   }
 }
 
-Link::Link(Owner& owner, Address peer, asio::ip::tcp::socket socket, Tls& tls)
+Link::Link(Owner& owner, Address peer, asio::ip::tcp::socket socket, Tls& tls,
+           std::chrono::seconds keep_alive)
     : owner_(owner),
       peer_(std::move(peer)),
       socket_(std::move(socket)),
       session_(tls),
       resolver_(socket_.get_executor()),
-      timer_(socket_.get_executor()) {}
+      timer_(socket_.get_executor()),
+      keep_alive_(keep_alive) {}
 
 void Link::dial(Time delay) {
   if (delay > Time::zero() && quick_redials_ == 0) quick_redials_ = kQuickRedials;
@@ -124,7 +126,7 @@ void Link::limit_opening_time() {
 }
 
 void Link::start(TlsSession::Side side) {
-  tune(socket_);
+  tune(socket_, keep_alive_);
   session_.start(side);
   take({});
 }

@@ -29,7 +29,8 @@ class Link : public std::enable_shared_from_this<Link> {
     ~Owner() = default;
   };
 
-  Link(Owner& owner, Address peer, boost::asio::ip::tcp::socket socket, Tls& tls);
+  Link(Owner& owner, Address peer, boost::asio::ip::tcp::socket socket, Tls& tls,
+       std::chrono::seconds keep_alive);
 
   // Exactly one of these starts the link.
   void dial(Time delay);
@@ -75,6 +76,7 @@ class Link : public std::enable_shared_from_this<Link> {
   TlsSession session_;
   boost::asio::ip::tcp::resolver resolver_;
   boost::asio::steady_timer timer_;
+  const std::chrono::seconds keep_alive_;
   int quick_redials_ = 0;
   bool open_ = false;
   bool refused_ = false;

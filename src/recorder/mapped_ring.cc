@@ -27,9 +27,10 @@ class ProcessHandles {
   std::optional<size_t> add(int64_t pid) {
     // The call's number on x86-64 and aarch64 alike, which glibc 2.28's headers lack.
     constexpr int kPidfdOpen = 434;
+    if (!ends_) ends_.emplace(epoll_create1(EPOLL_CLOEXEC));
     const Descriptor& handle = handles_.emplace_back(static_cast<int>(syscall(kPidfdOpen, pid, 0)));
     epoll_event end{.events = EPOLLIN | EPOLLONESHOT, .data = {.u64 = ended_.size()}};
-    if (!can_keep_open(handle) || epoll_ctl(ends_.get(), EPOLL_CTL_ADD, handle.get(), &end) != 0) {
+    if (!can_keep_open(handle) || epoll_ctl(ends_->get(), EPOLL_CTL_ADD, handle.get(), &end) != 0) {
       handles_.pop_back();
       return std::nullopt;
     }
@@ -42,13 +43,14 @@ class ProcessHandles {
     constexpr int64_t kOneLookNs = 2'000'000;
     if (now_ns - asked_ns_ >= kOneLookNs) {
       asked_ns_ = now_ns;
-      for (epoll_event end{}; epoll_wait(ends_.get(), &end, 1, 0) > 0;) ended_[end.data.u64] = true;
+      for (epoll_event end{}; epoll_wait(ends_->get(), &end, 1, 0) > 0;)
+        ended_[end.data.u64] = true;
     }
     return ended_[place] ? std::nullopt : std::optional(asked_ns_);
   }
 
  private:
-  const Descriptor ends_{epoll_create1(EPOLL_CLOEXEC)};
+  std::optional<Descriptor> ends_;
   std::deque<Descriptor> handles_;
   std::vector<bool> ended_;
   int64_t asked_ns_ = 0;
