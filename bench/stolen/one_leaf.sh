@@ -1,5 +1,5 @@
 #!/bin/bash
-# What a large run's leaf and one of its agents take from their cores: 2,048 ranks on 16 hosts, played
+# What a large run's leaf and one of its agents take from their cores: 1,024 ranks on 8 hosts, played
 # on one machine. In a built checkout, with four cores or more:
 #
 #     one_leaf.sh [steps|ticks] [SECONDS] [FLAGS OF THE AGGREGATOR...]
@@ -16,14 +16,14 @@ cluster=(--cluster "$work/cluster.json") run=(--aggregators "127.0.0.1:$((port +
 for store in 0 1 2; do
   taskset -c "$others" build/laggard store "${cluster[@]}" --index $store --data "$work/store$store" 2>/dev/null &
 done
-for host in {0..15}; do
+for host in {0..7}; do
   mkdir -m 700 "$work/$host"
   taskset -c "$( ((host == 0)) && echo "$agent_core" || echo "$others")" \
     build/laggard agent "${cluster[@]}" "${run[@]}" --rings "$work/$host" --host "host$host" 2>/dev/null &
-  LAGGARD_RINGS=$work/$host taskset -c "$others" "$work/ranks" $((host * 128)) 128 2048 $start "$seconds" "$kind" &
+  LAGGARD_RINGS=$work/$host taskset -c "$others" "$work/ranks" $((host * 128)) 128 1024 $start "$seconds" "$kind" &
 done
 for core in "$leaf_core" "$agent_core"; do taskset -c "$core" "$work/probe" $((start + seconds)) >"$work/$core.log" & done
-taskset -c "$leaf_core" build/laggard aggregator "${cluster[@]}" "${run[@]}" --index 0 --tile-ranks 2048 \
+taskset -c "$leaf_core" build/laggard aggregator "${cluster[@]}" "${run[@]}" --index 0 \
   --expected-seconds 43200 "${@:3}" 2>"$work/said"
 grep -m 2 -o "settled.*due" "$work/said"
 "$here/slowdown.py" $((start + 10)) $((start + seconds - 2)) "$work"/*.log

@@ -4,6 +4,15 @@
 
 namespace laggard::tree {
 
+// A run has an aggregator for each small tile only where they share the ranks' cores. Small tiles
+// then halve what the busiest core loses, for 2 to 3% more bytes.
+Tiling RunSettings::tiling(uint32_t ranks, size_t aggregators) const {
+  Tiling tiling = choose_tiling(ranks, tile_ranks, fan_in);
+  if (tile_ranks == 0 && aggregators > tiling.weighted_tiles())
+    tiling.tile_ranks = Tiling{}.tile_ranks;
+  return tiling;
+}
+
 void check_budget(const RunSettings& settings, uint32_t ranks) {
   // A header and one coarse window, which also takes about a byte for each rank.
   constexpr uint64_t kFirstRecordsBytes = 4096;

@@ -24,7 +24,7 @@ struct RunSettings {
   uint64_t block_seconds = 120;     // A block closes after this long, however few steps it has.
   uint64_t deadline_seconds = 900;  // Rows that are this much later than others' become a gap.
 
-  Tiling tiling(uint32_t ranks) const { return choose_tiling(ranks, tile_ranks, fan_in); }
+  Tiling tiling(uint32_t ranks, size_t aggregators = 1) const;
 };
 
 // Throws Error if the budget could not hold even one window of so many ranks.

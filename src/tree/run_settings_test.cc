@@ -13,5 +13,11 @@ TEST(Budget, RefusesOneThatHoldsNothing) {
   EXPECT_NO_THROW(check_budget({.expected_steps = 4'320'000}, 32'768));
 }
 
+TEST(RunSettings, TilesAreSmallWhereEachCanHaveAnAggregator) {
+  EXPECT_EQ(RunSettings{}.tiling(32'768, 5).tile_ranks, 2048);
+  EXPECT_EQ(RunSettings{}.tiling(32'768, 33).tile_ranks, 1024);
+  EXPECT_EQ(RunSettings{.tile_ranks = 4096}.tiling(32'768, 33).tile_ranks, 4096);
+}
+
 }  // namespace
 }  // namespace laggard::tree

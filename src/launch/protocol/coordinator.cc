@@ -239,9 +239,10 @@ void Coordinator::assign(uint32_t number) {
     assignment.add_aggregators()->set_address(address);
   }
   if (options_.aggregators.empty()) {
-    const Tiling tiling = choose_tiling(launch.set.ranks(), options_.tile_ranks, 0);
+    const uint32_t tiles =
+        choose_tiling(launch.set.ranks(), options_.tile_ranks, 0).weighted_tiles();
     for (const std::string& host :
-         place_aggregators(allocation, tiling, options_.aggregator_count)) {
+         place_aggregators(allocation, tiles, options_.aggregator_count)) {
       *assignment.add_aggregators() = place_on(host, take_offer(host));
     }
   }

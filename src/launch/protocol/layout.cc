@@ -46,9 +46,8 @@ std::vector<std::string> place_stores(const Allocation& hosts) {
   return names;
 }
 
-std::vector<std::string> place_aggregators(const Allocation& hosts, const Tiling& tiling,
+std::vector<std::string> place_aggregators(const Allocation& hosts, uint32_t tiles,
                                            uint32_t count) {
-  const uint32_t tiles = tiling.weighted_tiles();
   const size_t needed = count != 0 ? count : aggregators_for(tiles);
   if (needed <= hosts.spare.size() * kMaxAggregatorsOnHost) {
     const bool one_basket = hosts.spare.size() == 1 && needed > 1 && !hosts.busy.empty();
@@ -58,7 +57,7 @@ std::vector<std::string> place_aggregators(const Allocation& hosts, const Tiling
   // for each aggregator makes the bursts short and simultaneous, and the root has none.
   const std::vector<std::string> all = by_preference(hosts);
   const size_t wanted =
-      count != 0 ? count : std::max(needed, std::min<size_t>(tiling.tiles() + 1, all.size()));
+      count != 0 ? count : std::max(needed, std::min<size_t>(tiles + 1, all.size()));
   return deal(all, std::min(wanted, all.size() * kMaxAggregatorsOnHost));
 }
 

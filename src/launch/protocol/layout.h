@@ -5,8 +5,6 @@
 #include <string>
 #include <vector>
 
-#include "model/tiling.h"
-
 namespace laggard::launch {
 
 inline constexpr uint32_t kMaxAggregatorsOnHost = 16;
@@ -24,7 +22,6 @@ struct Allocation {
 std::vector<std::string> place_stores(const Allocation& hosts);
 
 // The host of each aggregator. `count` is the user's choice, or zero.
-std::vector<std::string> place_aggregators(const Allocation& hosts, const Tiling& tiling,
-                                           uint32_t count);
+std::vector<std::string> place_aggregators(const Allocation& hosts, uint32_t tiles, uint32_t count);
 
 }  // namespace laggard::launch

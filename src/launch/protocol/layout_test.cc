@@ -10,8 +10,6 @@ namespace {
 
 using testing::ElementsAre;
 
-Tiling tiles(uint32_t count) { return {count * Tiling{}.tile_ranks}; }
-
 TEST(Layout, StoresTakeThreeHostsEvenIfOnlyOneIsSpare) {
   EXPECT_THAT(place_stores({{"s"}, {"a", "b", "c"}}), ElementsAre("s", "c", "b"));
   EXPECT_THAT(place_stores({{}, {"a", "b"}}), ElementsAre("b", "a", "b"));
@@ -22,26 +20,24 @@ TEST(Layout, TheOnlySpareHostNeverGetsTwoStores) {
 }
 
 TEST(Layout, AggregatorsStayOnSpareHostsWhileTheyFit) {
-  EXPECT_THAT(place_aggregators({{"s", "t"}, {"a"}}, tiles(32), 0),
-              ElementsAre("s", "t", "s", "t", "s"));
+  EXPECT_THAT(place_aggregators({{"s", "t"}, {"a"}}, 32, 0), ElementsAre("s", "t", "s", "t", "s"));
 }
 
 TEST(Layout, SomeAggregatorsOutliveTheOnlySpareHost) {
-  EXPECT_THAT(place_aggregators({{"s"}, {"a", "b"}}, tiles(1), 0), ElementsAre("s", "s", "b"));
-  EXPECT_THAT(place_aggregators({{"s"}, {"a"}}, tiles(32), 3), ElementsAre("s", "s", "a"));
-  const std::vector<std::string> hosts = place_aggregators({{"s"}, {"a", "b", "c"}}, tiles(64), 0);
+  EXPECT_THAT(place_aggregators({{"s"}, {"a", "b"}}, 1, 0), ElementsAre("s", "s", "b"));
+  EXPECT_THAT(place_aggregators({{"s"}, {"a"}}, 32, 3), ElementsAre("s", "s", "a"));
+  const std::vector<std::string> hosts = place_aggregators({{"s"}, {"a", "b", "c"}}, 64, 0);
   EXPECT_EQ(std::ranges::count(hosts, "s"), kMaxAggregatorsOnHost);
   EXPECT_THAT(std::span(hosts).subspan(kMaxAggregatorsOnHost), ElementsAre("c", "b"));
 }
 
 TEST(Layout, BesideTheApplicationEachAggregatorTakesOneTile) {
-  EXPECT_THAT(place_aggregators({{}, {"a", "b", "c", "d"}}, tiles(3), 0),
-              ElementsAre("d", "c", "b", "a"));
-  EXPECT_THAT(place_aggregators({{}, {"a"}}, tiles(1), 0), ElementsAre("a", "a"));
+  EXPECT_THAT(place_aggregators({{}, {"a", "b", "c", "d"}}, 3, 0), ElementsAre("d", "c", "b", "a"));
+  EXPECT_THAT(place_aggregators({{}, {"a"}}, 1, 0), ElementsAre("a", "a"));
 }
 
 TEST(Layout, NoHostGetsMoreAggregatorsThanItHasPorts) {
-  const std::vector<std::string> hosts = place_aggregators({{"s"}, {"a"}}, tiles(1024), 0);
+  const std::vector<std::string> hosts = place_aggregators({{"s"}, {"a"}}, 1024, 0);
   EXPECT_EQ(std::ranges::count(hosts, "s"), kMaxAggregatorsOnHost);
   EXPECT_EQ(std::ranges::count(hosts, "a"), kMaxAggregatorsOnHost);
 }

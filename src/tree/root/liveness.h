@@ -19,6 +19,7 @@ class Liveness {
   Liveness(uint32_t aggregators, uint32_t self, const wire::Plan& inherited, net::Time now,
            bool is_rival = false);
 
+  size_t aggregators() const { return peers_.size(); }
   void set_timeout(net::Time timeout) { timeout_ = timeout; }
   // How long nobody is suspected after a change.
   void set_settling(net::Time settling) { settling_ = settling; }

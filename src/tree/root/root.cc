@@ -264,7 +264,7 @@ void Root::append_header() {
   header.set_run(run_);
   header.set_identity(identity_.empty() ? fmt::format("{:x}", log_.epoch()) : identity_);
   header.set_ranks(ranks_heard_);
-  const Tiling tiling = settings_.tiling(ranks_heard_);
+  const Tiling tiling = settings_.tiling(ranks_heard_, liveness_.aggregators());
   header.set_tile_ranks(tiling.tile_ranks);
   header.set_fan_in(tiling.fan_in);
   header.set_no_clock(settings_.no_clock);
