@@ -29,13 +29,14 @@ struct Flags {
   uint16_t port = 0;
 };
 
-view::Pulse take_pulse(const net::Cluster& cluster, const std::string& name) {
+view::Pulse take_pulse(const net::Cluster& cluster, const std::string& name,
+                       tree::RootContact& contact) {
   // Only the run's own cluster file names its aggregators.
   if (cluster.run != name || cluster.aggregators.empty()) {
     return {std::ranges::any_of(store::check_health(cluster).runs,
                                 [&](const auto& run) { return run.name == name && run.has_root; })};
   }
-  const auto root = tree::ask_root(cluster);
+  const auto root = contact.ask();
   return root ? view::Pulse{true, tree::whereabouts_of(root->status().progress())} : view::Pulse{};
 }
 
@@ -79,7 +80,7 @@ view::Api open_run(const TraceFlags& flags, const std::string& name, size_t runs
   if (!flags.live(name)) return {title, flags.open(name), {}, runs};
   const net::Cluster cluster = flags.cluster().cluster();
   return {title, flags.open(std::make_shared<view::KeptLog>(flags.source(name))),
-          view::Live{std::bind_front(take_pulse, cluster, name),
+          view::Live{std::bind_front(take_pulse, cluster, name, tree::RootContact(cluster)),
                      std::bind_front(advise, cluster, name)},
           runs};
 }

@@ -45,8 +45,4 @@ class RootContact {
   std::shared_ptr<RootWatcher> watcher_;
 };
 
-inline std::optional<wire::Message> ask_root(const net::Cluster& cluster) {
-  return RootContact(cluster).ask();
-}
-
 }  // namespace laggard::tree
