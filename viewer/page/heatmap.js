@@ -12,7 +12,7 @@ import {
 } from "./format.js";
 import { DAMAGE_PIXELS, levelOf, RAMP, scaleFor } from "./palette.js";
 import { colour, penOf, ticks } from "./plot.js";
-import { clamp, holds, membersOf, parseSpans, spanOf } from "./span.js";
+import { clamp, holds, spanOf } from "./span.js";
 
 /** @import {Model} from "./model.js" */
 /** @import {Scale} from "./palette.js" */
@@ -201,24 +201,23 @@ function drawRings(plot, model) {
   plot.pen.globalAlpha = 1;
 }
 
-/** Frames the ranks that a moving load lay on at each of its moments, and joins the largest frames.
- * @param {Plot} plot @param {Model} model */
-function drawPath(plot, { marked, feeds, run }) {
+/** Frames the ranks that a moving load lay on at each of its moments. Where most of them lie
+ * together, a line joins the moments. @param {Plot} plot @param {Model} model */
+function drawPath(plot, { marked, feeds }) {
   const lanes = feeds.lanes.value;
   if (!lanes || !marked?.path?.length) return;
-  const [frames, line] = [new Path2D(), new Path2D()];
+  const drawing = new Path2D();
+  const line = new Path2D();
   for (const moment of marked.path) {
-    const bands = lanes.bandsOf(membersOf(parseSpans(moment.ranks, run.ranks) ?? []));
-    const boxes = bands.map((band) => plot.rectangle(spanOf(moment), band));
-    for (const box of boxes.slice(0, MOST_FRAMES)) frames.rect(...box);
-    if (boxes.length === 0) continue;
+    const bands = lanes.bandsOf(moment.ranks);
+    const boxes = bands.slice(0, MOST_FRAMES).map((band) => plot.rectangle(spanOf(moment), band));
+    for (const box of boxes) drawing.rect(...box);
+    if (!(2 * bands[0]?.count > bands.reduce((sum, { count }) => sum + count, 0))) continue;
     const [left, top, width, height] = boxes[0];
     line.lineTo(left + width / 2, top + height / 2);
   }
-  outline(plot, frames, "select");
-  plot.pen.setLineDash([5, 3]);
-  outline(plot, line, "select");
-  plot.pen.setLineDash([]);
+  drawing.addPath(line);
+  outline(plot, drawing, "select");
 }
 
 /** Frames the selected cell, or the row or column if only a rank or a step is selected.

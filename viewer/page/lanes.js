@@ -1,6 +1,7 @@
 // Which rank lies where down the heat map, and which host and group it belongs to.
 
 import { whole } from "./format.js";
+import { membersOf, parseSpans } from "./span.js";
 
 /** @import {Placement, Run} from "./api.js" */
 /** @import {Span} from "./span.js" */
@@ -33,6 +34,9 @@ export class Places {
 }
 
 export class Lanes {
+  /** @type {Map<string, Span[]>} */
+  #bands = new Map();
+
   /**
    * @param {Places} places @param {string} order
    * @param {?number[]} given Each rank's lane, unless they are in their own order or by host.
@@ -58,8 +62,12 @@ export class Lanes {
     return order === "group" ? places.groupNames[places.groupOf[rank]] : whole(rank);
   }
 
-  /** The stretches of lanes that these ranks fill, the longest first. @param {number[]} ranks */
-  bandsOf(ranks) {
+  /** The stretches of lanes that these ranks fill, the longest first.
+   * @param {string} text Such as "3-5,40". */
+  bandsOf(text) {
+    const known = this.#bands.get(text);
+    if (known) return known;
+    const ranks = membersOf(parseSpans(text, this.laneOfRank.length) ?? []);
     /** @type {Span[]} */
     const bands = [];
     for (const lane of Uint32Array.from(
@@ -69,6 +77,7 @@ export class Lanes {
       if (last && last.first + last.count === lane) last.count++;
       else bands.push({ first: lane, count: 1 });
     }
+    this.#bands.set(text, bands);
     return bands.sort((a, b) => b.count - a.count);
   }
 
