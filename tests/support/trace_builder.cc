@@ -138,6 +138,7 @@ void TraceBuilder::add_block(const std::vector<Region>& regions, const Grid& ste
                              Range<size_t> planes, const BlockOptions& options) {
   const StepRange span = {ledger_.next_step(), planes.count};
   ledger_.set_next_step(span.end());
+  ledger_.set_tracer_burst_us(options.tracer_burst_us);
   format::Manifest manifest;
   format::Block& block = *manifest.mutable_block();
   block = std::exchange(next_block_, {});

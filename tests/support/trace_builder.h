@@ -29,6 +29,7 @@ struct BlockOptions {
   std::vector<Calls> calls{};                // For each region, the same in every block.
   bool scheduler_read = false;               // Implied by `interference`.
   std::vector<Interference> interference{};  // In the run's step numbers, each inside one block.
+  uint32_t tracer_burst_us = 0;
 };
 
 struct RunOptions {

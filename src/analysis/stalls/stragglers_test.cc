@@ -156,6 +156,16 @@ TEST(Stragglers, OneInTheLastStepMayGoOn) {
   EXPECT_THAT(to_json_line(trace, found.episodes[0]), HasSubstr("\"ongoing\":true"));
 }
 
+TEST(Stragglers, OneThatTheTracerMayHaveCausedIsMarked) {
+  Grid grid = kCalm.grid();
+  slow_down(grid, {20, 1}, {5, 1}, {1, 1}, 3);
+  slow_down(grid, {40, 1}, {9, 1}, {1, 1}, 5);
+  const query::Trace trace = trace_of(grid, {.tracer_burst_us = 150'000});
+  const Table table = episode_table(trace, search(trace).episodes, 20);
+  EXPECT_THAT(table.rows,
+              ElementsAre(::testing::Contains("work1"), ::testing::Contains("work1 (tracer?)")));
+}
+
 TEST(Stragglers, BlocksOfOneStepAreSearchedTogether) {
   Grid grid = Model{.ranks = 32, .steps = 12}.grid();
   slow_down(grid, {6, 1}, {20, 1}, {2, 1}, 3);

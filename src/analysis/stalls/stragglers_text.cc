@@ -16,6 +16,12 @@ bool is_ongoing(const query::Trace& trace, const Episode& episode) {
   return episode.steps.end() == trace.block(trace.block_count() - 1).steps().end();
 }
 
+// Whether the tracer kept some core for as long at about that time.
+bool may_be_tracer(const query::Trace& trace, const Episode& episode) {
+  return trace.has_clock() &&
+         episode.excess_ns() <= trace.block(trace.blocks(episode.steps).first).tracer_burst_ns;
+}
+
 std::string hosts_text(const query::Hosts& hosts, const Episode& episode) {
   std::set<uint32_t> places;
   for (const uint32_t rank : episode.ranks) places.insert(hosts.of_rank[rank]);
@@ -28,6 +34,7 @@ std::string region_text(const query::Trace& trace, const Episode& episode) {
   if (episode.elsewhere_ns > 0) text += " and others";
   if (episode.period != 0) text += fmt::format(" (every {} steps)", episode.period);
   if (is_ongoing(trace, episode)) text += " (to the end)";
+  if (may_be_tracer(trace, episode)) text += " (tracer?)";
   return text;
 }
 
@@ -93,7 +100,7 @@ std::string to_json_line(const query::Trace& trace, const Episode& episode) {
   return fmt::format(
       R"({{"first_step":{},"steps":{},"ranks":[{}],"region":{},"excess_ns":{},"worst_rank":{},"ns":{},)"
       R"("exact":{},"usual_ns":{},"elsewhere_ns":{},"all_ranks_excess_ns":{},"host":{},"label":{},)"
-      R"("end_unix_ms":{}{}{}}})"
+      R"("end_unix_ms":{}{}{}{}}})"
       "\n",
       episode.steps.first, episode.steps.count, fmt::join(episode.ranks, ","),
       query::json_string(trace.regions()[episode.column].name), episode.excess_ns(),
@@ -101,7 +108,8 @@ std::string to_json_line(const query::Trace& trace, const Episode& episode) {
       episode.all_ranks_excess_ns, query::json_string(trace.hosts().name_of(episode.worst_rank)),
       time.label, time.end_unix_ms,
       episode.period != 0 ? fmt::format(R"(,"period":{})", episode.period) : "",
-      is_ongoing(trace, episode) ? R"(,"ongoing":true)" : "");
+      is_ongoing(trace, episode) ? R"(,"ongoing":true)" : "",
+      may_be_tracer(trace, episode) ? R"(,"may_be_tracer":true)" : "");
 }
 
 }  // namespace laggard::analysis
