@@ -24,6 +24,7 @@ constexpr net::Time kStart = 3s;
 constexpr net::Time kSuddenStep = 1ms;
 constexpr net::Time kTellAll = 15s;
 constexpr size_t kHostsToSkipBeats = 4;
+constexpr size_t kCountsABeat = 32;
 constexpr uint32_t kContacts = 4;
 // An agent that is itself starved gets few answers from anyone, and accuses nobody.
 constexpr uint32_t kAnswersBeforeAccusing = 3;
@@ -234,8 +235,11 @@ void Agent::poll(uint32_t tile, Stream& stream) {
     source.next_step = std::max(source.next_step, source.ring->released());
   }
   const bool sends = (due && !may_skip_beat(stream, statuses)) || is_urgent(stream, statuses);
-  for (size_t i = 0; i < statuses.size(); ++i) {
-    stream.sources[i].watch.look(statuses[i], due || sends || now - found_at_ < kStart, now);
+  if (due || sends || now - found_at_ < kStart) {
+    watch_processes(stream, statuses);
+  } else {
+    for (size_t i = 0; i < statuses.size(); ++i)
+      stream.sources[i].watch.look(statuses[i], false, now);
   }
   stream.look_at = now + time_to_look(stream, statuses, due);
   if (due) stream.due_at = plan_.clock().next_beat(now);
@@ -252,6 +256,28 @@ void Agent::poll(uint32_t tile, Stream& stream) {
   message.mutable_rows()->set_tile(tile);
   *message.mutable_rows()->mutable_own_time() = own_time_.read(io_, plan_.released());
   post(io_, cluster_.aggregators[leaf], cluster_.run, plan_, std::move(message));
+}
+
+// The scheduler's counts are cumulative, and reading them is half of an agent's work. So processes
+// take turns, unless they are suspects, one of them has lost time, or a block needs the news.
+void Agent::watch_processes(Stream& stream, std::span<const RingStatus> statuses) {
+  const net::Time now = io_.now();
+  const size_t turns = (statuses.size() + kCountsABeat - 1) / kCountsABeat;
+  const size_t turn = run_clock_ns() / kBeat.count() % turns;
+  bool reads_all = now - found_at_ < kStart || stop_deadline_ || completes_block(stream, statuses);
+  for (size_t i = 0; i < statuses.size(); ++i) {
+    ProcessWatch& watch = stream.sources[i].watch;
+    const bool was_suspect = watch.is_suspect(statuses[i]);
+    watch.look(statuses[i], was_suspect || i % turns == turn, now);
+    reads_all |= watch.has_lost_time() && !was_suspect;
+  }
+  for (size_t i = 0; reads_all && i < statuses.size(); ++i)
+    stream.sources[i].watch.look(statuses[i], true, now);
+}
+
+bool Agent::completes_block(const Stream& stream, std::span<const RingStatus> statuses) const {
+  return plan_.block_start(ready_steps(statuses)) >
+         std::ranges::min_element(stream.sources, {}, &Source::next_step)->next_step;
 }
 
 // A message costs a leaf far more than its rows do. So where several hosts share one, they leave
@@ -343,10 +369,9 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
           : 0;
   // What seldom changes goes with a block's last row, and now and then for one that closes early.
   const net::Time now = io_.now();
-  const uint64_t sent = std::ranges::min_element(stream.sources, {}, &Source::next_step)->next_step;
   const bool in_full = !stream.in_step || stop_deadline_ ||
                        now - stream.told_all_at >= std::min((now - found_at_) / 2, kTellAll) ||
-                       plan_.block_start(ready_steps(statuses)) > sent;
+                       completes_block(stream, statuses);
   if (in_full) stream.told_all_at = now;
 
   for (size_t i = 0; i < statuses.size(); ++i) {

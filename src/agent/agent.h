@@ -78,6 +78,8 @@ class Agent : public net::Node {
   void follow_plan(Plan::Change change);
   void poll(uint32_t tile, Stream& stream);
   net::Time time_to_look(Stream& stream, std::span<const RingStatus> statuses, bool due) const;
+  void watch_processes(Stream& stream, std::span<const RingStatus> statuses);
+  bool completes_block(const Stream& stream, std::span<const RingStatus> statuses) const;
   bool may_skip_beat(const Stream& stream, std::span<const RingStatus> statuses) const;
   bool is_urgent(const Stream& stream, std::span<const RingStatus> statuses) const;
   wire::Rows gather_rows(Stream& stream, std::span<const RingStatus> statuses) const;

@@ -1,12 +1,13 @@
 #include "agent/process_watch.h"
 
+#include <algorithm>
 #include <string>
 #include <utility>
 
+#include "tree/timing.h"
+
 namespace laggard::tree {
 namespace {
-
-using namespace std::chrono_literals;
 
 // A sample costs a few microseconds for each thread, and a list of them several times as much.
 constexpr net::Time kSamplePause = 50ms;
@@ -23,7 +24,7 @@ constexpr double kFading = 0.995;
 constexpr size_t kMostIntervals = 512;
 
 bool is_interval(net::Time lost, net::Time length) {
-  return lost >= kLeastLoss && lost * kMostTimePerLoss >= length;
+  return lost >= kLeastLoss && lost * kMostTimePerLoss >= std::min(length, 2 * kBeat);
 }
 
 }  // namespace
@@ -47,6 +48,11 @@ void ProcessWatch::look(const RingStatus& status, bool reads_counts, net::Time n
   }
 }
 
+bool ProcessWatch::is_suspect(const RingStatus& status) const {
+  return has_lost_time_ ||
+         net::Time(status.open_for_ns) > std::min(usual_silence_ + kUnusualSilence, kBeat);
+}
+
 // Threads mostly start early, so they are listed ever more rarely.
 void ProcessWatch::sample(const RingStatus& status, net::Time now) {
   const bool lists =
@@ -55,6 +61,7 @@ void ProcessWatch::sample(const RingStatus& status, net::Time now) {
   const SchedulerCounts::Sample sample = counts_->read(lists);
   const net::Time from = std::exchange(sampled_at_, now), silence(status.open_for_ns);
   const net::Time asleep = std::max(now - from - sample.awake, net::Time{});
+  has_lost_time_ = is_interval(sample.off_core, now - from);
   const bool was_stopped = stopped_;
   stopped_ = finds_stop(sample, silence, now - from);
   if (was_stopped || !stopped_) {
@@ -71,10 +78,10 @@ void ProcessWatch::sample(const RingStatus& status, net::Time now) {
 bool ProcessWatch::finds_stop(const SchedulerCounts::Sample& sample, net::Time silence,
                               net::Time length) {
   const double sleep_share = 1 - 1.0 * sample.awake / length;
-  const bool is_suspect =
+  const bool may_be_stopped =
       sample.awake == 0s || sleep_share > usual_sleep_share_ + kUnusualSleepShare ||
       (sleep_share > kUnusualSleepShare && silence > usual_silence_ + kUnusualSilence);
-  if ((stopped_ || is_suspect) && counts_->is_stopped()) return true;
+  if ((stopped_ || may_be_stopped) && counts_->is_stopped()) return true;
   if (stopped_) return false;
   usual_sleep_share_ = std::max(sleep_share, usual_sleep_share_ * kFading);
   usual_silence_ = std::max(silence, std::chrono::round<net::Time>(usual_silence_ * kFading));

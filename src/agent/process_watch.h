@@ -24,6 +24,10 @@ class ProcessWatch {
   // `leaf_is_current`, that has every interval from step `released` on.
   void describe(const RingStatus& status, uint64_t released, bool leaf_is_current, bool in_full,
                 net::Time now, wire::Rows::Batch& batch);
+  // Whether its counts should be read now: it lost time of late, or is unusually quiet.
+  bool is_suspect(const RingStatus& status) const;
+  // As the last reading of its counts showed.
+  bool has_lost_time() const { return has_lost_time_; }
   bool is_stopped() const { return stopped_ && !ended_; }
   // The latest time at which its last step may have ended.
   net::Time stepped_at() const { return stepped_at_; }
@@ -54,6 +58,7 @@ class ProcessWatch {
   Schedule schedule_;
   net::Time clock_ahead_{};
   bool stopped_ = false;
+  bool has_lost_time_ = false;
   bool ended_ = false;
   uint64_t steps_ = 0;
   net::Time stepped_at_{};

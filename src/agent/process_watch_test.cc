@@ -87,6 +87,17 @@ TEST_F(Watched, AStopThatBeganBetweenTwoLooksCountsFromTheLastCall) {
   EXPECT_EQ(seen.intervals(0).stopped_us(), 450'000);
 }
 
+TEST_F(Watched, ALossOrAnUnusualSilenceMakesASuspect) {
+  status_.open_for_ns = 200'000'000;
+  EXPECT_TRUE(watch_.is_suspect(status_));
+  pass(0ms, 0ms, 1);
+  EXPECT_FALSE(watch_.is_suspect(status_));
+  pass(40ms, 0ms, 1);
+  EXPECT_TRUE(watch_.is_suspect(status_));
+  pass(0ms, 0ms, 1);
+  EXPECT_FALSE(watch_.is_suspect(status_));
+}
+
 TEST_F(Watched, AHandleThatEndsStepsIsNotStuck) {
   status_.pid = 0;
   status_.open_for_ns = 26'000'000'000;
