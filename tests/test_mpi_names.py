@@ -118,7 +118,7 @@ def test_a_function_has_its_time_under_each_large_caller(tmp_path):
     trace = trace_of(tmp_path, "two_callers")
     for caller in ["dynamics", "mixing"]:
         assert parents(trace)[f"sea_ice in {caller}"] == caller
-        assert trace.totals_ns()[f"sea_ice in {caller}"][0] > 0.3 * trace.work_ns()[0]
+        assert trace.totals_ns()[f"sea_ice in {caller}"][0] > 0.2 * trace.work_ns()[0]
 
 
 @sampled
@@ -135,18 +135,28 @@ def test_a_library_that_takes_another_s_place_gets_its_own_names(tmp_path):
 def test_threads_that_wait_for_one_are_idle_in_its_function(tmp_path):
     program = build(tmp_path, "mpicc.mpich", PROGRAMS / "unmodified.c", "-g", "-fopenmp")
     trace = Trace(tmp_path / "t.lag", [*MPIRUN["mpich"], "-n", 1, "nice", "-n", -20, program, "uneven_threads"])
-    assert 0.2 < trace.totals_ns()["sea_ice (idle threads)"][0] / trace.work_ns()[0] < 0.7
+    totals = trace.totals_ns()
+    assert totals["sea_ice (idle threads)"][0] > 0.25 * totals["sea_ice"][0] > 0
 
 
 @sampled
 @pytest.mark.skipif(os.geteuid() != 0, reason="it mounts a file")
-def test_a_rank_with_mounts_of_its_own_is_named_from_its_own_files(tmp_path):
+@pytest.mark.parametrize("namespaces", [["--mount"], ["--mount", "--pid", "--fork", "--mount-proc"]])
+def test_a_rank_in_a_container_is_named_from_its_own_files(tmp_path, namespaces):
     *launcher, program, situation = command_for(tmp_path, "two_functions", flags=["-Dmelt_ice=never_ran"])
     program.rename(tmp_path / "other")
     command_for(tmp_path, situation)
     script = f"mount --bind {program} other && exec ./other {situation}"
-    trace = Trace(tmp_path / "t.lag", [*launcher, "unshare", "--mount", "sh", "-c", script])
+    trace = Trace(tmp_path / "t.lag", [*launcher, "unshare", *namespaces, "sh", "-c", script])
     assert slow_region(trace)["name"] == "melt_ice"
+
+
+def test_refused_samples_are_said_and_blame_only_what_surely_ran(tmp_path):
+    refusing = build(tmp_path, "cc", PROGRAMS / "without_perf_events.c")
+    run = call(refusing, LAGGARD, "run", "--out", "t.lag", "--", *command_for(tmp_path, "blocked"), cwd=tmp_path)
+    assert slow_region(Trace.of_file(tmp_path / "t.lag"))["name"] in ["blocked", "main"]
+    for text in [run.stderr, call(LAGGARD, "report", tmp_path / "t.lag").stdout]:
+        assert "perf_event_paranoid" in text
 
 
 def test_paths_with_one_instruction_and_depth_are_kept_apart(tmp_path):

@@ -24,7 +24,7 @@ static struct Planting plantings[] = {
 #undef PLANT
 
 static int rank = -1;
-static long* calls; /* Of each function, in a file. */
+static long* calls; /* Of each function that has no rank, in a file. */
 static __thread int is_main_thread;
 
 static inline __attribute__((always_inline)) double now(void) {
@@ -36,7 +36,7 @@ static inline __attribute__((always_inline)) double now(void) {
 /* This is part of the function itself, so that the time is truly that function's. */
 static inline __attribute__((always_inline)) void delay(struct Planting* planting) {
   if (!is_main_thread) return;
-  ++calls[planting - plantings];
+  if (planting->rank < 0 && now() > planting->begin) ++calls[planting - plantings];
   if (planting->rank != rank) return;
   const double entered = now();
   const int is_due = entered > planting->begin && entered < planting->end;

@@ -86,15 +86,15 @@ def perf_seconds(program: Program, rank: int) -> dict[str, float]:
 
 
 def small_functions(program: Program) -> list[str]:
-    """Those that were seen to run, and that every rank calls often and through the dynamic linker."""
+    """Those that were seen to run, and that every rank goes on calling often and through the dynamic linker."""
     exported = {line.split()[-1] for line in output("nm", "-D", "--defined-only", program.library).splitlines()
                 if " _Z" in line}
     run(program, [], TRIAL_SECONDS, [])
     seconds = perf_seconds(program, 0)
     small = sorted(symbol for symbol in exported & set(seconds) if seconds[symbol] < 0.1 * TRIAL_SECONDS)
-    run(program, [Planting(symbol) for symbol in small], TRIAL_SECONDS, [])
+    run(program, [Planting(symbol, begin=time.time() + TRIAL_SECONDS * 0.7) for symbol in small], TRIAL_SECONDS, [])
     calls = np.min([np.fromfile(f"calls.{rank}", np.int64)[:len(small)] for rank in range(program.ranks)], axis=0)
-    called = [symbol for symbol, count in zip(small, calls) if 5 < count / TRIAL_SECONDS < 1e5]
+    called = [symbol for symbol, count in zip(small, calls) if 5 < count / (TRIAL_SECONDS * 0.3) < 1e5]
     return list({plain_name(symbol): symbol for symbol in called}.values())
 
 

@@ -43,7 +43,9 @@ void CallPaths::know_code_at(uint64_t address) {
 }
 
 void CallPaths::note_mapping(Mapping mapping) {
+  const size_t file = boost::hash_value(mapping.file);
   if (!map_.replace(std::move(mapping))) return;
+  latest_replacement_ = file;
   code_was_replaced_ = true;
   stacks_.clear();
 }
@@ -104,7 +106,7 @@ const CallPaths::Stack& CallPaths::stack_of(uint16_t number) {
 }
 
 uint64_t CallPaths::key_of(uint16_t site) {
-  size_t key = 0;
+  size_t key = latest_replacement_;
   for (const Frame& frame : stack_of(site)) {
     constexpr uint64_t kSmallestPage = 4096;  // Files are loaded by whole pages.
     boost::hash_combine(key, frame.function->name);
@@ -195,6 +197,14 @@ Name CallPaths::name_of_stretch(uint16_t before, uint16_t after) {
   if (has_seen_python_ && (entry(stack) == nullptr || entry(stack) != entry(earlier)))
     return {{"Python code"}};
   return name_of_frame(stack, innermost_shared(stack, earlier));
+}
+
+bool CallPaths::leads_back(uint16_t before, uint16_t after) {
+  const Stack& stack = stack_of(after);
+  if (stack.empty()) return false;
+  const Frame& shared = stack[innermost_shared(stack, stack_of(before))];
+  const auto earlier = std::ranges::find(stack_of(before), shared.function, &Frame::function);
+  return earlier != stack_of(before).end() && earlier->address >= shared.address;
 }
 
 void CallPaths::learn(Code::Known& known, const Stack& stack, Name* python) {

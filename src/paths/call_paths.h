@@ -43,6 +43,7 @@ class CallPaths {
   bool unwind_new_sites();
   void note_mapping(Mapping mapping);
   const MemoryMap& map() const { return map_; }
+  bool code_was_replaced() const { return code_was_replaced_; }
   bool has_seen_python() const { return has_seen_python_; }
 
   // "MPI_Wait in exchange", after the function that made the call.
@@ -50,7 +51,10 @@ class CallPaths {
   // The innermost function that ran from one site to the other. The same work may end in different
   // calls on different ranks, but it lies in the same function.
   Name name_of_stretch(uint16_t before, uint16_t after);
-  // Equal for all processes of the program that take this path, under any agent.
+  // Whether the stretch leads back in that function. Then the loop may as well be a caller's.
+  bool leads_back(uint16_t before, uint16_t after);
+  // Equal for all processes of the program that take this path, under any agent. A library
+  // that takes another's place changes all keys, since old samples may then name what is gone.
   uint64_t key_of(uint16_t site);
 
   // `python` is the Python function that was running, if that is known.
@@ -78,6 +82,7 @@ class CallPaths {
   MemoryMap map_;
   bool map_is_fresh_ = false;
   bool code_was_replaced_ = false;
+  size_t latest_replacement_ = 0;
   bool has_seen_python_ = false;
   Code& code_;
   Program& program_;

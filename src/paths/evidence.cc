@@ -59,7 +59,8 @@ void count_idle_threads(ByName& main, const Evidence& evidence, Names& names) {
   for (const auto& [name, count] : evidence.beside) {
     const double own = value_of(main, name);
     const double lasted = own + (lags.contains(name) ? explained * lags[name] / sum_of(lags) : 0);
-    const double mean = (own + count) / evidence.threads;
+    // A main thread that only hands the work out is none of the team.
+    const double mean = (own + count) / (own > 0 ? evidence.threads : others);
     const bool is_uneven = count >= kFewestSamples && lasted - mean > kLikely * std::sqrt(lasted);
     if (lasted > 0) main[name] = is_uneven ? mean : lasted;
     if (is_uneven) main[names.part_of(*name, Nature::kIdleThreads)] += lasted - mean;

@@ -39,7 +39,7 @@ bool MemoryMap::replace(Mapping mapping) {
     const bool is_same = was.inode == mapping.inode && was.file == mapping.file &&
                          was.start - was.file_offset == mapping.start - mapping.file_offset;
     if (is_same && was.start <= mapping.start && mapping.end <= was.end) return false;
-    held_code |= !was.file.empty();
+    held_code |= was.state != Mapping::State::kUnopened;
     old = by_end_.erase(old);
   }
   by_end_.emplace(mapping.end, std::move(mapping));

@@ -32,7 +32,7 @@ class MemoryMap {
 
   // Fills gaps from a file in the form of /proc/PID/maps, if it can be read.
   void read(const std::filesystem::path& path);
-  // Takes the place of any code that lay there, and says whether some did.
+  // Takes the place of any code that lay there, and says whether any of that had been seen to run.
   bool replace(Mapping mapping);
 
   // Null if no code lies there.

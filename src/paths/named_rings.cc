@@ -102,6 +102,7 @@ class NamedRing final : public Ring {
     std::shared_ptr<Exchange> exchange = std::make_shared<Exchange>();
     std::string packed_ring_regions{};
     int64_t unix_ahead_ns = 0;
+    int64_t good_through_ns = 0;
     std::deque<Sighting> held{};
     uint64_t ready_steps = 0;
     Schedule schedule{};
@@ -128,6 +129,7 @@ class NamedRing final : public Ring {
     if (status.state != ProcessState::kRunning && !std::exchange(exchange.ended, true)) {
       namer_->hurry();
     }
+    named.good_through_ns = exchange.good_through_ns;
     const size_t sent = named.translator.regions().size();
     bool has_changed =
         exchange.naming && named.translator.learn(std::exchange(exchange.naming, {}));
@@ -160,8 +162,7 @@ class NamedRing final : public Ring {
   void hold_back(RingStatus& status) {
     Named& named = *named_;
     const int64_t now_ns = clock_ns(CLOCK_MONOTONIC);
-    const int64_t ready_ns =
-        std::max(named.translator.naming().good_through_ns, now_ns - kSettlingNs);
+    const int64_t ready_ns = std::max(named.good_through_ns, now_ns - kSettlingNs);
     if (named.held.empty() || named.held.back().steps != status.steps) {
       named.held.push_back({now_ns, status.steps});
     }

@@ -21,6 +21,12 @@ namespace {
 constexpr int64_t kShortestBeatNs = 1'000'000'000;
 constexpr int64_t kLongestBeatNs = 3'000'000'000;
 
+// The agent's own thread sees its rows at about the time of a look.
+constexpr int64_t kSameBeatNs = 50'000'000;
+// A process is steady unless a stretch has gained or lost this share of a beat.
+constexpr double kLeastChange = 0.04;
+constexpr double kFewProcesses = 16;
+
 // A sample costs its thread some 20 microseconds, and a balanced program waits for each. So all
 // threads of a host together take about one in this period, and none takes over a quarter of those.
 // It is not round, so as not to keep step with the program.
@@ -36,7 +42,8 @@ constexpr int kThreadsOfClose = 8;
 constexpr double kLeastDoubt = 0.03;
 constexpr double kCloseNsPerDoubling = 20e9;
 constexpr double kMinuteNs = 60e9;
-// If one of them sleeps, the agent looks where.
+// If one of them sleeps, the agent looks where. That costs as much as sampling so many more.
+constexpr size_t kPeekingWeight = 4;
 constexpr int64_t kPeekNs = 23'000'000;
 
 // The next agent lacks the samples of a third of the run, or of this long.
@@ -60,27 +67,38 @@ class Watches {
     } catch (const std::exception& error) {
       spdlog::warn("cannot name the code of a process: {}", error.what());
       const std::lock_guard lock(exchange->mutex);
-      exchange->naming = std::make_shared<Naming>(
-          Naming{.regions = host_.names.regions(), .good_through_ns = INT64_MAX});
+      exchange->good_through_ns = INT64_MAX;
     }
   }
 
   // Returns how long the next look can wait.
   int64_t look() {
+    // The more processes there are, the more of them differ by chance at any beat.
+    const double least_change =
+        kLeastChange *
+        std::sqrt(std::max(1.0, static_cast<double>(watches_.size()) / kFewProcesses));
+    std::vector<Watch*> looked_at;
     for (Watch& watch : watches_) {
       std::unique_lock lock(watch.exchange->mutex);
       const OwnRegions own_regions = watch.exchange->own_regions;
       watch.ended = watch.exchange->ended;
+      if (!watch.ended && watch.process.is_steady(own_regions, least_change)) {
+        watch.exchange->good_through_ns = now_ns() + kSameBeatNs;
+        continue;
+      }
       lock.unlock();
       watch.process.look(own_regions, watch.ended, thin_period_ns_);
+      looked_at.push_back(&watch);
     }
-    for (Watch& watch : watches_) watch.process.name_meters();
+    for (Watch* watch : looked_at) watch->process.name_meters();
     int64_t wait_ns = kLongestBeatNs;
-    for (Watch& watch : watches_) {
-      auto naming = std::make_shared<const Naming>(watch.process.naming());
-      wait_ns = std::min(wait_ns, watch.process.urgent_look_ns().value_or(wait_ns));
-      const std::lock_guard lock(watch.exchange->mutex);
-      watch.exchange->naming = std::move(naming);
+    for (Watch* watch : looked_at) {
+      auto naming = std::make_shared<const Naming>(watch->process.naming());
+      wait_ns = std::min(wait_ns, watch->process.urgent_look_ns().value_or(wait_ns));
+      const std::lock_guard lock(watch->exchange->mutex);
+      watch->exchange->naming = std::move(naming);
+      watch->exchange->good_through_ns =
+          watch->ended ? INT64_MAX : watch->process.named_through_ns() + kSameBeatNs;
     }
     watches_.remove_if([](const Watch& watch) { return watch.ended; });
     choose_periods();
@@ -108,14 +126,15 @@ class Watches {
 
   void choose_periods() {
     const auto passed_ns = static_cast<double>(now_ns() - std::exchange(chosen_ns_, now_ns()));
-    close_ns_ = close_ns_ * std::exp(-passed_ns / kMinuteNs) +
-                passed_ns * static_cast<double>(close_.size());
+    close_ns_ =
+        close_ns_ * std::exp(-passed_ns / kMinuteNs) +
+        passed_ns * static_cast<double>(close_.size() + (sleepers_.empty() ? 0 : kPeekingWeight));
     const double least_doubt = kLeastDoubt * std::exp2(close_ns_ / kCloseNsPerDoubling);
     unsigned threads = 0;
     close_.clear();
     for (Watch& watch : watches_) {
-      const SampleCollector& collector = watch.process.collector();
-      threads += collector.working_threads() + (collector.runs_python() ? kPythonWeight - 1 : 0);
+      threads += watch.process.threads() +
+                 (watch.process.collector().runs_python() ? kPythonWeight - 1 : 0);
       if (watch.process.doubt() >= least_doubt) close_.push_back(&watch.process);
     }
     std::ranges::stable_sort(close_, std::greater(), &WatchedProcess::doubt);
@@ -126,7 +145,7 @@ class Watches {
     thin_period_ns_ = kPeriodNs * std::bit_ceil(std::max(threads, kFewestThreads));
     for (Watch& watch : watches_) {
       const int64_t close_period_ns =
-          kPeriodNs * (1 + (watch.process.collector().working_threads() - 1) / kThreadsOfClose);
+          kPeriodNs * (1 + (watch.process.threads() - 1) / kThreadsOfClose);
       const bool is_close = std::ranges::find(close_, &watch.process) != close_.end();
       watch.process.sample_every(is_close ? close_period_ns : thin_period_ns_);
     }

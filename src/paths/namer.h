@@ -21,6 +21,8 @@ struct Exchange {
   OwnRegions own_regions = std::make_shared<std::vector<Region>>();
   bool ended = false;
   std::shared_ptr<const Naming> naming;  // Null unless it is new to the ring.
+  // Rows that were there by then, on CLOCK_MONOTONIC, will get no better names.
+  int64_t good_through_ns = 0;
 };
 
 class Namer {

@@ -52,11 +52,6 @@ struct Naming {
       std::make_shared<std::vector<Exception>>();
   std::vector<RegionCalls> calls{};    // For each region, since the start.
   std::optional<uint16_t> stuck_in{};  // The call that has lasted since the look before.
-
-  // Rows that were there by then are best named as this says.
-  int64_t good_through_ns = 0;
-
-  bool is_final() const { return good_through_ns == INT64_MAX; }
 };
 
 }  // namespace laggard::paths

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <cinttypes>
+#include <utility>
 
 namespace laggard::paths {
 namespace {
@@ -20,9 +21,9 @@ constexpr size_t kPeriodsKept = 16;
 
 }  // namespace
 
-SampleCollector::SampleCollector(const PathFile& file, VisitLog& log, CallPaths& paths,
+SampleCollector::SampleCollector(const PathFile& file, int thread, VisitLog& log, CallPaths& paths,
                                  Names& names, int epoll)
-    : file_(file), log_(log), paths_(paths), names_(names), epoll_(epoll) {}
+    : file_(file), thread_(thread), log_(log), paths_(paths), names_(names), epoll_(epoll) {}
 
 void SampleCollector::start() {
   const int pid = paths_.map().pid();
@@ -32,24 +33,27 @@ void SampleCollector::start() {
     is_memory_refused_ = python_ == nullptr;
   }
   threads_.clear();
-  auto main = Sampler::open(
-      file_.thread, python_ ? Sampler::Role::kInterpreter : Sampler::Role::kMain, epoll_, this);
+  auto main = Sampler::open(thread_, python_ ? Sampler::Role::kInterpreter : Sampler::Role::kMain,
+                            epoll_, this);
   is_refused_ = main == nullptr && errno != ESRCH;
   if (main == nullptr) return;
-  threads_.push_back({file_.thread, std::move(main)});
-  std::error_code gone;
-  for (std::filesystem::directory_iterator task(fmt::format("/proc/{}/task", pid), gone), end;
-       task != end; task.increment(gone)) {
-    on_new_thread(std::stoi(task->path().filename()));
-  }
+  threads_.push_back({thread_, std::move(main)});
+  may_have_new_threads_ = true;
 }
 
-void SampleCollector::on_new_thread(int thread) {
-  if (std::ranges::find(threads_, thread, &Thread::id) != threads_.end()) return;
-  auto sampler = Sampler::open(thread, Sampler::Role::kWorker, epoll_, this);
-  if (sampler == nullptr) return;
-  if (period_ns() != 0) sampler->set_period(period_ns());
-  threads_.push_back({thread, std::move(sampler)});
+void SampleCollector::find_new_threads() {
+  std::error_code gone;
+  for (std::filesystem::directory_iterator
+           task(fmt::format("/proc/{}/task", paths_.map().pid()), gone),
+       end;
+       task != end; task.increment(gone)) {
+    const int thread = std::stoi(task->path().filename());
+    if (std::ranges::find(threads_, thread, &Thread::id) != threads_.end()) continue;
+    auto sampler = Sampler::open(thread, Sampler::Role::kWorker, epoll_, this);
+    if (sampler == nullptr) continue;
+    sampler->set_period(period_ns());
+    threads_.push_back({thread, std::move(sampler)});
+  }
 }
 
 void SampleCollector::set_period(int64_t period_ns) {
@@ -107,7 +111,8 @@ void SampleCollector::take() {
     thread.sampler->take(*this);
   }
   threads_.remove_if(
-      [&](const Thread& thread) { return thread.has_ended && thread.id != file_.thread; });
+      [&](const Thread& thread) { return thread.has_ended && thread.id != thread_; });
+  if (!threads_.empty() && std::exchange(may_have_new_threads_, false)) find_new_threads();
   for (Sample& sample : samples_) {
     if (sample.meter) continue;
     if (const std::optional<Span> visit = log_.visit_at(sample.at_ns)) sample.meter = visit->meter;
@@ -151,7 +156,7 @@ void SampleCollector::peek() {
       file_.now.purpose.load().activity != Activity::kWork)
     return;
   const Descriptor file(
-      open(fmt::format("/proc/{}/task/{}/syscall", paths_.map().pid(), file_.thread).c_str(),
+      open(fmt::format("/proc/{}/task/{}/syscall", paths_.map().pid(), thread_).c_str(),
            O_RDONLY | O_CLOEXEC));
   const auto read_state = [&] {
     std::string text(256, '\0');

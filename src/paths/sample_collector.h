@@ -14,8 +14,10 @@ namespace laggard::paths {
 
 class SampleCollector final : private Sampler::Listener {
  public:
-  // `epoll` wakes with this object when take() is due before the next look.
-  SampleCollector(const PathFile& file, VisitLog& log, CallPaths& paths, Names& names, int epoll);
+  // `thread` is the agent's number for the main one. `epoll` wakes with this object when take() is
+  // due before the next look.
+  SampleCollector(const PathFile& file, int thread, VisitLog& log, CallPaths& paths, Names& names,
+                  int epoll);
 
   // Starts the samplers, or changes their period. Zero ends them for good.
   void set_period(int64_t period_ns);
@@ -28,6 +30,7 @@ class SampleCollector final : private Sampler::Listener {
   // Adds the samples in those visits of a meter that lie within the span, and forgets them.
   void move_samples(const Span& span, Evidence& evidence);
   void forget_before(int64_t at_ns);
+  size_t samples_kept() const { return samples_.size(); }
   // The samples that a thread which ran through that time would have had in each nanosecond.
   double rate(int64_t begin_ns, int64_t end_ns) const;
 
@@ -59,15 +62,17 @@ class SampleCollector final : private Sampler::Listener {
 
   void on_sample(int64_t at_ns, const Snapshot& snapshot) override;
   void on_mapping(Mapping mapping) override { paths_.note_mapping(std::move(mapping)); }
-  void on_new_thread(int thread) override;
+  void on_fork() override { may_have_new_threads_ = true; }
   void on_exit() override { heard_->has_ended = true; }
   void on_loss(int64_t since_ns) override;
 
   void start();
+  void find_new_threads();
   void add_period(Period period);
   Name* python_function();
 
   const PathFile& file_;
+  const int thread_;
   VisitLog& log_;
   CallPaths& paths_;
   Names& names_;
@@ -77,6 +82,7 @@ class SampleCollector final : private Sampler::Listener {
   Thread* heard_ = nullptr;
   std::unique_ptr<python::Interpreter> python_;
   bool started_with_python_ = false;
+  bool may_have_new_threads_ = false;
   bool is_refused_ = false;
   bool is_memory_refused_ = false;
   std::deque<Period> periods_{{0, 0}};

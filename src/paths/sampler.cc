@@ -22,6 +22,7 @@ namespace {
 // A user may lock 516 KiB for each core. That is one main thread's buffer, and three others'.
 constexpr uint32_t kMainStackBytes = 8 << 10;
 constexpr uint32_t kWorkerStackBytes = 2 << 10;
+constexpr unsigned kWorkersOfCore = 3;
 constexpr size_t kStacksInBuffer = 32;
 constexpr size_t kWordBytes = sizeof(uint64_t);
 
@@ -37,6 +38,9 @@ enum Word : uint8_t { kTime = 1, kAbi, kFp, kLink, kSp, kPc, kStackSize, kStack 
 uint64_t link_in(std::span<const uint64_t> record) { return record[kLink]; }
 #endif
 
+// Pools of idle threads must leave room for the main threads of processes that start later.
+thread_local unsigned workers_sampled = 0;
+
 struct MappingRecord {
   perf_event_header header;
   uint32_t pid, thread;
@@ -44,11 +48,6 @@ struct MappingRecord {
   uint32_t major, minor;
   uint64_t inode, generation;
   uint32_t protection, flags;  // The file's name follows.
-};
-
-struct ThreadRecord {
-  perf_event_header header;
-  int32_t pid, parent_pid, thread, parent_thread;
 };
 
 void tell(std::span<const uint64_t> record, Sampler::Listener& listener) {
@@ -63,8 +62,7 @@ void tell(std::span<const uint64_t> record, Sampler::Listener& listener) {
     listener.on_mapping({made->start, made->start + made->bytes, made->file_offset, made->inode,
                          reinterpret_cast<const char*>(made + 1)});
   } else if (type == PERF_RECORD_FORK) {
-    const auto* made = reinterpret_cast<const ThreadRecord*>(record.data());
-    if (made->pid == made->parent_pid) listener.on_new_thread(made->thread);
+    listener.on_fork();
   } else if (type == PERF_RECORD_EXIT) {
     listener.on_exit();
   }
@@ -73,6 +71,8 @@ void tell(std::span<const uint64_t> record, Sampler::Listener& listener) {
 }  // namespace
 
 std::unique_ptr<Sampler> Sampler::open(int thread, Role role, int epoll, void* key) {
+  static const unsigned most_workers = kWorkersOfCore * sysconf(_SC_NPROCESSORS_ONLN);
+  if (role == Role::kWorker && workers_sampled >= most_workers) return nullptr;
   perf_event_attr settings{};
   settings.size = sizeof settings;
   settings.type = PERF_TYPE_SOFTWARE;
@@ -104,9 +104,12 @@ Sampler::Sampler(int descriptor, uint32_t stack_bytes)
     : event_(descriptor),
       stack_bytes_(stack_bytes),
       buffer_(mmap(nullptr, getpagesize() + kStacksInBuffer * stack_bytes, PROT_READ | PROT_WRITE,
-                   MAP_SHARED, descriptor, 0)) {}
+                   MAP_SHARED, descriptor, 0)) {
+  workers_sampled += stack_bytes_ == kWorkerStackBytes ? 1 : 0;
+}
 
 Sampler::~Sampler() {
+  workers_sampled -= stack_bytes_ == kWorkerStackBytes ? 1 : 0;
   if (buffer_ != MAP_FAILED) munmap(buffer_, getpagesize() + kStacksInBuffer * stack_bytes_);
 }
 

@@ -32,7 +32,7 @@ class Sampler {
    public:
     virtual void on_sample(int64_t at_ns, const Snapshot& snapshot) = 0;
     virtual void on_mapping(Mapping mapping) = 0;
-    virtual void on_new_thread(int thread) = 0;
+    virtual void on_fork() = 0;
     virtual void on_exit() = 0;
     virtual void on_loss(int64_t since_ns) = 0;
 

@@ -172,6 +172,15 @@ std::optional<size_t> OwnStretch::find_change(std::span<const Span> visits, doub
              : std::nullopt;
 }
 
+bool OwnStretch::does_other_work(const Evidence& evidence, Names& names) const {
+  const Evidence& so_far = spells_.back().evidence;
+  if (std::min(evidence.expected, so_far.expected) < kTellingSamples) return false;
+  Profile fewer = Profile::of(evidence, names);
+  fewer.samples = 1 / (1 / evidence.expected + 1 / so_far.expected);
+  fewer.visit_ns = so_far.visit_ns();
+  return !departures(Profile::of(so_far, names), fewer).empty();
+}
+
 void OwnStretch::begin_spell(int64_t at_ns) { spells_.push_back({at_ns}); }
 
 void OwnStretch::add(Stretch& stretch, const Spell& more, int64_t now_ns) {

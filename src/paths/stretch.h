@@ -16,6 +16,9 @@ namespace laggard::paths {
 // An estimate gains from later samples for this long. Rows wait for no longer.
 inline constexpr int64_t kSettlingNs = 3'500'000'000;
 
+// Fewer samples than this cannot show that visits of the usual length hold other work.
+inline constexpr size_t kTellingSamples = 12;
+
 struct Estimate {
   ByName shares;
   double doubt = 0;  // The share that more samples of this process would explain.
@@ -58,12 +61,17 @@ class OwnStretch {
     double thin_samples = 0;  // How many it would have had in no doubt.
   };
 
+  explicit OwnStretch(int64_t begin_ns = 0) { begin_spell(begin_ns); }
+
   // How much longer than in the spell so far such visits took. All of it, if that has had none.
   double excess_ns(double ns, double visits) const;
   // Whether that is `least_ns` or more either way, and makes them unlike the spell's.
   bool differ(double ns, double visits, double least_ns) const;
   // The first of the latest visits from which on they differ, and beyond chance.
   std::optional<size_t> find_change(std::span<const Span> visits, double least_ns) const;
+
+  // Whether these samples cannot be of the spell's work, however long the visits were.
+  bool does_other_work(const Evidence& evidence, Names& names) const;
 
   void begin_spell(int64_t at_ns);
 
@@ -75,7 +83,7 @@ class OwnStretch {
 
  private:
   FadingEvidence past_;  // Of the spells that have settled.
-  std::deque<Spell> spells_ = std::deque<Spell>(1);
+  std::deque<Spell> spells_;
 };
 
 }  // namespace laggard::paths

@@ -89,6 +89,16 @@ TEST_P(StretchTest, AProcessThatIsSlowEverywhereKeepsItsShares) {
   EXPECT_LT(estimate(0).shares[nullptr], 0.01);
 }
 
+TEST_P(StretchTest, SamplesShowOtherWorkThatTakesEquallyLong) {
+  run_evenly(60);
+  Evidence evidence;
+  evidence.expected = evidence.visits = 30;
+  evidence.running = {{dynamics_, 21}, {mixing_, 7}, {ice_, 2}};
+  EXPECT_FALSE(own_[0].does_other_work(evidence, names_));
+  evidence.running = {{dynamics_, 3}, {ice_, 27}};
+  EXPECT_TRUE(own_[0].does_other_work(evidence, names_));
+}
+
 TEST_P(StretchTest, AChangeIsPlacedAtItsFirstVisit) {
   run_evenly(2);
   std::vector<Span> visits;

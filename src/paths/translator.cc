@@ -15,6 +15,17 @@ Region other(RegionKind kind) {
   return {std::string(kind == RegionKind::kWork ? kOtherWork : kOtherWaits), kind};
 }
 
+// The largest share takes what rounding leaves.
+void share_out(int64_t ns, std::span<const Share> split, std::span<int64_t> named) {
+  int64_t left_ns = ns;
+  for (const Share& share : split.subspan(1)) {
+    const auto part_ns = static_cast<int64_t>(static_cast<double>(ns) * share.part);
+    named[share.region] += part_ns;
+    left_ns -= part_ns;
+  }
+  named[split.front().region] += left_ns;
+}
+
 }  // namespace
 
 std::optional<MeterName> meter_named(const Region& region) {
@@ -55,11 +66,12 @@ bool Translator::learn(std::span<const Region> ring_regions) {
   ring_regions_.clear();
   for (const Region& region : ring_regions) {
     const std::optional<MeterName> name = meter_named(region);
-    RingRegion& known = ring_regions_.emplace_back(RingRegion{{}, 0});
+    RingRegion& known = ring_regions_.emplace_back();
     if (name) known.meter = name->meter;
     if (timeline_of(ring_regions_.size() - 1) == nullptr)
-      known.place = place(name ? other(region.kind) : region);
+      known.unnamed_place = place(name ? other(region.kind) : region);
   }
+  gather_latest();
   return std::exchange(has_changed_, false);
 }
 
@@ -69,28 +81,40 @@ bool Translator::learn(std::shared_ptr<const Naming> naming) {
     for (const Region& region : *naming->regions) named_places_.push_back(place(region));
   }
   naming_ = std::move(naming);
+  gather_latest();
   return std::exchange(has_changed_, false);
 }
 
-uint16_t Translator::main_region(uint32_t ring_region) const {
-  const uint16_t place = ring_regions_.at(ring_region).place;
-  const Timeline* timeline = timeline_of(ring_region);
-  return timeline != nullptr ? place_of(timeline->back().split.front().region) : place;
+void Translator::append_placed(const Split& split, Split& placed) const {
+  for (const Share& share : split) placed.push_back({place_of(share.region), share.part});
 }
 
-// The largest share takes what rounding leaves.
-void Translator::share_out(int64_t ns, const Split& split, std::span<int64_t> named) const {
-  int64_t left_ns = ns;
-  for (const Share& share : std::span(split).subspan(1)) {
-    const auto part_ns = static_cast<int64_t>(static_cast<double>(ns) * share.part);
-    named[place_of(share.region)] += part_ns;
-    left_ns -= part_ns;
+void Translator::gather_latest() {
+  latest_.clear();
+  for (size_t number = 0; number < ring_regions_.size(); ++number) {
+    RingRegion& region = ring_regions_[number];
+    region.first_share = latest_.size();
+    if (const Timeline* timeline = timeline_of(number)) {
+      append_placed(timeline->back().split, latest_);
+      region.since_ns = timeline->size() > 1 ? timeline->back().since_ns : INT64_MIN;
+    } else {
+      latest_.push_back({region.unnamed_place, 1});
+    }
+    region.shares = latest_.size() - region.first_share;
   }
-  named[place_of(split.front().region)] += left_ns;
+}
+
+uint16_t Translator::main_region(uint32_t ring_region) const {
+  return latest_[ring_regions_.at(ring_region).first_share].region;
 }
 
 void Translator::translate_values(std::span<int64_t> ns, int64_t begin_ns, int64_t end_ns,
                                   std::span<int64_t> named) const {
+  const auto share_out_by = [&](int64_t part_ns, const Split& split) {
+    Split placed;
+    append_placed(split, placed);
+    share_out(part_ns, placed, named);
+  };
   const auto& exceptions = *naming_->exceptions;
   for (auto exception =
            std::ranges::upper_bound(exceptions, begin_ns, {}, &Naming::Exception::end_ns);
@@ -101,18 +125,19 @@ void Translator::translate_values(std::span<int64_t> ns, int64_t begin_ns, int64
     const int64_t overlap_ns =
         std::min(end_ns, exception->end_ns) - std::max(begin_ns, exception->begin_ns);
     const int64_t taken_ns = std::clamp<int64_t>(overlap_ns, 0, ns[region]);
-    share_out(taken_ns, exception->split, named);
+    share_out_by(taken_ns, exception->split);
     ns[region] -= taken_ns;
   }
   const int64_t middle_ns = std::midpoint(begin_ns, end_ns);
   for (size_t region = 0; region < ns.size(); ++region) {
     if (ns[region] == 0) continue;
-    if (const Timeline* timeline = timeline_of(region)) {
-      const auto next = std::ranges::upper_bound(timeline->begin() + 1, timeline->end(), middle_ns,
-                                                 {}, &SplitSince::since_ns);
-      share_out(ns[region], next[-1].split, named);
+    if (const RingRegion& known = ring_regions_[region]; middle_ns >= known.since_ns) {
+      share_out(ns[region], {&latest_[known.first_share], known.shares}, named);
     } else {
-      named[ring_regions_[region].place] += ns[region];
+      const Timeline& timeline = *timeline_of(region);
+      const auto next = std::ranges::upper_bound(timeline.begin() + 1, timeline.end(), middle_ns,
+                                                 {}, &SplitSince::since_ns);
+      share_out_by(ns[region], next[-1].split);
     }
   }
 }

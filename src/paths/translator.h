@@ -39,14 +39,19 @@ class Translator {
   void translate(std::string_view rows, int64_t unix_ahead_ns, std::string& translated) const;
 
  private:
+  // Most rows need only the latest splits. These lie together, since they are never in the caches.
   struct RingRegion {
     std::optional<uint32_t> meter;
-    uint16_t place;  // For a meter: while it has no name.
+    uint16_t unnamed_place = 0;
+    uint16_t shares = 0;
+    uint32_t first_share = 0;
+    int64_t since_ns = INT64_MIN;
   };
 
   uint16_t place(const Region& region);
   const Timeline* timeline_of(size_t ring_region) const;
-  void share_out(int64_t ns, const Split& split, std::span<int64_t> named) const;
+  void gather_latest();
+  void append_placed(const Split& split, Split& placed) const;
   void translate_values(std::span<int64_t> ns, int64_t begin_ns, int64_t end_ns,
                         std::span<int64_t> named) const;
 
@@ -54,6 +59,7 @@ class Translator {
   std::map<std::pair<std::string, RegionKind>, uint16_t> places_;
   std::vector<uint16_t> named_places_;
   std::vector<RingRegion> ring_regions_;
+  Split latest_;  // Its regions are places.
   std::shared_ptr<const Naming> naming_ = std::make_shared<Naming>();
   bool has_changed_ = false;
 };

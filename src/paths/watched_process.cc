@@ -23,14 +23,12 @@ constexpr int64_t kYouthNs = 4'000'000'000;
 constexpr int64_t kLooksInAge = 3;
 // While a process has more stacks to tell of than its file holds.
 constexpr int64_t kHurriedLookNs = 25'000'000;
-// An estimate is renewed when its spell has grown by a third, or after this long.
+// An estimate is renewed when its spell has grown by a sixth, or after this long.
 constexpr int64_t kLongestRenewalNs = 60'000'000'000;
 // Rows wait for more samples while this share of the process's time is in doubt.
 constexpr double kLeastDoubt = 0.03;
-// They also wait for the end of a visit that has lasted this long. It may prove longer than usual.
-constexpr int64_t kLastingNs = 250'000'000;
-// The agent's own thread sees its rows at about the time of a look.
-constexpr int64_t kSameLookNs = 50'000'000;
+// Even a steady process gets a look this often.
+constexpr int64_t kLongestSteadyNs = 20'000'000'000;
 // Rows are read within minutes, unless they cannot be saved. Those of an outage get later names.
 constexpr size_t kSplitsKept = 128;
 constexpr size_t kExceptionsKept = 512;
@@ -48,9 +46,26 @@ constexpr double kLeadingShare = 0.1;
 
 constexpr char kOtherThreads[] = "MPI on other threads";
 
-int pid_of(const PathFile& file) {
-  const bool is_here = file.process.pid_namespace == this_process().pid_namespace;
-  return is_here && !has_ended(file.process) ? static_cast<int>(file.process.pid) : 0;
+// The agent's number for a thread of the process, which in a container has another of its own. Zero
+// if it is out of reach.
+int number_here(const ProcessId& process, int64_t own_number) {
+  if (has_ended(process)) return 0;
+  if (process.pid_namespace == this_process().pid_namespace) return static_cast<int>(own_number);
+  std::error_code gone;
+  for (const fs::directory_entry& other : fs::directory_iterator("/proc", gone)) {
+    struct stat space {};
+    if (stat((other.path() / "ns/pid").c_str(), &space) != 0 ||
+        space.st_ino != process.pid_namespace)
+      continue;
+    for (fs::directory_iterator task(other.path() / "task", gone), end; task != end;
+         task.increment(gone)) {
+      // Its numbers in nested namespaces end the line before this one.
+      const std::string numbers_end = fmt::format("\t{}\nNSpgid:", own_number);
+      if (read_note(task->path() / "status").find(numbers_end) != std::string::npos)
+        return std::atoi(task->path().filename().c_str());
+    }
+  }
+  return 0;
 }
 
 const Region* own_region(const Purpose& purpose, const std::vector<Region>& own_regions) {
@@ -83,15 +98,23 @@ WatchedProcess::Mapped WatchedProcess::map(const fs::path& path) {
 
 WatchedProcess::WatchedProcess(const fs::path& path, Host& host)
     : file_(map(path)),
-      pid_(pid_of(*file_)),
-      thread_times_(fmt::format("/proc/{}/task/{}", pid_, file_->thread)),
+      pid_(number_here(file_->process, file_->process.pid)),
+      thread_(number_here(file_->process, file_->thread)),
+      thread_times_(fmt::format("/proc/{}/task/{}", pid_, thread_)),
       names_(host.names),
       log_(*file_),
       paths_(*file_, with_suffix(path, kMapsSuffix), pid_, host.programs, names_),
-      collector_(*file_, log_, paths_, names_, host.epoll),
-      profile_(*file_, log_, paths_, collector_, host.stretches),
+      collector_(*file_, thread_, log_, paths_, names_, host.epoll),
+      profile_(*file_, log_, paths_, collector_, names_, host.stretches),
       looked_ns_(file_->opened_ns),
       offered_ns_(file_->opened_ns) {}
+
+bool WatchedProcess::is_steady(const OwnRegions& own_regions, double least_change) {
+  return clock_ns(CLOCK_MONOTONIC) < steady_until_ns_ && own_regions == own_regions_ &&
+         file_->stacks_copied == file_->stacks_unwound &&
+         file_->other_threads_in_calls + file_->other_thread_polls == 0 &&
+         profile_.is_steady(least_change);
+}
 
 void WatchedProcess::look(const OwnRegions& own_regions, bool ended, int64_t thin_period_ns) {
   ended_ = ended;
@@ -105,6 +128,7 @@ void WatchedProcess::look(const OwnRegions& own_regions, bool ended, int64_t thi
   named_.resize(profile_.uses().size());
   all_are_due_ = std::exchange(own_regions_, own_regions) != own_regions || sites_changed || ended;
   for (Named& named : named_) named.own = all_are_due_ ? nullptr : named.own;
+  threads_ = collector_.working_threads();
   note_idleness();
   profile_.credit_samples(
       {idleness_.share_on_core(), idleness_.asleep_ns()},
@@ -135,6 +159,7 @@ bool WatchedProcess::sleeps() const {
 
 // The visits of a program with regions of its own take in those regions' time.
 void WatchedProcess::sample_every(int64_t period_ns) {
+  if (period_ns == collector_.period_ns() && steady_until_ns_ != 0) return;
   const bool has_own_regions =
       std::ranges::any_of(*own_regions_, [](const Region& region) { return !region.name.empty(); });
   collector_.set_period(has_own_regions ? 0 : period_ns);
@@ -176,25 +201,29 @@ Name* WatchedProcess::name_of_work(const Purpose& purpose, double ns) {
 }
 
 // Two calls from one function may be two calls of that function. Then the work between them lies
-// further out, where the samples' callers join the stretch's.
-Name* WatchedProcess::enclosing(Name* own, const ByName& shares) {
-  size_t depth = 0;
+// further out: where the samples' callers join the stretch's, or else in the outermost function.
+Name* WatchedProcess::enclosing(Purpose purpose, double ns, const ByName& shares) {
+  Name* own = name_of_work(purpose, ns);
+  std::vector<std::string> chain = own->callers;
+  chain.insert(chain.begin(), own->region.name);
+  std::optional<size_t> depth;
   for (const auto& [part, share] : shares) {
-    if (part == nullptr || share < kLeadingShare) continue;
-    const Name* name = part->whole != nullptr                              ? part->whole
-                       : part->callers.empty() && part->made_by != nullptr ? part->made_by
-                                                                           : part;
-    const auto holds_it = [&](const std::string& function) {
-      return function == name->region.name ||
-             std::ranges::find(name->callers, function) != name->callers.end();
-    };
-    const auto caller = std::ranges::find_if(own->callers, holds_it);
-    if (holds_it(own->region.name) || caller == own->callers.end()) continue;
-    depth = std::max<size_t>(depth, caller + 1 - own->callers.begin());
+    if (share < kLeadingShare) continue;
+    const Name* name = part->whole != nullptr ? part->whole : part;
+    if (name->callers.empty() && name->made_by != nullptr) name = name->made_by;
+    const auto joined = std::ranges::find_if(chain, [&](const std::string& function) {
+      return function == name->region.name || std::ranges::count(name->callers, function) > 0;
+    });
+    if (joined != chain.end()) depth = std::max<size_t>(depth.value_or(0), joined - chain.begin());
   }
-  if (depth == 0) return own;
-  const Region region{own->callers[depth - 1]};
-  const std::span further = std::span(own->callers).subspan(depth);
+  if (!depth && purpose.activity == Activity::kWork &&
+      paths_.leads_back(purpose.before, purpose.after)) {
+    purpose.before = kNoSite;
+    return name_of_work(purpose, ns);
+  }
+  if (depth.value_or(0) == 0) return own;
+  const Region region{chain[*depth]};
+  const std::span further = std::span(chain).subspan(*depth + 1);
   return names_.intern({region, {further.begin(), further.end()}});
 }
 
@@ -202,7 +231,7 @@ ByName WatchedProcess::completed(ByName shares, const Purpose& purpose, double n
   if (const auto found = shares.find(nullptr); found != shares.end()) {
     const double unexplained = found->second;
     shares.erase(found);
-    Name* outer = enclosing(name_of_work(purpose, ns), shares);
+    Name* outer = enclosing(purpose, ns, shares);
     shares[outer] += unexplained;
     if (collector_.is_refused()) names_.mark(*outer, Nature::kUnsampled);
     if (collector_.is_memory_refused()) names_.mark(*outer, Nature::kUnreadMemory);
@@ -215,16 +244,20 @@ ByName WatchedProcess::completed(ByName shares, const Purpose& purpose, double n
   return shares;
 }
 
+bool WatchedProcess::is_time_for(int64_t done_ns, int64_t begin_ns) const {
+  return looked_ns_ - done_ns >=
+         std::min((looked_ns_ - begin_ns) / (2 * kLooksInAge), kLongestRenewalNs);
+}
+
 bool WatchedProcess::is_due(size_t meter) const {
   const WorkProfile::Use& use = profile_.uses()[meter];
   const Named& named = named_[meter];
   if (all_are_due_ || named.own == nullptr) return true;
   if (use.stretch == nullptr) return !named.own->number && use.recent_ns >= kBurstNs;
-  const int64_t age_ns = looked_ns_ - std::max(use.own.spells().back().begin_ns, file_->opened_ns);
-  return age_ns < kSettlingNs ||
-         (use.visits > named.named_visits &&
-          (named.doubt * use.recent_ns > kLeastDoubt * period_ns_ ||
-           looked_ns_ - named.at_ns >= std::min(age_ns / kLooksInAge, kLongestRenewalNs)));
+  const int64_t begin_ns = std::max(use.own.spells().back().begin_ns, file_->opened_ns);
+  if (looked_ns_ - begin_ns < kSettlingNs) return true;
+  const bool is_in_doubt = named.doubt * use.recent_ns > kLeastDoubt * period_ns_;
+  return use.visits > named.named_visits && (is_in_doubt || is_time_for(named.at_ns, begin_ns));
 }
 
 void WatchedProcess::offer_names() {
@@ -254,6 +287,8 @@ void WatchedProcess::offer_names() {
     return std::min(
         1.0, std::max(in_all[name], lately[name] >= kBurstNs ? lately[name] / period_ns : 0));
   };
+  const bool is_too_early =
+      doubt_ >= kLeastDoubt && looked_ns_ - file_->opened_ns < kSettlingNs / 2;
   for (const auto& [name, share_in_all] : in_all) {
     const bool is_wanted = name->region.kind == RegionKind::kWait &&
                            (named_.size() <= kFewMeters || !name->region.parent.empty());
@@ -261,8 +296,7 @@ void WatchedProcess::offer_names() {
       const double least =
           kLargeCallerShare *
           std::min(1.0, static_cast<double>(looked_ns_ - file_->opened_ns) / elapsed_ns);
-      if (std::min(share_in_all, in_all[name->whole] - share_in_all) < least ||
-          doubt_ >= kLeastDoubt)
+      if (std::min(share_in_all, in_all[name->whole] - share_in_all) < least || is_too_early)
         continue;
     }
     names_.offer(*name, is_wanted ? 1 : share_of(name));
@@ -320,6 +354,7 @@ void WatchedProcess::name_meters() {
   // A name that was folded into another may have become a region.
   all_are_due_ |= std::exchange(regions_known_, names_.count()) != names_.count();
   std::vector<std::pair<size_t, std::vector<ByName>>> renewed;
+  bool may_need_regions = false;
   doubt_ = 0;
   for (size_t meter = 0; meter < named_.size(); ++meter) {
     const WorkProfile::Use& use = profile_.uses()[meter];
@@ -340,6 +375,10 @@ void WatchedProcess::name_meters() {
       named.shares = spells.back();
       named.at_ns = looked_ns_;
       named.named_visits = use.visits;
+      may_need_regions |= std::ranges::any_of(named.shares, [&](const auto& entry) {
+        const Name* name = entry.first->whole != nullptr ? entry.first->whole : entry.first;
+        return !name->number && entry.second * use.recent_ns >= kBurstNs;
+      });
     }
     const bool can_be_sampled = use.recent_ns > 2 * kShortestLoggedVisitNs * use.recent_visits &&
                                 use.purpose.activity == Activity::kWork;
@@ -349,7 +388,7 @@ void WatchedProcess::name_meters() {
   if (collector_.period_ns() == 0) doubt_ = 0;
   if (renewed.empty()) return;
 
-  offer_names();
+  if (may_need_regions || all_are_due_ || is_time_for(offered_ns_, file_->opened_ns)) offer_names();
   naming_.meters.resize(named_.size());
   for (const auto& [meter, shares] : renewed) {
     const auto& spells = profile_.uses()[meter].own.spells();
@@ -377,9 +416,14 @@ Naming WatchedProcess::naming() {
   }
   const bool lasts =
       log_.purpose().activity != Activity::kCall && log_.present().ns() >= kLastingNs;
-  if (doubt_ < kLeastDoubt)
-    naming_.good_through_ns = lasts ? log_.present().begin_ns : looked_ns_ + kSameLookNs;
-  if (ended_) naming_.good_through_ns = INT64_MAX;
+  if (doubt_ < kLeastDoubt) named_through_ns_ = lasts ? log_.present().begin_ns : looked_ns_;
+
+  const bool is_settled = doubt_ < kLeastDoubt && !lasts && !naming_.stuck_in &&
+                          !urgent_look_ns() && profile_.long_visits().empty();
+  steady_until_ns_ =
+      is_settled
+          ? looked_ns_ + std::min((looked_ns_ - file_->opened_ns) / kLooksInAge, kLongestSteadyNs)
+          : 0;
   return naming_;
 }
 

@@ -22,6 +22,11 @@ class WatchedProcess {
   // Throws Error if the file is missing or damaged.
   WatchedProcess(const std::filesystem::path& path, Host& host);
 
+  // Whether its last names still hold, so that it needs no look at this beat. This reads little but
+  // its meters, where a look has all else to fetch from memory. `least_change` is a share of a
+  // beat.
+  bool is_steady(const OwnRegions& own_regions, double least_change);
+
   // Call these in turn, each for all processes before the next, so that each gains from the others'
   // samples and has their regions. `thin_period_ns` is that of a process that is in no doubt.
   void look(const OwnRegions& own_regions, bool ended, int64_t thin_period_ns);
@@ -31,6 +36,9 @@ class WatchedProcess {
   // The share of its time that its own samples would help to name.
   double doubt() const { return doubt_; }
   bool sleeps() const;
+  int threads() const { return threads_; }
+  // Later rows may yet get better names.
+  int64_t named_through_ns() const { return named_through_ns_; }
   void sample_every(int64_t period_ns);
   SampleCollector& collector() { return collector_; }
   // How soon the process needs another look, if that is before the next beat.
@@ -53,9 +61,11 @@ class WatchedProcess {
   void note_idleness();
   Name* name_of_call(const Purpose& purpose);
   Name* name_of_work(const Purpose& purpose, double ns);
-  Name* enclosing(Name* own, const ByName& shares);
+  Name* enclosing(Purpose purpose, double ns, const ByName& shares);
   // Gives unexplained time to the function that enclosed it, and naps to their call.
   ByName completed(ByName shares, const Purpose& purpose, double ns);
+  // Whether something that was done then is stale, in a spell or process that began then.
+  bool is_time_for(int64_t done_ns, int64_t begin_ns) const;
   bool is_due(size_t meter) const;
   void offer_names();
   Split split_of(const ByName& shares);
@@ -63,6 +73,7 @@ class WatchedProcess {
 
   const Mapped file_;
   const int pid_;  // Zero if the process is out of reach.
+  const int thread_;
   ThreadTimesFile thread_times_;
   Names& names_;
   VisitLog log_;
@@ -80,6 +91,9 @@ class WatchedProcess {
   double period_ns_ = 0;  // Since the look before.
   int64_t offered_ns_;
   double doubt_ = 0;
+  int threads_ = 1;
+  int64_t named_through_ns_ = 0;
+  int64_t steady_until_ns_ = 0;
   std::vector<Named> named_;
   Naming naming_;
 };

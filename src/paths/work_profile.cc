@@ -26,14 +26,35 @@ constexpr double kLeastWitness = 0.05;
 }  // namespace
 
 WorkProfile::WorkProfile(const PathFile& file, const VisitLog& log, CallPaths& paths,
-                         SampleCollector& collector, Stretches& stretches)
+                         SampleCollector& collector, Names& names, Stretches& stretches)
     : file_(file),
       log_(log),
       paths_(paths),
       collector_(collector),
+      names_(names),
       stretches_(stretches),
       credited_ns_(file.opened_ns),
       looked_ns_(file.opened_ns) {}
+
+bool WorkProfile::is_steady(double least_change) {
+  if (file_.meters_used != glances_.size() || file_.visits_logged - next_visit_ > kVisits / 2 ||
+      collector_.samples_kept() >= kTellingSamples || paths_.code_was_replaced())
+    return false;
+  const int64_t now_ns = clock_ns(CLOCK_MONOTONIC);
+  const auto passed_ns = static_cast<double>(now_ns - std::exchange(glanced_ns_, now_ns));
+  double booked_ns = 0;
+  for (size_t number = 0; number < glances_.size(); ++number) {
+    Glance& glance = glances_[number];
+    const Glance last = glance;
+    glance.ns = static_cast<double>(file_.meters[number].ticks) * file_.ns_per_tick;
+    glance.visits = static_cast<double>(file_.meters[number].visits);
+    booked_ns += glance.ns - last.ns;
+    const double excess_ns =
+        glance.ns - last.ns - (glance.visits - last.visits) * last.usual_visit_ns;
+    if (last.usual_visit_ns >= 0 && std::abs(excess_ns) > least_change * passed_ns) return false;
+  }
+  return booked_ns > passed_ns - kLastingNs;
+}
 
 void WorkProfile::read_meters(bool sites_changed) {
   const size_t known = uses_.size();
@@ -52,7 +73,9 @@ void WorkProfile::read_meters(bool sites_changed) {
     boost::hash_combine(key, use.purpose.activity);
     for (const uint16_t site : {use.purpose.before, use.purpose.after})
       boost::hash_combine(key, paths_.key_of(site));
-    use.stretch = &stretches_[key];
+    const Stretch* old = std::exchange(use.stretch, &stretches_[key]);
+    if (old != use.stretch && old != nullptr && !old->common.running.empty())
+      use.own = OwnStretch(credited_ns_);
   }
 }
 
@@ -136,6 +159,7 @@ void WorkProfile::credit_usual_visits(uint16_t meter, std::span<const Span> logg
     if (ns <= 0 || visits <= 0) return;
     OwnStretch::Spell more{0, {gather(part, ns, visits * pace)}, ns, visits};
     more.thin_samples = weight * more.evidence.expected;
+    if (use.own.does_other_work(more.evidence, names_)) use.own.begin_spell(part.begin_ns);
     use.own.add(*use.stretch, more, log_.now_ns());
   };
   if (static_cast<double>(usual.size()) < kWellLogged * all.visits) {
@@ -191,6 +215,13 @@ void WorkProfile::credit_samples(const Scheduling& scheduling, double weight) {
   credited_ns_ = log_.present().begin_ns;
   looked_ns_ = log_.now_ns();
   collector_.forget_before(credited_ns_);
+  glanced_ns_ = looked_ns_;
+  glances_.clear();
+  for (const Use& use : uses_) {
+    // What lies between polls may change from naps to work, which only a look can tell.
+    const double usual_ns = use.purpose.activity == Activity::kWork ? -use.own.excess_ns(0, 1) : 0;
+    glances_.push_back({use.ns, use.visits, use.stretch != nullptr ? usual_ns : -1});
+  }
 }
 
 }  // namespace laggard::paths

@@ -7,6 +7,9 @@
 
 namespace laggard::paths {
 
+// Rows wait for the end of a visit that has lasted this long. It may prove longer than usual.
+inline constexpr int64_t kLastingNs = 250'000'000;
+
 class WorkProfile {
  public:
   struct Use {
@@ -33,7 +36,11 @@ class WorkProfile {
   };
 
   WorkProfile(const PathFile& file, const VisitLog& log, CallPaths& paths,
-              SampleCollector& collector, Stretches& stretches);
+              SampleCollector& collector, Names& names, Stretches& stretches);
+
+  // Whether the process is still making calls, no stretch has gained or lost that share of the time
+  // since this was last asked, and few visits and samples have gathered.
+  bool is_steady(double least_change);
 
   // Call both at each look. `weight` is the period of its samples over that of thin sampling.
   void read_meters(bool sites_changed);
@@ -44,6 +51,13 @@ class WorkProfile {
   const std::deque<LongVisit>& long_visits() const { return long_visits_; }
 
  private:
+  // A meter as is_steady() last saw it.
+  struct Glance {
+    double ns;
+    double visits;
+    double usual_visit_ns;  // Negative for a call.
+  };
+
   bool is_long(const Span& visit) const;
   double pace_of(uint16_t meter) const;
   Evidence gather(const Span& span, double ns, double visits);
@@ -55,9 +69,12 @@ class WorkProfile {
   const VisitLog& log_;
   CallPaths& paths_;
   SampleCollector& collector_;
+  Names& names_;
   Stretches& stretches_;
 
   std::vector<Use> uses_;
+  std::vector<Glance> glances_;
+  int64_t glanced_ns_ = 0;
   std::deque<LongVisit> long_visits_;
   Scheduling scheduling_{};
   // The first visit that has not been credited, and a time before its beginning.

@@ -1,5 +1,6 @@
 /* MPI programs that know nothing of Laggard. The argument names one. In each, rank 1 is the slow
- * one. They compute for a set time on the clock, so that a busy machine changes little. */
+ * one. They compute for a set time on the processor, so that a busy machine takes no samples away.
+ */
 #include <dlfcn.h>
 #include <mpi.h>
 #include <pthread.h>
@@ -15,9 +16,15 @@ enum { kRounds = 30, kShortMs = 10, kLongMs = 60 };
 static int rank;
 static volatile double sink;
 
+static inline __attribute__((always_inline)) double processor_ms(void) {
+  struct timespec now;
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &now);
+  return now.tv_sec * 1e3 + now.tv_nsec * 1e-6;
+}
+
 static inline __attribute__((always_inline)) void compute(double ms) {
-  for (const double end = MPI_Wtime() + ms / 1000; MPI_Wtime() < end;) {
-    for (int i = 0; i < 20000; ++i) sink += i;
+  for (const double end = processor_ms() + ms; processor_ms() < end;) {
+    for (int i = 0; i < 50000; ++i) sink += i;
   }
 }
 
@@ -52,8 +59,8 @@ static APART void blocked(void) {
 
 static APART void read_clock(void) {
   struct timespec now;
-  for (const double end = MPI_Wtime() + my_ms() / 1000; MPI_Wtime() < end;) {
-    for (int i = 0; i < 1000; ++i) clock_gettime(CLOCK_MONOTONIC, &now);
+  for (const double end = processor_ms() + my_ms(); processor_ms() < end;) {
+    for (int i = 0; i < 10000; ++i) clock_gettime(CLOCK_MONOTONIC, &now);
   }
 }
 static APART void clock_reads(void) {
@@ -71,7 +78,7 @@ static APART void plug_ins(void) {
   for (int second = 0; second < 2; ++second) {
     void* library = dlopen(second ? "./second.so" : "./first.so", RTLD_NOW);
     void (*kernel)(void) = *(void (**)(void))dlsym(library, "entry");
-    for (const double end = MPI_Wtime() + 2; MPI_Wtime() < end; MPI_Barrier(MPI_COMM_SELF))
+    for (const double end = processor_ms() + 2000; processor_ms() < end; MPI_Barrier(MPI_COMM_SELF))
       kernel();
     dlclose(library);
   }

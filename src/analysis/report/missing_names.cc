@@ -19,7 +19,7 @@ std::vector<std::string> missing_names(std::span<const Region> regions,
        "The kernel refused to sample the program, so {} and its like hold all the functions that "
        "they "
        "call. For finer names, set kernel.perf_event_paranoid to 2 or less. A container must allow "
-       "perf_event_open, and share its process numbers with laggard.");
+       "perf_event_open.");
   note(Nature::kUnreadMemory,
        "The ranks' memory could not be read, so Python's functions and those that block have no "
        "names, "
