@@ -134,7 +134,8 @@ def test_a_library_that_takes_another_s_place_gets_its_own_names(tmp_path):
 @sampled
 def test_threads_that_wait_for_one_are_idle_in_its_function(tmp_path):
     program = build(tmp_path, "mpicc.mpich", PROGRAMS / "unmodified.c", "-g", "-fopenmp")
-    trace = Trace(tmp_path / "t.lag", [*MPIRUN["mpich"], "-n", 1, "nice", "-n", -20, program, "uneven_threads"])
+    trace = Trace(tmp_path / "t.lag", [*MPIRUN["mpich"], "-n", 1, "nice", "-n", -20, program, "uneven_threads"],
+                  OMP_WAIT_POLICY="passive")
     totals = trace.totals_ns()
     assert totals["sea_ice (idle threads)"][0] > 0.25 * totals["sea_ice"][0] > 0
 

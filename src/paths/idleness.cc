@@ -28,7 +28,10 @@ void Idleness::note(const Reading& reading) {
   const double runnable_ns = reading.scheduler.runnable_ns - last.scheduler.runnable_ns;
   const double asleep_ns = wall_ns - running_ns - runnable_ns;
   asleep_ns_ = std::max(asleep_ns - kTickNs, 0.0);
-  if (running_ns > 0) on_core_ = running_ns / (running_ns + runnable_ns);
+  const double in_calls_ns = reading.in_calls_ns - last.in_calls_ns;
+  const double slept =
+      std::clamp((asleep_ns - in_calls_ns) / std::max(wall_ns - in_calls_ns, 1.0), 0.0, 1.0);
+  if (running_ns > 0) unqueued_ = slept + (1 - slept) * running_ns / (running_ns + runnable_ns);
 
   // A nap also takes the wait for a core after it. So does a spin that lost its core.
   const double nap_costs_ns = kNapCostNs * (reading.scheduler.slices - last.scheduler.slices);
@@ -41,7 +44,7 @@ void Idleness::note(const Reading& reading) {
   const auto add = [&](double& sum, double ns) { sum = sum * kept + ns; };
   add(between_polls_ns_, reading.between_polls_ns - last.between_polls_ns);
   add(idle_ns_, napping_ns + queueing_ns);
-  add(outside_calls_ns_, wall_ns - (reading.in_calls_ns - last.in_calls_ns));
+  add(outside_calls_ns_, wall_ns - in_calls_ns);
   add(behind_others_ns_, reading.other_thread_waits ? asleep_ns : 0);
 }
 

@@ -26,14 +26,14 @@ class Idleness {
   double share_of_naps() const;
   // Of the recent time outside calls, the share spent asleep while another thread waited in MPI.
   double share_behind_other_threads() const;
-  // Of the time for which the thread lately wanted a core, the share for which it had one.
-  double share_on_core() const { return on_core_; }
+  // Of the latest time outside calls, the share for which it did not queue for a core.
+  double share_unqueued() const { return unqueued_; }
   // How long it surely slept between the last two readings.
   double asleep_ns() const { return asleep_ns_; }
 
  private:
   std::optional<Reading> last_;
-  double on_core_ = 1;
+  double unqueued_ = 1;
   double asleep_ns_ = 0;
   // Sums that fade.
   double between_polls_ns_ = 0;

@@ -131,7 +131,7 @@ void WatchedProcess::look(const OwnRegions& own_regions, bool ended, int64_t thi
   threads_ = collector_.working_threads();
   note_idleness();
   profile_.credit_samples(
-      {idleness_.share_on_core(), idleness_.asleep_ns()},
+      {idleness_.share_unqueued(), idleness_.asleep_ns()},
       static_cast<double>(collector_.period_ns()) / static_cast<double>(thin_period_ns));
 }
 

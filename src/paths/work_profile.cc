@@ -100,7 +100,7 @@ Evidence WorkProfile::gather(const Span& span, double ns, double visits) {
       std::clamp(log_.whole_since_ns(next_visit_), span.begin_ns, span.end_ns);
   const double rate = collector_.rate(logged_ns, span.end_ns) *
                       static_cast<double>(span.end_ns - logged_ns) / (span.ns() + 1);
-  evidence.expected = rate * ns * scheduling_.share_on_core;
+  evidence.expected = rate * ns * scheduling_.share_unqueued;
   evidence.visits = rate * visits;
   evidence.asleep = std::min(rate * scheduling_.asleep_ns, evidence.expected);
   return evidence;

@@ -31,7 +31,7 @@ class WorkProfile {
 
   // What the scheduler says of the time since the look before.
   struct Scheduling {
-    double share_on_core;
+    double share_unqueued;
     double asleep_ns;
   };
 

@@ -4,6 +4,7 @@
 #include <dlfcn.h>
 #include <mpi.h>
 #include <pthread.h>
+#include <semaphore.h>
 #include <stdio.h>
 #include <string.h>
 #include <time.h>
@@ -85,10 +86,18 @@ static APART void plug_ins(void) {
 }
 
 #ifdef _OPENMP
+/* The worker begins when the main thread is done, so that this waits however few cores there are.
+ */
 static APART void uneven_threads(void) {
+  sem_t turn;
+  sem_init(&turn, 0, 0);
   for (int round = 0; round < 2 * kRounds; ++round) {
 #pragma omp parallel for num_threads(2) schedule(static)
-    for (int thread = 0; thread < 2; ++thread) sea_ice(thread == 1 ? kLongMs : kShortMs);
+    for (int thread = 0; thread < 2; ++thread) {
+      if (thread == 1) sem_wait(&turn);
+      sea_ice(thread == 1 ? kLongMs : kShortMs / 2.0);
+      if (thread == 0) sem_post(&turn);
+    }
     sum_up();
   }
 }
