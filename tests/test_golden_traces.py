@@ -16,13 +16,18 @@ def digests_of(laggard, trace):
 
     lists = laggard.json("slowest", trace) + laggard.json("slowest", trace, "--total")
     windows = laggard.json("windows", trace)
-    return {
+    digests = {
         "values": hashlib.sha256(laggard("export", trace, "--format", "npy", text=False).stdout).hexdigest(),
         "lists": digest(lists, "first_step", "steps", "region", "ranks", "ns", "sum_ns"),
         "windows": digest(windows, "first_step", "steps", "reason", "region_error", "step_lists", "label"),
         "times": digest(windows, "end_unix_ms"),
         "run": digest(laggard.json("info", trace), "run", "state", "ranks", "hosts", "regions"),
     }
+    if any(window.get("work_steps") and window["steps"] > 1 for window in windows):
+        work = [region["name"] for region in laggard.json("info", trace)[0]["regions"] if region["kind"] == "work"]
+        steps = laggard("export", trace, "--format", "npy", "--each-step", "--regions", ",".join(work), text=False)
+        digests["work_steps"] = hashlib.sha256(steps.stdout).hexdigest()
+    return digests
 
 
 @pytest.mark.parametrize("name", DIGESTS)

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Writes teams.npy and partners.npy, the timings of the golden traces with those names."""
+"""Writes teams.npy, partners.npy, noise.npy and crowd.npy, the timings of some golden traces."""
 
 import numpy as np
 
@@ -25,3 +25,6 @@ save("teams", first, second, ticks, met - first, (met + second).max(axis=1, keep
 
 met = np.maximum(first, first[:, (np.arange(RANKS) + rng.integers(-30, 31, (4, RANKS))) % RANKS].max(axis=1))
 save("partners", first, second, met - first, (met + second).max(axis=1, keepdims=True) - met - second)
+
+save("noise", *rng.uniform([[[9e7]], [[4e7]], [[0]], [[0]]], [[[1e8]], [[5e7]], [[1e8]], [[5e7]]], (4, 64, RANKS)))
+save("crowd", *rng.integers(1e6, 2e6, (300, 2, 24)))
