@@ -178,7 +178,7 @@ def test_the_trace_goes_on_when_the_command_is_killed(laggard, tmp_path, wait_un
         os.kill(rank, signal.SIGKILL)
     wait_until((tmp_path / "t.lag").exists)
     require_steps(laggard, "t.lag", RANKS, done + 50)
-    for host in hosts * with_coordinator:  # Or it would wait a minute for another launch.
+    for host in hosts * with_coordinator:  # Or it would wait half an hour for another launch.
         os.kill(host, signal.SIGTERM)
     wait_until(lambda: not rings.exists() and not any(map(words_of, hosts)))
 
@@ -414,6 +414,19 @@ def test_a_name_that_a_later_launch_would_get_is_not_given_away(laggard, stores)
         assert len(laggard.json("windows", name, "--cluster", stores.file)) == steps
 
 
+def test_a_name_stays_taken_while_its_later_launch_is_on_the_stores(laggard, stores):
+    script = f"{steppers(laggard, 3, 0)}; {steppers(laggard, 4, 0)}"
+    laggard("run", "--cluster", stores.file, "--run", "tide", "--", "sh", "-c", script)
+    for index in range(3):
+        stores.kill(index)
+    for index in range(3):
+        for suffix in (".log", ".state"):
+            stores.log(index, "tide").with_suffix(suffix).unlink(missing_ok=True)
+        stores.start(index)
+    stores.await_three_copies()
+    assert "using tide.2" in laggard("run", "--cluster", stores.file, "--run", "tide", "--", "sh", "-c", script).stderr
+
+
 def test_a_job_gets_its_trace_from_stores_of_which_one_is_down_and_one_has_restarted(laggard, stores):
     stores.await_three_copies()
     for index in (2, 0):
@@ -435,7 +448,8 @@ def test_a_later_launch_is_traced_when_every_process_of_the_command_is_killed(la
     script = f"{steppers(laggard, 5, 0)}; until [ -e go ]; do sleep 0.1; done; {steppers(laggard, 9, 0)}"
     process = laggard.start("run", "--out", "t.lag", "--", "sh", "-c", script)
     wait_until((tmp_path / "t.lag").exists)
-    hosts, victims = wait_until(lambda: host_processes(process.pid)), [process.pid, *roles_of(process.pid, "run")]
+    hosts = wait_until(lambda: host_processes(process.pid))
+    victims = [process.pid, *(pid for pid, words in children_of(process.pid).items() if words[1] == "run")]
     for blow in (signal.SIGSTOP, signal.SIGKILL):
         for victim in victims:
             os.kill(victim, blow)
@@ -443,6 +457,6 @@ def test_a_later_launch_is_traced_when_every_process_of_the_command_is_killed(la
     wait_until(lambda: (tmp_path / "t.launch2.lag").exists() and not list(tmp_path.glob("*.rows")))
     assert len(laggard.json("windows", "t.launch2.lag")) == 9
     require_steps(laggard, "t.launch2.lag", RANKS, 9)
-    for host in hosts:  # Or it would wait a minute for another launch.
+    for host in hosts:  # Or it would wait half an hour for another launch.
         os.kill(host, signal.SIGTERM)
     wait_until(lambda: not any(map(words_of, hosts)))

@@ -1,7 +1,5 @@
 #include "launch/application.h"
 
-#include <unistd.h>
-
 #include <algorithm>
 #include <csignal>
 #include <functional>
@@ -17,7 +15,6 @@
 #include "launch/protocol/timing.h"
 #include "launch/site/environment.h"
 #include "launch/site/interface.h"
-#include "launch/site/listening.h"
 #include "launch/site/site.h"
 #include "store/client.h"
 
@@ -103,7 +100,7 @@ class Application {
 
   int run() {
     while (!process_->poll()) {
-      coordinator_ ? coordinator_->listen() : void(usleep(kHostTick / 1us));
+      coordinator_ ? coordinator_->listen() : void(sleep_until_news());
       pass_on_signals();
     }
     if (coordinator_) wait_for_trace();
@@ -132,7 +129,7 @@ class Application {
         say("the tracer has not finished; it goes on in the background, with {}", folder_.string());
         break;
       }
-      coordinator_->listen();
+      coordinator_->listen(kProbe);
     }
     advise();
   }

@@ -1,7 +1,6 @@
 #include "launch/coordinator_child.h"
 
 #include <fcntl.h>
-#include <poll.h>
 #include <unistd.h>
 
 #include <array>
@@ -12,6 +11,7 @@
 #include <utility>
 
 #include "launch/process/console.h"
+#include "launch/process/signals.h"
 #include "launch/protocol/timing.h"
 #include "model/beat.h"
 #include "model/error.h"
@@ -40,12 +40,11 @@ CoordinatorChild::~CoordinatorChild() {
   if (process_) process_->let_go();
 }
 
-void CoordinatorChild::listen() {
+void CoordinatorChild::listen(std::optional<std::chrono::nanoseconds> patience) {
   keep_standby();
   if (start_at_ && Clock::now() >= *start_at_) start();
-  pollfd waiting = {.fd = done_ ? -1 : messages_, .events = POLLIN, .revents = 0};
-  const auto patience = std::chrono::ceil<std::chrono::milliseconds>(time_to_beat(kProbe));
-  if (poll(&waiting, 1, patience / 1ms) <= 0) return;
+  if (start_at_ || !standby_) patience = kProbe;
+  if (!sleep_until_news(patience, done_ ? -1 : messages_)) return;
   std::string text(PIPE_BUF, '\0');
   text.resize(std::max<ssize_t>(read(messages_, text.data(), text.size()), 0));
   if (text.empty()) {
@@ -114,7 +113,7 @@ void CoordinatorChild::stand_by(pid_t parent) const {
   CoordinatorChild child(coordinate_, job_, kNotesOfChild);
   while (!child.done() && !child.is_lost()) {
     if (job_.application_has_ended()) child.note_application_end();
-    child.listen();
+    child.listen(time_to_beat(kHostBeat));
   }
 }
 

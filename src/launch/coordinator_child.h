@@ -23,9 +23,9 @@ class CoordinatorChild {
   // The coordinator goes on if it has not finished.
   ~CoordinatorChild();
 
-  // Passes on its messages for a while. Any signal cuts that short, such as that of the
-  // application's end.
-  void listen();
+  // Passes on its next messages. Any signal cuts the wait short, such as that of the application's
+  // end.
+  void listen(std::optional<std::chrono::nanoseconds> patience = {});
   void terminate();
   void note_application_end();
 

@@ -71,10 +71,7 @@ class CoordinatorProcess {
       : options_(options),
         folder_(prepared.folder),
         secret_(net::read_secret_file(prepared.cluster.secret_file)),
-        loop_({.secret = secret_,
-               .listen = options.address,
-               .tick = kHostTick,
-               .worker_threads = HostPlatform::kThreads}),
+        loop_(HostPlatform::loop_options(secret_, options.address)),
         platform_(loop_, "", secret_, nullptr, {}),
         launcher_log_(platform_.writer().log_for(folder_.logs() / "hosts.log")),
         launchers_(
@@ -92,25 +89,25 @@ class CoordinatorProcess {
 
   void serve(const JobSoFar& job) {
     std::optional<net::Time> ended_at;
-    loop_.wake_on(SignalCatcher::kEcho);
-    while (!coordinator_.over()) {
+    bool is_hopeless = false;
+    const auto chores = [&] {
       for (const SignalCatcher::Caught caught : signals_.take()) {
         if (caught.number == SIGTERM) coordinator_.on_stop_request();
       }
-      platform_.tend();
       if (!ended_at && job.application_has_ended()) {
         coordinator_.on_application_end();
         ended_at = loop_.now();
       }
-      const auto is_over = [&] { return coordinator_.over(); };
-      if (ended_at) {
-        loop_.run_until(coordinator_, is_over, kQuickTick);
-      } else {
-        run_for_a_tick(loop_, coordinator_, signals_, is_over);
-      }
       launchers_.tend(coordinator_.missed_hosts(), loop_.now());
-      if (!hosts_may_come()) return platform_.flush(coordinator_);
+      is_hopeless = is_hopeless || !hosts_may_come();
+    };
+    const auto is_over = [&] { return coordinator_.over() || is_hopeless; };
+    drive(loop_, coordinator_, platform_, signals_, chores, [&] { return ended_at || is_over(); });
+    while (!loop_.run_until(coordinator_, is_over, kQuickTick)) {
+      chores();
+      platform_.tend();
     }
+    if (is_hopeless) return platform_.flush(coordinator_);
     // The user hears first, because a host that hangs is slow to leave and `run` may not wait.
     loop_.run_until(
         coordinator_, [] { return false; }, kQuickTick);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "launch/stall_clock.h"
 #include "store/client.h"
 #include "tree/control.h"
 

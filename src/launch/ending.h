@@ -1,12 +1,31 @@
 // Waiting for the end of a run whose roles are all on this host. These calls block.
 #pragma once
 
+#include <chrono>
 #include <functional>
 
 #include "net/cluster.h"
 #include "tree/control.h"
 
 namespace laggard::launch {
+
+// Tells how long a run has made no progress, so that nobody waits for it for ever.
+class StallClock {
+ public:
+  using Clock = std::chrono::steady_clock;
+
+  void note(const tree::RunProgress& progress) {
+    if (progress.settled_steps <= settled_steps_) return;
+    settled_steps_ = progress.settled_steps;
+    restart();
+  }
+  void restart() { since_ = Clock::now(); }
+  Clock::duration stalled_for() const { return Clock::now() - since_; }
+
+ private:
+  uint64_t settled_steps_ = 0;
+  Clock::time_point since_ = Clock::now();
+};
 
 bool stores_hold_the_end(const net::Cluster& cluster);
 

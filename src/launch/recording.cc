@@ -34,13 +34,19 @@ constexpr int kMostNames = 10'000;
 
 // A job array, or a job that is requeued, runs the same command again.
 store::Reservation reserve_name(net::Cluster& cluster, bool may_rename) {
-  static const std::regex of_a_later_launch(R"(.*\.launch\d+)");  // Those come with the first's.
+  static const std::regex of_a_later_launch(R"((.*)\.launch\d+)");  // Those come with the first's.
   const std::string wanted = cluster.run;
+  const std::vector<store::RunListing> runs = store::check_health(cluster).runs;
+  const auto is_later_launch = [&](const store::RunListing& run) {
+    std::smatch parts;  // Its first may have been removed.
+    return std::regex_match(run.name, parts, of_a_later_launch) && parts[1] == cluster.run;
+  };
   for (int number = 2;; ++number) {
     store::require_run_name(cluster.run);
-    const store::Reservation reservation = std::regex_match(cluster.run, of_a_later_launch)
-                                               ? store::Reservation::kTaken
-                                               : store::reserve_run(cluster);
+    const bool is_free = !std::regex_match(cluster.run, of_a_later_launch) &&
+                         std::ranges::none_of(runs, is_later_launch);
+    const store::Reservation reservation =
+        is_free ? store::reserve_run(cluster) : store::Reservation::kTaken;
     if (reservation != store::Reservation::kTaken) return reservation;
     if (!may_rename)
       throw Error("the stores have a run called {} already; give another --run", wanted);

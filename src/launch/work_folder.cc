@@ -2,9 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <nlohmann/json.hpp>
 #include <regex>
 
 #include "launch/protocol/assignment.h"
+#include "model/text.h"
 
 namespace laggard::launch {
 
@@ -38,6 +40,32 @@ void WorkFolder::write_cluster_file(net::Cluster cluster) const {
   const fs::path relative = cluster.secret_file.lexically_relative(path);
   if (relative == "secret" || relative == "../secret") cluster.secret_file = relative;
   net::write_cluster_file(cluster_file(), cluster);
+}
+
+void WorkFolder::write_contact_files(const wire::Launch& launch) const {
+  const auto show = [&](const fs::path& name, const nlohmann::ordered_json& json) {
+    fs::create_directories(path / name.parent_path());
+    net::replace_file(path / name, json.dump() + '\n');
+  };
+  const wire::Assignment& assignment = launch.assignment();
+  nlohmann::ordered_json hosts;
+  for (uint32_t store = 0; store < kStores; ++store) {
+    const wire::Place& place = assignment.stores(store);
+    hosts["stores"].push_back(valid_utf8(place.host()));
+    if (place.generation() == 0) continue;
+    show(fmt::format("board/stores/{}-{}.json", store, place.generation()),
+         valid_utf8(place.host()));
+  }
+  for (const wire::Place& place : assignment.aggregators()) {
+    hosts["aggregators"].push_back(valid_utf8(place.host()));
+  }
+  for (const std::string& flag : launch.settings()) hosts["settings"].push_back(flag);
+  show("board/orders/plan.json", hosts);
+
+  net::Cluster cluster = cluster_of(launch);
+  cluster.secret_file = launch.secret_file();
+  if (!launch.lasting_stores()) cluster.trace_file = launch.out();
+  write_cluster_file(cluster);
 }
 
 void WorkFolder::keep_only_store(const std::string& name) const {

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <string>
 
+#include "launch/launch.pb.h"
 #include "launch/process/roles.h"
 #include "net/cluster.h"
 
@@ -25,6 +26,9 @@ struct WorkFolder {
 
   // A secret in this folder or above it is named by a relative path, so that the folder can move.
   void write_cluster_file(net::Cluster cluster) const;
+  // That file, and under board/ which host runs what, for people and their scripts. No role reads
+  // either, so a folder that is full or hangs holds nobody up.
+  void write_contact_files(const wire::Launch& launch) const;
   // Removes the folders of all stores but the one named.
   void keep_only_store(const std::string& name) const;
 };

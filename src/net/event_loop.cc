@@ -72,7 +72,7 @@ class EventLoop::Impl final : public Link::Owner {
     while (!finished()) {
       const Time now = steady_now();
       if (now >= deadline) return false;
-      const Time tick_at = beat_from(std::min(node.idle_until(), deadline), node.rest());
+      const Time tick_at = beat_from(std::min(node.idle_until(), deadline));
       if (now < tick_at) {
         overdue_since.reset();
         await_event(Clock::time_point(std::min(tick_at, deadline)));
@@ -132,9 +132,9 @@ class EventLoop::Impl final : public Link::Owner {
   }
 
   // A deadline is kept exactly. Without one, ticks fall on the beats of their period.
-  Time beat_from(Time time, Time rest) const {
-    if (time > ticked_at_ + tick_ / 4 && rest == Time::zero()) return time;
-    return std::max(time, ticked_at_ + time_to_beat(std::max(tick_, rest), ticked_on_wall_));
+  Time beat_from(Time time) const {
+    if (time > ticked_at_ + tick_ / 4) return time;
+    return std::max(time, ticked_at_ + time_to_beat(tick_, ticked_on_wall_));
   }
 
   // Asio's timed wait returns each second, which lets `finished` depend on other threads. A node

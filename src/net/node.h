@@ -66,9 +66,6 @@ class Node {
   virtual void on_tick() = 0;
   // It needs no tick before this time. Asked after every event, so it must be cheap.
   virtual Time idle_until() const { return kAtOnce; }
-  // For a node that polls: how far apart its ticks may be just now, if further than usual. Asked as
-  // often.
-  virtual Time rest() const { return Time::zero(); }
   // SIGTERM or SIGINT: finish what can be finished soon, then report done().
   virtual void on_stop_request() {}
   virtual bool done() const { return false; }

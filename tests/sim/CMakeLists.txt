@@ -8,7 +8,7 @@ add_executable(simulation main.cc)
 target_link_libraries(simulation PRIVATE laggard_sim CLI11::CLI11)
 laggard_test(simulation_test
              SOURCES failover_test.cc launches_test.cc log_test.cc simulation_test.cc
-                     prober_test.cc replacements_test.cc uncodable_test.cc
+                     many_hosts_test.cc prober_test.cc replacements_test.cc uncodable_test.cc
              LIBRARIES laggard_sim)
 
 # Sanitizers make a seed some twenty times slower.
@@ -22,6 +22,6 @@ foreach(part RANGE 0 15)
   add_test(NAME simulation.from_seed_${first} COMMAND simulation --seed ${first} --count ${seeds_per_test})
 endforeach()
 # Each found a fault that fewer than one seed in 10,000 finds.
-foreach(seed 700079599 700084320 700094897 910046128)
+foreach(seed 51316 700079599 700084320 700094897 910046128)
   add_test(NAME simulation.seed_${seed} COMMAND simulation --seed ${seed})
 endforeach()

@@ -4,6 +4,7 @@
 
 #include "agent/agent.h"
 #include "launch/protocol/host_node.h"
+#include "model/beat.h"
 #include "sim/clients.h"
 #include "sim/violation.h"
 #include "store/store.h"
@@ -20,6 +21,11 @@ constexpr const char* kCoordinator = "head";
 constexpr const char* kRun = "tide";
 
 }  // namespace
+
+Time next_beat(const World& world, Machine& machine) {
+  return machine.now() +
+         time_to_beat(launch::kHostBeat, std::chrono::system_clock::time_point(world.now()));
+}
 
 JobHost::JobHost(Job& job, std::string name, std::optional<uint32_t> ring_host)
     : name(std::move(name)), ring_host(ring_host), job_(job) {}
@@ -49,6 +55,8 @@ std::vector<Machine*> JobHost::processes() const {
   }
   return machines;
 }
+
+Time JobHost::next_beat() { return sim::next_beat(job_.world, *supervisor); }
 
 net::Address JobHost::reserve_address() { return fmt::format("{}:{}", name, ++ports_); }
 
@@ -148,7 +156,7 @@ void JobHost::write_trace(const launch::wire::Launch& launch,
 
 void JobHost::say(const std::string& text) { spdlog::info("says: {}", text); }
 
-Job::Job(World& world, const Scenario& scenario, uint32_t spare_hosts)
+Job::Job(World& world, const Scenario& scenario, uint32_t spare_hosts, uint32_t fan_in)
     : world(world),
       scenario(scenario),
       application(world, scenario),
@@ -180,10 +188,11 @@ Job::Job(World& world, const Scenario& scenario, uint32_t spare_hosts)
     host.supervisor->crash(world.random.spread(10ms, 1s));
     host_of[host.supervisor] = &host;
   }
-  head.supervisor = &world.add(kCoordinator, launch::kHostTick, [this](Machine& machine) {
+  head.supervisor = &world.add(kCoordinator, launch::kHostTick, [this, fan_in](Machine& machine) {
     launch::CoordinatorOptions options;
     options.address = kCoordinator;
     options.first.set_run(kRun);
+    options.fan_in = fan_in;
     options.tile_ranks = this->scenario.settings.tile_ranks;
     options.aggregator_count = this->scenario.aggregators;
     options.remember = [this](const launch::wire::LaunchNote& note) {

@@ -41,8 +41,10 @@ class JobTrial {
       : world_(world),
         random_(world.random),
         scenario_(draw_scenario(random_, random_.between(20s, 120s))),
-        job_(world, scenario_, random_.between(0, 4)) {
-    note(fmt::format("{} hosts; {}", job_.hosts.size(), scenario_.describe()));
+        fan_in_(std::array{1U, 2U, launch::kHostFanIn}[scenario_.steps % 3]),
+        job_(world, scenario_, random_.between(0, 4), fan_in_) {
+    note(fmt::format("{} hosts, {} to a parent; {}", job_.hosts.size(), fan_in_,
+                     scenario_.describe()));
   }
 
   Outcome run() {
@@ -251,6 +253,7 @@ class JobTrial {
   World& world_;
   Random& random_;
   const Scenario scenario_;
+  const uint32_t fan_in_;
   Job job_;
   std::optional<Time> ended_at_;
   bool storming_ = false;

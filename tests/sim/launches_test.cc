@@ -60,6 +60,7 @@ struct BareHost final : launch::Platform {
     return all;
   }
 
+  Time next_beat() override { return machine->now() + launch::kHostBeat; }
   net::Address reserve_address() override {
     return ports < most_ports ? fmt::format("{}:{}", name, ++ports) : "";
   }
@@ -110,6 +111,7 @@ class Script {
       for (const auto& [number, note] : notes_) options.recalled.push_back(note);
       return std::make_unique<launch::Coordinator>(machine, head_, options);
     });
+    head_.machine = coordinator;
     coordinator->start();
   }
 

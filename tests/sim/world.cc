@@ -67,9 +67,7 @@ void Machine::start() {
 
 void Machine::tick() {
   world_.after(tick_, [this, life = life_] { run(life, [this] { tick(); }); });
-  if (now() < node_->idle_until() || now() - ticked_at_ < node_->rest()) return;
-  ticked_at_ = now();
-  node_->on_tick();
+  if (now() >= node_->idle_until()) node_->on_tick();
 }
 
 void Machine::run(uint64_t life, std::function<void()> event) {
@@ -136,7 +134,8 @@ void Machine::revive() {
 }
 
 void World::after(Time delay, std::function<void()> event) {
-  require(++events_made_ < kMostEvents, "the nodes never stop talking");
+  require(++events_made_ < kMostEvents * (1 + machines_.size() / 1000),
+          "the nodes never stop talking");
   events_.emplace(std::pair(now_ + delay, events_made_), std::move(event));
 }
 
@@ -154,18 +153,19 @@ bool World::run_until(Time deadline, const std::function<bool()>& finished) {
 }
 
 Machine& World::add(const net::Address& address, Time tick, Machine::Program program) {
-  return machines_.emplace_back(*this, machines_.size(), address, tick, std::move(program));
+  Machine& machine =
+      machines_.emplace_back(*this, machines_.size(), address, tick, std::move(program));
+  by_address_.try_emplace(machine.address(), &machine);
+  return machine;
 }
 
 Machine* World::find(const net::Address& address) {
   const bool is_caller = address.starts_with('#');
   const std::string_view name =
       is_caller ? std::string_view(address).substr(1, address.find('/') - 1) : address;
-  for (Machine& machine : machines_) {
-    if (machine.address() != name) continue;
-    return !is_caller || caller_name(machine) == address ? &machine : nullptr;
-  }
-  return nullptr;
+  const auto found = by_address_.find(name);
+  if (found == by_address_.end()) return nullptr;
+  return !is_caller || caller_name(*found->second) == address ? found->second : nullptr;
 }
 
 void World::send(Machine& from, const net::Address& to, net::Service service, net::Bytes message) {

@@ -75,7 +75,6 @@ class Machine final : public net::Io {
   uint64_t life_ = 0;
   Time clock_offset_;
   Time paused_until_{};
-  Time ticked_at_{};
   std::deque<std::function<void()>> held_;  // What happened during a pause.
 };
 
@@ -133,6 +132,7 @@ class World {
   std::map<std::pair<Time, uint64_t>, std::function<void()>> events_;
   uint64_t events_made_ = 0;
   std::deque<Machine> machines_;
+  std::map<std::string_view, Machine*> by_address_;
   std::map<std::pair<size_t, size_t>, Cut> cuts_;
   uint64_t digest_ = 0;
 };

@@ -3,7 +3,7 @@
 #include <fstream>
 #include <utility>
 
-#include "launch/host/contact_files.h"
+#include "launch/work_folder.h"
 
 namespace laggard::launch {
 namespace {
@@ -20,7 +20,7 @@ struct Round {
   void perform() {
     std::erase_if(unpublished, [](const auto& entry) {
       try {
-        write_contact_files(entry.second);
+        WorkFolder{entry.second.folder()}.write_contact_files(entry.second);
         return true;
       } catch (const std::exception&) {
         return false;

@@ -26,6 +26,7 @@ class FolderWriter {
   // Starts one now, unless one is under way.
   void write();
   bool busy() const { return busy_; }
+  bool is_behind() const { return !unpublished_.empty(); }
 
  private:
   struct Log {

@@ -1,6 +1,7 @@
 #include "launch/host/host.h"
 
 #include <fcntl.h>
+#include <sys/prctl.h>
 #include <unistd.h>
 
 #include <boost/asio/ip/host_name.hpp>
@@ -12,9 +13,7 @@
 #include "launch/process/signals.h"
 #include "launch/protocol/host_node.h"
 #include "launch/site/interface.h"
-#include "launch/site/listening.h"
 #include "launch/site/site.h"
-#include "model/beat.h"
 #include "model/error.h"
 
 namespace laggard::launch {
@@ -57,10 +56,8 @@ constexpr int kLauncherStops = SIGQUIT;
                             : listening_on(options.interface);
   const PortRange ports = PortRange::parse(options.ports);
   const ReservedPort port(own.ip_address, ports);
-  net::EventLoop loop({.secret = secret,
-                       .listen = memory.supervisor().empty() ? port.address() : memory.supervisor(),
-                       .tick = kHostTick,
-                       .worker_threads = HostPlatform::kThreads});
+  net::EventLoop loop(HostPlatform::loop_options(
+      secret, memory.supervisor().empty() ? port.address() : memory.supervisor()));
   HostPlatform platform(loop, name, secret, &*rings, ports);
   platform.complain(own.complaint);
   platform.writer().add_log(options.logs / fmt::format("host-{}.log", name), log);
@@ -68,17 +65,14 @@ constexpr int kLauncherStops = SIGQUIT;
                 launched_count(), memory);
 
   std::optional<Process> new_guard;
-  loop.wake_on(SignalCatcher::kEcho);
-  for (;;) {
-    run_for_a_tick(loop, node, signals, [&] { return node.done(); });
-    if (node.done()) break;
+  prctl(PR_SET_PDEATHSIG, SIGCHLD);  // The guard's end then wakes it like a child's.
+  const auto chores = [&] {
     // Others, such as a warning of the time limit, are meant for the application.
     for (const SignalCatcher::Caught caught : signals.take()) {
       if (caught.number == SIGTERM) node.on_stop_request();
       if (caught.number == kLauncherStops) node.on_launcher_stop();
     }
-    platform.tend();
-    if (getppid() == guard || (new_guard && !new_guard->poll())) continue;
+    if (getppid() == guard || (new_guard && !new_guard->poll())) return;
     HostOptions again = options;
     again.secret_file = "/dev/stdin";
     try {
@@ -87,7 +81,8 @@ constexpr int kLauncherStops = SIGQUIT;
     } catch (const Error& error) {
       platform.complain(error.what());
     }
-  }
+  };
+  drive(loop, node, platform, signals, chores, [&] { return node.done(); });
   platform.flush(node);
   rings.reset();
   _exit(0);
@@ -119,8 +114,7 @@ void serve_host(const HostOptions& options) {
       const auto started_at = Clock::now();
       Process supervisor = Process::fork_detached([&] { supervise(options, secret, guard); });
       while (!supervisor.poll()) {
-        usleep(time_to_beat(kProbe) /
-               1us);  // Any signal cuts it short, such as that of the supervisor's end.
+        sleep_until_news();
         for (const SignalCatcher::Caught caught : signals.take()) {
           if (caught.number == SIGTERM) supervisor.signal(kLauncherStops);
         }

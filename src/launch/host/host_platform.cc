@@ -7,7 +7,9 @@
 #include "launch/kept_rows.h"
 #include "launch/outcome.h"
 #include "launch/process/console.h"
+#include "launch/protocol/timing.h"
 #include "launch/work_folder.h"
+#include "model/beat.h"
 
 namespace laggard::launch {
 namespace {
@@ -27,21 +29,6 @@ Arguments cluster_flags(const wire::Launch& launch) {
           "--secret-file=/dev/stdin",
           fmt::format("--stores={}", fmt::join(cluster.stores, ",")),
           fmt::format("--aggregators={}", fmt::join(cluster.aggregators, ","))};
-}
-
-// By the clock of `io`. Empty if it cannot be told, as of a ring that has been freed.
-std::optional<net::Time> opening_of(Ring& ring, net::Io& io) {
-  // Launches may follow each other within a millisecond, so the two clocks are read at one moment.
-  constexpr net::Time kOneMoment = 100us;
-  constexpr int kTries = 100;
-  const net::Time opened(ring.status().opened_unix_ns);
-  for (int tries = 1;; ++tries) {
-    const net::Time now = io.now();
-    const net::Time unix_now = std::chrono::system_clock::now().time_since_epoch();
-    if (io.now() - now > kOneMoment && tries < kTries) continue;
-    if (opened <= net::Time::zero() || opened > unix_now) return std::nullopt;
-    return now - (unix_now - opened);
-  }
 }
 
 // A ring's name stays, so that no later launch takes the folder for its own. It is replaced and not
@@ -72,6 +59,15 @@ HostPlatform::HostPlatform(net::EventLoop& loop, std::string host, const std::st
       writer_(loop),
       port_range_(ports) {}
 
+net::LoopOptions HostPlatform::loop_options(const std::string& secret,
+                                            const net::Address& address) {
+  return {.secret = secret,
+          .listen = address,
+          .tick = kHostTick,
+          .worker_threads = 8,  // So that a disk that hangs cannot hold them all.
+          .keep_alive = 1h};    // Or the coordinator's kernel would hear from every host.
+}
+
 wire::Memory HostPlatform::recall(const RingFolder& rings) {
   std::ifstream file(rings.path() / kMemoryName, std::ios::binary);
   wire::Memory memory;
@@ -100,6 +96,14 @@ void HostPlatform::tend() {
   for (auto& [launch, roles] : roles_) roles.tend();
   writer_.tend();
 }
+
+bool HostPlatform::is_busy() const {
+  return writer_.is_behind() || std::ranges::any_of(roles_, [](const auto& entry) {
+           return entry.second.awaits_restart();
+         });
+}
+
+net::Time HostPlatform::next_beat() { return loop_.now() + time_to_beat(kHostBeat); }
 
 void HostPlatform::flush(net::Node& node) {
   const auto idle = [&] { return background_jobs_ == 0 && !writer_.busy(); };
@@ -138,8 +142,8 @@ std::vector<wire::RingSet> HostPlatform::look_at_rings() {
     for (; !set.running.empty(); set.running.pop_back()) {
       const auto& [ring, opened_at] = set.running.back();
       const RingStatus status = ring->status();
-      if (opened_at) {
-        const int64_t alive_ns = opened_at->count() + status.lived_ns;
+      if (status.lived_ns > 0) {  // Nothing is known of a ring that has been freed.
+        const int64_t alive_ns = opened_at.count() + status.lived_ns;
         set.seen.set_alive_ns(std::max(set.seen.alive_ns(), alive_ns));
       }
       if (status.state == ProcessState::kRunning) break;
@@ -151,14 +155,15 @@ std::vector<wire::RingSet> HostPlatform::look_at_rings() {
 }
 
 void HostPlatform::add_ring(RingSet& set, std::unique_ptr<Ring> ring) const {
-  const std::optional<net::Time> opened_at = opening_of(*ring, loop_);
+  const RingStatus status = ring->status();
+  const net::Time opened_at = loop_.now() - net::Time(status.age_ns);
   wire::RingSet& seen = set.seen;
-  seen.set_grew_ns(opened_at.value_or(loop_.now()).count());
+  seen.set_grew_ns(opened_at.count());
   if (seen.rings() == 0) {
     seen.set_name(launch_name(set.folder));
     seen.set_began_ns(seen.grew_ns());
   }
-  seen.set_ranks(ring->status().ranks);
+  seen.set_ranks(status.ranks);
   seen.set_rings(seen.rings() + 1);
   set.running.push_back({std::move(ring), opened_at});
 }

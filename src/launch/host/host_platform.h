@@ -21,8 +21,8 @@ namespace laggard::launch {
 
 class HostPlatform final : public Platform {
  public:
-  // How many threads its event loop needs, so that a disk that hangs cannot hold them all.
-  static constexpr unsigned kThreads = 8;
+  // For its event loop.
+  static net::LoopOptions loop_options(const std::string& secret, const net::Address& address);
 
   // `rings` is null for the coordinator, which has neither rings nor roles.
   HostPlatform(net::EventLoop& loop, std::string host, const std::string& secret, RingFolder* rings,
@@ -33,12 +33,15 @@ class HostPlatform final : public Platform {
 
   // Call it on every tick.
   void tend();
+  // Whether it needs the next tick even if the node does not.
+  bool is_busy() const;
   // Drives `node` until what was begun on disk is done, or for a few seconds.
   void flush(net::Node& node);
   FolderWriter& writer() { return writer_; }
   std::filesystem::path secret_file() const { return secret_.path(); }
   void complain(std::string text) { complaint_ = std::move(text); }
 
+  net::Time next_beat() override;
   net::Address reserve_address() override;
   std::vector<wire::RingSet> look_at_rings() override;
   void close_ring_set(uint32_t ring_set) override;
@@ -56,7 +59,7 @@ class HostPlatform final : public Platform {
  private:
   struct Running {
     std::unique_ptr<Ring> ring;
-    std::optional<net::Time> opened_at;
+    net::Time opened_at;
   };
 
   struct RingSet {

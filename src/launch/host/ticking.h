@@ -5,21 +5,46 @@
 #include <algorithm>
 #include <functional>
 
+#include "launch/host/host_platform.h"
 #include "launch/process/signals.h"
-#include "launch/protocol/timing.h"
-#include "model/beat.h"
-#include "net/event_loop.h"
 
 namespace laggard::launch {
 
-// Returns when the next tick is due, or sooner for a signal, a child's end, the end of the node's
-// rest, or `finished`. The loop must wake on SignalCatcher::kEcho.
-inline void run_for_a_tick(net::EventLoop& loop, net::Node& node, const SignalCatcher& signals,
-                           const std::function<bool()>& finished) {
-  const net::Time rest = node.rest();
-  loop.run_until(
-      node, [&] { return finished() || signals.has_news() || node.rest() < rest; },
-      time_to_beat(std::max(kHostTick, rest)));
+// Drives `node` until `finished`. It calls `chores` before each tick, and so at least on each beat
+// and after any signal or child's end. They must take the signals.
+inline void drive(net::EventLoop& loop, net::Node& node, HostPlatform& platform,
+                  const SignalCatcher& signals, const std::function<void()>& chores,
+                  const std::function<bool()>& finished) {
+  struct WithChores final : net::Node {
+    WithChores(net::Node& node, HostPlatform& platform, const std::function<void()>& chores)
+        : node(node), platform(platform), chores(chores) {}
+
+    void on_message(const net::Address& from, net::Service service,
+                    std::string_view bytes) override {
+      node.on_message(from, service, bytes);
+    }
+    void on_tick() override {
+      chores();
+      node.on_tick();
+      platform.tend();
+      beat = platform.next_beat();
+    }
+    net::Time idle_until() const override {
+      return platform.is_busy() ? net::kAtOnce : std::min(beat, node.idle_until());
+    }
+
+    net::Node& node;
+    HostPlatform& platform;
+    const std::function<void()>& chores;
+    net::Time beat{};
+  } driven(node, platform, chores);
+
+  loop.wake_on(SignalCatcher::kEcho);
+  while (!finished()) {
+    chores();
+    loop.run_until(
+        driven, [&] { return finished() || signals.has_news(); }, net::kNoDeadline);
+  }
 }
 
 }  // namespace laggard::launch

@@ -14,7 +14,6 @@
 #include "launch/process/console.h"
 #include "launch/process/signals.h"
 #include "launch/protocol/layout.h"
-#include "launch/stall_clock.h"
 #include "model/error.h"
 #include "simulate/hosts.h"
 #include "store/client.h"

@@ -1,5 +1,6 @@
 #include "launch/process/process.h"
 
+#include <dirent.h>
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/prctl.h>
@@ -14,7 +15,6 @@
 #include <utility>
 
 #include "launch/process/console.h"
-#include "launch/process/descriptors.h"
 #include "launch/process/signals.h"
 #include "model/error.h"
 #include "model/text.h"
@@ -72,6 +72,17 @@ pid_t fork_dependent(Priority priority) {
     _exit(1);
   }
   _exit(0);
+}
+
+// Like closefrom, which glibc lacks before 2.34.
+void close_descriptors_from(int first) {
+  DIR* const open_ones = opendir("/proc/self/fd");
+  if (open_ones == nullptr) return;
+  while (const dirent* entry = readdir(open_ones)) {
+    const int descriptor = std::atoi(entry->d_name);
+    if (descriptor >= first && descriptor != dirfd(open_ones)) close(descriptor);
+  }
+  closedir(open_ones);
 }
 
 void redirect(const std::filesystem::path& input, int output, int messages) {

@@ -1,7 +1,6 @@
 #include "launch/process/reserved_port.h"
 
 #include <sys/socket.h>
-#include <unistd.h>
 
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/lexical_cast.hpp>
@@ -17,16 +16,6 @@ using boost::asio::ip::tcp;
 
 // A host offers 19 at a time, and keeps those that its roles have had.
 constexpr int kFewestPorts = 64;
-
-// Not one of Asio's, whose context would be of no use in a fork that has closed its descriptors.
-struct ReservedPort::Socket {
-  explicit Socket(int family) : descriptor(socket(family, SOCK_STREAM | SOCK_CLOEXEC, 0)) {}
-  Socket(const Socket&) = delete;
-  Socket& operator=(const Socket&) = delete;
-  ~Socket() { close(descriptor); }
-
-  const int descriptor;
-};
 
 PortRange PortRange::parse(const std::string& text) {
   if (text.empty()) return {};
@@ -44,8 +33,9 @@ PortRange PortRange::parse(const std::string& text) {
 
 ReservedPort::ReservedPort(const std::string& ip_address, PortRange range) {
   tcp::endpoint place(boost::asio::ip::make_address(ip_address), range.first);
-  socket_ = std::make_shared<Socket>(place.protocol().family());
-  const int bound = socket_->descriptor;
+  socket_ = std::make_unique<Descriptor>(
+      socket(place.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const int bound = socket_->get();
   while (bind(bound, place.data(), place.size()) != 0) {
     if (place.port() == range.last) {
       throw Error("no port is free at {}: {}", ip_address, std::strerror(errno));

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "net/node.h"
+#include "recorder/library/descriptor.h"
 
 namespace laggard::launch {
 
@@ -28,8 +29,8 @@ class ReservedPort {
   const net::Address& address() const { return address_; }
 
  private:
-  struct Socket;
-  std::shared_ptr<Socket> socket_;
+  // Not one of Asio's, whose context would be of no use in a fork that has closed its descriptors.
+  std::unique_ptr<Descriptor> socket_;
   net::Address address_;
 };
 

@@ -45,6 +45,7 @@ class Roles {
   // Waits until they are gone.
   void kill_all();
 
+  bool awaits_restart() const { return any_waiting_; }
   bool all_finished() const;
   // Which role dies again and again as soon as it starts, and why. Empty if none does.
   std::string failure() const;

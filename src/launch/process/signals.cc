@@ -1,8 +1,11 @@
 #include "launch/process/signals.h"
 
+#include <poll.h>
+
 #include <array>
 #include <atomic>
 #include <csignal>
+#include <cstdlib>
 #include <map>
 
 namespace laggard::launch {
@@ -54,6 +57,19 @@ std::vector<SignalCatcher::Caught> SignalCatcher::take() {
 
 bool SignalCatcher::has_news() const { return news; }
 
+bool sleep_until_news(std::optional<std::chrono::nanoseconds> patience, int descriptor) {
+  sigset_t all, usual;  // Blocked until it sleeps, so that none slips in after the look at `news`.
+  sigfillset(&all);
+  sigprocmask(SIG_BLOCK, &all, &usual);
+  if (news) patience.emplace();
+  const auto [seconds, ns] = std::ldiv(patience ? patience->count() : 0, std::nano::den);
+  const timespec timeout = {seconds, ns};
+  pollfd waiting = {.fd = descriptor, .events = POLLIN, .revents = 0};
+  const int ready = ppoll(&waiting, 1, patience ? &timeout : nullptr, &usual);
+  sigprocmask(SIG_SETMASK, &usual, nullptr);
+  return ready > 0;
+}
+
 void block_all_signals() {
   sigset_t all;
   sigfillset(&all);
@@ -61,6 +77,7 @@ void block_all_signals() {
 }
 
 void stop_catching_signals() {
+  news = false;
   for (const auto& [number, action] : before) sigaction(number, &action, nullptr);
 }
 

@@ -1,7 +1,9 @@
 // Signals to a supervising process, which looks at them between its other duties. Main thread only.
 #pragma once
 
+#include <chrono>
 #include <csignal>
+#include <optional>
 #include <vector>
 
 namespace laggard::launch {
@@ -28,6 +30,10 @@ class SignalCatcher {
   // Whether there was any since then, or a child has ended.
   bool has_news() const;
 };
+
+// Sleeps until a SignalCatcher has news, `patience` is over, or `descriptor` can be read, which it
+// returns. A negative descriptor is none.
+bool sleep_until_news(std::optional<std::chrono::nanoseconds> patience = {}, int descriptor = -1);
 
 // Lasts across exec, so it also silences a handler that the next program sets.
 void block_all_signals();

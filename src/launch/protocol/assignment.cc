@@ -73,6 +73,7 @@ void merge(wire::Assignment& assignment, const wire::Assignment& other) {
   assignment.set_hurried(assignment.hurried() || other.hurried());
   assignment.set_ended(assignment.ended() || other.ended());
   assignment.set_abandoned(assignment.abandoned() || other.abandoned());
+  assignment.set_roll_call_ns(std::max(assignment.roll_call_ns(), other.roll_call_ns()));
   if (other.has_outcome() &&
       (!assignment.has_outcome() || merit(other.outcome()) > merit(assignment.outcome()))) {
     *assignment.mutable_outcome() = other.outcome();

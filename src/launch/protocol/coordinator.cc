@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "launch/protocol/layout.h"
@@ -13,6 +14,7 @@ namespace {
 
 // A fault of the site is often the same on every host.
 constexpr size_t kMostComplaints = 8;
+constexpr int kClocksDriftOnePartIn = 1000;  // At most. Quartz is ten times as good.
 
 bool lists(const google::protobuf::RepeatedField<uint32_t>& numbers, uint32_t number) {
   return std::ranges::count(numbers, number) > 0;
@@ -21,8 +23,13 @@ bool lists(const google::protobuf::RepeatedField<uint32_t>& numbers, uint32_t nu
 }  // namespace
 
 Coordinator::Coordinator(net::Io& io, Platform& platform, CoordinatorOptions options)
-    : io_(io), platform_(platform), options_(std::move(options)), joined_at_(io.now()) {
+    : io_(io),
+      platform_(platform),
+      options_(std::move(options)),
+      joined_at_(io.now()),
+      roll_called_at_(io.now()) {
   for (const wire::LaunchNote& note : options_.recalled) recall(note);
+  call_roll_through_launches();
 }
 
 void Coordinator::on_message(const net::Address& from, net::Service channel,
@@ -49,23 +56,27 @@ void Coordinator::take_hello(const net::Address& from, wire::Hello hello) {
       complaints_.insert(hello.complaint()).second) {
     platform_.say(printable(fmt::format("on {}, {}", name, hello.complaint())));
   }
+  const net::Time behind = io_.now() - net::Time(hello.clock_ns());
+  const net::Time drift = (io_.now() - host.looked_at()) / kClocksDriftOnePartIn;
+  host.behind = host.reply_to.empty() ? behind : std::min(behind, host.behind + drift);
   host.reply_to = from;
-  host.heard_at = io_.now();
-  host.clock.hear(net::Time(hello.clock_ns()), io_.now());
+  asked_at_.erase(name);
+  has_news_ = true;
   host.hello = std::move(hello);
   host.owners.resize(std::max<size_t>(host.owners.size(), host.hello.ring_sets_size()));
   for (int index = 0; index < host.hello.ring_sets_size(); ++index) {
-    has_strays_ |= host.owners[index] == 0;
     if (host.owners[index] != 0) count_rings(name, index);
   }
-  welcome(host);
+  welcome(name);
 }
 
 bool Coordinator::is_traceable(uint32_t number) const {
   return number == 1 || options_.aggregators.empty();
 }
 
-void Coordinator::welcome(const Host& host, bool wants_hello) {
+void Coordinator::welcome(const std::string& name, bool wants_hello) {
+  if (wants_hello) asked_at_.try_emplace(name, io_.now());
+  const Host& host = hosts_.at(name);
   if (host.reply_to.empty()) return;  // It is only recalled.
   wire::Message message;
   wire::Welcome& welcome = *message.mutable_welcome();
@@ -73,7 +84,7 @@ void Coordinator::welcome(const Host& host, bool wants_hello) {
     if (!launch.supervisor) continue;
     const wire::Launch& assigned = launch.supervisor->launch();
     if (!lists(over_ ? host.hello.finished() : host.hello.known(), assigned.number())) {
-      *welcome.add_launches() = assigned;
+      (*welcome.add_launches() = assigned).set_parent(parent_of(name));
     }
   }
   for (const uint32_t owner : host.owners) {
@@ -83,6 +94,7 @@ void Coordinator::welcome(const Host& host, bool wants_hello) {
     welcome.add_owners(launch && launch->supervisor ? owner : 0);
   }
   if (host.hello.known().empty()) *welcome.mutable_first() = options_.first;
+  welcome.set_clock_ns(host.hello.clock_ns());
   welcome.set_hosts(hosts_.size());
   welcome.set_application_ended(application_ended_at_.has_value());
   welcome.set_over(over_);
@@ -91,8 +103,37 @@ void Coordinator::welcome(const Host& host, bool wants_hello) {
   post(io_, host.reply_to, message);
 }
 
-void Coordinator::welcome_all() {
-  for (const auto& [name, host] : hosts_) welcome(host);
+// A parent's name is later than its child's, so there is no cycle whichever hosts have joined. The
+// last hosts, which are often the spare ones, are then those that the watchers can invite.
+net::Address Coordinator::parent_of(const std::string& name) {
+  if (names_.size() != hosts_.size()) {
+    const auto names = hosts_ | std::views::keys | std::views::reverse;
+    names_.assign(names.begin(), names.end());
+  }
+  const size_t place = std::ranges::lower_bound(names_, name, std::greater{}) - names_.begin();
+  return place < options_.fan_in
+             ? ""
+             : hosts_.at(names_[place / options_.fan_in - 1]).hello.supervisor();
+}
+
+void Coordinator::call_roll() {
+  roll_called_at_ = io_.now();
+  for (const auto& [name, host] : hosts_) welcome(name, true);
+}
+
+// That reaches even a host that is at rest and has lost its connection to this process.
+void Coordinator::call_roll_through_launches() {
+  for (Launch& launch : launches_) {
+    if (!launch.supervisor || launch.supervisor->finished()) continue;
+    launch.supervisor->announce(
+        [&](wire::Assignment& news) { news.set_roll_call_ns(io_.now().count()); });
+  }
+}
+
+net::Time Coordinator::silence_of(const std::string& name) const {
+  const auto asked = asked_at_.find(name);
+  return asked == asked_at_.end() ? 0s
+                                  : io_.now() - asked->second - std::ssize(hosts_) * kEachHello;
 }
 
 void Coordinator::on_stop_request() {
@@ -102,48 +143,51 @@ void Coordinator::on_stop_request() {
 void Coordinator::on_application_end() {
   if (application_ended_at_) return;
   application_ended_at_ = io_.now();
-  welcome_all();
+  call_roll();
 }
 
 void Coordinator::on_tick() {
   if (terminated_at_ && io_.now() - *terminated_at_ >= kGraceAfterSigterm) on_application_end();
-  place_strays();
-  find_mixed_launches();
-  has_strays_ = !strays().empty();
-  for (uint32_t number = 1; number <= launches_.size(); ++number) {
-    Launch& launch = launches_[number - 1];
-    const net::Time patience = application_ended_at_ ? kRingsAppear : kLateRingsAppear;
-    const bool has_rings =
-        launch.set.rings() >= launch.set.ranks() || io_.now() - launch.grew_at >= patience;
-    if (!launch.supervisor && is_traceable(number) && has_rings && hosts_have_joined())
-      assign(number);
-    if (!launch.supervisor) continue;
-
-    Supervisor& supervisor = *launch.supervisor;
-    supervisor.on_tick({.ring_set = {}, .processes = wire::NONE, .terminated_at = terminated_at_});
-    const bool lacks_rings = launch.set.rings() < launch.set.ranks();
-    if (application_ended_at_) {
-      wire::Assignment news = supervisor.assignment();
-      news.set_ending(true);
-      news.set_hurried(terminated_at_ || (lacks_rings && all_rings_are_known(true)));
-      supervisor.learn(news);
-    }
-    for (const std::string& warning : launch.warnings.review(
-             supervisor, lacks_rings ? options_.advice_on_unheard_ranks : "", io_.now())) {
-      platform_.say(number == 1 ? warning : fmt::format("launch {}: {}", number, warning));
-    }
+  if (has_news_) {
+    has_news_ = !place_strays();
+    find_mixed_launches();
   }
+  for (uint32_t number = 1; number <= launches_.size(); ++number) tend(number);
   remember();
   advance();
 }
 
-net::Time Coordinator::rest() const {
-  const auto is_calm = [](const Launch& launch) {
-    return launch.supervisor && (launch.supervisor->finished() || launch.supervisor->is_calm());
-  };
-  const bool may_rest = !launches_.empty() && !application_ended_at_ && !terminated_at_ &&
-                        !has_strays_ && std::ranges::all_of(launches_, is_calm);
-  return may_rest ? kHostRest : 0s;
+void Coordinator::tend(uint32_t number) {
+  Launch& launch = launches_[number - 1];
+  const bool lacks_rings = launch.set.rings() < launch.set.ranks();
+  const net::Time patience = application_ended_at_ ? kRingsAppear : kLateRingsAppear;
+  const bool is_due = !lacks_rings || io_.now() - launch.grew_at >= patience;
+  if (!launch.supervisor && is_traceable(number) && is_due && hosts_have_joined()) assign(number);
+  if (!launch.supervisor) return;
+
+  Supervisor& supervisor = *launch.supervisor;
+  supervisor.on_tick({.ring_set = {}, .processes = wire::NONE, .terminated_at = terminated_at_});
+  if (application_ended_at_)
+    supervisor.end(terminated_at_ || (lacks_rings && all_rings_are_known(true)));
+  for (const std::string& warning : launch.warnings.review(
+           supervisor, lacks_rings ? options_.advice_on_unheard_ranks : "", io_.now())) {
+    platform_.say(number == 1 ? warning : fmt::format("launch {}: {}", number, warning));
+  }
+  // Rows prove that a host lives. Only without them is it worth asking which host is missing.
+  const tree::wire::Status* root = supervisor.prober() ? supervisor.prober()->root() : nullptr;
+  const bool hears_all = supervisor.finished() || (root && root->progress().silent() == 0);
+  if ((!hears_all || application_ended_at_) &&
+      io_.now() - roll_called_at_ >= hello_interval(hosts_.size()))
+    call_roll();
+}
+
+net::Time Coordinator::idle_until() const {
+  net::Time until = net::kNoDeadline;
+  for (const Launch& launch : launches_) {
+    if (!launch.supervisor) return net::kAtOnce;
+    if (!launch.supervisor->finished()) until = std::min(until, launch.supervisor->idle_until());
+  }
+  return has_news_ || application_ended_at_ || terminated_at_ ? net::kAtOnce : until;
 }
 
 // Each host has looked at its rings since the application ended, or is not waited for.
@@ -151,7 +195,7 @@ bool Coordinator::all_rings_are_known(bool even_of_silent_hosts) const {
   return hosts_have_joined() && strays().empty() &&
          std::ranges::all_of(hosts_, [&](const auto& entry) {
            return entry.second.hello.is_final() ||
-                  !(even_of_silent_hosts || is_in_touch(entry.second));
+                  (!even_of_silent_hosts && silence_of(entry.first) >= kMissed);
          });
 }
 
@@ -170,7 +214,7 @@ void Coordinator::advance() {
         number));
   }
   over_ = true;
-  welcome_all();
+  call_roll();
 }
 
 bool Coordinator::hosts_have_joined() const {
@@ -180,30 +224,29 @@ bool Coordinator::hosts_have_joined() const {
   return hosts_.size() >= launched_ || quiet >= kCountedHostsJoin;
 }
 
-bool Coordinator::is_in_touch(const Host& host) const {
-  return io_.now() - host.heard_at < kMissedReports * report_interval(hosts_.size());
+bool Coordinator::has_unsaved_rows(const std::string& name) const {
+  const wire::Hello& hello = hosts_.at(name).hello;
+  return std::ranges::any_of(launches_, [&](const Launch& launch) {
+    if (!launch.supervisor || !launch.members.contains(name)) return false;
+    const wire::Launch& assigned = launch.supervisor->launch();
+    return !assigned.assignment().ended() && !assigned.assignment().outcome().verified() &&
+           !lists(hello.finished(), assigned.number()) && !lists(hello.kept(), assigned.number());
+  });
 }
 
 std::vector<std::string> Coordinator::hosts_with_unsaved_rows() const {
-  std::set<std::string> names;
-  for (const Launch& launch : launches_) {
-    if (!launch.supervisor) continue;
-    const wire::Assignment& assignment = launch.supervisor->assignment();
-    if (assignment.ended() || assignment.outcome().verified()) continue;
-    for (const auto& [name, member] : launch.members) {
-      const wire::Hello& hello = hosts_.at(name).hello;
-      const wire::Report* report = launch.supervisor->reports().last_report_of(hello.supervisor());
-      const bool is_done = lists(hello.finished(), launch.supervisor->launch().number());
-      if (!is_done && !(assignment.abandoned() && report && report->rows_kept()))
-        names.insert(name);
-    }
+  std::vector<std::string> names;
+  for (const auto& [name, host] : hosts_) {
+    if (has_unsaved_rows(name)) names.push_back(name);
   }
-  return {names.begin(), names.end()};
+  return names;
 }
 
 std::vector<std::string> Coordinator::missed_hosts() const {
-  std::vector<std::string> names = hosts_with_unsaved_rows();
-  std::erase_if(names, [&](const std::string& name) { return is_in_touch(hosts_.at(name)); });
+  std::vector<std::string> names;
+  for (const auto& [name, asked_at] : asked_at_) {
+    if (silence_of(name) >= kMissed && has_unsaved_rows(name)) names.push_back(name);
+  }
   return names;
 }
 
@@ -213,7 +256,7 @@ void Coordinator::assign(uint32_t number) {
   for (const auto& entry : hosts_) {
     const std::string& name = entry.first;
     const Host& host = entry.second;
-    if (!is_in_touch(host)) continue;
+    if (silence_of(name) >= kRollCall) continue;
     // A host offers enough for one launch, and offers more once it has heard of that one.
     const auto is_free = [&](const net::Address& offer) { return !taken_.contains(offer); };
     if (std::ranges::count_if(host.hello.offers(), is_free) < kStores + kMaxAggregatorsOnHost) {
@@ -256,11 +299,12 @@ void Coordinator::assign(uint32_t number) {
         "the job avoids that",
         printable(store_hosts.back())));
   }
+  call_roll_through_launches();
   launch.supervisor.emplace(io_, platform_, Identity{"", options_.address, options_.address},
                             std::move(assigned));
   if (launch.may_be_mixed) refuse(number);
   remember();
-  welcome_all();
+  call_roll();
 }
 
 // The host replaces an offer only once it finds it in an assignment, so each one taken must be

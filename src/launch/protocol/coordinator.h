@@ -11,7 +11,6 @@
 #include <string>
 #include <vector>
 
-#include "launch/protocol/host_clock.h"
 #include "launch/protocol/supervisor.h"
 #include "launch/protocol/warnings.h"
 
@@ -26,6 +25,7 @@ struct CoordinatorOptions {
   uint32_t tile_ranks = 0;
   uint32_t aggregator_count = 0;  // If zero, it follows from the launch's size.
   uint32_t launched = 0;          // How many hosts there are, or zero if only they can tell.
+  uint32_t fan_in = kHostFanIn;
   std::string advice_on_unheard_ranks;
   // As "VARIABLE=value", what the application's command starts with. None of it names a launch.
   std::set<std::string> environment;
@@ -41,7 +41,7 @@ class Coordinator final : public net::Node {
 
   void on_message(const net::Address& from, net::Service channel, std::string_view bytes) override;
   void on_tick() override;
-  net::Time rest() const override;
+  net::Time idle_until() const override;
   // The job got SIGTERM: its application has kGraceAfterSigterm left.
   void on_stop_request() override;
   void on_application_end();
@@ -61,11 +61,11 @@ class Coordinator final : public net::Node {
   struct Host {
     wire::Hello hello;
     net::Address reply_to;
-    net::Time heard_at{};
-    HostClock clock;
+    net::Time behind{};            // Its clock, by the quickest of its recent hellos.
     std::vector<uint32_t> owners;  // The launch of each ring set, or zero.
 
-    net::Time looked_at() const { return clock.ours(net::Time(hello.clock_ns())); }
+    net::Time ours(int64_t its_ns) const { return net::Time(its_ns) + behind; }
+    net::Time looked_at() const { return ours(hello.clock_ns()); }
   };
 
   // A ring set that is in no launch yet.
@@ -94,11 +94,15 @@ class Coordinator final : public net::Node {
   };
 
   void take_hello(const net::Address& from, wire::Hello hello);
-  void welcome(const Host& host, bool wants_hello = false);
-  void welcome_all();
+  void welcome(const std::string& name, bool wants_hello = false);
+  net::Address parent_of(const std::string& name);
+  void call_roll();
+  void call_roll_through_launches();
+  net::Time silence_of(const std::string& name) const;
+  bool has_unsaved_rows(const std::string& name) const;
+  void tend(uint32_t number);
   bool hosts_have_joined() const;
   bool all_rings_are_known(bool even_of_silent_hosts) const;
-  bool is_in_touch(const Host& host) const;
   bool is_traceable(uint32_t number) const;
   void assign(uint32_t number);
   net::Address take_offer(const std::string& name);
@@ -108,7 +112,7 @@ class Coordinator final : public net::Node {
   // In coordinator_launches.cc.
   void count_rings(const std::string& name, uint32_t index);
   std::vector<Stray> strays() const;
-  void place_strays();
+  bool place_strays();  // Returns whether none is left.
   uint32_t owner_for(const Stray& stray);
   bool is_named(const wire::RingSet& set) const;
   void find_mixed_launches();
@@ -121,15 +125,17 @@ class Coordinator final : public net::Node {
   Platform& platform_;
   const CoordinatorOptions options_;
   std::map<std::string, Host> hosts_;  // By name.
-  std::deque<Launch> launches_;        // Launch 1 comes first.
-  std::set<net::Address> taken_;       // Of the hosts' offers.
+  std::vector<std::string> names_;     // Of those hosts, the last first. Made when it is needed.
+  std::map<std::string, net::Time> asked_at_;  // Those that owe a hello, and since when.
+  std::deque<Launch> launches_;                // Launch 1 comes first.
+  std::set<net::Address> taken_;               // Of the hosts' offers.
   std::set<std::string> complaints_;
   uint32_t launched_ = options_.launched;
-  net::Time joined_at_;                      // When the last host did, or else when this began.
-  std::optional<net::Time> roll_called_at_;  // While it waits for word from some hosts.
+  net::Time joined_at_;  // When the last host did, or else when this began.
+  net::Time roll_called_at_;
   std::optional<net::Time> terminated_at_;
   std::optional<net::Time> application_ended_at_;
-  bool has_strays_ = false;
+  bool has_news_ = true;  // Of the hosts' rings, some of which it has yet to act on.
   bool over_ = false;
 };
 

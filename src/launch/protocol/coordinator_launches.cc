@@ -20,6 +20,7 @@ void Coordinator::count_rings(const std::string& name, uint32_t index) {
   launch.set.set_rings(launch.set.rings() + rings - member.rings());
   launch.grew_at = io_.now();
   member.set_rings(rings);
+  if (launch.supervisor && launch.set.rings() == launch.set.ranks()) call_roll();  // It is whole.
 }
 
 // The earliest comes first.
@@ -30,7 +31,7 @@ std::vector<Coordinator::Stray> Coordinator::strays() const {
     for (int index = 0; index < host.hello.ring_sets_size(); ++index) {
       const wire::RingSet& set = host.hello.ring_sets(index);
       if (host.owners[index] != 0 || set.ranks() == 0 || set.ranks() > kMaxRanks) continue;
-      began_at = std::max(began_at, host.clock.ours(net::Time(set.began_ns())));
+      began_at = std::max(began_at, host.ours(set.began_ns()));
       found.push_back({began_at, name, static_cast<uint32_t>(index)});
     }
   }
@@ -40,27 +41,24 @@ std::vector<Coordinator::Stray> Coordinator::strays() const {
 
 // Ring sets are placed in the order of their starts, and not as they are heard of. So each waits
 // until every host has looked since for earlier ones.
-void Coordinator::place_strays() {
-  if (!hosts_have_joined()) return;
+bool Coordinator::place_strays() {
+  if (!hosts_have_joined()) return false;
   net::Time known_until = net::Time::max();
-  if (!roll_called_at_ || io_.now() - *roll_called_at_ < kRollCall) {
-    for (const auto& [name, host] : hosts_) {
-      if (is_in_touch(host)) known_until = std::min(known_until, host.looked_at());
-    }
+  for (const auto& [name, host] : hosts_) {
+    if (silence_of(name) < kRollCall) known_until = std::min(known_until, host.looked_at());
   }
   for (const Stray& stray : strays()) {
     if (stray.began_at > known_until) {
-      if (!roll_called_at_) roll_called_at_ = io_.now();
       for (const auto& [name, host] : hosts_) {
-        if (host.looked_at() < stray.began_at) welcome(host, true);
+        if (host.looked_at() < stray.began_at && !asked_at_.contains(name)) welcome(name, true);
       }
-      return;
+      return false;
     }
-    roll_called_at_.reset();
-    Host& host = hosts_.at(stray.host);
-    host.owners[stray.index] = owner_for(stray);
+    hosts_.at(stray.host).owners[stray.index] = owner_for(stray);
     count_rings(stray.host, stray.index);
+    welcome(stray.host);
   }
+  return true;
 }
 
 bool Coordinator::is_named(const wire::RingSet& set) const {
@@ -101,10 +99,9 @@ Coordinator::Span Coordinator::span_of(const Launch& launch) const {
       continue;
     }
     const wire::RingSet& set = host.hello.ring_sets(member.ring_set());
-    const auto ours = [&](int64_t ns) { return host.clock.ours(net::Time(ns)); };
-    span.began_at = std::min(span.began_at, ours(set.began_ns()));
-    span.grew_at = std::max(span.grew_at, ours(set.grew_ns()));
-    span.alive_at = std::max(span.alive_at, ours(set.alive_ns()));
+    span.began_at = std::min(span.began_at, host.ours(set.began_ns()));
+    span.grew_at = std::max(span.grew_at, host.ours(set.grew_ns()));
+    span.alive_at = std::max(span.alive_at, host.ours(set.alive_ns()));
     span.is_running |= set.running();
   }
   return span;
@@ -140,17 +137,17 @@ void Coordinator::find_mixed_launches() {
 // An outcome sends the launch's roles home, and nobody writes its trace.
 void Coordinator::refuse(uint32_t number) {
   Supervisor& supervisor = *launches_[number - 1].supervisor;
-  wire::Assignment news = supervisor.assignment();
   const std::string problem = fmt::format(
       "launch {} is not traced, because its ranks cannot be told from those of another launch of "
       "the same size; do not trust anything already saved of it. To tell them apart, give each "
       "launch's ranks a LAGGARD_LAUNCH_NAME of their own",
       number);
   // Otherwise the user hears of it in a moment, among the outcomes.
-  if (!application_ended_at_ || news.has_outcome()) platform_.say(problem);
-  news.clear_outcome();
-  news.mutable_outcome()->set_problem(problem);
-  supervisor.learn(news);
+  if (!application_ended_at_ || supervisor.assignment().has_outcome()) platform_.say(problem);
+  supervisor.announce([&](wire::Assignment& news) {
+    news.clear_outcome();
+    news.mutable_outcome()->set_problem(problem);
+  });
 }
 
 // What has become of the assignment since, it hears from the hosts.
@@ -161,7 +158,7 @@ void Coordinator::recall(const wire::LaunchNote& note) {
   for (const wire::LaunchNote::Member& member : note.members()) {
     launch.members[member.host()] = member;
     Host& host = hosts_[member.host()];
-    host.heard_at = io_.now();
+    asked_at_[member.host()] = io_.now();
     host.owners.resize(std::max<size_t>(host.owners.size(), member.ring_set() + 1));
     host.owners[member.ring_set()] = launches_.size();
   }
@@ -178,8 +175,7 @@ void Coordinator::recall(const wire::LaunchNote& note) {
 void Coordinator::remember() {
   for (uint32_t number = 1; number <= launches_.size(); ++number) {
     Launch& launch = launches_[number - 1];
-    const std::pair state(launch.set.rings(),
-                          launch.supervisor ? digest_of(launch.supervisor->assignment()) : 0);
+    const std::pair state(launch.set.rings(), launch.supervisor ? launch.supervisor->digest() : 0);
     if (std::exchange(launch.remembered, state) == state) continue;
     wire::LaunchNote note;
     note.set_number(number);

@@ -32,13 +32,13 @@ void HostNode::on_message(const net::Address& from, net::Service channel, std::s
   } else if (const auto found = supervisors_.find(message->launch()); found != supervisors_.end()) {
     found->second.on_message(from, *message);
   }
-  if (message && !message->report().has_assignment() && !message->has_invitation()) return;
   remember();
 }
 
 void HostNode::take_welcome(const wire::Welcome& welcome) {
   welcomed_at_ = io_.now();
-  hello_interval_ = report_interval(welcome.hosts());
+  hello_interval_ = hello_interval(welcome.hosts());
+  hello_is_answered_ |= welcome.clock_ns() == hello_at_.count();
   bool news = !welcome.launches().empty() || (welcome.application_ended() && !application_ended_);
   application_ended_ |= welcome.application_ended();
   over_ |= welcome.over();
@@ -69,6 +69,8 @@ void HostNode::join(const wire::Launch& launch) {
 }
 
 void HostNode::on_tick() {
+  if (hello_is_answered_) welcomed_at_ = io_.now();  // Its silence counts only from a question.
+  const bool was_calm = idle_until() != net::kAtOnce;
   const std::vector<wire::RingSet> rings = platform_.look_at_rings();
   for (auto& [number, supervisor] : supervisors_) {
     Circumstances circumstances;
@@ -82,7 +84,7 @@ void HostNode::on_tick() {
     supervisor.on_tick(circumstances);
   }
   rescue_orphans(rings);
-  say_hello(rings);
+  say_hello(rings, was_calm);
   remember();
 }
 
@@ -113,17 +115,26 @@ void HostNode::rescue_orphans(const std::vector<wire::RingSet>& rings) {
   }
 }
 
-net::Time HostNode::rest() const {
-  bool is_calm = false;
+net::Time HostNode::idle_until() const {
+  net::Time until = net::kNoDeadline;
   for (const auto& [number, supervisor] : supervisors_) {
-    if (supervisor.finished()) continue;
-    if (!supervisor.is_calm()) return 0s;
-    is_calm = true;
+    if (!supervisor.finished()) until = std::min(until, supervisor.idle_until());
   }
-  return is_calm && !application_ended_ && !launcher_stopped_at_ ? kHostRest : 0s;
+  const bool has_news =
+      application_ended_ || launcher_stopped_at_ || latest_roll_call_ns() != roll_call_ns_;
+  if (until != net::kNoDeadline) return has_news ? net::kAtOnce : until;
+  // It awaits the next launch, which is in no hurry if it can only be rescued.
+  return hello_at_ - welcomed_at_ > kKeepRows ? hello_at_ + kHostBeat : net::kAtOnce;
 }
 
-void HostNode::say_hello(const std::vector<wire::RingSet>& rings) {
+int64_t HostNode::latest_roll_call_ns() const {
+  int64_t latest = 0;
+  for (const auto& [number, supervisor] : supervisors_)
+    latest = std::max(latest, supervisor.assignment().roll_call_ns());
+  return latest;
+}
+
+void HostNode::say_hello(const std::vector<wire::RingSet>& rings, bool is_calm) {
   while (offers_.size() < kStores + kMaxAggregatorsOnHost) {
     net::Address address = platform_.reserve_address();
     if (address.empty()) break;
@@ -139,12 +150,19 @@ void HostNode::say_hello(const std::vector<wire::RingSet>& rings) {
   for (const auto& [number, supervisor] : supervisors_) {
     hello.add_known(number);
     if (supervisor.finished()) hello.add_finished(number);
+    if (supervisor.has_kept_rows()) hello.add_kept(number);
   }
   hello.set_is_final(application_ended_);
   hello.set_complaint(platform_.complaint());
   std::string bytes = message.SerializeAsString();
-  if (bytes == last_hello_ && io_.now() + kHostTick / 2 - hello_at_ < hello_interval_) return;
+  const bool is_called = roll_call_ns_ != latest_roll_call_ns();
+  roll_call_ns_ = latest_roll_call_ns();
+  const net::Time waited = io_.now() + kHostTick / 2 - hello_at_;
+  const bool is_due = hello_is_answered_ ? !is_calm && waited >= hello_interval_
+                                         : waited >= std::min(hello_interval_, kMissed);
+  if (bytes == last_hello_ && !is_called && !is_due) return;
   last_hello_ = std::move(bytes);
+  hello_is_answered_ = false;
   hello_at_ = io_.now();
   // These change all the time, and are no reason for a hello.
   hello.set_clock_ns(hello_at_.count());
@@ -155,15 +173,16 @@ void HostNode::say_hello(const std::vector<wire::RingSet>& rings) {
 }
 
 void HostNode::remember() {
+  std::vector<uint64_t> state(owners_.begin(), owners_.end());
+  state.push_back(first_.run().size());
+  for (const auto& [number, supervisor] : supervisors_) state.push_back(supervisor.digest());
+  if (std::exchange(remembered_, state) == state) return;
   wire::Memory memory;
   memory.set_supervisor(self_.address);
   *memory.mutable_first() = first_;
   memory.mutable_owners()->Assign(owners_.begin(), owners_.end());
   for (const auto& [number, supervisor] : supervisors_)
     *memory.add_launches() = supervisor.launch();
-  std::string bytes = memory.SerializeAsString();
-  if (bytes == remembered_) return;
-  remembered_ = std::move(bytes);
   platform_.remember(memory);
 }
 
@@ -176,8 +195,7 @@ void HostNode::on_launcher_stop() { launcher_stopped_at_ = io_.now(); }
 bool HostNode::done() const {
   const auto is_finished = [](const auto& entry) { return entry.second.finished(); };
   if (!std::ranges::all_of(supervisors_, is_finished)) return false;
-  net::Time patience = supervisors_.empty() ? kLeaveAlone : kLeaveWithoutCoordinator;
-  if (terminated_at_ || launcher_stopped_at_) patience = kMissedReports * hello_interval_;
+  const net::Time patience = terminated_at_ || launcher_stopped_at_ ? kMissed : kLeaveAlone;
   return over_ || (!has_orphans_ && io_.now() - welcomed_at_ >= patience);
 }
 

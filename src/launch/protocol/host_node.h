@@ -1,6 +1,6 @@
 // One host of a job: it tells the coordinator which launches have rings here, and has a supervisor
-// for each launch. Once it knows a launch it no longer needs the coordinator. A Node, so one
-// thread.
+// for each launch. Once it knows a launch it no longer needs the coordinator, and says nothing to
+// it while that is calm. A Node, so one thread.
 #pragma once
 
 #include <map>
@@ -20,7 +20,7 @@ class HostNode final : public net::Node {
 
   void on_message(const net::Address& from, net::Service channel, std::string_view bytes) override;
   void on_tick() override;
-  net::Time rest() const override;
+  net::Time idle_until() const override;
   // It goes on, because the signal may be for this host alone, and the job may yet need it.
   void on_stop_request() override;
   // The launcher wants its task to end, which says nothing about the application.
@@ -31,8 +31,9 @@ class HostNode final : public net::Node {
   void take_welcome(const wire::Welcome& welcome);
   void join(const wire::Launch& launch);
   void rescue_orphans(const std::vector<wire::RingSet>& rings);
-  void say_hello(const std::vector<wire::RingSet>& rings);
+  void say_hello(const std::vector<wire::RingSet>& rings, bool is_calm);
   void remember();
+  int64_t latest_roll_call_ns() const;
 
   net::Io& io_;
   Platform& platform_;
@@ -44,10 +45,12 @@ class HostNode final : public net::Node {
   std::map<uint32_t, bool> orphans_;            // By ring set, whether its rescue is done.
   bool has_orphans_ = false;                    // Some of them have yet to be rescued.
   std::vector<net::Address> offers_;
-  std::string remembered_;
+  std::vector<uint64_t> remembered_;  // What would change if the memory did.
 
   std::string last_hello_;
   net::Time hello_at_{};
+  bool hello_is_answered_ = false;
+  int64_t roll_call_ns_ = 0;  // The latest that it has answered.
   net::Time hello_interval_ = kHostTick;
   net::Time welcomed_at_;
   bool application_ended_ = false;

@@ -1,5 +1,8 @@
 #include "launch/protocol/prober.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "launch/protocol/timing.h"
 
 namespace laggard::launch {
@@ -14,8 +17,8 @@ Prober::Prober(net::Io& io, const wire::Launch& launch)
 
 void Prober::probe(bool end_run) {
   const wire::Assignment& assignment = launch_.assignment();
-  probed_at_ = io_.now();
-  if (!root_silent_since_) root_silent_since_ = probed_at_;
+  const bool root_has_answered = root_ && !root_silent_since_;
+  if (!root_silent_since_) root_silent_since_ = io_.now();
   awaited_.clear();
   for (uint32_t store = 0; store < kStores; ++store) {
     if (launch_.lasting_stores()) {
@@ -28,9 +31,16 @@ void Prober::probe(bool end_run) {
   }
   tree::wire::Message message;
   message.mutable_ask()->set_end_run(end_run);
-  for (const wire::Place& aggregator : assignment.aggregators()) {
-    await(aggregator.address());
-    tree::post(io_, aggregator.address(), launch_.run(), plan_, message);
+  const tree::wire::Plan& plan = plan_.wire();
+  for (uint32_t index = 0; std::cmp_less(index, assignment.aggregators_size()); ++index) {
+    const net::Address& address = assignment.aggregators(index).address();
+    if (root_has_answered && index != plan.root() &&
+        !std::ranges::binary_search(plan.absent(), index) &&
+        silence_of(address) == net::Time::zero()) {
+      continue;
+    }
+    await(address);
+    tree::post(io_, address, launch_.run(), plan_, message);
   }
 }
 
@@ -59,6 +69,8 @@ void Prober::on_message(const net::Address& from, net::Service channel, std::str
     plan_.learn(message->plan());
     if (!message->has_status() || message->plan().epoch() != plan_.wire().epoch()) return;
     root_ = message->status();
+    const bool is_new = std::exchange(root_epoch_, plan_.wire().epoch()) != plan_.wire().epoch();
+    if (is_new || root_->progress().silent() > 0) heard_all_since_ = io_.now();
     root_silent_since_.reset();
   } else if (const auto answer = store::parse(bytes); answer && channel == net::Service::kStore) {
     if (answer->has_status()) take_status(from, answer->status());
@@ -91,10 +103,8 @@ void Prober::discount_pause(net::Time pause) {
 }
 
 bool Prober::finds_all_well() const {
-  const bool all_answer =
-      (awaited_.empty() && !root_silent_since_) || io_.now() - probed_at_ < kHostTick;
-  return all_answer && root() && root()->has_header() && root()->saving_ms() * 1ms < kProbe &&
-         root()->progress().silent() == 0;
+  return awaited_.empty() && root_ && !root_silent_since_ && root_->has_header() &&
+         root_->saving_ms() * 1ms < kProbe && root_->progress().silent() == 0;
 }
 
 net::Time Prober::silence_of(const net::Address& address) const {
@@ -115,7 +125,7 @@ bool Prober::holds_end(const net::Address& address) const {
 
 const tree::wire::Status* Prober::root() const {
   const net::Time silence = io_.now() - root_silent_since_.value_or(io_.now());
-  return root_ && silence < kMissedReports * kProbe ? &*root_ : nullptr;
+  return root_ && silence < kUnanswered ? &*root_ : nullptr;
 }
 
 }  // namespace laggard::launch

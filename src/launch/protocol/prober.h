@@ -19,12 +19,13 @@ class Prober {
   Prober(net::Io& io, const wire::Launch& launch);
 
   void on_message(const net::Address& from, net::Service channel, std::string_view bytes);
-  // Asks every role once, and tells the root to end the run if `end_run`.
+  // Asks the stores, the root and the aggregators that it does not vouch for. Tells the root to end
+  // the run if `end_run`.
   void probe(bool end_run);
   // After a pause of this process, in which it could hear nobody.
   void discount_pause(net::Time pause);
 
-  // Every role has answered or was only just asked, and the root hears all ranks and saves.
+  // Every role that was asked has answered, and the root hears all ranks and saves.
   bool finds_all_well() const;
   // How long the role at `address` has not answered, counted from the first question that it left.
   net::Time silence_of(const net::Address& address) const;
@@ -36,7 +37,10 @@ class Prober {
 
   // The root's status. Null if it has left several questions unanswered.
   const tree::wire::Status* root() const;
-  net::Time probed_at() const { return probed_at_; }
+  // How long this root has missed no rank. A new one misses none at first.
+  net::Time heard_all_for() const {
+    return root() ? io_.now() - heard_all_since_ : net::Time::zero();
+  }
   // How long no store has committed a record.
   net::Time standstill() const { return io_.now() - committed_at_; }
   // What a store last said is wrong with it. Asked for only while saving is slow.
@@ -62,7 +66,8 @@ class Prober {
 
   std::optional<tree::wire::Status> root_;
   std::optional<net::Time> root_silent_since_;
-  net::Time probed_at_{};
+  uint64_t root_epoch_ = 0;
+  net::Time heard_all_since_{};
   std::set<net::Address> awaited_;  // Of those last asked.
   uint64_t committed_records_ = 0;
   net::Time committed_at_;

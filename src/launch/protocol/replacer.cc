@@ -12,6 +12,10 @@ bool misses(const wire::Report& report, uint32_t place) {
   return std::ranges::count(report.missed(), place) > 0;
 }
 
+bool is_spare(const wire::Report& report) {
+  return (report.own_signs() & (wire::RUNNING | wire::ENDED)) == 0;
+}
+
 }  // namespace
 
 Replacer::Replacer(net::Io& io, const wire::Launch& launch, const SupervisorReports& reports,
@@ -20,6 +24,10 @@ Replacer::Replacer(net::Io& io, const wire::Launch& launch, const SupervisorRepo
 
 // A store's place needs its supervisor as well as its store, since that one helps to decide.
 std::vector<uint32_t> Replacer::missed(const Prober& prober) {
+  for (const SupervisorReports::Sender& sender : reports_.senders()) {
+    net::Time& at = heard_at_[sender.report.supervisor()];
+    at = std::max(at, sender.heard_at);
+  }
   std::vector<uint32_t> places;
   for (uint32_t place = 0; place < place_count(launch_.assignment()); ++place) {
     const wire::Place& latest = latest_in(launch_.assignment(), place);
@@ -28,8 +36,7 @@ std::vector<uint32_t> Replacer::missed(const Prober& prober) {
     net::Time silence{};
     if (!is_store || !launch_.lasting_stores()) silence = prober.silence_of(latest.address());
     if (is_store) {
-      net::Time& at = in_touch_at_.try_emplace(latest.supervisor(), io_.now()).first->second;
-      if (reports_.report_of(latest.supervisor())) at = io_.now();
+      const net::Time at = heard_at_.try_emplace(latest.supervisor(), io_.now()).first->second;
       silence = std::max(silence, io_.now() - at);
     }
     if (silence >= vacancy_after(latest.generation())) places.push_back(place);
@@ -38,7 +45,7 @@ std::vector<uint32_t> Replacer::missed(const Prober& prober) {
 }
 
 void Replacer::discount_pause(net::Time pause) {
-  for (auto& [supervisor, at] : in_touch_at_) at += pause;
+  for (auto& [supervisor, at] : heard_at_) at += pause;
 }
 
 bool Replacer::decides_on(uint32_t place) const {
@@ -78,17 +85,16 @@ const SupervisorReports::Sender* Replacer::choose_for(uint32_t place) const {
     const bool has_failed =
         report.supervisor() == latest_in(assignment, place).supervisor() ||
         (last != invited_.end() && report.supervisor() == last->second.supervisor);
-    return std::tuple(report.terminated(), has_failed,
-                      is_store ? count : count / kMaxAggregatorsOnHost,
-                      report.processes() != wire::NONE, count);
+    return std::tuple((report.own_signs() & wire::UNWARNED) == 0, has_failed,
+                      is_store ? count : count / kMaxAggregatorsOnHost, !is_spare(report), count);
   };
-  std::vector<const SupervisorReports::Sender*> hosts = reports_.in_touch();
-  // Losing a spare host must cost nothing, so it never gets two stores.
-  std::erase_if(hosts, [&](const SupervisorReports::Sender* sender) {
-    const wire::Report& report = sender->report;
-    return report.coordinates() ||
-           (is_store && report.processes() == wire::NONE && alike[report.supervisor()] > 0);
-  });
+  std::vector<const SupervisorReports::Sender*> hosts;
+  for (const SupervisorReports::Sender& sender : reports_.senders()) {
+    // Losing a spare host must cost nothing, so it never gets two stores.
+    const bool has_enough =
+        is_store && is_spare(sender.report) && alike[sender.report.supervisor()] > 0;
+    if (!sender.report.coordinates() && !has_enough) hosts.push_back(&sender);
+  }
   // Rank 0 often has extra duties, so the first host comes last.
   std::ranges::sort(hosts, std::greater{},
                     [](const auto* sender) { return sender->report.host(); });

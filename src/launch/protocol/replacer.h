@@ -44,8 +44,8 @@ class Replacer {
   const wire::Launch& launch_;
   const SupervisorReports& reports_;
   const net::Address self_;
-  std::map<net::Address, net::Time> in_touch_at_;  // Of the stores' hosts.
-  std::map<uint32_t, Invited> invited_;            // By place.
+  std::map<net::Address, net::Time> heard_at_;  // By supervisor.
+  std::map<uint32_t, Invited> invited_;         // By place.
 };
 
 }  // namespace laggard::launch

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <set>
 #include <utility>
 
 #include "model/check.h"
@@ -14,11 +13,9 @@ Supervisor::Supervisor(net::Io& io, Platform& platform, Identity self, wire::Lau
       platform_(platform),
       self_(std::move(self)),
       launch_(std::move(launch)),
-      reports_(io, launch_.hosts()),
+      digest_(digest_of(assignment())),
       replacer_(io, launch_, reports_, self_.address),
       awake_at_(io.now()),
-      report_at_(io.now()),
-      heard_at_(io.now()),
       coordinator_heard_at_(io.now()),
       running_at_(io.now()),
       needed_at_(io.now()) {
@@ -31,9 +28,7 @@ void Supervisor::on_answer(const net::Address& from, net::Service channel, std::
   prober_->on_message(from, channel, bytes);
   follow_replacement();
   if (!prober_ || !prober_->run_has_ended() || assignment().ended()) return;
-  wire::Assignment news = assignment();
-  news.set_ended(true);
-  learn(news);
+  announce([](wire::Assignment& news) { news.set_ended(true); });
 }
 
 void Supervisor::on_message(const net::Address& from, const wire::Message& message) {
@@ -48,56 +43,65 @@ void Supervisor::on_tick(const Circumstances& circumstances) {
   needed_at_ = std::max(
       needed_at_, circumstances.processes == wire::RUNNING ? io_.now() : circumstances.welcomed_at);
   advance();
-  // A tick that comes a moment early must not put the report off by a whole rest.
-  if (!finished_ && io_.now() + kHostTick / 2 >= report_at_) report();
+  // A tick that comes a moment early must not put the report off until the next.
+  const net::Time due_at = is_calm() ? next_beat_ : reported_at_ + kProbe;
+  if (!finished_ && (io_.now() + kHostTick / 2 >= due_at || signs() != reported_signs_)) report();
 }
 
 bool Supervisor::is_calm() const {
   return !assignment().ending() && !assignment().ended() && !assignment().abandoned() &&
-         !circumstances_.terminated_at && circumstances_.processes != wire::ENDED &&
-         missed_.empty() && !replacement_place() &&
-         (!watches() || (prober_ && prober_->finds_all_well()));
+         !circumstances_.terminated_at && missed_.empty() && !replacement_place() &&
+         (self_.coordinates() || hears_running()) &&
+         (watches() ? prober_ && prober_->finds_all_well() : !unanswered_since_);
+}
+
+net::Time Supervisor::idle_until() const {
+  return is_calm() && signs() == reported_signs_ ? next_beat_ : net::kAtOnce;
 }
 
 // A process that was stopped or starved must not take its own deafness for the others' silence.
 void Supervisor::notice_pause() {
-  const net::Time pause = io_.now() - std::exchange(awake_at_, io_.now());
+  const net::Time pause = io_.now() - std::max(std::exchange(awake_at_, io_.now()), idle_until());
+  reports_.forget_silent(io_.now());
   if (pause < 2 * kProbe) return;
   if (prober_) prober_->discount_pause(pause);
   replacer_.discount_pause(pause);
-  for (net::Time* since : {&heard_at_, &coordinator_heard_at_, &running_at_, &needed_at_})
-    *since += pause;
+  for (net::Time* since : {&coordinator_heard_at_, &running_at_, &needed_at_}) *since += pause;
+  if (unanswered_since_) *unanswered_since_ += pause;
 }
 
 // Two supervisors whose digests differ send each other their assignments, and then agree.
 void Supervisor::take_report(const net::Address& from, const wire::Report& report) {
   if (report.supervisor() == self_.address) return;
   if (report.has_assignment() && !fits(assignment(), report.assignment())) return;
-  heard_at_ = io_.now();
+  if (contacts_.contains(report.supervisor())) unanswered_since_.reset();
+  if (report.supervisor() == launch_.parent()) parent_is_lost_ = false;
   if (report.coordinates()) coordinator_heard_at_ = io_.now();
-  if (report.processes() == wire::RUNNING) heard_running_at_ = io_.now();
-  if (report.processes() == wire::RUNNING || report.hears_running()) needed_at_ = io_.now();
-  reports_.note(from, report);
+  if (report.hears_running()) needed_at_ = io_.now();
+  reports_.note(from, report, io_.now());
   if (report.has_assignment()) learn(report.assignment());
   follow_replacement();
-  const bool differs = report.digest() != digest_of(assignment());
+  const bool differs = report.digest() != digest_;
   if (differs || !report.is_answer()) tell(from, differs, !report.is_answer());
 }
 
 void Supervisor::learn(const wire::Assignment& news) {
   if (!fits(assignment(), news)) return;
-  const uint64_t before = digest_of(assignment());
   merge(*launch_.mutable_assignment(), news);
-  if (digest_of(assignment()) == before) return;
+  if (const uint64_t digest = digest_of(assignment()); std::exchange(digest_, digest) == digest)
+    return;
   missed_.clear();
-  // The few that everyone reports to pass news on at once.
-  if (watches() || prober_) {
-    for (const SupervisorReports::Sender* sender : reports_.in_touch()) {
-      if (sender->report.supervisor() != self_.address) tell(sender->reply_to, true, true);
-    }
+  for (const SupervisorReports::Sender& sender : reports_.senders()) {
+    if (sender.report.is_upward()) tell(sender.reply_to, true, true);
   }
   report();
   advance();
+}
+
+void Supervisor::announce(const std::function<void(wire::Assignment&)>& change) {
+  wire::Assignment news = assignment();
+  change(news);
+  learn(news);
 }
 
 void Supervisor::accept(const wire::Invitation& invitation) {
@@ -124,17 +128,15 @@ void Supervisor::follow_replacement() {
     if (!replacer_.replacement_is_confirmed(*store)) return;
     // The other stores' hosts must first know that it may start, or they could yet withdraw it.
     if (replacement.cleared() < replacement.generation()) {
-      wire::Assignment news = assignment();
-      news.mutable_replacements(*store)->set_cleared(replacement.generation());
-      return learn(news);
+      return announce([&](wire::Assignment& news) {
+        news.mutable_replacements(*store)->set_cleared(replacement.generation());
+      });
     }
     confirmed_ = {*store, replacement.generation()};
     assign_duties();
   }
   if (!launch_.lasting_stores() && !(prober_ && prober_->is_ready(replacement.address()))) return;
-  wire::Assignment news = assignment();
-  *news.mutable_stores(*store) = replacement;
-  learn(news);
+  announce([&](wire::Assignment& news) { *news.mutable_stores(*store) = replacement; });
 }
 
 // Two replacements that were accepted at once would wait for each other for ever. Another store's
@@ -143,7 +145,7 @@ void Supervisor::withdraw_rivals() {
   const auto holds = [&](uint32_t store) {
     return assignment().stores(store).supervisor() == self_.address;
   };
-  wire::Assignment news = assignment();
+  std::vector<uint32_t> rivals;
   for (uint32_t store = 0; store < kStores; ++store) {
     const wire::Place* replacement = replacement_of(assignment(), store);
     const bool is_asked = holds((store + 1) % kStores) || holds((store + 2) % kStores);
@@ -153,9 +155,13 @@ void Supervisor::withdraw_rivals() {
     }
     spdlog::info("withdraws the replacement of store {} of {}, since another is being replaced",
                  store, launch_.run());
-    news.mutable_replacements(store)->set_withdrawn(replacement->generation());
+    rivals.push_back(store);
   }
-  learn(news);
+  if (rivals.empty()) return;
+  announce([&](wire::Assignment& news) {
+    for (const uint32_t store : rivals)
+      news.mutable_replacements(store)->set_withdrawn(news.replacements(store).generation());
+  });
 }
 
 bool Supervisor::replacement_may_start() const {
@@ -165,60 +171,69 @@ bool Supervisor::replacement_may_start() const {
 
 void Supervisor::advance() {
   if (finished_) return;
-  reports_.note(self_.address, own_report());
+  reports_.note(self_.address, own_report(), io_.now());
   if (assignment().ending() && !ending_at_) ending_at_ = io_.now();
   if ((assignment().ended() || assignment().abandoned()) && !closed_at_) closed_at_ = io_.now();
   assign_duties();
-  if (self_.coordinates() || store_place()) {
-    const net::Cluster cluster = cluster_of(launch_);
-    if (cluster.stores != published_.stores || cluster.aggregators != published_.aggregators) {
-      platform_.publish(launch_);
-    }
-    published_ = cluster;
-  }
   if (should_keep_rows()) keep_rows();
   if (should_write()) write_trace();
   finish();
 }
 
 void Supervisor::assign_duties() {
-  const std::vector<Duty> duties =
-      duties_of(launch_, self_.address, circumstances_.ring_set, replacement_may_start());
-  std::vector<std::string> keys;
-  keys.reserve(duties.size());
-  for (const Duty& duty : duties) keys.push_back(duty.key);
-  if (std::exchange(assigned_, keys) != keys) platform_.run_roles(launch_, duties);
+  const std::tuple grounds(digest_, circumstances_.ring_set, replacement_may_start());
+  if (std::exchange(assigned_, grounds) == grounds) return;
+  platform_.run_roles(
+      launch_, duties_of(launch_, self_.address, circumstances_.ring_set, replacement_may_start()));
+  if (!self_.coordinates() && !store_place()) return;
+  const net::Cluster cluster = cluster_of(launch_);
+  if (cluster.stores != published_.stores || cluster.aggregators != published_.aggregators) {
+    platform_.publish(launch_);
+  }
+  published_ = cluster;
+}
+
+// A host goes past a parent that does not answer, or that watches. So every living host is in touch
+// with the watchers, or below one that is and that could take a store's place.
+void Supervisor::choose_contacts() {
+  contacts_.clear();
+  for (uint32_t store = 0; store < kStores; ++store) {
+    contacts_.insert(assignment().stores(store).supervisor());
+    contacts_.insert(latest_in(assignment(), store).supervisor());
+  }
+  parent_is_lost_ |= unanswered_since_ && io_.now() - *unanswered_since_ >= kUnanswered;
+  const bool has_parent =
+      !launch_.parent().empty() && !watches() && !contacts_.contains(launch_.parent());
+  if (has_parent && !parent_is_lost_) {
+    contacts_.clear();
+  } else if (watches() || assignment().abandoned() || alone_for() > kVacancy) {
+    // It knows where the stores' places have gone, and waits for the kept rows.
+    contacts_.insert(self_.coordinator);
+  }
+  if (has_parent) contacts_.insert(launch_.parent());
+  contacts_.erase(self_.address);
 }
 
 void Supervisor::report() {
   if (!watches()) prober_.reset();
-  const bool eager = watches() && !assignment().has_outcome();
-  const net::Time eager_pause = is_calm() ? report_interval(1) : kProbe;
-  report_at_ = io_.now() + (eager ? eager_pause : report_interval(launch_.hosts()));
-  std::set<net::Address> contacts;
-  for (uint32_t store = 0; store < kStores; ++store) {
-    contacts.insert(assignment().stores(store).supervisor());
-    contacts.insert(latest_in(assignment(), store).supervisor());
-  }
-  // The coordinator knows where the stores' places have gone, and waits for the kept rows.
-  if (watches() || assignment().abandoned() || alone_for() > kVacancy)
-    contacts.insert(self_.coordinator);
-  contacts.erase(self_.address);
-  if (eager) missed_ = prober_ ? replacer_.missed(*prober_) : std::vector<uint32_t>();
-  for (const net::Address& contact : contacts) tell(contact, false, false);
-  if (eager) watch();
+  const bool is_watching = watches() && !assignment().has_outcome();
+  reported_at_ = io_.now();
+  next_beat_ = platform_.next_beat();
+  reported_signs_ = signs();
+  choose_contacts();
+  if (!unanswered_since_) unanswered_since_ = io_.now();
+  if (is_watching) missed_ = prober_ ? replacer_.missed(*prober_) : std::vector<uint32_t>();
+  for (const net::Address& contact : contacts_) tell(contact, false, false);
+  if (is_watching) watch();
 }
 
 void Supervisor::watch() {
-  if (!prober_) {  // Until now it has heard only the stores' hosts.
+  if (!prober_) {  // Until now it has heard only its neighbours in the tree.
     prober_ = std::make_unique<Prober>(io_, launch_);
     watching_since_ = coordinator_heard_at_ = running_at_ = io_.now();
   }
-  reports_.note(self_.address, own_report());
-  // The watchers of one host then ask at the same moment, and a role wakes once for them.
-  if (!is_calm() || io_.now() / kCalmProbe != prober_->probed_at() / kCalmProbe) {
-    prober_->probe(root_should_end());
-  }
+  reports_.note(self_.address, own_report(), io_.now());
+  prober_->probe(root_should_end());
   if (closed_at_ || assignment().ended() || assignment().abandoned()) return;
   if (store_place()) {
     withdraw_rivals();
@@ -232,6 +247,7 @@ void Supervisor::tell(const net::Address& to, bool with_assignment, bool is_answ
   message.set_launch(launch_.number());
   wire::Report& report = *message.mutable_report() = own_report();
   report.set_is_answer(is_answer);
+  report.set_is_upward(contacts_.contains(to));
   if (with_assignment) *report.mutable_assignment() = assignment();
   post(io_, to, message);
 }
@@ -242,15 +258,37 @@ wire::Report Supervisor::own_report() const {
   report.set_host(self_.host);
   report.set_coordinates(self_.coordinates());
   report.set_watches(watches());
-  report.set_digest(digest_of(assignment()));
+  report.set_digest(digest_);
   report.mutable_missed()->Assign(missed_.begin(), missed_.end());
-  report.set_processes(circumstances_.processes);
-  report.set_hears_running(heard_running_at_ &&
-                           io_.now() - *heard_running_at_ <
-                               kMissedReports * report_interval(launch_.hosts()));
-  report.set_terminated(circumstances_.terminated_at.has_value());
-  report.set_rows_kept(rows_ == Work::kDone || !circumstances_.ring_set);
+  report.set_own_signs(own_signs());
+  report.set_signs(signs());
+  report.set_hears_running(hears_running());
   return report;
+}
+
+uint32_t Supervisor::own_signs() const {
+  return circumstances_.processes | (circumstances_.terminated_at ? wire::NONE : wire::UNWARNED) |
+         (circumstances_.ring_set && rows_ != Work::kDone ? wire::UNKEPT : wire::NONE);
+}
+
+// Signs only go up and word of a running process only down, or they could go round for ever.
+uint32_t Supervisor::signs() const {
+  uint32_t signs = own_signs();
+  if (watches()) return signs;
+  for (const SupervisorReports::Sender& sender : reports_.senders()) {
+    if (sender.report.is_upward() && !sender.report.watches()) signs |= sender.report.signs();
+  }
+  return signs;
+}
+
+bool Supervisor::hears_running() const {
+  return circumstances_.processes == wire::RUNNING ||
+         std::ranges::any_of(reports_.senders(), [&](const SupervisorReports::Sender& sender) {
+           const wire::Report& report = sender.report;
+           if (report.supervisor() == self_.address) return false;
+           if (!watches() && contacts_.contains(report.supervisor())) return report.hears_running();
+           return (report.is_upward() || report.watches()) && (report.signs() & wire::RUNNING) != 0;
+         });
 }
 
 std::optional<uint32_t> Supervisor::store_place() const {
@@ -269,7 +307,8 @@ std::optional<uint32_t> Supervisor::replacement_place() const {
 }
 
 net::Time Supervisor::alone_for() const {
-  return reports_.include_two_of(assignment()) ? net::Time::zero() : io_.now() - heard_at_;
+  if (reports_.include_two_of(assignment())) return net::Time::zero();
+  return io_.now() - unanswered_since_.value_or(io_.now());
 }
 
 }  // namespace laggard::launch

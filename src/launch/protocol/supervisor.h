@@ -1,12 +1,15 @@
 // One host's part in one launch: it passes on the assignment, keeps its own roles running, and
 // takes a place when it is invited to. The stores' hosts also watch the roles, replace them, and
-// bring the run to its end. The coordinator has one that takes no place. A state machine, for one
-// thread.
+// bring the run to its end. The coordinator has one that takes no place. The others report to those
+// watchers through a tree, so that none hears from many. A state machine, for one thread.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -26,9 +29,9 @@ struct Identity {
 // What a host knows by itself.
 struct Circumstances {
   std::optional<uint32_t> ring_set;
-  wire::Processes processes = wire::NONE;
+  wire::Sign processes = wire::NONE;       // Or RUNNING or ENDED.
   std::optional<net::Time> terminated_at;  // When it got SIGTERM.
-  net::Time welcomed_at{};                 // When the coordinator last answered it.
+  net::Time welcomed_at{};                 // When it last knew the coordinator to be there.
 };
 
 class Supervisor {
@@ -41,16 +44,23 @@ class Supervisor {
   void on_tick(const Circumstances& circumstances);
   // Takes from `assignment` what is news, and acts on it.
   void learn(const wire::Assignment& assignment);
+  // The same for what `change` makes of its own.
+  void announce(const std::function<void(wire::Assignment&)>& change);
+  // The application is over.
+  void end(bool is_hurried);
 
   const wire::Launch& launch() const { return launch_; }
   const wire::Assignment& assignment() const { return launch_.assignment(); }
-  const SupervisorReports& reports() const { return reports_; }
+  uint64_t digest() const { return digest_; }
+  bool has_kept_rows() const { return assignment().abandoned() && rows_ == Work::kDone; }
   // Null on a host that does not watch.
   const Prober* prober() const { return prober_.get(); }
   // It has nothing left to do, but still answers.
   bool finished() const { return finished_; }
   // The launch runs and is saved, and no place is in question.
   bool is_calm() const;
+  // As in net::Node.
+  net::Time idle_until() const;
 
  private:
   enum class Work { kNotBegun, kBegun, kDone };
@@ -59,10 +69,14 @@ class Supervisor {
   void accept(const wire::Invitation& invitation);
   void advance();
   void notice_pause();
-  // Reports to the stores' hosts, and if this is one, watches.
+  // Reports to its contacts, and watches if that is its part.
   void report();
   void tell(const net::Address& to, bool with_assignment, bool is_answer);
+  void choose_contacts();
   wire::Report own_report() const;
+  uint32_t own_signs() const;
+  uint32_t signs() const;
+  bool hears_running() const;
   void assign_duties();
 
   // The place of this host's first store, if it has one.
@@ -89,20 +103,25 @@ class Supervisor {
   Platform& platform_;
   const Identity self_;
   wire::Launch launch_;
+  uint64_t digest_;  // Of its assignment.
   Circumstances circumstances_;
   SupervisorReports reports_;
   Replacer replacer_;
   std::unique_ptr<Prober> prober_;
   std::vector<uint32_t> missed_;
   std::pair<uint32_t, uint64_t> confirmed_;  // The store and generation of a replacement here.
-  std::optional<std::vector<std::string>> assigned_;
+  // What its duties last followed from.
+  std::optional<std::tuple<uint64_t, std::optional<uint32_t>, bool>> assigned_;
+  std::set<net::Address> contacts_;  // Those that it reports to.
+  bool parent_is_lost_ = false;
+  uint32_t reported_signs_ = 0;
   net::Cluster published_;
 
   net::Time awake_at_;
-  net::Time report_at_;
+  net::Time reported_at_{};
+  net::Time next_beat_{};
+  std::optional<net::Time> unanswered_since_;  // By all of its contacts.
   net::Time watching_since_{};
-  net::Time heard_at_;  // From anyone.
-  std::optional<net::Time> heard_running_at_;
   net::Time coordinator_heard_at_;
   net::Time running_at_;  // When a process was last known to run, or none to have ended.
   net::Time needed_at_;   // When it last had word of a running process, or from the coordinator.

@@ -11,30 +11,27 @@ namespace laggard::launch {
 // but only those of all hosts together, since one host's say something about that host alone.
 void Supervisor::notice_ending() {
   const net::Time now = io_.now();
-  wire::Assignment news = assignment();
-  const bool has_heard_all =
-      now - watching_since_ >= kMissedReports * report_interval(launch_.hosts());
-  if (!self_.coordinates() && has_heard_all && reports_.include_two_of(assignment())) {
-    const auto any_are = [&](wire::Processes state) {
-      return reports_.any([&](const wire::Report& report) { return report.processes() == state; });
-    };
-    const bool all_ended = any_are(wire::ENDED) && !any_are(wire::RUNNING);
-    if (!all_ended) running_at_ = now;
-    if (now - std::max(running_at_, coordinator_heard_at_) >= kEndsWithoutCoordinator)
-      news.set_ending(true);
-
-    const std::optional<net::Time>& terminated_at = circumstances_.terminated_at;
-    if (terminated_at && !reports_.any(std::not_fn(&wire::Report::terminated)) &&
-        (all_ended || (any_are(wire::RUNNING) && now - *terminated_at >= kGraceAfterSigterm))) {
-      news.set_ending(true);
-      news.set_hurried(true);
-    }
-  }
   if (should_abandon()) {
     spdlog::warn("abandons {}", launch_.run());
-    news.set_abandoned(true);
+    return announce([](wire::Assignment& news) { news.set_abandoned(true); });
   }
-  learn(news);
+  const bool has_heard_all = now - watching_since_ >= kInTouch;
+  if (self_.coordinates() || !has_heard_all || !reports_.include_two_of(assignment())) return;
+  const bool any_runs = reports_.any(wire::RUNNING);
+  const bool all_ended = reports_.any(wire::ENDED) && !any_runs;
+  if (!all_ended) running_at_ = now;
+  const std::optional<net::Time>& terminated_at = circumstances_.terminated_at;
+  const bool is_hurried = terminated_at && !reports_.any(wire::UNWARNED) &&
+                          (all_ended || (any_runs && now - *terminated_at >= kGraceAfterSigterm));
+  if (is_hurried || now - std::max(running_at_, coordinator_heard_at_) >= kEndsWithoutCoordinator)
+    end(is_hurried);
+}
+
+void Supervisor::end(bool is_hurried) {
+  announce([=](wire::Assignment& news) {
+    news.set_ending(true);
+    news.set_hurried(is_hurried);
+  });
 }
 
 // A root that is told to end gives up on the ranks that it cannot hear, for good. Their host may
@@ -42,9 +39,8 @@ void Supervisor::notice_ending() {
 bool Supervisor::root_should_end() const {
   if (!assignment().ending()) return false;
   if (assignment().hurried()) return true;
-  const tree::wire::Status* root = prober_->root();
-  return root && root->progress().silent() == 0 && ending_at_ &&
-         io_.now() - *ending_at_ >= kEndIfAllAreHeard;
+  return ending_at_ &&
+         std::min(io_.now() - *ending_at_, prober_->heard_all_for()) >= kEndIfAllAreHeard;
 }
 
 bool Supervisor::should_abandon() const {
@@ -79,14 +75,16 @@ bool Supervisor::should_write() const {
   if (!self_.coordinates()) {
     const std::optional<uint32_t> store = store_place();
     if (!store || (!assignment().ended() && !reports_.include_two_of(assignment()))) return false;
-    const bool coordinator_is_gone = now - coordinator_heard_at_ >= kMissedReports * kProbe;
+    const bool coordinator_is_gone =
+        now - coordinator_heard_at_ >= kInTouch ||
+        now - std::max(coordinator_heard_at_, *closed_at_) >= kUnanswered;
     turn =
         (coordinator_is_gone ? net::Time::zero() : kCoordinatorWrites) + *store * kBetweenWriters;
   }
   const net::Time waited = now - *closed_at_;
   if (assignment().ended()) return waited >= turn;
   // Hosts first report to the coordinator when they hear that the run is abandoned.
-  return waited >= turn + 2 * kProbe && !reports_.any(std::not_fn(&wire::Report::rows_kept));
+  return waited >= turn + 2 * kProbe && !reports_.any(wire::UNKEPT);
 }
 
 void Supervisor::write_trace() {
@@ -100,16 +98,14 @@ void Supervisor::write_trace() {
       if (prober_->holds_end(place.address()))
         outcome.set_kept_store(store_name(store, place.generation()));
     }
-    wire::Assignment news = assignment();
-    *news.mutable_outcome() = std::move(outcome);
-    learn(news);
+    announce([&](wire::Assignment& news) { *news.mutable_outcome() = outcome; });
   });
 }
 
 void Supervisor::finish() {
   const bool hopeless = !self_.coordinates() && circumstances_.processes != wire::RUNNING &&
                         (io_.now() - needed_at_ >= kLeaveAlone ||
-                         (circumstances_.terminated_at && alone_for() >= kLeaveWithoutCoordinator));
+                         (circumstances_.terminated_at && alone_for() >= kLeaveTerminated));
   if (finished_ || rows_ == Work::kBegun || (!assignment().has_outcome() && !hopeless)) return;
   finished_ = true;
   platform_.run_roles(launch_, {});

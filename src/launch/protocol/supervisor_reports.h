@@ -1,9 +1,9 @@
-// The latest report of each supervisor that one has heard from, its own included. One thread.
+// The latest report of each supervisor that one is in touch with, its own included. There are few,
+// however large the job. One thread.
 #pragma once
 
-#include <functional>
 #include <map>
-#include <vector>
+#include <ranges>
 
 #include "launch/protocol/assignment.h"
 #include "launch/protocol/timing.h"
@@ -18,37 +18,28 @@ class SupervisorReports {
     net::Time heard_at{};
   };
 
-  SupervisorReports(net::Io& io, uint32_t hosts) : io_(io), hosts_(hosts) {}
-
-  void note(const net::Address& from, wire::Report report) {
+  void note(const net::Address& from, wire::Report report, net::Time now) {
     report.clear_assignment();
-    Sender& sender = reports_[report.supervisor()];
-    sender = {std::move(report), from, io_.now()};
+    Sender& sender = senders_[report.supervisor()];
+    sender = {std::move(report), from, now};
   }
+
+  void forget_silent(net::Time now) {
+    std::erase_if(senders_,
+                  [&](const auto& entry) { return now - entry.second.heard_at >= kInTouch; });
+  }
+
+  auto senders() const { return std::views::values(senders_); }
 
   // Null unless it is in touch.
   const wire::Report* report_of(const net::Address& supervisor) const {
-    const auto sender = reports_.find(supervisor);
-    return sender != reports_.end() && in_touch(sender->second) ? &sender->second.report : nullptr;
+    const auto sender = senders_.find(supervisor);
+    return sender != senders_.end() ? &sender->second.report : nullptr;
   }
 
-  // However old. Null if it has never reported.
-  const wire::Report* last_report_of(const net::Address& supervisor) const {
-    const auto sender = reports_.find(supervisor);
-    return sender != reports_.end() ? &sender->second.report : nullptr;
-  }
-
-  std::vector<const Sender*> in_touch() const {
-    std::vector<const Sender*> found;
-    for (const auto& [supervisor, sender] : reports_) {
-      if (in_touch(sender)) found.push_back(&sender);
-    }
-    return found;
-  }
-
-  bool any(const std::function<bool(const wire::Report&)>& holds) const {
-    return std::ranges::any_of(in_touch(),
-                               [&](const Sender* sender) { return holds(sender->report); });
+  bool any(wire::Sign sign) const {
+    return std::ranges::any_of(
+        senders(), [&](const Sender& sender) { return (sender.report.signs() & sign) != 0; });
   }
 
   // Whether the hosts of two of the three stores' places are in touch. One that is cut off, and so
@@ -60,14 +51,7 @@ class SupervisorReports {
   }
 
  private:
-  bool in_touch(const Sender& sender) const {
-    return io_.now() - sender.heard_at <
-           kMissedReports * report_interval(sender.report.watches() ? 1 : hosts_);
-  }
-
-  net::Io& io_;
-  const uint32_t hosts_;
-  std::map<net::Address, Sender> reports_;
+  std::map<net::Address, Sender> senders_;
 };
 
 }  // namespace laggard::launch

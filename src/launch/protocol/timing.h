@@ -13,22 +13,26 @@ namespace laggard::launch {
 
 using namespace std::chrono_literals;
 
-// How often a host looks at its rings and timers. Each wake-up may take a core from the
-// application.
+// While a launch is calm, each of its supervisors wakes only on this beat of the wall clock, since
+// a wake-up may take a core from the application. A role that fails is missed up to so much later.
+inline constexpr net::Time kHostBeat = 4s;
+// Otherwise it looks at its rings and timers so often,
 inline constexpr net::Time kHostTick = 100ms;
-// The same while every launch is calm.
-inline constexpr net::Time kHostRest = 500ms;
-// How often the stores' hosts ask each role and each other.
+// and reports so often. The stores' hosts then also ask each role.
 inline constexpr net::Time kProbe = 500ms;
-// The same for roles, while their launch is calm. A role that fails is missed up to so much later.
-inline constexpr net::Time kCalmProbe = 3s;
-// How often every other host reports. A store's host may also have ranks, so in a large job it is
-// spared: it gets 250 reports a second up to 2,500 hosts.
-inline net::Time report_interval(uint32_t hosts) {
-  return std::clamp<net::Time>(hosts * 4ms, 1s, 10s);
-}
-// A host that has missed so many reports in a row is out of touch.
-inline constexpr int kMissedReports = 3;
+// A question that has had no answer for so long will have none.
+inline constexpr net::Time kUnanswered = 3 * kProbe;
+// A report holds so long: a late beat, and the time to find someone else to report to.
+inline constexpr net::Time kInTouch = kHostBeat * 5 / 4 + kUnanswered;
+// How many hosts report to one.
+inline constexpr uint32_t kHostFanIn = 4;
+// Between a host's hellos, or the coordinator's roll calls, outside a calm launch. So the
+// coordinator gets 100 hellos a second at most.
+inline net::Time hello_interval(size_t hosts) { return std::max<net::Time>(hosts * 10ms, 1s); }
+// A host is out of touch once it has not answered the coordinator for so long.
+inline constexpr net::Time kMissed = 3s;
+// That and kRollCall are so much longer for each host, since all answer at once.
+inline constexpr net::Time kEachHello = 500us;
 
 // While the application runs, a host without rings may only be late. Taken for a spare one, it
 // would get the heaviest roles beside its ranks.
@@ -48,8 +52,8 @@ inline constexpr net::Time kClocksAgree = 50ms;
 inline constexpr net::Time kVacancy = 10s;
 // It grows, so that a role that fails on every host does not leave thousands of stuck processes.
 inline net::Time vacancy_after(uint64_t generation) { return kVacancy + generation * 1s; }
-// The launcher is run again once a host with ranks has been silent so long, and ever more rarely.
-inline constexpr net::Time kRevive = 5s;
+// The launcher is run again once a host with ranks has been missed so long, and ever more rarely.
+inline constexpr net::Time kRevive = 2s;
 inline constexpr net::Time kInvitationRetry = 3s;
 // The user hears of a trouble that has lasted so long.
 inline constexpr net::Time kWorthTelling = 3s;
@@ -83,7 +87,7 @@ inline constexpr net::Time kLatestReturn = 57s;
 inline constexpr net::Time kKeepRows = 15s;
 // A host leaves that has had no word of the coordinator or of a running process for so long.
 inline constexpr net::Time kLeaveAlone = 30min;
-// A host with nothing left to do leaves once the coordinator has been silent so long.
-inline constexpr net::Time kLeaveWithoutCoordinator = 60s;
+// The same for one that has had SIGTERM, and hears nobody.
+inline constexpr net::Time kLeaveTerminated = 60s;
 
 }  // namespace laggard::launch

@@ -41,8 +41,7 @@ std::vector<ip::address> own_addresses(const std::string& name) {
   return addresses;
 }
 
-}  // namespace
-
+// Without a name: the address that this host's name stands for, or else the first but loopback's.
 std::string address_of_interface(const std::string& name) {
   const std::vector<ip::address> own = own_addresses(name);
   if (own.empty()) {
@@ -56,6 +55,17 @@ std::string address_of_interface(const std::string& name) {
     if (std::ranges::count(own, named) > 0) return named.to_string();
   }
   return own.front().to_string();
+}
+
+}  // namespace
+
+Listening listening_on(const std::string& interface) {
+  try {
+    return {address_of_interface(interface), ""};
+  } catch (const Error& error) {
+    const std::string usual = interface.empty() ? kLoopback : listening_on("").ip_address;
+    return {usual, fmt::format("{}; using {}", error.what(), usual)};
+  }
 }
 
 }  // namespace laggard::launch

@@ -7,8 +7,12 @@ namespace laggard::launch {
 
 inline constexpr const char* kLoopback = "127.0.0.1";
 
-// The IP address of the named interface. Without a name: the one that this host's name stands for,
-// or else that of the first interface other than loopback. Throws Error if there is none.
-std::string address_of_interface(const std::string& name);
+struct Listening {
+  std::string ip_address;
+  std::string complaint;  // Why it is not on the interface that was asked for. Else empty.
+};
+
+// A wrong name costs no trace: it falls back on the usual interface, and then on loopback.
+Listening listening_on(const std::string& interface);
 
 }  // namespace laggard::launch

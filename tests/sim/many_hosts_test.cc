@@ -1,0 +1,108 @@
+// A job of many hosts, whose only ranks are at the bottom of the supervisors' tree. No supervisor
+// may hear more than in a small job, and the tree must outlast the loss of its hosts.
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include <ctime>
+
+#include "sim/job.h"
+#include "sim/trace_check.h"
+
+namespace laggard::sim {
+namespace {
+
+constexpr Time kTimeToRepair = 45s;
+constexpr Time kKillWait = 30s;
+
+Time processor_time() { return std::clock() * (Time(1s) / CLOCKS_PER_SEC); }
+
+Scenario scenario_for(uint32_t hosts) {
+  Scenario scenario;
+  scenario.ranks = scenario.hosts = 2;
+  scenario.aggregators = hosts / 16 + 1;  // As with 128 ranks on each.
+  scenario.step_time = 1s;
+  scenario.steps = scenario.ring_rows = 130;
+  return scenario;
+}
+
+class ManyHosts : public testing::TestWithParam<uint32_t> {
+ public:
+  static void SetUpTestSuite() { spdlog::set_level(spdlog::level::off); }
+
+ protected:
+  // Of the supervisors and the coordinator, the most messages that one gets in a second.
+  double busiest_over(Time length) {
+    struct Load {
+      uint64_t messages = 0;
+      Time time{};
+    };
+    std::vector<Load> loads(world.machines().size());
+    // Only events that take or send a message count, since a real node has no idle ticks.
+    bool has_message = false;
+    Time last_event = processor_time();
+    world.on_send = [&](net::Service, const std::string&) { has_message = true; };
+    world.on_delivery = [&](const Delivery& delivery) {
+      ++loads.at(delivery.machine).messages;
+      has_message = true;
+    };
+    for (Machine& machine : world.machines()) {
+      machine.after_event = [&, id = machine.id()] {
+        const Time before = std::exchange(last_event, processor_time());
+        if (std::exchange(has_message, false)) loads[id].time += last_event - before;
+      };
+    }
+    world.run_until(world.now() + length);
+    world.on_send = nullptr;
+    world.on_delivery = nullptr;
+    for (Machine& machine : world.machines()) machine.after_event = nullptr;
+
+    Load most = loads[job.head.supervisor->id()];
+    for (const JobHost& host : job.hosts) {
+      const Load& load = loads[host.supervisor->id()];
+      most = {std::max(most.messages, load.messages), std::max(most.time, load.time)};
+    }
+    const double seconds = length / 1.0s;
+    RecordProperty("most_messages_a_second", fmt::format("{:.1f}", most.messages / seconds));
+    RecordProperty("most_us_a_second", fmt::format("{:.0f}", most.time / 1.0us / seconds));
+    return most.messages / seconds;
+  }
+
+  World world{GetParam(), false};
+  const Scenario scenario = scenario_for(GetParam());
+  Job job{world, scenario, GetParam() - scenario.hosts};
+};
+
+TEST_P(ManyHosts, NoneHearsFromAllAndAnyMayBeLost) {
+  // Asking takes long with so many hosts.
+  const auto is_repaired = [&] { return world.now() % 5s == 0s && job.is_repaired(); };
+  ASSERT_TRUE(world.run_until(15s, is_repaired));
+  world.run_until(30s);
+  EXPECT_LT(busiest_over(24s), 8);
+
+  job.head.destroy();
+  for (JobHost& host : job.hosts) {
+    const auto holds = [&](uint32_t store) {
+      return job.first_assignment->stores(store).host() == host.name;
+    };
+    if (holds(0) || (!host.ring_host && !holds(1) && !holds(2) && world.random.one_in(10)))
+      host.destroy();
+  }
+  ASSERT_TRUE(world.run_until(world.now() + kTimeToRepair, is_repaired));
+
+  world.run_until(10min, [&] { return job.application.stopped(); });
+  for (JobHost& host : job.hosts) host.supervisor->request_stop();
+  ASSERT_TRUE(world.run_until(world.now() + kKillWait, [&] { return job.written_at.has_value(); }));
+  EXPECT_EQ(check_trace(job.longest_log(), scenario, job.application, world.now()).saved_steps,
+            scenario.steps);
+  EXPECT_TRUE(world.run_until(world.now() + kKillWait, [&] {
+    return std::ranges::all_of(
+        job.hosts, [](const JobHost& host) { return host.destroyed || host.has_left(); });
+  }));
+}
+
+INSTANTIATE_TEST_SUITE_P(Job, ManyHosts, testing::Values(100, 300));
+// For their figures, which take minutes.
+INSTANTIATE_TEST_SUITE_P(DISABLED_Job, ManyHosts, testing::Values(1'000, 10'000));
+
+}  // namespace
+}  // namespace laggard::sim
