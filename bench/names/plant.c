@@ -1,5 +1,5 @@
 /* Slows functions of a program's shared libraries down, by standing in front of them. plantings.py
- * writes plantings.inc, which says when each is slow, on which rank and how. Build it with -O2, so
+ * defines PLANTINGS, which says when each is slow, on which rank and how. Build it with -O2, so
  * that each ends in a jump. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -10,6 +10,10 @@
 #include <time.h>
 #include <unistd.h>
 
+#ifndef PLANTINGS
+#define PLANTINGS PLANT(0, example, 1, 0, 0, 1e10, 0.3)
+#endif
+
 struct Planting {
   const char* symbol;
   int rank, sleeps;
@@ -17,10 +21,8 @@ struct Planting {
   double last, debt;
 };
 
-#define PLANT(number, symbol, ...) {#symbol, __VA_ARGS__},
-static struct Planting plantings[] = {
-#include "plantings.inc"
-};
+#define PLANT(number, symbol, ...) {#symbol, __VA_ARGS__, 0, 0},
+static struct Planting plantings[] = {PLANTINGS};
 #undef PLANT
 
 static int rank = -1;
@@ -53,7 +55,8 @@ static inline __attribute__((always_inline)) void delay(struct Planting* plantin
 
 static __attribute__((constructor)) void start(void) {
   char name[32];
-  rank = atoi(getenv("OMPI_COMM_WORLD_RANK"));
+  const char* number = getenv("OMPI_COMM_WORLD_RANK");
+  rank = number != NULL ? atoi(number) : 0;
   snprintf(name, sizeof name, "calls.%d", rank);
   const int file = open(name, O_RDWR | O_CREAT, 0600);
   is_main_thread = ftruncate(file, sizeof plantings) == 0;
@@ -77,4 +80,4 @@ static void* find(const char* symbol) {
   void* found = dlsym(RTLD_NEXT, symbol);
   return found != NULL ? found : dlsym(dlopen(getenv("PLANTED_LIBRARY"), RTLD_LAZY), symbol);
 }
-#include "plantings.inc"
+PLANTINGS

@@ -57,10 +57,10 @@ def plain_name(symbol: str) -> str:
 
 
 def run(program: Program, plantings: list[Planting], seconds: float, before: list[Any]) -> None:
-    Path("plantings.inc").write_text("".join(
-        f"PLANT({number}, {p.symbol}, {p.rank}, {p.sleeps}, {p.begin}, {p.end}, {p.share})\n"
+    Path("plantings.h").write_text("#define PLANTINGS " + " ".join(
+        f"PLANT({number}, {p.symbol}, {p.rank}, {p.sleeps}, {p.begin}, {p.end}, {p.share})"
         for number, p in enumerate(plantings)))
-    subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-I.", SOURCE, "-o", "plant.so"], check=True)
+    subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-include", "plantings.h", SOURCE, "-o", "plant.so"], check=True)
     for old in [*Path().glob("calls.*"), *Path().glob("perf.*")]:
         old.unlink()
     rank = (f'exec perf record -qNB -e cpu-clock -F {PERF_HZ} -o perf.$OMPI_COMM_WORLD_RANK --'

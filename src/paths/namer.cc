@@ -61,7 +61,7 @@ class Watches {
   }
 
   // A process that cannot be watched goes without names.
-  void add(const std::filesystem::path& path_file, std::shared_ptr<Exchange> exchange) {
+  void add(const std::filesystem::path& path_file, const std::shared_ptr<Exchange>& exchange) {
     try {
       watches_.emplace_back(path_file, host_, exchange).process.sample_every(thin_period_ns_);
     } catch (const std::exception& error) {

@@ -101,9 +101,9 @@ TEST_P(StretchTest, SamplesShowOtherWorkThatTakesEquallyLong) {
 
 TEST_P(StretchTest, AChangeIsPlacedAtItsFirstVisit) {
   run_evenly(2);
-  std::vector<Span> visits;
+  std::vector<Span> visits(60);
   std::uniform_int_distribution<int64_t> noise_ns(19'500'000, 20'500'000);
-  for (int visit = 0; visit < 60; ++visit) visits.push_back({0, 0, noise_ns(random_)});
+  for (Span& visit : visits) visit.end_ns = noise_ns(random_);
   EXPECT_EQ(own_[0].find_change(visits, 10e6), std::nullopt);
   for (Span& visit : std::span(visits).subspan(41)) visit.end_ns += 4'000'000;
   EXPECT_EQ(own_[0].find_change(visits, 10e6), 41);

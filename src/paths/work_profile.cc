@@ -142,7 +142,8 @@ double WorkProfile::pace_of(uint16_t meter) const {
   if (!(others_ns > kLeastWitness * uses_[meter].recent_ns && std::isfinite(own))) return 1;
   std::ranges::sort(others);
   auto median = others.begin();
-  for (double ns = median->second; ns < others_ns / 2; ns += median->second) ++median;
+  double below_ns = median->second;
+  while (below_ns < others_ns / 2) below_ns += (++median)->second;
   return std::clamp(median->first, std::min(own, 1.0), std::max(own, 1.0));
 }
 
