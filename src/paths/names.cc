@@ -36,10 +36,8 @@ Name* Names::intern(Name name) {
 
 Name* Names::part_of(Name& function, Nature nature) {
   const char* mark = nature == Nature::kOffProcessor ? " (off the processor)" : " (idle threads)";
-  return intern({.region = {.name = function.region.name + mark,
-                            .source = function.region.source,
-                            .nature = nature},
-                 .made_by = &function});
+  return intern(
+      {.region = {.name = function.region.name + mark, .nature = nature}, .made_by = &function});
 }
 
 // Each change makes the trace store its table of regions again, so a line must win clearly.
@@ -85,7 +83,10 @@ std::shared_ptr<const std::vector<Region>> Names::regions() {
   for (const Name* name : admitted_) {
     Region& region = regions.emplace_back(name->region);
     if (const Name* parent = enclosing_region(*name)) region.parent = parent->region.name;
-    if (name->whole != nullptr) region.source = name->whole->region.source;
+    const bool is_part =
+        region.nature == Nature::kOffProcessor || region.nature == Nature::kIdleThreads;
+    if (const Name* function = is_part ? name->made_by : name->whole)
+      region.source = function->region.source;
   }
   if (regions != *regions_) regions_ = std::make_shared<std::vector<Region>>(std::move(regions));
   return regions_;
