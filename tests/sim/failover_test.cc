@@ -2,8 +2,6 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
-#include <ranges>
-
 #include "sim/deployment.h"
 #include "tree/timing.h"
 #include "tree/wire/plan.h"
@@ -101,7 +99,8 @@ TEST(Heartbeats, BringTheBusiestProcessFewMoreMessagesInAFarLargerRun) {
     run.world.run_until(42s);
     EXPECT_GE(run.plan.released(), 32);
     EXPECT_EQ(run.failovers, 0);
-    return std::ranges::max(std::views::values(run.received));
+    return std::ranges::max_element(run.received, {}, &std::pair<const size_t, int>::second)
+        ->second;
   };
   EXPECT_LE(most_messages(128), 2 * most_messages(16));
 }
