@@ -12,6 +12,7 @@ import argparse
 import json
 import os
 import subprocess
+import sys
 import tempfile
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -24,7 +25,10 @@ HERE = Path(__file__).resolve().parent
 
 
 def call(*words: object) -> str:
-    return subprocess.run(list(map(str, words)), check=True, capture_output=True, text=True).stdout
+    done = subprocess.run(list(map(str, words)), capture_output=True, text=True)
+    if done.returncode != 0 or "run" in words and "laggard: wrote" not in done.stderr:
+        sys.exit(f"{' '.join(map(str, words))}\n{done.stderr}")
+    return done.stdout
 
 
 @dataclass
@@ -40,7 +44,7 @@ def eddy(build: Path, folder: Path) -> Program:
     source = HERE.parent.parent
     call("mpicc.openmpi", "-O2", source / "examples" / "eddy.c", "-I", source / "include", "-L", build,
          "-llaggard_mpi", "-llaggard", f"-Wl,-rpath,{build}", "-lp4est", "-lsc", "-lm", "-o", folder / "eddy")
-    return Program([folder / "eddy", "--steps=600"], 600, [10, 20, 50, 100, 200],
+    return Program([folder / "eddy", "--steps=600"], 600, [10, 20, 50, 100],
                    lambda steps: [f"--repartition={steps}"], lambda path: [f"--weights={path}"])
 
 
@@ -51,7 +55,7 @@ def lammps(build: Path, folder: Path) -> Program:
         shares = np.linspace(0, 1, len(sums))
         return ["-var", "cuts", " ".join(f"{cut:.4f}" for cut in np.interp(shares, sums / sums[-1], shares)[1:-1])]
 
-    return Program(["lmp", "-in", HERE / "drift.lammps", "-log", "none"], 1000, [5, 20, 50, 100, 200, 500],
+    return Program(["lmp", "-in", HERE / "drift.lammps", "-log", "none"], 1000, [5, 20, 50, 200],
                    lambda steps: ["-var", "every", steps], cuts)
 
 
