@@ -33,7 +33,11 @@ bool has_room(const char* folder) {
 // Completes the name. Takes the memory now, or a full tmpfs would show as SIGBUS later.
 void* map_new_file(char* path) {
   const Descriptor file(mkostemp(path, O_CLOEXEC));
-  if (!file.is_open() || posix_fallocate(file.get(), 0, kBytes) != 0) return nullptr;
+  if (!file.is_open()) return nullptr;
+  if (posix_fallocate(file.get(), 0, kBytes) != 0) {
+    unlink(path);
+    return nullptr;
+  }
   void* memory =
       mmap(nullptr, kBytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE, file.get(), 0);
   return memory == MAP_FAILED ? nullptr : memory;

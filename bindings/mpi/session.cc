@@ -11,7 +11,6 @@
 #include "loaded_object.h"
 #include "next_symbol.h"
 #include "path_file.h"
-#include "program.h"
 #include "recorder/library/c_library.h"
 
 namespace laggard::mpi {
@@ -133,9 +132,17 @@ void start(Model model) {
   if (started.exchange(true) || (folder == nullptr && laggard_rank() < 0)) return;
   // `laggard run` says "auto" when it has preloaded this library without being asked to.
   const bool unasked = strcasecmp(variable("LAGGARD_MPI", ""), "auto") == 0;
-  const Program program = inspect_program();
-  if (unasked && program == Program::kHasPrivateRecorder) return;
-  const bool is_guest = unasked && (program == Program::kSetsUpRecorder || laggard_rank() >= 0);
+  int recorders = 0;
+  bool links_recorder = false;
+  bool links_this_library = false;
+  for_each_object([&](const LoadedObject& object) {
+    if (object.is_this_library()) return;
+    recorders += object.has_note("laggard");  // Each copy of the recorder carries one.
+    links_recorder |= object.needs("liblaggard.so");
+    links_this_library |= object.needs("liblaggard_mpi.so");
+  });
+  if (unasked && recorders > 1) return;  // The program's static copy is out of reach.
+  const bool is_guest = unasked && ((links_recorder && !links_this_library) || laggard_rank() >= 0);
   owns_recorder = !is_guest && start_recorder(model, unasked);
   if (is_guest || owns_recorder) start_timing(folder != nullptr ? folder : "");
 }
