@@ -42,7 +42,7 @@ relocated and before its constructors. `dlopen` cannot be used there, since it w
 constructors early. So we read the hash tables ourselves, which also took `libdl` out.
 
 Listing what we do showed one more fault of this kind. Under Python, one module may use MPI and another
-MUMPS's serial stand-in, each privately. Our wrappers sent both to whichever was loaded first. The stand-in's users
+MUMPS's serial stand-in, each privately. In a test of ours, the wrappers sent both to whichever was loaded first. The stand-in's users
 are now bound straight to it.
 
 **What is left.** `dlsym(RTLD_DEFAULT, "MPI_Init")` still finds the wrapper. The call then returns an error, and no longer
@@ -93,7 +93,11 @@ Each ran without Laggard and under `laggard run`.
 | mpi4py 3.1.4, without spawning | Open MPI 4.1 | 1,362 | None |
 | mpi4py 4.1.2 | MPICH 5.0 | 2,127 | None |
 | mpi4py 4.1.2 | Open MPI 5 | 2,127 | None |
-| MPICH 4.0.2's, in C, C++ and Fortran, up to four ranks | MPICH 4.0.2 | @N@ | @D@ |
+| MPICH 4.0.2's, in C, C++ and Fortran, up to four ranks | MPICH 4.0.2 | 818 | None |
+
+Of MPICH's, about 50 do not report success, with or without us. Two of those kill a rank on purpose, and end with status 1 or 9 by chance either
+way. Another 37 took too long untraced on our few cores, and were not compared. Five differed at first because we ran them side by side, and
+they share a file's name.
 
 ## What a call costs
 

@@ -62,7 +62,6 @@ uint16_t SiteTable::search(uint64_t pc, uint64_t sp) {
   const uint16_t site = used_++;
   file_.sites[site].pc = pc;
   file_.sites[site].sp = sp;
-  file_.sites_used.store(used_, std::memory_order_release);
   uint16_t& alike = site_of_pc_[hash(pc, kBucketBits)];
   if (alike == kNoSite || file_.sites[alike].pc != pc) alike = site;
   links_[site] = {

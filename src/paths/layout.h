@@ -131,7 +131,6 @@ struct PathFile {
   alignas(64) Present now;
   std::atomic<int64_t> broken_spin_ticks;  // The part of kBetweenPolls that lay amid fast polls.
   std::atomic<uint64_t> visits_logged;
-  std::atomic<uint32_t> sites_used;
   std::atomic<uint32_t> meters_used;
   std::atomic<uint32_t> stacks_copied;
 

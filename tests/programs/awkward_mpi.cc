@@ -128,13 +128,13 @@ void get_spin() {
   });
 }
 
-// Profiling is off for the set-up and the end, and rank 0 switches it in each step.
+// Profiling is off for the set-up and the end. Between marks, rank 0 alone switches it too.
 void switches(bool marks_steps) {
   MPI_Pcontrol(0);
   barrier();
   MPI_Pcontrol(1);
   steps([&](int /*step*/) {
-    if (rank == 0) MPI_Pcontrol(0), MPI_Pcontrol(1);
+    if (marks_steps && rank == 0) MPI_Pcontrol(0), MPI_Pcontrol(1);
     barrier();
     if (marks_steps) MPI_Pcontrol(1);
   });
