@@ -15,15 +15,15 @@ Only the first and the last were built.
 
 **No pause.** py-spy stops the process by default. A stop would be a disturbance of ours, so frames may change while they are
 read. Every code object is checked by its type, and every list and length is bounded. In 2 million readings of a program that
-does nothing but compile, call and free functions, on four builds of Python, no name was made up.
+does nothing but compile, call and free functions, on four builds of Python, no name was made up. On a fifth, 3.12, a reading once ended at the
+marker that Python puts between its frames, so code that has no file is now passed over.
 
 **Versions.** The offsets of 3.8 to 3.12 were printed by a program that was compiled with each version's headers. From 3.13
 the interpreter carries a table of them, which serves the free-threaded builds too. But that table's own order changes with each
 version, so 3.16 will need one more line, and is refused in words until then. Before 3.11 nothing exports the version, and file names
 lie for embedded interpreters, so it is told by which functions exist.
 
-The tests passed on conda-forge's 3.8 to 3.15, its free-threaded 3.13 and 3.14, and Debian's 3.11, with no change to the reader
-after its first run.
+The tests passed on conda-forge's 3.8 to 3.15, its free-threaded 3.13 and 3.14, and Debian's 3.11.
 
 **What it does not do.** Before 3.11 a thread's state lacks the kernel's number for it, so only the main thread is found.
 Subinterpreters and PyPy are not read.

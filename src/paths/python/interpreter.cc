@@ -82,11 +82,15 @@ int minor_version(int pid, const Exports& exports) {
   return exports["PyCode_NewWithPosOnlyArgs"] != 0 ? 8 : 0;
 }
 
+// By a package, or by Python itself as a mark between its frames.
+bool is_generated(std::string_view path) {
+  return path.starts_with('<') && path != "<string>" && path != "<stdin>";
+}
+
 bool is_programs_own(std::string_view path, std::string_view name) {
   const auto has = [&](const char* part) { return path.find(part) != std::string_view::npos; };
-  const bool is_generated = path.starts_with('<') && path != "<string>" && path != "<stdin>";
   const bool is_installed = has("-packages/") || has("/lib/python3") || has("/lib64/python3");
-  return !is_generated && !is_installed && (name == "<module>" || !name.ends_with('>'));
+  return !is_installed && (name == "<module>" || !name.ends_with('>'));
 }
 
 }  // namespace
@@ -185,7 +189,7 @@ const Interpreter::Code* Interpreter::code_at(uint64_t address) {
   if (code.identity != identity || code.frame.first_line != first_line) {
     const std::string name = text_at(object.get(kName));
     const std::string path = text_at(object.get(kFile));
-    if (name.empty()) return nullptr;
+    if (name.empty() || is_generated(path)) return nullptr;
     const std::string file(without_folder(path));
     code = {.identity = identity,
             .frame = {name == "<module>" ? file : name, file, first_line},
