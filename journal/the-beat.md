@@ -94,6 +94,23 @@ heartbeat sooner than usual made candidates stand before its lease was over, so 
 Leaves of a real run now start on a block's census and summary when its last row reaches them, as those of a replay did. So only
 the encoding should wait for the slowest machine. The three rounds of messages remain, and we have not measured this on many machines.
 
+## On 256 machines
+
+One run of each kind, of 150 s, with 32,768 ranks and no spare core:
+
+| Modelled loss, with a barrier every | 200 ms | 10 ms |
+|---|---|---|
+| Steps, before | 6.5% | 14% |
+| Steps | 0.85% | 2.1% |
+| The same, over the second block alone | 0.62% | 1.70% |
+| Ticks, before | 6.6% | 12% |
+| Ticks | 1.1% | 2.6% |
+
+The targets of 0.5% and 1% are missed. The median agent takes 1.1 ms a second, but the slowest of 256 counts: 4 to 7 ms on a beat
+on which they send, and 1 to 2 on the others. The slowest leaf takes 4 to 7 ms too, and 60 ms for a block. In the first block it takes 12 to 15
+and 200, which we put down to touching its memory for the first time. The machines' calendars differ by up to 50 ms; taking that out of the logs
+brings the 2.1% to 1.6%. Sending only on every fourth or eighth beat is what to try next. The root would then need another sign of a hang.
+
 ## What is left
 
 A host's agent and aggregator take about 2.4 ms for the 5,120 values of a second, or 470 ns a value. With eight hosts to a leaf it is 350 ns.
