@@ -48,7 +48,8 @@ class Fixes:
         steps = np.arange(program.steps)[truth.program_steps(finding["first_step"], finding["steps"])]
         if finding["claim"] and finding["touched_steps"] < finding["steps"] / 2 and not truth.by_ticks:
             steps = np.array(numbers_in(finding["claim"]["steps"]))
-        columns = [truth.column(finding["region"])] if finding["region"] else program.work
+        named = [finding["region"], *finding["other_regions"]]
+        columns = [truth.column(region) for region in named] if finding["region"] else program.work
         for column in program.work if finding["title"] == "Uneven steps" else columns:
             load, noise = self.load[steps, :, column], self.noise[steps, :, column]
             if finding["title"] == "Lasting differences":

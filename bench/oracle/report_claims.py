@@ -418,13 +418,15 @@ def saved_by(read: Reading, load: Array, phases: Any = ()) -> float:
     return read.truth.run.wall - read.program.run((load + read.program.delays) * read.program.noise, phases).wall
 
 
-@says(r"^Fixed weights in the partitioner would save (?:next to nothing|{D})")
-def weights(read: Reading, told: str) -> None:
+@says(r"^Fixed weights in the partitioner would save (?:next to nothing|(at most )?{D})")
+def weights(read: Reading, at_most: str, told: str) -> None:
     program = read.program
     load = (program.load - program.delays) * read.truth.lingering
     sums = (program.load * program.noise)[program.solving][:, :, program.mesh].sum((0, 2))
     true = max(saved_by(read, program.dealt(load, sums) / read.truth.lingering), 0)
-    if told:
+    if at_most:
+        read.check("most that weights save", true < (1 + ESTIMATE) * number(told) + 0.03 * read.wall)
+    elif told:
         read.saves("fixed weights", true, told)
     else:
         read.check("weights save nothing", true < 0.05 * read.wall, f"{true / read.wall:.0%}")
@@ -461,7 +463,7 @@ def unsavable(read: Reading, told: str, *_: str) -> None:
 
 
 @says(r"^(?:That is noise, or work that varies at random|Savings suppose that they meet about every|They waited"
-      r"|That is load that moves, or noise that lingers|Suppose that it is load)")
+      r"|That is load that moves, or noise that lingers|Some of the loss is in)")
 def supposition(read: Reading) -> None:
     """These claim nothing that the sentence before them did not."""
 

@@ -8,19 +8,15 @@ namespace {
 // Load lingers, rather than being noise, if neighbouring windows are correlated this much.
 constexpr double kLingers = 0.4;
 
-Load load_in(const Series& series, size_t moment, Where where) {
-  return where ? series.load_of(moment, *where) : series.moments[moment].work;
-}
-
 // The planes of a sample lie far apart, but the exact series shows how high the load stood nearby.
 double usual_top_ns(const Series& series, size_t moment, Where where, size_t reach) {
   std::vector<double> tops;
   for (size_t i = moment - std::min(moment, reach);
        i <= moment + reach && i < series.moments.size(); ++i) {
-    if (const Load load = load_in(series, i, where); load.max_ns > 0)
+    if (const Load load = series.load_of(i, where); load.max_ns > 0)
       tops.push_back(load.imbalance_ns() / series.moments[i].steps.count);
   }
-  return load_in(series, moment, where).mean_ns / series.moments[moment].steps.count + median(tops);
+  return series.load_of(moment, where).mean_ns / series.moments[moment].steps.count + median(tops);
 }
 
 }  // namespace
@@ -28,10 +24,7 @@ double usual_top_ns(const Series& series, size_t moment, Where where, size_t rea
 Band::Band(const Replay& replay, const Peers& peers, Where where, size_t stall_steps,
            std::span<const uint32_t> at_rest)
     : replay(replay), peers(peers), where(where), stall_steps_(stall_steps) {
-  const auto moment_of = [&](size_t plane) { return replay.sample.moment_of(plane); };
-  for (uint32_t plane = 0; plane < replay.planes(); ++plane) {
-    if (load_in(replay.series, moment_of(plane), where).max_ns > 0) planes_.push_back(plane);
-  }
+  planes_ = replay.planes_with(where);
   excess_.resize(planes_.size());
   tops_.resize(planes_.size());
   for_each_plane(planes_.size(), [&](size_t place) {
@@ -42,7 +35,8 @@ Band::Band(const Replay& replay, const Peers& peers, Where where, size_t stall_s
     tops_[place] =
         replay.sample.whole()
             ? largest(excess_[place])
-            : usual_top_ns(replay.series, moment_of(plane), where, stall_steps) - yardstick_ns;
+            : usual_top_ns(replay.series, replay.sample.moment_of(plane), where, stall_steps) -
+                  yardstick_ns;
   });
   if (replay.sample.whole()) tops_ = despiked(tops_, stall_steps);
   std::vector<uint32_t> places = all_but({}, planes_.size());
@@ -53,7 +47,7 @@ Band::Band(const Replay& replay, const Peers& peers, Where where, size_t stall_s
   places = thinned<uint32_t>(places, kFewPlanes);
   std::vector<std::vector<float>> lines(places.size());
   for_each_plane(places.size(), [&](size_t i) { lines[i] = low(places[i]); });
-  if (!lines.empty()) lasting_ = medians_across(lines, kYardstickQuantile / 2);
+  if (!lines.empty()) lasting_ = medians_across(lines, kRestQuantile);
   for (float& ns : lasting_) ns = std::max(ns, 0.0F);
 }
 

@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "analysis/causes/motion.h"
 #include "analysis/causes/regrids.h"
 #include "analysis/sample/replay.h"
 
@@ -24,8 +25,14 @@ void take_idle_threads(Replay& replay, std::vector<Cause>& causes);
 // Load that moves from rank to rank, where fixed sets would cut it into scraps.
 void take_fields(Replay& replay, const Regrids& regrids, std::vector<Cause>& causes);
 
+// Takes a band's moving part away, whatever it is like.
+Cause take_motion(Replay& replay, const Band& band, const Motion& motion);
+
 // Sets of ranks that stand out from their peers in some regions at some times, the largest first.
 void take_slow_ranks(Replay& replay, std::vector<Cause>& causes);
+
+// Spells of one rank in a region where it and its peers otherwise take little.
+void take_plain_spells(Replay& replay, std::vector<Cause>& causes);
 
 // A group that the others wait for.
 std::optional<Cause> take_slow_group(Replay& replay);
@@ -40,8 +47,11 @@ void take_stalls(Replay& replay, std::vector<Cause>& causes);
 // dropped, and the rest stay taken away.
 void price(Replay& replay, std::vector<Cause>& causes);
 
+// Takes one that has just been found through the same steps, after all others.
+void price_last(Replay& replay, Cause& cause);
+
 // Adds what can be said of the imbalance that is left, if that is large. Returns what stays unsaid.
-double add_remainder(const Replay& replay, const Regrids& regrids, std::vector<Cause>& causes);
+double add_remainder(Replay& replay, const Regrids& regrids, std::vector<Cause>& causes);
 
 // The column that has most of these times, if one has.
 std::optional<size_t> main_column(std::span<const double> ns_by_column);

@@ -361,7 +361,7 @@ constexpr Effort kLeastEffort = {.decoded_values = 1, .held_values = 1};
 TEST(Causes, LoadThatMovesIsToldAsThatHoweverFewStepsCanBeAfforded) {
   for (const size_t period : {3, 4, 5, 10, 40})
     EXPECT_THAT(Answer(reshuffled(period, 0), {}, kLeastEffort).kinds(),
-                ElementsAre(Kind::kMovingLoad))
+                ElementsAre(Kind::kLingering))
         << period;
   EXPECT_THAT(Answer(reshuffled(1, 0), {}, kLeastEffort).kinds(), ElementsAre(Kind::kNoise));
 }
@@ -370,6 +370,7 @@ TEST(Causes, AFewStepsShowAsMuchOfLastingDifferencesAsAllDo) {
   const auto lasting_ms = [](const Effort& effort) {
     const Answer answer(reshuffled(20, 60), {}, effort);
     const std::vector<Kind> kinds = answer.kinds();
+    EXPECT_THAT(kinds, ::testing::Contains(Kind::kLastingDifferences)) << answer.page();
     return answer.saved_ms_a_step(std::ranges::find(kinds, Kind::kLastingDifferences) -
                                   kinds.begin());
   };

@@ -16,8 +16,6 @@ using Planes = std::vector<std::pair<uint32_t, double>>;  // With the steps that
 
 // A part of the run, or of the work, bears a claim out if it shows this share of the excess.
 constexpr double kBorneOut = 0.3;
-// A drift is measured in the last of so many parts of its steps.
-constexpr size_t kPartsOfDrift = 8;
 
 Claim measured(const Replay& replay, Claim claim, std::span<const Planes::value_type> planes,
                bool with_inner = true) {
@@ -127,7 +125,15 @@ void measure_path(const Replay& replay, const Peers& peers, Finding& finding) {
     const size_t moment = replay.series.moment_from(claim.steps[0].first);
     claim.column = finding.column;
     claim.peers = peers.ranks;
-    claim = measured(replay, claim, Planes{{replay.sample.plane_for(moment), 1}});
+    // Short ticks have been averaged with those around them.
+    const size_t middle = replay.sample.plane_for(moment);
+    Planes planes;
+    for (size_t plane = middle - std::min(middle, replay.blurred_reach());
+         plane <= middle + replay.blurred_reach() && plane < replay.planes(); ++plane)
+      planes.emplace_back(plane, 1);
+    claim = measured(replay, claim, planes);
+    const uint64_t first = replay.steps()[planes.front().first];
+    claim.steps = {{first, replay.moment(planes.back().first).steps.end() - first}};
     claim.peers.clear();
   }
   std::erase_if(finding.path,

@@ -41,6 +41,7 @@ void find_causes(Replay& replay, Explanation& found) {
   take_fields(replay, regrids, causes);
   const size_t reach = replay.sample.whole() ? reach_of_steps(series, replay.weights()) : 0;
   if (reach > 0) replay.blur_ticks(reach);
+  take_plain_spells(replay, causes);
   take_slow_ranks(replay, causes);
   if (std::optional<Cause> group = take_slow_group(replay)) causes.push_back(std::move(*group));
   join_causes(series, causes);
@@ -61,7 +62,10 @@ void find_causes(Replay& replay, Explanation& found) {
   }
   found.unexplained_ns = std::min(
       found.unexplained_ns, series.wall_ns - found.account.work_ns - found.account.untimed_ns);
-  found.remedies = price_remedies(replay, regrids);
+  const bool load_moves = std::ranges::any_of(found.findings, [](const Finding& of) {
+    return !of.path.empty() || (of.shared_ns && of.kind == Finding::Kind::kDrift);
+  });
+  found.remedies = price_remedies(replay, regrids, load_moves);
   merge_by_cost(found.findings, long_steps);
   merge_by_cost(found.findings, slowdowns);
   if (std::optional<Finding> turns = find_turns(replay, regrids))

@@ -14,7 +14,62 @@ void clear(size_t /*plane*/, size_t /*column*/, std::span<float> values) {
   std::ranges::fill(values, 0.0F);
 }
 
-Cause take_away(Replay& replay, const Band& band, const Motion& motion) {
+// The region runs now and then, on few ranks at a time while the others do little, and in the end
+// all have been there.
+std::optional<Cause> take_turns(Replay& replay, const Peers& peers, size_t column) {
+  const Load& load = replay.series.regions[column];
+  const std::vector<uint32_t> planes = replay.planes_with(column);
+  double work_ns = 0;
+  std::vector<double> totals(peers.few.size());
+  for (const size_t plane : planes) {
+    const double steps = replay.weights()[plane];
+    work_ns += steps * mean(replay.read(plane, std::nullopt, peers.few));
+    std::ranges::transform(totals, replay.read(plane, column, peers.few), totals.begin(),
+                           [&](double total, float ns) { return total + steps * ns; });
+  }
+  if (load.balance() > 0.6 || 3 * mean(totals) < work_ns ||
+      2 * std::ranges::min(totals) <= std::ranges::max(totals) ||
+      4 * planes.size() > 3 * replay.planes())
+    return std::nullopt;
+  Cause cause = lasting_cause(replay, peers, peers.ranks);
+  cause.finding = {.kind = Kind::kTurns, .column = column};
+  replay.date({When::Shape::kAlways, planes}, cause.finding);
+  // The turns within one tick show only as waiting.
+  const std::span<const double> unpaced = replay.unpaced_ns();
+  const double usual_ns = median(pick(unpaced, all_but(planes, replay.planes())));
+  for (const size_t plane : planes)
+    cause.finding.lost_ns += replay.weights()[plane] * (unpaced[plane] - usual_ns);
+  cause.finding.lost_ns = std::max(cause.finding.lost_ns, 0.0);
+  cause.removals[0].columns = {column};
+  replay.take_away(cause.removals[0], clear);
+  cause.sharers = peers.ranks.size();
+  cause.must_be_shared = true;
+  return cause;
+}
+
+std::optional<Cause> take_field(Replay& replay, const Peers& peers, Where where) {
+  const Band band(replay, peers, where);
+  const Motion motion(band);
+  if (2 * motion.lead_ns() < kLargeLoss * replay.series.recorded_ns || !band.lingers() ||
+      !motion.beats_sets())
+    return std::nullopt;
+  return take_motion(replay, band, motion);
+}
+
+Cause take_growth(Replay& replay, const Peers& peers, const Regrids& regrids) {
+  std::vector<uint32_t> fresh;
+  for (uint32_t plane = 0; plane < replay.planes(); ++plane) {
+    if (regrids.age_of(replay.sample.moment_of(plane)) <= 1) fresh.push_back(plane);
+  }
+  const Band band(replay, peers, std::nullopt, 0, fresh);
+  Cause cause = take_motion(replay, band, Motion(band));
+  cause.finding.kind = Kind::kGrowsToRegrid;
+  return cause;
+}
+
+}  // namespace
+
+Cause take_motion(Replay& replay, const Band& band, const Motion& motion) {
   Cause cause = {.removals = {{band.peers.ranks, {}}},
                  .peers = &band.peers,
                  .sharers = band.peers.ranks.size(),
@@ -45,67 +100,6 @@ Cause take_away(Replay& replay, const Band& band, const Motion& motion) {
   return cause;
 }
 
-// The region runs now and then, on few ranks at a time while the others do little, and in the end
-// all have been there.
-std::optional<Cause> take_turns(Replay& replay, const Peers& peers, size_t column) {
-  const Load& load = replay.series.regions[column];
-  std::vector<uint32_t> planes = replay.all_planes();
-  std::erase_if(planes, [&](uint32_t plane) {
-    return replay.series.load_of(replay.sample.moment_of(plane), column).max_ns == 0;
-  });
-  double work_ns = 0;
-  std::vector<double> totals(peers.few.size());
-  for (const size_t plane : planes) {
-    const double steps = replay.weights()[plane];
-    work_ns += steps * mean(replay.read(plane, std::nullopt, peers.few));
-    std::ranges::transform(totals, replay.read(plane, column, peers.few), totals.begin(),
-                           [&](double total, float ns) { return total + steps * ns; });
-  }
-  if (load.balance() > 0.6 || 3 * mean(totals) < work_ns ||
-      2 * std::ranges::min(totals) <= std::ranges::max(totals) ||
-      4 * planes.size() > 3 * replay.planes())
-    return std::nullopt;
-  Cause cause = lasting_cause(replay, peers, peers.ranks);
-  cause.finding = {.kind = Kind::kTurns, .column = column};
-  replay.date({When::Shape::kAlways, planes}, cause.finding);
-  // The turns within one tick show only as waiting.
-  const std::vector<double> unpaced =
-      replay.by_plane([&](size_t plane) { return replay.unpaced_ns(plane); });
-  const double usual_ns = median(pick(unpaced, all_but(planes, replay.planes())));
-  for (const size_t plane : planes)
-    cause.finding.lost_ns += replay.weights()[plane] * (unpaced[plane] - usual_ns);
-  cause.finding.lost_ns = std::max(cause.finding.lost_ns, 0.0);
-  cause.removals[0].columns = {column};
-  replay.take_away(cause.removals[0], clear);
-  cause.sharers = peers.ranks.size();
-  cause.must_be_shared = true;
-  return cause;
-}
-
-std::optional<Cause> take_field(Replay& replay, const Peers& peers, Where where) {
-  if (std::optional<Cause> turns = where ? take_turns(replay, peers, *where) : std::nullopt)
-    return turns;
-  const Band band(replay, peers, where);
-  const Motion motion(band);
-  if (2 * motion.lead_ns() < kLargeLoss * replay.series.recorded_ns || !band.lingers() ||
-      !motion.beats_sets())
-    return std::nullopt;
-  return take_away(replay, band, motion);
-}
-
-Cause take_growth(Replay& replay, const Peers& peers, const Regrids& regrids) {
-  std::vector<uint32_t> fresh;
-  for (uint32_t plane = 0; plane < replay.planes(); ++plane) {
-    if (regrids.age_of(replay.sample.moment_of(plane)) <= 1) fresh.push_back(plane);
-  }
-  const Band band(replay, peers, std::nullopt, 0, fresh);
-  Cause cause = take_away(replay, band, Motion(band));
-  cause.finding.kind = Kind::kGrowsToRegrid;
-  return cause;
-}
-
-}  // namespace
-
 void take_fields(Replay& replay, const Regrids& regrids, std::vector<Cause>& causes) {
   const Series& series = replay.series;
   std::vector<size_t> columns = replay.phases.pace_columns();
@@ -118,18 +112,18 @@ void take_fields(Replay& replay, const Regrids& regrids, std::vector<Cause>& cau
   const size_t first = causes.size();
   for (const Peers& peers : replay.groups) {
     if (peers.ranks.size() == 1) continue;
-    if (regrids.growth_ns > 0) {
-      causes.push_back(take_growth(replay, peers, regrids));
+    const size_t before = causes.size();
+    const auto keep = [&](std::optional<Cause> cause) {
+      if (cause) causes.push_back(std::move(*cause));
+    };
+    for (const size_t column : columns) keep(take_turns(replay, peers, column));
+    if (regrids.growth_ns > 0 && causes.size() == before) {
+      keep(take_growth(replay, peers, regrids));
       continue;
     }
-    const size_t before = causes.size();
-    for (const size_t column : columns) {
-      if (std::optional<Cause> cause = take_field(replay, peers, column))
-        causes.push_back(std::move(*cause));
-    }
-    if (causes.size() > before || replay.phases.pace_columns().size() == 1) continue;
-    if (std::optional<Cause> cause = take_field(replay, peers, std::nullopt))
-      causes.push_back(std::move(*cause));
+    for (const size_t column : columns) keep(take_field(replay, peers, column));
+    if (causes.size() == before && replay.phases.pace_columns().size() > 1)
+      keep(take_field(replay, peers, std::nullopt));
   }
   for (Cause& cause : std::span(causes).subspan(first)) regrids.explain(cause.finding);
 }

@@ -100,6 +100,19 @@ TEST(Fields, RanksThatWriteOneAfterAnotherTakeTurns) {
   }
 }
 
+TEST(Fields, ASpellInASmallRegionIsNamedHoweverNoisyTheLargeOneIs) {
+  const auto kernel = [](size_t step, uint32_t rank) { return 80 + 40 * draw(step / 30, rank); };
+  const auto fix = [](size_t step, uint32_t rank) {
+    return rank == 2 && step >= 900 && step < 960 ? 30 : 0.2;
+  };
+  const Answer answer(Program(4, 2000).add({"kernel"}, kernel).add({"fix"}, fix).barrier().trace());
+  const auto found =
+      std::ranges::find(answer.report.findings, std::optional<size_t>(1), &Finding::column);
+  ASSERT_NE(found, answer.report.findings.end()) << answer.page();
+  EXPECT_THAT(found->ranks, ElementsAre(2));
+  EXPECT_EQ(found->steps, (StepRange{900, 60}));
+}
+
 TEST(Fields, IdleThreadsAreALossEvenIfAllRanksHaveThem) {
   const Region idle = {
       .name = "tracers (idle threads)", .parent = "tracers", .nature = Nature::kIdleThreads};

@@ -18,6 +18,9 @@ inline constexpr double kLeastExcess = 0.03;
 // A loss of this share of the run is large, and is told even if it has no pattern.
 inline constexpr double kLargeLoss = 0.1;
 
+// More causes of one kind than this are slices of something else.
+inline constexpr size_t kMostCauses = 4;
+
 // A comparison that was measured on the untouched values, and that anyone can test.
 struct Claim {
   std::optional<size_t> column = {};  // With the regions inside it. Empty for all work.
@@ -50,7 +53,8 @@ struct Finding {
     kGrowsToRegrid,       // Imbalance builds up, falls at once, and builds up again.
     kFront,               // The heavy ranks move steadily through the rank order.
     kLastingDifferences,  // Ranks differ by degrees, with no set apart from the rest.
-    kMovingLoad,          // Some rank is always behind, and stays so for a while.
+    kMovingLoad,          // They move in some other way.
+    kLingering,           // Some rank is always behind, and stays so for a while. It may be noise.
     kNoise,               // Some rank is always behind, and another in the next step.
   };
 
@@ -60,6 +64,8 @@ struct Finding {
   std::string next_group = {};
   std::optional<size_t> column = {};
   std::optional<size_t> top_column = {};  // If it is in no one region: where most of it is.
+  std::vector<size_t> other_columns =
+      {};                                 // Where the saving comes from besides, the largest first.
   std::optional<uint32_t> top_host = {};  // If it is on no fixed ranks: one with much of it.
 
   When::Shape shape = When::Shape::kAlways;
@@ -75,7 +81,6 @@ struct Finding {
   std::optional<Claim> claim = {};
   bool steady = true;            // Each quarter of its steps bears the claim out.
   std::vector<Claim> path = {};  // Of load that moves: the heavy ranks beside all, now and then.
-  bool shaped = false;           // It is no noise: neighbours share it, or it moves at regrids.
   double stay_steps = 0;         // For how long a rank stays heavy. Zero if that is not known.
 
   // The wall time saved by taking it away, once the findings before it are fixed, and how much less

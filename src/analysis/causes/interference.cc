@@ -10,16 +10,11 @@
 namespace laggard::analysis {
 namespace {
 
-constexpr size_t kMostSets = 4;
 // Any busy machine takes a little from every process.
 constexpr double kLeastShareOfStep = 0.15;
-// Ranks are hit together if each loses this share of what the worst does, in the same steps.
-constexpr double kShareOfWorst = 0.6;
 
 // Ranks differ from one time to another anyway, so the growth of their work is trusted only so far.
 constexpr double kDoubtOfGrowth = 1.5;
-
-constexpr double kShareOfMainSpell = 0.4;
 
 // A rank that runs behind the others may have a longer step than the clock's.
 double length_ns(const Moment& moment) { return std::max(moment.wall_ns, moment.work.max_ns); }
@@ -38,6 +33,7 @@ std::vector<Interval> intervals_of(const query::Trace& trace, const Series& seri
   const Range<size_t> blocks = trace.blocks(series.steps);
   for (size_t block = blocks.first; block < blocks.end(); ++block) {
     for (const Interference& interval : trace.block(block).interference) {
+      if (is_the_tracers(trace.block(block), interval.off_core_ns + interval.stopped_ns)) continue;
       const size_t first = series.moment_from(interval.steps.first);
       size_t end = first;
       double wall_ns = 0;
@@ -60,13 +56,21 @@ std::vector<Interval> intervals_of(const query::Trace& trace, const Series& seri
   return intervals;
 }
 
+// Half of what was lost was lost at this share or more.
+double usual_share(std::vector<double> shares) {
+  std::ranges::sort(shares);
+  std::vector<double> running(shares.size());
+  std::partial_sum(shares.begin(), shares.end(), running.begin());
+  return shares[std::ranges::lower_bound(running, running.back() / 2) - running.begin()];
+}
+
 // A busy machine adds scraps before and after one long spell, which would blur when that was.
 void keep_main_spell(std::span<const double> shares, When& when) {
   RankStructure spell = best_range(evidence_for(shares, when.level, 0));
   const auto lost = [&](std::span<const uint32_t> moments) {
     return mean(pick(shares, moments)) * moments.size();
   };
-  if (lost(spell.members) < kShareOfMainSpell * lost(when.members)) return;
+  if (2 * lost(spell.members) < lost(when.members)) return;
   when.shape = When::Shape::kSpell;
   when.members = std::move(spell.members);
 }
@@ -110,7 +114,8 @@ class Search {
       walls.push_back(length_ns(moment));
       steps.push_back(moment.steps.first);
     }
-    std::optional<When> when = find_when(shares, walls, steps);
+    std::optional<When> when = find_when(shares, usual_share(shares),
+                                         steps.size() < kFewestPlanes ? 0 : jitter(shares), steps);
     if (!when) return std::nullopt;
     if (when->shape == When::Shape::kScattered) keep_main_spell(shares, *when);
     std::vector<bool> hit(moments_.size());
@@ -119,7 +124,7 @@ class Search {
 
     Finding finding = {.kind = kind_, .shape = when->shape, .period = when->period};
     for (uint32_t rank = 0; rank < then.size(); ++rank) {
-      if (then[rank] < kShareOfWorst * then[worst]) continue;
+      if (2 * then[rank] < then[worst]) continue;
       finding.ranks.push_back(rank);
       spent_[rank] = true;
     }
@@ -241,7 +246,7 @@ std::vector<Cause> take_interference(Replay& replay) {
   std::vector<Cause> causes;
   for (const Finding::Kind kind : {Finding::Kind::kStopped, Finding::Kind::kCoreTaken}) {
     Search search(replay, kind, causes);
-    for (size_t sets = 0; sets < kMostSets; ++sets) {
+    for (size_t sets = 0; sets < kMostCauses; ++sets) {
       std::optional<Cause> cause = search.take_next();
       if (!cause) break;
       causes.push_back(std::move(*cause));

@@ -48,7 +48,7 @@ bool are_one(const Cause& first, const Cause& second, bool ticks) {
   if (!a.path.empty())
     return a.column == b.column && b.shape != Shape::kAlways &&
            kSame * b.excess_ns * a.touched_steps < first.excess_ns;
-  if (a.kind != b.kind) return false;
+  if (a.kind != b.kind || (first.plain && !(during && a.column == b.column))) return false;
   if (a.touched_steps == 1 && a.steps == b.steps) return true;
   // Dealing work out evenly mends every lasting difference at once.
   if ((first.must_be_shared || second.must_be_shared) && a.column == b.column &&
@@ -74,6 +74,7 @@ void join(Cause& first, Cause second) {
   const bool shared = first.must_be_shared || second.must_be_shared;
   if (first.finding.kind == second.finding.kind && size(second) > size(first))
     std::swap(first, second);
+  first.plain |= second.plain;
   first.must_be_shared = shared && first.sharers > 0;
   Finding& kept = first.finding;
   const Finding& other = second.finding;

@@ -26,6 +26,17 @@ double squares_of(std::span<const std::vector<float>> lines) {
   return squares;
 }
 
+bool is_smooth(std::span<const std::vector<float>> lines) {
+  double neighbours = 0;
+  double squares = 0;
+  for (const std::span<const float> line : lines) {
+    const double level = std::pow(mean(line), 2) * line.size();
+    neighbours += product(line.first(line.size() - 1), line.subspan(1)) - level;
+    squares += product(line, line) - level;
+  }
+  return neighbours > kSmooth * squares;
+}
+
 }  // namespace
 
 Motion::Motion(const Band& band) : band_(band) {
@@ -91,13 +102,13 @@ bool Motion::travels() const {
 
 bool Motion::beats_sets() const {
   const std::vector<std::vector<float>> left = left_by_sets();
-  double neighbours = 0;
-  for (const std::span<const float> line : left) {
-    const double centre = mean(line);
-    neighbours +=
-        product(line.first(line.size() - 1), line.subspan(1)) - centre * centre * line.size();
-  }
-  return !left.empty() && (neighbours > kSmooth * squares_of(left) || travels());
+  return !left.empty() && (is_smooth(left) || travels());
+}
+
+bool Motion::has_shape() const {
+  std::vector<std::vector<float>> lines;
+  for (const Picture& picture : pictures_) lines.push_back(picture.ns);
+  return is_smooth(lines) || travels();
 }
 
 std::vector<uint32_t> Motion::heavy_ranks(const Picture& picture) const {
@@ -162,8 +173,8 @@ void Motion::describe(Finding& finding) const {
     finding.path.push_back(
         {.ranks = heavy_ranks(picture), .steps = {band_.replay.moment(picture.plane).steps}});
   }
-  finding.shaped = beats_sets();
-  finding.kind = finding.shaped && travels() ? Finding::Kind::kFront : Finding::Kind::kMovingLoad;
+  finding.kind =
+      travels() && !left_by_sets().empty() ? Finding::Kind::kFront : Finding::Kind::kMovingLoad;
   finding.stay_steps = stay_steps();
 }
 

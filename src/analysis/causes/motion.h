@@ -12,6 +12,8 @@ class Motion {
 
   // By how much it raises the slowest rank, over the whole run.
   double lead_ns() const { return lead_ns_; }
+  // Whether it differs from noise that lingers: neighbours in rank share it, or it travels.
+  bool has_shape() const;
   // Whether a few fixed sets of ranks explain it badly, and what they leave has a shape.
   bool beats_sets() const;
   // By how much each column rises where it does.

@@ -16,12 +16,10 @@ using Kind = Finding::Kind;
 // Two causes of one size hide each other, so that neither saves anything first. This share of what
 // each would save alone breaks the tie.
 constexpr double kTieBreak = 0.01;
-// So many sets can be believed to hide each other. Among more, one must save this share of its
-// excess.
-constexpr ptrdiff_t kMostHidden = 4;
+// Among many sets, one must save this share of its excess.
 constexpr double kClear = 0.4;
 
-bool is_set(const Cause& cause) { return cause.finding.kind == Kind::kOverloaded; }
+bool is_set(const Cause& cause) { return cause.finding.kind == Kind::kOverloaded && !cause.plain; }
 
 // The time of the steps that a cause touched, or of all if ranks can run ahead.
 double time_ns(const Replay& replay, const Cause& cause) {
@@ -64,8 +62,9 @@ bool is_worth_telling(const Replay& replay, const Cause& cause, double alone_ns,
   if (finding.is_interference() &&
       finding.excess_ns * finding.touched_steps >= kLeastExcess * run_ns)
     return true;
+  if (cause.plain) return alone_ns > 0;
   if (finding.kind == Kind::kStalls)
-    return alone_ns >= kLargeLoss * std::max(kLeastSaving * run_ns, rest_ns);
+    return alone_ns >= std::max(kLeastSaving / 2 * run_ns, kLargeLoss * rest_ns);
   if (cause.sure) return alone_ns >= kLeastSaving * run_ns;
   // Noise that lingers makes spells of its own.
   const bool passes = finding.steps.end() < replay.series.moments.back().steps.end();
@@ -87,7 +86,7 @@ void drop_grades(Replay& replay, std::vector<Cause>& causes) {
 // A few sets may hide each other. Where many do, they are slices of a load that is uneven all over,
 // and is better told as that. Only those that matter in spite of the rest are causes then.
 void drop_slices(Replay& replay, std::vector<Cause>& causes) {
-  if (std::ranges::count_if(causes, is_set) <= kMostHidden) return;
+  if (std::ranges::count_if(causes, is_set) <= ptrdiff_t{kMostCauses}) return;
   auto doubted = std::ranges::stable_partition(causes, std::not_fn(is_set)).begin();
   for (const Cause& cause : std::span(doubted, causes.end())) replay.put_back(cause);
   for (;; ++doubted) {
@@ -147,6 +146,13 @@ void note_saving(const Replay& replay, double saved_ns, double alone_ns, Cause& 
 }
 
 }  // namespace
+
+void price_last(Replay& replay, Cause& cause) {
+  replay.put_back(cause);
+  const double saved_ns = net_saving_ns(replay, cause);
+  replay.take_again(cause);
+  note_saving(replay, saved_ns, saved_ns, cause);
+}
 
 void price(Replay& replay, std::vector<Cause>& causes) {
   if (causes.empty()) return;

@@ -55,9 +55,10 @@ uint64_t period_of(const query::Trace& trace, const Series& series,
   const double period = 1.0 * series.moments.size() / (moments.size() + 1);
   if (2 * median(distances) < period || 2 * spread(distances) > median(distances)) return 0;
   const query::Block& block = trace.block(series.moments[moments[0]].block);
-  uint64_t waits = block.calls.empty() || !series.in_ticks() ? UINT64_MAX : 0;
+  uint64_t waits = series.in_ticks() ? 0 : UINT64_MAX;
   for (size_t region = 0; region < block.calls.size(); ++region)
     waits = std::max(waits, is_wait(trace, block.columns[region]) ? block.calls[region].fewest : 0);
+  if (waits == 0) waits = block.steps().count / 2;  // They were not counted.
   return median(distances) * waits < kFewestPlanes / 2.0 * block.steps().count
              ? 0
              : std::llround(middle(distances));
@@ -121,10 +122,9 @@ size_t Regrids::age_of(size_t moment) const {
 }
 
 void Regrids::explain(Finding& finding) const {
-  if (finding.kind == Finding::Kind::kTurns || finding.kind == Finding::Kind::kNoise) return;
+  if (finding.kind == Finding::Kind::kTurns) return;
   finding.regrid_column = column;
   finding.period = period;
-  finding.shaped |= column.has_value();
 }
 
 Regrids find_regrids(const query::Trace& trace, const Series& series) {

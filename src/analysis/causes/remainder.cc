@@ -11,16 +11,19 @@ namespace {
 
 using Kind = Finding::Kind;
 
-// Where the slowest of `ranks` lies over the mean of its peers, in each phase of a few planes.
+// Where these ranks, or with none the slowest of each phase, lie over the mean of their peers.
 std::vector<double> excess_by_column(const Replay& replay, const Peers& peers,
-                                     std::span<const uint32_t> ranks) {
+                                     std::span<const uint32_t> ranks = {}) {
   std::vector<double> excess(replay.sample.columns());
   for (const size_t plane : thinned<uint32_t>(replay.all_planes(), kFewPlanes)) {
     for (size_t phase = 0; phase < replay.phase_count(); ++phase) {
-      const uint32_t slowest =
-          std::ranges::max(ranks, {}, [&](uint32_t of) { return replay.sums(plane, phase)[of]; });
+      const std::span<const float> sums = replay.sums(plane, phase);
+      const std::vector<uint32_t> own =
+          ranks.empty() ? std::vector{std::ranges::max(peers.ranks, {},
+                                                       [&](uint32_t of) { return sums[of]; })}
+                        : thinned(ranks, kFewRanks);
       for (const size_t column : replay.phases.columns[phase])
-        excess[column] += replay.weights()[plane] * (replay.sample.line(plane, column)[slowest] -
+        excess[column] += replay.weights()[plane] * (mean(replay.read(plane, column, own)) -
                                                      mean(replay.read(plane, column, peers.few)));
     }
   }
@@ -40,20 +43,37 @@ Cause lasting_differences(const Replay& replay, const Levels& levels) {
   return cause;
 }
 
-Cause changing_load(const Replay& replay) {
-  const Peers& peers = *std::ranges::max_element(replay.groups, {}, [&](const Peers& of) {
+const Peers& most_uneven_group(const Replay& replay) {
+  return *std::ranges::max_element(replay.groups, {}, [&](const Peers& of) {
     return replay.over_run([&](size_t plane) {
       const std::vector<float> totals = replay.read(plane, std::nullopt, of.few);
       return largest(totals) - mean(totals);
     });
   });
-  Cause cause = lasting_cause(replay, peers, {});
-  Finding& finding = cause.finding;
-  name_region(replay.trace, excess_by_column(replay, peers, peers.ranks), finding);
-  finding.kind = Kind::kNoise;
-  if (const Band band(replay, peers, finding.column); band.lingers())
-    Motion(band).describe(finding);
+}
+
+// Load that moves with a shape of its own, and that fixed sets have failed to explain after all.
+std::optional<Cause> take_moving_load(Replay& replay, const Peers& peers, const Regrids& regrids) {
+  const Band band(replay, peers, main_column(excess_by_column(replay, peers)));
+  if (!band.lingers()) return std::nullopt;
+  const Motion motion(band);
+  if (motion.lead_ns() == 0 || (!regrids.column && !motion.has_shape())) return std::nullopt;
+  Cause cause = take_motion(replay, band, motion);
+  regrids.explain(cause.finding);
+  price_last(replay, cause);
   return cause;
+}
+
+// What is left of an overloaded rank is the same overload. Ticks leave much, as they show regions
+// poorly.
+void add_lasting(Cause cause, std::vector<Cause>& causes) {
+  const auto known = std::ranges::find_if(causes, [&](const Cause& of) {
+    return of.finding.kind == Kind::kOverloaded && of.finding.shape == When::Shape::kAlways &&
+           of.finding.ranks == cause.finding.ranks;
+  });
+  if (known == causes.end()) return causes.push_back(std::move(cause));
+  known->finding.lost_ns += cause.finding.lost_ns;
+  if (known->finding.shared_ns) *known->finding.shared_ns += cause.finding.lost_ns;
 }
 
 }  // namespace
@@ -65,42 +85,52 @@ Cause lasting_cause(const Replay& replay, const Peers& peers, std::vector<uint32
   return cause;
 }
 
-double add_remainder(const Replay& replay, const Regrids& regrids, std::vector<Cause>& causes) {
-  const double even_ns = Levels::even_ns(replay);
-  double left_ns = std::max(replay.play_ns() - even_ns, 0.0);
+double add_remainder(Replay& replay, const Regrids& regrids, std::vector<Cause>& causes) {
+  double left_ns = std::max(replay.play_ns() - Levels::even_ns(replay), 0.0);
   // Among many ranks the slowest is always some deviations over the mean.
-  const double least_ns = kLargeLoss * replay.series.recorded_ns;
-  if (2 * left_ns < least_ns) return left_ns;
-  const auto add = [&](Cause cause, double ns) {
-    Finding& finding = cause.finding;
-    finding.lost_ns = ns;
-    finding.work_ns = even_ns / replay.counted_steps();
-    finding.excess_ns = ns / replay.counted_steps();
-    left_ns -= ns;
-    // It may be what a fit left of a known cause, as it is in ticks, which show regions poorly.
-    for (Cause& known : causes) {
-      const Finding& of = known.finding;
-      if (of.ranks != finding.ranks ||
-          (of.ranks.empty() ? of.path.empty() || finding.path.empty() || of.column != finding.column
-                            : of.kind != Kind::kOverloaded))
-        continue;
-      known.finding.lost_ns += ns;
-      if (known.finding.shared_ns) *known.finding.shared_ns += ns;
-      return;
-    }
-    causes.push_back(std::move(cause));
-  };
+  const double large_ns = kLargeLoss * replay.series.recorded_ns;
+  if (2 * left_ns < large_ns) return left_ns;
+  const double least_ns =
+      left_ns < large_ns ? large_ns / 2 : kLeastExcess * replay.series.recorded_ns;
+  const Peers& peers = most_uneven_group(replay);
+
+  // What lasts and what moves hide each other, so the larger is priced first.
   const Levels levels(replay);
-  const double lasting_ns = std::min(levels.saving_ns(Weights::kOneForEachPhase), left_ns);
-  const bool is_large = left_ns >= least_ns;
-  if (2 * lasting_ns >= least_ns ||
-      (is_large && lasting_ns >= kLeastSaving * replay.series.recorded_ns))
-    add(lasting_differences(replay, levels), lasting_ns);
-  if (2 * left_ns < least_ns) return left_ns;
-  Cause cause = changing_load(replay);
-  regrids.explain(cause.finding);
-  if (is_large || cause.finding.kind == Kind::kFront) add(std::move(cause), left_ns);
-  return left_ns;
+  Cause lasting = lasting_differences(replay, levels);
+  double lasting_ns = std::min(levels.saving_ns(Weights::kOneForEachPhase), left_ns);
+  std::optional<Cause> moving = take_moving_load(replay, peers, regrids);
+  bool lasts_first = true;
+  if (moving) {
+    double& moving_ns = moving->finding.lost_ns;
+    const Levels rest(replay);
+    const double both_ns = std::min(moving_ns + rest.saving_ns(Weights::kOneForEachPhase), left_ns);
+    lasts_first = lasting_ns > moving_ns;
+    const double net_ns = lasts_first ? both_ns - lasting_ns : moving_ns;
+    if (net_ns < least_ns) {
+      replay.put_back(*std::exchange(moving, std::nullopt));
+    } else {
+      if (!lasts_first) lasting = lasting_differences(replay, rest);
+      lasting_ns = both_ns - net_ns;
+      moving->finding.shared_ns = moving_ns = net_ns;
+      moving->finding.less_ns = std::min(moving->finding.less_ns, net_ns);
+      left_ns -= net_ns;
+    }
+  }
+  if (moving && !lasts_first) causes.push_back(*std::exchange(moving, std::nullopt));
+  if (lasting_ns >= least_ns) {
+    left_ns -= lasting.finding.lost_ns = lasting_ns;
+    add_lasting(std::move(lasting), causes);
+  }
+  if (moving) causes.push_back(std::move(*moving));
+  if (left_ns < large_ns) return std::max(left_ns, 0.0);
+
+  Finding& noise = causes.emplace_back(lasting_cause(replay, peers, {})).finding;
+  name_region(replay.trace, excess_by_column(replay, peers), noise);
+  noise.kind = Band(replay, peers, std::nullopt).lingers() ? Kind::kLingering : Kind::kNoise;
+  noise.lost_ns = left_ns;
+  noise.excess_ns = left_ns / replay.counted_steps();
+  noise.work_ns = replay.series.work.mean_ns / replay.series.saved_steps;
+  return 0;
 }
 
 }  // namespace laggard::analysis

@@ -10,8 +10,9 @@
 namespace laggard::analysis {
 namespace {
 
-// The simplest remedy is advised that has this share of the best one's saving.
-constexpr double kGoodEnough = 0.85;
+// The simplest remedy is advised that has this share of the best one's saving. It is high, since a
+// real partitioner shrinks the heavy ranks' patches, and the load then leaves them sooner.
+constexpr double kGoodEnough = 0.95;
 // An interval is extrapolated to so many times the program's own.
 constexpr uint64_t kFurthest = 4;
 
@@ -87,7 +88,7 @@ std::vector<Interval> extrapolate_intervals(const Series& series, const Regrids&
 
 }  // namespace
 
-Remedies price_remedies(const Replay& replay, const Regrids& regrids) {
+Remedies price_remedies(const Replay& replay, const Regrids& regrids, bool load_moves) {
   Remedies remedies = {replay.series.steps,
                        std::max(replay.play_ns() - Levels::even_ns(replay), 0.0)};
   const double least_ns = kLeastSaving * replay.series.recorded_ns;
@@ -124,6 +125,10 @@ Remedies price_remedies(const Replay& replay, const Regrids& regrids) {
     if (interval.saved_ns >= (remedies.rebalances.cost_ns ? 1 : kGoodEnough) * most_ns)
       remedies.advice = interval;
   }
+  if (!load_moves && !rebalances &&
+      (remedies.advice.value().steps < kFewestPlanes ||
+       most_ns < 2 * kLargeLoss * replay.series.recorded_ns))
+    remedies.advice.reset();
   return remedies;
 }
 

@@ -22,7 +22,8 @@ struct Remedies {
   Regrids rebalances = {};               // The program's own, if it has any.
 };
 
-// Every cause must have been put back.
-Remedies price_remedies(const Replay& replay, const Regrids& regrids);
+// Every cause must have been put back. Unless it is known that `load_moves`, what changes may be
+// noise, and rebalancing is advised only if that is slow and large.
+Remedies price_remedies(const Replay& replay, const Regrids& regrids, bool load_moves);
 
 }  // namespace laggard::analysis

@@ -48,14 +48,14 @@ TEST(Remedies, NoOtherIntervalIsAdvisedWhereTheBestIsInUse) {
 TEST(Remedies, EachTimeScaleHasItsOwn) {
   const auto remedies = [](size_t lasts) {
     const auto solve = [=](size_t step, uint32_t rank) {
-      return 100 + 60 * draw(step / lasts, rank);
+      return 100 + 120 * draw(step / lasts, rank);
     };
     return Answer(Program(64, 400).add({"solve"}, solve).barrier().trace()).report.remedies.value();
   };
   const Remedies fixed = remedies(400);
   EXPECT_GT(fixed.weights_ns, 0.85 * fixed.uneven_ns);
   EXPECT_FALSE(fixed.advice);
-  const Remedies slow = remedies(50);
+  const Remedies slow = remedies(100);
   EXPECT_LT(slow.weights_ns, 0.3 * slow.uneven_ns);
   EXPECT_GT(slow.advice.value().saved_ns, 0.7 * slow.uneven_ns);
   const Remedies noise = remedies(1);

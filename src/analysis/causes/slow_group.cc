@@ -11,19 +11,8 @@ namespace {
 
 // A few servers are meant to be idle much of the time. Those that wait must be this share of all.
 constexpr double kLeastShareWaiting = 0.15;
-// So is a lone rank, such as a master, that has less work than the others by this share.
-constexpr double kIdleAlone = 0.5;
-// Groups that work in different phases take turns: neither waits for being quicker. The others must
-// work this share of what the slow one does in a phase, over the whole run.
-constexpr double kLeastShareOfPhase = 0.02;
 // Either group is ahead in some steps by chance. Scattered steps must have this share of a step.
 constexpr double kLeastBurst = 0.3;
-constexpr double kLeastNoiseOfLead = 0.01;  // As a share of a step.
-// A lead of so many times its spread over the run is far beyond noise.
-constexpr double kSureDeviations = 5;
-// The ranks at this quantile must have the second share of the lead.
-constexpr double kQuickerRanks = 0.25;
-constexpr double kLeastCommonLead = 0.5;
 
 // One group beside the others.
 class Race {
@@ -33,7 +22,7 @@ class Race {
       const auto in_run = [&](const Peers& of) {
         return replay.over_run([&](size_t plane) { return phase_ns(plane, phase, of); });
       };
-      side_by_side_.push_back(next_ns(in_run) >= kLeastShareOfPhase * in_run(slow));
+      side_by_side_.push_back(next_ns(in_run) >= kLeastShareOfRegion * in_run(slow));
     }
   }
 
@@ -45,7 +34,7 @@ class Race {
   // noise takes as much from it as it adds.
   double common_lead_ns(size_t plane) const {
     const auto quicker = [&](const Peers& of) {
-      return quantile(replay_.read(plane, std::nullopt, of.few), kQuickerRanks);
+      return quantile(replay_.read(plane, std::nullopt, of.few), kYardstickQuantile);
     };
     return quicker(slow_) - next_ns(quicker);
   }
@@ -55,7 +44,7 @@ class Race {
     const double ahead_ns = replay_.over_run([&](size_t plane) { return common_lead_ns(plane); });
     const double work_ns =
         replay_.over_run([&](size_t plane) { return typical_ns(plane, std::nullopt, slow_); });
-    return ahead_ns > 0 && ahead_ns < kIdleAlone * work_ns;
+    return ahead_ns > 0 && 2 * ahead_ns < work_ns;
   }
 
   // How much longer it takes than the next, as far as its total work, its phases and the others'
@@ -147,13 +136,12 @@ std::optional<Cause> take_slow_group(Replay& replay) {
   const double step_ns = replay.series.recorded_ns / replay.series.saved_steps;
   const std::vector<double> leads =
       replay.by_plane([&](size_t plane) { return race.lead_ns(plane) / step_ns; });
-  When when = fit_course(replay, leads, white_noise(replay.planes(), kLeastNoiseOfLead), true).when;
+  When when = fit_course(replay, leads, white_noise(replay.planes(), kLeastSaving / 2), true).when;
   if (when.level < (when.shape == When::Shape::kScattered ? kLeastBurst : kLeastExcess))
     return std::nullopt;
   const std::vector<double> common =
       replay.by_plane([&](size_t plane) { return race.common_lead_ns(plane) / step_ns; });
-  if (sum(pick(common, when.members)) < kLeastCommonLead * sum(pick(leads, when.members)))
-    return std::nullopt;
+  if (2 * sum(pick(common, when.members)) < sum(pick(leads, when.members))) return std::nullopt;
   when.level *= step_ns;
 
   Cause cause = {{.kind = Finding::Kind::kSlowGroup, .ranks = slow->ranks, .group = slow->name},
@@ -162,7 +150,7 @@ std::optional<Cause> take_slow_group(Replay& replay) {
                  all_ranks,
                  false,
                  most_ns,
-                 when.level > kSureDeviations * spread(common) * step_ns};
+                 when.level > kDeviationsApart * spread(common) * step_ns};
   Finding& finding = cause.finding;
   replay.date(when, cause.removals[0], finding);
   const std::vector<double> levels =

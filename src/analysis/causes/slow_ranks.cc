@@ -38,6 +38,7 @@ void note_location(const Team& team, const Term& term, Finding& finding) {
   if (usual_ns > kMainShareOfAll * finding.work_ns && alike && !trace.parent_of(main) &&
       excess[main] < kMainShareOfAll * finding.excess_ns) {
     finding.column.reset();
+    finding.other_columns.clear();
     finding.top_column = main;
   }
 }
@@ -122,6 +123,13 @@ void name_region(const query::Trace& trace, std::span<const double> ns_by_column
     break;
   }
   if (finding.column != main) finding.top_column = main;
+  for (size_t column = 0; finding.column && column < ns_by_column.size(); ++column) {
+    if (ns_by_column[column] > kLargeLoss * ns_by_column[main] &&
+        !lies_within(trace, column, *finding.column))
+      finding.other_columns.push_back(column);
+  }
+  std::ranges::sort(finding.other_columns, std::greater{},
+                    [&](size_t of) { return ns_by_column[of]; });
 }
 
 void take_slow_ranks(Replay& replay, std::vector<Cause>& causes) {

@@ -1,6 +1,7 @@
 // Takes what stands briefly above the low band out of the replay, as one cause on whichever ranks.
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "analysis/causes/band.h"
 #include "analysis/causes/causes.h"
@@ -103,19 +104,25 @@ std::optional<Cause> take_stalls_of(Replay& replay, const Peers& peers,
   const Band band(replay, peers, std::nullopt);
   if (band.planes().size() <= 2 * kStallSteps) return std::nullopt;
   std::vector<std::vector<Stall>> found(band.planes().size());
+  std::vector<uint8_t> tracers(found.size());
   for_each_plane(found.size(), [&](size_t place) {
     found[place] = stalls_at(band, place);
     std::erase_if(found[place],
                   [&](const Stall& of) { return is_known(known, of.rank, band.planes()[place]); });
+    // The tracer works at length once in a block.
+    const Moment& moment = replay.moment(band.planes()[place]);
+    tracers[place] = !found[place].empty() && std::ranges::all_of(found[place], [&](const Stall& of) { return is_the_tracers(replay.trace.block(moment.block), of.ns); });
   });
   Cause cause = {.finding = {.kind = Finding::Kind::kStalls}, .peers = &peers};
   Finding& finding = cause.finding;
   std::vector<uint32_t> planes;
   std::vector<float> lengths;
+  std::set<uint32_t> excused;  // Blocks.
   for (size_t place = 0; place < found.size(); ++place) {
     const std::vector<Stall>& stalls = found[place];
     const uint32_t plane = band.planes()[place];
     if (stalls.empty() || replay.weights()[plane] == 0) continue;
+    if (tracers[place] != 0 && excused.insert(replay.moment(plane).block).second) continue;
     planes.push_back(plane);
     Removal& removal =
         cause.removals.emplace_back(Removal{{}, {plane}, {}, {replay.weights()[plane]}});

@@ -13,13 +13,7 @@ namespace {
 
 using Shape = When::Shape;
 
-// A series is at rest at zero, or in its lowest tenth, or else in half of its steps.
-constexpr double kRestQuantile = 0.1;
-// No shape is true to better than this share of its level.
-constexpr double kLeastMisfit = 0.05;
-// Costs in natural logarithms: of any shape but a lasting one, and the most that a level at rest
-// costs, since that may be another cause.
-constexpr double kCostOfShape = 2;
+// In natural logarithms, the most that a level at rest costs, since that may be another cause.
 constexpr double kMostCostOfRest = 8;
 // Ranks may be this many deviations quicker than their peers at rest. More is a dip, and no cause.
 constexpr double kQuickerAtRest = 1.5;
@@ -27,21 +21,14 @@ constexpr double kQuickerAtRest = 1.5;
 // no period.
 constexpr double kMostInSpell = 0.75;
 constexpr double kMostInPeriod = 0.4;
-// A ramp is tried from so many starts, and needs so many values.
+// A ramp is tried from so many starts.
 constexpr size_t kRampStarts = 10;
-constexpr size_t kLeastRampValues = 8;
-// An edge is moved by up to so many planes at a time, in series that are no longer than the second.
-constexpr ptrdiff_t kEdgeReach = 8;
-constexpr size_t kLongestRefined = 2048;
 // A short period in ticks, with this share of them raised, is the beat of the program's steps
 // against the clock.
 constexpr uint64_t kLongestBeat = 16;
 constexpr double kLeastShareOfBeat = 0.2;
 
-double log_of(double share) {
-  constexpr double kLeastRatio = 0.05;
-  return std::log(std::max(1 + share, kLeastRatio));
-}
+double log_of(double share) { return std::log(std::max(1 + share, kDoubt)); }
 
 Course flat_course(When when, size_t planes, double cost) {
   std::vector<double> heights(planes);
@@ -53,7 +40,7 @@ Course spell(size_t first, size_t end, size_t planes) {
   When when = {Shape::kSpell, std::vector<uint32_t>(end - first)};
   std::iota(when.members.begin(), when.members.end(), first);
   const size_t edges = std::min<size_t>((first > 0) + (end < planes), end - first);
-  return flat_course(std::move(when), planes, kCostOfShape + edges * std::log(planes));
+  return flat_course(std::move(when), planes, kCostOfNumber + edges * std::log(planes));
 }
 
 Course ramp(std::span<const uint64_t> steps, size_t first, size_t end) {
@@ -77,7 +64,7 @@ class Contest {
       : steps_(replay.steps()), excess_(excess), smooth_(despiked(excess, 2)) {
     for (const double share : excess) logs_.push_back(log_of(share));
     const double high = log_of(std::ranges::max(smooth_));
-    noise_ = noise.at_least(kLeastMisfit * std::min(high, 1.0));
+    noise_ = noise.at_least(kDoubt * std::min(high, 1.0));
     for (double& deviation : noise_.scales) deviation = std::max(deviation, jitter(logs_));
     always_ = {lasting_course(replay), 0, noise_.misfit(logs_)};
     always_.course.when.level = middle(std::vector(excess.begin(), excess.end()));
@@ -93,7 +80,6 @@ class Contest {
       for (double& value : raised) value -= rest;
       for (const double level : likely_levels(raised)) try_level(raised, level);
     }
-    refine_spell();
     try_ramps(excess_.size());
     if (spell_.misfit < INFINITY) try_ramps(spell_.course.when.members.back() + 1);
     return std::ranges::min(std::array{always_, spell_, other_}, {}, &Trial::misfit);
@@ -112,35 +98,18 @@ class Contest {
     for (RankStructure& pattern : patterns) {
       if (pattern.members.empty() || !tried_.insert(pattern.members).second) continue;
       if (pattern.members.back() - pattern.members.front() + 1 == pattern.members.size()) {
-        try_spell(pattern.members.front(), pattern.members.back() + 1);
+        // Noise that lingers may hide either end.
+        const size_t first = pattern.members.front();
+        const size_t end = pattern.members.back() + 1;
+        for (const auto& [from, to] : {std::pair(first, end), {0, end}, {first, raised.size()}})
+          try_flat(spell(from, to, raised.size()), spell_);
         continue;
       }
       const Shape shape = pattern.period > 0 ? Shape::kPeriodic : Shape::kScattered;
-      const double cost = kCostOfShape + cost_of(pattern, evidence);
+      const double cost = kCostOfNumber + cost_of(pattern, evidence);
       try_flat(
           flat_course({shape, std::move(pattern.members), pattern.period}, raised.size(), cost),
           other_);
-    }
-  }
-
-  void try_spell(ptrdiff_t first, ptrdiff_t end) {
-    if (first >= 0 && first < end && end <= std::ssize(excess_))
-      try_flat(spell(first, end, excess_.size()), spell_);
-  }
-
-  // A level shows only roughly where lingering noise ends and a spell begins. The jump shows well.
-  void refine_spell() {
-    for (double before = INFINITY; spell_.misfit < before;) {
-      before = spell_.misfit;
-      const ptrdiff_t first = spell_.course.when.members.front();
-      const ptrdiff_t end = spell_.course.when.members.back() + 1;
-      try_spell(0, end);
-      try_spell(first, std::ssize(excess_));
-      for (ptrdiff_t by = -kEdgeReach; excess_.size() <= kLongestRefined && by <= kEdgeReach;
-           ++by) {
-        try_spell(first + by, end);
-        try_spell(first, end + by);
-      }
     }
   }
 
@@ -155,7 +124,7 @@ class Contest {
   void try_ramps(size_t end) {
     for (size_t i = 0; i < kRampStarts; ++i) {
       const size_t first = end * i / kRampStarts;
-      if (end - first < kLeastRampValues) break;
+      if (end - first < kPartsOfDrift) break;
       Course course = ramp(steps_, first, end);
       const double height = mean(course.heights);
       double products = 0;

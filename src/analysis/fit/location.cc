@@ -10,25 +10,8 @@
 namespace laggard::analysis {
 namespace {
 
-constexpr size_t kRanksCompared = 48;
-constexpr size_t kValuesCompared = 1 << 15;
-constexpr size_t kPlanesForUsual = 31;
-// A drift's usual time is that of this last share of its steps.
-constexpr double kEndOfDrift = 0.125;
-// A region is raised only if even the lower quarter of the ranks have this share of its rise.
-// Otherwise that is another cause's, which touches only some of them.
-constexpr double kLowerQuarter = 0.25;
-constexpr double kLeastShareOfRanks = 0.3;
-// An excess is known no better than to these shares of itself and of that of all regions.
-constexpr double kDoubtOfOwn = 0.05;
-constexpr double kDoubtOfAll = 0.007;
-// What naming an amount costs, in natural logarithms.
-constexpr double kCostOfAmount = 2;
 // A term shows best in a region that has this share of it.
 constexpr double kShowsBest = 0.6;
-constexpr double kShowsBestInTicks = 0.95;
-// With fewer peers, their spread is taken as at least the noise.
-constexpr size_t kAmplePeers = 8;
 
 struct Estimate {
   size_t column = 0;
@@ -39,11 +22,11 @@ struct Estimate {
 
 Estimate estimate(const Residual& residual, const Noise& noise, const Term& term) {
   const Who& who = term.who;
-  std::vector<uint32_t> ranks = thinned<uint32_t>(who.ranks, kRanksCompared);
+  std::vector<uint32_t> ranks = thinned<uint32_t>(who.ranks, kFewestRanks);
   const size_t members = ranks.size();
-  const std::vector<uint32_t> others = thinned<uint32_t>(who.others, kRanksCompared);
+  const std::vector<uint32_t> others = thinned<uint32_t>(who.others, kFewestRanks);
   ranks.insert(ranks.end(), others.begin(), others.end());
-  const RankProfile profile = take_profile(residual, noise, term.course, ranks, kValuesCompared);
+  const RankProfile profile = take_profile(residual, noise, term.course, ranks, kFewValues);
   const std::vector theirs(profile.rises.begin() + members, profile.rises.end());
   const double centre = middle(theirs);
   std::vector<double> rises;
@@ -53,20 +36,15 @@ Estimate estimate(const Residual& residual, const Noise& noise, const Term& term
                     (residual.model.multiplies ? 1 : profile.factors[i]));
     shares.push_back(who.share_of(ranks[i]));
   }
-  double rise = who.graded ? mean(rises) / mean(shares) : middle(rises);
-  const double deviation =
-      std::max(spread(theirs), theirs.size() < kAmplePeers ? profile.error : 0);
-  std::ranges::transform(rises, shares, rises.begin(), std::divides{});
-  if (residual.where != term.where &&
-      quantile(rises, kLowerQuarter) + deviation < kLeastShareOfRanks * rise)
-    rise = 0;
+  const double rise = who.graded ? mean(rises) / mean(shares) : middle(rises);
+  const double deviation = std::max(spread(theirs), profile.error);
 
   std::span<const uint32_t> planes = term.course.when.members;
   if (term.course.when.shape == When::Shape::kDrift)
-    planes = planes.last(std::ceil(kEndOfDrift * planes.size()));
+    planes = planes.last((planes.size() + kPartsOfDrift - 1) / kPartsOfDrift);
   std::vector<double> usual;
   std::vector<double> yardsticks;
-  for (const size_t plane : thinned(planes, kPlanesForUsual)) {
+  for (const size_t plane : thinned(planes, kFewestPlanes)) {
     usual.push_back(bulk(residual.read(plane, others)));
     yardsticks.push_back(residual.yardstick(plane));
   }
@@ -77,12 +55,12 @@ Estimate estimate(const Residual& residual, const Noise& noise, const Term& term
 
 // Ticks hold now one region and now another, so only their means tell.
 Estimate estimate_in_ticks(const Residual& residual, const Term& term) {
-  const std::vector<uint32_t> ranks = thinned<uint32_t>(term.who.ranks, kRanksCompared);
-  const std::vector<uint32_t> others = thinned<uint32_t>(term.who.others, kRanksCompared);
+  const std::vector<uint32_t> ranks = thinned<uint32_t>(term.who.ranks, kFewestRanks);
+  const std::vector<uint32_t> others = thinned<uint32_t>(term.who.others, kFewestRanks);
   double own_ns = 0;
   double usual_ns = 0;
   double heights = 0;
-  const auto planes = thinned<uint32_t>(term.course.when.members, kValuesCompared / ranks.size());
+  const auto planes = thinned<uint32_t>(term.course.when.members, kFewValues / ranks.size());
   for (const size_t plane : planes) {
     own_ns += mean(residual.read(plane, ranks));
     usual_ns += bulk(residual.read(plane, others));
@@ -99,7 +77,7 @@ struct Layout {
 };
 
 std::vector<Layout> layouts_for(std::span<const Estimate> estimates) {
-  const double cost_of_one = std::log(estimates.size()) + kCostOfAmount;
+  const double cost_of_one = std::log(estimates.size()) + kCostOfNumber;
   Layout one = {std::vector<double>(estimates.size()), cost_of_one};
   const auto main = std::ranges::max_element(estimates, {}, &Estimate::extra_ns);
   one.extra_ns[main - estimates.begin()] = std::max(main->extra_ns, 0.0);
@@ -107,7 +85,7 @@ std::vector<Layout> layouts_for(std::span<const Estimate> estimates) {
   double extra_ns = 0;
   double usual_ns = 1;
   for (const Estimate& of : estimates) extra_ns += of.extra_ns, usual_ns += of.usual_ns;
-  Layout alike = {{}, kCostOfAmount};
+  Layout alike = {{}, kCostOfNumber};
   Layout several = {{}, 1};
   for (const Estimate& of : estimates) {
     alike.extra_ns.push_back(std::max(extra_ns, 0.0) * of.usual_ns / usual_ns);
@@ -132,7 +110,7 @@ void locate(const Team& team, const Model& model, const Noise& noise, Term& term
   double all_ns = 1;
   for (const Estimate& of : estimates) all_ns += std::max(of.extra_ns, 0.0);
   for (Estimate& of : estimates)
-    of.error_ns = std::hypot(of.error_ns, kDoubtOfOwn * of.extra_ns, kDoubtOfAll * all_ns);
+    of.error_ns = std::hypot(of.error_ns, kDoubt * of.extra_ns, kLeastNoise * all_ns);
   const Layout best = std::ranges::min(layouts_for(estimates), {}, [&](const Layout& layout) {
     double misfit = layout.cost;
     for (size_t i = 0; i < estimates.size(); ++i)
@@ -147,7 +125,7 @@ void locate(const Team& team, const Model& model, const Noise& noise, Term& term
     term.usual_ns[columns[i]] = estimates[i].usual_ns;
     term.rises[columns[i]] =
         best.extra_ns[i] / (estimates[i].usual_ns + team.cushion_ns(columns[i]));
-    if (best.extra_ns[i] > (ticks ? kShowsBestInTicks : kShowsBest) * sum(best.extra_ns))
+    if (best.extra_ns[i] > (ticks ? 1 - kDoubt : kShowsBest) * sum(best.extra_ns))
       term.where = columns[i];
   }
   term.cost += best.cost;

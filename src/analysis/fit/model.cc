@@ -13,19 +13,6 @@ namespace {
 // beside which the peers' values are decoded.
 constexpr double kCushionOfStep = 0.005;
 constexpr double kCushionOfSlowest = 0.03;
-constexpr double kOften = 0.9;
-// Decoded values may be smoother than the truth. Noise is at least these shares of a step and of
-// the usual time.
-constexpr double kLeastNoiseOfStep = 0.002;
-constexpr double kLeastNoise = 0.005;
-constexpr size_t kPlanesForUsual = 15;
-// Noise is measured on so many ranks, or on fewer where that would take more values.
-constexpr size_t kMostNoiseRanks = 32;
-constexpr size_t kLeastNoiseRanks = 8;
-constexpr size_t kNoiseValues = 1 << 16;
-// A fitted course takes as much freedom from them as so many ranks have.
-constexpr double kRanksSpentOnFit = 0.5;
-constexpr size_t kRanksForExcess = 48;
 // The significance that a term needs. Noise that lingers makes spells with clean edges, but seldom
 // one that holds to the end of the run, and more seldom one that holds throughout.
 constexpr double kLeastSignificance = 1;
@@ -56,7 +43,7 @@ Team::Team(const Replay& replay, const Peers& peers) : replay(replay), peers(pee
       slowest.push_back(load.max_ns / moment.steps.count);
     }
     cushions_ns_.push_back(kCushionOfStep * step_ns_ +
-                           kCushionOfSlowest * quantile(std::move(slowest), kOften));
+                           kCushionOfSlowest * quantile(std::move(slowest), 1 - kRestQuantile));
   }
 }
 
@@ -131,7 +118,7 @@ double Residual::yardstick(size_t plane) const {
 
 double Residual::usual_ns() const {
   std::vector<double> yardsticks;
-  for (const size_t plane : thinned<uint32_t>(all_but({}, team.replay.planes()), kPlanesForUsual))
+  for (const size_t plane : thinned<uint32_t>(all_but({}, team.replay.planes()), kFewestPlanes))
     yardsticks.push_back(yardstick(plane));
   return mean(yardsticks);
 }
@@ -148,14 +135,9 @@ std::vector<std::vector<double>> Residual::lines(std::span<const uint32_t> ranks
 }
 
 Noise Residual::noise(Outliers outliers, const Who& who, const Course& course) const {
-  return noise_of(team.peers.few, outliers, who, course);
-}
-
-Noise Residual::noise_of(std::span<const uint32_t> among, Outliers outliers, const Who& who,
-                         const Course& course) const {
   const size_t planes = team.replay.planes();
   const std::vector<uint32_t> ranks = thinned<uint32_t>(
-      among, std::clamp(kNoiseValues / planes, kLeastNoiseRanks, kMostNoiseRanks));
+      team.peers.few, std::clamp(kFewValues / planes, 2 * kMostCauses, kFewestRanks));
   std::vector<double> rises;
   rises.reserve(ranks.size());
   for (const uint32_t rank : ranks) rises.push_back(who.share_of(rank) * course.when.level);
@@ -169,15 +151,15 @@ Noise Residual::noise_of(std::span<const uint32_t> among, Outliers outliers, con
     for (size_t i = 0; i < ranks.size(); ++i) lines[i][plane] = values[i] / usual_ns - 1;
   }
   // Their middle, and the fit, follow a few ranks' noise in part.
-  const double free = std::max(ranks.size() - 1 - (who.ranks.empty() ? 0 : kRanksSpentOnFit), 1.0);
+  const double free = std::max(ranks.size() - 1 - (who.ranks.empty() ? 0 : 0.5), 1.0);
   return measure_noise(lines, outliers)
       .times(std::sqrt(ranks.size() / free))
-      .at_least(std::max(kLeastNoise, kLeastNoiseOfStep * team.step_ns() / usual_ns()));
+      .at_least(std::max(kLeastNoise, kLeastNoise / 2 * team.step_ns() / usual_ns()));
 }
 
 std::vector<double> Residual::excess(const Who& who) const {
-  const std::vector<uint32_t> ranks = thinned<uint32_t>(who.ranks, kRanksForExcess);
-  const std::vector<uint32_t> others = thinned<uint32_t>(who.others, kRanksForExcess);
+  const std::vector<uint32_t> ranks = thinned<uint32_t>(who.ranks, kFewestRanks);
+  const std::vector<uint32_t> others = thinned<uint32_t>(who.others, kFewestRanks);
   std::vector<float> shares;
   shares.reserve(ranks.size());
   for (const uint32_t rank : ranks) shares.push_back(who.share_of(rank));

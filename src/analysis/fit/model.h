@@ -11,6 +11,9 @@
 
 namespace laggard::analysis {
 
+// Decoded values may be smoother than the truth. Noise is at least this share of the usual time.
+inline constexpr double kLeastNoise = 0.005;
+
 // One group's part of a replay, which must outlive it.
 class Team {
  public:
@@ -82,9 +85,6 @@ class Residual {
                                          std::span<const uint32_t> others) const;
   // That of a few of the group's ranks, once `who` has been lowered by `course` too.
   Noise noise(Outliers outliers, const Who& who = {}, const Course& course = {}) const;
-  // That of a few of these ranks.
-  Noise noise_of(std::span<const uint32_t> ranks, Outliers outliers, const Who& who = {},
-                 const Course& course = {}) const;
 
   // For each plane, how far these ranks lie over their peers, as a share of the usual time.
   std::vector<double> excess(const Who& who) const;

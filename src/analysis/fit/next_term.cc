@@ -17,23 +17,8 @@ using Shape = When::Shape;
 // A term that comes and goes is found before a lasting one of up to this many times its size. Its
 // fit is blind to the lasting one, but not the other way round.
 constexpr double kPreferPassing = 3;
-constexpr ptrdiff_t kMostTries = 2;
 // With this significance, a term counts as half its size.
 constexpr double kHalfBelieved = 100;
-// A term under this share of the slowest rank's lead must save the second share of the run, as
-// judged in so many planes.
-constexpr double kShareOfLead = 0.45;
-constexpr double kLeastShareSaved = 0.008;
-constexpr size_t kPlanesPriced = 32;
-// The upper ranks are this quantile of all, and have at least this noise.
-constexpr double kUpperRanks = 0.9;
-constexpr double kLeastNoiseOfRanks = 0.001;
-// A term that touches less than this share of the steps, or scattered ones, must make them worse
-// than most others by this factor. Otherwise somebody is always that slow, and it was merely these
-// ranks' turn.
-constexpr double kBrief = 0.2;
-constexpr double kWorseThanOthers = 1.3;
-constexpr double kMostOthers = 0.75;
 
 struct Guess {
   size_t place = 0;  // Among the suspects.
@@ -41,37 +26,11 @@ struct Guess {
   std::optional<FirstGuess> sketch = {};
 };
 
-// If very many ranks are slow, none need lead, but the upper ones show when.
-Course course_of_upper_ranks(const TermFit& fit) {
-  const Residual& residual = fit.residual();
-  const Replay& replay = residual.team.replay;
-  std::vector<double> excess;
-  for (size_t plane = 0; plane < replay.planes(); ++plane) {
-    const std::vector<float> values = residual.read(plane, residual.team.peers.few);
-    excess.push_back(quantile(values, kUpperRanks) / quantile(values, kYardstickQuantile) - 1);
-  }
-  // They lie over the others even at rest.
-  Noise noise = white_noise(excess.size(), jitter(excess));
-  noise.level = std::ranges::max(excess);
-  return fit_course(replay, excess, noise.at_least(kLeastNoiseOfRanks), false);
-}
-
-bool is_merely_their_turn(const Replay& replay, const When& when,
-                          std::span<const double> leads_ns) {
-  const double steps = sum(pick(replay.weights(), when.members));
-  if (when.shape != Shape::kScattered && steps >= kBrief * replay.counted_steps()) return false;
-  return median(pick(leads_ns, when.members)) <=
-         kWorseThanOthers *
-             quantile(pick(leads_ns, all_but(when.members, leads_ns.size())), kMostOthers);
-}
-
 std::vector<Course> guess_courses(const TermFit& fit, const Suspects& suspects) {
   const Team& team = fit.residual().team;
-  std::vector<Course> courses(suspects.ranks.size() + 1);
+  std::vector<Course> courses(suspects.ranks.size());
   query::parallel_for(courses.size(), [&](size_t i) {
-    courses[i] = i < suspects.ranks.size()
-                     ? fit.course_of(one_rank(team.peers, suspects.ranks[i]), false)
-                     : course_of_upper_ranks(fit);
+    courses[i] = fit.course_of(one_rank(team.peers, suspects.ranks[i]), false);
   });
   std::vector<Course> distinct = {lasting_course(team.replay), rising_course(team.replay)};
   for (Course& course : courses) {
@@ -80,7 +39,6 @@ std::vector<Course> guess_courses(const TermFit& fit, const Suspects& suspects) 
     const std::vector<double> weights = pick(team.replay.weights(), planes);
     if (std::inner_product(leads_ns.begin(), leads_ns.end(), weights.begin(), 0.0) >=
             kLeastSaving * team.replay.series.recorded_ns &&
-        !is_merely_their_turn(team.replay, course.when, suspects.leads_ns) &&
         std::ranges::count(distinct, course.heights, &Course::heights) == 0)
       distinct.push_back(std::move(course));
   }
@@ -92,12 +50,11 @@ bool could_matter(const Residual& residual, const FirstGuess& sketch,
                   std::span<const double> leads_ns) {
   const Replay& replay = residual.team.replay;
   const Course& course = sketch.course;
-  const std::vector<uint32_t> planes = thinned<uint32_t>(course.when.members, kPlanesPriced);
+  const std::vector<uint32_t> planes = thinned<uint32_t>(course.when.members, kFewPlanes);
   double extra_ns = 0;
   for (const size_t plane : planes)
     extra_ns += course.when.level * course.heights[plane] * residual.yardstick(plane);
-  if (extra_ns * std::ranges::max(sketch.who.shares) > kShareOfLead * sum(pick(leads_ns, planes)))
-    return true;
+  if (2 * extra_ns * std::ranges::max(sketch.who.shares) > sum(pick(leads_ns, planes))) return true;
   const std::vector<uint32_t>& all = residual.team.peers.ranks;
   std::vector<float> shares(replay.sample.ranks());
   for (size_t i = 0; i < sketch.who.ranks.size(); ++i)
@@ -111,7 +68,7 @@ bool could_matter(const Residual& residual, const FirstGuess& sketch,
     for (size_t i = 0; i < all.size(); ++i) values[i] /= 1 + rise * shares[i];
     saved_ns -= largest(values);
   }
-  return saved_ns / extra_ns * sketch.excess_ns > kLeastShareSaved * replay.series.recorded_ns;
+  return saved_ns / extra_ns * sketch.excess_ns > kLeastSaving / 2 * replay.series.recorded_ns;
 }
 
 }  // namespace
@@ -136,8 +93,7 @@ std::optional<Term> next_term(const Team& team, const Model& model,
   std::multimap<double, size_t, std::greater<>> by_size;
   for (size_t i = 0; i < guesses.size(); ++i) {
     const std::optional<FirstGuess>& sketch = guesses[i].sketch;
-    if (sketch && !is_merely_their_turn(team.replay, sketch->course.when,
-                                        suspects[guesses[i].place].leads_ns))
+    if (sketch)
       by_size.emplace(sketch->excess_ns * (sketch->course.lasts() || ticks ? 1 : kPreferPassing),
                       i);
   }
@@ -151,12 +107,12 @@ std::optional<Term> next_term(const Team& team, const Model& model,
       if (could_matter(fit.residual(), sketch, suspects[guesses[i].place].leads_ns) &&
           fit.stands_out(sketch))
         by_size.emplace(size * *sketch.significance / (*sketch.significance + kHalfBelieved), i);
-    } else if (auto term = fit.complete(std::move(sketch), guesses[i].course)) {
+    } else if (auto term = fit.complete(std::move(sketch))) {
       const auto same = [&](const auto& of) {
         return of->where == term->where && of->who.ranks == term->who.ranks &&
                of->course.heights == term->course.heights;
       };
-      if (std::ranges::count_if(tried, same) < kMostTries) return term;
+      if (std::ranges::count_if(tried, same) < ptrdiff_t{kMostRepeats}) return term;
     }
   }
   return std::nullopt;

@@ -8,6 +8,15 @@
 
 namespace laggard::analysis {
 
+// What naming one more number costs, in natural logarithms.
+inline constexpr double kCostOfNumber = 2;
+// No fitted size is true to better than this share of itself.
+inline constexpr double kDoubt = 0.05;
+// A fit by turns is repeated no more often than this.
+inline constexpr size_t kMostRepeats = 2;
+// Two levels are apart if this many deviations lie between them.
+inline constexpr double kDeviationsApart = 5;
+
 // The weights that best tell how much of a shape a series holds, and the error of their sum.
 struct Contrast {
   std::vector<double> weights;

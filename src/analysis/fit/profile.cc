@@ -8,13 +8,8 @@
 namespace laggard::analysis {
 namespace {
 
-// A first guess is the difference of two medians, each of so many planes.
-constexpr size_t kPlanesForMedian = 15;
-// From there a value counts up to so many deviations, and this share of the rise.
+// From there a value counts up to so many deviations, and twice the doubt of the rise.
 constexpr double kClippedDeviations = 2;
-constexpr double kClippedShare = 0.1;
-// Fewer planes at rest than this share are no yardstick for the others.
-constexpr double kLeastAtRest = 0.08;
 
 // The planes in which a course is high, those in which it is low, and all that are used.
 struct Planes {
@@ -28,15 +23,15 @@ struct Planes {
                                         : between)
           .push_back(plane);
     }
-    if (low.size() < kLeastAtRest * heights.size()) low.clear(), between.clear();
+    if (low.size() < kRestQuantile * heights.size()) low.clear(), between.clear();
     const size_t kinds = 1 + !low.empty() + !between.empty();
     for (const std::vector<uint32_t>* planes : {&high, &low, &between}) {
-      const size_t count = most >= heights.size() ? most : std::max(most / kinds, kPlanesForMedian);
+      const size_t count = most >= heights.size() ? most : std::max(most / kinds, kFewestPlanes);
       std::ranges::copy(thinned<uint32_t>(*planes, count), std::back_inserter(all));
     }
     std::ranges::sort(all);
-    high = thinned<uint32_t>(high, kPlanesForMedian);
-    low = thinned<uint32_t>(low, kPlanesForMedian);
+    high = thinned<uint32_t>(high, kFewestPlanes);
+    low = thinned<uint32_t>(low, kFewestPlanes);
   }
 
   std::vector<uint32_t> high;
@@ -70,30 +65,23 @@ RankProfile take_profile(const Residual& residual, const Noise& noise, const Cou
   const Contrast contrast = noise.contrast(planes.low.empty() ? std::vector(planes.all.size(), 1.0)
                                                               : pick(course.heights, planes.all));
   const auto clip = static_cast<float>(kClippedDeviations * noise.of_one_step());
-  const auto clipped_share = static_cast<float>(kClippedShare);
+  const auto clipped_share = static_cast<float>(2 * kDoubt);
   std::vector<float> rises = guesses;
-  std::vector<float> strays(ranks.size());
-  const double all_heights = sum(pick(course.heights, planes.all));
   for (size_t place = 0; place < planes.all.size(); ++place) {
     const std::vector<float> line = line_of(planes.all[place]);
     const float height = static_cast<float>(course.heights[planes.all[place]]) - low;
     const auto weight = static_cast<float>(contrast.weights[place]);
-    const auto share = static_cast<float>(course.heights[planes.all[place]] / all_heights);
     for (size_t i = 0; i < ranks.size(); ++i) {
       const float expected = at_rest[i] + guesses[i] * height;
       const float limit = clip * std::abs(expected) + clipped_share * std::abs(guesses[i]);
       rises[i] += weight * std::min(std::max(line[i] - expected, -limit), limit);
-      strays[i] += share * std::min(std::abs(line[i] - expected), std::abs(guesses[i]));
     }
   }
   std::vector<std::vector<float>> factors;
   for (const size_t plane : thinned<uint32_t>(planes.high, 3))
     factors.push_back(residual.factors(plane, ranks));
   const std::vector<float> factor = medians_across(factors);
-  return {{rises.begin(), rises.end()},
-          {factor.begin(), factor.end()},
-          {strays.begin(), strays.end()},
-          contrast.error};
+  return {{rises.begin(), rises.end()}, {factor.begin(), factor.end()}, contrast.error};
 }
 
 }  // namespace laggard::analysis

@@ -10,8 +10,6 @@ struct RankProfile {
   std::vector<double> rises;
   // By how much the model has raised each then. What adds to that looks so much smaller.
   std::vector<double> factors;
-  // How far each strays from the course while that is high, in the same unit.
-  std::vector<double> strays;
   double error = 0;  // Of a rise.
 };
 

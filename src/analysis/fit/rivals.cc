@@ -16,15 +16,8 @@ using TermPointer = std::shared_ptr<const Term>;
 
 // Terms whose courses have this much in common may be halves of one.
 constexpr double kLikeCourses = 0.7;
-// Models are compared in so many regions, and on so many of the ranks that they treat alike.
+// Models are compared in so many regions.
 constexpr size_t kColumnsCompared = 6;
-constexpr size_t kRanksOfKind = 12;
-constexpr size_t kRanksForUsual = 48;
-// No term is true to better than this share of its size.
-constexpr double kLeastMisfitOfTerm = 0.03;
-// In natural logarithms, besides naming who, when and where.
-constexpr double kCostOfTerm = 3;
-constexpr double kCostOfStacking = 3;
 
 double likeness(std::span<const double> a, std::span<const double> b) {
   const auto product = [](auto x, auto y) {
@@ -57,10 +50,10 @@ std::vector<Kind> kinds_of(const Team& team, std::span<const Term* const> terms)
     by_terms[key].push_back(rank);
   }
   // Those of no term matter only where they are few enough for the terms to move their middle.
-  if (team.peers.ranks.size() > kRanksForUsual) by_terms.erase(0);
+  if (team.peers.ranks.size() > kFewestRanks) by_terms.erase(0);
   std::vector<Kind> kinds;
   for (const auto& [key, ranks] : by_terms) {
-    std::vector<uint32_t> few = thinned<uint32_t>(ranks, kRanksOfKind);
+    std::vector<uint32_t> few = thinned<uint32_t>(ranks, kFewestRanks / kMostCauses);
     kinds.push_back({few, 1.0 * ranks.size() / few.size()});
   }
   return kinds;
@@ -91,11 +84,11 @@ Model likeliest(const Team& team, const Model& common, std::vector<Model> models
   for (size_t i = 0; i < models.size(); ++i) {
     for (const TermPointer& term : std::span(models[i].terms).subspan(common.terms.size())) {
       terms.push_back(term.get());
-      misfits[i] += term->cost + kCostOfTerm;
+      misfits[i] += term->cost + kCostOfNumber;
     }
     if (models[i].terms.size() == common.terms.size() + 2 &&
         lie_on_each_other(*terms.end()[-2], *terms.back()))
-      misfits[i] += kCostOfStacking;
+      misfits[i] += kCostOfNumber;
   }
   const std::vector<Kind> kinds = kinds_of(team, terms);
   const std::vector<Where> columns = columns_to_compare(team, terms);
@@ -105,7 +98,7 @@ Model likeliest(const Team& team, const Model& common, std::vector<Model> models
     ranks.insert(ranks.end(), kind.ranks.begin(), kind.ranks.end());
     weights.resize(ranks.size(), kind.weight);
   }
-  const std::vector<uint32_t> others = thinned<uint32_t>(team.peers.few, kRanksForUsual);
+  const std::vector<uint32_t> others = thinned<uint32_t>(team.peers.few, kFewestRanks);
 
   std::vector<std::vector<double>> by_column(columns.size(), std::vector<double>(models.size()));
   query::parallel_for(columns.size(), [&](size_t place) {
@@ -114,7 +107,7 @@ Model likeliest(const Team& team, const Model& common, std::vector<Model> models
     for (const Term* term : terms) rise = std::max(rise, term->rise(team, column));
     const Noise noise = Residual(team, models[0], column)
                             .noise(Outliers::kCounted)
-                            .at_least(kLeastMisfitOfTerm * rise / (1 + rise));
+                            .at_least(kDoubt * rise / (1 + rise));
     query::parallel_for(models.size(), [&](size_t i) {
       const auto lines = Residual(team, models[i], column).lines(ranks, others);
       for (size_t k = 0; k < lines.size(); ++k)
@@ -142,24 +135,6 @@ Model with_times_of(const Team& team, const Model& model, const Term& old) {
   return with(model, TermFit(team, model, old.where).fit(old.course));
 }
 
-Model with_ranks(const Team& team, const Model& model, const Who& who, Where where) {
-  return with(model, TermFit(team, model, where).fit(who));
-}
-
-// A refit may find some other cause in an old term's place, and win for that. Then the old one is
-// still there to be explained. The terms from `first_new` on are the refit's.
-Model with_displaced(const Team& team, Model model, size_t first_new, const Term& old) {
-  const auto succeeds = [&](const TermPointer& term) {
-    const auto kept =
-        std::ranges::count_if(old.who.ranks, [&](uint32_t rank) { return term->shares[rank] > 0; });
-    return 2 * kept >= std::ssize(old.who.ranks) &&
-           (term->sure || term->who.ranks == old.who.ranks);
-  };
-  if (!old.sure || std::ranges::any_of(std::span(model.terms).subspan(first_new), succeeds))
-    return model;
-  return with_ranks(team, model, old.who, old.where);
-}
-
 // Fits the last two terms again, each with the other in place.
 Model polished(const Team& team, const Model& common, Model model) {
   for (size_t turn = 0; turn < 2 && model.terms.size() == common.terms.size() + 2; ++turn) {
@@ -178,22 +153,14 @@ Model settle(const Team& team, const Model& common, const TermPointer& a, const 
     return polished(team, common, with_times_of(team, first, second));
   };
   std::vector<std::function<Model()>> ways = {
-      [&] { return Model(both); },
-      [&] { return polished(team, common, both); },
+      [&] { return Model(both); }, [&] { return polished(team, common, both); },
       [&] { return after(with_times_of(team, common, *a), *b); },
-      [&] { return after(with_times_of(team, common, *b), *a); },
-      [&] { return after(with_ranks(team, common, b->who, b->where), *a); },
-      [&] {
-        return after(with_ranks(team, common, united(team.peers, a->who, b->who), a->where), *b);
-      }};
+      [&] { return after(with_times_of(team, common, *b), *a); }};
   if (a->shares_ranks_with(*b))
     ways.emplace_back([&] { return polished(team, common, other_way); });
   std::vector<Model> models(ways.size());
   query::parallel_for(ways.size(), [&](size_t i) { models[i] = ways[i](); });
-  Model best = likeliest(team, common, std::move(models));
-  for (const TermPointer& old : {a, b})
-    best = with_displaced(team, std::move(best), common.terms.size(), *old);
-  return best;
+  return likeliest(team, common, std::move(models));
 }
 
 }  // namespace
@@ -218,9 +185,7 @@ Model settle_all(const Team& team, Model model) {
   for (size_t turns = model.terms.size(); turns > 0 && model.terms.size() > 1; --turns) {
     const TermPointer first = model.terms[0];
     model.terms.erase(model.terms.begin());
-    model = with_displaced(
-        team, likeliest(team, model, {with(model, first), with_times_of(team, model, *first)}),
-        model.terms.size(), *first);
+    model = likeliest(team, model, {with(model, first), with_times_of(team, model, *first)});
     if (model.terms.size() > 2) model = settle_rivals(team, std::move(model));
   }
   return model;

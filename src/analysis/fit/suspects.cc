@@ -9,13 +9,8 @@
 namespace laggard::analysis {
 namespace {
 
-// In each region: the ranks that led by most in all, and those that led at even shares of the whole
-// lead, which finds a large set whose members take turns.
-constexpr size_t kLeaders = 2;
-constexpr size_t kSpreadLeaders = 4;
 // So many regions are searched, or fewer where they hold more values than this.
 constexpr size_t kMostColumns = 10;
-constexpr size_t kLeastColumns = 4;
 constexpr size_t kSearchedValues = 8'000'000;
 
 struct Lead {
@@ -23,6 +18,8 @@ struct Lead {
   double ns = 0;  // Over all the steps that its plane stands for.
 };
 
+// The two ranks that led by most in all, and those that led at even shares of the whole lead, which
+// finds a large set whose members take turns.
 std::vector<uint32_t> leaders_of(std::span<const Lead> leads) {
   // What every plane has is noise or a lasting cause, and the leaders in all will show that.
   std::vector<double> all_ns;
@@ -35,15 +32,14 @@ std::vector<uint32_t> leaders_of(std::span<const Lead> leads) {
     running.push_back((running.empty() ? 0 : running.back()) + std::max(lead.ns - floor_ns, 0.0));
   }
   std::vector<uint32_t> ranks;
-  while (ranks.size() < kLeaders && !totals.empty()) {
+  while (ranks.size() < 2 && !totals.empty()) {
     const auto most =
         std::ranges::max_element(totals, {}, [](const auto& of) { return of.second; });
     ranks.push_back(most->first);
     totals.erase(most);
   }
-  for (size_t i = 0; i < kSpreadLeaders; ++i) {
-    const auto found =
-        std::ranges::lower_bound(running, running.back() * (i + 0.5) / kSpreadLeaders);
+  for (size_t i = 0; i < kMostCauses; ++i) {
+    const auto found = std::ranges::lower_bound(running, running.back() * (i + 0.5) / kMostCauses);
     const uint32_t rank = leads[found - running.begin()].rank;
     if (std::ranges::count(ranks, rank) == 0) ranks.push_back(rank);
   }
@@ -84,7 +80,7 @@ std::vector<Suspects> find_suspects(const Team& team, const Model& model) {
   std::stable_sort(all.begin() + 1, all.end(),
                    [](const Suspects& a, const Suspects& b) { return a.lead_ns > b.lead_ns; });
   const size_t most = std::clamp(kSearchedValues / (replay.planes() * team.peers.ranks.size()),
-                                 kLeastColumns, kMostColumns);
+                                 kMostCauses, kMostColumns);
   all.resize(std::min(all.size(), 1 + most));
   all.erase(std::find_if(all.begin() + 1, all.end(),
                          [&](const Suspects& of) { return of.lead_ns < least_ns; }),

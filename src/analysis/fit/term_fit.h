@@ -28,17 +28,14 @@ class TermFit {
   // Beyond chance. It notes the significance.
   bool stands_out(FirstGuess& sketch) const;
   // Repeats the fit from the time that it found, and locates it.
-  std::optional<Term> complete(FirstGuess sketch, const Course& guess) const;
+  std::optional<Term> complete(FirstGuess found) const;
   std::optional<Term> fit(const Course& guess) const;
-  // The same for ranks that are given.
-  std::optional<Term> fit(const Who& who) const;
 
   // How much likelier than noise the term is, less what it costs to name, in natural logarithms.
   double significance(const Who& who, const Course& course, Outliers outliers) const;
 
  private:
   std::optional<FirstGuess> sketch(Who who, bool may_last) const;
-  FirstGuess improved(FirstGuess found, const Course& guess) const;
   std::optional<Term> locate_term(FirstGuess sketch) const;
 
   Residual residual_;

@@ -15,9 +15,8 @@ struct Who {
   std::vector<float> shares;     // Each one's excess over theirs in general: one, unless graded.
   std::vector<uint32_t> others;  // A few of their peers that do not stand out.
   bool graded = false;
-  double independent = 1;  // They count as so many, since neighbours share their noise.
-  double deviation = 0;    // Of a rank's figure by chance, as far as their peers show it.
-  double cost = 0;         // Of naming them, in natural logarithms.
+  double deviation = 0;  // Of a rank's figure by chance, as far as their peers show it.
+  double cost = 0;       // Of naming them, in natural logarithms.
 
   // Zero for any other rank.
   float share_of(uint32_t rank) const;
@@ -29,7 +28,5 @@ std::optional<Who> find_who(const query::Trace& trace, const Peers& peers,
                             std::span<const double> profile, double least, bool symmetric);
 
 Who one_rank(const Peers& peers, uint32_t rank);
-// Just `a`, if too few peers would be left.
-Who united(const Peers& peers, const Who& a, const Who& b);
 
 }  // namespace laggard::analysis

@@ -13,7 +13,7 @@ namespace laggard::analysis {
 namespace {
 
 // Members differ among themselves, so noise is taken as at least this share of their level.
-constexpr double kLeastNoise = 0.15;
+constexpr double kLeastSpread = 0.15;
 // How far beyond zero or the level a value still adds evidence, as a share of the level.
 constexpr double kOvershoot = 0.25;
 constexpr uint64_t kLongestPeriodTried = 64;
@@ -83,7 +83,7 @@ std::vector<double> folded(std::span<const double> evidence, std::span<const uin
 }  // namespace
 
 std::vector<double> evidence_for(std::span<const double> values, double level, double noise) {
-  const double weight = std::pow(std::max(noise / level, kLeastNoise), -2);
+  const double weight = std::pow(std::max(noise / level, kLeastSpread), -2);
   std::vector<double> evidence(values.size());
   std::ranges::transform(values, evidence.begin(), [&](double value) {
     return weight * (std::clamp(value / level, -kOvershoot, 1 + kOvershoot) - 0.5);

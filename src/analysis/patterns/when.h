@@ -26,13 +26,21 @@ struct When {
 // Raised for this share of the time, with holes all over, a series is raised always.
 inline constexpr double kNearlyAlways = 0.7;
 
+// Levels that differ by less than this share of the higher are one.
+inline constexpr double kSameLevel = 0.2;
+// A series is at rest in this share of its steps at least.
+inline constexpr double kRestQuantile = 0.1;
+
+// A drift is measured in the last of so many parts of its steps.
+inline constexpr size_t kPartsOfDrift = 8;
+
 // The usual value, that of the higher ones, and the same without the spikes: those that differ, and
 // are above zero.
 std::vector<double> likely_levels(std::span<const double> values);
 
-// The values are zero, apart from noise, when they are not raised. Of the patterns that they show,
-// this is the one that holds most of their weighted sum. `steps` has each value's step.
-std::optional<When> find_when(std::span<const double> values, std::span<const double> weights,
-                              std::span<const uint64_t> steps, double least_noise = 0);
+// The simplest pattern of the values that lie at `level` and not at zero. `steps` has each one's
+// step.
+std::optional<When> find_when(std::span<const double> values, double level, double noise,
+                              std::span<const uint64_t> steps);
 
 }  // namespace laggard::analysis

@@ -17,7 +17,6 @@ constexpr double kGoodBalance = 0.95;
 // Parts under this share of the wall time are left out of the sentence.
 constexpr double kLeastPart = 0.005;
 constexpr double kLeastCoreHours = 0.1;
-constexpr size_t kMostListed = 3;
 
 std::string share_text(const Report& report, const AccountPart& part) {
   const double wall_ns = report.series.wall_ns;
@@ -95,14 +94,6 @@ std::string waiting_text(const Report& report) {
                      percent_text(all_ns / series.wall_ns), fmt::join(places, ", "));
 }
 
-std::string names_text(const query::Trace& trace, std::span<const size_t> columns) {
-  std::vector<std::string> names;
-  for (const size_t column : columns.first(std::min(columns.size(), kMostListed)))
-    names.push_back(region_text(trace, column));
-  return fmt::format("{}{}", fmt::join(names, ", "),
-                     names.size() < columns.size() ? " and others" : "");
-}
-
 void add_branches(const std::vector<std::vector<Branch>>& children, size_t parent, size_t depth,
                   std::vector<Branch>& tree) {
   for (Branch branch : children[parent]) {
@@ -113,6 +104,14 @@ void add_branches(const std::vector<std::vector<Branch>>& children, size_t paren
 }
 
 }  // namespace
+
+std::string names_text(const query::Trace& trace, std::span<const size_t> columns) {
+  std::vector<std::string> names;
+  for (const size_t column : columns.first(std::min(columns.size(), kMostListed)))
+    names.push_back(region_text(trace, column));
+  return fmt::format("{}{}", fmt::join(names, ", "),
+                     names.size() < columns.size() ? " and others" : "");
+}
 
 std::vector<AccountPart> parts_of(const Report& report) {
   const Account& of = report.account;
@@ -185,6 +184,8 @@ std::vector<std::string> notes(const Report& report) {
   const auto longest = std::ranges::max_element(report.parts, {}, &Part::wall_ns);
   if (longest != report.parts.end() && longest->horizon_steps > 1)
     found.push_back(coupling_text(report, *longest));
+  if (trace.tracer_ns() > kLeastSaving / 2 * trace.elapsed_ns())
+    found.push_back(fmt::format("The tracer itself took up to {} of a core, for which no process is blamed.", percent_text(1.0 * trace.tracer_ns() / trace.elapsed_ns())));
   if (!report.hiding_columns.empty())
     found.push_back(
         fmt::format("Processes wait for each other inside {}, which counts as work above.",

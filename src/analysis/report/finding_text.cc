@@ -37,6 +37,7 @@ constexpr std::pair<std::string_view, std::string_view> kNames[] = {
     {"front", "Moving front"},
     {"uneven_load", "Lasting differences"},
     {"uneven_load", "Moving load"},
+    {"uneven_load", "Uneven steps"},
     {"uneven_load", "Uneven steps"}};
 static_assert(std::size(kNames) == static_cast<size_t>(Kind::kNoise) + 1);
 
@@ -127,12 +128,17 @@ class Writer {
       case Kind::kFront:
       case Kind::kMovingLoad:
         return motion(finding_.column ? place : most.empty() ? "" : most + ",");
+      case Kind::kLingering:
       case Kind::kNoise:
-        return fmt::format(
-            "{}some process is always behind{}, and it is another from one {} to the next. That is "
-            "noise, or work that varies at random.",
-            &finding_ == report_.findings.data() ? "" : "apart from the above, ",
-            place.empty() ? "" : ", most of all" + place, unit_);
+        return fmt::format("{}some process is always behind{}, and {}.",
+                           &finding_ == report_.findings.data() ? "" : "apart from the above, ",
+                           finding_.column ? ", most of all" + place : most,
+                           finding_.kind == Kind::kNoise
+                               ? fmt::format("it is another from one {} to the next. That is "
+                                             "noise, or work that varies at random",
+                                             unit_)
+                               : "which one it is changes gradually. That is load that moves, or "
+                                 "noise that lingers");
       case Kind::kLastingDifferences:
         return fmt::format("ranks differ by degrees{}. The heaviest, {}, {} {}.", place + most, who,
                            took(), when());
@@ -145,6 +151,11 @@ class Writer {
         break;
     }
     return fmt::format("{} {}{} {}{}.{}", who, took(), place, when(), most, why());
+  }
+
+  std::string elsewhere() const {
+    if (finding_.other_columns.empty() || !finding_.column) return "";
+    return fmt::format(" Some of the loss is in {}.", names_text(trace_, finding_.other_columns));
   }
 
   std::string saving() const {
@@ -208,11 +219,6 @@ class Writer {
 
   std::string motion(const std::string& place) const {
     const std::vector<Claim>& path = finding_.path;
-    if (!finding_.shaped)
-      return fmt::format(
-          "some process is always behind{}, and which one it is changes gradually. That is load "
-          "that moves, or noise that lingers.",
-          place);
     std::string text = fmt::format(
         "extra work{} {}", place,
         finding_.kind == Kind::kFront ? "travels through the ranks" : "moves from rank to rank");
@@ -310,21 +316,18 @@ std::string remedies_text(const Report& report) {
     return length_text(report.trace, of.steps.end() - 1, steps);
   };
   const double least_ns = kLeastSaving / 2 * report.series.wall_ns;
-  std::string text =
-      "Fixed weights in the partitioner would save " +
-      (of.weights_ns < least_ns ? "next to nothing" : saving_text(report, of.weights_ns)) + ".";
+  std::string text = "Fixed weights in the partitioner would save " +
+                     (of.weights_ns < least_ns
+                          ? "next to nothing"
+                          : (of.advice ? "at most " : "") + saving_text(report, of.weights_ns)) +
+                     ".";
   const Regrids& own = of.rebalances;
   if (own.period != 0) {
     text += fmt::format(" The load is rebalanced every {}{}.", every(own.period),
                         own.cost_ns ? ", at " + duration_text(*own.cost_ns) + " a time" : "");
     if (!of.advice) text += " No other interval would save much.";
   }
-  const auto is_sure = [](const Finding& finding) {
-    return finding.shaped || finding.kind == Kind::kGrowsToRegrid || finding.kind == Kind::kDrift;
-  };
   if (of.advice) {
-    if (std::ranges::none_of(report.findings, is_sure))
-      text += " Suppose that it is load, and no noise.";
     text += fmt::format(" Rebalancing every {} would save {}", every(of.advice->steps),
                         saving_text(report, of.advice->saved_ns));
     const double added =
@@ -353,9 +356,9 @@ FindingText describe(const Report& report, const Finding& finding) {
       text.who += fmt::format(" ({})", place);
     if (structure.hosts.size() == 1) text.host = structure.hosts[0];
   }
-  if (finding.kind == Kind::kMovingLoad && !finding.shaped) text.title = "Changing load or noise";
   text.when = writer.when();
-  text.sentences = fmt::format("{}: {} {}", text.title, writer.what(text.who), writer.saving());
+  text.sentences = fmt::format("{}: {}{} {}", text.title, writer.what(text.who), writer.elsewhere(),
+                               writer.saving());
   return text;
 }
 

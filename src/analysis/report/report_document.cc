@@ -12,7 +12,6 @@
 namespace laggard::analysis {
 namespace {
 
-constexpr size_t kShortAnswerFindings = 3;
 // Less of the wall time than this is not mentioned as unexplained, or shown in the tree.
 constexpr double kLeastMentioned = 0.01;
 
@@ -257,14 +256,10 @@ std::string title(const Report& report, std::string_view name) {
 }  // namespace
 
 std::string short_answer(const query::Trace& trace) {
-  Report report(trace, query::Selection::all(trace));
-  while (!report.findings.empty() &&
-         report.findings.back().lost_ns < kLeastMentioned * report.series.wall_ns &&
-         report.findings.back().ranks.empty())
-    report.findings.pop_back();
+  const Report report(trace, query::Selection::all(trace));
   std::string text = to_terminal(opening(report));
   if (report.series.work.max_ns == 0 || report.rank_count == 1) return text;
-  Section first = causes(report, kShortAnswerFindings);
+  Section first = causes(report, kMostListed);
   first.title.clear();
   return text + to_terminal(first) + (report.findings.empty() ? to_terminal(rest(report)) : "");
 }

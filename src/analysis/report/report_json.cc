@@ -104,6 +104,8 @@ Json finding_json(const Report& report, const Finding& finding) {
           {"host", text.host ? Json(valid_utf8(report.trace.hosts().names[*text.host])) : Json()},
           {"who", text.who},
           {"region", region_name(report.trace, finding.column)},
+          {"other_regions", array_of(finding.other_columns,
+                                     [&](size_t of) { return region_name(report.trace, of); })},
           {"percent_over_mean", 100 * finding.over_mean()},
           {"lost_ns", std::round(finding.lost_ns)},
           {"least_ns", std::round(finding.lost_ns - finding.less_ns)},

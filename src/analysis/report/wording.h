@@ -10,6 +10,9 @@
 
 namespace laggard::analysis {
 
+// A sentence, or the short answer, names no more things than this.
+inline constexpr size_t kMostListed = 3;
+
 struct FindingText {
   std::string_view kind;  // For JSON.
   std::string_view title;
@@ -45,6 +48,8 @@ std::vector<std::string> notes(const Report& report);
 std::string span_text(const query::Trace& trace, StepRange steps);
 // "12 steps", or the time that so many ticks take around a step.
 std::string length_text(const query::Trace& trace, uint64_t step, double steps);
+// The first few.
+std::string names_text(const query::Trace& trace, std::span<const size_t> columns);
 // Empty for none.
 std::string region_text(const query::Trace& trace, std::optional<size_t> column);
 

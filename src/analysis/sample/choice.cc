@@ -8,25 +8,20 @@
 #include <numeric>
 #include <set>
 
+#include "analysis/causes/finding.h"
 #include "analysis/patterns/statistics.h"
-#include "query/parallel.h"
+#include "analysis/sample/peers.h"
 
 namespace laggard::analysis {
 namespace {
 
-// Each decoded moment costs time in every fit, however few values it has.
-constexpr size_t kMostMoments = 65'536;
 // Each stand-in is compared with every moment.
 constexpr size_t kMostStandIns = 192;
-constexpr size_t kLeastStandIns = 48;
 constexpr size_t kMostComparisons = 20'000'000;
 // Whatever they cost: in fewer, load that moves now and then looks as if it stayed.
-constexpr size_t kLeastPlanes = 16;
 constexpr size_t kLeastBlocks = 4;
 // Only windows that follow each other tell load that lingers from noise.
 constexpr size_t kNeighbouringPairs = 3;
-// A region with less of the run cannot hold a cause worth telling.
-constexpr double kLeastShareOfRun = 0.015;
 // A whole run apart counts like tallies that differ by this share of a step.
 constexpr float kDistanceOfTime = 0.03F;
 // Moments within this many times the usual distance of a stand-in differ from it only by noise.
@@ -34,13 +29,12 @@ constexpr double kNoiseDistances = 1.5;
 // Besides its columns, a plane needs room for its phases' sums and what is taken from them.
 constexpr size_t kWorkingColumns = 2;
 constexpr size_t kMostLoadsCompared = 7'000'000;  // Eight bytes each.
-constexpr size_t kMomentsAtOnce = 2048;
 
 // The largest regions, as many as there is room for.
 std::vector<size_t> telling_columns(const Series& series) {
   std::vector<size_t> columns;
   for (size_t column = 0; column < series.regions.size(); ++column) {
-    if (series.regions[column].max_ns >= kLeastShareOfRun * series.recorded_ns)
+    if (series.regions[column].max_ns >= kLeastSaving * series.recorded_ns)
       columns.push_back(column);
   }
   const size_t most = std::max<size_t>(kMostLoadsCompared / series.moments.size(), 1);
@@ -80,14 +74,11 @@ class Chooser {
   void choose(uint32_t moment) {
     if (!chosen_.insert(moment).second) return;
     blocks_.insert(series_.moments[moment].block);
-    query::parallel_for((distances_.size() - 1) / kMomentsAtOnce + 1, [&](size_t part) {
-      const size_t end = std::min((part + 1) * kMomentsAtOnce, distances_.size());
-      for (size_t other = part * kMomentsAtOnce; other < end; ++other) {
-        const float found = distance(moment, other);
-        if (found >= distances_[other] && other != moment) continue;
-        distances_[other] = found;
-        nearest_[other] = moment;
-      }
+    for_each_plane(distances_.size(), [&](size_t other) {
+      const float found = distance(moment, other);
+      if (found >= distances_[other] && other != moment) return;
+      distances_[other] = found;
+      nearest_[other] = moment;
     });
   }
 
@@ -111,7 +102,7 @@ class Chooser {
 
   // Draws a moment, each as likely as the time that its stand-in accounts for wrongly.
   void choose_unlike_the_others(bool in_any_block, size_t draw) {
-    const double noise = kNoiseDistances * median(thinned<float>(distances_, kMomentsAtOnce));
+    const double noise = kNoiseDistances * median(thinned<float>(distances_, kFewRanks));
     std::vector<double> running(distances_.size());
     double sum = 0;
     for (size_t i = 0; i < distances_.size(); ++i) {
@@ -195,14 +186,14 @@ void choose_evenly(const Series& series, size_t count, size_t most_blocks, Choos
 Choice choose_moments(const query::Trace& trace, const Series& series, const Effort& effort) {
   const size_t plane_values = std::max<size_t>(trace.ranks() * series.regions.size(), 1);
   const size_t most_planes = std::max<size_t>(
-      effort.held_values / (plane_values + kWorkingColumns * trace.ranks()), kLeastPlanes);
-  if (series.moments.size() <= std::min(most_planes, kMostMoments)) {
+      effort.held_values / (plane_values + kWorkingColumns * trace.ranks()), kFewestPlanes);
+  if (series.moments.size() <= std::min(most_planes, kFewValues)) {
     std::vector<uint32_t> all(series.moments.size());
     std::iota(all.begin(), all.end(), 0);
     return {all, all};
   }
-  const size_t count = std::min(most_planes, std::clamp(kMostComparisons / series.moments.size(),
-                                                        kLeastStandIns, kMostStandIns));
+  const size_t count = std::min(
+      most_planes, std::clamp(kMostComparisons / series.moments.size(), kFewPlanes, kMostStandIns));
   const size_t most_blocks =
       std::max<size_t>(effort.decoded_values / plane_values / kBlockSteps, kLeastBlocks);
   Chooser chooser(trace, series);

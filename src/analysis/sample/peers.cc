@@ -12,9 +12,6 @@ namespace {
 constexpr float kLeastCommonWork = 0.4F;
 // With more kinds than this, regions are tasks rather than jobs.
 constexpr size_t kMostKinds = 8;
-// Ranks are compared in so many planes, or in more where those hold no more values than this.
-constexpr size_t kPlanesToCompare = 16;
-constexpr size_t kValuesToCompare = 100'000;
 
 // Where each rank does its work.
 class Habits {
@@ -30,7 +27,7 @@ class Habits {
     };
     if (!std::ranges::all_of(planes, is_stopped)) std::erase_if(planes, is_stopped);
     planes = thinned<uint32_t>(
-        planes, std::max(kPlanesToCompare, kValuesToCompare / (sample.ranks() * sample.columns())));
+        planes, std::max(kFewestPlanes, kFewValues / (sample.ranks() * sample.columns())));
     columns_ = work_columns(trace);
     sums_.assign(columns_.size(), std::vector<float>(sample.ranks()));
     for_each_plane(columns_.size(), [&](size_t i) {
@@ -118,6 +115,12 @@ std::vector<uint32_t> rank_list(const std::vector<RankRange>& ranges) {
     for (uint32_t rank = range.first; rank < range.end(); ++rank) ranks.push_back(rank);
   }
   return ranks;
+}
+
+std::vector<uint32_t> others_than(const Peers& peers, std::span<const uint32_t> ranks) {
+  std::vector<uint32_t> others;
+  std::ranges::set_difference(peers.ranks, ranks, std::back_inserter(others));
+  return thinned<uint32_t>(others, kFewRanks);
 }
 
 std::vector<Peers> find_peers(const query::Trace& trace, const Series& series, const Sample& sample,

@@ -17,6 +17,8 @@ struct Peers {
 };
 
 inline constexpr size_t kFewRanks = 192;
+// And so many, where each costs much.
+inline constexpr size_t kFewestRanks = 48;
 // A rank works in a region if it takes this share of what another takes there. Less may be a zero
 // that was decoded within its tolerance.
 inline constexpr float kLeastShareOfRegion = 0.04F;
@@ -34,6 +36,9 @@ void narrow_to(const query::Trace& trace, const Group& group, Sample& sample, Se
 // a cause.
 void stand_in_for_finished(const query::Trace& trace, const Series& series,
                            const std::vector<Peers>& groups, Sample& sample);
+
+// A few of the peers that are not among `ranks`.
+std::vector<uint32_t> others_than(const Peers& peers, std::span<const uint32_t> ranks);
 
 std::vector<uint32_t> rank_list(const std::vector<RankRange>& ranges);
 

@@ -5,15 +5,16 @@
 #include <limits>
 #include <set>
 
+#include "analysis/causes/finding.h"
 #include "analysis/patterns/pattern.h"
 #include "analysis/patterns/statistics.h"
-#include "analysis/sample/absorption.h"
 #include "query/parallel.h"
 
 namespace laggard::analysis {
 namespace {
 
-constexpr size_t kPlanesToFit = 96;
+using Assignment = std::vector<uint32_t>;  // A phase for each pace-setting column.
+
 // A phase's slowest rank is nearly always among the slowest few of one of its regions, or of all.
 constexpr size_t kContendersOfColumn = 6;
 // Only so many regions, those with the most imbalance, are moved one by one.
@@ -25,19 +26,10 @@ constexpr double kSteadinessFloor = 0.001;
 constexpr double kLevelFloor = 0.07;
 // Time that the model has but the step did not, or that no wait can hold, counts so many times.
 constexpr double kImpossible = 4;
-// Phases that on the whole take this share more than the steps did are wrong, whatever else fits.
-constexpr double kMostOverrun = 0.02;
+// Phases that on the whole take more than the steps did are wrong, whatever else fits.
 constexpr double kCostOfOverrun = 30;
-// Steps under this share of the usual one, such as a last tick, are too short to tell.
-constexpr double kShortStep = 0.05;
 // A change must lower the misfit, a logarithm, by this much.
 constexpr double kLeastGain = 0.08;
-// Steady steps fit many phases alike, so to overrule what the waits show takes more.
-constexpr double kGainOverWaits = 0.3;
-constexpr double kGainOverSeveral = 0.8;  // If they show several.
-
-// What coming back to a phase costs, in the same unit.
-constexpr double kCostOfReturning = 0.2;
 
 // What is needed of one plane to try an assignment.
 struct Contest {
@@ -102,7 +94,7 @@ double misfit(std::span<const Contest> contests, const Assignment& assignment) {
     unsteady += std::abs(left[i] - usual_ns) / contests[i].step_ns;
   return std::log(unsteady / left.size() + kSteadinessFloor) +
          std::log(off / left.size() + kLevelFloor) +
-         kCostOfOverrun * std::max(over / left.size() - kMostOverrun, 0.0);
+         kCostOfOverrun * std::max(over / left.size() - kLeastSaving, 0.0);
 }
 
 // Numbered by first appearance, so that equal ones are equal.
@@ -115,21 +107,12 @@ Assignment renumbered(Assignment assignment) {
   return assignment;
 }
 
-// Those that cut a phase in two in the order of columns, move one column or a run of them, or join
+// Those that cut a phase in two in the order of columns, move one column, or join
 // two phases.
 std::vector<Assignment> neighbours(const Assignment& from, std::span<const uint32_t> movable) {
   const uint32_t fresh = std::ranges::max(from) + 1;
   std::set<Assignment> found;
   const auto add = [&](const Assignment& next) { found.insert(renumbered(next)); };
-  for (uint32_t phase = 0; from.size() <= kMostMoved && phase < fresh; ++phase) {
-    for (size_t first = 0; first + 1 < from.size(); ++first) {
-      for (size_t end = first + 2; end <= from.size(); ++end) {
-        Assignment next = from;
-        std::fill(next.begin() + first, next.begin() + end, from[first] == phase ? fresh : phase);
-        add(next);
-      }
-    }
-  }
   const size_t stride = from.size() / (4 * kMostMoved) + 1;
   for (size_t cut = 1; cut < from.size(); cut += stride) {
     Assignment next = from;
@@ -151,18 +134,14 @@ std::vector<Assignment> neighbours(const Assignment& from, std::span<const uint3
   return {found.begin(), found.end()};
 }
 
-std::pair<Assignment, double> improve(Assignment best, std::span<const Contest> contests,
-                                      const RegionOrder& order, std::span<const uint32_t> movable,
-                                      double least_gain) {
-  const auto judge = [&](const Assignment& of) {
-    return misfit(contests, of) + kCostOfReturning * order.returns(of);
-  };
-  for (double least = judge(best);;) {
+Assignment improve(Assignment best, std::span<const Contest> contests,
+                   std::span<const uint32_t> movable) {
+  for (double least = misfit(contests, best);;) {
     const std::vector<Assignment> tried = neighbours(best, movable);
     std::vector<double> misfits(tried.size());
-    query::parallel_for(tried.size(), [&](size_t i) { misfits[i] = judge(tried[i]); });
+    query::parallel_for(tried.size(), [&](size_t i) { misfits[i] = misfit(contests, tried[i]); });
     const auto found = std::ranges::min_element(misfits);
-    if (!(*found < least - least_gain)) return {best, least};
+    if (!(*found < least - kLeastGain)) return best;
     least = *found;
     best = tried[found - misfits.begin()];
   }
@@ -201,7 +180,7 @@ void split_phases(const Series& series, const Sample& sample, const std::vector<
   const std::vector<size_t> columns = phases.columns[0];
   if (columns.size() < 2 || phases.slack.empty()) return;
   const std::vector<uint32_t> planes =
-      thinned<uint32_t>(all_but({}, sample.planes()), kPlanesToFit);
+      thinned<uint32_t>(all_but({}, sample.planes()), 2 * kFewPlanes);
   std::vector<Contest> contests(planes.size());
   for_each_plane(planes.size(), [&](size_t i) {
     contests[i] =
@@ -209,21 +188,14 @@ void split_phases(const Series& series, const Sample& sample, const std::vector<
     contests[i].least_slack_ns = least_slack_ns(sample, planes[i], groups, phases);
   });
   const double mean_step_ns = series.recorded_ns / series.saved_steps;
-  const auto is_short = [&](const Contest& of) { return of.step_ns < kShortStep * mean_step_ns; };
+  const auto is_short = [&](const Contest& of) { return of.step_ns < kLeastExcess * mean_step_ns; };
   if (!std::ranges::all_of(contests, is_short)) std::erase_if(contests, is_short);
   std::vector<uint32_t> movable = all_but({}, columns.size());
   std::ranges::stable_sort(movable, std::greater{},
                            [&](uint32_t i) { return series.regions[columns[i]].imbalance_ns(); });
   movable.resize(std::min(movable.size(), kMostMoved));
 
-  const RegionOrder order(sample, groups, columns);
-  auto [best, least] = improve(Assignment(columns.size()), contests, order, movable, kLeastGain);
-  if (phases.slack.size() > 1) {
-    const Assignment by_waits = renumbered(match_to_waits(sample, planes, groups, phases, order));
-    const double gain = std::ranges::max(by_waits) > 0 ? kGainOverSeveral : kGainOverWaits;
-    const auto [other, other_misfit] = improve(by_waits, contests, order, movable, gain);
-    if (other_misfit < least + 2 * gain) best = other;
-  }
+  const Assignment best = improve(Assignment(columns.size()), contests, movable);
   phases.columns.assign(std::ranges::max(best) + 1, {});
   for (size_t i = 0; i < columns.size(); ++i) phases.columns[best[i]].push_back(columns[i]);
 }

@@ -33,8 +33,8 @@ double within_tick_ns(const Moment& moment, double ns) {
 void date_by_moments(const Series& series, std::span<const double> touched, Finding& finding) {
   std::vector<uint64_t> steps;
   for (const Moment& moment : series.moments) steps.push_back(moment.steps.first);
-  const std::optional<When> when = find_when(touched, touched, steps, kDoubtOfStandIns);
-  if (!when || when->shape == When::Shape::kDrift) return;
+  const std::optional<When> when = find_when(touched, 1, kDoubtOfStandIns, steps);
+  if (!when) return;
   finding.shape = when->shape;
   finding.period = when->period;
   finding.steps.first = steps[when->members.front()];
@@ -135,6 +135,14 @@ size_t Replay::rank_count() const {
   return count;
 }
 
+std::vector<uint32_t> Replay::planes_with(Where where) const {
+  std::vector<uint32_t> found = all_planes();
+  std::erase_if(found, [&](uint32_t plane) {
+    return series.load_of(sample.moment_of(plane), where).max_ns == 0;
+  });
+  return found;
+}
+
 double Replay::counted_steps() const { return sum(weights_); }
 
 std::vector<double> Replay::by_plane(const std::function<double(size_t)>& figure) const {
@@ -206,6 +214,7 @@ void Replay::set_aside(size_t plane, size_t usual) {
 }
 
 void Replay::blur_ticks(size_t reach) {
+  reach_ = reach;
   const auto blur = [&](const std::function<std::span<float>(size_t plane)>& line_of) {
     std::deque<std::vector<float>> before;  // The last few lines as they were.
     for (size_t plane = 0; plane < planes(); ++plane) {

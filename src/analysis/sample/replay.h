@@ -43,6 +43,7 @@ struct Cause {
   bool must_be_shared = false;   // That work cannot vanish.
   double excess_ns = 0;          // Of one of its ranks, over the whole run.
   bool sure = true;              // Far beyond any noise.
+  bool plain = false;            // So clear that it is told however little it cost.
   // Time that they lost inside a wait while all others waited too, and how much of it looked like
   // taking turns.
   double held_ns = 0;
@@ -69,6 +70,8 @@ class Replay {
   size_t rank_count() const;  // Of all its groups.
   size_t phase_count() const { return phases.columns.size(); }
   std::vector<uint32_t> all_planes() const { return all_but({}, planes()); }
+  // Those in which any rank spent time there.
+  std::vector<uint32_t> planes_with(Where where) const;
   const Moment& moment(size_t plane) const { return series.moments[sample.moment_of(plane)]; }
   // For each plane.
   std::span<const uint64_t> steps() const { return steps_; }
@@ -95,6 +98,7 @@ class Replay {
   double horizon() const { return horizon_; }
 
   // What the phases did not explain of a step, before anything was taken away.
+  std::span<const double> unpaced_ns() const { return unpaced_ns_; }
   double unpaced_ns(size_t plane) const { return unpaced_ns_[plane]; }
 
   // Multiplies the values of the removal's ranks in its planes, and notes what that took.
@@ -105,6 +109,7 @@ class Replay {
 
   // Averages each tick with those within `reach` of it.
   void blur_ticks(size_t reach);
+  size_t blurred_reach() const { return reach_; }
 
   void put_back(const Cause& cause) { shift(cause, 1); }
   void take_again(const Cause& cause) { shift(cause, -1); }
@@ -126,6 +131,7 @@ class Replay {
   std::unique_ptr<float[]> sums_;
   std::vector<double> unpaced_ns_;
   double horizon_ = 1;
+  size_t reach_ = 0;
 };
 
 }  // namespace laggard::analysis

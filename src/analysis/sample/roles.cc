@@ -146,7 +146,7 @@ Phases find_roles(const query::Trace& trace, const Series& series, const Sample&
   for (size_t i = 0; i < used.size(); ++i) pacing_waits += is_wait(trace, used[i]) ? paces[i] : 0;
   Phases phases = {{{}}, {}};
   for (size_t i = 0; i < used.size(); ++i) {
-    const bool sets_pace = paces[i] != 0 && (pacing_waits == 1 || !is_wait(trace, used[i]));
+    const bool sets_pace = paces[i] != 0 && (pacing_waits <= 2 || !is_wait(trace, used[i]));
     (sets_pace ? phases.columns[0] : phases.slack).push_back(used[i]);
   }
   return phases;

@@ -17,6 +17,8 @@ namespace laggard::analysis {
 inline constexpr size_t kFewPlanes = 48;
 // And so many, where each costs much.
 inline constexpr size_t kFewestPlanes = 16;
+// So many values are enough for any one estimate.
+inline constexpr size_t kFewValues = 1 << 16;
 
 class Sample {
  public:

@@ -1,6 +1,7 @@
 #include "analysis/sample/ticks.h"
 
 #include "analysis/patterns/statistics.h"
+#include "analysis/sample/sample.h"
 
 namespace laggard::analysis {
 namespace {
@@ -8,7 +9,6 @@ namespace {
 // The mean work of a span that holds whole steps varies by less than this share.
 constexpr double kSteady = 0.05;
 // Fewer spans than this would not show when anything happened.
-constexpr size_t kLeastSpans = 16;
 constexpr size_t kMostReach = 32;
 
 }  // namespace
@@ -21,7 +21,7 @@ size_t reach_of_steps(const Series& series, std::span<const double> weights) {
       busy.push_back(moment.work.mean_ns / std::max(moment.wall_ns, 1.0));
   }
   size_t reach = 0;
-  for (; reach < kMostReach && busy.size() >= kLeastSpans * (4 * reach + 3);
+  for (; reach < kMostReach && busy.size() >= kFewestPlanes * (4 * reach + 3);
        reach = 2 * reach + 1) {
     std::vector<double> changes;
     const size_t width = 2 * reach + 1;

@@ -68,8 +68,9 @@ struct Series {
   Load work;
   std::vector<Load> regions;  // By column.
 
-  Load load_of(size_t moment, size_t column) const {
-    return loads[moment * regions.size() + column].load();
+  // With no column, that of total work.
+  Load load_of(size_t moment, std::optional<size_t> column) const {
+    return column ? loads[moment * regions.size() + *column].load() : moments[moment].work;
   }
   // The first that ends after `step`, or their number.
   size_t moment_from(uint64_t step) const;
@@ -92,6 +93,11 @@ uint32_t newcomers(const Moment& earlier, const Moment& later);
 
 // Whether a region is `outer`, or nested in it at any depth.
 bool lies_within(const query::Trace& trace, size_t column, size_t outer);
+
+// Whether the tracer's own longest piece of work in a block could account for a rank's loss.
+inline bool is_the_tracers(const query::Block& block, double lost_ns) {
+  return lost_ns <= 1.25 * block.tracer_burst_ns;
+}
 
 inline bool is_wait(const query::Trace& trace, size_t column) {
   return trace.regions()[column].kind == RegionKind::kWait;

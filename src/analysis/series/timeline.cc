@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "analysis/causes/finding.h"
 #include "analysis/patterns/pattern.h"
 #include "analysis/patterns/statistics.h"
 #include "model/text.h"
@@ -13,11 +14,9 @@ namespace {
 constexpr uint64_t kBars = 240;
 // A step of less than this share of the mean is all noise, and costs nothing.
 constexpr double kLeastShareOfStep = 0.1;
-// A part needs this many moments. The worse one's imbalance must be this many times the other's,
-// and this much more as a share of the work.
+// A part needs this many moments. The worse one's imbalance must be this many times the other's.
 constexpr size_t kLeastMoments = 4;
 constexpr double kLeastFactor = 1.25;
-constexpr double kLeastRise = 0.02;
 // And telling the parts apart must explain this share of the variance.
 constexpr double kLeastExplained = 0.25;
 
@@ -114,7 +113,7 @@ std::optional<Change> find_change(const Series& series) {
   for (size_t i = 0; i < moments.size(); ++i)
     (part.contains(i) ? change.after : change.before) += moments[i].work;
   const auto [low, high] = std::minmax({change.before.over_mean(), change.after.over_mean()});
-  return high > kLeastFactor * low + kLeastRise ? std::optional(change) : std::nullopt;
+  return high > kLeastFactor * low + kLeastSaving ? std::optional(change) : std::nullopt;
 }
 
 }  // namespace laggard::analysis
