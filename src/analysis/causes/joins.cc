@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "analysis/causes/causes.h"
+#include "analysis/fit/noise.h"
 #include "analysis/patterns/statistics.h"
 
 namespace laggard::analysis {
@@ -53,6 +54,11 @@ bool are_one(const Cause& first, const Cause& second, bool ticks) {
   // Dealing work out evenly mends every lasting difference at once.
   if ((first.must_be_shared || second.must_be_shared) && a.column == b.column &&
       a.shape == b.shape && (during || is_during(first, second)))
+    return true;
+  // Two lists of one size, at the same times and in the same region, are halves of one.
+  if (during && is_during(first, second) && a.column && a.column == b.column &&
+      a.shape == b.shape && a.shape != Shape::kAlways &&
+      std::abs(std::log(a.excess_ns / b.excess_ns)) < 2 * kDoubt)
     return true;
   // A tick shows one region of a long step, and by the clock a period is never quite even.
   if (ticks && lies_in(second, first) &&

@@ -1,5 +1,6 @@
 // Prices each cause by taking it away, in the order that saves most at each turn.
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "analysis/causes/causes.h"
@@ -71,13 +72,22 @@ bool is_worth_telling(const Replay& replay, const Cause& cause, double alone_ns,
   return alone_ns >= std::max(kLeastExcess * run_ns, passes ? kClear / 2 * rest_ns : 0);
 }
 
-// Where the ranks that are left differ further than a wide set is raised, it is their upper part.
+// Where the ranks that are left differ further than a set is raised, it is their upper part. And
+// wide sets that lie on each other in one region are the grades of one load.
 void drop_grades(Replay& replay, std::vector<Cause>& causes) {
-  if (std::ranges::none_of(causes, is_set)) return;
+  const auto lasts = [](const Cause& of) {
+    return is_set(of) && of.finding.shape == When::Shape::kAlways;
+  };
+  if (std::ranges::none_of(causes, lasts)) return;
   const double lasting_ns = Levels(replay).heaviest_ns();
+  std::multiset<Where> wide;
+  for (const Cause& of : causes) {
+    if (lasts(of) && 3 * of.finding.ranks.size() > std::max(of.peers->ranks.size(), kFewestRanks))
+      wide.insert(of.finding.column);
+  }
   std::erase_if(causes, [&](const Cause& of) {
-    const bool graded = is_set(of) && of.finding.shape == When::Shape::kAlways &&
-                        of.excess_ns < lasting_ns && of.finding.ranks.size() > 1;
+    const bool graded = lasts(of) && (wide.count(of.finding.column) > 1 ||
+                                      (of.excess_ns < lasting_ns && of.finding.ranks.size() > 1));
     if (graded) replay.put_back(of);
     return graded;
   });

@@ -111,7 +111,10 @@ std::optional<Cause> take_stalls_of(Replay& replay, const Peers& peers,
                   [&](const Stall& of) { return is_known(known, of.rank, band.planes()[place]); });
     // The tracer works at length once in a block.
     const Moment& moment = replay.moment(band.planes()[place]);
-    tracers[place] = !found[place].empty() && std::ranges::all_of(found[place], [&](const Stall& of) { return is_the_tracers(replay.trace.block(moment.block), of.ns); });
+    tracers[place] =
+        !found[place].empty() && std::ranges::all_of(found[place], [&](const Stall& of) {
+          return is_the_tracers(replay.trace.block(moment.block), of.ns);
+        });
   });
   Cause cause = {.finding = {.kind = Finding::Kind::kStalls}, .peers = &peers};
   Finding& finding = cause.finding;

@@ -37,14 +37,21 @@ Model fit_model(const Team& team) {
   Model model;
   std::vector<std::shared_ptr<const Term>> tried;
   // More terms are slices of a load that has no sets, and each costs more than the last.
-  while (team.peers.ranks.size() > 1 && tried.size() < kMostRounds &&
-         model.terms.size() <= kMostCauses) {
-    std::optional<Term> term = next_term(team, model, tried);
-    if (!term) break;
-    model.terms.push_back(tried.emplace_back(std::make_shared<const Term>(std::move(*term))));
-    model = settle_rivals(team, std::move(model));
+  const auto has_room = [&] {
+    return team.peers.ranks.size() > 1 && model.terms.size() <= kMostCauses;
+  };
+  // Settling may let go of ranks that have a cause of their own, so the search then goes on.
+  for (size_t pass = 0; pass < kMostRepeats; ++pass) {
+    const size_t before = tried.size();
+    while (has_room() && tried.size() < kMostRounds) {
+      std::optional<Term> term = next_term(team, model, tried);
+      if (!term) break;
+      model.terms.push_back(tried.emplace_back(std::make_shared<const Term>(std::move(*term))));
+      model = settle_rivals(team, std::move(model));
+    }
+    if (tried.size() == before || model.terms.size() < 2 || !has_room()) break;
+    model = settle_all(team, std::move(model));
   }
-  if (model.terms.size() <= kMostCauses) model = settle_all(team, std::move(model));
   drop_doubtful(team, model);
   return model;
 }

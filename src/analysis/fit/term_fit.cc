@@ -92,7 +92,8 @@ std::optional<Term> TermFit::complete(FirstGuess found) const {
   // Where it shows best, other causes blur it least.
   const TermFit there(residual_.team, residual_.model, term->where);
   again = there.sketch(there.course_of(term->who, term->course.lasts()));
-  std::optional<Term> moved = again && there.stands_out(*again) ? there.locate_term(std::move(*again)) : std::nullopt;
+  std::optional<Term> moved =
+      again && there.stands_out(*again) ? there.locate_term(std::move(*again)) : std::nullopt;
   return moved ? moved : term;
 }
 

@@ -21,6 +21,11 @@ constexpr double kLargestShare = 0.8;
 // If no rank stands out alone, a structure still may, a little below the highest.
 constexpr double kBelowHighest = 0.7;
 
+// A smaller share of a set that lies at another level is touched by some other cause too, unless
+// the set is a mere list, and they lie at the second multiple of its level.
+constexpr double kLeastPart = 0.3;
+constexpr double kDwarfs = 2.5;
+
 struct Background {
   double centre = 0;
   double spread = 0;
@@ -119,32 +124,39 @@ std::optional<Split> split_at(const query::Trace& trace, const Peers& peers, Spl
   return split;
 }
 
-// A list that lies at two levels is two causes, of which the upper one goes first.
-void keep_upper_level(Split& split) {
-  const auto [low, high] = low_and_high(pick(split.excess, split.set.members));
+// Two levels are two causes: side by side, where the upper one goes first, or one on top of the
+// other if only a few ranks lie higher. Returns the levels of the cause that is left.
+std::vector<double> part_levels(Split& split) {
+  std::vector<uint32_t>& members = split.set.members;
+  const std::vector<double> all = pick(split.excess, members);
+  const auto [low, high] = low_and_high(all);
   const double apart = middle(high) - middle(low);
-  if (split.set.shape != Shape::kScattered || high.empty() || apart < kSameLevel * middle(high) ||
+  if (high.empty() || apart < kSameLevel * middle(high) ||
       apart < kDeviationsApart * std::max({split.spread, spread(low), spread(high)}))
-    return;
+    return all;
   const double least = std::ranges::min(high);
-  std::erase_if(split.set.members, [&](uint32_t i) { return split.excess[i] < least; });
-  split.cost *= 1.0 * high.size() / (low.size() + high.size());
+  const bool is_list = split.set.shape == Shape::kScattered;
+  if (high.size() < kLeastPart * all.size() &&
+      !(is_list && (all.size() <= kLeastStructure || least > kDwarfs * split.level)))
+    return low;
+  std::erase_if(members, [&](uint32_t i) { return split.excess[i] < least; });
+  if (is_list) split.cost *= 1.0 * high.size() / all.size();
+  return high;
 }
 
 Who to_who(const Peers& peers, Split split) {
-  keep_upper_level(split);
+  const std::vector<double> levels = part_levels(split);
   const RankStructure& set = split.set;
   Who who;
   who.deviation = split.deviation();
   who.cost = kCostOfNumber + split.cost;
-  const std::vector<double> levels = pick(split.excess, set.members);
   const double level = middle(levels);
   const bool varies = std::ranges::max(levels) - std::ranges::min(levels) >
                       2 * chance_deviations(levels.size()) * split.spread;
   who.graded = varies && (spread(levels) > kSameLevel * level || levels.size() < kLeastStructure);
-  if (who.graded) who.cost += kCostOfNumber * (levels.size() - 1);
+  if (who.graded) who.cost += kCostOfNumber * (set.members.size() - 1);
   // The ranks of a list were picked from the tail of the noise.
-  if (set.shape == Shape::kScattered) who.cost += levels.size();
+  if (set.shape == Shape::kScattered) who.cost += set.members.size();
   for (const uint32_t i : set.members) {
     who.ranks.push_back(peers.ranks[i]);
     who.shares.push_back(who.graded ? std::max(split.excess[i] / level, kLeastShareOfHighest) : 1);
@@ -174,13 +186,7 @@ std::optional<Who> find_who(const query::Trace& trace, const Peers& peers,
                        [&](double value) { return value > beyond_chance; });
   start.level = clear.empty() ? kBelowHighest * highest : median(clear);
   const std::optional<Split> split = split_at(trace, peers, std::move(start), least);
-  if (!split) return std::nullopt;
-  // Where ranks differ by degrees, the upper part makes a long list with no gap below it.
-  const std::vector<uint32_t>& members = split->set.members;
-  const bool graded = split->set.shape == Shape::kScattered && members.size() > kSameLevel * profile.size() &&
-                      members.size() > kLeastStructure &&
-                      split->level < chance_deviations(members.size()) * spread(pick(split->excess, all_but(members, profile.size())));
-  return graded ? std::nullopt : std::optional(to_who(peers, *split));
+  return split ? std::optional(to_who(peers, *split)) : std::nullopt;
 }
 
 Who one_rank(const Peers& peers, uint32_t rank) {

@@ -185,7 +185,9 @@ std::vector<std::string> notes(const Report& report) {
   if (longest != report.parts.end() && longest->horizon_steps > 1)
     found.push_back(coupling_text(report, *longest));
   if (trace.tracer_ns() > kLeastSaving / 2 * trace.elapsed_ns())
-    found.push_back(fmt::format("The tracer itself took up to {} of a core, for which no process is blamed.", percent_text(1.0 * trace.tracer_ns() / trace.elapsed_ns())));
+    found.push_back(
+        fmt::format("The tracer itself took up to {} of a core, for which no process is blamed.",
+                    percent_text(1.0 * trace.tracer_ns() / trace.elapsed_ns())));
   if (!report.hiding_columns.empty())
     found.push_back(
         fmt::format("Processes wait for each other inside {}, which counts as work above.",
