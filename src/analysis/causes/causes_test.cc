@@ -106,6 +106,22 @@ TEST(Causes, ASlowdownOfAllRanksAndASlowFirstStepAreFound) {
   EXPECT_EQ(start.report.findings[0].steps, (StepRange{0, 1}));
 }
 
+TEST(Causes, ACostThatAllPayAtIntervalsIsNamedAndItsJitterIsNot) {
+  const auto load = [](size_t step, uint32_t rank) { return step % 40 == 0 ? 3000 + 500 * draw(step, rank) : 4; };
+  const Answer answer(Program(32, 400).add({"load"}, load).add({"train"}, all(300)).barrier().trace());
+  ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kSlowdown)) << answer.page();
+  EXPECT_THAT(answer.text(), HasSubstr("in load every 40 steps"));
+  EXPECT_NEAR(answer.saved_ms_a_step(), 80, 8);
+}
+
+TEST(Causes, RanksThatStallByChanceAreNotNamed) {
+  const auto cosp = [](size_t step, uint32_t rank) { return step % 6 == 0 && draw(step, rank) < 0.06 ? 200 : 5; };
+  const Answer answer(Program(64, 300).add({"cosp"}, cosp).add({"rest"}, all(100)).barrier().trace());
+  ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kStalls)) << answer.page();
+  EXPECT_THAT(answer.finding().ranks, IsEmpty());
+  EXPECT_EQ(answer.finding().period, 6U);
+}
+
 TEST(Causes, GroupsAreComparedAmongThemselvesAndCanBeSelected) {
   const auto coupled = [](double ocean_ms) {
     const Program program = Program(32)
@@ -266,7 +282,7 @@ TEST(Causes, RanksUnderTheMeanAreNotBlamedWhereWorkCanOnlyBeDealtOut) {
     return 2 + kLoads[rank] * step / kSteps;
   };
   const Answer answer(Program(8).add({"tasks"}, tasks).trace());
-  ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kDrift));
+  ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kDrift)) << answer.page();
   EXPECT_THAT(answer.report.findings[0].ranks, ElementsAre(2, 5, 7));
   EXPECT_NEAR(answer.report.findings[0].lost_ns / answer.report.series.work.imbalance_ns(), 1,
               0.05);

@@ -7,7 +7,6 @@
 namespace laggard::analysis {
 namespace {
 
-using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using namespace laggard::testing;  // NOLINT(google-build-using-namespace)
 using Kind = Finding::Kind;
@@ -27,9 +26,11 @@ TEST(Remedies, TheAdvisedIntervalIsNearTheBestAndSavesWhatWasPromised) {
   for (const auto& [period, cost_ms] : {std::pair<size_t, double>{12, 500}, {60, 50}}) {
     for (const bool same_ranks : {false, true}) {
       const Answer answer(rebalanced(period, cost_ms, same_ranks).trace());
-      ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kGrowsToRegrid)) << answer.page();
-      EXPECT_EQ(answer.finding().period, period);
-      EXPECT_THAT(answer.text(), HasSubstr("when rebalance runs"));
+      const size_t last = answer.report.findings.size() - 1;
+      ASSERT_EQ(answer.finding(last).kind, Kind::kGrowsToRegrid) << answer.page();
+      EXPECT_EQ(last, cost_ms > 100 ? 1U : 0U) << "A costly rebalance is a finding itself";
+      EXPECT_EQ(answer.finding(last).period, period);
+      EXPECT_THAT(answer.text(last), HasSubstr("when rebalance runs"));
       const Interval advice = answer.report.remedies.value().advice.value();
       EXPECT_NEAR(advice.steps / std::sqrt(2 * cost_ms), 1, 0.15);
       const double saved_ns =

@@ -117,6 +117,29 @@ std::optional<Finding> find_slowdown(const Replay& replay, std::span<const Cause
                                                                     : std::optional(finding);
 }
 
+// Long steps that are part of what the program does stay in the replay, since ranks may differ in
+// them too. What all ranks pay there is one finding. Each has a usual plane beside it.
+std::vector<Finding> recurring_cost(const Replay& replay, std::span<const std::pair<uint32_t, uint32_t>> steps) {
+  Finding finding = {.kind = Finding::Kind::kSlowdown};
+  std::vector<uint32_t> planes;
+  std::vector<uint32_t> usual;
+  double waited_ns = 0;
+  for (const auto& [plane, other] : steps) {
+    const double weight = replay.weights()[planes.emplace_back(plane)];
+    waited_ns += weight * (common_wait_ns(replay, plane) - common_wait_ns(replay, usual.emplace_back(other)));
+    finding.lost_ns += weight * (level_ns(replay, plane) - level_ns(replay, other));
+  }
+  // Waiting that comes with more work may be ranks taking turns in it.
+  const bool in_waits = finding.lost_ns < kLeastSaving * waited_ns;
+  if (in_waits) finding.lost_ns = waited_ns;
+  if (2 * finding.lost_ns < kLargeLoss * replay.series.recorded_ns) return {};
+  replay.date(replay.pattern_of(planes), finding);
+  finding.excess_ns = finding.lost_ns / finding.touched_steps;
+  finding.work_ns = step_ns(replay, usual[usual.size() / 2]);
+  finding.column = risen_column(replay, in_waits, planes, usual);
+  return {finding};
+}
+
 }  // namespace
 
 std::vector<Finding> take_long_steps(Replay& replay, std::span<const Cause> known) {
@@ -125,16 +148,16 @@ std::vector<Finding> take_long_steps(Replay& replay, std::span<const Cause> know
   if (steps.size() <= 2 * kStallSteps + 1 || jitter(steps) > kRegular * median(steps)) return {};
   const std::vector<double> usual = despiked(steps, kStallSteps);
   std::vector<std::pair<uint32_t, uint32_t>> found;  // Each with a usual plane nearby.
+  double count = 0;
   for (uint32_t plane = 0; plane < steps.size(); ++plane) {
     if (steps[plane] < 2 * usual[plane] || is_known(known, plane)) continue;
     const auto from = steps.begin() + (plane - std::min<size_t>(plane, 2 * kStallSteps));
     const uint32_t other = std::find(from, steps.end(), usual[plane]) - steps.begin();
     if (!is_long_for_all(replay, plane, other)) continue;
     found.emplace_back(plane, other);
-    if (found.size() > kMostLongSteps ||
-        replay.weights()[plane] > kMostLongSteps * replay.moment(plane).steps.count)
-      return {};
+    count += replay.weights()[plane] / replay.moment(plane).steps.count;
   }
+  if (count > kMostLongSteps) return recurring_cost(replay, found);
   std::vector<Finding> findings;
   for (const auto& [plane, other] : found) {
     Finding finding = {.kind = Finding::Kind::kSlowdown,

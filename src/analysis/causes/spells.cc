@@ -10,6 +10,8 @@ namespace {
 
 // Such a spell has so many times what the peers take there, and what its rank takes at other times.
 constexpr double kPlainly = 4;
+// Any start-up, or any other program on the host, makes shorter ones.
+constexpr double kLeastSpellNs = 0.5e9;
 
 // The stretch of planes in which a rank lies furthest over its peers, by a large share of each
 // step.
@@ -40,7 +42,7 @@ std::optional<Cause> take_spell(Replay& replay, const Peers& peers, size_t colum
       replay.by_plane([&](size_t plane) { return largest(replay.read(plane, column, others)); });
   const double usual_ns =
       std::max(mean(pick(theirs, planes)), median(pick(own, all_but(planes, own.size()))));
-  if (mean(pick(own, planes)) < kPlainly * usual_ns) return std::nullopt;
+  if (mean(pick(own, planes)) < kPlainly * usual_ns || sum(pick(own, planes)) < kLeastSpellNs) return std::nullopt;
 
   Cause cause = {.finding = {.ranks = {rank}, .column = column},
                  .removals = {{{rank}, {}, {column}}},

@@ -36,7 +36,7 @@ std::vector<Stall> stalls_at(const Band& band, size_t place) {
   }
   const double least_ns =
       std::max(median(noise) + 2 * chance_deviations(kFewRanks) * spread(noise),
-               kLargeLoss * replay.series.recorded_ns / replay.series.saved_steps);
+               kLargeLoss * std::max(replay.series.recorded_ns / replay.series.saved_steps, 2 * replay.yardstick_ns(plane, std::nullopt, band.peers)));
   std::vector<Stall> stalls;
   for (size_t i = 0; i < above.size(); ++i) {
     if (above[i] > least_ns) stalls.push_back({band.peers.ranks[i], 0, above[i]});
@@ -141,9 +141,10 @@ std::optional<Cause> take_stalls_of(Replay& replay, const Peers& peers,
     lengths.push_back(largest(removal.ns));
   }
   if (planes.empty()) return std::nullopt;
-  replay.date({When::Shape::kScattered, planes}, finding);
-  finding.shape = When::Shape::kScattered;
-  finding.period = period_of(replay, cause);
+  const When when = replay.pattern_of(planes);
+  replay.date(when, finding);
+  finding.shape = when.shape;
+  finding.period = when.period > 0 ? when.period : period_of(replay, cause);
   finding.excess_ns = median(lengths);
   name_region(replay.trace, cause.by_column(replay.sample.columns()), finding);
   name_ranks(replay, cause);
@@ -153,29 +154,30 @@ std::optional<Cause> take_stalls_of(Replay& replay, const Peers& peers,
 }  // namespace
 
 void take_stalls(Replay& replay, std::vector<Cause>& causes) {
-  // Sets that stall alike are merely those whose turn came more often.
-  const auto is_brief = [](const Finding& of) {
-    return of.kind == Finding::Kind::kOverloaded &&
-           (of.shape == When::Shape::kScattered || of.touched_steps <= kStallSteps);
-  };
-  std::vector<Finding> brief;
-  for (const Cause& cause : causes) {
-    if (is_brief(cause.finding)) brief.push_back(cause.finding);
-  }
-  std::erase_if(causes, [&](const Cause& cause) {
-    const Finding& own = cause.finding;
-    const auto is_alike = [&](const Finding& of) {
-      return of.column == own.column && of.excess_ns < 2 * own.excess_ns &&
-             own.excess_ns < 2 * of.excess_ns && of.ranks.size() == 1;
-    };
-    if (!is_brief(own) || own.ranks.size() > 1 || std::ranges::count_if(brief, is_alike) < 2)
-      return false;
-    replay.put_back(cause);
-    return true;
-  });
   for (const Peers& peers : replay.groups) {
-    if (std::optional<Cause> cause = take_stalls_of(replay, peers, causes))
-      causes.push_back(std::move(*cause));
+    std::optional<Cause> stalls = take_stalls_of(replay, peers, causes);
+    // Sets that stall as others do are merely those whose turn came more often.
+    std::vector<Finding> brief;
+    const auto is_brief = [&](const Cause& of) {
+      return of.peers == &peers && of.finding.kind == Finding::Kind::kOverloaded &&
+             (of.finding.shape == When::Shape::kScattered || (of.finding.touched_steps <= kStallSteps && of.finding.ranks.size() == 1));
+    };
+    for (const Cause& cause : causes) {
+      if (is_brief(cause)) brief.push_back(cause.finding);
+    }
+    if (stalls) brief.push_back(stalls->finding);
+    const size_t absorbed = std::erase_if(causes, [&](const Cause& cause) {
+      const Finding& own = cause.finding;
+      const auto is_alike = [&](const Finding& of) {
+        return of.column == own.column && std::abs(std::log2(of.excess_ns / own.excess_ns)) < 1;
+      };
+      if (!is_brief(cause) || std::ranges::count_if(brief, is_alike) < 2) return false;
+      replay.put_back(cause);
+      return true;
+    });
+    if (absorbed > 0 && stalls) replay.put_back(*stalls);
+    if (absorbed > 0) stalls = take_stalls_of(replay, peers, causes);
+    if (stalls) causes.push_back(std::move(*stalls));
   }
 }
 

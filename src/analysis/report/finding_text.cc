@@ -89,12 +89,12 @@ class Writer {
                            took());
       case Kind::kSlowGroup:
         return fmt::format(
-            "{} (rank{} {}) {} {}{}.", printable(finding_.group),
+            "{} (rank{} {}) {} {}{}.{}", printable(finding_.group),
             finding_.ranks.size() == 1 ? "" : "s", ranks_text(finding_.ranks),
-            took(printable(finding_.next_group)), when(),
+            took("the mean of " + printable(finding_.next_group)), when(),
             finding_.column && region_text(trace_, finding_.column) != printable(finding_.group)
-                ? ", most of all" + place
-                : "");
+                ? ", most of all" + place : "",
+ &finding_ == report_.findings.data() ? "" : " It sets the pace once the above is fixed.");
       case Kind::kSlowCommunication:
         return fmt::format("{} {}{} {}, though no slower rank kept them.", who, took(), place,
                            when());
@@ -108,7 +108,7 @@ class Writer {
         return fmt::format(
             "all processes {}{} {}, {} {}.",
             finding_.shape == Shape::kDrift ? "got steadily slower" : "took longer", place, when(),
-            finding_.shape == Shape::kDrift ? "at last by" : "by",
+            finding_.shape == Shape::kDrift ? "at last by at least" : "by at least",
             by_clock_ ? over + " of the time"
                       : fmt::format("{}{} beside the usual {}", duration_text(finding_.excess_ns),
                                     each(), duration_text(finding_.work_ns)));
@@ -257,7 +257,7 @@ class Writer {
     if (finding_.top_host)
       text += fmt::format(" Most of those times, one was on {}.",
                           printable(trace_.hosts().names[*finding_.top_host]));
-    if (finding_.period != 0)
+    if (finding_.period != 0 && finding_.shape != Shape::kPeriodic)
       text += fmt::format(" Each does so about every {}{}.", period(),
                           who.empty() ? ", so have them all do it in the same step" : "");
     return text;
@@ -338,7 +338,7 @@ std::string remedies_text(const Report& report) {
                               duration_text(of.advice->saved_ns / added));
   }
   if (of.unsavable_ns >= least_ns)
-    text += fmt::format(" No partition can save the {} that changes within a few steps.",
+    text += fmt::format(" No rebalancing can save the {} that changes within a few steps.",
                         saving_text(report, of.unsavable_ns));
   return text;
 }

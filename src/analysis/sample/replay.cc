@@ -262,6 +262,14 @@ void Replay::shift(const Cause& cause, float sign) {
   }
 }
 
+When Replay::pattern_of(std::vector<uint32_t> members) const {
+  std::vector<double> touched(planes());
+  for (const uint32_t plane : members) touched[plane] = 1;
+  const std::optional<When> when = find_when(touched, 1, kDoubtOfStandIns, steps_);
+  const uint64_t period = when && sample.whole() ? when->period : 0;
+  return {period > 0 ? When::Shape::kPeriodic : When::Shape::kScattered, std::move(members), period};
+}
+
 std::vector<double> Replay::weigh(const When& when, Removal& removal) const {
   removal.planes = when.members;
   removal.weights.assign(removal.planes.size(), 0);

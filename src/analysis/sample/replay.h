@@ -114,6 +114,8 @@ class Replay {
   void put_back(const Cause& cause) { shift(cause, 1); }
   void take_again(const Cause& cause) { shift(cause, -1); }
 
+  // These planes, with their period if they keep to one.
+  When pattern_of(std::vector<uint32_t> planes) const;
   // Fills in the planes and weights. Returns one for each moment that they stand for, else zero.
   std::vector<double> weigh(const When& when, Removal& removal) const;
   // The same, and the finding's steps from them.
