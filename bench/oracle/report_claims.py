@@ -192,20 +192,20 @@ def saving(read: Reading, up_to: str, told: str, share: str, most: str, _: str, 
         read.saves("dealt out", read.saving.dealt_out, dealt)
 
 
-@says(r"took {P} longer than the others")
+@says(r"took {P} longer than the (?:others|mean of)")
 def longer(read: Reading, told: str) -> None:
     own, peers = read.compared()
     read.near("longer than the others", told, own.mean() / peers.mean() - 1, ESTIMATE, 0.01)
 
 
-@says(r"took {D}(?: a step)? against (?:{D}|(?:next to )?none) for the others")
+@says(r"took {D}(?: a step)? against (?:{D}|(?:next to )?none) for the (?:others|mean of)")
 def against(read: Reading, told: str, others: str) -> None:
     own, peers = read.compared()
     read.near("their time", told, own.mean(), ESTIMATE)
     read.near("the others' time", others or 0.0, peers.mean(), ESTIMATE, 0.025 * own.mean())
 
 
-@says(r"spent {P} of the time, against (?:{P}|(?:next to )?none) for the others")
+@says(r"spent {P} of the time, against (?:{P}|(?:next to )?none) for the (?:others|mean of)")
 def share_against(read: Reading, told: str, others: str) -> None:
     own, peers = read.compared()
     read.near("their time", told, own.mean() / read.truth.tracing.tick, ESTIMATE)
@@ -281,7 +281,7 @@ def most_of_all(read: Reading, region: str) -> None:
         read.check("most of all", excess[:, column].sum() > 0.5 * excess[:, read.program.work].sum(0).max())
 
 
-@says(r"all processes took longer(?: in {R})? .*, by (?:{P} of the time|{D}(?: a step)? beside the usual {D})")
+@says(r"all processes took longer(?: in {R})? .*, by at least (?:{P} of the time|{D}(?: a step)? beside the usual {D})")
 def slowdown(read: Reading, region: str, share: str, extra: str, usual: str) -> None:
     finding, line = read.finding, read.line(region)
     usual_line = np.median(line, 0)
@@ -453,7 +453,7 @@ def interval(read: Reading, period: str, told: str) -> None:
     read.saves("rebalancing", saved_by(read, *rebalanced(read, steps)), told)
 
 
-@says(r"^No partition can save the {D}")
+@says(r"^No rebalancing can save the {D}")
 def unsavable(read: Reading, told: str, *_: str) -> None:
     program = read.program
     load = rebalanced(read, 2)[0]
@@ -463,7 +463,7 @@ def unsavable(read: Reading, told: str, *_: str) -> None:
 
 
 @says(r"^(?:That is noise, or work that varies at random|Savings suppose that they meet about every|They waited"
-      r"|That is load that moves, or noise that lingers|Some of the loss is in)")
+      r"|That is load that moves, or noise that lingers|Some of the loss is in|It sets the pace once)")
 def supposition(read: Reading) -> None:
     """These claim nothing that the sentence before them did not."""
 

@@ -107,16 +107,22 @@ TEST(Causes, ASlowdownOfAllRanksAndASlowFirstStepAreFound) {
 }
 
 TEST(Causes, ACostThatAllPayAtIntervalsIsNamedAndItsJitterIsNot) {
-  const auto load = [](size_t step, uint32_t rank) { return step % 40 == 0 ? 3000 + 500 * draw(step, rank) : 4; };
-  const Answer answer(Program(32, 400).add({"load"}, load).add({"train"}, all(300)).barrier().trace());
+  const auto load = [](size_t step, uint32_t rank) {
+    return step % 40 == 0 ? 3000 + 500 * draw(step, rank) : 4;
+  };
+  const Answer answer(
+      Program(32, 400).add({"load"}, load).add({"train"}, all(300)).barrier().trace());
   ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kSlowdown)) << answer.page();
   EXPECT_THAT(answer.text(), HasSubstr("in load every 40 steps"));
   EXPECT_NEAR(answer.saved_ms_a_step(), 80, 8);
 }
 
 TEST(Causes, RanksThatStallByChanceAreNotNamed) {
-  const auto cosp = [](size_t step, uint32_t rank) { return step % 6 == 0 && draw(step, rank) < 0.06 ? 200 : 5; };
-  const Answer answer(Program(64, 300).add({"cosp"}, cosp).add({"rest"}, all(100)).barrier().trace());
+  const auto cosp = [](size_t step, uint32_t rank) {
+    return step % 6 == 0 && draw(step, rank) < 0.06 ? 200 : 5;
+  };
+  const Answer answer(
+      Program(64, 300).add({"cosp"}, cosp).add({"rest"}, all(100)).barrier().trace());
   ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kStalls)) << answer.page();
   EXPECT_THAT(answer.finding().ranks, IsEmpty());
   EXPECT_EQ(answer.finding().period, 6U);

@@ -57,8 +57,7 @@ bool are_one(const Cause& first, const Cause& second, bool ticks) {
     return true;
   // Two lists of one size, at the same times and in the same region, are halves of one.
   if (during && is_during(first, second) && a.column && a.column == b.column &&
-      a.shape == b.shape &&
-      std::abs(std::log(a.excess_ns / b.excess_ns)) < 2 * kDoubt)
+      a.shape == b.shape && std::abs(std::log(a.excess_ns / b.excess_ns)) < 2 * kDoubt)
     return true;
   // A tick shows one region of a long step, and by the clock a period is never quite even.
   if (ticks && lies_in(second, first) &&

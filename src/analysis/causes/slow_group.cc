@@ -118,14 +118,19 @@ class Race {
   std::vector<bool> side_by_side_;  // By phase.
 };
 
-// Groups that run ahead of each other, as servers and their clients do, can be compared only in all.
+// Groups that run ahead of each other, as servers and their clients do, can be compared only in
+// all.
 std::optional<Cause> take_busiest_group(Replay& replay) {
   std::multimap<double, const Peers*, std::greater<>> by_work;
   for (const Peers& peers : replay.groups)
-    by_work.emplace(replay.over_run([&](size_t plane) { return middle(replay.read(plane, std::nullopt, peers.few)); }), &peers);
+    by_work.emplace(replay.over_run([&](size_t plane) {
+      return middle(replay.read(plane, std::nullopt, peers.few));
+    }),
+                    &peers);
   const auto [own_ns, slow] = *by_work.begin();
   const double next_ns = std::next(by_work.begin())->first;
-  if (replay.rank_count() - slow->ranks.size() < kLeastShareWaiting * replay.rank_count() || next_ns < kLeastBurst * own_ns)
+  if (replay.rank_count() - slow->ranks.size() < kLeastShareWaiting * replay.rank_count() ||
+      next_ns < kLeastBurst * own_ns)
     return std::nullopt;
   Cause cause = lasting_cause(replay, *slow, slow->ranks);
   cause.finding.kind = Finding::Kind::kSlowGroup;
@@ -133,7 +138,8 @@ std::optional<Cause> take_busiest_group(Replay& replay) {
   cause.finding.work_ns = next_ns / replay.counted_steps();
   cause.excess_ns = own_ns - next_ns;
   cause.sharers = replay.rank_count();
-  replay.take_away(cause.removals[0], [share = static_cast<float>(next_ns / own_ns)](size_t, size_t, std::span<float> values) {
+  replay.take_away(cause.removals[0], [share = static_cast<float>(next_ns / own_ns)](
+                                          size_t, size_t, std::span<float> values) {
     for (float& ns : values) ns *= share;
   });
   cause.finding.column = main_column(cause.by_column(replay.sample.columns()));

@@ -119,14 +119,16 @@ std::optional<Finding> find_slowdown(const Replay& replay, std::span<const Cause
 
 // Long steps that are part of what the program does stay in the replay, since ranks may differ in
 // them too. What all ranks pay there is one finding. Each has a usual plane beside it.
-std::vector<Finding> recurring_cost(const Replay& replay, std::span<const std::pair<uint32_t, uint32_t>> steps) {
+std::vector<Finding> recurring_cost(const Replay& replay,
+                                    std::span<const std::pair<uint32_t, uint32_t>> steps) {
   Finding finding = {.kind = Finding::Kind::kSlowdown};
   std::vector<uint32_t> planes;
   std::vector<uint32_t> usual;
   double waited_ns = 0;
   for (const auto& [plane, other] : steps) {
     const double weight = replay.weights()[planes.emplace_back(plane)];
-    waited_ns += weight * (common_wait_ns(replay, plane) - common_wait_ns(replay, usual.emplace_back(other)));
+    waited_ns += weight * (common_wait_ns(replay, plane) -
+                           common_wait_ns(replay, usual.emplace_back(other)));
     finding.lost_ns += weight * (level_ns(replay, plane) - level_ns(replay, other));
   }
   // Waiting that comes with more work may be ranks taking turns in it.

@@ -36,7 +36,8 @@ std::vector<Stall> stalls_at(const Band& band, size_t place) {
   }
   const double least_ns =
       std::max(median(noise) + 2 * chance_deviations(kFewRanks) * spread(noise),
-               kLargeLoss * std::max(replay.series.recorded_ns / replay.series.saved_steps, 2 * replay.yardstick_ns(plane, std::nullopt, band.peers)));
+               kLargeLoss * std::max(replay.series.recorded_ns / replay.series.saved_steps,
+                                     2 * replay.yardstick_ns(plane, std::nullopt, band.peers)));
   std::vector<Stall> stalls;
   for (size_t i = 0; i < above.size(); ++i) {
     if (above[i] > least_ns) stalls.push_back({band.peers.ranks[i], 0, above[i]});
@@ -160,7 +161,8 @@ void take_stalls(Replay& replay, std::vector<Cause>& causes) {
     std::vector<Finding> brief;
     const auto is_brief = [&](const Cause& of) {
       return of.peers == &peers && of.finding.kind == Finding::Kind::kOverloaded &&
-             (of.finding.shape == When::Shape::kScattered || (of.finding.touched_steps <= kStallSteps && of.finding.ranks.size() == 1));
+             (of.finding.shape == When::Shape::kScattered ||
+              (of.finding.touched_steps <= kStallSteps && of.finding.ranks.size() == 1));
     };
     for (const Cause& cause : causes) {
       if (is_brief(cause)) brief.push_back(cause.finding);

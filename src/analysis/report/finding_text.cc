@@ -93,8 +93,10 @@ class Writer {
             finding_.ranks.size() == 1 ? "" : "s", ranks_text(finding_.ranks),
             took("the mean of " + printable(finding_.next_group)), when(),
             finding_.column && region_text(trace_, finding_.column) != printable(finding_.group)
-                ? ", most of all" + place : "",
- &finding_ == report_.findings.data() ? "" : " It sets the pace once the above is fixed.");
+                ? ", most of all" + place
+                : "",
+            &finding_ == report_.findings.data() ? ""
+                                                 : " It sets the pace once the above is fixed.");
       case Kind::kSlowCommunication:
         return fmt::format("{} {}{} {}, though no slower rank kept them.", who, took(), place,
                            when());

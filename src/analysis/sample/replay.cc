@@ -267,7 +267,8 @@ When Replay::pattern_of(std::vector<uint32_t> members) const {
   for (const uint32_t plane : members) touched[plane] = 1;
   const std::optional<When> when = find_when(touched, 1, kDoubtOfStandIns, steps_);
   const uint64_t period = when && sample.whole() ? when->period : 0;
-  return {period > 0 ? When::Shape::kPeriodic : When::Shape::kScattered, std::move(members), period};
+  return {period > 0 ? When::Shape::kPeriodic : When::Shape::kScattered, std::move(members),
+          period};
 }
 
 std::vector<double> Replay::weigh(const When& when, Removal& removal) const {
