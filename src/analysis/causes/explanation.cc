@@ -35,7 +35,7 @@ void find_causes(Replay& replay, Explanation& found) {
   std::vector<Cause> causes = take_interference(replay);
   const size_t interferences = causes.size();
   for (const Cause& cause : causes) book_held(cause, found.account);
-  const std::vector<Finding> long_steps = take_long_steps(replay, causes);
+  std::vector<Finding> long_steps = take_long_steps(replay, causes);
   const Regrids regrids = find_regrids(replay.trace, series);
   take_idle_threads(replay, causes);
   take_fields(replay, regrids, causes);
@@ -60,16 +60,21 @@ void find_causes(Replay& replay, Explanation& found) {
       found.unexplained_ns += cause.finding.lost_ns;
     }
   }
-  found.unexplained_ns = std::min(
-      found.unexplained_ns, series.wall_ns - found.account.work_ns - found.account.untimed_ns);
-  const bool load_moves = std::ranges::any_of(found.findings, [](const Finding& of) {
-    return !of.path.empty() || (of.shared_ns && of.kind == Finding::Kind::kDrift);
+  found.unexplained_ns =
+      std::min(found.unexplained_ns,
+               found.account.imbalance_ns + found.account.turns_ns +
+                   (found.hiding_columns.empty() ? 0 : found.account.communication_ns));
+  const bool load_moves = std::ranges::any_of(found.findings, [&](const Finding& of) {
+    return !of.path.empty() || (of.shared_ns && of.kind == Finding::Kind::kDrift &&
+                                2 * of.touched_steps > series.saved_steps);
   });
   found.remedies = price_remedies(replay, regrids, load_moves);
+  if (std::optional<Finding> turns = find_turns(replay, regrids)) {
+    std::erase_if(long_steps, [&](const Finding& of) { return of.column == turns->column; });
+    merge_by_cost(found.findings, {&*turns, 1});
+  }
   merge_by_cost(found.findings, long_steps);
   merge_by_cost(found.findings, slowdowns);
-  if (std::optional<Finding> turns = find_turns(replay, regrids))
-    merge_by_cost(found.findings, {&*turns, 1});
 }
 
 }  // namespace

@@ -17,17 +17,18 @@ void clear(size_t /*plane*/, size_t /*column*/, std::span<float> values) {
 // The region runs now and then, on few ranks at a time while the others do little, and in the end
 // all have been there.
 std::optional<Cause> take_turns(Replay& replay, const Peers& peers, size_t column) {
-  const Load& load = replay.series.regions[column];
   const std::vector<uint32_t> planes = replay.planes_with(column);
   double work_ns = 0;
+  double longest_ns = 0;
   std::vector<double> totals(peers.few.size());
   for (const size_t plane : planes) {
     const double steps = replay.weights()[plane];
+    longest_ns += steps * largest(replay.read(plane, column, peers.few));
     work_ns += steps * mean(replay.read(plane, std::nullopt, peers.few));
     std::ranges::transform(totals, replay.read(plane, column, peers.few), totals.begin(),
                            [&](double total, float ns) { return total + steps * ns; });
   }
-  if (load.balance() > 0.6 || 3 * mean(totals) < work_ns ||
+  if (3 * mean(totals) > 2 * longest_ns || 3 * mean(totals) < work_ns ||
       2 * std::ranges::min(totals) <= std::ranges::max(totals) ||
       4 * planes.size() > 3 * replay.planes())
     return std::nullopt;

@@ -9,7 +9,7 @@ namespace laggard::analysis {
 namespace {
 
 // Such a spell has so many times what the peers take there, and what its rank takes at other times.
-constexpr double kPlainly = 4;
+constexpr double kPlainly = 2.5;
 // Any start-up, or any other program on the host, makes shorter ones.
 constexpr double kLeastSpellNs = 0.5e9;
 

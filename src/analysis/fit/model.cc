@@ -135,9 +135,14 @@ std::vector<std::vector<double>> Residual::lines(std::span<const uint32_t> ranks
 }
 
 Noise Residual::noise(Outliers outliers, const Who& who, const Course& course) const {
+  return noise_of(team.peers.few, outliers, who, course);
+}
+
+Noise Residual::noise_of(std::span<const uint32_t> among, Outliers outliers, const Who& who,
+                         const Course& course) const {
   const size_t planes = team.replay.planes();
-  const std::vector<uint32_t> ranks = thinned<uint32_t>(
-      team.peers.few, std::clamp(kFewValues / planes, 2 * kMostCauses, kFewestRanks));
+  const std::vector<uint32_t> ranks =
+      thinned<uint32_t>(among, std::clamp(kFewValues / planes, 2 * kMostCauses, kFewestRanks));
   std::vector<double> rises;
   rises.reserve(ranks.size());
   for (const uint32_t rank : ranks) rises.push_back(who.share_of(rank) * course.when.level);

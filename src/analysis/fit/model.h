@@ -85,6 +85,9 @@ class Residual {
                                          std::span<const uint32_t> others) const;
   // That of a few of the group's ranks, once `who` has been lowered by `course` too.
   Noise noise(Outliers outliers, const Who& who = {}, const Course& course = {}) const;
+  // That of a few of these ranks.
+  Noise noise_of(std::span<const uint32_t> among, Outliers outliers, const Who& who = {},
+                 const Course& course = {}) const;
 
   // For each plane, how far these ranks lie over their peers, as a share of the usual time.
   std::vector<double> excess(const Who& who) const;

@@ -44,7 +44,11 @@ TermFit::TermFit(const Team& team, const Model& model, Where where)
       usual_ns_(residual_.usual_ns()) {}
 
 Course TermFit::course_of(const Who& who, bool may_last) const {
-  const Noise noise = noise_.times(std::sqrt(1.0 / who.ranks.size() + 1.0 / who.others.size()));
+  // Among a few ranks, their own rise would pass for noise.
+  const bool apart = who.ranks.size() >= kRestQuantile * residual_.team.peers.ranks.size() &&
+                     who.others.size() > 2;
+  const Noise noise = (apart ? residual_.noise_of(who.others, Outliers::kIgnored) : noise_)
+                          .times(std::sqrt(1.0 / who.ranks.size() + 1.0 / who.others.size()));
   return fit_course(residual_.team.replay, residual_.excess(who), noise, may_last);
 }
 
@@ -88,7 +92,9 @@ std::optional<Term> TermFit::complete(FirstGuess found) const {
   const bool better =
       again && stands_out(*again) && again->significance >= found.significance.value_or(0) / 2;
   std::optional<Term> term = locate_term(std::move(better ? *again : found));
-  if (!term || term->where == residual_.where) return term;
+  if (!term || term->where == residual_.where ||
+      residual_.team.replay.phases.pace_columns().size() == 1)
+    return term;
   // Where it shows best, other causes blur it least.
   const TermFit there(residual_.team, residual_.model, term->where);
   again = there.sketch(there.course_of(term->who, term->course.lasts()));

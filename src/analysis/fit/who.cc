@@ -145,9 +145,11 @@ std::vector<double> part_levels(Split& split) {
 }
 
 Who to_who(const Peers& peers, Split split) {
-  const std::vector<double> levels = part_levels(split);
   const RankStructure& set = split.set;
   Who who;
+  for (const uint32_t i : thinned<uint32_t>(all_but(set.members, peers.ranks.size()), kFewRanks))
+    who.others.push_back(peers.ranks[i]);
+  const std::vector<double> levels = part_levels(split);
   who.deviation = split.deviation();
   who.cost = kCostOfNumber + split.cost;
   const double level = middle(levels);
@@ -161,7 +163,6 @@ Who to_who(const Peers& peers, Split split) {
     who.ranks.push_back(peers.ranks[i]);
     who.shares.push_back(who.graded ? std::max(split.excess[i] / level, kLeastShareOfHighest) : 1);
   }
-  who.others = others_than(peers, who.ranks);
   return who;
 }
 

@@ -1,5 +1,6 @@
 // A finding in words.
 #include <fmt/ranges.h>
+#include <boost/algorithm/string/trim.hpp>
 
 #include <algorithm>
 #include <cmath>
@@ -86,7 +87,7 @@ class Writer {
     switch (finding_.kind) {
       case Kind::kDrift:
         return fmt::format("{} got steadily slower{} {}, and at last {}.", who, place, when(),
-                           took());
+                           boost::trim_right_copy_if(took(), boost::is_any_of(",")));
       case Kind::kSlowGroup:
         return fmt::format(
             "{} (rank{} {}) {} {}{}.{}", printable(finding_.group),
@@ -186,7 +187,7 @@ class Writer {
   std::string in(std::optional<size_t> column) const {
     if (!column) return "";
     const Region& region = trace_.regions()[*column];
-    const bool placed = !region.source.empty() && region.nature == Nature::kPlain;
+    const bool placed = !region.source.empty() && region.nature != Nature::kStripped;
     return fmt::format(" in {}{}", printable(region.name),
                        placed ? " (" + printable(region.source) + ")" : "");
   }
@@ -309,10 +310,10 @@ std::string length_text(const query::Trace& trace, uint64_t step, double steps) 
 }
 
 std::string remedies_text(const Report& report) {
-  const auto is_of_load = [](const Finding& of) {
-    return of.kind >= Kind::kGrowsToRegrid || (of.shared_ns && of.kind == Kind::kDrift);
-  };
-  if (!report.remedies || std::ranges::none_of(report.findings, is_of_load)) return "";
+  const auto is_of_load = [](const Finding& of) { return of.kind >= Kind::kGrowsToRegrid; };
+  if (!report.remedies ||
+      (!report.remedies->advice && std::ranges::none_of(report.findings, is_of_load)))
+    return "";
   const Remedies& of = *report.remedies;
   const auto every = [&](double steps) {
     return length_text(report.trace, of.steps.end() - 1, steps);
