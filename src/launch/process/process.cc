@@ -197,8 +197,8 @@ std::string output_of(const Arguments& command) {
       fmt::format("timeout -s KILL 5 {} </dev/null 2>/dev/null", shell_line(command));
   FILE* const pipe = popen(line.c_str(), "re");
   if (pipe == nullptr) return {};
-  std::string text(4096, '\0');
-  text.resize(std::fread(text.data(), 1, text.size(), pipe));
+  std::string text;
+  for (int byte = 0; (byte = std::getc(pipe)) != EOF;) text.push_back(static_cast<char>(byte));
   return pclose(pipe) == 0 ? text : "";
 }
 

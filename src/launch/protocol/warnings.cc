@@ -11,6 +11,9 @@
 namespace laggard::launch {
 namespace {
 
+// When the network fails, no role answers.
+constexpr size_t kMostHostsNamed = 8;
+
 std::string place_name(uint32_t place) {
   return place < kStores ? fmt::format("store {}", place)
                          : fmt::format("aggregator {}", place - kStores);
@@ -42,6 +45,7 @@ std::map<std::string, Warnings::Trouble> Warnings::troubles(const Supervisor& su
   for (uint32_t place = first_own_place(supervisor.launch()); place < place_count(assignment);
        ++place) {
     const wire::Place& holder = holder_of(assignment, place);
+    if (found.size() == kMostHostsNamed) break;
     if (prober.silence_of(holder.address()) <= 2 * kProbe) continue;
     const std::string where = printable(holder.host().empty() ? holder.address() : holder.host());
     found.try_emplace(

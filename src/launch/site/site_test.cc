@@ -31,6 +31,10 @@ TEST(Site, KeepsOnlyTheOptionsThatChooseAndReachHosts) {
       testing::StartsWith("mpiexec -hosts=a,b -iface ib0 -ppn 1"));
 }
 
+TEST(Site, ReadsALaunchersVersionHoweverLong) {
+  EXPECT_EQ(output_of({"head", "-c", "100000", "/dev/zero"}).size(), 100'000U);
+}
+
 TEST(Site, IgnoresTheProgramsOwnOptions) {
   EXPECT_EQ(each_host(Launcher::kHydra, "mpiexec -n 4 ./app -f input"), "");
   EXPECT_EQ(each_host(Launcher::kOpenMpi, "mpirun -n 4 --oversubscribe ./app -H 3"), "");
