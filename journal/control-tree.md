@@ -1,0 +1,36 @@
+# A control plane that does not grow with the hosts
+
+**Problem.** Every host said hello to the coordinator and reported to the three stores' hosts, once a second in a job of 250. With
+256 machines that took 15 ms a second from a rank's core on each of four hosts, against 1.6 with five. It was the single root again.
+Those four also asked every aggregator for its status, and five processes on a host polled twice a second.
+
+| Option | Verdict |
+|---|---|
+| Longer intervals in larger jobs | The old way. The load still grows, or else failures are noticed ever later |
+| Silence while all is well, and news pushed by the watchers | Not built: a new watcher knows no host, and a list of all hosts for each is 2 GB at 10,000 |
+| Carry it in the agents' messages | Not built: supervisors matter most when there is no root, and spare hosts have no agent |
+| A tree of supervisors, with four children to a parent | Chosen |
+
+The tree cost little code, because assignments already merged in any order. What goes up is four bits that are joined by "or". A
+parent's name is later than its child's, so no two coordinators can make a cycle. A host goes past a parent that is silent or holds a
+store, so there is always a host within the watchers' reach that can take a place.
+
+The coordinator needed the hellos to know who lives. It now asks, and only at a launch's start, at the application's end and while
+ranks are silent. The watchers ask only the root, which names the aggregators that it misses. `run` and the hosts' guards sleep until a signal.
+Idle links sent a keep-alive every 5 s, which would have left the coordinator's kernel hearing from all, so theirs is now an hour.
+
+FIGURES
+
+## What we found on the way
+
+- **A new root misses no rank.** It was told to end the run as soon as it said so, and then gave up a host that was only cut off. One
+  simulated job in about 10,000 showed it. The same root must now have heard all ranks for 4 s.
+- **Every move restarts every agent**, at about 25 ms each. With 300 or 1,000 hosts packed on three cores, the start alone kept roles
+  silent for 10 s. They were replaced, each replacement restarted all agents, and the job never recovered. Machines of their own each
+  pay only their 25 ms, but agents that learnt of moves from the plan would be better. That is not done.
+
+## What still grows
+
+At a launch's start and end, the coordinator exchanges a few messages with each host, and the first holds the whole assignment: about
+4 MB in all for 1,000 hosts and 400 MB for 10,000. It keeps a connection to each. While there is no root, the watchers ask every aggregator.
+A failure is noticed up to 4 s late, where it was 3 s, and a host that has lost all its processes is revived after about 10 s, not 8.
