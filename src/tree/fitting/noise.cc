@@ -17,9 +17,9 @@ namespace {
 constexpr std::array<uint32_t, 13> kLooserPpm = {25'000,  50'000,  75'000,  100'000, 125'000,
                                                  150'000, 175'000, 200'000, 250'000, 300'000,
                                                  400'000, 500'000, 700'000};
-// Of each tile, in a few runs. More take longer and choose no better.
-constexpr uint32_t kSampledRuns = 4;
-constexpr uint32_t kRunRanks = 32;
+// Of each tile, in short runs. More take longer and choose no better.
+constexpr uint32_t kSampledRuns = 16;
+constexpr uint32_t kRunRanks = 8;
 
 using Series = std::array<float, kBlockSteps>;  // A figure for each saved step.
 
