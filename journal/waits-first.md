@@ -34,3 +34,58 @@ In the second layer a wait is a line whose tenth place is zero. The codec skips 
 tolerance. That trick is all that the format adds.
 
 We overlooked at first that the search for phases reads true values, and so found phases for waits that the layer does not store.
+
+## The order of the rungs
+
+`bench/over_budget.py` plants stalls and three causes in measured noise. These are for MITgcm at 8,192 ranks, where full detail shows 120 small stalls in
+step and 113 stretched. Errors are of single steps, over the step's maximum. Each row changes one thing.
+
+| Bytes a step | Ladder | Worst work | RMS of waits | Small stalls |
+|---|---|---|---|---|
+| 7,000, in step | Release 1.1's | 7.8% | 0.9% | 103 |
+| | Waits summed, in as many windows as fit | 2.0% | 1.3% | 112 |
+| | **Windows of about 8, and the rest spent on the bounds of work regions** | 2.0% | 1.7% | 117 |
+| 12,000, in step | **Regions loosened, in single steps** | 2.0% | 0.7% | 115 |
+| | Waits summed before any work is loosened | 2.0% | 1.8% | 119 |
+| 5,000, stretched | Release 1.1's | 13% | 1.5% | 47 |
+| | That without the steps' shifts | 14% | 3.9% | 47 |
+| | Waits summed, without shifts | 2.0% | 6.5% | 109 |
+| | **With shifts** | 2.0% | 1.9% | 109 |
+| 3,000, in step | **Work summed, with the steps' lists** | 13% | 1.6% | 90 |
+| | The lists dropped, for more windows | 31% | 1.5% | 21 |
+
+Loosening stays first. Summing waits at once finds 3% more small stalls, but it moved savings by 6% against 1.5%, and gives up windows of one step.
+
+We had expected the shifts to go, since the new rung keeps the work that they stood in for. They halve the error of waits or better wherever
+ranks are out of step, so they stay. Dropping the stage at 25%, loosening waits first, and other powers of a region's size gave 54 to 75 of AMReX's
+110 small stalls, against 71. That earned no change. No rung was removed.
+
+Leaves drop stalls that the decoded values will show, and they judged that by bounds which the budget then took away. Judging by the window's bound
+alone gave 109 small stalls for 90 where work is summed. Doing so always was a mistake: at full detail, sharp small stalls then pushed out 18 of the 306 largest in a
+noisy run. It is now done only over budget, and an eighth of the room goes to the longest stalls whatever their ratio.
+
+## A program that we had not tuned to
+
+LAMMPS ran on 320 ranks: a copper ball hits a slab, with tiled communication and rebalancing. The ranks shared three cores. Work is each rank's own
+processor time between MPI calls, so it is real, with the noise of shared caches. The waits are not measured: they were worked out from those times
+and the messages, as if each rank had a core. No constant was set by it, but it prompted one rung.
+
+Stretched, it fits with single steps. In step, its work does not fit at 2%. The large network needs 299 bytes a step for the work of the 320 ranks, which is
+1.3 GB for 32,768, or 1.24 GB with a perfect vector quantiser. That is an estimate of its entropy, and no proof.
+
+It showed a cliff: just past the last rung with work steps, the worst error jumped from 2% to 22%. So the layer of work steps may have a looser bound of its own, up to three
+times the window's, before work is summed. At 8,192 ranks and 7,000 bytes a step the worst error is then 3.25%, and 93 of 98 large stalls are listed, against 74. MITgcm at 3,000 went
+from 15% to 3.5%, with as many stalls. Where waits are a small part of the bytes, a second layer does not pay, and this rung is left out.
+
+## Time
+
+A block of MITgcm in step at 32,768 ranks took 2.1 processor seconds in release 1.1, half of it for the summary.
+
+| Change | Gains alone |
+|---|---|
+| A widened attempt takes its steps' lists and stalls from the first summary | Half of the summary's time |
+| [No tile is coded twice](codec-modes.md), and stepwise wins on AMReX | 63% of AMReX's encoding, and about half of MITgcm's |
+| A rank's load is judged by its six largest regions, since each value is a cache miss | A fifth of AMReX's summary |
+| Noise is priced in vectors, from short runs of ranks | 25 to 40% of its time with four runs of 32. Those missed which steps were unlike, so it takes sixteen of 8 |
+
+The search for stalls is still about half of what is left. It is scalar, and examines some thirty candidates for each that a block has room for.

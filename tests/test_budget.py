@@ -33,17 +33,20 @@ def test_noise_widens_windows_and_keeps_each_steps_lists(laggard, pattern):
     assert "--budget" in laggard("report", "t.lag").stdout
 
 
-def test_waits_give_way_before_work(laggard):
+@pytest.mark.parametrize("budget, least_error, most_error", [("170kB", 0.02, 0.02), ("80kB", 0.021, 0.06)])
+def test_waits_give_way_before_work(laggard, budget, least_error, most_error):
     random = np.random.default_rng(7)
     values = random.uniform([9e7, 4e7, 0, 0], [1e8, 5e7, 1e8, 5e7], (128, 1500, 4)).astype(np.int64)
     np.save(laggard.folder / "in.npy", values)
-    laggard("replay", "in.npy", "--wait-regions", "2,3", "--budget", "170kB", "--verify", "--out", "t.lag")
+    laggard("replay", "in.npy", "--wait-regions", "2,3", "--budget", budget, "--verify", "--out", "t.lag")
     windows = laggard.json("windows", "t.lag")
     assert len(windows) < 64 and all(window["work_steps"] and window["step_lists"] for window in windows)
     assert "waits are estimates" in laggard("windows", "t.lag").stdout
     laggard("export", "t.lag", "--each-step", "--out", "steps.npy")
     error = np.abs(np.load(laggard.folder / "steps.npy") - values)[:, :, :2]
-    assert (error.max(axis=(1, 2)) <= 0.02 * values.max(axis=(1, 2))).all()
+    bounds = np.repeat([window.get("step_error", 0.02) for window in windows], [window["steps"] for window in windows])
+    assert (error.max(axis=(1, 2)) <= bounds * values.max(axis=(1, 2))).all()
+    assert least_error <= bounds.max() <= most_error
 
 
 def test_windows_widen_past_a_block_before_any_gap(laggard):

@@ -31,8 +31,12 @@ std::string line_for_people(const query::Trace& trace, const query::Window& wind
                          trace.header().region_error_ppm() / 1e4);
   }
   if (window.steps.count > 1) {
-    state += query::has_work_steps(trace, window) ? "; single steps' waits are estimates"
-                                                  : "; single steps are estimates";
+    state +=
+        query::has_work_steps(trace, window)
+            ? fmt::format(
+                  "; a step's work is within {:g}% of its maximum, and its waits are estimates",
+                  trace.block(window.block).shape.step_bounds().window_ppm / 1e4)
+            : "; single steps are estimates";
   }
   if (!query::has_step_lists(trace, window)) state += "; no lists for single steps";
   const auto times = trace.times(window);

@@ -117,6 +117,8 @@ BlockShape shape_of(const Header& header, const Block& block, uint64_t next_step
   require(shape.codec_version <= kCodecVersion);
   shape.step_shifts = block.step_shifts();
   shape.work_steps = block.work_steps();
+  shape.step_ppm = block.step_error_ppm();
+  require(shape.step_ppm <= 1'000'000);
   shape.folded = block.folded();
   require(!shape.folded || shape.regions.size() > 2);
   const uint64_t most_steps =

@@ -28,6 +28,10 @@ std::vector<Layer> BlockShape::layers() const {
   return {Layer::kWindows};
 }
 
+ErrorBounds BlockShape::step_bounds() const {
+  return {std::max(bounds.window_ppm, step_ppm), bounds.region_ppm, bounds.own_ppm};
+}
+
 size_t BlockShape::saved_steps() const {
   size_t steps = 0;
   for (const StepRange& window : windows) steps += window.count;

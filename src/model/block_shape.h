@@ -100,10 +100,12 @@ struct BlockShape {
   bool step_lists = true;    // Whether the steps inside widened windows keep their own tallies.
   bool step_shifts = false;  // Whether its tiles keep the StepShifts of those steps.
   bool work_steps = false;   // Whether they also keep those steps' work, within the bounds.
+  uint32_t step_ppm = 0;     // Their bound in place of `window_ppm`, if it is looser.
   bool folded = false;       // Whether the last two regions are sums of those past kMaxRegions.
   uint32_t codec_version = kCodecVersion;
 
   std::vector<Layer> layers() const;  // In the order of their sections.
+  ErrorBounds step_bounds() const;    // Of the work steps.
   size_t saved_steps() const;
   std::vector<StepRange> single_steps() const;  // Each saved step as a range of its own.
   bool widened() const { return saved_steps() > windows.size(); }

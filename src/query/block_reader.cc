@@ -53,7 +53,10 @@ Summary read_summary(const Trace& trace, size_t block) {
 }
 
 BlockReader::BlockReader(const Trace& trace, size_t block)
-    : trace_(trace), block_(trace.block(block)), summary_(read_summary(trace, block)) {
+    : trace_(trace),
+      block_(trace.block(block)),
+      summary_(read_summary(trace, block)),
+      step_bounds_(block_.shape.step_bounds()) {
   all_zero_.listed = std::min(kSlowest, trace.ranks());
   for (uint32_t rank = 0; rank < all_zero_.listed; ++rank) all_zero_.entries[rank].rank = rank;
   for (size_t plane = 0; plane < summary_.windows.planes(); ++plane)
@@ -78,8 +81,8 @@ std::optional<int64_t> BlockReader::step_tolerance_ns(size_t step_plane, size_t 
   const std::optional<size_t> own = block_.region_of(column);
   if (!own) return 0;
   if (block_.has_steps_of(column)) {
-    return block_.shape.bounds.tolerance(*own, step_maxima_ns_[step_plane],
-                                         summary_.steps.at(step_plane, *own).max_ns());
+    return step_bounds_.tolerance(*own, step_maxima_ns_[step_plane],
+                                  summary_.steps.at(step_plane, *own).max_ns());
   }
   const Window window = block_.window_of_step(step_plane);
   if (window.steps.count > 1) return std::nullopt;

@@ -77,6 +77,7 @@ class BlockReader {
   const Trace& trace_;
   const Block& block_;
   Summary summary_;
+  ErrorBounds step_bounds_;
   Tally all_zero_;
   std::vector<int64_t> window_maxima_ns_, step_maxima_ns_;
   mutable std::mutex decoder_mutex_;

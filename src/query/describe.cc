@@ -191,6 +191,8 @@ Json describe_window(const Trace& trace, const Window& window) {
       line["region_errors"] = describe_bounds(trace.block(window.block).shape);
     line["step_lists"] = has_step_lists(trace, window);
     line["work_steps"] = has_work_steps(trace, window);
+    if (window.steps.count > 1 && has_work_steps(trace, window))
+      line["step_error"] = trace.block(window.block).shape.step_bounds().window_ppm / 1e6;
     line["label"] = trace.times(window).front().label;
     line["end_unix_ms"] = trace.has_clock() ? Json(trace.times(window).back().end_unix_ms) : Json();
     line["cut"] = cut_name(trace.block(window.block).cut());

@@ -118,7 +118,9 @@ class TileCheck {
         const LineFacts facts = facts_of(truth, line.data());
         const Tally& tally = tallies.at(step_plane_, region);
         check_tally(truth, facts, tally, region);
-        if (stored) check_values(line, facts.error, tally, max_of(tallies, step_plane_), region);
+        if (stored)
+          check_values(line, facts.error, tally, max_of(tallies, step_plane_), region,
+                       shape_.step_ppm);
       }
       take(region, truth);
     };
@@ -190,12 +192,13 @@ class TileCheck {
   }
 
   void check_values(std::span<const int64_t> line, int64_t error, const Tally& tally,
-                    int64_t window_max, size_t region) {
+                    int64_t window_max, size_t region, uint32_t looser_ppm = 0) {
     const auto within = [error](int64_t max, uint32_t ppm) {
       return __int128{error} * 1'000'000 <= __int128{max} * ppm;
     };
     const std::optional<uint32_t> region_ppm = shape_.bounds.ppm_of(region);
-    if (!within(window_max, std::min(shape_.bounds.window_ppm, ErrorBounds{}.window_ppm)) ||
+    if (!within(window_max, std::max(looser_ppm, std::min(shape_.bounds.window_ppm,
+                                                          ErrorBounds{}.window_ppm))) ||
         (region_ppm && !within(tally.max_ns(), *region_ppm))) {
       throw Error("{}: one of ranks {}-{} is off by {} ns, which passes the bound", where(region),
                   ranks_.first, ranks_.end() - 1, error);
@@ -205,7 +208,7 @@ class TileCheck {
       throw Error("{}: listed rank {} is not decoded exactly", where(region), listed.rank);
     }
     const double share = static_cast<double>(error) / std::max<double>(window_max, 1);
-    findings_.worst_error = std::max(findings_.worst_error, share);
+    if (looser_ppm == 0) findings_.worst_error = std::max(findings_.worst_error, share);
   }
 
   std::string where(size_t region) const {

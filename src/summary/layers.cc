@@ -8,6 +8,7 @@ LayerFacts facts_of(Layer layer, const BlockShape& shape, const Summary& summary
   if (layer == Layer::kWindows) return {shape, summary.windows};
   LAGGARD_CHECK(shape.work_steps && summary.steps.planes() == shape.saved_steps());
   LayerFacts steps = {shape, summary.steps};
+  steps.shape.bounds = shape.step_bounds();
   steps.shape.windows = shape.single_steps();
   for (size_t region = 0; region < shape.regions.size(); ++region) {
     if (shape.regions[region].kind == RegionKind::kWork) continue;

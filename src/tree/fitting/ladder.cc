@@ -27,6 +27,11 @@ constexpr double kWidthPower = -0.1;
 constexpr double kShiftsShare = 0.02;
 // Summed waits widen to windows of about so many steps before work gives up its own bounds again.
 constexpr uint32_t kUsualWaitSteps = 8;
+// Then the bound on a step's work grows by this share at a time, up to so many times a window's.
+// Its bytes go with the power.
+constexpr double kLoosenessStep = 0.05;
+constexpr double kMostLooseness = 3;
+constexpr double kLoosenessPower = -1.5;
 // What a region takes in a tile even without noise.
 constexpr double kQuietRegionBytes = 8;
 
@@ -34,6 +39,16 @@ constexpr double kQuietRegionBytes = 8;
 size_t notch_of_loose(const std::vector<uint32_t>& notches) {
   return (std::ranges::find(notches, kLoosePpm) - notches.begin()) % notches.size();
 }
+
+// What the steps inside a widened window keep.
+struct Kept {
+  bool step_lists = false;
+  bool step_shifts = false;
+  bool work_steps = false;
+  double looseness = 1;  // Of the bound on their work, in those of a window.
+};
+
+constexpr Kept kWorkSteps = {.step_lists = true, .step_shifts = true, .work_steps = true};
 
 class LadderBuilder {
  public:
@@ -61,6 +76,7 @@ class LadderBuilder {
     end_kind();
     sum_waits(all, notches);
     end_kind();
+    if (ladder_.back().work_steps) loosen_work_steps(notches);
     add_widenings(notches, {.step_lists = true, .step_shifts = true});
     add_widenings(none, {.step_lists = true});
     end_kind();
@@ -74,13 +90,6 @@ class LadderBuilder {
 
  private:
   using Notches = std::vector<size_t>;  // Each region's place in `notches_`.
-
-  // What the steps inside a widened window keep.
-  struct Kept {
-    bool step_lists = false;
-    bool step_shifts = false;
-    bool work_steps = false;
-  };
 
   // One region's bound becomes one notch looser.
   struct Loosening {
@@ -214,7 +223,11 @@ class LadderBuilder {
     rung.step_lists = kept.step_lists;
     rung.step_shifts = kept.step_shifts;
     rung.work_steps = kept.work_steps;
-    rung.value_bytes = level_bytes(notches) + (kept.work_steps ? work_bytes(notches) : 0);
+    if (kept.looseness > 1)
+      rung.step_ppm = std::lround(kept.looseness * block_.shape.bounds.window_ppm);
+    rung.value_bytes = level_bytes(notches);
+    if (kept.work_steps)
+      rung.value_bytes += work_bytes(notches) * std::pow(kept.looseness, kLoosenessPower);
     for (const uint32_t width : widening.widths) {
       rung.value_bytes += window_bytes(one_step_bytes, kept, width);
       rung.other_bytes += list_bytes(kept, width);
@@ -228,21 +241,32 @@ class LadderBuilder {
 
   // What that saves goes first to the bounds of work regions, which show their small stalls.
   void sum_waits(std::span<const Loosening> loosenings, Notches notches) {
-    constexpr Kept kKept = {.step_lists = true, .step_shifts = true, .work_steps = true};
     for (size_t region = 0; region < regions_; ++region) {
       if (is_work(region)) notches[region] = 0;
     }
-    const std::vector<Widening> all = widenings(notches, kKept);
+    const std::vector<Widening> all = widenings(notches, kWorkSteps);
     for (const Widening& widening : all) {
-      add_widened(notches, kKept, widening);
-      const bool narrow = widening.widths.size() * kUsualWaitSteps > block_.shape.windows.size();
-      if (narrow && &widening != &all.back()) continue;
+      add_widened(notches, kWorkSteps, widening);
+      if (!is_usual(widening) && &widening != &all.back()) continue;
       for (const Loosening& loosening : std::exchange(loosenings, {})) {
         if (!is_work(loosening.region)) continue;
         ++notches[loosening.region];
-        add_widened(notches, kKept, widening);
+        add_widened(notches, kWorkSteps, widening);
       }
     }
+  }
+
+  // A bound that is looser, but known, still loses less than estimates do.
+  void loosen_work_steps(const Notches& notches) {
+    Kept kept = kWorkSteps;
+    const std::vector<Widening> all = widenings(notches, kept);
+    const Widening& usual =
+        *std::find_if(all.begin(), all.end() - 1, [&](const Widening& of) { return is_usual(of); });
+    while ((kept.looseness += kLoosenessStep) <= kMostLooseness) add_widened(notches, kept, usual);
+  }
+
+  bool is_usual(const Widening& widening) const {
+    return widening.widths.size() * kUsualWaitSteps <= block_.shape.windows.size();
   }
 
   // Whatever the estimates say, it is tried before the block becomes a gap.
@@ -287,6 +311,7 @@ void Rung::write_to(format::Block& block) const {
   block.set_step_lists(step_lists);
   block.set_step_shifts(step_shifts);
   block.set_work_steps(work_steps);
+  block.set_step_error_ppm(step_ppm);
 }
 
 Rung full_detail(const format::Header& header) {

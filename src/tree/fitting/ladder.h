@@ -19,6 +19,7 @@ struct Rung {
   bool step_lists = true;
   bool step_shifts = false;
   bool work_steps = false;
+  uint32_t step_ppm = 0;  // Their bound, if it is looser than the windows'.
 
   // Estimates of the record's parts.
   double value_bytes = 0;

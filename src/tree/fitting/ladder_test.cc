@@ -65,7 +65,8 @@ TEST(Ladder, SumsWaitsAndGivesWorkItsBoundsBackBeforeWorkIsSummed) {
   std::erase_if(ladder, [](const Rung& rung) { return rung.widths.empty(); });
   EXPECT_TRUE(std::ranges::is_partitioned(ladder, &Rung::work_steps));
   ASSERT_TRUE(ladder.front().work_steps);
-  const auto last = std::ranges::partition_point(ladder, &Rung::work_steps) - 1;
+  const auto last =
+      std::ranges::find_if(ladder, [](auto& of) { return !of.work_steps || of.step_ppm != 0; }) - 1;
   EXPECT_LT(ladder.front().region_ppm[kNoisy] - 1,
             last->region_ppm[kNoisy] - 1);  // Zero is loosest.
   EXPECT_THAT(last->widths, ElementsAre(kGapStep, kBlockSteps - kGapStep - 1));

@@ -18,7 +18,7 @@ constexpr size_t kFairMisses = 3;
 constexpr double kLowerAim = 0.7;
 // The last rung of a kind is tried even if it is expected to be this much too large.
 constexpr double kHopefulFactor = 1.03;
-// Or this much, if the next gives up the work of single steps.
+// Or this much, if the next gives up the bound on a single step's work.
 constexpr double kHopefulFactorForWork = 1.25;
 // Two attempts tell with what power of their estimates the values shrink. It is held within these.
 constexpr double kLeastPower = 0.25;
@@ -63,7 +63,9 @@ bool RungSearch::is_worth_a_try(size_t rung) const {
   if (!ladder_[rung].last_of_kind || rung + 1 == ladder_.size()) return false;
   const double bytes =
       ladder_[rung + 1].step_lists ? expected_bytes(rung) : ladder_[rung].other_bytes;
-  return bytes <= (ladder_[rung].work_steps ? kHopefulFactorForWork : kHopefulFactor) * most_bytes_;
+  return bytes <= (ladder_[rung].work_steps && ladder_[rung].step_ppm == 0 ? kHopefulFactorForWork
+                                                                           : kHopefulFactor) *
+                      most_bytes_;
 }
 
 double RungSearch::expected_bytes(size_t rung) const {
