@@ -1,0 +1,107 @@
+# The journal
+
+Each file has one decision: the problem, the options with their numbers, and what failed. Its figures are those of its day;
+[today's](../docs/performance.md) are in the manual.
+
+## The starting point
+
+- [starting-point](starting-point.md): The job, the target, and the peers' sizes.
+- [prior-art](prior-art.md): What is taken from earlier wavelet and zerotree coders.
+- [first-working](first-working.md): The first version that ran end to end.
+- [patterns](patterns.md): Simulated values depend only on seed, rank and step.
+
+## Recording
+
+- [recorder-clock](recorder-clock.md): Time comes from the cycle counter where that is stable.
+- [recorder-ring](recorder-ring.md): Rows wait in shared memory, and recording never enters the kernel.
+- [recorder-rules](recorder-rules.md): What open regions, last steps and threads mean.
+- [clock-windows](clock-windows.md): The clock cuts windows where steps are absent or unequal.
+- [steady-time](steady-time.md): No duration comes from the calendar.
+- [groups](groups.md): Ranks are compared only with those that do the same job.
+- [mpi-wrappers](mpi-wrappers.md): One library wraps every MPI.
+- [inside-the-process](inside-the-process.md): All that runs in the user's process, and why each part is safe.
+- [naming-code](naming-code.md): The call paths above MPI calls name an unmodified program's regions.
+- [naming-whole-run](naming-whole-run.md): Hosts pool thin samples, and a rank gets a name only on its own evidence.
+- [python-from-outside](python-from-outside.md): The agent reads Python's frames.
+
+## Compressing
+
+- [codec-wavelets](codec-wavelets.md): Which wavelets run across ranks and time.
+- [codec-basis](codec-basis.md): Regions share a basis, and spikes are kept apart.
+- [codec-entropy](codec-entropy.md): Zerotrees against contexts.
+- [codec-corrections](codec-corrections.md): Corrections turn a small mean error into a bound.
+- [codec-stragglers](codec-stragglers.md): Stragglers survive in the decoded values.
+- [codec-blocks](codec-blocks.md): The length of a block and the size of a tile.
+- [codec-waits](codec-waits.md): Waits are predicted from work.
+- [codec-partners](codec-partners.md): That prediction for any neighbours.
+- [codec-noise](codec-noise.md): Real noise has a second mode.
+- [codec-modes](codec-modes.md): A tile's mode is chosen by trial.
+- [codec-levels](codec-levels.md): Each rank's mean decodes without the values.
+- [codec-vectors](codec-vectors.md): Every build gives the same bits.
+- [codec-speed](codec-speed.md): Where the time to code noise goes.
+- [what-parts-buy](what-parts-buy.md): What three searches of the encoder are worth.
+- [summary-lists](summary-lists.md): How the exact lists are stored.
+- [stall-index](stall-index.md): The leaves find and store stalls.
+- [budget-ladder](budget-ladder.md): What a block gives up when it does not fit.
+- [waits-first](waits-first.md): Waits give way before work.
+- [format-2](format-2.md): What format 2 added, and at what size.
+
+## The tree and the stores
+
+- [transport](transport.md): TLS with a shared key, and the libraries under it.
+- [tree-protocol](tree-protocol.md): The tree holds nothing that cannot be sent again.
+- [load-or-failure](load-or-failure.md): Timeouts tell load from failure.
+- [failover-limits](failover-limits.md): How much a survivor may take over.
+- [crashing-encoder](crashing-encoder.md): A block that crashes the encoder becomes a gap.
+- [log-design](log-design.md): One record is in flight, and logs are the same bytes everywhere.
+- [log-pieces](log-pieces.md): Records travel in pieces.
+- [store-identity](store-identity.md): Any store serves an ended run, and a folder belongs to one cluster.
+
+## Launching
+
+- [launching](launching.md): The tracer starts beside the job.
+- [who-runs-what](who-runs-what.md): Supervisors keep the roles running without `run`.
+- [site-differences](site-differences.md): What differs among launchers and file systems.
+- [one-launch-a-run](one-launch-a-run.md): A second launch is kept out of a trace.
+- [identities](identities.md): Nothing is recognised, reused or deleted by its name.
+- [portable-builds](portable-builds.md): One tarball serves the machines that sites run.
+
+## Disturbance and scale
+
+- [disturbance](disturbance.md): Where the first slowdowns came from.
+- [quiet-roles](quiet-roles.md): Roles sleep between blocks.
+- [the-beat](the-beat.md): Every host wakes on one beat.
+- [control-tree](control-tree.md): Supervisors report through a tree.
+- [scaling](scaling.md): What grew with the ranks on one machine.
+- [real-machines](real-machines.md): What up to 1,000 machines added.
+- [pipeline-speed](pipeline-speed.md): Where an unpaced run's time goes.
+- [measuring-releases](measuring-releases.md): What each release cost.
+- [figures-of-1.1](figures-of-1.1.md): The measurements of release 1.1, with their loads and repeats.
+
+## Reading and answering
+
+- [reader-design](reader-design.md): Readers decode on demand.
+- [damaged-files](damaged-files.md): What a damaged file still gives.
+- [export-order](export-order.md): Exports turn tile order into step order.
+- [csv-input](csv-input.md): CSV files are read with little guessing.
+- [interfaces](interfaces.md): The slowest commands, and their cures.
+- [diagnosis](diagnosis.md): The first search for causes.
+- [fitting-causes](fitting-causes.md): Causes are fitted together.
+- [true-answers](true-answers.md): Parts, couplings, fields, remedies and checked claims.
+- [second-generator](second-generator.md): Simulated programs, and an oracle for sentences.
+- [stalls-in-the-reader](stalls-in-the-reader.md): One finder of stalls serves writer and reader.
+- [stalls-above-the-field](stalls-above-the-field.md): A stall is what stands above the load that moves.
+- [diff-by-total](diff-by-total.md): Runs are compared by their total time.
+- [viewer-pictures](viewer-pictures.md): Pictures of a trace that cannot be decoded in time.
+- [viewer-figures](viewer-figures.md): No figure outlives its view.
+- [viewer-truth](viewer-truth.md): Each figure carries its bound, and ticks lie on an axis of time.
+- [blind-trial](blind-trial.md): The report's first try on situations that its authors had not seen.
+
+## Checking
+
+- [simulation](simulation.md): A model, a seeded simulation and a fuzzer check the protocols.
+- [fault-suite](fault-suite.md): Real processes are checked from outside.
+- [fault-check-of-run](fault-check-of-run.md): An independent check of `run` and of ticks.
+- [fault-check-of-budget-and-launches](fault-check-of-budget-and-launches.md): One of tight budgets and of scripts.
+- [fault-check-of-resting-roles](fault-check-of-resting-roles.md): One of resting roles and of nameless launches.
+- [fault-check-of-identities-and-beats](fault-check-of-identities-and-beats.md): One of identities, beats and harm to the program.
