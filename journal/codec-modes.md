@@ -24,6 +24,8 @@ still depends on its task and rows alone. They are not in the ledger: with thous
 budget always keeps room, and a new root loses only one trial. Blocks over budget have verdicts of their own, or the occasional try of
 full detail would upset them each time.
 
+Over both blocks of MITgcm, AMReX and the new LAMMPS run at 8,192 ranks, each with three bounds, it gave exactly the better mode's bytes.
+
 The price is a run's first block, which takes up to five times as long in the stepwise case. Where two waits follow from the work of single
 steps, the wavelet won every time, and the other mode is not tried.
 

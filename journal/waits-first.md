@@ -88,4 +88,8 @@ A block of MITgcm in step at 32,768 ranks took 2.1 processor seconds in release 
 | A rank's load is judged by its six largest regions, since each value is a cache miss | A fifth of AMReX's summary |
 | Noise is priced in vectors, from short runs of ranks | 25 to 40% of its time with four runs of 32. Those missed which steps were unlike, so it takes sixteen of 8 |
 
+Together, a later block of 8,192 ranks takes 39% of release 1.1's time on MITgcm stretched, 52% in step, and 58% on AMReX in step. Those are medians of three
+alternating runs of all tasks on one thread of a busy machine; single pairs gave 31 to 83%. A run's first block takes longer than it did, for its trials. The reference
+workloads, at 4,096 ranks, grew by 0.05% at most.
+
 The search for stalls is still about half of what is left. It is scalar, and examines some thirty candidates for each that a block has room for.
