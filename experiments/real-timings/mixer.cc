@@ -610,7 +610,7 @@ int main(int argc, char** argv) {
           const int ways = path.due >= 1 ? 2 : 1;
           path.due -= ways - 1;
           for (int way = 0; way < ways; ++way) {
-            Path child = way + 1 < ways ? path : std::move(path);
+            Path child = path;
             int o = best;
             if (trellis) {
               float draw = (mixed(child.state + i) >> 40) * 0x1p-24F + 0.5F * way;

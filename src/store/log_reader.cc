@@ -23,9 +23,9 @@ LogReader::LogReader(net::Io& io, Directory directory, std::string run)
       quorum_(io, directory_, run_),
       fetcher_(io, directory_) {}
 
-void LogReader::on_message(const net::Address& from, net::Service channel, std::string_view bytes) {
+void LogReader::on_message(const net::Address& from, net::Service service, std::string_view bytes) {
   std::optional<Message> message = parse(bytes);
-  if (channel != net::Service::kStore || !message) return;
+  if (service != net::Service::kStore || !message) return;
   if (message->has_data()) fetcher_.on_data(from, *message->mutable_data());
   if (message->has_status() && finding_ && quorum_.on_status(message->status())) weigh_answers();
 }

@@ -23,7 +23,7 @@ class LogReader : public net::Node {
  public:
   LogReader(net::Io& io, Directory directory, std::string run);
 
-  void on_message(const net::Address& from, net::Service channel, std::string_view bytes) override;
+  void on_message(const net::Address& from, net::Service service, std::string_view bytes) override;
   void on_tick() override;
 
   // Finds how much is saved. It keeps trying until it knows.

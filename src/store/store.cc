@@ -51,8 +51,8 @@ bool Store::recovered() const {
          std::ranges::all_of(replicas_, [](const auto& entry) { return entry.second.recovered(); });
 }
 
-void Store::on_message(const net::Address& from, net::Service channel, std::string_view bytes) {
-  if (channel != net::Service::kStore) return;
+void Store::on_message(const net::Address& from, net::Service service, std::string_view bytes) {
+  if (service != net::Service::kStore) return;
   std::optional<Message> message = parse(bytes);
   if (!message) return;
   if (message->has_ask()) on_ask(from, *message->mutable_ask());

@@ -22,7 +22,7 @@ class Store : public net::Node {
   // Reads the disk. Throws Error if it cannot, or if the disk is another store's.
   Store(net::Io& io, Disk& disk, StoreOptions options);
 
-  void on_message(const net::Address& from, net::Service channel, std::string_view bytes) override;
+  void on_message(const net::Address& from, net::Service service, std::string_view bytes) override;
   void on_gone(const net::Address& peer) override;
   void on_tick() override;
   net::Time idle_until() const override;
