@@ -151,6 +151,7 @@ struct Answer {
 
   std::vector<Kind> kinds() const {
     std::vector<Kind> kinds;
+    kinds.reserve(report.findings.size());
     for (const analysis::Finding& finding : report.findings) kinds.push_back(finding.kind);
     return kinds;
   }

@@ -1,7 +1,6 @@
 #include "analysis/causes/explanation.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "analysis/causes/causes.h"
 #include "analysis/causes/claims.h"
@@ -52,7 +51,7 @@ void find_causes(Replay& replay, Explanation& found) {
 
   price(replay, causes);
   found.unexplained_ns = add_remainder(replay, regrids, causes);
-  for (const Cause& cause : std::views::reverse(causes)) replay.put_back(cause);
+  for (const Cause& cause : causes) replay.put_back(cause);
   for (const Cause& cause : causes) {
     if (std::optional<Finding> finding = confirm(replay, cause)) {
       found.findings.push_back(std::move(*finding));

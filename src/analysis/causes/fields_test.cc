@@ -41,7 +41,7 @@ TEST(Fields, AFrontIsOneFindingWithARegionAPathAndItsTrueSaving) {
 }
 
 TEST(Fields, AFrontHidesNeitherASlowHostNorStalls) {
-  const auto slower = [](Program::Times ms) {
+  const auto slower = [](const Program::Times& ms) {
     return [=](size_t step, uint32_t rank) { return ms(step, rank) * (rank / 8 == 6 ? 1.3 : 1); };
   };
   const auto pause = [](size_t step, uint32_t rank) { return draw(step, rank) < 0.001 ? 200 : 1; };

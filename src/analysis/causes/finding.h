@@ -69,6 +69,8 @@ struct Finding {
   std::optional<uint32_t> top_host = {};  // If it is on no fixed ranks: one with much of it.
 
   When::Shape shape = When::Shape::kAlways;
+  bool steady = true;    // Each quarter of its steps bears its claim out.
+  bool masked = false;   // It saves far more once later findings are fixed too.
   StepRange steps = {};  // From the first that it touched to the last.
   uint64_t touched_steps = 0;
   uint64_t period = 0;
@@ -79,7 +81,6 @@ struct Finding {
   double work_ns = 0;
 
   std::optional<Claim> claim = {};
-  bool steady = true;            // Each quarter of its steps bears the claim out.
   std::vector<Claim> path = {};  // Of load that moves: the heavy ranks beside all, now and then.
   double stay_steps = 0;         // For how long a rank stays heavy. Zero if that is not known.
 
@@ -90,7 +91,6 @@ struct Finding {
   double more_ns = 0;
   // The same if the extra work cannot go, but is dealt out among the peers.
   std::optional<double> shared_ns = {};
-  bool masked = false;  // It saves far more once later findings are fixed too.
 
   bool is_interference() const { return kind == Kind::kCoreTaken || kind == Kind::kStopped; }
   double over_mean() const { return work_ns > 1 ? excess_ns / work_ns : 0; }

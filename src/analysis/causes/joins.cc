@@ -49,7 +49,8 @@ bool are_one(const Cause& first, const Cause& second, bool ticks) {
   if (!a.path.empty())
     return a.column == b.column && b.shape != Shape::kAlways &&
            kSame * b.excess_ns * a.touched_steps < first.excess_ns;
-  if (a.kind != b.kind || (first.plain && !(during && a.column == b.column))) return false;
+  if (a.kind != b.kind) return false;
+  if (first.plain) return during && a.ranks == b.ranks;
   if (a.touched_steps == 1 && a.steps == b.steps) return true;
   // Dealing work out evenly mends every lasting difference at once.
   if ((first.must_be_shared || second.must_be_shared) && a.column == b.column &&

@@ -107,6 +107,7 @@ bool Motion::beats_sets() const {
 
 bool Motion::has_shape() const {
   std::vector<std::vector<float>> lines;
+  lines.reserve(pictures_.size());
   for (const Picture& picture : pictures_) lines.push_back(picture.ns);
   return is_smooth(lines) || travels();
 }
@@ -146,6 +147,7 @@ double Motion::stay_steps() const {
   const Replay& replay = band_.replay;
   if (!replay.sample.whole()) return 0;
   std::vector<float> leads;
+  leads.reserve(pictures_.size());
   for (const Picture& picture : pictures_) leads.push_back(picture.lead_ns);
   const double half_ns = median(leads) / 2;
   std::vector<bool> heavy(band_.peers.ranks.size());

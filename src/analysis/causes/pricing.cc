@@ -97,7 +97,7 @@ void drop_grades(Replay& replay, std::vector<Cause>& causes) {
 // and is better told as that. Only those that matter in spite of the rest are causes then.
 void drop_slices(Replay& replay, std::vector<Cause>& causes) {
   if (std::ranges::count_if(causes, is_set) <= ptrdiff_t{kMostCauses}) return;
-  auto doubted = std::ranges::stable_partition(causes, std::not_fn(is_set)).begin();
+  auto doubted = std::stable_partition(causes.begin(), causes.end(), std::not_fn(is_set));
   for (const Cause& cause : std::span(doubted, causes.end())) replay.put_back(cause);
   for (;; ++doubted) {
     const auto clear = std::find_if(doubted, causes.end(), [&](const Cause& of) {

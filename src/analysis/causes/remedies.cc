@@ -82,6 +82,7 @@ std::vector<Interval> extrapolate_intervals(const Series& series, const Regrids&
         std::llround(std::sqrt(2 * *regrids.cost_ns / regrids.growth_ns)), 1, kFurthest * now));
   tried.erase(0);
   std::vector<Interval> intervals;
+  intervals.reserve(tried.size());
   for (const uint64_t steps : tried) intervals.push_back({steps, loss_ns(now) - loss_ns(steps)});
   return intervals;
 }
@@ -127,7 +128,7 @@ Remedies price_remedies(const Replay& replay, const Regrids& regrids, bool load_
   }
   if (!load_moves && !rebalances &&
       (remedies.advice.value().steps < kFewestPlanes ||
-       most_ns < 2 * kLargeLoss * replay.series.recorded_ns))
+       most_ns < kLargeLoss * replay.series.recorded_ns))
     remedies.advice.reset();
   return remedies;
 }

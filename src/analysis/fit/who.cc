@@ -128,8 +128,8 @@ std::optional<Split> split_at(const query::Trace& trace, const Peers& peers, Spl
 // other if only a few ranks lie higher. Returns the levels of the cause that is left.
 std::vector<double> part_levels(Split& split) {
   std::vector<uint32_t>& members = split.set.members;
-  const std::vector<double> all = pick(split.excess, members);
-  const auto [low, high] = low_and_high(all);
+  std::vector<double> all = pick(split.excess, members);
+  auto [low, high] = low_and_high(all);
   const double apart = middle(high) - middle(low);
   if (high.empty() || apart < kSameLevel * middle(high) ||
       apart < kDeviationsApart * std::max({split.spread, spread(low), spread(high)}))

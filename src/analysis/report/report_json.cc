@@ -46,6 +46,7 @@ Json array_of(const std::vector<Item>& items, Convert convert, size_t most = SIZ
 template <typename Number>
 std::string list_text(const std::vector<Range<Number>>& ranges) {
   std::vector<std::string> texts;
+  texts.reserve(ranges.size());
   for (const Range<Number>& range : ranges) texts.push_back(to_text(range));
   return fmt::format("{}", fmt::join(texts, ","));
 }

@@ -1,7 +1,8 @@
 #include "analysis/series/timeline.h"
 
+#include <boost/range/irange.hpp>
+
 #include <algorithm>
-#include <ranges>
 
 #include "analysis/causes/finding.h"
 #include "analysis/patterns/pattern.h"
@@ -71,11 +72,13 @@ Timeline draw_up_timeline(const query::Trace& trace, const Series& series) {
   if (in_time) timeline.ends = {elapsed_text(start), elapsed_text(start + length)};
   size_t next = 0;
   for (uint64_t first = series.steps.first; first < series.steps.end();) {
-    const auto later = std::views::iota(first + 1, series.steps.end());
-    uint64_t end =
-        first + 1 +
-        (std::ranges::lower_bound(later, place_of(first) + length / kBars, {}, place_of) -
-         later.begin());
+    const auto later = boost::irange(first + 1, series.steps.end());
+    uint64_t end = first + 1 +
+                   (std::partition_point(later.begin(), later.end(),
+                                         [&](uint64_t step) {
+                                           return place_of(step) < place_of(first) + length / kBars;
+                                         }) -
+                    later.begin());
     if (const query::Window& last = trace.windows({end - 1, 1})[0]; last.saved())
       end = last.steps.end();
     Bar& bar = timeline.bars.emplace_back();
