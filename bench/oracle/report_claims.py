@@ -425,6 +425,7 @@ def weights(read: Reading, at_most: str, told: str) -> None:
     sums = (program.load * program.noise)[program.solving][:, :, program.mesh].sum((0, 2))
     true = max(saved_by(read, program.dealt(load, sums) / read.truth.lingering), 0)
     if at_most:
+        read.marks.aim("saving: fixed weights, at most", abs(number(told) - true) <= ESTIMATE * true, read.sentence)
         read.check("most that weights save", true < (1 + ESTIMATE) * number(told) + 0.03 * read.wall)
     elif told:
         read.saves("fixed weights", true, told)
