@@ -19,7 +19,23 @@ The coordinator needed the hellos to know who lives. It now asks, and only at a 
 ranks are silent. The watchers ask only the root, which names the aggregators that it misses. `run` and the hosts' guards sleep until a signal.
 Idle links sent a keep-alive every 5 s, which would have left the coordinator's kernel hearing from all, so theirs is now an hour.
 
-FIGURES
+## What it gains
+
+Milliseconds of a core in each second, while all is calm. The 100 hosts are namespaces on two cores of a busy machine
+(`bench/many_hosts.py`, one run of 24 s each). The 256 are virtual machines with 128 ranks each. We did not measure the tree, the
+beat and the sleeping apart.
+
+| | 100 hosts, before | After | 256 machines, before | After |
+|---|---|---|---|---|
+| Coordinator | 7.9 | 0.32 | 15 | 0.65 |
+| Busiest supervisor | 6.4 | 0.46 | 14 | 0.97 |
+| Median supervisor | 0.72 | 0.07 | 0.4 | 0.14 |
+
+On the 256 machines the supervisors' modelled cost is 0.11% with a barrier every 200 ms, and the coordinator's 0.07%.
+
+In the simulation (`tests/sim/many_hosts_test.cc`), the busiest of them gets 3.5 messages a second with 100, 300, 1,000 and 10,000 hosts.
+Its protocol code takes 24 and 27 µs a second at the first two sizes. At the larger two we have no sound time, and with 10,000 the
+test's faults and ending did not finish within five minutes.
 
 ## What we found on the way
 

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <ranges>
+#include <boost/range/adaptor/map.hpp>
 #include <utility>
 
 #include "launch/protocol/layout.h"
@@ -107,8 +107,9 @@ void Coordinator::welcome(const std::string& name, bool wants_hello) {
 // last hosts, which are often the spare ones, are then those that the watchers can invite.
 net::Address Coordinator::parent_of(const std::string& name) {
   if (names_.size() != hosts_.size()) {
-    const auto names = hosts_ | std::views::keys | std::views::reverse;
+    const auto names = boost::adaptors::keys(hosts_);
     names_.assign(names.begin(), names.end());
+    std::ranges::reverse(names_);
   }
   const size_t place = std::ranges::lower_bound(names_, name, std::greater{}) - names_.begin();
   return place < options_.fan_in

@@ -282,13 +282,15 @@ uint32_t Supervisor::signs() const {
 }
 
 bool Supervisor::hears_running() const {
+  const auto tells_of_one = [&](const SupervisorReports::Sender& sender) {
+    const wire::Report& report = sender.report;
+    if (report.supervisor() == self_.address) return false;
+    if (!watches() && contacts_.contains(report.supervisor())) return report.hears_running();
+    return (report.is_upward() || report.watches()) && (report.signs() & wire::RUNNING) != 0;
+  };
+  const auto senders = reports_.senders();
   return circumstances_.processes == wire::RUNNING ||
-         std::ranges::any_of(reports_.senders(), [&](const SupervisorReports::Sender& sender) {
-           const wire::Report& report = sender.report;
-           if (report.supervisor() == self_.address) return false;
-           if (!watches() && contacts_.contains(report.supervisor())) return report.hears_running();
-           return (report.is_upward() || report.watches()) && (report.signs() & wire::RUNNING) != 0;
-         });
+         std::any_of(senders.begin(), senders.end(), tells_of_one);
 }
 
 std::optional<uint32_t> Supervisor::store_place() const {

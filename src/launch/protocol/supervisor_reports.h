@@ -2,8 +2,9 @@
 // however large the job. One thread.
 #pragma once
 
+#include <algorithm>
+#include <boost/range/adaptor/map.hpp>
 #include <map>
-#include <ranges>
 
 #include "launch/protocol/assignment.h"
 #include "launch/protocol/timing.h"
@@ -29,7 +30,7 @@ class SupervisorReports {
                   [&](const auto& entry) { return now - entry.second.heard_at >= kInTouch; });
   }
 
-  auto senders() const { return std::views::values(senders_); }
+  auto senders() const { return boost::adaptors::values(senders_); }
 
   // Null unless it is in touch.
   const wire::Report* report_of(const net::Address& supervisor) const {
@@ -39,7 +40,7 @@ class SupervisorReports {
 
   bool any(wire::Sign sign) const {
     return std::ranges::any_of(
-        senders(), [&](const Sender& sender) { return (sender.report.signs() & sign) != 0; });
+        senders_, [&](const auto& entry) { return (entry.second.report.signs() & sign) != 0; });
   }
 
   // Whether the hosts of two of the three stores' places are in touch. One that is cut off, and so
