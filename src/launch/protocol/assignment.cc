@@ -172,9 +172,9 @@ void post(net::Io& io, const net::Address& to, const wire::Message& message) {
   io.send(to, net::Service::kLaunch, net::serialize(message));
 }
 
-std::optional<wire::Message> open_message(net::Service channel, std::string_view bytes) {
+std::optional<wire::Message> open_message(net::Service service, std::string_view bytes) {
   wire::Message message;
-  if (channel != net::Service::kLaunch || !message.ParseFromArray(bytes.data(), bytes.size())) {
+  if (service != net::Service::kLaunch || !message.ParseFromArray(bytes.data(), bytes.size())) {
     return std::nullopt;
   }
   return message;

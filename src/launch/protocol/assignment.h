@@ -58,6 +58,6 @@ std::vector<Duty> duties_of(const wire::Launch& launch, const net::Address& self
                             std::optional<uint32_t> ring_set, bool replacement_may_start);
 
 void post(net::Io& io, const net::Address& to, const wire::Message& message);
-std::optional<wire::Message> open_message(net::Service channel, std::string_view bytes);
+std::optional<wire::Message> open_message(net::Service service, std::string_view bytes);
 
 }  // namespace laggard::launch

@@ -32,15 +32,15 @@ Coordinator::Coordinator(net::Io& io, Platform& platform, CoordinatorOptions opt
   call_roll_through_launches();
 }
 
-void Coordinator::on_message(const net::Address& from, net::Service channel,
+void Coordinator::on_message(const net::Address& from, net::Service service,
                              std::string_view bytes) {
-  std::optional<wire::Message> message = open_message(channel, bytes);
+  std::optional<wire::Message> message = open_message(service, bytes);
   if (message && message->has_hello())
     return take_hello(from, std::move(*message->mutable_hello()));
   for (Launch& launch : launches_) {
     if (!launch.supervisor) continue;
     if (!message) {
-      launch.supervisor->on_answer(from, channel, bytes);
+      launch.supervisor->on_answer(from, service, bytes);
     } else if (message->launch() == launch.supervisor->launch().number()) {
       launch.supervisor->on_message(from, *message);
     }

@@ -39,7 +39,7 @@ class Coordinator final : public net::Node {
  public:
   Coordinator(net::Io& io, Platform& platform, CoordinatorOptions options);
 
-  void on_message(const net::Address& from, net::Service channel, std::string_view bytes) override;
+  void on_message(const net::Address& from, net::Service service, std::string_view bytes) override;
   void on_tick() override;
   net::Time idle_until() const override;
   // The job got SIGTERM: its application has kGraceAfterSigterm left.

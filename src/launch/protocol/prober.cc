@@ -61,9 +61,9 @@ void Prober::probe_store(const net::Address& address) {
   store::send(io_, address, message);
 }
 
-void Prober::on_message(const net::Address& from, net::Service channel, std::string_view bytes) {
+void Prober::on_message(const net::Address& from, net::Service service, std::string_view bytes) {
   if (!roles_.contains(from)) return;
-  if (const auto message = tree::open_message(channel, bytes, launch_.run())) {
+  if (const auto message = tree::open_message(service, bytes, launch_.run())) {
     roles_[from].silent_since.reset();
     awaited_.erase(from);
     plan_.learn(message->plan());
@@ -72,7 +72,7 @@ void Prober::on_message(const net::Address& from, net::Service channel, std::str
     const bool is_new = std::exchange(root_epoch_, plan_.wire().epoch()) != plan_.wire().epoch();
     if (is_new || root_->progress().silent() > 0) heard_all_since_ = io_.now();
     root_silent_since_.reset();
-  } else if (const auto answer = store::parse(bytes); answer && channel == net::Service::kStore) {
+  } else if (const auto answer = store::parse(bytes); answer && service == net::Service::kStore) {
     if (answer->has_status()) take_status(from, answer->status());
     if (!answer->report().problem().empty()) store_problem_ = answer->report().problem();
   }

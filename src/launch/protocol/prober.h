@@ -18,7 +18,7 @@ class Prober {
   // It follows `launch` as that changes.
   Prober(net::Io& io, const wire::Launch& launch);
 
-  void on_message(const net::Address& from, net::Service channel, std::string_view bytes);
+  void on_message(const net::Address& from, net::Service service, std::string_view bytes);
   // Asks the stores, the root and the aggregators that it does not vouch for. Tells the root to end
   // the run if `end_run`.
   void probe(bool end_run);

@@ -22,10 +22,10 @@ Supervisor::Supervisor(net::Io& io, Platform& platform, Identity self, wire::Lau
   LAGGARD_CHECK(is_well_formed(assignment()));
 }
 
-void Supervisor::on_answer(const net::Address& from, net::Service channel, std::string_view bytes) {
+void Supervisor::on_answer(const net::Address& from, net::Service service, std::string_view bytes) {
   if (!prober_) return;
   notice_pause();
-  prober_->on_message(from, channel, bytes);
+  prober_->on_message(from, service, bytes);
   follow_replacement();
   if (!prober_ || !prober_->run_has_ended() || assignment().ended()) return;
   announce([](wire::Assignment& news) { news.set_ended(true); });

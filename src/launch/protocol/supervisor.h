@@ -39,7 +39,7 @@ class Supervisor {
   Supervisor(net::Io& io, Platform& platform, Identity self, wire::Launch launch);
 
   // For the answers of stores and aggregators.
-  void on_answer(const net::Address& from, net::Service channel, std::string_view bytes);
+  void on_answer(const net::Address& from, net::Service service, std::string_view bytes);
   void on_message(const net::Address& from, const wire::Message& message);
   void on_tick(const Circumstances& circumstances);
   // Takes from `assignment` what is news, and acts on it.
