@@ -40,3 +40,39 @@ The fix of a finding is our reading of its words. Where two findings share ranks
 split between them is a convention. Weights are modelled as a rank giving up a share of its cells,
 which supposes that its load is spread evenly over them; real programs are less kind. There are no
 groups, samples, nested regions or lost cores.
+
+## The score
+
+On 1,000 fresh runs, seeds 200,001 on, with noise from MITgcm and AMReX in a quarter of them, **338 had a false
+statement**, where the aim is none. That is 749 of 81,608 tested statements. **59% of 2,203 savings were close**, where the
+aim is 90%. Of 603 large losses, 83% were at least half explained. `diff` said nothing false, and `stragglers` did in at most 18 runs.
+
+| The commonest false statements | Runs |
+|---|---|
+| "Taking turns". None of its 50 savings was close. Those that we looked at were loosely coupled ranks that meet again | 47 |
+| The saving from evening out uneven steps | 37 |
+| The saving if work must be dealt out | 33 |
+| The cost of imbalance | 31 |
+| The saving on overloaded ranks | 29 |
+| "Most of all in" a region. Our rule does not set earlier findings aside, so some of these may be true | 28 |
+| "Lasting differences" that do not last | 28 |
+| A load balance that is off by more than its last digit | 25 |
+
+## Following the advice on real programs
+
+`bench/advice/follow.py` ran each program on three ranks of a shared machine. Times are the shortest of three or four rounds.
+
+| Program | Advice | Promised | Saved | Of the best interval's saving |
+|---|---|---|---|---|
+| `eddy`, 8.13 s | Rebalance every 20 steps | 4.14 s | 3.93 s | 96% |
+| | Fixed weights | At most 1.90 s | 0.56 s | |
+| LAMMPS, 5.25 s | No interval | | | The best saved 1.44 s |
+| | Fixed weights | 0.29 s | 0.71 s | |
+| LAMMPS, a run of 6.05 s | Rebalance every 65 steps | 2.18 s | 2.04 s, or 1.24 s against the run above | 87% |
+
+LAMMPS's rounds differed by up to 27%, so its rows say little, except that the same program got advice in one run and none in another.
+
+At first the report advised the longest interval with 85% of the best saving. That gave `eddy` 50 steps, which saved 76% of the best. A real
+partition shrinks the heavy ranks' patches, so the load leaves them about three times sooner than the model has it. The rule was
+then made stricter, so the first row is no blind result. Fixed weights fail on `eddy` because its hot spot is far smaller than
+a rank's patch, and a trace cannot see inside a rank.

@@ -16,3 +16,11 @@ pytestmark = pytest.mark.skipif(not WRITER.exists(), reason="the benchmarks were
 def test_nothing_false_is_said_of_a_simulated_program(seed):
     marks = score.mark(seed, LAGGARD, WRITER, commands=["stragglers", "diff"])
     assert marks.false == [] and marks.true > 0
+
+
+@pytest.mark.parametrize("seed", range(1, 7))
+def test_the_reports_exact_figures_are_true(seed):
+    """Its estimates do not all hold yet; bench/oracle/score.py counts those."""
+    marks = score.mark(seed, LAGGARD, WRITER, commands=["report"])
+    exact = ("exact sum", "account's sum", "share of work", "share of waiting", "no answer that could be read")
+    assert [false for false in marks.false if false[0] in exact] == [] and marks.true > 0
