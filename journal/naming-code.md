@@ -3,7 +3,8 @@
 **Problem.** On LAMMPS, GROMACS, OpenFOAM, Quantum ESPRESSO and PETSc the first release gave one work
 region, `outside MPI`. It said who was slow and never where. An earlier prototype had shown that the
 call path of each MPI call is cheap to key (return address and stack depth, checked against the saved
-return addresses), but that under 10% of the time is in the function that a path names.
+return addresses), but that under 10% of the time is in the function that a path names. How long sampling lasts, and
+how Python is read, have [since changed](naming-whole-run.md).
 
 ## What a work region is
 

@@ -67,3 +67,43 @@ A file is opened through the rank's root. It counts if it has the mapping's inod
 needs no leave, and the second survives file systems that renumber. The kernel's own records of `mmap` come in order with the
 samples, so a library that takes another's place gets its own names. Arm's samples now carry the link register, which
 no Arm machine has run.
+
+## Plantings in real programs
+
+`bench/names/plantings.py` slows five small functions in a run of five minutes, after the first two, by 20 to 50% of a rank's time.
+The programs are LAMMPS, GROMACS with two threads a rank, Meep under Python, and OpenFOAM. Each had run once before with another seed,
+for 80 s, while the script was written.
+
+| Try | The region that grew most | The report | Largest difference from `perf record` |
+|---|---|---|---|
+| First, on a machine with a load near 120 | 19 of 20 | 0 of 20 | 0.4, 1.4, 3.0 and 0.6% |
+| The same traces, once the report searched each region for spells | | 18 of 20 | |
+| New seeds; idle machine, but for Meep | 18 of 20 | 18 of 20 | 0.4, 0.7, 4.0 and 0.5% |
+
+The one miss of the first try was the script's: it drew a function that Meep calls only while it sets up, so nothing was slowed. The right
+region got 68 to 101% of the time that was added. **Wrong guess.** We took it that right values would give a right report. But
+ten seconds cost a run under 1%, beside 20% of noise in its largest functions, and the report looked only at total work.
+
+With the new seeds the report named no wrong function. All misses were Meep's, which ran on the busy machine after its trial had been made longer. The report lacked
+one planting that the trace had. Twice the largest kernel grew more than the planted function, which had 38% of the added time in one case and none in the other.
+We did not establish why; the last may again not have been called. Python's ranks get a quarter as many samples.
+
+## What it costs
+
+| The naming thread, in milliseconds a second | |
+|---|---|
+| 128 ranks that sleep in 16 stretches, all on one core of a busy machine, with a full look at each rank on each beat | 17 |
+| The same, with stretches twice as long, looking only at the meters of a steady rank, and with a price on looking for sleepers | 3.1 and 5.9 |
+| LAMMPS on all 32 cores of an idle machine, from second 20 to 45 | 3.0, in 7.8 wake-ups |
+
+We did not time those two changes apart. The aim was 1. The wake-ups on LAMMPS suggest that noise keeps a rank or two under close sampling, so
+a steeper price is the first thing to try. It would cost names on noisy machines, and has not been measured.
+
+## What the tests found
+
+| Fault | Now |
+|---|---|
+| One library took another's place with equally long visits, and kept the first one's name for 80% of its time | Samples that contradict a spell begin a new one, and a replaced library begins a new pool |
+| With samples refused, the work in `for (...) advect(), sum_up();` went to `sum_up`, which both ends of the stretch share | A stretch that leads back in its function goes to the outermost one, unless samples show where the loop is |
+| A wait that another rank had made a region stayed in `other waits` | Each new region renews all splits |
+| On a busy machine, a main thread's sleep was scaled down as if it had queued for a core, and idle threads vanished | Only its running time is scaled |

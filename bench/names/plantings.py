@@ -31,7 +31,7 @@ UNNAMED = r"kernel\.|unknown|vdso|mca_|lib(c\.|m\.|gomp|mpi\.|open-|std|fftw|lag
 PERF_HZ = 97
 PLANTINGS = 5
 SLOT_SECONDS = 36
-TRIAL_SECONDS = 10
+TRIAL_SECONDS = 20
 
 
 @dataclass
