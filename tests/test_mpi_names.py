@@ -59,8 +59,9 @@ def test_the_uneven_function_is_named_with_its_source(tmp_path, mpi):
     file, line = region["source"].split(":")
     assert file == "unmodified.c" and "sink += i" in SOURCE_LINES[int(line) - 1]
     assert trace.kinds()["MPI_Allreduce in sum_up"] == "wait"
-    advect = trace.totals_ns()["advect"]
-    assert 0.5 < advect[0] / advect[1] < 2
+    # It has 3/4 and 1/3 of their work, however much of a core each gets.
+    advect, work = trace.totals_ns()["advect"], trace.work_ns()
+    assert advect[0] / work[0] > 0.5 > advect[1] / work[1] > 0.15
 
 
 @sampled
