@@ -172,7 +172,7 @@ TEST(Failover, IsNoSlowerAfterManyOthers) {
   }
 }
 
-TEST(Failover, ComesWithinTwoSecondsWheneverThePauseBegins) {
+TEST(Failover, ComesWithinTwoSecondsOfAPauseNearABlock) {
   for (Time at = 15s; at < 15s + tree::kBeat; at += 100ms) {
     Watched run(1, 8);
     run.world.run_until(at);
