@@ -71,3 +71,9 @@ regions under one name. The first blind set had a false statement in 9 of 20 sit
 which all ranks pay at intervals was missed while its jitter was named, and that ranks which stall by chance were blamed.
 
 Savings remain weakest where ranks are loosely coupled and the clock cuts the steps, since every rank's sum is then one tick whatever the coupling.
+
+On 100 fresh programs, 40 still had a false statement (78 of 5,030 statements), and 133 of 253 savings were close. Calling any staggered waiting after a
+rare region "turns" was one such kind, since ranks that ran ahead look the same when they meet again. It must now equal the other ranks' time there.
+
+The analysis has 179 constants, but about 12,890 lines, which is more than before. On the 500 runs from seed 700,000 with made-up noise, 95.0% of causes
+are named and priced, against 96.9% before. In windows of four steps it is 93.9%, against 96.3%.

@@ -200,18 +200,13 @@ std::optional<Finding> find_turns(const Replay& replay, const Regrids& regrids) 
       continue;
     const double usual_ns = median(pick(replay.unpaced_ns(), all_but(runs, replay.planes())));
     Finding finding = {.kind = Finding::Kind::kTurns, .column = column};
-    double common_ns = 0;
-    for (const size_t plane : runs) {
+    for (const size_t plane : runs)
       finding.lost_ns += replay.weights()[plane] * (replay.unpaced_ns(plane) - usual_ns);
-      common_ns += replay.weights()[plane] * (common_wait_ns(replay, plane) - usual_ns);
-    }
-    // What every rank waits in one place may be communication, unless it is just the others' turns.
+    // Any other amount may be communication, or ranks that ran ahead and now meet again.
     const double own_ns = replay.series.regions[column].mean_ns;
     const double turns_ns = own_ns * (replay.rank_count() - 1);
-    const bool staggered = replay.horizon() == 1 && runs.size() > kMostLongSteps &&
-                           finding.lost_ns > std::max(2 * common_ns, own_ns / 2);
     if (finding.lost_ns < kLeastExcess * replay.series.recorded_ns ||
-        (!staggered && std::abs(finding.lost_ns - turns_ns) > kLargeLoss * turns_ns))
+        std::abs(finding.lost_ns - turns_ns) > kLargeLoss * turns_ns)
       continue;
     replay.date({Shape::kScattered, runs}, finding);
     finding.excess_ns = finding.lost_ns / finding.touched_steps;
