@@ -1,13 +1,13 @@
 #include "query/selection.h"
 
 #include <boost/algorithm/string/split.hpp>
+#include <boost/iterator/counting_iterator.hpp>
 
 #include <algorithm>
 #include <charconv>
 #include <cmath>
 #include <map>
 #include <numeric>
-#include <ranges>
 #include <regex>
 
 #include "model/error.h"
@@ -69,15 +69,11 @@ StepRange steps_during(const std::string& text, const Trace& trace) {
         printable(text));
   if (!trace.has_clock()) throw Error("this trace has no clock, so give steps and not times");
   const auto steps_ended_by = [&](double ns) {
-    const auto steps = std::views::iota(uint64_t{0}, trace.steps());
-    return static_cast<uint64_t>(
-        std::ranges::partition_point(
-            steps,
-            [&](uint64_t step) {
-              const std::optional<Range<int64_t>> when = trace.when({step, 1});
-              return when && static_cast<double>(when->end()) <= ns;
-            }) -
-        steps.begin());
+    using Step = boost::counting_iterator<uint64_t>;
+    return *std::partition_point(Step(0), Step(trace.steps()), [&](uint64_t step) {
+      const std::optional<Range<int64_t>> when = trace.when({step, 1});
+      return when && static_cast<double>(when->end()) <= ns;
+    });
   };
   if (*first_ns >= static_cast<double>(trace.elapsed_ns()))
     throw Error("there is no step at {}: the trace ends at {}", ends[0],
