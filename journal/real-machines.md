@@ -96,3 +96,18 @@ both sizes, but one leaf took 372 ms where the mean was 66, and each of three ta
 |---|---|
 | Leaves send their sections straight to the stores, and the root only a list of checksums | About 50 ms of the stores' 85 |
 | A second aggregator codes a slow one's tiles | The largest part, but it needs every row twice |
+
+## The one beat on 256 machines
+
+`bench/stolen/on_hosts.sh` ran 32,768 ranks for 150 s on 256 machines of two cores with no spare host, at 72bec21, once with steps and once with ticks. Neither
+had a gap. These are milliseconds of a core in each second, as the median and the most over the processes.
+
+| | 3bb600d, steps | Steps | Ticks |
+|---|---|---|---|
+| Agent | 29, 41 | 1.1, 1.8 | 1.3, 2.5 |
+| Aggregator | 5.6, 10 | 2.9, 4.2 | 4.1, 6.2 |
+| Supervisor | 0.4, 14 | 0.14, 0.97 | 0.13, 0.97 |
+| Coordinator | 15 | 0.65 | 0.58 |
+| Modelled loss with a barrier every 1 s, 200 ms, 10 ms | 5.3%, 6.5%, 14% | 0.69%, 0.85%, 2.1% | 0.86%, 1.09%, 2.6% |
+
+The aggregators alone now cost 0.68% and 0.89% at 200 ms, and the agents alone 0.33% and 0.41%. So the next gain lies in the leaves.
