@@ -41,6 +41,17 @@ void date_by_moments(const Series& series, std::span<const double> touched, Find
   finding.steps.count = series.moments[when->members.back()].steps.end() - finding.steps.first;
 }
 
+// A field touches every rank, and a loop over consecutive ones can use vectors.
+template <typename Visit>
+void for_each_rank(const Removal& removal, const Visit& visit) {
+  const std::span<const uint32_t> ranks = removal.ranks;
+  if (removal.is_consecutive) {
+    for (size_t i = 0, first = ranks.front(); i < ranks.size(); ++i) visit(i, first + i);
+  } else {
+    for (size_t i = 0; i < ranks.size(); ++i) visit(i, ranks[i]);
+  }
+}
+
 template <typename Visit>
 void for_each_line(const Cause& cause, const Visit& visit) {
   for (const Removal& removal : cause.removals) {
@@ -186,6 +197,9 @@ double Replay::yardstick_ns(size_t plane, Where where, const Peers& peers) const
 void Replay::take_away(Removal& removal, const Scale& scale) {
   LAGGARD_CHECK(removal.weights.size() == removal.planes.size());
   if (removal.columns.empty()) removal.columns = phases.pace_columns();
+  const auto skips = [](uint32_t rank, uint32_t next) { return next != rank + 1; };
+  removal.is_consecutive = !removal.ranks.empty() &&
+                           std::ranges::adjacent_find(removal.ranks, skips) == removal.ranks.end();
   removal.ns.assign(removal.offset(removal.planes.size(), 0), 0);
   for_each_plane(removal.planes.size(), [&](size_t place) {
     const size_t plane = removal.planes[place];
@@ -196,10 +210,10 @@ void Replay::take_away(Removal& removal, const Scale& scale) {
       float* removed = &removal.ns[removal.offset(place, k)];
       std::vector<float> values = gather(line, removal.ranks);
       scale(plane, column, values);
-      for (size_t i = 0; i < values.size(); ++i) {
-        removed[i] = std::exchange(line[removal.ranks[i]], values[i]) - values[i];
-        own[removal.ranks[i]] -= removed[i];
-      }
+      for_each_rank(removal, [&](size_t i, size_t rank) {
+        removed[i] = std::exchange(line[rank], values[i]) - values[i];
+        own[rank] -= removed[i];
+      });
     }
   });
 }
@@ -253,10 +267,10 @@ void Replay::shift(const Cause& cause, float sign) {
         const std::span<float> line = values_.line(plane, removal.columns[k]);
         const std::span<float> own = own_sums(plane, phases.phase_of(removal.columns[k]));
         const float* removed = &removal.ns[removal.offset(place, k)];
-        for (size_t i = 0; i < removal.ranks.size(); ++i) {
-          line[removal.ranks[i]] += sign * removed[i];
-          own[removal.ranks[i]] += sign * removed[i];
-        }
+        for_each_rank(removal, [=](size_t i, size_t rank) {
+          line[rank] += sign * removed[i];
+          own[rank] += sign * removed[i];
+        });
       }
     });
   }
@@ -318,7 +332,7 @@ void Replay::date(const When& when, Finding& finding) const {
 std::vector<double> Cause::by_rank(size_t ranks) const {
   std::vector<double> ns(ranks);
   for_each_line(*this, [&](const Removal& removal, size_t, double weight, const float* line) {
-    for (size_t i = 0; i < removal.ranks.size(); ++i) ns[removal.ranks[i]] += weight * line[i];
+    for_each_rank(removal, [&](size_t i, size_t rank) { ns[rank] += weight * line[i]; });
   });
   return ns;
 }

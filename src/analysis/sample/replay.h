@@ -28,6 +28,7 @@ struct Removal {
   std::vector<size_t> columns = {};  // If none are given, all that set the pace.
   std::vector<double> weights = {};  // For each of `planes`, the steps that it stands for here.
   std::vector<float> ns = {};        // By place in `planes`, in `columns` and in `ranks`.
+  bool is_consecutive = false;       // Each of `ranks` is one more than the last.
 
   size_t offset(size_t place, size_t column_place) const {
     return (place * columns.size() + column_place) * ranks.size();
