@@ -54,7 +54,7 @@ also run on 20 machines, with power loss, one-way partitions and two destroyed s
 
 On one machine, a million ranks had taken 13 to 26 s a block, and we had suspected the root. With aggregators on machines of their own the
 same code took 0.6 to 1.1 s, with no failover. A profile of an aggregator showed page clearing and `malloc` at 27%, and the codec as a minor
-part, so aggregators now keep their freed memory. The [figures since](../docs/performance.md#real-machines) are no better, at 0.7 to 1.3 s. They come
+part, so aggregators now keep their freed memory. The [figures since](figures-of-1.1.md#real-machines) are no better, at 0.7 to 1.3 s. They come
 from other machines and from tiles twice as large, and we did not separate the two.
 
 | Run | Machines | Ranks | No fault | Aggregator killed | Root lost |
