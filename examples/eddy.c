@@ -145,8 +145,12 @@ static Options read_options(int argc, char** argv) {
   Options options = {.steps = 120};
   for (int key; (key = getopt_long(argc, argv, "", known, NULL)) != -1;) {
     SC_CHECK_ABORT(key != '?', "the options are --steps, --repartition and --weights");
+    if (optarg == NULL) { /* Only --repartition may come without a value. */
+      options.repartition_every = kRegridEvery;
+      continue;
+    }
     if (key == 's') options.steps = atoi(optarg);
-    if (key == 'r') options.repartition_every = optarg != NULL ? atoi(optarg) : kRegridEvery;
+    if (key == 'r') options.repartition_every = atoi(optarg);
     if (key == 'w') options.weights = optarg;
   }
   return options;
