@@ -149,8 +149,8 @@ Stragglers StragglerSearch::finish() && {
                 [&](const Unreadable& of) { return !of.steps.overlaps(selection_.steps); });
   std::ranges::sort(unreadable, {},
                     [](const Unreadable& of) { return std::tie(of.steps.first, of.complaint); });
-  unreadable.erase(std::ranges::unique(unreadable, {}, &Unreadable::steps).begin(),
-                   unreadable.end());
+  const auto same = [](const Unreadable& a, const Unreadable& b) { return a.steps == b.steps; };
+  unreadable.erase(std::unique(unreadable.begin(), unreadable.end(), same), unreadable.end());
   return found;
 }
 
