@@ -88,6 +88,7 @@ std::vector<RankRange> parse_patch(const std::string& text, const RankGrid& grid
   if (axes.size() != grid.sides.size())
     throw Error("'{}' needs a --grid that has {} axes", printable(text), axes.size());
   std::vector<std::vector<RankRange>> places;
+  places.reserve(axes.size());
   for (const std::string& axis : axes)
     places.push_back(parse_ranks(axis, grid.sides[places.size()]));
   return grid.ranks_at(places);
