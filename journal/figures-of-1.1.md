@@ -32,6 +32,25 @@ Ten runs of `one_host.sh` shared the machine, on three cores each:
 
 A small run's block is saved later than in 1.1: after 0.15 s, not 0.08. At 32,768 ranks it is 0.19 s, not 0.24.
 
+The median whole run took 980 processor seconds in its 64 agents, 1,526 in its 16 aggregators and 15 in its three stores.
+
+A second idle machine then ran c420825, which takes a field away with vectors. There `report` took 1.86 s, and at worst 1.88, with the same memory. We do
+not know how much of that is the machine. The page's queries are from this run.
+
+| Slowdown with no spare core, c420825 | Rounds, in % |
+|---|---|
+| `packed.c` for 15 s, in pairs | +1.72, +1.05, -1.33, +0.38, -0.90, +1.01 |
+| LAMMPS for 30 to 36 s, in turns | +2.52, +2.32, +2.33, +1.75, +2.00, +0.98 |
+
+The untraced runs of `packed.c` differ by 2% among themselves, so six pairs cannot show 0.5%. Its 18 steps also end before the first block. Release 1.1
+slowed LAMMPS by 2.9% in turns, but over 5 s and on another day. Neither figure is of the minute that the target names.
+
+With another seed than 1.1's, `causes_bench` prices 95.5% of causes under synthetic noise, for 96.9%, and 86 to 90% under measured noise, for 91 to 96%.
+A seed moves these by up to five points, but all five fell.
+
+Nobody has measured again the browser's times, the other interfaces, the codec's speed, the other programs' slowdown, the times of failures at full size, or
+a million ranks. So these are only below, with the targets that they missed. The disturbance with a viewer open, or on 1,000 hosts, has never been measured.
+
 ## Release 1.1
 
 Timings come from an otherwise idle virtual machine with 32 AMD EPYC cores and 125 GB, under
