@@ -45,6 +45,8 @@ not know how much of that is the machine. The page's queries are from this run.
 The untraced runs of `packed.c` differ by 2% among themselves, so six pairs cannot show 0.5%. Its 18 steps also end before the first block. Release 1.1
 slowed LAMMPS by 2.9% in turns, but over 5 s and on another day. Neither figure is of the minute that the target names.
 
+A begin/end pair took 28.0, 22.8 and 23.4 ns, in turn with 3bb600d's 23.7, 26.5 and 29.4. Those runs were cut short before the table of slowest calls.
+
 With another seed than 1.1's, `causes_bench` prices 95.5% of causes under synthetic noise, for 96.9%, and 86 to 90% under measured noise, for 91 to 96%.
 A seed moves these by up to five points, but all five fell.
 
