@@ -16,9 +16,6 @@ namespace {
 using Kind = Finding::Kind;
 using Shape = When::Shape;
 
-// A second figure for a saving is told if the lesser is under this share of the greater.
-constexpr double kNotablyLess = 0.85;
-
 // The name in JSON and the title, in the order of the kinds.
 constexpr std::pair<std::string_view, std::string_view> kNames[] = {
     {"overloaded", "Overloaded"},
@@ -44,10 +41,6 @@ static_assert(std::size(kNames) == static_cast<size_t>(Kind::kNoise) + 1);
 
 bool is_tick(const query::Trace& trace, uint64_t step) {
   return trace.block(trace.blocks({step, 1}).first).cut() == query::Cut::kClock;
-}
-
-std::string saving_text(const Report& report, double ns) {
-  return fmt::format("{} ({})", duration_text(ns), percent_text(ns / report.series.wall_ns));
 }
 
 class Writer {
@@ -159,27 +152,6 @@ class Writer {
   std::string elsewhere() const {
     if (finding_.other_columns.empty() || !finding_.column) return "";
     return fmt::format(" Some of the loss is in {}.", names_text(trace_, finding_.other_columns));
-  }
-
-  std::string saving() const {
-    const double least_ns = finding_.lost_ns - finding_.less_ns;
-    const double most_ns = finding_.lost_ns + finding_.more_ns;
-    const bool dealt = finding_.shared_ns == finding_.lost_ns;
-    std::string text =
-        fmt::format("{} would save {}",
-                    finding_.kind == Kind::kTurns           ? "Running it on all at once"
-                    : dealt                                 ? "Dealing that work out evenly"
-                    : finding_.kind >= Kind::kGrowsToRegrid ? "Evening it out"
-                                                            : "Fixing it",
-                    least_ns >= kNotablyLess * most_ns ? saving_text(report_, finding_.lost_ns)
-                    : least_ns < kLeastSaving * most_ns
-                        ? "up to " + saving_text(report_, most_ns)
-                        : fmt::format("{} to {}", saving_text(report_, least_ns),
-                                      saving_text(report_, most_ns)));
-    const double shared_ns = finding_.shared_ns.value_or(0);
-    if (shared_ns > 0 && shared_ns < kNotablyLess * finding_.lost_ns && !finding_.masked)
-      text += fmt::format(", or {} if that work must be dealt out", duration_text(shared_ns));
-    return text + (finding_.masked ? ", and clears the way for what follows." : ".");
   }
 
  private:
@@ -309,43 +281,6 @@ std::string length_text(const query::Trace& trace, uint64_t step, double steps) 
                               : count_text(std::llround(steps), "step");
 }
 
-std::string remedies_text(const Report& report) {
-  const auto is_of_load = [](const Finding& of) { return of.kind >= Kind::kGrowsToRegrid; };
-  if (!report.remedies ||
-      (!report.remedies->advice && std::ranges::none_of(report.findings, is_of_load)))
-    return "";
-  const Remedies& of = *report.remedies;
-  const auto every = [&](double steps) {
-    return length_text(report.trace, of.steps.end() - 1, steps);
-  };
-  const double least_ns = kLeastSaving / 2 * report.series.wall_ns;
-  std::string text = "Fixed weights in the partitioner would save " +
-                     (of.weights_ns < least_ns
-                          ? "next to nothing"
-                          : (of.advice ? "at most " : "") + saving_text(report, of.weights_ns)) +
-                     ".";
-  const Regrids& own = of.rebalances;
-  if (own.period != 0) {
-    text += fmt::format(" The load is rebalanced every {}{}.", every(own.period),
-                        own.cost_ns ? ", at " + duration_text(*own.cost_ns) + " a time" : "");
-    if (!of.advice) text += " No other interval would save much.";
-  }
-  if (of.advice) {
-    text += fmt::format(" Rebalancing every {} would save {}", every(of.advice->steps),
-                        saving_text(report, of.advice->saved_ns));
-    const double added =
-        of.steps.count * (1.0 / of.advice->steps - (own.period == 0 ? 0 : 1.0 / own.period));
-    text += own.cost_ns
-                ? "."
-                : fmt::format(" less its own cost, and pays if one rebalance takes under {}.",
-                              duration_text(of.advice->saved_ns / added));
-  }
-  if (of.unsavable_ns >= least_ns)
-    text += fmt::format(" No rebalancing can save the {} that changes within a few steps.",
-                        saving_text(report, of.unsavable_ns));
-  return text;
-}
-
 FindingText describe(const Report& report, const Finding& finding) {
   const Writer writer(report, finding);
   FindingText text;
@@ -361,7 +296,7 @@ FindingText describe(const Report& report, const Finding& finding) {
   }
   text.when = writer.when();
   text.sentences = fmt::format("{}: {}{} {}", text.title, writer.what(text.who), writer.elsewhere(),
-                               writer.saving());
+                               saving_sentence(report, finding));
   return text;
 }
 

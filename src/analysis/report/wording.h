@@ -24,6 +24,9 @@ struct FindingText {
 
 FindingText describe(const Report& report, const Finding& finding);
 
+// What fixing it would save.
+std::string saving_sentence(const Report& report, const Finding& finding);
+
 // What fixed weights and rebalancing would save. Empty if neither is worth a thought.
 std::string remedies_text(const Report& report);
 

@@ -1,0 +1,108 @@
+"""Reads a report sentence by sentence, and hands each to the rules that test it. One that none reads is false."""
+
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+from fixes import Saving
+from program import Array
+from truth import Marks, Record, Truth, numbers_in
+from words import number, pattern, sentences
+
+ROUNDING = 0.012  # Of a figure with three digits, and of a share in whole percents.
+ESTIMATE = 0.2  # How far an estimate may be off.
+
+
+class Reading:
+    """What the rules know: the report, the finding that the sentence belongs to, and the truth."""
+
+    def __init__(self, truth: Truth, marks: Marks) -> None:
+        self.truth, self.marks, self.program = truth, marks, truth.program
+        self.report = truth.ask("report")[0]
+        self.values = truth.values * truth.saved[:, None, None]
+        self.work = self.values[:, :, self.program.work].sum(2)
+        self.waited = float(self.values[:, :, self.program.waits].sum(2).mean(1).sum())
+        self.wall = self.report["wall_ns"]
+        even = self.program.load * self.program.noise
+        even[:, :, self.program.work] = even[:, :, self.program.work].mean(1, keepdims=True)
+        self.uneven = truth.run.wall - self.program.run(even).wall
+        self.finding: Record = {}
+        self.saving = Saving(0, 0)
+        self.sentence = ""
+
+    def check(self, kind: str, holds: Any, detail: str = "") -> None:
+        self.marks.check(kind, holds, f"{detail} in: {self.sentence}")
+
+    def near(self, kind: str, told: str | float, true: float, share: float = ROUNDING, slack: float = 0) -> None:
+        if isinstance(told, str):
+            slack += 0.0051 if told.endswith("%") else 0
+            told = number(told)
+        self.marks.near(kind, told, true, share, slack, f"in: {self.sentence}")
+
+    def saves(self, kind: str, true: float, *told: str | None) -> None:
+        """One figure, or the two ends of a range. Twice or half the truth is no estimate, but false."""
+        ends = [number(end) if end else 0 for end in told]
+        least, most = ends[0], ends[-1]
+        close = least <= true <= most <= 2 * least or most <= 2 * least and any(
+            abs(end - true) <= ESTIMATE * true for end in ([least] if least == most else [(least + most) / 2]))
+        detail = f"{true / 1e9:.3g} s of {self.wall / 1e9:.3g} in: {self.finding.get('text', self.sentence)}"
+        self.marks.aim(f"saving: {kind}", close or max(abs(end - true) for end in ends) < 0.005 * self.wall, detail)
+        slack = 0.03 * self.wall
+        likely = min(least / 2, least - slack) <= true <= max(2 * most, most + slack)
+        self.marks.check(f"saving: {kind}", likely, detail)
+
+    def line(self, region: str | None) -> Array:
+        return np.asarray(self.values[:, :, self.truth.column(region)] if region else self.work)
+
+    def steps(self) -> slice:
+        return slice(self.finding["first_step"], self.finding["first_step"] + self.finding["steps"])
+
+    def columns(self) -> list[int]:
+        return [self.truth.column(self.finding["region"])] if self.finding["region"] else self.program.work
+
+    def span(self) -> Array:
+        """The finding's region and steps."""
+        return np.asarray(self.line(self.finding["region"])[self.steps()])
+
+    def compared(self) -> tuple[Array, Array]:
+        """The mean of the finding's ranks and of their peers, in each step of its claim."""
+        claim = self.finding["claim"]
+        line = self.line(claim["region"])[numbers_in(claim["steps"])]
+        return line[:, self.finding["ranks"]].mean(1), line[:, numbers_in(claim["peers"])].mean(1)
+
+    def excess(self) -> Array:
+        """Of the finding's ranks over the others, in each step of the run."""
+        line, ranks = self.line(self.finding["region"]), self.finding["ranks"]
+        excess: Array = line[:, ranks].mean(1) - np.delete(line, ranks, 1).mean(1)
+        return excess
+
+    def steps_in(self, length: str) -> float:
+        return number(length) / (1 if "step" in length else self.truth.tracing.tick)
+
+    def step_at(self, place: str) -> int:
+        if place.startswith("step"):
+            return int(place.split()[1].split("-")[0])
+        minutes, seconds = place.split()[0].split(":")[-2:]
+        return round((60 * int(minutes) + float(seconds)) * 1e9 / self.truth.tracing.tick)
+
+
+Rule = Callable[..., None]
+RULES: list[tuple[Any, Rule, bool]] = []
+
+
+def says(text: str, clause: bool = False) -> Callable[[Rule], Rule]:
+    """The rule is given the pattern's groups. A sentence needs a rule that is for more than a clause."""
+    def add(rule: Rule) -> Rule:
+        RULES.append((pattern(text), rule, clause))
+        return rule
+    return add
+
+
+def read_aloud(read: Reading, text: str) -> None:
+    for read.sentence in sentences(text):
+        understood = False
+        for form, rule, clause in RULES:
+            if found := form.search(read.sentence):
+                rule(read, *found.groups())
+                understood |= not clause
+        read.check("sentence without a rule", understood)

@@ -1,0 +1,139 @@
+"""Tests what the report says of where the time went, and of what fixes and remedies would save."""
+
+from typing import Any
+
+import numpy as np
+from program import Array
+from reading import ESTIMATE, ROUNDING, Reading, says
+from words import number, pattern
+
+
+# The run as a whole.
+
+@says(r"^(?:The run|These steps) took {D}")
+def wall_time(read: Reading, told: str) -> None:
+    if read.truth.saved.all():
+        read.near("wall time", told, read.truth.run.wall, 0.02, read.truth.tracing.tick * read.truth.by_ticks)
+    read.near("account's sum", sum(part["ns"] for part in read.report["account"]), read.wall)
+
+
+@says(r"{P} work[,.]", clause=True)
+def share_of_work(read: Reading, told: str) -> None:
+    read.near("share of work", told, read.work.mean(1).sum() / read.wall)
+
+
+@says(r"{P} communication[,.]", clause=True)
+def share_of_communication(read: Reading, told: str) -> None:
+    left = (read.truth.run.wall - read.uneven - read.truth.values[:, :, read.program.work].sum(2).mean(1).sum())
+    read.check("imbalance called communication", number(told) < 1.5 * left / read.truth.run.wall + 0.05,
+               f"{left / read.truth.run.wall:.0%} would be left with even work")
+
+
+@says(r"^Load balance is (at most )?{N}(, which is \w+)?, and imbalance cost {D}(?: to {D})?")
+def balance(read: Reading, at_most: str, told: str, verdict: str, least: str, most: str) -> None:
+    true = read.work.mean(1).sum() / read.work.max(1).sum()
+    read.check("load balance", number(told) >= true - 0.0051 if at_most else abs(number(told) - true) <= 0.0051,
+               f"{true:.3f}")
+    read.check("balance called good", "good" not in (verdict or "") or read.uneven < 0.1 * read.wall)
+    read.check("cost of imbalance", number(least) < 1.5 * read.uneven + 0.03 * read.wall,
+               f"even work saves {read.uneven / 1e9:.3g} s")
+    if most:
+        summed = (read.work.max(1) - read.work.mean(1)).sum()
+        read.check("range of imbalance", number(most) > (1 - ROUNDING) * min(summed, read.uneven, read.waited))
+
+
+@says(r"^Processes waited for {P} of the run: (.*)")
+def waiting(read: Reading, told: str, places: str) -> None:
+    read.near("share of waiting", told, read.waited / read.wall)
+    for share, region in pattern("{P} in {R}").findall(places):
+        read.near("share of a wait", share, read.line(region).mean(1).sum() / read.wall)
+
+
+@says(r"^Communication itself took {P} to {P}")
+def communication(read: Reading, least: str, most: str) -> None:
+    share_of_communication(read, least)
+    transfers = (read.program.load * read.program.noise)[:, :, read.program.waits].sum(2).mean(1).sum()
+    read.check("range of communication", number(most) > 0.8 * transfers / read.truth.run.wall - 0.01)
+
+
+@says(r"^Processes do not all wait for each other")
+def loosely_coupled(read: Reading) -> None:
+    ready = np.arange(read.program.ranks, dtype=float)
+    meets = [all(not phase.runs[step] or np.ptp(phase.coupling(ready, step)) == 0 for phase in read.program.phases)
+             for step in range(read.program.steps)]
+    read.check("barriers denied", not all(meets))
+
+
+@says(r"^(?:The|A further) {D} \({P}\) of waiting for slower processes has no pattern")
+def unexplained(read: Reading, told: str, share: str) -> None:
+    read.check("unexplained waiting", number(told) <= (1 + ROUNDING) * read.waited, f"{read.waited:.3g}")
+
+
+# Findings.
+
+@says(r"would save (up to )?{D} \({P}\)(?: to {D} \({P}\))?(?:, or {D} if that work must be dealt out)?"
+      r"(?:, and clears the way for what follows)?\.$")
+def saving(read: Reading, up_to: str, told: str, share: str, most: str, _: str, dealt: str) -> None:
+    if not read.finding:
+        return
+    true = read.saving.dealt_out if read.sentence.startswith("Dealing") else read.saving.removed
+    read.saves(read.finding["title"], true, *([None, told] if up_to else [told, most] if most else [told]))
+    read.near("share of a saving", share, number(told) / read.wall)
+    if dealt:
+        read.saves("dealt out", read.saving.dealt_out, dealt)
+
+
+# Remedies.
+
+def rebalanced(read: Reading, steps: float) -> tuple[Array, Any]:
+    """A program that already rebalances goes on counting cells. Any other uses the times that it measures."""
+    return read.program.rebalanced(max(round(steps), 1), 1 if read.program.interval else read.truth.lingering)
+
+
+def saved_by(read: Reading, load: Array, phases: Any = ()) -> float:
+    return read.truth.run.wall - read.program.run((load + read.program.delays) * read.program.noise, phases).wall
+
+
+@says(r"^Fixed weights in the partitioner would save (?:next to nothing|(at most )?{D})")
+def weights(read: Reading, at_most: str, told: str) -> None:
+    program = read.program
+    load = (program.load - program.delays) * read.truth.lingering
+    sums = (program.load * program.noise)[program.solving][:, :, program.mesh].sum((0, 2))
+    true = max(saved_by(read, program.dealt(load, sums) / read.truth.lingering), 0)
+    if at_most:
+        read.marks.aim("saving: fixed weights, at most", abs(number(told) - true) <= ESTIMATE * true, read.sentence)
+        read.check("most that weights save", true < (1 + ESTIMATE) * number(told) + 0.03 * read.wall)
+    elif told:
+        read.saves("fixed weights", true, told)
+    else:
+        read.check("weights save nothing", true < 0.05 * read.wall, f"{true / read.wall:.0%}")
+
+
+@says(r"^The load is rebalanced every {L}(?:, at {D} a time)?")
+def own_rebalancing(read: Reading, period: str, cost: str) -> None:
+    steps = number(period) / (1 if "step" in period else read.truth.run.wall / read.program.steps)
+    read.check("is rebalanced", read.program.interval and abs(steps / read.program.interval - 1) < 0.3)
+    if cost and read.program.interval:
+        read.near("cost of a rebalance", cost, read.program.even[:, 0, :2].sum(1).max(), 0.3)
+
+
+@says(r"^No other interval would save much")
+def no_other_interval(read: Reading) -> None:
+    now = read.program.interval
+    best = max([saved_by(read, *rebalanced(read, now * by)) for by in (0.25, 0.5, 2, 4)])
+    read.check("no other interval", not now or best < 0.05 * read.wall, f"{best / read.wall:.0%}")
+
+
+@says(r"^Rebalancing every {L} would save {D}")
+def interval(read: Reading, period: str, told: str) -> None:
+    steps = number(period) / (1 if "step" in period else read.truth.run.wall / read.program.steps)
+    read.saves("rebalancing", saved_by(read, *rebalanced(read, steps)), told)
+
+
+@says(r"^No rebalancing can save the {D}")
+def unsavable(read: Reading, told: str, *_: str) -> None:
+    program = read.program
+    load = rebalanced(read, 2)[0]
+    load[:, :, :2 * bool(program.interval)] = program.load[:, :, :2 * bool(program.interval)]
+    left = read.uneven - max(saved_by(read, load), 0)
+    read.check("unsavable", number(told) < 2 * left + 0.05 * read.wall, f"{left / 1e9:.3g} s")

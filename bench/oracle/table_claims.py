@@ -1,0 +1,34 @@
+"""Tests the report's tables and its timeline, which it calls exact."""
+
+import numpy as np
+from reading import Reading, read_aloud, says
+from words import pattern
+
+
+@says(r"^No lasting change: {P} on average")
+def no_change(read: Reading, told: str) -> None:
+    read.near("timeline", told, read.work.max(1).sum() / read.work.mean(1).sum() - 1)
+
+
+@says(r"^It (?:got \w+ around|was worse in) ")
+def change(read: Reading) -> None:
+    told, inside = read.report["change"], np.zeros(len(read.work), bool)
+    inside[told["step"]:told["until_step"]] = True
+    for key, work in (("after", read.work[inside]), ("before", read.work[~inside])):
+        read.near("timeline", told[f"percent_imbalance_{key}"] / 100, work.max(1).sum() / work.mean(1).sum() - 1)
+
+
+def check_tables(read: Reading) -> None:
+    """The figures that are called exact. Where steps lost their lists, they are only bounds."""
+    if read.report["budget"]["unlisted_steps"]:
+        return
+    read.sentence = "the tables"
+    for told in [read.report, *read.report["regions"]]:
+        line = read.line(told.get("name"))
+        read.near("exact sum", told["max_ns"], line.max(1).sum(), 1e-9, 1)
+        read.near("exact sum", told["mean_ns"], line.mean(1).sum(), 1e-9, 1)
+    for told in read.report["processes"]:
+        read.check("slowest steps", told["slowest_steps"] <= (read.work[:, told["rank"]] == read.work.max(1)).sum())
+    text = " ".join(read.truth.text("report").split())
+    for found in pattern(r"(?:No lasting change|It got \w+ around|It was worse in).*?[a-z]\.").findall(text):
+        read_aloud(read, found)
