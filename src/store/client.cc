@@ -223,16 +223,7 @@ void save_trace_file(const net::Cluster& cluster, const std::string& run,
   Session session(client_options(cluster), Directory(cluster.stores), run);
   const Mark saved = session.find_saved();
   if (saved.records() == 0) throw Error("the stores hold nothing of run {}", run);
-  for (Mark from; from.records() < saved.records();) {
-    bool done = false;
-    const auto take = [&](std::string_view records, const Mark& to) {
-      file.append(records);
-      from = to;
-      done = true;
-    };
-    session.read(from.records(), done,
-                 [&](LogReader& reader) { reader.read_records(from, saved, take); });
-  }
+  session.read_records(saved, [&](std::string_view records) { file.append(records); });
   file.finish_durably();
 }
 

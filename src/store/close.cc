@@ -151,19 +151,26 @@ class Holdings {
   std::vector<Copy> copies_;
 };
 
-void fill(const std::vector<fs::path>& folders, const std::string& run,
-          const std::function<void(const TakeRecords&)>& read_log) {
-  for (const fs::path& folder : folders) {
-    const std::unique_ptr<Disk> disk = open_data_folder(folder);
-    RunFiles files(*disk, run);
-    RunState state;
-    read_log([&](std::string_view records) {
-      const Mark from = state.committed();
-      *state.mutable_committed() = extend(from, records);
-      files.save(state, from.bytes(), records);
-    });
+// Writes a run's records, as they are read, to several new data folders.
+class NewCopies {
+ public:
+  NewCopies(const std::vector<fs::path>& folders, const std::string& run) {
+    for (const fs::path& folder : folders) {
+      files_.emplace_back(*disks_.emplace_back(open_data_folder(folder)), run);
+    }
   }
-}
+
+  void operator()(std::string_view records) {
+    const Mark from = state_.committed();
+    *state_.mutable_committed() = extend(from, records);
+    for (RunFiles& files : files_) files.save(state_, from.bytes(), records);
+  }
+
+ private:
+  std::vector<std::unique_ptr<Disk>> disks_;
+  std::vector<RunFiles> files_;
+  RunState state_;
+};
 
 }  // namespace
 
@@ -199,14 +206,16 @@ void copy_to_new_stores(const std::vector<fs::path>& folders, const std::string&
                         const std::vector<fs::path>& copies) {
   Holdings holdings(folders, InUse::kRead);
   holdings.load(run);
-  fill(copies, run, [&](const TakeRecords& take) { holdings.read(run, take); });
+  NewCopies write(copies, run);
+  holdings.read(run, std::ref(write));
 }
 
 void copy_to_new_stores(const net::Cluster& cluster, const std::string& run,
                         const std::vector<fs::path>& copies) {
   Session session(client_options(cluster), Directory(cluster.stores), run);
   const Mark saved = session.find_saved(Session::Stores::kAny);
-  fill(copies, run, [&](const TakeRecords& take) { session.read_records(saved, take); });
+  NewCopies write(copies, run);
+  session.read_records(saved, std::ref(write));
 }
 
 Closed close_from_folders(const std::vector<fs::path>& folders, std::string run,
