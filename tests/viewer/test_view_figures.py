@@ -188,3 +188,16 @@ def test_a_groups_figures_are_of_that_group_alone(laggard, page, samples, couple
     assert page.texts("#step button .name")[0] == f"rank {192 + values[50].argmax()}"
     assert "mean of 64 ranks" in page.text("#step") and "rank 192" in page.hover(0.5, 0.008)
     assert max(durations(page.open(coupled + "#group=ice&show=over-mean").text("#scale"))) < 5e6
+
+
+def test_the_report_as_a_page_draws_a_hang_at_its_time(page, samples, laggard):
+    laggard("report", samples / "ticked.lag", "--html", "page.html")
+    page.browser.get((laggard.folder / "page.html").as_uri())
+    bars = page.each("[aria-label='Imbalance over time'] .mean", """{
+        const [bar, axis] = [node, node.parentNode].map((part) => part.getBoundingClientRect());
+        return [bar.height / axis.height, (bar.left - axis.left) / axis.width, (bar.right - axis.left) / axis.width];
+    }""")
+    tall = [(left, right) for height, left, right in bars if height > 0.5]
+    # Of 240 short ticks' worth of time, the hang fills those from 100 to 110.
+    assert (tall[0][0], tall[-1][1]) == pytest.approx((100 / 240, 110 / 240), abs=0.015)
+    assert page.texts(".ends span") == ["0:00.000", "5:07.200"]
