@@ -123,8 +123,10 @@ void Application::plan_ending() {
   }
 }
 
-int64_t Application::draw_value() {
+int64_t Application::draw_value(size_t region) {
   Random& random = world_.random;
+  if (scenario_.noisy_waits)
+    return 1'000'000 + random.below(region == kWaitRegion ? 9'000'000 : 300'000);
   const int64_t ns = scale_ns_ * (levels_ + static_cast<int64_t>(random.below(levels_)));
   return random.one_in(100) ? 3 * ns : ns;
 }
@@ -153,7 +155,7 @@ void Application::take_step(Process& process) {
     if (process.first_entered[region] == number) enter_region(process, region);
   }
   Process::Step& step = process.steps.emplace_back();
-  for (const size_t region : process.regions) step.ns[region] = draw_value();
+  for (const size_t region : process.regions) step.ns[region] = draw_value(region);
   step.ended_at = world_.now();
   step.dropped = dropped;
   deepest_backlog_ = std::max(deepest_backlog_, number + 1 - std::min(number, process.released));

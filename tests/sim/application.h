@@ -64,7 +64,7 @@ class Application {
   void plan_ending();
   void take_step(Process& process);
   bool has_room(const Process& process) const;
-  int64_t draw_value();
+  int64_t draw_value(size_t region);
 
   World& world_;
   const Scenario& scenario_;

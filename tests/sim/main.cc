@@ -36,18 +36,19 @@ void summarise(std::span<const Outcome> outcomes, uint64_t failures) {
   for (const Outcome& outcome : outcomes) {
     total.counts.saved_steps += outcome.counts.saved_steps;
     total.counts.widened_steps += outcome.counts.widened_steps;
+    total.counts.work_steps += outcome.counts.work_steps;
     total.counts.clock_steps += outcome.counts.clock_steps;
     total.counts.changes_of_kind += outcome.counts.changes_of_kind;
     total.counts.gap_steps += outcome.counts.gap_steps;
     total.longest_outage = std::max(total.longest_outage, outcome.longest_outage);
   }
   fmt::print(
-      "{} seeds, {} failed; {} steps saved and checked ({} in widened windows, {} cut by the clock "
-      "with {} changes of kind), {} in gaps; one "
+      "{} seeds, {} failed; {} steps saved and checked ({} in widened windows, {} with work steps, "
+      "{} cut by the clock with {} changes of kind), {} in gaps; one "
       "fault held up saving for at most {} ms\n",
       outcomes.size(), failures, total.counts.saved_steps, total.counts.widened_steps,
-      total.counts.clock_steps, total.counts.changes_of_kind, total.counts.gap_steps,
-      total.longest_outage / 1ms);
+      total.counts.work_steps, total.counts.clock_steps, total.counts.changes_of_kind,
+      total.counts.gap_steps, total.longest_outage / 1ms);
   if (failures > 0) fmt::print("Replay one with: simulation --seed N --verbose\n");
 }
 

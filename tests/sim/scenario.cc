@@ -5,10 +5,21 @@
 #include <array>
 
 namespace laggard::sim {
+namespace {
 
-Scenario Scenario::draw(Random& random) {
-  using enum Kind;
-  using enum Ending;
+// Waits give way before work does only where values take more bytes than the exact lists.
+void crowd_with_noisy_waits(Scenario& s, Random& random) {
+  s.noisy_waits = true;
+  s.ranks = random.between(150, 300);
+  s.settings.tile_ranks = random.pick({64, 128});
+  s.settings.block_steps = std::max(s.settings.block_steps, 16U);
+  s.settings.budget_bytes = 3'000 + s.steps * random.between(200, 400);
+  s.settings.expected_steps = s.steps;
+}
+
+Scenario draw_usual(Random& random) {
+  using enum Scenario::Kind;
+  using enum Scenario::Ending;
   Scenario s;
   s.kind = random.pick({kOneFault, kRoomy, kRoomy, kTight, kTight, kDuel, kDuel});
   s.ranks = random.between(1, 13);
@@ -56,6 +67,16 @@ Scenario Scenario::draw(Random& random) {
     s.settings.expected_seconds = 30;
   }
   return s;
+}
+
+}  // namespace
+
+// Variations have their own source of chance, so that a new one leaves most seeds as they were.
+Scenario Scenario::draw(Random& random) {
+  Scenario scenario = draw_usual(random);
+  Random variation(scenario.storm.count());
+  if (scenario.short_of_budget && variation.one_in(4)) crowd_with_noisy_waits(scenario, variation);
+  return scenario;
 }
 
 std::string Scenario::describe() const {

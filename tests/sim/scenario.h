@@ -25,6 +25,7 @@ struct Scenario {
   uint32_t ring_rows = 1;
   bool patient = false;  // Processes wait for room in their rings.
   bool short_of_budget = false;
+  bool noisy_waits = false;  // And nearly even work.
   uint64_t steps = 0;
   Time step_time{};
   tree::RunSettings settings;

@@ -41,6 +41,12 @@ TEST(Simulation, ASeedReplaysExactly) {
   }
 }
 
+TEST(Simulation, ReachesBlocksThatKeepOnlyTheWorkOfSingleSteps) {
+  uint64_t seed = 0;
+  while (seed < 200 && simulate(seed).counts.work_steps == 0) ++seed;
+  EXPECT_LT(seed, 200);
+}
+
 TEST(Simulation, NoticesDisksThatDoNotSync) {
   const auto at_start = [](Deployment& deployment) {
     deployment.stores[0]->disk->ignores_syncs = true;

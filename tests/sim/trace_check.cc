@@ -5,6 +5,7 @@
 
 #include "format/file_log.h"
 #include "query/block_reader.h"
+#include "query/step_shares.h"
 #include "sim/violation.h"
 
 namespace laggard::sim {
@@ -154,6 +155,23 @@ class TraceCheck {
   void decode(const query::BlockReader& reader) {
     tiles_.resize(trace_.tiling().tiles());
     for (uint32_t tile = 0; tile < tiles_.size(); ++tile) reader.decode_tile(tile, tiles_[tile]);
+    if (reader.block().shape.work_steps) decode_work_steps(reader);
+  }
+
+  void decode_work_steps(const query::BlockReader& reader) {
+    query::TileSelection work;
+    for (size_t region = 0; region < kRegionNames.size(); ++region) {
+      const auto column = trace_.column_of(kRegionNames[region]);
+      if (column && region != kWaitRegion) work.columns.push_back(*column);
+    }
+    work_tiles_.clear();
+    for (uint32_t tile = 0; tile < tiles_.size(); ++tile) {
+      Grid& steps = work_tiles_.emplace_back(reader.block().shape.saved_steps(),
+                                             kRegionNames.size(), tiles_[tile].ranks());
+      query::decode_steps(reader, tile, work, [&](size_t step, size_t column, auto ns) {
+        std::ranges::copy(ns, steps.line(step, column).begin());
+      });
+    }
   }
 
   void check_tallies(const query::BlockReader& reader, const Tallies& tallies, size_t row,
@@ -173,23 +191,27 @@ class TraceCheck {
     check_tally(tallies.total_work(row), work, steps.first);
   }
 
-  void check_values(const query::Window& window, const query::Block& block) const {
-    const Truth truth = truth_of(window.steps);
+  // `tiles` are those of `layer`, whose `plane` covers `steps`.
+  void check_values(const query::Block& block, Layer layer, const std::vector<Grid>& tiles,
+                    size_t plane, StepRange steps) const {
+    const bool of_steps = layer == Layer::kWorkSteps;
+    const Truth truth = truth_of(steps);
     int64_t window_max = 0;
     for (const Values& ns : truth) window_max = std::max(window_max, std::ranges::max(ns));
     for (size_t region = 0; region < kRegionNames.size(); ++region) {
       const auto column = trace_.column_of(kRegionNames[region]);
-      if (!column) continue;
+      if (!column || (of_steps && region == kWaitRegion)) continue;
       const std::vector<int64_t> ns = region_of(truth, region);
-      double allowed = 0.02 * window_max;
+      double allowed = std::max(0.02, of_steps ? block.shape.step_ppm / 1e6 : 0) * window_max;
       if (const auto ppm = block.shape.bounds.ppm_of(block.region_of(*column).value_or(0))) {
-        allowed = std::min(allowed, *ppm / 1e6 * std::ranges::max(ns) * (1 + 1e-12));
+        allowed = std::min(allowed, *ppm / 1e6 * std::ranges::max(ns));
       }
-      for (const Grid& tile : tiles_) {
+      for (const Grid& tile : tiles) {
         uint32_t rank = tile.ranks().first;
-        for (const int64_t decoded : tile.line(window.plane, *column)) {
-          require(std::abs(decoded - ns[rank]) <= allowed, "rank {} at step {} reads {}, not {}",
-                  rank, window.steps.first, decoded, ns[rank]);
+        for (const int64_t decoded : tile.line(plane, *column)) {
+          require(std::abs(decoded - ns[rank]) <= allowed * (1 + 1e-12),
+                  "rank {} at {}step {} reads {}, not {}", rank, of_steps ? "the single " : "",
+                  steps.first, decoded, ns[rank]);
           ++rank;
         }
       }
@@ -200,12 +222,17 @@ class TraceCheck {
     const BlockShape& shape = reader.block().shape;
     require(scenario_.short_of_budget || (!shape.widened() && shape.bounds.region_ppm == 100'000),
             "step {} lost detail to an ample budget", window.steps.first);
-    check_values(window, reader.block());
+    check_values(reader.block(), Layer::kWindows, tiles_, window.plane, window.steps);
     check_tallies(reader, reader.summary().windows, window.plane, window.steps);
     for (uint64_t i = 0; i < window.steps.count; ++i) {
       const uint64_t step = window.steps.first + i;
       require(trace_.times(window)[i].label == Application::label_of(step),
               "step {} has a wrong label", step);
+      if (shape.work_steps) {
+        check_values(reader.block(), Layer::kWorkSteps, work_tiles_, window.step_plane + i,
+                     {step, 1});
+        ++counts_.work_steps;
+      }
       if (shape.widened() && shape.step_lists) {
         check_tallies(reader, reader.summary().steps, window.step_plane + i, {step, 1});
       }
@@ -220,6 +247,7 @@ class TraceCheck {
   const std::vector<Process>& processes_;
   const Time healed_at_;
   std::vector<Grid> tiles_;
+  std::vector<Grid> work_tiles_;
   TraceCounts counts_;
 };
 

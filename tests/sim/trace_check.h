@@ -11,6 +11,7 @@ namespace laggard::sim {
 struct TraceCounts {
   uint64_t saved_steps = 0;
   uint64_t widened_steps = 0;
+  uint64_t work_steps = 0;  // Of those, or beside them, with the work of each single step.
   uint64_t gap_steps = 0;
   uint64_t clock_steps = 0;
   uint64_t changes_of_kind = 0;
