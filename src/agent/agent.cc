@@ -72,9 +72,10 @@ Agent::Agent(net::Io& io, net::Cluster cluster, std::string host,
       heard_at_(io.now() - kSuspicion),
       in_touch_since_(io.now()) {}
 
-void Agent::on_message(const net::Address&, net::Service service, std::string_view bytes) {
+void Agent::on_message(const net::Address& from, net::Service service, std::string_view bytes) {
   const auto message = open_message(service, bytes, cluster_.run);
   if (!message) return;
+  if (from == cluster_.supervisor) return follow_plan(plan_.learn(message->plan()));
   if (io_.now() - heard_at_ >= kSuspicion) {
     in_touch_since_ = io_.now();
     for (auto& [tile, stream] : streams_) stream.due_at = net::kAtOnce;
@@ -196,6 +197,7 @@ void Agent::recut() {
 }
 
 void Agent::follow_plan(Plan::Change change) {
+  if (change.addresses) plan_.relocate(cluster_);
   if (change.owners && plan_.schedule() != schedule_) recut();
   if (change.owners) adopt_rings();
   if (!change.owners && !change.settled) return;
@@ -473,6 +475,8 @@ void Agent::look_for_plan() {
   if (++unanswered_hellos_ > kContacts) {
     first_contact_ += kContacts;
     unanswered_hellos_ = 1;
+    if (!cluster_.supervisor.empty() && unanswered_for() >= kReconnection)  // All may have moved.
+      post(io_, cluster_.supervisor, cluster_.run, plan_, message);
   }
   const uint32_t contact = first_contact_ + hellos_++ % kContacts;
   hello_sent_at_ = now;

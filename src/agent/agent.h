@@ -91,7 +91,7 @@ class Agent : public net::Node {
   net::Time unreachable_for(const Stream& stream) const;
 
   net::Io& io_;
-  const net::Cluster cluster_;
+  net::Cluster cluster_;
   const std::string host_;
   std::map<uint32_t, std::string> other_hosts_;  // By rank.
   const std::unique_ptr<RingFinder> finder_;

@@ -20,6 +20,7 @@ void ClusterFlags::add_to(CLI::App& app) {
   add("--secret-file", flags_.secret_file, "FILE", "The file that holds the cluster's secret");
   add("--run", flags_.run, "NAME", "The run's name on the stores");
   app.add_option("--run-identity", flags_.run_identity)->group("");  // From `run` to its roles.
+  app.add_option("--supervisor", flags_.supervisor)->group("");
 }
 
 net::Cluster ClusterFlags::cluster() const {
@@ -35,6 +36,7 @@ net::Cluster ClusterFlags::cluster() const {
     cluster.run_identity.clear();
   }
   if (!flags_.run_identity.empty()) cluster.run_identity = flags_.run_identity;
+  cluster.supervisor = flags_.supervisor;
 
   if (cluster.stores.size() != 3) {
     throw Error("a cluster needs three stores, not {}: give --cluster or --stores",

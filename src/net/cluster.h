@@ -20,6 +20,8 @@ struct Cluster {
   std::filesystem::path trace_file = {};
   // The cluster file that this was read from, if any. It is rewritten when a role moves.
   std::filesystem::path file = {};
+  // Under `laggard run`, this host's. It knows where roles have moved. It is in no file.
+  Address supervisor = {};
 };
 
 struct HostAndPort {

@@ -36,6 +36,11 @@ void Directory::learn(uint32_t index, const Member& member) {
   if (is_later(member, members_.at(index))) members_[index] = member;
 }
 
+void Directory::reconfigure(uint32_t index, const net::Address& address) {
+  if (std::exchange(configured_.at(index), address) != address && this->address(index) != address)
+    members_[index].Clear();
+}
+
 const net::Address& Directory::address(uint32_t index) const {
   return member(index).generation() > 0 ? member(index).address() : configured_address(index);
 }

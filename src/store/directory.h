@@ -28,6 +28,10 @@ class Directory {
   void learn(const Members& members);
   void learn(uint32_t index, const Member& member);
 
+  // As if `address` had been configured. What it had learnt of that place may be older, so it asks
+  // there until it learns again.
+  void reconfigure(uint32_t index, const net::Address& address);
+
   const Member& member(uint32_t index) const { return members_.at(index); }
   bool has_members(const Members& members) const {
     return std::ranges::equal(members, members_, is_same);

@@ -75,7 +75,6 @@ struct Proposer::State {
     Ask ask;
     ask.set_intent(intent);
     ask.set_epoch(epoch);
-    ask.set_answers_doubts(true);
     *ask.mutable_chosen() = chosen;
     if (piece) *ask.mutable_piece() = std::move(*piece);
     const uint64_t serial = quorum.ask(store, std::move(ask));
@@ -379,6 +378,12 @@ net::Time Proposer::heard_at() const {
   std::array links = state_->links;
   std::ranges::sort(links, std::greater{}, &Link::heard_at);
   return links[1].heard_at;
+}
+
+void Proposer::expect_stores_at(const std::vector<net::Address>& stores) {
+  state_->excuse_silence();
+  for (uint32_t store = 0; store < kStores; ++store)
+    state_->directory.reconfigure(store, stores.at(store));
 }
 
 void Proposer::set_patience(net::Time patience) { state_->patience = patience; }

@@ -29,6 +29,8 @@ class Proposer {
   net::Time idle_until() const;
   // When it last had word from two stores.
   net::Time heard_at() const;
+  // Only a leader hears of replacements from the stores, and it may have to start over.
+  void expect_stores_at(const std::vector<net::Address>& stores);
   // How long it goes on without two stores, if not for a lease.
   void set_patience(net::Time patience);
   // After a pause of this process, in which it could hear no store.

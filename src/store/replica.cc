@@ -49,7 +49,7 @@ void Replica::on_ask(const net::Address& from, Ask& ask) {
   promise_ = ask.epoch();
   leader_ = from;
   leader_heard_at_ = context_.io.now();
-  led_until_ = ask.answers_doubts() ? net::kNoDeadline : leader_heard_at_ + kLease;
+  led_until_ = net::kNoDeadline;  // Until it leaves a doubt unanswered.
   if (ask.has_piece()) receive(ask.epoch(), *ask.mutable_piece());
 }
 

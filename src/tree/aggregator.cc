@@ -229,6 +229,10 @@ void Aggregator::reply_to_root(bool only_with_news) {
 void Aggregator::learn(const wire::Plan& plan) {
   const uint64_t epoch = plan_.wire().epoch();
   const Plan::Change change = plan_.learn(plan);
+  if (change.addresses) {
+    plan_.relocate(cluster_);
+    log_.expect_stores_at(cluster_.stores);
+  }
   if (plan_.wire().epoch() != epoch) epoch_learnt_at_ = io_.now();
   if (root_ && plan_.wire().epoch() > root_->plan().epoch()) {
     log_.resign();

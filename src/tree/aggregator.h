@@ -58,7 +58,7 @@ class Aggregator final : public net::Node, private Outbox {
   void tell_others(const wire::Message& message);
 
   net::Io& io_;
-  const net::Cluster cluster_;
+  net::Cluster cluster_;
   const uint32_t index_;
   const RunSettings settings_;
   CrashGuard* const guard_;

@@ -24,7 +24,7 @@ class RootWatcher : public net::Node {
   void on_message(const net::Address&, net::Service service, std::string_view bytes) override {
     auto message = open_message(service, bytes, cluster_.run);
     if (!message) return;
-    plan_.learn(message->plan());
+    if (plan_.learn(message->plan()).addresses) plan_.relocate(cluster_);
     if (message->has_status() && plan_.wire().epoch() == message->plan().epoch()) {
       answered_at_ = loop_.now();
       latest_ = std::move(message);
@@ -64,7 +64,7 @@ class RootWatcher : public net::Node {
   }
 
   net::EventLoop loop_;
-  const net::Cluster cluster_;
+  net::Cluster cluster_;
   Plan plan_;
   std::optional<wire::Message> latest_;
   net::Time answered_at_, asked_at_{}, searched_at_{};

@@ -8,7 +8,8 @@ add_executable(simulation main.cc)
 target_link_libraries(simulation PRIVATE laggard_sim CLI11::CLI11)
 laggard_test(simulation_test
              SOURCES failover_test.cc launches_test.cc log_test.cc simulation_test.cc
-                     many_hosts_test.cc prober_test.cc replacements_test.cc uncodable_test.cc
+                     lost_hosts_test.cc many_hosts_test.cc prober_test.cc replacements_test.cc
+                     uncodable_test.cc
              LIBRARIES laggard_sim)
 
 # Sanitizers make a seed some twenty times slower.

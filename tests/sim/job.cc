@@ -77,8 +77,10 @@ std::vector<launch::wire::RingSet> JobHost::look_at_rings() {
 
 void JobHost::run_roles(const launch::wire::Launch& launch, const std::vector<Duty>& duties) {
   cluster_ = launch::cluster_of(launch);
+  cluster_.supervisor = name;
   for (auto& [address, role] : roles_) {
-    if (role.running && std::ranges::count(duties, role.duty.key, &Duty::key) == 0) stop(role);
+    if (role.running && std::ranges::count(duties, role.duty.address, &Duty::address) == 0)
+      stop(role);
   }
   for (const Duty& duty : duties) {
     const net::Address address = duty.role == Duty::Role::kAgent ? name + ":agent" : duty.address;
@@ -97,6 +99,7 @@ void JobHost::run_roles(const launch::wire::Launch& launch, const std::vector<Du
 }
 
 std::unique_ptr<net::Node> JobHost::start_role(Machine& machine, const Duty& duty) {
+  ++job_.starts[machine.address()];
   if (duty.role == Duty::Role::kAgent) {
     return std::make_unique<tree::Agent>(machine, cluster_, name,
                                          job_.application.rings_of(*ring_host));

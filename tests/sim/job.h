@@ -104,6 +104,7 @@ class Job {
   JobHost head;
   std::map<const Machine*, JobHost*> host_of;
   std::vector<MemoryDisk*> disks;
+  std::map<net::Address, int> starts;  // Of each role.
 
   std::vector<launch::wire::LaunchNote> notes;  // The coordinator's.
   std::optional<launch::wire::Assignment> first_assignment;

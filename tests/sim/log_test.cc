@@ -143,24 +143,6 @@ TEST_F(Log, ACandidateTakesOverSoonAfterTheLeaseEnds) {
   EXPECT_GE(writer(candidate).records(), records);
 }
 
-TEST_F(Log, WritersOfRelease10TakeOverFromEachOther) {
-  world_.tamper = [](net::Service, net::Bytes& bytes) {
-    store::Message message = store::parse(*bytes).value();
-    if (!message.has_ask()) return;
-    store::Ask& ask = *message.mutable_ask();
-    ask.clear_answers_doubts();
-    if (ask.intent() == store::Ask::CANVASS) ask.set_intent(store::Ask::LOOK);
-    bytes = net::serialize(message);
-  };
-  Machine& leader = add_writer();
-  wait(1s);
-  const Machine& candidate = add_writer();
-  EXPECT_TRUE(saves_undisturbed(leader));
-  leader.pause(1h);
-  wait(store::kLease + 300ms);
-  EXPECT_TRUE(writer(candidate).leads());
-}
-
 TEST_F(Log, APausedStoreDelaysNothingAndIsSentOnePieceAtMost) {
   const Machine& leader = add_writer();
   wait(1s);

@@ -189,12 +189,13 @@ Role HostPlatform::role_for(const wire::Launch& launch, const Duty& duty) {
     flags.insert(flags.end(), launch.settings().begin(), launch.settings().end());
     role = folder.aggregator(flags, duty.index);
   } else {
+    flags.push_back("--supervisor=" + loop_.listening_address());
     role = folder.agent(flags, host_, ring_sets_.at(duty.index).folder);
     role.log = folder.logs() / fmt::format("agent-{}.log", host_);  // NFS cannot share appends.
   }
   role.log = writer_.log_for(role.log);
   role.input = secret_.path();
-  role.key = duty.key;
+  role.key = duty.address;
   return role;
 }
 

@@ -16,7 +16,7 @@ using Places = google::protobuf::RepeatedPtrField<wire::Place>;
 
 void merge_places(Places& places, const Places& others) {
   const auto order = [](const wire::Place& place) {
-    return std::tuple(place.generation(), place.supervisor(), place.address());
+    return std::tuple(place.generation(), place.address(), place.supervisor());
   };
   for (int index = 0; index < places.size(); ++index) {
     wire::Place& place = places[index];
@@ -45,12 +45,6 @@ std::vector<net::Address> addresses_of(const Places& places) {
   std::vector<net::Address> addresses;
   for (const wire::Place& place : places) addresses.push_back(place.address());
   return addresses;
-}
-
-uint64_t digest_of(const std::vector<net::Address>& addresses) {
-  uint64_t digest = 0;
-  for (const net::Address& address : addresses) digest = 31 * digest + format::checksum(address);
-  return digest;
 }
 
 }  // namespace
@@ -97,10 +91,13 @@ bool replacement_may_have_started(const wire::Assignment& assignment, uint32_t s
   return assignment.replacements(store).cleared() > last_settled(assignment, store);
 }
 
+const wire::Place& holder_of(const wire::Assignment& assignment, uint32_t place) {
+  return place < kStores ? assignment.stores(place) : assignment.aggregators(place - kStores);
+}
+
 const wire::Place& latest_in(const wire::Assignment& assignment, uint32_t place) {
-  if (place >= kStores) return assignment.aggregators(place - kStores);
-  const wire::Place* replacement = replacement_of(assignment, place);
-  return replacement ? *replacement : assignment.stores(place);
+  const wire::Place* replacement = place < kStores ? replacement_of(assignment, place) : nullptr;
+  return replacement ? *replacement : holder_of(assignment, place);
 }
 
 uint64_t next_generation(const wire::Assignment& assignment, uint32_t place) {
@@ -135,6 +132,19 @@ net::Cluster cluster_of(const wire::Launch& launch) {
           .run_identity = launch.identity()};
 }
 
+tree::wire::Plan plan_of(const wire::Assignment& assignment) {
+  tree::wire::Plan plan;
+  for (uint32_t place = 0; place < place_count(assignment); ++place) {
+    const wire::Place& holder = holder_of(assignment, place);
+    if (holder.generation() == 0) continue;
+    tree::wire::Move& move = *plan.add_moves();
+    move.set_place(place);
+    move.set_generation(holder.generation());
+    move.set_address(holder.address());
+  }
+  return plan;
+}
+
 std::string store_name(uint32_t index, uint64_t generation) {
   return generation == 0 ? fmt::format("store{}", index)
                          : fmt::format("store{}.{}", index, generation);
@@ -145,26 +155,19 @@ std::vector<Duty> duties_of(const wire::Launch& launch, const net::Address& self
   const wire::Assignment& assignment = launch.assignment();
   if (assignment.has_outcome() || (assignment.abandoned() && !assignment.ended())) return {};
   std::vector<Duty> duties;
-  const auto add = [&](Duty::Role role, uint32_t index, const wire::Place& place, uint64_t peers) {
-    if (place.supervisor() != self) return;
-    duties.push_back({role, index, place.generation(), place.address(),
-                      fmt::format("{} {} {:x}", place.address(), place.generation(), peers)});
+  const auto add = [&](Duty::Role role, uint32_t index, const wire::Place& place) {
+    if (place.supervisor() == self)
+      duties.push_back({role, index, place.generation(), place.address()});
   };
   // A store goes on until its replacement is filled, in case that never happens.
   for (uint32_t store = 0; store < kStores && !launch.lasting_stores(); ++store) {
-    add(Duty::Role::kStore, store, assignment.stores(store), 0);
+    add(Duty::Role::kStore, store, assignment.stores(store));
     const wire::Place* replacement = replacement_of(assignment, store);
-    if (replacement && replacement_may_start) add(Duty::Role::kStore, store, *replacement, 0);
+    if (replacement && replacement_may_start) add(Duty::Role::kStore, store, *replacement);
   }
-  const net::Cluster cluster = cluster_of(launch);
-  const uint64_t aggregators = digest_of(cluster.aggregators);
-  for (int index = 0; index < assignment.aggregators_size(); ++index) {
-    add(Duty::Role::kAggregator, index, assignment.aggregators(index),
-        aggregators + digest_of(cluster.stores));
-  }
-  if (ring_set) {
-    duties.push_back({Duty::Role::kAgent, *ring_set, 0, {}, fmt::format("{:x}", aggregators)});
-  }
+  for (int index = 0; index < assignment.aggregators_size(); ++index)
+    add(Duty::Role::kAggregator, index, assignment.aggregators(index));
+  if (ring_set) duties.push_back({Duty::Role::kAgent, *ring_set, 0, {}});
   return duties;
 }
 

@@ -9,6 +9,7 @@
 #include "launch/launch.pb.h"
 #include "net/cluster.h"
 #include "store/protocol.h"
+#include "tree/wire/plan.h"
 
 namespace laggard::launch {
 
@@ -27,6 +28,7 @@ uint32_t place_count(const wire::Assignment& assignment);
 const wire::Place* replacement_of(const wire::Assignment& assignment, uint32_t store);
 // It, or an earlier one that it follows. The old store may then be retired already.
 bool replacement_may_have_started(const wire::Assignment& assignment, uint32_t store);
+const wire::Place& holder_of(const wire::Assignment& assignment, uint32_t place);
 // The replacement if there is one, or else the holder.
 const wire::Place& latest_in(const wire::Assignment& assignment, uint32_t place);
 uint64_t next_generation(const wire::Assignment& assignment, uint32_t place);
@@ -36,20 +38,19 @@ bool has_other_replacement(const wire::Assignment& assignment, uint32_t store);
 wire::Launch later_launch(wire::Launch launch, uint32_t number);
 // Without the secret, which each host has for itself.
 net::Cluster cluster_of(const wire::Launch& launch);
+// With nothing but the roles that have moved. The others learn of those as they run.
+tree::wire::Plan plan_of(const wire::Assignment& assignment);
 // The name of a store's folder and log: "store1", and "store1.2" for its second replacement.
 std::string store_name(uint32_t index, uint64_t generation);
 
-// One process that a host must keep running.
+// One process that a host must keep running. No two of a launch's have one address.
 struct Duty {
   enum class Role { kStore, kAggregator, kAgent };
 
   Role role = Role::kAgent;
   uint32_t index = 0;  // Among the stores, the aggregators or the host's ring sets.
   uint64_t generation = 0;
-  net::Address address;
-  // A process goes on while this stays the same. Stores follow each other's moves by themselves.
-  // Aggregators and agents keep nothing that matters, and start again when their peers move.
-  std::string key;
+  net::Address address;  // Empty for the agent.
 };
 
 // Those of the host whose supervisor is at `self`. A replacement's counts only if

@@ -40,7 +40,7 @@ void Coordinator::on_message(const net::Address& from, net::Service service,
   for (Launch& launch : launches_) {
     if (!launch.supervisor) continue;
     if (!message) {
-      launch.supervisor->on_answer(from, service, bytes);
+      launch.supervisor->on_role_message(from, service, bytes);
     } else if (message->launch() == launch.supervisor->launch().number()) {
       launch.supervisor->on_message(from, *message);
     }

@@ -26,7 +26,8 @@ HostNode::HostNode(net::Io& io, Platform& platform, Identity self, uint32_t laun
 void HostNode::on_message(const net::Address& from, net::Service service, std::string_view bytes) {
   const std::optional<wire::Message> message = open_message(service, bytes);
   if (!message) {
-    for (auto& [number, supervisor] : supervisors_) supervisor.on_answer(from, service, bytes);
+    for (auto& [number, supervisor] : supervisors_)
+      supervisor.on_role_message(from, service, bytes);
   } else if (message->has_welcome()) {
     take_welcome(message->welcome());
   } else if (const auto found = supervisors_.find(message->launch()); found != supervisors_.end()) {

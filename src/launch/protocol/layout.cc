@@ -39,6 +39,10 @@ std::vector<std::string> around_one_spare(const Allocation& hosts, uint32_t tile
 
 uint32_t aggregators_for(uint32_t tiles) { return (tiles + kMaxTilesEach - 1) / kMaxTilesEach + 1; }
 
+bool can_lose(uint32_t lost, uint32_t aggregators) {
+  return (aggregators - lost) * tree::kTilesInAGigabyte >= aggregators * kMaxTilesEach;
+}
+
 std::vector<std::string> place_stores(const Allocation& hosts) {
   std::vector<std::string> names = by_preference(hosts);
   const std::string shared = hosts.busy.empty() ? names.front() : hosts.busy.back();

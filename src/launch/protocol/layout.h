@@ -12,6 +12,9 @@ inline constexpr uint32_t kMaxAggregatorsOnHost = 16;
 // Enough that none holds more than eight tiles, and one more to take over.
 uint32_t aggregators_for(uint32_t tiles);
 
+// Whether the rest of that many can hold the tiles of those that are `lost`.
+bool can_lose(uint32_t lost, uint32_t aggregators);
+
 struct Allocation {
   std::vector<std::string> spare;  // Hosts without a process of the application.
   std::vector<std::string> busy;

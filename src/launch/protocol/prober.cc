@@ -29,6 +29,7 @@ void Prober::probe(bool end_run) {
     if (const wire::Place* replacement = replacement_of(assignment, store))
       probe_store(replacement->address());
   }
+  plan_.learn(plan_of(assignment));  // It goes with the questions, and from there to all.
   tree::wire::Message message;
   message.mutable_ask()->set_end_run(end_run);
   const tree::wire::Plan& plan = plan_.wire();

@@ -85,7 +85,9 @@ const SupervisorReports::Sender* Replacer::choose_for(uint32_t place) const {
     const bool has_failed =
         report.supervisor() == latest_in(assignment, place).supervisor() ||
         (last != invited_.end() && report.supervisor() == last->second.supervisor);
-    return std::tuple((report.own_signs() & wire::UNWARNED) == 0, has_failed,
+    // The aggregators elsewhere must be able to take over all tiles at once if this host is lost.
+    const bool is_one_basket = !is_store && !can_lose(count + 1, assignment.aggregators_size());
+    return std::tuple((report.own_signs() & wire::UNWARNED) == 0, has_failed, is_one_basket,
                       is_store ? count : count / kMaxAggregatorsOnHost, !is_spare(report), count);
   };
   std::vector<const SupervisorReports::Sender*> hosts;

@@ -22,7 +22,14 @@ Supervisor::Supervisor(net::Io& io, Platform& platform, Identity self, wire::Lau
   LAGGARD_CHECK(is_well_formed(assignment()));
 }
 
-void Supervisor::on_answer(const net::Address& from, net::Service service, std::string_view bytes) {
+void Supervisor::on_role_message(const net::Address& from, net::Service service,
+                                 std::string_view bytes) {
+  if (const auto message = tree::open_message(service, bytes, launch_.run());
+      message && message->has_hello()) {
+    tree::Plan plan(assignment().aggregators_size());
+    plan.learn(plan_of(assignment()));
+    return tree::post(io_, from, launch_.run(), plan, {});
+  }
   if (!prober_) return;
   notice_pause();
   prober_->on_message(from, service, bytes);

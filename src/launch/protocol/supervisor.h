@@ -38,8 +38,8 @@ class Supervisor {
  public:
   Supervisor(net::Io& io, Platform& platform, Identity self, wire::Launch launch);
 
-  // For the answers of stores and aggregators.
-  void on_answer(const net::Address& from, net::Service service, std::string_view bytes);
+  // For what stores, aggregators and its own agent say.
+  void on_role_message(const net::Address& from, net::Service service, std::string_view bytes);
   void on_message(const net::Address& from, const wire::Message& message);
   void on_tick(const Circumstances& circumstances);
   // Takes from `assignment` what is news, and acts on it.

@@ -19,10 +19,6 @@ std::string place_name(uint32_t place) {
                          : fmt::format("aggregator {}", place - kStores);
 }
 
-const wire::Place& holder_of(const wire::Assignment& assignment, uint32_t place) {
-  return place < kStores ? assignment.stores(place) : assignment.aggregators(place - kStores);
-}
-
 uint32_t first_own_place(const wire::Launch& launch) {
   return launch.lasting_stores() ? kStores : 0;
 }

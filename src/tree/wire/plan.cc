@@ -18,12 +18,15 @@ Plan::Change Plan::learn(const wire::Plan& other) {
   if (!is_valid(other)) return {};
   const Change change{.owners = std::pair(other.epoch(), other.version()) >
                                 std::pair(plan_.epoch(), plan_.version()),
-                      .settled = other.released() > released() || (other.ended() && !ended())};
+                      .settled = other.released() > released() || (other.ended() && !ended()),
+                      .addresses = learn_moves(other)};
   const uint64_t released = std::max(plan_.released(), other.released());
   const uint64_t saved_through = std::max(plan_.saved_through(), other.saved_through());
   const bool ended = plan_.ended() || other.ended();
   if (change.owners) {
+    auto moves = std::move(*plan_.mutable_moves());
     plan_ = other;
+    *plan_.mutable_moves() = std::move(moves);
     present_.clear();
     for (uint32_t aggregator = 0; aggregator < aggregators_; ++aggregator) {
       if (!std::ranges::binary_search(plan_.absent(), aggregator)) present_.push_back(aggregator);
@@ -39,6 +42,38 @@ Plan::Change Plan::learn(const wire::Plan& other) {
   plan_.set_saved_through(saved_through);
   plan_.set_ended(ended);
   return change;
+}
+
+bool Plan::learn_moves(const wire::Plan& other) {
+  const auto order = [](const wire::Move& move) {
+    return std::pair(move.generation(), std::string_view(move.address()));
+  };
+  auto& moves = *plan_.mutable_moves();
+  bool is_news = false;
+  for (const wire::Move& move : other.moves()) {
+    const auto known = std::ranges::lower_bound(moves, move.place(), {}, &wire::Move::place);
+    if (known == moves.end() || known->place() != move.place()) {
+      *moves.Add() = move;
+      std::ranges::sort(moves.pointer_begin(), moves.pointer_end(), {}, &wire::Move::place);
+    } else if (order(move) > order(*known)) {
+      *known = move;
+    } else {
+      continue;
+    }
+    is_news = true;
+  }
+  return is_news;
+}
+
+void Plan::relocate(net::Cluster& cluster) const {
+  const size_t stores = cluster.stores.size();
+  for (const wire::Move& move : plan_.moves()) {
+    if (move.place() < stores) {
+      cluster.stores[move.place()] = move.address();
+    } else if (move.place() - stores < cluster.aggregators.size()) {
+      cluster.aggregators[move.place() - stores] = move.address();
+    }
+  }
 }
 
 bool Plan::is_valid(const wire::Plan& other) const {

@@ -27,12 +27,15 @@ class Plan {
   struct Change {
     bool owners = false;
     bool settled = false;
+    bool addresses = false;
   };
 
   explicit Plan(uint32_t aggregators) : aggregators_(aggregators) {}
 
   // Takes from `other` what is newer. Ignores one that is malformed.
   Change learn(const wire::Plan& other);
+  // Puts in the addresses of the roles that have moved.
+  void relocate(net::Cluster& cluster) const;
 
   const wire::Plan& wire() const { return plan_; }
   // Work done under one set of owners counts under no other, so a moved tile cannot count twice.
@@ -61,6 +64,7 @@ class Plan {
 
  private:
   bool is_valid(const wire::Plan& other) const;
+  bool learn_moves(const wire::Plan& other);
   uint32_t home_of(uint32_t tile) const;
 
   uint32_t aggregators_;

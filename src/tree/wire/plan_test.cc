@@ -30,6 +30,27 @@ TEST(Plan, MovesOnlyTheTilesOfAnAbsentAggregatorAndSpreadsThem) {
   EXPECT_EQ(std::ranges::max(tiles), 5);
 }
 
+TEST(Plan, KeepsEachPlacesLatestMoveWhicheverRootItComesWith) {
+  const auto moved = [](uint64_t epoch, uint32_t place, uint64_t generation, const char* address) {
+    wire::Plan plan = plan_of(epoch, 1);
+    wire::Move& move = *plan.add_moves();
+    move.set_place(place);
+    move.set_generation(generation);
+    move.set_address(address);
+    return plan;
+  };
+  Plan plan(2);
+  EXPECT_TRUE(plan.learn(moved(2, 4, 2, "second")).addresses);
+  EXPECT_FALSE(plan.learn(moved(3, 4, 1, "stale")).addresses);
+  EXPECT_TRUE(plan.learn(moved(1, 1, 1, "store")).addresses);
+  plan.learn(moved(4, 5, 1, "no such place"));
+  net::Cluster cluster{
+      .secret_file = {}, .stores = {"a", "b", "c"}, .aggregators = {"d", "e"}, .run = {}};
+  plan.relocate(cluster);
+  EXPECT_EQ(cluster.stores, (std::vector<net::Address>{"a", "store", "c"}));
+  EXPECT_EQ(cluster.aggregators, (std::vector<net::Address>{"d", "second"}));
+}
+
 TEST(Plan, KeepsAnInnerNodeAndItsTilesTogether) {
   Plan plan(2);
   plan.learn(plan_of(1, 1));
