@@ -4,7 +4,7 @@ from collections.abc import Callable
 from typing import Any
 
 import numpy as np
-from fixes import Saving
+from fixes import Fixes, Saving, generality
 from program import Array
 from truth import Marks, Record, Truth, numbers_in
 from words import number, pattern, sentences
@@ -64,6 +64,15 @@ class Reading:
         """The finding's region and steps."""
         return np.asarray(self.line(self.finding["region"])[self.steps()])
 
+    def rest(self) -> Array:
+        """The program's load in the finding's steps, by step, rank and region, once the other findings are fixed."""
+        fixes = Fixes(self.truth)
+        for finding in sorted(self.report["findings"], key=generality):
+            if finding is not self.finding:
+                fixes.fix(finding)
+        steps = self.truth.program_steps(self.finding["first_step"], self.finding["steps"])
+        return np.asarray(fixes.load * fixes.noise)[steps]
+
     def compared(self) -> tuple[Array, Array]:
         """The mean of the finding's ranks and of their peers, in each step of its claim."""
         claim = self.finding["claim"]
@@ -78,12 +87,6 @@ class Reading:
 
     def steps_in(self, length: str) -> float:
         return number(length) / (1 if "step" in length else self.truth.tracing.tick)
-
-    def step_at(self, place: str) -> int:
-        if place.startswith("step"):
-            return int(place.split()[1].split("-")[0])
-        minutes, seconds = place.split()[0].split(":")[-2:]
-        return round((60 * int(minutes) + float(seconds)) * 1e9 / self.truth.tracing.tick)
 
 
 Rule = Callable[..., None]

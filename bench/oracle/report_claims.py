@@ -35,11 +35,6 @@ def share_against(read: Reading, told: str, others: str) -> None:
     read.near("the others' time", others or 0.0, peers.mean() / read.truth.tracing.tick, ESTIMATE, 0.02)
 
 
-@says(r"held the others up")
-def held_up(read: Reading) -> None:
-    read.check("held the others up", read.saving.removed > 0)
-
-
 @says(r"(?<!not at all times) throughout", clause=True)
 def throughout(read: Reading) -> None:
     if read.finding["ranks"] and read.finding["kind"] != "drift":
@@ -55,15 +50,16 @@ def only_then(read: Reading, *_: str) -> None:
         read.check("when", inside.mean() > 0)
 
 
-@says(r"every {L} from {S}", clause=True)
-def periodic(read: Reading, period: str, first: str) -> None:
-    if read.truth.by_ticks:
-        return
-    finding = read.finding
-    excess = read.excess() if finding["ranks"] else read.line(finding["region"]).mean(1)
-    excess = excess[read.steps()]
-    hit = np.arange(len(excess)) % round(read.steps_in(period)) == 0
-    rise = excess[hit] - (np.median(excess[~hit]) if (~hit).any() else 0)
+@says(r"(?:for {L} in )?every {L} from {S}", clause=True)
+def periodic(read: Reading, length: str, period: str, first: str) -> None:
+    """Ticks cut a period unevenly, so there each rise may lie a tick further on."""
+    finding, steps = read.finding, round(read.steps_in(period))
+    excess = (read.excess() if finding["ranks"] else read.line(finding["region"]).mean(1) if finding["claim"]
+              else read.line(finding["region"]).max(1))[read.steps()]
+    width = round(read.steps_in(length)) if length else 1
+    hit = np.arange(len(excess)) % steps < width + (read.truth.by_ticks and width + 1 < steps)
+    usual = np.median(excess[~hit]) if (~hit).any() else 0
+    rise = np.add.reduceat((excess - usual) * hit, np.arange(0, len(excess), steps))
     read.check("period", (rise > 0.2 * rise.mean()).mean() > 0.7 and rise.mean() > 0)
 
 
@@ -87,7 +83,7 @@ def slow_host(read: Reading) -> None:
     read.check("slow in all regions", (values[ranks].mean(0) > 1.01 * np.median(values, 0))[large].all())
 
 
-@says(r"though no slower rank kept them", clause=True)
+@says(r"and the others waited for that", clause=True)
 def slow_transfer(read: Reading) -> None:
     finding, program = read.finding, read.program
     transfers = (program.load * program.noise)[read.truth.program_steps(finding["first_step"], finding["steps"])]
@@ -98,29 +94,25 @@ def slow_transfer(read: Reading) -> None:
 @says(r"most of all in {R}", clause=True)
 def most_of_all(read: Reading, region: str) -> None:
     finding, column = read.finding, read.truth.column(region)
-    values = read.values[read.steps()]
+    values = read.rest() if "apart from" in read.sentence else read.values[read.steps()]
     excess = (values[:, finding["ranks"]].mean(1) if finding["ranks"] else values.max(1)) - values.mean(1)
     if column in read.program.work and finding["kind"] != "slowdown":
         read.check("most of all", excess[:, column].sum() > 0.5 * excess[:, read.program.work].sum(0).max())
 
 
-@says(r"all processes took longer(?: in {R})? .*, by at least (?:{P} of the time|{D}(?: a step)? beside the usual {D})")
-def slowdown(read: Reading, region: str, share: str, extra: str, usual: str) -> None:
-    finding, line = read.finding, read.line(region)
-    usual_line = np.median(line, 0)
-    touched = np.sort(read.span().mean(1))[-finding["touched_steps"]:]
-    steps = finding["first_step"] + np.argsort(read.span().mean(1))[-finding["touched_steps"]:]
-    others = np.delete(line, steps, 0)
-    usual_line = np.median(others, 0) if len(others) else usual_line
-    read.check("all processes", (line[steps].mean(0) > usual_line).mean() > 0.75)
-    if extra:
-        read.near("slowdown", extra, touched.mean() - usual_line.mean(), 0.35)
-
-
-@says(r"all processes got steadily slower.*at last by")
-def steady_slowdown(read: Reading) -> None:
-    early, *_, late = np.array_split(read.span(), 8)
-    read.check("all processes", (late.mean(0) > early.mean(0)).mean() > 0.75)
+@says(r"all processes (?:took longer|got steadily slower).*: (?:{D}(?: a step)?|{P} of the time) on average( at last)?, "
+      r"against (?:{D}|{P}|none) at (?:first|other times)")
+def slowdown(read: Reading, own: str, own_share: str, drift: str, usual: str, usual_share: str) -> None:
+    finding, line = read.finding, read.line(read.finding["region"])
+    steps = numbers_in(finding["claim"]["steps"])
+    part = next(of for of in reversed(read.report["parts"]) if of["first_step"] <= steps[0])
+    others = (np.arange(finding["steps"] // 8 + 1) + finding["first_step"] if drift
+              else np.setdiff1d(np.arange(part["steps"]) + part["first_step"], steps))
+    unit = read.truth.tracing.tick if own_share else 1
+    read.check("all processes", (line[steps].mean(0) > np.median(line[others], 0)).mean() > 0.75)
+    read.near("slowdown", own or own_share, line[steps].mean() / unit, ESTIMATE)
+    read.near("time without a slowdown", usual or usual_share or 0.0, np.median(line[others].mean(1)) / unit, ESTIMATE,
+              0.02 * line[steps].mean() / unit)
 
 
 @says(r"no process worked")
@@ -128,17 +120,10 @@ def standstill(read: Reading) -> None:
     read.check("standstill", read.work[read.finding["first_step"]:].sum(1).mean() < 0.05 * read.work.sum(1).mean())
 
 
-@says(r"(?:run {R} one after another|^They run it one after another(, or it makes them communicate)?)")
-def in_turn(read: Reading, region: str, doubt: str) -> None:
-    read.check("in turn", doubt or any(phase.in_turn and read.truth.column(read.finding["region"]) in phase.work
-                                       for phase in read.program.phases))
-
-
-@says(r"{R} takes each process {D} .*but they then wait {D} more than usual")
-def waits_after(read: Reading, region: str, work: str, wait: str) -> None:
-    span = read.span()
-    ran = span.max(1) > 0
-    read.check("turns", any(abs(number(work) / ns - 1) < 0.35 for ns in (span[ran].mean(), span.mean(1).sum())))
+@says(r"run {R} one after another")
+def in_turn(read: Reading, region: str) -> None:
+    read.check("in turn", any(phase.in_turn and read.truth.column(region) in phase.work
+                              for phase in read.program.phases))
 
 
 @says(r"imbalance(?: in {R})? climbs for about {L}, then falls")
@@ -152,7 +137,7 @@ def sawtooth(read: Reading, region: str, period: str) -> None:
     read.check("sawtooth", np.ptp(teeth) > 0.1 * teeth.max() and (climbs > -0.15 * np.ptp(teeth)).mean() > 0.8)
 
 
-@says(r"extra work.* (?:travels through the ranks|moves from rank to rank)|which one it is changes gradually")
+@says(r"extra work.* (?:travels through the ranks|moves from rank to rank)")
 def moves(read: Reading) -> None:
     span = read.span()[read.span().max(1) > 0]
     over = (span.max(1) - span.mean(1)).mean()
@@ -169,13 +154,6 @@ def path(read: Reading) -> None:
                    f"at {stop['first_step']}")
 
 
-@says(r"^At {S} they have {N} times the mean")
-def times_the_mean(read: Reading, place: str, told: str) -> None:
-    stop = min(read.finding["path"], key=lambda stop: abs(int(stop["first_step"]) - read.step_at(place)))
-    line = read.line(read.finding["region"])[stop["first_step"]:][:stop["steps"]].mean(0)
-    read.near("times the mean", told, line[numbers_in(stop["ranks"])].mean() / line.mean(), ESTIMATE)
-
-
 @says(r"^A rank stays heavy for about {L}")
 def stay(read: Reading, told: str) -> None:
     """A rank is heavy while it is nearer the top than the mean. A stay counts once, or by its length."""
@@ -190,11 +168,16 @@ def stay(read: Reading, told: str) -> None:
     read.check("stay", min(typical) / 2.5 < steps_told < 2.5 * max(typical), f"{typical} steps")
 
 
-@says(r"some process is always behind.* another from one \w+ to the next")
+@says(r"the work is uneven among the processes")
+def uneven(read: Reading) -> None:
+    work = read.rest()[:, :, read.program.work]
+    read.check("uneven work", (work.max(1) - work.mean(1)).sum() > 0.02 * work.mean(1).sum())
+
+
+@says(r"^The slowest is another from one \w+ to the next")
 def changes_each_step(read: Reading) -> None:
-    if not read.sentence.count("apart from the above"):
-        slowest = read.work.argmax(1)
-        read.check("another in each step", (slowest[1:] == slowest[:-1]).mean() < 0.5)
+    slowest = read.rest()[:, :, read.program.work].sum(2).argmax(1)
+    read.check("another in each step", (slowest[1:] == slowest[:-1]).mean() < 0.5)
 
 
 @says(r"ranks differ by degrees")
@@ -213,15 +196,6 @@ def spikes(read: Reading, told: str) -> None:
     read.check("size of stalls", ((over > number(told) / 2.5) & (over < 2.5 * number(told))).any(), f"{over.max():.3g}")
 
 
-@says(r"^Most of those times, one was on host(\d+)")
-def stalls_on_host(read: Reading, host: str) -> None:
-    line = read.span()
-    over = line - np.median(line, 1, keepdims=True) - np.median(line - np.median(line, 1, keepdims=True), 0)
-    hit = over > 0.3 * np.quantile(over.max(1), 0.99)
-    own = hit[:, np.arange(read.program.ranks) // read.program.host_ranks == int(host)]
-    read.check("host of stalls", own.any(1).sum() > 0.4 * hit.any(1).sum())
-
-
 @says(r"^Each does so about every {L}")
 def stalls_recur(read: Reading, told: str) -> None:
     line = read.span() - np.median(read.span(), 1, keepdims=True)
@@ -230,10 +204,22 @@ def stalls_recur(read: Reading, told: str) -> None:
     read.check("period of stalls", len(gaps) and (np.abs(gaps / read.steps_in(told) - 1) < 0.3).mean() > 0.5)
 
 
-@says(r"^(?:That is noise, or work that varies at random|Savings suppose that they meet about every|They waited"
-      r"|That is load that moves, or noise that lingers|Some of the loss is in|It sets the pace once)")
+@says(r"^Some of the loss is in (.*?)(?: and others)?\.$")
+def elsewhere(read: Reading, regions: str) -> None:
+    finding, values = read.finding, read.values[read.steps()]
+    excess = ((values[:, finding["ranks"]].mean(1) if finding["ranks"] else values.max(1)) - values.mean(1)).sum(0)
+    read.check("some of the loss", all(excess[read.truth.column(region)] > 0 for region in regions.split(", ")))
+
+
+@says(r"^(?:Savings suppose that they meet about every|It sets the pace once)")
 def supposition(read: Reading) -> None:
-    """These claim nothing that the sentence before them did not."""
+    """These say how the saving beside them is meant, and are tested with it."""
+
+
+@says(r"^They waited(?:, most of all in {R})?")
+def waited(read: Reading, region: str) -> None:
+    waits = read.values[read.steps()][:, :, read.program.waits].sum((0, 1))
+    read.check("where they waited", not region or read.span().sum() > 0.5 * waits.max())
 
 
 def check_report(truth: Truth, marks: Marks) -> None:

@@ -13,17 +13,17 @@ namespace laggard::analysis {
 // Ranks that could not run, as the scheduler counted.
 std::vector<Cause> take_interference(Replay& replay);
 
-// Losses of all ranks alike, which need no pricing: single steps, spells and drifts in which all
-// were slower, and waiting that comes with a region. The steps of `known` causes are left alone.
-std::vector<Finding> take_long_steps(Replay& replay, std::span<const Cause> known);
-std::vector<Finding> find_slowdowns(const Replay& replay, std::span<const Cause> known);
-std::optional<Finding> find_turns(const Replay& replay, const Regrids& regrids);
+// One or two steps that were long for all ranks. They are set aside.
+void take_long_steps(Replay& replay, std::vector<Cause>& causes);
+
+// Regions that the ranks run one after another.
+void take_turns(Replay& replay, std::vector<Cause>& causes);
 
 // The time that the threads of a rank wait for each other.
 void take_idle_threads(Replay& replay, std::vector<Cause>& causes);
 
 // Load that moves from rank to rank, where fixed sets would cut it into scraps.
-void take_fields(Replay& replay, const Regrids& regrids, std::vector<Cause>& causes);
+std::vector<Cause> take_fields(Replay& replay, const Regrids& regrids);
 
 // Takes a band's moving part away, whatever it is like.
 Cause take_motion(Replay& replay, const Band& band, const Motion& motion);
@@ -40,8 +40,15 @@ std::optional<Cause> take_slow_group(Replay& replay);
 // Joins those that a reader would take for one, such as two fits of the same ranks.
 void join_causes(const Series& series, std::vector<Cause>& causes);
 
+// Gives a field the causes that come and go in its region, and stand no higher. They are its
+// scraps.
+void join_scraps(Cause& field, std::vector<Cause>& causes);
+
 // Whatever stands briefly above its own rank's load, on whichever ranks.
 void take_stalls(Replay& replay, std::vector<Cause>& causes);
+
+// Spells, drifts and recurring steps in which all ranks were slower.
+void take_slowdowns(Replay& replay, std::vector<Cause>& causes);
 
 // Puts them in the order in which to fix them. Those that would save too little are put back and
 // dropped, and the rest stay taken away.

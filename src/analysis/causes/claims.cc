@@ -12,39 +12,32 @@ namespace {
 
 using Kind = Finding::Kind;
 using Shape = When::Shape;
-using Planes = std::vector<std::pair<uint32_t, double>>;  // With the steps that each stands for.
 
 // A part of the run, or of the work, bears a claim out if it shows this share of the excess.
-constexpr double kBorneOut = 0.3;
+constexpr double kBorneOut = 0.35;
+// Nothing is said of "every" step unless this share shows it.
+constexpr double kNearlyAll = 0.85;
 
-Claim measured(const Replay& replay, Claim claim, std::span<const Planes::value_type> planes,
-               bool with_inner = true) {
-  std::vector<size_t> columns;
-  for (size_t column = 0; column < replay.sample.columns(); ++column) {
-    const bool inner =
-        !is_wait(replay.trace, column) &&
-        (!claim.column || (with_inner && lies_within(replay.trace, column, *claim.column)));
-    if (inner || column == claim.column) columns.push_back(column);
-  }
-  std::vector<std::array<double, 2>> means(planes.size());
-  for_each_plane(planes.size(), [&](size_t i) {
-    std::vector<float> sums(replay.sample.ranks());
-    replay.sample.add_up(planes[i].first, columns, sums);
-    means[i] = {mean(gather(sums, claim.ranks)), mean(gather(sums, claim.peers))};
-  });
-  double steps = 0;
-  for (const auto& [plane, weight] : planes) steps += weight;
-  claim.ns = claim.peers_ns = claim.step_ns = 0;
-  for (size_t i = 0; i < planes.size(); ++i) {
-    const Moment& moment = replay.moment(planes[i].first);
-    claim.ns += means[i][0] * planes[i].second / steps;
-    claim.peers_ns += means[i][1] * planes[i].second / steps;
-    claim.step_ns += moment.wall_ns / moment.steps.count * planes[i].second / steps;
-  }
-  return claim;
+// The means of one rank in one step of a plane, which stands for `steps`.
+struct Reading {
+  uint32_t plane = 0;
+  double steps = 1;
+  double ns = 0;
+  double peers_ns = 0;
+};
+using Readings = std::vector<Reading>;
+
+// A region with the work inside it, or all work.
+std::vector<size_t> columns_in(const query::Trace& trace, Where where) {
+  if (where && is_wait(trace, *where)) return {*where};
+  std::vector<size_t> columns = work_columns(trace);
+  std::erase_if(columns, [&](size_t of) { return where && !lies_within(trace, of, *where); });
+  return columns;
 }
 
-Planes planes_of(const Replay& replay, const Cause& cause) {
+// The planes that a cause touched. Short ticks have been averaged with those around them, so of
+// those it is only the ones that share no tick.
+Readings planes_of(const Replay& replay, const Cause& cause) {
   std::map<uint32_t, double> weights;
   for (const Removal& removal : cause.removals) {
     for (size_t i = 0; i < removal.planes.size(); ++i) {
@@ -53,49 +46,140 @@ Planes planes_of(const Replay& replay, const Cause& cause) {
         weights.emplace(removal.planes[i], removal.weights[i]);
     }
   }
-  return {weights.begin(), weights.end()};
+  Readings readings;
+  const size_t reach = cause.finding.kind == Kind::kSlowdown ? 0 : replay.blurred_reach();
+  for (const auto& [plane, steps] : weights) {
+    if (readings.empty() || plane > readings.back().plane + 2 * reach)
+      readings.push_back({plane, steps});
+  }
+  return readings;
 }
 
-std::vector<StepRange> steps_of(const Replay& replay, const Claim& claim, const Planes& planes) {
+// The steps whose values went into a plane: those of its window, and of the ticks around it.
+StepRange steps_behind(const Replay& replay, size_t plane) {
+  const size_t reach = replay.blurred_reach();
+  const auto window = [&](size_t of) { return replay.trace.windows(replay.moment(of).steps)[0]; };
+  const uint64_t first = window(plane - std::min(plane, reach)).steps.first;
+  return {first, window(std::min(plane + reach, replay.planes() - 1)).steps.end() - first};
+}
+
+std::vector<StepRange> steps_of(const Replay& replay, const Claim& claim,
+                                std::span<const Reading> readings) {
   When when;
-  for (const auto& [plane, weight] : planes) when.members.push_back(plane);
+  std::vector<StepRange> steps;
+  for (const Reading& reading : readings) {
+    when.members.push_back(reading.plane);
+    steps.push_back(replay.blurred_reach() > 0 && !claim.ranks.empty()
+                        ? steps_behind(replay, reading.plane)
+                        : replay.moment(reading.plane).steps);
+  }
   Removal removal = {claim.ranks, {}};
   const std::vector<double> touched = replay.weigh(when, removal);
-  std::vector<StepRange> steps;
   for (size_t i = 0; i < touched.size(); ++i) {
     if (touched[i] > 0) steps.push_back(replay.series.moments[i].steps);
   }
   return merged(std::move(steps));
 }
 
-bool is_steady(const Replay& replay, const Claim& claim, const Planes& planes) {
-  for (size_t quarter = 0; planes.size() >= 4 && quarter < 4; ++quarter) {
-    const auto own = std::span(planes.begin() + planes.size() * quarter / 4,
-                               planes.begin() + planes.size() * (quarter + 1) / 4);
-    if (measured(replay, claim, own).excess_ns() < kBorneOut * claim.excess_ns()) return false;
+Readings read(const Replay& replay, const Claim& claim, std::span<const size_t> columns,
+              Readings readings) {
+  for_each_plane(readings.size(), [&](size_t i) {
+    std::vector<float> sums(replay.sample.ranks());
+    replay.sample.add_up(readings[i].plane, columns, sums);
+    readings[i].ns = mean(gather(sums, claim.ranks));
+    readings[i].peers_ns = mean(gather(sums, claim.peers));
+  });
+  return readings;
+}
+
+// All ranks beside their own usual time. The exact series has both.
+Readings read_all(const Replay& replay, const Finding& finding, Readings readings) {
+  const std::vector<size_t> columns = columns_in(replay.trace, finding.column);
+  std::vector<double> means_ns(replay.series.moments.size());
+  std::vector<double> usual_ns;
+  for (size_t i = 0; i < means_ns.size(); ++i) {
+    for (const size_t column : columns)
+      means_ns[i] +=
+          replay.series.load_of(i, column).mean_ns / replay.series.moments[i].steps.count;
+    if (finding.shape == Shape::kDrift
+            ? replay.series.moments[i].steps.first <=
+                  finding.steps.first + finding.steps.count / kPartsOfDrift
+            : !std::ranges::binary_search(readings, replay.sample.plane_for(i), {},
+                                          &Reading::plane))
+      usual_ns.push_back(means_ns[i]);
   }
-  return true;
+  const double peers_ns = median(usual_ns);
+  for (Reading& reading : readings)
+    reading = {reading.plane, reading.steps, means_ns[replay.sample.moment_of(reading.plane)],
+               peers_ns};
+  return readings;
+}
+
+Reading mean_of(std::span<const Reading> readings) {
+  Reading all = {.steps = 0};
+  for (const Reading& of : readings) all.steps += of.steps;
+  for (const Reading& of : readings) {
+    all.ns += of.ns * of.steps / all.steps;
+    all.peers_ns += of.peers_ns * of.steps / all.steps;
+  }
+  return all;
+}
+
+double excess_ns(const Reading& reading) { return reading.ns - reading.peers_ns; }
+
+std::vector<double> excess_by_quarter(std::span<const Reading> readings) {
+  std::vector<double> quarters;
+  for (size_t i = 0, count = std::min<size_t>(readings.size(), 4); i < count; ++i) {
+    const size_t first = readings.size() * i / count;
+    quarters.push_back(
+        excess_ns(mean_of(readings.subspan(first, readings.size() * (i + 1) / count - first))));
+  }
+  return quarters;
+}
+
+// Each quarter lies above the last, and no one step up makes most of the climb.
+bool climbs(std::span<const Reading> readings) {
+  const std::vector<double> quarters = excess_by_quarter(readings);
+  for (size_t i = 1; i < quarters.size(); ++i) {
+    const double rise_ns = quarters[i] - quarters[i - 1];
+    if (rise_ns <= 0 || rise_ns > (1 - kBorneOut) * (quarters.back() - quarters[0])) return false;
+  }
+  return readings.size() >= kFewestPlanes;
+}
+
+// Nearly every period has the same touched steps as the one before it, and those show it. A sample
+// has too few planes for this, but its period is that of the exact series.
+bool recurs(const Replay& replay, const Finding& finding, std::span<const Reading> readings) {
+  const double least_ns = kBorneOut * excess_ns(mean_of(readings));
+  std::vector<uint64_t> steps;
+  for (const Reading& reading : readings) {
+    if (excess_ns(reading) >= least_ns) steps.push_back(replay.steps()[reading.plane]);
+  }
+  const uint64_t periods = (finding.steps.count - 1) / finding.period + 1;
+  size_t shown = 0;
+  for (uint64_t i = 0; i < periods; ++i) {
+    const uint64_t start = finding.steps.first + i * finding.period;
+    const auto next = std::ranges::lower_bound(steps, start);
+    shown += next != steps.end() && *next < start + finding.steps_a_period() ? 1 : 0;
+  }
+  return !replay.sample.whole() || shown >= kNearlyAll * periods;
 }
 
 // A slow machine is slow whatever it does.
-bool is_slower_in_all(const Replay& replay, Claim claim, const Planes& all_planes) {
-  const Planes planes = thinned<Planes::value_type>(all_planes, kFewestPlanes);
-  claim.column.reset();
-  const Claim all = measured(replay, claim, planes);
-  for (size_t column = 0; column < replay.sample.columns(); ++column) {
-    if (is_wait(replay.trace, column) ||
-        replay.series.regions[column].max_ns < kLeastSaving * replay.series.work.mean_ns)
-      continue;
-    claim.column = column;
-    const Claim own = measured(replay, claim, planes, false);
-    if (own.peers_ns >= kLargeLoss * all.peers_ns &&
-        own.excess_ns() * all.peers_ns < kBorneOut * all.excess_ns() * own.peers_ns)
-      return false;
-  }
-  return true;
+bool is_slower_in_all(const Replay& replay, const Claim& claim, const Readings& all_planes) {
+  const Readings planes = thinned<Reading>(all_planes, kFewPlanes);
+  const std::vector<size_t> columns = work_columns(replay.trace);
+  const Reading all = mean_of(read(replay, claim, columns, planes));
+  return std::ranges::all_of(columns, [&](size_t column) {
+    if (replay.series.regions[column].max_ns < kLeastSaving * replay.series.work.mean_ns)
+      return true;
+    const Reading own = mean_of(read(replay, claim, {&column, 1}, planes));
+    return own.peers_ns < kLargeLoss * all.peers_ns ||
+           excess_ns(own) * all.peers_ns >= kBorneOut * excess_ns(all) * own.peers_ns;
+  });
 }
 
-Kind kind_of(const Replay& replay, const Finding& finding, const Planes& planes) {
+Kind kind_of_set(const Replay& replay, const Finding& finding, const Readings& planes) {
   if (finding.column && is_wait(replay.trace, *finding.column)) return Kind::kSlowCommunication;
   if (finding.shape == Shape::kScattered
           ? finding.touched_steps <= kYardstickQuantile * replay.counted_steps()
@@ -103,86 +187,179 @@ Kind kind_of(const Replay& replay, const Finding& finding, const Planes& planes)
     return Kind::kStalls;
   if (finding.shape == Shape::kDrift) return Kind::kDrift;
   if (finding.shape == Shape::kPeriodic) return Kind::kPeriodicWork;
-  return finding.claim && finding.steady &&
-                 !structure_of(replay.trace, finding.ranks).hosts.empty() &&
+  return finding.steady && !structure_of(replay.trace, finding.ranks).hosts.empty() &&
                  is_slower_in_all(replay, *finding.claim, planes)
              ? Kind::kSlowHost
              : Kind::kOverloaded;
 }
 
-// Names only those with more than an even share of the extra work. The others would get more work
-// if it were dealt out.
-std::vector<uint32_t> heavier_ranks(const Replay& replay, const Cause& cause) {
-  const std::vector<double> by_rank = cause.by_rank(replay.sample.ranks());
-  const double even_ns = sum(by_rank) / cause.sharers;
-  std::vector<uint32_t> ranks = all_but({}, by_rank.size());
-  std::erase_if(ranks, [&](uint32_t rank) { return by_rank[rank] <= even_ns; });
-  return ranks.empty() ? cause.finding.ranks : ranks;
-}
-
+// Keeps the moments at which the path's ranks are about as heavy as any.
 void measure_path(const Replay& replay, const Peers& peers, Finding& finding) {
-  for (Claim& claim : finding.path) {
-    const size_t moment = replay.series.moment_from(claim.steps[0].first);
-    claim.column = finding.column;
-    claim.peers = peers.ranks;
-    // Short ticks have been averaged with those around them.
-    const size_t middle = replay.sample.plane_for(moment);
-    Planes planes;
-    for (size_t plane = middle - std::min(middle, replay.blurred_reach());
-         plane <= middle + replay.blurred_reach() && plane < replay.planes(); ++plane)
-      planes.emplace_back(plane, 1);
-    claim = measured(replay, claim, planes);
-    const uint64_t first = replay.steps()[planes.front().first];
-    claim.steps = {{first, replay.moment(planes.back().first).steps.end() - first}};
-    claim.peers.clear();
-  }
-  std::erase_if(finding.path,
-                [](const Claim& of) { return of.excess_ns() <= kLeastExcess * of.peers_ns; });
+  const std::vector<size_t> columns = columns_in(replay.trace, finding.column);
+  std::vector<float> sums(replay.sample.ranks());
+  std::erase_if(finding.path, [&](Claim& stop) {
+    const size_t plane = replay.sample.plane_for(replay.series.moment_from(stop.steps[0].first));
+    replay.sample.add_up(plane, columns, sums);
+    std::vector<float> all = gather(sums, peers.ranks);
+    std::ranges::nth_element(all, all.end() - stop.ranks.size());
+    stop.steps = {steps_behind(replay, plane)};
+    stop.ns = mean(gather(sums, stop.ranks));
+    stop.peers_ns = mean(all);
+    const double most_ns = mean(std::span(all).last(stop.ranks.size())) - stop.peers_ns;
+    return stop.excess_ns() <= std::max(kNearlyAll * most_ns, kLargeLoss * stop.peers_ns);
+  });
 }
 
-const Peers* busiest_other(const Replay& replay, const Peers& own, const Planes& planes) {
-  const Peers* busiest = nullptr;
-  double most_ns = -1;
-  for (const Peers& peers : replay.groups) {
-    const double ns = &peers == &own ? -1 : measured(replay, {.ranks = peers.few}, planes).ns;
-    if (ns > most_ns) std::tie(most_ns, busiest) = std::pair(ns, &peers);
+const Peers& busiest_other(const Replay& replay, const Peers& own, const Readings& planes) {
+  const std::vector<size_t> columns = work_columns(replay.trace);
+  return *std::ranges::max_element(replay.groups, {}, [&](const Peers& of) {
+    return &of == &own ? -1 : mean_of(read(replay, {.ranks = of.few}, columns, planes)).ns;
+  });
+}
+
+// Who is compared with whom. Of a set, only those with more than an even share of the extra work
+// are named, since the others would get more if it were dealt out.
+Claim claim_of(const Replay& replay, const Cause& cause, const Readings& planes, Finding& finding) {
+  if (finding.kind == Kind::kSlowdown) return {finding.column};
+  if (finding.kind == Kind::kSlowGroup) {
+    const Peers& next = busiest_other(replay, *cause.peers, planes);
+    finding.next_group = next.name;
+    return {std::nullopt, finding.ranks, next.ranks};
   }
-  return busiest;
+  if (finding.kind == Kind::kOverloaded && cause.sharers > 0) {
+    const std::vector<double> by_rank = cause.by_rank(replay.sample.ranks());
+    const double even_ns = sum(by_rank) / cause.sharers;
+    std::erase_if(finding.ranks, [&](uint32_t rank) { return by_rank[rank] <= even_ns; });
+  }
+  Claim claim = {finding.column, finding.ranks};
+  std::ranges::set_difference(cause.peers->ranks, finding.ranks, std::back_inserter(claim.peers));
+  return claim;
+}
+
+// Leaves the other regions in which the ranks do lose time, or with no ranks the slowest does.
+void check_regions(const Replay& replay, const Readings& all_planes, Finding& finding) {
+  const Readings planes = thinned<Reading>(all_planes, 2 * kFewPlanes);
+  const auto loss_ns = [&](size_t column) {
+    return finding.claim ? excess_ns(mean_of(read(replay, *finding.claim, {&column, 1}, planes)))
+                         : replay.series.regions[column].imbalance_ns();
+  };
+  std::erase_if(finding.other_columns, [&](size_t column) {
+    return loss_ns(column) <= (finding.claim ? kLargeLoss * finding.excess_ns : 0);
+  });
+  if (!finding.top_column || finding.kind >= Kind::kLingering) return;
+  const double top_ns = loss_ns(*finding.top_column);
+  for (const size_t column : columns_in(replay.trace, finding.column)) {
+    if (top_ns < kNearlyAlways * loss_ns(column)) finding.top_column.reset();
+  }
+}
+
+// Whether what its kind says of the load is so.
+bool has_its_habit(const Replay& replay, const Cause& cause) {
+  const Finding& finding = cause.finding;
+  switch (finding.kind) {
+    case Kind::kLastingDifferences:
+      return habit_of(replay, *cause.peers, finding.column).lasts;
+    case Kind::kFront:
+    case Kind::kMovingLoad:
+      return finding.path.size() > 1 && habit_of(replay, *cause.peers, finding.column).moves;
+    case Kind::kGrowsToRegrid:
+      return 2 * replay.planes_with(finding.column).size() > replay.planes();
+    case Kind::kSlowCommunication:
+      // Ranks that wait longer only now and then do so for their neighbours.
+      return finding.shape != Shape::kPeriodic && finding.shape != Shape::kScattered;
+    default:
+      return true;
+  }
+}
+
+// Fills in the claim. Fails if that does not show them slower.
+bool measure(const Replay& replay, Cause& cause, Readings& readings) {
+  Finding& finding = cause.finding;
+  const Kind kind = finding.kind;
+  const bool compares = kind == Kind::kOverloaded || kind == Kind::kSlowGroup ||
+                        kind == Kind::kLastingDifferences || kind == Kind::kSlowdown;
+  Claim claim = compares ? claim_of(replay, cause, readings, finding) : Claim{};
+  if (kind == Kind::kSlowdown) {
+    readings = read_all(replay, finding, std::move(readings));
+  } else if (compares) {
+    if (claim.ranks.empty() || claim.peers.empty()) return false;
+    readings = read(replay, claim, columns_in(replay.trace, claim.column), std::move(readings));
+  }
+  if (finding.shape == Shape::kPeriodic && !recurs(replay, finding, readings)) {
+    finding.shape = Shape::kScattered;
+    finding.period = 0;
+  }
+  if (!compares) return true;
+
+  if (finding.shape == Shape::kDrift && !climbs(readings)) {
+    if (kind == Kind::kSlowdown) return false;
+    finding.shape = Shape::kSpell;
+  }
+  if (finding.shape == Shape::kDrift)
+    readings.erase(readings.begin(), readings.end() - readings.size() / kPartsOfDrift);
+  const Reading all = mean_of(readings);
+  if (excess_ns(all) <= kLeastExcess * all.peers_ns) return false;
+  finding.excess_ns = excess_ns(all);
+  finding.steady = finding.shape == Shape::kDrift ||
+                   std::ranges::min(excess_by_quarter(readings)) >= kBorneOut * excess_ns(all);
+  claim.steps = steps_of(replay, claim, readings);
+  std::tie(claim.ns, claim.peers_ns) = std::pair(all.ns, all.peers_ns);
+  for (const Reading& of : readings) {
+    const Moment& moment = replay.moment(of.plane);
+    claim.step_ns += moment.wall_ns / moment.steps.count * of.steps / all.steps;
+  }
+  finding.claim = std::move(claim);
+  if (kind == Kind::kOverloaded) finding.kind = kind_of_set(replay, finding, readings);
+  if (finding.kind == Kind::kSlowHost && !cause.must_be_shared) finding.shared_ns.reset();
+  return true;
+}
+
+// Any start-up, and any other program on the host, makes brief losses. And in ticks, ranks that
+// wait at different times seem to differ in their work, the more so beside a large cause.
+bool is_scrap(const Replay& replay, const Cause& cause, double most_ns) {
+  const Finding& finding = cause.finding;
+  if (!replay.trace.has_clock() || finding.lost_ns >= kLargeLoss * replay.series.wall_ns)
+    return false;
+  if (finding.shape != Shape::kAlways &&
+      std::max(finding.lost_ns, finding.excess_ns * finding.touched_steps) < kLeastSpellNs)
+    return true;
+  return replay.series.in_ticks() && !cause.plain && !finding.is_interference() &&
+         finding.lost_ns < kYardstickQuantile * most_ns;
 }
 
 }  // namespace
 
-std::optional<Finding> confirm(const Replay& replay, const Cause& cause) {
-  Finding finding = cause.finding;
-  if (!finding.path.empty()) measure_path(replay, *cause.peers, finding);
-  if (finding.kind == Kind::kStalls && finding.lost_ns < kLeastSaving * replay.series.recorded_ns)
-    finding.ranks.clear();  // Any rank has a few.
-  const bool of_set = finding.kind == Kind::kOverloaded;
-  if (!of_set && finding.kind != Kind::kSlowGroup && finding.kind != Kind::kLastingDifferences)
-    return finding;
-  if (of_set && cause.sharers > 0) finding.ranks = heavier_ranks(replay, cause);
+Habit habit_of(const Replay& replay, const Peers& peers, Where where) {
+  const std::vector<size_t> columns = columns_in(replay.trace, where);
+  std::vector halves(2, std::vector<float>(peers.ranks.size()));
+  std::array<double, 2> leads_ns{};
+  for_each_plane(2, [&](size_t half) {
+    std::vector<float> sums(replay.sample.ranks());
+    for (size_t plane = half * replay.planes() / 2; plane < (half + 1) * replay.planes() / 2;
+         ++plane) {
+      replay.sample.add_up(plane, columns, sums);
+      const std::vector<float> line = gather(sums, peers.ranks);
+      std::ranges::transform(halves[half], line, halves[half].begin(), std::plus{});
+      leads_ns[half] += largest(line) - mean(line);
+    }
+  });
+  const bool lasts = correlation(halves[0], halves[1]) > 0.5;
+  std::ranges::transform(halves[0], halves[1], halves[0].begin(), std::plus{});
+  return {lasts, largest(halves[0]) - mean(halves[0]) < (1 - kYardstickQuantile) * sum(leads_ns)};
+}
 
-  Planes planes = planes_of(replay, cause);
-  Claim claim = {finding.column, finding.ranks};
-  std::ranges::set_difference(cause.peers->ranks, finding.ranks, std::back_inserter(claim.peers));
-  if (finding.kind == Kind::kSlowGroup) {
-    const Peers& next = *busiest_other(replay, *cause.peers, planes);
-    claim = {std::nullopt, finding.ranks, next.ranks};
-    finding.next_group = next.name;
-  }
-  if (finding.shape == Shape::kDrift)
-    planes.erase(planes.begin(),
-                 planes.end() - (planes.size() + kPartsOfDrift - 1) / kPartsOfDrift);
-  claim = measured(replay, claim, planes);
-  if (claim.peers.empty() || claim.excess_ns() <= kLeastSaving * claim.peers_ns)
-    return std::nullopt;
-  claim.steps = steps_of(replay, claim, planes);
-  finding.steady = finding.shape == Shape::kDrift || is_steady(replay, claim, planes);
-  finding.excess_ns = claim.excess_ns();
-  finding.claim = std::move(claim);
-  if (of_set) finding.kind = kind_of(replay, finding, planes);
-  if (finding.kind == Kind::kSlowHost && !cause.must_be_shared) finding.shared_ns.reset();
-  return finding;
+void confirm(const Replay& replay, std::vector<Cause>& causes) {
+  double most_ns = 0;
+  for (const Cause& cause : causes) most_ns = std::max(most_ns, cause.finding.lost_ns);
+  std::erase_if(causes, [&](Cause& cause) {
+    Readings readings = planes_of(replay, cause);
+    if (!cause.finding.path.empty()) measure_path(replay, *cause.peers, cause.finding);
+    if (!measure(replay, cause, readings) || is_scrap(replay, cause, most_ns) ||
+        !has_its_habit(replay, cause))
+      return true;
+    check_regions(replay, readings, cause.finding);
+    return false;
+  });
 }
 
 }  // namespace laggard::analysis

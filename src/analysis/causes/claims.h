@@ -1,14 +1,21 @@
-// Tests what a finding would say against the values, before it is said. A claim that fails gives
-// way to a plainer one. Uses all workers.
+// The searches only propose. This gate measures what a finding would say, before it is said, and a
+// claim that fails gives way to a plainer one or to silence. Uses all workers.
 #pragma once
 
 #include "analysis/sample/replay.h"
 
 namespace laggard::analysis {
 
-// A cause as a reader gets it: its ranks named, its figures measured, and its kind no more than
-// those bear out. Empty if its ranks are no slower than their peers. Every cause must have been put
-// back.
-std::optional<Finding> confirm(const Replay& replay, const Cause& cause);
+// What the ranks' sums over the run show of a region's load.
+struct Habit {
+  bool lasts = false;  // Those that are heavy in the first half are so in the second too.
+  bool moves = false;  // No one rank is nearly as far ahead as the slowest of each step are.
+};
+
+Habit habit_of(const Replay& replay, const Peers& peers, Where where);
+
+// Leaves the causes that a reader gets: their ranks named, their figures measured, and their kinds
+// no more than those bear out. All must have been put back.
+void confirm(const Replay& replay, std::vector<Cause>& causes);
 
 }  // namespace laggard::analysis

@@ -32,12 +32,12 @@ Finding standstill(const query::Trace& trace, const Series& series) {
 void find_causes(Replay& replay, Explanation& found) {
   const Series& series = replay.series;
   std::vector<Cause> causes = take_interference(replay);
-  const size_t interferences = causes.size();
   for (const Cause& cause : causes) book_held(cause, found.account);
-  std::vector<Finding> long_steps = take_long_steps(replay, causes);
+  take_turns(replay, causes);
+  take_long_steps(replay, causes);
   const Regrids regrids = find_regrids(replay.trace, series);
   take_idle_threads(replay, causes);
-  take_fields(replay, regrids, causes);
+  std::vector<Cause> fields = take_fields(replay, regrids);
   const size_t reach = replay.sample.whole() ? reach_of_steps(series, replay.weights()) : 0;
   if (reach > 0) replay.blur_ticks(reach);
   take_plain_spells(replay, causes);
@@ -46,19 +46,17 @@ void find_causes(Replay& replay, Explanation& found) {
   join_causes(series, causes);
   // In ticks that short, a stall is the program's own rhythm.
   if (reach == 0) take_stalls(replay, causes);
-  const std::vector<Finding> slowdowns =
-      find_slowdowns(replay, std::span(causes).first(interferences));
+  for (Cause& field : fields) {
+    join_scraps(field, causes);
+    causes.push_back(std::move(field));
+  }
+  take_slowdowns(replay, causes);
 
   price(replay, causes);
   found.unexplained_ns = add_remainder(replay, regrids, causes);
   for (const Cause& cause : causes) replay.put_back(cause);
-  for (const Cause& cause : causes) {
-    if (std::optional<Finding> finding = confirm(replay, cause)) {
-      found.findings.push_back(std::move(*finding));
-    } else {
-      found.unexplained_ns += cause.finding.lost_ns;
-    }
-  }
+  confirm(replay, causes);
+  for (const Cause& cause : causes) found.findings.push_back(cause.finding);
   found.unexplained_ns =
       std::min(found.unexplained_ns,
                found.account.imbalance_ns + found.account.turns_ns +
@@ -68,12 +66,6 @@ void find_causes(Replay& replay, Explanation& found) {
                                 2 * of.touched_steps > series.saved_steps);
   });
   found.remedies = price_remedies(replay, regrids, load_moves);
-  if (std::optional<Finding> turns = find_turns(replay, regrids)) {
-    std::erase_if(long_steps, [&](const Finding& of) { return of.column == turns->column; });
-    merge_by_cost(found.findings, {&*turns, 1});
-  }
-  merge_by_cost(found.findings, long_steps);
-  merge_by_cost(found.findings, slowdowns);
 }
 
 }  // namespace

@@ -10,44 +10,6 @@ namespace {
 
 using Kind = Finding::Kind;
 
-void clear(size_t /*plane*/, size_t /*column*/, std::span<float> values) {
-  std::ranges::fill(values, 0.0F);
-}
-
-// The region runs now and then, on few ranks at a time while the others do little, and in the end
-// all have been there.
-std::optional<Cause> take_turns(Replay& replay, const Peers& peers, size_t column) {
-  const std::vector<uint32_t> planes = replay.planes_with(column);
-  double work_ns = 0;
-  double longest_ns = 0;
-  std::vector<double> totals(peers.few.size());
-  for (const size_t plane : planes) {
-    const double steps = replay.weights()[plane];
-    longest_ns += steps * largest(replay.read(plane, column, peers.few));
-    work_ns += steps * mean(replay.read(plane, std::nullopt, peers.few));
-    std::ranges::transform(totals, replay.read(plane, column, peers.few), totals.begin(),
-                           [&](double total, float ns) { return total + steps * ns; });
-  }
-  if (3 * mean(totals) > 2 * longest_ns || 3 * mean(totals) < work_ns ||
-      2 * std::ranges::min(totals) <= std::ranges::max(totals) ||
-      4 * planes.size() > 3 * replay.planes())
-    return std::nullopt;
-  Cause cause = lasting_cause(replay, peers, peers.ranks);
-  cause.finding = {.kind = Kind::kTurns, .column = column};
-  replay.date({When::Shape::kAlways, planes}, cause.finding);
-  // The turns within one tick show only as waiting.
-  const std::span<const double> unpaced = replay.unpaced_ns();
-  const double usual_ns = median(pick(unpaced, all_but(planes, replay.planes())));
-  for (const size_t plane : planes)
-    cause.finding.lost_ns += replay.weights()[plane] * (unpaced[plane] - usual_ns);
-  cause.finding.lost_ns = std::max(cause.finding.lost_ns, 0.0);
-  cause.removals[0].columns = {column};
-  replay.take_away(cause.removals[0], clear);
-  cause.sharers = peers.ranks.size();
-  cause.must_be_shared = true;
-  return cause;
-}
-
 std::optional<Cause> take_field(Replay& replay, const Peers& peers, Where where) {
   const Band band(replay, peers, where);
   const Motion motion(band);
@@ -101,7 +63,7 @@ Cause take_motion(Replay& replay, const Band& band, const Motion& motion) {
   return cause;
 }
 
-void take_fields(Replay& replay, const Regrids& regrids, std::vector<Cause>& causes) {
+std::vector<Cause> take_fields(Replay& replay, const Regrids& regrids) {
   const Series& series = replay.series;
   std::vector<size_t> columns = replay.phases.pace_columns();
   const auto imbalance_ns = [&](size_t column) { return series.regions[column].imbalance_ns(); };
@@ -110,15 +72,14 @@ void take_fields(Replay& replay, const Regrids& regrids, std::vector<Cause>& cau
            2 * imbalance_ns(column) < kLargeLoss * series.recorded_ns;
   });
   std::ranges::stable_sort(columns, std::greater{}, imbalance_ns);
-  const size_t first = causes.size();
+  std::vector<Cause> causes;
   for (const Peers& peers : replay.groups) {
     if (peers.ranks.size() == 1) continue;
     const size_t before = causes.size();
     const auto keep = [&](std::optional<Cause> cause) {
       if (cause) causes.push_back(std::move(*cause));
     };
-    for (const size_t column : columns) keep(take_turns(replay, peers, column));
-    if (regrids.growth_ns > 0 && causes.size() == before) {
+    if (regrids.growth_ns > 0) {
       keep(take_growth(replay, peers, regrids));
       continue;
     }
@@ -126,7 +87,8 @@ void take_fields(Replay& replay, const Regrids& regrids, std::vector<Cause>& cau
     if (causes.size() == before && replay.phases.pace_columns().size() > 1)
       keep(take_field(replay, peers, std::nullopt));
   }
-  for (Cause& cause : std::span(causes).subspan(first)) regrids.explain(cause.finding);
+  for (Cause& cause : causes) regrids.explain(cause.finding);
+  return causes;
 }
 
 void take_idle_threads(Replay& replay, std::vector<Cause>& causes) {
@@ -135,7 +97,9 @@ void take_idle_threads(Replay& replay, std::vector<Cause>& causes) {
     Cause& cause = causes.emplace_back(
         lasting_cause(replay, replay.groups[0], all_but({}, replay.sample.ranks())));
     cause.removals[0].columns = {column};
-    replay.take_away(cause.removals[0], clear);
+    replay.take_away(cause.removals[0], [](size_t, size_t, std::span<float> values) {
+      std::ranges::fill(values, 0.0F);
+    });
     const std::vector<double> by_rank = cause.by_rank(replay.sample.ranks());
     Finding& finding = cause.finding;
     const double most_ns = std::ranges::max(by_rank);

@@ -1,6 +1,8 @@
 // One cause of lost time: who, where and when, and what fixing it would save. Plain data.
 #pragma once
 
+#include <algorithm>
+#include <cmath>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -17,11 +19,14 @@ inline constexpr double kLeastSaving = 0.02;
 inline constexpr double kLeastExcess = 0.03;
 // A loss of this share of the run is large, and is told even if it has no pattern.
 inline constexpr double kLargeLoss = 0.1;
+// Any start-up, or any other program on the host, makes shorter spells.
+inline constexpr double kLeastSpellNs = 0.5e9;
 
 // More causes of one kind than this are slices of something else.
 inline constexpr size_t kMostCauses = 4;
 
-// A comparison that was measured on the untouched values, and that anyone can test.
+// A comparison that was measured on the untouched values, and that anyone can test. One without
+// ranks compares all with their own usual time.
 struct Claim {
   std::optional<size_t> column = {};  // With the regions inside it. Empty for all work.
   std::vector<uint32_t> ranks = {};
@@ -65,8 +70,7 @@ struct Finding {
   std::optional<size_t> column = {};
   std::optional<size_t> top_column = {};  // If it is in no one region: where most of it is.
   std::vector<size_t> other_columns =
-      {};                                 // Where the saving comes from besides, the largest first.
-  std::optional<uint32_t> top_host = {};  // If it is on no fixed ranks: one with much of it.
+      {};  // Where the saving comes from besides, the largest first.
 
   When::Shape shape = When::Shape::kAlways;
   bool steady = true;    // Each quarter of its steps bears its claim out.
@@ -92,6 +96,9 @@ struct Finding {
   // The same if the extra work cannot go, but is dealt out among the peers.
   std::optional<double> shared_ns = {};
 
+  uint64_t steps_a_period() const {
+    return std::max(std::llround(1.0 * touched_steps / ((steps.count - 1) / period + 1)), 1LL);
+  }
   bool is_interference() const { return kind == Kind::kCoreTaken || kind == Kind::kStopped; }
   double over_mean() const { return work_ns > 1 ? excess_ns / work_ns : 0; }
 };

@@ -14,6 +14,8 @@ using Shape = When::Shape;
 
 // Two causes have the same ranks, or the same time, if they share this much of them.
 constexpr double kSame = 0.75;
+// A scrap of a field stands no more than this many times as high as the field does.
+constexpr double kScrap = 1.5;
 
 bool lies_in(const Cause& part, const Cause& whole) {
   return std::ranges::includes(whole.finding.ranks, part.finding.ranks);
@@ -45,10 +47,6 @@ bool are_one(const Cause& first, const Cause& second, bool ticks) {
   if (a.is_interference())
     return during && lies_in(second, first) && 2 * second.excess_ns < a.excess_ns * a.touched_steps;
   if (first.peers != second.peers) return false;
-  // What comes and goes in a field's region, and stands no higher, is a scrap of it.
-  if (!a.path.empty())
-    return a.column == b.column && b.shape != Shape::kAlways &&
-           kSame * b.excess_ns * a.touched_steps < first.excess_ns;
   if (a.kind != b.kind) return false;
   if (first.plain) return during && a.ranks == b.ranks;
   if (a.touched_steps == 1 && a.steps == b.steps) return true;
@@ -72,10 +70,6 @@ bool are_one(const Cause& first, const Cause& second, bool ticks) {
 }
 
 void join(Cause& first, Cause second) {
-  if (!first.finding.path.empty()) {
-    std::ranges::move(second.removals, std::back_inserter(first.removals));
-    return;
-  }
   const auto size = [](const Cause& of) { return of.excess_ns * of.finding.ranks.size(); };
   const bool shared = first.must_be_shared || second.must_be_shared;
   if (first.finding.kind == second.finding.kind && size(second) > size(first))
@@ -104,6 +98,18 @@ void join(Cause& first, Cause second) {
 }
 
 }  // namespace
+
+void join_scraps(Cause& field, std::vector<Cause>& causes) {
+  std::erase_if(causes, [&](Cause& cause) {
+    const Finding& of = cause.finding;
+    const bool is_scrap = (of.kind == Kind::kOverloaded || of.kind == Kind::kStalls) &&
+                          cause.peers == field.peers && of.shape != Shape::kAlways &&
+                          of.column == field.finding.column &&
+                          of.excess_ns * field.finding.touched_steps < kScrap * field.excess_ns;
+    if (is_scrap) std::ranges::move(cause.removals, std::back_inserter(field.removals));
+    return is_scrap;
+  });
+}
 
 void join_causes(const Series& series, std::vector<Cause>& causes) {
   for (size_t second = 0; second < causes.size();) {

@@ -136,24 +136,4 @@ std::vector<double> Levels::excess_ns() const {
   return excess;
 }
 
-double Levels::heaviest_ns() const {
-  double ns = 0;
-  for (size_t phase = 0; phase < replay_.phase_count(); ++phase) {
-    double heaviest = 0;
-    double even = 0;
-    for (size_t group = 0; group < replay_.groups.size(); ++group) {
-      const auto least_share = [&](uint32_t rank) {
-        return std::min(shares(phase, 0)[rank], shares(phase, 1)[rank]);
-      };
-      const double mean_ns = mean_over_run_ns(phase, group);
-      heaviest =
-          std::max(heaviest, mean_ns * (1 + least_share(std::ranges::max(
-                                                replay_.groups[group].ranks, {}, least_share))));
-      even = std::max(even, mean_ns);
-    }
-    ns += std::max(heaviest - even, 0.0);
-  }
-  return ns;
-}
-
 }  // namespace laggard::analysis

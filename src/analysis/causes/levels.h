@@ -28,8 +28,6 @@ class Levels {
   double saving_ns(Weights kind) const;
   // Each rank's lasting excess in a step, summed over the phases in which it has one.
   std::vector<double> excess_ns() const;
-  // By how much each phase's heaviest rank exceeds the mean over the whole run.
-  double heaviest_ns() const;
 
  private:
   // A run of one plane has no other half.

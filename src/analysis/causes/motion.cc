@@ -85,10 +85,15 @@ std::vector<std::vector<float>> Motion::left_by_sets() const {
 bool Motion::travels() const {
   std::vector<double> times;
   std::vector<double> middles;
+  std::vector<double> widths;
   for (const Picture& picture : pictures_) {
     times.push_back(band_.replay.steps()[picture.plane]);
-    middles.push_back(mean(heavy_ranks(picture)));
+    const std::vector<uint32_t> ranks = heavy_ranks(picture);
+    middles.push_back(mean(ranks));
+    widths.push_back(spread(std::vector<double>(ranks.begin(), ranks.end())));
   }
+  // The middle of ranks that lie all over wanders by chance.
+  if (std::ranges::max(middles) - std::ranges::min(middles) < 2 * median(widths)) return false;
   // One jump is no travel, so each half must show it too.
   const auto trend = [&](size_t first, size_t count) {
     return correlation(std::span(times).subspan(first, count),
@@ -142,30 +147,23 @@ std::vector<double> Motion::rises() const {
   return rises;
 }
 
-// The steps that ranks are heavy in, over the times that one becomes so.
+// The pictures that ranks are heavy in, over the times that one becomes so. Zero if they lie too
+// far apart to tell.
 double Motion::stay_steps() const {
-  const Replay& replay = band_.replay;
-  if (!replay.sample.whole()) return 0;
-  std::vector<float> leads;
-  leads.reserve(pictures_.size());
-  for (const Picture& picture : pictures_) leads.push_back(picture.lead_ns);
-  const double half_ns = median(leads) / 2;
   std::vector<bool> heavy(band_.peers.ranks.size());
-  double steps = 0;
+  double pictures = 0;
   double rises = 0;
-  for (size_t place = 0; place < band_.planes().size(); ++place) {
-    const std::vector<float> ns = band_.moving(place);
-    const size_t plane = band_.planes()[place];
-    const uint64_t end = place + 1 < band_.planes().size() && !replay.moment(plane).by_clock
-                             ? replay.steps()[band_.planes()[place + 1]]
-                             : replay.moment(plane).steps.end();
-    for (size_t i = 0; i < ns.size(); ++i) {
-      rises += !heavy[i] && ns[i] > half_ns ? 1 : 0;
-      heavy[i] = ns[i] > half_ns || (heavy[i] && ns[i] > half_ns / 2);
-      steps += ns[i] > half_ns ? end - replay.steps()[plane] : 0;
+  for (const Picture& picture : pictures_) {
+    for (size_t i = 0; i < heavy.size(); ++i) {
+      const bool high = 2 * picture.ns[i] > picture.lead_ns;
+      rises += high && !heavy[i] ? 1 : 0;
+      heavy[i] = high || (heavy[i] && 4 * picture.ns[i] > picture.lead_ns);
+      pictures += high ? 1 : 0;
     }
   }
-  return steps / std::max(rises, 1.0);
+  const std::span<const uint64_t> steps = band_.replay.steps();
+  const uint64_t span = steps[pictures_.back().plane] - steps[pictures_[0].plane];
+  return pictures < kFewSets * rises ? 0 : pictures / rises * span / pictures_.size();
 }
 
 void Motion::describe(Finding& finding) const {

@@ -1,6 +1,5 @@
 // Prices each cause by taking it away, in the order that saves most at each turn.
 #include <algorithm>
-#include <set>
 #include <utility>
 
 #include "analysis/causes/causes.h"
@@ -65,32 +64,11 @@ bool is_worth_telling(const Replay& replay, const Cause& cause, double alone_ns,
     return true;
   if (cause.plain) return alone_ns > 0;
   if (finding.kind == Kind::kStalls)
-    return alone_ns >= std::max(kLeastSaving / 2 * run_ns, kLargeLoss * rest_ns);
+    return alone_ns >= std::max(kLeastSaving * run_ns, kLargeLoss * rest_ns);
   if (cause.sure) return alone_ns >= kLeastSaving * run_ns;
   // Noise that lingers makes spells of its own.
   const bool passes = finding.steps.end() < replay.series.moments.back().steps.end();
   return alone_ns >= std::max(kLeastExcess * run_ns, passes ? kClear / 2 * rest_ns : 0);
-}
-
-// Where the ranks that are left differ further than a set is raised, it is their upper part. And
-// wide sets that lie on each other in one region are the grades of one load.
-void drop_grades(Replay& replay, std::vector<Cause>& causes) {
-  const auto lasts = [](const Cause& of) {
-    return is_set(of) && of.finding.shape == When::Shape::kAlways;
-  };
-  if (std::ranges::none_of(causes, lasts)) return;
-  const double lasting_ns = Levels(replay).heaviest_ns();
-  std::multiset<Where> wide;
-  for (const Cause& of : causes) {
-    if (lasts(of) && 3 * of.finding.ranks.size() > std::max(of.peers->ranks.size(), kFewestRanks))
-      wide.insert(of.finding.column);
-  }
-  std::erase_if(causes, [&](const Cause& of) {
-    const bool graded = lasts(of) && (wide.count(of.finding.column) > 1 ||
-                                      (of.excess_ns < lasting_ns && of.finding.ranks.size() > 1));
-    if (graded) replay.put_back(of);
-    return graded;
-  });
 }
 
 // A few sets may hide each other. Where many do, they are slices of a load that is uneven all over,
@@ -167,7 +145,6 @@ void price_last(Replay& replay, Cause& cause) {
 void price(Replay& replay, std::vector<Cause>& causes) {
   if (causes.empty()) return;
   drop_slices(replay, causes);
-  drop_grades(replay, causes);
   std::vector<double> alone = drop_slight(replay, causes);
   for (const Cause& cause : causes) replay.put_back(cause);
   for (size_t next = 0; next < causes.size(); ++next) {

@@ -122,7 +122,6 @@ size_t Regrids::age_of(size_t moment) const {
 }
 
 void Regrids::explain(Finding& finding) const {
-  if (finding.kind == Finding::Kind::kTurns) return;
   finding.regrid_column = column;
   finding.period = period;
 }

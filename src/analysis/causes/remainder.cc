@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "analysis/causes/causes.h"
+#include "analysis/causes/claims.h"
 #include "analysis/causes/levels.h"
 #include "analysis/causes/motion.h"
 #include "analysis/patterns/statistics.h"
@@ -30,7 +31,8 @@ std::vector<double> excess_by_column(const Replay& replay, const Peers& peers,
   return excess;
 }
 
-Cause lasting_differences(const Replay& replay, const Levels& levels) {
+Cause lasting_differences(const Replay& replay) {
+  const Levels levels(replay);
   const std::vector<double> excess = levels.excess_ns();
   const auto heaviest = std::ranges::max_element(excess);
   const Peers& peers = *std::ranges::max_element(
@@ -39,6 +41,8 @@ Cause lasting_differences(const Replay& replay, const Levels& levels) {
   std::erase_if(ranks, [&](uint32_t rank) { return 2 * excess[rank] < *heaviest; });
   Cause cause = lasting_cause(replay, peers, ranks);
   cause.finding.kind = Kind::kLastingDifferences;
+  cause.finding.lost_ns = levels.saving_ns(Weights::kOneForEachPhase);
+  cause.excess_ns = *heaviest * replay.counted_steps();
   name_region(replay.trace, excess_by_column(replay, peers, ranks), cause.finding);
   return cause;
 }
@@ -57,23 +61,41 @@ std::optional<Cause> take_moving_load(Replay& replay, const Peers& peers, const 
   const Band band(replay, peers, main_column(excess_by_column(replay, peers)));
   if (!band.lingers()) return std::nullopt;
   const Motion motion(band);
-  if (motion.lead_ns() == 0 || (!regrids.column && !motion.has_shape())) return std::nullopt;
+  if (motion.lead_ns() == 0 || (!regrids.column && !motion.has_shape()) ||
+      !habit_of(replay, peers, band.where).moves)
+    return std::nullopt;
   Cause cause = take_motion(replay, band, motion);
   regrids.explain(cause.finding);
   price_last(replay, cause);
   return cause;
 }
 
-// What is left of an overloaded rank is the same overload. Ticks leave much, as they show regions
-// poorly.
-void add_lasting(Cause cause, std::vector<Cause>& causes) {
-  const auto known = std::ranges::find_if(causes, [&](const Cause& of) {
-    return of.finding.kind == Kind::kOverloaded && of.finding.shape == When::Shape::kAlways &&
-           of.finding.ranks == cause.finding.ranks;
+bool changes_each_step(const Replay& replay, const Peers& peers) {
+  const std::vector<double> slowest = replay.by_plane([&](size_t plane) {
+    const std::vector<float> totals = replay.read(plane, std::nullopt, peers.ranks);
+    return static_cast<double>(std::ranges::max_element(totals) - totals.begin());
   });
-  if (known == causes.end()) return causes.push_back(std::move(cause));
-  known->finding.lost_ns += cause.finding.lost_ns;
-  if (known->finding.shared_ns) *known->finding.shared_ns += cause.finding.lost_ns;
+  size_t stays = 0;
+  for (size_t i = 1; i < slowest.size(); ++i) stays += slowest[i] == slowest[i - 1] ? 1 : 0;
+  return slowest.size() >= kFewestPlanes && 3 * stays < slowest.size() &&
+         !Band(replay, peers, std::nullopt).lingers();
+}
+
+// Sets that last, and that the heaviest of the rest come close to, are only the upper grades of a
+// load that differs by degrees.
+bool put_back_grades(Replay& replay, const Cause& lasting, std::vector<Cause>& causes) {
+  return 0 < std::erase_if(causes, [&](const Cause& of) {
+           const Finding& set = of.finding;
+           if (set.kind != Kind::kOverloaded || of.peers != lasting.peers ||
+               set.column != lasting.finding.column || set.period != 0 ||
+               set.touched_steps < kNearlyAlways * replay.counted_steps() ||
+               kNearlyAlways *
+                       std::ranges::min(pick(of.by_rank(replay.sample.ranks()), set.ranks)) >
+                   lasting.excess_ns)
+             return false;
+           replay.put_back(of);
+           return true;
+         });
 }
 
 }  // namespace
@@ -94,39 +116,31 @@ double add_remainder(Replay& replay, const Regrids& regrids, std::vector<Cause>&
       left_ns < large_ns ? large_ns / 2 : kLeastExcess * replay.series.recorded_ns;
   const Peers& peers = most_uneven_group(replay);
 
-  // What lasts and what moves hide each other, so the larger is priced first.
-  const Levels levels(replay);
-  Cause lasting = lasting_differences(replay, levels);
-  double lasting_ns = std::min(levels.saving_ns(Weights::kOneForEachPhase), left_ns);
-  std::optional<Cause> moving = take_moving_load(replay, peers, regrids);
-  bool lasts_first = true;
-  if (moving) {
-    double& moving_ns = moving->finding.lost_ns;
-    const Levels rest(replay);
-    const double both_ns = std::min(moving_ns + rest.saving_ns(Weights::kOneForEachPhase), left_ns);
-    lasts_first = lasting_ns > moving_ns;
-    const double net_ns = lasts_first ? both_ns - lasting_ns : moving_ns;
-    if (net_ns < least_ns) {
-      replay.put_back(*std::exchange(moving, std::nullopt));
+  if (std::optional<Cause> moving = take_moving_load(replay, peers, regrids)) {
+    if (moving->finding.lost_ns < least_ns) {
+      replay.put_back(*moving);
     } else {
-      if (!lasts_first) lasting = lasting_differences(replay, rest);
-      lasting_ns = both_ns - net_ns;
-      moving->finding.shared_ns = moving_ns = net_ns;
-      moving->finding.less_ns = std::min(moving->finding.less_ns, net_ns);
-      left_ns -= net_ns;
+      left_ns -= moving->finding.lost_ns;
+      join_scraps(*moving, causes);
+      causes.push_back(std::move(*moving));
     }
   }
-  if (moving && !lasts_first) causes.push_back(*std::exchange(moving, std::nullopt));
-  if (lasting_ns >= least_ns) {
-    left_ns -= lasting.finding.lost_ns = lasting_ns;
-    add_lasting(std::move(lasting), causes);
+  Cause lasting = lasting_differences(replay);
+  if (lasting.finding.lost_ns >= least_ns &&
+      habit_of(replay, *lasting.peers, lasting.finding.column).lasts) {
+    left_ns -= lasting.finding.lost_ns;
+    if (put_back_grades(replay, lasting, causes)) lasting = lasting_differences(replay);
+    // What is left of an overloaded rank is the same overload.
+    const auto names_them = [&](const Cause& of) {
+      return of.finding.ranks == lasting.finding.ranks;
+    };
+    if (std::ranges::none_of(causes, names_them)) causes.push_back(std::move(lasting));
   }
-  if (moving) causes.push_back(std::move(*moving));
   if (left_ns < large_ns) return std::max(left_ns, 0.0);
 
   Finding& noise = causes.emplace_back(lasting_cause(replay, peers, {})).finding;
   name_region(replay.trace, excess_by_column(replay, peers), noise);
-  noise.kind = Band(replay, peers, std::nullopt).lingers() ? Kind::kLingering : Kind::kNoise;
+  noise.kind = changes_each_step(replay, peers) ? Kind::kNoise : Kind::kLingering;
   noise.lost_ns = left_ns;
   noise.excess_ns = left_ns / replay.counted_steps();
   noise.work_ns = replay.series.work.mean_ns / replay.series.saved_steps;

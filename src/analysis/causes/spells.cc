@@ -10,8 +10,6 @@ namespace {
 
 // Such a spell has so many times what the peers take there, and what its rank takes at other times.
 constexpr double kPlainly = 2.5;
-// Any start-up, or any other program on the host, makes shorter ones.
-constexpr double kLeastSpellNs = 0.5e9;
 
 // The stretch of planes in which a rank lies furthest over its peers, by a large share of each
 // step.

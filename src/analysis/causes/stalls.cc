@@ -11,13 +11,16 @@
 namespace laggard::analysis {
 namespace {
 
-// A rank is named if it has this share of the stalls' time.
-constexpr double kMostOfThem = 0.75;
+// Ranks are named if they have this share of the stalls' time.
+constexpr double kMostOfThem = 0.9;
+// Stalls are the tail of the noise, unless most of their time is in ones so many times the least.
+constexpr double kClearOfNoise = 1.8;
 
 struct Stall {
   uint32_t rank = 0;
   size_t column = 0;
   float ns = 0;
+  float least_ns = 0;  // Less would have been noise.
 };
 
 std::vector<Stall> stalls_at(const Band& band, size_t place) {
@@ -40,7 +43,8 @@ std::vector<Stall> stalls_at(const Band& band, size_t place) {
                                      2 * replay.yardstick_ns(plane, std::nullopt, band.peers)));
   std::vector<Stall> stalls;
   for (size_t i = 0; i < above.size(); ++i) {
-    if (above[i] > least_ns) stalls.push_back({band.peers.ranks[i], 0, above[i]});
+    if (above[i] > least_ns)
+      stalls.push_back({band.peers.ranks[i], 0, above[i], static_cast<float>(least_ns)});
   }
   if (stalls.empty()) return stalls;
   std::vector<float> rises(stalls.size(), -INFINITY);
@@ -81,23 +85,34 @@ uint64_t period_of(const Replay& replay, const Cause& cause) {
   return replay.sample.whole() && regular ? std::llround(median(distances)) : 0;
 }
 
-void name_ranks(const Replay& replay, Cause& cause) {
+// The few ranks that stall again and again, or the one that has it all.
+std::vector<uint32_t> usual_ranks(const Replay& replay, const Cause& cause) {
   const std::vector<double> by_rank = cause.by_rank(replay.sample.ranks());
-  const auto most = std::ranges::max_element(by_rank);
-  const query::Hosts& hosts = replay.trace.hosts();
-  if (*most > kMostOfThem * sum(by_rank)) {
-    cause.finding.ranks = {static_cast<uint32_t>(most - by_rank.begin())};
-  } else if (hosts.names.size() > 1 && cause.removals.size() >= kFewestPlanes) {
-    std::vector<double> by_host(hosts.names.size());
-    for (const Removal& removal : cause.removals) {
-      std::vector<bool> hit(by_host.size());
-      for (const uint32_t rank : removal.ranks) hit[hosts.of_rank[rank]] = true;
-      for (size_t host = 0; host < hit.size(); ++host) by_host[host] += hit[host] ? 1 : 0;
-    }
-    const auto top = std::ranges::max_element(by_host);
-    if (*top > kMostOfThem * cause.removals.size() && *top > 3 * median(by_host))
-      cause.finding.top_host = top - by_host.begin();
-  }
+  const double most_ns = std::ranges::max(by_rank);
+  std::vector<uint32_t> ranks = cause.peers->ranks;
+  std::erase_if(ranks, [&](uint32_t rank) { return by_rank[rank] < kLargeLoss * most_ns; });
+  size_t stalls = 0;
+  for (const Removal& removal : cause.removals) stalls += removal.ranks.size();
+  const bool few = 4 * ranks.size() <= cause.peers->ranks.size() && 2 * stalls >= 5 * ranks.size();
+  if ((!few && ranks.size() > 1) || sum(pick(by_rank, ranks)) < kMostOfThem * sum(by_rank))
+    return {};
+  return ranks;
+}
+
+// The stall that half of the time is lost in ones no longer than. Far shorter ones are let go.
+std::optional<Stall> keep_typical(std::vector<std::vector<Stall>>& found) {
+  std::vector<Stall> all;
+  for (const std::vector<Stall>& stalls : found)
+    all.insert(all.end(), stalls.begin(), stalls.end());
+  std::ranges::sort(all, {}, &Stall::ns);
+  double left_ns = 0;
+  for (const Stall& stall : all) left_ns += stall.ns / 2;
+  const auto typical =
+      std::ranges::find_if(all, [&](const Stall& of) { return (left_ns -= of.ns) <= 0; });
+  if (typical == all.end()) return std::nullopt;
+  for (std::vector<Stall>& stalls : found)
+    std::erase_if(stalls, [&](const Stall& of) { return 3 * of.ns < typical->ns; });
+  return *typical;
 }
 
 std::optional<Cause> take_stalls_of(Replay& replay, const Peers& peers,
@@ -105,28 +120,26 @@ std::optional<Cause> take_stalls_of(Replay& replay, const Peers& peers,
   const Band band(replay, peers, std::nullopt);
   if (band.planes().size() <= 2 * kStallSteps) return std::nullopt;
   std::vector<std::vector<Stall>> found(band.planes().size());
-  std::vector<uint8_t> tracers(found.size());
   for_each_plane(found.size(), [&](size_t place) {
     found[place] = stalls_at(band, place);
     std::erase_if(found[place],
                   [&](const Stall& of) { return is_known(known, of.rank, band.planes()[place]); });
-    // The tracer works at length once in a block.
-    const Moment& moment = replay.moment(band.planes()[place]);
-    tracers[place] =
-        !found[place].empty() && std::ranges::all_of(found[place], [&](const Stall& of) {
-          return is_the_tracers(replay.trace.block(moment.block), of.ns);
-        });
   });
+  const std::optional<Stall> typical = keep_typical(found);
+  if (!typical || typical->ns < kClearOfNoise * typical->least_ns) return std::nullopt;
   Cause cause = {.finding = {.kind = Finding::Kind::kStalls}, .peers = &peers};
   Finding& finding = cause.finding;
   std::vector<uint32_t> planes;
-  std::vector<float> lengths;
   std::set<uint32_t> excused;  // Blocks.
   for (size_t place = 0; place < found.size(); ++place) {
     const std::vector<Stall>& stalls = found[place];
     const uint32_t plane = band.planes()[place];
     if (stalls.empty() || replay.weights()[plane] == 0) continue;
-    if (tracers[place] != 0 && excused.insert(replay.moment(plane).block).second) continue;
+    // The tracer works at length once in a block.
+    const uint32_t block = replay.moment(plane).block;
+    if (is_the_tracers(replay.trace.block(block), std::ranges::max(stalls, {}, &Stall::ns).ns) &&
+        excused.insert(block).second)
+      continue;
     planes.push_back(plane);
     Removal& removal =
         cause.removals.emplace_back(Removal{{}, {plane}, {}, {replay.weights()[plane]}});
@@ -139,16 +152,14 @@ std::optional<Cause> take_stalls_of(Replay& replay, const Peers& peers,
       for (size_t i = 0; i < values.size(); ++i)
         values[i] -= stalls[i].column == column ? std::min(stalls[i].ns, values[i]) : 0;
     });
-    lengths.push_back(largest(removal.ns));
   }
   if (planes.empty()) return std::nullopt;
   const When when = replay.pattern_of(planes);
   replay.date(when, finding);
-  finding.shape = when.shape;
   finding.period = when.period > 0 ? when.period : period_of(replay, cause);
-  finding.excess_ns = median(lengths);
+  finding.excess_ns = typical->ns;
   name_region(replay.trace, cause.by_column(replay.sample.columns()), finding);
-  name_ranks(replay, cause);
+  finding.ranks = usual_ranks(replay, cause);
   return cause;
 }
 
@@ -171,7 +182,8 @@ void take_stalls(Replay& replay, std::vector<Cause>& causes) {
     const size_t absorbed = std::erase_if(causes, [&](const Cause& cause) {
       const Finding& own = cause.finding;
       const auto is_alike = [&](const Finding& of) {
-        return of.column == own.column && std::abs(std::log2(of.excess_ns / own.excess_ns)) < 1;
+        return (!own.column || of.column == own.column) &&
+               std::abs(std::log2(of.excess_ns / own.excess_ns)) < 1;
       };
       if (!is_brief(cause) || std::ranges::count_if(brief, is_alike) < 2) return false;
       replay.put_back(cause);

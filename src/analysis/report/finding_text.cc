@@ -58,6 +58,10 @@ class Writer {
     const bool to_the_end = steps.end() >= moments.back().steps.end();
     const std::string first = span_text(trace_, {steps.first, 1});
     const std::string span = span_text(trace_, steps);
+    if (finding_.shape == Shape::kPeriodic && finding_.steps_a_period() > 1)
+      return fmt::format("for {} in every {} from {}",
+                         length_text(trace_, steps.first, finding_.steps_a_period()), period(),
+                         first);
     if (finding_.shape == Shape::kPeriodic) return fmt::format("every {} from {}", period(), first);
     if (finding_.shape == Shape::kScattered && steps.count > finding_.touched_steps)
       return fmt::format("in {} {} {}", count_text(finding_.touched_steps, unit_),
@@ -92,7 +96,7 @@ class Writer {
             &finding_ == report_.findings.data() ? ""
                                                  : " It sets the pace once the above is fixed.");
       case Kind::kSlowCommunication:
-        return fmt::format("{} {}{} {}, though no slower rank kept them.", who, took(), place,
+        return fmt::format("{} {}{} {}, and the others waited for that.", who, took(), place,
                            when());
       case Kind::kCoreTaken:
         return fmt::format("{} {} ready to run but had no core for {}, {} of the time {}.", who,
@@ -101,13 +105,7 @@ class Writer {
         return fmt::format("{} {} stopped by a signal or a debugger for {}{}, {}.", who, was, lost,
                            place, when());
       case Kind::kSlowdown:
-        return fmt::format(
-            "all processes {}{} {}, {} {}.",
-            finding_.shape == Shape::kDrift ? "got steadily slower" : "took longer", place, when(),
-            finding_.shape == Shape::kDrift ? "at last by at least" : "by at least",
-            by_clock_ ? over + " of the time"
-                      : fmt::format("{}{} beside the usual {}", duration_text(finding_.excess_ns),
-                                    each(), duration_text(finding_.work_ns)));
+        return slowdown(place);
       case Kind::kStandstill:
         return fmt::format("no process worked {}. They waited{}.", when(),
                            place.empty() ? "" : ", most of all" + place);
@@ -117,7 +115,8 @@ class Writer {
             "evenly among the threads.",
             finding_.ranks.size() == report_.rank_count ? "every process" : who, place, lost);
       case Kind::kTurns:
-        return turns();
+        return fmt::format("processes run {} one after another, while the rest wait.",
+                           region_text(trace_, finding_.column));
       case Kind::kGrowsToRegrid:
         return fmt::format("imbalance{} climbs for about {}, then falls {}.", place, period(),
                            finding_.regrid_column ? when_regridding() : "at once");
@@ -126,15 +125,15 @@ class Writer {
         return motion(finding_.column ? place : most.empty() ? "" : most + ",");
       case Kind::kLingering:
       case Kind::kNoise:
-        return fmt::format("{}some process is always behind{}, and {}.",
-                           &finding_ == report_.findings.data() ? "" : "apart from the above, ",
-                           finding_.column ? ", most of all" + place : most,
-                           finding_.kind == Kind::kNoise
-                               ? fmt::format("it is another from one {} to the next. That is "
-                                             "noise, or work that varies at random",
-                                             unit_)
-                               : "which one it is changes gradually. That is load that moves, or "
-                                 "noise that lingers");
+        return fmt::format(
+            "{}the work is uneven among the processes{}.{}",
+            report_.findings.size() == 1 ? "" : "apart from the other findings, ",
+            finding_.column ? ", most of all" + place : most,
+            finding_.kind == Kind::kNoise
+                ? fmt::format(" The slowest is another from one {} to the next: that "
+                              "is noise, or work that varies at random.",
+                              unit_)
+                : "");
       case Kind::kLastingDifferences:
         return fmt::format("ranks differ by degrees{}. The heaviest, {}, {} {}.", place + most, who,
                            took(), when());
@@ -199,39 +198,36 @@ class Writer {
         finding_.kind == Kind::kFront ? "travels through the ranks" : "moves from rank to rank");
     if (finding_.regrid_column)
       text += fmt::format(" {}, about every {}", when_regridding(), period());
-    if (path.empty()) return text + ".";
     std::vector<std::string> stops;
     for (const size_t i : std::set{size_t{0}, path.size() / 2, path.size() - 1}) {
       const std::string place = report_.grid.describe(path[i].ranks);
       stops.push_back(fmt::format("{} at {}", place.empty() ? ranks_text(path[i].ranks, 2) : place,
                                   span_text(trace_, {path[i].steps[0].first, 1})));
     }
-    const Claim& middle = path[path.size() / 2];
-    text += fmt::format(". The heavy ranks are {}. At {} they have {:.1f} times the mean.",
-                        fmt::join(stops, "; "), span_text(trace_, {middle.steps[0].first, 1}),
-                        middle.ns / middle.peers_ns);
+    text += fmt::format(". The heavy ranks are {}.", fmt::join(stops, "; "));
     if (finding_.stay_steps == 0) return text;
     return text + fmt::format(" A rank stays heavy for about {}.",
-                              length_text(trace_, middle.steps[0].first, finding_.stay_steps));
+                              length_text(trace_, path[0].steps[0].first, finding_.stay_steps));
   }
 
-  std::string turns() const {
-    const std::string region = region_text(trace_, finding_.column);
-    if (finding_.work_ns == 0)
-      return fmt::format("processes run {} one after another, while the rest wait.", region);
-    return fmt::format(
-        "{} takes each process {} {}, but they then wait {} more than usual, for no heavier one. "
-        "They run it one after another.",
-        region, duration_text(finding_.work_ns), when(), duration_text(finding_.excess_ns));
+  std::string slowdown(const std::string& place) const {
+    const Claim& claim = finding_.claim.value();
+    const auto amount = [&](double ns) {
+      return by_clock_ ? percent_text(std::min(ns / claim.step_ns, 1.0)) : duration_text(ns);
+    };
+    const bool drift = finding_.shape == Shape::kDrift;
+    return fmt::format("all processes {}{} {}: {}{} on average{}, against {} {}.",
+                       drift ? "got steadily slower" : "took longer", place, when(),
+                       amount(claim.ns), by_clock_ ? " of the time" : each(),
+                       drift ? " at last" : "",
+                       claim.peers_ns < 1 ? "none" : amount(claim.peers_ns),
+                       drift ? "at first" : "at other times");
   }
 
   std::string stalls(const std::string& who, const std::string& place) const {
     std::string text = fmt::format("{} lost about {} at a time{}, {}.",
                                    who.empty() ? "one process or another" : who,
                                    duration_text(finding_.excess_ns), place, when());
-    if (finding_.top_host)
-      text += fmt::format(" Most of those times, one was on {}.",
-                          printable(trace_.hosts().names[*finding_.top_host]));
     if (finding_.period != 0 && finding_.shape != Shape::kPeriodic)
       text += fmt::format(" Each does so about every {}{}.", period(),
                           who.empty() ? ", so have them all do it in the same step" : "");

@@ -82,7 +82,9 @@ void add_part(Explanation found, Report& report) {
   // What is large for a short part may be nothing to the run.
   std::erase_if(found.findings, [&](const Finding& of) {
     return !of.masked && 2 * found.part.wall_ns < report.series.wall_ns &&
-           of.lost_ns < kLeastSaving * report.series.wall_ns;
+           of.lost_ns < std::clamp(report.trace.has_clock() ? kLeastSpellNs : 0,
+                                   kLeastSaving * report.series.wall_ns,
+                                   kLargeLoss * report.series.wall_ns);
   });
   merge_by_cost(report.findings, found.findings);
 }

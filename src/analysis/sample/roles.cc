@@ -27,11 +27,16 @@ struct Lie {
 
 class Judge {
  public:
-  Judge(const Series& series, const Sample& sample, const Peers& peers, std::vector<size_t> work)
-      : series_(series), sample_(sample), peers_(peers), work_(std::move(work)) {}
+  Judge(const Series& series, const Sample& sample, const Peers& peers, std::vector<size_t> work,
+        std::vector<size_t> used)
+      : series_(series),
+        sample_(sample),
+        peers_(peers),
+        work_(std::move(work)),
+        used_(std::move(used)) {}
 
-  // A few ranks wait far longer than the rest, though they come no earlier, and no rank's work is
-  // long enough to account for it. And the steps have that much time that no work fills.
+  // A few ranks wait far longer than the rest, though they come no earlier, and no rank's time in
+  // another region is long enough to account for it. And the rest wait as much for them elsewhere.
   bool sets_pace(size_t wait) const {
     const double ns = over_run(wait, [&](size_t plane, std::span<const float> totals) {
       const std::span<const float> line = sample_.line(plane, wait);
@@ -43,9 +48,16 @@ class Judge {
           std::ranges::count_if(gather(line, peers_.few), raised) > kMatch * peers_.few.size())
         return 0.0;
       double lead_ns = largest(totals) - total.usual_ns;  // That may be a server's, and no peer's.
-      for (const size_t column : work_)
-        lead_ns = std::max(lead_ns, lie_of(sample_.line(plane, column)).above_ns);
-      return own.above_ns > (1 + kMatch) * lead_ns ? own.above_ns - lead_ns : 0;
+      double waited_ns = 0;
+      for (const size_t column : used_) {
+        const Lie other = column == wait ? Lie() : lie_of(sample_.line(plane, column));
+        lead_ns = std::max(lead_ns, other.above_ns);
+        waited_ns += other.usual_ns;
+      }
+      return own.above_ns > (1 + kMatch) * lead_ns &&
+                     waited_ns - total.usual_ns > (1 - kMatch) * own.above_ns
+                 ? own.above_ns - lead_ns
+                 : 0;
     });
     return matters(std::min(ns, series_.recorded_ns - series_.work.max_ns));
   }
@@ -107,6 +119,7 @@ class Judge {
   const Sample& sample_;
   const Peers& peers_;
   std::vector<size_t> work_;
+  std::vector<size_t> used_;
 };
 
 bool was_any_stopped(const query::Trace& trace, const Series& series) {
@@ -134,21 +147,16 @@ Phases find_roles(const query::Trace& trace, const Series& series, const Sample&
   // no work to show for it. And where the clock cuts, any region gives way to any other.
   const bool waits_may_pace = used.size() >= work.size() + 2 && !was_any_stopped(trace, series);
   const bool work_may_wait = work.size() > 1 && !series.in_ticks();
-  const Judge judge(series, sample, largest_group, work);
+  const Judge judge(series, sample, largest_group, work, used);
   std::vector<uint8_t> paces(used.size());
   for_each_plane(used.size(), [&](size_t i) {
     const bool large = series.regions[used[i]].max_ns > kLeastSaving * series.recorded_ns;
     paces[i] = is_wait(trace, used[i]) ? large && waits_may_pace && judge.sets_pace(used[i])
                                        : !(large && work_may_wait && judge.takes_slack(used[i]));
   });
-  // Where several waits have ranks of their own, as in a pipeline, each merely waits in its place.
-  size_t pacing_waits = 0;
-  for (size_t i = 0; i < used.size(); ++i) pacing_waits += is_wait(trace, used[i]) ? paces[i] : 0;
   Phases phases = {{{}}, {}};
-  for (size_t i = 0; i < used.size(); ++i) {
-    const bool sets_pace = paces[i] != 0 && (pacing_waits <= 2 || !is_wait(trace, used[i]));
-    (sets_pace ? phases.columns[0] : phases.slack).push_back(used[i]);
-  }
+  for (size_t i = 0; i < used.size(); ++i)
+    (paces[i] != 0 ? phases.columns[0] : phases.slack).push_back(used[i]);
   return phases;
 }
 

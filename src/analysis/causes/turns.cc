@@ -1,0 +1,63 @@
+// Finds regions that the ranks run one after another.
+#include <algorithm>
+
+#include "analysis/causes/causes.h"
+#include "analysis/patterns/statistics.h"
+
+namespace laggard::analysis {
+namespace {
+
+// The time of the moments in which a region runs, less what their other work usually takes.
+double span_ns(const Series& series, size_t column) {
+  std::array<double, 2> walls_ns{};
+  std::array<double, 2> others_ns{};
+  for (size_t i = 0; i < series.moments.size(); ++i) {
+    const Load load = series.load_of(i, column);
+    walls_ns[load.max_ns > 0] += series.moments[i].recorded_ns;
+    others_ns[load.max_ns > 0] += series.moments[i].work.mean_ns - load.mean_ns;
+  }
+  return walls_ns[1] - others_ns[1] * (others_ns[0] > 0 ? walls_ns[0] / others_ns[0] : 1);
+}
+
+// Whether every rank has its part in the region's first run: a step, or some ticks in a row.
+bool all_take_part(const Replay& replay, size_t column, std::span<const uint32_t> planes) {
+  std::vector<float> totals(replay.sample.ranks());
+  for (size_t i = 0; i < planes.size() && planes[i] == planes[0] + i; ++i) {
+    std::ranges::transform(totals, replay.sample.line(planes[i], column), totals.begin(),
+                           std::plus{});
+    if (!replay.series.in_ticks()) break;
+  }
+  return 3 * quantile(totals, kRestQuantile) > largest(totals);
+}
+
+}  // namespace
+
+// The time that such a region fills is that of all ranks there, added up. Any other amount may be
+// communication, or ranks that ran ahead and now meet again.
+void take_turns(Replay& replay, std::vector<Cause>& causes) {
+  const Series& series = replay.series;
+  const uint32_t ranks = replay.sample.ranks();
+  for (const size_t column : replay.phases.pace_columns()) {
+    const double own_ns = series.regions[column].mean_ns;
+    const std::vector<uint32_t> planes = replay.planes_with(column);
+    // Waiting in every step could be for anything, unless the steps hold nothing else.
+    if (ranks == 1 || planes.empty() || own_ns * ranks < kLeastExcess * series.recorded_ns ||
+        (4 * planes.size() > 3 * replay.planes() &&
+         (own_ns < (1 - kLargeLoss) * series.work.mean_ns || ranks < 2 * kMostCauses)) ||
+        std::abs(span_ns(series, column) - own_ns * ranks) > kLargeLoss * own_ns * (ranks - 1) ||
+        !all_take_part(replay, column, planes))
+      continue;
+    Cause cause = {{.kind = Finding::Kind::kTurns, .column = column},
+                   {{all_but({}, ranks), {}, {column}}}};
+    replay.date({When::Shape::kScattered, planes}, cause.removals[0], cause.finding);
+    const double before_ns = replay.play_ns();
+    replay.take_away(cause.removals[0], [](size_t, size_t, std::span<float> values) {
+      std::ranges::fill(values, 0.0F);
+    });
+    // Pricing adds what the replay shows of it.
+    cause.finding.lost_ns = own_ns * (ranks - 1) - (before_ns - replay.play_ns());
+    causes.push_back(std::move(cause));
+  }
+}
+
+}  // namespace laggard::analysis
