@@ -100,8 +100,8 @@ def most_of_all(read: Reading, region: str) -> None:
         read.check("most of all", excess[:, column].sum() > 0.5 * excess[:, read.program.work].sum(0).max())
 
 
-@says(r"all processes (?:took longer|got steadily slower).*: (?:{D}(?: a step)?|{P} of the time) on average( at last)?, "
-      r"against (?:{D}|{P}|none) at (?:first|other times)")
+@says(r"all processes (?:took longer|got steadily slower).*: (?:{D}(?: a step)?|{P} of the time) on average"
+      r"( at last)?, against (?:{D}|{P}|none) at (?:first|other times)")
 def slowdown(read: Reading, own: str, own_share: str, drift: str, usual: str, usual_share: str) -> None:
     finding, line = read.finding, read.line(read.finding["region"])
     steps = numbers_in(finding["claim"]["steps"])

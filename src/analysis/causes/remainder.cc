@@ -1,5 +1,6 @@
 // Describes the imbalance that is left when the causes are gone: what lasts, what moves, and noise.
 #include <algorithm>
+#include <set>
 
 #include "analysis/causes/causes.h"
 #include "analysis/causes/claims.h"
@@ -81,20 +82,28 @@ bool changes_each_step(const Replay& replay, const Peers& peers) {
          !Band(replay, peers, std::nullopt).lingers();
 }
 
-// Sets that last, and that the heaviest of the rest come close to, are only the upper grades of a
-// load that differs by degrees.
-bool put_back_grades(Replay& replay, const Cause& lasting, std::vector<Cause>& causes) {
+// Sets that last may be only the grades of a load that differs by degrees: wide ones that lie in
+// one region, and those that the heaviest of the rest come close to.
+bool put_back_grades(Replay& replay, const Cause& rest, std::vector<Cause>& causes) {
+  const auto lasts = [&](const Cause& of) {
+    return of.finding.kind == Kind::kOverloaded && of.finding.period == 0 &&
+           of.finding.touched_steps >= kNearlyAlways * replay.counted_steps();
+  };
+  std::multiset<Where> wide;
+  for (const Cause& of : causes) {
+    if (lasts(of) && 3 * of.finding.ranks.size() > std::max(of.peers->ranks.size(), kFewestRanks))
+      wide.insert(of.finding.column);
+  }
   return 0 < std::erase_if(causes, [&](const Cause& of) {
-           const Finding& set = of.finding;
-           if (set.kind != Kind::kOverloaded || of.peers != lasting.peers ||
-               set.column != lasting.finding.column || set.period != 0 ||
-               set.touched_steps < kNearlyAlways * replay.counted_steps() ||
-               kNearlyAlways *
-                       std::ranges::min(pick(of.by_rank(replay.sample.ranks()), set.ranks)) >
-                   lasting.excess_ns)
-             return false;
-           replay.put_back(of);
-           return true;
+           const bool is_grade =
+               lasts(of) &&
+               (wide.count(of.finding.column) > 1 ||
+                (of.peers == rest.peers && of.finding.column == rest.finding.column &&
+                 kNearlyAlways * std::ranges::min(
+                                     pick(of.by_rank(replay.sample.ranks()), of.finding.ranks)) <
+                     rest.excess_ns));
+           if (is_grade) replay.put_back(of);
+           return is_grade;
          });
 }
 
@@ -108,6 +117,7 @@ Cause lasting_cause(const Replay& replay, const Peers& peers, std::vector<uint32
 }
 
 double add_remainder(Replay& replay, const Regrids& regrids, std::vector<Cause>& causes) {
+  put_back_grades(replay, {}, causes);
   double left_ns = std::max(replay.play_ns() - Levels::even_ns(replay), 0.0);
   // Among many ranks the slowest is always some deviations over the mean.
   const double large_ns = kLargeLoss * replay.series.recorded_ns;
