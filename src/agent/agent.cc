@@ -49,6 +49,10 @@ uint64_t ready_steps(std::span<const RingStatus> statuses) {
   return ready;
 }
 
+bool share_a_host(std::string_view one, std::string_view other) {
+  return one.substr(0, one.rfind(':')) == other.substr(0, other.rfind(':'));
+}
+
 void squeeze(wire::Rows& rows) {
   const auto round_rows = std::ranges::count_if(rows.batches(), &wire::Rows::Batch::steps);
   std::string squeezed = squeeze_slabs(rows.slabs(), round_rows);
@@ -481,8 +485,16 @@ void Agent::look_for_plan() {
   const uint32_t contact = first_contact_ + hellos_++ % kContacts;
   hello_sent_at_ = now;
   hello_pause_ = std::min(kHelloPause, 2 * hello_pause_);
-  post(io_, cluster_.aggregators[contact % cluster_.aggregators.size()], cluster_.run, plan_,
-       std::move(message));
+  const auto address = [&](uint32_t ahead) -> const net::Address& {
+    return cluster_.aggregators[(contact + ahead) % cluster_.aggregators.size()];
+  };
+  post(io_, address(0), cluster_.run, plan_, message);
+  // Many on one host fall silent together, and asking each in turn would take seconds.
+  for (uint32_t ahead = 1; unanswered_hellos_ > 1 && ahead < cluster_.aggregators.size(); ++ahead) {
+    if (share_a_host(address(0), address(ahead))) continue;
+    if (ahead > 1) post(io_, address(ahead), cluster_.run, plan_, message);
+    break;
+  }
 }
 
 // An agent that has just started, or was itself cut off, blames nobody until its connection could

@@ -80,20 +80,21 @@ class Job:
     STATUS = EXIT_STATUS
     STEPS_PER_SECOND = 10
 
-    def __init__(self, site, *flags, name="job", run="job", local=False, out=None):
+    def __init__(self, site, *flags, name="job", run="job", local=False, out=None, block_steps=8):
         trial = site.trial
         self.site, self.trial, self.folder = site, trial, trial.folder / name
         self.folder.mkdir()
         self.work, self.trace = site.disk.folder / name, out or self.folder / "t.lag"
         self.file, self.history = self.work / "cluster.json", self.folder / "reader.jsonl"
         self.recordings = [self.folder / f"{host}.rows" for host in BUSY]
-        self.start_time = time.time() + 2
+        self.start_time, self.block_steps = time.time() + 2, block_steps
         self._orders, self._reader, self._readers_host = [], None, "head" if local else "admin"
         (self.folder / "app").write_text(self._application(local))
         (self.folder / "launch").write_text(
             "".join(f'({shlex.join(site.on(host))} "$@"; :) &\n' for host in BUSY + SPARE) + "wait\n")
         words = [trial.laggard, "run", "--out", self.trace, "--work-dir", self.work, f"--tile-ranks={self.TILE_RANKS}",
-                 "--fan-in=2", "--block-steps=8", "--interface=eth0", "--ports=7100-7299", f"--run={run}", *flags]
+                 "--fan-in=2", f"--block-steps={block_steps}", "--interface=eth0", "--ports=7100-7299",
+                 f"--run={run}", *flags]
         words = self._command(words, local)
         with open(self.folder / "said", "w") as said:
             self.command = subprocess.Popen([*site.on("head"), *map(str, words)], stdin=subprocess.DEVNULL,
@@ -152,6 +153,14 @@ class Job:
         self.trial.wait_until(f"the roles have left {lost}",
                               lambda: not set(lost) & {*self.hosts_of("stores"), *self.hosts_of("aggregators")}, 0.2)
         self.saves_again()
+
+    def note_slowest_block(self, what, since):
+        """The longest time from a block's last row to the follower, among the steps from `since` on."""
+        delays = [event["time"] - event["window"]["end_unix_ms"] / 1000 for event in check_history.load([self.history])
+                  if event["event"] == "followed" and event["window"]["first_step"] >= since
+                  and (event["window"]["first_step"] + 1) % self.block_steps == 0]
+        self.trial.recoveries.append({"after": what, "seconds": round(max(delays), 2),
+                                      "machine_load": round(os.getloadavg()[0])})
 
     def end_application(self):
         for orders in self._orders:

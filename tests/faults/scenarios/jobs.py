@@ -1,6 +1,7 @@
 """Faults under `laggard run`, which places, restarts and replaces the roles itself. None may cost a step."""
 
 import signal
+from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 
@@ -42,6 +43,30 @@ def job_loses_every_spare_host(trial):
         job.wait_for_repair(host)
     job.says("has moved to")
     job.finish()
+
+
+def loses_hosts_in_silence(trial, losses, aggregators):
+    """No connection is refused, as when a machine loses power. Its roles move, and no other may start again."""
+    site, job = start(trial, f"--aggregator-count={aggregators}", block_steps=4)
+    with ExitStack() as cuts:
+        for host in trial.draw.sample(SPARE, losses):
+            trial.sleep(trial.draw.uniform(0, 4))
+            roles = {pid for role in ["store", "aggregator", "agent"] for pid in site.processes(role)}
+            roles -= set(site.processes(host=host))
+            since = job.step_now()
+            cuts.enter_context(site.cut_off(host))
+            site.destroy(host)
+            job.wait_for_repair(host)
+            trial.sleep(6)  # For the last moves to reach everyone.
+            job.saves_again()
+            job.note_slowest_block(f"losing {host}", since)
+            trial.require(roles <= set(site.processes()), f"restart: {roles - set(site.processes())} have gone")
+            trial.require(len(set(job.hosts_of("aggregators"))) > 1, "one basket: all aggregators share a host")
+        job.finish()
+
+
+SCENARIOS.update({"job_loses_a_host_in_silence": partial(loses_hosts_in_silence, losses=1, aggregators=4),
+                  "job_loses_two_hosts_in_silence": partial(loses_hosts_in_silence, losses=2, aggregators=8)})
 
 
 @scenario
