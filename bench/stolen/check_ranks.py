@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-"""Checks every value of a trace that ranks.c made with `steps`, by drawing its random numbers again.
+"""Checks every value of a trace that ranks.c made with `steps` or `front`, by drawing its random numbers again.
 
-    check_ranks.py LAGGARD TRACE STEPS
+    check_ranks.py LAGGARD TRACE STEPS [front]
 """
 import json
 import subprocess
@@ -30,7 +30,7 @@ class Drand48:
         return np.asarray(self._state / (1 << 48), np.float64)
 
 
-def recorded_ns(ranks: range, steps: int) -> NDArray[np.float64]:
+def recorded_ns(ranks: range, size: int, steps: int, has_front: bool) -> NDArray[np.float64]:
     """By step, rank and region."""
     draw = Drand48(ranks)
     load = 0.8 + 0.1 * draw()
@@ -38,11 +38,14 @@ def recorded_ns(ranks: range, steps: int) -> NDArray[np.float64]:
     for step, region in np.ndindex(steps, REGIONS):
         bell = 2 * (draw() + draw() + draw() - 1.5)
         seconds[step, :, region] = (0.16 if region < 4 else 0.01) * load * (1 + 0.02 * bell)
+    if has_front:
+        distance = 20 * (np.array(ranks) / size - np.arange(steps)[:, None] % 600 / 600)
+        seconds[:, :, 0] *= np.maximum(1, 1.5 - 0.5 * distance * distance)
     seconds[:, :, -1] = 1 - seconds[:, :, :-1].sum(axis=2)
     return np.asarray(np.trunc(seconds * 1e9), np.float64)
 
 
-def main(laggard: str, trace: str, steps: int) -> None:
+def main(laggard: str, trace: str, steps: int, has_front: bool) -> None:
     def ask(command: str, *words: str) -> str:
         return subprocess.run([laggard, command, trace, *words], check=True, text=True, stdout=subprocess.PIPE).stdout
 
@@ -55,7 +58,7 @@ def main(laggard: str, trace: str, steps: int) -> None:
         for first in range(0, info["ranks"], RANKS_AT_ONCE):
             ranks, path = range(first, min(first + RANKS_AT_ONCE, info["ranks"])), Path(folder) / "part.npy"
             ask("export", "--format", "npy", "--ranks", f"{first}-{ranks[-1]}", "--out", str(path))
-            truth = np.add.reduceat(recorded_ns(ranks, steps), firsts)
+            truth = np.add.reduceat(recorded_ns(ranks, info["ranks"], steps, has_front), firsts)
             largest = np.maximum(largest, truth.max(axis=(1, 2)))
             errors = np.maximum(errors, np.abs(np.load(path) - truth).max(axis=(1, 2)))
             path.unlink()
@@ -65,4 +68,4 @@ def main(laggard: str, trace: str, steps: int) -> None:
 
 
 if __name__ == "__main__":
-    main(sys.argv[1], sys.argv[2], int(sys.argv[3]))
+    main(sys.argv[1], sys.argv[2], int(sys.argv[3]), sys.argv[4:] == ["front"])
