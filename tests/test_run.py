@@ -460,3 +460,40 @@ def test_a_later_launch_is_traced_when_every_process_of_the_command_is_killed(la
     for host in hosts:  # Or it would wait half an hour for another launch.
         os.kill(host, signal.SIGTERM)
     wait_until(lambda: not any(map(words_of, hosts)))
+
+
+def test_a_launch_that_comes_when_the_whole_tracer_has_gone_says_so(laggard, tmp_path, wait_until):
+    script = (f"({steppers(laggard, 5, 0)}) 2>first; until [ -e go ]; do sleep 0.1; done; "
+              f"({steppers(laggard, 9, 0)}) 2>second; echo $LAGGARD_RINGS >rings; mv rings done")
+    process = laggard.start("run", "--out", "t.lag", "--", "sh", "-c", script)
+    wait_until((tmp_path / "t.lag").exists)
+    victims = [process.pid, *wait_until(lambda: host_processes(process.pid)),
+               *(pid for pid, words in children_of(process.pid).items() if words[1] == "run")]
+    for blow in (signal.SIGSTOP, signal.SIGKILL):
+        for victim in victims:
+            os.kill(victim, blow)
+    wait_until(lambda: not any(map(words_of, victims)))
+    (tmp_path / "go").touch()
+    wait_until((tmp_path / "done").exists)
+    shutil.rmtree((tmp_path / "done").read_text().strip())
+    assert (tmp_path / "first").read_text() == ""
+    assert (tmp_path / "second").read_text().count("the tracer has ended on this host") == 1
+
+
+def test_a_host_that_is_sent_away_without_a_coordinator_leaves_word_for_later_launches(laggard, tmp_path, wait_until):
+    script = (f"{steppers(laggard, 5, 0)}; until [ -e go ]; do sleep 0.1; done; "
+              f"({steppers(laggard, 9, 0)}) 2>second; echo $LAGGARD_RINGS >rings; mv rings done")
+    process = laggard.start("run", "--out", "t.lag", "--", "sh", "-c", script)
+    wait_until((tmp_path / "t.lag").exists)
+    hosts = wait_until(lambda: host_processes(process.pid))
+    [guard] = set(hosts) & {pid for child in children_of(process.pid) for pid in children_of(child)}
+    victims = [process.pid, *(pid for pid, words in children_of(process.pid).items() if words[1] == "run")]
+    for blow in (signal.SIGSTOP, signal.SIGKILL):
+        for victim in victims:
+            os.kill(victim, blow)
+    os.kill(guard, signal.SIGTERM)  # As its launcher would. It then leaves as it does after half an hour.
+    wait_until(lambda: not any(map(words_of, hosts)))
+    (tmp_path / "go").touch()
+    wait_until((tmp_path / "done").exists)
+    shutil.rmtree((tmp_path / "done").read_text().strip())
+    assert "the tracer has ended on this host" in (tmp_path / "second").read_text()

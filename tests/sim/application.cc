@@ -74,9 +74,9 @@ class Application::Finder : public RingFinder {
 
   std::vector<std::unique_ptr<Ring>> find_new() override {
     std::vector<std::unique_ptr<Ring>> rings;
-    for (uint32_t rank = 0; rank < found_.size(); ++rank) {
+    for (const uint32_t rank : application_.ranks_on(host_)) {
       const Process& process = application_.processes_[rank];
-      if (found_[rank] || process.host != host_ || !process.started) continue;
+      if (found_[rank] || !process.started) continue;
       found_[rank] = true;
       rings.push_back(std::make_unique<MemoryRing>(application_, rank));
     }
@@ -93,11 +93,15 @@ Application::Application(World& world, const Scenario& scenario)
     : world_(world),
       scenario_(scenario),
       processes_(scenario.ranks),
+      ranks_(scenario.hosts),
       scale_ns_(world.random.pick<int64_t>({1, 1'000, 1'000, 3'000'000})),
       levels_(world.random.pick({1, 3, 1'000, 100'000})) {
   Random& random = world.random;
   for (Process& process : processes_) {
-    process.host = random.below(scenario.hosts);
+    const auto rank = static_cast<uint32_t>(&process - processes_.data());
+    process.host = scenario.ranks_in_order ? rank * scenario.hosts / scenario.ranks
+                                           : random.below(scenario.hosts);
+    ranks_[process.host].push_back(rank);
     process.planned_steps = scenario.steps;
     for (uint64_t& step : process.first_entered) {
       step = random.one_in(5) ? random.below(2 * scenario.steps) : 0;

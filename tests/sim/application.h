@@ -45,6 +45,7 @@ class Application {
   std::unique_ptr<RingFinder> rings_of(uint32_t host);
   const std::vector<Process>& processes() const { return processes_; }
   std::vector<Process>& processes() { return processes_; }
+  const std::vector<uint32_t>& ranks_on(uint32_t host) const { return ranks_.at(host); }
   // Whether every process has recorded all that it ever will.
   bool stopped() const;
   uint64_t longest_steps() const;
@@ -69,6 +70,7 @@ class Application {
   World& world_;
   const Scenario& scenario_;
   std::vector<Process> processes_;
+  std::vector<std::vector<uint32_t>> ranks_;  // By host.
   int64_t scale_ns_;
   int64_t levels_;  // How many different values there are; few make for ties.
   Time wall_clock_ = 1'800'000'000s;

@@ -4,7 +4,6 @@
 
 #include "agent/agent.h"
 #include "launch/protocol/host_node.h"
-#include "model/beat.h"
 #include "sim/clients.h"
 #include "sim/violation.h"
 #include "store/store.h"
@@ -21,11 +20,6 @@ constexpr const char* kCoordinator = "head";
 constexpr const char* kRun = "tide";
 
 }  // namespace
-
-Time next_beat(const World& world, Machine& machine) {
-  return machine.now() +
-         time_to_beat(launch::kHostBeat, std::chrono::system_clock::time_point(world.now()));
-}
 
 JobHost::JobHost(Job& job, std::string name, std::optional<uint32_t> ring_host)
     : name(std::move(name)), ring_host(ring_host), job_(job) {}
@@ -56,17 +50,16 @@ std::vector<Machine*> JobHost::processes() const {
   return machines;
 }
 
-Time JobHost::next_beat() { return sim::next_beat(job_.world, *supervisor); }
-
 net::Address JobHost::reserve_address() { return fmt::format("{}:{}", name, ++ports_); }
 
 std::vector<launch::wire::RingSet> JobHost::look_at_rings() {
-  if (job_.world.now() < rings_appear_at) return {};
+  if (!ring_host || job_.world.now() < rings_appear_at) return {};
   launch::wire::RingSet rings;
   rings.set_began_ns((supervisor->now() - job_.world.now()).count());  // With the world.
   rings.set_grew_ns(rings.began_ns());
-  for (const Process& process : job_.application.processes()) {
-    if (process.host != ring_host || !process.started) continue;
+  for (const uint32_t rank : job_.application.ranks_on(*ring_host)) {
+    const Process& process = job_.application.processes()[rank];
+    if (!process.started) continue;
     rings.set_ranks(job_.scenario.ranks);
     rings.set_rings(rings.rings() + 1);
     if (process.state == ProcessState::kRunning) rings.set_running(true);
@@ -159,7 +152,8 @@ void JobHost::write_trace(const launch::wire::Launch& launch,
 
 void JobHost::say(const std::string& text) { spdlog::info("says: {}", text); }
 
-Job::Job(World& world, const Scenario& scenario, uint32_t spare_hosts, uint32_t fan_in)
+Job::Job(World& world, const Scenario& scenario, uint32_t spare_hosts, uint32_t fan_in,
+         bool has_long_beat)
     : world(world),
       scenario(scenario),
       application(world, scenario),
@@ -191,11 +185,12 @@ Job::Job(World& world, const Scenario& scenario, uint32_t spare_hosts, uint32_t 
     host.supervisor->crash(world.random.spread(10ms, 1s));
     host_of[host.supervisor] = &host;
   }
-  head.supervisor = &world.add(kCoordinator, launch::kHostTick, [this, fan_in](Machine& machine) {
+  head.supervisor = &world.add(kCoordinator, launch::kHostTick, [=, this](Machine& machine) {
     launch::CoordinatorOptions options;
     options.address = kCoordinator;
     options.first.set_run(kRun);
     options.fan_in = fan_in;
+    if (has_long_beat) options.ranks_for_long_beat = 1;
     options.tile_ranks = this->scenario.settings.tile_ranks;
     options.aggregator_count = this->scenario.aggregators;
     options.remember = [this](const launch::wire::LaunchNote& note) {

@@ -17,9 +17,6 @@ namespace laggard::sim {
 
 class Job;
 
-// By the clock of `machine`.
-Time next_beat(const World& world, Machine& machine);
-
 // Its disks and its rings are its own, and are lost with it.
 class JobHost final : public launch::Platform {
  public:
@@ -34,7 +31,6 @@ class JobHost final : public launch::Platform {
   bool has_ranks() { return !look_at_rings().empty(); }
   bool has_left() const { return !supervisor->node() && has_exited_; }
 
-  Time next_beat() override;
   net::Address reserve_address() override;
   std::vector<launch::wire::RingSet> look_at_rings() override;
   void close_ring_set(uint32_t) override {}
@@ -84,7 +80,7 @@ class JobHost final : public launch::Platform {
 class Job {
  public:
   Job(World& world, const Scenario& scenario, uint32_t spare_hosts,
-      uint32_t fan_in = launch::kHostFanIn);
+      uint32_t fan_in = launch::kHostFanIn, bool has_long_beat = false);
 
   // Null while it is dead.
   launch::Coordinator* coordinator() const;

@@ -42,7 +42,8 @@ class JobTrial {
         random_(world.random),
         scenario_(draw_scenario(random_, random_.between(20s, 120s))),
         fan_in_(std::array{1U, 2U, launch::kHostFanIn}[scenario_.steps % 3]),
-        job_(world, scenario_, random_.between(0, 4), fan_in_) {
+        job_(world, scenario_, random_.between(0, 4), fan_in_,
+             /*has_long_beat=*/scenario_.steps % 2 == 1) {
     note(fmt::format("{} hosts, {} to a parent; {}", job_.hosts.size(), fan_in_,
                      scenario_.describe()));
   }

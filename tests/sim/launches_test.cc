@@ -60,7 +60,6 @@ struct BareHost final : launch::Platform {
     return all;
   }
 
-  Time next_beat() override { return machine->now() + launch::kHostBeat; }
   net::Address reserve_address() override {
     return ports < most_ports ? fmt::format("{}:{}", name, ++ports) : "";
   }

@@ -25,7 +25,7 @@ Scenario scenario_for(Random& random, uint32_t aggregators) {
   scenario.hosts = 4;
   scenario.aggregators = aggregators;
   scenario.step_time = 250ms;
-  scenario.steps = scenario.ring_rows = 800;
+  scenario.steps = scenario.ring_rows = 1000;
   scenario.settings.tile_ranks = 2;
   scenario.settings.fan_in = 4;
   // The root rests between the longer ones.
@@ -37,7 +37,8 @@ struct TimedJob {
   TimedJob(uint64_t seed, Shape shape)
       : world(seed, false),
         scenario(scenario_for(world.random, shape.aggregators)),
-        job(world, scenario, shape.spare_hosts) {
+        job(world, scenario, shape.spare_hosts, launch::kHostFanIn,
+            /*has_long_beat=*/seed % 2 == 1) {
     spdlog::set_level(spdlog::level::off);
     world.run_until(20s);
     job.application.on_release = [this, check = job.application.on_release](uint64_t step) {

@@ -3,8 +3,6 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
-#include <ctime>
-
 #include "sim/job.h"
 #include "sim/trace_check.h"
 
@@ -13,8 +11,6 @@ namespace {
 
 constexpr Time kTimeToRepair = 45s;
 constexpr Time kKillWait = 30s;
-
-Time processor_time() { return std::clock() * (Time(1s) / CLOCKS_PER_SEC); }
 
 Scenario scenario_for(uint32_t hosts) {
   Scenario scenario;
@@ -32,39 +28,13 @@ class ManyHosts : public testing::TestWithParam<uint32_t> {
  protected:
   // Of the supervisors and the coordinator, the most messages that one gets in a second.
   double busiest_over(Time length) {
-    struct Load {
-      uint64_t messages = 0;
-      Time time{};
-    };
-    std::vector<Load> loads(world.machines().size());
-    // Only events that take or send a message count, since a real node has no idle ticks.
-    bool has_message = false;
-    Time last_event = processor_time();
-    world.on_send = [&](net::Service, const std::string&) { has_message = true; };
-    world.on_delivery = [&](const Delivery& delivery) {
-      ++loads.at(delivery.machine).messages;
-      has_message = true;
-    };
-    for (Machine& machine : world.machines()) {
-      machine.after_event = [&, id = machine.id()] {
-        const Time before = std::exchange(last_event, processor_time());
-        if (std::exchange(has_message, false)) loads[id].time += last_event - before;
-      };
-    }
+    std::vector<uint64_t> messages(world.machines().size());
+    world.on_delivery = [&](const Delivery& delivery) { ++messages.at(delivery.machine); };
     world.run_until(world.now() + length);
-    world.on_send = nullptr;
     world.on_delivery = nullptr;
-    for (Machine& machine : world.machines()) machine.after_event = nullptr;
-
-    Load most = loads[job.head.supervisor->id()];
-    for (const JobHost& host : job.hosts) {
-      const Load& load = loads[host.supervisor->id()];
-      most = {std::max(most.messages, load.messages), std::max(most.time, load.time)};
-    }
-    const double seconds = length / 1.0s;
-    RecordProperty("most_messages_a_second", fmt::format("{:.1f}", most.messages / seconds));
-    RecordProperty("most_us_a_second", fmt::format("{:.0f}", most.time / 1.0us / seconds));
-    return most.messages / seconds;
+    uint64_t most = messages[job.head.supervisor->id()];
+    for (const JobHost& host : job.hosts) most = std::max(most, messages[host.supervisor->id()]);
+    return most / (length / 1.0s);
   }
 
   World world{GetParam(), false};
@@ -101,7 +71,7 @@ TEST_P(ManyHosts, NoneHearsFromAllAndAnyMayBeLost) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Job, ManyHosts, testing::Values(100, 300));
-// For their figures, which take minutes.
+// These take minutes.
 INSTANTIATE_TEST_SUITE_P(DISABLED_Job, ManyHosts, testing::Values(1'000, 10'000));
 
 }  // namespace

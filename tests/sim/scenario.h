@@ -23,7 +23,8 @@ struct Scenario {
   uint32_t hosts = 1;
   uint32_t aggregators = 1;
   uint32_t ring_rows = 1;
-  bool patient = false;  // Processes wait for room in their rings.
+  bool ranks_in_order = false;  // Or else each is on any host.
+  bool patient = false;         // Processes wait for room in their rings.
   bool short_of_budget = false;
   bool noisy_waits = false;  // And nearly even work.
   uint64_t steps = 0;

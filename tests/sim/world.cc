@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ctime>
+
 #include "format/record.h"
 #include "model/error.h"
 #include "sim/violation.h"
@@ -11,6 +13,9 @@ namespace {
 
 // More than this in one run is a storm of messages, which is a bug too.
 constexpr uint64_t kMostEvents = 20'000'000;
+
+// Telling each machine of each other's end would take longer than all the rest.
+constexpr size_t kMostToTellOfADeath = 1000;
 
 // The name by which those that it dials know one life of a machine.
 net::Address caller_name(const Machine& machine) {
@@ -44,8 +49,8 @@ void Machine::offload(std::function<void()> work, std::function<void()> done) {
         random_.spread(100us, random_.percent(weather.late_percent) ? weather.latest : 5ms),
         [this, life = life_, event = std::move(event)] { run(life, event); });
   };
-  later([later, work = std::move(work), done = std::move(done)] {
-    work();
+  later([this, later, work = std::move(work), done = std::move(done)] {
+    timed(work);
     later(done);
   });
 }
@@ -67,7 +72,14 @@ void Machine::start() {
 
 void Machine::tick() {
   world_.after(tick_, [this, life = life_] { run(life, [this] { tick(); }); });
-  if (now() >= node_->idle_until()) node_->on_tick();
+  if (now() >= node_->idle_until()) timed([this] { node_->on_tick(); });
+}
+
+void Machine::timed(const std::function<void()>& work) {
+  if (!world_.times_events) return work();
+  const std::clock_t before = std::clock();
+  work();
+  time_taken += (std::clock() - before) * (Time(1s) / CLOCKS_PER_SEC);
 }
 
 void Machine::run(uint64_t life, std::function<void()> event) {
@@ -90,6 +102,7 @@ void Machine::run(uint64_t life, std::function<void()> event) {
 // Unless the whole host has gone, the others' connections to it end and new ones are refused. Here
 // they hear so even if it has started again, or is cut off from them.
 void Machine::announce_death() {
+  if (world_.machines().size() > kMostToTellOfADeath) return;
   for (Machine& other : world_.machines()) {
     for (const net::Address& name : {address_, caller_name(*this)}) {
       world_.after(random_.between(1ms, 150ms), [&other, name, life = other.life()] {
@@ -199,7 +212,8 @@ void World::deliver(const Delivery& delivery) {
   if (on_delivery) on_delivery(delivery);
   Machine& machine = machines_[delivery.machine];
   machine.run(machine.life(), [&machine, delivery] {
-    machine.node()->on_message(delivery.from, delivery.service, *delivery.message);
+    machine.timed(
+        [&] { machine.node()->on_message(delivery.from, delivery.service, *delivery.message); });
   });
 }
 

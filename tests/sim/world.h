@@ -53,9 +53,11 @@ class Machine final : public net::Io {
   bool restarts_after_exit = true;
   std::function<void()> after_event;
   uint64_t offloads = 0;
+  Time time_taken{};  // Of a real core, if the world times events. A node's idle ticks take none.
 
   // For World: calls `event` on the process, unless that has died since its life `life` began.
   void run(uint64_t life, std::function<void()> event);
+  void timed(const std::function<void()>& work);
   uint64_t life() const { return life_; }
   size_t id() const { return id_; }
 
@@ -112,6 +114,7 @@ class World {
 
   Random random;
   Weather weather;
+  bool times_events = false;
   std::function<void(net::Service, const std::string& message)> on_send;
   std::function<void(const Delivery&)> on_delivery;
   std::function<void(net::Service, net::Bytes& message)> tamper;

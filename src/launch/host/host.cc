@@ -82,7 +82,10 @@ constexpr int kLauncherStops = SIGQUIT;
       platform.complain(error.what());
     }
   };
-  drive(loop, node, platform, signals, chores, [&] { return node.done(); });
+  drive(loop, node, platform, signals, chores, [&, job_will_end = in_batch_job()] {
+    return node.done() && !(job_will_end && node.may_be_needed());
+  });
+  if (node.may_be_needed()) rings->leave_behind();  // So a later launch can tell that it has left.
   platform.flush(node);
   rings.reset();
   _exit(0);

@@ -9,7 +9,7 @@
 #include "launch/process/console.h"
 #include "launch/protocol/timing.h"
 #include "launch/work_folder.h"
-#include "model/beat.h"
+#include "recorder/library/ring_file.h"
 
 namespace laggard::launch {
 namespace {
@@ -17,7 +17,6 @@ namespace {
 namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
-constexpr const char* kMemoryName = "supervisor";
 constexpr net::Time kPatienceWithDisk = 2s;
 
 // Roles get the secret as their input, and everything else as flags, so they read no shared disk.
@@ -69,7 +68,7 @@ net::LoopOptions HostPlatform::loop_options(const std::string& secret,
 }
 
 wire::Memory HostPlatform::recall(const RingFolder& rings) {
-  std::ifstream file(rings.path() / kMemoryName, std::ios::binary);
+  std::ifstream file(rings.path() / kSupervisorName, std::ios::binary);
   wire::Memory memory;
   if (!memory.ParseFromString(std::string(std::istreambuf_iterator<char>(file), {})))
     memory.Clear();
@@ -86,7 +85,7 @@ void HostPlatform::remember(const wire::Memory& memory) {
     }
   }
   try {
-    net::replace_file(rings_->path() / kMemoryName, memory.SerializeAsString());
+    net::replace_file(rings_->path() / kSupervisorName, memory.SerializeAsString());
   } catch (const std::exception& error) {
     launch::say("{}", error.what());
   }
@@ -102,8 +101,6 @@ bool HostPlatform::is_busy() const {
            return entry.second.awaits_restart();
          });
 }
-
-net::Time HostPlatform::next_beat() { return loop_.now() + time_to_beat(kHostBeat); }
 
 void HostPlatform::flush(net::Node& node) {
   const auto idle = [&] { return background_jobs_ == 0 && !writer_.busy(); };

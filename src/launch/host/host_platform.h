@@ -41,7 +41,6 @@ class HostPlatform final : public Platform {
   std::filesystem::path secret_file() const { return secret_.path(); }
   void complain(std::string text) { complaint_ = std::move(text); }
 
-  net::Time next_beat() override;
   net::Address reserve_address() override;
   std::vector<wire::RingSet> look_at_rings() override;
   void close_ring_set(uint32_t ring_set) override;

@@ -30,7 +30,7 @@ class RingFolder {
   const std::filesystem::path& path() const { return path_; }
   // Whether the process that held it before has removed it.
   bool is_gone() const;
-  // It has the only copy of some rows, so it stays.
+  // It is still of use, so it stays.
   void leave_behind() { left_behind_ = true; }
 
  private:

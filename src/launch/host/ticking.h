@@ -7,6 +7,7 @@
 
 #include "launch/host/host_platform.h"
 #include "launch/process/signals.h"
+#include "launch/protocol/timing.h"
 
 namespace laggard::launch {
 
@@ -16,8 +17,9 @@ inline void drive(net::EventLoop& loop, net::Node& node, HostPlatform& platform,
                   const SignalCatcher& signals, const std::function<void()>& chores,
                   const std::function<bool()>& finished) {
   struct WithChores final : net::Node {
-    WithChores(net::Node& node, HostPlatform& platform, const std::function<void()>& chores)
-        : node(node), platform(platform), chores(chores) {}
+    WithChores(net::Io& loop, net::Node& node, HostPlatform& platform,
+               const std::function<void()>& chores)
+        : loop(loop), node(node), platform(platform), chores(chores) {}
 
     void on_message(const net::Address& from, net::Service service,
                     std::string_view bytes) override {
@@ -27,17 +29,19 @@ inline void drive(net::EventLoop& loop, net::Node& node, HostPlatform& platform,
       chores();
       node.on_tick();
       platform.tend();
-      beat = platform.next_beat();
+      beat = loop.now() + kHostBeat;
     }
     net::Time idle_until() const override {
-      return platform.is_busy() ? net::kAtOnce : std::min(beat, node.idle_until());
+      const net::Time until = platform.is_busy() ? net::kAtOnce : node.idle_until();
+      return until == net::kNoDeadline ? beat : until;
     }
 
+    net::Io& loop;
     net::Node& node;
     HostPlatform& platform;
     const std::function<void()>& chores;
     net::Time beat{};
-  } driven(node, platform, chores);
+  } driven(loop, node, platform, chores);
 
   loop.wake_on(SignalCatcher::kEcho);
   while (!finished()) {

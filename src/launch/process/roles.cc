@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <csignal>
 #include <fstream>
-#include <thread>
 
 #include "launch/process/console.h"
 #include "model/error.h"
@@ -22,8 +21,6 @@ constexpr unsigned kMaxDoublings = 7;
 constexpr unsigned kMaxRestartsAtOnce = 8;
 // A clean exit usually means that the run has ended, which the caller is about to hear.
 constexpr auto kDelayAfterCleanExit = 500ms;
-// For a killed role to give up its port and its folder. One that is stuck in a disk takes longer.
-constexpr auto kPatienceWithKilled = 200ms;
 
 }  // namespace
 
@@ -40,15 +37,7 @@ void Roles::keep_only(std::vector<Role> roles) {
     if (member.process) killed_.emplace_back(std::move(*member.process)).signal(SIGKILL);
     return true;
   });
-  const Clock::time_point deadline = Clock::now() + kPatienceWithKilled;
-  for (reap_killed(); !killed_.empty() && Clock::now() < deadline; reap_killed()) {
-    std::this_thread::sleep_for(1ms);
-  }
   for (Role& role : roles) start(std::move(role));
-}
-
-void Roles::reap_killed() {
-  std::erase_if(killed_, [](Process& process) { return process.poll().has_value(); });
 }
 
 void Roles::launch(Member& member) {
@@ -87,7 +76,7 @@ void Roles::note_death(Member& member, Ending ending) {
 }
 
 void Roles::tend() {
-  reap_killed();
+  std::erase_if(killed_, [](Process& process) { return process.poll().has_value(); });
   const bool deaths = any_child_has_ended();
   if (!deaths && !any_waiting_) return;
   any_waiting_ = false;

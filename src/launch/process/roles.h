@@ -37,8 +37,7 @@ class Roles {
 
   void start(Role role);
   // Starts and kills roles until these are running. One whose key is among them goes on, and gets
-  // its new arguments when it next restarts. It never waits long, even for one that cannot be
-  // killed.
+  // its new arguments when it next restarts. It never waits for one that it kills.
   void keep_only(std::vector<Role> roles);
   // Notices deaths, and restarts those that are due. Cheap when there are none.
   void tend();
@@ -65,7 +64,6 @@ class Roles {
 
   void launch(Member& member);
   void note_death(Member& member, Ending ending);
-  void reap_killed();
 
   Upkeep upkeep_;
   std::list<Member> members_;

@@ -26,6 +26,7 @@ struct CoordinatorOptions {
   uint32_t aggregator_count = 0;  // If zero, it follows from the launch's size.
   uint32_t launched = 0;          // How many hosts there are, or zero if only they can tell.
   uint32_t fan_in = kHostFanIn;
+  uint32_t ranks_for_long_beat = kRanksForLongBeat;
   std::string advice_on_unheard_ranks;
   // As "VARIABLE=value", what the application's command starts with. None of it names a launch.
   std::set<std::string> environment;
@@ -90,7 +91,6 @@ class Coordinator final : public net::Node {
     net::Time began_at = net::Time::max();
     net::Time grew_at = net::Time::min();
     net::Time alive_at = net::Time::min();
-    bool is_running = false;
   };
 
   void take_hello(const net::Address& from, wire::Hello hello);
@@ -116,6 +116,7 @@ class Coordinator final : public net::Node {
   uint32_t owner_for(const Stray& stray);
   bool is_named(const wire::RingSet& set) const;
   void find_mixed_launches();
+  bool is_running(const std::string& name, uint32_t ring_set) const;
   Span span_of(const Launch& launch) const;
   void refuse(uint32_t number);
   void recall(const wire::LaunchNote& note);

@@ -75,10 +75,12 @@ uint32_t Coordinator::owner_for(const Stray& stray) {
         launch.set.rings() >= set.ranks() || launch.members.contains(stray.host)) {
       continue;
     }
-    if (is_named(set)) return index + 1;
+    const auto runs = [&](const auto& entry) {
+      return is_running(entry.first, entry.second.ring_set());
+    };
+    if (is_named(set) || std::ranges::any_of(launch.members, runs)) return index + 1;
     const Span span = span_of(launch);
-    if (span.is_running || stray.began_at <= std::max(span.alive_at, span.grew_at + kRingsAppear))
-      return index + 1;
+    if (stray.began_at <= std::max(span.alive_at, span.grew_at + kRingsAppear)) return index + 1;
   }
   Launch& launch = launches_.emplace_back();
   launch.set = set;
@@ -90,19 +92,20 @@ uint32_t Coordinator::owner_for(const Stray& stray) {
 }
 
 // A host that is only recalled may have any process still running.
+bool Coordinator::is_running(const std::string& name, uint32_t ring_set) const {
+  const auto& sets = hosts_.at(name).hello.ring_sets();
+  return std::cmp_greater_equal(ring_set, sets.size()) || sets[ring_set].running();
+}
+
 Coordinator::Span Coordinator::span_of(const Launch& launch) const {
   Span span;
   for (const auto& [name, member] : launch.members) {
     const Host& host = hosts_.at(name);
-    if (std::cmp_greater_equal(member.ring_set(), host.hello.ring_sets_size())) {
-      span.is_running = true;
-      continue;
-    }
+    if (std::cmp_greater_equal(member.ring_set(), host.hello.ring_sets_size())) continue;
     const wire::RingSet& set = host.hello.ring_sets(member.ring_set());
     span.began_at = std::min(span.began_at, host.ours(set.began_ns()));
     span.grew_at = std::max(span.grew_at, host.ours(set.grew_ns()));
     span.alive_at = std::max(span.alive_at, host.ours(set.alive_ns()));
-    span.is_running |= set.running();
   }
   return span;
 }

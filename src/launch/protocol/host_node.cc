@@ -121,8 +121,8 @@ net::Time HostNode::idle_until() const {
   for (const auto& [number, supervisor] : supervisors_) {
     if (!supervisor.finished()) until = std::min(until, supervisor.idle_until());
   }
-  const bool has_news =
-      application_ended_ || launcher_stopped_at_ || latest_roll_call_ns() != roll_call_ns_;
+  const bool has_news = application_ended_ || terminated_at_ || launcher_stopped_at_ ||
+                        latest_roll_call_ns() != roll_call_ns_;
   if (until != net::kNoDeadline) return has_news ? net::kAtOnce : until;
   // It awaits the next launch, which is in no hurry if it can only be rescued.
   return hello_at_ - welcomed_at_ > kKeepRows ? hello_at_ + kHostBeat : net::kAtOnce;

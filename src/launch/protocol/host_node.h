@@ -26,6 +26,8 @@ class HostNode final : public net::Node {
   // The launcher wants its task to end, which says nothing about the application.
   void on_launcher_stop();
   bool done() const override;
+  // It has had no word that the application is over, which may yet start a launch.
+  bool may_be_needed() const { return !application_ended_ && !terminated_at_; }
 
  private:
   void take_welcome(const wire::Welcome& welcome);

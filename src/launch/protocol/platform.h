@@ -15,8 +15,6 @@ class Platform {
  public:
   virtual ~Platform() = default;
 
-  // The next multiple of kHostBeat that all hosts have in common, by the clock of the node's Io.
-  virtual net::Time next_beat() = 0;
   // An address at which a role of this host can listen. Empty if there is none to be had.
   virtual net::Address reserve_address() = 0;
   // This host's ring folders, in an order that only grows.

@@ -21,6 +21,7 @@ void Prober::probe(bool end_run) {
   if (!root_silent_since_) root_silent_since_ = io_.now();
   awaited_.clear();
   for (uint32_t store = 0; store < kStores; ++store) {
+    await(latest_in(assignment, store).supervisor());
     if (launch_.lasting_stores()) {
       probe_store(stores_.address(store));
       continue;
@@ -51,6 +52,12 @@ void Prober::await(const net::Address& address) {
   awaited_.insert(address);
 }
 
+void Prober::heard_from(const net::Address& address) {
+  if (const auto role = roles_.find(address); role != roles_.end())
+    role->second.silent_since.reset();
+  awaited_.erase(address);
+}
+
 void Prober::probe_store(const net::Address& address) {
   await(address);
   store::Message message;
@@ -65,8 +72,7 @@ void Prober::probe_store(const net::Address& address) {
 void Prober::on_message(const net::Address& from, net::Service service, std::string_view bytes) {
   if (!roles_.contains(from)) return;
   if (const auto message = tree::open_message(service, bytes, launch_.run())) {
-    roles_[from].silent_since.reset();
-    awaited_.erase(from);
+    heard_from(from);
     plan_.learn(message->plan());
     if (!message->has_status() || message->plan().epoch() != plan_.wire().epoch()) return;
     root_ = message->status();

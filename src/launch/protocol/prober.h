@@ -22,6 +22,8 @@ class Prober {
   // Asks the stores, the root and the aggregators that it does not vouch for. Tells the root to end
   // the run if `end_run`.
   void probe(bool end_run);
+  // The stores' hosts get a report with each probe, and their silence is counted like a role's.
+  void heard_from(const net::Address& address);
   // After a pause of this process, in which it could hear nobody.
   void discount_pause(net::Time pause);
 

@@ -23,11 +23,7 @@ Replacer::Replacer(net::Io& io, const wire::Launch& launch, const SupervisorRepo
     : io_(io), launch_(launch), reports_(reports), self_(std::move(self)) {}
 
 // A store's place needs its supervisor as well as its store, since that one helps to decide.
-std::vector<uint32_t> Replacer::missed(const Prober& prober) {
-  for (const SupervisorReports::Sender& sender : reports_.senders()) {
-    net::Time& at = heard_at_[sender.report.supervisor()];
-    at = std::max(at, sender.heard_at);
-  }
+std::vector<uint32_t> Replacer::missed(const Prober& prober) const {
   std::vector<uint32_t> places;
   for (uint32_t place = 0; place < place_count(launch_.assignment()); ++place) {
     const wire::Place& latest = latest_in(launch_.assignment(), place);
@@ -35,17 +31,10 @@ std::vector<uint32_t> Replacer::missed(const Prober& prober) {
     const bool is_store = place < kStores;
     net::Time silence{};
     if (!is_store || !launch_.lasting_stores()) silence = prober.silence_of(latest.address());
-    if (is_store) {
-      const net::Time at = heard_at_.try_emplace(latest.supervisor(), io_.now()).first->second;
-      silence = std::max(silence, io_.now() - at);
-    }
+    if (is_store) silence = std::max(silence, prober.silence_of(latest.supervisor()));
     if (silence >= vacancy_after(latest.generation())) places.push_back(place);
   }
   return places;
-}
-
-void Replacer::discount_pause(net::Time pause) {
-  for (auto& [supervisor, at] : heard_at_) at += pause;
 }
 
 bool Replacer::decides_on(uint32_t place) const {

@@ -21,9 +21,8 @@ class Replacer {
   Replacer(net::Io& io, const wire::Launch& launch, const SupervisorReports& reports,
            net::Address self);
 
-  // The places that have been silent for too long. Call it about once a probe.
-  std::vector<uint32_t> missed(const Prober& prober);
-  void discount_pause(net::Time pause);
+  // The places that have been silent for too long.
+  std::vector<uint32_t> missed(const Prober& prober) const;
   // Invites a host to each place that two stores' hosts miss, if this is the first of them.
   void invite();
 
@@ -44,8 +43,7 @@ class Replacer {
   const wire::Launch& launch_;
   const SupervisorReports& reports_;
   const net::Address self_;
-  std::map<net::Address, net::Time> heard_at_;  // By supervisor.
-  std::map<uint32_t, Invited> invited_;         // By place.
+  std::map<uint32_t, Invited> invited_;  // By place.
 };
 
 }  // namespace laggard::launch

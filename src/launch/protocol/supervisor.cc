@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "model/beat.h"
 #include "model/check.h"
 
 namespace laggard::launch {
@@ -24,18 +25,30 @@ Supervisor::Supervisor(net::Io& io, Platform& platform, Identity self, wire::Lau
 
 void Supervisor::on_role_message(const net::Address& from, net::Service service,
                                  std::string_view bytes) {
-  if (const auto message = tree::open_message(service, bytes, launch_.run());
-      message && message->has_hello()) {
+  const auto message = tree::open_message(service, bytes, launch_.run());
+  if (message && message->has_hello()) {  // The agent has lost every aggregator.
     tree::Plan plan(assignment().aggregators_size());
     plan.learn(plan_of(assignment()));
     return tree::post(io_, from, launch_.run(), plan, {});
   }
   if (!prober_) return;
   notice_pause();
+  if (message && message->has_status()) hear_clock(message->run_clock_ns());
   prober_->on_message(from, service, bytes);
   follow_replacement();
   if (!prober_ || !prober_->run_has_ended() || assignment().ended()) return;
   announce([](wire::Assignment& news) { news.set_ended(true); });
+}
+
+// Only its first reading is worth a message.
+void Supervisor::hear_clock(int64_t ns) {
+  const net::Time before = std::exchange(run_clock_ahead_, net::Time(ns) - io_.now());
+  if (std::chrono::abs(run_clock_ahead_ - before) > 1min) tell_below(false);
+}
+
+net::Time Supervisor::next_beat() const {
+  using Clock = std::chrono::system_clock;
+  return reported_at_ + time_to_beat(beat(), Clock::time_point(reported_at_ + run_clock_ahead_));
 }
 
 void Supervisor::on_message(const net::Address& from, const wire::Message& message) {
@@ -51,7 +64,7 @@ void Supervisor::on_tick(const Circumstances& circumstances) {
       needed_at_, circumstances.processes == wire::RUNNING ? io_.now() : circumstances.welcomed_at);
   advance();
   // A tick that comes a moment early must not put the report off until the next.
-  const net::Time due_at = is_calm() ? next_beat_ : reported_at_ + kProbe;
+  const net::Time due_at = is_calm() ? next_beat() : reported_at_ + kProbe;
   if (!finished_ && (io_.now() + kHostTick / 2 >= due_at || signs() != reported_signs_)) report();
 }
 
@@ -63,16 +76,15 @@ bool Supervisor::is_calm() const {
 }
 
 net::Time Supervisor::idle_until() const {
-  return is_calm() && signs() == reported_signs_ ? next_beat_ : net::kAtOnce;
+  return is_calm() && signs() == reported_signs_ ? next_beat() : net::kAtOnce;
 }
 
 // A process that was stopped or starved must not take its own deafness for the others' silence.
 void Supervisor::notice_pause() {
   const net::Time pause = io_.now() - std::max(std::exchange(awake_at_, io_.now()), idle_until());
-  reports_.forget_silent(io_.now());
+  reports_.forget_silent(io_.now() - in_touch_for(beat()));
   if (pause < 2 * kProbe) return;
   if (prober_) prober_->discount_pause(pause);
-  replacer_.discount_pause(pause);
   for (net::Time* since : {&coordinator_heard_at_, &running_at_, &needed_at_}) *since += pause;
   if (unanswered_since_) *unanswered_since_ += pause;
 }
@@ -81,10 +93,14 @@ void Supervisor::notice_pause() {
 void Supervisor::take_report(const net::Address& from, const wire::Report& report) {
   if (report.supervisor() == self_.address) return;
   if (report.has_assignment() && !fits(assignment(), report.assignment())) return;
-  if (contacts_.contains(report.supervisor())) unanswered_since_.reset();
+  if (contacts_.contains(report.supervisor())) {
+    unanswered_since_.reset();
+    if (!watches()) hear_clock(report.run_clock_ns());
+  }
   if (report.supervisor() == launch_.parent()) parent_is_lost_ = false;
   if (report.coordinates()) coordinator_heard_at_ = io_.now();
   if (report.hears_running()) needed_at_ = io_.now();
+  if (prober_) prober_->heard_from(report.supervisor());
   reports_.note(from, report, io_.now());
   if (report.has_assignment()) learn(report.assignment());
   follow_replacement();
@@ -98,9 +114,7 @@ void Supervisor::learn(const wire::Assignment& news) {
   if (const uint64_t digest = digest_of(assignment()); std::exchange(digest_, digest) == digest)
     return;
   missed_.clear();
-  for (const SupervisorReports::Sender& sender : reports_.senders()) {
-    if (sender.report.is_upward()) tell(sender.reply_to, true, true);
-  }
+  tell_below(true);
   report();
   advance();
 }
@@ -225,7 +239,6 @@ void Supervisor::report() {
   if (!watches()) prober_.reset();
   const bool is_watching = watches() && !assignment().has_outcome();
   reported_at_ = io_.now();
-  next_beat_ = platform_.next_beat();
   reported_signs_ = signs();
   choose_contacts();
   if (!unanswered_since_) unanswered_since_ = io_.now();
@@ -241,6 +254,7 @@ void Supervisor::watch() {
   }
   reports_.note(self_.address, own_report(), io_.now());
   prober_->probe(root_should_end());
+  prober_->heard_from(self_.address);
   if (closed_at_ || assignment().ended() || assignment().abandoned()) return;
   if (store_place()) {
     withdraw_rivals();
@@ -254,9 +268,16 @@ void Supervisor::tell(const net::Address& to, bool with_assignment, bool is_answ
   message.set_launch(launch_.number());
   wire::Report& report = *message.mutable_report() = own_report();
   report.set_is_answer(is_answer);
+  report.set_run_clock_ns((io_.now() + run_clock_ahead_).count());
   report.set_is_upward(contacts_.contains(to));
   if (with_assignment) *report.mutable_assignment() = assignment();
   post(io_, to, message);
+}
+
+void Supervisor::tell_below(bool with_assignment) {
+  for (const SupervisorReports::Sender& sender : reports_.senders()) {
+    if (sender.report.is_upward()) tell(sender.reply_to, with_assignment, true);
+  }
 }
 
 wire::Report Supervisor::own_report() const {

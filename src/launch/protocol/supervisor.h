@@ -67,11 +67,15 @@ class Supervisor {
 
   void take_report(const net::Address& from, const wire::Report& report);
   void accept(const wire::Invitation& invitation);
+  net::Time beat() const { return launch_.has_long_beat() ? kLongHostBeat : kHostBeat; }
+  net::Time next_beat() const;
+  void hear_clock(int64_t ns);
   void advance();
   void notice_pause();
   // Reports to its contacts, and watches if that is its part.
   void report();
   void tell(const net::Address& to, bool with_assignment, bool is_answer);
+  void tell_below(bool with_assignment);
   void choose_contacts();
   wire::Report own_report() const;
   uint32_t own_signs() const;
@@ -119,7 +123,7 @@ class Supervisor {
 
   net::Time awake_at_;
   net::Time reported_at_{};
-  net::Time next_beat_{};
+  net::Time run_clock_ahead_{};                // It only follows that clock, and never sets it.
   std::optional<net::Time> unanswered_since_;  // By all of its contacts.
   net::Time watching_since_{};
   net::Time coordinator_heard_at_;

@@ -15,7 +15,7 @@ void Supervisor::notice_ending() {
     spdlog::warn("abandons {}", launch_.run());
     return announce([](wire::Assignment& news) { news.set_abandoned(true); });
   }
-  const bool has_heard_all = now - watching_since_ >= kInTouch;
+  const bool has_heard_all = now - watching_since_ >= in_touch_for(beat());
   if (self_.coordinates() || !has_heard_all || !reports_.include_two_of(assignment())) return;
   const bool any_runs = reports_.any(wire::RUNNING);
   const bool all_ended = reports_.any(wire::ENDED) && !any_runs;
@@ -76,7 +76,7 @@ bool Supervisor::should_write() const {
     const std::optional<uint32_t> store = store_place();
     if (!store || (!assignment().ended() && !reports_.include_two_of(assignment()))) return false;
     const bool coordinator_is_gone =
-        now - coordinator_heard_at_ >= kInTouch ||
+        now - coordinator_heard_at_ >= in_touch_for(beat()) ||
         now - std::max(coordinator_heard_at_, *closed_at_) >= kUnanswered;
     turn =
         (coordinator_is_gone ? net::Time::zero() : kCoordinatorWrites) + *store * kBetweenWriters;

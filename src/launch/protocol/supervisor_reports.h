@@ -25,9 +25,8 @@ class SupervisorReports {
     sender = {std::move(report), from, now};
   }
 
-  void forget_silent(net::Time now) {
-    std::erase_if(senders_,
-                  [&](const auto& entry) { return now - entry.second.heard_at >= kInTouch; });
+  void forget_silent(net::Time since) {
+    std::erase_if(senders_, [&](const auto& entry) { return entry.second.heard_at <= since; });
   }
 
   auto senders() const { return boost::adaptors::values(senders_); }

@@ -13,9 +13,12 @@ namespace laggard::launch {
 
 using namespace std::chrono_literals;
 
-// While a launch is calm, each of its supervisors wakes only on this beat of the wall clock, since
-// a wake-up may take a core from the application. A role that fails is missed up to so much later.
-inline constexpr net::Time kHostBeat = 4s;
+// While a launch is calm, each of its supervisors wakes only on a beat of the run's clock, when the
+// agents do, since a wake-up may take a core from the application. A role that fails is missed up
+// to so much later. The more ranks wait for each other, the more a wake-up costs.
+inline constexpr net::Time kHostBeat = 3 * tree::kBeat;
+inline constexpr net::Time kLongHostBeat = 8 * tree::kBeat;
+inline constexpr uint32_t kRanksForLongBeat = 64;
 // Otherwise it looks at its rings and timers so often,
 inline constexpr net::Time kHostTick = 100ms;
 // and reports so often. The stores' hosts then also ask each role.
@@ -23,7 +26,7 @@ inline constexpr net::Time kProbe = 500ms;
 // A question that has had no answer for so long will have none.
 inline constexpr net::Time kUnanswered = 3 * kProbe;
 // A report holds so long: a late beat, and the time to find someone else to report to.
-inline constexpr net::Time kInTouch = kHostBeat * 5 / 4 + kUnanswered;
+inline net::Time in_touch_for(net::Time beat) { return beat * 5 / 4 + kUnanswered; }
 // How many hosts report to one.
 inline constexpr uint32_t kHostFanIn = 4;
 // Between a host's hellos, or the coordinator's roll calls, outside a calm launch. So the
@@ -85,7 +88,8 @@ inline constexpr net::Time kLatestReturn = 57s;
 // A host keeps the rows of its ended processes once the run has been ending, or the coordinator
 // silent, for so long. They are then on disk before kAbandon, wherever the network is cut.
 inline constexpr net::Time kKeepRows = 15s;
-// A host leaves that has had no word of the coordinator or of a running process for so long.
+// A host leaves that has had no word of the coordinator or of a running process for so long. In a
+// batch job it stays for later launches, until the job's end.
 inline constexpr net::Time kLeaveAlone = 30min;
 // The same for one that has had SIGTERM, and hears nobody.
 inline constexpr net::Time kLeaveTerminated = 60s;

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <pthread.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
@@ -146,6 +147,18 @@ int fill(const Descriptor& folder, const Descriptor& file, const Options& option
   return result;
 }
 
+// Under `laggard run` nobody else may be left to say so. A supervisor that is only late has yet to
+// leave its file.
+void warn_if_supervisor_is_gone(const char* folder_path) {
+  const Descriptor folder(open_folder(folder_path));
+  if (faccessat(folder.get(), kSupervisorName, F_OK, 0) != 0 ||
+      flock(folder.get(), LOCK_SH | LOCK_NB) != 0) {
+    return;
+  }
+  std::fputs("laggard: the tracer has ended on this host, so this launch may go untraced\n",
+             stderr);
+}
+
 int create_in(const char* folder_path, const Options& options, Recorder** recorder) {
   const Descriptor folder(open_folder(folder_path));
   if (!folder.is_open()) return LAGGARD_SYSTEM;
@@ -186,6 +199,7 @@ int open_recorder(const laggard_options& given, bool is_handle, uint32_t tools_r
     std::snprintf(path, sizeof path, "%s/%u", options.folder, launch);
     result = create_in(path, options, recorder);
   }
+  if (result == LAGGARD_OK && options.rank == 0) warn_if_supervisor_is_gone(options.folder);
   return result;
 }
 
