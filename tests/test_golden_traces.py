@@ -27,6 +27,8 @@ def digests_of(laggard, trace):
         work = [region["name"] for region in laggard.json("info", trace)[0]["regions"] if region["kind"] == "work"]
         steps = laggard("export", trace, "--format", "npy", "--each-step", "--regions", ",".join(work), text=False)
         digests["work_steps"] = hashlib.sha256(steps.stdout).hexdigest()
+    if any(window.get("step_error", 0) > window.get("window_error", 0) for window in windows):
+        digests["step_errors"] = digest(windows, "step_error")
     return digests
 
 
