@@ -19,14 +19,14 @@ namespace {
 
 // A trial is out of date once the tile has grown or shrunk by this factor.
 constexpr double kMostDrift = 1.4;
-// With so many waits that follow from the work of single steps, the wavelet mode always wins.
+// With so many waits for regular partners in single steps, the wavelet mode always wins.
 constexpr size_t kSurePhases = 2;
 
 class TileWriter final : WaitChoices {
  public:
   TileWriter(const Tile& tile, const TileSource& source) : tile_(tile), source_(source) {}
 
-  size_t phase_count() const { return phases_.size(); }
+  size_t regular_phases() const { return std::ranges::count(phases_, false, on_graph); }
   std::string write() {
     code_tile_v2(pass_, *this, nullptr);
     return std::move(channel_).finish_writing();
@@ -87,7 +87,7 @@ class TileEncoder {
     if (mode == Mode::kWavelet) {
       TileWriter writer(tile_, source_);
       stored += writer.write();
-      sure_ = writer.phase_count() >= kSurePhases && !tile_.shape.widened();
+      sure_ = writer.regular_phases() >= kSurePhases && !tile_.shape.widened();
     } else {
       stored += encode_stepwise(tile_, source_);
     }

@@ -10,6 +10,7 @@ namespace {
 // Noise is a low quantile over a few pairs of windows, to leave out pairs that straddle a regrid.
 constexpr size_t kNoiseSamples = 11;
 constexpr double kNoiseQuantile = 0.3;
+constexpr size_t kLongestRhythm = 8;  // Windows, within which one of the same kind is looked for.
 // A spike rises over its neighbours in time by a unit and this many standard deviations. It is cut
 // to a share of that.
 constexpr float kSpikeDeviations = 3;
@@ -37,6 +38,19 @@ float convert(std::span<const Exact> exact, float ceiling_ns, Line capped, Line 
     total[i] += share * value;
     return kept;
   });
+}
+
+// The first of `later` in which the same regions run, or else the very first. A region that runs
+// now and then changes the waits after it, and that is no noise.
+size_t next_of_its_kind(const Frame& frame, size_t window, std::span<const uint8_t> later) {
+  for (const size_t other : later.first(std::min(later.size(), kLongestRhythm))) {
+    size_t region = 0;
+    while (region < frame.regions() &&
+           frame.line(window, region).live() == frame.line(other, region).live())
+      ++region;
+    if (region == frame.regions()) return other;
+  }
+  return later.front();
 }
 
 }  // namespace
@@ -118,7 +132,8 @@ void TileSource::measure_noise(const Frame& frame, size_t region, std::span<cons
   std::vector<float> changes;
   for (const size_t position : spread(live.size() - 1, kNoiseSamples)) {
     const Normalized a = normalized(live[position]);
-    const Normalized b = normalized(live[position + 1]);
+    const Normalized b =
+        normalized(next_of_its_kind(frame, live[position], std::span(live).subspan(position + 1)));
     const size_t ranks = a.values.size();
     changes.push_back(sum_lanes(ranks, [=](size_t i) { return std::abs(a[i] - b[i]); }) / ranks);
   }

@@ -46,5 +46,17 @@ TEST(WaitFit, FindsTeamsAndPassesOverAWaitThatIsOnlyNoise) {
   EXPECT_EQ(phases[0].team, (RankRange{0, 24}));
 }
 
+TEST(WaitFit, TakesNoRhythmForNoise) {
+  const auto work = [](size_t window, size_t region, uint32_t rank) {
+    return region == 1 && window % 3 != 0 ? 0 : 20'000'000 + draw(60'000'000, region, rank);
+  };
+  const auto phases = phases_of(3, 1, [&](size_t window, size_t region, uint32_t rank) {
+    const auto arrival = [&](uint32_t of) { return work(window, 0, of) + work(window, 1, of); };
+    return region < 2 ? work(window, region, rank) : 170'000'000 - arrival(rank);
+  });
+  ASSERT_EQ(phases.size(), 1);
+  EXPECT_EQ(phases[0].softness, 0);
+}
+
 }  // namespace
 }  // namespace laggard::codec
