@@ -79,10 +79,16 @@ class Reading:
         line = self.line(claim["region"])[numbers_in(claim["steps"])]
         return line[:, self.finding["ranks"]].mean(1), line[:, numbers_in(claim["peers"])].mean(1)
 
+    def others(self) -> Array:
+        """Those that the finding's ranks are compared with."""
+        if "the others that are not slow" in self.finding["text"]:
+            return np.array(numbers_in(self.finding["claim"]["peers"]))
+        return np.setdiff1d(np.arange(self.program.ranks), self.finding["ranks"])
+
     def excess(self) -> Array:
         """Of the finding's ranks over the others, in each step of the run."""
-        line, ranks = self.line(self.finding["region"]), self.finding["ranks"]
-        excess: Array = line[:, ranks].mean(1) - np.delete(line, ranks, 1).mean(1)
+        line = self.line(self.finding["region"])
+        excess: Array = line[:, self.finding["ranks"]].mean(1) - line[:, self.others()].mean(1)
         return excess
 
     def steps_in(self, length: str) -> float:

@@ -3,6 +3,7 @@
 import numpy as np
 import saving_claims  # noqa: F401  It adds its rules.
 from fixes import Fixes
+from program import Array
 from reading import ESTIMATE, Reading, read_aloud, says
 from table_claims import check_tables
 from truth import Marks, Truth, numbers_in
@@ -33,6 +34,14 @@ def share_against(read: Reading, told: str, others: str) -> None:
     own, peers = read.compared()
     read.near("their time", told, own.mean() / read.truth.tracing.tick, ESTIMATE)
     read.near("the others' time", others or 0.0, peers.mean() / read.truth.tracing.tick, ESTIMATE, 0.02)
+
+
+@says(r"the others that are not slow", clause=True)
+def left_out(read: Reading) -> None:
+    """Those that are left out of the comparison have more work than the rest at some time."""
+    peers = numbers_in(read.finding["claim"]["peers"])
+    slow = np.setdiff1d(np.arange(read.program.ranks), [*peers, *read.finding["ranks"]])
+    read.check("others that are slow", (read.values[:, slow].mean(1) > 1.02 * read.values[:, peers].mean(1)).any())
 
 
 @says(r"(?<!not at all times) throughout", clause=True)
@@ -91,13 +100,19 @@ def slow_transfer(read: Reading) -> None:
     read.check("slow communication", transfers[finding["ranks"]].mean() > 1.2 * np.median(transfers))
 
 
+def excess_by_region(read: Reading) -> Array:
+    """Of the finding's ranks over the others, or with none of the slowest over the mean."""
+    ranks = read.finding["ranks"]
+    values = read.rest() if "apart from" in read.finding["text"] else read.values[read.steps()]
+    excess = values[:, ranks].mean(1) - values[:, read.others()].mean(1) if ranks else values.max(1) - values.mean(1)
+    return np.asarray(excess.sum(0))
+
+
 @says(r"most of all in {R}", clause=True)
 def most_of_all(read: Reading, region: str) -> None:
-    finding, column = read.finding, read.truth.column(region)
-    values = read.rest() if "apart from" in read.sentence else read.values[read.steps()]
-    excess = (values[:, finding["ranks"]].mean(1) if finding["ranks"] else values.max(1)) - values.mean(1)
-    if column in read.program.work and finding["kind"] != "slowdown":
-        read.check("most of all", excess[:, column].sum() > 0.5 * excess[:, read.program.work].sum(0).max())
+    excess, column = excess_by_region(read), read.truth.column(region)
+    if column in read.program.work:
+        read.check("most of all", excess[column] > 0.5 * excess[read.program.work].max())
 
 
 @says(r"all processes (?:took longer|got steadily slower).*: (?:{D}(?: a step)?|{P} of the time) on average"
@@ -124,6 +139,13 @@ def standstill(read: Reading) -> None:
 def in_turn(read: Reading, region: str) -> None:
     read.check("in turn", any(phase.in_turn and read.truth.column(region) in phase.work
                               for phase in read.program.phases))
+
+
+@says(r"work one after another, each while|^Slow group|^Core taken away|^Stopped|^Uneven threads"
+      r"|^Processes wait for each other inside")
+def never(read: Reading) -> None:
+    """These programs have no groups, no threads, no scheduler and no waiting inside work."""
+    read.check("a cause that cannot be", False)
 
 
 @says(r"imbalance(?: in {R})? climbs for about {L}, then falls")
@@ -206,8 +228,7 @@ def stalls_recur(read: Reading, told: str) -> None:
 
 @says(r"^Some of the loss is in (.*?)(?: and others)?\.$")
 def elsewhere(read: Reading, regions: str) -> None:
-    finding, values = read.finding, read.values[read.steps()]
-    excess = ((values[:, finding["ranks"]].mean(1) if finding["ranks"] else values.max(1)) - values.mean(1)).sum(0)
+    excess = excess_by_region(read)
     read.check("some of the loss", all(excess[read.truth.column(region)] > 0 for region in regions.split(", ")))
 
 

@@ -35,7 +35,7 @@ void take_slow_ranks(Replay& replay, std::vector<Cause>& causes);
 void take_plain_spells(Replay& replay, std::vector<Cause>& causes);
 
 // A group that the others wait for.
-std::optional<Cause> take_slow_group(Replay& replay);
+void take_slow_group(Replay& replay, std::vector<Cause>& causes);
 
 // Joins those that a reader would take for one, such as two fits of the same ranks.
 void join_causes(const Series& series, std::vector<Cause>& causes);

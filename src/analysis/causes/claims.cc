@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "analysis/causes/band.h"
 #include "analysis/patterns/statistics.h"
@@ -16,7 +17,7 @@ using Shape = When::Shape;
 // A part of the run, or of the work, bears a claim out if it shows this share of the excess.
 constexpr double kBorneOut = 0.35;
 // Nothing is said of "every" step unless this share shows it.
-constexpr double kNearlyAll = 0.85;
+constexpr double kNearlyAll = 0.8;
 
 // The means of one rank in one step of a plane, which stands for `steps`.
 struct Reading {
@@ -160,7 +161,8 @@ bool recurs(const Replay& replay, const Finding& finding, std::span<const Readin
   for (uint64_t i = 0; i < periods; ++i) {
     const uint64_t start = finding.steps.first + i * finding.period;
     const auto next = std::ranges::lower_bound(steps, start);
-    shown += next != steps.end() && *next < start + finding.steps_a_period() ? 1 : 0;
+    const auto end = std::ranges::lower_bound(steps, start + finding.steps_a_period());
+    shown += end - next >= kNearlyAlways * finding.steps_a_period() ? 1 : 0;
   }
   return !replay.sample.whole() || shown >= kNearlyAll * periods;
 }
@@ -187,8 +189,11 @@ Kind kind_of_set(const Replay& replay, const Finding& finding, const Readings& p
     return Kind::kStalls;
   if (finding.shape == Shape::kDrift) return Kind::kDrift;
   if (finding.shape == Shape::kPeriodic) return Kind::kPeriodicWork;
-  return finding.steady && !structure_of(replay.trace, finding.ranks).hosts.empty() &&
-                 is_slower_in_all(replay, *finding.claim, planes)
+  // Any wide load covers some hosts.
+  const size_t hosts = structure_of(replay.trace, finding.ranks).hosts.size();
+  const bool few =
+      hosts <= std::max<size_t>(kMostCauses, kLargeLoss * replay.trace.hosts().names.size());
+  return finding.steady && hosts > 0 && few && is_slower_in_all(replay, *finding.claim, planes)
              ? Kind::kSlowHost
              : Kind::kOverloaded;
 }
@@ -197,7 +202,7 @@ Kind kind_of_set(const Replay& replay, const Finding& finding, const Readings& p
 void measure_path(const Replay& replay, const Peers& peers, Finding& finding) {
   const std::vector<size_t> columns = columns_in(replay.trace, finding.column);
   std::vector<float> sums(replay.sample.ranks());
-  std::erase_if(finding.path, [&](Claim& stop) {
+  const size_t doubtful = std::erase_if(finding.path, [&](Claim& stop) {
     const size_t plane = replay.sample.plane_for(replay.series.moment_from(stop.steps[0].first));
     replay.sample.add_up(plane, columns, sums);
     std::vector<float> all = gather(sums, peers.ranks);
@@ -208,6 +213,9 @@ void measure_path(const Replay& replay, const Peers& peers, Finding& finding) {
     const double most_ns = mean(std::span(all).last(stop.ranks.size())) - stop.peers_ns;
     return stop.excess_ns() <= std::max(kNearlyAll * most_ns, kLargeLoss * stop.peers_ns);
   });
+  // Where other load or noise is as high, it decides for how long a rank is heavy.
+  const auto is_faint = [](const Claim& stop) { return 2 * stop.excess_ns() < stop.peers_ns; };
+  if (doubtful > 1 || std::ranges::count_if(finding.path, is_faint) > 1) finding.stay_steps = 0;
 }
 
 const Peers& busiest_other(const Replay& replay, const Peers& own, const Readings& planes) {
@@ -217,22 +225,23 @@ const Peers& busiest_other(const Replay& replay, const Peers& own, const Reading
   });
 }
 
-// Who is compared with whom. Of a set, only those with more than an even share of the extra work
-// are named, since the others would get more if it were dealt out.
-Claim claim_of(const Replay& replay, const Cause& cause, const Readings& planes, Finding& finding) {
+// Who is compared with whom.
+Claim claim_of(const Replay& replay, const Cause& cause, const Readings& planes,
+               const std::set<uint32_t>& named, Finding& finding) {
   if (finding.kind == Kind::kSlowdown) return {finding.column};
   if (finding.kind == Kind::kSlowGroup) {
     const Peers& next = busiest_other(replay, *cause.peers, planes);
     finding.next_group = next.name;
     return {std::nullopt, finding.ranks, next.ranks};
   }
-  if (finding.kind == Kind::kOverloaded && cause.sharers > 0) {
-    const std::vector<double> by_rank = cause.by_rank(replay.sample.ranks());
-    const double even_ns = sum(by_rank) / cause.sharers;
-    std::erase_if(finding.ranks, [&](uint32_t rank) { return by_rank[rank] <= even_ns; });
-  }
   Claim claim = {finding.column, finding.ranks};
   std::ranges::set_difference(cause.peers->ranks, finding.ranks, std::back_inserter(claim.peers));
+  // Ranks that are slow for a reason of their own are no yardstick.
+  std::vector<uint32_t> unnamed;
+  std::ranges::set_difference(claim.peers, named, std::back_inserter(unnamed));
+  finding.beside_unnamed =
+      !unnamed.empty() && unnamed.size() < (1 - kLeastExcess) * claim.peers.size();
+  if (finding.beside_unnamed) claim.peers = std::move(unnamed);
   return claim;
 }
 
@@ -254,7 +263,7 @@ void check_regions(const Replay& replay, const Readings& all_planes, Finding& fi
 }
 
 // Whether what its kind says of the load is so.
-bool has_its_habit(const Replay& replay, const Cause& cause) {
+bool has_its_habit(const Replay& replay, const Cause& cause, const Readings& readings) {
   const Finding& finding = cause.finding;
   switch (finding.kind) {
     case Kind::kLastingDifferences:
@@ -264,21 +273,29 @@ bool has_its_habit(const Replay& replay, const Cause& cause) {
       return finding.path.size() > 1 && habit_of(replay, *cause.peers, finding.column).moves;
     case Kind::kGrowsToRegrid:
       return 2 * replay.planes_with(finding.column).size() > replay.planes();
+    case Kind::kOverloaded:
+    case Kind::kPeriodicWork:
+    case Kind::kStalls:
+      // In ticks, a rank that is merely out of step with the rest has no more work in all.
+      return !replay.series.in_ticks() || !finding.claim || finding.shape == Shape::kAlways ||
+             excess_ns(mean_of(read(replay, *finding.claim, work_columns(replay.trace),
+                                    readings))) > kBorneOut * finding.excess_ns;
     case Kind::kSlowCommunication:
-      // Ranks that wait longer only now and then do so for their neighbours.
-      return finding.shape != Shape::kPeriodic && finding.shape != Shape::kScattered;
+      return -excess_ns(mean_of(read(replay, *finding.claim, replay.phases.slack, readings))) >
+             kNearlyAlways * finding.excess_ns;
     default:
       return true;
   }
 }
 
 // Fills in the claim. Fails if that does not show them slower.
-bool measure(const Replay& replay, Cause& cause, Readings& readings) {
+bool measure(const Replay& replay, const std::set<uint32_t>& named, Cause& cause,
+             Readings& readings) {
   Finding& finding = cause.finding;
   const Kind kind = finding.kind;
   const bool compares = kind == Kind::kOverloaded || kind == Kind::kSlowGroup ||
                         kind == Kind::kLastingDifferences || kind == Kind::kSlowdown;
-  Claim claim = compares ? claim_of(replay, cause, readings, finding) : Claim{};
+  Claim claim = compares ? claim_of(replay, cause, readings, named, finding) : Claim{};
   if (kind == Kind::kSlowdown) {
     readings = read_all(replay, finding, std::move(readings));
   } else if (compares) {
@@ -350,12 +367,22 @@ Habit habit_of(const Replay& replay, const Peers& peers, Where where) {
 
 void confirm(const Replay& replay, std::vector<Cause>& causes) {
   double most_ns = 0;
-  for (const Cause& cause : causes) most_ns = std::max(most_ns, cause.finding.lost_ns);
+  std::set<uint32_t> named;
+  for (Cause& cause : causes) {
+    Finding& finding = cause.finding;
+    most_ns = std::max(most_ns, finding.lost_ns);
+    if (finding.kind != Kind::kOverloaded) continue;
+    // Ranks with less than an even share of the extra work would get more if it were dealt out.
+    const std::vector<double> by_rank = cause.by_rank(replay.sample.ranks());
+    const double even_ns = sum(by_rank) / cause.peers->ranks.size();
+    std::erase_if(finding.ranks, [&](uint32_t rank) { return by_rank[rank] <= even_ns; });
+    named.insert(finding.ranks.begin(), finding.ranks.end());
+  }
   std::erase_if(causes, [&](Cause& cause) {
     Readings readings = planes_of(replay, cause);
     if (!cause.finding.path.empty()) measure_path(replay, *cause.peers, cause.finding);
-    if (!measure(replay, cause, readings) || is_scrap(replay, cause, most_ns) ||
-        !has_its_habit(replay, cause))
+    if (!measure(replay, named, cause, readings) || is_scrap(replay, cause, most_ns) ||
+        !has_its_habit(replay, cause, readings))
       return true;
     check_regions(replay, readings, cause.finding);
     return false;

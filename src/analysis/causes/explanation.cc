@@ -42,7 +42,7 @@ void find_causes(Replay& replay, Explanation& found) {
   if (reach > 0) replay.blur_ticks(reach);
   take_plain_spells(replay, causes);
   take_slow_ranks(replay, causes);
-  if (std::optional<Cause> group = take_slow_group(replay)) causes.push_back(std::move(*group));
+  take_slow_group(replay, causes);
   join_causes(series, causes);
   // In ticks that short, a stall is the program's own rhythm.
   if (reach == 0) take_stalls(replay, causes);

@@ -73,9 +73,10 @@ struct Finding {
       {};  // Where the saving comes from besides, the largest first.
 
   When::Shape shape = When::Shape::kAlways;
-  bool steady = true;    // Each quarter of its steps bears its claim out.
-  bool masked = false;   // It saves far more once later findings are fixed too.
-  StepRange steps = {};  // From the first that it touched to the last.
+  bool steady = true;           // Each quarter of its steps bears its claim out.
+  bool beside_unnamed = false;  // Its claim leaves out the peers that other findings name.
+  bool masked = false;          // It saves far more once later findings are fixed too.
+  StepRange steps = {};         // From the first that it touched to the last.
   uint64_t touched_steps = 0;
   uint64_t period = 0;
   std::optional<size_t> regrid_column = {};  // What runs when the load moves.

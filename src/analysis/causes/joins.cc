@@ -3,8 +3,8 @@
 #include <utility>
 
 #include "analysis/causes/causes.h"
-#include "analysis/fit/noise.h"
 #include "analysis/patterns/statistics.h"
+#include "query/selection.h"
 
 namespace laggard::analysis {
 namespace {
@@ -36,6 +36,14 @@ bool have_same_ranks(const Finding& a, const Finding& b) {
   return common.size() >= kSame * (a.ranks.size() + b.ranks.size() - common.size());
 }
 
+// Whether each stretch of its ranks lies next to one of the other's, as the grades of one load do.
+bool flanks(const Finding& side, const Finding& middle) {
+  const auto has = [&](uint32_t rank) { return std::ranges::binary_search(middle.ranks, rank); };
+  return side.ranks.size() > 1 &&
+         std::ranges::all_of(query::ranges_of(side.ranks),
+                             [&](RankRange of) { return has(of.first - 1) || has(of.end()); });
+}
+
 // Whether a smaller term is part of the same cause: what one shape left of the same ranks, or other
 // ranks and regions in the very same stall.
 bool are_one(const Cause& first, const Cause& second, bool ticks) {
@@ -49,15 +57,20 @@ bool are_one(const Cause& first, const Cause& second, bool ticks) {
   if (first.peers != second.peers) return false;
   if (a.kind != b.kind) return false;
   if (first.plain) return during && a.ranks == b.ranks;
-  if (a.touched_steps == 1 && a.steps == b.steps) return true;
   // Dealing work out evenly mends every lasting difference at once.
   if ((first.must_be_shared || second.must_be_shared) && a.column == b.column &&
       a.shape == b.shape && (during || is_during(first, second)))
     return true;
-  // Two lists of one size, at the same times and in the same region, are halves of one.
-  if (during && is_during(first, second) && a.column && a.column == b.column &&
-      a.shape == b.shape && std::abs(std::log(a.excess_ns / b.excess_ns)) < 2 * kDoubt)
-    return true;
+  // No two causes keep the very same times. If those are all, they must be alike in all else too.
+  if (during && is_during(first, second) && a.shape == b.shape && a.period == b.period) {
+    const double apart = std::abs(std::log2(a.excess_ns / b.excess_ns));
+    if (a.shape != Shape::kAlways && a.shape != Shape::kDrift && a.steps == b.steps &&
+        (apart < 1 || a.column != b.column || a.touched_steps == 1))
+      return true;
+    if (a.column == b.column && ((first.peers->ranks.size() > 2 * kMostCauses && flanks(b, a)) ||
+                                 (a.column && apart < kSameLevel)))
+      return true;
+  }
   // A tick shows one region of a long step, and by the clock a period is never quite even.
   if (ticks && lies_in(second, first) &&
       (during || (a.ranks == b.ranks && (a.column == b.column || a.period == b.period))))

@@ -1,6 +1,7 @@
 // Describes the imbalance that is left when the causes are gone: what lasts, what moves, and noise.
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "analysis/causes/causes.h"
 #include "analysis/causes/claims.h"
@@ -13,22 +14,23 @@ namespace {
 
 using Kind = Finding::Kind;
 
-// Where these ranks, or with none the slowest of each phase, lie over the mean of their peers.
+// Where these ranks, or with none the slowest, lie over the mean of their peers.
 std::vector<double> excess_by_column(const Replay& replay, const Peers& peers,
                                      std::span<const uint32_t> ranks = {}) {
   std::vector<double> excess(replay.sample.columns());
-  for (const size_t plane : thinned<uint32_t>(replay.all_planes(), kFewPlanes)) {
-    for (size_t phase = 0; phase < replay.phase_count(); ++phase) {
-      const std::span<const float> sums = replay.sums(plane, phase);
-      const std::vector<uint32_t> own =
-          ranks.empty() ? std::vector{std::ranges::max(peers.ranks, {},
-                                                       [&](uint32_t of) { return sums[of]; })}
-                        : thinned(ranks, kFewRanks);
-      for (const size_t column : replay.phases.columns[phase])
-        excess[column] += replay.weights()[plane] * (mean(replay.read(plane, column, own)) -
-                                                     mean(replay.read(plane, column, peers.few)));
+  const std::vector<size_t> columns = replay.phases.pace_columns();
+  const std::vector<uint32_t> own = thinned(ranks, kFewRanks);
+  for_each_plane(columns.size(), [&](size_t i) {
+    if (replay.series.regions[columns[i]].imbalance_ns() <
+        kLeastSaving / 2 * replay.series.recorded_ns)
+      return;
+    for (size_t plane = 0; plane < replay.planes(); ++plane) {
+      const std::vector<float> line = replay.read(plane, columns[i], peers.ranks);
+      excess[columns[i]] +=
+          replay.weights()[plane] *
+          ((own.empty() ? largest(line) : mean(replay.read(plane, columns[i], own))) - mean(line));
     }
-  }
+  });
   return excess;
 }
 
@@ -78,8 +80,8 @@ bool changes_each_step(const Replay& replay, const Peers& peers) {
   });
   size_t stays = 0;
   for (size_t i = 1; i < slowest.size(); ++i) stays += slowest[i] == slowest[i - 1] ? 1 : 0;
-  return slowest.size() >= kFewestPlanes && 3 * stays < slowest.size() &&
-         !Band(replay, peers, std::nullopt).lingers();
+  return !replay.series.in_ticks() && slowest.size() >= kFewestPlanes &&
+         3 * stays < slowest.size() && !Band(replay, peers, std::nullopt).lingers();
 }
 
 // Sets that last may be only the grades of a load that differs by degrees: wide ones that lie in
@@ -149,7 +151,16 @@ double add_remainder(Replay& replay, const Regrids& regrids, std::vector<Cause>&
   if (left_ns < large_ns) return std::max(left_ns, 0.0);
 
   Finding& noise = causes.emplace_back(lasting_cause(replay, peers, {})).finding;
-  name_region(replay.trace, excess_by_column(replay, peers), noise);
+  // What other causes, or ticks, leave in a region is unsure.
+  const std::vector<double> excess = excess_by_column(replay, peers);
+  const size_t main = std::ranges::max_element(excess) - excess.begin();
+  const auto is_there = [&](const Cause& of) {
+    return of.finding.column == main || of.finding.top_column == main;
+  };
+  if (excess[main] > (1 - kLargeLoss) * sum(excess) ||
+      (!replay.series.in_ticks() && std::ranges::none_of(causes, is_there)))
+    noise.top_column = main;
+  if (main_column(excess)) noise.column = std::exchange(noise.top_column, std::nullopt);
   noise.kind = changes_each_step(replay, peers) ? Kind::kNoise : Kind::kLingering;
   noise.lost_ns = left_ns;
   noise.excess_ns = left_ns / replay.counted_steps();

@@ -8,13 +8,14 @@ namespace laggard::analysis {
 namespace {
 
 // The time of the moments in which a region runs, less what their other work usually takes.
-double span_ns(const Series& series, size_t column) {
+double span_ns(const Series& series, std::span<const size_t> columns, size_t column) {
   std::array<double, 2> walls_ns{};
   std::array<double, 2> others_ns{};
   for (size_t i = 0; i < series.moments.size(); ++i) {
-    const Load load = series.load_of(i, column);
-    walls_ns[load.max_ns > 0] += series.moments[i].recorded_ns;
-    others_ns[load.max_ns > 0] += series.moments[i].work.mean_ns - load.mean_ns;
+    const bool runs = series.load_of(i, column).max_ns > 0;
+    walls_ns[runs] += series.moments[i].recorded_ns;
+    for (const size_t other : columns)
+      others_ns[runs] += other == column ? 0 : series.load_of(i, other).max_ns;
   }
   return walls_ns[1] - others_ns[1] * (others_ns[0] > 0 ? walls_ns[0] / others_ns[0] : 1);
 }
@@ -44,7 +45,8 @@ void take_turns(Replay& replay, std::vector<Cause>& causes) {
     if (ranks == 1 || planes.empty() || own_ns * ranks < kLeastExcess * series.recorded_ns ||
         (4 * planes.size() > 3 * replay.planes() &&
          (own_ns < (1 - kLargeLoss) * series.work.mean_ns || ranks < 2 * kMostCauses)) ||
-        std::abs(span_ns(series, column) - own_ns * ranks) > kLargeLoss * own_ns * (ranks - 1) ||
+        std::abs(span_ns(series, replay.phases.pace_columns(), column) - own_ns * ranks) >
+            kLargeLoss * own_ns * (ranks - 1) ||
         !all_take_part(replay, column, planes))
       continue;
     Cause cause = {{.kind = Finding::Kind::kTurns, .column = column},

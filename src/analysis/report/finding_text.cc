@@ -115,6 +115,10 @@ class Writer {
             "evenly among the threads.",
             finding_.ranks.size() == report_.rank_count ? "every process" : who, place, lost);
       case Kind::kTurns:
+        if (!finding_.column)
+          return fmt::format(
+              "the groups {} and {} work one after another, each while the other waits.",
+              printable(finding_.group), printable(finding_.next_group));
         return fmt::format("processes run {} one after another, while the rest wait.",
                            region_text(trace_, finding_.column));
       case Kind::kGrowsToRegrid:
@@ -176,7 +180,8 @@ class Writer {
   }
 
   // Every figure here is the claim's.
-  std::string took(std::string_view others = "the others") const {
+  std::string took(std::string others = "the others") const {
+    if (finding_.beside_unnamed) others += " that are not slow";
     const Claim& claim = finding_.claim.value();
     if (claim.ns <= 2 * claim.peers_ns)
       return fmt::format("took {} longer than {}", percent_text(claim.excess_ns() / claim.peers_ns),

@@ -45,7 +45,7 @@ class Judge {
       const auto raised = [&](float of) { return of - own.usual_ns > own.above_ns / 2; };
       if (own.above_ns < kLopsided * own.below_ns ||
           total.usual_ns - totals[own.highest] > kMatch * own.above_ns ||
-          std::ranges::count_if(gather(line, peers_.few), raised) > kMatch * peers_.few.size())
+          4 * std::ranges::count_if(gather(line, peers_.few), raised) > std::ssize(peers_.few))
         return 0.0;
       double lead_ns = largest(totals) - total.usual_ns;  // That may be a server's, and no peer's.
       double waited_ns = 0;
@@ -63,7 +63,7 @@ class Judge {
   }
 
   // A few ranks take just as much less here as they take more elsewhere, and the others' time here
-  // follows their lateness from step to step.
+  // follows their lateness from step to step. The marked waits are too short to hold that.
   bool takes_slack(size_t column) const {
     std::vector<double> own;
     std::vector<double> lateness(series_.moments.size());
@@ -72,7 +72,8 @@ class Judge {
       for (const size_t other : work_)
         lateness[i] += other == column ? 0 : series_.load_of(i, other).imbalance_ns();
     }
-    return moves_with(own, lateness) > kMatch &&
+    return series_.recorded_ns - series_.work.mean_ns < sum(lateness) &&
+           moves_with(own, lateness) > kMatch &&
            matters(over_run(column, [&](size_t plane, std::span<const float> totals) {
              const Lie lie = lie_of(sample_.line(plane, column));
              const double uneven_ns = totals[lie.lowest] - lie_of(totals).usual_ns;
