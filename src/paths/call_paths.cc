@@ -48,6 +48,7 @@ void CallPaths::note_mapping(Mapping mapping) {
   latest_replacement_ = file;
   code_was_replaced_ = true;
   stacks_.clear();
+  keys_.clear();
 }
 
 bool CallPaths::unwind_new_sites() {
@@ -70,6 +71,7 @@ bool CallPaths::unwind_new_sites() {
       site.first_return_address = first;
       site.return_addresses.store(callers.size(), std::memory_order_release);
       stacks_.erase(number);
+      keys_.erase(number);
       stack_of(number);
     }
     file_.stacks_unwound.store(next + 1, std::memory_order_release);
@@ -106,7 +108,9 @@ const CallPaths::Stack& CallPaths::stack_of(uint16_t number) {
 }
 
 uint64_t CallPaths::key_of(uint16_t site) {
-  size_t key = latest_replacement_;
+  size_t& key = keys_[site];
+  if (key != 0) return key;
+  key = latest_replacement_;
   for (const Frame& frame : stack_of(site)) {
     constexpr uint64_t kSmallestPage = 4096;  // Files are loaded by whole pages.
     boost::hash_combine(key, frame.function->name);
@@ -171,7 +175,7 @@ Name CallPaths::name_of_frame(const Stack& stack, size_t frame) {
   return name;
 }
 
-Name CallPaths::name_of_call(const char* call, uint16_t site, double seen_ns) {
+Name CallPaths::name_of_call(const std::string& call, uint16_t site, double seen_ns) {
   const Stack& stack = stack_of(site);
   const size_t frame = best_named(stack, 0);
   Name name{{call, RegionKind::kWait}};
@@ -213,7 +217,7 @@ void CallPaths::learn(Code::Known& known, const Stack& stack, Name* python) {
       stack, [](const Frame& frame) { return frame.function->kind != FunctionKind::kRuntime; });
   known.sighted.waits_for_threads =
       innermost != stack.end() && innermost->function->kind == FunctionKind::kThreads;
-  known.sighted.function = python;
+  known.sighted.name = python;
   if (known.frame == stack.size()) return;
 
   const Function& function = *stack[known.frame].function;
@@ -225,14 +229,15 @@ void CallPaths::learn(Code::Known& known, const Stack& stack, Name* python) {
     caller = best_named(stack, caller + 1);
   // A worker's stack ends in its thread's start, which says nothing of where the function belongs.
   if (caller < stack.size() || python != nullptr) name.seen_ns = known.samples * kSampleNs;
-  Name* whole = known.sighted.function = names_.intern(std::move(name));
+  Name* whole = known.sighted.name = names_.intern(std::move(name));
 
   Name* parent = caller < stack.size() ? names_.intern(name_of_frame(stack, caller)) : nullptr;
   if (python != nullptr) parent = python;
+  if (parent == nullptr) parent = whole->made_by;  // Python's frames were gone, or are as before.
   if (parent == nullptr || !has_no_caller_in_name || !function.has_symbol()) return;
-  known.sighted.by_caller = names_.intern({.region = {function.name + " in " + parent->region.name},
-                                           .made_by = parent,
-                                           .whole = whole});
+  known.sighted.name = names_.intern({.region = {function.name + " in " + parent->region.name},
+                                      .made_by = parent,
+                                      .whole = whole});
 }
 
 Sighted CallPaths::name_of_sample(const Snapshot& snapshot, Name* python) {
@@ -254,12 +259,12 @@ Sighted CallPaths::name_of_sample(const Snapshot& snapshot, Name* python) {
     if (const Function& inlined = program_.inlined_at(map_, frame.address);
         inlined.name != frame.function->name) {
       const Region region{.name = inlined.name, .source = inlined.source};
-      Name name{region, sighted.function->callers, known.samples * kSampleNs};
+      Name name{region, whole_of(sighted.name)->callers, known.samples * kSampleNs};
       name.callers.insert(name.callers.begin(), frame.function->name);
       sighted = {names_.intern(std::move(name))};
     }
   }
-  names_.count_line(*sighted.function, program_.source_at(map_, frame.address));
+  names_.count_line(*whole_of(sighted.name), program_.source_at(map_, frame.address));
   return sighted;
 }
 

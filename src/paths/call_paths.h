@@ -13,8 +13,8 @@ namespace laggard::paths {
 
 // What a sample's stack says. It depends on the sample alone, so it is alike on all ranks.
 struct Sighted {
-  Name* function = nullptr;   // Null if the stack holds only run-time libraries.
-  Name* by_caller = nullptr;  // "f in g", if the caller is known.
+  // "f in g" if the caller is known. Null if the stack holds only run-time libraries.
+  Name* name = nullptr;
   bool waits_for_threads = false;
 };
 
@@ -43,11 +43,10 @@ class CallPaths {
   bool unwind_new_sites();
   void note_mapping(Mapping mapping);
   const MemoryMap& map() const { return map_; }
-  bool code_was_replaced() const { return code_was_replaced_; }
   bool has_seen_python() const { return has_seen_python_; }
 
   // "MPI_Wait in exchange", after the function that made the call.
-  Name name_of_call(const char* call, uint16_t site, double seen_ns);
+  Name name_of_call(const std::string& call, uint16_t site, double seen_ns);
   // The innermost function that ran from one site to the other. The same work may end in different
   // calls on different ranks, but it lies in the same function.
   Name name_of_stretch(uint16_t before, uint16_t after);
@@ -87,7 +86,8 @@ class CallPaths {
   Code& code_;
   Program& program_;
   Names& names_;
-  std::map<uint16_t, Stack> stacks_;
+  std::unordered_map<uint16_t, Stack> stacks_;
+  std::unordered_map<uint16_t, size_t> keys_;
 };
 
 }  // namespace laggard::paths

@@ -1,5 +1,6 @@
 // A visit's length is measured, and only its division is sampled. So a profile is the usual one
-// until samples show otherwise, and what they show to have grown gets the measured excess.
+// until samples show otherwise, and what they show to have changed gets the measured excess.
+// Evidence is counted in nats: the logarithm of how much likelier one story makes the samples.
 #include "paths/evidence.h"
 
 #include <algorithm>
@@ -8,13 +9,20 @@
 namespace laggard::paths {
 namespace {
 
-// Fewer samples than this name nothing.
-constexpr double kFewestSamples = 3;
-// In standard errors. A host makes thousands of such tests in a minute.
-constexpr double kBeyondChance = 4;
-constexpr double kLikely = 3;
-// A smaller excess is spread over all names, since it would take minutes of samples to place.
-constexpr double kSmallestUnproven = 0.06;
+// A host makes thousands of tests in a minute. These are 4, 2.8 and 2 standard errors.
+constexpr double kSureNats = 8;
+constexpr double kLikelyNats = 4;
+constexpr double kFaintNats = 2;
+constexpr double kChanceErrors = 3;
+// So many samples give a profile to within a few percent.
+constexpr double kEnoughSamples = 400;
+// A shared cache or a busy neighbour adds up to this share to a visit, and seldom for long.
+constexpr double kLargestNoise = 0.5;
+constexpr double kLongestNoiseNs = 0.5e9;
+// Equal work takes equal time to within about this share.
+constexpr double kPaceError = 0.015;
+// A smaller function would go unnoticed if its excess were spread over all.
+constexpr double kSmallFunction = 0.25;
 
 double sum_of(const ByName& values) {
   double sum = 0;
@@ -33,159 +41,180 @@ void add_to(ByName& sum, const ByName& more, double weight) {
 
 ByName normalised(ByName values) {
   const double sum = sum_of(values);
-  if (!(sum > 0)) return {{nullptr, 1}};
+  if (!(sum > 0)) return all_in(nullptr);
   for (auto& [name, value] : values) value /= sum;
   return values;
 }
 
-bool is_idle(const Name* name) {
-  return name != nullptr && name->region.nature == Nature::kIdleThreads;
+ByName of_nature(ByName values, std::initializer_list<Nature> natures) {
+  for (auto& [name, value] : values)
+    value *= name != nullptr && std::ranges::count(natures, name->region.nature) > 0 ? 1 : 0;
+  return values;
 }
 
-// The main thread's wait for the others goes to the functions in which those spent more than it
-// did. Then what a function took beyond the mean of all threads is its idle part.
-void count_idle_threads(ByName& main, const Evidence& evidence, Names& names) {
-  const double others = evidence.threads - 1;
-  double idle = 0;
-  for (const auto& [name, count] : main) idle += is_idle(name) ? count : 0;
-  ByName lags;
-  for (const auto& [name, count] : evidence.beside) {
-    const double lag = count - others * value_of(main, name);
-    if (lag > kLikely * std::sqrt(count + others * others * value_of(main, name))) lags[name] = lag;
+// For a name's share being `story` and not `rival`, when it had `share` of the samples.
+double nats_for(double story, double rival, double share, const Profile& usual,
+                const Profile& seen) {
+  const double least = 0.5 / (usual.samples + 1);
+  story = std::clamp(story, least, 1 - least);
+  rival = std::clamp(rival, least, 1 - least);
+  return (share * std::log(story / rival) + (1 - share) * std::log((1 - story) / (1 - rival))) /
+         (1 / usual.samples + 1 / seen.samples);
+}
+
+// Empty unless some share is surely not the usual one. A function that has most of a visit would
+// get most of the excess anyway, so it takes less to give it all.
+ByName find_changes(const Profile& usual, const Profile& seen, double excess) {
+  ByName differences = seen.shares;
+  add_to(differences, usual.shares, excess - 1);
+  ByName changes;
+  bool is_sure = false;
+  for (const auto& [name, difference] : differences) {
+    const double was = value_of(usual.shares, name);
+    const double share = value_of(seen.shares, name);
+    const bool explains = std::abs(excess) > kAlike && (share - was) * excess > 0;
+    is_sure |= std::max(share, was) * seen.samples >= kFewestSamples - 0.5 &&
+               nats_for(share, was, share, usual, seen) >
+                   std::max(kFaintNats, kSureNats * (explains ? 1 - was : 1));
+    if (nats_for(share, share - difference, share, usual, seen) > kLikelyNats)
+      changes[name] = difference;
   }
-  const double explained = std::min(idle, sum_of(lags));
-  for (auto& [name, count] : main) count *= is_idle(name) && idle > 0 ? 1 - explained / idle : 1;
-
-  for (const auto& [name, count] : evidence.beside) {
-    const double own = value_of(main, name);
-    const double lasted = own + (lags.contains(name) ? explained * lags[name] / sum_of(lags) : 0);
-    // A main thread that only hands the work out is none of the team.
-    const double mean = (own + count) / (own > 0 ? evidence.threads : others);
-    const bool is_uneven = count >= kFewestSamples && lasted - mean > kLikely * std::sqrt(lasted);
-    if (lasted > 0) main[name] = is_uneven ? mean : lasted;
-    if (is_uneven) main[names.part_of(*name, Nature::kIdleThreads)] += lasted - mean;
-  }
-}
-
-// Samples also fall short by chance.
-double missing_samples(const Evidence& evidence) {
-  const double missing = evidence.expected - sum_of(evidence.running);
-  return missing > kLikely * std::sqrt(evidence.expected)
-             ? missing
-             : std::clamp(missing, 0.0, evidence.asleep);
-}
-
-// How much of `seen`'s visit is left when it holds a usual one and what has departed.
-double left_over(const Profile& usual, const Profile& seen, const ByName& departed) {
-  return 1 - usual.visit_ns / seen.visit_ns - sum_of(departed);
-}
-
-// The samples of the departed names are that far off by chance, where the visit's length is exact.
-bool departed_hold_it(double left, const Profile& seen, const ByName& departed) {
-  return !departed.empty() && std::abs(left) < kLikely * std::sqrt(0.25 / (seen.samples + 1));
+  return is_sure ? changes : ByName{};
 }
 
 }  // namespace
 
 void Evidence::add(const Evidence& other, double weight) {
   add_to(running, other.running, weight);
-  add_to(by_caller, other.by_caller, weight);
   add_to(beside, other.beside, weight);
   add_to(blocked, other.blocked, weight);
   threads = std::max(threads, other.threads);
-  expected += weight * other.expected;
-  asleep += weight * other.asleep;
-  visits += weight * other.visits;
+  for (const auto sum :
+       {&Evidence::expected, &Evidence::asleep, &Evidence::visits, &Evidence::paced})
+    this->*sum += weight * other.*sum;
 }
 
-ByName Evidence::shares(Names& names) const {
-  ByName counts;
-  for (const auto& [name, count] : running)
-    counts[count >= kFewestSamples ? name : nullptr] += count;
-  const double missing = missing_samples(*this);
-  ByName places;
-  for (const auto& [name, count] : blocked)
-    places[count >= kFewestSamples ? name : nullptr] += count;
-  if (missing > 0) add_to(counts, normalised(std::move(places)), missing);
-  if (threads > 1) count_idle_threads(counts, *this, names);
-  return normalised(std::move(counts));
-}
-
-double FadingEvidence::fade(int64_t now_ns, int64_t half_life_ns) {
-  if (now_ns - halved_ns < half_life_ns) return 1;
-  const double kept =
-      std::exp2(static_cast<double>(halved_ns - now_ns) / static_cast<double>(half_life_ns));
-  FadingEvidence faded{{}, now_ns};
-  faded.add(*this, kept);
+void Evidence::fade(int64_t now_ns, int64_t half_life_ns) {
+  if (now_ns - faded_ns < half_life_ns) return;
+  Evidence faded{.faded_ns = now_ns};
+  const double lives = static_cast<double>(now_ns - faded_ns) / static_cast<double>(half_life_ns);
+  faded.add(*this, std::exp2(-lives));
   *this = std::move(faded);
-  return kept;
 }
 
-Profile Profile::of(const Evidence& evidence, Names& names) {
-  if (!(evidence.expected > 0)) return {{{nullptr, 1}}};
-  const double shortfall =
-      1 - (sum_of(evidence.running) + missing_samples(evidence)) / evidence.expected;
-  return {evidence.shares(names), evidence.visit_ns(), evidence.expected, shortfall};
+Profile Profile::of(const Evidence& evidence, const Profile* usual) {
+  const double samples = evidence.expected;
+  if (!(samples > 0)) return {};
+  Profile profile{.samples = samples,
+                  .visit_ns = evidence.visit_ns(),
+                  .paced_ns = samples / evidence.paced,
+                  .asleep_ns = evidence.asleep / evidence.visits};
+  const double shortfall = std::max(samples - sum_of(evidence.running), 0.0);
+  double slept = std::min(shortfall, evidence.asleep);
+  ByName places = evidence.blocked;
+  // Samples also fall short by chance. So sleep needs a witness: the agent has seen it, it is usual
+  // here, or the visits have grown as the process's sleep has.
+  if (sum_of(places) < kFewestSamples) {
+    profile.doubt = slept / samples;
+    places = usual != nullptr
+                 ? of_nature(usual->shares, {Nature::kOffProcessor, Nature::kIdleThreads})
+                 : ByName{};
+    if (const double most = 2 * sum_of(places) * samples; slept > most) {
+      const double grown_ns = usual == nullptr ? 0
+                                               : std::min(profile.visit_ns - usual->visit_ns,
+                                                          profile.asleep_ns - usual->asleep_ns);
+      if (grown_ns > kAlike * profile.visit_ns) places.clear();
+      slept = std::min(slept, std::max(most, grown_ns * evidence.visits));
+    }
+  }
+  const double missing = shortfall > kChanceErrors * std::sqrt(samples) ? shortfall : slept;
+  ByName counts = evidence.running;
+  if (missing > 0) add_to(counts, normalised(std::move(places)), missing);
+  if (sum_of(counts) >= kFewestSamples) profile.shares = normalised(std::move(counts));
+  return profile;
 }
 
-double Profile::unexplained() const { return value_of(shares, nullptr); }
-
-ByName departures(const Profile& usual, const Profile& seen) {
+// An excess that no name is shown to hold is more of the same if it is as brief and mild as noise,
+// or if samples rule out each small function. Else it stays unexplained.
+Verdict judge(const Profile& usual, const Profile& seen, double lasted_ns) {
   if (usual.visit_ns == 0 || seen.visit_ns == 0) return {};
-  const double scale = usual.visit_ns / seen.visit_ns;
-  ByName differences = seen.shares;
-  add_to(differences, usual.shares, -scale);
-  ByName departed;
-  for (const auto& [name, difference] : differences) {
-    const double share = std::clamp(value_of(seen.shares, name) - difference / 2, 0.0, 1.0);
-    const double variance = (share * (1 - share) + 1 / seen.samples) / seen.samples;
-    // What is missing must not pass for a gain of the rest.
-    const double sure_gain =
-        difference - value_of(seen.shares, name) * std::max(seen.shortfall, 0.0);
-    if (std::max(name != nullptr ? sure_gain : 0, -difference) >
-        kBeyondChance * std::sqrt(variance))
-      departed[name] = difference;
+  const double whole_excess = 1 - usual.visit_ns / seen.visit_ns;
+  const bool has_names = value_of(seen.shares, nullptr) < 1 || seen.samples > 3 * kFewestSamples;
+  Verdict verdict{has_names ? find_changes(usual, seen, whole_excess) : ByName{}};
+  const double excess = std::clamp(1 - usual.paced_ns / seen.paced_ns, std::min(whole_excess, 0.0),
+                                   std::max(whole_excess, 0.0));
+  if (value_of(verdict.changes, nullptr) > 0) verdict.doubt = seen.doubt;
+  if (std::abs(excess) < kAlike) return verdict;
+  if (!verdict.changes.empty()) {
+    if (seen.samples < kEnoughSamples / 4)
+      verdict.doubt = std::max(verdict.doubt, std::abs(excess));
+    return verdict;
   }
-  return departed;
-}
 
-// The excess is more of the same only if samples rule out each name that could hold it alone.
-double unproven_share(const Profile& usual, const Profile& seen, const ByName& departed) {
-  if (usual.visit_ns == 0 || seen.visit_ns == 0) return 0;
-  const double left = left_over(usual, seen, departed);
-  const double scale = usual.visit_ns / seen.visit_ns;
-  const auto could_hold_it = [&](double share, double usual_share) {
-    const double with_it = std::clamp(usual_share + left, 0.0, 1.0);
-    const bool matters = left * (1 - usual_share / scale) > kSmallestUnproven;
-    return matters && with_it - share < kLikely * std::sqrt(with_it * (1 - with_it) / seen.samples);
+  const bool is_noise = excess < kLargestNoise && excess * lasted_ns < kLongestNoiseNs;
+  bool is_unexplained = false;
+  const auto try_as_holder = [&](double was, double share) {
+    const double with_it = was * (1 - excess) + excess;
+    const double nats = has_names ? nats_for(with_it, was, share, usual, seen) : 0;
+    if (nats > -kLikelyNats && with_it > -kAlike && seen.samples < kEnoughSamples)
+      verdict.doubt = std::max(verdict.doubt, std::abs(with_it - was));
+    is_unexplained |=
+        was < std::min(excess, kSmallFunction) && nats > (is_noise ? kLikelyNats : -kFaintNats);
   };
-  const double unseen = seen.unexplained() + seen.shortfall;
-  if (unseen - usual.unexplained() * scale < left / 2 && departed_hold_it(left, seen, departed))
-    return 0;
-  const bool is_unproven =
-      could_hold_it(unseen, usual.unexplained() * scale) ||
-      std::ranges::any_of(seen.shares, [&](const auto& entry) {
-        return could_hold_it(entry.second, value_of(usual.shares, entry.first) * scale +
-                                               value_of(departed, entry.first));
-      });
-  return is_unproven ? left : 0;
+  try_as_holder(0, 0);
+  for (const auto& [name, was] : usual.shares) try_as_holder(was, value_of(seen.shares, name));
+  for (const auto& [name, share] : seen.shares) try_as_holder(value_of(usual.shares, name), share);
+  if (is_unexplained && excess > 0) verdict.changes = all_in(nullptr, excess);
+  return verdict;
 }
 
-Profile refine(const Profile& usual, const Profile& seen, const ByName& departed) {
-  if (usual.visit_ns == 0 || seen.visit_ns == 0) return usual;
-  ByName shares;
-  add_to(shares, usual.shares, usual.visit_ns / seen.visit_ns);
-  add_to(shares, departed, 1);
-  const double left = left_over(usual, seen, departed);
-  if (const double unproven = unproven_share(usual, seen, departed); unproven > 0) {
-    shares[nullptr] += unproven;
-  } else if (departed_hold_it(left, seen, departed)) {
-    ByName sizes = departed;
-    for (auto& [name, size] : sizes) size = std::abs(size);
-    add_to(shares, normalised(std::move(sizes)), left);
+Profile changed(const Profile& usual, const Profile& seen, const ByName& changes) {
+  Profile profile = seen;
+  profile.samples = usual.samples;
+  profile.shares = changes;
+  const double scale = usual.visit_ns / seen.visit_ns;
+  add_to(profile.shares, usual.shares, scale);
+  // What is left over is the error of the changes' samples, or else that of all the rest.
+  const double left = 1 - sum_of(profile.shares);
+  ByName variances = changes;
+  for (auto& [name, variance] : variances)
+    variance = std::max(profile.shares[name] * (1 - profile.shares[name]), 0.0) / seen.samples;
+  const double of_rest = kPaceError * kPaceError + scale * scale * 0.25 / usual.samples;
+  if (std::abs(left) < kChanceErrors * std::sqrt(sum_of(variances) + of_rest))
+    add_to(profile.shares, variances, left / (sum_of(variances) + of_rest));
+  for (auto& [name, share] : profile.shares) share = std::max(share, 0.0);
+  profile.shares = normalised(std::move(profile.shares));
+  return profile;
+}
+
+// The main thread's wait for the others goes to the functions in which those spent more than it
+// did. Then what a function took beyond the mean of all threads is its idle part.
+void count_idle_threads(ByName& shares, const Evidence& team, Names& names) {
+  const double others = team.threads - 1;
+  const double samples = team.expected;
+  ByName own;
+  for (const auto& [name, share] : shares) own[whole_of(name)] += share * samples;
+  ByName lags;
+  for (const auto& [name, count] : team.beside) {
+    const double lag = count - others * own[name];
+    lags[name] = lag > kChanceErrors * std::sqrt(count) ? lag / samples : 0;
   }
-  for (auto& [name, share] : shares) share = std::max(share, 0.0);
-  return {normalised(std::move(shares)), seen.visit_ns, seen.samples};
+  const ByName waits = of_nature(shares, {Nature::kIdleThreads});
+  const double wait_for_lag = 2 * sum_of(lags) > sum_of(waits) ? sum_of(waits) / sum_of(lags) : 0;
+  if (wait_for_lag > 0) add_to(shares, waits, -1);
+
+  for (const auto& [name, count] : team.beside) {
+    const double lasted = own[name] + wait_for_lag * lags[name] * samples;
+    // A main thread that only hands the work out is none of the team.
+    const double mean = (own[name] + count) / (own[name] > 0 ? team.threads : others);
+    const bool is_uneven =
+        count >= kFewestSamples && lasted - mean > kChanceErrors * std::sqrt(mean);
+    const double worked = is_uneven ? mean : lasted;
+    for (auto& [part, share] : shares)
+      share *= whole_of(part) == name && own[name] > 0 ? worked / own[name] : 1;
+    if (own[name] == 0) shares[name] = worked / samples;
+    if (is_uneven) shares[names.part_of(*name, Nature::kIdleThreads)] += (lasted - mean) / samples;
+  }
 }
 
 }  // namespace laggard::paths

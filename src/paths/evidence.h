@@ -1,59 +1,69 @@
 // What samples say of some work, and how far that may be believed. Plain arithmetic.
 #pragma once
 
-#include <map>
+#include <boost/container/flat_map.hpp>
 
 #include "paths/names.h"
 
 namespace laggard::paths {
 
 // Counts or shares, by name. Null stands for time that nothing explains.
-using ByName = std::map<Name*, double>;
+using ByName = boost::container::flat_map<Name*, double>;
+
+inline ByName all_in(Name* name, double value = 1) {
+  ByName values;
+  values[name] = value;
+  return values;
+}
+
+// Visits that differ by less than this share are alike.
+inline constexpr double kAlike = 0.05;
+// Fewer samples than this name nothing.
+inline constexpr double kFewestSamples = 3;
 
 // The samples of some visits to one stretch.
 struct Evidence {
-  ByName running;    // The main thread's, while it had a processor.
-  ByName by_caller;  // The same ones again, as "f in g".
-  ByName beside;     // Those of the process's other working threads.
-  ByName blocked;    // Where the main thread was found asleep. Only their proportions count.
-  double threads = 1;
-  double expected = 0;  // How many samples the main thread would have had if it never slept.
-  double asleep = 0;    // The most of those that the scheduler's counts let it have slept through.
+  double expected = 0;  // How many the main thread would have had if it never slept.
+  double asleep = 0;    // How many the process slept through meanwhile, here or elsewhere.
   double visits = 0;    // In a unit that makes visit_ns() right.
+  double paced = 0;     // The same, each counted by how slow the process's other stretches were.
+  double threads = 1;
+  int64_t faded_ns = 0;
+  ByName running{};  // The main thread's, while it had a processor.
+  ByName beside{};   // Those of the process's other working threads.
+  ByName blocked{};  // Where the main thread was found asleep. Only their proportions count.
 
   double visit_ns() const { return expected / visits; }
   void add(const Evidence& other, double weight = 1);
-  // They add up to 1.
-  ByName shares(Names& names) const;
-};
-
-// Evidence of which the older half is forgotten again and again.
-struct FadingEvidence : Evidence {
-  int64_t halved_ns = 0;
-
-  // Returns the share that it kept.
-  double fade(int64_t now_ns, int64_t half_life_ns);
+  // Forgets half in each half-life.
+  void fade(int64_t now_ns, int64_t half_life_ns);
 };
 
 // How a visit's time divides, as far as that is known.
 struct Profile {
-  ByName shares;
-  double visit_ns = 0;
+  ByName shares = all_in(nullptr);  // They add up to 1.
   double samples = 0;
-  double shortfall = 0;  // The share of samples that is missing, but may be so by chance.
+  double visit_ns = 0;
+  double paced_ns = 0;
+  double asleep_ns = 0;  // For each visit.
+  double doubt = 0;      // The share that more samples would help to name.
 
-  static Profile of(const Evidence& evidence, Names& names);
-  double unexplained() const;
+  // Sleep that has not been seen yet lies where `usual` has it, unless it is far more.
+  static Profile of(const Evidence& evidence, const Profile* usual = nullptr);
 };
 
-// The shares of `seen`'s visit by which names differ from `usual`, where that is beyond chance.
-ByName departures(const Profile& usual, const Profile& seen);
+// What sets some visits apart from the usual ones.
+struct Verdict {
+  ByName changes{};  // As shares of a visit. With none, the visits hold more or less of the same.
+  double doubt = 0;
+};
 
-// The share of `seen`'s visit that is new since `usual`, and that neither `departed` nor more of
-// the same could be shown to hold.
-double unproven_share(const Profile& usual, const Profile& seen, const ByName& departed);
+// `lasted_ns` is the time of all the visits that were `seen`.
+Verdict judge(const Profile& usual, const Profile& seen, double lasted_ns);
+// `usual`, with those changes and the length of `seen`.
+Profile changed(const Profile& usual, const Profile& seen, const ByName& changes);
 
-// `usual`, changed by what has `departed`. An unproven share is left unexplained.
-Profile refine(const Profile& usual, const Profile& seen, const ByName& departed);
+// Turns the main thread's shares into those of all threads, by the samples of such visits.
+void count_idle_threads(ByName& shares, const Evidence& team, Names& names);
 
 }  // namespace laggard::paths

@@ -22,12 +22,15 @@ double rounded_share(double part, double whole) {
 }  // namespace
 
 void Idleness::note(const Reading& reading) {
+  // A process starts where its launcher ran, and may queue there until it is first read.
+  if (!last_) unqueued_ = std::max(kDoubt, 1 - reading.scheduler.runnable_ns / reading.now_ns);
   const Reading last = std::exchange(last_, reading).value_or(reading);
   const double wall_ns = reading.now_ns - last.now_ns;
   const double running_ns = reading.scheduler.running_ns - last.scheduler.running_ns;
   const double runnable_ns = reading.scheduler.runnable_ns - last.scheduler.runnable_ns;
   const double asleep_ns = wall_ns - running_ns - runnable_ns;
   asleep_ns_ = std::max(asleep_ns - kTickNs, 0.0);
+  queued_ns_ = runnable_ns;
   const double in_calls_ns = reading.in_calls_ns - last.in_calls_ns;
   const double slept =
       std::clamp((asleep_ns - in_calls_ns) / std::max(wall_ns - in_calls_ns, 1.0), 0.0, 1.0);
@@ -45,7 +48,7 @@ void Idleness::note(const Reading& reading) {
   add(between_polls_ns_, reading.between_polls_ns - last.between_polls_ns);
   add(idle_ns_, napping_ns + queueing_ns);
   add(outside_calls_ns_, wall_ns - in_calls_ns);
-  add(behind_others_ns_, reading.other_thread_waits ? asleep_ns : 0);
+  add(behind_others_ns_, reading.other_thread_waits || last.other_thread_waits ? asleep_ns : 0);
 }
 
 double Idleness::share_of_naps() const {

@@ -10,7 +10,7 @@ namespace laggard::paths {
 
 class Idleness {
  public:
-  // All but the last are totals since some start.
+  // All but the last are totals since the start.
   struct Reading {
     double now_ns = 0;
     ThreadTimes scheduler;
@@ -28,13 +28,15 @@ class Idleness {
   double share_behind_other_threads() const;
   // Of the latest time outside calls, the share for which it did not queue for a core.
   double share_unqueued() const { return unqueued_; }
-  // How long it surely slept between the last two readings.
+  // How long it surely slept between the last two readings, and how long it queued.
   double asleep_ns() const { return asleep_ns_; }
+  double queued_ns() const { return queued_ns_; }
 
  private:
   std::optional<Reading> last_;
   double unqueued_ = 1;
   double asleep_ns_ = 0;
+  double queued_ns_ = 0;
   // Sums that fade.
   double between_polls_ns_ = 0;
   double idle_ns_ = 0;

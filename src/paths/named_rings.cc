@@ -8,7 +8,6 @@
 #include "paths/layout.h"
 #include "paths/namer.h"
 #include "paths/note.h"
-#include "paths/stretch.h"
 #include "paths/translator.h"
 #include "recorder/library/clock.h"
 
@@ -31,7 +30,7 @@ void fetch_from_first_launch(const fs::path& path_file) {
   fs::rename(made, path_file, absent);
 }
 
-OwnRegions without_names_of_meters(std::vector<Region> regions) {
+SharedList without_names_of_meters(std::vector<Region> regions) {
   for (Region& region : regions) {
     if (meter_named(region)) region.name.clear();
   }
@@ -52,7 +51,8 @@ class NamedRing final : public Ring {
       hold_back(status);
       named_->unix_ahead_ns = status.unix_ahead_ns;
       status.regions = named_->sent_regions;
-      name_open_region(status);
+      if (status.open_region >= 0)
+        status.open_region = named_->translator.open_region(status.open_region);
     }
     return status;
   }
@@ -80,13 +80,7 @@ class NamedRing final : public Ring {
   void release(uint64_t step) override { ring_->release(step); }
 
   std::vector<RegionCalls> calls() override {
-    if (!named_) return {};
-    std::vector<RegionCalls> calls(named_->translator.regions().size());
-    const std::vector<RegionCalls>& named_calls = named_->translator.naming().calls;
-    for (size_t region = 0; region < named_calls.size(); ++region) {
-      add_calls(calls[named_->translator.place_of(region)], named_calls[region]);
-    }
-    return calls;
+    return named_ ? named_->translator.calls() : std::vector<RegionCalls>{};
   }
 
  private:
@@ -145,17 +139,6 @@ class NamedRing final : public Ring {
     // A leaf takes it that a process's regions only grow, whichever agent sends them.
     if (named.translator.regions().size() != sent) {
       write_note(with_suffix(named.path_file, kRegionsSuffix), named.sent_regions);
-    }
-  }
-
-  void name_open_region(RingStatus& status) const {
-    const Translator& translator = named_->translator;
-    if (status.open_region < 0) return;
-    status.open_region = translator.main_region(status.open_region);
-    // A call that is made for the first time has no meter of its own yet.
-    const std::optional<uint16_t> call = translator.naming().stuck_in;
-    if (call && translator.regions()[status.open_region].name == kOtherWaits) {
-      status.open_region = translator.place_of(*call);
     }
   }
 

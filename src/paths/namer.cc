@@ -23,15 +23,20 @@ constexpr int64_t kLongestBeatNs = 3'000'000'000;
 
 // The agent's own thread sees its rows at about the time of a look.
 constexpr int64_t kSameBeatNs = 50'000'000;
-// A process is steady unless a stretch has gained or lost this share of a beat.
-constexpr double kLeastChange = 0.04;
-constexpr double kFewProcesses = 16;
+// A stretch has changed if it has gained or lost this share of a beat. The more processes there
+// are, the more of them differ by chance.
+constexpr double kLeastChange = 0.02;
+constexpr double kFewProcesses = 8;
 
 // A sample costs its thread some 20 microseconds, and a balanced program waits for each. So all
 // threads of a host together take about one in this period, and none takes over a quarter of those.
 // It is not round, so as not to keep step with the program.
 constexpr int64_t kPeriodNs = 10'123'457;
 constexpr unsigned kFewestThreads = 4;
+// Where there are many, each one's own samples say little. So theirs get up to four times rarer
+// once the host's pool has filled.
+constexpr int64_t kFillingNs = 5'000'000'000;
+constexpr unsigned kMostThinning = 4;
 // Each sample of a Python process also wakes the agent.
 constexpr unsigned kPythonWeight = 4;
 
@@ -39,11 +44,9 @@ constexpr unsigned kPythonWeight = 4;
 constexpr size_t kMostClose = 4;
 constexpr int kThreadsOfClose = 8;
 // The doubt that it takes doubles with each so many seconds of close sampling in the last minute.
-constexpr double kLeastDoubt = 0.03;
-constexpr double kCloseNsPerDoubling = 20e9;
+constexpr double kCloseNsPerDoubling = 8e9;
 constexpr double kMinuteNs = 60e9;
-// If one of them sleeps, the agent looks where. That costs as much as sampling so many more.
-constexpr size_t kPeekingWeight = 4;
+// If one of them sleeps, the agent looks where. Mostly it then has that one's core.
 constexpr int64_t kPeekNs = 23'000'000;
 
 // The next agent lacks the samples of a third of the run, or of this long.
@@ -56,14 +59,15 @@ int64_t now_ns() { return clock_ns(CLOCK_MONOTONIC); }
 class Watches {
  public:
   Watches(const std::filesystem::path& folder, int epoll)
-      : note_(folder / kStretchesNote), host_{epoll} {
+      : note_(folder / kStretchesNote),
+        host_{.epoll = epoll, .thin_period_ns = kPeriodNs * kFewestThreads} {
     host_.stretches = load_stretches(read_note(note_), host_.names);
   }
 
   // A process that cannot be watched goes without names.
   void add(const std::filesystem::path& path_file, const std::shared_ptr<Exchange>& exchange) {
     try {
-      watches_.emplace_back(path_file, host_, exchange).process.sample_every(thin_period_ns_);
+      watches_.emplace_back(path_file, host_, exchange).process.sample_every(host_.thin_period_ns);
     } catch (const std::exception& error) {
       spdlog::warn("cannot name the code of a process: {}", error.what());
       const std::lock_guard lock(exchange->mutex);
@@ -73,32 +77,24 @@ class Watches {
 
   // Returns how long the next look can wait.
   int64_t look() {
-    // The more processes there are, the more of them differ by chance at any beat.
-    const double least_change =
+    host_.least_change =
         kLeastChange *
         std::sqrt(std::max(1.0, static_cast<double>(watches_.size()) / kFewProcesses));
-    std::vector<Watch*> looked_at;
     for (Watch& watch : watches_) {
       std::unique_lock lock(watch.exchange->mutex);
-      const OwnRegions own_regions = watch.exchange->own_regions;
+      const SharedList own_regions = watch.exchange->own_regions;
       watch.ended = watch.exchange->ended;
-      if (!watch.ended && watch.process.is_steady(own_regions, least_change)) {
-        watch.exchange->good_through_ns = now_ns() + kSameBeatNs;
-        continue;
-      }
       lock.unlock();
-      watch.process.look(own_regions, watch.ended, thin_period_ns_);
-      looked_at.push_back(&watch);
+      watch.process.look(own_regions, watch.ended);
     }
-    for (Watch* watch : looked_at) watch->process.name_meters();
+    for (Watch& watch : watches_) watch.process.name_meters();
     int64_t wait_ns = kLongestBeatNs;
-    for (Watch* watch : looked_at) {
-      auto naming = std::make_shared<const Naming>(watch->process.naming());
-      wait_ns = std::min(wait_ns, watch->process.urgent_look_ns().value_or(wait_ns));
-      const std::lock_guard lock(watch->exchange->mutex);
-      watch->exchange->naming = std::move(naming);
-      watch->exchange->good_through_ns =
-          watch->ended ? INT64_MAX : watch->process.named_through_ns() + kSameBeatNs;
+    for (auto& [process, exchange, ended] : watches_) {
+      std::shared_ptr<const Naming> naming = process.take_naming();
+      wait_ns = std::min(wait_ns, process.patience_ns());
+      const std::lock_guard lock(exchange->mutex);
+      if (naming) exchange->naming = std::move(naming);
+      exchange->good_through_ns = ended ? INT64_MAX : process.named_through_ns() + kSameBeatNs;
     }
     watches_.remove_if([](const Watch& watch) { return watch.ended; });
     choose_periods();
@@ -126,14 +122,13 @@ class Watches {
 
   void choose_periods() {
     const auto passed_ns = static_cast<double>(now_ns() - std::exchange(chosen_ns_, now_ns()));
-    close_ns_ =
-        close_ns_ * std::exp(-passed_ns / kMinuteNs) +
-        passed_ns * static_cast<double>(close_.size() + (sleepers_.empty() ? 0 : kPeekingWeight));
+    close_ns_ = close_ns_ * std::exp(-passed_ns / kMinuteNs) +
+                passed_ns * static_cast<double>(close_.size());
     const double least_doubt = kLeastDoubt * std::exp2(close_ns_ / kCloseNsPerDoubling);
     unsigned threads = 0;
     close_.clear();
     for (Watch& watch : watches_) {
-      threads += watch.process.threads() +
+      threads += watch.process.collector().working_threads() +
                  (watch.process.collector().runs_python() ? kPythonWeight - 1 : 0);
       if (watch.process.doubt() >= least_doubt) close_.push_back(&watch.process);
     }
@@ -142,12 +137,16 @@ class Watches {
     sleepers_.clear();
     std::ranges::copy_if(close_, std::back_inserter(sleepers_), &WatchedProcess::sleeps);
 
-    thin_period_ns_ = kPeriodNs * std::bit_ceil(std::max(threads, kFewestThreads));
+    threads = std::bit_ceil(std::max(threads, kFewestThreads));
+    const auto fillings = static_cast<unsigned>(1 + (now_ns() - started_ns_) / kFillingNs);
+    host_.thin_period_ns =
+        kPeriodNs * threads *
+        std::bit_floor(std::min({fillings, threads / kFewestThreads, kMostThinning}));
     for (Watch& watch : watches_) {
       const int64_t close_period_ns =
-          kPeriodNs * (1 + (watch.process.threads() - 1) / kThreadsOfClose);
+          kPeriodNs * (1 + (watch.process.collector().working_threads() - 1) / kThreadsOfClose);
       const bool is_close = std::ranges::find(close_, &watch.process) != close_.end();
-      watch.process.sample_every(is_close ? close_period_ns : thin_period_ns_);
+      watch.process.sample_every(is_close ? close_period_ns : host_.thin_period_ns);
     }
   }
 
@@ -156,7 +155,6 @@ class Watches {
   std::list<Watch> watches_;
   std::vector<WatchedProcess*> close_;
   std::vector<WatchedProcess*> sleepers_;
-  int64_t thin_period_ns_ = kPeriodNs * kFewestThreads;
   double close_ns_ = 0;  // A sum that fades.
   const int64_t started_ns_ = now_ns();
   int64_t chosen_ns_ = started_ns_;

@@ -18,7 +18,8 @@ namespace laggard::paths {
 // What passes between one process's ring and the namer.
 struct Exchange {
   std::mutex mutex;
-  OwnRegions own_regions = std::make_shared<std::vector<Region>>();
+  // Those of the ring, under its numbers, with the meters nameless.
+  SharedList own_regions = std::make_shared<std::vector<Region>>();
   bool ended = false;
   std::shared_ptr<const Naming> naming;  // Null unless it is new to the ring.
   // Rows that were there by then, on CLOCK_MONOTONIC, will get no better names.

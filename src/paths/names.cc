@@ -16,8 +16,7 @@ constexpr double kRegionsPerDoubling = 24;
 }  // namespace
 
 Names::Names()
-    : regions_(std::make_shared<std::vector<Region>>()),
-      other_work_(intern({{std::string(kOtherWork), RegionKind::kWork}})),
+    : other_work_(intern({{std::string(kOtherWork), RegionKind::kWork}})),
       other_waits_(intern({{std::string(kOtherWaits), RegionKind::kWait}})) {}
 
 Name* Names::intern(Name name) {
@@ -77,8 +76,24 @@ void Names::admit(Name& name) {
   if (name.made_by != nullptr) admit(*name.made_by);
 }
 
-std::shared_ptr<const std::vector<Region>> Names::regions() {
-  if (!std::exchange(may_have_changed_, false)) return regions_;
+uint32_t Names::id_of(Name& name) {
+  if (name.id) return *name.id;
+  by_id_.push_back(&name);
+  may_have_changed_ = true;
+  return name.id.emplace(by_id_.size() - 1);
+}
+
+void Names::describe(Naming& naming) {
+  if (may_have_changed_) renew_lists();
+  naming.regions = regions_;
+  naming.region_of_name = region_of_name_;
+}
+
+void Names::renew_lists() {
+  std::vector<uint16_t> numbers(by_id_.size());
+  std::ranges::transform(by_id_, numbers.begin(), [&](auto* name) { return number_of(*name); });
+  if (!region_of_name_ || numbers != *region_of_name_)
+    region_of_name_ = std::make_shared<std::vector<uint16_t>>(std::move(numbers));
   std::vector<Region> regions;
   for (const Name* name : admitted_) {
     Region& region = regions.emplace_back(name->region);
@@ -89,7 +104,7 @@ std::shared_ptr<const std::vector<Region>> Names::regions() {
       region.source = function->region.source;
   }
   if (regions != *regions_) regions_ = std::make_shared<std::vector<Region>>(std::move(regions));
-  return regions_;
+  may_have_changed_ = false;
 }
 
 uint16_t Names::number_of(const Name& name) {

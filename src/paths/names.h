@@ -9,7 +9,7 @@
 #include <unordered_map>
 #include <vector>
 
-#include "model/block_shape.h"
+#include "paths/naming.h"
 
 namespace laggard::paths {
 
@@ -26,7 +26,12 @@ struct Name {
   // For "f in g", which is a region only if f has another large caller: f.
   Name* whole = nullptr;
   std::unordered_map<std::string, int> samples_of_line{};
+  std::optional<uint32_t> id{};  // By which splits know it.
 };
+
+inline Name* whole_of(Name* name) {
+  return name != nullptr && name->whole != nullptr ? name->whole : name;
+}
 
 class Names {
  public:
@@ -46,20 +51,24 @@ class Names {
   // Makes a region of a name that has taken `share` of a process's time, if that is enough. It
   // takes more as the regions run out, so there is always room for a large one.
   void offer(Name& name, double share);
-  // The region that takes a name's time: its own, a caller's, or that of all the rest.
-  uint16_t number_of(const Name& name);
+  uint32_t id_of(Name& name);
+  Name& with_id(uint32_t id) { return *by_id_[id]; }
 
-  size_t count() const { return admitted_.size(); }
-  // The same object until something in it changes.
-  std::shared_ptr<const std::vector<Region>> regions();
+  // Gives `naming` the regions, and says which of them takes each name's time: its own, a caller's,
+  // or that of all the rest. These are the same objects until something in them changes.
+  void describe(Naming& naming);
 
  private:
   void admit(Name& name);
+  void renew_lists();
   const Name* enclosing_region(const Name& name) const;
+  uint16_t number_of(const Name& name);
 
   std::map<std::pair<std::string, RegionKind>, Name> names_;
-  std::shared_ptr<const std::vector<Region>> regions_;
-  bool may_have_changed_ = false;
+  SharedList regions_ = std::make_shared<std::vector<Region>>();
+  std::shared_ptr<const std::vector<uint16_t>> region_of_name_;
+  std::vector<Name*> by_id_;
+  bool may_have_changed_ = true;
   std::vector<const Name*> admitted_;
   Name* other_work_;
   Name* other_waits_;

@@ -5,6 +5,12 @@
 namespace laggard::paths {
 namespace {
 
+Naming described(Names& names) {
+  Naming naming;
+  names.describe(naming);
+  return naming;
+}
+
 TEST(Names, AParentIsARegionThatTheNameWasMostlyIn) {
   Names names;
   names.offer(*names.intern({{"norm"}, {"set_up", "main"}, 1}), 1);
@@ -13,7 +19,7 @@ TEST(Names, AParentIsARegionThatTheNameWasMostlyIn) {
   for (const char* outer : {"main", "set_up", "step", "finish"}) {
     names.offer(*names.intern({{outer}}), 1);
   }
-  EXPECT_EQ(names.regions()->front(), (Region{"norm", RegionKind::kWork, "step"}));
+  EXPECT_EQ(described(names).regions->front(), (Region{"norm", RegionKind::kWork, "step"}));
 }
 
 TEST(Names, SmallNamesFoldIntoTheirCallerOrTheRest) {
@@ -22,8 +28,9 @@ TEST(Names, SmallNamesFoldIntoTheirCallerOrTheRest) {
   const auto region_of = [&](const Name& name) {
     Name* known = names.intern(name);
     names.offer(*known, 0.001);
-    const uint16_t number = names.number_of(*known);
-    return names.regions()->at(number).name;
+    const uint32_t id = names.id_of(*known);
+    const Naming naming = described(names);
+    return naming.regions->at(naming.region_of_name->at(id)).name;
   };
   EXPECT_EQ(region_of({{"norm"}, {"solve"}}), "solve");
   EXPECT_EQ(region_of({{"log"}}), kOtherWork);
@@ -36,7 +43,7 @@ TEST(Names, AWaitLiesInTheFunctionThatMadeItThoughThatWasNeverSampled) {
   Name* check = names.intern({{"check"}, {"step"}});
   names.offer(*names.intern({.region = {"MPI_Wait in check", RegionKind::kWait}, .made_by = check}),
               1);
-  EXPECT_EQ(*names.regions(),
+  EXPECT_EQ(*described(names).regions,
             (std::vector<Region>{{"step"},
                                  {"MPI_Wait in check", RegionKind::kWait, "check"},
                                  {"check", RegionKind::kWork, "step"}}));
@@ -48,7 +55,7 @@ TEST(Names, TheSourceIsTheHottestLine) {
   names.offer(*solve, 1);
   for (const char* line : {"a.c:3", "a.c:5", "", "", "", "a.c:5", "a.c:4"})
     names.count_line(*solve, line);
-  EXPECT_EQ(names.regions()->front().source, "a.c:5");
+  EXPECT_EQ(described(names).regions->front().source, "a.c:5");
 }
 
 TEST(Names, ThereIsRoomForALargeNameThatComesLast) {
@@ -57,7 +64,7 @@ TEST(Names, ThereIsRoomForALargeNameThatComesLast) {
   Name* late = names.intern({{"late"}});
   names.offer(*late, 0.5);
   EXPECT_TRUE(late->number);
-  EXPECT_LT(names.regions()->size(), kMaxRegions);
+  EXPECT_LT(described(names).regions->size(), kMaxRegions);
 }
 
 }  // namespace

@@ -2,7 +2,6 @@
 // over.
 #pragma once
 
-#include <algorithm>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -12,46 +11,40 @@
 
 namespace laggard::paths {
 
-// Those of a ring, under its numbers, with the meters nameless.
-using OwnRegions = std::shared_ptr<const std::vector<Region>>;
+using SharedList = std::shared_ptr<const std::vector<Region>>;
+
+// An estimate gains from later samples for this long. Rows wait for no longer.
+inline constexpr int64_t kSettlingNs = 3'500'000'000;
 
 struct Share {
-  uint16_t region;  // Among Naming::regions.
+  uint32_t name;  // See Naming::region_of_name.
   float part;
 };
 // The parts add up to 1, and the largest comes first.
 using Split = std::vector<Share>;
-
-inline void add_calls(RegionCalls& sum, const RegionCalls& more) {
-  if (more.count == 0) return;
-  sum.shortest_ns = sum.count == 0 ? more.shortest_ns : std::min(sum.shortest_ns, more.shortest_ns);
-  sum.count += more.count;
-}
-
-// How a meter is split from some time on. All times here are on CLOCK_MONOTONIC.
-struct SplitSince {
-  int64_t since_ns;
-  Split split;
-};
-// In order. The first also holds for all earlier time.
-using Timeline = std::vector<SplitSince>;
+using SharedSplit = std::shared_ptr<const Split>;
 
 struct Naming {
-  // In its time, a meter is split in another way. These are in order, and do not overlap.
-  struct Exception {
+  struct Meter {
+    SharedSplit split;    // For all time that no Earlier covers.
+    RegionCalls calls{};  // Since the start.
+  };
+  // Times are on CLOCK_MONOTONIC.
+  struct Earlier {
     uint16_t meter;
     int64_t begin_ns;
     int64_t end_ns;
-    Split split;
+    bool is_one_visit;  // Then all that time was the meter's, and it may lie in another Earlier.
+    SharedSplit split;
   };
 
-  // What has not changed is shared with the Naming before, and the regions with other processes.
-  std::shared_ptr<const std::vector<Region>> regions;
-  std::vector<std::shared_ptr<const Timeline>> meters{};
-  std::shared_ptr<const std::vector<Exception>> exceptions =
-      std::make_shared<std::vector<Exception>>();
-  std::vector<RegionCalls> calls{};    // For each region, since the start.
-  std::optional<uint16_t> stuck_in{};  // The call that has lasted since the look before.
+  // The first two are shared with other processes, and what has not changed with the Naming before.
+  SharedList regions;
+  std::shared_ptr<const std::vector<uint16_t>> region_of_name{};
+  std::vector<Meter> meters{};
+  // In the order of their ends.
+  std::shared_ptr<const std::vector<Earlier>> earlier = std::make_shared<std::vector<Earlier>>();
+  std::optional<uint32_t> stuck_in{};  // The name of a call that has lasted since the look before.
 };
 
 }  // namespace laggard::paths

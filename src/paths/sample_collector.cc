@@ -83,7 +83,7 @@ void SampleCollector::on_loss(int64_t since_ns) {
   add_period({log_.now_ns(), period});
 }
 
-double SampleCollector::rate(int64_t begin_ns, int64_t end_ns) const {
+double SampleCollector::samples_due(int64_t begin_ns, int64_t end_ns) const {
   double samples = 0;
   int64_t until_ns = end_ns;
   for (auto period = periods_.rbegin(); period != periods_.rend() && until_ns > begin_ns;
@@ -93,15 +93,7 @@ double SampleCollector::rate(int64_t begin_ns, int64_t end_ns) const {
       samples += static_cast<double>(until_ns - from_ns) / static_cast<double>(period->ns);
     until_ns = from_ns;
   }
-  return samples / static_cast<double>(std::max<int64_t>(end_ns - begin_ns, 1));
-}
-
-int SampleCollector::working_threads() const {
-  const int64_t since_ns =
-      log_.now_ns() - std::max(kWorkingPeriods * period_ns(), kShortestWorkingNs);
-  return 1 + static_cast<int>(std::ranges::count_if(threads_, [&](const Thread& thread) {
-           return thread.worked_ns > std::max<int64_t>(since_ns, 0);
-         }));
+  return samples;
 }
 
 void SampleCollector::take() {
@@ -113,6 +105,10 @@ void SampleCollector::take() {
   threads_.remove_if(
       [&](const Thread& thread) { return thread.has_ended && thread.id != thread_; });
   if (!threads_.empty() && std::exchange(may_have_new_threads_, false)) find_new_threads();
+  const int64_t since_ns =
+      log_.now_ns() - std::max(kWorkingPeriods * period_ns(), kShortestWorkingNs);
+  working_threads_ = 1;
+  for (const Thread& thread : threads_) working_threads_ += thread.worked_ns > since_ns ? 1 : 0;
   for (Sample& sample : samples_) {
     if (sample.meter) continue;
     if (const std::optional<Span> visit = log_.visit_at(sample.at_ns)) sample.meter = visit->meter;
@@ -137,16 +133,16 @@ void SampleCollector::on_sample(int64_t at_ns, const Snapshot& snapshot) {
   const bool is_fresh = is_main && is_present && log_.now_ns() - at_ns < kFreshSampleNs;
   const Sighted sighted = paths_.name_of_sample(snapshot, is_fresh ? python_function() : nullptr);
   Sample sample{at_ns, visit ? std::optional(visit->meter) : std::nullopt, &Evidence::running,
-                sighted.function, sighted.by_caller};
+                sighted.name};
   if (!is_main) {
-    if (sighted.function != nullptr || sighted.waits_for_threads) heard_->worked_ns = at_ns;
-    if (sighted.function == nullptr || sighted.waits_for_threads) return;
-    sample = {at_ns, sample.meter, &Evidence::beside, sighted.function};
-  } else if (sighted.waits_for_threads && sighted.function != nullptr) {
-    sample.name = names_.part_of(*sighted.function, Nature::kIdleThreads);
-    sample.by_caller = nullptr;
+    if (sighted.name != nullptr || sighted.waits_for_threads) heard_->worked_ns = at_ns;
+    if (sighted.name == nullptr || sighted.waits_for_threads) return;
+    sample = {at_ns, sample.meter, &Evidence::beside, whole_of(sighted.name)};
+  } else if (sighted.waits_for_threads && sighted.name != nullptr) {
+    sample.name = names_.part_of(*whole_of(sighted.name), Nature::kIdleThreads);
   }
-  samples_.push_back(sample);
+  // Python's part in a late sample is unknown, so it counts as one that never came.
+  if (sample.name != nullptr || is_fresh || !paths_.has_seen_python()) samples_.push_back(sample);
 }
 
 // See proc_pid_syscall(5). The kernel's own samples of a thread that goes to sleep need a
@@ -182,21 +178,18 @@ void SampleCollector::peek() {
       paths_.name_of_sample({registers, std::span(stack).first(bytes / sizeof(uint64_t))}, python);
   const bool waits_for_threads =
       sighted.waits_for_threads || (std::atoi(state.c_str()) == SYS_futex && working_threads() > 1);
-  Name* name = sighted.function == nullptr
-                   ? nullptr
-                   : names_.part_of(*sighted.function, waits_for_threads ? Nature::kIdleThreads
-                                                                         : Nature::kOffProcessor);
+  const Nature nature = waits_for_threads ? Nature::kIdleThreads : Nature::kOffProcessor;
+  Name* name = sighted.name != nullptr ? names_.part_of(*whole_of(sighted.name), nature) : nullptr;
   samples_.push_back({at_ns, std::nullopt, &Evidence::blocked, name});
 }
 
 void SampleCollector::move_samples(const Span& span, Evidence& evidence) {
-  evidence.threads = working_threads();
+  evidence.threads = working_threads_;
   std::erase_if(samples_, [&](const Sample& sample) {
     const bool is_in_meter =
         sample.meter ? sample.meter == span.meter : span.begin_ns >= log_.present().begin_ns;
     if (!is_in_meter || sample.at_ns < span.begin_ns || sample.at_ns > span.end_ns) return false;
     ++(evidence.*sample.kind)[sample.name];
-    if (sample.by_caller != nullptr) ++evidence.by_caller[sample.by_caller];
     return true;
   });
 }

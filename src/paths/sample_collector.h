@@ -30,12 +30,11 @@ class SampleCollector final : private Sampler::Listener {
   // Adds the samples in those visits of a meter that lie within the span, and forgets them.
   void move_samples(const Span& span, Evidence& evidence);
   void forget_before(int64_t at_ns);
-  size_t samples_kept() const { return samples_.size(); }
-  // The samples that a thread which ran through that time would have had in each nanosecond.
-  double rate(int64_t begin_ns, int64_t end_ns) const;
+  // The samples that a thread which ran through that time would have had.
+  double samples_due(int64_t begin_ns, int64_t end_ns) const;
 
   // Those that have lately worked, with the main one.
-  int working_threads() const;
+  int working_threads() const { return working_threads_; }
   bool is_refused() const { return is_refused_; }
   bool is_memory_refused() const { return is_memory_refused_; }
   bool runs_python() const { return python_ != nullptr; }
@@ -44,7 +43,7 @@ class SampleCollector final : private Sampler::Listener {
   struct Thread {
     int id;
     std::unique_ptr<Sampler> sampler;
-    int64_t worked_ns = 0;
+    int64_t worked_ns = INT64_MIN;
     bool has_ended = false;
   };
   struct Sample {
@@ -52,7 +51,6 @@ class SampleCollector final : private Sampler::Listener {
     std::optional<uint16_t> meter;  // None while its visit lasts.
     ByName Evidence::*kind;
     Name* name;
-    Name* by_caller = nullptr;
   };
   // From then on samples came after so much processor time. Zero if none came.
   struct Period {
@@ -80,6 +78,7 @@ class SampleCollector final : private Sampler::Listener {
 
   std::list<Thread> threads_;  // The main one first.
   Thread* heard_ = nullptr;
+  int working_threads_ = 1;
   std::unique_ptr<python::Interpreter> python_;
   bool started_with_python_ = false;
   bool may_have_new_threads_ = false;

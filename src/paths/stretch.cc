@@ -9,236 +9,190 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr int64_t kHalfLifeNs = 120'000'000'000;
 // Processes that depart at one time probably do so for one reason. Those of a minute ago may not.
 constexpr int64_t kDepartedHalfLifeNs = 10'000'000'000;
-// Visits that differ by less than this share are alike.
-constexpr double kAlike = 0.05;
-constexpr double kWeightOfDeparted = 0.25;  // In the common profile.
+constexpr double kWeightOfDeparted = 0.25;
+// Until a profile has so many samples, each is welcome.
+constexpr double kWelcomeSamples = 200;
 constexpr double kChangeBeyondChance = 3;
-// So many samples give a profile to within a few percent.
-constexpr double kEnoughSamples = 200;
-// Long visits of one length stand for each other once there have been so many.
-constexpr int kRecurring = 4;
-// A process's own samples of a function's callers outweigh the host's from about so many on.
-constexpr double kCommonCallers = 30;
+// Fewer samples than this cannot show that visits of the usual length hold other work.
+constexpr double kTellingSamples = 12;
 
-bool is_off_processor(const Name* name) {
-  return name != nullptr && name->region.nature == Nature::kOffProcessor;
+// Where a spell finds its like among the pools.
+int pool_of(const Evidence& evidence, bool is_one_visit, double usual_ns) {
+  if (is_one_visit) return std::max(2, std::ilogb(evidence.visit_ns()));
+  const double excess = evidence.visit_ns() / usual_ns - 1;
+  return std::abs(excess) > kAlike && usual_ns > 0 ? (excess > 0 ? 1 : -1) : 0;
 }
 
-int length_class(const Span& visit) { return std::ilogb(visit.ns()); }
-
-// Divides each function's share among its callers.
-ByName under_callers(ByName shares, const ByName& own, const Evidence& common) {
-  ByName calls = own;
-  for (const auto& [call, count] : common.by_caller)
-    calls[call] += count * kCommonCallers / (common.expected + 1);
-  ByName totals;
-  for (const auto& [call, count] : calls) totals[call->whole] += count;
-  for (const auto& [call, count] : calls) {
-    if (const auto whole = shares.find(call->whole); whole != shares.end() && count > 0) {
-      const double part = whole->second * count / totals[call->whole];
-      shares[call] = part;
-    }
-  }
-  for (const auto& [whole, count] : totals) {
-    if (count > 0) shares.erase(whole);
-  }
-  return shares;
+Json saved(const Name* name) {
+  if (name == nullptr) return nullptr;
+  const Region& region = name->region;
+  const Json maker = name->made_by != nullptr ? name->made_by->region.name : "";
+  return {region.name, region.source, region.nature, name->callers, maker, saved(name->whole)};
 }
 
-// What the processes that depart the same way have shown, scaled to this one's excess.
-ByName borrowed_departures(const Stretch& stretch, const Profile& common, const Profile& usual,
-                           const Profile& seen, Names& names) {
-  const double excess = 1 - usual.visit_ns / seen.visit_ns;
-  const Profile others = Profile::of(excess > 0 ? stretch.above : stretch.below, names);
-  const double scale = excess / (1 - common.visit_ns / others.visit_ns);
-  if (!(std::abs(excess) > kAlike && scale > 0)) return {};
-  ByName departed = departures(common, others);
-  for (auto& [name, share] : departed) share *= scale;
-  return departed;
-}
-
-Json saved(const Evidence& evidence) {
-  Json entry = {evidence.expected, evidence.visits, evidence.asleep};
-  for (const ByName* counts : {&evidence.running, &evidence.blocked}) {
-    for (const auto& [name, count] : *counts) {
-      if (name == nullptr) continue;
-      const Region& region = name->region;
-      const std::string& maker =
-          name->made_by != nullptr ? name->made_by->region.name : region.parent;
-      entry.push_back({counts == &evidence.running, count, region.name, region.source,
-                       region.nature, name->callers, maker});
-    }
-  }
-  return entry;
-}
-
-void load(FadingEvidence& evidence, const Json& entry, Names& names) {
-  evidence.halved_ns = clock_ns(CLOCK_MONOTONIC);
-  evidence.expected = entry.at(0);
-  evidence.visits = entry.at(1);
-  evidence.asleep = entry.at(2);
-  for (const Json& item : entry) {
-    if (!item.is_array()) continue;
-    Name name{{.name = item.at(2), .source = item.at(3), .nature = item.at(4)}, item.at(5)};
-    if (const std::string maker = item.at(6); !maker.empty())
-      name.made_by = names.intern({{maker}});
-    (item.at(0) ? evidence.running : evidence.blocked)[names.intern(name)] = item.at(1);
-  }
+Name* loaded(const Json& entry, Names& names) {
+  if (entry.is_null()) return nullptr;
+  Name name{{.name = entry.at(0), .source = entry.at(1), .nature = entry.at(2)}, entry.at(3)};
+  if (const std::string maker = entry.at(4); !maker.empty()) name.made_by = names.intern({{maker}});
+  name.whole = loaded(entry.at(5), names);
+  return names.intern(std::move(name));
 }
 
 }  // namespace
 
-void Stretch::add_long_visit(const Span& visit, const Evidence& evidence) {
-  LongVisits& alike = long_visits[length_class(visit)];
-  alike.evidence.fade(visit.end_ns, kHalfLifeNs);
-  alike.evidence.add(evidence);
-  ++alike.count;
+double Spell::excess_ns(double more_ns, double more_visits) const {
+  return visits > 0 ? more_ns - more_visits * ns / visits : more_ns;
 }
 
-Estimate Stretch::estimate_long_visit(const Span& visit, const Evidence& evidence,
-                                      Names& names) const {
-  Profile profile = Profile::of(evidence, names);
-  double samples = evidence.expected;
-  if (const auto alike = long_visits.find(length_class(visit));
-      alike != long_visits.end() && alike->second.count >= kRecurring) {
-    Profile usual = Profile::of(alike->second.evidence, names);
-    samples = usual.samples;
-    usual.visit_ns = profile.visit_ns;
-    profile = refine(usual, profile, departures(usual, profile));
+bool Spell::differs(double more_ns, double more_visits, double least_ns) const {
+  return visits > 0 &&
+         std::abs(excess_ns(more_ns, more_visits)) > std::max(least_ns, kAlike * more_ns);
+}
+
+std::optional<size_t> Spell::find_change(std::span<const Span> later, double least_ns) const {
+  double sum = 0;
+  double squares = 0;
+  double best_score = 0;
+  std::optional<size_t> best;
+  for (size_t first = later.size(); first-- > 0;) {
+    sum += later[first].ns();
+    squares += later[first].ns() * later[first].ns();
+    const auto count = static_cast<double>(later.size() - first);
+    const double score = std::pow(excess_ns(sum, count), 2) / count;
+    if (score > best_score && differs(sum, count, least_ns)) {
+      best_score = score;
+      best = first;
+    }
   }
-  return {under_callers(profile.shares, evidence.by_caller, {}),
-          samples < kEnoughSamples ? 1 : profile.unexplained()};
+  const auto count = static_cast<double>(later.size());
+  const double variance = squares / count - sum * sum / (count * count);
+  return best_score > kChangeBeyondChance * kChangeBeyondChance * variance ? best : std::nullopt;
+}
+
+bool Spell::is_other_work(const Evidence& later) const {
+  if (std::min(later.expected, evidence.expected) < kTellingSamples) return false;
+  const Profile so_far = Profile::of(evidence);
+  Profile seen = Profile::of(later, &so_far);
+  seen.visit_ns = so_far.visit_ns;
+  ByName changes = judge(so_far, seen, 0).changes;
+  return !changes.empty() && !changes.contains(nullptr);
+}
+
+void remember(Evidence& all, const Evidence& more, double weight, int64_t now_ns) {
+  all.fade(now_ns, kHalfLifeNs);
+  const bool departs = pool_of(more, /*is_one_visit=*/false, all.visit_ns()) != 0;
+  all.add(more, all.expected < kWelcomeSamples ? 1 : weight * (departs ? kWeightOfDeparted : 1));
+}
+
+void Stretch::add(const Spell& spell, const Evidence& more, double weight, int64_t now_ns) {
+  if (!spell.is_one_visit) {
+    remember(pools[0], more, weight, now_ns);
+    news += more.expected * (usual.samples < kWelcomeSamples ? 1 : weight);
+  }
+  if (const int pool = pool_of(spell.evidence, spell.is_one_visit, pools[0].visit_ns())) {
+    pools[pool].fade(now_ns, spell.is_one_visit ? kHalfLifeNs : kDepartedHalfLifeNs);
+    pools[pool].add(more);
+  }
+}
+
+void Stretch::renew(double least_news) {
+  if (news <= (usual.visit_ns > 0 ? least_news * (usual.samples + 1) : 0)) return;
+  usual = Profile::of(pools[0]);
+  usual.doubt = std::max(usual.samples < 4 * kWelcomeSamples ? usual.doubt : 0,
+                         usual.samples < 2 * kFewestSamples ? 1 : 0.5 / std::sqrt(usual.samples));
+  news = 0;
+  split = nullptr;
+  ++version;
+}
+
+// From the host's profile to that of the process's past, and from there to the spell's. Where its
+// own samples are too few, those of peers that stand out in the same way speak for it.
+Profile Stretch::estimate(const Evidence& past, const Spell& spell, Names& names) const {
+  Profile profile = usual;
+  const Evidence* team = pools.contains(0) ? &pools.at(0) : &spell.evidence;
+  double doubt = usual.doubt;
+  for (const Evidence* own : {&past, &spell.evidence}) {
+    const bool is_one_visit = own != &past && spell.is_one_visit;
+    if (own->expected == 0 || own->expected < spell.evidence.expected / 4) continue;
+    const Profile seen = Profile::of(*own, &profile);
+    const auto like = pools.find(pool_of(*own, is_one_visit, usual.visit_ns));
+    const bool has_peers =
+        like != pools.end() && like->first != 0 && like->second.expected > 2 * seen.samples;
+    if (profile.visit_ns == 0 || (is_one_visit && seen.samples > 2 * profile.samples)) {
+      team = has_peers && seen.samples < kTellingSamples ? &like->second : own;
+      profile = Profile::of(*team);
+      doubt = std::max(profile.doubt, std::min(1.0, 1 / std::sqrt(profile.samples)));
+      continue;
+    }
+    const double lasted_ns = own == &past ? INFINITY : spell.ns;
+    Verdict verdict = judge(profile, seen, lasted_ns);
+    const bool is_open = verdict.changes.empty() || verdict.changes.contains(nullptr);
+    if (!is_open) team = own;
+    if (has_peers && is_open && verdict.doubt > 0) {
+      const Profile peers = Profile::of(like->second, &profile);
+      Verdict theirs = judge(profile, peers, lasted_ns);
+      const double scale =
+          (1 - profile.visit_ns / seen.visit_ns) / (1 - profile.visit_ns / peers.visit_ns);
+      for (auto& [function, change] : theirs.changes) change *= scale;
+      const bool sleeps_alike = std::abs(seen.asleep_ns - peers.asleep_ns) <
+                                std::abs(seen.visit_ns - profile.visit_ns) / 2;
+      if (scale > 0 && sleeps_alike && !theirs.changes.contains(nullptr)) {
+        if (!theirs.changes.empty()) team = &like->second;
+        verdict.changes = std::move(theirs.changes);
+      }
+    }
+    if (own != &past || verdict.changes.contains(nullptr)) doubt = std::max(doubt, verdict.doubt);
+    profile = changed(profile, seen, verdict.changes);
+  }
+  if (team->threads > 1) count_idle_threads(profile.shares, *team, names);
+  // Others' sleep is not this one's, which the scheduler has counted.
+  const auto is_off = [](const Name* part) {
+    return part != nullptr && part->region.nature == Nature::kOffProcessor;
+  };
+  double off = 0;
+  for (const auto& [part, share] : profile.shares) off += is_off(part) ? share : 0;
+  if (const double most = spell.evidence.asleep / spell.evidence.expected; off > most && off < 1) {
+    for (auto& [part, share] : profile.shares)
+      share *= is_off(part) ? most / off : (1 - most) / (1 - off);
+  }
+  profile.doubt = doubt;
+  return profile;
 }
 
 // Names may hold any bytes, which a binary form of JSON keeps.
 std::string save_stretches(const Stretches& stretches) {
   Json all = Json::array();
   for (const auto& [key, stretch] : stretches) {
-    if (stretch.common.running.empty()) continue;
-    all.push_back({key, saved(stretch.common), saved(stretch.below), saved(stretch.above)});
+    for (const auto& [pool, evidence] : stretch.pools) {
+      if (evidence.expected < kFewestSamples) continue;
+      Json counts = Json::array();
+      for (const ByName* kind : {&evidence.running, &evidence.blocked}) {
+        for (const auto& [name, count] : *kind)
+          counts.push_back({kind == &evidence.running, saved(name), count});
+      }
+      all.push_back({key, pool, evidence.expected, evidence.asleep, evidence.visits, counts});
+    }
   }
   std::string bytes;
   Json::to_cbor(all, bytes);
   return bytes;
 }
 
-Stretches load_stretches(const std::string& bytes, Names& names) {
+Stretches load_stretches(const std::string& bytes, Names& names) try {
   Stretches stretches;
-  try {
-    for (const Json& entry : Json::from_cbor(bytes)) {
-      Stretch& stretch = stretches[entry.at(0)];
-      load(stretch.common, entry.at(1), names);
-      load(stretch.below, entry.at(2), names);
-      load(stretch.above, entry.at(3), names);
-    }
-  } catch (const Json::exception&) {
-    stretches.clear();
+  for (const Json& entry : Json::from_cbor(bytes)) {
+    Stretch& stretch = stretches[entry.at(0)];
+    Evidence& evidence = stretch.pools[entry.at(1)];
+    evidence = {entry.at(2), entry.at(3), entry.at(4), entry.at(4), 1, clock_ns(CLOCK_MONOTONIC)};
+    for (const Json& count : entry.at(5))
+      (count.at(0) ? evidence.running : evidence.blocked)[loaded(count.at(1), names)] = count.at(2);
+    stretch.news += evidence.expected;
   }
   return stretches;
-}
-
-double OwnStretch::excess_ns(double ns, double visits) const {
-  const Spell& spell = spells_.back();
-  return spell.visits > 0 ? ns - visits * spell.ns / spell.visits : ns;
-}
-
-bool OwnStretch::differ(double ns, double visits, double least_ns) const {
-  return spells_.back().visits > 0 &&
-         std::abs(excess_ns(ns, visits)) > std::max(least_ns, kAlike * ns);
-}
-
-std::optional<size_t> OwnStretch::find_change(std::span<const Span> visits, double least_ns) const {
-  double sum = 0;
-  double squares = 0;
-  double best_score = 0;
-  std::optional<size_t> best;
-  for (size_t first = visits.size(); first-- > 0;) {
-    sum += visits[first].ns();
-    squares += visits[first].ns() * visits[first].ns();
-    const auto count = static_cast<double>(visits.size() - first);
-    const double excess = std::abs(excess_ns(sum, count));
-    if (excess / std::sqrt(count) > best_score && differ(sum, count, least_ns)) {
-      best_score = excess / std::sqrt(count);
-      best = first;
-    }
-  }
-  const auto count = static_cast<double>(visits.size());
-  const double variance = squares / count - sum * sum / (count * count);
-  return best_score * best_score > kChangeBeyondChance * kChangeBeyondChance * variance
-             ? best
-             : std::nullopt;
-}
-
-bool OwnStretch::does_other_work(const Evidence& evidence, Names& names) const {
-  const Evidence& so_far = spells_.back().evidence;
-  if (std::min(evidence.expected, so_far.expected) < kTellingSamples) return false;
-  Profile fewer = Profile::of(evidence, names);
-  fewer.samples = 1 / (1 / evidence.expected + 1 / so_far.expected);
-  fewer.visit_ns = so_far.visit_ns();
-  return !departures(Profile::of(so_far, names), fewer).empty();
-}
-
-void OwnStretch::begin_spell(int64_t at_ns) { spells_.push_back({at_ns}); }
-
-void OwnStretch::add(Stretch& stretch, const Spell& more, int64_t now_ns) {
-  // A spell counts for its time, however closely it was sampled. But until a profile is known at
-  // all, each sample is welcome.
-  const auto add_for_its_time = [&](FadingEvidence& sum, const Spell& spell, double weight) {
-    sum.fade(now_ns, kHalfLifeNs);
-    if (spell.evidence.expected == 0) return;
-    sum.add(spell.evidence, sum.expected < kEnoughSamples
-                                ? 1
-                                : weight * spell.thin_samples / spell.evidence.expected);
-  };
-  for (; spells_.size() > 1 && spells_[1].begin_ns < now_ns - kSettlingNs; spells_.pop_front()) {
-    add_for_its_time(past_, spells_.front(), 1);
-  }
-  Spell& spell = spells_.back();
-  spell.ns += more.ns;
-  spell.visits += more.visits;
-  spell.thin_samples =
-      spell.thin_samples * spell.evidence.fade(now_ns, kHalfLifeNs) + more.thin_samples;
-  spell.evidence.add(more.evidence);
-
-  const double ratio = spell.evidence.visit_ns() / stretch.common.visit_ns();
-  const bool departs = std::abs(ratio - 1) > kAlike;
-  add_for_its_time(stretch.common, more, departs ? kWeightOfDeparted : 1);
-  if (!departs) return;
-  FadingEvidence& alike = ratio > 1 ? stretch.above : stretch.below;
-  alike.fade(now_ns, kDepartedHalfLifeNs);
-  alike.add(more.evidence);
-}
-
-// From the host's profile to that of this process's past, and from there to the spell's.
-Estimate OwnStretch::estimate(const Stretch& stretch, const Spell& spell, Names& names) const {
-  const FadingEvidence& latest = spell.evidence;
-  const Profile common = Profile::of(stretch.common, names);
-  Profile profile = common;
-  double doubt = common.samples < kEnoughSamples ? 1 - common.samples / kEnoughSamples : 0;
-  for (const Evidence* own : {&past_, &latest}) {
-    if (own->expected < latest.expected / 4) continue;
-    const Profile seen = Profile::of(*own, names);
-    ByName departed = departures(profile, seen);
-    const double unproven = unproven_share(profile, seen, departed);
-    if (own->expected < 2 * kEnoughSamples) doubt = std::max(doubt, unproven);
-    const bool has_own_answer =
-        !departed.empty() || (unproven == 0 && seen.visit_ns > profile.visit_ns);
-    if (!has_own_answer) departed = borrowed_departures(stretch, common, profile, seen, names);
-    profile = refine(profile, seen, departed);
-  }
-  // Others' sleep is not this one's, which the scheduler has counted.
-  double off = 0;
-  for (const auto& [name, share] : profile.shares) off += is_off_processor(name) ? share : 0;
-  if (const double most = latest.asleep / latest.expected; off > most && off < 1) {
-    for (auto& [name, share] : profile.shares)
-      share *= is_off_processor(name) ? most / off : (1 - most) / (1 - off);
-  }
-  if (latest.asleep > kAlike * latest.expected && latest.expected < 2 * kEnoughSamples)
-    doubt = std::max(doubt, profile.unexplained());
-  return {under_callers(profile.shares, latest.by_caller, stretch.common), doubt};
+} catch (const Json::exception&) {
+  return {};
 }
 
 }  // namespace laggard::paths

@@ -3,43 +3,58 @@
 // thread at a time.
 #pragma once
 
-#include <deque>
 #include <map>
 #include <span>
 #include <string>
 
 #include "paths/evidence.h"
+#include "paths/naming.h"
 #include "paths/visit_log.h"
 
 namespace laggard::paths {
 
-// An estimate gains from later samples for this long. Rows wait for no longer.
-inline constexpr int64_t kSettlingNs = 3'500'000'000;
+inline constexpr int64_t kHalfLifeNs = 120'000'000'000;
 
-// Fewer samples than this cannot show that visits of the usual length hold other work.
-inline constexpr size_t kTellingSamples = 12;
+// One process's time in a stretch, in which visits are about equally long. A visit that takes far
+// longer than the others is a spell by itself.
+struct Spell {
+  Span span{};
+  double ns = 0;
+  double visits = 0;
+  Evidence evidence{};
+  bool is_one_visit = false;
 
-struct Estimate {
-  ByName shares;
-  double doubt = 0;  // The share that more samples of this process would explain.
+  // How much longer than this spell's such visits took. All of it, if this has had none.
+  double excess_ns(double more_ns, double more_visits) const;
+  // Whether that is `least_ns` or more either way, and makes them unlike this spell's.
+  bool differs(double more_ns, double more_visits, double least_ns) const;
+  // The first of the later visits from which on they differ, and beyond chance.
+  std::optional<size_t> find_change(std::span<const Span> later, double least_ns) const;
+  // Whether those samples cannot be of this spell's work, however long the visits were.
+  bool is_other_work(const Evidence& later) const;
 };
 
-// The host's part.
+// Adds to the samples of a long time. `weight` makes up for close sampling.
+void remember(Evidence& all, const Evidence& more, double weight, int64_t now_ns);
+
+// The host's part. A call has one too, for its name alone.
 struct Stretch {
-  // Visits of one length that stand out from the others, such as those that write a checkpoint.
-  struct LongVisits {
-    FadingEvidence evidence;
-    int count = 0;
-  };
+  // All processes go by `usual`, which changes for all at once, and seldom.
+  int version = 0;
+  Name* name = nullptr;  // The call's, or that of the function around the stretch.
+  double named_ns = 0;
+  SharedSplit split{};  // Of `usual`. Null until a process has made it.
+  Profile usual{};
+  // Under 0 are all usual visits. The others hold the latest that stood out, by their length.
+  std::map<int, Evidence> pools{};
+  double news = 0;  // Samples that `usual` lacks.
 
-  FadingEvidence common;
-  // The latest of the processes whose visits are shorter than the common ones, and longer.
-  FadingEvidence below;
-  FadingEvidence above;
-  std::map<int, LongVisits> long_visits;
-
-  void add_long_visit(const Span& visit, const Evidence& evidence);
-  Estimate estimate_long_visit(const Span& visit, const Evidence& evidence, Names& names) const;
+  // `spell` has just grown by `more`.
+  void add(const Spell& spell, const Evidence& more, double weight, int64_t now_ns);
+  // Renews `usual` if it lacks that share of the samples.
+  void renew(double least_news);
+  // `past` holds the process's spells before.
+  Profile estimate(const Evidence& past, const Spell& spell, Names& names) const;
 };
 
 // By the paths at their ends.
@@ -48,42 +63,5 @@ using Stretches = std::map<uint64_t, Stretch>;
 // For the agent that follows this one.
 std::string save_stretches(const Stretches& stretches);
 Stretches load_stretches(const std::string& bytes, Names& names);
-
-// One process's part. Its time is cut into *spells*, in each of which visits are about equally
-// long.
-class OwnStretch {
- public:
-  struct Spell {
-    int64_t begin_ns = 0;
-    FadingEvidence evidence{};
-    double ns = 0;
-    double visits = 0;
-    double thin_samples = 0;  // How many it would have had in no doubt.
-  };
-
-  explicit OwnStretch(int64_t begin_ns = 0) { begin_spell(begin_ns); }
-
-  // How much longer than in the spell so far such visits took. All of it, if that has had none.
-  double excess_ns(double ns, double visits) const;
-  // Whether that is `least_ns` or more either way, and makes them unlike the spell's.
-  bool differ(double ns, double visits, double least_ns) const;
-  // The first of the latest visits from which on they differ, and beyond chance.
-  std::optional<size_t> find_change(std::span<const Span> visits, double least_ns) const;
-
-  // Whether these samples cannot be of the spell's work, however long the visits were.
-  bool does_other_work(const Evidence& evidence, Names& names) const;
-
-  void begin_spell(int64_t at_ns);
-
-  void add(Stretch& stretch, const Spell& more, int64_t now_ns);
-
-  // The present one is last. Those before it have not yet settled.
-  const std::deque<Spell>& spells() const { return spells_; }
-  Estimate estimate(const Stretch& stretch, const Spell& spell, Names& names) const;
-
- private:
-  FadingEvidence past_;  // Of the spells that have settled.
-  std::deque<Spell> spells_;
-};
 
 }  // namespace laggard::paths

@@ -16,16 +16,23 @@ class StretchTest : public testing::TestWithParam<int> {
     double ms = 0;
     std::vector<double> weights;
     for (const auto& [name, part] : visit_ms) ms += weights.emplace_back(part);
-    OwnStretch::Spell more{.ns = 1e9, .visits = 1000 / ms, .thin_samples = kThin};
-    more.evidence.expected = samples;
-    more.evidence.visits = more.visits * samples / 1e9;
+    const double visits = 1000 / ms;
+    Evidence more{.expected = samples, .visits = visits * samples / 1e9};
+    more.paced = more.visits;
+    if (sleeper != nullptr) more.asleep = samples * visit_ms.at(sleeper) / ms;
     std::discrete_distribution<int> draw(weights.begin(), weights.end());
     for (int sample = 0; sample < samples; ++sample) {
       Name* name = std::next(visit_ms.begin(), draw(random_))->first;
-      if (name != sleeper) ++more.evidence.running[name];
+      if (name != sleeper) ++more.running[name];
     }
-    if (own_[rank].differ(more.ns, more.visits, 0)) own_[rank].begin_spell(now_ns_);
-    own_[rank].add(stretch_, more, now_ns_);
+    auto& [past, spell] = own_[rank];
+    if (spell.differs(1e9, visits, 0))
+      remember(past, std::exchange(spell, {}).evidence, 1, now_ns_);
+    spell.ns += 1e9;
+    spell.visits += visits;
+    spell.evidence.add(more);
+    stretch_.add(spell, more, kThin / samples, now_ns_);
+    stretch_.renew(0.25);
   }
 
   void run_evenly(int seconds) {
@@ -35,8 +42,8 @@ class StretchTest : public testing::TestWithParam<int> {
   }
 
   ByName usual() const { return {{dynamics_, 16}, {mixing_, 3}, {ice_, 1}}; }
-  Estimate estimate(size_t rank) {
-    return own_[rank].estimate(stretch_, own_[rank].spells().back(), names_);
+  Profile estimate(size_t rank) {
+    return stretch_.estimate(own_[rank].first, own_[rank].second, names_);
   }
 
   static constexpr double kThin = 6;
@@ -46,7 +53,7 @@ class StretchTest : public testing::TestWithParam<int> {
   const Region ice_region_{.name = "ice \xff", .source = "ice.f90:7"};
   Name* ice_ = names_.intern({ice_region_, {"step", "main"}});
   Stretch stretch_;
-  std::array<OwnStretch, 4> own_;
+  std::array<std::pair<Evidence, Spell>, 4> own_;
   int64_t now_ns_ = kSecond;
   std::mt19937 random_{static_cast<unsigned>(GetParam())};
 };
@@ -56,19 +63,26 @@ TEST_P(StretchTest, EqualProcessesGetEqualShares) {
   run_evenly(120);
   EXPECT_NEAR(estimate(0).shares[dynamics_], 0.8, 0.03);
   EXPECT_NEAR(estimate(0).shares[dynamics_], estimate(3).shares[dynamics_], 1e-9);
-  EXPECT_EQ(estimate(0).doubt, 0);
+  EXPECT_LT(estimate(0).doubt, 0.03);
 }
 
-TEST_P(StretchTest, AnExcessIsNobodysUntilSamplesShowWhose) {
+TEST_P(StretchTest, ABurstOfNoiseChangesNoShare) {
+  run_evenly(120);
+  run_second(2, {{dynamics_, 24}, {mixing_, 4.5}, {ice_, 1.5}}, kThin);
+  EXPECT_EQ(estimate(2).shares[nullptr], 0);
+  EXPECT_NEAR(estimate(2).shares[dynamics_], estimate(0).shares[dynamics_], 1e-9);
+}
+
+TEST_P(StretchTest, ALastingExcessIsNobodysUntilSamplesShowWhose) {
   run_evenly(120);
   const ByName slow{{dynamics_, 16}, {mixing_, 3}, {ice_, 6}};
-  run_second(2, slow, kThin);
-  EXPECT_NEAR(estimate(2).shares[nullptr], 0.2, 0.01);
-  EXPECT_NEAR(estimate(2).doubt, 0.2, 0.01);
+  for (int second = 0; second < 3; ++second) run_second(2, slow, 1);
+  EXPECT_NEAR(25 * estimate(2).shares[dynamics_], 16, 0.6);
+  EXPECT_NEAR(estimate(2).doubt, 0.2, 0.02);
   for (int second = 0; second < 3; ++second) run_second(2, slow, 100);
   EXPECT_NEAR(25 * estimate(2).shares[ice_], 6, 0.5);
   EXPECT_NEAR(25 * estimate(2).shares[dynamics_], 16, 0.6);
-  EXPECT_EQ(estimate(2).doubt, 0);
+  EXPECT_LT(estimate(2).doubt, 0.03);
 }
 
 TEST_P(StretchTest, TimeThatSamplesMissIsNeverGivenToThoseThatRan) {
@@ -89,14 +103,21 @@ TEST_P(StretchTest, AProcessThatIsSlowEverywhereKeepsItsShares) {
   EXPECT_LT(estimate(0).shares[nullptr], 0.01);
 }
 
+TEST_P(StretchTest, AFunctionThatAProcessNeverRunsGetsNoneOfItsTime) {
+  for (int second = 0; second < 3; ++second) {
+    run_second(0, {{dynamics_, 16}, {mixing_, 3}, {ice_, 8}}, 100);
+    run_second(1, {{dynamics_, 16}, {mixing_, 3}}, 100);
+  }
+  EXPECT_EQ(estimate(1).shares[ice_], 0);
+}
+
 TEST_P(StretchTest, SamplesShowOtherWorkThatTakesEquallyLong) {
   run_evenly(60);
-  Evidence evidence;
-  evidence.expected = evidence.visits = 30;
-  evidence.running = {{dynamics_, 21}, {mixing_, 7}, {ice_, 2}};
-  EXPECT_FALSE(own_[0].does_other_work(evidence, names_));
-  evidence.running = {{dynamics_, 3}, {ice_, 27}};
-  EXPECT_TRUE(own_[0].does_other_work(evidence, names_));
+  Evidence evidence{.expected = 30, .visits = 30, .paced = 30};
+  evidence.running = ByName({{dynamics_, 21}, {mixing_, 7}, {ice_, 2}});
+  EXPECT_FALSE(own_[0].second.is_other_work(evidence));
+  evidence.running = ByName({{dynamics_, 3}, {ice_, 27}});
+  EXPECT_TRUE(own_[0].second.is_other_work(evidence));
 }
 
 TEST_P(StretchTest, AChangeIsPlacedAtItsFirstVisit) {
@@ -104,19 +125,21 @@ TEST_P(StretchTest, AChangeIsPlacedAtItsFirstVisit) {
   std::vector<Span> visits(60);
   std::uniform_int_distribution<int64_t> noise_ns(19'500'000, 20'500'000);
   for (Span& visit : visits) visit.end_ns = noise_ns(random_);
-  EXPECT_EQ(own_[0].find_change(visits, 10e6), std::nullopt);
+  EXPECT_EQ(own_[0].second.find_change(visits, 10e6), std::nullopt);
   for (Span& visit : std::span(visits).subspan(41)) visit.end_ns += 4'000'000;
-  EXPECT_EQ(own_[0].find_change(visits, 10e6), 41);
+  EXPECT_EQ(own_[0].second.find_change(visits, 10e6), 41);
 }
 
 TEST_P(StretchTest, AnotherAgentGoesOnFromWhatWasSaved) {
   run_evenly(20);
   Names names;
-  const Stretches loaded = load_stretches(save_stretches({{7, stretch_}}), names);
+  Stretches loaded = load_stretches(save_stretches({{7, stretch_}}), names);
   Name* ice = names.intern({{ice_->region.name}});
   EXPECT_EQ(ice->region, ice_->region);
   EXPECT_EQ(ice->callers, ice_->callers);
-  EXPECT_DOUBLE_EQ(loaded.at(7).common.shares(names)[ice], stretch_.common.shares(names_)[ice_]);
+  loaded.at(7).renew(0);
+  stretch_.renew(0);
+  EXPECT_DOUBLE_EQ(loaded.at(7).usual.shares[ice], stretch_.usual.shares[ice_]);
   EXPECT_TRUE(load_stretches("damaged", names).empty());
 }
 
@@ -127,13 +150,12 @@ TEST(Evidence, IdleThreadsAreCountedInTheFunctionThatIsUneven) {
   Name* waiting = names.part_of(*names.intern({{"main"}}), Nature::kIdleThreads);
   // Of four threads, one has 17 parts of the tracers and the others 1: a worker, or the main one.
   for (const double own : {10, 170}) {
-    const Evidence evidence{.running = {{momentum, 50}, {tracers, own}, {waiting, 170 - own}},
-                            .by_caller = {},
-                            .beside = {{momentum, 150}, {tracers, 200 - own}},
-                            .blocked = {},
+    const Evidence evidence{.expected = 220,
                             .threads = 4,
-                            .expected = 220};
-    ByName shares = evidence.shares(names);
+                            .running = {{momentum, 50}, {tracers, own}, {waiting, 170 - own}},
+                            .beside = {{momentum, 150}, {tracers, 200 - own}}};
+    ByName shares = Profile::of(evidence).shares;
+    count_idle_threads(shares, evidence, names);
     EXPECT_NEAR(22 * shares[momentum], 5, 0.01);
     EXPECT_NEAR(22 * shares[tracers], 5, 0.01);
     EXPECT_NEAR(22 * shares[names.part_of(*tracers, Nature::kIdleThreads)], 12, 0.01);

@@ -15,17 +15,6 @@ Region other(RegionKind kind) {
   return {std::string(kind == RegionKind::kWork ? kOtherWork : kOtherWaits), kind};
 }
 
-// The largest share takes what rounding leaves.
-void share_out(int64_t ns, std::span<const Share> split, std::span<int64_t> named) {
-  int64_t left_ns = ns;
-  for (const Share& share : split.subspan(1)) {
-    const auto part_ns = static_cast<int64_t>(static_cast<double>(ns) * share.part);
-    named[share.region] += part_ns;
-    left_ns -= part_ns;
-  }
-  named[split.front().region] += left_ns;
-}
-
 }  // namespace
 
 std::optional<MeterName> meter_named(const Region& region) {
@@ -57,9 +46,9 @@ uint16_t Translator::place(const Region& region) {
   return places_[key] = regions_.size() - 1;
 }
 
-const Timeline* Translator::timeline_of(size_t ring_region) const {
-  const uint32_t meter = ring_regions_[ring_region].meter.value_or(UINT32_MAX);
-  return meter < naming_->meters.size() ? naming_->meters[meter].get() : nullptr;
+const Split* Translator::split_of(size_t ring_region) const {
+  const uint32_t meter = ring_regions_[ring_region].meter;
+  return meter < naming_->meters.size() ? naming_->meters[meter].split.get() : nullptr;
 }
 
 bool Translator::learn(std::span<const Region> ring_regions) {
@@ -68,10 +57,9 @@ bool Translator::learn(std::span<const Region> ring_regions) {
     const std::optional<MeterName> name = meter_named(region);
     RingRegion& known = ring_regions_.emplace_back();
     if (name) known.meter = name->meter;
-    if (timeline_of(ring_regions_.size() - 1) == nullptr)
+    if (split_of(ring_regions_.size() - 1) == nullptr)
       known.unnamed_place = place(name ? other(region.kind) : region);
   }
-  gather_latest();
   return std::exchange(has_changed_, false);
 }
 
@@ -81,63 +69,67 @@ bool Translator::learn(std::shared_ptr<const Naming> naming) {
     for (const Region& region : *naming->regions) named_places_.push_back(place(region));
   }
   naming_ = std::move(naming);
-  gather_latest();
   return std::exchange(has_changed_, false);
 }
 
-void Translator::append_placed(const Split& split, Split& placed) const {
-  for (const Share& share : split) placed.push_back({place_of(share.region), share.part});
+// A call that is made for the first time has no meter of its own yet.
+uint16_t Translator::open_region(uint32_t ring_region) const {
+  uint16_t region = ring_regions_.at(ring_region).unnamed_place;
+  if (const Split* split = split_of(ring_region)) region = place_of(split->front().name);
+  const std::optional<uint32_t> call = naming_->stuck_in;
+  return call && regions_[region].name == kOtherWaits ? place_of(*call) : region;
 }
 
-void Translator::gather_latest() {
-  latest_.clear();
-  for (size_t number = 0; number < ring_regions_.size(); ++number) {
-    RingRegion& region = ring_regions_[number];
-    region.first_share = latest_.size();
-    if (const Timeline* timeline = timeline_of(number)) {
-      append_placed(timeline->back().split, latest_);
-      region.since_ns = timeline->size() > 1 ? timeline->back().since_ns : INT64_MIN;
-    } else {
-      latest_.push_back({region.unnamed_place, 1});
-    }
-    region.shares = latest_.size() - region.first_share;
+std::vector<RegionCalls> Translator::calls() const {
+  std::vector<RegionCalls> sums(regions_.size());
+  for (const auto& [split, calls] : naming_->meters) {
+    if (calls.count == 0) continue;
+    RegionCalls& sum = sums[place_of(split->front().name)];
+    sum = {sum.count + calls.count,
+           std::min(calls.shortest_ns, sum.count > 0 ? sum.shortest_ns : INT64_MAX)};
   }
+  return sums;
 }
 
-uint16_t Translator::main_region(uint32_t ring_region) const {
-  return latest_[ring_regions_.at(ring_region).first_share].region;
+// The largest share takes what rounding leaves.
+void Translator::share_out(int64_t ns, const Split& split, std::span<int64_t> named) const {
+  int64_t left_ns = ns;
+  for (const Share& share : std::span(split).subspan(1)) {
+    const auto part_ns = static_cast<int64_t>(static_cast<double>(ns) * share.part);
+    named[place_of(share.name)] += part_ns;
+    left_ns -= part_ns;
+  }
+  named[place_of(split.front().name)] += left_ns;
 }
 
 void Translator::translate_values(std::span<int64_t> ns, int64_t begin_ns, int64_t end_ns,
                                   std::span<int64_t> named) const {
-  const auto share_out_by = [&](int64_t part_ns, const Split& split) {
-    Split placed;
-    append_placed(split, placed);
-    share_out(part_ns, placed, named);
-  };
-  const auto& exceptions = *naming_->exceptions;
-  for (auto exception =
-           std::ranges::upper_bound(exceptions, begin_ns, {}, &Naming::Exception::end_ns);
-       exception != exceptions.end() && exception->begin_ns < end_ns; ++exception) {
-    const size_t region = std::ranges::find(ring_regions_, exception->meter, &RingRegion::meter) -
-                          ring_regions_.begin();
-    if (region >= ns.size()) continue;
-    const int64_t overlap_ns =
-        std::min(end_ns, exception->end_ns) - std::max(begin_ns, exception->begin_ns);
-    const int64_t taken_ns = std::clamp<int64_t>(overlap_ns, 0, ns[region]);
-    share_out_by(taken_ns, exception->split);
-    ns[region] -= taken_ns;
-  }
+  const auto& all = *naming_->earlier;
+  const std::span later(std::ranges::upper_bound(all, begin_ns, {}, &Naming::Earlier::end_ns),
+                        all.end());
   const int64_t middle_ns = std::midpoint(begin_ns, end_ns);
+  // Single visits take their own time. The rest goes by the spell that holds the row's middle.
+  for (const bool single : {true, false}) {
+    for (const Naming::Earlier& spell : later) {
+      if (spell.is_one_visit != single || spell.begin_ns >= (single ? end_ns : middle_ns) ||
+          (!single && spell.end_ns < middle_ns))
+        continue;
+      const size_t region =
+          std::ranges::find(ring_regions_, spell.meter, &RingRegion::meter) - ring_regions_.begin();
+      if (region >= ns.size()) continue;
+      const int64_t overlap_ns =
+          std::min(end_ns, spell.end_ns) - std::max(begin_ns, spell.begin_ns);
+      const int64_t taken_ns = single ? std::clamp<int64_t>(overlap_ns, 0, ns[region]) : ns[region];
+      share_out(taken_ns, *spell.split, named);
+      ns[region] -= taken_ns;
+    }
+  }
   for (size_t region = 0; region < ns.size(); ++region) {
     if (ns[region] == 0) continue;
-    if (const RingRegion& known = ring_regions_[region]; middle_ns >= known.since_ns) {
-      share_out(ns[region], {&latest_[known.first_share], known.shares}, named);
+    if (const Split* split = split_of(region)) {
+      share_out(ns[region], *split, named);
     } else {
-      const Timeline& timeline = *timeline_of(region);
-      const auto next = std::ranges::upper_bound(timeline.begin() + 1, timeline.end(), middle_ns,
-                                                 {}, &SplitSince::since_ns);
-      share_out_by(ns[region], next[-1].split);
+      named[ring_regions_[region].unnamed_place] += ns[region];
     }
   }
 }

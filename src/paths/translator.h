@@ -27,31 +27,28 @@ class Translator {
   // waits. Each says whether regions() has changed.
   bool learn(std::span<const Region> ring_regions);
   bool learn(std::shared_ptr<const Naming> naming);
-  const Naming& naming() const { return *naming_; }
 
   // Only ever grows.
   const std::vector<Region>& regions() const { return regions_; }
-  // The region that takes most of one of the ring's, and the place of one of the Naming's.
-  uint16_t main_region(uint32_t ring_region) const;
-  uint16_t place_of(uint16_t named_region) const { return named_places_[named_region]; }
+  // The region that takes most of one of the ring's, which is open.
+  uint16_t open_region(uint32_t ring_region) const;
+  // For each region, since the start.
+  std::vector<RegionCalls> calls() const;
 
   // `unix_ahead_ns` is the rows' time less that of the Naming.
   void translate(std::string_view rows, int64_t unix_ahead_ns, std::string& translated) const;
 
  private:
-  // Most rows need only the latest splits. These lie together, since they are never in the caches.
   struct RingRegion {
-    std::optional<uint32_t> meter;
+    uint32_t meter = UINT32_MAX;
     uint16_t unnamed_place = 0;
-    uint16_t shares = 0;
-    uint32_t first_share = 0;
-    int64_t since_ns = INT64_MIN;
   };
 
   uint16_t place(const Region& region);
-  const Timeline* timeline_of(size_t ring_region) const;
-  void gather_latest();
-  void append_placed(const Split& split, Split& placed) const;
+  uint16_t place_of(uint32_t name) const { return named_places_[(*naming_->region_of_name)[name]]; }
+  // Null if it is no meter, or has no name yet.
+  const Split* split_of(size_t ring_region) const;
+  void share_out(int64_t ns, const Split& split, std::span<int64_t> named) const;
   void translate_values(std::span<int64_t> ns, int64_t begin_ns, int64_t end_ns,
                         std::span<int64_t> named) const;
 
@@ -59,7 +56,6 @@ class Translator {
   std::map<std::pair<std::string, RegionKind>, uint16_t> places_;
   std::vector<uint16_t> named_places_;
   std::vector<RingRegion> ring_regions_;
-  Split latest_;  // Its regions are places.
   std::shared_ptr<const Naming> naming_ = std::make_shared<Naming>();
   bool has_changed_ = false;
 };

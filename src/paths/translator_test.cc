@@ -18,10 +18,18 @@ Region meter(int number, RegionKind kind = RegionKind::kWork) {
 
 Naming naming_of(std::vector<Region> regions, const std::vector<Split>& meters) {
   Naming naming;
+  std::vector<uint16_t> numbers(regions.size());
+  std::iota(numbers.begin(), numbers.end(), 0);
+  naming.region_of_name = std::make_shared<std::vector<uint16_t>>(std::move(numbers));
   naming.regions = std::make_shared<std::vector<Region>>(std::move(regions));
-  for (const Split& split : meters)
-    naming.meters.push_back(std::make_shared<Timeline>(Timeline{{0, split}}));
+  for (const Split& split : meters) naming.meters.push_back({std::make_shared<Split>(split)});
   return naming;
+}
+
+void set_earlier(Naming& naming, int64_t begin_ns, int64_t end_ns, bool is_one_visit) {
+  const auto split = std::make_shared<Split>(1, Share{1, 1});
+  naming.earlier = std::make_shared<std::vector<Naming::Earlier>>(
+      1, Naming::Earlier{0, begin_ns, end_ns, is_one_visit, split});
 }
 
 void learn(Translator& translator, const std::vector<Region>& ring_regions, const Naming& naming) {
@@ -56,7 +64,7 @@ TEST(Translator, SplitsAndMergesMetersWithoutLosingANanosecond) {
         naming_of({{"a"}, {"b"}}, {{{1, 0.75}, {0, 0.25}}, {{0, 1}}}));
   EXPECT_THAT(translator.regions(), ElementsAre(Region{"a"}, Region{"b"}, Region{"own"}));
   EXPECT_THAT(translated(translator, {1001, 7, 5'000'000'000}), ElementsAre(5'000'000'250, 751, 7));
-  EXPECT_EQ(translator.main_region(0), 1);
+  EXPECT_EQ(translator.open_region(0), 1);
 }
 
 TEST(Translator, UnnamedMetersKeepTheirKind) {
@@ -72,10 +80,9 @@ TEST(Translator, RegionsThatAnEarlierAgentSentKeepTheirPlaces) {
   EXPECT_THAT(translated(translator, {1, 2}), ElementsAre(2, 0, 1));
 }
 
-TEST(Translator, AnExceptionHoldsOnlyInItsTime) {
+TEST(Translator, ALongVisitHoldsOnlyInItsTime) {
   Naming naming = naming_of({{"step"}, {"checkpoint"}}, {{{0, 1}}});
-  naming.exceptions = std::make_shared<std::vector<Naming::Exception>>(
-      1, Naming::Exception{0, 1050, 1500, {{1, 1}}});
+  set_earlier(naming, 1050, 1500, /*is_one_visit=*/true);
   Translator translator({});
   learn(translator, {meter(0)}, naming);
   EXPECT_THAT(translated(translator, {100}, 1000), ElementsAre(100, 0));
@@ -84,13 +91,13 @@ TEST(Translator, AnExceptionHoldsOnlyInItsTime) {
 }
 
 TEST(Translator, ARowIsSplitAsItsOwnTimeWas) {
-  Naming naming = naming_of({{"a"}, {"b"}}, {});
-  naming.meters = {std::make_shared<Timeline>(Timeline{{500, {{0, 1}}}, {1000, {{1, 1}}}})};
+  Naming naming = naming_of({{"b"}, {"a"}}, {{{0, 1}}});
+  set_earlier(naming, 0, 1000, /*is_one_visit=*/false);
   Translator translator({});
   learn(translator, {meter(0)}, naming);
-  EXPECT_THAT(translated(translator, {100}, 100), ElementsAre(100, 0));
-  EXPECT_THAT(translated(translator, {100}, 1000), ElementsAre(100, 0));
-  EXPECT_THAT(translated(translator, {100}, 1100), ElementsAre(0, 100));
+  EXPECT_THAT(translated(translator, {100}, 100), ElementsAre(0, 100));
+  EXPECT_THAT(translated(translator, {100}, 1040), ElementsAre(0, 100));
+  EXPECT_THAT(translated(translator, {100}, 1060), ElementsAre(100, 0));
 }
 
 TEST(Translator, PastTheLimitRegionsFold) {

@@ -1,14 +1,12 @@
-// Follows the meters of one process from look to look, and credits its samples to the spells and
-// long visits in which they fell. One thread at a time.
+// Follows the meters of one process from look to look, cuts their time into spells, and credits
+// each sample to the spell in which it fell. One thread at a time.
 #pragma once
 
+#include "paths/idleness.h"
 #include "paths/sample_collector.h"
 #include "paths/stretch.h"
 
 namespace laggard::paths {
-
-// Rows wait for the end of a visit that has lasted this long. It may prove longer than usual.
-inline constexpr int64_t kLastingNs = 250'000'000;
 
 class WorkProfile {
  public:
@@ -18,69 +16,51 @@ class WorkProfile {
     double visits = 0;
     double recent_ns = 0;  // Since the look before, but for long visits.
     double recent_visits = 0;
-    Stretch* stretch = nullptr;  // Null for a call.
-    OwnStretch own;
+    Stretch* stretch = nullptr;
+    Spell present{};
+    Evidence past{};  // Of the spells that have settled.
+
+    bool is_call() const { return purpose.activity == Activity::kCall; }
   };
 
-  // A visit that took far longer than usual, or a part of it. It says nothing of the usual ones.
-  struct LongVisit {
-    Span span;
-    Evidence evidence{};
-    bool is_open = false;
-  };
+  WorkProfile(const PathFile& file, const VisitLog& log, SampleCollector& collector,
+              const Idleness& idleness);
 
-  // What the scheduler says of the time since the look before.
-  struct Scheduling {
-    double share_unqueued;
-    double asleep_ns;
-  };
+  // Call both at each look, and give each use its stretch between them. The first says whether all
+  // is as it was, give or take `least_ns`. `weight` is the period of the samples over that of thin
+  // sampling.
+  bool read_meters(double least_ns);
+  void credit_samples(double weight);
 
-  WorkProfile(const PathFile& file, const VisitLog& log, CallPaths& paths,
-              SampleCollector& collector, Names& names, Stretches& stretches);
-
-  // Whether the process is still making calls, no stretch has gained or lost that share of the time
-  // since this was last asked, and few visits and samples have gathered.
-  bool is_steady(double least_change);
-
-  // Call both at each look. `weight` is the period of its samples over that of thin sampling.
-  void read_meters(bool sites_changed);
-  void credit_samples(const Scheduling& scheduling, double weight);
-
-  const std::vector<Use>& uses() const { return uses_; }
-  // Those that have not settled, in order.
-  const std::deque<LongVisit>& long_visits() const { return long_visits_; }
+  std::vector<Use>& uses() { return uses_; }
+  // Spells that have ended but not settled, and a long visit that goes on.
+  const std::deque<Spell>& unsettled() const { return unsettled_; }
 
  private:
-  // A meter as is_steady() last saw it.
-  struct Glance {
-    double ns;
-    double visits;
-    double usual_visit_ns;  // Negative for a call.
-  };
-
   bool is_long(const Span& visit) const;
-  double pace_of(uint16_t meter) const;
+  double pace_of(const Use& use) const;
   Evidence gather(const Span& span, double ns, double visits);
-  void add_long_visit(Span visit, bool is_open);
-  void credit_usual_visits(uint16_t meter, std::span<const Span> logged, double least_ns,
-                           double weight);
+  void add_long_visit(Span visit);
+  void begin_spell(Use& use, int64_t at_ns);
+  void credit_usual_visits(uint16_t meter, std::span<const Span> logged);
 
   const PathFile& file_;
   const VisitLog& log_;
-  CallPaths& paths_;
   SampleCollector& collector_;
-  Names& names_;
-  Stretches& stretches_;
+  const Idleness& idleness_;
 
   std::vector<Use> uses_;
-  std::vector<Glance> glances_;
-  int64_t glanced_ns_ = 0;
-  std::deque<LongVisit> long_visits_;
-  Scheduling scheduling_{};
+  std::deque<Spell> unsettled_;
+  bool last_goes_on_ = false;
   // The first visit that has not been credited, and a time before its beginning.
   uint64_t next_visit_ = 0;
   int64_t credited_ns_;
-  int64_t looked_ns_;
+  // These are of the present look.
+  bool is_calm_ = false;
+  double least_ns_ = 0;
+  double weight_ = 1;
+  double worked_ns_ = 0;
+  double usual_ns_ = 0;  // What that work takes the host's processes.
 };
 
 }  // namespace laggard::paths
