@@ -140,8 +140,8 @@ def test_what_is_whole_shows_during_a_hang(tmp_path, paces, wait_until, mode, cu
 
 
 def test_sigterm_keeps_a_run_without_steps_up_to_its_last_tick(tmp_path, paces, wait_until):
-    script = '"$0" stepless 1 | { read -r word; sleep 2; echo "$word"; }'
-    info, path = hang_and_terminate(tmp_path, ["sh", "-c", script, paces], wait_until, shows=0)
+    script = 'exec "$0" stepless 1 > >(read -r word; sleep 2; echo "$word")'
+    info, path = hang_and_terminate(tmp_path, ["bash", "-c", script, paces], wait_until, shows=0)
     assert (info["state"], info["gap_steps"]) == ("interrupted", 0)
     assert turns_ns(path) == 100 * TURN_NS
 
