@@ -6,6 +6,7 @@
 #include <set>
 
 #include "sim/job.h"
+#include "sim/trace_check.h"
 
 namespace laggard::sim {
 namespace {
@@ -104,6 +105,31 @@ TEST(BusyHosts, HaveSupervisorsThatSpeakOnlyOnTheAgentsBeat) {
   };
   run.world.run_until(kStart + 5 * launch::kLongHostBeat);
   EXPECT_GE(moments.size(), 4);
+}
+
+TEST(BusyHosts, LoseNoStepAndRestartNobodyThoughSomeJoinLateAndFirstPacketsTakeSeconds) {
+  BusyJob run(200);
+  World& world = run.world;
+  world.weather.slowest_opening = 3s;
+  for (JobHost& host : run.job.hosts) {
+    if (world.random.one_in(10)) host.cut_until = world.random.between(0s, 30s);
+  }
+  const auto holder_of = [&](uint32_t place) -> Machine& {
+    return *std::ranges::find(world.machines(),
+                              launch::holder_of(*run.job.assignment(), place).address(),
+                              &Machine::address);
+  };
+  // As the second block closes, a store, the first root and a tenth of the leaves stop for good.
+  world.run_until(128s);
+  holder_of(0).pause(1h);
+  for (uint32_t index = 0; index < run.scenario.aggregators; index += 10)
+    holder_of(launch::kStores + index).pause(1h);
+  ASSERT_TRUE(world.run_until(5min, [&] { return run.job.history.ended(); }));
+  EXPECT_EQ(check_trace(run.job.longest_log(), run.scenario, run.job.application, world.now())
+                .saved_steps,
+            run.scenario.steps);
+  for (const auto& [address, starts] : run.job.starts) EXPECT_EQ(starts, 1) << address;
+  EXPECT_EQ(launch::plan_of(*run.job.assignment()).moves_size(), 4);
 }
 
 // For the figures, which take minutes.

@@ -193,6 +193,12 @@ void World::send(Machine& from, const net::Address& to, net::Service service, ne
     if (!cut->second.holds) return;
     held = cut->second.until - now_;
   }
+  if (weather.slowest_opening > 0s) {
+    Time& through = last_through_.try_emplace({from.id(), receiver->id()}, -1h).first->second;
+    if (now_ - through > 30s) through = now_ + random.between(0s, weather.slowest_opening);
+    through = std::max(through, now_);
+    held = std::max(held, through - now_);
+  }
   // A request may even reach a later life of its receiver, which is worse than sockets can do.
   const bool is_reply = to.starts_with('#');
   const auto arrive = [this, receiver, service, message, is_reply, life = receiver->life(),

@@ -22,6 +22,7 @@ struct Weather {
   uint64_t repeat_percent = 0;
   uint64_t late_percent = 0;  // Messages and jobs that take up to `latest`.
   Time latest = 1s;
+  Time slowest_opening{};  // Of the way to a peer, if nothing has gone there for half a minute.
 };
 
 // A place for one process, which a supervisor starts again whenever it dies.
@@ -137,6 +138,7 @@ class World {
   std::deque<Machine> machines_;
   std::map<std::string_view, Machine*> by_address_;
   std::map<std::pair<size_t, size_t>, Cut> cuts_;
+  std::map<std::pair<size_t, size_t>, Time> last_through_;  // If ways are slow to open.
   uint64_t digest_ = 0;
 };
 

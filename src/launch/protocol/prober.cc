@@ -7,6 +7,9 @@
 
 namespace laggard::launch {
 
+// Any aggregator knows who the root is, and the first ones stand first.
+constexpr uint32_t kSearchedAtOnce = 8;
+
 Prober::Prober(net::Io& io, const wire::Launch& launch)
     : io_(io),
       launch_(launch),
@@ -17,7 +20,9 @@ Prober::Prober(net::Io& io, const wire::Launch& launch)
 
 void Prober::probe(bool end_run) {
   const wire::Assignment& assignment = launch_.assignment();
-  const bool root_has_answered = root_ && !root_silent_since_;
+  const uint32_t count = assignment.aggregators_size();
+  const uint32_t first = root_silent_since_ ? searched_ % std::max(count, 1U) : 0;
+  searched_ = root_ && !root_silent_since_ ? 0 : std::min(first + kSearchedAtOnce, count);
   if (!root_silent_since_) root_silent_since_ = io_.now();
   awaited_.clear();
   for (uint32_t store = 0; store < kStores; ++store) {
@@ -34,9 +39,9 @@ void Prober::probe(bool end_run) {
   tree::wire::Message message;
   message.mutable_ask()->set_end_run(end_run);
   const tree::wire::Plan& plan = plan_.wire();
-  for (uint32_t index = 0; std::cmp_less(index, assignment.aggregators_size()); ++index) {
+  for (uint32_t index = 0; index < count; ++index) {
     const net::Address& address = assignment.aggregators(index).address();
-    if (root_has_answered && index != plan.root() &&
+    if ((index < first || index >= searched_) && index != plan.root() &&
         !std::ranges::binary_search(plan.absent(), index) &&
         silence_of(address) == net::Time::zero()) {
       continue;

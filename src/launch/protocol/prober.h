@@ -19,8 +19,8 @@ class Prober {
   Prober(net::Io& io, const wire::Launch& launch);
 
   void on_message(const net::Address& from, net::Service service, std::string_view bytes);
-  // Asks the stores, the root and the aggregators that it does not vouch for. Tells the root to end
-  // the run if `end_run`.
+  // Asks the stores, the root and the aggregators that it misses. While the root is silent, it asks
+  // a few more each time. Tells the root to end the run if `end_run`.
   void probe(bool end_run);
   // The stores' hosts get a report with each probe, and their silence is counted like a role's.
   void heard_from(const net::Address& address);
@@ -68,6 +68,7 @@ class Prober {
 
   std::optional<tree::wire::Status> root_;
   std::optional<net::Time> root_silent_since_;
+  uint32_t searched_ = 0;  // Aggregators asked in turn, since the root last answered.
   uint64_t root_epoch_ = 0;
   net::Time heard_all_since_{};
   std::set<net::Address> awaited_;  // Of those last asked.
