@@ -72,6 +72,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [quiet-roles](quiet-roles.md): Roles sleep between blocks.
 - [the-beat](the-beat.md): Every host wakes on one beat.
 - [control-tree](control-tree.md): Supervisors report through a tree.
+- [moving-roles](moving-roles.md): Moves travel in the plan and restart nobody, and supervisors keep the agents' beat.
 - [scaling](scaling.md): What grew with the ranks on one machine.
 - [real-machines](real-machines.md): What up to 1,000 machines added.
 - [pipeline-speed](pipeline-speed.md): Where an unpaced run's time goes.

@@ -43,9 +43,11 @@ test's faults and ending did not finish within five minutes.
   simulated job in about 10,000 showed it. The same root must now have heard all ranks for 4 s.
 - **Every move restarts every agent**, at about 25 ms each. With 300 or 1,000 hosts packed on three cores, the start alone kept roles
   silent for 10 s. They were replaced, each replacement restarted all agents, and the job never recovered. Machines of their own each
-  pay only their 25 ms, but agents that learnt of moves from the plan would be better. That is not done.
+  pay only their 25 ms, but agents that learnt of moves from the plan would be better. They [now do](moving-roles.md).
 
-## What still grows
+## What still grew
+
+[Moving roles](moving-roles.md) has later figures.
 
 At a launch's start and end, the coordinator exchanges a few messages with each host, and the first holds the whole assignment: about
 4 MB in all for 1,000 hosts and 400 MB for 10,000. It keeps a connection to each. While there is no root, the watchers ask every aggregator.

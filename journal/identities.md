@@ -56,8 +56,12 @@ With `run`, its standby and the coordinator all killed, a script's next launch w
 | Elect a coordinator among the hosts | Not built: the old one may only be cut off |
 | Each host keeps the rows, and the last writes the trace | Chosen. It is the path of an abandoned run, and a duplicate does no harm |
 
-The rings hold about 13 minutes, so the standby stays. Hosts now wait 30 minutes for such a launch, not one. A launch later
-than that is still lost in silence.
+The rings hold about 13 minutes, so the standby stays. Hosts now wait 30 minutes for such a launch, not one. In a batch job
+they wait until its end, which removes them anyway.
+
+Elsewhere they must leave some time, so the recorder warns after all. It can tell a tracer that is gone from one that is late: a supervisor
+leaves a file in the ring folder, and holds a lock on that folder while it lives. That also covers hosts that were killed. It misses a launch
+only if another job of the same user has swept the folder, an hour after its last change.
 
 ## Stores without a quorum
 

@@ -11,7 +11,6 @@
 #include "format/file.h"
 #include "launch/host/host.h"
 #include "launch/host/host_platform.h"
-#include "launch/host/ticking.h"
 #include "launch/launch_notes.h"
 #include "launch/process/console.h"
 #include "launch/process/signals.h"
@@ -102,7 +101,7 @@ class CoordinatorProcess {
       is_hopeless = is_hopeless || !hosts_may_come();
     };
     const auto is_over = [&] { return coordinator_.over() || is_hopeless; };
-    drive(loop_, coordinator_, platform_, signals_, chores, [&] { return ended_at || is_over(); });
+    platform_.drive(coordinator_, signals_, chores, [&] { return ended_at || is_over(); });
     while (!loop_.run_until(coordinator_, is_over, kQuickTick)) {
       chores();
       platform_.tend();

@@ -9,7 +9,6 @@
 #include <thread>
 
 #include "launch/host/host_platform.h"
-#include "launch/host/ticking.h"
 #include "launch/process/signals.h"
 #include "launch/protocol/host_node.h"
 #include "launch/site/interface.h"
@@ -82,7 +81,7 @@ constexpr int kLauncherStops = SIGQUIT;
       platform.complain(error.what());
     }
   };
-  drive(loop, node, platform, signals, chores, [&, job_will_end = in_batch_job()] {
+  platform.drive(node, signals, chores, [&, job_will_end = in_batch_job()] {
     return node.done() && !(job_will_end && node.may_be_needed());
   });
   if (node.may_be_needed()) rings->leave_behind();  // So a later launch can tell that it has left.

@@ -96,10 +96,28 @@ void HostPlatform::tend() {
   writer_.tend();
 }
 
-bool HostPlatform::is_busy() const {
-  return writer_.is_behind() || std::ranges::any_of(roles_, [](const auto& entry) {
-           return entry.second.awaits_restart();
-         });
+void HostPlatform::drive(net::Node& node, const SignalCatcher& signals,
+                         std::function<void()> chores, const std::function<bool()>& finished) {
+  node_ = &node;
+  chores_ = std::move(chores);
+  loop_.wake_on(SignalCatcher::kEcho);
+  const auto is_interrupted = [&] { return finished() || signals.has_news(); };
+  while (!finished()) {
+    chores_();
+    loop_.run_until(*this, is_interrupted, net::kNoDeadline);
+  }
+}
+
+void HostPlatform::on_tick() {
+  chores_();
+  node_->on_tick();
+  tend();
+}
+
+net::Time HostPlatform::idle_until() const {
+  const auto awaits_restart = [](const auto& entry) { return entry.second.awaits_restart(); };
+  return writer_.is_behind() || std::ranges::any_of(roles_, awaits_restart) ? net::kAtOnce
+                                                                            : node_->idle_until();
 }
 
 void HostPlatform::flush(net::Node& node) {

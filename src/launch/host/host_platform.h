@@ -13,13 +13,14 @@
 #include "launch/host/ring_folder.h"
 #include "launch/process/reserved_port.h"
 #include "launch/process/roles.h"
+#include "launch/process/signals.h"
 #include "launch/protocol/platform.h"
 #include "net/event_loop.h"
 #include "recorder/ring.h"
 
 namespace laggard::launch {
 
-class HostPlatform final : public Platform {
+class HostPlatform final : public Platform, private net::Node {
  public:
   // For its event loop.
   static net::LoopOptions loop_options(const std::string& secret, const net::Address& address);
@@ -31,10 +32,12 @@ class HostPlatform final : public Platform {
   // What the last process that held `rings` remembered, if anything.
   static wire::Memory recall(const RingFolder& rings);
 
-  // Call it on every tick.
+  // Drives `node` until `finished`. It calls `chores` before each tick, and so at least on each
+  // beat and after any signal or child's end. They must take the signals.
+  void drive(net::Node& node, const SignalCatcher& signals, std::function<void()> chores,
+             const std::function<bool()>& finished);
+  // For whoever drives a node in another way, on every tick.
   void tend();
-  // Whether it needs the next tick even if the node does not.
-  bool is_busy() const;
   // Drives `node` until what was begun on disk is done, or for a few seconds.
   void flush(net::Node& node);
   FolderWriter& writer() { return writer_; }
@@ -70,12 +73,20 @@ class HostPlatform final : public Platform {
     bool has_kept_rows = false;
   };
 
+  void on_message(const net::Address& from, net::Service service, std::string_view bytes) override {
+    node_->on_message(from, service, bytes);
+  }
+  void on_tick() override;
+  net::Time idle_until() const override;
+
   void add_ring(RingSet& set, std::unique_ptr<Ring> ring) const;
   Role role_for(const wire::Launch& launch, const Duty& duty);
   // `done` gets what `work` threw, or nothing.
   void in_background(std::function<void()> work, std::function<void(const std::string&)> done);
 
   net::EventLoop& loop_;
+  net::Node* node_ = nullptr;
+  std::function<void()> chores_;
   const std::string host_;
   const MemoryFile secret_;
   RingFolder* const rings_;

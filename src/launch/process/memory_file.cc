@@ -11,25 +11,22 @@
 
 namespace laggard::launch {
 
-MemoryFile::MemoryFile(std::string_view contents)
-    : descriptor_(memfd_create("laggard", MFD_CLOEXEC)) {
-  if (descriptor_ < 0 || fchmod(descriptor_, S_IRUSR | S_IWUSR) != 0 ||
-      write(descriptor_, contents.data(), contents.size()) != std::ssize(contents)) {
+MemoryFile::MemoryFile(std::string_view contents) : file_(memfd_create("laggard", MFD_CLOEXEC)) {
+  if (!file_.is_open() || fchmod(file_.get(), S_IRUSR | S_IWUSR) != 0 ||
+      write(file_.get(), contents.data(), contents.size()) != std::ssize(contents)) {
     throw Error("cannot make a file in memory: {}", std::strerror(errno));
   }
 }
 
-MemoryFile::~MemoryFile() { close(descriptor_); }
-
 std::filesystem::path MemoryFile::path() const {
-  return fmt::format("/proc/self/fd/{}", descriptor_);
+  return fmt::format("/proc/self/fd/{}", file_.get());
 }
 
 std::string MemoryFile::read_from(size_t offset) const {
   struct stat status = {};
-  if (fstat(descriptor_, &status) != 0 || static_cast<size_t>(status.st_size) <= offset) return {};
+  if (fstat(file_.get(), &status) != 0 || static_cast<size_t>(status.st_size) <= offset) return {};
   std::string bytes(status.st_size - offset, '\0');
-  bytes.resize(std::max<ssize_t>(pread(descriptor_, bytes.data(), bytes.size(), offset), 0));
+  bytes.resize(std::max<ssize_t>(pread(file_.get(), bytes.data(), bytes.size(), offset), 0));
   return bytes;
 }
 

@@ -5,22 +5,21 @@
 #include <string>
 #include <string_view>
 
+#include "recorder/library/descriptor.h"
+
 namespace laggard::launch {
 
 class MemoryFile {
  public:
   // Throws Error if it cannot be made.
   explicit MemoryFile(std::string_view contents = {});
-  MemoryFile(const MemoryFile&) = delete;
-  MemoryFile& operator=(const MemoryFile&) = delete;
-  ~MemoryFile();
 
   // By which this process opens it, and a child that has not yet run another program.
   std::filesystem::path path() const;
   std::string read_from(size_t offset) const;
 
  private:
-  int descriptor_;
+  const Descriptor file_;
 };
 
 }  // namespace laggard::launch

@@ -148,6 +148,7 @@ void Coordinator::on_application_end() {
 }
 
 void Coordinator::on_tick() {
+  ticked_at_ = io_.now();
   if (terminated_at_ && io_.now() - *terminated_at_ >= kGraceAfterSigterm) on_application_end();
   if (has_news_) {
     has_news_ = !place_strays();
@@ -188,6 +189,7 @@ net::Time Coordinator::idle_until() const {
     if (!launch.supervisor) return net::kAtOnce;
     if (!launch.supervisor->finished()) until = std::min(until, launch.supervisor->idle_until());
   }
+  if (until == net::kNoDeadline) until = ticked_at_ + kHostBeat;  // For its process's own chores.
   return has_news_ || application_ended_at_ || terminated_at_ ? net::kAtOnce : until;
 }
 

@@ -134,6 +134,7 @@ class Coordinator final : public net::Node {
   uint32_t launched_ = options_.launched;
   net::Time joined_at_;  // When the last host did, or else when this began.
   net::Time roll_called_at_;
+  net::Time ticked_at_{};
   std::optional<net::Time> terminated_at_;
   std::optional<net::Time> application_ended_at_;
   bool has_news_ = true;  // Of the hosts' rings, some of which it has yet to act on.
