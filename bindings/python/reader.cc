@@ -208,7 +208,7 @@ std::string stragglers(const Trace& trace, const Selection& selection) {
                                       .steps = static_cast<int64_t>(episode.steps.count),
                                       .column = column_number(episode.column),
                                       .excess_ns = episode.excess_ns(),
-                                      .worst_rank = episode.worst_rank,
+                                      .worst_rank = episode.rank,
                                       .ns = episode.ns,
                                       .usual_ns = episode.usual_ns,
                                       .elsewhere_ns = episode.elsewhere_ns,

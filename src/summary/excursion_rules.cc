@@ -1,5 +1,6 @@
 // Which stretches of a rank's series are excursions.
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <numbers>
 
@@ -23,6 +24,9 @@ constexpr int kLeastLastingHeight = 222;
 constexpr int kPointsPerBaselinePoint = 16;
 // Below this ratio, a rise of all regions with only one calm edge is more likely load.
 constexpr double kClearRatio = 1.5;
+// One large value is severe from this ratio. That is less than a reader asks of decoded values, so
+// that whatever it would find there is stored too.
+constexpr double kLargeSevereRatio = 1.8;
 
 }  // namespace
 
@@ -45,13 +49,37 @@ void ExcursionFinder::raise_baseline(std::span<const Level> levels, const RankSe
   stretch.baseline = std::max(stretch.baseline, peers - common_at(middle));
 }
 
+// What the rank really took beside those planes, whatever the others did. That is on the slower
+// side if `both` count, or if too few planes show that the other side is quicker.
+Level ExcursionFinder::level_beside(std::span<const Level> levels, size_t rank,
+                                    Range<uint32_t> planes, bool both) const {
+  std::array<std::vector<Level>, 2> sides;
+  for (const int direction : {-1, 1}) {
+    std::vector<Level>& side = sides[direction > 0 ? 1 : 0];
+    side.reserve(kSidePlanes);
+    for (uint32_t plane = direction > 0 ? planes.end() : planes.first - 1;
+         plane < sheet_.planes && side.size() < kSidePlanes; plane += direction) {
+      if (const Level level = levels[plane * sheet_.ranks + rank]) side.push_back(level);
+    }
+    std::ranges::sort(side);
+  }
+  const auto [fewer, more] = std::minmax({sides[0].size(), sides[1].size()});
+  both |= fewer == 0 || more < kSidePlanes;
+  const Level before = sides[0].empty() ? 0 : sides[0][sides[0].size() / 2];
+  const Level after = sides[1].empty() ? 0 : sides[1][sides[1].size() / 2];
+  return both ? std::max(before, after) : std::min(before, after);
+}
+
 bool ExcursionFinder::stands_out(const RankSeries& series, const Stretch& stretch) const {
   const uint32_t first_plane = series.points[stretch.first].plane;
   if (stretch.height() < (stretch.length() > 1 ? kLeastLastingHeight : kLeastJump) ||
       series.points[stretch.last].plane - first_plane >= kLongestStallSteps ||
       (series.size() - stretch.length()) * kPointsPerBaselinePoint < stretch.length())
     return false;
-  const bool severe = ratio_of(stretch.height()) >= sheet_.severe_ratio;
+  const bool large =
+      stretch.length() == 1 && stretch.level + jumps_.steps()[first_plane].common >= least_large_;
+  const bool severe =
+      ratio_of(stretch.height()) >= (large ? kLargeSevereRatio : sheet_.severe_ratio);
   if (!is_severe(stretch) && stretch.length() <= kBriefPoints &&
       stretch.height() < routine_jump_ + kLeastJump)
     return false;
@@ -69,7 +97,8 @@ bool ExcursionFinder::stands_out(const RankSeries& series, const Stretch& stretc
 
   // A severe stall may fade out, if it is brief.
   const RankSeries::Ends ends = series.ends_of(stretch);
-  if (ends.gentle > 0 && (!severe || stretch.length() > kBriefPoints || ends.gentle == ends.seen))
+  if (ends.gentle > 0 && !(severe && sheet_.wide) &&
+      (!severe || stretch.length() > kBriefPoints || ends.gentle == ends.seen))
     return false;
   return series.is_unusual(stretch, severe);
 }

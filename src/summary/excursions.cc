@@ -17,6 +17,8 @@ constexpr double kLeastSevereShare = 1e-4;
 constexpr double kLeastMildShare = 0.03;
 constexpr double kLeastPartShare = 0.003;
 constexpr double kLeastExcessNs = 1'000;
+// A value of this share is large.
+constexpr double kLargeShare = 0.2;
 
 // However noisy a region is, so many of its jumps are examined.
 constexpr size_t kAlwaysExamined = 160;
@@ -62,6 +64,7 @@ ExcursionFinder::ExcursionFinder(Sheet sheet) : sheet_(std::move(sheet)) {
     step_work_ns_ += quantile(std::move(work_ns), 0.5) / static_cast<double>(planes);
   }
   least_severe_ = level_of_work(kLeastSevereShare);
+  least_large_ = level_of_work(kLargeShare);
   main_regions_.resize(sheet_.regions);
   std::iota(main_regions_.begin(), main_regions_.end(), 0);
   std::ranges::stable_sort(main_regions_, std::greater{}, [&](size_t of) { return region_ns[of]; });
@@ -122,7 +125,7 @@ void ExcursionFinder::examine(uint32_t region, std::span<const Level> levels) {
     raise_baseline(levels, series, *stretch);
     if (!stands_out(series, *stretch) || is_new_load(region, series, *stretch)) continue;
     explained_plane = series.points[stretch->last].plane;
-    add(region, series, *stretch);
+    add(region, levels, series, *stretch);
   }
   add_lone_spikes(region, levels, first_found);
 }
@@ -142,17 +145,10 @@ std::vector<Jumps::Outlier> ExcursionFinder::choose_jumps(std::span<const Level>
       });
   const size_t most = std::max(levels.size() / sheet_.values_per_jump, kAlwaysExamined);
   if (chosen.size() <= most) return chosen;
-  // A jump stands out less on a rank that has many.
-  std::vector<int64_t> counts(sheet_.ranks);
-  for (const Jumps::Outlier& jump : chosen) ++counts[jump.rank];
-  std::vector<int> handicaps(sheet_.ranks);
-  std::ranges::transform(counts, handicaps.begin(),
-                         [](int64_t count) { return 2 * level_of(count); });
   const auto cut = chosen.begin() + static_cast<ptrdiff_t>(most);
   std::ranges::nth_element(chosen, cut, std::greater{}, [&](const Jumps::Outlier& jump) {
-    return std::tuple(
-        high_side(jump) + 2 * std::min(jump.size, kSevereHeight) - handicaps[jump.rank], jump.step,
-        jump.rank);
+    return std::tuple(high_side(jump) + 2 * std::min(jump.size, kSevereHeight), jump.step,
+                      jump.rank);
   });
   chosen.erase(cut, chosen.end());
   examined_all_ = false;
@@ -181,27 +177,34 @@ void ExcursionFinder::gather(std::span<const Level> levels, const Jumps::Outlier
   series.measure();
 }
 
-// It is split wherever the series leaves out a plane.
-void ExcursionFinder::add(uint32_t region, const RankSeries& series, const Stretch& stretch) {
+// It is split wherever the series leaves out a plane, and then each part must be severe by itself.
+// Only a whole that is brief may have new load on one side.
+void ExcursionFinder::add(uint32_t region, std::span<const Level> levels, const RankSeries& series,
+                          const Stretch& stretch) {
   bool lone = stretch.length() <= kBriefPoints;
   for (int point = 0; lone && point < series.size(); ++point) {
     lone = (point >= stretch.first && point <= stretch.last) ||
            series.points[point].level <= stretch.level - kLoneHeight;
   }
-  for (int point = stretch.first; point <= stretch.last; ++point) {
-    const uint32_t plane = series.points[point].plane;
-    if (point == stretch.first || found_.back().planes.end() != plane)
-      found_.push_back(
-          {.rank = series.rank, .region = region, .planes = {plane, 0}, .usual_of_plane = {}});
-    Excursion& excursion = found_.back();
-    const double ns = sheet_.work_ns(region, plane, series.rank);
-    const double usual_ns =
-        std::min(ns, ns / ratio_of(series.points[point].level - stretch.baseline));
+  const auto whole = std::span(series.points).subspan(stretch.first, stretch.length());
+  Range<uint32_t> planes;
+  for (auto rest = whole; !rest.empty(); rest = rest.subspan(planes.count)) {
+    planes = {rest[0].plane, 1};
+    while (planes.count < rest.size() && rest[planes.count].plane == planes.end()) ++planes.count;
+    const bool split = planes.count < whole.size();
+    const bool both = split || planes.count >= kBriefPoints;
+    const double beside_ns = ns_of(level_beside(levels, series.rank, planes, both));
+    Excursion& excursion = found_.emplace_back(Excursion{series.rank, region, planes, {}});
     excursion.lone = lone;
-    ++excursion.planes.count;
-    excursion.usual_of_plane.push_back(static_cast<float>(usual_ns));
-    excursion.ns += ns;
-    excursion.usual_ns += usual_ns;
+    for (const auto& [level, plane, reshuffle] : rest.first(planes.count)) {
+      const double ns = sheet_.work_ns(region, plane, series.rank);
+      const double usual_ns =
+          std::min(ns, std::max(beside_ns, ns / ratio_of(level - stretch.baseline)));
+      excursion.usual_of_plane.push_back(static_cast<float>(usual_ns));
+      excursion.ns += ns;
+      excursion.usual_ns += usual_ns;
+    }
+    if (split && excursion.ns < kSevereRatio * excursion.usual_ns) found_.pop_back();
   }
 }
 
@@ -210,9 +213,10 @@ void ExcursionFinder::take_from(const ExcursionFinder& other) {
 }
 
 bool ExcursionFinder::matters(const Excursion& excursion) const {
-  const double share = excursion.ns >= excursion.usual_ns * sheet_.severe_ratio ? kLeastSevereShare
-                                                                                : kLeastMildShare;
-  return excursion.excess_ns() >= std::max(step_work_ns_ * share, kLeastExcessNs);
+  const double ratio = excursion.ns / excursion.usual_ns;
+  const double share = ratio >= sheet_.severe_ratio ? kLeastSevereShare : kLeastMildShare;
+  return ratio >= ratio_of(kLeastJump) &&
+         excursion.excess_ns() >= std::max(step_work_ns_ * share, kLeastExcessNs);
 }
 
 // `own` are one rank's, the largest first. Regions that stalled together are one event if they are

@@ -37,6 +37,7 @@ struct Sheet {
   size_t values_per_jump = 1;
   double severe_ratio = kSevereRatio;  // Lower where errors can flatten a stall.
   bool nested = false;  // Also give a brief excursion that stands on top of a longer one.
+  bool wide = false;    // Planes are windows, so that even a sharp edge lies within one.
 };
 
 struct Excursion {  // NOLINT(bugprone-exception-escape): moving a small_vector does not throw.
@@ -74,6 +75,8 @@ class ExcursionFinder {
   // Up to this length an excursion is brief. New load lasts longer.
   static constexpr int kBriefPoints = 4;
 
+  // What a rank took beside an excursion is the median of so many planes on each side.
+  static constexpr size_t kSidePlanes = 5;
   // A lone excursion is this much higher than its rank ever is otherwise (1.47 times).
   static constexpr int kLoneHeight = 284;
 
@@ -93,12 +96,16 @@ class ExcursionFinder {
   std::optional<int> spike_height(std::span<const Level> levels, size_t rank, size_t plane) const;
   void join_regions(std::vector<Excursion>& own) const;
   bool matters(const Excursion& excursion) const;
-  void add(uint32_t region, const RankSeries& series, const Stretch& stretch);
+  Level level_beside(std::span<const Level> levels, size_t rank, Range<uint32_t> planes,
+                     bool both) const;
+  void add(uint32_t region, std::span<const Level> levels, const RankSeries& series,
+           const Stretch& stretch);
 
   Sheet sheet_;
   const Grid* total_work_ = nullptr;
   double step_work_ns_ = 0;  // A rank's work in an average plane.
   Level least_severe_ = 0;   // No lower value can be a stall that matters.
+  Level least_large_ = 0;
   std::vector<size_t> main_regions_;
   Jumps jumps_;
   int routine_jump_ = 0;

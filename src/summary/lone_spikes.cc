@@ -11,9 +11,8 @@ namespace {
 
 // Fewer planes do not show what a rank never does.
 constexpr size_t kLeastPlanes = 16;
-// A spike's usual time is the median of so many planes on each side.
-constexpr size_t kSidePlanes = 5;
-// Or else of so many or more in which its peers took as long.
+// A spike's usual time is that beside it, or else that of so many or more planes in which its peers
+// took as long.
 constexpr size_t kLeastLikeSteps = 2;
 // It is this much higher than each of those (1.7 times).
 constexpr int kOverNeighbours = 3 * kLevelsPerDoubling / 4;

@@ -21,20 +21,10 @@ constexpr uint32_t kLastResortStalls = 32;  // When the budget is nearly spent.
 // That is several times what a block has room for, and bounds the time that the search takes.
 constexpr size_t kValuesPerJump = 256;
 
-// The worst stalls take this fraction of the room even if the decoded values show them, because the
-// reader of a large trace decodes few.
-constexpr size_t kRoomPerWorst = 4;
-// This fraction goes to those with the most excess, whatever their ratio, which readers list first.
-constexpr size_t kRoomPerLongest = 8;
-// Decoded values show a stall if they are right to this fraction of the usual time.
-constexpr int64_t kUsualPerError = 4;
 // A stall that stands out from its own rank's noise may be lost among other ranks' larger ones.
 // With those of up to so many steps, a block holds this many times its limit.
 constexpr size_t kLongestLone = 3;
 constexpr uint32_t kRoomWithLone = 5;
-// Ranks that start to stall in one step and region are a crowd. Each crowd keeps this many
-// stalls before any keeps more.
-constexpr size_t kCrowdShare = 16;
 // A ratio beyond three makes a stall no more likely to be real.
 constexpr double kMostTellingExcess = 2;
 
@@ -42,7 +32,6 @@ constexpr double kMostTellingExcess = 2;
 struct Streak {
   std::span<const Stall> stalls;
   double severity = 0;
-  size_t turn = 0;  // How many shares its crowd has had before it.
 };
 
 // Ratio counts besides excess, or noise in large regions would crowd out stalls in small ones.
@@ -69,6 +58,8 @@ std::vector<Streak> streaks_of(std::vector<Stall>& stalls) {
   return streaks;
 }
 
+// Ranks that start to stall in one step and region are a crowd, in which each counts for less than
+// the one before it.
 void sort_by_claim(std::vector<Streak>& streaks) {
   const auto crowd_of = [](const Streak& of) {
     return std::pair(of.stalls[0].step, of.stalls[0].region);
@@ -78,63 +69,22 @@ void sort_by_claim(std::vector<Streak>& streaks) {
   size_t ahead = 0;
   for (size_t i = 0; i < streaks.size(); ++i) {
     if (i > 0 && crowd_of(streaks[i]) != crowd_of(streaks[i - 1])) ahead = 0;
-    streaks[i].turn = ahead / kCrowdShare;
     ahead += streaks[i].stalls.size();
+    streaks[i].severity /= static_cast<double>(ahead * ahead);
   }
-  std::ranges::stable_sort(streaks, {},
-                           [](const Streak& of) { return std::pair(of.turn, -of.severity); });
+  std::ranges::stable_sort(streaks, std::greater{}, &Streak::severity);
 }
 
-// Tells which stalls a reader will find in the decoded values.
-class Visibility {
- public:
-  Visibility(const BlockShape& shape, const Summary& summary)
-      : shape_(shape), tallies_(summary.windows) {
-    for (size_t plane = 0; plane < tallies_.planes(); ++plane) {
-      window_maxima_.push_back(tallies_.max_ns(shape, plane));
-    }
-  }
-
-  // With about its true times.
-  bool shows(const Stall& stall) const {
-    const std::optional<Errors> errors = errors_of(stall);
-    return errors && std::max(errors->own_ns, errors->beside_ns) <= stall.usual_ns / kUsualPerError;
-  }
-
-  // At least that it was severe, whatever the errors are.
-  bool proves(const Stall& stall) const {
-    const std::optional<Errors> errors = errors_of(stall);
-    return shows(stall) ||
-           (errors && static_cast<double>(stall.ns - errors->own_ns) >=
-                          kSevereRatio * (static_cast<double>(stall.usual_ns) + errors->beside_ns));
-  }
-
- private:
-  struct Errors {
-    int64_t own_ns = 0;
-    int64_t beside_ns = 0;  // In the steps before and after.
-  };
-
-  std::optional<Errors> errors_of(const Stall& stall) const {
-    if (shape_.widened()) return std::nullopt;
-    const size_t plane =
-        std::ranges::lower_bound(shape_.windows, stall.step, {}, &StepRange::first) -
-        shape_.windows.begin();
-    if (plane >= tallies_.planes()) return std::nullopt;
-    const auto error_ns = [&](size_t at) -> int64_t {
-      const Tally& tally = tallies_.at(at, stall.region);
-      if (std::ranges::count(tally.slowest(), stall.rank, &RankValue::rank) > 0) return 0;
-      return shape_.bounds.tolerance(stall.region, window_maxima_[at], tally.max_ns());
-    };
-    const int64_t beside_ns = std::max(error_ns(std::max<size_t>(plane, 1) - 1),
-                                       error_ns(std::min(plane + 1, tallies_.planes() - 1)));
-    return Errors{error_ns(plane), beside_ns};
-  }
-
-  const BlockShape& shape_;
-  const Tallies& tallies_;
-  std::vector<int64_t> window_maxima_;
-};
+// Whether values within those bounds would show it to be severe.
+bool values_prove(const Stall& stall, const ErrorBounds& bounds, const BlockShape& shape,
+                  const Tallies& steps) {
+  const size_t plane = std::ranges::lower_bound(shape.windows, stall.step, {}, &StepRange::first) -
+                       shape.windows.begin();
+  const int64_t error_ns = bounds.tolerance(stall.region, steps.max_ns(shape, plane),
+                                            steps.at(plane, stall.region).max_ns());
+  return static_cast<double>(stall.ns - error_ns) >=
+         kSevereRatio * static_cast<double>(stall.usual_ns + error_ns);
+}
 
 int64_t rounded_estimate(double ns) { return estimate_of(estimate_code(static_cast<int64_t>(ns))); }
 
@@ -198,36 +148,24 @@ void keep_worst_stalls(const BlockShape& shape, Summary& summary,
   if (summary.stalls.size() > summary.most_stalls) {
     std::vector<Streak> streaks = streaks_of(summary.stalls);
     sort_by_claim(streaks);
-    const Visibility visibility(shape, summary);
     std::vector<Stall> kept;
     const auto keep = [&](size_t room, const auto& wanted) {
       std::erase_if(streaks, [&](const Streak& streak) {
-        if (kept.size() + streak.stalls.size() > room || !wanted(streak)) return false;
+        if (kept.size() + streak.stalls.size() > room || !wanted(streak.stalls)) return false;
         kept.insert(kept.end(), streak.stalls.begin(), streak.stalls.end());
         return true;
       });
     };
-    // The longest and the worst come first. After them, the room is better spent on what only the
-    // writer can see.
-    const size_t room = summary.most_stalls;
-    std::vector<int64_t> excesses_ns;
-    for (const Stall& stall : summary.stalls) excesses_ns.push_back(stall.excess_ns());
-    const auto last_long = excesses_ns.begin() + static_cast<ptrdiff_t>(room / kRoomPerLongest);
-    std::ranges::nth_element(excesses_ns, last_long, std::greater{});
-    keep(room / kRoomPerLongest,
-         [&](const Streak& of) { return of.stalls[0].excess_ns() > *last_long; });
-    keep(room, [&](const Streak& of) {
-      return kept.size() < room / kRoomPerWorst || !visibility.shows(of.stalls[0]);
-    });
-    keep(room, [](const Streak&) { return true; });
-    // A widened block is short of bytes already.
+    keep(summary.most_stalls, [](auto) { return true; });
+    // Then the lone ones that the default bounds hide, and those that a tight budget's do. The
+    // block's own bounds have no say, so that it keeps the same stalls on any budget.
     const size_t most =
         shape.widened() ? 0 : std::min(kRoomWithLone * summary.most_stalls, kMostStalls);
-    for (const Streak& streak : streaks) {
-      if (kept.size() + streak.stalls.size() <= most && streak.stalls.size() <= kLongestLone &&
-          !std::ranges::binary_search(recurring, streak.stalls[0]) &&
-          !visibility.proves(streak.stalls[0]))
-        kept.insert(kept.end(), streak.stalls.begin(), streak.stalls.end());
+    for (const ErrorBounds& bounds : {ErrorBounds{}, ErrorBounds{.region_ppm = std::nullopt}}) {
+      keep(most, [&](std::span<const Stall> of) {
+        return of.size() <= kLongestLone && !std::ranges::binary_search(recurring, of[0]) &&
+               !values_prove(of[0], bounds, shape, summary.windows);
+      });
     }
     summary.stalls_dropped |= kept.size() < summary.stalls.size();
     summary.stalls = std::move(kept);

@@ -14,8 +14,9 @@ using testing::slow_down;
 using Model = testing::Run;
 using Place = std::tuple<uint64_t, uint32_t, uint32_t>;  // Step, rank and region.
 
-Summary summary_of(const Grid& grid, uint64_t window_steps = 1) {
+Summary summary_of(const Grid& grid, uint64_t window_steps = 1, const ErrorBounds& bounds = {}) {
   BlockShape shape;
+  shape.bounds = bounds;
   shape.tiling = {.ranks = grid.ranks().count, .tile_ranks = 256};
   shape.regions = Model::regions();
   for (uint64_t step = 0; step < grid.windows(); step += window_steps)
@@ -210,6 +211,16 @@ TEST(Stalls, OneThatTowersOnItsRankIsKeptAmongFarLargerOnes) {
   EXPECT_THAT(places_of(stored_stalls(grid)), ::testing::IsSupersetOf(planted));
 }
 
+TEST(Stalls, TheSameAreKeptWhateverTheBoundsAndWindows) {
+  Grid grid = Model{.regrid_every = 100}.grid();
+  for (uint32_t i = 0; i < 256 * 4; ++i)
+    slow_down(grid, {i * 7 % 64, 1}, {i % 256, 1}, {2 + i / 256, 1}, 3 + i % 5);
+  const Summary full = summary_of(grid);
+  EXPECT_TRUE(full.stalls_dropped);
+  EXPECT_EQ(summary_of(grid, 8).stalls, full.stalls);
+  EXPECT_EQ(summary_of(grid, 1, {.region_ppm = std::nullopt}).stalls, full.stalls);
+}
+
 TEST(Stalls, TheLongestOutlastManySharperOnes) {
   Grid grid = Model{.ranks = 1024}.grid();
   for (uint32_t i = 0; i < 4000; ++i)
@@ -224,7 +235,7 @@ TEST(Stalls, TheWorstOutlastAFlood) {
     slow_down(grid, {i * 7 % 64, 1}, {i % 1000, 1}, {4 + i % 2, 1}, 4);
   slow_down(grid, {9, 1}, {1020, 1}, {3, 1}, 3);
   const std::vector<Stall> stalls = stored_stalls(grid);
-  EXPECT_LE(stalls.size(), 7 * 64U);
+  EXPECT_LE(stalls.size(), 2 * 7 * 64U);  // The room, and lone ones that a budget would hide.
   EXPECT_THAT(places_of(stalls), ::testing::Contains(Place{9, 1020, 3}));
 }
 

@@ -98,7 +98,7 @@ void add_steps(const BlockShape& shape, const Summary& full_detail, Summary& wid
   if (shape.step_lists) widened.steps = full_detail.windows;
   widened.stalls = full_detail.stalls;
   widened.stalls_dropped = full_detail.stalls_dropped;
-  if (!shape.work_steps) keep_worst_stalls(shape, widened);
+  if (!shape.step_lists) keep_worst_stalls(shape, widened);
 }
 
 void add_summary(Summary& into, const Summary& other) {

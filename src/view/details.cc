@@ -235,7 +235,7 @@ json describe_episodes(const query::Trace& trace, const query::Selection& select
     if (episodes.size() == kListedEpisodes) break;
     episodes.push_back({{"first_step", episode.steps.first},
                         {"steps", episode.steps.count},
-                        {"rank", episode.worst_rank},
+                        {"rank", episode.rank},
                         {"other_ranks", episode.ranks.size() - 1},
                         {"region", episode.column},
                         {"excess_ns", episode.excess_ns()},

@@ -65,7 +65,7 @@ bool is_explained(const Episode& episode, std::span<const Finding> findings) {
       return false;
     if (of.ranks.empty())
       return of.kind == Finding::Kind::kSlowdown && of.steps.count <= episode.steps.count;
-    return std::ranges::binary_search(of.ranks, episode.worst_rank) &&
+    return std::ranges::binary_search(of.ranks, episode.rank) &&
            (of.shape != When::Shape::kAlways || of.kind == Finding::Kind::kSlowGroup ||
             of.is_interference());
   });

@@ -7,7 +7,7 @@
 #include <span>
 #include <vector>
 
-#include "analysis/series/coverage.h"
+#include "analysis/stalls/damage.h"
 #include "query/block_reader.h"
 #include "summary/levels.h"
 
@@ -17,43 +17,21 @@ namespace laggard::analysis {
 // none, because a rank's time in one of them says little.
 std::vector<StepRange> planes_in(const query::Block& block);
 
-// The planes of those blocks that can be read.
-class WindowPlanes {
- public:
-  WindowPlanes(const query::Trace& trace, Range<size_t> blocks,
-               std::vector<Unreadable>& unreadable);
+struct Plane {
+  StepRange steps;
+  std::shared_ptr<const query::BlockReader> reader;
+  size_t block = 0;
+  size_t row = 0;  // In its block.
 
-  const query::Trace& trace() const { return trace_; }
-  size_t size() const { return planes_.size(); }
-  StepRange steps(size_t plane) const { return planes_[plane].steps; }
-  const query::Block& block(size_t plane) const { return planes_[plane].reader->block(); }
-  Range<size_t> planes_of(StepRange steps) const;
-  bool ran(size_t plane, size_t column) const { return tally(plane, column).sum_ns > 0; }
+  const Tally& tally(size_t column) const;
+  // That of all its steps, if the rank is among its slowest.
+  std::optional<int64_t> exact_ns(size_t column, uint32_t rank) const;
   // The most by which a rank's decoded mean step can be wrong.
-  double error_ns(size_t plane, size_t column, uint32_t rank) const;
-  // The whole plane's, if the rank is among its slowest.
-  std::optional<int64_t> exact_ns(size_t plane, size_t column, uint32_t rank) const;
-
-  // Each reader, and its first plane.
-  struct Source {
-    std::unique_ptr<const query::BlockReader> reader;
-    size_t first_plane = 0;
-  };
-  std::span<const Source> sources() const { return sources_; }
-
- private:
-  struct Plane {
-    StepRange steps;
-    const query::BlockReader* reader;
-    uint32_t plane_in_block;
-  };
-
-  const Tally& tally(size_t plane, size_t column) const;
-
-  const query::Trace& trace_;
-  std::vector<Source> sources_;
-  std::vector<Plane> planes_;
+  double error_ns(size_t column, uint32_t rank) const;
 };
+
+// Of those blocks that can be read.
+std::vector<Plane> open_planes(const query::Trace& trace, Range<size_t> blocks, Damage& damage);
 
 // Ranks that can be compared with each other.
 struct DecodedLevels {
@@ -71,8 +49,7 @@ struct DecodedLevels {
 
 // One for each group that has enough ranks in `tiles`, which rise; the others join the largest.
 // A tile that cannot be read stays zero.
-std::vector<DecodedLevels> decode_levels(const WindowPlanes& planes,
-                                         std::span<const uint32_t> tiles,
-                                         std::vector<Unreadable>& unreadable);
+std::vector<DecodedLevels> decode_levels(const query::Trace& trace, std::span<const Plane> planes,
+                                         std::span<const uint32_t> tiles, Damage& damage);
 
 }  // namespace laggard::analysis

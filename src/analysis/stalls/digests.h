@@ -2,6 +2,7 @@
 // and where a region's slowest time rose. Blocks may be added from several threads at once.
 #pragma once
 
+#include <mutex>
 #include <vector>
 
 #include "analysis/stalls/holdups.h"
@@ -18,45 +19,49 @@ class Digests {
       : trace_(trace), blocks_(blocks), digests_(blocks.count) {}
 
   Range<size_t> blocks() const { return blocks_; }
-  bool has(size_t block) const { return blocks_.contains(block) && at(block).read; }
+  bool has(size_t block) const { return blocks_.contains(block) && !at(block).peaks.empty(); }
   bool is_overfull(size_t block) const { return at(block).overfull; }
   // Once for a block.
   void add(size_t block, const Summary& summary);
 
-  // The writer's, joined across blocks.
+  // Those of the writer's, joined across blocks, that the lists uphold.
   std::vector<Spell> spells() const;
-  Ticks ticks() const;
-  // Whether one of the writer's spells is a stall, as far as the lists can tell.
-  bool uphold(const Spell& spell) const;
+  std::vector<Spell> holdups() { return holdups_.find(trace_.ranks()); }
   // Steps in which the slowest ranks stood above their usual, and were more or stood longer than
   // the writer is sure to keep. The largest come first.
   std::vector<StepRange> leads() const;
 
  private:
-  // One region in a window's mean step.
+  // One region in a plane's mean step.
   struct Peak {
     float slowest_ns = 0;
     float tenth_ns = 0;
     float mean_ns = 0;
+
+    bool operator<(const Peak& other) const { return slowest_ns < other.slowest_ns; }
   };
   struct Digest {
-    bool read = false;
     bool overfull = false;
+    double work_ns = 0;  // The mean rank's, in its first step.
     std::vector<Spell> spells;
-    Ticks ticks;
-    std::vector<std::vector<Peak>> peaks;  // By column and window. None for a wait.
-    // The work regions' lists, kSideSteps from each end of the block, as spells of a mean step.
+    std::vector<StepRange> planes;         // The shortest spans that have lists.
+    std::vector<std::vector<Peak>> peaks;  // By column and plane. None for a wait.
+    // The work regions' lists, kSideSteps from each end of the block.
     std::vector<Spell> listed;
   };
 
   const Digest& at(size_t block) const { return digests_[block - blocks_.first]; }
-  // The median over those of the steps in which the region ran.
-  Peak usual_peak(StepRange steps, size_t column) const;
+  // Of those of the steps in which the region ran, with that share of them below it.
+  Peak usual_peak(StepRange steps, size_t column, double share) const;
   bool may_go_on(const Spell& spell, uint64_t step) const;
+  // Whether one of the writer's spells is a stall, as far as the lists can tell.
+  bool uphold(const Spell& spell) const;
 
   const query::Trace& trace_;
   Range<size_t> blocks_;
   std::vector<Digest> digests_;
+  std::mutex holdups_mutex_;
+  Holdups holdups_;
 };
 
 }  // namespace laggard::analysis

@@ -1,18 +1,18 @@
 #include "analysis/stalls/episodes.h"
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <numeric>
 #include <tuple>
 
-#include "model/quantile.h"
 #include "query/parallel.h"
 
 namespace laggard::analysis {
 namespace {
 
 // So many ranks do not stall alike at once by chance, wherever they run: this number, and this
-// multiple of those that stall in an ordinary step.
+// multiple of those that stall in an average step.
 constexpr size_t kCrowd = 16;
 constexpr size_t kCrowdOverChance = 3;
 // Evenly spaced ranks are a pattern from three. With some missing, it takes more.
@@ -26,12 +26,12 @@ using Members = boost::container::small_vector<const Spell*, 2>;
 // An episode in the making.
 struct Draft {          // NOLINT(bugprone-exception-escape): moving a small_vector does not throw.
   Members members;      // By rank.
-  uint32_t stride = 0;  // If over 1, its ranks are spaced by multiples of this.
+  uint64_t stride = 0;  // If over 1, its ranks are spaced by multiples of this.
   uint64_t period = 0;
 
   uint64_t first_step() const { return members[0]->steps.first; }
   // The same for each time that something recurs.
-  std::pair<uint32_t, uint32_t> who() const {
+  std::pair<uint64_t, uint64_t> who() const {
     return {stride, stride > 1 ? members[0]->rank % stride : members[0]->rank};
   }
   // Programs leave their output to the first rank, or to one in every so many.
@@ -81,59 +81,48 @@ std::optional<Spacing> spacing_of(std::vector<uint64_t> places) {
   return Spacing{stride, offset};
 }
 
-std::vector<uint64_t> ranks_of(const Members& spells) {
-  std::vector<uint64_t> ranks(spells.size());
-  std::ranges::transform(spells, ranks.begin(), &Spell::rank);
-  return ranks;
+// The spacing of the spells' ranks or first steps.
+std::optional<Spacing> spacing_of(std::span<const Spell* const> spells, auto place_of) {
+  std::vector<uint64_t> places(spells.size());
+  std::ranges::transform(spells, places.begin(), place_of);
+  return spacing_of(std::move(places));
 }
 
-// Keeps the members that are evenly spaced, if most are.
-std::optional<Draft> spaced_among(const Members& members) {
-  const std::optional<Spacing> spacing = spacing_of(ranks_of(members));
-  if (!spacing) return std::nullopt;
-  Draft draft = {.members = {}, .stride = static_cast<uint32_t>(spacing->stride)};
-  std::ranges::copy_if(members, std::back_inserter(draft.members),
-                       [&](const Spell* of) { return spacing->has(of->rank); });
-  return draft;
+// Moves those that are like the middle one to the end, and returns them. Not for no spells.
+std::span<const Spell*> typical_among(Members& spells) {
+  Members by_ratio = spells;
+  const auto middle = by_ratio.begin() + std::ssize(spells) / 2;
+  std::ranges::nth_element(by_ratio, middle, {}, &Spell::ratio);
+  const auto like =
+      std::ranges::stable_partition(spells, [&](auto* of) { return !alike(*of, **middle); });
+  return std::span(spells.data(), spells.size()).last(like.size());
 }
 
-// Those that are like the middle one, in their order. Not for no spells.
-Members typical_among(const Members& spells) {
-  Members like = spells;
-  const auto middle = like.begin() + std::ssize(like) / 2;
-  std::ranges::nth_element(like, middle, {}, &Spell::ratio);
-  const Spell& typical = **middle;
-  like.clear();
-  std::ranges::copy_if(spells, std::back_inserter(like),
-                       [&](const Spell* of) { return alike(*of, typical); });
-  return like;
+// Removes those of `like`, which are the last of the spells, that are wanted.
+Members take(Members& spells, std::span<const Spell*> like, auto wanted) {
+  const auto taken = std::ranges::stable_partition(like, std::not_fn(wanted));
+  Members members(taken.begin(), taken.end());
+  spells.resize(spells.size() - members.size());
+  return members;
 }
 
 // Output by very many ranks overfills the blocks, which keep a few of them each time: too few to
 // show their spacing, except over all steps together. `spells` are one region's, by step.
 std::vector<Draft> take_sampled_output(Members& spells) {
   if (spells.size() < kCrowd) return {};
-  Members like = typical_among(spells);
-  std::vector<uint64_t> steps(like.size());
-  std::ranges::transform(like, steps.begin(), [](const Spell* of) { return of->steps.first; });
-  const std::optional<Spacing> when = spacing_of(std::move(steps));
-  const std::optional<Spacing> who = when ? spacing_of(ranks_of(like)) : std::nullopt;
+  const std::span like = typical_among(spells);
+  const auto when = spacing_of(like, [](const Spell* of) { return of->steps.first; });
+  const auto who = when ? spacing_of(like, &Spell::rank) : std::nullopt;
   if (!when || !who) return {};
+  const auto fits = [&](const Spell* of) {
+    return when->has(of->steps.first) && who->has(of->rank);
+  };
   std::vector<Draft> drafts;
-  Members rest;
-  auto next = like.begin();
-  for (const Spell* spell : spells) {
-    const bool typical = next != like.end() && *next == spell;
-    next += typical ? 1 : 0;
-    if (!typical || !when->has(spell->steps.first) || !who->has(spell->rank)) {
-      rest.push_back(spell);
-    } else if (drafts.empty() || drafts.back().first_step() != spell->steps.first) {
-      drafts.push_back({{spell}, static_cast<uint32_t>(who->stride), when->stride});
-    } else {
-      drafts.back().members.push_back(spell);
-    }
+  for (const Spell* spell : take(spells, like, fits)) {
+    if (drafts.empty() || drafts.back().first_step() != spell->steps.first)
+      drafts.push_back({{}, who->stride, when->stride});
+    drafts.back().members.push_back(spell);
   }
-  spells = std::move(rest);
   return drafts;
 }
 
@@ -141,28 +130,25 @@ std::vector<Draft> take_sampled_output(Members& spells) {
 // chance.
 std::optional<Draft> take_crowd(Members& spells, size_t crowd_size) {
   if (spells.size() < kLeastSpaced) return std::nullopt;
-  const Members like = typical_among(spells);
-  std::optional<Draft> crowd = spaced_among(like);
-  if (!crowd && like.size() < crowd_size) return std::nullopt;
-  if (!crowd) crowd = {like};
-  Members rest;
-  std::ranges::set_difference(spells, crowd->members, std::back_inserter(rest), {}, &Spell::rank,
-                              &Spell::rank);
-  spells = std::move(rest);
-  return crowd;
+  std::ranges::stable_sort(spells, {}, &Spell::rank);
+  const std::span like = typical_among(spells);
+  const std::optional<Spacing> spacing = spacing_of(like, &Spell::rank);
+  if (!spacing && like.size() < crowd_size) return std::nullopt;
+  const auto fits = [&](const Spell* of) { return !spacing || spacing->has(of->rank); };
+  return Draft{take(spells, like, fits), spacing ? spacing->stride : 0};
 }
 
 // `spells` are of one region and about the same steps. Besides crowds, ranks are joined if they
 // share a host or, where hosts are unknown, follow each other.
 void draft_episodes(const query::Hosts& hosts, Members spells, size_t crowd_size,
                     std::vector<Draft>& drafts) {
-  std::ranges::stable_sort(spells, {}, &Spell::rank);
   while (std::optional<Draft> crowd = take_crowd(spells, crowd_size))
     drafts.push_back(std::move(*crowd));
   const auto host_of = [&](const Spell* of) {
     return hosts.of_rank.empty() ? 0 : hosts.of_rank[of->rank];
   };
-  std::ranges::stable_sort(spells, {}, host_of);
+  std::ranges::stable_sort(spells, {},
+                           [&](const Spell* of) { return std::pair(host_of(of), of->rank); });
   auto first_nearby = std::ssize(drafts);
   const Spell* before = nullptr;
   for (const Spell* spell : spells) {
@@ -177,40 +163,24 @@ void draft_episodes(const query::Hosts& hosts, Members spells, size_t crowd_size
   }
 }
 
-// How many of `spells`, which are by step, start in the median step.
-size_t usual_starts(const Members& spells, StepRange searched) {
-  if (2 * spells.size() < searched.count) return 0;
-  std::vector<size_t> starts(searched.count);
-  for (const Spell* spell : spells) {
-    if (searched.contains(spell->steps.first)) ++starts[spell->steps.first - searched.first];
-  }
-  return quantile(std::move(starts), 0.5);
-}
-
 // `spells` are one region's.
 std::vector<Draft> draft_region(const query::Hosts& hosts, Members& spells, StepRange searched) {
-  std::ranges::stable_sort(spells, {},
-                           [](const Spell* of) { return std::pair(of->steps.first, of->rank); });
+  const auto order = [](const Spell* of) { return std::pair(of->steps.first, of->rank); };
+  std::ranges::sort(spells, {}, order);
   std::vector<Draft> drafts = take_sampled_output(spells);
-  const size_t crowd_size = kCrowd + kCrowdOverChance * usual_starts(spells, searched);
-  std::vector<Members> open;  // Spells that share most of their steps with the first.
-  const auto close_before = [&](uint64_t step) {
-    const auto ended = std::stable_partition(
-        open.begin(), open.end(), [&](const Members& of) { return of[0]->steps.end() > step; });
-    for (Members& members : std::span(ended, open.end()))
-      draft_episodes(hosts, std::move(members), crowd_size, drafts);
-    open.erase(ended, open.end());
-  };
-  uint64_t step = 0;
-  for (const Spell* spell : spells) {
-    if (std::exchange(step, spell->steps.first) != spell->steps.first) close_before(step);
-    const auto same = std::ranges::find_if(open, [&](const Members& of) {
-      const uint64_t shared = std::min(of[0]->steps.end(), spell->steps.end()) - step;
-      return 3 * shared > 2 * std::max(of[0]->steps.count, spell->steps.count);
-    });
-    (same != open.end() ? *same : open.emplace_back()).push_back(spell);
+  std::ranges::sort(spells, {}, order);
+  const size_t crowd_size = kCrowd + kCrowdOverChance * spells.size() / searched.count;
+  for (auto first = spells.begin(); first != spells.end();) {
+    const StepRange steps = (*first)->steps;
+    const auto is_later = [&](const Spell* of) {
+      return 3 * (of->steps.first - steps.first) >= steps.count;
+    };
+    const auto rest = std::stable_partition(
+        first, std::find_if(first, spells.end(), is_later), [&](const Spell* of) {
+          return 3 * of->steps.within(steps).count > 2 * std::max(steps.count, of->steps.count);
+        });
+    draft_episodes(hosts, {std::exchange(first, rest), rest}, crowd_size, drafts);
   }
-  close_before(UINT64_MAX);
   return drafts;
 }
 
@@ -247,33 +217,16 @@ void mark_periods(std::vector<Draft>& drafts, StepRange searched) {
 
 // Without ranks if none is selected.
 Episode episode_of(const Draft& draft, const query::Selection& selection) {
-  Episode episode = {
-      .steps = {}, .ranks = {}, .column = draft.members[0]->column, .period = draft.period};
+  Episode episode;
+  episode.period = draft.period;
   for (const Spell* spell : draft.members) {
     if (!selection.has_rank(spell->rank) || !selection.steps.overlaps(spell->steps)) continue;
+    if (episode.ranks.empty() || spell->excess_ns() > episode.excess_ns())
+      static_cast<Spell&>(episode) = *spell;
     episode.ranks.push_back(spell->rank);
     episode.all_ranks_excess_ns += spell->excess_ns();
-    if (episode.ranks.size() > 1 && spell->excess_ns() <= episode.excess_ns()) continue;
-    episode.steps = spell->steps;
-    episode.worst_rank = spell->rank;
-    episode.ns = spell->ns;
-    episode.usual_ns = spell->usual_ns;
-    episode.elsewhere_ns = spell->elsewhere_ns;
-    episode.exact = spell->exact;
   }
   return episode;
-}
-
-void sort_worst_first(std::vector<Episode>& episodes) {
-  // Sorting keys is several times quicker than moving episodes about.
-  std::vector<std::pair<int64_t, size_t>> order;
-  order.reserve(episodes.size());
-  for (const Episode& episode : episodes) order.emplace_back(-episode.excess_ns(), order.size());
-  std::ranges::sort(order);
-  std::vector<Episode> sorted;
-  sorted.reserve(episodes.size());
-  for (const auto& [key, place] : order) sorted.push_back(std::move(episodes[place]));
-  episodes = std::move(sorted);
 }
 
 }  // namespace
@@ -298,8 +251,11 @@ void list_episodes(const query::Trace& trace, const std::vector<Spell>& spells, 
               .push_back(std::move(episode));
         }
       });
-  sort_worst_first(found.episodes);
-  sort_worst_first(found.periodic);
+  for (std::vector<Episode>* list : {&found.episodes, &found.periodic}) {
+    std::ranges::sort(*list, {}, [](const Episode& of) {
+      return std::tuple(-of.excess_ns(), of.steps.first, of.rank, of.column);
+    });
+  }
 }
 
 }  // namespace laggard::analysis

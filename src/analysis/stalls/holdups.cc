@@ -1,71 +1,66 @@
 #include "analysis/stalls/holdups.h"
 
 #include <algorithm>
-#include <cmath>
 #include <span>
 
 #include "model/quantile.h"
-#include "summary/excursions.h"
 
 namespace laggard::analysis {
 namespace {
 
-// A rank is busy from this share of a tick.
-constexpr double kBusyShare = 0.8;
+// A rank that only lags still ends its steps, and waits at least this long in each.
+constexpr int64_t kLeastWaitNs = 1'000;
 // Under this share of their usual work, ranks are held up. Under this share of a region's time,
 // busy ticks are rare.
 constexpr double kSeldom = 0.25;
+// What a rank does so often within so many ticks is its habit.
+constexpr size_t kHabitTimes = 3;
+constexpr uint64_t kHabitTicks = 32;
 
 // The ranks of one list that were busy. A full list is a chance few of many, and counts as none.
 struct Busy {
-  Busy(const query::Block& block, const Tally& tally)
-      : others_ns(static_cast<double>(tally.sum_ns)) {
-    const auto end = std::ranges::find_if(tally.slowest(), [&](RankValue of) {
-      return static_cast<double>(of.ns) < kBusyShare * static_cast<double>(block.tick_ns);
-    });
+  Busy(const Tally& tally, int64_t whole_ns, uint32_t ranks)
+      : others_ns(static_cast<int64_t>(tally.sum_ns)) {
+    const auto end =
+        std::ranges::find_if(tally.slowest(), [&](RankValue of) { return of.ns < whole_ns; });
     few = end != tally.slowest().end();
     if (few) entries = {tally.slowest().begin(), end};
-    for (const RankValue& entry : entries) others_ns -= static_cast<double>(entry.ns);
+    for (const RankValue& entry : entries) others_ns -= entry.ns;
+    usual_ns = others_ns / (ranks - std::ssize(entries));
   }
 
-  int64_t ns_of(uint32_t rank) const {
-    const auto entry = std::ranges::find(entries, rank, &RankValue::rank);
-    return entry != entries.end() ? entry->ns : 0;
-  }
-  int64_t usual_ns(const query::Block& block) const {
-    return std::llround(others_ns / static_cast<double>(block.shape.tiling.ranks - entries.size()));
-  }
+  bool has(uint32_t rank) const { return std::ranges::count(entries, rank, &RankValue::rank) > 0; }
 
   std::span<const RankValue> entries;
-  double others_ns;
+  int64_t others_ns;
+  int64_t usual_ns;
   bool few;
 };
 
-std::span<const Tick> during(std::span<const Tick> ticks, StepRange steps) {
-  return {std::ranges::lower_bound(ticks, steps.first, {}, &Tick::step),
-          std::ranges::lower_bound(ticks, steps.end(), {}, &Tick::step)};
-}
-
-// How far the rank stood above the others in the median tick.
-int64_t usual_excess_ns(std::span<const Tick> ticks, uint32_t rank) {
-  std::vector<int64_t> excess_ns;
-  for (const Tick& tick : ticks) {
-    const auto busy = std::ranges::find(tick.busy, rank, &Spell::rank);
-    excess_ns.push_back(busy != tick.busy.end() ? busy->excess_ns() : 0);
+// For how many ticks on end the rank is busy there at other times. `holds` are as joined() left
+// them.
+uint64_t habit_of(std::span<const Spell> holds, const Spell& hold) {
+  const StepRange near =
+      widened_by(hold.steps, std::max(kHabitTicks, 2 * kHabitTimes * hold.steps.count));
+  std::vector<uint64_t> lengths(kHabitTimes);
+  for (const int direction : {-1, 1}) {
+    for (size_t i = &hold - holds.data() + direction;
+         i < holds.size() && holds[i].who() == hold.who() && holds[i].steps.overlaps(near);
+         i += direction)
+      lengths.push_back(holds[i].steps.count);
   }
-  return quantile(std::move(excess_ns), 0.5);
+  std::ranges::sort(lengths, std::greater{});
+  return lengths[kHabitTimes - 1];
 }
 
 }  // namespace
 
-Ticks ticks_in(const query::Block& block, const Summary& summary) {
-  const Tallies& tallies = block.shape.widened() ? summary.steps : summary.windows;
-  Ticks found;
-  for (size_t plane = 0; block.cut() == query::Cut::kClock && plane < tallies.planes(); ++plane) {
-    Tick& tick = found.ticks.emplace_back();
-    tick.step = block.times[plane].step;
-    const Busy in_all(block, tallies.total_work(plane));
-    double waits_ns = 1;
+void Holdups::add(const query::Block& block, const Tallies& tallies) {
+  const int64_t whole_ns = static_cast<int64_t>(block.tick_ns) - kLeastWaitNs;
+  for (size_t plane = 0; plane < tallies.planes(); ++plane) {
+    const StepRange tick = {block.times[plane].step, 1};
+    const Busy in_all(tallies.total_work(plane), whole_ns, block.shape.tiling.ranks);
+    double waits_ns = 0;
     std::map<uint32_t, Spell> spells;
     for (size_t region = 0; region < tallies.regions(); ++region) {
       const Tally& tally = tallies.at(plane, region);
@@ -73,74 +68,58 @@ Ticks ticks_in(const query::Block& block, const Summary& summary) {
         waits_ns += static_cast<double>(tally.sum_ns);
         continue;
       }
-      const Busy here(block, tally);
-      RegionTime& time = found.regions[block.columns[region]];
+      const Busy here(tally, whole_ns, block.shape.tiling.ranks);
+      RegionTime& time = regions_[block.columns[region]];
       time.all_ns += static_cast<double>(tally.sum_ns);
-      time.busy_ns += static_cast<double>(tally.sum_ns) - (here.few ? here.others_ns : 0);
+      time.busy_ns += static_cast<double>(tally.sum_ns - (here.few ? here.others_ns : 0));
+      if (tally.max_ns() >= whole_ns) time.busy_ticks.push_back(tick);
+      // Samples may spread a stall over several functions. It is then named after the largest.
       for (const auto& [rank, ns] : tally.slowest()) {
-        // Samples may spread a stall over several functions. It is then named after the largest.
-        const int64_t work_ns = here.ns_of(rank) > 0 ? ns : in_all.ns_of(rank);
-        if (work_ns == 0 || ns <= spells[rank].ns) continue;
-        const int64_t usual_ns = std::min(here.usual_ns(block), ns);
+        if ((!here.has(rank) && !in_all.has(rank)) || ns <= spells[rank].ns) continue;
+        const int64_t usual_ns = std::min(here.usual_ns, ns);
         const int64_t elsewhere_ns =
-            std::max<int64_t>(work_ns - in_all.usual_ns(block) - (ns - usual_ns), 0);
-        spells[rank] = {{tick.step, 1},
-                        rank,
-                        block.columns[region],
-                        ns,
-                        usual_ns,
-                        work_ns > ns ? elsewhere_ns : 0};
+            std::max(whole_ns + kLeastWaitNs - ns - in_all.usual_ns + usual_ns, 0L);
+        spells[rank] = {tick, rank, block.columns[region], ns, usual_ns, elsewhere_ns};
       }
     }
     for (const auto& [rank, spell] : spells) {
-      if (spell.ns > 0) tick.busy.push_back(spell);
+      if (spell.ns > 0) busy_.push_back(spell);
     }
     // Ranks that have finished record nothing, and are not held up.
-    tick.others_share = (in_all.others_ns + 1) / (in_all.others_ns + waits_ns);
+    ticks_[tick.first] = {whole_ns, (in_all.others_ns + 1) / (in_all.others_ns + 1 + waits_ns)};
   }
-  return found;
 }
 
-std::vector<Spell> find_holdups(const Ticks& all, uint32_t ranks) {
-  const std::span<const Tick> ticks = all.ticks;
-  std::vector<double> shares(ticks.size());
-  std::ranges::transform(ticks, shares.begin(), &Tick::others_share);
-  const double held_share = kSeldom * quantile(std::move(shares), 0.75);
-  const auto held = [&](StepRange steps) -> uint64_t {
-    return std::ranges::count_if(during(ticks, steps),
-                                 [&](const Tick& of) { return of.others_share < held_share; });
-  };
-  std::vector<Spell> holds;
-  std::map<std::pair<uint32_t, uint32_t>, double> busy_ns;  // By rank and column.
-  for (const Tick& tick : ticks) {
-    for (const Spell& busy : tick.busy)
-      busy_ns[{busy.rank, busy.column}] += static_cast<double>(busy.ns);
-    holds.insert(holds.end(), tick.busy.begin(), tick.busy.end());
+std::vector<Spell> Holdups::find(uint32_t ranks) {
+  for (auto& [column, time] : regions_) {
+    time.busy_ticks = merged(std::move(time.busy_ticks));
+    std::ranges::sort(time.busy_ticks, std::greater{}, &StepRange::count);
   }
+  std::vector<double> shares(ticks_.size());
+  std::ranges::transform(ticks_, shares.begin(), [](auto& of) { return of.second.others_share; });
+  const double held_share = kSeldom * quantile(std::move(shares), 0.75);
+  const std::vector<Spell> holds = joined(busy_);
   std::vector<Spell> stalls;
-  for (Spell hold : joined(std::move(holds))) {
-    const RegionTime& time = all.regions.at(hold.column);
-    const double own_ns = busy_ns[{hold.rank, hold.column}] - static_cast<double>(hold.ns);
-    const bool in_one = hold.elsewhere_ns < kSeldom * hold.excess_ns();
-    const bool rare = in_one && hold.ratio() >= kSevereRatio &&
-                      time.busy_ns - hold.ns < kSeldom * time.all_ns &&
-                      own_ns < time.all_ns / ranks;
-    // A rank that goes on briefly may only be catching up, above all where the others often wait.
-    const bool brief = hold.steps.count <= kBriefSteps;
-    const bool holds_up =
-        2 * held(hold.steps) > hold.steps.count &&
-        (!brief || (in_one && held(widened_by(hold.steps, 2 * kSideSteps)) <= hold.steps.count));
-    const bool open =
-        hold.steps.first == ticks.front().step || hold.steps.end() > ticks.back().step;
-    if (hold.steps.count == 1 || (open && !brief) || !(rare || holds_up)) continue;
-    // A heavy rank holds the others up all the time.
-    int64_t beside_ns = 0;
-    for (const StepRange side : sides_of(hold.steps))
-      beside_ns = std::max<int64_t>(
-          beside_ns, usual_excess_ns(during(ticks, side), hold.rank) * hold.steps.count);
-    if (hold.excess_ns() < kLikeness * beside_ns) continue;
-    hold.usual_ns += beside_ns;
-    stalls.push_back(hold);
+  for (const Spell& hold : holds) {
+    const auto [first, count] = hold.steps;
+    const bool brief = count <= kBriefSteps;
+    // While a program starts, nothing is usual yet.
+    if (first < ticks_.begin()->first + kSideSteps || (!brief && !ticks_.contains(first + count)))
+      continue;
+    // A stretch of work is up to two ticks longer than those that it fills.
+    const uint64_t habit = habit_of(holds, hold);
+    const uint64_t least = 3 * habit / 2 + 2;
+    const auto& [all_ns, busy_ns, stretches] = regions_.at(hold.column);
+    const bool rare = busy_ns - hold.ns < kSeldom * all_ns;
+    const bool stays = rare && hold.ns >= static_cast<int64_t>(least) * ticks_[first].whole_ns;
+    // A rank that is late may only be doing what all do.
+    const bool common = !rare && 2 * busy_ns > ranks * hold.ns &&
+                        count < 2 * stretches[stretches.size() / 2].count + 2;
+    size_t held = 0;
+    for (uint64_t i = 0; i < count; ++i)
+      held += ticks_[first + i].others_share < held_share ? 1 : 0;
+    if (stays || (!brief && !common && count >= least && 2 * held > count))
+      stalls.emplace_back(hold).usual_ns += (hold.ns - hold.usual_ns) * habit / count;
   }
   return stalls;
 }

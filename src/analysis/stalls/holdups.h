@@ -1,6 +1,6 @@
 // Finds stalls where the clock cut the steps. No rank can take longer than a tick, so there a stall
-// shows as ticks that a rank spends in one region, which it seldom does or while the others have
-// run out of work. Pure functions.
+// shows as ticks that a rank works through without any wait, in a region that seldom takes so long
+// or while the others have run out of work. One object belongs to one thread at a time.
 #pragma once
 
 #include <map>
@@ -12,27 +12,27 @@
 
 namespace laggard::analysis {
 
-struct Tick {
-  uint64_t step = 0;
-  // The ranks that worked nearly all through it. The others' time is their usual.
-  std::vector<Spell> busy;
-  double others_share = 0;  // How much of their time the others worked.
+class Holdups {
+ public:
+  // In any order. The clock must have cut the block, and `tallies` have a plane for each tick.
+  void add(const query::Block& block, const Tallies& tallies);
+  std::vector<Spell> find(uint32_t ranks);
+
+ private:
+  struct Tick {
+    int64_t whole_ns = 0;     // A rank that works so long is busy.
+    double others_share = 0;  // How much of their time the others worked.
+  };
+  // The time of all ranks in one region, and the part of it in which that alone kept them busy.
+  struct RegionTime {
+    double all_ns = 0;
+    double busy_ns = 0;
+    std::vector<StepRange> busy_ticks;
+  };
+
+  std::map<uint64_t, Tick> ticks_;
+  std::map<uint32_t, RegionTime> regions_;  // By column.
+  std::vector<Spell> busy_;                 // The others' time is their usual.
 };
-
-// The time that all ranks spent in one region, and the part of it in which they were busy.
-struct RegionTime {
-  double all_ns = 0;
-  double busy_ns = 0;
-};
-
-struct Ticks {
-  std::vector<Tick> ticks;                 // In order.
-  std::map<uint32_t, RegionTime> regions;  // By column.
-};
-
-// None unless the clock cut the block, and it keeps lists for each tick.
-Ticks ticks_in(const query::Block& block, const Summary& summary);
-
-std::vector<Spell> find_holdups(const Ticks& all, uint32_t ranks);
 
 }  // namespace laggard::analysis

@@ -1,16 +1,14 @@
 #include "analysis/stalls/spell.h"
 
-#include <tuple>
-
 namespace laggard::analysis {
 
 std::vector<Spell> joined(std::vector<Spell> spells) {
   std::ranges::sort(spells, {},
-                    [](const Spell& of) { return std::tie(of.rank, of.column, of.steps.first); });
+                    [](const Spell& of) { return std::pair(of.who(), of.steps.first); });
   std::vector<Spell> wholes;
   for (const Spell& spell : spells) {
-    if (wholes.empty() || wholes.back().rank != spell.rank ||
-        wholes.back().column != spell.column || wholes.back().steps.end() != spell.steps.first) {
+    if (wholes.empty() || wholes.back().who() != spell.who() ||
+        wholes.back().steps.end() != spell.steps.first) {
       wholes.push_back(spell);
       continue;
     }
@@ -19,6 +17,7 @@ std::vector<Spell> joined(std::vector<Spell> spells) {
     whole.ns += spell.ns;
     whole.usual_ns += spell.usual_ns;
     whole.elsewhere_ns += spell.elsewhere_ns;
+    whole.exact &= spell.exact;
   }
   return wholes;
 }

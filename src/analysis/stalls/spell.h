@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <utility>
 #include <vector>
 
 #include "model/range.h"
@@ -42,6 +43,7 @@ struct Spell {
   int64_t elsewhere_ns = 0;
   bool exact = true;  // Whether `ns` is.
 
+  std::pair<uint32_t, uint32_t> who() const { return {rank, column}; }
   int64_t excess_ns() const { return ns - usual_ns + elsewhere_ns; }
   double ratio() const { return static_cast<double>(ns) / static_cast<double>(usual_ns + 1); }
   // Regions, or ranks, that were slowed by one cause have about the same ratio.
@@ -54,7 +56,7 @@ struct Spell {
   }
 };
 
-// Joins the spells of one rank and region that follow each other.
+// Joins the spells of one rank and region that follow each other, and sorts them by those.
 std::vector<Spell> joined(std::vector<Spell> spells);
 
 }  // namespace laggard::analysis

@@ -1,12 +1,10 @@
 #include "analysis/stalls/stragglers.h"
 
 #include <algorithm>
-#include <tuple>
+#include <cmath>
 
 #include "analysis/stalls/decoded_levels.h"
 #include "analysis/stalls/episodes.h"
-#include "analysis/stalls/value_search.h"
-#include "model/error.h"
 #include "query/block_reader.h"
 #include "query/parallel.h"
 #include "summary/excursions.h"
@@ -34,14 +32,10 @@ Range<size_t> blocks_around(const query::Trace& trace, StepRange steps) {
   return trace.blocks(all);
 }
 
-// Of two accounts of one event, the longer is better unless it only adds steps without excess, as
-// a widened window does.
-bool is_better(const Spell& a, const Spell& b) {
-  if (a.steps.count == b.steps.count)
-    return a.column == b.column ? a.exact && !b.exact : a.excess_ns() > b.excess_ns();
-  if (a.steps.count < b.steps.count) return !is_better(b, a);
-  return kLikeness * a.per_step(a.excess_ns()) >= b.per_step(b.excess_ns()) ||
-         a.excess_ns() >= kLikeness * b.excess_ns();
+// Of two accounts of one event, the one with more excess is better, unless it takes many more steps
+// for that, as a widened window does.
+double worth_of(const Spell& spell) {
+  return spell.excess_ns() * (spell.exact ? kLeastRise : 1) / std::pow(spell.steps.count, 0.25);
 }
 
 std::vector<Spell> without_repeats(std::vector<Spell> spells) {
@@ -56,7 +50,8 @@ std::vector<Spell> without_repeats(std::vector<Spell> spells) {
       const bool same = spells[i].column == spells[j].column ||
                         (spells[i].elsewhere_ns + spells[j].elsewhere_ns > 0 &&
                          spells[i].has_ratio_like(spells[j]));
-      if (same && spells[j].ns > 0) spells[is_better(spells[j], spells[i]) ? i : j].ns = 0;
+      if (same && spells[j].ns > 0)
+        spells[worth_of(spells[j]) > worth_of(spells[i]) ? i : j].ns = 0;
     }
     if (spells[i].ns > 0) kept.push_back(spells[i]);
   }
@@ -74,23 +69,6 @@ StragglerSearch::StragglerSearch(const query::Trace& trace, query::Selection sel
       digests_(trace, blocks_around(trace, selection_.steps)),
       whole_(values_in(trace, digests_.blocks()) <= most_values) {
   selection_.steps = selection_.steps.within({0, trace.steps()});
-}
-
-void StragglerSearch::read_the_rest(std::vector<Unreadable>& unreadable) {
-  const Range<size_t> blocks = digests_.blocks();
-  std::vector<std::optional<std::string>> complaints(blocks.count);
-  query::parallel_for(blocks.count, [&](size_t i) {
-    try {
-      if (!digests_.has(blocks.first + i))
-        add(blocks.first + i, query::read_summary(trace_, blocks.first + i));
-    } catch (const Error& error) {
-      complaints[i] = error.what();
-    }
-  });
-  for (size_t block = blocks.first; const std::optional<std::string>& complaint : complaints) {
-    if (complaint) unreadable.push_back({trace_.block(block).steps(), *complaint});
-    ++block;
-  }
 }
 
 // The best leads that the allowance covers. A selection of a few blocks is its own lead.
@@ -122,35 +100,35 @@ Stragglers StragglerSearch::finish() && {
   Stragglers found;
   const Range<size_t> blocks = digests_.blocks();
   if (blocks.count == 0) return found;
-  read_the_rest(found.unreadable);
+  Damage damage;
+  query::parallel_for(blocks.count, [&](size_t i) {
+    const size_t block = blocks.first + i;
+    if (!digests_.has(block))
+      damage.attempt(block, [&] { add(block, query::read_summary(trace_, block)); });
+  });
   const std::vector<Chapter> chapters = choose_chapters();
   const auto is_searched = [&](StepRange steps) {
     return whole_ || std::ranges::any_of(
                          chapters, [&](const Chapter& of) { return of.steps.overlaps(steps); });
   };
   const std::vector<Spell> stored = digests_.spells();
-  std::vector<Spell> spells = search_values(trace_, chapters, selection_, stored, found.unreadable);
+  std::vector<Spell> spells = search_values(trace_, chapters, selection_, stored, damage);
   std::ranges::copy_if(stored, std::back_inserter(spells), [&](const Spell& of) {
-    return !is_searched({of.steps.first, 1}) && digests_.uphold(of);
+    return !is_searched({of.steps.first, 1});
   });
-  std::ranges::copy(find_holdups(digests_.ticks(), trace_.ranks()), std::back_inserter(spells));
+  std::ranges::copy(digests_.holdups(), std::back_inserter(spells));
   list_episodes(trace_, without_repeats(std::move(spells)), steps_of(trace_, blocks), selection_,
                 found);
 
   for (size_t index = blocks.first; index < blocks.end(); ++index) {
     const query::Block& block = trace_.block(index);
-    if (!digests_.has(index) || !block.steps().overlaps(selection_.steps)) continue;
-    if (!is_searched(block.steps()) && !planes_in(block).empty())
+    if (!block.steps().overlaps(selection_.steps)) continue;
+    if (damage.complaints.contains(index))
+      found.unreadable.push_back({block.steps(), damage.complaints[index]});
+    if (digests_.has(index) && !is_searched(block.steps()) && !planes_in(block).empty())
       found.unsearched_steps += block.shape.saved_steps();
     if (digests_.is_overfull(index)) found.overfull_steps += block.shape.saved_steps();
   }
-  std::vector<Unreadable>& unreadable = found.unreadable;
-  std::erase_if(unreadable,
-                [&](const Unreadable& of) { return !of.steps.overlaps(selection_.steps); });
-  std::ranges::sort(unreadable, {},
-                    [](const Unreadable& of) { return std::tie(of.steps.first, of.complaint); });
-  const auto same = [](const Unreadable& a, const Unreadable& b) { return a.steps == b.steps; };
-  unreadable.erase(std::unique(unreadable.begin(), unreadable.end(), same), unreadable.end());
   return found;
 }
 

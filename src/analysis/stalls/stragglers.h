@@ -19,21 +19,14 @@
 
 namespace laggard::analysis {
 
-struct Episode {  // NOLINT(bugprone-exception-escape): moving a small_vector does not throw.
-  StepRange steps;
+// The spell is that of the rank that was hit worst. Ranks stall side by side, so its excess is the
+// most by which the episode can have delayed the run.
+struct Episode
+    : Spell {  // NOLINT(bugprone-exception-escape): moving a small_vector does not throw.
   boost::container::small_vector<uint32_t, 2> ranks;  // Rising.
-  size_t column = 0;
-  // The steps and these are of the rank that was hit worst. Ranks stall side by side, so this
-  // excess is the most by which the episode can have delayed the run.
-  uint32_t worst_rank = 0;
-  int64_t ns = 0;
-  int64_t usual_ns = 0;
-  int64_t elsewhere_ns = 0;
-  bool exact = true;  // Whether `ns` is. The others are always estimates.
   int64_t all_ranks_excess_ns = 0;
   uint64_t period = 0;  // The steps from one recurrence to the next, if it is periodic.
 
-  int64_t excess_ns() const { return ns - usual_ns + elsewhere_ns; }
   std::span<const uint32_t> rank_span() const { return {ranks.data(), ranks.size()}; }
 };
 
@@ -69,7 +62,6 @@ class StragglerSearch {
   Stragglers finish() &&;
 
  private:
-  void read_the_rest(std::vector<Unreadable>& unreadable);
   std::vector<Chapter> choose_chapters() const;
 
   const query::Trace& trace_;

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <set>
 
 #include "model/text.h"
 #include "support/summaries.h"
@@ -42,7 +43,7 @@ std::vector<Episode> episodes_of(const Grid& grid, const query::BlockOptions& op
   for (const Episode& episode : episodes) {
     int64_t ns = 0;
     for (uint64_t step = episode.steps.first; step < episode.steps.end(); ++step)
-      ns += grid.line(step, episode.column)[episode.worst_rank];
+      ns += grid.line(step, episode.column)[episode.rank];
     EXPECT_NEAR(episode.ns, ns, episode.exact ? 0 : 0.1 * ns);
   }
   return episodes;
@@ -77,6 +78,43 @@ TEST(Stragglers, LongMildSpellsAreListedWherever) {
       EXPECT_THAT(episodes_of(grid), ElementsAre(is(steps, {9, 1})));
     }
   }
+}
+
+TEST(Stragglers, ALongSpellThatBeginsInsideAWidenedWindowIsListedWhole) {
+  for (const StepRange steps : {StepRange{91, 106}, {83, 100}, {94, 70}}) {
+    Grid grid = Model{.ranks = 64, .steps = 320, .spread = 0.01}.grid();
+    slow_down(grid, steps, {9, 1}, {1, 1}, 9);
+    const std::vector<Episode> found = episodes_of(grid, {.window_steps = 16});
+    ASSERT_EQ(found.size(), 1U);
+    EXPECT_GE(found[0].steps.within(steps).count + 2, steps.count);
+    EXPECT_NEAR(found[0].excess_ns(), 8 * 60e6 * steps.count, 60e6 * steps.count);
+  }
+}
+
+TEST(Stragglers, OneInASmallRegionIsListedOnAnyBudget) {
+  Grid grid = kCalm.grid();
+  for (const size_t step : {20, 63, 64, 100})
+    slow_down(grid, {step, 1}, {static_cast<uint32_t>(step), 1}, {5, 1}, 3);
+  const auto listed = [&](const query::BlockOptions& options) {
+    std::set<std::pair<uint64_t, int64_t>> figures;
+    for (const Episode& of : episodes_of(grid, options)) figures.emplace(of.steps.first, of.ns);
+    return figures;
+  };
+  const auto summed = listed({.window_steps = 8});
+  EXPECT_EQ(summed.size(), 4U);
+  EXPECT_EQ(listed({.window_steps = 8, .work_steps = true}), summed);
+  EXPECT_EQ(listed({}), summed);
+}
+
+TEST(Stragglers, LoadInARegionThatSkipsStepsIsNotCutIntoStalls) {
+  Grid grid = Model{.ranks = 64, .steps = 256, .spread = 0.01}.grid();
+  for (size_t step = 0; step < 256; ++step) {
+    if (step % 4 != 0) slow_down(grid, {step, 1}, {0, 64}, {1, 1}, 0);
+  }
+  slow_down(grid, {100, 156}, {9, 1}, {1, 1}, 3);
+  slow_down(grid, {40, 1}, {20, 1}, {1, 1}, 3);
+  for (const double most_values : {kUsualSearchValues, kStoredOnly})
+    EXPECT_THAT(episodes_of(grid, {}, most_values), ElementsAre(is({40, 1}, {20, 1})));
 }
 
 TEST(Stragglers, ACrowdIsListedWholeThoughItFillsTilesAndTheBlocksRoom) {
@@ -340,22 +378,42 @@ TEST(Stragglers, ARankThatIsBusyInEveryTickIsNone) {
   EXPECT_THAT(episodes_of(grid, {.tick_ns = 100'000'000}), IsEmpty());
 }
 
+// The ranks work so long in each of those ticks of 100 ms, and wait for the rest.
+void fill(Grid& grid, StepRange ticks, RankRange ranks, double work_ms, size_t region = 1) {
+  for (size_t tick = ticks.first; tick < ticks.end(); ++tick) {
+    for (uint32_t rank = ranks.first; rank < ranks.end(); ++rank) {
+      grid.line(tick, 1)[rank] = 0;
+      grid.line(tick, region)[rank] = std::llround(work_ms * 1e6);
+      grid.line(tick, Model::kWait)[rank] = 100'000'000 - std::llround(work_ms * 1e6);
+    }
+  }
+}
+
 TEST(Stragglers, InTicksAStallIsFoundThoughMostRanksGoOn) {
   Grid grid(300, 7, {0, 64});
-  const auto fill = [&](StepRange ticks, RankRange ranks, int64_t work_ms) {
-    for (size_t tick = ticks.first; tick < ticks.end(); ++tick) {
-      for (uint32_t rank = ranks.first; rank < ranks.end(); ++rank) {
-        grid.line(tick, 1)[rank] = work_ms * 1'000'000;
-        grid.line(tick, Model::kWait)[rank] = (100 - work_ms) * 1'000'000;
-      }
-    }
-  };
-  fill({0, 300}, {0, 64}, 30);
-  for (uint64_t tick = 1; tick < 290; tick += 5) fill({tick, 2}, {40, 1}, 100);  // It is heavy.
-  fill({150, 3}, {11, 1}, 100);
+  fill(grid, {0, 300}, {0, 64}, 30);
+  for (uint64_t tick = 1; tick < 290; tick += 5)
+    fill(grid, {tick, 2}, {40, 1}, 100);  // It is heavy.
+  fill(grid, {150, 3}, {11, 1}, 100);
   const std::vector<Episode> found = episodes_of(grid, {.tick_ns = 100'000'000});
   ASSERT_THAT(found, ElementsAre(is({150, 3}, {11, 1})));
   EXPECT_EQ(found[0].excess_ns(), 210'000'000);
+}
+
+TEST(Stragglers, InTicksStartingUpAndCatchingUpAreNone) {
+  Grid grid(300, 7, {0, 64});
+  fill(grid, {0, 300}, {0, 64}, 60);
+  const auto work_alone = [&](StepRange ticks, double work_ms, size_t region) {
+    fill(grid, ticks, {0, 64}, 0);
+    fill(grid, ticks, {11, 1}, work_ms, region);
+  };
+  work_alone({1, 5}, 100, 1);
+  work_alone({50, 10}, 99.9, 1);  // It still ends steps.
+  fill(grid, {100, 10}, {0, 64}, 100, 2);
+  fill(grid, {200, 10}, {0, 11}, 100, 2);
+  work_alone({210, 10}, 100, 2);  // It is late for what the others did.
+  work_alone({250, 10}, 100, 1);
+  EXPECT_THAT(episodes_of(grid, {.tick_ns = 100'000'000}), ElementsAre(is({250, 10}, {11, 1})));
 }
 
 TEST(Stragglers, InTicksAStallMayBeSpreadOverRegions) {

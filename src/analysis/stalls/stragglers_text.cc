@@ -26,7 +26,7 @@ std::string hosts_text(const query::Hosts& hosts, const Episode& episode) {
   std::set<uint32_t> places;
   for (const uint32_t rank : episode.ranks) places.insert(hosts.of_rank[rank]);
   return places.size() > 1 ? count_text(places.size(), "host")
-                           : printable(hosts.name_of(episode.worst_rank));
+                           : printable(hosts.name_of(episode.rank));
 }
 
 std::string region_text(const query::Trace& trace, const Episode& episode) {
@@ -103,9 +103,9 @@ std::string to_json_line(const query::Trace& trace, const Episode& episode) {
       R"("end_unix_ms":{}{}{}{}}})"
       "\n",
       episode.steps.first, episode.steps.count, fmt::join(episode.ranks, ","),
-      query::json_string(trace.regions()[episode.column].name), episode.excess_ns(),
-      episode.worst_rank, episode.ns, episode.exact, episode.usual_ns, episode.elsewhere_ns,
-      episode.all_ranks_excess_ns, query::json_string(trace.hosts().name_of(episode.worst_rank)),
+      query::json_string(trace.regions()[episode.column].name), episode.excess_ns(), episode.rank,
+      episode.ns, episode.exact, episode.usual_ns, episode.elsewhere_ns,
+      episode.all_ranks_excess_ns, query::json_string(trace.hosts().name_of(episode.rank)),
       time.label, time.end_unix_ms,
       episode.period != 0 ? fmt::format(R"(,"period":{})", episode.period) : "",
       is_ongoing(trace, episode) ? R"(,"ongoing":true)" : "",

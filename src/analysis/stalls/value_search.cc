@@ -17,39 +17,54 @@ constexpr size_t kMostLevels = size_t{96} << 20;  // Held at once.
 constexpr size_t kValuesPerJump = 12;
 // A threefold stall may decode as little more than this.
 constexpr double kDecodedSevereRatio = 2;
+// A time that may be off by more than this share is not worth giving.
+constexpr double kMostErrorShare = 0.2;
 
 // One group's levels in one chapter.
 class GroupSearch {
  public:
-  GroupSearch(const WindowPlanes& planes, const DecodedLevels& levels, StepRange steps)
-      : planes_(planes), levels_(levels), steps_(steps), swells_(levels.columns.size()) {}
+  GroupSearch(std::span<const Plane> planes, bool grouped, const DecodedLevels& levels,
+              StepRange steps)
+      : planes_(planes),
+        grouped_(grouped),
+        levels_(levels),
+        steps_(steps),
+        swells_(levels.columns.size()) {}
 
-  std::vector<Spell> find(std::span<const Spell> stored) {
-    std::vector<Spell> spells;
+  void find(std::span<const Spell> stored, std::vector<Spell>& spells) {
     for (const Excursion& excursion : find_excursions()) add_spells(excursion, spells);
     for (Spell spell : stored) {
       if (steps_.contains(spell.steps.first) &&
-          std::ranges::binary_search(levels_.ranks, spell.rank) && !is_left_to_reader(spell) &&
-          is_stall(spell, true))
+          std::ranges::binary_search(levels_.ranks, spell.rank) && stands(spell))
         spells.push_back(spell);
     }
-    return spells;
   }
 
  private:
-  // The median of a rank's values beside a spell, and of their error bounds.
+  // What a rank took beside a spell, and the error bound of that.
   struct Side {
     double ns = 0;
     double error_ns = 0;
     size_t farthest = 0;
   };
 
+  Range<size_t> planes_of(StepRange steps) const {
+    const auto place = [&](uint64_t step) -> size_t {
+      return std::ranges::lower_bound(planes_, step + 1, {},
+                                      [](auto& of) { return of.steps.end(); }) -
+             planes_.begin();
+    };
+    return {place(steps.first), place(steps.end() - 1) + 1 - place(steps.first)};
+  }
+
   std::vector<Excursion> find_excursions() const {
     const auto work_ns = [&](size_t column, size_t plane, size_t place) {
       return levels_.ns(column, plane, place);
     };
-    const ExcursionFinder fresh({planes_.size(), levels_.ranks.size(), levels_.columns.size(),
-                                 work_ns, true, kValuesPerJump, kDecodedSevereRatio, true});
+    const ExcursionFinder fresh(
+        {planes_.size(), levels_.ranks.size(), levels_.columns.size(), work_ns, true,
+         kValuesPerJump, kDecodedSevereRatio, true,
+         planes_.size() > 0 && planes_[planes_.size() / 2].steps.count > 1});
     ExcursionFinder all = fresh;
     query::parallel_in_order(
         levels_.columns.size(),
@@ -62,93 +77,114 @@ class GroupSearch {
     return std::move(all).finish();
   }
 
+  // A spell seldom starts or ends with a widened window. The one beside it is a part of it, if it
+  // holds more of the excess than two steps do.
+  Range<size_t> planes_with_ends(const Excursion& of) const {
+    const auto is_part = [&](size_t plane) {
+      if (plane >= planes_.size() || planes_[plane].steps.count <= 2) return false;
+      const double over_ns = levels_.ns(of.region, plane, of.rank) - of.usual_ns / of.planes.count;
+      return over_ns * planes_[plane].steps.count > 2 * (of.ns - of.usual_ns) / of.planes.count;
+    };
+    const size_t first = of.planes.first - is_part(of.planes.first - 1UL);
+    return {first, of.planes.end() + is_part(of.planes.end()) - first};
+  }
+
   // One for each run of steps without a gap.
   void add_spells(const Excursion& excursion, std::vector<Spell>& spells) {
-    if (!steps_.contains(planes_.steps(excursion.planes.first).first)) return;
-    for (size_t plane = excursion.planes.first; plane < excursion.planes.end();) {
-      Spell spell = {
-          {planes_.steps(plane).first, 0}, levels_.ranks[excursion.rank], excursion.region};
-      for (; plane < excursion.planes.end() && planes_.steps(plane).first == spell.steps.end();
-           ++plane) {
-        const auto count = static_cast<double>(planes_.steps(plane).count);
-        const std::optional<int64_t> exact_ns = planes_.exact_ns(plane, spell.column, spell.rank);
-        spell.steps.count += planes_.steps(plane).count;
-        spell.exact &= exact_ns.has_value();
-        spell.ns += exact_ns.value_or(
-            std::llround(count * levels_.ns(spell.column, plane, excursion.rank)));
-        spell.usual_ns +=
-            std::llround(count * excursion.usual_of_plane[plane - excursion.planes.first]);
-        spell.elsewhere_ns += std::llround(count * excursion.elsewhere_ns / excursion.planes.count);
-      }
-      if (is_stall(spell, false)) spells.push_back(spell);
+    if (!steps_.contains(planes_[excursion.planes.first].steps.first)) return;
+    const Range<size_t> planes = planes_with_ends(excursion);
+    std::vector<Spell> parts;
+    for (size_t plane = planes.first; plane < planes.end(); ++plane) {
+      const StepRange steps = planes_[plane].steps;
+      const uint32_t rank = levels_.ranks[excursion.rank];
+      const std::optional<int64_t> exact_ns = planes_[plane].exact_ns(excursion.region, rank);
+      const auto sum = [&](double ns) { return std::llround(ns * steps.count); };
+      const size_t own =
+          std::clamp<size_t>(plane, excursion.planes.first, excursion.planes.end() - 1);
+      parts.push_back({steps, rank, excursion.region,
+                       exact_ns.value_or(sum(levels_.ns(excursion.region, plane, excursion.rank))),
+                       sum(excursion.usual_of_plane[own - excursion.planes.first]),
+                       sum(excursion.elsewhere_ns / planes.count), exact_ns.has_value()});
+    }
+    for (Spell& spell : joined(std::move(parts))) {
+      if (is_stall(spell)) spells.push_back(spell);
     }
   }
 
-  // The writer sees no other block, so it is unsure at its edges. It also
-  // knows no groups, and in format 1 no unequal steps: there the values decide if they can.
-  bool is_left_to_reader(Spell spell) {
-    const Range<size_t> planes = planes_.planes_of(spell.steps);
-    if (planes.count == 0) return true;
-    const query::Block& block = planes_.block(planes.first);
-    const bool at_edge = spell.steps.first == block.steps().first ||
-                         spell.steps.end() == planes_.block(planes.end() - 1).steps().end();
-    if (at_edge && (spell.steps.count > kBriefSteps || spell.ratio() < kSevereRatio)) return true;
-    spell.exact = false;
-    return (planes_.trace().groups().size() > 1 || block.shape.codec_version == 1) &&
-           block.shape.has_work_steps() && is_stall(spell, false);
+  // The writer's spell does, unless the rank surely took longer beside it than the writer thought.
+  // But it knows no groups, and in format 1 no unequal steps. There the values decide if they can.
+  bool stands(Spell& spell) {
+    const Range<size_t> planes = planes_of(spell.steps);
+    if (planes.end() > planes_.size()) return false;
+    const BlockShape& shape = planes_[planes.first].reader->block().shape;
+    Spell decoded = spell;
+    decoded.exact = false;
+    if ((grouped_ || shape.codec_version == 1) && shape.has_work_steps() && is_stall(decoded))
+      return false;
+    const auto refutes = [&](int direction) {
+      const std::optional<Side> side = side_of(spell, planes, direction);
+      return side && side->ns - side->error_ns > kLeastRise * spell.per_step(spell.usual_ns);
+    };
+    return !(refutes(-1) || refutes(1)) || is_stall(spell);
   }
 
-  // Also raises the spell's usual time to what its rank took on the slower side of it. One that
-  // was `stored` rests on exact values. Any other must hold even if each value is at its bound.
-  bool is_stall(Spell& spell, bool stored) {
-    const Range<size_t> planes = planes_.planes_of(spell.steps);
-    if (levels_.columns[spell.column].empty()) return false;
+  // Whether it holds even if each value is at its bound. Also raises its usual time to what its
+  // rank took on the slower side of it.
+  bool is_stall(Spell& spell) {
+    const Range<size_t> planes = planes_of(spell.steps);
     const auto steps = static_cast<double>(spell.steps.count);
     const bool brief = spell.steps.count <= kBriefSteps;
-    double beside_ns = 0;
-    double error_ns = 0;
+    double side_error_ns = 0;
     double swell_ns = INFINITY;
     for (const int direction : {-1, 1}) {
       const std::optional<Side> side = side_of(spell, planes, direction);
       if (!side && !brief) return false;
       if (!side) continue;
-      beside_ns = std::max(beside_ns, side->ns);
-      error_ns = std::max(error_ns, side->error_ns * steps);
+      spell.usual_ns = std::max<int64_t>(spell.usual_ns, std::llround(side->ns * steps));
+      side_error_ns = std::max(side_error_ns, side->error_ns * steps);
       if (!brief) swell_ns = std::min(swell_ns, swell_at(spell.column, side->farthest));
     }
+    double error_ns = 0;
     for (size_t plane = planes.first; plane < planes.end() && !spell.exact; ++plane)
-      error_ns += planes_.error_ns(plane, spell.column, spell.rank) * planes_.steps(plane).count;
-    spell.usual_ns = std::max<int64_t>(spell.usual_ns, std::llround(beside_ns * steps));
-    return spell.ns - (stored ? 0 : error_ns) >= kLeastRise * spell.usual_ns &&
+      error_ns += planes_[plane].error_ns(spell.column, spell.rank) * planes_[plane].steps.count;
+    const auto rise_ns = static_cast<double>(spell.ns - spell.usual_ns);
+    // A window's mean hides how its steps wander.
+    const double least = planes_[planes.first].steps.count > 1 ? kLikeness : kLeastRise;
+    return spell.ns - error_ns - side_error_ns >= least * spell.usual_ns &&
+           error_ns <= kMostErrorShare * spell.ns &&
            (spell.steps.count <= kLongestStallSteps || planes.count <= kBriefSteps) &&
-           (brief || spell.per_step(spell.ns - spell.usual_ns) >= kLikeness * swell_ns);
+           (brief || rise_ns >= kLikeness * swell_ns * steps);
   }
 
   // From the nearest planes in which the region ran.
   std::optional<Side> side_of(const Spell& spell, Range<size_t> planes, int direction) const {
     const size_t place =
         std::ranges::lower_bound(levels_.ranks, spell.rank) - levels_.ranks.begin();
-    const size_t edge = direction < 0 ? planes.first : planes.end() - 1;
-    std::vector<double> values_ns;
-    std::vector<double> errors_ns;
-    size_t farthest = edge;
-    for (size_t plane = edge + direction; plane < planes_.size() && values_ns.size() < kSideSteps;
-         plane += direction) {
-      if (!planes_.ran(plane, spell.column)) continue;
-      values_ns.push_back(levels_.ns(spell.column, plane, place));
-      errors_ns.push_back(planes_.error_ns(plane, spell.column, spell.rank));
-      farthest = plane;
+    std::vector<Side> near;
+    for (size_t plane = direction < 0 ? planes.first - 1 : planes.end();
+         plane < planes_.size() && near.size() < kSideSteps; plane += direction) {
+      if (planes_[plane].tally(spell.column).sum_ns == 0) continue;
+      near.push_back({levels_.ns(spell.column, plane, place),
+                      planes_[plane].error_ns(spell.column, spell.rank), plane});
     }
-    if (values_ns.empty()) return std::nullopt;
-    return Side{quantile(std::move(values_ns), 0.6), quantile(std::move(errors_ns), 0.5), farthest};
+    // The run may end within a widened window.
+    if (near.empty() || (near.size() == 1 && planes_[near[0].farthest].steps.count > 1))
+      return std::nullopt;
+    const size_t farthest = near.back().farthest;
+    std::ranges::sort(near, std::greater{}, &Side::ns);
+    // Beside a long spell, three high steps of eight say that it has not fallen back.
+    const size_t higher = spell.steps.count > kBriefSteps ? 2 : 3;
+    const Side& side = near[std::min(higher, (near.size() - 1) / 2)];
+    return Side{side.ns, side.error_ns, farthest};
   }
 
   double swell_at(size_t column, size_t plane) {
     if (swells_[column].empty()) swells_[column] = levels_.swells_ns(column, kBriefSteps);
-    return swells_[column][std::min(plane / kBriefSteps, swells_[column].size() - 1)];
+    return swells_[column][plane / kBriefSteps];
   }
 
-  const WindowPlanes& planes_;
+  std::span<const Plane> planes_;
+  bool grouped_;  // The run has other groups.
   const DecodedLevels& levels_;
   StepRange steps_;
   std::vector<std::vector<double>> swells_;  // By column. Each is worked out when first needed.
@@ -192,18 +228,15 @@ std::vector<Chapter> chapters_of(const query::Trace& trace, StepRange steps) {
 
 std::vector<Spell> search_values(const query::Trace& trace, std::span<const Chapter> chapters,
                                  const query::Selection& selection, std::span<const Spell> stored,
-                                 std::vector<Unreadable>& unreadable) {
-  struct Found {
-    std::vector<Spell> spells;
-    std::vector<Unreadable> unreadable;
-  };
+                                 Damage& damage) {
   const auto search = [&](size_t index) {
-    Found found;
-    const WindowPlanes planes(trace, trace.blocks(chapters[index].seen), found.unreadable);
+    std::vector<Spell> found;
+    const std::vector<Plane> planes =
+        open_planes(trace, trace.blocks(chapters[index].seen), damage);
     for (const std::vector<uint32_t>& tiles : tile_sets(trace, planes.size(), selection)) {
-      for (const DecodedLevels& group : decode_levels(planes, tiles, found.unreadable))
-        std::ranges::copy(GroupSearch(planes, group, chapters[index].steps).find(stored),
-                          std::back_inserter(found.spells));
+      for (const DecodedLevels& group : decode_levels(trace, planes, tiles, damage))
+        GroupSearch(planes, trace.groups().size() > 1, group, chapters[index].steps)
+            .find(stored, found);
     }
     return found;
   };
@@ -211,10 +244,7 @@ std::vector<Spell> search_values(const query::Trace& trace, std::span<const Chap
   std::vector<Spell> spells;
   query::parallel_in_order(
       chapters.size(), search,
-      [&](size_t, const Found& found) {
-        std::ranges::copy(found.spells, std::back_inserter(spells));
-        std::ranges::copy(found.unreadable, std::back_inserter(unreadable));
-      },
+      [&](size_t, const auto& found) { std::ranges::copy(found, std::back_inserter(spells)); },
       std::clamp<size_t>(kMostLevels / chapter_levels, 1, query::worker_count()));
   return spells;
 }

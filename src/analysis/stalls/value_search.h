@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "analysis/series/coverage.h"
+#include "analysis/stalls/damage.h"
 #include "analysis/stalls/spell.h"
 #include "query/selection.h"
 
@@ -24,6 +24,6 @@ std::vector<Chapter> chapters_of(const query::Trace& trace, StepRange steps);
 // values bear out, and others that the error bounds cannot explain. The two kinds may overlap.
 std::vector<Spell> search_values(const query::Trace& trace, std::span<const Chapter> chapters,
                                  const query::Selection& selection, std::span<const Spell> stored,
-                                 std::vector<Unreadable>& unreadable);
+                                 Damage& damage);
 
 }  // namespace laggard::analysis
