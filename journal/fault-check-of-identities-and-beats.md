@@ -70,8 +70,7 @@ never heard them. Load is not the cause: the delayed blocks took under 30 ms to 
 | A store and all eight, which had gathered there after an earlier loss | 15.2 to 15.5 s. Release 1.1 took 12.3 and 15.5 s |
 
 In the last case no aggregator stands by on another host. No step was lost. The first probe closed a block every 1.6 s and saw
-4.3 s at most; it took blocks of 0.4 s to meet the worst moment. This is not mended, and [running](../docs/running.md#when-something-fails)
-now states the pause. Moving all of a host's roles at once, or telling a new root who is known to be lost, might remove the second one.
+4.3 s at most; it took blocks of 0.4 s to meet the worst moment. It was [mended later](moving-roles.md).
 
 **Three calls slept once each.** They were in three unrelated probes within 3 s, and two of them within 0.4 ms. That points to the
 machine, whose kernel was compacting memory from time to time, as in [an earlier check](fault-check-of-run.md). The probe did not
