@@ -55,24 +55,26 @@ class Fixes:
             if finding["title"] == "Lasting differences":
                 levels = (load * noise).mean(0) + 1
                 load = load * levels.mean() / levels
-            elif finding["ranks"]:
+            elif finding["ranks"] and (finding["claim"] or finding["kind"] != "stalls"):
                 ranks, peers = finding["ranks"], np.setdiff1d(np.arange(program.ranks), finding["ranks"])
                 load[:, ranks] = np.minimum(load[:, ranks], np.median(load[:, peers], 1, keepdims=True))
                 noise[:, ranks] = np.roll(noise[:, np.resize(peers, len(ranks))], 1, 0)
             elif finding["kind"] == "stalls":
-                load = without_spikes(load * noise, first_duration(finding["text"])) / noise
+                ranks = finding["ranks"] or slice(None)
+                load[:, ranks] = (without_spikes(load * noise, first_duration(finding["text"])) / noise)[:, ranks]
             elif finding["kind"] == "slowdown":
-                load = load * np.minimum(self.usual(finding, steps, column) / (np.median(load, 1) + 1), 1)[:, None]
+                load = load * np.minimum(self.usual(finding, steps, column) / (load.mean(1) + 1), 1)[:, None]
             elif finding["title"] == "Uneven steps":
                 load, noise = (load * noise).mean(1, keepdims=True), np.ones_like(noise)
             elif finding["kind"] != "turns":
-                delays = np.minimum((program.delays * truth.lingering)[steps, :, column], load)
+                taken = (program.load * truth.lingering)[steps, :, column] - load
+                delays = np.clip((program.delays * truth.lingering)[steps, :, column] - np.maximum(taken, 0), 0, load)
                 load = (load - delays).mean(1, keepdims=True) + delays
             self.load[steps, :, column], self.noise[steps, :, column] = load, noise
 
     def usual(self, finding: Record, steps: Array, column: int) -> float:
-        """What the middle rank takes without a slowdown."""
-        level = np.median(self.load[:, :, column], 1)
+        """What the mean rank takes without a slowdown."""
+        level = self.load[:, :, column].mean(1)
         others = level[steps[:max(len(steps) // 20, 1)]] if "steadily" in finding["text"] else np.delete(level, steps)
         return float(np.median(others if len(others) else level))
 

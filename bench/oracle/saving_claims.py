@@ -71,16 +71,22 @@ def unexplained(read: Reading, told: str, share: str) -> None:
 
 # Findings.
 
-@says(r"would save (up to )?{D} \({P}\)(?: to {D} \({P}\))?(?:, or {D} if that work must be dealt out)?"
-      r"(?:, and clears the way for what follows)?\.$")
-def saving(read: Reading, up_to: str, told: str, share: str, most: str, _: str, dealt: str) -> None:
-    if not read.finding:
-        return
-    true = read.saving.dealt_out if read.sentence.startswith("Dealing") else read.saving.removed
-    read.saves(read.finding["title"], true, *([None, told] if up_to else [told, most] if most else [told]))
+SAVING = r"(at most )?{D} \({P}\)(?: to {D} \({P}\))?"
+
+
+def saves(read: Reading, kind: str, true: float, *words: str) -> None:
+    at_most, told, share, most, _ = words
+    read.saves(kind, true, *([None, told] if at_most else [told, most] if most else [told]))
     read.near("share of a saving", share, number(told) / read.wall)
-    if dealt:
-        read.saves("dealt out", read.saving.dealt_out, dealt)
+
+
+@says(f"(?:it|evenly|out|once) would save {SAVING}(?:, or (?:less|{SAVING}) if that work must be dealt out)?"
+      r"(?:, and clears the way for what follows)?\.$")
+def saving(read: Reading, *words: str) -> None:
+    dealt = read.sentence.startswith("Dealing")
+    saves(read, read.finding["title"], read.saving.dealt_out if dealt else read.saving.removed, *words[:5])
+    if words[6]:
+        saves(read, "dealt out", read.saving.dealt_out, *words[5:])
 
 
 # Remedies.
@@ -94,8 +100,8 @@ def saved_by(read: Reading, load: Array, phases: Any = ()) -> float:
     return read.truth.run.wall - read.program.run((load + read.program.delays) * read.program.noise, phases).wall
 
 
-@says(r"^Fixed weights in the partitioner would save (?:next to nothing|(at most )?{D})")
-def weights(read: Reading, at_most: str, told: str) -> None:
+@says(f"^Fixed weights in the partitioner would save (?:next to nothing|{SAVING})")
+def weights(read: Reading, at_most: str, told: str, *words: str) -> None:
     program = read.program
     load = (program.load - program.delays) * read.truth.lingering
     sums = (program.load * program.noise)[program.solving][:, :, program.mesh].sum((0, 2))
@@ -104,7 +110,7 @@ def weights(read: Reading, at_most: str, told: str) -> None:
         read.marks.aim("saving: fixed weights, at most", abs(number(told) - true) <= ESTIMATE * true, read.sentence)
         read.check("most that weights save", true < (1 + ESTIMATE) * number(told) + 0.03 * read.wall)
     elif told:
-        read.saves("fixed weights", true, told)
+        saves(read, "fixed weights", true, at_most, told, *words)
     else:
         read.check("weights save nothing", true < 0.05 * read.wall, f"{true / read.wall:.0%}")
 
@@ -124,13 +130,17 @@ def no_other_interval(read: Reading) -> None:
     read.check("no other interval", not now or best < 0.05 * read.wall, f"{best / read.wall:.0%}")
 
 
-@says(r"^Rebalancing every {L} would save {D}")
-def interval(read: Reading, period: str, told: str) -> None:
-    steps = number(period) / (1 if "step" in period else read.truth.run.wall / read.program.steps)
-    read.saves("rebalancing", saved_by(read, *rebalanced(read, steps)), told)
+@says(r"^Rebalancing every {L} would save " + SAVING + "( less its own cost)?")
+def interval(read: Reading, period: str, *words: str) -> None:
+    program = read.program
+    steps = number(period) / (1 if "step" in period else read.truth.run.wall / program.steps)
+    load, phases = rebalanced(read, steps)
+    if words[-1] and program.interval:
+        load[:, :, :2], phases = program.load[:, :, :2], program.phases
+    saves(read, "rebalancing", saved_by(read, load, phases), *words[:-1])
 
 
-@says(r"^No rebalancing can save the {D}")
+@says(r"^About {D} \({P}\) changes within a few steps")
 def unsavable(read: Reading, told: str, *_: str) -> None:
     program = read.program
     load = rebalanced(read, 2)[0]

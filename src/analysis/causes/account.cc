@@ -74,13 +74,16 @@ Account take_account(const query::Trace& trace, const Series& series) {
 
 Account take_account(const Replay& replay) {
   Account account = take_account(replay.trace, replay.series);
-  if (replay.horizon() > 1) {
+  if (!replay.has_barriers()) {
     // Delays that overlap cost less than their sum.
     const double overlap_ns = std::clamp(account.work_ns + account.imbalance_ns - replay.play_ns(),
                                          0.0, account.imbalance_ns);
     account.imbalance_ns -= overlap_ns;
     account.communication_ns += overlap_ns;
-    account.doubtful_ns += overlap_ns;
+    account.turns_ns = std::clamp(replay.play_ns() - account.work_ns - account.imbalance_ns, 0.0,
+                                  account.doubtful_ns);
+    account.communication_ns -= account.turns_ns;
+    account.doubtful_ns += overlap_ns - account.turns_ns;
     return account;
   }
   account.turns_ns =

@@ -50,15 +50,24 @@ void take_stalls(Replay& replay, std::vector<Cause>& causes);
 // Spells, drifts and recurring steps in which all ranks were slower.
 void take_slowdowns(Replay& replay, std::vector<Cause>& causes);
 
-// Puts them in the order in which to fix them. Those that would save too little are put back and
-// dropped, and the rest stay taken away.
-void price(Replay& replay, std::vector<Cause>& causes);
+// Those that would save too little are put back and dropped, and the rest stay taken away.
+void drop_slight_causes(Replay& replay, std::vector<Cause>& causes);
+
+// Takes each away anew, as its words say. After that only the replay's sums mean anything.
+void take_as_told(Replay& replay, std::span<Cause> causes);
+
+// Gives each its saving, and puts them in the order in which to fix them. All must have been put
+// back, and the replay is then spent. Returns the imbalance that is in none of them.
+double price(Replay& replay, std::vector<Cause>& causes);
+
+// In ticks, ranks that run ahead or stall for long look like load that moves without a direction.
+bool may_be_rhythm(const Replay& replay, const Finding& finding);
 
 // Takes one that has just been found through the same steps, after all others.
 void price_last(Replay& replay, Cause& cause);
 
-// Adds what can be said of the imbalance that is left, if that is large. Returns what stays unsaid.
-double add_remainder(Replay& replay, const Regrids& regrids, std::vector<Cause>& causes);
+// Adds what can be said of the imbalance that is left, if that is large.
+void add_remainder(Replay& replay, const Regrids& regrids, std::vector<Cause>& causes);
 
 // The column that has most of these times, if one has.
 std::optional<size_t> main_column(std::span<const double> ns_by_column);

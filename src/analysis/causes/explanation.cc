@@ -52,20 +52,18 @@ void find_causes(Replay& replay, Explanation& found) {
   }
   take_slowdowns(replay, causes);
 
-  price(replay, causes);
-  found.unexplained_ns = add_remainder(replay, regrids, causes);
+  drop_slight_causes(replay, causes);
+  add_remainder(replay, regrids, causes);
   for (const Cause& cause : causes) replay.put_back(cause);
   confirm(replay, causes);
-  for (const Cause& cause : causes) found.findings.push_back(cause.finding);
-  found.unexplained_ns =
-      std::min(found.unexplained_ns,
-               found.account.imbalance_ns + found.account.turns_ns +
-                   (found.hiding_columns.empty() ? 0 : found.account.communication_ns));
-  const bool load_moves = std::ranges::any_of(found.findings, [&](const Finding& of) {
-    return !of.path.empty() || (of.shared_ns && of.kind == Finding::Kind::kDrift &&
-                                2 * of.touched_steps > series.saved_steps);
-  });
-  found.remedies = price_remedies(replay, regrids, load_moves);
+  found.remedies = price_remedies(replay, regrids, causes);
+  const Account& account = found.account;
+  const double waited_ns = found.hiding_columns.empty()
+                               ? std::min(account.imbalance_ns + account.turns_ns,
+                                          series.recorded_ns - series.work.mean_ns)
+                               : account.imbalance_ns + account.turns_ns + account.communication_ns;
+  found.unexplained_ns = std::min(price(replay, causes), waited_ns);
+  for (Cause& cause : causes) found.findings.push_back(std::move(cause.finding));
 }
 
 }  // namespace
@@ -86,9 +84,12 @@ Explanation explain(const query::Trace& trace, const Series& series, Sample& sam
   split_phases(series, sample, groups, phases);
   std::ranges::copy_if(phases.slack, std::back_inserter(found.hiding_columns),
                        [&](size_t column) { return !is_wait(trace, column); });
-  Replay replay(trace, series, sample, groups, phases);
+  const bool shows_waits = sample.whole() && !series.in_ticks() &&
+                           series.source != WallSource::kSupposed && !phases.slack.empty();
+  Coupling coupling = shows_waits ? fit_coupling(series, sample, groups, phases) : Coupling();
+  Replay replay(trace, series, sample, groups, phases, std::move(coupling));
   found.part.phases = replay.phase_count();
-  if (replay.horizon() > 1)
+  if (!replay.has_barriers())
     found.part.horizon_steps = replay.horizon() * series.saved_steps / replay.planes();
   found.account = take_account(replay);
   find_causes(replay, found);

@@ -25,6 +25,13 @@ inline constexpr double kLeastSpellNs = 0.5e9;
 // More causes of one kind than this are slices of something else.
 inline constexpr size_t kMostCauses = 4;
 
+// Wall time that something would save, and how much less and more that might be.
+struct Saving {
+  double ns = 0;
+  double less_ns = 0;
+  double more_ns = 0;
+};
+
 // A comparison that was measured on the untouched values, and that anyone can test. One without
 // ranks compares all with their own usual time.
 struct Claim {

@@ -17,7 +17,8 @@ std::vector<uint8_t> halves_of(const Replay& replay) {
       !replay.sample.whole() && replay.moment(0).block != replay.moment(replay.planes() - 1).block;
   std::vector<uint8_t> halves = {0};
   for (size_t plane = 1; plane < replay.planes(); ++plane) {
-    const bool apart = !by_block || replay.moment(plane).block != replay.moment(plane - 1).block;
+    const bool apart = !replay.sample.whole() &&
+                       (!by_block || replay.moment(plane).block != replay.moment(plane - 1).block);
     halves.push_back(halves.back() ^ (apart ? 1 : 0));
   }
   return halves;
@@ -94,7 +95,7 @@ void Levels::discount_chance(size_t phase) {
 }
 
 double Levels::even_ns(const Replay& replay, std::span<const double> weights) {
-  return replay.play_ns(replay.horizon(), weights, [&](size_t, size_t, std::span<float> sums) {
+  return replay.play_ns(replay.pull(), weights, [&](size_t, size_t, std::span<float> sums) {
     for (const Peers& peers : replay.groups) {
       const auto mean_ns = static_cast<float>(mean(gather(sums, peers.ranks)));
       for (const uint32_t rank : peers.ranks) sums[rank] = mean_ns;
@@ -102,7 +103,7 @@ double Levels::even_ns(const Replay& replay, std::span<const double> weights) {
   });
 }
 
-double Levels::saving_ns(Weights kind) const {
+Saving Levels::saving(Weights kind) const {
   std::vector<std::vector<float>> weights(shares_.size(),
                                           std::vector<float>(replay_.sample.ranks()));
   for (size_t i = 0; i < weights.size(); ++i) {
@@ -114,13 +115,15 @@ double Levels::saving_ns(Weights kind) const {
       }
     }
   }
-  const double dealt_ns = replay_.play_ns([&](size_t plane, size_t phase, std::span<float> sums) {
+  const Replay::Times dealt = replay_.play([&](size_t plane, size_t phase, std::span<float> sums) {
     for (const Peers& peers : replay_.groups)
       deal(weights[2 * phase + 1 - halves_[plane]], peers, sums);
   });
   // A sample's few steps tell only a share of the levels. To make up for more would magnify noise.
   const double seen = lasting_variance_ > 0 ? std::max(seen_variance_ / lasting_variance_, 0.5) : 1;
-  return std::max(replay_.play_ns() - dealt_ns, 0.0) / seen;
+  Saving saving = replay_.saving(replay_.play(), dealt);
+  saving.ns /= seen;
+  return saving;
 }
 
 std::vector<double> Levels::excess_ns() const {

@@ -25,14 +25,14 @@ class Levels {
   static double even_ns(const Replay& replay) { return even_ns(replay, replay.weights()); }
 
   // What it would save to deal the work out by these levels.
-  double saving_ns(Weights kind) const;
+  Saving saving(Weights kind) const;
   // Each rank's lasting excess in a step, summed over the phases in which it has one.
   std::vector<double> excess_ns() const;
 
  private:
   // A run of one plane has no other half.
   const std::vector<float>& shares(size_t phase, size_t half) const {
-    return shares_[2 * phase + (replay_.planes() > 1 ? half % 2 : 0)];
+    return shares_[2 * phase + (replay_.planes() > 1 && !replay_.sample.whole() ? half % 2 : 0)];
   }
   double mean_over_run_ns(size_t phase, size_t group) const {
     return means_ns_[phase * replay_.groups.size() + group];

@@ -23,7 +23,7 @@ bool is_set(const Cause& cause) { return cause.finding.kind == Kind::kOverloaded
 
 // The time of the steps that a cause touched, or of all if ranks can run ahead.
 double time_ns(const Replay& replay, const Cause& cause) {
-  if (replay.horizon() > 1) return replay.play_ns();
+  if (!replay.has_barriers()) return replay.play_ns();
   std::vector<double> weights(replay.planes());
   for (const Removal& removal : cause.removals) {
     for (size_t i = 0; i < removal.planes.size(); ++i)
@@ -38,7 +38,7 @@ double saving_ns(Replay& replay, const Cause& cause) {
   replay.take_again(cause);
   const double after_ns = time_ns(replay, cause);
   replay.put_back(cause);
-  return std::max(before_ns - after_ns, 0.0) + cause.finding.lost_ns;
+  return std::max(before_ns - after_ns, 0.0) + cause.unplayed_ns;
 }
 
 // Each of the sharers takes on as much more, and no more can be saved than they waited.
@@ -53,6 +53,14 @@ double shared_ns(const Replay& replay, const Cause& cause, double saved_ns) {
 double net_saving_ns(Replay& replay, const Cause& cause) {
   const double ns = saving_ns(replay, cause);
   return cause.must_be_shared ? shared_ns(replay, cause, ns) : ns;
+}
+
+// What it saves once all others are fixed. It stays taken away.
+double last_saving_ns(Replay& replay, const Cause& cause) {
+  replay.put_back(cause);
+  const double ns = net_saving_ns(replay, cause);
+  replay.take_again(cause);
+  return ns;
 }
 
 bool is_worth_telling(const Replay& replay, const Cause& cause, double alone_ns, double rest_ns) {
@@ -89,77 +97,86 @@ void drop_slices(Replay& replay, std::vector<Cause>& causes) {
   causes.erase(doubted, causes.end());
 }
 
-// Returns what each of the rest would save if all the others were fixed.
-std::vector<double> drop_slight(Replay& replay, std::vector<Cause>& causes) {
-  const double rest_ns = replay.play_ns() - Levels::even_ns(replay);
-  std::vector<double> alone;
-  // One that is put back may hide those that were judged before it.
-  for (size_t before = 0; std::exchange(before, causes.size()) != causes.size();) {
-    alone.clear();
-    std::erase_if(causes, [&](const Cause& cause) {
-      replay.put_back(cause);
-      const double ns = net_saving_ns(replay, cause);
-      if (!is_worth_telling(replay, cause, ns, rest_ns)) return true;
-      replay.take_again(cause);
-      alone.push_back(ns);
-      return false;
-    });
-  }
-  alone.resize(causes.size());
-  return alone;
+// The most particular causes take their part first, so that no time is taken twice.
+auto generality(const Cause& cause) {
+  const Finding& of = cause.finding;
+  const bool of_load = of.kind >= Kind::kGrowsToRegrid;
+  return std::tuple(of.kind >= Kind::kLingering, of_load && of.kind != Kind::kLastingDifferences,
+                    of_load, of.kind == Kind::kSlowdown, of.ranks.empty(), of.touched_steps);
 }
 
-// A fix changes how far delays overlap, so the horizon may be half or twice as long after it.
-void doubt_horizon(const Replay& replay, Finding& finding) {
-  const double horizon = replay.horizon();
-  if (horizon == 1) return;
-  const double ns = replay.play_ns();
-  finding.less_ns = std::clamp(replay.play_ns(std::max(horizon / 2, 1.0), replay.weights()) - ns,
-                               0.0, finding.lost_ns);
-  finding.more_ns = std::max(ns - replay.play_ns(2 * horizon, replay.weights()), 0.0);
-}
-
-// The cause has just been taken away.
-void note_saving(const Replay& replay, double saved_ns, double alone_ns, Cause& cause) {
+// Takes the cause away.
+void note_saving(Replay& replay, double saved_ns, double alone_ns, Cause& cause) {
+  const Replay::Times before = replay.play();
+  replay.take_again(cause);
   Finding& finding = cause.finding;
-  finding.lost_ns = saved_ns;
+  const Saving played =
+      replay.saving(before, replay.play(), finding.kind == Kind::kStalls || !finding.claim);
   finding.masked = alone_ns > 2 * saved_ns;
   // Whatever was joined to it, its steps cannot take less than none.
   if (finding.is_interference())
-    finding.lost_ns = std::min(saved_ns, finding.work_ns * finding.touched_steps);
-  if (cause.sharers > 0)
+    saved_ns = std::min(saved_ns, finding.work_ns * finding.touched_steps);
+  finding.lost_ns = saved_ns;
+  finding.less_ns = may_be_rhythm(replay, finding) ? saved_ns : std::min(played.less_ns, saved_ns);
+  finding.more_ns = played.more_ns;
+  if (finding.shared_ns)
     finding.shared_ns = cause.must_be_shared ? saved_ns : shared_ns(replay, cause, saved_ns);
-  doubt_horizon(replay, finding);
-  LAGGARD_CHECK(finding.lost_ns >= finding.less_ns);
 }
 
 }  // namespace
 
-void price_last(Replay& replay, Cause& cause) {
-  replay.put_back(cause);
-  const double saved_ns = net_saving_ns(replay, cause);
-  replay.take_again(cause);
-  note_saving(replay, saved_ns, saved_ns, cause);
+bool may_be_rhythm(const Replay& replay, const Finding& finding) {
+  return replay.series.in_ticks() && finding.kind == Kind::kMovingLoad;
 }
 
-void price(Replay& replay, std::vector<Cause>& causes) {
+void price_last(Replay& replay, Cause& cause) {
+  cause.finding.lost_ns = last_saving_ns(replay, cause);
+  if (cause.sharers > 0) cause.finding.shared_ns = cause.finding.lost_ns;
+}
+
+void drop_slight_causes(Replay& replay, std::vector<Cause>& causes) {
   if (causes.empty()) return;
+  for (Cause& cause : causes) cause.unplayed_ns = cause.finding.lost_ns;
   drop_slices(replay, causes);
-  std::vector<double> alone = drop_slight(replay, causes);
-  for (const Cause& cause : causes) replay.put_back(cause);
-  for (size_t next = 0; next < causes.size(); ++next) {
-    std::vector<double> savings(causes.size());
+  const double rest_ns = replay.play_ns() - Levels::even_ns(replay);
+  // One that is put back may hide those that were judged before it.
+  for (size_t before = 0; std::exchange(before, causes.size()) != causes.size();) {
+    for (auto cause = causes.begin(); cause != causes.end();) {
+      price_last(replay, *cause);
+      const bool slight = !is_worth_telling(replay, *cause, cause->finding.lost_ns, rest_ns);
+      if (slight) replay.put_back(*cause);
+      cause = slight ? causes.erase(cause) : cause + 1;
+    }
+  }
+}
+
+double price(Replay& replay, std::vector<Cause>& causes) {
+  std::ranges::stable_sort(causes, {}, generality);
+  const bool tells_rest = !causes.empty() && causes.back().finding.kind >= Kind::kLingering;
+  const std::span fixed = std::span(causes).first(causes.size() - (tells_rest ? 1 : 0));
+  take_as_told(replay, fixed);
+  std::vector<double> alone;
+  for (const Cause& cause : fixed) alone.push_back(last_saving_ns(replay, cause));
+  for (const Cause& cause : fixed) replay.put_back(cause);
+  for (size_t next = 0; next < fixed.size(); ++next) {
+    std::vector<double> savings(fixed.size());
     size_t best = next;
     const auto worth = [&](size_t i) { return savings[i] + kTieBreak * alone[i]; };
-    for (size_t i = next; i < causes.size(); ++i) {
-      savings[i] = causes.size() == 1 ? alone[i] : net_saving_ns(replay, causes[i]);
+    for (size_t i = next; i < fixed.size(); ++i) {
+      savings[i] = fixed.size() == 1 ? alone[i] : net_saving_ns(replay, fixed[i]);
       if (worth(i) > worth(best)) best = i;
     }
-    replay.take_again(causes[best]);
-    note_saving(replay, savings[best], alone[best], causes[best]);
-    std::swap(causes[next], causes[best]);
+    note_saving(replay, savings[best], alone[best], fixed[best]);
+    std::swap(fixed[next], fixed[best]);
     std::swap(alone[next], alone[best]);
   }
+  const double even_ns = Levels::even_ns(replay);
+  if (!tells_rest) return std::max(replay.play_ns() - even_ns, 0.0);
+  Finding& finding = causes.back().finding;
+  const Saving rest = replay.saving_of_all(even_ns);
+  std::tie(finding.lost_ns, finding.less_ns, finding.more_ns) =
+      std::tuple(rest.ns, rest.less_ns, rest.more_ns);
+  return 0;
 }
 
 }  // namespace laggard::analysis

@@ -44,7 +44,7 @@ Cause lasting_differences(const Replay& replay) {
   std::erase_if(ranks, [&](uint32_t rank) { return 2 * excess[rank] < *heaviest; });
   Cause cause = lasting_cause(replay, peers, ranks);
   cause.finding.kind = Kind::kLastingDifferences;
-  cause.finding.lost_ns = levels.saving_ns(Weights::kOneForEachPhase);
+  cause.finding.lost_ns = levels.saving(Weights::kOneForEachPhase).ns;
   cause.excess_ns = *heaviest * replay.counted_steps();
   name_region(replay.trace, excess_by_column(replay, peers, ranks), cause.finding);
   return cause;
@@ -118,12 +118,12 @@ Cause lasting_cause(const Replay& replay, const Peers& peers, std::vector<uint32
   return cause;
 }
 
-double add_remainder(Replay& replay, const Regrids& regrids, std::vector<Cause>& causes) {
+void add_remainder(Replay& replay, const Regrids& regrids, std::vector<Cause>& causes) {
   put_back_grades(replay, {}, causes);
   double left_ns = std::max(replay.play_ns() - Levels::even_ns(replay), 0.0);
   // Among many ranks the slowest is always some deviations over the mean.
   const double large_ns = kLargeLoss * replay.series.recorded_ns;
-  if (2 * left_ns < large_ns) return left_ns;
+  if (2 * left_ns < large_ns) return;
   const double least_ns =
       left_ns < large_ns ? large_ns / 2 : kLeastExcess * replay.series.recorded_ns;
   const Peers& peers = most_uneven_group(replay);
@@ -148,7 +148,7 @@ double add_remainder(Replay& replay, const Regrids& regrids, std::vector<Cause>&
     };
     if (std::ranges::none_of(causes, names_them)) causes.push_back(std::move(lasting));
   }
-  if (left_ns < large_ns) return std::max(left_ns, 0.0);
+  if (left_ns < large_ns) return;
 
   Finding& noise = causes.emplace_back(lasting_cause(replay, peers, {})).finding;
   // What other causes, or ticks, leave in a region is unsure.
@@ -165,7 +165,6 @@ double add_remainder(Replay& replay, const Regrids& regrids, std::vector<Cause>&
   noise.lost_ns = left_ns;
   noise.excess_ns = left_ns / replay.counted_steps();
   noise.work_ns = replay.series.work.mean_ns / replay.series.saved_steps;
-  return 0;
 }
 
 }  // namespace laggard::analysis

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "analysis/causes/band.h"
+#include "analysis/causes/causes.h"
 #include "analysis/causes/levels.h"
 #include "analysis/patterns/statistics.h"
 
@@ -33,9 +34,9 @@ double saving_ns(const Replay& replay, uint64_t first_step, uint64_t steps, doub
       weights[plane] = end - first > 1 ? replay.weights()[plane] : 0;
     }
   }
-  const double before_ns = replay.play_ns(replay.horizon(), weights);
+  const double before_ns = replay.play_ns(replay.pull(), weights);
   const double after_ns = replay.play_ns(
-      replay.horizon(), weights, [&](size_t plane, size_t phase, std::span<float> sums) {
+      replay.pull(), weights, [&](size_t plane, size_t phase, std::span<float> sums) {
         std::vector<float> load(sums.size());
         for (size_t other = 0; other < replay.phase_count(); ++other) {
           if (other == phase || kind == Weights::kOneForEachRank)
@@ -48,10 +49,9 @@ double saving_ns(const Replay& replay, uint64_t first_step, uint64_t steps, doub
   return seen_ns > 0 ? std::min((before_ns - after_ns) / seen_ns, 1.0) * uneven_ns : 0;
 }
 
-// 5, 10, 20, 50 and so on, or such multiples of the regrids' period. With weights for each phase,
-// only the shortest.
-std::vector<Interval> play_intervals(const Replay& replay, const Regrids& regrids, double uneven_ns,
-                                     Weights kind) {
+// 5, 10, 20, 50 and so on, or such multiples of the regrids' period.
+std::vector<Interval> play_intervals(const Replay& replay, const Regrids& regrids,
+                                     double uneven_ns) {
   const Series& series = replay.series;
   const uint64_t unit = std::max<uint64_t>(regrids.period, 1);
   const uint64_t first_step =
@@ -61,9 +61,9 @@ std::vector<Interval> play_intervals(const Replay& replay, const Regrids& regrid
   for (uint64_t power = unit; 2 * power <= series.steps.count; power *= 10) {
     for (const uint64_t steps : {power, 2 * power, 5 * power}) {
       if (steps > std::max<uint64_t>(window, unit > 1 ? 1 : kStallSteps) &&
-          2 * steps <= series.steps.count &&
-          (kind == Weights::kOneForEachRank || intervals.empty()))
-        intervals.push_back({steps, saving_ns(replay, first_step, steps, uneven_ns, kind)});
+          2 * steps <= series.steps.count)
+        intervals.push_back(
+            {steps, saving_ns(replay, first_step, steps, uneven_ns, Weights::kOneForEachRank)});
     }
   }
   return intervals;
@@ -89,43 +89,53 @@ std::vector<Interval> extrapolate_intervals(const Series& series, const Regrids&
 
 }  // namespace
 
-Remedies price_remedies(const Replay& replay, const Regrids& regrids, bool load_moves) {
+Remedies price_remedies(const Replay& replay, const Regrids& regrids,
+                        std::span<const Cause> causes) {
   Remedies remedies = {replay.series.steps,
                        std::max(replay.play_ns() - Levels::even_ns(replay), 0.0)};
   const double least_ns = kLeastSaving * replay.series.recorded_ns;
   remedies.unsavable_ns = remedies.uneven_ns;
   if (remedies.uneven_ns < least_ns) return remedies;
   const Levels levels(replay);
-  remedies.weights_ns = std::min(levels.saving_ns(Weights::kOneForEachRank), remedies.uneven_ns);
+  remedies.weights = levels.saving(Weights::kOneForEachRank);
   // A fall that costs nothing is the load's own.
   const bool rebalances =
       regrids.growth_ns > 0 &&
       (regrids.column ||
-       regrids.cost_ns > kLargeLoss * replay.series.recorded_ns / replay.series.saved_steps);
+       (replay.has_barriers() &&
+        regrids.cost_ns > kLargeLoss * replay.series.recorded_ns / replay.series.saved_steps));
   if (rebalances) remedies.rebalances = regrids;
-  remedies.intervals =
-      rebalances ? extrapolate_intervals(replay.series, regrids)
-                 : play_intervals(replay, regrids, remedies.uneven_ns, Weights::kOneForEachRank);
+  remedies.intervals = rebalances ? extrapolate_intervals(replay.series, regrids)
+                                  : play_intervals(replay, regrids, remedies.uneven_ns);
   double most_ns = 0;
   for (const Interval& interval : remedies.intervals)
     most_ns = std::max(most_ns, interval.saved_ns);
   double savable_ns =
-      std::max({remedies.weights_ns, rebalances ? 0 : most_ns,
+      std::max({remedies.weights.ns, rebalances ? 0 : most_ns,
                 regrids.growth_ns * (regrids.period - 1.0) / 2 * replay.series.saved_steps});
-  if (replay.phase_count() > 1) {
-    savable_ns = std::max(savable_ns, levels.saving_ns(Weights::kOneForEachPhase));
-    for (const Interval& shortest :
-         play_intervals(replay, regrids, remedies.uneven_ns, Weights::kOneForEachPhase))
-      savable_ns = std::max(savable_ns, shortest.saved_ns);
-  }
-  remedies.unsavable_ns = std::max(remedies.uneven_ns - savable_ns, 0.0);
+  savable_ns = std::max({savable_ns, levels.saving(Weights::kOneForEachPhase).ns,
+                         saving_ns(replay, 0, 2, remedies.uneven_ns, Weights::kOneForEachPhase)});
+  const double even_ns = Levels::even_ns(replay);
+  remedies.unsavable_ns = std::max(
+      remedies.uneven_ns - savable_ns - replay.saving(replay.play(), {even_ns, even_ns}).less_ns,
+      0.0);
   if (rebalances ? 2 * most_ns < least_ns
-                 : kGoodEnough * most_ns < std::max(remedies.weights_ns, least_ns))
+                 : kGoodEnough * most_ns < std::max(remedies.weights.ns, least_ns))
     return remedies;
   for (const Interval& interval : remedies.intervals) {
     if (interval.saved_ns >= (remedies.rebalances.cost_ns ? 1 : kGoodEnough) * most_ns)
       remedies.advice = interval;
   }
+  // A real partitioner changes the patches, and so how soon the load leaves them.
+  const double ns = remedies.advice.value().saved_ns;
+  const bool doubted = std::ranges::any_of(
+      causes, [&](const Cause& of) { return may_be_rhythm(replay, of.finding); });
+  remedies.advised = {ns, doubted ? ns : ns * 2 / 5, ns / 6};
+  const bool load_moves = std::ranges::any_of(causes, [&](const Cause& cause) {
+    const Finding& of = cause.finding;
+    return !of.path.empty() || (of.shared_ns && of.kind == Finding::Kind::kDrift &&
+                                2 * of.touched_steps > replay.series.saved_steps);
+  });
   if (!load_moves && !rebalances &&
       (remedies.advice.value().steps < kFewestPlanes ||
        most_ns < kLargeLoss * replay.series.recorded_ns))

@@ -15,15 +15,17 @@ struct Interval {
 struct Remedies {
   StepRange steps;
   double uneven_ns = 0;                  // Saved if every phase were even within each group.
-  double weights_ns = 0;                 // Saved by the best fixed weights.
+  Saving weights = {};                   // Of the best fixed weights.
   double unsavable_ns = 0;               // Changes faster than any partition can follow.
   std::vector<Interval> intervals = {};  // Of rebalancing, the shortest first.
   std::optional<Interval> advice = {};   // Empty if none is worth its trouble.
+  Saving advised = {};                   // What that would save.
   Regrids rebalances = {};               // The program's own, if it has any.
 };
 
-// Every cause must have been put back. Unless it is known that `load_moves`, what changes may be
-// noise, and rebalancing is advised only if that is slow and large.
-Remedies price_remedies(const Replay& replay, const Regrids& regrids, bool load_moves);
+// The causes must have been put back. Unless one shows that load moves, what changes may be noise,
+// and rebalancing is advised only if that is slow and large.
+Remedies price_remedies(const Replay& replay, const Regrids& regrids,
+                        std::span<const Cause> causes);
 
 }  // namespace laggard::analysis

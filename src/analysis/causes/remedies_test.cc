@@ -54,10 +54,10 @@ TEST(Remedies, EachTimeScaleHasItsOwn) {
     return Answer(Program(64, 400).add({"solve"}, solve).barrier().trace()).report.remedies.value();
   };
   const Remedies fixed = remedies(400);
-  EXPECT_GT(fixed.weights_ns, 0.85 * fixed.uneven_ns);
+  EXPECT_GT(fixed.weights.ns, 0.85 * fixed.uneven_ns);
   EXPECT_FALSE(fixed.advice);
   const Remedies slow = remedies(100);
-  EXPECT_LT(slow.weights_ns, 0.3 * slow.uneven_ns);
+  EXPECT_LT(slow.weights.ns, 0.3 * slow.uneven_ns);
   EXPECT_GT(slow.advice.value().saved_ns, 0.7 * slow.uneven_ns);
   const Remedies noise = remedies(1);
   EXPECT_GT(noise.unsavable_ns, 0.95 * noise.uneven_ns);

@@ -48,28 +48,18 @@ std::string balance_text(const Report& report) {
                     report.account.work_ns >= kPoorBalance * report.series.wall_ns;
   const Account& account = report.account;
   const double core_hours = account.imbalance_ns * report.cores / 3.6e12;
-  return fmt::format(" Load balance is {}{:.2f}{}, and imbalance cost {}{}{}.",
-                     account.unlisted_ns > 0 ? "at most " : "", work.balance(),
-                     work.balance() < kPoorBalance ? ", which is poor"
-                     : good                        ? ", which is good"
-                                                   : "",
-                     duration_text(account.imbalance_ns),
-                     account.unlisted_ns > 0
-                         ? " to " + duration_text(account.imbalance_ns + account.unlisted_ns)
-                         : "",
-                     core_hours < kLeastCoreHours || account.unlisted_ns > 0
-                         ? ""
-                         : fmt::format(" ({} core-hours)", number_text(core_hours)));
-}
-
-std::string coupling_text(const Report& report, const Part& part) {
-  if (part.horizon_steps >= part.steps.count)
-    return "Processes do not all wait for each other from step to step, so only their totals "
-           "count.";
   return fmt::format(
-      "Processes do not all wait for each other in every step, so their delays overlap. Savings "
-      "suppose that they meet about every {}.",
-      length_text(report.trace, part.steps.first, std::max(part.horizon_steps, 2.0)));
+      " Load balance is {}{:.2f}{}, and imbalance cost {}{}{}.",
+      report.series.moments.size() < report.series.saved_steps ? "at most " : "", work.balance(),
+      work.balance() < kPoorBalance ? ", which is poor"
+      : good                        ? ", which is good"
+                                    : "",
+      duration_text(account.imbalance_ns),
+      account.unlisted_ns > 0 ? " to " + duration_text(account.imbalance_ns + account.unlisted_ns)
+                              : "",
+      core_hours < kLeastCoreHours || account.unlisted_ns > 0
+          ? ""
+          : fmt::format(" ({} core-hours)", number_text(core_hours)));
 }
 
 std::string waiting_text(const Report& report) {
@@ -182,8 +172,9 @@ std::vector<std::string> notes(const Report& report) {
                           percent_text(account.communication_ns / wall_ns));
   }
   const auto longest = std::ranges::max_element(report.parts, {}, &Part::wall_ns);
-  if (longest != report.parts.end() && longest->horizon_steps > 1)
-    found.push_back(coupling_text(report, *longest));
+  if (longest != report.parts.end() && longest->horizon_steps > 1 + kLargeLoss)
+    found.emplace_back(
+        "Processes do not all wait for each other in every step, so their delays overlap.");
   if (trace.tracer_ns() > kLeastSaving / 2 * trace.elapsed_ns())
     found.push_back(
         fmt::format("The tracer itself took up to {} of a core, for which no process is blamed.",

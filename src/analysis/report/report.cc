@@ -50,8 +50,8 @@ void note_groups(const Sample& sample, const std::vector<Peers>& groups, Report&
 }
 
 // Without a clock, a run lasts as long as its longest rank. A slight lead is an error of decoding.
-void measure_longest_rank(const Sample& sample, std::span<const uint32_t> ranks, Series& series) {
-  if (series.source != WallSource::kSums || !sample.whole()) return;
+void measure_longest_rank(const Sample& sample, Series& series) {
+  if (series.source == WallSource::kClock || !sample.whole()) return;
   std::vector<std::vector<double>> sums(sample.columns(), std::vector<double>(sample.ranks()));
   for_each_plane(sample.columns(), [&](size_t column) {
     for (size_t plane = 0; plane < sample.planes(); ++plane) {
@@ -62,8 +62,8 @@ void measure_longest_rank(const Sample& sample, std::span<const uint32_t> ranks,
   });
   for (size_t column = 1; column < sums.size(); ++column)
     std::ranges::transform(sums[0], sums[column], sums[0].begin(), std::plus{});
-  const double ratio = std::ranges::max(sums[0]) / mean(pick(sums[0], ranks));
-  if (ratio <= 1 + kLeastExcess) return;
+  const double ratio = std::ranges::max(sums[0]) / series.wall_ns;
+  if (ratio <= 1 + kLeastSaving) return;
   series.longest_over_mean = ratio;
   series.add_up();
 }
@@ -101,10 +101,7 @@ void decode_and_explain(Report& report, const Effort& effort) {
     report.account = take_account(trace, series);
     return;
   }
-  measure_longest_rank(
-      sample,
-      report.group ? rank_list(trace.groups()[*report.group].ranks) : all_but({}, trace.ranks()),
-      series);
+  measure_longest_rank(sample, series);
   const std::vector<Peers> groups = find_peers(trace, series, sample, report.group);
   stand_in_for_finished(trace, series, groups, sample);
   if (groups.size() > 1) note_groups(sample, groups, report);

@@ -76,7 +76,7 @@ Json remedies_json(const Report& report) {
       {"first_step", of.steps.first},
       {"steps", of.steps.count},
       {"uneven_ns", std::round(of.uneven_ns)},
-      {"weights_ns", std::round(of.weights_ns)},
+      {"weights_ns", std::round(of.weights.ns)},
       {"unsavable_ns", std::round(of.unsavable_ns)},
       {"intervals",
        array_of(

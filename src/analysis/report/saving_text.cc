@@ -14,29 +14,38 @@ using Kind = Finding::Kind;
 // A second figure for a saving is told if the lesser is under this share of the greater.
 constexpr double kNotablyLess = 0.85;
 
-std::string saving_text(const Report& report, double ns) {
+std::string share_text(const Report& report, double ns) {
   return fmt::format("{} ({})", duration_text(ns), percent_text(ns / report.series.wall_ns));
+}
+
+// One figure if the range is narrow, and only its top if it starts at next to nothing.
+std::string saving_text(const Report& report, const Saving& saving) {
+  const double least_ns = saving.ns - saving.less_ns;
+  const double most_ns = saving.ns + saving.more_ns;
+  if (least_ns >= kNotablyLess * most_ns ||
+      most_ns - least_ns < kLeastSaving / 4 * report.series.wall_ns)
+    return share_text(report, saving.ns);
+  if (least_ns < kLargeLoss * most_ns) return "at most " + share_text(report, most_ns);
+  return fmt::format("{} to {}", share_text(report, least_ns), share_text(report, most_ns));
 }
 
 }  // namespace
 
 std::string saving_sentence(const Report& report, const Finding& finding) {
-  const double least_ns = finding.lost_ns - finding.less_ns;
-  const double most_ns = finding.lost_ns + finding.more_ns;
-  const bool dealt = finding.shared_ns == finding.lost_ns;
-  std::string text = fmt::format(
-      "{} would save {}",
-      finding.kind == Kind::kTurns           ? "Running it on all at once"
-      : dealt                                ? "Dealing that work out evenly"
-      : finding.kind >= Kind::kGrowsToRegrid ? "Evening it out"
-                                             : "Fixing it",
-      least_ns >= kNotablyLess * most_ns ? saving_text(report, finding.lost_ns)
-      : least_ns < kLeastSaving * most_ns
-          ? "up to " + saving_text(report, most_ns)
-          : fmt::format("{} to {}", saving_text(report, least_ns), saving_text(report, most_ns)));
+  std::string text =
+      fmt::format("{} would save {}",
+                  finding.kind == Kind::kTurns           ? "Running it on all at once"
+                  : finding.shared_ns == finding.lost_ns ? "Dealing that work out evenly"
+                  : finding.kind >= Kind::kGrowsToRegrid ? "Evening it out"
+                                                         : "Fixing it",
+                  saving_text(report, {finding.lost_ns, finding.less_ns, finding.more_ns}));
   const double shared_ns = finding.shared_ns.value_or(0);
-  if (shared_ns > 0 && shared_ns < kNotablyLess * finding.lost_ns && !finding.masked)
-    text += fmt::format(", or {} if that work must be dealt out", duration_text(shared_ns));
+  if (shared_ns > 0 && shared_ns < kNotablyLess * finding.lost_ns && !finding.masked) {
+    const bool is_vague = 2 * (shared_ns - finding.less_ns) < shared_ns + finding.more_ns;
+    text += fmt::format(
+        ", or {} if that work must be dealt out",
+        is_vague ? "less" : saving_text(report, {shared_ns, finding.less_ns, finding.more_ns}));
+  }
   return text + (finding.masked ? ", and clears the way for what follows." : ".");
 }
 
@@ -49,12 +58,13 @@ std::string remedies_text(const Report& report) {
   const auto every = [&](double steps) {
     return length_text(report.trace, of.steps.end() - 1, steps);
   };
-  const double least_ns = kLeastSaving / 2 * report.series.wall_ns;
-  std::string text = "Fixed weights in the partitioner would save " +
-                     (of.weights_ns < least_ns
-                          ? "next to nothing"
-                          : (of.advice ? "at most " : "") + saving_text(report, of.weights_ns)) +
-                     ".";
+  const double least_ns = kLeastSaving * report.series.wall_ns;
+  // Load that moves may lie anywhere inside a rank, so weights may not get hold of it.
+  std::string text = fmt::format(
+      "Fixed weights in the partitioner would save {}.",
+      of.weights.ns + of.weights.more_ns < kLeastExcess * report.series.wall_ns ? "next to nothing"
+      : of.advice ? "at most " + share_text(report, of.weights.ns + of.weights.more_ns)
+                  : saving_text(report, of.weights));
   const Regrids& own = of.rebalances;
   if (own.period != 0) {
     text += fmt::format(" The load is rebalanced every {}{}.", every(own.period),
@@ -63,7 +73,7 @@ std::string remedies_text(const Report& report) {
   }
   if (of.advice) {
     text += fmt::format(" Rebalancing every {} would save {}", every(of.advice->steps),
-                        saving_text(report, of.advice->saved_ns));
+                        saving_text(report, of.advised));
     const double added =
         of.steps.count * (1.0 / of.advice->steps - (own.period == 0 ? 0 : 1.0 / own.period));
     text += own.cost_ns
@@ -72,8 +82,10 @@ std::string remedies_text(const Report& report) {
                               duration_text(of.advice->saved_ns / added));
   }
   if (of.unsavable_ns >= least_ns)
-    text += fmt::format(" No rebalancing can save the {} that changes within a few steps.",
-                        saving_text(report, of.unsavable_ns));
+    text += fmt::format(
+        " About {} changes within a few steps, and only a balancer that knows each step's work in "
+        "advance could save it.",
+        share_text(report, of.unsavable_ns));
   return text;
 }
 

@@ -1,32 +1,41 @@
-// How long ranks take that need not wait for all others in every step. One number stands in for the
-// program's unknown dependencies: they are supposed to meet once in a *horizon* of so many steps.
-// Uses all workers.
+// Whom ranks wait for, and so how long some work takes them. It is found by playing the recorded
+// work under the couplings that programs have, and keeping those that give the recorded waits.
+// Fitting uses all workers; after that any thread may read it.
 #pragma once
 
 #include <functional>
-#include <memory>
 #include <span>
 #include <vector>
 
+#include "analysis/sample/phases.h"
+
 namespace laggard::analysis {
 
-class Coupling {
- public:
-  // `write` gives each rank's time in one of the rows, which follow each other in time.
-  Coupling(size_t rows, size_t ranks, const std::function<void(size_t, std::span<float>)>& write);
+// Each rank waits for its team, and for one neighbour in each direction.
+struct Partners {
+  bool everyone = false;
+  std::vector<uint32_t> teams = {};  // For each rank, the first of its team. Empty if it is alone.
+  std::vector<std::vector<uint32_t>> neighbours = {};  // By direction and rank.
 
-  // It falls as the horizon grows from one to the number of rows, at which they never meet.
-  double time_ns(double horizon) const;
-  // The shortest horizon with which they take no longer than this, or else the longest.
-  double horizon_for(double ns) const;
-
- private:
-  double time_at(size_t horizon) const;
-
-  size_t rows_;
-  size_t ranks_;
-  std::unique_ptr<float[]> leads_;  // Before each row: how far each rank is behind the mean one.
-  double mean_ns_ = 0;
+  // From when each rank arrives to when it may leave. `pull` stands in for partners that are not
+  // known: it is the share of its lead over the last rank that each gives up.
+  void wait(std::span<const float> arrivals, float pull, std::span<float> ends) const;
 };
+
+struct Coupling {
+  // Everyone, whichever others were found, and nobody.
+  std::vector<Partners> partners = {{.everyone = true}, {}};
+  std::vector<uint8_t> waits = {};  // By plane and phase: for which of them. Empty for barriers.
+  double misfit_ns = 0;             // How far the played waits were off, summed over the steps.
+
+  bool is_loose() const { return partners.size() > 2; }
+  const Partners& at(size_t place) const {
+    return waits.empty() ? partners.back() : partners[waits[place]];
+  }
+};
+
+// It may cut the phases anew. The planes must be the program's steps, one after the other.
+Coupling fit_coupling(const Series& series, const Sample& sample, const std::vector<Peers>& groups,
+                      Phases& phases);
 
 }  // namespace laggard::analysis

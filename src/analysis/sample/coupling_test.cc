@@ -12,17 +12,6 @@ using ::testing::ElementsAre;
 using namespace laggard::testing;  // NOLINT(google-build-using-namespace)
 using Kind = Finding::Kind;
 
-TEST(Coupling, RunsFromTheSumOfTheSlowestToTheSlowestSum) {
-  const Coupling coupling(12, 3, [](size_t row, std::span<float> ns) {
-    std::ranges::fill(ns, 10.0F);
-    ns[row % 3] = 40;
-  });
-  EXPECT_NEAR(coupling.time_ns(1), 480, 0.01);
-  EXPECT_NEAR(coupling.time_ns(12), 240, 0.01);
-  for (const double ns : {450, 380, 300})
-    EXPECT_NEAR(coupling.time_ns(coupling.horizon_for(ns)), ns, 0.01);
-}
-
 Program delayed(double delay_ms) {
   const auto solve = [=](size_t step, uint32_t rank) {
     return 40 + (draw(step, rank) < 0.01 ? delay_ms : 0);

@@ -2,11 +2,12 @@
 
 #include <algorithm>
 #include <deque>
+#include <map>
 #include <numeric>
 
 #include "analysis/patterns/statistics.h"
-#include "analysis/sample/coupling.h"
 #include "model/check.h"
+#include "query/parallel.h"
 
 namespace laggard::analysis {
 namespace {
@@ -17,6 +18,11 @@ constexpr size_t kLeastUnlistedPlanes = 4;
 
 // The noise in whether a moment was touched, which is one or zero.
 constexpr double kDoubtOfStandIns = 0.25;
+
+// Ticks do not show whom ranks wait for, so they may meet as rarely as with this pull.
+constexpr double kLoosePull = 0.05;
+// Where the replay is not the program's very steps, a saving may be so many times more or less.
+constexpr double kRoughly = 1.39;
 
 bool lists_any(const Moment& moment, std::span<const uint32_t> ranks, size_t places) {
   return std::ranges::any_of(
@@ -39,6 +45,13 @@ void date_by_moments(const Series& series, std::span<const double> touched, Find
   finding.period = when->period;
   finding.steps.first = steps[when->members.front()];
   finding.steps.count = series.moments[when->members.back()].steps.end() - finding.steps.first;
+}
+
+void make_room(Removal& removal) {
+  LAGGARD_CHECK(removal.weights.size() == removal.planes.size());
+  const std::vector<uint32_t>& ranks = removal.ranks;
+  removal.is_consecutive = !ranks.empty() && ranks.back() - ranks.front() + 1 == ranks.size();
+  removal.ns.assign(removal.offset(removal.planes.size(), 0), 0);
 }
 
 // A field touches every rank, and a loop over consecutive ones can use vectors.
@@ -66,14 +79,15 @@ void for_each_line(const Cause& cause, const Visit& visit) {
 }  // namespace
 
 Replay::Replay(const query::Trace& trace, const Series& series, Sample& sample,
-               const std::vector<Peers>& groups, const Phases& phases)
+               const std::vector<Peers>& groups, const Phases& phases, Coupling coupling)
     : trace(trace),
       series(series),
       sample(sample),
       groups(groups),
       phases(phases),
       values_(sample),
-      sums_(std::make_unique_for_overwrite<float[]>(planes() * phase_count() * sample.ranks())) {
+      sums_(std::make_unique_for_overwrite<float[]>(planes() * phase_count() * sample.ranks())),
+      coupling_(std::move(coupling)) {
   for (size_t plane = 0; plane < planes(); ++plane) {
     steps_.push_back(moment(plane).steps.first);
     weights_.push_back(sample.weight(plane));
@@ -83,61 +97,105 @@ Replay::Replay(const query::Trace& trace, const Series& series, Sample& sample,
       sample.add_up(plane, phases.columns[phase], own_sums(plane, phase));
     return moment(plane).recorded_ns / moment(plane).steps.count - paced_ns(plane);
   });
-  horizon_ = fit_horizon();
+  calibrate();
 }
 
-// With a barrier, the most work and the least waiting add up to the step. If they come to more, the
-// ranks have not all waited for the slowest.
-double Replay::fit_horizon() const {
-  if (series.in_ticks() || series.source == WallSource::kSupposed) return 1;
-  const std::vector<uint32_t> ranks = all_but({}, sample.ranks());
+// With barriers, the phases cannot take longer than the steps did. If they do, and the waits do not
+// tell why, the pull makes up for it.
+void Replay::calibrate() {
+  const bool known = !coupling_.waits.empty();
   const double transfer_ns = over_run([&](size_t plane) {
-    std::vector<float> waits(ranks.size());
-    sample.add_up(plane, phases.slack, waits);
-    double ns = INFINITY;
-    for (const Peers& peers : groups)
-      ns = std::min<double>(ns, std::ranges::min(gather(waits, peers.ranks)));
-    // A step's share of a window's waits says nothing of who came last in it.
-    const Moment& own = moment(plane);
-    const bool shared = trace.windows(own.steps).front().steps.count > 1;
-    return shared ? std::clamp((own.recorded_ns - own.work.max_ns) / own.steps.count, 0.0, ns) : ns;
+    const double ns = series.in_ticks() ? 0 : least_slack_ns(sample, plane, groups, phases);
+    return known ? ns : std::clamp(unpaced_ns_[plane], 0.0, ns);
   });
-  const double took_ns =
-      over_run([&](size_t plane) { return moment(plane).wall_ns / moment(plane).steps.count; });
-  const Coupling totals(planes(), ranks.size(), [&](size_t plane, std::span<float> line) {
-    std::ranges::transform(read(plane, std::nullopt, ranks), line.begin(),
-                           [&](float ns) { return static_cast<float>(weights_[plane] * ns); });
-  });
-  if (totals.time_ns(1) + transfer_ns < (1 + kLeastSaving) * took_ns) return 1;
-  return totals.horizon_for(took_ns - transfer_ns);
+  pull_ = known ? 0 : 1;
+  const double played_ns = play_ns();
+  unplayed_ns_ = std::max(series.recorded_ns - transfer_ns - played_ns, 0.0);
+  if (known || series.in_ticks() || series.source == WallSource::kSupposed ||
+      played_ns + transfer_ns < (1 + kLeastSaving) * series.wall_ns)
+    return;
+  // It may be anything from one down to next to none, so it is sought by ratios.
+  for (double factor = 1 / 32.0; factor < 1 - kLeastSaving; factor = std::sqrt(factor)) {
+    if (play_ns(pull_ * factor, weights_) + transfer_ns > series.wall_ns) pull_ *= factor;
+  }
 }
 
-double Replay::play_ns(double horizon, std::span<const double> weights,
-                       const Change& change) const {
-  LAGGARD_CHECK(weights.size() == planes());
-  const auto write = [&](size_t plane, size_t phase, std::span<float> line) {
-    std::ranges::copy(sums(plane, phase), line.begin());
-    if (change) change(plane, phase, line);
-  };
-  double ns = 0;
-  for (size_t phase = 0; horizon > 1 && phase < phase_count(); ++phase) {
-    ns += Coupling(planes(), sample.ranks(), [&](size_t plane, std::span<float> line) {
-            write(plane, phase, line);
-            for (float& value : line) value *= static_cast<float>(weights[plane]);
-          }).time_ns(horizon);
+Replay::Times Replay::play(const Change& change) const {
+  const double looser = series.in_ticks() ? kLoosePull : has_barriers() ? 1 : pull_ / 2;
+  const double ns = play_ns(change);
+  return {ns, looser == pull_ ? ns : play_ns(looser, weights_, change)};
+}
+
+Saving Replay::saving(Times before, Times after, bool is_brief) const {
+  const double ns = std::max(before[0] - after[0], 0.0);
+  const double looser_ns = std::max(before[1] - after[1], 0.0);
+  const double unplayed = unplayed_ns_ / series.recorded_ns;
+  const bool summed = trace.windows(series.steps).size() < series.steps.count;
+  const bool plain = !series.in_ticks() && !(summed && is_brief) && (pull_ == 0 || pull_ == 1) &&
+                     unplayed < kLeastExcess &&
+                     coupling_.misfit_ns < 2 * kLeastExcess * series.recorded_ns;
+  if (plain) return {ns};
+  // Waiting that the replay cannot account for may hide a fix's gain.
+  const double middle_ns = std::sqrt(ns * looser_ns);
+  const double least_ns =
+      std::min({ns * std::max(1 - 2 * unplayed, 0.0), looser_ns, middle_ns / kRoughly});
+  return {ns, ns - least_ns, std::max({ns, looser_ns, middle_ns * kRoughly}) - ns};
+}
+
+Saving Replay::saving_of_all(double even_ns) const {
+  Saving all = saving(play(), {even_ns - blurred_ns_, even_ns - blurred_ns_}, true);
+  if (series.in_ticks()) all.more_ns = std::max(all.more_ns, unplayed_ns_);
+  return all;
+}
+
+double Replay::horizon() const {
+  double meetings = 0;
+  for (size_t plane = 0; plane < planes(); ++plane) {
+    bool meet = false;
+    for (size_t phase = 0; phase < phase_count(); ++phase)
+      meet |= coupling_.at(plane * phase_count() + phase).everyone;
+    meetings += meet ? 1 : pull_;
   }
-  if (horizon > 1) return ns;
-  return sum(by_plane([&](size_t plane) {
-    if (weights[plane] == 0 || !change)
-      return weights[plane] == 0 ? 0 : weights[plane] * paced_ns(plane);
-    std::vector<float> line(sample.ranks());
-    double step_ns = 0;
+  return planes() / std::max(meetings, 1.0);
+}
+
+double Replay::play_ns(double pull, std::span<const double> weights, const Change& change) const {
+  LAGGARD_CHECK(weights.size() == planes());
+  const size_t ranks = sample.ranks();
+  const auto work_in = [&](size_t plane) {
+    const float* first = sums(plane, 0).data();
+    std::vector<float> work(first, first + phase_count() * ranks);
+    for (size_t phase = 0; change && phase < phase_count(); ++phase)
+      change(plane, phase, std::span(work).subspan(phase * ranks, ranks));
+    return work;
+  };
+  if (pull == 1) {
+    return sum(by_plane([&](size_t plane) {
+      if (weights[plane] == 0 || !change)
+        return weights[plane] == 0 ? 0 : weights[plane] * paced_ns(plane);
+      const std::vector<float> work = work_in(plane);
+      double ns = 0;
+      for (size_t first = 0; first < work.size(); first += ranks)
+        ns += largest({&work[first], ranks});
+      return weights[plane] * (phase_count() > 1 ? within_tick_ns(moment(plane), ns) : ns);
+    }));
+  }
+  double ns = 0;
+  std::vector<float> clocks(ranks);  // The last rank's is zero between planes.
+  std::vector<float> arrivals(ranks);
+  const auto play = [&](size_t plane, std::span<const float> work) {
     for (size_t phase = 0; phase < phase_count(); ++phase) {
-      write(plane, phase, line);
-      step_ns += largest(line);
+      std::ranges::transform(clocks, work.subspan(phase * ranks), arrivals.begin(), std::plus{});
+      coupling_.at(plane * phase_count() + phase).wait(arrivals, static_cast<float>(pull), clocks);
     }
-    return weights[plane] * (phase_count() > 1 ? within_tick_ns(moment(plane), step_ns) : step_ns);
-  }));
+    const float step_ns = largest(clocks);
+    for (float& clock : clocks) clock -= step_ns;
+    ns += weights[plane] * step_ns;
+  };
+  if (change) query::parallel_in_order(planes(), work_in, play);
+  for (size_t plane = 0; !change && plane < planes(); ++plane)
+    play(plane, {sums(plane, 0).data(), phase_count() * ranks});
+  return ns;
 }
 
 size_t Replay::rank_count() const {
@@ -195,26 +253,38 @@ double Replay::yardstick_ns(size_t plane, Where where, const Peers& peers) const
 }
 
 void Replay::take_away(Removal& removal, const Scale& scale) {
-  LAGGARD_CHECK(removal.weights.size() == removal.planes.size());
   if (removal.columns.empty()) removal.columns = phases.pace_columns();
-  const auto skips = [](uint32_t rank, uint32_t next) { return next != rank + 1; };
-  removal.is_consecutive = !removal.ranks.empty() &&
-                           std::ranges::adjacent_find(removal.ranks, skips) == removal.ranks.end();
-  removal.ns.assign(removal.offset(removal.planes.size(), 0), 0);
+  make_room(removal);
+  for (size_t k = 0; k < removal.columns.size(); ++k) take(removal, k, removal.columns[k], scale);
+}
+
+void Replay::take_for_good(Removal& removal, const std::function<Scale(size_t)>& scale_of) {
+  std::map<size_t, std::vector<size_t>> by_phase;
+  for (const size_t column : std::exchange(removal.columns, {}))
+    by_phase[phases.phase_of(column)].push_back(column);
+  for (const auto& [phase, columns] : by_phase) removal.columns.push_back(columns[0]);
+  make_room(removal);
+  for (size_t k = 0; const auto& [phase, columns] : by_phase) {
+    for (const size_t column : columns) take(removal, k, column, scale_of(column));
+    ++k;
+  }
+}
+
+// Adds what it takes from a column to the removal's lines in that place.
+void Replay::take(Removal& removal, size_t column_place, size_t column, const Scale& scale) {
+  const size_t phase = phases.phase_of(column);
   for_each_plane(removal.planes.size(), [&](size_t place) {
     const size_t plane = removal.planes[place];
-    for (size_t k = 0; k < removal.columns.size(); ++k) {
-      const size_t column = removal.columns[k];
-      const std::span<float> line = values_.line(plane, column);
-      const std::span<float> own = own_sums(plane, phases.phase_of(column));
-      float* removed = &removal.ns[removal.offset(place, k)];
-      std::vector<float> values = gather(line, removal.ranks);
-      scale(plane, column, values);
-      for_each_rank(removal, [&](size_t i, size_t rank) {
-        removed[i] = std::exchange(line[rank], values[i]) - values[i];
-        own[rank] -= removed[i];
-      });
-    }
+    const std::span<float> line = values_.line(plane, column);
+    const std::span<float> own = own_sums(plane, phase);
+    float* removed = &removal.ns[removal.offset(place, column_place)];
+    std::vector<float> values = gather(line, removal.ranks);
+    scale(plane, column, values);
+    for_each_rank(removal, [&](size_t i, size_t rank) {
+      const float ns = std::exchange(line[rank], values[i]) - values[i];
+      removed[i] += ns;
+      own[rank] -= ns;
+    });
   });
 }
 
@@ -229,6 +299,7 @@ void Replay::set_aside(size_t plane, size_t usual) {
 
 void Replay::blur_ticks(size_t reach) {
   reach_ = reach;
+  blurred_ns_ = play_ns();
   const auto blur = [&](const std::function<std::span<float>(size_t plane)>& line_of) {
     std::deque<std::vector<float>> before;  // The last few lines as they were.
     for (size_t plane = 0; plane < planes(); ++plane) {
@@ -257,6 +328,7 @@ void Replay::blur_ticks(size_t reach) {
   });
   for_each_plane(phase_count(),
                  [&](size_t phase) { blur([&](size_t plane) { return own_sums(plane, phase); }); });
+  blurred_ns_ -= play_ns();
 }
 
 void Replay::shift(const Cause& cause, float sign) {

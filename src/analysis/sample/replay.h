@@ -10,7 +10,7 @@
 
 #include "analysis/causes/finding.h"
 #include "analysis/patterns/pattern.h"
-#include "analysis/sample/phases.h"
+#include "analysis/sample/coupling.h"
 
 namespace laggard::analysis {
 
@@ -49,6 +49,7 @@ struct Cause {
   // taking turns.
   double held_ns = 0;
   double held_as_turns_ns = 0;
+  double unplayed_ns = 0;  // What fixing it saves besides what its removals do.
 
   // What was taken over the whole run: from each rank, and in each column from whoever gave most.
   std::vector<double> by_rank(size_t ranks) const;
@@ -59,7 +60,7 @@ class Replay {
  public:
   // They must all outlive it. Taking away changes the sample's values.
   Replay(const query::Trace& trace, const Series& series, Sample& sample,
-         const std::vector<Peers>& groups, const Phases& phases);
+         const std::vector<Peers>& groups, const Phases& phases, Coupling coupling);
 
   const query::Trace& trace;
   const Series& series;
@@ -91,12 +92,21 @@ class Replay {
 
   // Changes a copy of a phase's sums in one plane.
   using Change = std::function<void(size_t plane, size_t phase, std::span<float> sums)>;
-  // How long the run would take, but for its communication, if the ranks met once in `horizon`
-  // planes and each plane stood for so many steps.
-  double play_ns(double horizon, std::span<const double> weights, const Change& change = {}) const;
-  double play_ns(const Change& change = {}) const { return play_ns(horizon_, weights_, change); }
-  // The one with which the recorded work gives the recorded time.
-  double horizon() const { return horizon_; }
+  // How long the run would take, but for its communication, if each plane stood for so many steps.
+  double play_ns(double pull, std::span<const double> weights, const Change& change = {}) const;
+  double play_ns(const Change& change = {}) const { return play_ns(pull_, weights_, change); }
+  // With the coupling that fits, and with a looser one that cannot be ruled out.
+  using Times = std::array<double, 2>;
+  Times play(const Change& change = {}) const;
+  // A fix `is_brief` if it concerns single steps, which a widened window shows only roughly.
+  Saving saving(Times before, Times after, bool is_brief = false) const;
+  // Of making all ranks even, which also saves the imbalance that no plane shows.
+  Saving saving_of_all(double even_ns) const;
+  // The one with which the recorded work gives the recorded time. See Partners::wait().
+  double pull() const { return pull_; }
+  bool has_barriers() const { return pull_ == 1; }
+  // In how many planes all ranks meet once.
+  double horizon() const;
 
   // What the phases did not explain of a step, before anything was taken away.
   std::span<const double> unpaced_ns() const { return unpaced_ns_; }
@@ -105,6 +115,9 @@ class Replay {
   // Multiplies the values of the removal's ranks in its planes, and notes what that took.
   using Scale = std::function<void(size_t plane, size_t column, std::span<float> values)>;
   void take_away(Removal& removal, const Scale& scale);
+  // The same, with a scale that is made for each column in turn. It notes only what each phase
+  // lost, so that putting it back restores the sums but not the values.
+  void take_for_good(Removal& removal, const std::function<Scale(size_t column)>& scale_of);
   // Gives a plane the values of a `usual` one, and no weight.
   void set_aside(size_t plane, size_t usual);
 
@@ -124,8 +137,9 @@ class Replay {
   void date(const When& when, Finding& finding) const;
 
  private:
-  double fit_horizon() const;
+  void calibrate();
   std::span<float> own_sums(size_t plane, size_t phase);
+  void take(Removal& removal, size_t column_place, size_t column, const Scale& scale);
   void shift(const Cause& cause, float sign);
 
   Sample& values_;
@@ -133,7 +147,10 @@ class Replay {
   std::vector<double> weights_;
   std::unique_ptr<float[]> sums_;
   std::vector<double> unpaced_ns_;
-  double horizon_ = 1;
+  Coupling coupling_;
+  double pull_ = 1;
+  double unplayed_ns_ = 0;  // What neither the replay nor a transfer explains of the run.
+  double blurred_ns_ = 0;   // The imbalance that blurring hid.
   size_t reach_ = 0;
 };
 
