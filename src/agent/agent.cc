@@ -20,11 +20,8 @@ constexpr uint64_t kUsualRowBytes = 160;
 constexpr size_t kRingsAhead = 3;
 // After a ring has appeared, more are likely, and the run may be a short one.
 constexpr net::Time kStart = 3s;
-// A ring must last until the next look, even if steps suddenly get this short.
-constexpr net::Time kSuddenStep = 1ms;
+// A block that the root closes early has counts of calls that are no older than this.
 constexpr net::Time kTellAll = 15s;
-constexpr size_t kHostsToSkipBeats = 4;
-constexpr size_t kCountsABeat = 32;
 constexpr uint32_t kContacts = 4;
 // An agent that is itself starved gets few answers from anyone, and accuses nobody.
 constexpr uint32_t kAnswersBeforeAccusing = 3;
@@ -37,16 +34,6 @@ uint64_t in_proportion(uint64_t usual_rows, uint64_t row_bytes) {
 uint64_t rows_per_message(std::span<const RingStatus> statuses, uint64_t row_bytes) {
   const bool patient = std::ranges::all_of(statuses, &RingStatus::patient);
   return in_proportion((patient ? 2 : 1) * kUsualRowsPerMessage, row_bytes);
-}
-
-// The steps that every running process has ready to send.
-uint64_t ready_steps(std::span<const RingStatus> statuses) {
-  uint64_t ready = kNever;
-  for (const RingStatus& status : statuses) {
-    if (status.state == ProcessState::kRunning)
-      ready = std::min({ready, status.steps, status.ready_steps});
-  }
-  return ready;
 }
 
 bool share_a_host(std::string_view one, std::string_view other) {
@@ -80,9 +67,9 @@ void Agent::on_message(const net::Address& from, net::Service service, std::stri
   const auto message = open_message(service, bytes, cluster_.run);
   if (!message) return;
   if (from == cluster_.supervisor) return follow_plan(plan_.learn(message->plan()));
-  if (io_.now() - heard_at_ >= kSuspicion) {
+  if (unanswered_for() >= kSuspicion) {
     in_touch_since_ = io_.now();
-    for (auto& [tile, stream] : streams_) stream.due_at = net::kAtOnce;
+    for (auto& [tile, stream] : streams_) stream.cadence.hurry();
   }
   heard_at_ = io_.now();
   if (!message->has_credit() && std::exchange(unanswered_hellos_, 0) > 0 && !streams_.empty()) {
@@ -121,7 +108,7 @@ net::Time Agent::idle_until() const {
   net::Time until = block_sent_at_ ? *block_sent_at_ + kSavePatience : net::kNoDeadline;
   for (const auto& [tile, stream] : streams_) {
     if (stream.needs_plan) return net::kAtOnce;
-    until = std::min({until, stream.due_at, stream.look_at});
+    until = std::min(until, stream.cadence.idle_until(plan_));
     if (stream.waiting_since) until = std::min(until, *stream.waiting_since + kLeafPatience);
   }
   return until;
@@ -142,7 +129,7 @@ void Agent::flush_all_steps() {
     for (Source& source : stream.sources) {
       flush_through_ = std::max(flush_through_, source.ring->status().steps);
     }
-    stream.due_at = net::kAtOnce;
+    stream.cadence.hurry();
   }
 }
 
@@ -223,9 +210,9 @@ void Agent::poll(uint32_t tile, Stream& stream) {
     stream.leaf = leaf;
     stream.in_step = stream.leaf_has_answered = false;
     stream.waiting_since.reset();
-    stream.due_at = net::kAtOnce;
+    stream.cadence.hurry();
   }
-  const bool due = now >= stream.due_at;
+  const bool due = stream.cadence.is_due(plan_, now);
   if (stream.waiting_since) stream.in_step = false;
   const auto has_credit = [&](const Source& source) {
     return source.next_step < credit_end(stream);
@@ -235,20 +222,23 @@ void Agent::poll(uint32_t tile, Stream& stream) {
   std::vector<RingStatus> statuses;
   statuses.reserve(stream.sources.size());
   for (const Source& source : stream.sources) source.ring->expect_status();
+  bool has_new_loss = false;
   for (Source& source : stream.sources) {
     if (due || schedule_.by_clock()) source.ring->follow(schedule_, run_clock_ns());
-    statuses.push_back(source.ring->status());
+    const RingStatus& status = statuses.emplace_back(source.ring->status());
     source.next_step = std::max(source.next_step, source.ring->released());
+    const bool had_lost_time = source.watch.has_lost_time();
+    source.watch.look(status, due && source.watch.is_suspect(status), now);
+    has_new_loss |= source.watch.has_lost_time() && !had_lost_time;
   }
-  const bool sends = (due && !may_skip_beat(stream, statuses)) || is_urgent(stream, statuses);
-  if (due || sends || now - found_at_ < kStart) {
-    watch_processes(stream, statuses);
-  } else {
+  const Sight sight = sight_of(stream, statuses);
+  const bool sends = stream.cadence.take(sight, plan_, now);
+  // The scheduler's counts are cumulative, and cost more to read than all the rest of a look.
+  if ((sends && (due || sight.completes_block(plan_))) || has_new_loss ||
+      now - found_at_ < kStart) {
     for (size_t i = 0; i < statuses.size(); ++i)
-      stream.sources[i].watch.look(statuses[i], false, now);
+      stream.sources[i].watch.look(statuses[i], true, now);
   }
-  stream.look_at = now + time_to_look(stream, statuses, due);
-  if (due) stream.due_at = plan_.clock().next_beat(now);
   if (!sends) return;
 
   // A repeat keeps its serial, so that a slow answer still counts.
@@ -258,93 +248,37 @@ void Agent::poll(uint32_t tile, Stream& stream) {
     stream.hellos_answered = 0;
   }
   wire::Message message;
-  *message.mutable_rows() = gather_rows(stream, statuses);
+  *message.mutable_rows() = gather_rows(stream, statuses, sight.completes_block(plan_));
   message.mutable_rows()->set_tile(tile);
   *message.mutable_rows()->mutable_own_time() = own_time_.read(io_, plan_.released());
   post(io_, cluster_.aggregators[leaf], cluster_.run, plan_, std::move(message));
 }
 
-// The scheduler's counts are cumulative, and reading them is half of an agent's work. So processes
-// take turns, unless they are suspects, one of them has lost time, or a block needs the news.
-void Agent::watch_processes(Stream& stream, std::span<const RingStatus> statuses) {
-  const net::Time now = io_.now();
-  const size_t turns = (statuses.size() + kCountsABeat - 1) / kCountsABeat;
-  const size_t turn = run_clock_ns() / kBeat.count() % turns;
-  bool reads_all = now - found_at_ < kStart || stop_deadline_ || completes_block(stream, statuses);
-  for (size_t i = 0; i < statuses.size(); ++i) {
-    ProcessWatch& watch = stream.sources[i].watch;
-    const bool was_suspect = watch.is_suspect(statuses[i]);
-    watch.look(statuses[i], was_suspect || i % turns == turn, now);
-    reads_all |= watch.has_lost_time() && !was_suspect;
-  }
-  for (size_t i = 0; reads_all && i < statuses.size(); ++i)
-    stream.sources[i].watch.look(statuses[i], true, now);
-}
-
-bool Agent::completes_block(const Stream& stream, std::span<const RingStatus> statuses) const {
-  return plan_.block_start(ready_steps(statuses)) >
-         std::ranges::min_element(stream.sources, {}, &Source::next_step)->next_step;
-}
-
-// A message costs a leaf far more than its rows do. So where several hosts share one, they leave
-// out every other beat while all their processes move on. A hang shows in `status` no later for
-// that.
-bool Agent::may_skip_beat(const Stream& stream, std::span<const RingStatus> statuses) const {
-  const auto moves_on = [](const RingStatus& status) {
-    return status.state != ProcessState::kRunning || net::Time(status.open_for_ns) < kBeat;
-  };
-  const bool is_shared = statuses.size() * kHostsToSkipBeats <=
-                         std::min(plan_.tiling().tile_ranks, plan_.tiling().ranks);
-  const bool has_stepped = ready_steps(statuses) > stream.ready_when_due;
-  return is_shared && run_clock_ns() / kBeat.count() % 2 == 1 &&
-         stream.answered_at > io_.now() - kBeat - kLate && stream.in_step && !stream.needs_plan &&
-         !stop_deadline_ && stream.due_at != net::kAtOnce &&
-         (schedule_.by_clock() ? std::ranges::all_of(statuses, moves_on) : has_stepped);
-}
-
-// A block's last row should not wait for the beat, so looks close in on the time that the pace
-// suggests for it. Nobody waits for the end of a tick.
-net::Time Agent::time_to_look(Stream& stream, std::span<const RingStatus> statuses,
-                              bool due) const {
-  const uint64_t ready = ready_steps(statuses);
-  if (due)
-    stream.steps_a_beat = ready - std::min(ready, std::exchange(stream.ready_when_due, ready));
-  net::Time time = kBeat;
-  for (size_t i = 0; i < statuses.size(); ++i) {
-    const bool runs = statuses[i].state == ProcessState::kRunning;
-    const bool awaits_names = !runs && statuses[i].ready_steps < statuses[i].steps;
-    if (statuses[i].patient || awaits_names || stream.sources[i].watch.is_stopped()) return {};
-    if (runs && !schedule_.by_clock())
-      time = std::min<net::Time>(time, statuses[i].capacity_rows * kSuddenStep);
-  }
-  if (schedule_.by_clock() || ready == kNever) return time;
-  const uint64_t pace =
-      std::max(stream.steps_a_beat, ready - std::min(ready, stream.ready_when_due));
-  const uint64_t left = plan_.block_start(ready) + plan_.block_steps() - ready;
-  if (pace == 0 || left > pace + 1) return time;
-  return std::min(time, kBeat * static_cast<int64_t>(left - 1) / static_cast<int64_t>(pace + 1));
-}
-
-// The rings hold the rows anyway, so they wait for the next beat unless the tree may be
-// waiting for them.
-bool Agent::is_urgent(const Stream& stream, std::span<const RingStatus> statuses) const {
-  uint64_t rows = 0, sent = kNever, ready = kNever, small_ring_block = kNever;
-  bool has_backlog = false;
+Sight Agent::sight_of(const Stream& stream, std::span<const RingStatus> statuses) const {
+  Sight sight{.credited = credit_end(stream)};
+  uint64_t rows = 0;
+  net::Time since_any_call = net::kNoDeadline;
   for (size_t i = 0; i < statuses.size(); ++i) {
     const Source& source = stream.sources[i];
     const RingStatus& status = statuses[i];
-    if (status.state != source.told_state) return true;
+    const bool runs = status.state == ProcessState::kRunning;
+    const bool awaits_names = !runs && status.ready_steps < status.steps;
     const uint64_t steps = steps_to_send(stream, source, status);
     rows += steps;
-    has_backlog |= steps > 0 && source.next_step < source.told_steps;
-    if (status.state != ProcessState::kRunning) continue;
-    sent = std::min(sent, source.next_step);
-    ready = std::min(ready, source.next_step + steps);
-    small_ring_block = std::min<uint64_t>(small_ring_block, status.capacity_rows / 2);
+    sight.has_backlog |= steps > 0 && source.next_step < source.told_steps;
+    sight.has_ending |= status.state != source.told_state;
+    sight.is_in_trouble |= status.patient || awaits_names || source.watch.is_stopped();
+    if (!runs) continue;
+    sight.ready = std::min({sight.ready, status.steps, status.ready_steps});
+    sight.sent = std::min(sight.sent, source.next_step);
+    sight.ring_rows = std::min<uint64_t>(sight.ring_rows, status.capacity_rows);
+    since_any_call = std::min(since_any_call, net::Time(status.open_for_ns));
+    sight.still_for = schedule_.by_clock()
+                          ? since_any_call
+                          : std::max(sight.still_for, io_.now() - source.watch.stepped_at());
   }
-  if (has_backlog || rows >= rows_per_message(statuses, stream.row_bytes)) return true;
-  if (ready == sent) return false;
-  return plan_.block_start(ready) > sent || small_ring_block < plan_.block_steps();
+  sight.has_backlog |= rows >= rows_per_message(statuses, stream.row_bytes);
+  return sight;
 }
 
 // The second block of the credit only keeps the link busy while the first is coded, which is not
@@ -362,7 +296,8 @@ uint64_t Agent::steps_to_send(const Stream& stream, const Source& source,
   return end - std::min(end, source.next_step);
 }
 
-wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> statuses) const {
+wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> statuses,
+                              bool completes_block) const {
   wire::Rows rows;
   rows.set_serial(stream.serial);
   rows.set_host(host_);
@@ -377,7 +312,7 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
   const net::Time now = io_.now();
   const bool in_full = !stream.in_step || stop_deadline_ ||
                        now - stream.told_all_at >= std::min((now - found_at_) / 2, kTellAll) ||
-                       completes_block(stream, statuses);
+                       completes_block;
   if (in_full) stream.told_all_at = now;
 
   for (size_t i = 0; i < statuses.size(); ++i) {
@@ -388,7 +323,8 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
     rows.set_ring_rows(smaller_ring(rows.ring_rows(), status.capacity_rows));
     if (!status.patient) rows.set_may_drop(true);
     wire::Pace pace = pace_of(status);
-    pace.set_stepped_ns(plan_.clock().ns_at(source.watch.stepped_at()));
+    if (status.state == ProcessState::kRunning)
+      pace.set_stepped_ns(plan_.clock().ns_at(source.watch.stepped_at()));
     join_pace(*rows.mutable_pace(), pace);
 
     wire::Rows::Batch& batch = *rows.add_batches();
@@ -436,7 +372,7 @@ void Agent::take_credit(const wire::Credit& credit) {
   stream.answered_at = io_.now();
   stream.needs_plan = credit.lost_root();
   stream.in_step = credit.next_steps_size() == std::ssize(stream.sources);
-  if (!stream.in_step) return;
+  if (!stream.in_step) return follow_plan(plan_.learn(plan_.roused(io_.now())));
   for (size_t i = 0; i < stream.sources.size(); ++i) {
     Source& source = stream.sources[i];
     if (credit.next_steps(i) == kNever && source.next_step != kNever &&
@@ -473,6 +409,7 @@ void Agent::look_for_plan() {
     }
   }
   if (!lost) return;
+  if (!streams_.empty()) plan_.learn(plan_.roused(now));
   if (!newcomers_.empty()) hello.set_ranks(newcomers_.front().ring->status().ranks);
 
   // It keeps to a few aggregators while one of them answers, so as not to connect to every one.

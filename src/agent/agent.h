@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "agent/cadence.h"
 #include "agent/process_watch.h"
 #include "net/cluster.h"
 #include "recorder/ring.h"
@@ -32,8 +33,10 @@ class Agent : public net::Node {
   // For a replay, whose hosts are only names. Other ranks are on the agent's own.
   void set_host_of(uint32_t rank, std::string host) { other_hosts_[rank] = std::move(host); }
 
-  // How long no aggregator has answered.
-  net::Time unanswered_for() const { return io_.now() - heard_at_; }
+  // How long no aggregator has answered, outside a rest.
+  net::Time unanswered_for() const {
+    return std::min(io_.now() - heard_at_, plan_.awake_for(io_.now()));
+  }
 
  private:
   struct Source {
@@ -59,12 +62,7 @@ class Agent : public net::Node {
     // By this leaf or an earlier one.
     net::Time answered_at = net::Time::min();
     net::Time told_all_at{};
-    net::Time due_at = net::kAtOnce;
-    net::Time look_at = net::kAtOnce;  // If the rings may hold something urgent before that.
-    // The steps that all had ready when a message was last due, and their gain since the time
-    // before.
-    uint64_t ready_when_due = 0;
-    uint64_t steps_a_beat = 0;
+    Cadence cadence;
     std::optional<net::Time> waiting_since;
     uint32_t hellos_answered = 0;                         // By others, while it was waiting.
     uint64_t row_bytes = kMaxRegions * sizeof(uint32_t);  // In the last message that had any.
@@ -77,12 +75,9 @@ class Agent : public net::Node {
   net::Time clock_ahead() const { return net::Time(run_clock_ns()) - io_.now(); }
   void follow_plan(Plan::Change change);
   void poll(uint32_t tile, Stream& stream);
-  net::Time time_to_look(Stream& stream, std::span<const RingStatus> statuses, bool due) const;
-  void watch_processes(Stream& stream, std::span<const RingStatus> statuses);
-  bool completes_block(const Stream& stream, std::span<const RingStatus> statuses) const;
-  bool may_skip_beat(const Stream& stream, std::span<const RingStatus> statuses) const;
-  bool is_urgent(const Stream& stream, std::span<const RingStatus> statuses) const;
-  wire::Rows gather_rows(Stream& stream, std::span<const RingStatus> statuses) const;
+  Sight sight_of(const Stream& stream, std::span<const RingStatus> statuses) const;
+  wire::Rows gather_rows(Stream& stream, std::span<const RingStatus> statuses,
+                         bool completes_block) const;
   uint64_t credit_end(const Stream& stream) const;
   uint64_t steps_to_send(const Stream& stream, const Source& source,
                          const RingStatus& status) const;

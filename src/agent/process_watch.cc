@@ -11,7 +11,7 @@ namespace {
 
 // A sample costs a few microseconds for each thread, and a list of them several times as much.
 constexpr net::Time kSamplePause = 50ms;
-constexpr net::Time kLongestListingPause = 10s;
+constexpr net::Time kLongestListingPause = 60s;
 // Every process waits a little for its core. Less than both of these is no interval.
 constexpr net::Time kLeastLoss = 2ms;
 constexpr int kMostTimePerLoss = 40;
@@ -50,7 +50,7 @@ void ProcessWatch::look(const RingStatus& status, bool reads_counts, net::Time n
 
 bool ProcessWatch::is_suspect(const RingStatus& status) const {
   return has_lost_time_ ||
-         net::Time(status.open_for_ns) > std::min(usual_silence_ + kUnusualSilence, kBeat);
+         net::Time(status.open_for_ns) > std::min(usual_silence_ * 5 / 4 + kUnusualSilence, kBeat);
 }
 
 // Threads mostly start early, so they are listed ever more rarely.

@@ -161,7 +161,7 @@ int show(const Flags& flags) {
   const net::Cluster cluster = flags.cluster.cluster();
   auto root = std::async(std::launch::async, [&]() -> std::optional<tree::wire::Message> {
     if (cluster.aggregators.empty() || cluster.run.empty()) return std::nullopt;
-    return tree::RootContact(cluster).ask();
+    return tree::RootContact(cluster).ask(tree::RootContact::News::kFresh);
   });
   const store::Health found = store::check_health(cluster);
 

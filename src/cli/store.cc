@@ -26,6 +26,7 @@ struct Flags {
   bool replace_alone = store::StoreOptions{}.replace_alone;
   bool scratch = false;
   uint64_t scrub_mb_per_second = store::StoreOptions{}.scrub_bytes_per_second / 1'000'000;
+  uint64_t scrub_pause_seconds = store::StoreOptions{}.scrub_pause / std::chrono::seconds(1);
 };
 
 // Only opening the folder can throw a DiskFault: a store that runs tries its writes again.
@@ -48,6 +49,7 @@ int serve(const Flags& flags) {
   options.index = flags.index;
   options.stores = cluster.stores;
   options.scrub_bytes_per_second = flags.scrub_mb_per_second * 1'000'000;
+  options.scrub_pause = std::chrono::seconds(flags.scrub_pause_seconds);
   if (!flags.replace_at.empty()) {
     net::split_address(flags.replace_at);
     options.stores[flags.index] = flags.replace_at;
@@ -95,6 +97,9 @@ Action define(CLI::App& app) {
                  "How fast to read the logs in search of damage")
       ->capture_default_str()
       ->transform(whole_number(1, 100'000));
+  app.add_option("--scrub-pause-seconds", flags->scrub_pause_seconds, "Between two such readings")
+      ->capture_default_str()
+      ->transform(whole_number(1, 1'000'000));
   app.add_flag("--scratch", flags->scratch)->group("");  // For `replay` alone, so not in the help.
   flags->cluster.add_to(app);
   app.footer(

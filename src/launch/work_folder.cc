@@ -16,12 +16,13 @@ fs::path WorkFolder::store_folder(uint32_t index, uint64_t generation) const {
   return path / store_name(index, generation);
 }
 
+// It may share a core with a rank, and would otherwise reread a long run's log without a break.
 Role WorkFolder::store(const Arguments& cluster, uint32_t index, uint64_t generation) const {
-  return {
-      fmt::format("store {}", index),
-      join({"store", "--index", std::to_string(index), "--data", store_folder(index, generation)},
-           cluster),
-      logs() / (store_name(index, generation) + ".log")};
+  return {fmt::format("store {}", index),
+          join({"store", "--index", std::to_string(index), "--data",
+                store_folder(index, generation), "--scrub-pause-seconds", "3600"},
+               cluster),
+          logs() / (store_name(index, generation) + ".log")};
 }
 
 Role WorkFolder::aggregator(const Arguments& cluster, uint32_t index) const {

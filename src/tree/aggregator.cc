@@ -68,6 +68,7 @@ void Aggregator::root_has_gone() {
 void Aggregator::on_link_lost(const net::Address& peer) {
   notice_pause();
   log_.on_link_lost(peer);
+  rouse();
   settle();
 }
 
@@ -80,6 +81,8 @@ void Aggregator::on_tick() {
   if (root_) root_->on_tick();
   consider_leadership();
   if (misses_root()) nodes_.on_heartbeat(0);
+  // Word of the rest's end may have been lost on its way up.
+  if (misses_root() && plan_.awake_for(now) < kSuspicion) to_aggregator(plan_.wire().root(), {});
   if (flush_again_at_ && now >= *flush_again_at_) {
     flush_again_at_.reset();
     flush_through_ = std::max(flush_through_, nodes_.recorded_steps());
@@ -113,6 +116,7 @@ void Aggregator::notice_pause() {
 void Aggregator::on_stop_request() {
   notice_pause();
   stopping_ = true;
+  rouse();
   flush_again_at_ = io_.now() + kBeat + kLate;  // For the rows that agents are holding.
   flush_through_ = nodes_.recorded_steps();
   if (!leave_at_) leave_at_ = io_.now() + kStopPatience;
@@ -152,6 +156,7 @@ void Aggregator::dispatch(const net::Address& from, wire::Message message) {
       return;
     case wire::Message::kAsk:
       if (message.ask().follows()) listeners_[from] = io_.now();
+      if (message.ask().rouses()) rouse();
       if (root_) *reply.mutable_status() = root_->take_request(message.ask());
       return to_peer(from, std::move(reply));
     case wire::Message::kProgress:
@@ -195,7 +200,9 @@ void Aggregator::take_heartbeat(const wire::Message& message) {
   if (same_root && heartbeat.serial() <= heartbeat_heard_) return;
   heartbeat_heard_ = heartbeat.serial();
   const net::Time delay = now - heartbeat_due_at_;
-  heartbeat_due_at_ = now + std::min<net::Time>(heartbeat.next_ms() * 1ms, 2 * kBeat);
+  // Its root may not yet have heard that the rest ends.
+  const net::Time longest = kBeat + (plan_.rests() ? kLongBeat : kBeat);
+  heartbeat_due_at_ = now + std::min<net::Time>(heartbeat.next_ms() * 1ms, longest);
   if (!root_) {
     if (same_root) failure_timeout_.note_delay(delay, now);
     failure_timeout_.adopt(heartbeat.timeout_ms() * 1ms, now);
@@ -228,6 +235,7 @@ void Aggregator::reply_to_root(bool only_with_news) {
 
 void Aggregator::learn(const wire::Plan& plan) {
   const uint64_t epoch = plan_.wire().epoch();
+  const bool rested = plan_.rests();
   const Plan::Change change = plan_.learn(plan);
   if (change.addresses) {
     plan_.relocate(cluster_);
@@ -238,8 +246,11 @@ void Aggregator::learn(const wire::Plan& plan) {
     log_.resign();
     follow_election();
   }
-  if (!change.owners && !change.settled) return;
-  failure_timeout_.note(change, io_.now());
+  if (root_ && plan_.rests() != rested)
+    spdlog::info("the rest {} at step {}", rested ? "ends" : "begins", plan_.released());
+  if (change.rest && !plan_.rests()) pass_on_rousing();
+  if (!change.owners && !change.settled && !change.rest) return;
+  if (change.owners || change.settled) failure_timeout_.note(change, io_.now());
   if (root_ && change.owners) {
     send_heartbeats(/*may_relay=*/false);
   } else if (is_large() && !plan_.ended()) {
@@ -251,6 +262,16 @@ void Aggregator::learn(const wire::Plan& plan) {
   if (change.owners) suspect_.reset();
   if (change.settled && plan_.ended()) leave_at_ = io_.now() + kLinger;
   nodes_.follow_plan(change);
+}
+
+// The root answers with a heartbeat, whenever it had promised the next.
+void Aggregator::pass_on_rousing() {
+  if (root_) return;
+  for (const uint32_t index : nodes_.above()) to_aggregator(index, {});
+  if (nodes_.above().empty()) to_aggregator(plan_.wire().root(), {});
+  if (heartbeat_due_at_ <= io_.now() + kHeartbeat) return;
+  heartbeat_due_at_ = io_.now() + kHeartbeat;
+  election_.heard_root(plan_.wire().root(), heartbeat_due_at_, io_.now());
 }
 
 // In a large run the root speaks to all only when something is amiss, so that its load does not
@@ -271,7 +292,8 @@ void Aggregator::tell_others(const wire::Message& message) {
 
 void Aggregator::tell_listeners() {
   const net::Time now = io_.now();
-  std::erase_if(listeners_, [&](const auto& entry) { return now - entry.second > kSilence; });
+  std::erase_if(listeners_,
+                [&](const auto& entry) { return now - entry.second > kLongBeat + kSilence; });
   for (const auto& [listener, heard_at] : listeners_) to_peer(listener, {});
 }
 
@@ -309,7 +331,7 @@ void Aggregator::follow_election() {
     spdlog::info("now the root, in epoch {}", log_.epoch());
     const bool follows_rival = io_.now() - epoch_learnt_at_ < kGrace;
     root_ = std::make_shared<Root>(io_, static_cast<Outbox&>(*this), log_, failure_timeout_,
-                                   cluster_, settings_, index_, plan_.wire(), follows_rival);
+                                   cluster_, settings_, index_, plan_, follows_rival);
     election_.won(io_.now());
   }
 }
@@ -321,19 +343,22 @@ void Aggregator::consider_leadership() {
 }
 
 bool Aggregator::is_answered() const {
-  return root_->has_all_replies() && (!is_relayed_ || root_->last_wave() == heartbeats_sent_);
+  return root_->has_all_replies() &&
+         (!(is_relayed_ || plan_.rests()) || root_->last_wave() == heartbeats_sent_);
 }
 
 net::Time Aggregator::next_heartbeat() const {
-  const bool rests = root_->may_rest() && is_answered();
-  return rests ? heartbeat_due_at_ : std::min(heartbeat_due_at_, heartbeat_sent_at_ + kHeartbeat);
+  return root_->is_calm() && is_answered()
+             ? heartbeat_due_at_
+             : std::min(heartbeat_due_at_, heartbeat_sent_at_ + kHeartbeat);
 }
 
-// A resting root keeps the beat, so that a wave follows each round of the agents' rows.
+// While all is calm, a wave follows each round of the agents' rows.
 void Aggregator::send_heartbeats(bool may_relay) {
   const net::Time now = heartbeat_sent_at_ = io_.now();
+  if (may_relay && !is_answered()) rouse();
   const net::Time next =
-      root_->may_rest() ? plan_.clock().next_beat(now + kLate) + kRowsArrive - now : kHeartbeat;
+      root_->is_calm() ? plan_.next_report(now + kLate) + kRowsArrive - now : kHeartbeat;
   heartbeat_due_at_ = now + next;
   if (!is_answered()) log_.check_stores();  // The root itself may be deaf.
   is_relayed_ =

@@ -43,6 +43,8 @@ class Aggregator final : public net::Node, private Outbox {
   void take_heartbeat(const wire::Message& message);
   void reply_to_root(bool only_with_news = false);
   void learn(const wire::Plan& plan);
+  void rouse() { learn(plan_.roused(io_.now())); }
+  void pass_on_rousing();
   void tell_listeners();
   void notice_pause();
   void settle();

@@ -34,7 +34,7 @@ class RootWatcher : public net::Node {
   void on_tick() override {
     const net::Time now = loop_.now();
     if (!ending_ && plan_.has_tree() &&
-        now - asked_at_ < (latest_ && asked_at_ < answered_at_ ? kHeartbeat : kSearchPause))
+        now - asked_at_ < (has_news() && asked_at_ < answered_at_ ? kHeartbeat : kSearchPause))
       return;
     asked_at_ = now;
     ask(plan_.wire().root());
@@ -47,10 +47,12 @@ class RootWatcher : public net::Node {
   bool wait_until(const std::function<bool()>& finished, net::Time timeout) {
     return loop_.run_until(*this, finished, timeout);
   }
-  void forget() {
+  void forget(bool rouses) {
+    rouses_ = rouses;
     latest_.reset();
     answered_at_ = loop_.now();
   }
+  bool has_news() const { return latest_ && !(rouses_ && latest_->status().is_stale()); }
   void end_run() { ending_ = true; }
   bool ended() const { return plan_.ended(); }
   const std::optional<wire::Message>& latest() const { return latest_; }
@@ -60,6 +62,7 @@ class RootWatcher : public net::Node {
     wire::Message message;
     message.mutable_ask()->set_end_run(ending_);
     message.mutable_ask()->set_follows(true);
+    message.mutable_ask()->set_rouses(rouses_);
     post(loop_, cluster_.aggregators[aggregator], cluster_.run, plan_, std::move(message));
   }
 
@@ -70,6 +73,7 @@ class RootWatcher : public net::Node {
   net::Time answered_at_, asked_at_{}, searched_at_{};
   uint32_t contact_ = 0;
   bool ending_ = false;
+  bool rouses_ = false;
 };
 
 bool watch_run(const net::Cluster& cluster,
@@ -93,9 +97,9 @@ bool watch_run(const net::Cluster& cluster,
 RootContact::RootContact(const net::Cluster& cluster)
     : watcher_(std::make_shared<RootWatcher>(cluster)) {}
 
-std::optional<wire::Message> RootContact::ask() {
-  watcher_->forget();
-  watcher_->wait_until([&] { return watcher_->latest().has_value(); }, 2 * kFailure);
+std::optional<wire::Message> RootContact::ask(News news) {
+  watcher_->forget(news == News::kFresh);
+  watcher_->wait_until([&] { return watcher_->has_news(); }, 2 * kFailure);
   return watcher_->latest();
 }
 

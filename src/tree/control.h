@@ -38,8 +38,11 @@ class RootContact {
  public:
   explicit RootContact(const net::Cluster& cluster);
 
+  // Fresh news ends the run's rest, which takes a second and costs its ranks a little.
+  enum class News { kAsKnown, kFresh };
+
   // The root's status, with its plan. Empty if no root answers within a few seconds.
-  std::optional<wire::Message> ask();
+  std::optional<wire::Message> ask(News news = News::kAsKnown);
 
  private:
   std::shared_ptr<RootWatcher> watcher_;

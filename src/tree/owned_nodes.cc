@@ -13,12 +13,14 @@
 namespace laggard::tree {
 namespace {
 
-// Reports that come within this time belong to one wave.
+// Without a root, a leaf reports no more often than this.
 constexpr net::Time kWaveTime = kHeartbeat / 2;
 
 }  // namespace
 
 void OwnedNodes::follow_plan(Plan::Change change) {
+  awake_since_ = plan_.rests() ? net::kNoDeadline : std::min(awake_since_, io_.now());
+  if (!change.owners && !change.settled) return;
   if (change.owners) reassign();
   for (auto& [node, owned] : nodes_) {
     if (owned.tile) owned.tile->release(plan_.released());
@@ -32,6 +34,7 @@ void OwnedNodes::follow_plan(Plan::Change change) {
 void OwnedNodes::reassign() {
   auto old = std::exchange(nodes_, {});
   below_.clear();
+  above_.clear();
   heartbeat_ = 0;
   if (!plan_.has_tree()) return;
   const Tiling tiling = plan_.tiling();
@@ -43,6 +46,7 @@ void OwnedNodes::reassign() {
       OwnedNode& owned = nodes_[node];
       owned.reported.complete = plan_.released();
       owned.wave_at = io_.now() - kWaveTime;
+      if (node != tiling.top()) above_.insert(plan_.owner(tiling.parent(node)));
       for (const TreeNode child : tiling.children(node)) {
         owned.children.push_back({child, no_progress(tiling.ranks_of(child)), io_.now(), {}});
         if (plan_.owner(child) != self_) below_.insert(plan_.owner(child));
@@ -55,18 +59,30 @@ void OwnedNodes::reassign() {
       }
     }
   }
+  above_.erase(self_);
   // This opens the connections, which the first task would otherwise wait for.
   for (const uint32_t aggregator : below_) outbox_.to_aggregator(aggregator, {});
 }
 
 // An inner node reports when all its children have, so here only if one of them has not.
 void OwnedNodes::on_heartbeat(uint64_t serial) {
-  heartbeat_ = serial;
+  const bool is_new = std::exchange(heartbeat_, serial) != serial;
   const net::Time now = io_.now();
   for (auto& [node, owned] : nodes_) {
-    if (now - owned.wave_at >= (owned.tile ? kWaveTime : kBeat + kLate)) report_wave(node, owned);
+    if (owned.tile ? is_new || now - owned.wave_at >= kWaveTime
+                   : awake_after(owned.wave_at) >= kBeat + kLate)
+      report_wave(node, owned);
     if (owned.gathering && now - owned.asked_at >= kTaskRetry) ask_children(owned);
   }
+}
+
+net::Time OwnedNodes::awake_after(net::Time time) const {
+  return io_.now() - std::min(io_.now(), std::max(time, awake_since_));
+}
+
+// In a rest, and until they can have heard of its end, agents may be silent for a long beat more.
+net::Time OwnedNodes::roll_call_at() const {
+  return io_.now() - (plan_.awake_for(io_.now()) < kHeartbeat ? kLongBeat : 0s);
 }
 
 wire::Credit OwnedNodes::take_rows(wire::Rows rows) {
@@ -96,15 +112,16 @@ void OwnedNodes::take_progress(const wire::Progress& progress) {
   const TreeNode node = node_of(progress.node());
   Child* child = find_child(node);
   if (!child) return;
-  const net::Time now = io_.now();
   child->progress = progress;
-  child->heard_at = now;
+  child->heard_at = io_.now();
   const TreeNode parent = tiling_.parent(node);
   OwnedNode& owned = nodes_.at(parent);
-  const bool wave_has_come = now - owned.wave_at >= kWaveTime &&
-                             std::ranges::all_of(owned.children, [&](const Child& each) {
-                               return each.progress.has_node() && now - each.heard_at < kWaveTime;
-                             });
+  uint64_t answered = UINT64_MAX;
+  for (const Child& each : owned.children) {
+    if (!each.progress.has_node()) return report_milestone(parent, owned);
+    answered = std::min(answered, each.progress.heartbeat());
+  }
+  const bool wave_has_come = std::exchange(owned.heartbeat, answered) != answered;
   wave_has_come ? report_wave(parent, owned) : report_milestone(parent, owned);
 }
 
@@ -125,7 +142,7 @@ OwnedNodes::Milestone OwnedNodes::milestone_of(const OwnedNode& owned) const {
       milestone.flush_through = std::max(milestone.flush_through, progress.flush_through());
     }
   };
-  if (owned.tile) add(owned.tile->progress(io_.now()));
+  if (owned.tile) add(owned.tile->progress(roll_call_at()));
   for (const Child& child : owned.children) add(child.progress);
   if (!milestone.all_ended && milestone.flush_through == 0) {
     milestone.complete = plan_.block_start(milestone.complete);
@@ -147,12 +164,12 @@ void OwnedNodes::report_wave(TreeNode node, OwnedNode& owned) {
 void OwnedNodes::report(TreeNode node, OwnedNode& owned) {
   wire::Message message;
   wire::Progress& progress = *message.mutable_progress();
-  progress = owned.tile ? owned.tile->progress(io_.now()) : owned.children.front().progress;
+  progress = owned.tile ? owned.tile->progress(roll_call_at()) : owned.children.front().progress;
   for (size_t i = 1; i < owned.children.size(); ++i) {
     merge_progress(progress, owned.children[i].progress);
   }
   if (owned.tile) {
-    list_whereabouts(*owned.tile, io_.now(), progress);
+    list_whereabouts(*owned.tile, roll_call_at(), progress);
     progress.set_heartbeat(heartbeat_);
   }
   join_own_time(*progress.mutable_aggregators(), own_time_.read(io_, plan_.released()));
@@ -322,7 +339,7 @@ std::optional<uint32_t> OwnedNodes::missed_child(net::Time patience) const {
   for (const auto& [node, owned] : nodes_) {
     for (const Child& child : owned.children) {
       const net::Time excused = child.progress.has_node() ? 0s : opening;
-      if (io_.now() - child.heard_at > patience + excused) return plan_.owner(child.node);
+      if (awake_after(child.heard_at) > patience + excused) return plan_.owner(child.node);
     }
   }
   return std::nullopt;
@@ -337,7 +354,7 @@ void OwnedNodes::discount_pause() {
 uint64_t OwnedNodes::recorded_steps() const {
   uint64_t steps = 0;
   for (const auto& [node, owned] : nodes_) {
-    if (owned.tile) steps = std::max(steps, owned.tile->progress(io_.now()).recorded());
+    if (owned.tile) steps = std::max(steps, owned.tile->progress(roll_call_at()).recorded());
     for (const Child& child : owned.children) steps = std::max(steps, child.progress.recorded());
   }
   return steps;

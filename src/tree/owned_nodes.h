@@ -38,6 +38,8 @@ class OwnedNodes {
   void on_heartbeat(uint64_t serial);
   // The other aggregators that have children of the nodes here.
   const std::set<uint32_t>& below() const { return below_; }
+  // And those that have their parents.
+  const std::set<uint32_t>& above() const { return above_; }
   wire::Credit take_rows(wire::Rows rows);
   // The next three must come from a sender with the same owners in its plan.
   void take_progress(const wire::Progress& progress);
@@ -74,7 +76,8 @@ class OwnedNodes {
     NextTasks next_tasks;
     std::vector<Child> children;  // Of an inner node.
     Milestone reported;
-    net::Time wave_at{};  // When it last reported without a milestone.
+    net::Time wave_at{};                // When it last reported without a milestone.
+    std::optional<uint64_t> heartbeat;  // The last that all its children answered.
 
     // The latest task. `gathering` holds it until the children have answered.
     uint64_t job = 0;
@@ -85,6 +88,8 @@ class OwnedNodes {
   };
 
   void reassign();
+  net::Time awake_after(net::Time time) const;
+  net::Time roll_call_at() const;
   Child* find_child(TreeNode node);
   Milestone milestone_of(const OwnedNode& owned) const;
   void report_milestone(TreeNode node, OwnedNode& owned);
@@ -107,6 +112,8 @@ class OwnedNodes {
   Tiling tiling_;
   std::map<TreeNode, OwnedNode> nodes_;
   std::set<uint32_t> below_;
+  std::set<uint32_t> above_;
+  net::Time awake_since_ = net::kAtOnce;  // When it heard that the last rest would end.
   uint64_t heartbeat_ = 0;
   OwnTime own_time_;
 };

@@ -23,6 +23,9 @@ struct RunSettings {
   uint32_t block_steps = 64;
   uint64_t block_seconds = 120;     // A block closes after this long, however few steps it has.
   uint64_t deadline_seconds = 900;  // Rows that are this much later than others' become a gap.
+  // A smaller run costs its ranks little as it is, and keeps the rows of a lost host to the last
+  // beat.
+  uint32_t least_resting_ranks = 64;
 
   Tiling tiling(uint32_t ranks, size_t aggregators = 1) const;
 };

@@ -15,16 +15,21 @@ using namespace std::chrono_literals;
 // How closely an aggregator keeps its deadlines. It wakes only for those, since each wake-up may
 // take a core from the application.
 inline constexpr net::Time kAggregatorTick = 50ms;
-// The root to aggregators, unless it *rests*. Each starts a wave of progress from the leaves up.
+// The root to aggregators, unless all is calm. Each starts a wave of progress from the leaves up.
 inline constexpr net::Time kHeartbeat = 500ms;
 // An agent in search of a plan, until some aggregator answers.
 inline constexpr net::Time kHelloPause = 250ms;
 inline constexpr net::Time kFirstHelloPause = 2ms;
 // While all is well, the roles wake only on the *beat*, which is the same moment on every host:
 // agents send their rows, and the root then sends one heartbeat. Ranks that wait for each other pay
-// once for delays that coincide. It bounds the age of what `status` shows. Two fit into
-// kSilence, since an agent may skip one.
+// once for delays that coincide.
 inline constexpr net::Time kBeat = 1280ms;
+// While a run *rests*, they speak only on this beat. A host that is lost takes the rows since then
+// with it, which is why it is no longer. See journal/the-rest.md.
+inline constexpr net::Time kLongBeat = 8 * kBeat;
+// From the end of a rest until the root knows who has not spoken: a heartbeat's time for the
+// agents, and another for the next wave.
+inline constexpr net::Time kWaking = 2 * kHeartbeat + 100ms;
 inline constexpr net::Time kRowsArrive = 30ms;
 inline constexpr net::Time kTaskRetry = 1s;
 inline constexpr net::Time kBlockRetry = 250ms;

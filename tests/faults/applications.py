@@ -19,12 +19,12 @@ class SmallRun(Run):
     MOST_STEPS = 10_000
     RING_ROWS = 12_000
 
-    def __init__(self, cluster, draw, name="ocean", ring_rows=RING_ROWS, **settings):
+    def __init__(self, cluster, draw, name="ocean", ring_rows=RING_ROWS, steps_per_second=20, **settings):
         settings = {"tile_ranks": 16, "fan_in": 2, "block_steps": self.BLOCK_STEPS,
                     "expected_steps": self.MOST_STEPS, **settings}
         flags = [f"--{key.replace('_', '-')}={value}" for key, value in settings.items()]
         hosts = ["host0", "host1", "host2"]
-        super().__init__(cluster, name, hosts, 4, flags, steps_per_second=20, read_period=2.5)
+        super().__init__(cluster, name, hosts, 4, flags, steps_per_second, read_period=2.5)
         ranks = draw.sample(range(self.RANKS), self.RANKS)
         # A gap names at most eight ranges of ranks, which the first host's fit into.
         self.host_ranks = [sorted(ranks[:7]), sorted(ranks[7:40]), sorted(ranks[40:])]

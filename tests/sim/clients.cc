@@ -137,15 +137,16 @@ class RivalWriter : public net::Node {
   std::string record_;
 };
 
-class RunEnder : public net::Node {
+class Asker : public net::Node {
  public:
-  RunEnder(Machine& machine, const net::Cluster& cluster) : machine_(machine), cluster_(cluster) {}
+  Asker(Machine& machine, const net::Cluster& cluster, tree::wire::Ask ask)
+      : machine_(machine), cluster_(cluster), ask_(std::move(ask)) {}
 
   void on_message(const net::Address&, net::Service, std::string_view) override {}
 
   void on_tick() override {
     tree::wire::Message message;
-    message.mutable_ask()->set_end_run(true);
+    *message.mutable_ask() = ask_;
     for (const net::Address& aggregator : cluster_.aggregators) {
       tree::post(machine_, aggregator, cluster_.run, tree::Plan(cluster_.aggregators.size()),
                  message);
@@ -155,6 +156,7 @@ class RunEnder : public net::Node {
  private:
   Machine& machine_;
   const net::Cluster& cluster_;
+  const tree::wire::Ask ask_;
 };
 
 }  // namespace
@@ -169,8 +171,9 @@ std::unique_ptr<net::Node> make_rival_writer(Machine& machine, const net::Cluste
   return std::make_unique<RivalWriter>(machine, cluster, history, active);
 }
 
-std::unique_ptr<net::Node> make_run_ender(Machine& machine, const net::Cluster& cluster) {
-  return std::make_unique<RunEnder>(machine, cluster);
+std::unique_ptr<net::Node> make_asker(Machine& machine, const net::Cluster& cluster,
+                                      const tree::wire::Ask& ask) {
+  return std::make_unique<Asker>(machine, cluster, ask);
 }
 
 }  // namespace laggard::sim

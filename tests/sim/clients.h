@@ -8,6 +8,7 @@
 #include "net/cluster.h"
 #include "sim/history.h"
 #include "sim/world.h"
+#include "tree/wire/tree.pb.h"
 
 namespace laggard::sim {
 
@@ -19,7 +20,8 @@ std::unique_ptr<net::Node> make_reader(Machine& machine, const net::Cluster& clu
 std::unique_ptr<net::Node> make_rival_writer(Machine& machine, const net::Cluster& cluster,
                                              History& history, const bool& active);
 
-// Tells every aggregator to end the run, again and again.
-std::unique_ptr<net::Node> make_run_ender(Machine& machine, const net::Cluster& cluster);
+// Asks every aggregator, again and again.
+std::unique_ptr<net::Node> make_asker(Machine& machine, const net::Cluster& cluster,
+                                      const tree::wire::Ask& ask);
 
 }  // namespace laggard::sim

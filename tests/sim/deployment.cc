@@ -79,8 +79,10 @@ void Deployment::replace_store(uint32_t index) {
   add_store(index, fmt::format("store{}-{}", index, world.machines().size()), true).start();
 }
 
-void Deployment::start_run_ender() {
-  world.add("ender", 200ms, [this](Machine& machine) { return make_run_ender(machine, cluster); })
+void Deployment::start_asking(const tree::wire::Ask& ask) {
+  world
+      .add("asker", 200ms,
+           [this, ask](Machine& machine) { return make_asker(machine, cluster, ask); })
       .start();
 }
 

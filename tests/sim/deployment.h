@@ -9,6 +9,7 @@
 #include "sim/application.h"
 #include "sim/history.h"
 #include "store/store.h"
+#include "tree/wire/tree.pb.h"
 
 namespace laggard::sim {
 
@@ -17,7 +18,7 @@ struct Deployment {
 
   // Puts a store with an empty disk at a new address. The old one is left as it is.
   void replace_store(uint32_t index);
-  void start_run_ender();
+  void start_asking(const tree::wire::Ask& ask);
   store::Store* store(uint32_t index) const;
   Machine* root() const;
   // Whether the store serves, and its disk holds all that it should, undamaged.

@@ -34,6 +34,14 @@ Scenario many_tiles(uint32_t tiles, uint64_t blocks) {
   return scenario;
 }
 
+// It rests between blocks, whose last rows come at 64 s and 128 s.
+Scenario resting(Scenario scenario) {
+  scenario.settings.least_resting_ranks = 1;
+  scenario.settings.block_steps = 64;
+  scenario.steps = 140;
+  return scenario;
+}
+
 // A run whose messages to and from aggregators are overheard.
 struct Watched {
   Watched(uint64_t seed, uint64_t blocks) : Watched(seed, eight_tiles(blocks)) {}
@@ -103,6 +111,80 @@ TEST(Heartbeats, BringTheBusiestProcessFewMoreMessagesInAFarLargerRun) {
         ->second;
   };
   EXPECT_LE(most_messages(128), 2 * most_messages(16));
+}
+
+TEST(Rest, LeavesOneExchangeOnEachLongBeat) {
+  Watched run(1, resting(many_tiles(8, 0)));
+  int rows = 0;
+  run.world.run_until(70s);
+  run.heartbeats = 0;
+  run.on_message = [&](const tree::wire::Message& message) { rows += message.has_rows(); };
+  run.world.run_until(70s + 5 * tree::kLongBeat);
+  EXPECT_EQ(run.heartbeats, 5 * (run.scenario.aggregators - 1));
+  EXPECT_LE(rows, 5 * run.scenario.ranks);
+  ASSERT_TRUE(run.ends());
+  EXPECT_EQ(run.failovers, 0);
+}
+
+TEST(Rest, HoldsUpNoBlock) {
+  Watched run(1, resting(many_tiles(8, 0)));
+  EXPECT_TRUE(run.world.run_until(65s, [&] { return run.plan.released() >= 64; }));
+  EXPECT_TRUE(run.world.run_until(129s, [&] { return run.plan.released() >= 128; }));
+}
+
+TEST(Rest, LetsNoFailureHoldUpABlockForFourSeconds) {
+  Scenario one_tile = eight_tiles(0);
+  one_tile.settings.tile_ranks = one_tile.ranks;
+  for (const Scenario& scenario : {one_tile, eight_tiles(0), many_tiles(8, 0)}) {
+    for (const Time at : {55s, 59s, 62s, 64s}) {
+      for (uint32_t victim = 0; victim < scenario.aggregators; ++victim) {
+        Watched run(victim, resting(scenario));
+        run.world.run_until(at);
+        ASSERT_TRUE(run.plan.rests());
+        run.deployment.aggregators[victim]->pause(1h);
+        EXPECT_TRUE(run.world.run_until(68s, [&] { return run.plan.released() >= 64; }))
+            << victim << " of " << scenario.aggregators << " at " << at / 1s << " s";
+        EXPECT_LE(run.failovers, 1) << victim << " of " << scenario.aggregators;
+      }
+    }
+  }
+}
+
+TEST(Rest, LetsTheStepsBeforeAHangBeSavedWithinEightSeconds) {
+  for (uint64_t steps = 20; steps < 31; ++steps) {
+    Watched run(steps, resting(many_tiles(8, 0)));
+    Process& hanging = run.deployment.application.processes().back();
+    hanging.planned_steps = steps;
+    hanging.fate = ProcessState::kRunning;
+    run.world.run_until(steps * 1s);
+    ASSERT_TRUE(run.plan.rests());
+    EXPECT_TRUE(run.world.run_until(steps * 1s + 8s, [&] { return run.plan.released() == steps; }))
+        << steps;
+  }
+}
+
+TEST(Rest, EndsForAFreshStatus) {
+  for (Time at = 20s; at < 20s + tree::kLongBeat; at += 700ms) {
+    Watched run(1, resting(many_tiles(8, 0)));
+    run.world.run_until(at - 4s);
+    const uint32_t lost_host = run.deployment.application.processes()[0].host;
+    for (Machine& machine : run.world.machines()) {
+      if (machine.address() == "agent" + std::to_string(lost_host)) machine.pause(1h);
+    }
+    run.world.run_until(at);
+    std::optional<tree::wire::Progress> fresh;
+    run.on_message = [&](const tree::wire::Message& message) {
+      if (message.has_status() && !message.status().is_stale()) fresh = message.status().progress();
+    };
+    tree::wire::Ask ask;
+    ask.set_rouses(true);
+    run.deployment.start_asking(ask);
+    ASSERT_TRUE(run.world.run_until(at + 1500ms, [&] { return fresh.has_value(); }));
+    EXPECT_GE(fresh->recorded(), (at - 300ms) / 1s);
+    EXPECT_GT(fresh->silent(), 0);
+    EXPECT_EQ(fresh->silent(), std::ranges::count(run.deployment.application.processes(), lost_host,
+                                                  &Process::host));
+  }
 }
 
 TEST(Failover, HoldsUpABlockOfALargeRunForLessThanThreeSeconds) {

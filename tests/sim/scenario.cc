@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <utility>
 
 namespace laggard::sim {
 namespace {
@@ -15,6 +16,21 @@ void crowd_with_noisy_waits(Scenario& s, Random& random) {
   s.settings.block_steps = std::max(s.settings.block_steps, 16U);
   s.settings.budget_bytes = 3'000 + s.steps * random.between(200, 400);
   s.settings.expected_steps = s.steps;
+}
+
+// Blocks are so far apart that the run rests between them, and the faults last for several.
+void slow_down_for_rests(Scenario& s, Random& random) {
+  s.settings.least_resting_ranks = 1;
+  s.step_time = std::max<Time>(s.step_time, 200ms);
+  s.settings.block_steps = std::min<uint32_t>(64, random.between(10s, 30s) / s.step_time);
+  s.storm = random.between(45s, 80s);
+  s.between_faults = random.between(2s, 20s);
+  const uint64_t steps = std::exchange(s.steps, s.storm / s.step_time + 1);
+  s.settings.expected_steps = s.settings.expected_steps * s.steps / steps;
+  if (s.short_of_budget)
+    s.settings.budget_bytes = s.settings.budget_bytes * s.steps / steps + 1'000;
+  s.ring_rows = s.kind == Scenario::Kind::kTight ? 2 * s.settings.block_steps + random.below(64)
+                                                 : 2 * s.steps + 256;
 }
 
 Scenario draw_usual(Random& random) {
@@ -75,7 +91,11 @@ Scenario draw_usual(Random& random) {
 Scenario Scenario::draw(Random& random) {
   Scenario scenario = draw_usual(random);
   Random variation(scenario.storm.count());
-  if (scenario.short_of_budget && variation.one_in(4)) crowd_with_noisy_waits(scenario, variation);
+  if (scenario.short_of_budget && variation.one_in(4)) {
+    crowd_with_noisy_waits(scenario, variation);
+  } else if (scenario.kind != Kind::kDuel && variation.one_in(4)) {
+    slow_down_for_rests(scenario, variation);
+  }
   return scenario;
 }
 

@@ -16,7 +16,7 @@ constexpr Time kTimeToFinish = 60s;
 Time endure_one_fault(Deployment& deployment, Nemesis& nemesis) {
   World& world = deployment.world;
   const Scenario& scenario = deployment.scenario;
-  world.run_until(world.random.between(3s, 5s));
+  world.run_until(world.random.between(3s, scenario.storm > 40s ? 30s : 5s));
   nemesis.strike_once();
   Time longest{}, moved_at = world.now();
   uint64_t settled = 0;
@@ -47,7 +47,9 @@ void finish_run(Deployment& deployment) {
           "the application still waits for room after healing");
   if (scenario.ending == Scenario::Ending::kOneHangs) {
     world.run_until(healed_at + 5s);
-    deployment.start_run_ender();
+    tree::wire::Ask ask;
+    ask.set_end_run(true);
+    deployment.start_asking(ask);
   }
   require(
       world.run_until(world.now() + kTimeToFinish, [&] { return deployment.run_history.ended(); }),

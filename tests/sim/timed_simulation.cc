@@ -152,7 +152,8 @@ Scenario draw_timed(Random& random) {
   scenario.piece_bytes = 1'000'000;
   scenario.settings = {.tile_ranks = scenario.settings.tile_ranks,
                        .fan_in = 2,
-                       .block_steps = random.pick({8U, 64U})};
+                       .block_steps = random.pick({8U, 64U}),
+                       .least_resting_ranks = scenario.ranks % 2 * UINT32_MAX};
   return scenario;
 }
 

@@ -1,4 +1,4 @@
-// An agent reads the scheduler's counts once a beat, so it knows only roughly when a rank lost its
+// An agent reads the scheduler's counts seldom, so it knows only roughly when a rank lost its
 // core. The rank's rows tell more: its steps grew longer, or it worked while its peers waited. One
 // thread.
 #pragma once

@@ -132,7 +132,10 @@ void TileBuffer::take(wire::Rows rows, net::Time now, wire::Credit& credit) {
     credit.add_next_steps(process ? process->next_step : kNever);
   if (credit.next_steps().empty() || credit.next_steps(0) == kNever) return;
   AgentNews& latest = agents_[rows.batches(0).rank()];
-  if (rows.pace().sent_ns() >= latest.pace.sent_ns()) latest = {rows.pace(), rows.own_time()};
+  if (rows.pace().sent_ns() < latest.pace.sent_ns()) return;
+  latest = {rows.pace(), rows.own_time()};
+  // The agent may have spoken before it found its first rank's ring.
+  for (int i = 1; i < rows.batches_size(); ++i) agents_.erase(rows.batches(i).rank());
 }
 
 // The older ring keeps a rank, whichever comes first, so that every leaf makes the same choice. A

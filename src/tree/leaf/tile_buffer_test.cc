@@ -83,6 +83,20 @@ class TileBufferTest : public testing::Test {
   TileBuffer tile_{{0, 2}, Plan(1)};
 };
 
+TEST_F(TileBufferTest, ForgetsWhatAnAgentSaidBeforeItFoundItsFirstRank) {
+  const auto say = [&](std::initializer_list<uint32_t> ranks, int64_t ns) {
+    wire::Rows rows;
+    for (const uint32_t rank : ranks) rows.add_batches()->set_rank(rank);
+    rows.mutable_pace()->set_sent_ns(ns);
+    rows.mutable_pace()->set_stepped_ns(ns);
+    wire::Credit credit;
+    tile_.take(rows, {}, credit);
+  };
+  say({1}, 100);
+  say({0, 1}, 200);
+  EXPECT_EQ(tile_.progress({}).pace().stepped_ns(), 200);
+}
+
 TEST_F(TileBufferTest, MatchesRegionsByNameAndCountsAResentRowOnce) {
   offer({.rank = 0, .steps = {0, 1}, .rows = {{0, {1, 20}}}});
   offer({.rank = 0, .steps = {0, 1}, .rows = {{0, {1, 20}}}});

@@ -13,9 +13,9 @@ constexpr size_t kMaxSightings = 100'000;
 constexpr uint64_t kMostRowsInATile = 1'000'000;
 
 // How long the latest rows waited for their agent's heartbeat.
-net::Time held_for(const wire::Pace& pace) {
+net::Time held_for(const wire::Pace& pace, net::Time beat) {
   if (pace.stepped_ns() <= 0 || pace.stepped_ns() > pace.sent_ns()) return {};
-  return std::min(net::Time(pace.sent_ns() - pace.stepped_ns()), kBeat);
+  return std::min(net::Time(pace.sent_ns() - pace.stepped_ns()), beat);
 }
 
 }  // namespace
@@ -30,7 +30,8 @@ void BlockClock::observe(const wire::Progress& progress, net::Time now) {
   const uint64_t complete = std::min(progress.complete(), recorded);
   in_outage_ |= progress_.silent() > 0 && most_complete_ > 0 && has_stalled(now);
   if (progress.silent() == 0 && std::exchange(in_outage_, false)) held_up_end_ = recorded;
-  if (complete > std::max(most_complete_, settled_)) note_movement(now, held_for(progress.pace()));
+  if (complete > std::max(most_complete_, settled_))
+    note_movement(now, held_for(progress.pace(), is_excused_ ? kLongBeat : kBeat));
   most_complete_ = std::max(most_complete_, complete);
   if (recorded > progress_.recorded()) {
     measure_pace({recorded, now});
@@ -60,7 +61,9 @@ void BlockClock::measure_pace(Sighting latest) {
     step_time_ = took / static_cast<int64_t>(latest.recorded - paced_from_->recorded);
 }
 
-bool BlockClock::has_stalled(net::Time now) const { return now - moved_at_ + held_for_ >= kHang; }
+bool BlockClock::has_stalled(net::Time now) const {
+  return !is_excused_ && now - moved_at_ + held_for_ >= kHang;
+}
 
 void BlockClock::end_run(net::Time now) {
   if (!told_to_end_at_) told_to_end_at_ = now;
@@ -132,13 +135,32 @@ uint64_t BlockClock::full_block_steps() const {
                   std::max<uint64_t>(least_block_steps_, settings_.block_steps));
 }
 
+bool BlockClock::is_needed_soon() const {
+  return progress_.silent() > 0 || told_to_end_at_ || flush_through_ > settled_;
+}
+
+bool BlockClock::may_go_on_resting() const {
+  return !is_needed_soon() && progress_.may_drop() && save_below_ == UINT64_MAX &&
+         progress_.recorded() < settled_ + full_block_steps();
+}
+
+// After kSilence without a step, or in ticks without a call, an agent would end the rest.
+bool BlockClock::may_begin_rest(net::Time now) const {
+  const auto steps_left =
+      static_cast<int64_t>(settled_ + full_block_steps() - progress_.recorded());
+  const bool moves = schedule_.by_clock()
+                         ? progress_.pace().busy()
+                         : step_time_ < kSilence - kLate && now - moved_at_ + held_for_ < kSilence;
+  return moves && step_time_ * steps_left >= kLongBeat / 2;
+}
+
 bool BlockClock::is_calm(net::Time now) const {
-  if (progress_.silent() > 0 || told_to_end_at_ || flush_through_ > settled_) return false;
+  if (is_needed_soon()) return false;
   const uint64_t full_end = settled_ + full_block_steps();
   if (progress_.recorded() >= full_end) return has_stalled(now) && progress_.complete() <= settled_;
   const bool has_whole_steps = std::min(progress_.complete(), progress_.recorded()) > settled_;
   if (has_stalled(now + kBeat)) return !has_whole_steps;
-  // Its next news may be a beat away, and a rest delays the notice of a failure by almost one.
+  // Its next news may be a beat away, and a calm root delays the notice of a failure by almost one.
   const auto steps_left = static_cast<int64_t>(full_end - progress_.recorded());
   return step_time_ >= 2 * kBeat / steps_left;
 }
@@ -181,7 +203,7 @@ std::optional<BlockOrder> BlockClock::due_block(net::Time now) const {
 
 uint64_t BlockClock::overdue_end(net::Time now) const {
   if (gave_up_on_last_rows(now)) return progress_.recorded();
-  if (now - moved_at_ < kStall) return 0;
+  if (is_excused_ || now - moved_at_ < kStall) return 0;
 
   // A process that is merely slow, with its agent in touch, is what the trace is for: no deadline.
   uint64_t end = progress_.silent() > 0 ? seen_before(now, settings_.deadline_seconds) : 0;

@@ -22,6 +22,8 @@ class BlockClock {
   void observe(const wire::Progress& progress, net::Time now);
   // Nodes have moved or this process was paused, so rows may be late through no fault of their own.
   void restart_patience(net::Time now) { note_movement(now, {}); }
+  // In a rest and just after it, progress may be a long beat old.
+  void excuse_silence(bool is_excused) { is_excused_ = is_excused; }
   void flush_through(uint64_t step) { flush_through_ = std::max(flush_through_, step); }
   void end_run(net::Time now);
   // Every step below is saved or marked as a gap.
@@ -44,6 +46,10 @@ class BlockClock {
   uint64_t full_block_steps() const;
   // Whether all ranks are heard, and nothing will probably be due soon.
   bool is_calm(net::Time now) const;
+  // Whether all ranks are heard, and nothing waits for their next rows.
+  bool may_go_on_resting() const;
+  // Whether the steps come steadily, and the next block is far enough.
+  bool may_begin_rest(net::Time now) const;
   // Whether a tile that moved now would have its rows again well before they are needed.
   bool has_time_for_moves(net::Time now) const;
   // Whether no step will be recorded beyond progress().recorded().
@@ -57,6 +63,7 @@ class BlockClock {
 
   void note_movement(net::Time now, net::Time held_for);
   void measure_pace(Sighting latest);
+  bool is_needed_soon() const;
   bool has_stalled(net::Time now) const;
   // The most that a block can have.
   uint64_t most_block_steps() const;
@@ -84,6 +91,7 @@ class BlockClock {
   std::optional<Sighting> paced_from_;  // About when the last block closed.
   net::Time step_time_{};               // Zero until it has been measured.
   uint64_t flush_through_ = 0;
+  bool is_excused_ = false;
   bool in_outage_ = false;    // A silent agent has held everything up for as long as a hang would.
   uint64_t held_up_end_ = 0;  // Of the steps that were recorded when the last outage ended.
   std::optional<net::Time> told_to_end_at_;

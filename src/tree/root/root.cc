@@ -21,7 +21,7 @@ constexpr uint64_t kLongGapSteps = uint64_t{16} * kBlockSteps;
 
 Root::Root(net::Io& io, Outbox& outbox, store::Proposer& log, FailureTimeout& timeout,
            const net::Cluster& cluster, const RunSettings& settings, uint32_t self,
-           const wire::Plan& inherited, bool follows_rival)
+           const Plan& known, bool follows_rival)
     : io_(io),
       outbox_(outbox),
       log_(log),
@@ -29,7 +29,9 @@ Root::Root(net::Io& io, Outbox& outbox, store::Proposer& log, FailureTimeout& ti
       run_(cluster.run),
       identity_(cluster.run_identity),
       settings_(settings),
-      liveness_(cluster.aggregators.size(), self, inherited, io.now(), follows_rival),
+      known_(known),
+      announced_at_(io.now()),
+      liveness_(cluster.aggregators.size(), self, known.wire(), io.now(), follows_rival),
       clock_(settings, io.now()) {
   plan_.set_epoch(log.epoch());
   plan_.set_root(self);
@@ -63,7 +65,9 @@ void Root::read_log() {
 }
 
 void Root::advance() {
-  if (appending_ && !log_.appending()) {
+  clock_.excuse_silence(known_.awake_for(io_.now()) < kWaking);
+  const bool just_settled = appending_ && !log_.appending();
+  if (just_settled) {
     appending_ = false;
     const uint64_t first = ledger_.next_step(), bytes = ledger_.bytes_before();
     times_.note("stores", io_.now());
@@ -84,6 +88,22 @@ void Root::advance() {
     update_schedule();
   if (!appending_ && !job_ && !plan_.ended() && !retry_at_) start_next();
   plan_.set_block_steps(clock_.full_block_steps());
+  update_rest(just_settled);
+}
+
+// A rest begins with the news of a saved block, or after time enough to find what ended the last.
+void Root::update_rest(bool just_settled) {
+  const net::Time now = io_.now();
+  const bool may_rest = is_idle() && plan_.absent().empty() && now - announced_at_ >= kSilence &&
+                        plan_.ranks() >= settings_.least_resting_ranks &&
+                        clock_.may_go_on_resting();
+  if (known_.rests()) {
+    if (!may_rest) *plan_.mutable_rest() = known_.roused(now).rest();
+  } else if (may_rest && (just_settled || known_.awake_for(now) >= kLongBeat) &&
+             clock_.may_begin_rest(now)) {
+    plan_.mutable_rest()->set_from_ns(known_.clock().ns_at(now));
+    plan_.mutable_rest()->set_until_ns(kNoEnd);
+  }
 }
 
 net::Time Root::idle_until() const {
@@ -91,9 +111,11 @@ net::Time Root::idle_until() const {
                                                    : retry_at_.value_or(net::kNoDeadline);
 }
 
-bool Root::may_rest() const {
-  if (job_ || appending_ || retry_at_ || plan_.ended()) return false;
-  return !header_ || clock_.is_calm(io_.now());
+bool Root::is_idle() const { return !job_ && !appending_ && !retry_at_ && !plan_.ended(); }
+
+bool Root::is_calm() const {
+  if (known_.awake_for(io_.now()) < kWaking) return known_.rests();
+  return is_idle() && (!header_ || clock_.is_calm(io_.now()));
 }
 
 void Root::update_owners(bool just_settled) {
@@ -136,6 +158,7 @@ void Root::update_schedule() {
 // block again, and the leaves that stay answer from memory.
 void Root::announce_new_plan() {
   plan_.set_version(plan_.version() + 1);
+  announced_at_ = io_.now();
   job_.reset();
   clock_.observe(no_progress({0, std::max(plan_.ranks(), 1U)}), io_.now());
   clock_.restart_patience(io_.now());
@@ -336,6 +359,7 @@ wire::Status Root::take_request(const wire::Ask& ask) {
   if (ask.end_run()) clock_.end_run(io_.now());
   wire::Status status;
   *status.mutable_progress() = clock_.progress();
+  status.set_is_stale(known_.awake_for(io_.now()) < kWaking);
   status.set_bytes(ledger_.bytes_before());
   status.set_settled_steps(ledger_.next_step());
   if (appending_) status.set_saving_ms((io_.now() - appending_since_) / 1ms);

@@ -17,9 +17,10 @@ namespace laggard::tree {
 
 class Root : public std::enable_shared_from_this<Root> {
  public:
+  // `known` is its aggregator's plan, which follows this root's.
   Root(net::Io& io, Outbox& outbox, store::Proposer& log, FailureTimeout& timeout,
-       const net::Cluster& cluster, const RunSettings& settings, uint32_t self,
-       const wire::Plan& inherited, bool follows_rival);
+       const net::Cluster& cluster, const RunSettings& settings, uint32_t self, const Plan& known,
+       bool follows_rival);
 
   // Does whatever has become due. Call it after every event, and then follow plan().
   void advance();
@@ -28,7 +29,7 @@ class Root : public std::enable_shared_from_this<Root> {
   // Besides this, a tick with each heartbeat is enough.
   net::Time idle_until() const;
   // Whether a failure could be noticed a little later at no cost to the next block.
-  bool may_rest() const;
+  bool is_calm() const;
   void note_heartbeat(uint32_t to) { liveness_.note_heartbeat(to, io_.now()); }
   bool has_all_replies() const { return liveness_.has_all_replies(); }
   // The serial of the last heartbeat that every leaf is known to have heard.
@@ -47,9 +48,11 @@ class Root : public std::enable_shared_from_this<Root> {
   bool hears_most() const { return liveness_.hears_most(io_.now()); }
 
  private:
+  bool is_idle() const;
   void read_log();
   void update_owners(bool just_settled);
   void update_schedule();
+  void update_rest(bool just_settled);
   void announce_new_plan();
   void start_next();
   void start_block(BlockOrder order);
@@ -70,7 +73,9 @@ class Root : public std::enable_shared_from_this<Root> {
   const std::string run_;
   const std::string identity_;
   const RunSettings settings_;
+  const Plan& known_;
   wire::Plan plan_;
+  net::Time announced_at_;
   Liveness liveness_;
   BlockClock clock_;
   uint32_t ranks_heard_ = 0;

@@ -32,7 +32,8 @@ Schedule schedule_of(const wire::Schedule& message) {
 void join_pace(wire::Pace& into, const wire::Pace& other) {
   into.set_keeps_steps(into.keeps_steps() || other.keeps_steps());
   into.set_sent_ns(std::max(into.sent_ns(), other.sent_ns()));
-  into.set_stepped_ns(std::max(into.stepped_ns(), other.stepped_ns()));
+  if (other.has_stepped_ns() && (!into.has_stepped_ns() || other.stepped_ns() < into.stepped_ns()))
+    into.set_stepped_ns(other.stepped_ns());
   if (!other.has_most()) return;
 
   // Among equal counts, those that show the widest difference in pace.

@@ -20,7 +20,9 @@ class RunClock {
   int64_t ns_at(net::Time now) const { return ahead_ns_ ? now.count() + *ahead_ns_ : 0; }
 
   // The first beat after `now`, on this host's clock. It is the same moment on every host.
-  net::Time next_beat(net::Time now) const { return now + kBeat - net::Time(ns_at(now)) % kBeat; }
+  net::Time next_beat(net::Time now, net::Time beat = kBeat) const {
+    return now + beat - net::Time(ns_at(now)) % beat;
+  }
 
   void hear(int64_t ns, net::Time now) {
     if (ns > ns_at(now) && ns < 2 * kOriginNs) ahead_ns_ = ns - now.count();

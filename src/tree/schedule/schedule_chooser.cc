@@ -35,8 +35,9 @@ constexpr net::Time kWatchCommonSteps = 3s;
 constexpr int kMostDoublings = 12;
 constexpr int kMostHurries = 4;
 
-// What a tree of the usual size takes with room to spare.
-constexpr int64_t kMostRowsASecond = 200'000;
+// From its start. A run of 32,768 ranks then has the usual ticks, and never sends its rows again
+// for longer ones.
+constexpr int64_t kMostRowsASecond = 30'000;
 // A row takes about 3 µs from a core of its agent and its leaf, and a block 10 ms besides. So ticks
 // grow until a run makes only this many rows a second, or they are of the usual length,
 constexpr int64_t kQuietRowsASecond = 200;

@@ -19,6 +19,7 @@ Plan::Change Plan::learn(const wire::Plan& other) {
   const Change change{.owners = std::pair(other.epoch(), other.version()) >
                                 std::pair(plan_.epoch(), plan_.version()),
                       .settled = other.released() > released() || (other.ended() && !ended()),
+                      .rest = learn_rest(other),
                       .addresses = learn_moves(other)};
   const uint64_t released = std::max(plan_.released(), other.released());
   const uint64_t saved_through = std::max(plan_.saved_through(), other.saved_through());
@@ -41,6 +42,7 @@ Plan::Change Plan::learn(const wire::Plan& other) {
   plan_.set_released(released);
   plan_.set_saved_through(saved_through);
   plan_.set_ended(ended);
+  *plan_.mutable_rest() = rest_;
   return change;
 }
 
@@ -76,9 +78,37 @@ void Plan::relocate(net::Cluster& cluster) const {
   }
 }
 
+// An end that only comes a little sooner is not worth a message.
+bool Plan::learn_rest(const wire::Plan& other) {
+  if (other.rest().from_ns() < rest_.from_ns()) return false;
+  const wire::Rest before = std::exchange(rest_, other.rest());
+  if (rest_.from_ns() > before.from_ns()) return true;
+  rest_.set_until_ns(std::min(rest_.until_ns(), before.until_ns()));
+  return rest_.until_ns() < before.until_ns() - kLate / 1ns;
+}
+
+net::Time Plan::awake_for(net::Time now) const {
+  if (rest_.from_ns() == 0) return net::kNoDeadline;
+  return net::Time(clock_.ns_at(now) - std::min(clock_.ns_at(now), rest_.until_ns()));
+}
+
+net::Time Plan::next_report(net::Time now) const {
+  const net::Time left(rest_.until_ns() - clock_.ns_at(now));
+  return left > 0s ? now + std::min(left, clock_.next_beat(now, kLongBeat) - now)
+                   : clock_.next_beat(now);
+}
+
+wire::Plan Plan::roused(net::Time at) const {
+  wire::Plan plan;
+  plan.mutable_rest()->set_from_ns(rest_.from_ns());
+  plan.mutable_rest()->set_until_ns(clock_.ns_at(at));
+  return plan;
+}
+
 bool Plan::is_valid(const wire::Plan& other) const {
   const auto& absent = other.absent();
   return other.root() < aggregators_ && other.released() <= kNever &&
+         other.rest().until_ns() >= 0 &&
          (other.ranks() == 0 ||
           Tiling{other.ranks(), other.tile_ranks(), other.fan_in()}.valid()) &&
          static_cast<uint32_t>(absent.size()) < aggregators_ &&

@@ -18,6 +18,9 @@ namespace laggard::tree {
 // Past every real step, with room to add to it.
 inline constexpr uint64_t kNever = uint64_t{1} << 62;
 
+// Of a rest.
+inline constexpr int64_t kNoEnd = INT64_MAX;
+
 inline TreeNode node_of(const wire::Node& node) { return {node.level(), node.index()}; }
 wire::Node to_wire(TreeNode node);
 
@@ -27,6 +30,7 @@ class Plan {
   struct Change {
     bool owners = false;
     bool settled = false;
+    bool rest = false;  // One has begun, or will end sooner.
     bool addresses = false;
   };
 
@@ -58,6 +62,15 @@ class Plan {
   uint64_t block_start(uint64_t step) const;
   uint64_t block_steps() const { return std::max(plan_.block_steps(), 1U); }
 
+  // Whether the run is in a rest that nobody has set an end to.
+  bool rests() const { return rest_.until_ns() == kNoEnd; }
+  // Since the last rest ended, and zero until it has.
+  net::Time awake_for(net::Time now) const;
+  // When the agents next send their rows unasked.
+  net::Time next_report(net::Time now) const;
+  // What to learn so that the rest, if there is one, ends at that time or before.
+  wire::Plan roused(net::Time at) const;
+
   // It travels with the plan.
   RunClock& clock() { return clock_; }
   const RunClock& clock() const { return clock_; }
@@ -65,10 +78,12 @@ class Plan {
  private:
   bool is_valid(const wire::Plan& other) const;
   bool learn_moves(const wire::Plan& other);
+  bool learn_rest(const wire::Plan& other);
   uint32_t home_of(uint32_t tile) const;
 
   uint32_t aggregators_;
   wire::Plan plan_;
+  wire::Rest rest_;
   RunClock clock_;
   std::vector<uint32_t> present_;
   std::vector<bool> busy_;  // By aggregator: it has a node.

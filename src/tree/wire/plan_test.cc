@@ -51,6 +51,24 @@ TEST(Plan, KeepsEachPlacesLatestMoveWhicheverRootItComesWith) {
   EXPECT_EQ(cluster.aggregators, (std::vector<net::Address>{"d", "second"}));
 }
 
+TEST(Plan, KeepsTheLatestRestAndItsEarliestEndInAnyOrder) {
+  const auto rest = [](uint64_t epoch, net::Time from, int64_t until_ns) {
+    wire::Plan plan = plan_of(epoch, 1);
+    plan.mutable_rest()->set_from_ns(from / 1ns);
+    plan.mutable_rest()->set_until_ns(until_ns);
+    return plan;
+  };
+  const std::array heard = {rest(3, 10s, 15s / 1ns), rest(1, 20s, kNoEnd), rest(2, 20s, 29s / 1ns),
+                            rest(1, 20s, 25s / 1ns)};
+  std::array order = {0, 1, 2, 3};
+  do {
+    Plan plan(2);
+    for (const int next : order) plan.learn(heard.at(next));
+    EXPECT_EQ(plan.wire().rest().until_ns(), 25s / 1ns);
+    EXPECT_FALSE(plan.learn(heard[1]).rest);
+  } while (std::ranges::next_permutation(order).found);
+}
+
 TEST(Plan, KeepsAnInnerNodeAndItsTilesTogether) {
   Plan plan(2);
   plan.learn(plan_of(1, 1));

@@ -1,0 +1,67 @@
+#include "agent/cadence.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace laggard::tree {
+namespace {
+
+// A ring must last until the next look, even if steps suddenly get this short.
+constexpr net::Time kSuddenStep = 1ms;
+// In a rest, all hosts look for a block's last row at the same moments, and no more often than
+// this.
+constexpr net::Time kRestingLook = kBeat / 4;
+// A look costs each host little, but a large run pays for the slowest of many hosts. So while all
+// moves on, it looks on every other beat, at the price of not naming a stop that lies between two.
+constexpr uint32_t kMostRanksOnEachBeat = 1024;
+
+uint64_t steps_left(const Sight& sight, const Plan& plan) {
+  return plan.block_start(sight.ready) + plan.block_steps() - sight.ready;
+}
+
+}  // namespace
+
+bool Cadence::take(const Sight& sight, Plan& plan, net::Time now) {
+  if (now >= beat_at_) {
+    const uint64_t gain =
+        sight.ready - std::min(sight.ready, std::exchange(ready_on_beat_, sight.ready));
+    steps_a_beat_ = std::exchange(skips_beat_, false) ? (gain + 1) / 2 : gain;
+    skips_beat_ = may_skip_beat(sight, plan, now);
+    beat_at_ = plan.clock().next_beat(now, skips_beat_ ? 2 * kBeat : kBeat);
+  }
+  look_at_ = next_look(sight, plan, now);
+
+  const uint64_t end = std::min(sight.ready, sight.credited);
+  const bool is_awaited = end > sight.sent && (plan.block_start(end) > sight.sent ||
+                                               sight.ring_rows / 2 < plan.block_steps());
+  // The root usually saves the block and begins a new rest before this one has ended.
+  if (is_awaited) plan.learn(plan.roused(plan.clock().next_beat(now + kSavePatience)));
+  if (sight.has_ending || sight.is_in_trouble || sight.still_for >= kSilence)
+    plan.learn(plan.roused(now));
+  const bool speaks = now >= report_at(plan) || is_awaited || sight.has_ending || sight.has_backlog;
+  if (speaks) spoke_at_ = now;
+  return speaks;
+}
+
+bool Cadence::may_skip_beat(const Sight& sight, const Plan& plan, net::Time now) const {
+  const bool is_even = plan.clock().next_beat(now, 2 * kBeat) - now > kBeat;
+  return is_even && plan.rests() && plan.wire().ranks() > kMostRanksOnEachBeat &&
+         sight.still_for < kBeat && steps_left(sight, plan) > 2 * (steps_a_beat_ + 1);
+}
+
+// A block's last row should not wait for the beat, so looks close in on the time that the pace
+// suggests for it. Nobody waits for the end of a tick.
+net::Time Cadence::next_look(const Sight& sight, const Plan& plan, net::Time now) const {
+  if (sight.is_in_trouble) return now;
+  if (plan.schedule().by_clock() || sight.ready == kNever) return net::kNoDeadline;
+  const net::Time for_room = now + static_cast<int64_t>(sight.ring_rows) * kSuddenStep;
+  const auto pace = static_cast<int64_t>(
+      std::max(steps_a_beat_, sight.ready - std::min(sight.ready, ready_on_beat_)));
+  const auto left = static_cast<int64_t>(steps_left(sight, plan));
+  if (pace == 0 || left > pace + 1) return for_room;
+  const net::Time for_block = now + kBeat * (left - 1) / (pace + 1);
+  return std::min(for_room,
+                  plan.rests() ? plan.clock().next_beat(for_block, kRestingLook) : for_block);
+}
+
+}  // namespace laggard::tree

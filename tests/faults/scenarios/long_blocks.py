@@ -1,0 +1,55 @@
+"""Faults in a run whose blocks are so far apart that it rests between them, and speaks only on the long beat."""
+
+from applications import SmallRun
+from faults import CUTS, DOWN, paused
+from trial import scenario
+
+BLOCK_STEPS = 64
+STEPS_PER_SECOND = 5
+
+
+def start_resting_run(trial):
+    return SmallRun(trial, trial.draw, steps_per_second=STEPS_PER_SECOND, block_steps=BLOCK_STEPS)
+
+
+def await_rest(trial, run):
+    """Returns the first step of the block in which the run rests."""
+    def rests():
+        root = run.root() if run.elections() else None
+        changes = root.logged(r"the rest (?:begins|ends) at step (\d+)") if root else []
+        return bool(changes) and changes[-1:] == root.logged(r"the rest begins at step (\d+)")[-1:]
+
+    trial.wait_until("the run rests", rests, 0.2)
+    return run.root().logged(r"the rest begins at step (\d+)")[-1][1]
+
+
+@scenario
+def nodes_fail_in_a_rest(trial):
+    run = start_resting_run(trial)
+    for name, pick in [("root", run.root), ("aggregator", lambda: run.others()[0]), ("store", lambda: trial.stores[0])]:
+        kind = trial.draw.choice(DOWN + CUTS)
+        last = await_rest(trial, run) + BLOCK_STEPS - 1
+        run.sleep_until_step(last - trial.draw.randrange(20))
+        what = f"{name} {kind.__name__}"
+        trial.journal.add("fault", what=what)
+        with kind(trial, pick()):
+            run.sleep_until_step(last + 1)
+            trial.time_until_saved(run, last, what)
+        trial.heal(what)
+
+
+@scenario
+def status_and_hangs_end_a_rest(trial):
+    run = start_resting_run(trial)
+    await_rest(trial, run)
+    with paused(trial, run.agents[0]):
+        trial.sleep(4)
+        step = run.step_now()
+        status = run.status()
+        trial.require(status["recorded_steps"] >= step - STEPS_PER_SECOND, f"stale: step {step} was due in {status}")
+        trial.require(status["silent_ranks"] == len(run.host_ranks[0]), f"stale: a host is paused in {status}")
+    trial.heal("an agent paused")
+    await_rest(trial, run)
+    step = run.step_now() + 5
+    with run.held(run.producers[:1], step):
+        trial.time_until_saved(run, step - 1, "a hang")
