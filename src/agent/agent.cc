@@ -248,7 +248,7 @@ void Agent::poll(uint32_t tile, Stream& stream) {
     stream.hellos_answered = 0;
   }
   wire::Message message;
-  *message.mutable_rows() = gather_rows(stream, statuses, sight.completes_block(plan_));
+  *message.mutable_rows() = gather_rows(stream, statuses, sight);
   message.mutable_rows()->set_tile(tile);
   *message.mutable_rows()->mutable_own_time() = own_time_.read(io_, plan_.released());
   post(io_, cluster_.aggregators[leaf], cluster_.run, plan_, std::move(message));
@@ -297,7 +297,7 @@ uint64_t Agent::steps_to_send(const Stream& stream, const Source& source,
 }
 
 wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> statuses,
-                              bool completes_block) const {
+                              const Sight& sight) const {
   wire::Rows rows;
   rows.set_serial(stream.serial);
   rows.set_host(host_);
@@ -312,13 +312,17 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
   const net::Time now = io_.now();
   const bool in_full = !stream.in_step || stop_deadline_ ||
                        now - stream.told_all_at >= std::min((now - found_at_) / 2, kTellAll) ||
-                       completes_block;
+                       sight.completes_block(plan_);
   if (in_full) stream.told_all_at = now;
 
   for (size_t i = 0; i < statuses.size(); ++i) {
     Source& source = stream.sources[i];
     const RingStatus& status = statuses[i];
-    source.told_steps = status.steps;
+    // A step that only some have ended yet would lie in scraps, which are slow to read at the leaf.
+    const bool is_early = (plan_.rests() || schedule_.by_clock()) &&
+                          status.state == ProcessState::kRunning &&
+                          std::min(status.steps, status.ready_steps) == sight.ready + 1;
+    source.told_steps = is_early ? sight.ready : status.steps;
     source.told_state = status.state;
     rows.set_ring_rows(smaller_ring(rows.ring_rows(), status.capacity_rows));
     if (!status.patient) rows.set_may_drop(true);
@@ -340,7 +344,8 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
     source.watch.describe(status, plan_.released(), stream.in_step, in_full, now, batch);
     if (batch.has_observation()) add_calls(source.ring->calls(), *batch.mutable_observation());
     batch.set_first_step(source.next_step);
-    batch.set_steps(std::min(share, steps_to_send(stream, source, status)));
+    batch.set_steps(std::min({share, steps_to_send(stream, source, status),
+                              source.told_steps - std::min(source.told_steps, source.next_step)}));
 
     const size_t table_bytes = status.regions.size();
     if (std::exchange(source.told_table_bytes, table_bytes) == table_bytes && table_bytes > 0 &&

@@ -77,7 +77,7 @@ class Agent : public net::Node {
   void poll(uint32_t tile, Stream& stream);
   Sight sight_of(const Stream& stream, std::span<const RingStatus> statuses) const;
   wire::Rows gather_rows(Stream& stream, std::span<const RingStatus> statuses,
-                         bool completes_block) const;
+                         const Sight& sight) const;
   uint64_t credit_end(const Stream& stream) const;
   uint64_t steps_to_send(const Stream& stream, const Source& source,
                          const RingStatus& status) const;

@@ -12,6 +12,8 @@ namespace {
 // At about 15 bytes each, these two keep the list small beside even a small block.
 constexpr size_t kMostIntervals = 16;
 constexpr size_t kMostRangesOfAnInterval = 64;
+// Dating a loss in ticks reads every value around it. Only a tile's worst few get that.
+constexpr size_t kMostDatedInTicks = 64;
 // Intervals are alike if their times are within this factor, and their ends within a step or an
 // eighth of their length.
 constexpr double kLikeTimes = 1.5;
@@ -87,13 +89,25 @@ void keep_worst(std::vector<Interference> intervals, wire::Census& census) {
     *census.add_interference() = format::to_message(interval, 0);
 }
 
-void add_intervals(const TileView& tile, uint32_t place, LossDater& dater,
+int64_t least_dated_ns(const TileView& tile, bool by_clock) {
+  std::vector<int64_t> losses_ns;
+  for (const HeardProcess& process : tile.processes) {
+    for (const Observed::Interval& seen : process.observed.intervals())
+      losses_ns.push_back(seen.off_core_ns);
+  }
+  if (!by_clock || losses_ns.size() <= kMostDatedInTicks) return 0;
+  std::ranges::nth_element(losses_ns, losses_ns.end() - kMostDatedInTicks);
+  return *(losses_ns.end() - kMostDatedInTicks);
+}
+
+void add_intervals(const TileView& tile, uint32_t place, LossDater& dater, int64_t dated_from_ns,
                    std::vector<Interference>& intervals) {
   const size_t others = intervals.size();
   const uint32_t rank = tile.ranks.first + place;
   const StepRange block = tile.steps;
   for (Observed::Interval seen : tile.processes[place].observed.intervals()) {
-    if (seen.stopped_ns == 0) seen.steps = dater.narrow(place, seen.steps, seen.off_core_ns);
+    if (seen.stopped_ns == 0 && seen.off_core_ns >= dated_from_ns)
+      seen.steps = dater.narrow(place, seen.steps, seen.off_core_ns);
     const StepRange inside = seen.steps.within(block);
     if (inside.count == 0) continue;
     const auto part = [&](int64_t ns) {
@@ -118,10 +132,11 @@ void add_intervals(const TileView& tile, uint32_t place, LossDater& dater,
 
 void list_interference(const TileView& tile, bool by_clock, wire::Census& census) {
   LossDater dater(tile, by_clock);
+  const int64_t dated_from_ns = least_dated_ns(tile, by_clock);
   std::vector<Interference> intervals;
   for (uint32_t i = 0; i < tile.ranks.count; ++i) {
     const HeardProcess& process = tile.processes[i];
-    add_intervals(tile, i, dater, intervals);
+    add_intervals(tile, i, dater, dated_from_ns, intervals);
     const bool ran = process.state == wire::Rows::RUNNING || process.recorded > tile.steps.first;
     if (ran && process.observed.latest().threads() == 0) {
       census.set_scheduler_unread(true);
