@@ -42,12 +42,18 @@ std::vector<uint32_t> long_planes(const Replay& replay) {
   return planes;
 }
 
+// The planes that some are compared with. For a drift, those are its own first ones.
+std::vector<uint32_t> usual_planes(const Replay& replay, When::Shape shape,
+                                   std::span<const uint32_t> planes) {
+  if (shape != Shape::kDrift) return all_but(planes, replay.planes());
+  return {planes.begin(), planes.begin() + planes.size() / kPartsOfDrift + 1};
+}
+
 // Empty unless nearly all ranks rose then by a good part of their mean rise. Its saving is what
 // they all had over their usual time.
 std::optional<Cause> slowdown(const Replay& replay, const When& when, bool in_waits,
                               std::span<const double> common) {
-  std::vector<uint32_t> usual = all_but(when.members, replay.planes());
-  if (usual.empty()) usual = {0};
+  const std::vector<uint32_t> usual = usual_planes(replay, when.shape, when.members);
   const std::vector<uint32_t> ranks = [&] {
     std::vector<uint32_t> all;
     for (const Peers& peers : replay.groups)
@@ -95,8 +101,7 @@ void scale_down(Replay& replay, Cause& cause) {
   Removal& removal = cause.removals[0];
   removal.ranks = all_but({}, replay.sample.ranks());
   if (cause.finding.column) removal.columns = {*cause.finding.column};
-  std::vector<uint32_t> usual = all_but(removal.planes, replay.planes());
-  if (usual.empty()) usual = {0};
+  const std::vector<uint32_t> usual = usual_planes(replay, cause.finding.shape, removal.planes);
   std::vector<double> usual_ns(replay.sample.columns());
   for (const size_t column : replay.phases.pace_columns()) {
     std::vector<double> means;
