@@ -210,12 +210,13 @@ def by_degrees(read: Reading) -> None:
     read.check("lasting differences", np.corrcoef(halves)[0, 1] > 0.3)
 
 
-@says(r"lost about {D} at a time")
-def spikes(read: Reading, told: str) -> None:
+@says(r"lost (about|at least) {D} at a time")
+def spikes(read: Reading, bound: str, told: str) -> None:
     values = (read.program.load * read.program.noise)[:, :, read.columns()].sum(2)
     over = values - np.median(values, 1, keepdims=True)
     over = (over - np.median(over, 0))[:, read.finding["ranks"] or slice(None)]
-    read.check("size of stalls", ((over > number(told) / 2.5) & (over < 2.5 * number(told))).any(), f"{over.max():.3g}")
+    least, most = (1 / 2.5, 2.5) if bound == "about" else (1 - ESTIMATE, np.inf)
+    read.check("size of stalls", ((over > least * number(told)) & (over < most * number(told))).any())
 
 
 @says(r"^Each does so about every {L}")

@@ -25,8 +25,9 @@ void take_idle_threads(Replay& replay, std::vector<Cause>& causes);
 // Load that moves from rank to rank, where fixed sets would cut it into scraps.
 std::vector<Cause> take_fields(Replay& replay, const Regrids& regrids);
 
-// Takes a band's moving part away, whatever it is like.
-Cause take_motion(Replay& replay, const Band& band, const Motion& motion);
+// Takes a band's moving part away, unless the values show no heavy ranks along its path.
+std::optional<Cause> take_motion(Replay& replay, const Band& band, const Motion& motion,
+                                 const Regrids& regrids);
 
 // Sets of ranks that stand out from their peers in some regions at some times, the largest first.
 void take_slow_ranks(Replay& replay, std::vector<Cause>& causes);

@@ -167,6 +167,19 @@ bool recurs(const Replay& replay, const Finding& finding, std::span<const Readin
   return !replay.sample.whole() || shown >= kNearlyAll * periods;
 }
 
+// The exact imbalance, laid period upon period, falls once and otherwise does not.
+bool is_sawtooth(const Series& series, const Finding& finding) {
+  std::vector<double> teeth(finding.period);
+  for (size_t i = 0; i < series.moments.size() / teeth.size() * teeth.size(); ++i)
+    teeth[i % teeth.size()] += series.load_of(i, finding.column).imbalance_ns();
+  const auto [least_ns, most_ns] = std::ranges::minmax(teeth);
+  std::ranges::rotate(teeth, std::ranges::min_element(teeth));
+  const auto fall = std::ranges::adjacent_find(
+      teeth,
+      [span_ns = most_ns - least_ns](double a, double b) { return a - b > kLargeLoss * span_ns; });
+  return most_ns - least_ns > kBorneOut * most_ns && teeth.end() - fall <= 2;
+}
+
 // A slow machine is slow whatever it does.
 bool is_slower_in_all(const Replay& replay, const Claim& claim, const Readings& all_planes) {
   const Readings planes = thinned<Reading>(all_planes, kFewPlanes);
@@ -196,26 +209,6 @@ Kind kind_of_set(const Replay& replay, const Finding& finding, const Readings& p
   return finding.steady && hosts > 0 && few && is_slower_in_all(replay, *finding.claim, planes)
              ? Kind::kSlowHost
              : Kind::kOverloaded;
-}
-
-// Keeps the moments at which the path's ranks are about as heavy as any.
-void measure_path(const Replay& replay, const Peers& peers, Finding& finding) {
-  const std::vector<size_t> columns = columns_in(replay.trace, finding.column);
-  std::vector<float> sums(replay.sample.ranks());
-  const size_t doubtful = std::erase_if(finding.path, [&](Claim& stop) {
-    const size_t plane = replay.sample.plane_for(replay.series.moment_from(stop.steps[0].first));
-    replay.sample.add_up(plane, columns, sums);
-    std::vector<float> all = gather(sums, peers.ranks);
-    std::ranges::nth_element(all, all.end() - stop.ranks.size());
-    stop.steps = {steps_behind(replay, plane)};
-    stop.ns = mean(gather(sums, stop.ranks));
-    stop.peers_ns = mean(all);
-    const double most_ns = mean(std::span(all).last(stop.ranks.size())) - stop.peers_ns;
-    return stop.excess_ns() <= std::max(kNearlyAll * most_ns, kLargeLoss * stop.peers_ns);
-  });
-  // Where other load or noise is as high, it decides for how long a rank is heavy.
-  const auto is_faint = [](const Claim& stop) { return 2 * stop.excess_ns() < stop.peers_ns; };
-  if (doubtful > 1 || std::ranges::count_if(finding.path, is_faint) > 1) finding.stay_steps = 0;
 }
 
 const Peers& busiest_other(const Replay& replay, const Peers& own, const Readings& planes) {
@@ -270,9 +263,10 @@ bool has_its_habit(const Replay& replay, const Cause& cause, const Readings& rea
       return habit_of(replay, *cause.peers, finding.column).lasts;
     case Kind::kFront:
     case Kind::kMovingLoad:
-      return finding.path.size() > 1 && habit_of(replay, *cause.peers, finding.column).moves;
-    case Kind::kGrowsToRegrid:
-      return 2 * replay.planes_with(finding.column).size() > replay.planes();
+      // Ticks catch the ranks at different places in a region that runs only now and then.
+      return finding.path.size() > 1 && habit_of(replay, *cause.peers, finding.column).moves &&
+             (!replay.series.in_ticks() ||
+              2 * replay.planes_with(finding.column).size() > replay.planes());
     case Kind::kOverloaded:
     case Kind::kPeriodicWork:
     case Kind::kStalls:
@@ -331,17 +325,18 @@ bool measure(const Replay& replay, const std::set<uint32_t>& named, Cause& cause
   return true;
 }
 
-// Any start-up, and any other program on the host, makes brief losses. And in ticks, ranks that
-// wait at different times seem to differ in their work, the more so beside a large cause.
+// Any start-up, and any other program on the host, makes brief losses. Beside a far larger cause,
+// values are decoded coarsely, and in ticks its waves of waiting look like differences in work.
 bool is_scrap(const Replay& replay, const Cause& cause, double most_ns) {
   const Finding& finding = cause.finding;
-  if (!replay.trace.has_clock() || finding.lost_ns >= kLargeLoss * replay.series.wall_ns)
-    return false;
-  if (finding.shape != Shape::kAlways &&
+  const bool ticks = replay.series.in_ticks();
+  if (ticks && finding.kind >= Kind::kLingering) return finding.lost_ns < most_ns;
+  if (finding.lost_ns >= kLargeLoss * replay.series.wall_ns) return false;
+  if (replay.trace.has_clock() && finding.shape != Shape::kAlways &&
       std::max(finding.lost_ns, finding.excess_ns * finding.touched_steps) < kLeastSpellNs)
     return true;
-  return replay.series.in_ticks() && !cause.plain && !finding.is_interference() &&
-         finding.lost_ns < kYardstickQuantile * most_ns;
+  return !cause.plain && !finding.is_interference() &&
+         finding.lost_ns < (ticks ? 2 : 0.7) * kLargeLoss * most_ns;
 }
 
 }  // namespace
@@ -365,12 +360,35 @@ Habit habit_of(const Replay& replay, const Peers& peers, Where where) {
   return {lasts, largest(halves[0]) - mean(halves[0]) < (1 - kYardstickQuantile) * sum(leads_ns)};
 }
 
+void measure_path(const Replay& replay, const Peers& peers, Finding& finding) {
+  const std::vector<size_t> columns = columns_in(replay.trace, finding.column);
+  std::vector<float> sums(replay.sample.ranks());
+  const size_t doubtful = std::erase_if(finding.path, [&](Claim& stop) {
+    const size_t plane = replay.sample.plane_for(replay.series.moment_from(stop.steps[0].first));
+    replay.sample.add_up(plane, columns, sums);
+    std::vector<float> all = gather(sums, peers.ranks);
+    std::ranges::nth_element(all, all.end() - stop.ranks.size());
+    stop.steps = {steps_behind(replay, plane)};
+    stop.ns = mean(gather(sums, stop.ranks));
+    stop.peers_ns = mean(all);
+    const double most_ns = mean(std::span(all).last(stop.ranks.size())) - stop.peers_ns;
+    const double exact_ns =
+        replay.series.load_of(replay.sample.moment_of(plane), finding.column).imbalance_ns();
+    return stop.excess_ns() <= std::max({kNearlyAll * most_ns, 1.5 * kLargeLoss * stop.peers_ns,
+                                         replay.blurred_reach() > 0 ? 0 : kBorneOut * exact_ns});
+  });
+  // Where other load or noise is as high, it decides for how long a rank is heavy.
+  const auto is_faint = [](const Claim& stop) { return 2 * stop.excess_ns() < stop.peers_ns; };
+  if (doubtful > 1 || std::ranges::count_if(finding.path, is_faint) > 1) finding.stay_steps = 0;
+}
+
 void confirm(const Replay& replay, std::vector<Cause>& causes) {
   double most_ns = 0;
   std::set<uint32_t> named;
   for (Cause& cause : causes) {
     Finding& finding = cause.finding;
-    most_ns = std::max(most_ns, finding.lost_ns);
+    if (finding.kind != Kind::kSlowdown && finding.kind != Kind::kTurns)
+      most_ns = std::max(most_ns, finding.lost_ns);
     if (finding.kind != Kind::kOverloaded) continue;
     // Ranks with less than an even share of the extra work would get more if it were dealt out.
     const std::vector<double> by_rank = cause.by_rank(replay.sample.ranks());
@@ -380,11 +398,17 @@ void confirm(const Replay& replay, std::vector<Cause>& causes) {
   }
   std::erase_if(causes, [&](Cause& cause) {
     Readings readings = planes_of(replay, cause);
-    if (!cause.finding.path.empty()) measure_path(replay, *cause.peers, cause.finding);
+    // A field that was taken before the ticks were averaged has been measured then.
+    if (!cause.finding.path.empty() &&
+        (replay.blurred_reach() == 0 || cause.finding.path[0].ns == 0))
+      measure_path(replay, *cause.peers, cause.finding);
+    if (cause.finding.kind == Kind::kGrowsToRegrid && !replay.series.in_ticks() &&
+        !is_sawtooth(replay.series, cause.finding))
+      cause.finding.kind = Kind::kMovingLoad;
     if (!measure(replay, named, cause, readings) || is_scrap(replay, cause, most_ns) ||
         !has_its_habit(replay, cause, readings))
       return true;
-    check_regions(replay, readings, cause.finding);
+    check_regions(replay, planes_of(replay, cause), cause.finding);
     return false;
   });
 }

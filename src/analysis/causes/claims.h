@@ -14,6 +14,10 @@ struct Habit {
 
 Habit habit_of(const Replay& replay, const Peers& peers, Where where);
 
+// Keeps the moments at which the ranks of a path are about as heavy as any, and gives their
+// figures.
+void measure_path(const Replay& replay, const Peers& peers, Finding& finding);
+
 // Leaves the causes that a reader gets: their ranks named, their figures measured, and their kinds
 // no more than those bear out. All must have been put back.
 void confirm(const Replay& replay, std::vector<Cause>& causes);

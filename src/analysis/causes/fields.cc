@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "analysis/causes/causes.h"
+#include "analysis/causes/claims.h"
 #include "analysis/causes/motion.h"
 #include "analysis/patterns/statistics.h"
 
@@ -10,29 +11,28 @@ namespace {
 
 using Kind = Finding::Kind;
 
-std::optional<Cause> take_field(Replay& replay, const Peers& peers, Where where) {
+std::optional<Cause> take_field(Replay& replay, const Peers& peers, Where where,
+                                const Regrids& regrids) {
   const Band band(replay, peers, where);
   const Motion motion(band);
   if (2 * motion.lead_ns() < kLargeLoss * replay.series.recorded_ns || !band.lingers() ||
       !motion.beats_sets())
     return std::nullopt;
-  return take_motion(replay, band, motion);
+  return take_motion(replay, band, motion, regrids);
 }
 
-Cause take_growth(Replay& replay, const Peers& peers, const Regrids& regrids) {
-  std::vector<uint32_t> fresh;
-  for (uint32_t plane = 0; plane < replay.planes(); ++plane) {
-    if (regrids.age_of(replay.sample.moment_of(plane)) <= 1) fresh.push_back(plane);
-  }
+std::optional<Cause> take_growth(Replay& replay, const Peers& peers, const Regrids& regrids) {
+  std::vector<uint32_t> fresh = replay.all_planes();
+  std::erase_if(fresh,
+                [&](uint32_t of) { return regrids.age_of(replay.sample.moment_of(of)) > 1; });
   const Band band(replay, peers, std::nullopt, 0, fresh);
-  Cause cause = take_motion(replay, band, Motion(band));
-  cause.finding.kind = Kind::kGrowsToRegrid;
-  return cause;
+  return take_motion(replay, band, Motion(band), regrids);
 }
 
 }  // namespace
 
-Cause take_motion(Replay& replay, const Band& band, const Motion& motion) {
+std::optional<Cause> take_motion(Replay& replay, const Band& band, const Motion& motion,
+                                 const Regrids& regrids) {
   Cause cause = {.removals = {{band.peers.ranks, {}}},
                  .peers = &band.peers,
                  .sharers = band.peers.ranks.size(),
@@ -41,7 +41,6 @@ Cause take_motion(Replay& replay, const Band& band, const Motion& motion) {
   replay.date({When::Shape::kAlways, {band.planes().begin(), band.planes().end()}}, cause.finding);
   removal.planes.assign(band.planes().begin(), band.planes().end());
   removal.weights = pick(replay.weights(), removal.planes);
-  motion.describe(cause.finding);
   std::vector<double> rises = motion.rises();
   // Noise tilts them, but what is taken from the band's own region is known.
   const double scale = band.where ? rises[*band.where] : sum(rises);
@@ -49,6 +48,13 @@ Cause take_motion(Replay& replay, const Band& band, const Motion& motion) {
     if (rises[column] > 0) removal.columns.push_back(column);
   }
   name_region(replay.trace, rises, cause.finding);
+  motion.describe(cause.finding);
+  if (replay.blurred_reach() == 0) measure_path(replay, band.peers, cause.finding);
+  regrids.explain(cause.finding);
+  if (regrids.growth_ns > 0)
+    cause.finding.kind = Kind::kGrowsToRegrid;
+  else if (cause.finding.path.size() < 2)
+    return std::nullopt;
   std::vector<std::vector<float>> fields(replay.planes());
   for_each_plane(removal.planes.size(),
                  [&](size_t place) { fields[removal.planes[place]] = band.field(place); });
@@ -83,11 +89,10 @@ std::vector<Cause> take_fields(Replay& replay, const Regrids& regrids) {
       keep(take_growth(replay, peers, regrids));
       continue;
     }
-    for (const size_t column : columns) keep(take_field(replay, peers, column));
+    for (const size_t column : columns) keep(take_field(replay, peers, column, regrids));
     if (causes.size() == before && replay.phases.pace_columns().size() > 1)
-      keep(take_field(replay, peers, std::nullopt));
+      keep(take_field(replay, peers, std::nullopt, regrids));
   }
-  for (Cause& cause : causes) regrids.explain(cause.finding);
   return causes;
 }
 

@@ -65,7 +65,7 @@ bool are_one(const Cause& first, const Cause& second, bool ticks) {
   if (during && is_during(first, second) && a.shape == b.shape && a.period == b.period) {
     const double apart = std::abs(std::log2(a.excess_ns / b.excess_ns));
     if (a.shape != Shape::kAlways && a.shape != Shape::kDrift && a.steps == b.steps &&
-        (apart < 1 || a.column != b.column || a.touched_steps == 1))
+        (a.touched_steps == 1 || (a.column == b.column ? apart < 1 : lies_in(second, first))))
       return true;
     if (a.column == b.column && ((first.peers->ranks.size() > 2 * kMostCauses && flanks(b, a)) ||
                                  (a.column && apart < kSameLevel)))

@@ -62,14 +62,13 @@ const Peers& most_uneven_group(const Replay& replay) {
 // Load that moves with a shape of its own, and that fixed sets have failed to explain after all.
 std::optional<Cause> take_moving_load(Replay& replay, const Peers& peers, const Regrids& regrids) {
   const Band band(replay, peers, main_column(excess_by_column(replay, peers)));
-  if (!band.lingers()) return std::nullopt;
+  if (regrids.growth_ns > 0 || !band.lingers()) return std::nullopt;
   const Motion motion(band);
   if (motion.lead_ns() == 0 || (!regrids.column && !motion.has_shape()) ||
       !habit_of(replay, peers, band.where).moves)
     return std::nullopt;
-  Cause cause = take_motion(replay, band, motion);
-  regrids.explain(cause.finding);
-  price_last(replay, cause);
+  std::optional<Cause> cause = take_motion(replay, band, motion, regrids);
+  if (cause) price_last(replay, *cause);
   return cause;
 }
 
@@ -80,8 +79,10 @@ bool changes_each_step(const Replay& replay, const Peers& peers) {
   });
   size_t stays = 0;
   for (size_t i = 1; i < slowest.size(); ++i) stays += slowest[i] == slowest[i - 1] ? 1 : 0;
-  return !replay.series.in_ticks() && slowest.size() >= kFewestPlanes &&
-         3 * stays < slowest.size() && !Band(replay, peers, std::nullopt).lingers();
+  return !replay.series.in_ticks() &&
+         replay.trace.windows(replay.series.steps).size() >= replay.series.saved_steps &&
+         slowest.size() >= kFewestPlanes && 3 * stays < slowest.size() &&
+         !Band(replay, peers, std::nullopt).lingers();
 }
 
 // Sets that last may be only the grades of a load that differs by degrees: wide ones that lie in

@@ -20,15 +20,23 @@ double span_ns(const Series& series, std::span<const size_t> columns, size_t col
   return walls_ns[1] - others_ns[1] * (others_ns[0] > 0 ? walls_ns[0] / others_ns[0] : 1);
 }
 
-// Whether every rank has its part in the region's first run: a step, or some ticks in a row.
+// Whether every rank has its part in the region's first run, and waits for those of the others. A
+// run is a step or some ticks in a row, and the last wait may end in the next.
 bool all_take_part(const Replay& replay, size_t column, std::span<const uint32_t> planes) {
-  std::vector<float> totals(replay.sample.ranks());
-  for (size_t i = 0; i < planes.size() && planes[i] == planes[0] + i; ++i) {
-    std::ranges::transform(totals, replay.sample.line(planes[i], column), totals.begin(),
-                           std::plus{});
-    if (!replay.series.in_ticks()) break;
+  std::vector<float> own(replay.sample.ranks());
+  std::vector<float> waits(own.size());
+  const auto add = [&](size_t plane, size_t of, std::vector<float>& sums) {
+    std::ranges::transform(sums, replay.sample.line(plane, of), sums.begin(), std::plus{});
+  };
+  size_t count = 1;
+  while (replay.series.in_ticks() && count < planes.size() && planes[count] == planes[0] + count)
+    ++count;
+  for (const size_t plane : planes.first(count)) add(plane, column, own);
+  for (size_t plane = planes[0]; plane <= planes[0] + count && plane < replay.planes(); ++plane) {
+    for (const size_t wait : replay.phases.slack) add(plane, wait, waits);
   }
-  return 3 * quantile(totals, kRestQuantile) > largest(totals);
+  return 3 * quantile(own, kRestQuantile) > largest(own) &&
+         2 * std::ranges::min(waits) > mean(own) * (own.size() - 1);
 }
 
 }  // namespace

@@ -230,9 +230,9 @@ class Writer {
   }
 
   std::string stalls(const std::string& who, const std::string& place) const {
-    std::string text = fmt::format("{} lost about {} at a time{}, {}.",
-                                   who.empty() ? "one process or another" : who,
-                                   duration_text(finding_.excess_ns), place, when());
+    std::string text = fmt::format(
+        "{} lost {} {} at a time{}, {}.", who.empty() ? "one process or another" : who,
+        by_clock_ ? "at least" : "about", duration_text(finding_.excess_ns), place, when());
     if (finding_.period != 0 && finding_.shape != Shape::kPeriodic)
       text += fmt::format(" Each does so about every {}{}.", period(),
                           who.empty() ? ", so have them all do it in the same step" : "");

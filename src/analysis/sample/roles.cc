@@ -59,7 +59,8 @@ class Judge {
                  ? own.above_ns - lead_ns
                  : 0;
     });
-    return matters(std::min(ns, series_.recorded_ns - series_.work.max_ns));
+    return 4 * ns > series_.regions[wait].imbalance_ns() &&
+           matters(std::min(ns, series_.recorded_ns - series_.work.max_ns));
   }
 
   // A few ranks take just as much less here as they take more elsewhere, and the others' time here
@@ -72,7 +73,7 @@ class Judge {
       for (const size_t other : work_)
         lateness[i] += other == column ? 0 : series_.load_of(i, other).imbalance_ns();
     }
-    return series_.recorded_ns - series_.work.mean_ns < sum(lateness) &&
+    return series_.recorded_ns - series_.work.mean_ns < kMatch * sum(lateness) &&
            moves_with(own, lateness) > kMatch &&
            matters(over_run(column, [&](size_t plane, std::span<const float> totals) {
              const Lie lie = lie_of(sample_.line(plane, column));
