@@ -51,6 +51,8 @@ struct RowRun {
   RankRange places;  // In the tile.
   Slab slab;
   uint32_t first_row = 0;
+
+  Column values(size_t region) const { return slab ? slab.values(region) : Column{}; }
 };
 
 // Some steps of a tile, frozen.

@@ -1,6 +1,7 @@
 #include "tree/leaf/tile_grid.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "model/error.h"
@@ -11,9 +12,7 @@ namespace {
 constexpr size_t kNowhere = SIZE_MAX;
 // With shorter runs, reading line by line would fetch each slab again for every region.
 constexpr size_t kLeastMeanRun = 8;
-
-// No real run comes near this or kMaxStepNs, but the summary and the codec rely on them.
-constexpr int64_t kMaxWindowNs = kMaxStepNs * kBlockSteps;
+constexpr size_t kRegionsAhead = 3;  // To prefetch.
 
 }  // namespace
 
@@ -57,8 +56,10 @@ void TileGrid::map_regions(const SharedRegions& regions) {
   }
 }
 
-// They do unless ranks name their regions in different orders, or neighbours are on other hosts.
+// They do unless steps are summed, ranks name their regions in different orders, or neighbours are
+// on other hosts.
 bool TileGrid::lines_lie_together() const {
+  if (std::ranges::any_of(steps_, [](StepRange window) { return window.count > 1; })) return false;
   for (const auto& [table, mapping] : by_table_) {
     for (size_t place = 0; place < mapping.size(); ++place) {
       if (mapping[place] != (place < regions() ? place : kNowhere)) return false;
@@ -69,50 +70,62 @@ bool TileGrid::lines_lie_together() const {
   return runs <= tile_.steps.count * (ranks().count / kLeastMeanRun + 2);
 }
 
+// Each slab is read from end to end, which the processor can fetch ahead.
 void TileGrid::pack_again() {
-  Grid step_ns(1, regions(), ranks());
   Grid window_ns(1, regions(), ranks());
   for (const StepRange window : steps_) {
+    // No real run comes near this, but the summary and the codec rely on it.
+    const int64_t most_ns = kMaxStepNs * std::min<int64_t>(window.count, kBlockSteps);
     for (uint64_t step = window.first; step < window.end(); ++step) {
-      add_step(step, step_ns);
-      for (size_t region = 0; region < regions(); ++region) {
-        const std::span<int64_t> sums = window_ns.line(0, region);
-        const std::span<int64_t> more = step_ns.line(0, region);
-        for (size_t i = 0; i < sums.size(); ++i) {
-          sums[i] =
-              std::min(sums[i] + std::min(std::exchange(more[i], 0), kMaxStepNs), kMaxWindowNs);
-        }
+      for (const RowRun& run : tile_.runs_of(step)) {
+        if (run.slab) add_run(run, most_ns, window_ns);
       }
     }
     for (size_t region = 0; region < regions(); ++region) {
-      lines_.push_back(pack_column(window_ns.line(0, region), line_bytes_.emplace_back()));
-      std::ranges::fill(window_ns.line(0, region), 0);
+      const std::span<int64_t> sums = window_ns.line(0, region);
+      for (int64_t& ns : sums) ns = std::min(ns, most_ns);
+      lines_.push_back(pack_column(sums, line_bytes_.emplace_back()));
+      std::ranges::fill(sums, 0);
     }
   }
 }
 
-void TileGrid::add_step(uint64_t step, Grid& plane) const {
-  for (const RowRun& run : tile_.runs_of(step)) {
-    for (size_t own = 0; run.slab && own < run.slab.regions(); ++own) {
-      const Column column = run.slab.values(own);
-      for (uint32_t i = 0; i < run.places.count; ++i) {
-        const uint32_t place = run.places.first + i;
-        const Mapping& mapping = *mappings_[place];
-        if (own >= mapping.size() || mapping[own] == kNowhere) continue;
-        plane.line(0, mapping[own])[place] += column.at(run.first_row + i);
-      }
+void TileGrid::add_run(const RowRun& run, int64_t most_ns, Grid& plane) const {
+  const auto mappings = std::span(mappings_).subspan(run.places.first, run.places.count);
+  const bool alike = std::ranges::count(mappings, mappings[0]) == std::ssize(mappings);
+  std::array<int64_t, kSlabRows> values;  // NOLINT(*-member-init)
+  for (size_t own = 0; own < run.slab.regions(); ++own) {
+    const Column column = run.slab.values(own);
+    const auto region_of = [&](size_t i) {
+      return own < mappings[i]->size() ? (*mappings[i])[own] : kNowhere;
+    };
+    if (run.first_row == 0) run.values(own + kRegionsAhead).prefetch();
+    // Narrow values cannot overflow.
+    if (alike && column.is_narrow() && region_of(0) != kNowhere) {
+      column.add_to(plane.line(0, region_of(0)).subspan(run.places.first, mappings.size()),
+                    run.first_row);
+      continue;
+    }
+    column.copy_to(std::span(values).first(mappings.size()), run.first_row);
+    for (size_t i = 0; i < mappings.size(); ++i) {
+      if (region_of(i) == kNowhere) continue;
+      int64_t& sum = plane.line(0, region_of(i))[run.places.first + i];
+      sum = std::min(sum + values[i], most_ns);
     }
   }
 }
 
 void TileGrid::read(size_t window, size_t region, uint32_t first, std::span<int64_t> values) const {
   if (!lines_.empty()) return lines_[window * regions() + region].copy_to(values, first);
-  std::ranges::fill(values, 0);
-  const StepRange steps = steps_[window];
-  for (uint64_t step = steps.first; step < steps.end(); ++step)
-    add_runs(step, region, first, values);
-  if (steps.count <= kBlockSteps) return;
-  for (int64_t& ns : values) ns = std::min(ns, kMaxWindowNs);
+  const RankRange wanted = {first, static_cast<uint32_t>(values.size())};
+  const std::span<const RowRun> runs = tile_.runs_of(steps_[window].first);
+  const auto lies_before = [first](const RowRun& run) { return run.places.end() <= first; };
+  for (auto run = std::ranges::partition_point(runs, lies_before);
+       run != runs.end() && run->places.first < wanted.end(); ++run) {
+    const RankRange part = run->places.within(wanted);
+    run->values(region).copy_to(values.subspan(part.first - first, part.count),
+                                run->first_row + part.first - run->places.first);
+  }
 }
 
 bool TileGrid::read_narrow(size_t window, size_t region, std::span<uint32_t> values) const {
@@ -121,32 +134,17 @@ bool TileGrid::read_narrow(size_t window, size_t region, std::span<uint32_t> val
     return column.is_narrow();
   };
   if (!lines_.empty()) return copy(lines_[window * regions() + region], values, 0);
-  return steps_[window].count == 1 &&
-         std::ranges::all_of(tile_.runs_of(steps_[window].first), [&](const RowRun& run) {
-           return copy(run.slab ? run.slab.values(region) : Column{},
-                       values.subspan(run.places.first, run.places.count), run.first_row);
-         });
-}
-
-void TileGrid::add_runs(uint64_t step, size_t region, uint32_t first,
-                        std::span<int64_t> sums) const {
-  const RankRange wanted = {first, static_cast<uint32_t>(sums.size())};
-  const std::span<const RowRun> runs = tile_.runs_of(step);
-  const auto lies_before = [first](const RowRun& run) { return run.places.end() <= first; };
-  for (auto run = std::ranges::partition_point(runs, lies_before);
-       run != runs.end() && run->places.first < wanted.end(); ++run) {
-    if (!run->slab) continue;
-    const RankRange part = run->places.within(wanted);
-    run->slab.values(region).add_to(sums.subspan(part.first - first, part.count),
-                                    run->first_row + part.first - run->places.first);
-  }
+  return std::ranges::all_of(tile_.runs_of(steps_[window].first), [&](const RowRun& run) {
+    return copy(run.values(region), values.subspan(run.places.first, run.places.count),
+                run.first_row);
+  });
 }
 
 void TileGrid::prefetch(size_t window, size_t region) const {
   if (!lines_.empty()) return lines_[window * regions() + region].prefetch();
   for (const RowRun& run : tile_.runs_of(steps_[window].first)) {
     // A slab may hold several steps, and then the first has fetched it.
-    if (run.slab && run.first_row == 0) run.slab.values(region).prefetch();
+    if (run.first_row == 0) run.values(region).prefetch();
   }
 }
 

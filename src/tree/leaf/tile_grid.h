@@ -32,8 +32,7 @@ class TileGrid final : public GridSource {
   void check_rows(uint64_t step) const;
   bool lines_lie_together() const;
   void pack_again();
-  void add_step(uint64_t step, Grid& plane) const;
-  void add_runs(uint64_t step, size_t region, uint32_t first, std::span<int64_t> sums) const;
+  void add_run(const RowRun& run, int64_t most_ns, Grid& plane) const;
 
   const TileView& tile_;
   std::vector<StepRange> steps_;  // Of each window.

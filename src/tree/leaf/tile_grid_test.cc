@@ -74,18 +74,21 @@ TEST(TileGrid, HasTheSameValuesHoweverRanksArePlacedAndNameTheirRegions) {
        {Layout{1, false, false}, Layout{7, false, false}, Layout{7, true, false},
         Layout{7, false, true}, Layout{kRanks, false, true}}) {
     const TileView tile = receive(layout);
-    const TileGrid grid(tile, regions_in(order), {{0, 1}, {2, 3}});
-    for (size_t region = 0; region < kRegions; ++region) {
-      std::vector<int64_t> sums(kRanks - 3);
-      grid.read(1, region, 3, sums);
-      std::vector<uint32_t> narrow(kRanks);
-      ASSERT_EQ(grid.read_narrow(0, region, narrow), true_ns(0, kRanks - 1, region) <= UINT32_MAX);
-      for (uint32_t rank = 3; rank < kRanks; ++rank) {
-        ASSERT_TRUE(true_ns(0, kRanks - 1, region) > UINT32_MAX ||
-                    narrow[rank] == true_ns(0, rank, region));
-        ASSERT_EQ(grid.at(0, region, rank), true_ns(0, rank, region));
-        ASSERT_EQ(sums[rank - 3],
-                  true_ns(2, rank, region) + true_ns(3, rank, region) + true_ns(4, rank, region));
+    for (const uint64_t summed : {1, 3}) {
+      const TileGrid grid(tile, regions_in(order), {{0, 1}, {2, summed}});
+      for (size_t region = 0; region < kRegions; ++region) {
+        std::vector<int64_t> sums(kRanks - 3);
+        grid.read(1, region, 3, sums);
+        std::vector<uint32_t> narrow(kRanks);
+        const bool fits = true_ns(0, kRanks - 1, region) <= UINT32_MAX;
+        ASSERT_EQ(grid.read_narrow(0, region, narrow), fits);
+        for (uint32_t rank = 3; rank < kRanks; ++rank) {
+          ASSERT_TRUE(!fits || narrow[rank] == true_ns(0, rank, region));
+          ASSERT_EQ(grid.at(0, region, rank), true_ns(0, rank, region));
+          int64_t sum_ns = 0;
+          for (uint64_t step = 2; step < 2 + summed; ++step) sum_ns += true_ns(step, rank, region);
+          ASSERT_EQ(sums[rank - 3], sum_ns);
+        }
       }
     }
   }
