@@ -17,20 +17,24 @@ namespace {
 constexpr std::array<uint32_t, 13> kLooserPpm = {25'000,  50'000,  75'000,  100'000, 125'000,
                                                  150'000, 175'000, 200'000, 250'000, 300'000,
                                                  400'000, 500'000, 700'000};
-// Of each tile, in short runs. More take longer and choose no better.
-constexpr uint32_t kSampledRuns = 16;
+// Ranks are sampled in short runs: so many in all, within limits for each tile. More take longer
+// and choose no better.
+constexpr uint32_t kSampledRuns = 64;
+constexpr uint32_t kLeastTileRuns = 2;
+constexpr uint32_t kMostTileRuns = 16;
 constexpr uint32_t kRunRanks = 8;
 
 using Series = std::array<float, kBlockSteps>;  // A figure for each saved step.
 
 // One from each stretch of the tile, at a place that keeps no rhythm with the ranks of a host.
-std::vector<RankRange> sample_of(uint32_t ranks) {
-  if (ranks <= kSampledRuns * kRunRanks) return {{0, ranks}};
+std::vector<RankRange> sample_of(const Tiling& tiling, RankRange tile) {
+  const uint32_t count = std::clamp(kSampledRuns / tiling.tiles(), kLeastTileRuns, kMostTileRuns);
+  if (tile.count <= count * kRunRanks) return {{0, tile.count}};
   std::vector<RankRange> runs;
-  const uint32_t stretch = ranks / kSampledRuns;
-  for (uint32_t i = 0; i < kSampledRuns; ++i) {
-    const double place = std::fmod(i * std::numbers::phi, 1) * (stretch - kRunRanks);
-    runs.push_back({i * stretch + static_cast<uint32_t>(place), kRunRanks});
+  const uint32_t stretch = tile.count / count;
+  for (uint32_t i = 0; i < count; ++i) {
+    const double share = std::fmod((tiling.tile_of(tile.first) * count + i) * std::numbers::phi, 1);
+    runs.push_back({i * stretch + static_cast<uint32_t>(share * (stretch - kRunRanks)), kRunRanks});
   }
   return runs;
 }
@@ -149,7 +153,7 @@ std::vector<uint32_t> notches_from(uint32_t asked_ppm) {
 wire::Noise measure_noise(const BlockShape& shape, const Tallies& tallies,
                           const GridSource& steps) {
   if (shape.widened()) throw Error("noise is measured in single steps");
-  const std::vector<RankRange> runs = sample_of(steps.ranks().count);
+  const std::vector<RankRange> runs = sample_of(shape.tiling, steps.ranks());
   const double sampled = runs.size() * runs[0].count, weight = steps.ranks().count / sampled;
   std::vector<int64_t> maxima_ns(steps.windows());
   Series per_ns{};
