@@ -33,6 +33,7 @@ enum class Mode : char {
 struct Trial {
   Mode winner = Mode::kWavelet;
   uint32_t bytes = 0;  // Zero if there has been none.
+  bool phases = true;  // False if no wait followed from the work, which takes long to find out.
 };
 
 // What a node hands to its parent.

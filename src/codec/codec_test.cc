@@ -205,6 +205,20 @@ TEST(Codec, TrustsATrialWhileTheTileKeepsItsSize) {
     EXPECT_EQ(after({Mode::kWavelet, bytes}).stored, block.sections.tiles[0]);
 }
 
+TEST(Codec, LooksForPhasesAgainOnceTheTileChangesItsSize) {
+  const TestBlock block(shape_of({600, 600, 2}, 16, Stencil::kRegions, Stencil::kWaits),
+                        Stencil(600, 16, 1, 20'000));
+  const auto without_phases = [&](uint32_t bytes) {
+    return encode_tile(block.shape, block.tallies, block.tiles[0], {Mode::kWavelet, bytes, false});
+  };
+  const Trial own = block.sections.trials[0];
+  ASSERT_TRUE(own.phases);
+  EXPECT_EQ(without_phases(100 * own.bytes).stored, block.sections.tiles[0]);
+  uint32_t bytes = own.bytes;
+  while (without_phases(bytes).trial.phases && bytes < 100 * own.bytes) bytes += bytes / 4;
+  EXPECT_GT(without_phases(bytes).stored.size(), own.bytes);
+}
+
 TEST(Codec, GivesARegionOfEveryThirdStepErasOfItsOwn) {
   constexpr uint32_t kRanks = 600;
   const auto bytes = [](size_t period) {

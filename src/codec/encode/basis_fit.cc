@@ -2,8 +2,6 @@
 
 #include <cmath>
 
-#include "codec/decode/frozen/algebra.h"
-
 namespace laggard::codec {
 namespace {
 
@@ -182,20 +180,23 @@ void project(const Tile& tile, const TileSource& source, const Basis& basis, Lin
   }
 }
 
-std::vector<float> fit_loadings(const Tile& tile, const TileSource& source, const Factors& factors,
-                                size_t region) {
-  const auto& live = tile.frame.region(region).live_windows;
+std::vector<float> LoadingFit::loadings(size_t region) {
+  const auto& live = tile_.frame.region(region).live_windows;
+  const size_t count = factors_.count();
   thread_local Lines pattern;
-  pattern.reshape(1, tile.ranks.count);
-  SquareMatrix gram(factors.count());
-  std::vector<float> products(factors.count());
+  pattern.reshape(1, tile_.ranks.count);
+  SquareMatrix gram(count);
+  std::vector<float> products(count);
   for (const size_t position : spread(live.size(), kLoadingSamples)) {
-    source.pattern(tile, region, position, pattern[0]);
-    for (size_t a = 0; a < factors.count(); ++a) {
-      const ConstLine line = factors.line(live[position], a);
+    source_.pattern(tile_, region, position, pattern[0]);
+    const size_t span = factors_.span_of(live[position]);
+    const auto [own, is_new] = grams_.try_emplace(span, count);
+    for (size_t a = 0; a < count; ++a) {
+      const ConstLine line = factors_.line(span, a);
       products[a] += dot(line, pattern[0]);
       for (size_t b = 0; b <= a; ++b) {
-        gram(b, a) = gram(a, b) += dot(line, factors.line(live[position], b));
+        if (is_new) own->second(a, b) = dot(line, factors_.line(span, b));
+        gram(b, a) = gram(a, b) += own->second(a, b);
       }
     }
   }

@@ -20,23 +20,26 @@ namespace {
 // A trial is out of date once the tile has grown or shrunk by this factor.
 constexpr double kMostDrift = 1.4;
 // With so many waits for regular partners in single steps, the wavelet mode always wins.
-constexpr size_t kSurePhases = 2;
+constexpr int kSurePhases = 2;
 
 class TileWriter final : WaitChoices {
  public:
-  TileWriter(const Tile& tile, const TileSource& source) : tile_(tile), source_(source) {}
+  TileWriter(const Tile& tile, const TileSource& source, bool seeks_phases)
+      : tile_(tile), source_(source), seeks_phases_(seeks_phases) {}
 
-  size_t regular_phases() const { return std::ranges::count(phases_, false, on_graph); }
+  const std::vector<Phase>& found_phases() const { return phases_; }
   std::string write() {
     code_tile_v2(pass_, *this, nullptr);
     return std::move(channel_).finish_writing();
   }
 
  private:
-  std::vector<Phase> phases() override { return phases_ = fit_phases(tile_, source_); }
+  std::vector<Phase> phases() override {
+    return phases_ = seeks_phases_ ? fit_phases(tile_, source_) : std::vector<Phase>();
+  }
   FactorPlan factors() override { return fit_factors(tile_, source_, phases_); }
   void loadings(size_t region, std::vector<float>& loadings) override {
-    loadings = fit_loadings(tile_, source_, pass_.factors, region);
+    loadings = loading_fit_.loadings(region);
   }
   void level_corrections(size_t region, ConstLine predicted, float step_ns,
                          Symbols& corrections) override {
@@ -70,6 +73,8 @@ class TileWriter final : WaitChoices {
   const TileSource& source_;
   Channel channel_;
   const Pass pass_{tile_, channel_, *this};
+  LoadingFit loading_fit_{tile_, source_, pass_.factors};
+  const bool seeks_phases_;
   std::vector<Phase> phases_;
   std::optional<EraWaitFit> wait_;
 };
@@ -82,24 +87,29 @@ class TileEncoder {
         bands_(source_.load(shape, frame_, windows)),
         tile_{shape, tallies, frame_, windows.ranks(), tile_means(frame_, bands_, 0)} {}
 
-  Coded encode(Mode mode) {
+  Coded encode(Mode mode, bool seeks_phases = true) {
     std::string stored(1, static_cast<char>(mode));
+    Trial alone = {mode};
     if (mode == Mode::kWavelet) {
-      TileWriter writer(tile_, source_);
+      TileWriter writer(tile_, source_, seeks_phases);
       stored += writer.write();
-      sure_ = writer.regular_phases() >= kSurePhases && !tile_.shape.widened();
+      alone.phases = !writer.found_phases().empty();
+      sure_ = std::ranges::count(writer.found_phases(), false, on_graph) >= kSurePhases &&
+              !tile_.shape.widened();
     } else {
       stored += encode_stepwise(tile_, source_);
     }
-    const Trial alone = {mode, static_cast<uint32_t>(stored.size())};
+    alone.bytes = static_cast<uint32_t>(stored.size());
     return {std::move(stored), pack_bands(frame_, bands_), alone};
   }
 
   Coded encode(Trial last) {
-    Coded coded = encode(last.winner);
+    Coded coded = encode(last.winner, last.phases);
     const uint32_t bytes = coded.trial.bytes;
     if (std::max(bytes, last.bytes) < kMostDrift * std::min(bytes, last.bytes)) {
       coded.trial = last;
+    } else if (last.winner == Mode::kWavelet && !last.phases) {
+      return encode(Trial{});
     } else if (!sure_) {
       Coded other = encode(last.winner == Mode::kWavelet ? Mode::kStepwise : Mode::kWavelet);
       if (other.trial.bytes < bytes) return other;

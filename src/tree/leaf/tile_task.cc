@@ -26,10 +26,12 @@ codec::Coded encode_layer(const wire::Task& task, Layer layer, const LayerFacts&
   const auto& known = task.encode().trials();
   const auto last = std::ranges::find(known, trial.place(), &wire::Trial::place);
   if (last != known.end()) trial = *last;
-  codec::Coded coded = codec::encode_tile(
-      facts.shape, facts.tallies, grid,
-      {trial.stepwise() ? codec::Mode::kStepwise : codec::Mode::kWavelet, trial.bytes()});
+  codec::Coded coded =
+      codec::encode_tile(facts.shape, facts.tallies, grid,
+                         {trial.stepwise() ? codec::Mode::kStepwise : codec::Mode::kWavelet,
+                          trial.bytes(), !trial.no_phases()});
   trial.set_stepwise(coded.trial.winner == codec::Mode::kStepwise);
+  trial.set_no_phases(!coded.trial.phases);
   trial.set_bytes(coded.trial.bytes);
   return coded;
 }
