@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "model/quantile.h"
+#include "summary/jump_lines.h"
 
 namespace laggard {
 namespace {
@@ -92,20 +93,20 @@ void ExcursionFinder::examine(uint32_t region, std::span<const Level> levels) {
   const auto extremes = std::ranges::minmax(steps, {}, &Jumps::Step::common);
   const bool steps_alike = extremes.max.common - extremes.min.common <= kUnlikeSteps;
   // Jumps with the same key share a series.
-  const auto key_of = [&](const Jumps::Outlier& jump) {
+  const auto key_of = [&](const Outlier& jump) {
     return std::pair(jump.rank, steps_alike ? 0
                                             : (steps[jump.high_step].common - extremes.min.common) /
                                                   (kUnlikeSteps / 2));
   };
-  std::vector<Jumps::Outlier> outliers = choose_jumps(levels);
+  std::vector<Outlier> outliers = choose_jumps(levels);
   std::ranges::sort(outliers, {},
-                    [&](const Jumps::Outlier& of) { return std::pair(key_of(of), of.step); });
+                    [&](const Outlier& of) { return std::pair(key_of(of), of.step); });
 
   const size_t first_found = found_.size();
   RankSeries series;
-  const Jumps::Outlier* gathered_for = nullptr;
+  const Outlier* gathered_for = nullptr;
   int64_t explained_plane = -1;  // The last of the series' latest excursion.
-  for (const Jumps::Outlier& jump : outliers) {
+  for (const Outlier& jump : outliers) {
     if (gathered_for == nullptr || key_of(*gathered_for) != key_of(jump)) {
       gather(levels, jump, series);
       gathered_for = &jump;
@@ -131,46 +132,65 @@ void ExcursionFinder::examine(uint32_t region, std::span<const Level> levels) {
 }
 
 // Most outliers are small delays, which this turns away before their series is gathered.
-std::vector<Jumps::Outlier> ExcursionFinder::choose_jumps(std::span<const Level> levels) {
+std::vector<ExcursionFinder::Outlier> ExcursionFinder::choose_jumps(std::span<const Level> levels) {
   // The high side must be at least the least excess, or three times that of a mild one.
-  const Level least_mild = level_of_work(3 * kLeastPartShare);
-  const auto high_side = [&](const Jumps::Outlier& jump) {
-    return levels[jump.high_step * sheet_.ranks + jump.rank];
-  };
-  std::vector<Jumps::Outlier> chosen;
-  std::ranges::copy_if(
-      jumps_.outliers(), std::back_inserter(chosen), [&](const Jumps::Outlier& jump) {
-        return high_side(jump) >=
-               (jump.size + kLeastJump >= kSevereHeight ? least_severe_ : least_mild);
-      });
+  Hurdles hurdles = {.mild = level_of_work(3 * kLeastPartShare),
+                     .severe = least_severe_,
+                     .severe_size = kSevereHeight};
   const size_t most = std::max(levels.size() / sheet_.values_per_jump, kAlwaysExamined);
-  if (chosen.size() <= most) return chosen;
-  const auto cut = chosen.begin() + static_cast<ptrdiff_t>(most);
-  std::ranges::nth_element(chosen, cut, std::greater{}, [&](const Jumps::Outlier& jump) {
-    return std::tuple(high_side(jump) + 2 * std::min(jump.size, kSevereHeight), jump.step,
-                      jump.rank);
-  });
-  chosen.erase(cut, chosen.end());
-  examined_all_ = false;
-  return chosen;
+  std::vector<uint64_t> chosen;  // Each one's claim, and below it its place in `levels`.
+  constexpr int kPlaceBits = 48;
+  const auto keep_most = [&] {
+    if (chosen.size() <= most) return;
+    std::ranges::nth_element(chosen, chosen.begin() + static_cast<ptrdiff_t>(most), std::greater{});
+    hurdles.claim = static_cast<Level>(chosen[most] >> kPlaceBits);
+    chosen.resize(most);
+    examined_all_ = false;
+  };
+  std::vector<Level> claims(sheet_.ranks);
+  std::vector<uint8_t> marks(sheet_.ranks);
+  for (uint32_t step = 0; step < sheet_.planes; ++step) {
+    const Jumps::Step& own = jumps_.steps()[step];
+    hurdles.size = own.least_outlier;
+    mark_outliers(jumps_.of_step(step), &levels[step * sheet_.ranks],
+                  static_cast<Level>(own.together), hurdles, claims.data(), marks.data());
+    for_each_marked(marks, [&](size_t rank) {
+      chosen.push_back(static_cast<uint64_t>(claims[rank]) << kPlaceBits |
+                       (step * sheet_.ranks + rank));
+    });
+    if (chosen.size() > 2 * most) keep_most();
+  }
+  keep_most();
+  std::vector<Outlier> outliers;
+  outliers.reserve(chosen.size());
+  for (const uint64_t one : chosen) {
+    const uint64_t place = one % (uint64_t{1} << kPlaceBits);
+    const uint32_t step = place / sheet_.ranks, rank = place % sheet_.ranks;
+    const int jump = jumps_.of_step(step)[rank];
+    uint32_t high_step = jump > 0 ? step : jumps_.steps()[step].before;
+    while (levels[high_step * sheet_.ranks + rank] == 0) --high_step;
+    outliers.push_back({step, high_step, rank, std::abs(jump), jump > 0});
+  }
+  return outliers;
 }
 
 // Takes the steps of the same kind as the jump's high side, or all if those are too few.
-void ExcursionFinder::gather(std::span<const Level> levels, const Jumps::Outlier& jump,
+void ExcursionFinder::gather(std::span<const Level> levels, const Outlier& jump,
                              RankSeries& series) const {
   const std::vector<Jumps::Step>& steps = jumps_.steps();
   series.rank = jump.rank;
   for (const int reach : {kUnlikeSteps, INT_MAX}) {
-    series.points.clear();
+    series.points.resize(steps.size());
+    size_t count = 0;
     for (uint32_t plane = 0; plane < steps.size(); ++plane) {
       const Level level = levels[plane * sheet_.ranks + jump.rank];
-      if (level == 0 || std::abs(steps[plane].common - steps[jump.high_step].common) > reach)
-        continue;
       // Ranks also scatter from one kind of step to another.
       const int reshuffle =
           std::abs(steps[plane].together) <= kUnlikeSteps ? steps[plane].reshuffle : 0;
-      series.points.push_back({level - steps[plane].common, plane, reshuffle});
+      series.points[count] = {level - steps[plane].common, plane, reshuffle};
+      count += level != 0 && std::abs(steps[plane].common - steps[jump.high_step].common) <= reach;
     }
+    series.points.resize(count);
     series.mixed = reach == INT_MAX;
     if (series.size() >= kLeastPoints) break;
   }
@@ -248,13 +268,15 @@ std::vector<Excursion> ExcursionFinder::finish(const Grid* total_work) && {
     return !matters(of) || (of.planes.count > kBriefPoints &&
                             (of.planes.first == 0 || of.planes.end() == sheet_.planes));
   };
-  std::ranges::stable_sort(found_, {}, [&](const Excursion& of) {
-    return std::tuple(of.rank, doubtful(of), -of.excess_ns());
-  });
-  std::vector<Excursion> kept;
-  for (auto next = found_.begin(); next != found_.end();) {
-    std::vector<Excursion> own;
-    for (const uint32_t rank = next->rank; next != found_.end() && next->rank == rank; ++next) {
+  std::vector<std::vector<Excursion*>> by_rank(sheet_.ranks);
+  for (Excursion& found : found_) by_rank[found.rank].push_back(&found);
+  std::vector<Excursion> kept, own;
+  for (std::vector<Excursion*>& all : by_rank) {
+    std::ranges::sort(all, {}, [&](const Excursion* of) {
+      return std::tuple(doubtful(*of), -of->excess_ns(), of);
+    });
+    own.clear();
+    for (Excursion* const next : all) {
       const auto covers = [&](const Excursion& of) {
         const bool on_top = sheet_.nested && next->planes.count <= kBriefPoints &&
                             next->ns * of.planes.count >= kLikeRatios * of.ns * next->planes.count;

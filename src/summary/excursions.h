@@ -80,12 +80,21 @@ class ExcursionFinder {
   // A lone excursion is this much higher than its rank ever is otherwise (1.47 times).
   static constexpr int kLoneHeight = 284;
 
+  // A jump that its step's scatter does not explain.
+  struct Outlier {
+    uint32_t step = 0;
+    uint32_t high_step = 0;  // The same for a jump up, and else the last in which the rank ran.
+    uint32_t rank = 0;
+    int size = 0;
+    bool up = false;
+  };
+
   static bool is_severe(const Stretch& stretch) { return stretch.height() >= kSevereHeight; }
 
   Level level_of_work(double share) const;
   double total_work_ns(size_t plane, size_t rank) const;
-  std::vector<Jumps::Outlier> choose_jumps(std::span<const Level> levels);
-  void gather(std::span<const Level> levels, const Jumps::Outlier& jump, RankSeries& series) const;
+  std::vector<Outlier> choose_jumps(std::span<const Level> levels);
+  void gather(std::span<const Level> levels, const Outlier& jump, RankSeries& series) const;
   void raise_baseline(std::span<const Level> levels, const RankSeries& series,
                       Stretch& stretch) const;
   bool stands_out(const RankSeries& series, const Stretch& stretch) const;

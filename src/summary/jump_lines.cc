@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "model/vectorised.h"
+#include "summary/jumps.h"
 
 namespace laggard {
 
@@ -50,6 +51,12 @@ LAGGARD_VECTORISED int64_t sum_between(std::span<const Level> jumps, Level least
   return sum;
 }
 
+LAGGARD_VECTORISED int reach_both_ways(std::span<const Level> jumps) {
+  Level up = 0, down = 0;
+  for (const Level jump : jumps) up = std::max(up, jump), down = std::min(down, jump);
+  return std::min<int>(up, -down);
+}
+
 LAGGARD_VECTORISED void shift(std::span<Level> jumps, Level by) {
   for (Level& jump : jumps) {
     const Level moved =
@@ -58,11 +65,26 @@ LAGGARD_VECTORISED void shift(std::span<Level> jumps, Level by) {
   }
 }
 
-LAGGARD_VECTORISED void mark_outliers(const Level* __restrict jumps, size_t count, Level least,
+LAGGARD_VECTORISED void keep_lasting(const Level* __restrict jumps, Level least,
+                                     Level* __restrict nearest, std::span<Level> kept) {
+  for (size_t i = 0; i < kept.size(); ++i) {
+    const Level size = size_of_jump(kept[i]);
+    const bool lasts = size_of_jump(static_cast<Level>(kept[i] + nearest[i])) >= size / 2;
+    kept[i] = (size >= least) & (size != kNoJump) & lasts ? kept[i] : Level{0};
+    nearest[i] = jumps[i] == kNoJump ? nearest[i] : jumps[i];
+  }
+}
+
+LAGGARD_VECTORISED void mark_outliers(std::span<const Level> jumps, const Level* __restrict levels,
+                                      Level together, Hurdles hurdles, Level* __restrict claims,
                                       uint8_t* __restrict marks) {
-  for (size_t i = 0; i < count; ++i) {
-    const auto size = std::max(jumps[i], static_cast<Level>(-jumps[i]));
-    marks[i] = static_cast<uint8_t>(size >= least) & static_cast<uint8_t>(size != kNoJump);
+  const auto nearly_severe = static_cast<Level>(hurdles.severe_size - kLeastJump);
+  for (size_t i = 0; i < jumps.size(); ++i) {
+    const Level size = size_of_jump(jumps[i]);
+    const auto high = static_cast<Level>(levels[i] - (jumps[i] > 0 ? 0 : jumps[i] + together));
+    claims[i] = static_cast<Level>(high + 2 * std::min(size, hurdles.severe_size));
+    marks[i] = (size >= hurdles.size) & (size != kNoJump) & (claims[i] >= hurdles.claim) &
+               (high >= (size >= nearly_severe ? hurdles.severe : hurdles.mild));
   }
 }
 

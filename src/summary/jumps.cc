@@ -1,7 +1,6 @@
 #include "summary/jumps.h"
 
 #include <algorithm>
-#include <array>
 #include <cmath>
 #include <cstdlib>
 #include <utility>
@@ -40,6 +39,7 @@ constexpr size_t kRanksPerMove = 256;
 constexpr int kReachPerScatter = 8;
 constexpr int kReachPerMove = 3;
 constexpr size_t kRanksPerRoutineJump = 100;
+constexpr size_t kRoutineSamples = 12;  // Steps, about.
 // How far back a step of the same kind is looked for.
 constexpr size_t kLongestRhythm = 64;
 
@@ -110,7 +110,6 @@ void Jumps::measure(std::span<const Level> levels, size_t ranks, bool peers) {
   }
   find_bystanders(levels);
   measure_scatter(levels, peers);
-  find_outliers(levels);
   find_partial_reshuffles();
 }
 
@@ -189,81 +188,46 @@ void Jumps::measure_scatter(std::span<const Level> levels, bool peers) {
     if (step.scatter > usual * kReshuffleScatter) step.reshuffle = kReachPerScatter * step.scatter;
     // A step's own scatter counts as far as luck cannot explain it.
     step.scatter = std::max(static_cast<int>(step.scatter / luck_of(ranks_)), usual);
-  }
-}
-
-void Jumps::find_outliers(std::span<const Level> levels) {
-  outliers_.clear();
-  marks_.resize(ranks_);
-  for (uint32_t step = 0; step < steps_.size(); ++step) {
-    const double scatter = steps_[step].scatter;
     const double doubling =
-        std::clamp<double>(kSharedDeviations * scatter, kLevelsPerDoubling, kLargestJump);
-    const auto least =
-        static_cast<Level>(std::clamp<double>(kOutlierDeviations * scatter, kLeastJump, doubling));
-    mark_outliers(line(step).data(), ranks_, least, marks_.data());
-    for_each_marked(marks_, [&](uint32_t rank) {
-      const int jump = line(step)[rank];
-      uint32_t high_step = jump > 0 ? step : steps_[step].before;
-      while (levels[high_step * ranks_ + rank] == 0) --high_step;
-      outliers_.push_back({step, high_step, rank, std::abs(jump), jump > 0});
-    });
+        std::clamp<double>(kSharedDeviations * step.scatter, kLevelsPerDoubling, kLargestJump);
+    step.least_outlier = static_cast<Level>(
+        std::clamp<double>(kOutlierDeviations * step.scatter, kLeastJump, doubling));
   }
 }
 
 int Jumps::routine_jump() const {
-  const size_t place = ranks_ / kRanksPerRoutineJump;
-  if (2 * outliers_.size() < steps_.size() * (place + 1)) return 0;
-  std::vector<int> of_step;
   std::vector<int> sizes;
-  auto outlier = outliers_.begin();
-  for (size_t step = 0; step < steps_.size(); ++step) {
-    sizes.clear();
-    for (; outlier != outliers_.end() && outlier->step == step; ++outlier)
-      sizes.push_back(outlier->size);
-    // The one in that place from the top.
-    const auto too_few_above = [&](int size) {
-      return std::cmp_less_equal(std::ranges::count_if(sizes, [=](int of) { return of > size; }),
-                                 place);
-    };
-    of_step.push_back(least_with(0, too_few_above));
+  const size_t stride = steps_.size() / kRoutineSamples | 1;  // Odd, against rhythms.
+  for (size_t step = stride / 2; step < steps_.size(); step += stride) {
+    const size_t count = count_of(of_step(step));
+    sizes.push_back(least_with(0, [&](int size) {
+      const int most = std::max(size, steps_[step].least_outlier - 1);
+      return count - count_between(of_step(step), -most, most) <= ranks_ / kRanksPerRoutineJump;
+    }));
   }
-  return quantile(std::move(of_step), 0.5);
+  return quantile(std::move(sizes), 0.5);
 }
 
 // A regrid that leaves most ranks alone does not raise the scatter. It shows as lasting jumps both
-// ways at once, whereas stalls start with jumps up and end with jumps down.
+// ways at once, whereas a stall is a jump that one of its rank's nearest jumps undoes.
 void Jumps::find_partial_reshuffles() {
-  struct Moves {
-    size_t count = 0;
-    int largest = 0;
+  lasting_ = jumps_;
+  const auto drop_undone = [&](size_t step) {
+    const std::span kept(&lasting_[step * ranks_], ranks_);
+    keep_lasting(line(step).data(), steps_[step].least_outlier, latest_.data(), kept);
+    return kept;
   };
-  std::vector<std::array<Moves, 2>> downs_and_ups(steps_.size());
-  for (const Outlier& outlier : outliers_) {
-    if (!lasts(outlier)) continue;
-    Moves& moves = downs_and_ups[outlier.step][outlier.up ? 1 : 0];
-    moves = {moves.count + 1, std::max(moves.largest, outlier.size)};
-  }
+  latest_.assign(ranks_, 0);
+  for (size_t step = 0; step < steps_.size(); ++step) drop_undone(step);
+  latest_.assign(ranks_, 0);
   const size_t least = std::max<size_t>(ranks_ / kRanksPerMove, ranks_ < kAmpleSample ? 1 : 2);
-  for (size_t step = 0; step < steps_.size(); ++step) {
-    const auto& [downs, ups] = downs_and_ups[step];
+  for (size_t step = steps_.size(); step-- > 0;) {
+    const std::span<const Level> moves = drop_undone(step);
     int& reshuffle = steps_[step].reshuffle;
-    if (reshuffle > 0 || std::min(downs.count, ups.count) >= least)
-      reshuffle = std::max(reshuffle, kReachPerMove * std::min(downs.largest, ups.largest));
+    if (reshuffle > 0 || (count_between(moves, 1, kLargestJump) >= least &&
+                          count_between(moves, -kLargestJump, -1) >= least))
+      reshuffle = std::max(reshuffle, kReachPerMove * reach_both_ways(moves));
   }
-}
-
-// Whether it is more than one edge of a spike: neither of the rank's nearest jumps undoes it.
-bool Jumps::lasts(Outlier outlier) {
-  const int jump = line(outlier.step)[outlier.rank];
-  const auto undone = [&](int direction) {
-    for (size_t step = outlier.step + direction; step < steps_.size(); step += direction) {
-      const int other = line(step)[outlier.rank];
-      if (other != kNoJump) return std::abs(jump + other) < std::abs(jump) / 2;
-    }
-    return false;
-  };
-  return !undone(-1) && !undone(1);
 }
 
 }  // namespace laggard

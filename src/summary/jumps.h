@@ -31,16 +31,8 @@ class Jumps {
     // After a regrid, the scatter is far above that of other steps, or load changed hands. This is
     // the largest jump that such a reshuffle explains, and zero if there was none.
     int reshuffle = 0;
-    bool sampled = false;  // Enough ranks ran the region to show a scatter.
-  };
-
-  // A jump that its step's scatter does not explain.
-  struct Outlier {
-    uint32_t step = 0;
-    uint32_t high_step = 0;  // The same for a jump up, and else the last in which the rank ran.
-    uint32_t rank = 0;
-    int size = 0;
-    bool up = false;
+    Level least_outlier = 0;  // Its scatter does not explain a jump of this size.
+    bool sampled = false;     // Enough ranks ran the region to show a scatter.
   };
 
   // `levels` holds a line of `ranks` for each step. A zero means that the rank did not run the
@@ -52,7 +44,8 @@ class Jumps {
   int usual_scatter() const { return usual_scatter_; }
   // In most steps one rank in a hundred jumps this far, as by the tick of a coarse timer.
   int routine_jump() const;
-  const std::vector<Outlier>& outliers() const { return outliers_; }
+  // Less what the ranks share.
+  std::span<const Level> of_step(size_t step) const { return {&jumps_[step * ranks_], ranks_}; }
 
  private:
   std::span<Level> line(size_t step) { return {&jumps_[step * ranks_], ranks_}; }
@@ -61,9 +54,7 @@ class Jumps {
   size_t measure_step(size_t step, bool peers);
   size_t measure_against_like_step(std::span<const Level> levels, size_t step, bool peers);
   void measure_scatter(std::span<const Level> levels, bool peers);
-  void find_outliers(std::span<const Level> levels);
   void find_partial_reshuffles();
-  bool lasts(Outlier outlier);
 
   size_t ranks_ = 0;
   int usual_scatter_ = 0;
@@ -71,9 +62,8 @@ class Jumps {
   std::vector<Level> latest_;
   std::vector<uint32_t> bystanders_;
   std::vector<Level> votes_;
-  std::vector<uint8_t> marks_;
+  std::vector<Level> lasting_;
   std::vector<Step> steps_;
-  std::vector<Outlier> outliers_;
 };
 
 }  // namespace laggard

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <numeric>
-#include <optional>
 
 #include "model/vectorised.h"
 
@@ -12,19 +11,8 @@ namespace {
 
 constexpr size_t kGroups = 64;
 
-// Empty, with the levels undefined, if a value is too large for this quick way.
-LAGGARD_VECTORISED std::optional<__int128> sum_and_level(const int64_t* __restrict line,
-                                                         size_t count, Level* __restrict levels) {
-  uint64_t sum = 0;
-  uint64_t all_bits = 0;
-  for (size_t i = 0; i < count; ++i) {
-    sum += line[i];
-    all_bits |= line[i];
-    levels[i] = static_cast<Level>(rough_level_of(line[i]));
-  }
-  if (all_bits > std::min<uint64_t>(kMostLevelledNs, UINT64_MAX / (count + 1))) return std::nullopt;
-  for (size_t i = 0; i < count; ++i) levels[i] = refine_level(levels[i]);
-  return sum;
+LAGGARD_VECTORISED void write_levels(std::span<const int64_t> line, Level* __restrict levels) {
+  for (size_t i = 0; i < line.size(); ++i) levels[i] = level_of(line[i]);
 }
 
 LAGGARD_VECTORISED uint64_t narrow_sum_and_level(const uint32_t* __restrict line, size_t count,
@@ -69,36 +57,24 @@ LAGGARD_VECTORISED void mark_from(const Level* __restrict levels, size_t count, 
 
 }  // namespace
 
-Tally LineTallier::tally(std::span<const int64_t> line, std::span<Level> levels) {
-  Tally tally;
-  if (const auto sum = sum_and_level(line.data(), line.size(), levels.data())) {
-    tally.sum_ns = *sum;
-  } else {
-    tally.sum_ns = std::accumulate(line.begin(), line.end(), __int128{0});
-    std::ranges::transform(line, levels.begin(), level_of);
-  }
-  list_slowest(line, levels, tally);
-  return tally;
+Tally LineTallier::tally(std::span<const int64_t> line) {
+  write_levels(line, levels_.data());
+  return with_slowest(line, std::accumulate(line.begin(), line.end(), __int128{0}));
 }
 
-Tally LineTallier::tally(std::span<const uint32_t> line, std::span<Level> levels) {
-  Tally tally{.sum_ns = narrow_sum_and_level(line.data(), line.size(), levels.data())};
-  list_slowest(line, levels, tally);
-  return tally;
+Tally LineTallier::tally(std::span<const uint32_t> line) {
+  return with_slowest(line, narrow_sum_and_level(line.data(), line.size(), levels_.data()));
 }
 
 template <typename Value>
-void LineTallier::list_slowest(std::span<const Value> line, std::span<const Level> levels,
-                               Tally& tally) {
-  if (line.size() < kGroups) {
-    for (uint32_t i = 0; i < line.size(); ++i) tally.enlist({ranks_.first + i, line[i]});
-    return;
-  }
-  mark_from(levels.data(), levels.size(), std::max<Level>(entry_level(levels), 1), marks_.data());
+Tally LineTallier::with_slowest(std::span<const Value> line, __int128 sum_ns) {
+  Tally tally{.sum_ns = sum_ns};
+  mark_from(levels_.data(), line.size(), std::max<Level>(entry_level(levels_), 1), marks_.data());
   for_each_marked(marks_, [&](uint32_t i) { tally.enlist({ranks_.first + i, line[i]}); });
   for (uint32_t i = 0; i < line.size() && tally.listed < kSlowest; ++i) {
     if (line[i] == 0) tally.enlist({ranks_.first + i, 0});
   }
+  return tally;
 }
 
 LAGGARD_VECTORISED void add_line(std::span<const uint32_t> line, std::span<int64_t> sums) {

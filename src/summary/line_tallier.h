@@ -13,17 +13,20 @@ namespace laggard {
 
 class LineTallier {
  public:
-  explicit LineTallier(RankRange ranks) : ranks_(ranks), marks_(ranks.count) {}
+  explicit LineTallier(RankRange ranks)
+      : ranks_(ranks), levels_(ranks.count), marks_(ranks.count) {}
 
-  // Also writes each value's level.
-  Tally tally(std::span<const int64_t> line, std::span<Level> levels);
-  Tally tally(std::span<const uint32_t> line, std::span<Level> levels);
+  Tally tally(std::span<const int64_t> line);
+  Tally tally(std::span<const uint32_t> line);
+  // Those of the last line.
+  std::span<const Level> levels() const { return levels_; }
 
  private:
   template <typename Value>
-  void list_slowest(std::span<const Value> line, std::span<const Level> levels, Tally& tally);
+  Tally with_slowest(std::span<const Value> line, __int128 sum_ns);
 
   RankRange ranks_;
+  std::vector<Level> levels_;
   std::vector<uint8_t> marks_;
 };
 

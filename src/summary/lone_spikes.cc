@@ -35,25 +35,30 @@ std::optional<int> ExcursionFinder::spike_height(std::span<const Level> levels, 
   const int own = levels[plane * sheet_.ranks + rank];
   std::vector<int> heights;
   heights.reserve(2 * kSidePlanes);
-  std::vector<int> over_like;  // Over the steps in which its peers took as long, near or not.
-  over_like.reserve(sheet_.planes);
   size_t unlike = 0;
-  for (size_t other = 0; other < sheet_.planes; ++other) {
+  for (size_t other = std::max(plane, kSidePlanes) - kSidePlanes;
+       other <= std::min(plane + kSidePlanes, sheet_.planes - 1); ++other) {
     const int level = levels[other * sheet_.ranks + rank];
     const int shared = steps[plane].common - steps[other].common;
     if (other == plane || level == 0) continue;
-    if (std::abs(shared) < kLeastJump) over_like.push_back(own - level);
-    if (other + kSidePlanes < plane || other > plane + kSidePlanes) continue;
     if (own - level < kOverNeighbours) return std::nullopt;
     heights.push_back(own - level - std::max(shared, 0));
     unlike += std::abs(shared) > kUnlikeSteps ? 1 : 0;
   }
   const bool alone = heights.size() < unlike + kSidePlanes;
-  const int height = quantile(heights, 0.5);
+  const int height = quantile(std::move(heights), 0.5);
   if (!alone && height >= kSevereHeight) return height;
-  // A rank need not follow its peers' rhythm in full.
-  if (over_like.size() >= kLeastLikeSteps && (alone || height >= kLoneHeight))
-    return quantile(std::move(over_like), 0.5);
+  // A rank need not follow its peers' rhythm in full. These are the steps in which they took as
+  // long.
+  std::vector<int> over_like;
+  over_like.reserve(sheet_.planes);
+  for (size_t other = 0; other < sheet_.planes && (alone || height >= kLoneHeight); ++other) {
+    const int level = levels[other * sheet_.ranks + rank];
+    if (other != plane && level != 0 &&
+        std::abs(steps[plane].common - steps[other].common) < kLeastJump)
+      over_like.push_back(own - level);
+  }
+  if (over_like.size() >= kLeastLikeSteps) return quantile(std::move(over_like), 0.5);
   if (unlike < kSidePlanes || height < kLoneHeight) return std::nullopt;
   // In a step like no other, only its peers show what is usual.
   const auto line = levels.subspan(plane * sheet_.ranks, sheet_.ranks);

@@ -6,6 +6,7 @@
 #include <array>
 #include <climits>
 #include <span>
+#include <utility>
 
 #include "model/limits.h"
 #include "model/vectorised.h"
@@ -61,8 +62,6 @@ template <int kRoom>
 }
 
 LAGGARD_VECTORISED int median_of(Sample& sample) {
-  if (sample.size() == 1) return sample[0];
-  if (sample.size() <= 8) return count_to_median<8>({sample.data(), sample.size()});
   if (sample.size() <= 16) return count_to_median<16>({sample.data(), sample.size()});
   if (sample.size() <= 64) return count_to_median<64>({sample.data(), sample.size()});
   const auto middle = sample.begin() + std::ssize(sample) / 2;
@@ -72,9 +71,19 @@ LAGGARD_VECTORISED int median_of(Sample& sample) {
 }
 
 int median_between(const RankSeries& series, int one, int other) {
+  const auto points =
+      std::span(series.points).subspan(std::min(one, other), std::abs(one - other) + 1);
+  // Most are so few that they are sorted in registers.
+  if (points.size() <= kBaselinePoints) {
+    std::array<int, kBaselinePoints> sorted{INT_MAX, INT_MAX, INT_MAX, INT_MAX, INT_MAX};
+    for (const RankSeries::Point& point : points) {
+      int rest = point.level;
+      for (int& level : sorted) rest = std::max(rest, std::exchange(level, std::min(level, rest)));
+    }
+    return (sorted[(points.size() - 1) / 2] + sorted[points.size() / 2]) / 2;
+  }
   Sample sample;
-  for (int i = std::min(one, other); i <= std::max(one, other); ++i)
-    sample.push_back(series.points[i].level);
+  for (const RankSeries::Point& point : points) sample.push_back(point.level);
   return median_of(sample);
 }
 
@@ -112,8 +121,8 @@ std::optional<int> RankSeries::level_from(int point, int direction, int most) co
 
 // For normal noise, the median jump is about the standard deviation of a level.
 void RankSeries::measure() {
-  Sample jumps;
-  for (int i = 1; i < size(); ++i) jumps.push_back(std::abs(points[i].level - points[i - 1].level));
+  Sample jumps(std::max(size() - 1, 0), boost::container::default_init);
+  for (int i = 1; i < size(); ++i) jumps[i - 1] = std::abs(points[i].level - points[i - 1].level);
   noise = jumps.empty() ? 0 : median_of(jumps);
   Sample some;
   for (int i = 0; i < size(); i += size() / kMedianPoints + 1) some.push_back(points[i].level);

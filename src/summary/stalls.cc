@@ -31,6 +31,7 @@ constexpr double kMostTellingExcess = 2;
 // One rank's stalls in one region and consecutive steps.
 struct Streak {
   std::span<const Stall> stalls;
+  uint64_t crowd = 0;  // The same for those that start in one step and region.
   double severity = 0;
 };
 
@@ -50,7 +51,7 @@ std::vector<Streak> streaks_of(std::vector<Stall>& stalls) {
     const Stall* before = streaks.empty() ? nullptr : &streaks.back().stalls.back();
     if (before == nullptr || std::tuple(before->rank, before->region, before->step + 1) !=
                                  std::tie(stall.rank, stall.region, stall.step))
-      streaks.push_back({{&stall, 0}});
+      streaks.push_back({{&stall, 0}, stall.step * kMaxRegions + stall.region});
     Streak& streak = streaks.back();
     streak.stalls = {streak.stalls.data(), &stall + 1};
     streak.severity += severity_of(stall);
@@ -61,25 +62,26 @@ std::vector<Streak> streaks_of(std::vector<Stall>& stalls) {
 // Ranks that start to stall in one step and region are a crowd, in which each counts for less than
 // the one before it.
 void sort_by_claim(std::vector<Streak>& streaks) {
-  const auto crowd_of = [](const Streak& of) {
-    return std::pair(of.stalls[0].step, of.stalls[0].region);
-  };
   std::ranges::stable_sort(streaks, {},
-                           [&](const Streak& of) { return std::pair(crowd_of(of), -of.severity); });
+                           [](const Streak& of) { return std::pair(of.crowd, -of.severity); });
   size_t ahead = 0;
   for (size_t i = 0; i < streaks.size(); ++i) {
-    if (i > 0 && crowd_of(streaks[i]) != crowd_of(streaks[i - 1])) ahead = 0;
+    if (i > 0 && streaks[i].crowd != streaks[i - 1].crowd) ahead = 0;
     ahead += streaks[i].stalls.size();
     streaks[i].severity /= static_cast<double>(ahead * ahead);
   }
   std::ranges::stable_sort(streaks, std::greater{}, &Streak::severity);
 }
 
+size_t plane_of(const Stall& stall, const BlockShape& shape) {
+  return std::ranges::lower_bound(shape.windows, stall.step, {}, &StepRange::first) -
+         shape.windows.begin();
+}
+
 // Whether values within those bounds would show it to be severe.
 bool values_prove(const Stall& stall, const ErrorBounds& bounds, const BlockShape& shape,
                   const Tallies& steps) {
-  const size_t plane = std::ranges::lower_bound(shape.windows, stall.step, {}, &StepRange::first) -
-                       shape.windows.begin();
+  const size_t plane = plane_of(stall, shape);
   const int64_t error_ns = bounds.tolerance(stall.region, steps.max_ns(shape, plane),
                                             steps.at(plane, stall.region).max_ns());
   return static_cast<double>(stall.ns - error_ns) >=
@@ -94,39 +96,28 @@ bool has_peers(const Tiling& tiling, RankRange tile) {
   return tile.count >= std::min({tiling.ranks, tiling.tile_ranks, kLeastPeers});
 }
 
-Sheet sheet_of(const BlockShape& shape, const GridSource& steps) {
-  const auto work_ns = [&](size_t region, size_t plane, size_t rank) {
-    const bool work = shape.regions[region].kind == RegionKind::kWork;
-    return work ? static_cast<double>(steps.at(plane, region, rank)) : 0;
+Sheet sheet_of(const BlockShape& shape, RankRange tile,
+               std::span<const std::vector<Level>> levels) {
+  const auto work_ns = [=](size_t region, size_t plane, size_t rank) {
+    return levels[region].empty() ? 0 : ns_of(levels[region][plane * tile.count + rank]);
   };
-  return {steps.windows(),
-          steps.ranks().count,
-          steps.regions(),
-          work_ns,
-          has_peers(shape.tiling, steps.ranks()),
-          kValuesPerJump};
+  return {shape.windows.size(),          tile.count,    levels.size(), work_ns,
+          has_peers(shape.tiling, tile), kValuesPerJump};
 }
 
-void set_stalls(const std::vector<Excursion>& excursions, const BlockShape& shape,
-                const GridSource& steps, Summary& summary) {
-  std::vector<uint64_t> step_of_plane;
-  for (const StepRange& window : shape.windows) {
-    for (uint64_t step = window.first; step < window.end(); ++step) step_of_plane.push_back(step);
-  }
+void set_stalls(const std::vector<Excursion>& excursions, const Sheet& sheet,
+                const BlockShape& shape, const GridSource& steps, Summary& summary) {
   std::vector<Stall>& stalls = summary.stalls;
   std::vector<Stall> recurring;
   for (const Excursion& excursion : excursions) {
     for (uint32_t plane = excursion.planes.first; plane < excursion.planes.end(); ++plane) {
-      const int64_t ns = excursion.planes.count == 1
-                             ? static_cast<int64_t>(excursion.ns)
-                             : steps.at(plane, excursion.region, excursion.rank);
       const double usual_ns = excursion.usual_of_plane[plane - excursion.planes.first];
       stalls.push_back(
-          {.step = step_of_plane[plane],
+          {.step = shape.windows[plane].first,
            .rank = steps.ranks().first + excursion.rank,
            .region = excursion.region,
-           .ns = ns,
-           .usual_ns = rounded_estimate(std::min(usual_ns, static_cast<double>(ns))),
+           .ns = static_cast<int64_t>(sheet.work_ns(excursion.region, plane, excursion.rank)),
+           .usual_ns = rounded_estimate(usual_ns),
            .elsewhere_ns = rounded_estimate(excursion.elsewhere_ns / excursion.planes.count)});
       if (!excursion.lone && excursion.planes.count <= kLongestLone)
         recurring.push_back(stalls.back());
@@ -134,6 +125,10 @@ void set_stalls(const std::vector<Excursion>& excursions, const BlockShape& shap
   }
   std::ranges::sort(recurring);
   keep_worst_stalls(shape, summary, recurring);
+  for (Stall& stall : stalls) {
+    stall.ns = steps.at(plane_of(stall, shape), stall.region, stall.rank - steps.ranks().first);
+    stall.usual_ns = std::min(stall.usual_ns, rounded_estimate(static_cast<double>(stall.ns)));
+  }
 }
 
 uint32_t stall_limit(const BlockShape& shape) {

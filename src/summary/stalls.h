@@ -18,12 +18,13 @@ inline constexpr uint32_t kMostStalls = 4096;
 // that has not still include such changes.
 bool has_peers(const Tiling& tiling, RankRange tile);
 
-// `steps` has a plane for each saved step. Both must outlive the sheet.
-Sheet sheet_of(const BlockShape& shape, const GridSource& steps);
+// `levels` has each work region's lines, one saved step after another, and must outlive the sheet.
+// They are within 0.7% of the values, each of which would take three cache misses to fetch.
+Sheet sheet_of(const BlockShape& shape, RankRange tile, std::span<const std::vector<Level>> levels);
 // Gives the summary a stall for each step of the excursions that were found in that sheet, as far
-// as it has room.
-void set_stalls(const std::vector<Excursion>& excursions, const BlockShape& shape,
-                const GridSource& steps, Summary& summary);
+// as it has room. Those get their exact values from `steps`.
+void set_stalls(const std::vector<Excursion>& excursions, const Sheet& sheet,
+                const BlockShape& shape, const GridSource& steps, Summary& summary);
 
 // Sorts its stalls, drops those beyond its limit, and notes if there were any. A rank's
 // consecutive steps stay or go together, and no crowd of ranks pushes out another's worst. Brief

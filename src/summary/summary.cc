@@ -9,47 +9,35 @@
 namespace laggard {
 namespace {
 
-// The finder should see a region's levels while they are in the cache. But with one region at a
-// time, each would fetch all the total work again, and read the grid in short pieces.
-constexpr size_t kRegionsAtOnce = 4;
-
-// Leaves each rank's total work in `work`.
-Tallies tally_grid(const BlockShape& shape, const GridSource& grid, ExcursionFinder* finder,
-                   Grid& work) {
+// Leaves each rank's total work in `work`, and the work regions' levels in `levels` if it has a
+// place for them. It goes through the grid in the order in which a leaf's rows lie.
+Tallies tally_grid(const BlockShape& shape, const GridSource& grid, Grid& work,
+                   std::span<std::vector<Level>> levels) {
   const size_t ranks = grid.ranks().count;
   Tallies tallies(grid.windows(), grid.regions());
   LineTallier tallier(grid.ranks());
-  work = Grid(grid.windows(), 1, grid.ranks());
   std::vector<uint32_t> narrow(ranks);
   std::vector<int64_t> wide(ranks);
-  std::vector levels(kRegionsAtOnce, std::vector<Level>(grid.windows() * ranks));
-  const auto levels_of = [&](size_t plane, size_t region) {
-    return std::span(levels[region % kRegionsAtOnce]).subspan(plane * ranks, ranks);
-  };
-  const auto is_work = [&](size_t region) {
-    return shape.regions[region].kind == RegionKind::kWork;
-  };
-  const auto tally_line = [&](size_t plane, size_t region) {
-    const auto take = [&](const auto& line) {
-      tallies.at(plane, region) = tallier.tally(line, levels_of(plane, region));
-      if (is_work(region)) add_line(line, work.line(plane, 0));
-    };
-    if (plane + 1 < grid.windows()) grid.prefetch(plane + 1, region);
-    if (grid.read_narrow(plane, region, narrow)) return take(narrow);
-    grid.read(plane, region, 0, wide);
-    take(wide);
-  };
-  for (size_t first = 0; first < grid.regions(); first += kRegionsAtOnce) {
-    const size_t end = std::min(first + kRegionsAtOnce, grid.regions());
-    for (size_t plane = 0; plane < grid.windows(); ++plane) {
-      for (size_t region = first; region < end; ++region) tally_line(plane, region);
-    }
-    for (size_t region = first; region < end && finder != nullptr; ++region) {
-      if (is_work(region)) finder->examine(region, levels[region % kRegionsAtOnce]);
-    }
-  }
   for (size_t plane = 0; plane < grid.windows(); ++plane) {
-    tallies.total_work(plane) = tallier.tally(work.line(plane, 0), levels_of(plane, 0));
+    for (size_t region = 0; region < grid.regions(); ++region) {
+      const auto take = [&](const auto& line) {
+        tallies.at(plane, region) = tallier.tally(line);
+        if (shape.regions[region].kind != RegionKind::kWork) return;
+        add_line(line, work.line(plane, 0));
+        if (levels.empty()) return;
+        levels[region].reserve(grid.windows() * ranks);
+        levels[region].insert(levels[region].end(), tallier.levels().begin(),
+                              tallier.levels().end());
+      };
+      if (region + 1 < grid.regions()) grid.prefetch(plane, region + 1);
+      if (grid.read_narrow(plane, region, narrow)) {
+        take(narrow);
+      } else {
+        grid.read(plane, region, 0, wide);
+        take(wide);
+      }
+    }
+    tallies.total_work(plane) = tallier.tally(work.line(plane, 0));
   }
   return tallies;
 }
@@ -58,12 +46,8 @@ void merge_tallies(Tallies& into, const Tallies& other) {
   for (size_t plane = 0; plane < into.planes(); ++plane) {
     for (size_t column = 0; column <= into.regions(); ++column) {
       Tally& tally = into.at(plane, column);
-      const Tally& more = other.at(plane, column);
-      std::array<RankValue, size_t{2} * kSlowest> both;
-      std::ranges::merge(tally.slowest(), more.slowest(), both.begin(), slower);
-      tally.sum_ns += more.sum_ns;
-      tally.listed = std::min(tally.listed + more.listed, kSlowest);
-      std::copy_n(both.begin(), tally.listed, tally.entries.begin());
+      tally.sum_ns += other.at(plane, column).sum_ns;
+      for (const RankValue& entry : other.at(plane, column).slowest()) tally.enlist(entry);
     }
   }
 }
@@ -81,15 +65,17 @@ int64_t Tallies::max_ns(const BlockShape& shape, size_t plane) const {
 Summary summarize_tile(const BlockShape& shape, const GridSource& windows) {
   Summary summary;
   summary.most_stalls = stall_limit(shape);
-  Grid work;
-  if (shape.widened()) {
-    summary.windows = tally_grid(shape, windows, nullptr, work);
-    return summary;
+  Grid work(windows.windows(), 1, windows.ranks());
+  std::vector<std::vector<Level>> levels(shape.widened() ? 0 : windows.regions());
+  summary.windows = tally_grid(shape, windows, work, levels);
+  if (shape.widened()) return summary;
+  const Sheet sheet = sheet_of(shape, windows.ranks(), levels);
+  ExcursionFinder finder(sheet);
+  for (size_t region = 0; region < levels.size(); ++region) {
+    if (!levels[region].empty()) finder.examine(region, levels[region]);
   }
-  ExcursionFinder finder(sheet_of(shape, windows));
-  summary.windows = tally_grid(shape, windows, &finder, work);
   summary.stalls_dropped = !finder.examined_all();
-  set_stalls(std::move(finder).finish(&work), shape, windows, summary);
+  set_stalls(std::move(finder).finish(&work), sheet, shape, windows, summary);
   return summary;
 }
 

@@ -144,16 +144,16 @@ BlockJob::Next BlockJob::attempt(const Rung& rung) {
 wire::Task BlockJob::summarizing() const {
   wire::Task request = task();
   request.mutable_summarize();
-  // Leaves keep the stalls that a reader could not see, so they must not count on bounds that go.
-  if (first_miss_ || was_over_budget()) request.mutable_block()->clear_region_error_ppm();
   return request;
 }
 
 BlockJob::Next BlockJob::take_summary(Summary summary) {
   const BlockShape now = shape();
   if (now.widened() && full_detail_) add_steps(now, *full_detail_, summary);
-  summary_ = {now, pack_summary(summary), encode_summary(now, summary)};
-  if (!now.widened()) full_detail_ = std::move(summary);
+  std::string stored = encode_summary(now, summary);
+  if (!now.widened()) full_detail_ = summary;
+  summary.stalls.clear();  // Nodes need only the tallies.
+  summary_ = {now, pack_summary(summary), std::move(stored)};
   if (!fit_) {
     const bool misses = first_miss_ || expects_to_miss(ledger_before_, order_.steps);
     return misses && !is_wide() ? noise_measuring() : encoding();
@@ -266,7 +266,7 @@ BlockJob::Next BlockJob::take_miss(RecordSize size) {
   }
   first_miss_ = size;
   if (is_wide()) return give_up();
-  return was_over_budget() ? noise_measuring() : summarizing();
+  return noise_measuring();
 }
 
 BlockJob::Next BlockJob::give_up() {
