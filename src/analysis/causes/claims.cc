@@ -349,8 +349,9 @@ Habit habit_of(const Replay& replay, const Peers& peers, Where where) {
     std::vector<float> sums(replay.sample.ranks());
     for (size_t plane = half * replay.planes() / 2; plane < (half + 1) * replay.planes() / 2;
          ++plane) {
-      replay.sample.add_up(plane, columns, sums);
-      const std::vector<float> line = gather(sums, peers.ranks);
+      if (where) replay.sample.add_up(plane, columns, sums);
+      const std::vector<float> line =
+          where ? gather(sums, peers.ranks) : replay.read(plane, where, peers.ranks);
       std::ranges::transform(halves[half], line, halves[half].begin(), std::plus{});
       leads_ns[half] += largest(line) - mean(line);
     }

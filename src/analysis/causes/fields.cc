@@ -45,7 +45,9 @@ std::optional<Cause> take_motion(Replay& replay, const Band& band, const Motion&
   // Noise tilts them, but what is taken from the band's own region is known.
   const double scale = band.where ? rises[*band.where] : sum(rises);
   for (size_t column = 0; column < rises.size(); ++column) {
-    if (rises[column] > 0) removal.columns.push_back(column);
+    if (rises[column] <= 0) continue;
+    removal.columns.push_back(column);
+    removal.shares.push_back(static_cast<float>(scale > 0 ? rises[column] / scale : 0));
   }
   name_region(replay.trace, rises, cause.finding);
   motion.describe(cause.finding);
@@ -55,16 +57,11 @@ std::optional<Cause> take_motion(Replay& replay, const Band& band, const Motion&
     cause.finding.kind = Kind::kGrowsToRegrid;
   else if (cause.finding.path.size() < 2)
     return std::nullopt;
-  std::vector<std::vector<float>> fields(replay.planes());
-  for_each_plane(removal.planes.size(),
-                 [&](size_t place) { fields[removal.planes[place]] = band.field(place); });
-  replay.take_away(removal, [&](size_t plane, size_t column, std::span<float> values) {
-    const auto rise = static_cast<float>(scale > 0 ? rises[column] / scale : 0);
-    const auto floor_ns =
-        static_cast<float>(quantile(thinned<float>(values, kFewRanks), kYardstickQuantile));
-    for (size_t i = 0; i < values.size(); ++i)
-      values[i] = std::max(values[i] - rise * fields[plane][i], std::min(values[i], floor_ns));
+  removal.ns.resize(removal.planes.size() * removal.ranks.size());
+  for_each_plane(removal.planes.size(), [&](size_t place) {
+    std::ranges::copy(band.field(place), &removal.ns[place * removal.ranks.size()]);
   });
+  replay.take_again(cause);
   cause.excess_ns = motion.lead_ns();
   return cause;
 }

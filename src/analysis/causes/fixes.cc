@@ -52,7 +52,8 @@ Replay::Scale fix_in(const Replay& replay, const Cause& cause, const Removal& re
                      size_t column) {
   const Finding& finding = cause.finding;
   if (finding.kind == Kind::kGrowsToRegrid ||
-      (!finding.claim && finding.kind != Kind::kStalls && replay.series.in_ticks()))
+      (!finding.claim && finding.kind != Kind::kStalls &&
+       (replay.series.in_ticks() || !replay.sample.whole())))
     return [](size_t, size_t, std::span<float> ns) {
       std::ranges::fill(ns, static_cast<float>(mean(ns)));
     };

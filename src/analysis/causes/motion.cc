@@ -129,10 +129,11 @@ std::vector<double> Motion::rises() const {
   const Replay& replay = band_.replay;
   const std::vector<size_t> columns = replay.phases.pace_columns();
   std::vector<double> rises(replay.sample.columns());
+  const std::vector<Picture> few = thinned<Picture>(pictures_, kFewestPlanes);
   for_each_plane(columns.size(), [&](size_t k) {
     double products = 0;
     double squares = 1;
-    for (const Picture& picture : thinned<Picture>(pictures_, kFewestPlanes)) {
+    for (const Picture& picture : few) {
       const std::vector<float> own = replay.read(picture.plane, columns[k], band_.peers.ranks);
       const double centre = mean(picture.ns);
       for (size_t i = 0; i < own.size(); ++i) {

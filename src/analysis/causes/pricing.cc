@@ -12,6 +12,7 @@ namespace laggard::analysis {
 namespace {
 
 using Kind = Finding::Kind;
+using enum Replay::Depth;
 
 // Two causes of one size hide each other, so that neither saves anything first. This share of what
 // each would save alone breaks the tie.
@@ -32,35 +33,24 @@ double time_ns(const Replay& replay, const Cause& cause) {
   return replay.play_ns(1, weights);
 }
 
-// The cause must be in the replay, and is left there.
-double saving_ns(Replay& replay, const Cause& cause) {
-  const double before_ns = time_ns(replay, cause);
-  replay.take_again(cause);
-  const double after_ns = time_ns(replay, cause);
-  replay.put_back(cause);
-  return std::max(before_ns - after_ns, 0.0) + cause.unplayed_ns;
+// Whether it is in the replay or taken away, it is left so.
+double saving_ns(Replay& replay, const Cause& cause, bool is_taken) {
+  const double now_ns = time_ns(replay, cause);
+  is_taken ? replay.put_back(cause, kSums) : replay.take_again(cause, kSums);
+  const double other_ns = time_ns(replay, cause);
+  is_taken ? replay.take_again(cause, kSums) : replay.put_back(cause, kSums);
+  return std::max(is_taken ? other_ns - now_ns : now_ns - other_ns, 0.0) + cause.unplayed_ns;
 }
 
 // Each of the sharers takes on as much more, and no more can be saved than they waited.
 double shared_ns(const Replay& replay, const Cause& cause, double saved_ns) {
-  double waited_ns = replay.series.wall_ns;
-  for (const size_t column : replay.phases.pace_columns())
-    waited_ns -= replay.series.regions[column].mean_ns;
   const double ns = saved_ns - sum(cause.by_rank(replay.sample.ranks())) / cause.sharers;
-  return std::max(std::min(ns, waited_ns), 0.0);
+  return std::clamp(ns, 0.0, replay.waited_ns());
 }
 
-double net_saving_ns(Replay& replay, const Cause& cause) {
-  const double ns = saving_ns(replay, cause);
+double net_saving_ns(Replay& replay, const Cause& cause, bool is_taken) {
+  const double ns = saving_ns(replay, cause, is_taken);
   return cause.must_be_shared ? shared_ns(replay, cause, ns) : ns;
-}
-
-// What it saves once all others are fixed. It stays taken away.
-double last_saving_ns(Replay& replay, const Cause& cause) {
-  replay.put_back(cause);
-  const double ns = net_saving_ns(replay, cause);
-  replay.take_again(cause);
-  return ns;
 }
 
 bool is_worth_telling(const Replay& replay, const Cause& cause, double alone_ns, double rest_ns) {
@@ -87,7 +77,7 @@ void drop_slices(Replay& replay, std::vector<Cause>& causes) {
   for (const Cause& cause : std::span(doubted, causes.end())) replay.put_back(cause);
   for (;; ++doubted) {
     const auto clear = std::find_if(doubted, causes.end(), [&](const Cause& of) {
-      return saving_ns(replay, of) >=
+      return saving_ns(replay, of, false) >=
              std::max(kClear * of.excess_ns, kLeastExcess * replay.series.recorded_ns);
     });
     if (clear == causes.end()) break;
@@ -108,7 +98,7 @@ auto generality(const Cause& cause) {
 // Takes the cause away.
 void note_saving(Replay& replay, double saved_ns, double alone_ns, Cause& cause) {
   const Replay::Times before = replay.play();
-  replay.take_again(cause);
+  replay.take_again(cause, kSums);
   Finding& finding = cause.finding;
   const Saving played =
       replay.saving(before, replay.play(), finding.kind == Kind::kStalls || !finding.claim);
@@ -118,7 +108,9 @@ void note_saving(Replay& replay, double saved_ns, double alone_ns, Cause& cause)
     saved_ns = std::min(saved_ns, finding.work_ns * finding.touched_steps);
   finding.lost_ns = saved_ns;
   finding.less_ns = may_be_rhythm(replay, finding) ? saved_ns : std::min(played.less_ns, saved_ns);
-  finding.more_ns = played.more_ns;
+  const bool keeps_the_work = cause.must_be_shared || finding.kind >= Kind::kGrowsToRegrid;
+  const double most_ns = keeps_the_work ? replay.waited_ns() : before[0] + cause.unplayed_ns;
+  finding.more_ns = std::min(played.more_ns, std::max(most_ns - saved_ns, 0.0));
   if (finding.shared_ns)
     finding.shared_ns = cause.must_be_shared ? saved_ns : shared_ns(replay, cause, saved_ns);
 }
@@ -130,7 +122,7 @@ bool may_be_rhythm(const Replay& replay, const Finding& finding) {
 }
 
 void price_last(Replay& replay, Cause& cause) {
-  cause.finding.lost_ns = last_saving_ns(replay, cause);
+  cause.finding.lost_ns = net_saving_ns(replay, cause, true);
   if (cause.sharers > 0) cause.finding.shared_ns = cause.finding.lost_ns;
 }
 
@@ -156,14 +148,14 @@ double price(Replay& replay, std::vector<Cause>& causes) {
   const std::span fixed = std::span(causes).first(causes.size() - (tells_rest ? 1 : 0));
   take_as_told(replay, fixed);
   std::vector<double> alone;
-  for (const Cause& cause : fixed) alone.push_back(last_saving_ns(replay, cause));
-  for (const Cause& cause : fixed) replay.put_back(cause);
+  for (const Cause& cause : fixed) alone.push_back(net_saving_ns(replay, cause, true));
+  for (const Cause& cause : fixed) replay.put_back(cause, kSums);
   for (size_t next = 0; next < fixed.size(); ++next) {
     std::vector<double> savings(fixed.size());
     size_t best = next;
     const auto worth = [&](size_t i) { return savings[i] + kTieBreak * alone[i]; };
     for (size_t i = next; i < fixed.size(); ++i) {
-      savings[i] = fixed.size() == 1 ? alone[i] : net_saving_ns(replay, fixed[i]);
+      savings[i] = fixed.size() == 1 ? alone[i] : net_saving_ns(replay, fixed[i], false);
       if (worth(i) > worth(best)) best = i;
     }
     note_saving(replay, savings[best], alone[best], fixed[best]);

@@ -130,7 +130,8 @@ Remedies price_remedies(const Replay& replay, const Regrids& regrids,
   const double ns = remedies.advice.value().saved_ns;
   const bool doubted = std::ranges::any_of(
       causes, [&](const Cause& of) { return may_be_rhythm(replay, of.finding); });
-  remedies.advised = {ns, doubted ? ns : ns * 2 / 5, ns / 6};
+  remedies.advised = {ns, doubted ? ns : ns * 2 / 5,
+                      std::clamp(replay.waited_ns() - ns, 0.0, ns / 6)};
   const bool load_moves = std::ranges::any_of(causes, [&](const Cause& cause) {
     const Finding& of = cause.finding;
     return !of.path.empty() || (of.shared_ns && of.kind == Finding::Kind::kDrift &&

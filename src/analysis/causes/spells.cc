@@ -62,6 +62,8 @@ std::optional<Cause> take_spell(Replay& replay, const Peers& peers, size_t colum
 
 void take_plain_spells(Replay& replay, std::vector<Cause>& causes) {
   const Series& series = replay.series;
+  // A spell that fills so many planes of a sample is long enough for the search for slow ranks.
+  if (!replay.sample.whole()) return;
   for (const size_t column : replay.phases.pace_columns()) {
     // The exact series rules most regions out.
     std::vector<double> shares;

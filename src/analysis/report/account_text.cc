@@ -43,23 +43,24 @@ std::string balance_text(const Report& report) {
   const auto small = [&](const Finding& of) {
     return of.lost_ns < (1 - kGoodBalance) * report.series.wall_ns;
   };
-  const bool good = work.balance() >= kGoodBalance && report.series.has_waits &&
+  const bool is_exact = report.series.moments.size() == report.series.saved_steps;
+  const bool good = work.balance() >= kGoodBalance && is_exact && report.series.has_waits &&
                     std::ranges::all_of(report.findings, small) &&
                     report.account.work_ns >= kPoorBalance * report.series.wall_ns;
   const Account& account = report.account;
   const double core_hours = account.imbalance_ns * report.cores / 3.6e12;
-  return fmt::format(
-      " Load balance is {}{:.2f}{}, and imbalance cost {}{}{}.",
-      report.series.moments.size() < report.series.saved_steps ? "at most " : "", work.balance(),
-      work.balance() < kPoorBalance ? ", which is poor"
-      : good                        ? ", which is good"
-                                    : "",
-      duration_text(account.imbalance_ns),
-      account.unlisted_ns > 0 ? " to " + duration_text(account.imbalance_ns + account.unlisted_ns)
-                              : "",
-      core_hours < kLeastCoreHours || account.unlisted_ns > 0
-          ? ""
-          : fmt::format(" ({} core-hours)", number_text(core_hours)));
+  return fmt::format(" Load balance is {}{:.2f}{}, and imbalance cost {}{}{}.",
+                     is_exact ? "" : "at most ", work.balance(),
+                     work.balance() < kPoorBalance ? ", which is poor"
+                     : good                        ? ", which is good"
+                                                   : "",
+                     duration_text(account.imbalance_ns),
+                     account.unlisted_ns > 0
+                         ? " to " + duration_text(account.imbalance_ns + account.unlisted_ns)
+                         : "",
+                     core_hours < kLeastCoreHours || account.unlisted_ns > 0
+                         ? ""
+                         : fmt::format(" ({} core-hours)", number_text(core_hours)));
 }
 
 std::string waiting_text(const Report& report) {

@@ -192,8 +192,10 @@ Choice choose_moments(const query::Trace& trace, const Series& series, const Eff
     std::iota(all.begin(), all.end(), 0);
     return {all, all};
   }
-  const size_t count = std::min(
-      most_planes, std::clamp(kMostComparisons / series.moments.size(), kFewPlanes, kMostStandIns));
+  // Decoding a long run takes room of its own.
+  const size_t count =
+      std::min(std::max(most_planes * 3 / 4, kFewestPlanes),
+               std::clamp(kMostComparisons / series.moments.size(), kFewPlanes, kMostStandIns));
   const size_t most_blocks =
       std::max<size_t>(effort.decoded_values / plane_values / kBlockSteps, kLeastBlocks);
   Chooser chooser(trace, series);

@@ -49,8 +49,6 @@ void date_by_moments(const Series& series, std::span<const double> touched, Find
 
 void make_room(Removal& removal) {
   LAGGARD_CHECK(removal.weights.size() == removal.planes.size());
-  const std::vector<uint32_t>& ranks = removal.ranks;
-  removal.is_consecutive = !ranks.empty() && ranks.back() - ranks.front() + 1 == ranks.size();
   removal.ns.assign(removal.offset(removal.planes.size(), 0), 0);
 }
 
@@ -58,7 +56,7 @@ void make_room(Removal& removal) {
 template <typename Visit>
 void for_each_rank(const Removal& removal, const Visit& visit) {
   const std::span<const uint32_t> ranks = removal.ranks;
-  if (removal.is_consecutive) {
+  if (are_consecutive(ranks)) {
     for (size_t i = 0, first = ranks.front(); i < ranks.size(); ++i) visit(i, first + i);
   } else {
     for (size_t i = 0; i < ranks.size(); ++i) visit(i, ranks[i]);
@@ -70,7 +68,7 @@ void for_each_line(const Cause& cause, const Visit& visit) {
   for (const Removal& removal : cause.removals) {
     for (size_t place = 0; place < removal.planes.size(); ++place) {
       for (size_t k = 0; k < removal.columns.size(); ++k)
-        visit(removal, removal.columns[k], removal.weights[place],
+        visit(removal, removal.columns[k], removal.weights[place] * removal.share(k),
               &removal.ns[removal.offset(place, k)]);
     }
   }
@@ -145,7 +143,14 @@ Saving Replay::saving(Times before, Times after, bool is_brief) const {
 Saving Replay::saving_of_all(double even_ns) const {
   Saving all = saving(play(), {even_ns - blurred_ns_, even_ns - blurred_ns_}, true);
   if (series.in_ticks()) all.more_ns = std::max(all.more_ns, unplayed_ns_);
+  all.more_ns = std::min(all.more_ns, std::max(waited_ns() - all.ns, 0.0));
   return all;
+}
+
+double Replay::waited_ns() const {
+  double ns = series.wall_ns;
+  for (const size_t column : phases.pace_columns()) ns -= series.regions[column].mean_ns;
+  return std::max(ns, 0.0);
 }
 
 double Replay::horizon() const {
@@ -331,18 +336,17 @@ void Replay::blur_ticks(size_t reach) {
   blurred_ns_ -= play_ns();
 }
 
-void Replay::shift(const Cause& cause, float sign) {
+void Replay::shift(const Cause& cause, float sign, Depth depth) {
   for (const Removal& removal : cause.removals) {
     for_each_plane(removal.planes.size(), [&](size_t place) {
       const size_t plane = removal.planes[place];
       for (size_t k = 0; k < removal.columns.size(); ++k) {
-        const std::span<float> line = values_.line(plane, removal.columns[k]);
-        const std::span<float> own = own_sums(plane, phases.phase_of(removal.columns[k]));
-        const float* removed = &removal.ns[removal.offset(place, k)];
-        for_each_rank(removal, [=](size_t i, size_t rank) {
-          line[rank] += sign * removed[i];
-          own[rank] += sign * removed[i];
-        });
+        const auto add_to = [&, ns = &removal.ns[removal.offset(place, k)],
+                             share = sign * removal.share(k)](std::span<float> line) {
+          for_each_rank(removal, [=](size_t i, size_t rank) { line[rank] += share * ns[i]; });
+        };
+        add_to(own_sums(plane, phases.phase_of(removal.columns[k])));
+        if (depth == Depth::kValues) add_to(values_.line(plane, removal.columns[k]));
       }
     });
   }

@@ -28,10 +28,12 @@ struct Removal {
   std::vector<size_t> columns = {};  // If none are given, all that set the pace.
   std::vector<double> weights = {};  // For each of `planes`, the steps that it stands for here.
   std::vector<float> ns = {};        // By place in `planes`, in `columns` and in `ranks`.
-  bool is_consecutive = false;       // Each of `ranks` is one more than the last.
+  // If given, `ns` has one line for all of the columns, and each lost so many times that.
+  std::vector<float> shares = {};
 
+  float share(size_t column_place) const { return shares.empty() ? 1 : shares[column_place]; }
   size_t offset(size_t place, size_t column_place) const {
-    return (place * columns.size() + column_place) * ranks.size();
+    return (shares.empty() ? place * columns.size() + column_place : place) * ranks.size();
   }
 };
 
@@ -102,6 +104,8 @@ class Replay {
   Saving saving(Times before, Times after, bool is_brief = false) const;
   // Of making all ranks even, which also saves the imbalance that no plane shows.
   Saving saving_of_all(double even_ns) const;
+  // By the mean rank, which is the most that dealing work out can save.
+  double waited_ns() const;
   // The one with which the recorded work gives the recorded time. See Partners::wait().
   double pull() const { return pull_; }
   bool has_barriers() const { return pull_ == 1; }
@@ -125,8 +129,10 @@ class Replay {
   void blur_ticks(size_t reach);
   size_t blurred_reach() const { return reach_; }
 
-  void put_back(const Cause& cause) { shift(cause, 1); }
-  void take_again(const Cause& cause) { shift(cause, -1); }
+  // Changing only the sums is quicker, and enough for playing. It must be undone in the same way.
+  enum class Depth : bool { kSums, kValues };
+  void put_back(const Cause& cause, Depth depth = Depth::kValues) { shift(cause, 1, depth); }
+  void take_again(const Cause& cause, Depth depth = Depth::kValues) { shift(cause, -1, depth); }
 
   // These planes, with their period if they keep to one.
   When pattern_of(std::vector<uint32_t> planes) const;
@@ -140,7 +146,7 @@ class Replay {
   void calibrate();
   std::span<float> own_sums(size_t plane, size_t phase);
   void take(Removal& removal, size_t column_place, size_t column, const Scale& scale);
-  void shift(const Cause& cause, float sign);
+  void shift(const Cause& cause, float sign, Depth depth);
 
   Sample& values_;
   std::vector<uint64_t> steps_;

@@ -33,7 +33,11 @@ class Judge {
         sample_(sample),
         peers_(peers),
         work_(std::move(work)),
-        used_(std::move(used)) {}
+        used_(std::move(used)),
+        totals_(sample.planes(), std::vector<float>(sample.ranks())) {
+    for_each_plane(totals_.size(),
+                   [&](size_t plane) { sample.add_up(plane, work_, totals_[plane]); });
+  }
 
   // A few ranks wait far longer than the rest, though they come no earlier, and no rank's time in
   // another region is long enough to account for it. And the rest wait as much for them elsewhere.
@@ -50,9 +54,11 @@ class Judge {
       double lead_ns = largest(totals) - total.usual_ns;  // That may be a server's, and no peer's.
       double waited_ns = 0;
       for (const size_t column : used_) {
-        const Lie other = column == wait ? Lie() : lie_of(sample_.line(plane, column));
-        lead_ns = std::max(lead_ns, other.above_ns);
-        waited_ns += other.usual_ns;
+        if (column == wait) continue;
+        const std::span<const float> other = sample_.line(plane, column);
+        const double usual_ns = median(gather(other, peers_.few));
+        lead_ns = std::max(lead_ns, largest(gather(other, peers_.ranks)) - usual_ns);
+        waited_ns += usual_ns;
       }
       return own.above_ns > (1 + kMatch) * lead_ns &&
                      waited_ns - total.usual_ns > (1 - kMatch) * own.above_ns
@@ -66,6 +72,10 @@ class Judge {
   // A few ranks take just as much less here as they take more elsewhere, and the others' time here
   // follows their lateness from step to step. The marked waits are too short to hold that.
   bool takes_slack(size_t column) const {
+    double late_ns = 0;
+    for (const size_t other : work_)
+      late_ns += other == column ? 0 : series_.regions[other].imbalance_ns();
+    if (series_.recorded_ns - series_.work.mean_ns >= kMatch * late_ns) return false;
     std::vector<double> own;
     std::vector<double> lateness(series_.moments.size());
     for (size_t i = 0; i < series_.moments.size(); ++i) {
@@ -73,8 +83,7 @@ class Judge {
       for (const size_t other : work_)
         lateness[i] += other == column ? 0 : series_.load_of(i, other).imbalance_ns();
     }
-    return series_.recorded_ns - series_.work.mean_ns < kMatch * sum(lateness) &&
-           moves_with(own, lateness) > kMatch &&
+    return moves_with(own, lateness) > kMatch &&
            matters(over_run(column, [&](size_t plane, std::span<const float> totals) {
              const Lie lie = lie_of(sample_.line(plane, column));
              const double uneven_ns = totals[lie.lowest] - lie_of(totals).usual_ns;
@@ -99,13 +108,11 @@ class Judge {
     for (size_t plane = 0; plane < sample_.planes(); ++plane)
       running.push_back(running.back() + sample_.weight(plane) * longest_ns(plane));
     const size_t draws = std::min(kFewPlanes, sample_.planes());
-    std::vector<float> totals(sample_.ranks());
     double share = 0;
     for (size_t i = 0; i < draws && running.back() > 0; ++i) {
       const size_t plane = std::ranges::lower_bound(running, running.back() * (i + 0.5) / draws) -
                            running.begin() - 1;
-      sample_.add_up(plane, work_, totals);
-      share += figure(plane, totals) / longest_ns(plane) / draws;
+      share += figure(plane, totals_[plane]) / longest_ns(plane) / draws;
     }
     return share * running.back();
   }
@@ -122,6 +129,7 @@ class Judge {
   const Peers& peers_;
   std::vector<size_t> work_;
   std::vector<size_t> used_;
+  std::vector<std::vector<float>> totals_;  // Of the work, by plane and rank.
 };
 
 bool was_any_stopped(const query::Trace& trace, const Series& series) {

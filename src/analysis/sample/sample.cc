@@ -143,7 +143,14 @@ void Sample::add_up(size_t plane, std::span<const size_t> columns, std::span<flo
     std::ranges::transform(sums, line(plane, column), sums.begin(), std::plus{});
 }
 
+bool are_consecutive(std::span<const uint32_t> ranks) {
+  uint32_t skips = 0;
+  for (size_t i = 1; i < ranks.size(); ++i) skips |= ranks[i] - ranks[i - 1] - 1;
+  return !ranks.empty() && skips == 0;
+}
+
 std::vector<float> gather(std::span<const float> line, std::span<const uint32_t> ranks) {
+  if (are_consecutive(ranks)) return {&line[ranks.front()], &line[ranks.back()] + 1};
   std::vector<float> values(ranks.size());
   std::ranges::transform(ranks, values.begin(), [&](uint32_t rank) { return line[rank]; });
   return values;

@@ -58,6 +58,9 @@ class Sample {
   std::shared_ptr<float[]> values_;  // Not a vector: the workers are the first to touch its pages.
 };
 
+// Whether each is one more than the last, so that a loop over them can use vectors.
+bool are_consecutive(std::span<const uint32_t> ranks);
+
 // The values of some ranks.
 std::vector<float> gather(std::span<const float> line, std::span<const uint32_t> ranks);
 
