@@ -100,10 +100,10 @@ TEST(BusyHosts, HaveSupervisorsThatSpeakOnlyOnTheAgentsBeat) {
     if (delivery.service != net::Service::kLaunch || !clock_ahead) return;
     // The simulation's ticks are not exact.
     const Time at = delivery.at + *clock_ahead + launch::kHostTick;
-    EXPECT_LT(at % launch::kLongHostBeat, 3 * launch::kHostTick);
-    moments.insert(at / launch::kLongHostBeat);
+    EXPECT_LT(at % tree::kLongBeat, 3 * launch::kHostTick);
+    moments.insert(at / tree::kLongBeat);
   };
-  run.world.run_until(kStart + 5 * launch::kLongHostBeat);
+  run.world.run_until(kStart + 5 * tree::kLongBeat);
   EXPECT_GE(moments.size(), 4);
 }
 

@@ -152,8 +152,7 @@ void JobHost::write_trace(const launch::wire::Launch& launch,
 
 void JobHost::say(const std::string& text) { spdlog::info("says: {}", text); }
 
-Job::Job(World& world, const Scenario& scenario, uint32_t spare_hosts, uint32_t fan_in,
-         bool has_long_beat)
+Job::Job(World& world, const Scenario& scenario, uint32_t spare_hosts, uint32_t fan_in)
     : world(world),
       scenario(scenario),
       application(world, scenario),
@@ -185,12 +184,12 @@ Job::Job(World& world, const Scenario& scenario, uint32_t spare_hosts, uint32_t 
     host.supervisor->crash(world.random.spread(10ms, 1s));
     host_of[host.supervisor] = &host;
   }
-  head.supervisor = &world.add(kCoordinator, launch::kHostTick, [=, this](Machine& machine) {
+  head.supervisor = &world.add(kCoordinator, launch::kHostTick, [this, fan_in](Machine& machine) {
     launch::CoordinatorOptions options;
     options.address = kCoordinator;
     options.first.set_run(kRun);
     options.fan_in = fan_in;
-    if (has_long_beat) options.ranks_for_long_beat = 1;
+    options.least_resting_ranks = this->scenario.settings.least_resting_ranks;
     options.tile_ranks = this->scenario.settings.tile_ranks;
     options.aggregator_count = this->scenario.aggregators;
     options.remember = [this](const launch::wire::LaunchNote& note) {

@@ -80,7 +80,7 @@ class JobHost final : public launch::Platform {
 class Job {
  public:
   Job(World& world, const Scenario& scenario, uint32_t spare_hosts,
-      uint32_t fan_in = launch::kHostFanIn, bool has_long_beat = false);
+      uint32_t fan_in = launch::kHostFanIn);
 
   // Null while it is dead.
   launch::Coordinator* coordinator() const;

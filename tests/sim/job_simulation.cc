@@ -31,6 +31,7 @@ Scenario draw_scenario(Random& random, Time length) {
   s.settings.tile_ranks = random.pick({2, 16});
   s.settings.fan_in = 2;
   s.settings.block_steps = random.between(2, 8);
+  if (s.steps % 2 == 1) s.settings.least_resting_ranks = 1;
   s.storm = length;
   return s;
 }
@@ -42,8 +43,7 @@ class JobTrial {
         random_(world.random),
         scenario_(draw_scenario(random_, random_.between(20s, 120s))),
         fan_in_(std::array{1U, 2U, launch::kHostFanIn}[scenario_.steps % 3]),
-        job_(world, scenario_, random_.between(0, 4), fan_in_,
-             /*has_long_beat=*/scenario_.steps % 2 == 1) {
+        job_(world, scenario_, random_.between(0, 4), fan_in_) {
     note(fmt::format("{} hosts, {} to a parent; {}", job_.hosts.size(), fan_in_,
                      scenario_.describe()));
   }

@@ -28,8 +28,9 @@ Scenario scenario_for(Random& random, uint32_t aggregators) {
   scenario.steps = scenario.ring_rows = 1000;
   scenario.settings.tile_ranks = 2;
   scenario.settings.fan_in = 4;
-  // The root rests between the longer ones.
-  scenario.settings.block_steps = random.pick({2, 4, 32});
+  // A run that may rest does so between the longer ones.
+  scenario.settings.block_steps = random.pick({2, 4, 32, 64});
+  if (random.one_in(2)) scenario.settings.least_resting_ranks = 1;
   return scenario;
 }
 
@@ -37,8 +38,7 @@ struct TimedJob {
   TimedJob(uint64_t seed, Shape shape)
       : world(seed, false),
         scenario(scenario_for(world.random, shape.aggregators)),
-        job(world, scenario, shape.spare_hosts, launch::kHostFanIn,
-            /*has_long_beat=*/seed % 2 == 1) {
+        job(world, scenario, shape.spare_hosts) {
     spdlog::set_level(spdlog::level::off);
     world.run_until(20s);
     job.application.on_release = [this, check = job.application.on_release](uint64_t step) {

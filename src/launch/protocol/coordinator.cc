@@ -272,7 +272,7 @@ void Coordinator::assign(uint32_t number) {
 
   wire::Launch assigned = later_launch(options_.first, number);
   assigned.set_hosts(std::max<size_t>(hosts_.size(), launched_));
-  assigned.set_has_long_beat(launch.set.ranks() >= options_.ranks_for_long_beat);
+  assigned.set_has_long_beat(launch.set.ranks() >= options_.least_resting_ranks);
   assigned.set_lasting_stores(!options_.stores.empty());
   wire::Assignment& assignment = *assigned.mutable_assignment();
   const std::vector<std::string> store_hosts = place_stores(allocation);

@@ -13,6 +13,7 @@
 
 #include "launch/protocol/supervisor.h"
 #include "launch/protocol/warnings.h"
+#include "tree/run_settings.h"
 
 namespace laggard::launch {
 
@@ -26,7 +27,7 @@ struct CoordinatorOptions {
   uint32_t aggregator_count = 0;  // If zero, it follows from the launch's size.
   uint32_t launched = 0;          // How many hosts there are, or zero if only they can tell.
   uint32_t fan_in = kHostFanIn;
-  uint32_t ranks_for_long_beat = kRanksForLongBeat;
+  uint32_t least_resting_ranks = tree::RunSettings{}.least_resting_ranks;
   std::string advice_on_unheard_ranks;
   // As "VARIABLE=value", what the application's command starts with. None of it names a launch.
   std::set<std::string> environment;

@@ -67,7 +67,7 @@ class Supervisor {
 
   void take_report(const net::Address& from, const wire::Report& report);
   void accept(const wire::Invitation& invitation);
-  net::Time beat() const { return launch_.has_long_beat() ? kLongHostBeat : kHostBeat; }
+  net::Time beat() const { return launch_.has_long_beat() ? tree::kLongBeat : kHostBeat; }
   net::Time next_beat() const;
   void hear_clock(int64_t ns);
   void advance();

@@ -15,10 +15,8 @@ using namespace std::chrono_literals;
 
 // While a launch is calm, each of its supervisors wakes only on a beat of the run's clock, when the
 // agents do, since a wake-up may take a core from the application. A role that fails is missed up
-// to so much later. The more ranks wait for each other, the more a wake-up costs.
+// to so much later. Launches that are large enough to rest keep tree::kLongBeat.
 inline constexpr net::Time kHostBeat = 3 * tree::kBeat;
-inline constexpr net::Time kLongHostBeat = 8 * tree::kBeat;
-inline constexpr uint32_t kRanksForLongBeat = 64;
 // Otherwise it looks at its rings and timers so often,
 inline constexpr net::Time kHostTick = 100ms;
 // and reports so often. The stores' hosts then also ask each role.
