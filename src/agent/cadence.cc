@@ -1,6 +1,7 @@
 #include "agent/cadence.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 namespace laggard::tree {
@@ -8,9 +9,10 @@ namespace {
 
 // A ring must last until the next look, even if steps suddenly get this short.
 constexpr net::Time kSuddenStep = 1ms;
-// In a rest, all hosts look for a block's last row at the same moments, and no more often than
-// this.
-constexpr net::Time kRestingLook = kBeat / 4;
+// In a rest, all hosts look for a block's last row at the same moments: up to so many times in a
+// step, and in a beat.
+constexpr uint64_t kLooksInAStep = 4;
+constexpr uint64_t kLooksInABeat = 32;
 // A look costs each host little, but a large run pays for the slowest of many hosts. So while all
 // moves on, it looks on every other beat, at the price of not naming a stop that lies between two.
 constexpr uint32_t kMostRanksOnEachBeat = 1024;
@@ -60,8 +62,9 @@ net::Time Cadence::next_look(const Sight& sight, const Plan& plan, net::Time now
   const auto left = static_cast<int64_t>(steps_left(sight, plan));
   if (pace == 0 || left > pace + 1) return for_room;
   const net::Time for_block = now + kBeat * (left - 1) / (pace + 1);
-  return std::min(for_room,
-                  plan.rests() ? plan.clock().next_beat(for_block, kRestingLook) : for_block);
+  if (!plan.rests()) return std::min(for_room, for_block);
+  const uint64_t looks = std::min(kLooksInAStep * std::bit_floor<uint64_t>(pace), kLooksInABeat);
+  return std::min(for_room, plan.clock().next_beat(for_block, kBeat / looks));
 }
 
 }  // namespace laggard::tree
