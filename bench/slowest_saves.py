@@ -1,16 +1,18 @@
 #!/usr/bin/python3
 """Times every block's save while others use the same stores, and optionally while nodes fail.
 
-    bench/slowest_saves.py --blocks 100 --steps-per-second 10 --readers 10 --other-runs 3 [--fail]
+    bench/slowest_saves.py --blocks 100 --steps-per-second 10 --readers 10 --other-runs 3 [--fail] [--slow]
 
 Each reader asks the live run for its report again and again, once a second. Each other run has
 4,096 ranks. With --fail, the root, another aggregator and a store take turns to be paused for six
-seconds, from just before a block's last row: a pause is noticed later than a crash.
+seconds, from just before a block's last row: a pause is noticed later than a crash. With --slow, aggregator 1
+has a quarter of one core for all its tiles, as on a slow machine.
 """
 
 import argparse
 import itertools
 import json
+import os
 import shlex
 import subprocess
 import sys
@@ -29,19 +31,21 @@ START_SECONDS = 10
 PAUSE_SECONDS = 6
 
 
+def find_role(run: psutil.Process, role: str, index: int) -> psutil.Process:
+    return next(process for process in run.children()
+                if (words := process.cmdline())[1] == role and words[words.index("--index") + 1] == str(index))
+
+
 def pause_one(laggard: str, run: psutil.Process, cluster: Path, turn: int, at: float) -> None:
     time.sleep(max(0, at - 2 - time.time()))
     status = json.loads(subprocess.run([laggard, "status", "--cluster", cluster, "--json"], capture_output=True).stdout)
     role, index = [("aggregator", status["root"]), ("aggregator", (status["root"] + 1) % status["aggregators"]),
                    ("store", turn // 3 % 3)][turn % 3]
-    for process in run.children():
-        words = process.cmdline()
-        if words[1] == role and words[words.index("--index") + 1] == str(index):
-            time.sleep(max(0, at - time.time()))
-            process.suspend()
-            time.sleep(PAUSE_SECONDS)
-            process.resume()
-            return
+    process = find_role(run, role, index)
+    time.sleep(max(0, at - time.time()))
+    process.suspend()
+    time.sleep(PAUSE_SECONDS)
+    process.resume()
 
 
 def main() -> None:
@@ -52,6 +56,7 @@ def main() -> None:
     parser.add_argument("--readers", type=int, default=0)
     parser.add_argument("--other-runs", type=int, default=0)
     parser.add_argument("--fail", action="store_true")
+    parser.add_argument("--slow", action="store_true")
     parser.add_argument("--laggard", default="build/laggard")
     args = parser.parse_args()
 
@@ -80,6 +85,12 @@ def main() -> None:
         report = shlex.join([args.laggard, "report", "--cluster", str(cluster)])
         for _ in range(args.readers):
             beside("sh", "-c", f"while sleep 1; do {report}; done")
+        if args.slow:
+            core = str(max(os.sched_getaffinity(0)))
+            subprocess.run(["taskset", "-apc", core, str(find_role(run, "aggregator", 1).pid)], check=True,
+                           stdout=subprocess.DEVNULL)
+            for _ in range(3):
+                beside("taskset", "-c", core, "sh", "-c", "while :; do :; done")
         if args.fail:
             every = int(2 * PAUSE_SECONDS // block_seconds) + 1
             for turn, block in zip(itertools.count(), range(1, args.blocks + 1, every)):
