@@ -30,6 +30,9 @@ class Agent : public net::Node {
   void on_stop_request() override;
   bool done() const override;
 
+  // Its own or, under a supervisor, that of all roles on its host.
+  virtual net::Time processor_time() { return io_.processor_time(); }
+
   // For a replay, whose hosts are only names. Other ranks are on the agent's own.
   void set_host_of(uint32_t rank, std::string host) { other_hosts_[rank] = std::move(host); }
 

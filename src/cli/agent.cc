@@ -1,6 +1,7 @@
 #include "agent/agent.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <boost/asio/ip/host_name.hpp>
@@ -51,6 +52,20 @@ class EndAwareAgent final : public tree::Agent {
           }
         },
         [] {});
+  }
+
+  // Under a supervisor, any role on the host may land on the same core.
+  net::Time processor_time() override {
+    if (cluster_.supervisor.empty()) return Agent::processor_time();
+    net::Time total{};
+    std::ifstream roles(fmt::format("/proc/{0}/task/{0}/children", getppid()));
+    for (pid_t process = getppid(); roles; roles >> process) {
+      clockid_t clock{};
+      timespec used{};
+      if (clock_getcpuclockid(process, &clock) == 0) clock_gettime(clock, &used);
+      total += std::chrono::seconds(used.tv_sec) + net::Time(used.tv_nsec);
+    }
+    return std::max(total, Agent::processor_time());
   }
 
   bool done() const override { return *ended_ || Agent::done(); }

@@ -14,8 +14,7 @@ namespace laggard::tree {
 class OwnTime {
  public:
   // Call it with each report. Steps below `released` are settled.
-  wire::OwnTime read(net::Io& io, uint64_t released) {
-    const net::Time total = io.processor_time();
+  wire::OwnTime read(net::Time total, uint64_t released) {
     burst_ = std::max(burst_, total - std::exchange(total_, total));
     wire::OwnTime time;
     time.set_total_us(total / 1us);
@@ -35,6 +34,7 @@ class OwnTime {
 inline void join_own_time(wire::OwnTime& into, const wire::OwnTime& other) {
   into.set_total_us(std::max(into.total_us(), other.total_us()));
   into.set_burst_us(std::max(into.burst_us(), other.burst_us()));
+  if (other.of_all_roles()) into.set_of_all_roles(true);
 }
 
 }  // namespace laggard::tree

@@ -172,7 +172,8 @@ void OwnedNodes::report(TreeNode node, OwnedNode& owned) {
     list_whereabouts(*owned.tile, roll_call_at(), progress);
     progress.set_heartbeat(heartbeat_);
   }
-  join_own_time(*progress.mutable_aggregators(), own_time_.read(io_, plan_.released()));
+  join_own_time(*progress.mutable_aggregators(),
+                own_time_.read(io_.processor_time(), plan_.released()));
   *progress.mutable_node() = to_wire(node);
   progress.set_working_on(owned.gathering || (owned.answer && !*owned.answer) ? owned.job : 0);
   to_parent(node, std::move(message));
