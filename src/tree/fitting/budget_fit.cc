@@ -11,7 +11,7 @@ constexpr uint64_t kStepsBetweenFreshTries = uint64_t{32} * kBlockSteps;
 // What a block leaves unspent goes to the next, so the search need not be exact: it may leave this
 // share of the trace so far, but no more than the second share of its own room.
 constexpr double kSlackOfTrace = 0.04;
-constexpr double kSlackOfRoom = 0.2;
+constexpr double kSlackOfRoom = 0.4;
 
 uint64_t enough_of(uint64_t room_bytes, uint64_t trace_bytes) {
   const double slack_bytes = std::min(kSlackOfTrace * trace_bytes, kSlackOfRoom * room_bytes);

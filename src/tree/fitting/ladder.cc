@@ -86,7 +86,7 @@ class LadderBuilder {
     return std::move(ladder_);
   }
 
-  double value_bytes_at_full_detail() const { return value_bytes(Notches(regions_, 0)); }
+  double value_bytes_at_full_detail() const { return bytes_at(Notches(regions_, 0)).all(); }
 
  private:
   using Notches = std::vector<size_t>;  // Each region's place in `notches_`.
@@ -99,38 +99,28 @@ class LadderBuilder {
     double saved_bytes;
   };
 
-  double figure(const google::protobuf::RepeatedField<float>& bytes, size_t region,
-                size_t notch) const {
-    return scale_ * bytes[static_cast<int>(region * notches_.size() + notch)];
-  }
-  double sum_of(const google::protobuf::RepeatedField<float>& bytes, const Notches& notches) const {
-    double sum = 0;
-    for (size_t region = 0; region < regions_; ++region)
-      sum += figure(bytes, region, notches[region]);
-    return sum;
-  }
-  double step_bytes(const Notches& notches) const {
-    return sum_of(block_.noise.step_bytes(), notches);
-  }
-  // What no widening saves.
-  double level_bytes(const Notches& notches) const {
-    return sum_of(block_.noise.level_bytes(), notches) +
-           scale_ * kQuietRegionBytes * (regions_ + 1) * block_.shape.tiling.tiles();
-  }
-  double value_bytes(const Notches& notches) const {
-    return step_bytes(notches) + level_bytes(notches);
-  }
+  struct Bytes {
+    double of_steps = 0;
+    double of_levels = 0;  // No widening saves these.
+
+    double all() const { return of_steps + of_levels; }
+  };
 
   bool is_work(size_t region) const {
     return block_.shape.regions[region].kind == RegionKind::kWork;
   }
-  double work_bytes(const Notches& notches) const {
-    double sum = 0;
+  Bytes bytes_at(size_t region, size_t notch) const {
+    const int place = static_cast<int>(region * notches_.size() + notch);
+    return {scale_ * block_.noise.step_bytes(place),
+            scale_ * (block_.noise.level_bytes(place) +
+                      kQuietRegionBytes * block_.shape.tiling.tiles())};
+  }
+  Bytes bytes_at(const Notches& notches, bool only_work = false) const {
+    Bytes sum;
     for (size_t region = 0; region < regions_; ++region) {
-      if (!is_work(region)) continue;
-      sum += figure(block_.noise.step_bytes(), region, notches[region]) +
-             figure(block_.noise.level_bytes(), region, notches[region]) +
-             scale_ * kQuietRegionBytes * block_.shape.tiling.tiles();
+      if (only_work && !is_work(region)) continue;
+      const Bytes own = bytes_at(region, notches[region]);
+      sum = {sum.of_steps + own.of_steps, sum.of_levels + own.of_levels};
     }
     return sum;
   }
@@ -139,21 +129,18 @@ class LadderBuilder {
     std::vector<Loosening> all;
     std::vector<double> worth(regions_);
     for (size_t region = 0; region < regions_; ++region) {
-      const auto bytes_at = [&](size_t notch) {
-        return figure(block_.noise.step_bytes(), region, notch) +
-               figure(block_.noise.level_bytes(), region, notch);
-      };
       for (size_t notch = 1; notch < notches_.size(); ++notch) {
+        const double before = bytes_at(region, notch - 1).all();
         all.push_back({region, notch > loose_notch_,
-                       bytes_at(notch - 1) - bytes_at(notches_.size() - 1),
-                       bytes_at(notch - 1) - bytes_at(notch)});
+                       before - bytes_at(region, notches_.size() - 1).all(),
+                       before - bytes_at(region, notch).all()});
       }
       worth[region] = std::pow(size_of(region), kSizePower);
     }
 
     std::ranges::stable_sort(all, std::greater{}, &Loosening::cost_bytes);
     const Notches none(regions_, notches_.size() - 1);
-    double spare_bytes = kSparedShare * (block_.summary_bytes + value_bytes(none));
+    double spare_bytes = kSparedShare * (block_.summary_bytes + bytes_at(none).all());
     while (!all.empty() && (spare_bytes -= all.back().saved_bytes) >= 0) all.pop_back();
     std::ranges::stable_sort(all, std::greater{}, [&](const Loosening& one) {
       return std::pair(!one.passes_loose, one.cost_bytes / worth[one.region]);
@@ -177,7 +164,7 @@ class LadderBuilder {
 
   Rung single_steps(const Notches& notches) const {
     Rung rung = rung_of(notches);
-    rung.value_bytes = value_bytes(notches);
+    rung.value_bytes = bytes_at(notches).all();
     rung.other_bytes += block_.summary_bytes;
     return rung;
   }
@@ -206,7 +193,7 @@ class LadderBuilder {
   }
 
   std::vector<Widening> widenings(const Notches& notches, Kept kept) const {
-    const double one_step_bytes = step_bytes(notches) / steps_;
+    const double one_step_bytes = bytes_at(notches).of_steps / steps_;
     return widenings_of(
         block_.shape,
         kept.step_lists ? block_.noise : without_sums(block_.noise, block_.shape, block_.tallies),
@@ -217,7 +204,7 @@ class LadderBuilder {
 
   void add_widened(const Notches& notches, Kept kept, const Widening& widening) {
     if (widening.widths.size() == block_.shape.windows.size()) return add(single_steps(notches));
-    const double one_step_bytes = step_bytes(notches) / steps_;
+    const double one_step_bytes = bytes_at(notches).of_steps / steps_;
     Rung rung = rung_of(notches);
     rung.widths = widening.widths;
     rung.step_lists = kept.step_lists;
@@ -225,9 +212,9 @@ class LadderBuilder {
     rung.work_steps = kept.work_steps;
     if (kept.looseness > 1)
       rung.step_ppm = std::lround(kept.looseness * block_.shape.bounds.window_ppm);
-    rung.value_bytes = level_bytes(notches);
+    rung.value_bytes = bytes_at(notches).of_levels;
     if (kept.work_steps)
-      rung.value_bytes += work_bytes(notches) * std::pow(kept.looseness, kLoosenessPower);
+      rung.value_bytes += bytes_at(notches, true).all() * std::pow(kept.looseness, kLoosenessPower);
     for (const uint32_t width : widening.widths) {
       rung.value_bytes += window_bytes(one_step_bytes, kept, width);
       rung.other_bytes += list_bytes(kept, width);
@@ -247,7 +234,7 @@ class LadderBuilder {
     const std::vector<Widening> all = widenings(notches, kWorkSteps);
     for (const Widening& widening : all) {
       add_widened(notches, kWorkSteps, widening);
-      if (!is_usual(widening) && &widening != &all.back()) continue;
+      if (widening.widths.size() * kUsualWaitSteps > steps_ && &widening != &all.back()) continue;
       for (const Loosening& loosening : std::exchange(loosenings, {})) {
         if (!is_work(loosening.region)) continue;
         ++notches[loosening.region];
@@ -259,22 +246,16 @@ class LadderBuilder {
   // A bound that is looser, but known, still loses less than estimates do.
   void loosen_work_steps(const Notches& notches) {
     Kept kept = kWorkSteps;
-    const std::vector<Widening> all = widenings(notches, kept);
-    const Widening& usual =
-        *std::find_if(all.begin(), all.end() - 1, [&](const Widening& of) { return is_usual(of); });
-    while ((kept.looseness += kLoosenessStep) <= kMostLooseness) add_widened(notches, kept, usual);
-  }
-
-  bool is_usual(const Widening& widening) const {
-    return widening.widths.size() * kUsualWaitSteps <= block_.shape.windows.size();
+    const Widening widest = widenings(notches, kept).back();
+    while ((kept.looseness += kLoosenessStep) <= kMostLooseness) add_widened(notches, kept, widest);
   }
 
   // Whatever the estimates say, it is tried before the block becomes a gap.
   void end_with_least_detail(const Notches& none) {
     const std::vector<StepRange>& steps = block_.shape.windows;
     Rung least = least_detail(steps.back().end() - steps.front().first);
-    least.value_bytes =
-        std::min(ladder_.back().value_bytes, level_bytes(none) + step_bytes(none) / steps_);
+    least.value_bytes = std::min(ladder_.back().value_bytes,
+                                 bytes_at(none).of_levels + bytes_at(none).of_steps / steps_);
     least.other_bytes =
         std::min(ladder_.back().other_bytes, block_.manifest_bytes + block_.summary_bytes / steps_);
     ladder_.push_back(std::move(least));

@@ -214,14 +214,10 @@ wire::Noise without_sums(wire::Noise noise, const BlockShape& shape, const Talli
 
 wire::Noise no_noise(const BlockShape& shape) {
   const size_t notches = notches_from(shape.bounds.region_ppm.value_or(0)).size();
-  const auto zeros = [](size_t count) {
-    const std::vector<float> values(count);
-    return google::protobuf::RepeatedField<float>(values.begin(), values.end());
-  };
   wire::Noise noise;
-  *noise.mutable_step_bytes() = *noise.mutable_level_bytes() =
-      zeros(shape.regions.size() * notches);
-  *noise.mutable_unlikeness() = zeros(pair_of(0, shape.windows.size()));
+  noise.mutable_step_bytes()->Resize(static_cast<int>(shape.regions.size() * notches), 0);
+  *noise.mutable_level_bytes() = noise.step_bytes();
+  noise.mutable_unlikeness()->Resize(pair_of(0, shape.windows.size()), 0);
   return noise;
 }
 
