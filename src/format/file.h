@@ -26,6 +26,9 @@ class File {
  public:
   // `flags` are those of open(2). A file that this creates is private to its owner.
   File(std::filesystem::path path, int flags);
+  // Takes over a descriptor, and calls it `path` in errors.
+  File(int descriptor, std::filesystem::path path)
+      : path_(std::move(path)), descriptor_(descriptor) {}
   ~File();
   File(const File&) = delete;
   File& operator=(const File&) = delete;

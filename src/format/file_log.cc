@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <mutex>
 
@@ -19,45 +20,14 @@ constexpr size_t kSearchBytes = size_t{1} << 20;
 constexpr uint64_t kMostBytesBeforeAHeader = uint64_t{256} << 20;
 constexpr size_t kMostFlaws = 1000;
 
-class Bytes {
- public:
-  virtual ~Bytes() = default;
-  virtual uint64_t size() const = 0;
-  // Shorter than asked only at the end.
-  virtual std::string read(uint64_t offset, uint64_t bytes) const = 0;
-};
-
-class FileBytes final : public Bytes {
- public:
-  // Without O_NONBLOCK, opening a pipe would hang before it could be refused.
-  explicit FileBytes(const std::filesystem::path& path) : file_(path, O_RDONLY | O_NONBLOCK) {}
-
-  uint64_t size() const override { return file_.size(); }
-  std::string read(uint64_t offset, uint64_t bytes) const override {
-    return file_.read(offset, bytes);
-  }
-
- private:
-  File file_;
-};
-
-class MemoryBytes final : public Bytes {
- public:
-  explicit MemoryBytes(std::shared_ptr<const std::string> bytes) : bytes_(std::move(bytes)) {}
-
-  uint64_t size() const override { return bytes_->size(); }
-  std::string read(uint64_t offset, uint64_t bytes) const override {
-    return bytes_->substr(std::min(offset, size()), bytes);
-  }
-
- private:
-  std::shared_ptr<const std::string> bytes_;
+struct Bytes {
+  std::function<uint64_t()> size;
+  std::function<std::string(uint64_t offset, uint64_t bytes)> read;  // Shorter only at the end.
 };
 
 class FileLog final : public LogSource {
  public:
-  FileLog(std::unique_ptr<Bytes> bytes, std::string name)
-      : bytes_(std::move(bytes)), name_(std::move(name)) {
+  FileLog(Bytes bytes, std::string name) : bytes_(std::move(bytes)), name_(std::move(name)) {
     scan();
     if (!previous_) throw Error("{} is not a Laggard trace, or is cut off at its start", name_);
     if (!records_.contains(0)) restore_first_record();
@@ -76,7 +46,7 @@ class FileLog final : public LogSource {
   std::string read_body(uint64_t index, uint64_t offset, uint64_t bytes,
                         uint64_t expected) override {
     const uint64_t start = body_offset(index) + offset;
-    std::string part = bytes_->read(start, bytes);
+    std::string part = bytes_.read(start, bytes);
     if (part.size() != bytes || checksum(part) != expected) {
       throw Error("{} is damaged in the {} bytes from byte {}", name_, bytes, start);
     }
@@ -86,7 +56,7 @@ class FileLog final : public LogSource {
   std::vector<std::string> damage() override {
     const std::scoped_lock lock(mutex_);
     std::vector<std::string> flaws = flaws_;
-    const uint64_t size = bytes_->size();
+    const uint64_t size = bytes_.size();
     if (ended() && size > offset_) {
       flaws.push_back(fmt::format("{} has {} stray bytes after its end", name_, size - offset_));
     } else if (!ended() && size > offset_) {
@@ -112,7 +82,7 @@ class FileLog final : public LogSource {
 
   // Goes on from where it stopped, up to the end or to a record that is not all there.
   void scan() {
-    const uint64_t size = bytes_->size();
+    const uint64_t size = bytes_.size();
     while (!ended() && flaws_.size() < kMostFlaws) {
       std::optional<RecordHeader> header = header_here();
       if (!header) header = skip_to_next_header(size);
@@ -127,7 +97,7 @@ class FileLog final : public LogSource {
   }
 
   std::optional<RecordHeader> header_here() {
-    const auto header = read_header(bytes_->read(offset_, sizeof(RecordHeader)));
+    const auto header = read_header(bytes_.read(offset_, sizeof(RecordHeader)));
     return header && follows(*header) ? header : std::nullopt;
   }
 
@@ -141,7 +111,7 @@ class FileLog final : public LogSource {
     const uint64_t end = previous_ ? size : std::min(size, kMostBytesBeforeAHeader);
     // From the last record's start: if bytes were lost inside it, the next one begins early.
     for (uint64_t start = previous_offset_ + 1; start < end; start += kSearchBytes) {
-      const std::string bytes = bytes_->read(start, kSearchBytes + sizeof(RecordHeader));
+      const std::string bytes = bytes_.read(start, kSearchBytes + sizeof(RecordHeader));
       for (size_t at = bytes.find(kRecordMagic); at < kSearchBytes;
            at = bytes.find(kRecordMagic, at + 1)) {
         const auto header = read_header(std::string_view(bytes).substr(at));
@@ -160,12 +130,12 @@ class FileLog final : public LogSource {
 
   // An intact header that is not the next in the chain means that the rest is another run's.
   bool foreign_at_offset() const {
-    return read_header(bytes_->read(offset_, sizeof(RecordHeader))).has_value();
+    return read_header(bytes_.read(offset_, sizeof(RecordHeader))).has_value();
   }
 
   void take(const RecordHeader& header) {
     const uint64_t manifest_offset = offset_ + sizeof header;
-    std::string manifest = bytes_->read(manifest_offset, header.manifest_bytes);
+    std::string manifest = bytes_.read(manifest_offset, header.manifest_bytes);
     if (checksum(manifest) == header.manifest_checksum) {
       records_[header.index] = {{header, std::move(manifest)},
                                 manifest_offset + header.manifest_bytes};
@@ -184,13 +154,13 @@ class FileLog final : public LogSource {
     const std::vector<RecordHead> later = heads(1);
     const uint64_t remains = std::min<uint64_t>(second_offset_.value_or(0), kSearchBytes);
     const auto first =
-        later.empty() ? std::nullopt : rebuild_first_record(bytes_->read(0, remains), later);
+        later.empty() ? std::nullopt : rebuild_first_record(bytes_.read(0, remains), later);
     if (!first) throw Error("{} is damaged in its first record, which describes the run", name_);
     records_[0] = {*first, 0};
     flaws_.push_back(fmt::format("{} has lost its first record, which was rebuilt", name_));
   }
 
-  const std::unique_ptr<Bytes> bytes_;
+  const Bytes bytes_;
   const std::string name_;
   std::mutex mutex_;  // Guards the rest.
   std::map<uint64_t, Record> records_;
@@ -204,11 +174,17 @@ class FileLog final : public LogSource {
 }  // namespace
 
 std::unique_ptr<LogSource> open_file_log(const std::filesystem::path& path) {
-  return std::make_unique<FileLog>(std::make_unique<FileBytes>(path), printable(path.string()));
+  // Without O_NONBLOCK, opening a pipe would hang before it could be refused.
+  const auto file = std::make_shared<File>(path, O_RDONLY | O_NONBLOCK);
+  const Bytes bytes = {std::bind_front(&File::size, file), std::bind_front(&File::read, file)};
+  return std::make_unique<FileLog>(bytes, printable(path.string()));
 }
 
 std::unique_ptr<LogSource> open_memory_log(std::shared_ptr<const std::string> bytes) {
-  return std::make_unique<FileLog>(std::make_unique<MemoryBytes>(std::move(bytes)), "the trace");
+  const auto read = [bytes](uint64_t offset, uint64_t count) {
+    return bytes->substr(std::min(offset, bytes->size()), count);
+  };
+  return std::make_unique<FileLog>(Bytes{[bytes] { return bytes->size(); }, read}, "the trace");
 }
 
 }  // namespace laggard::format

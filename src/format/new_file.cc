@@ -8,8 +8,6 @@
 #include <cstring>
 #include <utility>
 
-#include "format/file.h"
-#include "model/error.h"
 #include "model/text.h"
 
 namespace laggard::format {
@@ -19,12 +17,13 @@ NewFile::NewFile(std::filesystem::path path)
   struct stat facts {};
   if (lstat(path_.c_str(), &facts) == 0) fail(EEXIST);
   if (errno != ENOENT) fail(errno);
-  descriptor_ = mkostemp(draft_path_.data(), O_CLOEXEC);
-  if (descriptor_ < 0) fail(errno);
+  const int descriptor = mkostemp(draft_path_.data(), O_CLOEXEC);
+  if (descriptor < 0) fail(errno);
+  draft_.emplace(descriptor, path_);
 }
 
 NewFile::~NewFile() {
-  if (descriptor_ >= 0) close(descriptor_);
+  draft_.reset();  // NFS keeps an open file under another name.
   unlink(draft_path_.c_str());
 }
 
@@ -33,21 +32,9 @@ void NewFile::append(std::string_view bytes) {
   appended_bytes_ += bytes.size();
 }
 
-void NewFile::write_at(uint64_t offset, std::string_view bytes) const {
-  for (size_t done = 0; done < bytes.size();) {
-    const ssize_t wrote = pwrite(descriptor_, &bytes[done], bytes.size() - done, offset + done);
-    if (wrote < 0 && errno != EINTR) fail(errno);
-    if (wrote > 0) done += wrote;
-  }
-}
-
-void NewFile::sync() const {
-  if (fsync(descriptor_) != 0) fail(errno);
-}
-
 void NewFile::finish() {
-  // Network file systems report a full disk only on close. Unlike rename, link never replaces.
-  if (close(std::exchange(descriptor_, -1)) != 0) fail(errno);
+  draft_->close();
+  // Unlike rename, link never replaces.
   if (link(draft_path_.c_str(), path_.c_str()) == 0) return;
   if (errno == EEXIST) fail(errno);
   // Without hard links, an empty file claims the name for a moment.

@@ -4,8 +4,11 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <string_view>
+
+#include "format/file.h"
 
 namespace laggard::format {
 
@@ -14,8 +17,6 @@ class NewFile {
  public:
   // Refuses at once if `path` exists.
   explicit NewFile(std::filesystem::path path);
-  NewFile(const NewFile&) = delete;
-  NewFile& operator=(const NewFile&) = delete;
   // Removes the draft.
   ~NewFile();
 
@@ -23,9 +24,9 @@ class NewFile {
   static void check(const std::filesystem::path& path) { const NewFile trial(path); }
 
   void append(std::string_view bytes);
-  void write_at(uint64_t offset, std::string_view bytes) const;
+  void write_at(uint64_t offset, std::string_view bytes) const { draft_->write(offset, bytes); }
   // Waits until the bytes are on the disk. For files that cannot be made again.
-  void sync() const;
+  void sync() const { draft_->sync(); }
   // Gives the file its name.
   void finish();
   // The same, such that bytes and name outlast a power loss.
@@ -39,7 +40,7 @@ class NewFile {
 
   std::filesystem::path path_;
   std::string draft_path_;
-  int descriptor_ = -1;
+  std::optional<File> draft_;
   uint64_t appended_bytes_ = 0;
 };
 
