@@ -1,8 +1,8 @@
-#include "codec/encode/cut_fit.h"
-
+// Finds which regions come before a wait without knowing whom it waits for. With the right ones,
+// many a wait ends just as some rank of the tile arrives, window after window.
 #include <cmath>
 
-#include "codec/encode/graph_fit.h"
+#include "codec/encode/fits.h"
 
 namespace laggard::codec {
 namespace {

@@ -5,13 +5,8 @@
 #include "codec/encode/basis_fit.h"
 #include "codec/encode/correction_fit.h"
 #include "codec/encode/era_wait_fit.h"
-#include "codec/encode/factor_fit.h"
-#include "codec/encode/grain_fit.h"
-#include "codec/encode/graph_fit.h"
+#include "codec/encode/fits.h"
 #include "codec/encode/lifting.h"
-#include "codec/encode/offset_fit.h"
-#include "codec/encode/stepwise_fit.h"
-#include "codec/encode/wait_fit.h"
 #include "codec/plain_floats.h"
 
 namespace laggard::codec {
@@ -21,22 +16,21 @@ namespace {
 constexpr double kMostDrift = 1.4;
 // With so many waits for regular partners in single steps, the wavelet mode always wins.
 constexpr int kSurePhases = 2;
+// The wavelet mode takes five times as long on noise, so it must win by this factor.
+constexpr double kWaveletHandicap = 1.015;
 
 class TileWriter final : WaitChoices {
  public:
-  TileWriter(const Tile& tile, const TileSource& source, bool seeks_phases)
-      : tile_(tile), source_(source), seeks_phases_(seeks_phases) {}
+  TileWriter(const Tile& tile, const TileSource& source, const std::vector<Phase>& phases)
+      : tile_(tile), source_(source), phases_(phases) {}
 
-  const std::vector<Phase>& found_phases() const { return phases_; }
   std::string write() {
     code_tile_v2(pass_, *this, nullptr);
     return std::move(channel_).finish_writing();
   }
 
  private:
-  std::vector<Phase> phases() override {
-    return phases_ = seeks_phases_ ? fit_phases(tile_, source_) : std::vector<Phase>();
-  }
+  std::vector<Phase> phases() override { return phases_; }
   FactorPlan factors() override { return fit_factors(tile_, source_, phases_); }
   void loadings(size_t region, std::vector<float>& loadings) override {
     loadings = loading_fit_.loadings(region);
@@ -71,11 +65,10 @@ class TileWriter final : WaitChoices {
 
   const Tile& tile_;
   const TileSource& source_;
+  const std::vector<Phase>& phases_;
   Channel channel_;
   const Pass pass_{tile_, channel_, *this};
   LoadingFit loading_fit_{tile_, source_, pass_.factors};
-  const bool seeks_phases_;
-  std::vector<Phase> phases_;
   std::optional<EraWaitFit> wait_;
 };
 
@@ -87,15 +80,12 @@ class TileEncoder {
         bands_(source_.load(shape, frame_, windows)),
         tile_{shape, tallies, frame_, windows.ranks(), tile_means(frame_, bands_, 0)} {}
 
-  Coded encode(Mode mode, bool seeks_phases = true) {
+  Coded encode(Mode mode, bool with_phases = true) {
     std::string stored(1, static_cast<char>(mode));
     Trial alone = {mode};
     if (mode == Mode::kWavelet) {
-      TileWriter writer(tile_, source_, seeks_phases);
-      stored += writer.write();
-      alone.phases = !writer.found_phases().empty();
-      sure_ = std::ranges::count(writer.found_phases(), false, on_graph) >= kSurePhases &&
-              !tile_.shape.widened();
+      alone.phases = with_phases && !phases().empty();
+      stored += TileWriter(tile_, source_, alone.phases ? phases() : std::vector<Phase>()).write();
     } else {
       stored += encode_stepwise(tile_, source_);
     }
@@ -104,26 +94,36 @@ class TileEncoder {
   }
 
   Coded encode(Trial last) {
-    Coded coded = encode(last.winner, last.phases);
-    const uint32_t bytes = coded.trial.bytes;
-    if (std::max(bytes, last.bytes) < kMostDrift * std::min(bytes, last.bytes)) {
-      coded.trial = last;
-    } else if (last.winner == Mode::kWavelet && !last.phases) {
-      return encode(Trial{});
-    } else if (!sure_) {
-      Coded other = encode(last.winner == Mode::kWavelet ? Mode::kStepwise : Mode::kWavelet);
-      if (other.trial.bytes < bytes) return other;
+    std::optional<Coded> winner;
+    if (last.bytes != 0) {
+      const uint32_t bytes = winner.emplace(encode(last.winner, last.phases)).trial.bytes;
+      if (std::max(bytes, last.bytes) < kMostDrift * std::min(bytes, last.bytes)) {
+        winner->trial = last;
+        return *std::move(winner);
+      }
     }
-    return coded;
+    const auto in = [&](Mode mode) {
+      return winner && mode == last.winner && last.phases ? *std::move(winner) : encode(mode);
+    };
+    if (std::ranges::count(phases(), false, on_graph) >= kSurePhases && !tile_.shape.widened())
+      return in(Mode::kWavelet);
+    Coded stepwise = in(Mode::kStepwise);
+    Coded wavelet = in(Mode::kWavelet);
+    return std::move(kWaveletHandicap * wavelet.trial.bytes < stepwise.trial.bytes ? wavelet
+                                                                                   : stepwise);
   }
 
  private:
+  const std::vector<Phase>& phases() {
+    return phases_ ? *phases_ : phases_.emplace(fit_phases(tile_, source_));
+  }
+
   static inline thread_local TileSource source_;
   const PlainFloats floats_;
   const Frame frame_;
   const Bands bands_;
   const Tile tile_;
-  bool sure_ = false;  // That the stepwise mode would lose.
+  std::optional<std::vector<Phase>> phases_;
 };
 
 }  // namespace

@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "codec/encode/graph_fit.h"
+#include "codec/encode/fits.h"
 #include "codec/encode/price.h"
 #include "model/check.h"
 

@@ -1,11 +1,11 @@
-#include "codec/encode/factor_fit.h"
-
+// The encoder's side of the factors: it builds their time tree and quantises their coefficients.
 #include <boost/range/adaptor/reversed.hpp>
 
 #include <cmath>
 
 #include "codec/decode/frozen/algebra.h"
 #include "codec/encode/basis_fit.h"
+#include "codec/encode/fits.h"
 #include "model/check.h"
 
 namespace laggard::codec {

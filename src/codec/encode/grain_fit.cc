@@ -1,6 +1,7 @@
-#include "codec/encode/grain_fit.h"
-
+// The encoder's choice of a region's grain, once it has predicted the region.
 #include <numeric>
+
+#include "codec/encode/fits.h"
 
 namespace laggard::codec {
 namespace {

@@ -1,6 +1,9 @@
-#include "codec/encode/graph_fit.h"
-
+// The encoder's search for a tile's graph. A rank's wait ends just after its last partner arrives,
+// and never before any partner does. So a partner shows by meeting those ends in several windows,
+// and by overrunning none.
 #include <cmath>
+
+#include "codec/encode/fits.h"
 
 namespace laggard::codec {
 namespace {

@@ -1,8 +1,9 @@
-#include "codec/encode/offset_fit.h"
-
+// The encoder's choice of offsets. For each rank it weighs a few candidates' bits against the
+// corrections that each would leave.
 #include <cmath>
 
 #include "codec/decode/frozen/lattice.h"
+#include "codec/encode/fits.h"
 #include "codec/encode/price.h"
 #include "model/check.h"
 

@@ -1,11 +1,10 @@
-#include "codec/encode/stepwise_fit.h"
-
+// Writes a tile in the stepwise mode.
 #include <cmath>
 
 #include "codec/decode/v2/stepwise/cells.h"
 #include "codec/decode/v2/stepwise/tile.h"
 #include "codec/encode/correction_fit.h"
-#include "codec/encode/grain_fit.h"
+#include "codec/encode/fits.h"
 #include "model/prefetch.h"
 
 namespace laggard::codec {
@@ -16,18 +15,9 @@ constexpr float kWantedLevelStep = 4.5F;
 constexpr float kParentVariances = 24;          // What a parent must explain to pay for its bits.
 constexpr float kRoundingVariance = 1.0F / 12;  // In squared steps.
 
-// Later parents are sought among this many that came closest to being the first.
-constexpr size_t kKeptCandidates = 8;
-
 int to_share(float ratio, int most) {
   return static_cast<int>(nearest(between(ratio / kLevelShare, -most, most)));
 }
-
-struct Candidate {
-  size_t region = 0;
-  float ratio = 0;
-  float explained = 0;
-};
 
 class StepwiseFit final : public StepwiseChoices {
  public:
@@ -47,11 +37,8 @@ class StepwiseFit final : public StepwiseChoices {
     const float step = frame.longest_step * plan.step / kLevelStepParts;
     const float rounding = pattern.size() * step * step * kRoundingVariance;
     std::vector<float> rest = pattern_;
-    std::vector<Candidate> candidates(region);
-    for (size_t other = 0; other < region; ++other) candidates[other].region = other;
-    while (plan.parents.size() < kMostLevelParents && region > 0) {
-      const LevelPlan::Parent parent = best_parent(candidates, levels, rest, rounding);
-      if (parent.share == 0) break;
+    // The format allows more parents, but on noise the second gains nothing.
+    if (const LevelPlan::Parent parent = best_parent(region, levels, rounding); parent.share != 0) {
       plan.parents.push_back(parent);
       add_scaled(rest, -parent.share * kLevelShare, levels.pattern(parent.region));
     }
@@ -71,22 +58,18 @@ class StepwiseFit final : public StepwiseChoices {
         nearest(between(wanted / frame.longest_step * kLevelStepParts, 1, kLevelStepParts)));
   }
 
-  // Its share is zero if none pays. Leaves only the best candidates.
-  LevelPlan::Parent best_parent(std::vector<Candidate>& candidates, const LevelCoder& levels,
-                                ConstLine rest, float rounding) const {
-    for (Candidate& other : candidates) {
-      const float shared = dot(rest, levels.pattern(other.region));
-      other.ratio = shared / (energies_[other.region] + kTrace);
-      other.explained = greater(shared * other.ratio, 0);
+  // Its share is zero if none pays.
+  LevelPlan::Parent best_parent(size_t region, const LevelCoder& levels, float rounding) const {
+    LevelPlan::Parent best;
+    float most = kParentVariances * (dot(pattern_, pattern_) + rounding) / pattern_.size();
+    for (size_t other = 0; other < region; ++other) {
+      const float shared = dot(pattern_, levels.pattern(other));
+      const float ratio = shared / (energies_[other] + kTrace);
+      if (shared * ratio <= most) continue;
+      most = shared * ratio;
+      best = {other, to_share(ratio, kMostLevelShare)};
     }
-    const size_t kept = std::min(candidates.size(), kKeptCandidates);
-    std::ranges::partial_sort(
-        candidates, candidates.begin() + kept, std::greater(),
-        [](const Candidate& one) { return std::pair(one.explained, one.region); });
-    candidates.resize(kept);
-    const Candidate& best = candidates[0];
-    if (best.explained <= kParentVariances * (dot(rest, rest) + rounding) / rest.size()) return {};
-    return {best.region, to_share(best.ratio, kMostLevelShare)};
+    return best;
   }
 
   int guard(size_t region) override { return choose_stepwise_guard(tile_, source_, region); }

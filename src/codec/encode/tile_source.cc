@@ -27,11 +27,11 @@ struct Normalized {
 
 // Also adds the capped values to `level` and a share of the uncapped ones to `total`. Returns the
 // sum of `capped`. Narrow integers convert in vectors everywhere.
-template <typename Integer, typename Exact>
+template <typename Exact>
 float convert(std::span<const Exact> exact, float ceiling_ns, Line capped, Line level, float share,
               Line total) {
   return sum_lanes(exact.size(), [=](size_t i) {
-    const auto value = static_cast<float>(static_cast<Integer>(exact[i]));
+    const auto value = static_cast<float>(static_cast<std::make_signed_t<Exact>>(exact[i]));
     const float kept = lesser(value, ceiling_ns);
     capped[i] = kept;
     level[i] += kept;
@@ -82,18 +82,15 @@ Bands TileSource::load(const BlockShape& shape, const Frame& frame, const GridSo
         prefetch(lines_[window * frame.regions() + region + 1]);
         prefetch(std::span(&frame.line(window, region + 1), 1));
       }
+      const auto take = [&](auto values) {
+        return convert(values, facts.ceiling_ns, line, level, share, total_[0]);
+      };
       float sum_ns = 0;
-      if (!facts.live() && share == 0) {
-        // Nothing needs a wait that its list holds whole.
-      } else if (facts.max_ns > INT32_MAX) {
-        sum_ns = convert<int64_t>(exact(window, region), facts.ceiling_ns, line, level, share,
-                                  total_[0]);
-      } else if (facts.max_ns > 0 && windows.read_narrow(window, region, narrow_)) {
-        sum_ns =
-            convert<int32_t, uint32_t>(narrow_, facts.ceiling_ns, line, level, share, total_[0]);
-      } else if (facts.max_ns > 0) {
-        sum_ns = convert<int32_t>(exact(window, region), facts.ceiling_ns, line, level, share,
-                                  total_[0]);
+      // Nothing needs a wait that its list holds whole.
+      if (facts.live() || (share != 0 && facts.max_ns > 0)) {
+        const bool narrow =
+            facts.max_ns <= INT32_MAX && windows.read_narrow(window, region, narrow_);
+        sum_ns = narrow ? take(std::span<const uint32_t>(narrow_)) : take(exact(window, region));
       }
       means_ns[region].push_back(sum_ns / ranks);
     }

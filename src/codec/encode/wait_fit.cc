@@ -1,9 +1,9 @@
-#include "codec/encode/wait_fit.h"
-
+// The encoder's search for a tile's phases: which regions come before each wait, and which ranks it
+// waits for. All of it is learned from a few windows.
 #include <cmath>
 
 #include "codec/decode/v2/partners.h"
-#include "codec/encode/cut_fit.h"
+#include "codec/encode/fits.h"
 #include "model/check.h"
 
 namespace laggard::codec {
@@ -21,11 +21,10 @@ constexpr float kUsableFit = 0.4F;
 constexpr float kLeastSpreadUnits = 0.2F;  // A wait that varies less needs no prediction.
 constexpr float kSoftnessForNoise = 6.5F;
 constexpr float kLeastGainOfADistance = 0.08F;  // Of what is still unexplained.
-constexpr float kHopelessFit = 0.9F;            // No further search for neighbours follows this.
+constexpr float kHopelessFit = 0.9F;            // No search for other partners follows this.
 // The most that a cut's gap may be, to show a graph and to add to one.
 constexpr float kGapOfAGraph = 0.86F;
 constexpr float kGapOfAFurtherPhase = 0.99F;
-constexpr int kSearchRounds = 3;
 
 void remove_mean(Line line) {
   const float mean = sum(line) / line.size();
@@ -203,7 +202,6 @@ class PhaseSearch {
     const auto consider = [&] {
       const float error = choose_cut();
       if (error < least) std::tie(least, best) = std::pair(error, phase_);
-      return error;
     };
     phase_.distances = known_distances_;
     if (!known_distances_.empty()) consider();
@@ -214,11 +212,10 @@ class PhaseSearch {
       choose_team();
       consider();
     }
-    for (int round = 0; round < kSearchRounds && least > good && !on_graph_; ++round) {
+    if (least > good && !on_graph_) {
       if (phase_.members.empty()) keep_first(1);
-      const auto before = phase_.distances;
       choose_distances();
-      if (phase_.distances == before || consider() > kHopelessFit * spread) break;
+      if (!phase_.distances.empty()) consider();
     }
     phase_.distances = best.distances;
     phase_.team = best.team;

@@ -1,8 +1,7 @@
-#include "codec/encode/wait_fit.h"
-
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "codec/encode/fits.h"
 #include "support/codec_blocks.h"
 
 namespace laggard::codec {
