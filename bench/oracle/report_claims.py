@@ -103,7 +103,7 @@ def slow_transfer(read: Reading) -> None:
 def excess_by_region(read: Reading) -> Array:
     """Of the finding's ranks over the others, or with none of the slowest over the mean."""
     ranks = read.finding["ranks"]
-    values = read.rest() if "apart from" in read.finding["text"] else read.values[read.steps()]
+    values = read.rest() if "apart from the other" in read.finding["text"] else read.values[read.steps()]
     excess = values[:, ranks].mean(1) - values[:, read.others()].mean(1) if ranks else values.max(1) - values.mean(1)
     return np.asarray(excess.sum(0))
 
@@ -162,6 +162,8 @@ def sawtooth(read: Reading, region: str, period: str) -> None:
 @says(r"extra work.* (?:travels through the ranks|moves from rank to rank)")
 def moves(read: Reading) -> None:
     span = read.span()[read.span().max(1) > 0]
+    if "apart from what lasts" in read.sentence:
+        span = span - np.quantile(span, 0.1, 0)
     over = (span.max(1) - span.mean(1)).mean()
     read.check("load moves", span.mean(0).max() - span.mean() < 0.9 * over)
 

@@ -42,9 +42,8 @@ TEST(Causes, TheSecondIsPricedWithTheFirstFixed) {
                           .barrier()
                           .trace());
   ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kSlowHost, Kind::kOverloaded));
-  EXPECT_THAT(
-      answer.text(0),
-      HasSubstr("host2 (ranks 16-23) took 40% longer than the others that are not slow in solve"));
+  EXPECT_THAT(answer.text(0),
+              HasSubstr("host2 (ranks 16-23) took 40% longer than the others in solve"));
   EXPECT_NEAR(answer.saved_ms_a_step(0), 9, 2);
   EXPECT_NEAR(answer.saved_ms_a_step(1), 31, 2);
 }

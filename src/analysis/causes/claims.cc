@@ -229,13 +229,16 @@ Claim claim_of(const Replay& replay, const Cause& cause, const Readings& planes,
   }
   Claim claim = {finding.column, finding.ranks};
   std::ranges::set_difference(cause.peers->ranks, finding.ranks, std::back_inserter(claim.peers));
-  // Ranks that are slow for a reason of their own are no yardstick.
-  std::vector<uint32_t> unnamed;
-  std::ranges::set_difference(claim.peers, named, std::back_inserter(unnamed));
+  // Ranks that are slow for a reason of their own are no yardstick, if they change it.
+  Claim fair = {claim.column, claim.ranks};
+  std::ranges::set_difference(claim.peers, named, std::back_inserter(fair.peers));
+  if (fair.peers.empty() || fair.peers == claim.peers) return claim;
+  const auto measured = [&](const Claim& of) {
+    return mean_of(read(replay, of, columns_in(replay.trace, of.column), planes));
+  };
   finding.beside_unnamed =
-      !unnamed.empty() && unnamed.size() < (1 - kLeastExcess) * claim.peers.size();
-  if (finding.beside_unnamed) claim.peers = std::move(unnamed);
-  return claim;
+      excess_ns(measured(claim)) < (1 - kLargeLoss) * excess_ns(measured(fair));
+  return finding.beside_unnamed ? fair : claim;
 }
 
 // Leaves the other regions in which the ranks do lose time, or with no ranks the slowest does.
@@ -256,24 +259,19 @@ void check_regions(const Replay& replay, const Readings& all_planes, Finding& fi
 }
 
 // Whether what its kind says of the load is so.
-bool has_its_habit(const Replay& replay, const Cause& cause, const Readings& readings) {
-  const Finding& finding = cause.finding;
+bool has_its_habit(const Replay& replay, Cause& cause, const Readings& readings) {
+  Finding& finding = cause.finding;
   switch (finding.kind) {
     case Kind::kLastingDifferences:
       return habit_of(replay, *cause.peers, finding.column).lasts;
     case Kind::kFront:
     case Kind::kMovingLoad:
+      finding.beneath = !habit_of(replay, *cause.peers, finding.column).moves;
       // Ticks catch the ranks at different places in a region that runs only now and then.
-      return finding.path.size() > 1 && habit_of(replay, *cause.peers, finding.column).moves &&
+      return finding.path.size() > 1 &&
+             (!finding.beneath || finding.lost_ns >= kLargeLoss * replay.series.wall_ns) &&
              (!replay.series.in_ticks() ||
               2 * replay.planes_with(finding.column).size() > replay.planes());
-    case Kind::kOverloaded:
-    case Kind::kPeriodicWork:
-    case Kind::kStalls:
-      // In ticks, a rank that is merely out of step with the rest has no more work in all.
-      return !replay.series.in_ticks() || !finding.claim || finding.shape == Shape::kAlways ||
-             excess_ns(mean_of(read(replay, *finding.claim, work_columns(replay.trace),
-                                    readings))) > kBorneOut * finding.excess_ns;
     case Kind::kSlowCommunication:
       return -excess_ns(mean_of(read(replay, *finding.claim, replay.phases.slack, readings))) >
              kNearlyAlways * finding.excess_ns;
@@ -323,6 +321,21 @@ bool measure(const Replay& replay, const std::set<uint32_t>& named, Cause& cause
   if (kind == Kind::kOverloaded) finding.kind = kind_of_set(replay, finding, readings);
   if (finding.kind == Kind::kSlowHost && !cause.must_be_shared) finding.shared_ns.reset();
   return true;
+}
+
+// Leaves a set the ranks with more than an even share of the extra work, since the others would get
+// more if it were dealt out. In ticks, ranks that are merely out of step have no more work in all.
+bool has_heavy_ranks(const Replay& replay, Cause& cause) {
+  Finding& finding = cause.finding;
+  const std::vector<double> by_rank = cause.by_rank(replay.sample.ranks());
+  const double even_ns = sum(by_rank) / cause.peers->ranks.size();
+  std::erase_if(finding.ranks, [&](uint32_t rank) { return by_rank[rank] <= even_ns; });
+  if (!replay.series.in_ticks() || (finding.column && is_wait(replay.trace, *finding.column)))
+    return true;
+  const Reading all = mean_of(read(replay, {{}, finding.ranks, cause.peers->ranks},
+                                   work_columns(replay.trace), planes_of(replay, cause)));
+  return excess_ns(all) >
+         (finding.shape == Shape::kAlways ? -kLeastExcess : kLeastExcess) * all.peers_ns;
 }
 
 // Any start-up, and any other program on the host, makes brief losses. Beside a far larger cause,
@@ -386,16 +399,14 @@ void measure_path(const Replay& replay, const Peers& peers, Finding& finding) {
 void confirm(const Replay& replay, std::vector<Cause>& causes) {
   double most_ns = 0;
   std::set<uint32_t> named;
-  for (Cause& cause : causes) {
-    Finding& finding = cause.finding;
-    if (finding.kind != Kind::kSlowdown && finding.kind != Kind::kTurns)
-      most_ns = std::max(most_ns, finding.lost_ns);
-    if (finding.kind != Kind::kOverloaded) continue;
-    // Ranks with less than an even share of the extra work would get more if it were dealt out.
-    const std::vector<double> by_rank = cause.by_rank(replay.sample.ranks());
-    const double even_ns = sum(by_rank) / cause.peers->ranks.size();
-    std::erase_if(finding.ranks, [&](uint32_t rank) { return by_rank[rank] <= even_ns; });
-    named.insert(finding.ranks.begin(), finding.ranks.end());
+  std::erase_if(causes, [&](Cause& of) {
+    return of.finding.kind == Kind::kOverloaded && !has_heavy_ranks(replay, of);
+  });
+  for (const Cause& cause : causes) {
+    const Finding& of = cause.finding;
+    if (of.kind != Kind::kSlowdown && of.kind != Kind::kTurns)
+      most_ns = std::max(most_ns, of.lost_ns);
+    if (of.kind == Kind::kOverloaded) named.insert(of.ranks.begin(), of.ranks.end());
   }
   std::erase_if(causes, [&](Cause& cause) {
     Readings readings = planes_of(replay, cause);

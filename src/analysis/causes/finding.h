@@ -82,6 +82,7 @@ struct Finding {
   When::Shape shape = When::Shape::kAlways;
   bool steady = true;           // Each quarter of its steps bears its claim out.
   bool beside_unnamed = false;  // Its claim leaves out the peers that other findings name.
+  bool beneath = false;         // It shows only apart from the other findings.
   bool masked = false;          // It saves far more once later findings are fixed too.
   StepRange steps = {};         // From the first that it touched to the last.
   uint64_t touched_steps = 0;

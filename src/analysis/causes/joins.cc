@@ -59,8 +59,10 @@ bool are_one(const Cause& first, const Cause& second, bool ticks) {
   if (first.plain) return during && a.ranks == b.ranks;
   // Dealing work out evenly mends every lasting difference at once.
   if ((first.must_be_shared || second.must_be_shared) && a.column == b.column &&
-      a.shape == b.shape && (during || is_during(first, second)))
+      a.shape == b.shape && during)
     return true;
+  // A tick shows one region of a long step, so there a cause is found once in each.
+  if (ticks && during && lies_in(second, first)) return true;
   // No two causes keep the very same times. If those are all, they must be alike in all else too.
   if (during && is_during(first, second) && a.shape == b.shape && a.period == b.period) {
     const double apart = std::abs(std::log2(a.excess_ns / b.excess_ns));
@@ -71,10 +73,6 @@ bool are_one(const Cause& first, const Cause& second, bool ticks) {
                                  (a.column && apart < kSameLevel)))
       return true;
   }
-  // A tick shows one region of a long step, and by the clock a period is never quite even.
-  if (ticks && lies_in(second, first) &&
-      (during || (a.ranks == b.ranks && (a.column == b.column || a.period == b.period))))
-    return true;
   if (!have_same_ranks(a, b) || (a.column != b.column && a.column && b.column)) return false;
   // Work at even intervals, or one stall, has a reason of its own.
   if (a.period != b.period || (a.touched_steps == 1) != (b.touched_steps == 1)) return false;
@@ -107,6 +105,9 @@ void join(Cause& first, Cause second) {
     if (kept.column && kept.column != other.column && size(second) > kSame * size(first))
       kept.top_column = std::exchange(kept.column, std::nullopt);
   }
+  if (other.column && other.column != kept.column &&
+      std::ranges::count(kept.other_columns, *other.column) == 0)
+    kept.other_columns.push_back(*other.column);
   std::ranges::move(second.removals, std::back_inserter(first.removals));
 }
 

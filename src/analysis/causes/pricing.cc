@@ -17,10 +17,6 @@ using enum Replay::Depth;
 // Two causes of one size hide each other, so that neither saves anything first. This share of what
 // each would save alone breaks the tie.
 constexpr double kTieBreak = 0.01;
-// Among many sets, one must save this share of its excess.
-constexpr double kClear = 0.4;
-
-bool is_set(const Cause& cause) { return cause.finding.kind == Kind::kOverloaded && !cause.plain; }
 
 // The time of the steps that a cause touched, or of all if ranks can run ahead.
 double time_ns(const Replay& replay, const Cause& cause) {
@@ -66,25 +62,7 @@ bool is_worth_telling(const Replay& replay, const Cause& cause, double alone_ns,
   if (cause.sure) return alone_ns >= kLeastSaving * run_ns;
   // Noise that lingers makes spells of its own.
   const bool passes = finding.steps.end() < replay.series.moments.back().steps.end();
-  return alone_ns >= std::max(kLeastExcess * run_ns, passes ? kClear / 2 * rest_ns : 0);
-}
-
-// A few sets may hide each other. Where many do, they are slices of a load that is uneven all over,
-// and is better told as that. Only those that matter in spite of the rest are causes then.
-void drop_slices(Replay& replay, std::vector<Cause>& causes) {
-  if (std::ranges::count_if(causes, is_set) <= ptrdiff_t{kMostCauses}) return;
-  auto doubted = std::stable_partition(causes.begin(), causes.end(), std::not_fn(is_set));
-  for (const Cause& cause : std::span(doubted, causes.end())) replay.put_back(cause);
-  for (;; ++doubted) {
-    const auto clear = std::find_if(doubted, causes.end(), [&](const Cause& of) {
-      return saving_ns(replay, of, false) >=
-             std::max(kClear * of.excess_ns, kLeastExcess * replay.series.recorded_ns);
-    });
-    if (clear == causes.end()) break;
-    replay.take_again(*clear);
-    std::iter_swap(clear, doubted);
-  }
-  causes.erase(doubted, causes.end());
+  return alone_ns >= std::max(kLeastExcess * run_ns, passes ? 2 * kLargeLoss * rest_ns : 0);
 }
 
 // The most particular causes take their part first, so that no time is taken twice.
@@ -129,7 +107,6 @@ void price_last(Replay& replay, Cause& cause) {
 void drop_slight_causes(Replay& replay, std::vector<Cause>& causes) {
   if (causes.empty()) return;
   for (Cause& cause : causes) cause.unplayed_ns = cause.finding.lost_ns;
-  drop_slices(replay, causes);
   const double rest_ns = replay.play_ns() - Levels::even_ns(replay);
   // One that is put back may hide those that were judged before it.
   for (size_t before = 0; std::exchange(before, causes.size()) != causes.size();) {

@@ -1,7 +1,6 @@
 // Describes the imbalance that is left when the causes are gone: what lasts, what moves, and noise.
 #include <algorithm>
 #include <set>
-#include <utility>
 
 #include "analysis/causes/causes.h"
 #include "analysis/causes/claims.h"
@@ -102,8 +101,7 @@ bool put_back_grades(Replay& replay, const Cause& rest, std::vector<Cause>& caus
                lasts(of) &&
                (wide.count(of.finding.column) > 1 ||
                 (of.peers == rest.peers && of.finding.column == rest.finding.column &&
-                 kNearlyAlways * std::ranges::min(
-                                     pick(of.by_rank(replay.sample.ranks()), of.finding.ranks)) <
+                 kNearlyAlways * median(pick(of.by_rank(replay.sample.ranks()), of.finding.ranks)) <
                      rest.excess_ns));
            if (is_grade) replay.put_back(of);
            return is_grade;
@@ -152,16 +150,16 @@ void add_remainder(Replay& replay, const Regrids& regrids, std::vector<Cause>& c
   if (left_ns < large_ns) return;
 
   Finding& noise = causes.emplace_back(lasting_cause(replay, peers, {})).finding;
-  // What other causes, or ticks, leave in a region is unsure.
+  // What other causes leave in a region is unsure, and in ticks so is what they leave elsewhere.
   const std::vector<double> excess = excess_by_column(replay, peers);
   const size_t main = std::ranges::max_element(excess) - excess.begin();
-  const auto is_there = [&](const Cause& of) {
-    return of.finding.column == main || of.finding.top_column == main;
+  const auto blurs = [&](const Cause& of) {
+    return &of.finding != &noise && !of.plain &&
+           (replay.series.in_ticks() || of.finding.column == main || of.finding.top_column == main);
   };
-  if (excess[main] > (1 - kLargeLoss) * sum(excess) ||
-      (!replay.series.in_ticks() && std::ranges::none_of(causes, is_there)))
-    noise.top_column = main;
-  if (main_column(excess)) noise.column = std::exchange(noise.top_column, std::nullopt);
+  if (excess[main] > (1 - kLargeLoss) * sum(excess) || std::ranges::none_of(causes, blurs))
+    name_region(replay.trace, excess, noise);
+  noise.other_columns.clear();
   noise.kind = changes_each_step(replay, peers) ? Kind::kNoise : Kind::kLingering;
   noise.lost_ns = left_ns;
   noise.excess_ns = left_ns / replay.counted_steps();

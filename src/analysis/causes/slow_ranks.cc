@@ -43,20 +43,6 @@ void note_location(const Team& team, const Term& term, Finding& finding) {
   }
 }
 
-// In a tick, how much a rank works in a region depends on how long the others keep it waiting. So
-// the amount is measured.
-void level_tick(const Replay& replay, const Who& who, size_t plane, size_t column,
-                std::span<float> values) {
-  const double usual_ns = bulk(replay.read(plane, column, who.others));
-  const double excess_ns = (who.graded ? mean(values) - usual_ns
-                                       : middle(thinned<float>(values, kFewRanks)) - usual_ns) /
-                           mean(who.shares);
-  for (size_t i = 0; excess_ns > 0 && i < values.size(); ++i) {
-    const double own_ns = who.shares[i] * excess_ns;
-    values[i] -= static_cast<float>(values[i] * own_ns / (usual_ns + own_ns));
-  }
-}
-
 // Takes the last of a model's terms away. Scaling keeps each rank's own noise.
 Cause take_away(Replay& replay, const Team& team, const Model& model) {
   const Term& term = *model.terms.back();
@@ -83,7 +69,6 @@ Cause take_away(Replay& replay, const Team& team, const Model& model) {
   for (size_t column = 0; column < team.columns(); ++column)
     residuals.emplace_back(Residual(team, model, column), Residual(team, rest, column));
   replay.take_away(cause.removals[0], [&](size_t plane, size_t column, std::span<float> values) {
-    if (replay.moment(plane).by_clock) return level_tick(replay, term.who, plane, column, values);
     const std::vector<float> with = residuals[column].first.factors(plane, ranks);
     const std::vector<float> without = residuals[column].second.factors(plane, ranks);
     const auto cushion_ns = static_cast<float>(team.cushion_ns(column));

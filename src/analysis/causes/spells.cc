@@ -40,8 +40,7 @@ std::optional<Cause> take_spell(Replay& replay, const Peers& peers, size_t colum
       replay.by_plane([&](size_t plane) { return largest(replay.read(plane, column, others)); });
   const double usual_ns =
       std::max(mean(pick(theirs, planes)), median(pick(own, all_but(planes, own.size()))));
-  if (quantile(pick(own, planes), kYardstickQuantile) < kPlainly * usual_ns ||
-      sum(pick(own, planes)) < kLeastSpellNs)
+  if (median(pick(own, planes)) < kPlainly * usual_ns || sum(pick(own, planes)) < kLeastSpellNs)
     return std::nullopt;
 
   Cause cause = {.finding = {.ranks = {rank}, .column = column},

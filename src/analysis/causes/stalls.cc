@@ -58,16 +58,6 @@ std::vector<Stall> stalls_at(const Band& band, size_t place) {
   return stalls;
 }
 
-// A cause that comes and goes is never fitted exactly, and what it leaves is no other.
-bool is_known(std::span<const Cause> known, uint32_t rank, uint32_t plane) {
-  return std::ranges::any_of(known, [&](const Cause& of) {
-    return of.finding.shape != When::Shape::kAlways &&
-           2 * of.finding.touched_steps <= of.finding.steps.count + 2 * kStallSteps + 2 &&
-           std::ranges::binary_search(of.finding.ranks, rank) &&
-           std::ranges::binary_search(of.removals[0].planes, plane);
-  });
-}
-
 // The usual distance between the stalls of one rank, if most keep to it.
 uint64_t period_of(const Replay& replay, const Cause& cause) {
   std::map<uint32_t, uint64_t> last_steps;
@@ -115,16 +105,11 @@ std::optional<Stall> keep_typical(std::vector<std::vector<Stall>>& found) {
   return *typical;
 }
 
-std::optional<Cause> take_stalls_of(Replay& replay, const Peers& peers,
-                                    std::span<const Cause> known) {
+std::optional<Cause> take_stalls_of(Replay& replay, const Peers& peers) {
   const Band band(replay, peers, std::nullopt);
   if (band.planes().size() <= 2 * kStallSteps) return std::nullopt;
   std::vector<std::vector<Stall>> found(band.planes().size());
-  for_each_plane(found.size(), [&](size_t place) {
-    found[place] = stalls_at(band, place);
-    std::erase_if(found[place],
-                  [&](const Stall& of) { return is_known(known, of.rank, band.planes()[place]); });
-  });
+  for_each_plane(found.size(), [&](size_t place) { found[place] = stalls_at(band, place); });
   const std::optional<Stall> typical = keep_typical(found);
   if (!typical || typical->ns < kClearOfNoise * typical->least_ns) return std::nullopt;
   Cause cause = {.finding = {.kind = Finding::Kind::kStalls}, .peers = &peers};
@@ -167,7 +152,7 @@ std::optional<Cause> take_stalls_of(Replay& replay, const Peers& peers,
 
 void take_stalls(Replay& replay, std::vector<Cause>& causes) {
   for (const Peers& peers : replay.groups) {
-    std::optional<Cause> stalls = take_stalls_of(replay, peers, causes);
+    std::optional<Cause> stalls = take_stalls_of(replay, peers);
     // Sets that stall as others do are merely those whose turn came more often.
     std::vector<Finding> brief;
     const auto is_brief = [&](const Cause& of) {
@@ -190,7 +175,7 @@ void take_stalls(Replay& replay, std::vector<Cause>& causes) {
       return true;
     });
     if (absorbed > 0 && stalls) replay.put_back(*stalls);
-    if (absorbed > 0) stalls = take_stalls_of(replay, peers, causes);
+    if (absorbed > 0) stalls = take_stalls_of(replay, peers);
     if (stalls) causes.push_back(std::move(*stalls));
   }
 }

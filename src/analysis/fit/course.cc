@@ -1,7 +1,6 @@
 #include "analysis/fit/course.h"
 
 #include <algorithm>
-#include <array>
 #include <cmath>
 #include <set>
 
@@ -23,10 +22,6 @@ constexpr double kMostInSpell = 0.75;
 constexpr double kMostInPeriod = 0.4;
 // A ramp is tried from so many starts.
 constexpr size_t kRampStarts = 10;
-// A short period in ticks, with this share of them raised, is the beat of the program's steps
-// against the clock.
-constexpr uint64_t kLongestBeat = 16;
-constexpr double kLeastShareOfBeat = 0.2;
 
 double log_of(double share) { return std::log(std::max(1 + share, kDoubt)); }
 
@@ -43,7 +38,8 @@ Course spell(size_t first, size_t end, size_t planes) {
   return flat_course(std::move(when), planes, kCostOfNumber + edges * std::log(planes));
 }
 
-Course ramp(std::span<const uint64_t> steps, size_t first, size_t end) {
+Course ramp(std::span<const uint64_t> steps, size_t first) {
+  const size_t end = steps.size();
   Course course = spell(first, end, steps.size());
   course.when.shape = Shape::kDrift;
   if (first > 0) course.cost += std::log(1.0 * kRampStarts / steps.size());
@@ -80,9 +76,8 @@ class Contest {
       for (double& value : raised) value -= rest;
       for (const double level : likely_levels(raised)) try_level(raised, level);
     }
-    try_ramps(excess_.size());
-    if (spell_.misfit < INFINITY) try_ramps(spell_.course.when.members.back() + 1);
-    return std::ranges::min(std::array{always_, spell_, other_}, {}, &Trial::misfit);
+    try_ramps();
+    return always_.misfit <= best_.misfit ? always_ : best_;
   }
 
  private:
@@ -102,30 +97,30 @@ class Contest {
         const size_t first = pattern.members.front();
         const size_t end = pattern.members.back() + 1;
         for (const auto& [from, to] : {std::pair(first, end), {0, end}, {first, raised.size()}})
-          try_flat(spell(from, to, raised.size()), spell_);
+          try_flat(spell(from, to, raised.size()));
         continue;
       }
       const Shape shape = pattern.period > 0 ? Shape::kPeriodic : Shape::kScattered;
       const double cost = kCostOfNumber + cost_of(pattern, evidence);
       try_flat(
-          flat_course({shape, std::move(pattern.members), pattern.period}, raised.size(), cost),
-          other_);
+          flat_course({shape, std::move(pattern.members), pattern.period}, raised.size(), cost));
     }
   }
 
-  void try_flat(Course course, Trial& best) const {
+  void try_flat(Course course) {
     const std::vector<uint32_t> others = all_but(course.when.members, excess_.size());
     if (others.empty()) return;
     const double rest = middle(pick(excess_, others));
     course.when.level = middle(pick(excess_, course.when.members)) - rest;
-    judge(std::move(course), rest, best);
+    judge(std::move(course), rest);
   }
 
-  void try_ramps(size_t end) {
+  void try_ramps() {
+    const size_t end = excess_.size();
     for (size_t i = 0; i < kRampStarts; ++i) {
       const size_t first = end * i / kRampStarts;
       if (end - first < kPartsOfDrift) break;
-      Course course = ramp(steps_, first, end);
+      Course course = ramp(steps_, first);
       const double height = mean(course.heights);
       double products = 0;
       double squares = 0;
@@ -135,11 +130,11 @@ class Contest {
       }
       course.when.level = products / squares;
       const double rest = mean(smooth_) - course.when.level * height;
-      judge(std::move(course), rest, other_);
+      judge(std::move(course), rest);
     }
   }
 
-  void judge(Course course, double rest, Trial& best) const {
+  void judge(Course course, double rest) {
     if (course.when.level <= 0) return;
     std::vector<double> left = logs_;
     double expected = 0;
@@ -151,7 +146,7 @@ class Contest {
     const double misfit = noise_.misfit(left) + course.cost +
                           std::min(surprise(rest / noise_.level), kMostCostOfRest);
     course.when.level += std::min(rest + kQuickerAtRest * noise_.level, 0.0);
-    if (misfit < best.misfit) best = {std::move(course), rest, misfit};
+    if (misfit < best_.misfit) best_ = {std::move(course), rest, misfit};
   }
 
   std::span<const uint64_t> steps_;
@@ -161,19 +156,8 @@ class Contest {
   Noise noise_;
   std::set<std::vector<uint32_t>> tried_;
   Trial always_;
-  Trial spell_;
-  Trial other_;
+  Trial best_;
 };
-
-// Raised nearly always with holes all over, or in the beat of ticks.
-bool is_always(const Replay& replay, const When& when) {
-  const double share = 1.0 * when.members.size() / replay.planes();
-  if (when.shape == Shape::kPeriodic && replay.moment(when.members.back()).by_clock &&
-      share > kLeastShareOfBeat && when.period <= kLongestBeat)
-    return true;
-  return (when.shape == Shape::kScattered || when.shape == Shape::kPeriodic) &&
-         share >= kNearlyAlways;
-}
 
 }  // namespace
 
@@ -181,14 +165,17 @@ Course lasting_course(const Replay& replay) {
   return flat_course({Shape::kAlways, all_but({}, replay.planes())}, replay.planes(), 0);
 }
 
-Course rising_course(const Replay& replay) { return ramp(replay.steps(), 0, replay.planes()); }
+Course rising_course(const Replay& replay) { return ramp(replay.steps(), 0); }
 
 Course fit_course(const Replay& replay, std::span<const double> excess, const Noise& noise,
                   bool may_last) {
   Contest contest(replay, excess, noise);
   const Trial best = contest.best();
   const Course& course = best.course;
-  if (is_always(replay, course.when)) {
+  // Raised nearly always with holes all over, or in the beat of the program's steps against ticks.
+  if ((course.when.shape == Shape::kScattered || course.when.shape == Shape::kPeriodic) &&
+      course.when.members.size() >=
+          (replay.series.in_ticks() ? 0.5 : kNearlyAlways) * replay.planes()) {
     Course always = contest.always().course;
     always.when.level = mean(excess);
     return always;

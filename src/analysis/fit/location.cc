@@ -14,7 +14,6 @@ namespace {
 constexpr double kShowsBest = 0.6;
 
 struct Estimate {
-  size_t column = 0;
   double usual_ns = 0;
   double extra_ns = 0;
   double error_ns = 0;
@@ -49,26 +48,8 @@ Estimate estimate(const Residual& residual, const Noise& noise, const Term& term
     yardsticks.push_back(residual.yardstick(plane));
   }
   const double scale_ns = middle(yardsticks);
-  return {*residual.where, std::max(middle(usual) - residual.team.cushion_ns(residual.where), 0.0),
-          rise * scale_ns, deviation * scale_ns * std::sqrt(1.0 / members + 1.0 / others.size())};
-}
-
-// Ticks hold now one region and now another, so only their means tell.
-Estimate estimate_in_ticks(const Residual& residual, const Term& term) {
-  const std::vector<uint32_t> ranks = thinned<uint32_t>(term.who.ranks, kFewestRanks);
-  const std::vector<uint32_t> others = thinned<uint32_t>(term.who.others, kFewestRanks);
-  double own_ns = 0;
-  double usual_ns = 0;
-  double heights = 0;
-  const auto planes = thinned<uint32_t>(term.course.when.members, kFewValues / ranks.size());
-  for (const size_t plane : planes) {
-    own_ns += mean(residual.read(plane, ranks));
-    usual_ns += bulk(residual.read(plane, others));
-    heights += term.course.heights[plane];
-  }
-  return {*residual.where,
-          std::max(usual_ns / planes.size() - residual.team.cushion_ns(residual.where), 0.0),
-          (own_ns - usual_ns) / heights / mean(term.who.shares)};
+  return {std::max(middle(usual) - residual.team.cushion_ns(residual.where), 0.0), rise * scale_ns,
+          deviation * scale_ns * std::sqrt(1.0 / members + 1.0 / others.size())};
 }
 
 struct Layout {
@@ -101,11 +82,10 @@ std::vector<Layout> layouts_for(std::span<const Estimate> estimates) {
 
 void locate(const Team& team, const Model& model, const Noise& noise, Term& term) {
   const std::vector<size_t> columns = team.replay.phases.pace_columns();
-  const bool ticks = team.replay.moment(term.course.when.members.back()).by_clock;
   std::vector<Estimate> estimates(columns.size());
   query::parallel_for(columns.size(), [&](size_t i) {
     const Residual residual(team, model, columns[i]);
-    estimates[i] = ticks ? estimate_in_ticks(residual, term) : estimate(residual, noise, term);
+    estimates[i] = estimate(residual, noise, term);
   });
   double all_ns = 1;
   for (const Estimate& of : estimates) all_ns += std::max(of.extra_ns, 0.0);
@@ -125,8 +105,7 @@ void locate(const Team& team, const Model& model, const Noise& noise, Term& term
     term.usual_ns[columns[i]] = estimates[i].usual_ns;
     term.rises[columns[i]] =
         best.extra_ns[i] / (estimates[i].usual_ns + team.cushion_ns(columns[i]));
-    if (best.extra_ns[i] > (ticks ? 1 - kDoubt : kShowsBest) * sum(best.extra_ns))
-      term.where = columns[i];
+    if (best.extra_ns[i] > kShowsBest * sum(best.extra_ns)) term.where = columns[i];
   }
   term.cost += best.cost;
 }

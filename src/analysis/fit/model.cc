@@ -90,11 +90,12 @@ Residual::Residual(const Team& team, const Model& model, Where where)
 std::vector<float> Residual::factors(size_t plane, std::span<const uint32_t> ranks) const {
   std::vector<float> factors(ranks.size(), 1);
   for (const auto& [term, rise] : parts_) {
-    const auto now = static_cast<float>(rise * term->strengths[plane]);
+    const auto now = static_cast<float>(rise * term->course.heights[plane]);
     for (size_t i = 0; now > 0 && i < ranks.size(); ++i) factors[i] += now * term->shares[ranks[i]];
   }
   for (const auto& [first, second, rise] : overlaps_) {
-    const auto now = static_cast<float>(rise * first->strengths[plane] * second->strengths[plane]);
+    const auto now =
+        static_cast<float>(rise * first->course.heights[plane] * second->course.heights[plane]);
     for (size_t i = 0; now > 0 && i < ranks.size(); ++i)
       factors[i] += now * first->shares[ranks[i]] * second->shares[ranks[i]];
   }
@@ -135,14 +136,9 @@ std::vector<std::vector<double>> Residual::lines(std::span<const uint32_t> ranks
 }
 
 Noise Residual::noise(Outliers outliers, const Who& who, const Course& course) const {
-  return noise_of(team.peers.few, outliers, who, course);
-}
-
-Noise Residual::noise_of(std::span<const uint32_t> among, Outliers outliers, const Who& who,
-                         const Course& course) const {
   const size_t planes = team.replay.planes();
-  const std::vector<uint32_t> ranks =
-      thinned<uint32_t>(among, std::clamp(kFewValues / planes, 2 * kMostCauses, kFewestRanks));
+  const std::vector<uint32_t> ranks = thinned<uint32_t>(
+      team.peers.few, std::clamp(kFewValues / planes, 2 * kMostCauses, kFewestRanks));
   std::vector<double> rises;
   rises.reserve(ranks.size());
   for (const uint32_t rank : ranks) rises.push_back(who.share_of(rank) * course.when.level);

@@ -33,13 +33,12 @@ class Team {
   std::vector<double> cushions_ns_;
 };
 
-// A value is raised by the product of its rank's share, its plane's strength and its column's rise.
+// A value is raised by the product of its rank's share, its plane's height and its column's rise.
 struct Term {
   Where where;  // Where it shows best.
   Who who;
   Course course;
-  std::vector<float> shares = {};      // By rank.
-  std::vector<double> strengths = {};  // The course's heights, or measured ones.
+  std::vector<float> shares = {};  // By rank.
   std::vector<double> rises = {};
   std::vector<double> usual_ns = {};  // By column, in the planes that it touches.
   double excess_ns = 0;               // Of one of its ranks, over the whole run.
@@ -85,9 +84,6 @@ class Residual {
                                          std::span<const uint32_t> others) const;
   // That of a few of the group's ranks, once `who` has been lowered by `course` too.
   Noise noise(Outliers outliers, const Who& who = {}, const Course& course = {}) const;
-  // That of a few of these ranks.
-  Noise noise_of(std::span<const uint32_t> among, Outliers outliers, const Who& who = {},
-                 const Course& course = {}) const;
 
   // For each plane, how far these ranks lie over their peers, as a share of the usual time.
   std::vector<double> excess(const Who& who) const;

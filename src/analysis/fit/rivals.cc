@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
-#include <set>
 
 #include "analysis/fit/term_fit.h"
 #include "analysis/patterns/statistics.h"
@@ -31,40 +30,8 @@ bool are_rivals(const Term& a, const Term& b) {
                                     likeness(a.course.heights, b.course.heights) > kLikeCourses);
 }
 
-// Side by side they would give the same values.
-bool lie_on_each_other(const Term& a, const Term& b) {
-  return a.where == b.where && a.course.heights == b.course.heights && a.shares_ranks_with(b);
-}
-
-// Ranks that all of these terms treat alike. A few of each stand for it.
-struct Kind {
-  std::vector<uint32_t> ranks;
-  double weight = 0;
-};
-
-std::vector<Kind> kinds_of(const Team& team, std::span<const Term* const> terms) {
-  std::map<uint64_t, std::vector<uint32_t>> by_terms;
-  for (const uint32_t rank : team.peers.ranks) {
-    uint64_t key = 0;
-    for (const Term* term : terms) key = 2 * key + (term->shares[rank] > 0 ? 1 : 0);
-    by_terms[key].push_back(rank);
-  }
-  // Those of no term matter only where they are few enough for the terms to move their middle.
-  if (team.peers.ranks.size() > kFewestRanks) by_terms.erase(0);
-  std::vector<Kind> kinds;
-  for (const auto& [key, ranks] : by_terms) {
-    std::vector<uint32_t> few = thinned<uint32_t>(ranks, kFewestRanks / kMostCauses);
-    kinds.push_back({few, 1.0 * ranks.size() / few.size()});
-  }
-  return kinds;
-}
-
-// Those that the terms raise most. A tick shows one region of a long step, so there only the sum of
-// all tells.
+// Those that the terms raise most.
 std::vector<Where> columns_to_compare(const Team& team, std::span<const Term* const> terms) {
-  const auto in_several = [](const Term* term) { return !term->where; };
-  if (team.replay.series.moments.back().by_clock && std::ranges::any_of(terms, in_several))
-    return {std::nullopt};
   std::multimap<double, size_t, std::greater<>> by_extra;
   for (size_t column = 0; column < team.columns(); ++column) {
     double ns = 0;
@@ -86,17 +53,21 @@ Model likeliest(const Team& team, const Model& common, std::vector<Model> models
       terms.push_back(term.get());
       misfits[i] += term->cost + kCostOfNumber;
     }
-    if (models[i].terms.size() == common.terms.size() + 2 &&
-        lie_on_each_other(*terms.end()[-2], *terms.back()))
-      misfits[i] += kCostOfNumber;
   }
-  const std::vector<Kind> kinds = kinds_of(team, terms);
   const std::vector<Where> columns = columns_to_compare(team, terms);
+  // A few of the ranks that all these terms treat alike stand for the rest of them.
+  std::map<uint64_t, std::vector<uint32_t>> kinds;
+  for (const uint32_t rank : team.peers.ranks) {
+    uint64_t key = 0;
+    for (const Term* term : terms) key = 2 * key + (term->shares[rank] > 0 ? 1 : 0);
+    kinds[key].push_back(rank);
+  }
   std::vector<uint32_t> ranks;
   std::vector<double> weights;
-  for (const Kind& kind : kinds) {
-    ranks.insert(ranks.end(), kind.ranks.begin(), kind.ranks.end());
-    weights.resize(ranks.size(), kind.weight);
+  for (const auto& [key, all] : kinds) {
+    const std::vector<uint32_t> few = thinned<uint32_t>(all, kFewestRanks / kMostCauses);
+    ranks.insert(ranks.end(), few.begin(), few.end());
+    weights.resize(ranks.size(), 1.0 * all.size() / few.size());
   }
   const std::vector<uint32_t> others = thinned<uint32_t>(team.peers.few, kFewestRanks);
 
@@ -120,46 +91,23 @@ Model likeliest(const Team& team, const Model& common, std::vector<Model> models
   return std::move(models[std::ranges::min_element(misfits) - misfits.begin()]);
 }
 
-Model with(Model model, std::optional<Term> term) {
-  if (term) model.terms.push_back(std::make_shared<const Term>(std::move(*term)));
-  return model;
-}
-
-Model with(Model model, const TermPointer& term) {
-  model.terms.push_back(term);
-  return model;
-}
-
-// Adds whoever stands out at the times of `old`.
-Model with_times_of(const Team& team, const Model& model, const Term& old) {
-  return with(model, TermFit(team, model, old.where).fit(old.course));
-}
-
 // Fits the last two terms again, each with the other in place.
 Model polished(const Team& team, const Model& common, Model model) {
   for (size_t turn = 0; turn < 2 && model.terms.size() == common.terms.size() + 2; ++turn) {
     const TermPointer old = model.terms[common.terms.size()];
     model.terms.erase(model.terms.end() - 2);
-    model = with_times_of(team, model, *old);
+    if (std::optional<Term> term = TermFit(team, model, old->where).fit(old->course))
+      model.terms.push_back(std::make_shared<const Term>(std::move(*term)));
   }
   return model;
 }
 
 Model settle(const Team& team, const Model& common, const TermPointer& a, const TermPointer& b) {
-  const Model both = with(with(common, a), b);
-  Model other_way = both;
-  other_way.multiplies = !both.multiplies;
-  const auto after = [&](const Model& first, const Term& second) {
-    return polished(team, common, with_times_of(team, first, second));
-  };
-  std::vector<std::function<Model()>> ways = {
-      [&] { return Model(both); }, [&] { return polished(team, common, both); },
-      [&] { return after(with_times_of(team, common, *a), *b); },
-      [&] { return after(with_times_of(team, common, *b), *a); }};
-  if (a->shares_ranks_with(*b))
-    ways.emplace_back([&] { return polished(team, common, other_way); });
-  std::vector<Model> models(ways.size());
-  query::parallel_for(ways.size(), [&](size_t i) { models[i] = ways[i](); });
+  std::vector<Model> models(a->shares_ranks_with(*b) ? 3 : 2, common);
+  for (Model& model : models) model.terms.insert(model.terms.end(), {a, b});
+  if (models.size() == 3) models[2].multiplies = !common.multiplies;
+  query::parallel_for(models.size() - 1,
+                      [&](size_t i) { models[i + 1] = polished(team, common, models[i + 1]); });
   return likeliest(team, common, std::move(models));
 }
 
@@ -177,16 +125,6 @@ Model settle_rivals(const Team& team, Model model) {
     std::erase_if(common.terms, [&](const TermPointer& of) { return of == old || of == last; });
     model = settle(team, common, old, last);
     fresh += model.terms.size() - common.terms.size() - 1;
-  }
-  return model;
-}
-
-Model settle_all(const Team& team, Model model) {
-  for (size_t turns = model.terms.size(); turns > 0 && model.terms.size() > 1; --turns) {
-    const TermPointer first = model.terms[0];
-    model.terms.erase(model.terms.begin());
-    model = likeliest(team, model, {with(model, first), with_times_of(team, model, *first)});
-    if (model.terms.size() > 2) model = settle_rivals(team, std::move(model));
   }
   return model;
 }

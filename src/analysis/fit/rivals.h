@@ -10,7 +10,4 @@ namespace laggard::analysis {
 // Does so for the model's last term and each that could be mistaken for it.
 Model settle_rivals(const Team& team, Model model);
 
-// Does so for all such pairs, and then fits each term again with all the others in place.
-Model settle_all(const Team& team, Model model);
-
 }  // namespace laggard::analysis

@@ -1,16 +1,177 @@
 #include "analysis/fit/search.h"
 
 #include <algorithm>
+#include <map>
 
-#include "analysis/fit/next_term.h"
 #include "analysis/fit/rivals.h"
 #include "analysis/fit/term_fit.h"
+#include "analysis/patterns/statistics.h"
 #include "query/parallel.h"
 
 namespace laggard::analysis {
 namespace {
 
 constexpr size_t kMostRounds = 10;
+// A term that comes and goes is found before a lasting one of up to this many times its size. Its
+// fit is blind to the lasting one, but not the other way round.
+constexpr double kPreferPassing = 3;
+// With this significance, a term counts as half its size.
+constexpr double kHalfBelieved = 100;
+// So many regions are searched, or fewer where they hold more values than this.
+constexpr size_t kMostColumns = 10;
+constexpr size_t kSearchedValues = 8'000'000;
+
+// A region that a model leaves uneven, and the two ranks that lead most in it.
+struct Suspects {
+  Where where;
+  std::vector<uint32_t> ranks;
+  std::vector<double> leads_ns;  // For each plane, how far the slowest rank lay over its peers.
+  double lead_ns = 0;            // The same over the whole run.
+};
+
+Suspects suspects_in(const Residual& residual) {
+  const Team& team = residual.team;
+  Suspects suspects = {residual.where, {}, {}};
+  std::map<uint32_t, double> totals_ns;
+  for (size_t plane = 0; plane < team.replay.planes(); ++plane) {
+    const std::vector<float> values = residual.read(plane, team.peers.ranks);
+    const float most = largest(values);
+    const size_t place =
+        std::ranges::find_if(values, [&](float ns) { return ns >= most; }) - values.begin();
+    const double ns = suspects.leads_ns.emplace_back(most - residual.yardstick(plane));
+    totals_ns[team.peers.ranks[place % values.size()]] += ns * team.replay.weights()[plane];
+    suspects.lead_ns += ns * team.replay.weights()[plane];
+  }
+  while (suspects.ranks.size() < 2 && !totals_ns.empty()) {
+    const auto most =
+        std::ranges::max_element(totals_ns, {}, [](const auto& of) { return of.second; });
+    suspects.ranks.push_back(totals_ns.extract(most).key());
+  }
+  return suspects;
+}
+
+// The first is for all regions together. There are none if nothing is left that could matter.
+std::vector<Suspects> find_suspects(const Team& team, const Model& model) {
+  const Replay& replay = team.replay;
+  const double least_ns = kLeastSaving * replay.series.recorded_ns;
+  const std::vector<size_t> columns = replay.phases.pace_columns();
+  std::vector<Where> places = {std::nullopt};
+  for (const size_t column : columns) {
+    if (columns.size() > 1 && replay.series.regions[column].max_ns > least_ns)
+      places.emplace_back(column);
+  }
+  std::vector<Suspects> all(places.size());
+  query::parallel_for(places.size(),
+                      [&](size_t i) { all[i] = suspects_in(Residual(team, model, places[i])); });
+  std::stable_sort(all.begin() + 1, all.end(),
+                   [](const Suspects& a, const Suspects& b) { return a.lead_ns > b.lead_ns; });
+  const size_t most = std::clamp(kSearchedValues / (replay.planes() * team.peers.ranks.size()),
+                                 kMostCauses, kMostColumns);
+  all.resize(std::min(all.size(), 1 + most));
+  all.erase(std::find_if(all.begin() + 1, all.end(),
+                         [&](const Suspects& of) { return of.lead_ns < least_ns; }),
+            all.end());
+  if (all.size() == 1 && all[0].lead_ns < least_ns) return {};
+  return all;
+}
+
+struct Guess {
+  size_t place = 0;  // Among the suspects.
+  Course course;
+  std::optional<FirstGuess> sketch = {};
+};
+
+std::vector<Course> guess_courses(const TermFit& fit, const Suspects& suspects) {
+  const Team& team = fit.residual().team;
+  std::vector<Course> courses(suspects.ranks.size());
+  query::parallel_for(courses.size(), [&](size_t i) {
+    courses[i] = fit.course_of(one_rank(team.peers, suspects.ranks[i]), false);
+  });
+  std::vector<Course> distinct = {lasting_course(team.replay), rising_course(team.replay)};
+  for (Course& course : courses) {
+    const std::vector<uint32_t>& planes = course.when.members;
+    const std::vector<double> leads_ns = pick(suspects.leads_ns, planes);
+    const std::vector<double> weights = pick(team.replay.weights(), planes);
+    if (std::inner_product(leads_ns.begin(), leads_ns.end(), weights.begin(), 0.0) >=
+            kLeastSaving * team.replay.series.recorded_ns &&
+        std::ranges::count(distinct, course.heights, &Course::heights) == 0)
+      distinct.push_back(std::move(course));
+  }
+  return distinct;
+}
+
+// Ranks that lie far short of the slowest, and seldom are among them, hold nobody up.
+bool could_matter(const Residual& residual, const FirstGuess& sketch,
+                  std::span<const double> leads_ns) {
+  const Replay& replay = residual.team.replay;
+  const Course& course = sketch.course;
+  const std::vector<uint32_t> planes = thinned<uint32_t>(course.when.members, kFewPlanes);
+  double extra_ns = 0;
+  for (const size_t plane : planes)
+    extra_ns += course.when.level * course.heights[plane] * residual.yardstick(plane);
+  if (2 * extra_ns * std::ranges::max(sketch.who.shares) > sum(pick(leads_ns, planes))) return true;
+  const std::vector<uint32_t>& all = residual.team.peers.ranks;
+  std::vector<float> shares(replay.sample.ranks());
+  for (size_t i = 0; i < sketch.who.ranks.size(); ++i)
+    shares[sketch.who.ranks[i]] = sketch.who.shares[i];
+  shares = gather(shares, all);
+  double saved_ns = 0;
+  for (const size_t plane : planes) {
+    std::vector<float> values = residual.read(plane, all);
+    saved_ns += largest(values);
+    const auto rise = static_cast<float>(course.when.level * course.heights[plane]);
+    for (size_t i = 0; i < all.size(); ++i) values[i] /= 1 + rise * shares[i];
+    saved_ns -= largest(values);
+  }
+  return saved_ns / extra_ns * sketch.excess_ns > kLeastSaving / 2 * replay.series.recorded_ns;
+}
+
+// Guesses times from the ranks that lead, sketches a term for each guess, and completes the largest
+// that can be believed. It passes over one that has been `tried` and keeps losing to its rivals.
+std::optional<Term> next_term(const Team& team, const Model& model,
+                              std::span<const std::shared_ptr<const Term>> tried) {
+  const std::vector<Suspects> suspects = find_suspects(team, model);
+  std::vector<std::optional<TermFit>> fits(suspects.size());
+  std::vector<Guess> guesses;
+  query::parallel_in_order(
+      suspects.size(),
+      [&](size_t i) {
+        return guess_courses(fits[i].emplace(team, model, suspects[i].where), suspects[i]);
+      },
+      [&](size_t i, std::vector<Course> courses) {
+        for (Course& course : courses) guesses.push_back({i, std::move(course)});
+      });
+  query::parallel_for(guesses.size(), [&](size_t i) {
+    guesses[i].sketch = fits[guesses[i].place]->sketch(guesses[i].course);
+  });
+  const bool ticks = team.replay.series.moments.back().by_clock;
+  std::multimap<double, size_t, std::greater<>> by_size;
+  for (size_t i = 0; i < guesses.size(); ++i) {
+    const std::optional<FirstGuess>& sketch = guesses[i].sketch;
+    if (sketch)
+      by_size.emplace(sketch->excess_ns * (sketch->course.lasts() || ticks ? 1 : kPreferPassing),
+                      i);
+  }
+  // Each in turn is tested, and goes back in line with its size lowered by the doubt that remains.
+  while (!by_size.empty()) {
+    const auto [size, i] = *by_size.begin();
+    by_size.erase(by_size.begin());
+    const TermFit& fit = *fits[guesses[i].place];
+    FirstGuess& sketch = *guesses[i].sketch;
+    if (const std::optional<double> tested = sketch.significance; !tested) {
+      if (could_matter(fit.residual(), sketch, suspects[guesses[i].place].leads_ns) &&
+          fit.stands_out(sketch))
+        by_size.emplace(size * *sketch.significance / (*sketch.significance + kHalfBelieved), i);
+    } else if (auto term = fit.complete(std::move(sketch))) {
+      const auto same = [&](const auto& of) {
+        return of->where == term->where && of->who.ranks == term->who.ranks &&
+               of->course.heights == term->course.heights;
+      };
+      if (std::ranges::count_if(tried, same) < ptrdiff_t{kMostRepeats}) return term;
+    }
+  }
+  return std::nullopt;
+}
 
 // The search saw past outliers. In the end each term must stand out with those counted as noise.
 void drop_doubtful(const Team& team, Model& model) {
@@ -37,20 +198,12 @@ Model fit_model(const Team& team) {
   Model model;
   std::vector<std::shared_ptr<const Term>> tried;
   // More terms are slices of a load that has no sets, and each costs more than the last.
-  const auto has_room = [&] {
-    return team.peers.ranks.size() > 1 && model.terms.size() <= kMostCauses;
-  };
-  // Settling may let go of ranks that have a cause of their own, so the search then goes on.
-  for (size_t pass = 0; pass < kMostRepeats; ++pass) {
-    const size_t before = tried.size();
-    while (has_room() && tried.size() < kMostRounds) {
-      std::optional<Term> term = next_term(team, model, tried);
-      if (!term) break;
-      model.terms.push_back(tried.emplace_back(std::make_shared<const Term>(std::move(*term))));
-      model = settle_rivals(team, std::move(model));
-    }
-    if (tried.size() == before || model.terms.size() < 2 || !has_room()) break;
-    model = settle_all(team, std::move(model));
+  while (team.peers.ranks.size() > 1 && model.terms.size() <= kMostCauses &&
+         tried.size() < kMostRounds) {
+    std::optional<Term> term = next_term(team, model, tried);
+    if (!term) break;
+    model.terms.push_back(tried.emplace_back(std::make_shared<const Term>(std::move(*term))));
+    model = settle_rivals(team, std::move(model));
   }
   drop_doubtful(team, model);
   return model;

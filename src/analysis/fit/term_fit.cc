@@ -11,8 +11,6 @@
 namespace laggard::analysis {
 namespace {
 
-using Shape = When::Shape;
-
 // As a share of the run. It is under kLeastSaving, since terms of one cause add up.
 constexpr double kLeastTerm = 0.015;
 
@@ -44,11 +42,7 @@ TermFit::TermFit(const Team& team, const Model& model, Where where)
       usual_ns_(residual_.usual_ns()) {}
 
 Course TermFit::course_of(const Who& who, bool may_last) const {
-  // Among a few ranks, their own rise would pass for noise.
-  const bool apart = who.ranks.size() >= kRestQuantile * residual_.team.peers.ranks.size() &&
-                     who.others.size() > 2;
-  const Noise noise = (apart ? residual_.noise_of(who.others, Outliers::kIgnored) : noise_)
-                          .times(std::sqrt(1.0 / who.ranks.size() + 1.0 / who.others.size()));
+  const Noise noise = noise_.times(std::sqrt(1.0 / who.ranks.size() + 1.0 / who.others.size()));
   return fit_course(residual_.team.replay, residual_.excess(who), noise, may_last);
 }
 
@@ -58,7 +52,7 @@ std::optional<FirstGuess> TermFit::sketch(const Course& guess) const {
       take_profile(residual_, noise_, guess, team.peers.ranks, kFewestPlanes * kFewValues);
   allow_for_others(profile, guess.when.level);
   std::optional<Who> who = find_who(team.replay.trace, team.peers, profile.rises,
-                                    kLeastExcess * team.step_ns() / usual_ns_, !guess.lasts());
+                                    kLeastExcess * team.step_ns() / usual_ns_);
   return who ? sketch(std::move(*who), guess.lasts()) : std::nullopt;
 }
 
@@ -86,46 +80,26 @@ std::optional<Term> TermFit::fit(const Course& guess) const {
   return found && stands_out(*found) ? complete(std::move(*found)) : std::nullopt;
 }
 
-// A guess without a level made no allowance for the other terms, and may have had the wrong steps.
 std::optional<Term> TermFit::complete(FirstGuess found) const {
-  std::optional<FirstGuess> again = sketch(found.course);
-  const bool better =
-      again && stands_out(*again) && again->significance >= found.significance.value_or(0) / 2;
-  std::optional<Term> term = locate_term(std::move(better ? *again : found));
-  if (!term || term->where == residual_.where ||
-      residual_.team.replay.phases.pace_columns().size() == 1)
-    return term;
-  // Where it shows best, other causes blur it least.
-  const TermFit there(residual_.team, residual_.model, term->where);
-  again = there.sketch(there.course_of(term->who, term->course.lasts()));
-  std::optional<Term> moved =
-      again && there.stands_out(*again) ? there.locate_term(std::move(*again)) : std::nullopt;
-  return moved ? moved : term;
-}
-
-std::optional<Term> TermFit::locate_term(FirstGuess sketch) const {
   const Team& team = residual_.team;
-  Term term = {residual_.where, std::move(sketch.who), std::move(sketch.course)};
+  // A guess without a level made no allowance for the other terms, and may have had the wrong
+  // steps.
+  std::optional<FirstGuess> again = sketch(found.course);
+  if (again && stands_out(*again) && again->significance >= found.significance.value_or(0) / 2)
+    found = std::move(*again);
+  Term term = {residual_.where, std::move(found.who), std::move(found.course)};
   const When& when = term.course.when;
   term.cost = term.who.cost + term.course.cost;
   locate(team, residual_.model, noise_, term);
   term.course.when.level = term.rise(team, term.where);
   if (term.course.when.level <= 0) return std::nullopt;
-  term.sure = term.is_sure_at(sketch.significance.value_or(0));
+  term.sure = term.is_sure_at(found.significance.value_or(0));
   term.shares.resize(team.replay.sample.ranks());
   for (size_t i = 0; i < term.who.ranks.size(); ++i)
     term.shares[term.who.ranks[i]] = term.who.shares[i];
-  term.strengths = term.course.heights;
-  // Stalls differ in length. And in a tick, how much a rank works depends on how long it waits.
-  if (when.shape == Shape::kScattered || team.replay.moment(when.members.back()).by_clock) {
-    const std::vector<double> excess = Residual(team, residual_.model, term.where).excess(term.who);
-    for (const size_t plane : when.members)
-      term.strengths[plane] = std::max(excess[plane] / when.level, 0.0);
-    term.cost += when.members.size();
-  }
   for (size_t column = 0; column < team.columns(); ++column)
     term.excess_ns += term.extra_ns(team, column);
-  term.excess_ns *= over_their_steps(team.replay, term.who, when, term.strengths);
+  term.excess_ns *= over_their_steps(team.replay, term.who, when, term.course.heights);
   if (term.excess_ns * std::ranges::max(term.who.shares) <
       kLeastTerm * team.replay.series.recorded_ns)
     return std::nullopt;
@@ -141,8 +115,7 @@ double TermFit::significance(const Who& who, const Course& course, Outliers outl
   const double error = mean(course.heights) > 1 - kRestQuantile
                            ? std::min(contrast.error, noise.level)
                            : contrast.error;
-  const double deviations = std::clamp(held, 0.0, course.when.level) /
-                            std::max(error, course.lasts() ? 0 : who.deviation);
+  const double deviations = std::clamp(held, 0.0, course.when.level) / error;
   double evidence = 0;
   for (const float share : who.shares) evidence += surprise(share * deviations);
   // Their peers' middle is no surer than their own.

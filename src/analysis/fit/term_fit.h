@@ -36,7 +36,6 @@ class TermFit {
 
  private:
   std::optional<FirstGuess> sketch(Who who, bool may_last) const;
-  std::optional<Term> locate_term(FirstGuess sketch) const;
 
   Residual residual_;
   Noise noise_;

@@ -85,18 +85,6 @@ struct Split {
   double spread = 0;
   double level = 0;
   double cost = 0;
-  bool symmetric = false;
-
-  // Where noise is as likely to lower a rank as to raise it, the low ones show how far it reaches.
-  double deviation() const {
-    double squares = 0;
-    double count = 1;
-    for (size_t i = 0; symmetric && i < excess.size(); ++i) {
-      squares += excess[i] < 0 ? std::pow(std::min(-excess[i], level), 2) : 0;
-      count += excess[i] < 0 ? 1 : 0;
-    }
-    return std::sqrt(squares / count);
-  }
 };
 
 // Fits the set and its level by turns.
@@ -104,8 +92,7 @@ std::optional<Split> split_at(const query::Trace& trace, const Peers& peers, Spl
                               double least) {
   for (size_t round = 0; round <= kMostRepeats; ++round) {
     if (split.level < kBelowHighest * least) return std::nullopt;
-    const double noise = std::max(split.spread, split.deviation());
-    const std::vector<double> evidence = evidence_for(split.excess, split.level, noise);
+    const std::vector<double> evidence = evidence_for(split.excess, split.level, split.spread);
     RankStructure set = simplest_set(trace, peers.ranks, evidence);
     const size_t count = peers.ranks.size();
     if (set.members.empty() || set.members.size() + fewest_others(count) > count)
@@ -150,7 +137,6 @@ Who to_who(const Peers& peers, Split split) {
   for (const uint32_t i : thinned<uint32_t>(all_but(set.members, peers.ranks.size()), kFewRanks))
     who.others.push_back(peers.ranks[i]);
   const std::vector<double> levels = part_levels(split);
-  who.deviation = split.deviation();
   who.cost = kCostOfNumber + split.cost;
   const double level = middle(levels);
   const bool varies = std::ranges::max(levels) - std::ranges::min(levels) >
@@ -174,10 +160,9 @@ float Who::share_of(uint32_t rank) const {
 }
 
 std::optional<Who> find_who(const query::Trace& trace, const Peers& peers,
-                            std::span<const double> profile, double least, bool symmetric) {
+                            std::span<const double> profile, double least) {
   const Background background = first_background(profile, kSameLevel * least);
   Split start = {{}, {profile.begin(), profile.end()}, background.spread};
-  start.symmetric = symmetric;
   for (double& value : start.excess) value -= background.centre;
   const double highest = std::ranges::max(start.excess);
   least = std::max(least, kLeastShareOfHighest * highest);

@@ -15,17 +15,15 @@ struct Who {
   std::vector<float> shares;     // Each one's excess over theirs in general: one, unless graded.
   std::vector<uint32_t> others;  // A few of their peers that do not stand out.
   bool graded = false;
-  double deviation = 0;  // Of a rank's figure by chance, as far as their peers show it.
-  double cost = 0;       // Of naming them, in natural logarithms.
+  double cost = 0;  // Of naming them, in natural logarithms.
 
   // Zero for any other rank.
   float share_of(uint32_t rank) const;
 };
 
-// `profile` has a figure for each of the peers. The set lies over the rest by `least` or more. It
-// is `symmetric` if noise is as likely to lower a figure as to raise it.
+// `profile` has a figure for each of the peers. The set lies over the rest by `least` or more.
 std::optional<Who> find_who(const query::Trace& trace, const Peers& peers,
-                            std::span<const double> profile, double least, bool symmetric);
+                            std::span<const double> profile, double least);
 
 Who one_rank(const Peers& peers, uint32_t rank);
 

@@ -9,16 +9,12 @@
 namespace laggard::analysis {
 
 std::vector<double> likely_levels(std::span<const double> values) {
-  std::vector<double> levels = {median(values)};
-  for (const std::vector<double>& of :
-       {std::vector(values.begin(), values.end()), despiked(values, 1)}) {
-    const double split = best_split(of);
-    std::vector<double> high;
-    std::ranges::copy_if(of, std::back_inserter(high), [&](double value) { return value > split; });
-    const double level = median(high);
-    const auto near = [&](double other) { return std::abs(level - other) < kSameLevel * level; };
-    if (std::ranges::none_of(levels, near)) levels.push_back(level);
-  }
+  const double split = best_split({values.begin(), values.end()});
+  std::vector<double> high;
+  std::ranges::copy_if(values, std::back_inserter(high),
+                       [&](double value) { return value > split; });
+  std::vector<double> levels = {median(values), median(high)};
+  if (levels[1] - levels[0] < kSameLevel * levels[1]) levels.pop_back();
   std::erase_if(levels, [](double level) { return level <= 0; });
   return levels;
 }

@@ -34,8 +34,7 @@ inline constexpr double kRestQuantile = 0.1;
 // A drift is measured in the last of so many parts of its steps.
 inline constexpr size_t kPartsOfDrift = 8;
 
-// The usual value, that of the higher ones, and the same without the spikes: those that differ, and
-// are above zero.
+// The usual value, and that of the higher ones: those that differ, and are above zero.
 std::vector<double> likely_levels(std::span<const double> values);
 
 // The simplest pattern of the values that lie at `level` and not at zero. `steps` has each one's

@@ -199,7 +199,7 @@ class Writer {
   std::string motion(const std::string& place) const {
     const std::vector<Claim>& path = finding_.path;
     std::string text = fmt::format(
-        "extra work{} {}", place,
+        "{}extra work{} {}", finding_.beneath ? "apart from what lasts, " : "", place,
         finding_.kind == Kind::kFront ? "travels through the ranks" : "moves from rank to rank");
     if (finding_.regrid_column)
       text += fmt::format(" {}, about every {}", when_regridding(), period());
