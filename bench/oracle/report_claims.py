@@ -9,6 +9,8 @@ from table_claims import check_tables
 from truth import Marks, Truth, numbers_in
 from words import number, pattern
 
+LITTLE = 0.1  # Of the time of the ranks that are named.
+
 
 @says(r"^No process or host stands out")
 def nobody(read: Reading) -> None:
@@ -22,18 +24,19 @@ def longer(read: Reading, told: str) -> None:
     read.near("longer than the others", told, own.mean() / peers.mean() - 1, ESTIMATE, 0.01)
 
 
-@says(r"took {D}(?: a step)? against (?:{D}|(?:next to )?none) for the (?:others|mean of)")
-def against(read: Reading, told: str, others: str) -> None:
+@says(r"took {D}(?: a step)? against (?:{D}|none|(little)) for the (?:others|mean of)")
+def against(read: Reading, told: str, others: str, little: str) -> None:
     own, peers = read.compared()
     read.near("their time", told, own.mean(), ESTIMATE)
-    read.near("the others' time", others or 0.0, peers.mean(), ESTIMATE, 0.025 * own.mean())
+    read.near("the others' time", others or 0.0, peers.mean(), ESTIMATE, (LITTLE if little else 0.025) * own.mean())
 
 
-@says(r"spent {P} of the time, against (?:{P}|(?:next to )?none) for the (?:others|mean of)")
-def share_against(read: Reading, told: str, others: str) -> None:
+@says(r"spent {P} of the time, against (?:{P}|none|(little)) for the (?:others|mean of)")
+def share_against(read: Reading, told: str, others: str, little: str) -> None:
     own, peers = read.compared()
     read.near("their time", told, own.mean() / read.truth.tracing.tick, ESTIMATE)
-    read.near("the others' time", others or 0.0, peers.mean() / read.truth.tracing.tick, ESTIMATE, 0.02)
+    read.near("the others' time", others or 0.0, peers.mean() / read.truth.tracing.tick, ESTIMATE,
+              LITTLE * number(told) if little else 0.02)
 
 
 @says(r"the others that are not slow", clause=True)
@@ -102,8 +105,10 @@ def slow_transfer(read: Reading) -> None:
 
 def excess_by_region(read: Reading) -> Array:
     """Of the finding's ranks over the others, or with none of the slowest over the mean."""
-    ranks = read.finding["ranks"]
-    values = read.rest() if "apart from the other" in read.finding["text"] else read.values[read.steps()]
+    finding, ranks = read.finding, read.finding["ranks"]
+    now_and_then = finding["claim"] and finding["touched_steps"] < finding["steps"]
+    steps = numbers_in(finding["claim"]["steps"]) if now_and_then else read.steps()
+    values = read.rest() if "apart from the other" in finding["text"] else read.values[steps]
     excess = values[:, ranks].mean(1) - values[:, read.others()].mean(1) if ranks else values.max(1) - values.mean(1)
     return np.asarray(excess.sum(0))
 

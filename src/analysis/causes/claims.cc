@@ -272,6 +272,10 @@ bool has_its_habit(const Replay& replay, Cause& cause, const Readings& readings)
              (!finding.beneath || finding.lost_ns >= kLargeLoss * replay.series.wall_ns) &&
              (!replay.series.in_ticks() ||
               2 * replay.planes_with(finding.column).size() > replay.planes());
+    case Kind::kSlowdown:
+      // A region that fills most of the run, and hardly runs otherwise, is the program itself.
+      return 2 * finding.touched_steps < replay.series.saved_steps ||
+             finding.claim->peers_ns > kLeastSaving * finding.claim->ns;
     case Kind::kSlowCommunication:
       return -excess_ns(mean_of(read(replay, *finding.claim, replay.phases.slack, readings))) >
              kNearlyAlways * finding.excess_ns;

@@ -31,14 +31,15 @@ std::vector<double> common_ns(const Replay& replay, bool in_waits) {
   });
 }
 
-// The planes that take twice as long as those around them.
-std::vector<uint32_t> long_planes(const Replay& replay) {
-  const std::vector<double> steps = replay.by_plane([&](size_t of) { return step_ns(replay, of); });
-  if (steps.size() <= 2 * kStallSteps + 1 || jitter(steps) > kRegular * median(steps)) return {};
-  const std::vector<double> usual = despiked(steps, kStallSteps);
+// The planes in which that alone would make a usual step twice as long.
+std::vector<uint32_t> long_planes(const Replay& replay, std::span<const double> common) {
+  const double usual_ns = median(replay.by_plane([&](size_t of) { return step_ns(replay, of); }));
+  if (common.size() <= 2 * kStallSteps + 1 || jitter(common) > kRegular * usual_ns) return {};
+  const std::vector<double> around = despiked(common, kStallSteps);
   std::vector<uint32_t> planes = replay.all_planes();
-  std::erase_if(
-      planes, [&](uint32_t of) { return steps[of] < 2 * usual[of] || replay.weights()[of] == 0; });
+  std::erase_if(planes, [&](uint32_t of) {
+    return common[of] - around[of] < usual_ns || replay.weights()[of] == 0;
+  });
   return planes;
 }
 
@@ -143,21 +144,19 @@ std::optional<When> slow_time(const Replay& replay, std::vector<double> common,
 }  // namespace
 
 void take_long_steps(Replay& replay, std::vector<Cause>& causes) {
-  std::vector<uint32_t> planes = long_planes(replay);
-  if (sum(pick(replay.weights(), planes)) > kMostLongSteps) return;
-  const std::vector<uint32_t> usual = all_but(planes, replay.planes());
-  for (const uint32_t plane : planes) {
-    const auto touches = [&](const Cause& of) {
-      return of.finding.steps.overlaps(replay.moment(plane).steps);
-    };
-    for (const bool in_waits : {false, true}) {
-      if (std::ranges::any_of(causes, touches)) break;
-      std::optional<Cause> cause =
-          slowdown(replay, {Shape::kSpell, {plane}}, in_waits, common_ns(replay, in_waits));
-      if (!cause) continue;
-      const uint32_t other = *std::min(std::ranges::lower_bound(usual, plane), usual.end() - 1);
-      cause->finding.lost_ns = step_ns(replay, plane) - step_ns(replay, other);
-      replay.set_aside(plane, other);
+  for (const bool in_waits : {false, true}) {
+    const std::vector<double> common = common_ns(replay, in_waits);
+    const std::vector<uint32_t> planes = long_planes(replay, common);
+    if (sum(pick(replay.weights(), planes)) > kMostLongSteps) continue;
+    const std::vector<uint32_t> usual = all_but(planes, replay.planes());
+    for (const uint32_t plane : planes) {
+      const auto touches = [&](const Cause& of) {
+        return of.finding.steps.overlaps(replay.moment(plane).steps);
+      };
+      std::optional<Cause> cause = slowdown(replay, {Shape::kSpell, {plane}}, in_waits, common);
+      if (!cause || std::ranges::any_of(causes, touches)) continue;
+      cause->finding.lost_ns = step_ns(replay, plane) - cause->finding.work_ns;
+      replay.set_aside(plane, usual[usual.size() / 2]);
       causes.push_back(std::move(*cause));
     }
   }
@@ -171,11 +170,7 @@ void take_slowdowns(Replay& replay, std::vector<Cause>& causes) {
   for (const bool in_waits : {false, true}) {
     if (!in_waits && series.in_ticks()) continue;
     const std::vector<double> common = common_ns(replay, in_waits);
-    std::vector<uint32_t> planes = long_planes(replay);
-    const double usual_ns = median(common);
-    std::erase_if(planes, [&](uint32_t of) {
-      return common[of] - usual_ns < kLargeLoss * step_ns(replay, of);
-    });
+    const std::vector<uint32_t> planes = long_planes(replay, common);
     for (const std::optional<When>& when :
          {slow_time(replay, common, causes),
           planes.empty() ? std::nullopt : std::optional(replay.pattern_of(planes))}) {

@@ -186,8 +186,9 @@ class Writer {
     if (claim.ns <= 2 * claim.peers_ns)
       return fmt::format("took {} longer than {}", percent_text(claim.excess_ns() / claim.peers_ns),
                          others);
-    const bool none = claim.peers_ns < kLeastSaving * claim.ns;
-    const std::string little = claim.peers_ns < 1 ? "none" : "next to none";
+    // Values are decoded to a share of the largest.
+    const bool none = claim.peers_ns < kLargeLoss / 2 * claim.ns;
+    const std::string little = claim.peers_ns < 1 ? "none" : "little";
     if (by_clock_)
       return fmt::format("spent {} of the time, against {} for {},",
                          percent_text(std::min(claim.ns / claim.step_ns, 1.0)),
