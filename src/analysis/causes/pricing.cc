@@ -18,6 +18,8 @@ using enum Replay::Depth;
 // each would save alone breaks the tie.
 constexpr double kTieBreak = 0.01;
 
+bool is_of_load(const Finding& finding) { return finding.kind >= Kind::kGrowsToRegrid; }
+
 // The time of the steps that a cause touched, or of all if ranks can run ahead.
 double time_ns(const Replay& replay, const Cause& cause) {
   if (!replay.has_barriers()) return replay.play_ns();
@@ -68,7 +70,7 @@ bool is_worth_telling(const Replay& replay, const Cause& cause, double alone_ns,
 // The most particular causes take their part first, so that no time is taken twice.
 auto generality(const Cause& cause) {
   const Finding& of = cause.finding;
-  const bool of_load = of.kind >= Kind::kGrowsToRegrid;
+  const bool of_load = is_of_load(of);
   return std::tuple(of.kind >= Kind::kLingering, of_load && of.kind != Kind::kLastingDifferences,
                     of_load, of.kind == Kind::kSlowdown, of.ranks.empty(), of.touched_steps);
 }
@@ -86,7 +88,7 @@ void note_saving(Replay& replay, double saved_ns, double alone_ns, Cause& cause)
     saved_ns = std::min(saved_ns, finding.work_ns * finding.touched_steps);
   finding.lost_ns = saved_ns;
   finding.less_ns = may_be_rhythm(replay, finding) ? saved_ns : std::min(played.less_ns, saved_ns);
-  const bool keeps_the_work = cause.must_be_shared || finding.kind >= Kind::kGrowsToRegrid;
+  const bool keeps_the_work = cause.must_be_shared || is_of_load(finding);
   const double most_ns = keeps_the_work ? replay.waited_ns() : before[0] + cause.unplayed_ns;
   finding.more_ns = std::min(played.more_ns, std::max(most_ns - saved_ns, 0.0));
   if (finding.shared_ns)
@@ -130,7 +132,10 @@ double price(Replay& replay, std::vector<Cause>& causes) {
   for (size_t next = 0; next < fixed.size(); ++next) {
     std::vector<double> savings(fixed.size());
     size_t best = next;
-    const auto worth = [&](size_t i) { return savings[i] + kTieBreak * alone[i]; };
+    // Named ranks are the surer finding and the easier fix, so load in general counts half.
+    const auto worth = [&](size_t i) {
+      return (savings[i] + kTieBreak * alone[i]) / (is_of_load(fixed[i].finding) ? 2 : 1);
+    };
     for (size_t i = next; i < fixed.size(); ++i) {
       savings[i] = fixed.size() == 1 ? alone[i] : net_saving_ns(replay, fixed[i], false);
       if (worth(i) > worth(best)) best = i;
@@ -140,12 +145,15 @@ double price(Replay& replay, std::vector<Cause>& causes) {
     std::swap(alone[next], alone[best]);
   }
   const double even_ns = Levels::even_ns(replay);
-  if (!tells_rest) return std::max(replay.play_ns() - even_ns, 0.0);
+  const double left_ns = std::max(replay.play_ns() - even_ns, 0.0);
+  if (!tells_rest) return left_ns;
   Finding& finding = causes.back().finding;
   const Saving rest = replay.saving_of_all(even_ns);
   std::tie(finding.lost_ns, finding.less_ns, finding.more_ns) =
       std::tuple(rest.ns, rest.less_ns, rest.more_ns);
-  return 0;
+  if (2 * rest.ns >= kLargeLoss * replay.series.recorded_ns) return 0;
+  causes.pop_back();  // The other fixes have taken most of it.
+  return left_ns;
 }
 
 }  // namespace laggard::analysis

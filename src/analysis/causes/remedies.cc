@@ -119,8 +119,10 @@ Remedies price_remedies(const Replay& replay, const Regrids& regrids,
   remedies.unsavable_ns = std::max(
       remedies.uneven_ns - savable_ns - replay.saving(replay.play(), {even_ns, even_ns}).less_ns,
       0.0);
+  // Noise that lingers gives rebalancing a little, of a loss that it mostly cannot touch.
+  const double fixed_ns = remedies.weights.ns;
   if (rebalances ? 2 * most_ns < least_ns
-                 : kGoodEnough * most_ns < std::max(remedies.weights.ns, least_ns))
+                 : most_ns - fixed_ns < std::max(least_ns, (remedies.uneven_ns - fixed_ns) / 4))
     return remedies;
   for (const Interval& interval : remedies.intervals) {
     if (interval.saved_ns >= (remedies.rebalances.cost_ns ? 1 : kGoodEnough) * most_ns)
