@@ -36,9 +36,9 @@ The longest time from a block's last row until it is saved, through the failover
 |---|---|---|
 | The check's probe, with the seed that failed and two fresh ones: 17 hosts lost, paused or cut off, 1,077 blocks, to a reader | Up to 15.5 s | 2.3, 3.0 and 2.7 s |
 | `job_loses_a_host_in_silence` and `job_loses_two_hosts_in_silence`, to a reader | | 2.2 and 3.4 s |
-| Simulated, 80 seeds each of one, two and three spare hosts lost in turn | | 3.5, 3.8 and 3.9 s |
-| 40 machines of one core, 5,120 ranks. The root, a store and four agents are killed as a block closes | | 0.9 s |
-| The same. The root, a leaf and a store are stopped, and replaced | | 2.9 s |
+| Simulated, 600 seeds of one to five spare hosts lost in turn, half of them in runs that rest | | 4.3 s |
+| 40 machines of one core, 5,120 ranks. The root, a store and four agents are killed as a block closes | | 0.9 s, twice |
+| The same. Two aggregators, once with the root among them, and a store are stopped, and replaced | | 2.9 and 2.8 s |
 | Simulated, 1,000 hosts. The root, a store and a tenth of the leaves stop | | 3.3 s |
 | The same, if a first packet to a peer is up to 1 s late, or up to 3 s | | 5.6 s; 16.7 s |
 
