@@ -48,8 +48,8 @@ void join_scraps(Cause& field, std::vector<Cause>& causes);
 // Whatever stands briefly above its own rank's load, on whichever ranks.
 void take_stalls(Replay& replay, std::vector<Cause>& causes);
 
-// Spells, drifts and recurring steps in which all ranks were slower.
-void take_slowdowns(Replay& replay, std::vector<Cause>& causes);
+// A spell or a drift, or else `recurring` steps, in which all ranks were slower.
+void take_slowdowns(Replay& replay, bool recurring, std::vector<Cause>& causes);
 
 // Those that would save too little are put back and dropped, and the rest stay taken away.
 void drop_slight_causes(Replay& replay, std::vector<Cause>& causes);

@@ -54,6 +54,74 @@ TEST(Claims, OneLongStepIsLeftOutOfALastingRatio) {
   EXPECT_THAT(answer.finding(1).claim.value().steps, ElementsAre(StepRange{1, kSteps - 1}));
 }
 
+TEST(Claims, RanksAreComparedWithThoseThatAreNotSlow) {
+  const auto solve = [](size_t, uint32_t rank) { return rank == 0 ? 400 : rank == 5 ? 200 : 100; };
+  const Answer answer(Program(8).add({"solve"}, solve).barrier().trace());
+  ASSERT_THAT(answer.finding(1).ranks, ElementsAre(5)) << answer.page();
+  EXPECT_THAT(answer.finding(1).claim.value().peers, ElementsAre(1, 2, 3, 4, 6, 7));
+  EXPECT_THAT(answer.text(1), HasSubstr("the others that are not slow"));
+}
+
+TEST(Claims, WorkInBurstsSaysHowLongEachIs) {
+  const auto solve = [](size_t step, uint32_t rank) {
+    return rank == 3 && step % 20 >= 5 && step % 20 < 11 ? 200 : 100;
+  };
+  const Answer answer(Program(16, 200).add({"solve"}, solve).barrier().trace());
+  EXPECT_THAT(answer.text(), HasSubstr("for 6 steps in every 20 steps from step 5"));
+}
+
+TEST(Claims, ASlowdownHasItsMeanAndTakesItsOwnNoiseWithIt) {
+  const auto load = [](size_t step, uint32_t rank) {
+    return step < 150 ? 4 : 30 + 100 * std::pow(draw(step, rank), 3);
+  };
+  const Answer answer(
+      Program(16, 400).add({"load"}, load).add({"train"}, all(150)).barrier().trace());
+  ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kSlowdown)) << answer.page();
+  EXPECT_EQ(answer.finding().steps, (StepRange{150, 250}));
+  EXPECT_NEAR(answer.finding().claim.value().ns, 55 * kMs, 3 * kMs);
+  EXPECT_NEAR(answer.finding().claim.value().peers_ns, 4 * kMs, 0.2 * kMs);
+}
+
+TEST(Claims, TheTailOfRandomWorkIsNoStallAndNoTurn) {
+  const auto pack = [](size_t step, uint32_t rank) {
+    return step % 3 == 0 ? 20 - 40 * std::log(draw(step, rank)) : 0;
+  };
+  const Answer answer(Program(64, 300).add({"pack"}, pack).add({"rest"}, all(5)).barrier().trace());
+  for (const Finding& finding : answer.report.findings) {
+    EXPECT_THAT(finding.kind, ::testing::AnyOf(Kind::kSlowdown, Kind::kNoise, Kind::kLingering))
+        << answer.page();
+  }
+  EXPECT_THAT(answer.page(), HasSubstr("uneven among the processes, most of all in pack"));
+}
+
+TEST(Claims, ABriefLossAtTheStartOfARealRunIsNoFinding) {
+  const auto kinds = [](double scale) {
+    const auto solve = [=](size_t step, uint32_t rank) {
+      return scale * (rank == 0 && step < 12 ? 20 : 10);
+    };
+    const Program program = Program(4, 200).add({"solve"}, solve).barrier();
+    return Answer(program.trace(program.builder({}))).kinds();
+  };
+  EXPECT_THAT(kinds(1), ElementsAre());
+  EXPECT_THAT(kinds(10), ElementsAre(Kind::kOverloaded));
+}
+
+TEST(Claims, NoRankIsBlamedForTheTracersOwnWork) {
+  // Once in each block, one rank or another loses 800 ms.
+  for (const uint32_t stride : {0, 5}) {
+    const auto solve = [=](size_t step, uint32_t rank) {
+      return step % kBlockSteps == 9 && rank == stride * (step / kBlockSteps) ? 900 : 100;
+    };
+    const Program program = Program(64, 8 * kBlockSteps).add({"solve"}, solve).barrier();
+    const auto blames = [&](uint32_t burst_us) {
+      const Answer answer(program.trace(program.builder({}), {.tracer_burst_us = burst_us}));
+      return std::ranges::any_of(answer.kinds(), [](Kind of) { return of < Kind::kLingering; });
+    };
+    EXPECT_TRUE(blames(100'000));
+    EXPECT_FALSE(blames(800'000));
+  }
+}
+
 TEST(Claims, ImbalanceIsARangeWhereStepsLostTheirLists) {
   const auto solve = [](size_t step, uint32_t rank) { return 50 + 40 * draw(step, rank); };
   const Program program = Program(32, 256).add({"solve"}, solve).barrier();

@@ -44,13 +44,14 @@ void find_causes(Replay& replay, Explanation& found) {
   take_slow_ranks(replay, causes);
   take_slow_group(replay, causes);
   join_causes(series, causes);
+  take_slowdowns(replay, false, causes);
   // In ticks that short, a stall is the program's own rhythm.
   if (reach == 0) take_stalls(replay, causes);
   for (Cause& field : fields) {
     join_scraps(field, causes);
     causes.push_back(std::move(field));
   }
-  take_slowdowns(replay, causes);
+  take_slowdowns(replay, true, causes);
 
   drop_slight_causes(replay, causes);
   add_remainder(replay, regrids, causes);

@@ -100,6 +100,26 @@ TEST(Fields, RanksThatWriteOneAfterAnotherTakeTurns) {
   }
 }
 
+TEST(Fields, GroupsThatWorkOneAfterAnotherTakeTurns) {
+  const Answer answer(Program(32)
+                          .add({"air"}, some({0, 20}, 120, 0))
+                          .barrier({"to_sea", RegionKind::kWait})
+                          .add({"sea"}, some({20, 12}, 90, 0))
+                          .barrier({"to_air", RegionKind::kWait})
+                          .trace());
+  ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kTurns)) << answer.page();
+  EXPECT_NEAR(answer.saved_ms_a_step(), 90, 5);
+}
+
+TEST(Fields, StallsOnTheFirstRankOfEachHostNameThose) {
+  const auto solve = [](size_t step, uint32_t rank) {
+    return rank % 8 == 0 && draw(step, rank) < 0.03 ? 200 : 100;
+  };
+  const Answer answer(Program(128, 600).add({"solve"}, solve).barrier().trace());
+  ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kStalls)) << answer.page();
+  EXPECT_THAT(answer.text(), HasSubstr("the first rank of each host"));
+}
+
 TEST(Fields, ASpellInASmallRegionIsNamedHoweverNoisyTheLargeOneIs) {
   const auto kernel = [](size_t step, uint32_t rank) { return 80 + 40 * draw(step / 30, rank); };
   const auto fix = [](size_t step, uint32_t rank) {

@@ -162,7 +162,7 @@ void take_long_steps(Replay& replay, std::vector<Cause>& causes) {
   }
 }
 
-void take_slowdowns(Replay& replay, std::vector<Cause>& causes) {
+void take_slowdowns(Replay& replay, bool recurring, std::vector<Cause>& causes) {
   const Series& series = replay.series;
   // Steps cannot be compared with ticks, and more work in a tick is no slowdown.
   if (replay.planes() <= 2 * kStallSteps + 1 || series.moments[0].by_clock != series.in_ticks())
@@ -171,13 +171,10 @@ void take_slowdowns(Replay& replay, std::vector<Cause>& causes) {
     if (!in_waits && series.in_ticks()) continue;
     const std::vector<double> common = common_ns(replay, in_waits);
     const std::vector<uint32_t> planes = long_planes(replay, common);
-    for (const std::optional<When>& when :
-         {slow_time(replay, common, causes),
-          planes.empty() ? std::nullopt : std::optional(replay.pattern_of(planes))}) {
-      std::optional<Cause> cause = when ? slowdown(replay, *when, in_waits, common) : std::nullopt;
-      if (cause && !in_waits) scale_down(replay, *cause);
-      if (cause) causes.push_back(std::move(*cause));
-    }
+    const std::optional<When> when = !recurring ? slow_time(replay, common, causes) : planes.empty() ? std::nullopt : std::optional(replay.pattern_of(planes));
+    std::optional<Cause> cause = when ? slowdown(replay, *when, in_waits, common) : std::nullopt;
+    if (cause && !in_waits) scale_down(replay, *cause);
+    if (cause) causes.push_back(std::move(*cause));
   }
 }
 
