@@ -349,7 +349,8 @@ bool is_scrap(const Replay& replay, const Cause& cause, double most_ns) {
   const bool ticks = replay.series.in_ticks();
   // The tracer works at length once in a block.
   const Range<size_t> blocks = replay.trace.blocks(finding.steps);
-  if (finding.touched_steps <= blocks.count && is_the_tracers(replay.trace.block(blocks.first), finding.excess_ns) && finding.excess_ns > 0)
+  if (finding.touched_steps <= blocks.count &&
+      is_the_tracers(replay.trace.block(blocks.first), finding.excess_ns) && finding.excess_ns > 0)
     return true;
   if (ticks && finding.kind >= Kind::kLingering) return finding.lost_ns < most_ns;
   if (finding.lost_ns >= kLargeLoss * replay.series.wall_ns) return false;

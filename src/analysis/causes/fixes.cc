@@ -31,10 +31,14 @@ Replay::Scale level(const Replay& replay, const Removal& removal, size_t column,
     const auto usual_ns = static_cast<float>(median(replay.read(plane, column, peers)));
     for (float& ns : values) ns = std::min(ns, usual_ns);
   };
-  if (!replay.series.in_ticks()) return cut;
-  // In a tick, a rank may only be catching up. It cannot do less in all than its peers do.
-  const double usual_ns = median(totals(replay, column, peers, replay.all_planes()));
-  const auto all = totals(replay, column, removal.ranks, replay.all_planes());
+  // A rank keeps its noise, and in a tick may only be catching up. So it cannot do less in all than
+  // its peers do.
+  const std::vector<uint32_t> planes =
+      replay.series.in_ticks() ? replay.all_planes() : removal.planes;
+  const std::vector<double> theirs = totals(replay, column, peers, planes);
+  const double usual_ns =
+      replay.series.in_ticks() ? median(theirs) : quantile(theirs, 1 - kLeastExcess);
+  const auto all = totals(replay, column, removal.ranks, planes);
   const auto before = totals(replay, column, removal.ranks, removal.planes);
   const auto after = totals(replay, column, removal.ranks, removal.planes, cut);
   return [=](size_t plane, size_t column, std::span<float> values) {

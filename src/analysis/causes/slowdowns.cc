@@ -171,7 +171,9 @@ void take_slowdowns(Replay& replay, bool recurring, std::vector<Cause>& causes) 
     if (!in_waits && series.in_ticks()) continue;
     const std::vector<double> common = common_ns(replay, in_waits);
     const std::vector<uint32_t> planes = long_planes(replay, common);
-    const std::optional<When> when = !recurring ? slow_time(replay, common, causes) : planes.empty() ? std::nullopt : std::optional(replay.pattern_of(planes));
+    const std::optional<When> when = !recurring       ? slow_time(replay, common, causes)
+                                     : planes.empty() ? std::nullopt
+                                                      : std::optional(replay.pattern_of(planes));
     std::optional<Cause> cause = when ? slowdown(replay, *when, in_waits, common) : std::nullopt;
     if (cause && !in_waits) scale_down(replay, *cause);
     if (cause) causes.push_back(std::move(*cause));
