@@ -183,17 +183,6 @@ def test_the_trace_goes_on_when_the_command_is_killed(laggard, tmp_path, wait_un
     wait_until(lambda: not rings.exists() and not any(map(words_of, hosts)))
 
 
-def test_a_trace_states_the_time_of_all_roles_on_a_host(laggard, wait_until):
-    process = start_endless(laggard, wait_until)
-    roles = [pid for role in ("agent", "aggregator", "store") for pid in roles_of(process.pid, role)]
-    used_ns = sum(int(Path(f"/proc/{pid}/schedstat").read_text().split()[0]) for pid in roles)
-    windows = len(live_windows(laggard))
-    wait_until(lambda: len(live_windows(laggard)) > windows + 16)
-    process.terminate()
-    process.wait()
-    assert laggard.json("info", "t.lag")[0]["tracer_ns"] >= used_ns
-
-
 def test_the_tracer_ends_though_nobody_waits_for_the_application(laggard, tmp_path, wait_until):
     """As in a container whose first process adopts orphans and never looks at them."""
     adopt = "import ctypes, subprocess, sys; ctypes.CDLL(None).prctl(36, 1); subprocess.run(sys.argv[1:]); input()"

@@ -250,8 +250,8 @@ void Agent::poll(uint32_t tile, Stream& stream) {
   wire::Message message;
   *message.mutable_rows() = gather_rows(stream, statuses, sight);
   message.mutable_rows()->set_tile(tile);
-  *message.mutable_rows()->mutable_own_time() = own_time_.read(processor_time(), plan_.released());
-  message.mutable_rows()->mutable_own_time()->set_of_all_roles(!cluster_.supervisor.empty());
+  *message.mutable_rows()->mutable_own_time() =
+      own_time_.read(io_.processor_time(), plan_.released(), time_of_other_roles());
   post(io_, cluster_.aggregators[leaf], cluster_.run, plan_, std::move(message));
 }
 

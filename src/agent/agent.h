@@ -30,8 +30,8 @@ class Agent : public net::Node {
   void on_stop_request() override;
   bool done() const override;
 
-  // Its own or, under a supervisor, that of all roles on its host.
-  virtual net::Time processor_time() { return io_.processor_time(); }
+  // The processor time of those on its host, if it can tell.
+  virtual net::Time time_of_other_roles() const { return {}; }
 
   // For a replay, whose hosts are only names. Other ranks are on the agent's own.
   void set_host_of(uint32_t rank, std::string host) { other_hosts_[rank] = std::move(host); }

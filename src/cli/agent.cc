@@ -54,18 +54,19 @@ class EndAwareAgent final : public tree::Agent {
         [] {});
   }
 
-  // Under a supervisor, any role on the host may land on the same core.
-  net::Time processor_time() override {
-    if (cluster_.supervisor.empty()) return Agent::processor_time();
+  // They are its supervisor, and that one's children.
+  net::Time time_of_other_roles() const override {
+    if (cluster_.supervisor.empty()) return {};
     net::Time total{};
     std::ifstream roles(fmt::format("/proc/{0}/task/{0}/children", getppid()));
     for (pid_t process = getppid(); roles; roles >> process) {
       clockid_t clock{};
       timespec used{};
-      if (clock_getcpuclockid(process, &clock) == 0) clock_gettime(clock, &used);
+      if (process != getpid() && clock_getcpuclockid(process, &clock) == 0)
+        clock_gettime(clock, &used);
       total += std::chrono::seconds(used.tv_sec) + net::Time(used.tv_nsec);
     }
-    return std::max(total, Agent::processor_time());
+    return total;
   }
 
   bool done() const override { return *ended_ || Agent::done(); }

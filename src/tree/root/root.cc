@@ -202,10 +202,9 @@ void Root::start_block(BlockOrder order) {
 void Root::note_own_time() {
   const wire::Progress& progress = clock_.progress();
   if (!progress.may_drop() || header_->no_clock()) return;
-  const wire::OwnTime& agents = progress.agents();
-  const wire::OwnTime aggregators =
-      agents.of_all_roles() ? wire::OwnTime{} : progress.aggregators();
-  ledger_.set_tracer_us(std::max(ledger_.tracer_us(), agents.total_us() + aggregators.total_us()));
+  const wire::OwnTime &agents = progress.agents(), &aggregators = progress.aggregators();
+  ledger_.set_tracer_us(std::max(
+      {ledger_.tracer_us(), agents.total_us() + aggregators.total_us(), agents.host_us()}));
   ledger_.set_tracer_burst_us(agents.burst_us() + aggregators.burst_us());
 }
 
