@@ -181,10 +181,11 @@ std::unique_ptr<LogSource> open_file_log(const std::filesystem::path& path) {
 }
 
 std::unique_ptr<LogSource> open_memory_log(std::shared_ptr<const std::string> bytes) {
-  const auto read = [bytes](uint64_t offset, uint64_t count) {
+  const auto size = [bytes] { return bytes->size(); };
+  const auto read = [bytes = std::move(bytes)](uint64_t offset, uint64_t count) {
     return bytes->substr(std::min(offset, bytes->size()), count);
   };
-  return std::make_unique<FileLog>(Bytes{[bytes] { return bytes->size(); }, read}, "the trace");
+  return std::make_unique<FileLog>(Bytes{size, read}, "the trace");
 }
 
 }  // namespace laggard::format

@@ -70,7 +70,7 @@ LAGGARD_VECTORISED void keep_lasting(const Level* __restrict jumps, Level least,
   for (size_t i = 0; i < kept.size(); ++i) {
     const Level size = size_of_jump(kept[i]);
     const bool lasts = size_of_jump(static_cast<Level>(kept[i] + nearest[i])) >= size / 2;
-    kept[i] = (size >= least) & (size != kNoJump) & lasts ? kept[i] : Level{0};
+    kept[i] = ((size >= least) & (size != kNoJump) & lasts) ? kept[i] : Level{0};
     nearest[i] = jumps[i] == kNoJump ? nearest[i] : jumps[i];
   }
 }
