@@ -5,7 +5,8 @@
 
 The first line is the trace at full detail. The others say how many of the planted stalls and causes that it shows
 they show too, and how far a cause's saving moved at most. Large stalls last a fifth of a step, and small ones triple
-any region. Errors are those of `export --each-step`, as shares of each step's maximum.
+any region. The noise has stalls of its own, so the thousand longest and all that it lists are counted too.
+Errors are those of `export --each-step`, as shares of each step's maximum.
 """
 
 import argparse
@@ -22,6 +23,7 @@ from numpy.typing import NDArray
 PLANNED_STEPS = 43_200
 AMPLE_BYTES_A_STEP = 10_000_000
 STALLS = 150  # Of each size.
+LONGEST = 1000  # Episodes.
 LEAST_REGION_SHARE = 0.001  # Of the work, for a small stall.
 
 Place = tuple[int, int]  # Step and rank.
@@ -38,6 +40,8 @@ class Planted:
 class Answers:
     large: set[Place]
     small: set[Place]
+    longest: set[Place]
+    listed: set[Place]
     savings_ns: dict[int, float]  # By cause.
 
 
@@ -72,14 +76,16 @@ def ask(laggard: str, *words: Any) -> list[Any]:
 
 
 def answers_of(laggard: str, trace: Path, planted: Planted) -> Answers:
-    listed = {(step, rank) for episode in ask(laggard, "stragglers", trace) for rank in episode["ranks"]
+    episodes = sorted(ask(laggard, "stragglers", trace), key=lambda episode: -int(episode["excess_ns"]))
+    listed = {(step, rank) for episode in episodes for rank in episode["ranks"]
               for step in range(episode["first_step"], episode["first_step"] + episode["steps"])}
+    longest = {(episode["first_step"], episode["worst_rank"]) for episode in episodes[:LONGEST]} & listed
     savings_ns: dict[int, float] = {}
     for finding in ask(laggard, "report", trace)[0]["findings"]:
         for index, slow in enumerate(planted.causes):
             if 2 * len(slow & set(finding["ranks"])) > len(slow | set(finding["ranks"])):
                 savings_ns[index] = savings_ns.get(index, 0) + finding["lost_ns"]
-    return Answers(listed & set(planted.large), listed & set(planted.small), savings_ns)
+    return Answers(listed & set(planted.large), listed & set(planted.small), longest, listed, savings_ns)
 
 
 def errors_text(laggard: str, trace: Path, truth: NDArray[Any], work: list[int], waits: list[int]) -> str:
@@ -106,7 +112,8 @@ def main() -> None:
     waits = [int(column) for column in args.wait_regions.split(",")]
     work = [column for column in range(truth.shape[2]) if column not in waits]
     planted = plant(truth, work, waits, args.seed)
-    print("  Budget    Spent Windows Worst work RMS work RMS waits Large stalls Small stalls Causes Saving moved")
+    print("  Budget    Spent Windows Gaps Worst work RMS work RMS waits   Large   Small Longest  Listed Causes",
+          "Saving moved  Savings in s")
     with tempfile.TemporaryDirectory() as folder:
         timings, full = Path(folder) / "planted.npy", None
         np.save(timings, truth)
@@ -119,11 +126,13 @@ def main() -> None:
             full = full or own
             moves = [abs(own.savings_ns[cause] / ns - 1) for cause, ns in full.savings_ns.items()
                      if cause in own.savings_ns]
-            windows = len(ask(args.laggard, "windows", trace))
-            print(f"{step_bytes:8} {trace.stat().st_size / len(truth):8.0f} {windows:7}",
+            windows = ask(args.laggard, "windows", trace)
+            gaps = sum(window["state"] != "saved" for window in windows)
+            print(f"{step_bytes:8} {trace.stat().st_size / len(truth):8.0f} {len(windows):7} {gaps:4}",
                   errors_text(args.laggard, trace, truth, work, waits),
-                  f"{len(own.large & full.large):12} {len(own.small & full.small):12} {len(moves):6}",
-                  f"{max(moves, default=0):12.1%}", flush=True)
+                  *(f"{len(own.listed & of):7}" for of in (full.large, full.small, full.longest, full.listed)),
+                  f"{len(moves):6} {max(moves, default=0):12.1%} ",
+                  *(f"{own.savings_ns.get(cause, 0) / 1e9:.3g}" for cause in range(len(planted.causes))), flush=True)
 
 
 if __name__ == "__main__":

@@ -26,7 +26,7 @@ full detail would upset them each time.
 
 Over both blocks of MITgcm, AMReX and the new LAMMPS run at 8,192 ranks, each with three bounds, it gave exactly the better mode's bytes.
 
-The price is a run's first block, which takes up to five times as long in the stepwise case. Where two waits follow from the work of single
+The price is a run's first block, which takes up to five times as long in the stepwise case. Where two waits for regular partners follow from the work of single
 steps, the wavelet won every time, and the other mode is not tried.
 
 ## Partners that were not there
@@ -52,6 +52,18 @@ absent, so eras did not see the rhythm, and their usual window was a blend that 
 | Part every era by the rhythm afterwards | -4.7%, -17% | Up to +7% |
 | **That, if its ranks differ by 2.5 of the wait's tolerances** | **-4.7%, -17%** | +0.4% at most |
 
-The first is now within 1% of format 1, and the second still 21% over it. Two other causes remain, both in the frozen decoder. Noise with a Pareto tail costs
-the waits' filter 13% more than format 1's arrivals. And where each region has a pattern of its own, the [levels](codec-levels.md) say again what the
-offsets say, for 2 to 15%. On average over all 24, today's size is within 0.3% of format 1's.
+That left the second 21% over format 1, which we put down to the frozen decoder. It was the writer's. A wait's *noise* came from neighbouring windows, and with a
+rhythm two pairs in three differ by a whole region. So the offsets' step and the softness of meetings were set for noise ten times too large. Noise now
+comes from the next window in which the same regions run.
+
+| Over format 1 | Mean | Worst |
+|---|---|---|
+| The 24, before | +0.5% | +21%, +14%, +7% |
+| The 24, after | -3.1% | +12%, +5%, +4%; the former worst is at -26% |
+| 24 drawn afterwards, before | +0.8% | +15%, +13%, +12% |
+| Those, after | -2.2% | +12%, +11%, +9% |
+
+What remains has other causes. The +12% of the first set stays when the rhythm and the writers are taken out: with Pareto noise on an even load, a spike
+makes another rank the last to arrive, and the decoder's filter learns only about the usual one. That is 5% of its trace, with the lists. The two worst of the second set
+wait for random partners. In one the stepwise mode is 6% under format 1, but was never tried, since we took any two phases for a sure win. Only regular ones count now.
+Other multiples for the softness, the work's errors and the offsets' step gained 2% at most, and parting eras by smaller rhythms cost `graph` up to 133%.
