@@ -38,6 +38,7 @@ void Prober::probe(bool end_run) {
   plan_.learn(plan_of(assignment));  // It goes with the questions, and from there to all.
   tree::wire::Message message;
   message.mutable_ask()->set_end_run(end_run);
+  message.mutable_ask()->set_rouses(assignment.ending());
   const tree::wire::Plan& plan = plan_.wire();
   for (uint32_t index = 0; index < count; ++index) {
     const net::Address& address = assignment.aggregators(index).address();
@@ -82,7 +83,7 @@ void Prober::on_message(const net::Address& from, net::Service service, std::str
     if (!message->has_status() || message->plan().epoch() != plan_.wire().epoch()) return;
     root_ = message->status();
     const bool is_new = std::exchange(root_epoch_, plan_.wire().epoch()) != plan_.wire().epoch();
-    if (is_new || root_->progress().silent() > 0) heard_all_since_ = io_.now();
+    if (is_new || root_->is_stale() || root_->progress().silent() > 0) heard_all_since_ = io_.now();
     root_silent_since_.reset();
   } else if (const auto answer = store::parse(bytes); answer && service == net::Service::kStore) {
     if (answer->has_status()) take_status(from, answer->status());
