@@ -75,6 +75,12 @@ def periodic(read: Reading, length: str, period: str, first: str) -> None:
     read.check("period", (rise > 0.2 * rise.mean()).mean() > 0.7 and rise.mean() > 0)
 
 
+@says(r"^It began to grow around step (\d+)")
+def began(read: Reading, step: str) -> None:
+    early, late = np.array_split(read.excess()[int(step):read.finding["first_step"]], 2)
+    read.check("began to grow", late.mean() > early.mean() > np.median(read.excess()[:int(step) + 1]))
+
+
 @says(r"got steadily slower", clause=True)
 def steadily(read: Reading) -> None:
     finding = read.finding

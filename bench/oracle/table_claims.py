@@ -29,6 +29,14 @@ def check_tables(read: Reading) -> None:
         read.near("exact sum", told["mean_ns"], line.mean(1).sum(), 1e-9, 1)
     for told in read.report["processes"]:
         read.check("slowest steps", told["slowest_steps"] <= (read.work[:, told["rank"]] == read.work.max(1)).sum())
+    waited = read.work.max(1) - read.work.mean(1)
+    for told in read.report["processes"]:
+        slowest = read.work[:, told["rank"]] == read.work.max(1)
+        read.check("others waited", told["lost_ns"] <= waited[slowest].sum() * (1 + 1e-9) + 1)
+    for told in read.report["hosts"] if read.program.host_ranks else []:
+        own = np.arange(read.program.ranks) // read.program.host_ranks == int(told["host"].removeprefix("host"))
+        slowest = read.work[:, own].max(1) == read.work.max(1)
+        read.check("others waited", told["lost_ns"] <= waited[slowest].sum() * (1 + 1e-9) + 1)
     text = " ".join(read.truth.text("report").split())
     for found in pattern(r"(?:No lasting change|It got \w+ around|It was worse in).*?[a-z]\.").findall(text):
         read_aloud(read, found)

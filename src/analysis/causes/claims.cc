@@ -284,6 +284,19 @@ bool has_its_habit(const Replay& replay, Cause& cause, const Readings& readings)
   }
 }
 
+// A spell is dated from where it has half its height. This counts the steps before that in which
+// it already stood clear of the earlier ones, if it climbed through them.
+uint64_t climbing_steps(const Replay& replay, const Claim& claim, uint32_t first) {
+  Readings before;
+  for (uint32_t plane = 0; plane < first; ++plane) before.push_back({plane});
+  before = read(replay, claim, columns_in(replay.trace, claim.column), std::move(before));
+  std::vector<double> excess;
+  std::ranges::transform(before, std::back_inserter(excess), excess_ns);
+  const double least_ns = median(excess) + std::max(kLeastExcess * claim.excess_ns(), 2 * jitter(excess));
+  while (!excess.empty() && excess.back() > least_ns) excess.pop_back();
+  return climbs(std::span(before).subspan(excess.size())) ? replay.steps()[first] - replay.steps()[excess.size()] : 0;
+}
+
 // Fills in the claim. Fails if that does not show them slower.
 bool measure(const Replay& replay, const std::set<uint32_t>& named, Cause& cause,
              Readings& readings) {
@@ -321,6 +334,8 @@ bool measure(const Replay& replay, const std::set<uint32_t>& named, Cause& cause
     const Moment& moment = replay.moment(of.plane);
     claim.step_ns += moment.wall_ns / moment.steps.count * of.steps / all.steps;
   }
+  if (kind == Kind::kOverloaded && finding.shape == Shape::kSpell && !replay.series.in_ticks())
+    finding.climbing_steps = climbing_steps(replay, claim, readings[0].plane);
   finding.claim = std::move(claim);
   if (kind == Kind::kOverloaded) finding.kind = kind_of_set(replay, finding, readings);
   if (finding.kind == Kind::kSlowHost && !cause.must_be_shared) finding.shared_ns.reset();

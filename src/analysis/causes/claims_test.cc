@@ -70,6 +70,15 @@ TEST(Claims, WorkInBurstsSaysHowLongEachIs) {
   EXPECT_THAT(answer.text(), HasSubstr("for 6 steps in every 20 steps from step 5"));
 }
 
+TEST(Claims, ALoadThatClimbsAndThenStaysSaysWhenItBegan) {
+  const auto solve = [](size_t step, uint32_t rank) {
+    return 100 + (rank == 3 ? 200 * std::clamp((step - 140.0) / 80, 0.0, 1.0) : 0);
+  };
+  const Answer answer(Program(16, 600).add({"solve"}, solve).barrier().trace());
+  EXPECT_NEAR(answer.finding().steps.first - answer.finding().climbing_steps, 140, 6);
+  EXPECT_THAT(answer.text(), HasSubstr("It began to grow around step 14"));
+}
+
 TEST(Claims, ASlowdownHasItsMeanAndTakesItsOwnNoiseWithIt) {
   const auto load = [](size_t step, uint32_t rank) {
     return step < 150 ? 4 : 30 + 100 * std::pow(draw(step, rank), 3);

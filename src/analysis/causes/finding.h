@@ -85,6 +85,7 @@ struct Finding {
   bool beneath = false;         // It shows only apart from the other findings.
   bool masked = false;          // It saves far more once later findings are fixed too.
   StepRange steps = {};         // From the first that it touched to the last.
+  uint64_t climbing_steps = 0;  // Those before a spell in which it was already growing.
   uint64_t touched_steps = 0;
   uint64_t period = 0;
   std::optional<size_t> regrid_column = {};  // What runs when the load moves.

@@ -70,7 +70,7 @@ bool are_one(const Cause& first, const Cause& second, bool ticks) {
         (a.touched_steps == 1 || (a.column == b.column ? apart < 1 : lies_in(second, first))))
       return true;
     if (a.column == b.column && ((first.peers->ranks.size() > 2 * kMostCauses && flanks(b, a)) ||
-                                 (a.column && apart < kSameLevel)))
+                                 (a.column && apart < 2 * kSameLevel)))
       return true;
   }
   if (!have_same_ranks(a, b) || (a.column != b.column && a.column && b.column)) return false;
