@@ -90,6 +90,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [fitting-causes](fitting-causes.md): Causes are fitted together.
 - [true-answers](true-answers.md): Parts, couplings, fields, remedies and checked claims.
 - [second-generator](second-generator.md): Simulated programs, and an oracle for sentences.
+- [one-gate](one-gate.md): Measuring every claim before it is printed, and which rules buy nothing.
 - [stalls-in-the-reader](stalls-in-the-reader.md): One finder of stalls serves writer and reader.
 - [stalls-above-the-field](stalls-above-the-field.md): A stall is what stands above the load that moves.
 - [diff-by-total](diff-by-total.md): Runs are compared by their total time.

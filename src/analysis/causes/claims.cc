@@ -292,9 +292,12 @@ uint64_t climbing_steps(const Replay& replay, const Claim& claim, uint32_t first
   before = read(replay, claim, columns_in(replay.trace, claim.column), std::move(before));
   std::vector<double> excess;
   std::ranges::transform(before, std::back_inserter(excess), excess_ns);
-  const double least_ns = median(excess) + std::max(kLeastExcess * claim.excess_ns(), 2 * jitter(excess));
+  const double least_ns =
+      median(excess) + std::max(kLeastExcess * claim.excess_ns(), 2 * jitter(excess));
   while (!excess.empty() && excess.back() > least_ns) excess.pop_back();
-  return climbs(std::span(before).subspan(excess.size())) ? replay.steps()[first] - replay.steps()[excess.size()] : 0;
+  return climbs(std::span(before).subspan(excess.size()))
+             ? replay.steps()[first] - replay.steps()[excess.size()]
+             : 0;
 }
 
 // Fills in the claim. Fails if that does not show them slower.
@@ -415,6 +418,9 @@ void measure_path(const Replay& replay, const Peers& peers, Finding& finding) {
     return stop.excess_ns() <= std::max({kNearlyAll * most_ns, 1.5 * kLargeLoss * stop.peers_ns,
                                          replay.blurred_reach() > 0 ? 0 : kBorneOut * exact_ns});
   });
+  double most_ns = 0;
+  for (const Claim& stop : finding.path) most_ns = std::max(most_ns, stop.excess_ns());
+  std::erase_if(finding.path, [&](const Claim& of) { return 4 * of.excess_ns() < most_ns; });
   // Where other load or noise is as high, it decides for how long a rank is heavy.
   const auto is_faint = [](const Claim& stop) { return 2 * stop.excess_ns() < stop.peers_ns; };
   if (doubtful > 1 || std::ranges::count_if(finding.path, is_faint) > 1) finding.stay_steps = 0;

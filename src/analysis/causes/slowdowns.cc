@@ -24,8 +24,8 @@ double step_ns(const Replay& replay, size_t plane) {
 std::vector<double> common_ns(const Replay& replay, bool in_waits) {
   return replay.by_plane([&](size_t plane) {
     if (!in_waits) return replay.yardstick_ns(plane, std::nullopt, replay.groups[0]);
-    // A group that is seen alone may be waiting for another.
-    if (replay.rank_count() < replay.sample.ranks()) return 0.0;
+    // A group that is seen alone may be waiting for another, and loose ranks for an earlier delay.
+    if (replay.rank_count() < replay.sample.ranks() || replay.horizon() >= 2) return 0.0;
     return std::clamp(replay.unpaced_ns(plane), 0.0,
                       least_slack_ns(replay.sample, plane, replay.groups, replay.phases));
   });

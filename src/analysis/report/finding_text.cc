@@ -149,7 +149,11 @@ class Writer {
       case Kind::kPeriodicWork:
         break;
     }
-    const std::string start = finding_.climbing_steps == 0 ? "" : fmt::format(" It began to grow around {}.", span_text(trace_, {finding_.steps.first - finding_.climbing_steps, 1}));
+    const std::string start =
+        finding_.climbing_steps == 0
+            ? ""
+            : fmt::format(" It began to grow around {}.",
+                          span_text(trace_, {finding_.steps.first - finding_.climbing_steps, 1}));
     return fmt::format("{} {}{} {}{}.{}{}", who, took(), place, when(), most, start, why());
   }
 
