@@ -156,7 +156,8 @@ double Motion::stay_steps() const {
   double rises = 0;
   for (const Picture& picture : pictures_) {
     const double mean_ns = mean(picture.ns);
-    for (size_t i = 0; i < heavy.size(); ++i) { const bool high = 2 * picture.ns[i] > picture.lead_ns + mean_ns;
+    for (size_t i = 0; i < heavy.size(); ++i) {
+      const bool high = 2 * picture.ns[i] > picture.lead_ns + mean_ns;
       rises += high && !heavy[i] ? 1 : 0;
       heavy[i] = high || (heavy[i] && 4 * picture.ns[i] > picture.lead_ns + 3 * mean_ns);
       pictures += high ? 1 : 0;
