@@ -57,7 +57,8 @@ class Fixes:
                 load = load * levels.mean() / levels
             elif finding["ranks"] and (finding["claim"] or finding["kind"] != "stalls"):
                 ranks, peers = finding["ranks"], np.setdiff1d(np.arange(program.ranks), finding["ranks"])
-                load[:, ranks] = np.minimum(load[:, ranks], np.median(load[:, peers], 1, keepdims=True))
+                load[:, ranks] = np.minimum(load[:, ranks], np.median(load[:, peers], 1, keepdims=True)
+                                            * truth.lingering[steps, :, column][:, np.resize(peers, len(ranks))])
                 noise[:, ranks] = np.roll(noise[:, np.resize(peers, len(ranks))], 1, 0)
             elif finding["kind"] == "stalls":
                 ranks = finding["ranks"] or slice(None)

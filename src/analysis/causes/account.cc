@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "analysis/causes/levels.h"
 #include "analysis/patterns/pattern.h"
 #include "analysis/patterns/statistics.h"
 
@@ -47,7 +48,8 @@ double least_turns_ns(const Replay& replay, size_t plane) {
 Account& Account::operator+=(const Account& other) {
   for (double Account::*part :
        {&Account::work_ns, &Account::imbalance_ns, &Account::turns_ns, &Account::communication_ns,
-        &Account::held_ns, &Account::untimed_ns, &Account::doubtful_ns, &Account::unlisted_ns})
+        &Account::held_ns, &Account::untimed_ns, &Account::doubtful_ns, &Account::unlisted_ns,
+        &Account::harmless_ns})
     this->*part += other.*part;
   return *this;
 }
@@ -74,21 +76,19 @@ Account take_account(const query::Trace& trace, const Series& series) {
 
 Account take_account(const Replay& replay) {
   Account account = take_account(replay.trace, replay.series);
-  if (!replay.has_barriers()) {
-    // Delays that overlap cost less than their sum.
-    const double overlap_ns = std::clamp(account.work_ns + account.imbalance_ns - replay.play_ns(),
-                                         0.0, account.imbalance_ns);
-    account.imbalance_ns -= overlap_ns;
-    account.communication_ns += overlap_ns;
-    account.turns_ns = std::clamp(replay.play_ns() - account.work_ns - account.imbalance_ns, 0.0,
-                                  account.doubtful_ns);
-    account.communication_ns -= account.turns_ns;
-    account.doubtful_ns += overlap_ns - account.turns_ns;
-    return account;
-  }
-  account.turns_ns =
-      std::min(replay.over_run([&](size_t plane) { return least_turns_ns(replay, plane); }),
-               account.doubtful_ns);
+  // Delays that overlap cost less than their sum, and those of several phases more.
+  const double beyond_ns = replay.play_ns() - account.work_ns - account.imbalance_ns;
+  const double overlap_ns =
+      replay.has_barriers() ? 0 : std::clamp(-beyond_ns, 0.0, account.imbalance_ns);
+  account.imbalance_ns -= overlap_ns;
+  account.communication_ns += overlap_ns;
+  account.doubtful_ns += overlap_ns;
+  const double even_ns = Levels::even_ns(replay);
+  const Saving all = replay.saving(replay.play(), {even_ns, even_ns});
+  if (3 * all.less_ns > all.ns) account.harmless_ns = account.imbalance_ns * all.less_ns / all.ns;
+  const auto turns_ns = [&](size_t plane) { return least_turns_ns(replay, plane); };
+  account.turns_ns = std::clamp(replay.has_barriers() ? replay.over_run(turns_ns) : beyond_ns, 0.0,
+                                account.doubtful_ns);
   account.communication_ns -= account.turns_ns;
   account.doubtful_ns -= account.turns_ns;
   return account;

@@ -18,6 +18,8 @@ struct Account {
   double doubtful_ns = 0;
   // So much of both may be imbalance, in windows that lost their steps' lists.
   double unlisted_ns = 0;
+  // So much of the imbalance may have cost nothing.
+  double harmless_ns = 0;
 
   Account& operator+=(const Account& other);
 };

@@ -314,7 +314,8 @@ bool measure(const Replay& replay, const std::set<uint32_t>& named, Cause& cause
     if (claim.ranks.empty() || claim.peers.empty()) return false;
     readings = read(replay, claim, columns_in(replay.trace, claim.column), std::move(readings));
   }
-  if (finding.shape == Shape::kPeriodic && !recurs(replay, finding, readings)) {
+  if (finding.shape == Shape::kPeriodic &&
+      (finding.period == 0 || !recurs(replay, finding, readings))) {
     finding.shape = Shape::kScattered;
     finding.period = 0;
   }

@@ -82,7 +82,7 @@ Explanation explain(const query::Trace& trace, const Series& series, Sample& sam
   const Peers& largest_group =
       *std::ranges::max_element(groups, {}, [](const Peers& of) { return of.ranks.size(); });
   Phases phases = find_roles(trace, series, sample, largest_group);
-  split_phases(series, sample, groups, phases);
+  split_phases(series, sample, phases);
   std::ranges::copy_if(phases.slack, std::back_inserter(found.hiding_columns),
                        [&](size_t column) { return !is_wait(trace, column); });
   const bool shows_waits = sample.whole() && !series.in_ticks() &&

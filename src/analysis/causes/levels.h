@@ -1,6 +1,6 @@
-// Each rank's lasting share over its group's mean, in each phase of a replay. It is learned from
-// two halves of the planes apart, and each is applied to the other, so that noise does not explain
-// itself. Learning uses all workers; after that any thread may read it.
+// Each rank's lasting work in each phase of a replay. Of a sample it is learned from two halves of
+// the planes apart, and each is applied to the other, so that passing load does not explain itself.
+// Learning uses all workers; after that any thread may read it.
 #pragma once
 
 #include <vector>
@@ -30,22 +30,10 @@ class Levels {
   std::vector<double> excess_ns() const;
 
  private:
-  // A run of one plane has no other half.
-  const std::vector<float>& shares(size_t phase, size_t half) const {
-    return shares_[2 * phase + (replay_.planes() > 1 && !replay_.sample.whole() ? half % 2 : 0)];
-  }
-  double mean_over_run_ns(size_t phase, size_t group) const {
-    return means_ns_[phase * replay_.groups.size() + group];
-  }
-  void learn(size_t phase, size_t half);
-  void discount_chance(size_t phase);
-
   const Replay& replay_;
   std::vector<uint8_t> halves_;  // By plane.
-  std::vector<double> means_ns_;
-  std::vector<std::vector<float>> shares_;  // By phase and half.
-  double lasting_variance_ = 0;
-  double seen_variance_ = 0;
+  // By half, phase and rank: the sum over the planes. The last phase is all of them together.
+  std::array<std::vector<std::vector<float>>, 2> sums_;
 };
 
 }  // namespace laggard::analysis

@@ -123,11 +123,17 @@ void drop_slight_causes(Replay& replay, std::vector<Cause>& causes) {
 
 double price(Replay& replay, std::vector<Cause>& causes) {
   std::ranges::stable_sort(causes, {}, generality);
-  const bool tells_rest = !causes.empty() && causes.back().finding.kind >= Kind::kLingering;
-  const std::span fixed = std::span(causes).first(causes.size() - (tells_rest ? 1 : 0));
-  take_as_told(replay, fixed);
+  const size_t rest = !causes.empty() && causes.back().finding.kind >= Kind::kLingering ? 1 : 0;
+  take_as_told(replay, std::span(causes).first(causes.size() - rest));
   std::vector<double> alone;
-  for (const Cause& cause : fixed) alone.push_back(net_saving_ns(replay, cause, true));
+  for (auto cause = causes.begin(); cause != causes.end() - rest;) {
+    const double ns = net_saving_ns(replay, *cause, true);
+    const bool is_void = !cause->plain && !cause->finding.is_interference() &&
+                         2 * ns < kLeastSaving * replay.series.recorded_ns;
+    is_void ? replay.put_back(*cause, kSums) : alone.push_back(ns);
+    cause = is_void ? causes.erase(cause) : cause + 1;
+  }
+  const std::span fixed = std::span(causes).first(alone.size());
   for (const Cause& cause : fixed) replay.put_back(cause, kSums);
   for (size_t next = 0; next < fixed.size(); ++next) {
     std::vector<double> savings(fixed.size());
@@ -146,12 +152,12 @@ double price(Replay& replay, std::vector<Cause>& causes) {
   }
   const double even_ns = Levels::even_ns(replay);
   const double left_ns = std::max(replay.play_ns() - even_ns, 0.0);
-  if (!tells_rest) return left_ns;
+  if (rest == 0) return left_ns;
   Finding& finding = causes.back().finding;
-  const Saving rest = replay.saving_of_all(even_ns);
+  const Saving all = replay.saving_of_all(even_ns);
   std::tie(finding.lost_ns, finding.less_ns, finding.more_ns) =
-      std::tuple(rest.ns, rest.less_ns, rest.more_ns);
-  if (2 * rest.ns >= kLargeLoss * replay.series.recorded_ns) return 0;
+      std::tuple(all.ns, all.less_ns, all.more_ns);
+  if (2 * all.ns >= kLargeLoss * replay.series.recorded_ns) return 0;
   causes.pop_back();  // The other fixes have taken most of it.
   return left_ns;
 }

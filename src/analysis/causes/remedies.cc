@@ -57,11 +57,13 @@ std::vector<Interval> play_intervals(const Replay& replay, const Regrids& regrid
   const uint64_t first_step =
       series.moments[regrids.moments.empty() ? 0 : regrids.moments[0]].steps.first;
   const uint64_t window = replay.trace.windows(series.moments.back().steps).front().steps.count;
+  const uint64_t briefest = unit > 1            ? 1
+                            : series.in_ticks() ? 2 * replay.blurred_reach() + 1
+                                                : kStallSteps;
   std::vector<Interval> intervals;
   for (uint64_t power = unit; 2 * power <= series.steps.count; power *= 10) {
     for (const uint64_t steps : {power, 2 * power, 5 * power}) {
-      if (steps > std::max<uint64_t>(window, unit > 1 ? 1 : kStallSteps) &&
-          2 * steps <= series.steps.count)
+      if (steps > std::max(window, briefest) && 2 * steps <= series.steps.count)
         intervals.push_back(
             {steps, saving_ns(replay, first_step, steps, uneven_ns, Weights::kOneForEachRank)});
     }
@@ -97,7 +99,8 @@ Remedies price_remedies(const Replay& replay, const Regrids& regrids,
   remedies.unsavable_ns = remedies.uneven_ns;
   if (remedies.uneven_ns < least_ns) return remedies;
   const Levels levels(replay);
-  remedies.weights = levels.saving(Weights::kOneForEachRank);
+  Saving& weights = remedies.weights = levels.saving(Weights::kOneForEachRank);
+  weights.more_ns = std::min(weights.more_ns, std::max(replay.waited_ns() - weights.ns, 0.0));
   // A fall that costs nothing is the load's own.
   const bool rebalances =
       regrids.growth_ns > 0 &&
@@ -120,9 +123,14 @@ Remedies price_remedies(const Replay& replay, const Regrids& regrids,
       remedies.uneven_ns - savable_ns - replay.saving(replay.play(), {even_ns, even_ns}).less_ns,
       0.0);
   // Noise that lingers gives rebalancing a little, of a loss that it mostly cannot touch.
-  const double fixed_ns = remedies.weights.ns;
-  if (rebalances ? 2 * most_ns < least_ns
-                 : most_ns - fixed_ns < std::max(least_ns, (remedies.uneven_ns - fixed_ns) / 4))
+  const bool moves = std::ranges::any_of(causes, [](const Cause& of) {
+    return !of.finding.path.empty() || of.finding.kind == Finding::Kind::kDrift;
+  });
+  const double left_ns = remedies.uneven_ns - remedies.weights.ns;
+  const double needed_ns = moves
+                               ? std::max(least_ns, left_ns / 4)
+                               : std::max(kLargeLoss * replay.series.recorded_ns, left_ns * 2 / 3);
+  if (rebalances ? 2 * most_ns < least_ns : most_ns - remedies.weights.ns < needed_ns)
     return remedies;
   for (const Interval& interval : remedies.intervals) {
     if (interval.saved_ns >= (remedies.rebalances.cost_ns ? 1 : kGoodEnough) * most_ns)
@@ -134,15 +142,6 @@ Remedies price_remedies(const Replay& replay, const Regrids& regrids,
       causes, [&](const Cause& of) { return may_be_rhythm(replay, of.finding); });
   remedies.advised = {ns, doubted ? ns : ns * 2 / 5,
                       std::clamp(replay.waited_ns() - ns, 0.0, ns / 6)};
-  const bool load_moves = std::ranges::any_of(causes, [&](const Cause& cause) {
-    const Finding& of = cause.finding;
-    return !of.path.empty() || (of.shared_ns && of.kind == Finding::Kind::kDrift &&
-                                2 * of.touched_steps > replay.series.saved_steps);
-  });
-  if (!load_moves && !rebalances &&
-      (remedies.advice.value().steps < kFewestPlanes ||
-       most_ns < kLargeLoss * replay.series.recorded_ns))
-    remedies.advice.reset();
   return remedies;
 }
 

@@ -24,7 +24,7 @@ struct Remedies {
 };
 
 // The causes must have been put back. Unless one shows that load moves, what changes may be noise,
-// and rebalancing is advised only if that is slow and large.
+// and rebalancing is advised only if it saves much, and most of that.
 Remedies price_remedies(const Replay& replay, const Regrids& regrids,
                         std::span<const Cause> causes);
 

@@ -49,18 +49,22 @@ std::string balance_text(const Report& report) {
                     report.account.work_ns >= kPoorBalance * report.series.wall_ns;
   const Account& account = report.account;
   const double core_hours = account.imbalance_ns * report.cores / 3.6e12;
-  return fmt::format(" Load balance is {}{:.2f}{}, and imbalance cost {}{}{}.",
+  std::string cost = duration_text(std::max(account.imbalance_ns - account.harmless_ns, 0.0));
+  if (!is_exact || account.harmless_ns > kLeastSaving * report.series.wall_ns) {
+    cost += " to " + duration_text(report.series.wall_ns - account.work_ns - account.held_ns -
+                                   (account.communication_ns -
+                                    std::max(account.doubtful_ns, account.unlisted_ns)));
+  } else {
+    cost = duration_text(account.imbalance_ns);
+    if (core_hours >= kLeastCoreHours)
+      cost += fmt::format(" ({} core-hours)", number_text(core_hours));
+  }
+  return fmt::format(" Load balance is {}{:.2f}{}, and imbalance cost {}.",
                      is_exact ? "" : "at most ", work.balance(),
                      work.balance() < kPoorBalance ? ", which is poor"
                      : good                        ? ", which is good"
                                                    : "",
-                     duration_text(account.imbalance_ns),
-                     account.unlisted_ns > 0
-                         ? " to " + duration_text(account.imbalance_ns + account.unlisted_ns)
-                         : "",
-                     core_hours < kLeastCoreHours || account.unlisted_ns > 0
-                         ? ""
-                         : fmt::format(" ({} core-hours)", number_text(core_hours)));
+                     cost);
 }
 
 std::string waiting_text(const Report& report) {
@@ -110,8 +114,8 @@ std::vector<AccountPart> parts_of(const Report& report) {
   const bool unlisted = 2 * of.unlisted_ns > of.communication_ns + of.turns_ns;
   const double least_turns_ns = std::max(of.turns_ns - of.unlisted_ns, 0.0);
   return {{"work", "work", of.work_ns, of.work_ns, of.work_ns},
-          {"imbalance", "waiting for heavier processes", of.imbalance_ns, of.imbalance_ns,
-           of.imbalance_ns + of.unlisted_ns},
+          {"imbalance", "waiting for heavier processes", of.imbalance_ns,
+           std::max(of.imbalance_ns - of.harmless_ns, 0.0), of.imbalance_ns + of.unlisted_ns},
           {"turns", "waiting as they take turns", of.turns_ns, least_turns_ns,
            of.turns_ns + of.doubtful_ns},
           {"communication",

@@ -24,8 +24,8 @@ constexpr size_t kMostPhases = 8;
 // As shares of a step: misfits below these are the error of decoding.
 constexpr double kSteadinessFloor = 0.001;
 constexpr double kLevelFloor = 0.07;
-// Time that the model has but the step did not, or that no wait can hold, counts so many times.
-constexpr double kImpossible = 4;
+// Time that the model has but the step did not counts so many times.
+constexpr double kImpossible = 5;
 // Phases that on the whole take more than the steps did are wrong, whatever else fits.
 constexpr double kCostOfOverrun = 30;
 // A change must lower the misfit, a logarithm, by this much.
@@ -36,7 +36,6 @@ struct Contest {
   size_t contenders = 0;
   std::vector<float> values;  // By column, then by contender.
   double step_ns = 0;
-  double least_slack_ns = 0;
 
   double paced_ns(const Assignment& assignment) const {
     std::vector<float> sums((std::ranges::max(assignment) + 1) * contenders);
@@ -84,8 +83,7 @@ double misfit(std::span<const Contest> contests, const Assignment& assignment) {
   double over = 0;
   for (const Contest& contest : contests) {
     const double ns = left.emplace_back(contest.step_ns - contest.paced_ns(assignment));
-    off += (std::abs(ns) + kImpossible * std::max({-ns, ns - contest.least_slack_ns, 0.0})) /
-           contest.step_ns;
+    off += (ns < 0 ? -kImpossible * ns : ns) / contest.step_ns;
     over -= ns / contest.step_ns;
   }
   const double usual_ns = middle(left);
@@ -107,8 +105,7 @@ Assignment renumbered(Assignment assignment) {
   return assignment;
 }
 
-// Those that cut a phase in two in the order of columns, move one column, or join
-// two phases.
+// Those that cut a phase in two in the order of columns, or move one column.
 std::vector<Assignment> neighbours(const Assignment& from, std::span<const uint32_t> movable) {
   const uint32_t fresh = std::ranges::max(from) + 1;
   std::set<Assignment> found;
@@ -123,11 +120,6 @@ std::vector<Assignment> neighbours(const Assignment& from, std::span<const uint3
     for (const uint32_t column : movable) {
       Assignment next = from;
       next[column] = phase;
-      add(next);
-    }
-    for (uint32_t other = 0; other < phase; ++other) {
-      Assignment next = from;
-      std::ranges::replace(next, phase, other);
       add(next);
     }
   }
@@ -175,8 +167,7 @@ double least_slack_ns(const Sample& sample, size_t plane, const std::vector<Peer
   return least_ns;
 }
 
-void split_phases(const Series& series, const Sample& sample, const std::vector<Peers>& groups,
-                  Phases& phases) {
+void split_phases(const Series& series, const Sample& sample, Phases& phases) {
   const std::vector<size_t> columns = phases.columns[0];
   if (columns.size() < 2 || phases.slack.empty()) return;
   const std::vector<uint32_t> planes =
@@ -185,11 +176,7 @@ void split_phases(const Series& series, const Sample& sample, const std::vector<
   for_each_plane(planes.size(), [&](size_t i) {
     contests[i] =
         contest_in(sample, planes[i], series.moments[sample.moment_of(planes[i])], columns);
-    contests[i].least_slack_ns = least_slack_ns(sample, planes[i], groups, phases);
   });
-  const double mean_step_ns = series.recorded_ns / series.saved_steps;
-  const auto is_short = [&](const Contest& of) { return of.step_ns < kLeastExcess * mean_step_ns; };
-  if (!std::ranges::all_of(contests, is_short)) std::erase_if(contests, is_short);
   std::vector<uint32_t> movable = all_but({}, columns.size());
   std::ranges::stable_sort(movable, std::greater{},
                            [&](uint32_t i) { return series.regions[columns[i]].imbalance_ns(); });

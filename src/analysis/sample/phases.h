@@ -26,8 +26,7 @@ Phases find_roles(const query::Trace& trace, const Series& series, const Sample&
                   const Peers& largest_group);
 
 // Splits that phase in the way that best explains how long each step took.
-void split_phases(const Series& series, const Sample& sample, const std::vector<Peers>& groups,
-                  Phases& phases);
+void split_phases(const Series& series, const Sample& sample, Phases& phases);
 
 // The sum of each slack column's shortest time. No more than this can be communication.
 double least_slack_ns(const Sample& sample, size_t plane, const std::vector<Peers>& groups,
