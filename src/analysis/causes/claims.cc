@@ -156,15 +156,14 @@ bool recurs(const Replay& replay, const Finding& finding, std::span<const Readin
   for (const Reading& reading : readings) {
     if (excess_ns(reading) >= least_ns) steps.push_back(replay.steps()[reading.plane]);
   }
-  const uint64_t periods = (finding.steps.count - 1) / finding.period + 1;
   size_t shown = 0;
-  for (uint64_t i = 0; i < periods; ++i) {
+  for (uint64_t i = 0; i < finding.periods(); ++i) {
     const uint64_t start = finding.steps.first + i * finding.period;
     const auto next = std::ranges::lower_bound(steps, start);
     const auto end = std::ranges::lower_bound(steps, start + finding.steps_a_period());
     shown += end - next >= kNearlyAlways * finding.steps_a_period() ? 1 : 0;
   }
-  return !replay.sample.whole() || shown >= kNearlyAll * periods;
+  return !replay.sample.whole() || shown >= kNearlyAll * finding.periods();
 }
 
 // The exact imbalance, laid period upon period, falls once and otherwise does not.
@@ -173,7 +172,7 @@ bool is_sawtooth(const Series& series, const Finding& finding) {
   for (size_t i = 0; i < series.moments.size() / teeth.size() * teeth.size(); ++i)
     teeth[i % teeth.size()] += series.load_of(i, finding.column).imbalance_ns();
   const auto [least_ns, most_ns] = std::ranges::minmax(teeth);
-  std::ranges::rotate(teeth, std::ranges::min_element(teeth));
+  std::rotate(teeth.begin(), std::ranges::min_element(teeth), teeth.end());
   const auto fall = std::ranges::adjacent_find(
       teeth,
       [span_ns = most_ns - least_ns](double a, double b) { return a - b > kLargeLoss * span_ns; });

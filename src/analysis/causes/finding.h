@@ -2,7 +2,6 @@
 #pragma once
 
 #include <algorithm>
-#include <cmath>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -21,6 +20,8 @@ inline constexpr double kLeastExcess = 0.03;
 inline constexpr double kLargeLoss = 0.1;
 // Any start-up, or any other program on the host, makes shorter spells.
 inline constexpr double kLeastSpellNs = 0.5e9;
+// Some ranks, or one region, have a loss to themselves if they have this share of it.
+inline constexpr double kNearlyWhole = 0.9;
 
 // More causes of one kind than this are slices of something else.
 inline constexpr size_t kMostCauses = 4;
@@ -106,8 +107,9 @@ struct Finding {
   // The same if the extra work cannot go, but is dealt out among the peers.
   std::optional<double> shared_ns = {};
 
+  uint64_t periods() const { return (steps.count - 1) / period + 1; }
   uint64_t steps_a_period() const {
-    return std::max(std::llround(1.0 * touched_steps / ((steps.count - 1) / period + 1)), 1LL);
+    return std::max<uint64_t>((2 * touched_steps + periods()) / (2 * periods()), 1);
   }
   bool is_interference() const { return kind == Kind::kCoreTaken || kind == Kind::kStopped; }
   double over_mean() const { return work_ns > 1 ? excess_ns / work_ns : 0; }

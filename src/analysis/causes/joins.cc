@@ -12,8 +12,6 @@ namespace {
 using Kind = Finding::Kind;
 using Shape = When::Shape;
 
-// Two causes have the same ranks, or the same time, if they share this much of them.
-constexpr double kSame = 0.75;
 // A scrap of a field stands no more than this many times as high as the field does.
 constexpr double kScrap = 1.5;
 
@@ -27,13 +25,13 @@ bool is_during(const Cause& a, const Cause& b) {
   double common = 0;
   for (size_t i = 0; i < own.planes.size(); ++i)
     common += std::ranges::binary_search(b.removals[0].planes, own.planes[i]) ? own.weights[i] : 0;
-  return common >= kSame * sum(own.weights);
+  return common >= kNearlyAlways * sum(own.weights);
 }
 
 bool have_same_ranks(const Finding& a, const Finding& b) {
   std::vector<uint32_t> common;
   std::ranges::set_intersection(a.ranks, b.ranks, std::back_inserter(common));
-  return common.size() >= kSame * (a.ranks.size() + b.ranks.size() - common.size());
+  return common.size() >= kNearlyAlways * (a.ranks.size() + b.ranks.size() - common.size());
 }
 
 // Whether each stretch of its ranks lies next to one of the other's, as the grades of one load do.
@@ -93,7 +91,7 @@ void join(Cause& first, Cause second) {
   std::ranges::set_union(kept.ranks, other.ranks, std::back_inserter(ranks));
   kept.ranks = std::move(ranks);
   // A small part changes neither its dates nor its region.
-  if (!kept.is_interference() && size(second) > (1 - kSame) * size(first)) {
+  if (!kept.is_interference() && size(second) > (1 - kNearlyAlways) * size(first)) {
     if (!is_during(second, first)) {
       const uint64_t from = std::min(kept.steps.first, other.steps.first);
       kept.steps = {from, std::max(kept.steps.end(), other.steps.end()) - from};
@@ -102,7 +100,7 @@ void join(Cause& first, Cause second) {
       if (kept.shape == Shape::kSpell && kept.touched_steps < kept.steps.count)
         kept.shape = Shape::kScattered;
     }
-    if (kept.column && kept.column != other.column && size(second) > kSame * size(first))
+    if (kept.column && kept.column != other.column && size(second) > kNearlyAlways * size(first))
       kept.top_column = std::exchange(kept.column, std::nullopt);
   }
   if (other.column && other.column != kept.column &&

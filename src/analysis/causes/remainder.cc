@@ -157,7 +157,7 @@ void add_remainder(Replay& replay, const Regrids& regrids, std::vector<Cause>& c
     return &of.finding != &noise && !of.plain &&
            (replay.series.in_ticks() || of.finding.column == main || of.finding.top_column == main);
   };
-  if (excess[main] > (1 - kLargeLoss) * sum(excess) || std::ranges::none_of(causes, blurs))
+  if (excess[main] > kNearlyWhole * sum(excess) || std::ranges::none_of(causes, blurs))
     name_region(replay.trace, excess, noise);
   noise.other_columns.clear();
   noise.kind = changes_each_step(replay, peers) ? Kind::kNoise : Kind::kLingering;

@@ -9,8 +9,6 @@
 namespace laggard::analysis {
 namespace {
 
-// Where all regions are raised alike, one is named only if it has this share.
-constexpr double kMainShareOfAll = 0.9;
 // A value gives up no more than this many times the excess, so that another cause keeps its own.
 // One that dwarfs the usual time varies more, and may give up more.
 constexpr double kMostOfOwn = 1.4;
@@ -35,8 +33,8 @@ void note_location(const Team& team, const Term& term, Finding& finding) {
   const bool alike = excess[main] * (usual_ns - term.usual_ns[main]) <=
                      2 * (finding.excess_ns - excess[main]) * term.usual_ns[main];
   // Functions are told apart by samples, so there a program is always slower in several.
-  if (usual_ns > kMainShareOfAll * finding.work_ns && alike && !trace.parent_of(main) &&
-      excess[main] < kMainShareOfAll * finding.excess_ns) {
+  if (usual_ns > kNearlyWhole * finding.work_ns && alike && !trace.parent_of(main) &&
+      excess[main] < kNearlyWhole * finding.excess_ns) {
     finding.column.reset();
     finding.other_columns.clear();
     finding.top_column = main;

@@ -11,8 +11,6 @@
 namespace laggard::analysis {
 namespace {
 
-// Ranks are named if they have this share of the stalls' time.
-constexpr double kMostOfThem = 0.9;
 // Stalls are the tail of the noise, unless most of their time is in ones so many times the least.
 constexpr double kClearOfNoise = 1.8;
 
@@ -84,7 +82,7 @@ std::vector<uint32_t> usual_ranks(const Replay& replay, const Cause& cause) {
   size_t stalls = 0;
   for (const Removal& removal : cause.removals) stalls += removal.ranks.size();
   const bool few = 4 * ranks.size() <= cause.peers->ranks.size() && 2 * stalls >= 5 * ranks.size();
-  if ((!few && ranks.size() > 1) || sum(pick(by_rank, ranks)) < kMostOfThem * sum(by_rank))
+  if ((!few && ranks.size() > 1) || sum(pick(by_rank, ranks)) < kNearlyWhole * sum(by_rank))
     return {};
   return ranks;
 }

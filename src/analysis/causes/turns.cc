@@ -52,7 +52,7 @@ void take_turns(Replay& replay, std::vector<Cause>& causes) {
     // Waiting in every step could be for anything, unless the steps hold nothing else.
     if (ranks == 1 || planes.empty() || own_ns * ranks < kLeastExcess * series.recorded_ns ||
         (4 * planes.size() > 3 * replay.planes() &&
-         (own_ns < (1 - kLargeLoss) * series.work.mean_ns || ranks < 2 * kMostCauses)) ||
+         (own_ns < kNearlyWhole * series.work.mean_ns || ranks < 2 * kMostCauses)) ||
         std::abs(span_ns(series, replay.phases.pace_columns(), column) - own_ns * ranks) >
             kLargeLoss * own_ns * (ranks - 1) ||
         !all_take_part(replay, column, planes))
