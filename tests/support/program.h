@@ -44,6 +44,18 @@ class Program {
     });
   }
 
+  // Each rank waits for those that are its partners in that step.
+  Program& wait_for(const std::function<bool(size_t step, uint32_t rank, uint32_t other)>& is_one) {
+    return then({"exchange", RegionKind::kWait}, [=](size_t step, Clocks& clocks, std::mt19937&) {
+      const Clocks ready = clocks;
+      for (uint32_t rank = 0; rank < ready.size(); ++rank) {
+        for (uint32_t other = 0; other < ready.size(); ++other)
+          clocks[rank] = std::max(clocks[rank], is_one(step, rank, other) ? ready[other] : 0);
+        clocks[rank] += kTransferNs;
+      }
+    });
+  }
+
   // Each rank starts the region once the one before it has finished.
   Program& in_turn(const Region& region, const Times& ms) {
     then({"receive", RegionKind::kWait}, [ms](size_t step, Clocks& clocks, std::mt19937&) {

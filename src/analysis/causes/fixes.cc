@@ -36,8 +36,9 @@ Replay::Scale level(const Replay& replay, const Removal& removal, size_t column,
   const std::vector<uint32_t> planes =
       replay.series.in_ticks() ? replay.all_planes() : removal.planes;
   const std::vector<double> theirs = totals(replay, column, peers, planes);
-  const double usual_ns =
-      replay.series.in_ticks() ? median(theirs) : quantile(theirs, 1 - kLeastExcess);
+  const double usual_ns = replay.series.in_ticks() ? median(theirs)
+                                                   : std::min(quantile(theirs, 1 - kLeastExcess),
+                                                              median(theirs) + 3 * spread(theirs));
   const auto all = totals(replay, column, removal.ranks, planes);
   const auto before = totals(replay, column, removal.ranks, removal.planes);
   const auto after = totals(replay, column, removal.ranks, removal.planes, cut);

@@ -75,13 +75,25 @@ auto generality(const Cause& cause) {
                     of_load, of.kind == Kind::kSlowdown, of.ranks.empty(), of.touched_steps);
 }
 
+// Whether they may claim the same time, so that the split of their saving is a guess.
+bool overlap(const Finding& a, const Finding& b) {
+  const auto is_in_b = [&](uint32_t rank) { return std::ranges::binary_search(b.ranks, rank); };
+  const bool in_field = (is_of_load(a) && b.claim) || (is_of_load(b) && a.claim);
+  return &a != &b && a.steps.overlaps(b.steps) &&
+         (a.column == b.column || !a.column || !b.column) &&
+         (in_field || std::ranges::any_of(a.ranks, is_in_b));
+}
+
 // Takes the cause away.
-void note_saving(Replay& replay, double saved_ns, double alone_ns, Cause& cause) {
+void note_saving(Replay& replay, double saved_ns, double alone_ns, std::span<const Cause> all,
+                 Cause& cause) {
   const Replay::Times before = replay.play();
   replay.take_again(cause, kSums);
   Finding& finding = cause.finding;
-  const Saving played =
-      replay.saving(before, replay.play(), finding.kind == Kind::kStalls || !finding.claim);
+  const bool is_rough =
+      (replay.is_summed() && (finding.kind == Kind::kStalls || !finding.claim)) ||
+      std::ranges::any_of(all, [&](const Cause& of) { return overlap(finding, of.finding); });
+  const Saving played = replay.saving(before, replay.play(), is_rough);
   finding.masked = alone_ns > 2 * saved_ns;
   // Whatever was joined to it, its steps cannot take less than none.
   if (finding.is_interference())
@@ -146,7 +158,7 @@ double price(Replay& replay, std::vector<Cause>& causes) {
       savings[i] = fixed.size() == 1 ? alone[i] : net_saving_ns(replay, fixed[i], false);
       if (worth(i) > worth(best)) best = i;
     }
-    note_saving(replay, savings[best], alone[best], fixed[best]);
+    note_saving(replay, savings[best], alone[best], fixed, fixed[best]);
     std::swap(fixed[next], fixed[best]);
     std::swap(alone[next], alone[best]);
   }

@@ -97,7 +97,7 @@ Remedies price_remedies(const Replay& replay, const Regrids& regrids,
                        std::max(replay.play_ns() - Levels::even_ns(replay), 0.0)};
   const double least_ns = kLeastSaving * replay.series.recorded_ns;
   remedies.unsavable_ns = remedies.uneven_ns;
-  if (remedies.uneven_ns < least_ns) return remedies;
+  if (remedies.uneven_ns < least_ns || replay.planes() <= 2 * kStallSteps) return remedies;
   const Levels levels(replay);
   Saving& weights = remedies.weights = levels.saving(Weights::kOneForEachRank);
   weights.more_ns = std::min(weights.more_ns, std::max(replay.waited_ns() - weights.ns, 0.0));

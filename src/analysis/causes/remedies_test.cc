@@ -46,6 +46,23 @@ TEST(Remedies, NoOtherIntervalIsAdvisedWhereTheBestIsInUse) {
   EXPECT_THAT(remedies_text(answer.report), HasSubstr("No other interval"));
 }
 
+TEST(Remedies, NoiseThatLingersALittleEarnsNoRebalancing) {
+  const auto solve = [](size_t step, uint32_t rank) {
+    return 100 + 30 * draw(step / 12, rank) + 90 * std::pow(draw(step + 1000, rank), 8);
+  };
+  const Answer answer(Program(64, 400).add({"solve"}, solve).barrier().trace());
+  EXPECT_FALSE(answer.report.remedies.value().advice) << answer.page();
+}
+
+TEST(Remedies, WeightsGetHoldOfLoadThatComesInEveryOtherStep) {
+  const auto solve = [](size_t step, uint32_t rank) {
+    return step % 2 == 0 && rank < 8 ? 300 : 100;
+  };
+  const Remedies remedies =
+      Answer(Program(64).add({"solve"}, solve).barrier().trace()).report.remedies.value();
+  EXPECT_GT(remedies.weights.ns, 0.4 * remedies.uneven_ns);
+}
+
 TEST(Remedies, EachTimeScaleHasItsOwn) {
   const auto remedies = [](size_t lasts) {
     const auto solve = [=](size_t step, uint32_t rank) {

@@ -31,6 +31,46 @@ TEST(Coupling, DelaysThatOverlapRaiseNeitherTheWallTimeNorTheSaving) {
   }
 }
 
+// On a grid of 2 by 4 by 8 with open edges.
+bool are_neighbours(size_t /*step*/, uint32_t a, uint32_t b) {
+  const auto apart = [&](int stride, int count) {
+    return std::abs(static_cast<int>(a) / stride % count - static_cast<int>(b) / stride % count);
+  };
+  return apart(1, 8) + apart(8, 4) + apart(32, 2) == 1;
+}
+
+bool are_in_a_team_or_meet(size_t step, uint32_t a, uint32_t b) {
+  return a / 16 == b / 16 || step % 20 == 19;
+}
+
+TEST(Coupling, GridsAndTeamsAreFoundSoThatASavingIsOneTrueFigure) {
+  for (const auto partners : {are_neighbours, are_in_a_team_or_meet}) {
+    const Program program = delayed(60).wait_for(partners);
+    const double truth_ns = program.wall_ns() - delayed(0).wait_for(partners).wall_ns();
+    const Answer answer(program.trace());
+    ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kStalls)) << answer.page();
+    EXPECT_NEAR(answer.finding().lost_ns / truth_ns, 1, 0.07);
+    EXPECT_EQ(answer.finding().less_ns + answer.finding().more_ns, 0);
+  }
+  const Answer teams(delayed(60).wait_for(are_in_a_team_or_meet).trace());
+  // A step in which no team is ahead looks like a meeting.
+  EXPECT_GT(teams.report.parts[0].horizon_steps, 10);
+  EXPECT_LE(teams.report.parts[0].horizon_steps, 20);
+}
+
+TEST(Coupling, InTicksASavingIsARangeThatHoldsTheTruth) {
+  const auto heavy = [](double ms) {
+    return Program(64, 400).add({"solve"}, some({20, 2}, ms, 40)).halo();
+  };
+  const double truth_ns = heavy(70).wall_ns() - heavy(40).wall_ns();
+  const Answer answer(heavy(70).trace_in_ticks(80));
+  const Finding& finding = answer.finding();
+  EXPECT_LT(finding.lost_ns - finding.less_ns, truth_ns);
+  EXPECT_GT(finding.lost_ns + finding.more_ns, truth_ns);
+  EXPECT_LT(finding.lost_ns + finding.more_ns, 2 * (finding.lost_ns - finding.less_ns));
+  EXPECT_THAT(answer.text(), ::testing::HasSubstr(") to "));
+}
+
 TEST(Coupling, ABarrierIsRecognised) {
   EXPECT_EQ(Answer(delayed(60).halo().barrier().trace()).report.parts[0].horizon_steps, 1);
 }

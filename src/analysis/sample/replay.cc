@@ -124,12 +124,11 @@ Replay::Times Replay::play(const Change& change) const {
   return {ns, looser == pull_ ? ns : play_ns(looser, weights_, change)};
 }
 
-Saving Replay::saving(Times before, Times after, bool is_brief) const {
+Saving Replay::saving(Times before, Times after, bool is_rough) const {
   const double ns = std::max(before[0] - after[0], 0.0);
   const double looser_ns = std::max(before[1] - after[1], 0.0);
   const double unplayed = unplayed_ns_ / series.recorded_ns;
-  const bool summed = trace.windows(series.steps).size() < series.steps.count;
-  const bool plain = !series.in_ticks() && !(summed && is_brief) && (pull_ == 0 || pull_ == 1) &&
+  const bool plain = !series.in_ticks() && !is_rough && (pull_ == 0 || pull_ == 1) &&
                      unplayed < kLeastExcess &&
                      coupling_.misfit_ns < 2 * kLeastExcess * series.recorded_ns;
   if (plain) return {ns};
@@ -141,7 +140,7 @@ Saving Replay::saving(Times before, Times after, bool is_brief) const {
 }
 
 Saving Replay::saving_of_all(double even_ns) const {
-  Saving all = saving(play(), {even_ns - blurred_ns_, even_ns - blurred_ns_}, true);
+  Saving all = saving(play(), {even_ns - blurred_ns_, even_ns - blurred_ns_}, is_summed());
   if (series.in_ticks()) all.more_ns = std::max(all.more_ns, unplayed_ns_);
   all.more_ns = std::min(all.more_ns, std::max(waited_ns() - all.ns, 0.0));
   return all;

@@ -100,8 +100,10 @@ class Replay {
   // With the coupling that fits, and with a looser one that cannot be ruled out.
   using Times = std::array<double, 2>;
   Times play(const Change& change = {}) const;
-  // A fix `is_brief` if it concerns single steps, which a widened window shows only roughly.
-  Saving saving(Times before, Times after, bool is_brief = false) const;
+  // It has a range if the fix `is_rough`, or if the replay is not the program's very steps.
+  Saving saving(Times before, Times after, bool is_rough = false) const;
+  // Whether widened windows show single steps only roughly.
+  bool is_summed() const { return trace.windows(series.steps).size() < series.steps.count; }
   // Of making all ranks even, which also saves the imbalance that no plane shows.
   Saving saving_of_all(double even_ns) const;
   // By the mean rank, which is the most that dealing work out can save.
