@@ -19,7 +19,7 @@ margin over what the sentence promises.
 | "Every N steps" | Four in five periods show it, for as many steps as are said | "In N steps among" |
 | "Climbs, then falls" | The exact imbalance, folded by the period, falls once | Moving load |
 | "The heavy ranks are" | They are within a fifth of the heaviest, in the whole window that was decoded | That moment is left out |
-| "Lasting differences" | The halves of the run are correlated by 0.5 | The loss goes to the rest |
+| "Lasting differences" | The halves of the run are correlated by 0.5 | "The work is uneven" |
 | "All processes took longer" | Nine in ten rose, and both figures are exact means | Silence |
 | "One after another" | The region fills the time of all ranks there, and even the first rank waits for it | Silence |
 | "Slow communication" | No other region has ranks as far out, and the rest wait elsewhere in those steps | Silence |
@@ -43,10 +43,13 @@ These are the runs with a false statement about what happened. Each row's seeds 
 | New seeds: grades of one load, ticks out of step, how long ranks stay heavy | 28 of 800 | 7 of 800 |
 | New seeds: sawteeth, paths in averaged ticks, turns after ranks ran ahead | 18 of 1,000 | 3 of 1,000 |
 | New seeds: small times beside large ones | 7 of 800 | 0 of 900 |
+| New seeds: faint moments of a path, loads that do not move, the codec's error | 8 of 1,600 | None of those 8 |
 
 Our wrong guess was that a rate near zero on seeds that we had studied would hold. Each new batch had kinds of its own, at a falling rate.
-Two kinds remain that no gate can decide. A rank whose partners leave a barrier late has the very values of a rank with a slow link. And the
-codec may bias one rank's mean by some percent beside large stalls.
+One kind remains that no gate can decide: a rank whose partners leave a barrier late has the very values of a rank with a slow link.
+
+The codec can miss the level of a small region beside large waits, which once made 58% read as 84%. Ratios are therefore moved to the region's
+exact mean, and capped by its exact longest time.
 
 Averaging ticks before taking a field would have made its path simpler to measure, but priced a front at 67% of its cost. The path is measured
 before the averaging instead.

@@ -89,6 +89,18 @@ Readings read(const Replay& replay, const Claim& claim, std::span<const size_t> 
     replay.sample.add_up(readings[i].plane, columns, sums);
     readings[i].ns = mean(gather(sums, claim.ranks));
     readings[i].peers_ns = mean(gather(sums, claim.peers));
+    if (columns.size() > 1 || replay.blurred_reach() > 0) return;
+    // Decoding may miss a small region's level, but its longest and its mean time are exact.
+    const size_t moment = replay.sample.moment_of(readings[i].plane);
+    const Load exact = replay.series.load_of(moment, columns[0]);
+    const double steps = replay.series.moments[moment].steps.count;
+    if (replay.groups.size() == 1 && replay.trace.departures().empty() &&
+        replay.rank_count() == sums.size() && readings[i].ns < 2 * readings[i].peers_ns) {
+      const double missed_ns = exact.mean_ns / steps - mean(sums);
+      readings[i].ns += missed_ns;
+      readings[i].peers_ns += missed_ns;
+    }
+    readings[i].ns = std::min(readings[i].ns, exact.max_ns / steps);
   });
   return readings;
 }
@@ -258,7 +270,7 @@ void check_regions(const Replay& replay, const Readings& all_planes, Finding& fi
 }
 
 // Whether what its kind says of the load is so.
-bool has_its_habit(const Replay& replay, Cause& cause, const Readings& readings) {
+bool has_its_habit(const Replay& replay, Cause& cause, const Readings& readings, bool alone) {
   Finding& finding = cause.finding;
   switch (finding.kind) {
     case Kind::kLastingDifferences:
@@ -268,7 +280,8 @@ bool has_its_habit(const Replay& replay, Cause& cause, const Readings& readings)
       finding.beneath = !habit_of(replay, *cause.peers, finding.column).moves;
       // Ticks catch the ranks at different places in a region that runs only now and then.
       return finding.path.size() > 1 &&
-             (!finding.beneath || finding.lost_ns >= kLargeLoss * replay.series.wall_ns) &&
+             (!finding.beneath ||
+              (!alone && finding.lost_ns >= kLargeLoss * replay.series.wall_ns)) &&
              (!replay.series.in_ticks() ||
               2 * replay.planes_with(finding.column).size() > replay.planes());
     case Kind::kSlowdown:
@@ -422,7 +435,9 @@ void measure_path(const Replay& replay, const Peers& peers, Finding& finding) {
   for (const Claim& stop : finding.path) most_ns = std::max(most_ns, stop.excess_ns());
   std::erase_if(finding.path, [&](const Claim& of) { return 4 * of.excess_ns() < most_ns; });
   // Where other load or noise is as high, it decides for how long a rank is heavy.
-  const auto is_faint = [](const Claim& stop) { return 2 * stop.excess_ns() < stop.peers_ns; };
+  const auto is_faint = [](const Claim& stop) {
+    return stop.excess_ns() < kNearlyAlways * stop.peers_ns;
+  };
   if (doubtful > 1 || std::ranges::count_if(finding.path, is_faint) > 1) finding.stay_steps = 0;
 }
 
@@ -438,6 +453,7 @@ void confirm(const Replay& replay, std::vector<Cause>& causes) {
       most_ns = std::max(most_ns, of.lost_ns);
     if (of.kind == Kind::kOverloaded) named.insert(of.ranks.begin(), of.ranks.end());
   }
+  const bool alone = causes.size() == 1;
   std::erase_if(causes, [&](Cause& cause) {
     Readings readings = planes_of(replay, cause);
     // A field that was taken before the ticks were averaged has been measured then.
@@ -447,9 +463,16 @@ void confirm(const Replay& replay, std::vector<Cause>& causes) {
     if (cause.finding.kind == Kind::kGrowsToRegrid && !replay.series.in_ticks() &&
         !is_sawtooth(replay.series, cause.finding))
       cause.finding.kind = Kind::kMovingLoad;
-    if (!measure(replay, named, cause, readings) || is_scrap(replay, cause, most_ns) ||
-        !has_its_habit(replay, cause, readings))
-      return true;
+    if (!measure(replay, named, cause, readings) || is_scrap(replay, cause, most_ns)) return true;
+    if (!has_its_habit(replay, cause, readings, alone)) {
+      // That the work is uneven is still so.
+      const Finding old = cause.finding;
+      cause.finding = {.kind = Kind::kLingering,
+                       .column = old.column,
+                       .steps = old.steps,
+                       .touched_steps = old.touched_steps};
+      return !alone || old.kind < Kind::kGrowsToRegrid;
+    }
     check_regions(replay, planes_of(replay, cause), cause.finding);
     return false;
   });
