@@ -12,8 +12,8 @@
 namespace laggard::codec {
 namespace {
 
-// A trial is out of date once the tile has grown or shrunk by this factor.
-constexpr double kMostDrift = 1.4;
+// A trial is out of date once the tile has grown or shrunk by this factor. Rungs differ by less.
+constexpr double kMostDrift = 2;
 // With so many waits for regular partners in single steps, the wavelet mode always wins.
 constexpr int kSurePhases = 2;
 // The wavelet mode takes five times as long on noise, so it must win by this factor.
