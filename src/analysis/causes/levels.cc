@@ -45,7 +45,9 @@ Levels::Levels(const Replay& replay) : replay_(replay), halves_(replay.planes())
 }
 
 double Levels::even_ns(const Replay& replay, std::span<const double> weights) {
-  return replay.play_ns(replay.pull(), weights, [&](size_t, size_t, std::span<float> sums) {
+  // Even ranks never wait for each other, and barriers are the quickest to play.
+  const double pull = replay.groups.size() == 1 ? 1 : replay.pull();
+  return replay.play_ns(pull, weights, [&](size_t, size_t, std::span<float> sums) {
     for (const Peers& peers : replay.groups) {
       const auto mean_ns = static_cast<float>(mean(gather(sums, peers.ranks)));
       for (const uint32_t rank : peers.ranks) sums[rank] = mean_ns;

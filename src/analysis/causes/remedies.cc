@@ -40,8 +40,8 @@ double saving_ns(const Replay& replay, uint64_t first_step, uint64_t steps, doub
         std::vector<float> load(sums.size());
         for (size_t other = 0; other < replay.phase_count(); ++other) {
           if (other == phase || kind == Weights::kOneForEachRank)
-            std::ranges::transform(load, replay.sums(sources[plane], other), load.begin(),
-                                   std::plus{});
+            std::transform(load.begin(), load.end(), replay.sums(sources[plane], other).begin(),
+                           load.begin(), std::plus{});
         }
         for (const Peers& peers : replay.groups) deal(load, peers, sums);
       });

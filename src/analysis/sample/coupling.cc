@@ -184,14 +184,15 @@ void Partners::wait(std::span<const float> arrivals, float pull, std::span<float
     for (size_t i = 0; i < near.size(); ++i) ends[i] = std::max(ends[i], arrivals[near[i]]);
   }
   const float share = everyone ? 1 : pull;
-  const float last = share > 0 ? largest(ends) : 0;
-  for (float& ns : ends) ns += share * (last - ns);
+  if (share == 0) return;
+  for (const float last = largest(ends); float& ns : ends) ns += share * (last - ns);
 }
 
 Coupling fit_coupling(const Series& series, const Sample& sample, const std::vector<Peers>& groups,
                       Phases& phases) {
-  const size_t planes = std::min(
-      std::max(kTriedValues / (sample.ranks() * sample.columns()), kFewestPlanes), sample.planes());
+  const size_t planes =
+      std::min(std::max(kTriedValues / (sample.ranks() * sample.columns()), kFewestPlanes / 2),
+               sample.planes());
   const double scale = 1.0 * sample.planes() / planes;
   const double floor_ns = kLeastMisfit * series.recorded_ns / scale;
   // The order of the columns is that of the program as a rule, so others must be clearly better.

@@ -189,7 +189,8 @@ double Replay::play_ns(double pull, std::span<const double> weights, const Chang
   std::vector<float> arrivals(ranks);
   const auto play = [&](size_t plane, std::span<const float> work) {
     for (size_t phase = 0; phase < phase_count(); ++phase) {
-      std::ranges::transform(clocks, work.subspan(phase * ranks), arrivals.begin(), std::plus{});
+      std::transform(clocks.begin(), clocks.end(), &work[phase * ranks], arrivals.begin(),
+                     std::plus{});
       coupling_.at(plane * phase_count() + phase).wait(arrivals, static_cast<float>(pull), clocks);
     }
     const float step_ns = largest(clocks);

@@ -140,7 +140,8 @@ std::vector<Unreadable> Sample::decode(const query::Trace& trace, const Series& 
 void Sample::add_up(size_t plane, std::span<const size_t> columns, std::span<float> sums) const {
   std::ranges::fill(sums, 0.0F);
   for (const size_t column : columns)
-    std::ranges::transform(sums, line(plane, column), sums.begin(), std::plus{});
+    std::transform(sums.begin(), sums.end(), line(plane, column).begin(), sums.begin(),
+                   std::plus{});
 }
 
 bool are_consecutive(std::span<const uint32_t> ranks) {
