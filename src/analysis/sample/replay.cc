@@ -113,7 +113,8 @@ void Replay::calibrate() {
       played_ns + transfer_ns < (1 + kLeastSaving) * series.wall_ns)
     return;
   // It may be anything from one down to next to none, so it is sought by ratios.
-  for (double factor = 1 / 32.0; factor < 1 - kLeastSaving; factor = std::sqrt(factor)) {
+  for (int halving = 0; halving < 8; ++halving) {
+    const double factor = std::exp2(-std::ldexp(5, -halving));
     if (play_ns(pull_ * factor, weights_) + transfer_ns > series.wall_ns) pull_ *= factor;
   }
 }
