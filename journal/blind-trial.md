@@ -1,26 +1,42 @@
 # A blind trial of `report`
 
-The goal was no false statement, and an answer to act on in 17 of 20 situations. The second part was
-met on the fresh set. The first was not.
+The goal was no false statement, and an answer to act on in 17 of 20 situations. The second part has been
+met since set 2. The first has not been met.
 
 | Set | Commit | With a false statement | Actionable |
 |---|---|---|---|
 | 1, first try | 20c3fde | 9 of 20 | 16 of 20 |
 | 2, first try | 049ff56 | 8 of 20 | 18 of 20 |
+| 3, first try | 6150027 | 5 of 20 | 19 of 20 |
+| 4, first try | 071c4e2 | 2 of 20 | 18 of 20 |
 | 1, after its failures were known | 049ff56 | 7 of 20 | 18 of 20 |
+| 3, after its failures were known | 071c4e2 | 4 of 20 | 19 of 20 |
+
+One commit scores 2 on set 4 and 4 on set 3, so much of the step between those sets is chance. Part of the
+gain since set 2 comes from wider ranges: every saving in a real program now spans about a factor of two.
 
 ## Method
 
-The situations were made without sight of the source or the tests. Each takes its mechanism from an
-excerpt of a public bug report, with numbers of our own. Its truth was written down first, and none was dropped.
-Thirty-three are simulations of 8 to 2,000 ranks, whose waits follow from their coupling, read by
-`laggard replay`. Seven are real MPI programs of 2 to 8 ranks under `laggard run`. True savings come from
-running again with the fix; those marked "about" are worked out by hand.
+The situations were made without sight of the source or the tests. Most take their mechanism from an
+excerpt of a public bug report, with numbers of our own. Each truth was written down first.
+Sixty-three are simulations of 8 to 2,048 ranks, whose waits follow from their coupling, read by
+`laggard replay`. Seventeen are real MPI programs of 2 to 8 ranks under `laggard run`, and eight of those are
+Debian's. True savings come from running again with the fix; those marked "about" are worked out by hand.
 
 A statement is false if it has a figure off by over 20% and outside its range, the wrong ranks, region or
-time, an invented cause or harmful advice. **The verdicts are model-labelled**, by one judge, from the
-text of the report; the JSON was not judged. Set 2's real programs ran once each, on a machine that was
-probably busy. Set 1's were not recorded again for the second score.
+time, an invented cause or harmful advice. In sets 3 and 4, an error under 2% of the run was let pass.
+**The verdicts are model-labelled**, by one judge, from the text of `report` and `stragglers`; the JSON was
+not judged. A verdict is actionable unless it says otherwise.
+
+The real programs give weaker evidence than the simulations.
+
+- Each was traced once, and not again for a second score. Set 2's ran on a machine that was probably busy.
+- Those of sets 3 and 4 ran on virtual machines with nothing else on them, twice untraced and twice with the fix.
+  Their cores differed in speed by up to half, and equal runs by up to 70%. So their savings are checked only
+  roughly, and a slow core that the report found counts as true.
+- Set 4's were recorded at 938518a, and read at 071c4e2.
+- No situation was dropped, but one changed its program. Set 3's shared core was to be MrBayes's, but Debian's
+  `mb-mpi` links no MPI, and `run` rightly said that nothing was recorded. Gerris took its place, recorded at 938518a.
 
 ## Set 1
 
@@ -72,4 +88,55 @@ probably busy. Set 1's were not recorded again for the second score.
 | luca-s/mpi-master-slave#8 | Real: the manager starves its workers | False: also blames a worker; saves 3.2 s, not 4.1 |
 | A control | Real: nothing wrong | False: stalls in `main`, which does no work |
 
-A verdict is actionable unless it says otherwise.
+## Set 3
+
+| Source on GitHub | Truth | First try | At 071c4e2 |
+|---|---|---|---|
+| BLAST-WarpX/warpx#5249 | Absorbing layers on the edge ranks | Right | Right |
+| hel-astro-lab/runko#96 | Five ranks reallocate at random | Right | Right |
+| Nek5000/Nek5000#52 | Rank 0 reads the mesh at the start | Right | Right |
+| cBio/cbio-cluster#342 | Two GPUs are shared, at different times | Right | Right |
+| E3SM-Project/E3SM#6666 | All read a file every 30 steps | Right | Right |
+| MPAS-Dev/MPAS-Model#649 | Fixed load by depth | False: weights save 3.5 s, not 8.6 | Right, barely: 7.0 s |
+| minaskar/zeus#32 | Random work in two phases | Right | Right |
+| zhuzilin/ring-flash-attention#52 | Work rises with the place on the host | False: saves 57 s, not 32; right if dealt out | The same |
+| 3dem/relion#281 | Five older hosts | Right, though it names their ranks and not the hosts | The same |
+| firemodels/fds#9951 | Four ranks drift, from three different steps | False: from step 480, not 200 | The same |
+| SmileiPIC/Smilei#677 | A front, rebalanced too seldom | Right | Right |
+| choderalab/yank#1114 | Heavy samplers, each filling a host | False: "slow host", though its other region is as fast | The same |
+| libAtoms/pymatnest#4 | The collective itself is dear | Right | Right |
+| FESOM/fesom2#969 | Periodic writers, and heavy ice ranks | Right | Right |
+| FluidityProject/fluidity#93 | Nothing wrong | Right | Right |
+| Our input | Real: Gerris, with thrice the boxes on one rank | False: splits the cause, with an invented start at 15.7 s | The same |
+| cBio/cbio-cluster#335 | Real: Gerris, with a core shared for a spell | Right | Right |
+| Our input | Real: LAMMPS spends 19% on a text dump | Not actionable: finds only the unequal cores | The same |
+| mosaicml/llm-foundry#733 | Real: rank 0 compresses checkpoints, in Python | Right, though it misses the period | The same |
+| A control | Real: GROMACS, with nothing wrong | Right | Right |
+
+The dump was first scored false as well, since weights "would save" 0.2 to 0.3 s where the ranks' totals suggest 1.1 s.
+Scaling each rank's work tick by tick saves nothing, so that verdict was withdrawn.
+
+## Set 4
+
+| Source on GitHub | Truth | First try |
+|---|---|---|
+| CliMA/Oceananigans.jl#5845 | Fixed load by degrees, from land | False: a second finding calls two ranks below the mean "the heaviest" |
+| lammps/lammps#4133 | Two fifths of the ranks have two planes | Right |
+| Geodels/gospl#447 | Two serial solves on rank 0, one periodic | Right |
+| E3SM-Project/E3SM#7403 | The file system is slow for a spell | Right |
+| epochpic/epoch#8 | All slow down, ever less steeply, at a cost of 45% | Not actionable: no finding |
+| AMReX-Astro/MAESTROeX#59 | A burning bubble rises | Right |
+| marin-community/marin#7681 | Loaders stall on random hosts | Right |
+| BLAST-ImpactX/impactx#503 | Two ranks have all the particles | Right, barely: its savings add up to 78 s, and dealing out saves 66 |
+| marbl/canu#1262 | One host's disk is slow | Right |
+| OpenRadioss/OpenRadioss#2833 | A dear material, and later contact | Right |
+| ls1mardyn/ls1-mardyn#321 | A balancer settles slowly | Right |
+| gandalfcode/gandalf#24 | Four ranks take the short time steps | Right, though it also lists the full steps as a slowdown |
+| ESCOMP/CTSM#116 | Rank 0's writes grow until each new file | False: "until a regrid", and there is none; only the table names rank 0 |
+| NOAA-GFDL/FMS#1322 | A long read at the start, and a slow core | Right, though it prices only the read's unevenness |
+| eltevo/StePS#19 | Nothing wrong | Right |
+| geopm/geopm#692 | Real: GROMACS, with one PME rank | Right |
+| Our input | Real: Elk, with five k-points on four ranks | Right |
+| lammps/lammps#3526 | Real: LAMMPS, with a wire in a vacuum | Right |
+| JustVugg/colibri#554 | Real: a triangular loop leaves threads idle | Right |
+| A control | Real: Gerris, with equal boxes | Not actionable: the cores were unequal, and it offers weights for that |
