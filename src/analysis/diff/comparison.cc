@@ -83,9 +83,12 @@ bool steps_are_alike(const RunProfile& a, const RunProfile& b) {
   const auto alike = [](double x, double y) { return x <= y * kLikeWork && y <= x * kLikeWork; };
   const double a_ns = a.work.mean_ns / static_cast<double>(a.saved_steps);
   const double b_ns = b.work.mean_ns / static_cast<double>(b.saved_steps);
-  if (alike(a_ns, b_ns) || alike(a_ns * a.ranks, b_ns * b.ranks)) return true;
   // How far an unfinished run got is all that tells its speed.
-  return a.cut_short || b.cut_short;
+  return alike(a_ns, b_ns) || alike(a_ns * a.ranks, b_ns * b.ranks) || a.cut_short || b.cut_short;
+}
+
+auto named(std::vector<RegionChange>& regions, const std::string& name) {
+  return std::ranges::find(regions, name, [](const RegionChange& of) { return of.region.name; });
 }
 
 std::vector<RegionChange> match_regions(const std::array<RunProfile, 2>& runs) {
@@ -93,8 +96,7 @@ std::vector<RegionChange> match_regions(const std::array<RunProfile, 2>& runs) {
   for (size_t side = 0; side < runs.size(); ++side) {
     const auto steps = static_cast<double>(runs[side].saved_steps);
     for (const auto& [region, load] : runs[side].regions) {
-      auto found = std::ranges::find(regions, region.name,
-                                     [](const RegionChange& of) { return of.region.name; });
+      auto found = named(regions, region.name);
       if (found == regions.end()) found = regions.insert(found, {region});
       found->total_ns[side] = runs[side].with_gaps(load.mean_ns);
       found->step_loads[side] = {load.max_ns / steps, load.mean_ns / steps};
@@ -108,9 +110,6 @@ std::vector<RegionChange> match_regions(const std::array<RunProfile, 2>& runs) {
 // its change.
 void fold_lone_regions(std::vector<RegionChange>& regions, const query::Trace& a,
                        const query::Trace& b) {
-  const auto find = [&](const std::string& name) {
-    return std::ranges::find(regions, name, [](const RegionChange& of) { return of.region.name; });
-  };
   std::map<std::string, std::vector<RegionChange>> inside;
   for (const RegionChange& lone : regions) {
     const query::Trace& own = lone.step_loads[0] ? a : b;
@@ -123,8 +122,8 @@ void fold_lone_regions(std::vector<RegionChange>& regions, const query::Trace& a
       inside[own.regions()[*outer].name].push_back(lone);
   }
   for (const auto& [name, parts] : inside) {
-    if (find(name) == regions.end()) continue;
-    RegionChange whole = *find(name);
+    if (named(regions, name) == regions.end()) continue;
+    RegionChange whole = *named(regions, name);
     for (const RegionChange& part : parts) {
       const size_t side = part.step_loads[0] ? 0 : 1;
       whole.total_ns[side] += part.total_ns[side];
@@ -132,9 +131,9 @@ void fold_lone_regions(std::vector<RegionChange>& regions, const query::Trace& a
           part.step_loads[side].value_or(Load{});
       whole.included.push_back(part.region.name);
     }
-    if (std::abs(whole.change_ns()) >= std::abs(find(name)->change_ns())) continue;
-    for (const RegionChange& part : parts) regions.erase(find(part.region.name));
-    *find(name) = std::move(whole);
+    if (std::abs(whole.change_ns()) >= std::abs(named(regions, name)->change_ns())) continue;
+    for (const RegionChange& part : parts) regions.erase(named(regions, part.region.name));
+    *named(regions, name) = std::move(whole);
   }
 }
 

@@ -35,10 +35,6 @@ Pair both(const Comparison& comparison, auto of) {
   return {of(comparison.runs[0]), of(comparison.runs[1])};
 }
 
-Load each_step(const RunProfile& run) {
-  return {run.work.max_ns / run.saved_steps, run.work.mean_ns / run.saved_steps};
-}
-
 std::string steps_sentence(const Comparison& comparison) {
   const auto& [a, b] = comparison.runs;
   if (!a.counts_steps || !b.counts_steps || a.steps() == b.steps()) return "";
@@ -237,7 +233,8 @@ Json to_json(const Comparison& comparison) {
                           {"outside_ns", comparison.outside.ns[side]},
                           {"off_core_ns", run.off_core_ns},
                           {"step_ns", comparison.total.ns[side] / run.steps()}};
-    json[kSides[side]].update(load_json(each_step(run)));
+    json[kSides[side]].update(
+        load_json({run.work.max_ns / run.saved_steps, run.work.mean_ns / run.saved_steps}));
   }
   json["regions"] = Json::array();
   for (const RegionChange& change : comparison.regions)

@@ -10,41 +10,37 @@
 namespace laggard::analysis {
 namespace {
 
-// What one block adds.
+// What one block adds. It is empty if the block cannot be read.
 struct Piece {
-  std::optional<std::string> complaint;
   std::vector<RunProfile::Row> rows;
   std::vector<Load> regions;
+  std::string complaint;
 };
 
 Piece read_piece(const query::Trace& trace, size_t index, StepRange selected,
-                 std::optional<size_t> group) {
+                 std::optional<size_t> group) try {
   const query::Block& block = trace.block(index);
+  const query::Figures figures(trace, index, group);
   Piece piece;
-  std::optional<query::Figures> figures;
-  try {
-    figures.emplace(trace, index, group);
-  } catch (const Error& error) {
-    piece.complaint = error.what();
-    return piece;
-  }
   piece.regions.resize(block.columns.size());
-  const bool by_step = figures->summary().steps.planes() > 0;
-  const Tallies& tallies = figures->finest();
+  const bool by_step = figures.summary().steps.planes() > 0;
+  const Tallies& tallies = figures.finest();
   auto time = block.times.begin();
   for (size_t index = 0; index < tallies.planes(); ++index) {
     RunProfile::Row row = {by_step ? StepRange{time->step, 1} : block.shape.windows[index]};
     for (uint64_t i = 0; i < row.steps.count; ++i) row.clock_ns += (time++)->wall_ns;
     if (!selected.overlaps(row.steps)) continue;
     for (size_t region = 0; region < tallies.regions(); ++region) {
-      const Load load = Load::of(tallies.at(index, region), figures->ranks());
+      const Load load = Load::of(tallies.at(index, region), figures.ranks());
       piece.regions[region] += load;
       row.all_regions_ns += load.mean_ns;
     }
-    row.work = Load::of(tallies.total_work(index), figures->ranks());
+    row.work = Load::of(tallies.total_work(index), figures.ranks());
     piece.rows.push_back(row);
   }
   return piece;
+} catch (const Error& error) {
+  return {{}, {}, error.what()};
 }
 
 }  // namespace
@@ -66,7 +62,7 @@ RunProfile::RunProfile(const query::Trace& trace, const query::Selection& select
       blocks.count, [&](size_t i) { return read_piece(trace, blocks.first + i, selected, only); },
       [&](size_t i, const Piece& piece) {
         const query::Block& block = trace.block(blocks.first + i);
-        if (piece.complaint) return unreadable.push_back({block.steps(), *piece.complaint});
+        if (!piece.complaint.empty()) return unreadable.push_back({block.steps(), piece.complaint});
         counts_steps &= block.cut() == query::Cut::kSteps;
         for (const Interference& spell : block.interference) {
           if (selected.overlaps(spell.steps))

@@ -20,7 +20,7 @@ LAGGARD_VECTORISED void take_levels(std::span<const int64_t> line, Level* __rest
 
 std::vector<DecodedLevels> split_by_group(const query::Trace& trace,
                                           std::span<const uint32_t> tiles) {
-  std::vector<DecodedLevels> groups(trace.groups().size());
+  std::vector<DecodedLevels> groups(trace.groups().size(), {{}, trace.groups().size() > 1, {}});
   for (const uint32_t tile : tiles) {
     const RankRange ranks = trace.tiling().ranks_of({0, tile});
     for (uint32_t rank = ranks.first; rank < ranks.end(); ++rank)

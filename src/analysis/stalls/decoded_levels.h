@@ -36,6 +36,7 @@ std::vector<Plane> open_planes(const query::Trace& trace, Range<size_t> blocks, 
 // Ranks that can be compared with each other.
 struct DecodedLevels {
   std::vector<uint32_t> ranks;  // Rising.
+  bool grouped = false;         // The run has other groups.
   // For each column, a line for each plane. Empty for a wait.
   std::vector<std::vector<Level>> columns;
 

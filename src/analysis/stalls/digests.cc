@@ -95,15 +95,20 @@ bool Digests::uphold(const Spell& spell) const {
     return false;
   if (steps.count <= kBriefSteps)
     return !may_go_on(spell, steps.first - 1) && !may_go_on(spell, steps.end());
-  return steps.count <= kLongestStallSteps &&
-         std::ranges::all_of(sides_of(steps), [&](StepRange side) {
-           const double slowest_ns = usual_peak(side, spell.column, 0.75).slowest_ns;
-           return slowest_ns > 0 && spell.per_step(spell.ns) >= kLikeness * slowest_ns;
-         });
+  // The writer saw all of this one, and both of its sides.
+  const StepRange block = trace_.block(trace_.blocks(steps).first).steps();
+  if (steps.count <= kSideSteps && spell.ratio() >= kSevereRatio &&
+      steps.first >= block.first + kBriefSteps && steps.end() + kBriefSteps <= block.end())
+    return true;
+  const auto tops = [&](StepRange side) {
+    const double slowest_ns = usual_peak(side, spell.column, 0.75).slowest_ns;
+    return slowest_ns > 0 && spell.per_step(spell.ns) >= kLikeness * slowest_ns;
+  };
+  return steps.count <= kLongestStallSteps && tops({steps.end(), kSideSteps}) &&
+         tops(widened_by(steps, kSideSteps).within({0, steps.first}));
 }
 
-std::vector<StepRange> Digests::leads() const {
-  using Lead = std::pair<double, StepRange>;  // With the excess of its slowest ranks.
+std::vector<Lead> Digests::leads() const {
   const auto leads_in = [&](size_t column) {
     std::vector<Lead> leads;
     for (size_t block = blocks_.first; block < blocks_.end(); ++block) {
@@ -115,16 +120,16 @@ std::vector<StepRange> Digests::leads() const {
         const double usual_ns =
             usual.slowest_ns * std::max(peak.mean_ns / (usual.mean_ns + 1), 1.F);
         if (peak.slowest_ns <= kLikeness * usual_ns) continue;
-        if (leads.empty() || leads.back().second.end() != steps.first)
-          leads.push_back({0, {steps.first, 0}});
-        auto& [excess_ns, lead] = leads.back();
+        if (leads.empty() || leads.back().steps.end() != steps.first)
+          leads.push_back({{steps.first, 0}});
+        auto& [lead, excess_ns] = leads.back();
         lead.count += steps.count;
         excess_ns += kSlowest * std::max(peak.tenth_ns - usual_ns, 0.0) * steps.count;
         if (lead.count > kBriefSteps) excess_ns += (peak.slowest_ns - usual_ns) * steps.count;
       }
     }
     std::erase_if(leads, [&](const Lead& of) {
-      return of.first < kLeastLeadShare * at(trace_.blocks(of.second).first).work_ns;
+      return of.excess_ns < kLeastLeadShare * at(trace_.blocks(of.steps).first).work_ns;
     });
     return leads;
   };
@@ -132,10 +137,8 @@ std::vector<StepRange> Digests::leads() const {
   query::parallel_in_order(trace_.regions().size(), leads_in, [&](size_t, const auto& some) {
     std::ranges::copy(some, std::back_inserter(leads));
   });
-  std::ranges::stable_sort(leads, std::greater{}, &Lead::first);
-  std::vector<StepRange> steps(leads.size());
-  std::ranges::transform(leads, steps.begin(), &Lead::second);
-  return steps;
+  std::ranges::stable_sort(leads, std::greater{}, &Lead::excess_ns);
+  return leads;
 }
 
 }  // namespace laggard::analysis

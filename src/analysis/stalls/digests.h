@@ -12,6 +12,13 @@
 
 namespace laggard::analysis {
 
+// Steps in which the slowest ranks stood above their usual, and were more or stood longer than the
+// writer is sure to keep.
+struct Lead {
+  StepRange steps;
+  double excess_ns = 0;
+};
+
 class Digests {
  public:
   // The trace must outlive it.
@@ -27,9 +34,7 @@ class Digests {
   // Those of the writer's, joined across blocks, that the lists uphold.
   std::vector<Spell> spells() const;
   std::vector<Spell> holdups() { return holdups_.find(trace_.ranks()); }
-  // Steps in which the slowest ranks stood above their usual, and were more or stood longer than
-  // the writer is sure to keep. The largest come first.
-  std::vector<StepRange> leads() const;
+  std::vector<Lead> leads() const;  // The largest come first.
 
  private:
   // One region in a plane's mean step.

@@ -45,10 +45,9 @@ bool alike(const Spell& a, const Spell& b) {
          static_cast<double>(more_ns) < kLikeness * static_cast<double>(less_ns);
 }
 
-template <typename Value>
-std::pair<Value, size_t> most_common(std::span<const Value> values) {
-  std::map<Value, size_t> counts;
-  for (const Value& value : values) ++counts[value];
+std::pair<uint64_t, size_t> most_common(std::span<const uint64_t> values) {
+  std::map<uint64_t, size_t> counts;
+  for (const uint64_t value : values) ++counts[value];
   return *std::ranges::max_element(counts, {}, [](const auto& of) { return of.second; });
 }
 
@@ -60,8 +59,11 @@ struct Spacing {
   bool has(uint64_t place) const { return place % stride == offset; }
 };
 
-// The spacing that three quarters of some places have, if any. They may lack many of its places.
-std::optional<Spacing> spacing_of(std::vector<uint64_t> places) {
+// The spacing that three quarters of the spells' places have, if any. They may lack many of its
+// own.
+std::optional<Spacing> spacing_of(std::span<const Spell* const> spells, auto place_of) {
+  std::vector<uint64_t> places(spells.size());
+  std::ranges::transform(spells, places.begin(), place_of);
   std::ranges::sort(places);
   places.erase(std::unique(places.begin(), places.end()), places.end());
   if (places.size() < kLeastSpaced) return std::nullopt;
@@ -72,20 +74,13 @@ std::optional<Spacing> spacing_of(std::vector<uint64_t> places) {
       strides[i] = std::gcd(strides[i], std::gcd(strides[i + 1], strides[i + 2]));
     strides.resize(strides.size() - 2);
   }
-  const auto [stride, times] = most_common<uint64_t>(strides);
+  const auto [stride, times] = most_common(strides);
   if (stride < 2 || (places.size() < kLeastSampled && times < strides.size())) return std::nullopt;
   for (uint64_t& place : places) place %= stride;
-  const auto [offset, count] = most_common<uint64_t>(places);
+  const auto [offset, count] = most_common(places);
   if (count < std::min(places.size(), kLeastSampled) || 4 * count < 3 * places.size())
     return std::nullopt;
   return Spacing{stride, offset};
-}
-
-// The spacing of the spells' ranks or first steps.
-std::optional<Spacing> spacing_of(std::span<const Spell* const> spells, auto place_of) {
-  std::vector<uint64_t> places(spells.size());
-  std::ranges::transform(spells, places.begin(), place_of);
-  return spacing_of(std::move(places));
 }
 
 // Moves those that are like the middle one to the end, and returns them. Not for no spells.
@@ -190,17 +185,15 @@ void mark_period(std::span<Draft> series, StepRange searched) {
   std::vector<uint64_t> intervals;
   for (size_t i = 1; i < series.size(); ++i)
     intervals.push_back(series[i].first_step() - series[i - 1].first_step());
-  const auto [period, count] = most_common<uint64_t>(intervals);
+  const auto [period, count] = most_common(intervals);
   const bool spans = count >= kSureIntervals || (count + 2) * period >= searched.count;
   if (period == 0 || count < 2 || !spans || 2 * count < intervals.size()) return;
   const auto has = [&](uint64_t step) {
     return std::ranges::binary_search(series, step, {}, &Draft::first_step);
   };
   for (Draft& draft : series) {
-    const uint64_t step = draft.first_step();
-    if (has(step + period) || has(step - period) || has(step + 2 * period) ||
-        has(step - 2 * period))
-      draft.period = period;
+    const auto recurs = [&](int times) { return has(draft.first_step() + times * period); };
+    if (std::ranges::any_of(std::array{-2, -1, 1, 2}, recurs)) draft.period = period;
   }
 }
 
@@ -208,10 +201,8 @@ void mark_periods(std::vector<Draft>& drafts, StepRange searched) {
   std::ranges::stable_sort(drafts, {},
                            [](const Draft& of) { return std::pair(of.who(), of.first_step()); });
   for (auto first = drafts.begin(); first != drafts.end();) {
-    const auto end = std::find_if(first, drafts.end(),
-                                  [&](const Draft& of) { return of.who() != first->who(); });
-    mark_period({first, end}, searched);
-    first = end;
+    const auto end = std::ranges::upper_bound(first, drafts.end(), first->who(), {}, &Draft::who);
+    mark_period({std::exchange(first, end), end}, searched);
   }
 }
 

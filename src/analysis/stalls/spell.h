@@ -2,7 +2,6 @@
 #pragma once
 
 #include <algorithm>
-#include <array>
 #include <cstdint>
 #include <utility>
 #include <vector>
@@ -25,11 +24,6 @@ inline constexpr double kLeastRise = 1.2;
 inline StepRange widened_by(StepRange steps, uint64_t reach) {
   const uint64_t before = std::min(steps.first, reach);
   return {steps.first - before, before + steps.count + reach};
-}
-
-inline std::array<StepRange, 2> sides_of(StepRange steps) {
-  const uint64_t before = std::min(steps.first, kSideSteps);
-  return {{{steps.first - before, before}, {steps.end(), kSideSteps}}};
 }
 
 // Consecutive steps in which one rank took far longer in a work region than it usually does.

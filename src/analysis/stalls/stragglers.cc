@@ -13,11 +13,10 @@ namespace laggard::analysis {
 namespace {
 
 double values_in(const query::Trace& trace, Range<size_t> blocks) {
-  double cells = 0;
+  size_t cells = 0;
   for (size_t block = blocks.first; block < blocks.end(); ++block)
-    cells += static_cast<double>(planes_in(trace.block(block)).size() *
-                                 trace.block(block).columns.size());
-  return cells * trace.ranks();
+    cells += planes_in(trace.block(block)).size() * trace.block(block).columns.size();
+  return static_cast<double>(cells) * trace.ranks();
 }
 
 StepRange steps_of(const query::Trace& trace, Range<size_t> blocks) {
@@ -41,21 +40,16 @@ double worth_of(const Spell& spell) {
 std::vector<Spell> without_repeats(std::vector<Spell> spells) {
   std::ranges::stable_sort(spells, {},
                            [](const Spell& of) { return std::pair(of.rank, of.steps.first); });
-  std::vector<Spell> kept;
-  for (size_t i = 0; i < spells.size(); ++i) {
-    for (size_t j = i + 1;
-         j < spells.size() && spells[i].ns > 0 && spells[j].rank == spells[i].rank &&
-         spells[j].steps.first < spells[i].steps.end();
-         ++j) {
-      const bool same = spells[i].column == spells[j].column ||
-                        (spells[i].elsewhere_ns + spells[j].elsewhere_ns > 0 &&
-                         spells[i].has_ratio_like(spells[j]));
-      if (same && spells[j].ns > 0)
-        spells[worth_of(spells[j]) > worth_of(spells[i]) ? i : j].ns = 0;
+  for (auto a = spells.begin(); a != spells.end(); ++a) {
+    for (auto b = a + 1; b != spells.end() && b->rank == a->rank && b->steps.overlaps(a->steps);
+         ++b) {
+      const bool joint = a->elsewhere_ns + b->elsewhere_ns > 0 && a->has_ratio_like(*b);
+      if (a->ns > 0 && b->ns > 0 && (a->column == b->column || joint))
+        (worth_of(*b) > worth_of(*a) ? a : b)->ns = 0;
     }
-    if (spells[i].ns > 0) kept.push_back(spells[i]);
   }
-  return kept;
+  std::erase_if(spells, [](const Spell& of) { return of.ns == 0; });
+  return spells;
 }
 
 }  // namespace
@@ -75,22 +69,22 @@ StragglerSearch::StragglerSearch(const query::Trace& trace, query::Selection sel
 std::vector<Chapter> StragglerSearch::choose_chapters() const {
   if (whole_) return chapters_of(trace_, selection_.steps);
   if (leads_ == Leads::kIgnored) return {};
-  std::vector<StepRange> leads = digests_.leads();
-  leads.insert(leads.begin(), selection_.steps);
+  std::vector<Lead> leads = digests_.leads();
+  leads.insert(leads.begin(), {selection_.steps});
   std::vector<Chapter> chapters;
   double values_left = most_values_;
-  for (const StepRange lead : leads) {
-    const Range<size_t> blocks = trace_.blocks(widened_by(lead, kSideSteps));
-    const auto overlaps = [&](const Chapter& of) { return of.steps.overlaps(lead); };
+  for (const Lead& lead : leads) {
+    const Range<size_t> blocks = trace_.blocks(widened_by(lead.steps, kSideSteps));
+    const auto overlaps = [&](const Chapter& of) { return of.steps.overlaps(lead.steps); };
     if (blocks.count == 0 || values_in(trace_, blocks) > values_left ||
-        !lead.overlaps(selection_.steps) || std::ranges::any_of(chapters, overlaps))
+        !lead.steps.overlaps(selection_.steps) || std::ranges::any_of(chapters, overlaps))
       continue;
     values_left -= values_in(trace_, blocks);
     // Near its ends, too little is seen to judge a spell.
     const StepRange seen = steps_of(trace_, blocks);
-    const uint64_t first = std::min(lead.first, seen.first + kSideSteps);
+    const uint64_t first = std::min(lead.steps.first, seen.first + kSideSteps);
     chapters.push_back(
-        {{first, std::max(lead.end(), seen.end() - std::min(seen.end(), kSideSteps)) - first},
+        {{first, std::max(lead.steps.end(), seen.end() - std::min(seen.end(), kSideSteps)) - first},
          seen});
   }
   return chapters;
@@ -111,11 +105,10 @@ Stragglers StragglerSearch::finish() && {
     return whole_ || std::ranges::any_of(
                          chapters, [&](const Chapter& of) { return of.steps.overlaps(steps); });
   };
-  const std::vector<Spell> stored = digests_.spells();
-  std::vector<Spell> spells = search_values(trace_, chapters, selection_, stored, damage);
-  std::ranges::copy_if(stored, std::back_inserter(spells), [&](const Spell& of) {
-    return !is_searched({of.steps.first, 1});
-  });
+  std::vector<Spell> spells = digests_.spells();
+  const std::vector<Spell> shown = search_values(trace_, chapters, selection_, spells, damage);
+  std::erase_if(spells, [&](const Spell& of) { return is_searched({of.steps.first, 1}); });
+  spells.insert(spells.end(), shown.begin(), shown.end());
   std::ranges::copy(digests_.holdups(), std::back_inserter(spells));
   list_episodes(trace_, without_repeats(std::move(spells)), steps_of(trace_, blocks), selection_,
                 found);

@@ -173,6 +173,13 @@ TEST(Stragglers, ALongSpellIsListedThoughOthersAreAlwaysSlower) {
   EXPECT_THAT(episodes_of(grid), ElementsAre(is({50, 40}, {9, 1})));
 }
 
+TEST(Stragglers, SomeSevereStepsNeedNoSearchThoughOthersAreAlwaysSlower) {
+  Grid grid = kCalm.grid();
+  slow_down(grid, {0, 160}, {32, 32}, {1, 1}, 4);
+  slow_down(grid, {80, 6}, {9, 1}, {1, 1}, 3);
+  EXPECT_THAT(episodes_of(grid, {}, kStoredOnly), ElementsAre(is({80, 6}, {9, 1})));
+}
+
 TEST(Stragglers, FrequentPausesAreAllListed) {
   Grid grid = Model{.ranks = 256, .steps = 200, .spread = 0.01}.grid();
   for (uint32_t rank = 0; rank < 256; ++rank) {

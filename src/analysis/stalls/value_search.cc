@@ -23,13 +23,8 @@ constexpr double kMostErrorShare = 0.2;
 // One group's levels in one chapter.
 class GroupSearch {
  public:
-  GroupSearch(std::span<const Plane> planes, bool grouped, const DecodedLevels& levels,
-              StepRange steps)
-      : planes_(planes),
-        grouped_(grouped),
-        levels_(levels),
-        steps_(steps),
-        swells_(levels.columns.size()) {}
+  GroupSearch(std::span<const Plane> planes, const DecodedLevels& levels, StepRange steps)
+      : planes_(planes), levels_(levels), steps_(steps), swells_(levels.columns.size()) {}
 
   void find(std::span<const Spell> stored, std::vector<Spell>& spells) {
     for (const Excursion& excursion : find_excursions()) add_spells(excursion, spells);
@@ -41,20 +36,16 @@ class GroupSearch {
   }
 
  private:
-  // What a rank took beside a spell, and the error bound of that.
+  // The median of what a rank took beside a spell, and the error bound of that.
   struct Side {
     double ns = 0;
     double error_ns = 0;
     size_t farthest = 0;
   };
 
-  Range<size_t> planes_of(StepRange steps) const {
-    const auto place = [&](uint64_t step) -> size_t {
-      return std::ranges::lower_bound(planes_, step + 1, {},
-                                      [](auto& of) { return of.steps.end(); }) -
-             planes_.begin();
-    };
-    return {place(steps.first), place(steps.end() - 1) + 1 - place(steps.first)};
+  size_t plane_of(uint64_t step) const {
+    const auto is_before = [&](const Plane& of) { return of.steps.end() <= step; };
+    return std::ranges::partition_point(planes_, is_before) - planes_.begin();
   }
 
   std::vector<Excursion> find_excursions() const {
@@ -90,21 +81,18 @@ class GroupSearch {
   }
 
   // One for each run of steps without a gap.
-  void add_spells(const Excursion& excursion, std::vector<Spell>& spells) {
-    if (!steps_.contains(planes_[excursion.planes.first].steps.first)) return;
-    const Range<size_t> planes = planes_with_ends(excursion);
+  void add_spells(const Excursion& of, std::vector<Spell>& spells) {
+    if (!steps_.contains(planes_[of.planes.first].steps.first)) return;
+    const Range<size_t> planes = planes_with_ends(of);
     std::vector<Spell> parts;
     for (size_t plane = planes.first; plane < planes.end(); ++plane) {
-      const StepRange steps = planes_[plane].steps;
-      const uint32_t rank = levels_.ranks[excursion.rank];
-      const std::optional<int64_t> exact_ns = planes_[plane].exact_ns(excursion.region, rank);
-      const auto sum = [&](double ns) { return std::llround(ns * steps.count); };
-      const size_t own =
-          std::clamp<size_t>(plane, excursion.planes.first, excursion.planes.end() - 1);
-      parts.push_back({steps, rank, excursion.region,
-                       exact_ns.value_or(sum(levels_.ns(excursion.region, plane, excursion.rank))),
-                       sum(excursion.usual_of_plane[own - excursion.planes.first]),
-                       sum(excursion.elsewhere_ns / planes.count), exact_ns.has_value()});
+      const auto exact_ns = planes_[plane].exact_ns(of.region, levels_.ranks[of.rank]);
+      const auto sum = [&](double ns) { return std::llround(ns * planes_[plane].steps.count); };
+      const size_t own = std::clamp<size_t>(plane, of.planes.first, of.planes.end() - 1);
+      parts.push_back({planes_[plane].steps, levels_.ranks[of.rank], of.region,
+                       exact_ns.value_or(sum(levels_.ns(of.region, plane, of.rank))),
+                       sum(of.usual_of_plane[own - of.planes.first]),
+                       sum(of.elsewhere_ns / planes.count), exact_ns.has_value()});
     }
     for (Spell& spell : joined(std::move(parts))) {
       if (is_stall(spell)) spells.push_back(spell);
@@ -112,32 +100,35 @@ class GroupSearch {
   }
 
   // The writer's spell does, unless the rank surely took longer beside it than the writer thought.
-  // But it knows no groups, and in format 1 no unequal steps. There the values decide if they can.
+  // But it knows no moving load, no groups, and in format 1 no unequal steps. There the values
+  // decide if they can.
   bool stands(Spell& spell) {
-    const Range<size_t> planes = planes_of(spell.steps);
-    if (planes.end() > planes_.size()) return false;
-    const BlockShape& shape = planes_[planes.first].reader->block().shape;
+    if (plane_of(spell.steps.end() - 1) == planes_.size()) return false;
+    const BlockShape& shape = planes_[plane_of(spell.steps.first)].reader->block().shape;
     Spell decoded = spell;
     decoded.exact = false;
-    if ((grouped_ || shape.codec_version == 1) && shape.has_work_steps() && is_stall(decoded))
+    if ((levels_.grouped || shape.codec_version == 1) && shape.has_work_steps() &&
+        is_stall(decoded))
       return false;
     const auto refutes = [&](int direction) {
-      const std::optional<Side> side = side_of(spell, planes, direction);
+      const std::optional<Side> side = side_of(spell, direction);
       return side && side->ns - side->error_ns > kLeastRise * spell.per_step(spell.usual_ns);
     };
-    return !(refutes(-1) || refutes(1)) || is_stall(spell);
+    const bool may_be_load = spell.steps.count > kBriefSteps && shape.has_work_steps();
+    return !(may_be_load || refutes(-1) || refutes(1)) || is_stall(spell);
   }
 
   // Whether it holds even if each value is at its bound. Also raises its usual time to what its
   // rank took on the slower side of it.
   bool is_stall(Spell& spell) {
-    const Range<size_t> planes = planes_of(spell.steps);
+    const size_t first = plane_of(spell.steps.first);
+    const auto planes = planes_.subspan(first, plane_of(spell.steps.end() - 1) + 1 - first);
     const auto steps = static_cast<double>(spell.steps.count);
     const bool brief = spell.steps.count <= kBriefSteps;
     double side_error_ns = 0;
     double swell_ns = INFINITY;
     for (const int direction : {-1, 1}) {
-      const std::optional<Side> side = side_of(spell, planes, direction);
+      const std::optional<Side> side = side_of(spell, direction);
       if (!side && !brief) return false;
       if (!side) continue;
       spell.usual_ns = std::max<int64_t>(spell.usual_ns, std::llround(side->ns * steps));
@@ -145,23 +136,23 @@ class GroupSearch {
       if (!brief) swell_ns = std::min(swell_ns, swell_at(spell.column, side->farthest));
     }
     double error_ns = 0;
-    for (size_t plane = planes.first; plane < planes.end() && !spell.exact; ++plane)
-      error_ns += planes_[plane].error_ns(spell.column, spell.rank) * planes_[plane].steps.count;
-    const auto rise_ns = static_cast<double>(spell.ns - spell.usual_ns);
+    for (const Plane& plane : planes.first(spell.exact ? 0 : planes.size()))
+      error_ns += plane.error_ns(spell.column, spell.rank) * plane.steps.count;
     // A window's mean hides how its steps wander.
-    const double least = planes_[planes.first].steps.count > 1 ? kLikeness : kLeastRise;
+    const double least = planes[0].steps.count > 1 ? kLikeness : kLeastRise;
     return spell.ns - error_ns - side_error_ns >= least * spell.usual_ns &&
            error_ns <= kMostErrorShare * spell.ns &&
-           (spell.steps.count <= kLongestStallSteps || planes.count <= kBriefSteps) &&
-           (brief || rise_ns >= kLikeness * swell_ns * steps);
+           (spell.steps.count <= kLongestStallSteps || planes.size() <= kBriefSteps) &&
+           (brief || spell.per_step(spell.ns - spell.usual_ns) >= kLikeness * swell_ns);
   }
 
   // From the nearest planes in which the region ran.
-  std::optional<Side> side_of(const Spell& spell, Range<size_t> planes, int direction) const {
+  std::optional<Side> side_of(const Spell& spell, int direction) const {
     const size_t place =
         std::ranges::lower_bound(levels_.ranks, spell.rank) - levels_.ranks.begin();
     std::vector<Side> near;
-    for (size_t plane = direction < 0 ? planes.first - 1 : planes.end();
+    for (size_t plane =
+             plane_of(direction < 0 ? spell.steps.first : spell.steps.end() - 1) + direction;
          plane < planes_.size() && near.size() < kSideSteps; plane += direction) {
       if (planes_[plane].tally(spell.column).sum_ns == 0) continue;
       near.push_back({levels_.ns(spell.column, plane, place),
@@ -170,12 +161,9 @@ class GroupSearch {
     // The run may end within a widened window.
     if (near.empty() || (near.size() == 1 && planes_[near[0].farthest].steps.count > 1))
       return std::nullopt;
-    const size_t farthest = near.back().farthest;
-    std::ranges::sort(near, std::greater{}, &Side::ns);
-    // Beside a long spell, three high steps of eight say that it has not fallen back.
-    const size_t higher = spell.steps.count > kBriefSteps ? 2 : 3;
-    const Side& side = near[std::min(higher, (near.size() - 1) / 2)];
-    return Side{side.ns, side.error_ns, farthest};
+    for (Side& side : near) side.farthest = near.back().farthest;
+    std::ranges::sort(near, {}, &Side::ns);
+    return near[near.size() / 2];
   }
 
   double swell_at(size_t column, size_t plane) {
@@ -184,7 +172,6 @@ class GroupSearch {
   }
 
   std::span<const Plane> planes_;
-  bool grouped_;  // The run has other groups.
   const DecodedLevels& levels_;
   StepRange steps_;
   std::vector<std::vector<double>> swells_;  // By column. Each is worked out when first needed.
@@ -235,8 +222,7 @@ std::vector<Spell> search_values(const query::Trace& trace, std::span<const Chap
         open_planes(trace, trace.blocks(chapters[index].seen), damage);
     for (const std::vector<uint32_t>& tiles : tile_sets(trace, planes.size(), selection)) {
       for (const DecodedLevels& group : decode_levels(trace, planes, tiles, damage))
-        GroupSearch(planes, trace.groups().size() > 1, group, chapters[index].steps)
-            .find(stored, found);
+        GroupSearch(planes, group, chapters[index].steps).find(stored, found);
     }
     return found;
   };
