@@ -41,7 +41,7 @@ TEST(Causes, TheSecondIsPricedWithTheFirstFixed) {
                           .add({"chemistry"}, some({41, 3}, 40, 8))
                           .barrier()
                           .trace());
-  ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kSlowHost, Kind::kOverloaded));
+  ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kOverloaded, Kind::kOverloaded));
   EXPECT_THAT(answer.text(0),
               HasSubstr("host2 (ranks 16-23) took 40% longer than the others in solve"));
   EXPECT_NEAR(answer.saved_ms_a_step(0), 9, 2);

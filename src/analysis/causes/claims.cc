@@ -200,7 +200,7 @@ bool is_slower_in_all(const Replay& replay, const Claim& claim, const Readings& 
     if (replay.series.regions[column].max_ns < kLeastSaving * replay.series.work.mean_ns)
       return true;
     const Reading own = mean_of(read(replay, claim, {&column, 1}, planes));
-    return own.peers_ns < kLargeLoss * all.peers_ns ||
+    return own.peers_ns < kLargeLoss / 2 * all.peers_ns ||
            excess_ns(own) * all.peers_ns >= kBorneOut * excess_ns(all) * own.peers_ns;
   });
 }
@@ -215,8 +215,7 @@ Kind kind_of_set(const Replay& replay, const Finding& finding, const Readings& p
   if (finding.shape == Shape::kPeriodic) return Kind::kPeriodicWork;
   // Any wide load covers some hosts.
   const size_t hosts = structure_of(replay.trace, finding.ranks).hosts.size();
-  const bool few =
-      hosts <= std::max<size_t>(kMostCauses, kLargeLoss * replay.trace.hosts().names.size());
+  const bool few = hosts <= std::max(kMostCauses, replay.trace.hosts().names.size() / 4);
   return finding.steady && hosts > 0 && few && is_slower_in_all(replay, *finding.claim, planes)
              ? Kind::kSlowHost
              : Kind::kOverloaded;
@@ -296,16 +295,16 @@ bool has_its_habit(const Replay& replay, Cause& cause, const Readings& readings,
   }
 }
 
-// A spell is dated from where it has half its height. This counts the steps before that in which
+// A cause is dated from where it is well under way. This counts the steps before that in which
 // it already stood clear of the earlier ones, if it climbed through them.
-uint64_t climbing_steps(const Replay& replay, const Claim& claim, uint32_t first) {
+uint64_t climbing_steps(const Replay& replay, const Claim& claim, uint32_t first, Shape shape) {
   Readings before;
   for (uint32_t plane = 0; plane < first; ++plane) before.push_back({plane});
   before = read(replay, claim, columns_in(replay.trace, claim.column), std::move(before));
   std::vector<double> excess;
   std::ranges::transform(before, std::back_inserter(excess), excess_ns);
-  const double least_ns =
-      median(excess) + std::max(kLeastExcess * claim.excess_ns(), 2 * jitter(excess));
+  const double least_ns = quantile(excess, shape == Shape::kDrift ? kYardstickQuantile : 0.5) +
+                          std::max(kLeastExcess * claim.excess_ns(), 2 * jitter(excess));
   while (!excess.empty() && excess.back() > least_ns) excess.pop_back();
   return climbs(std::span(before).subspan(excess.size()))
              ? replay.steps()[first] - replay.steps()[excess.size()]
@@ -333,6 +332,7 @@ bool measure(const Replay& replay, const std::set<uint32_t>& named, Cause& cause
   }
   if (!compares) return true;
 
+  const uint32_t first_plane = readings.empty() ? 0 : readings[0].plane;
   if (finding.shape == Shape::kDrift && !climbs(readings)) {
     if (kind == Kind::kSlowdown) return false;
     finding.shape = Shape::kSpell;
@@ -350,8 +350,14 @@ bool measure(const Replay& replay, const std::set<uint32_t>& named, Cause& cause
     const Moment& moment = replay.moment(of.plane);
     claim.step_ns += moment.wall_ns / moment.steps.count * of.steps / all.steps;
   }
-  if (kind == Kind::kOverloaded && finding.shape == Shape::kSpell && !replay.series.in_ticks())
-    finding.climbing_steps = climbing_steps(replay, claim, readings[0].plane);
+  if (kind == Kind::kOverloaded && !replay.series.in_ticks()) {
+    const uint64_t steps = climbing_steps(replay, claim, first_plane, finding.shape);
+    if (finding.shape == Shape::kSpell) finding.climbing_steps = steps;
+    if (finding.shape == Shape::kDrift) {
+      finding.steps = {finding.steps.first - steps, finding.steps.count + steps};
+      finding.touched_steps += steps;
+    }
+  }
   finding.claim = std::move(claim);
   if (kind == Kind::kOverloaded) finding.kind = kind_of_set(replay, finding, readings);
   if (finding.kind == Kind::kSlowHost && !cause.must_be_shared) finding.shared_ns.reset();

@@ -34,10 +34,10 @@ bool have_same_ranks(const Finding& a, const Finding& b) {
   return common.size() >= kNearlyAlways * (a.ranks.size() + b.ranks.size() - common.size());
 }
 
-// Whether each stretch of its ranks lies next to one of the other's, as the grades of one load do.
+// Whether it is lower and lies next to the other all along, as the grades of one load do.
 bool flanks(const Finding& side, const Finding& middle) {
   const auto has = [&](uint32_t rank) { return std::ranges::binary_search(middle.ranks, rank); };
-  return side.ranks.size() > 1 &&
+  return side.ranks.size() > 1 && side.excess_ns < kNearlyAlways * middle.excess_ns &&
          std::ranges::all_of(query::ranges_of(side.ranks),
                              [&](RankRange of) { return has(of.first - 1) || has(of.end()); });
 }
@@ -54,7 +54,7 @@ bool are_one(const Cause& first, const Cause& second, bool ticks) {
     return during && lies_in(second, first) && 2 * second.excess_ns < a.excess_ns * a.touched_steps;
   if (first.peers != second.peers) return false;
   if (a.kind != b.kind) return false;
-  if (first.plain) return during && a.ranks == b.ranks;
+  if (first.plain) return during && (a.ranks == b.ranks || a.steps == b.steps);
   // Dealing work out evenly mends every lasting difference at once.
   if ((first.must_be_shared || second.must_be_shared) && a.column == b.column &&
       a.shape == b.shape && during)
