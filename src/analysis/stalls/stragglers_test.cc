@@ -166,6 +166,13 @@ TEST(Stragglers, LoadThatMovesIsNoneButAStallAboveItIs) {
   }
 }
 
+TEST(Stragglers, LoadThatMovesIsNoneInWidenedWindows) {
+  Grid grid = Model{.ranks = 64, .steps = 448, .spread = 0.01}.grid();
+  for (size_t step = 0; step < 448; ++step)
+    slow_down(grid, {step, 1}, {static_cast<uint32_t>((step + 5) / 36 * 4), 4}, {1, 1}, 3);
+  EXPECT_THAT(episodes_of(grid, {.window_steps = 16}), IsEmpty());
+}
+
 TEST(Stragglers, ALongSpellIsListedThoughOthersAreAlwaysSlower) {
   Grid grid = kCalm.grid();
   slow_down(grid, {0, 160}, {32, 32}, {1, 1}, 3);

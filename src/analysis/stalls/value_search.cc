@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 
 #include "analysis/stalls/decoded_levels.h"
 #include "model/quantile.h"
@@ -43,19 +44,19 @@ class GroupSearch {
     size_t farthest = 0;
   };
 
+  size_t plane_steps() const {
+    return planes_.empty() ? 1 : planes_[planes_.size() / 2].steps.count;
+  }
   size_t plane_of(uint64_t step) const {
     const auto is_before = [&](const Plane& of) { return of.steps.end() <= step; };
     return std::ranges::partition_point(planes_, is_before) - planes_.begin();
   }
 
   std::vector<Excursion> find_excursions() const {
-    const auto work_ns = [&](size_t column, size_t plane, size_t place) {
-      return levels_.ns(column, plane, place);
-    };
-    const ExcursionFinder fresh(
-        {planes_.size(), levels_.ranks.size(), levels_.columns.size(), work_ns, true,
-         kValuesPerJump, kDecodedSevereRatio, true,
-         planes_.size() > 0 && planes_[planes_.size() / 2].steps.count > 1});
+    const auto work_ns = std::bind_front(&DecodedLevels::ns, &levels_);
+    const ExcursionFinder fresh({planes_.size(), levels_.ranks.size(), levels_.columns.size(),
+                                 work_ns, true, kValuesPerJump, kDecodedSevereRatio, true,
+                                 plane_steps() > 1});
     ExcursionFinder all = fresh;
     query::parallel_in_order(
         levels_.columns.size(),
@@ -167,8 +168,9 @@ class GroupSearch {
   }
 
   double swell_at(size_t column, size_t plane) {
-    if (swells_[column].empty()) swells_[column] = levels_.swells_ns(column, kBriefSteps);
-    return swells_[column][plane / kBriefSteps];
+    const size_t width = (kBriefSteps - 1) / plane_steps() + 1;
+    if (swells_[column].empty()) swells_[column] = levels_.swells_ns(column, width);
+    return swells_[column][plane / width];
   }
 
   std::span<const Plane> planes_;
