@@ -54,6 +54,24 @@ exact mean, and capped by its exact longest time.
 Averaging ticks before taking a field would have made its path simpler to measure, but priced a front at 67% of its cost. The path is measured
 before the averaging instead.
 
+## The score
+
+At dedacf0, on 1,000 runs from seed 900,001 that nobody had seen, **77 had a false statement**, where the aim is none. At most 12 of them were about
+what happened, and the rest nearly all about savings or the account. Of 1,771 savings, 81% were close. Of 566 large losses, 87% were at least half explained.
+
+These are the first generator's shares at the same commit, on the 500 runs from seed 700,000. Those seeds were studied while the rules were chosen.
+
+| Noise | Named, at 3bb600d and now | Also priced | Within two points? |
+|---|---|---|---|
+| Made up | 98.6, 96.9 | 96.9, 95.3 | Yes |
+| In windows of four steps | 98.5, 96.3 | 96.3, 94.0 | No |
+| MITgcm | 97.3, 97.3 | 95.6, 93.8 | Yes |
+| AMReX | 94.3, 93.8 | 92.7, 91.2 | Yes |
+| LAMMPS | 92.3, 91.7 | 91.0, 88.9 | No |
+| p4est | 95.2, 91.8 | 92.0, 88.4 | No |
+
+The gate added about as many lines as the deleted rules had, so the analysis did not shrink.
+
 ## Taking each rule out
 
 Each of 55 rules was turned off in turn. The first generator had 200 runs with each of three noises, and 558 causes. The second had 300 runs,
