@@ -7,10 +7,10 @@ met since set 2. The first has not been met.
 |---|---|---|---|
 | 1, first try | 20c3fde | 9 of 20 | 16 of 20 |
 | 2, first try | 049ff56 | 8 of 20 | 18 of 20 |
-| 3, first try | 6150027 | 5 of 20 | 19 of 20 |
-| 4, first try | 071c4e2 | 2 of 20 | 18 of 20 |
+| 3, first try | a81169f | 5 of 20 | 19 of 20 |
+| 4, first try | 4c0f97e | 2 of 20 | 18 of 20 |
 | 1, after its failures were known | 049ff56 | 7 of 20 | 18 of 20 |
-| 3, after its failures were known | 071c4e2 | 4 of 20 | 19 of 20 |
+| 3, after its failures were known | 4c0f97e | 4 of 20 | 19 of 20 |
 
 One commit scores 2 on set 4 and 4 on set 3, so much of the step between those sets is chance. Part of the
 gain since set 2 comes from wider ranges: every saving in a real program now spans about a factor of two.
@@ -34,9 +34,9 @@ The real programs give weaker evidence than the simulations.
 - Those of sets 3 and 4 ran on virtual machines with nothing else on them, twice untraced and twice with the fix.
   Their cores differed in speed by up to half, and equal runs by up to 70%. So their savings are checked only
   roughly, and a slow core that the report found counts as true.
-- Set 4's were recorded at 938518a, and read at 071c4e2.
+- Set 4's were recorded at db1ec4c, and read at 4c0f97e.
 - No situation was dropped, but one changed its program. Set 3's shared core was to be MrBayes's, but Debian's
-  `mb-mpi` links no MPI, and `run` rightly said that nothing was recorded. Gerris took its place, recorded at 938518a.
+  `mb-mpi` links no MPI, and `run` rightly said that nothing was recorded. Gerris took its place, recorded at db1ec4c.
 
 ## Set 1
 
@@ -90,7 +90,7 @@ The real programs give weaker evidence than the simulations.
 
 ## Set 3
 
-| Source on GitHub | Truth | First try | At 071c4e2 |
+| Source on GitHub | Truth | First try | At 4c0f97e |
 |---|---|---|---|
 | BLAST-WarpX/warpx#5249 | Absorbing layers on the edge ranks | Right | Right |
 | hel-astro-lab/runko#96 | Five ranks reallocate at random | Right | Right |

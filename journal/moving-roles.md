@@ -61,7 +61,7 @@ through the 5 s after which it should have asked whether the job had one too.
 
 `simulation_test --gtest_filter='*BusyHostsFigures*' --gtest_also_run_disabled_tests` has a rank on every host, and eight hosts to a leaf. These
 are the messages that the busiest process of each kind takes in a second, and the microseconds of its protocol code, over two blocks. They are
-from one run on a busy machine, at ef2ab0c. An agent does the same work at each size, so its column shows how much colder the caches are.
+from one run on a busy machine, at 4a1ddb3. An agent does the same work at each size, so its column shows how much colder the caches are.
 
 | Hosts | Agent | Aggregator | Store | Supervisor | Coordinator |
 |---|---|---|---|---|---|

@@ -56,7 +56,7 @@ before the averaging instead.
 
 ## The score
 
-At dedacf0, on 1,000 runs from seed 900,001 that nobody had seen, **77 had a false statement**, where the aim is none. At most 12 of them were about
+At 0016ef6, on 1,000 runs from seed 900,001 that nobody had seen, **77 had a false statement**, where the aim is none. At most 12 of them were about
 what happened, and the rest nearly all about savings or the account. Of 1,771 savings, 81% were close. Of 566 large losses, 87% were at least half explained.
 
 These are the first generator's shares at the same commit, on the 500 runs from seed 700,000. Those seeds were studied while the rules were chosen.
