@@ -109,7 +109,7 @@ One run of each kind, of 150 s, with 32,768 ranks and no spare core:
 The targets of 0.5% and 1% are missed. The median agent takes 1.1 ms a second, but the slowest of 256 counts: 4 to 7 ms on a beat
 on which they send, and 1 to 2 on the others. The slowest leaf takes 4 to 7 ms too, and 60 ms for a block. In the first block it takes 12 to 15
 and 200, which we put down to touching its memory for the first time. The machines' calendars differ by up to 50 ms; taking that out of the logs
-brings the 2.1% to 1.6%. Sending only on every fourth or eighth beat is what to try next. The root would then need another sign of a hang.
+brings the 2.1% to 1.6%. Sending only on every fourth or eighth beat is what to try next. The root would then need another sign of a hang, which [rests](the-rest.md) give it.
 
 ## What is left
 

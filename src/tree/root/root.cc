@@ -97,9 +97,10 @@ void Root::update_rest(bool just_settled) {
   const bool may_rest = is_idle() && plan_.absent().empty() && now - announced_at_ >= kSilence &&
                         plan_.ranks() >= settings_.least_resting_ranks &&
                         clock_.may_go_on_resting();
+  const bool is_explained = known_.awake_for(now) >= now - announced_at_ - kLate;  // By a new plan.
   if (known_.rests()) {
     if (!may_rest) *plan_.mutable_rest() = known_.roused(now).rest();
-  } else if (may_rest && (just_settled || known_.awake_for(now) >= kLongBeat) &&
+  } else if (may_rest && (just_settled || is_explained || known_.awake_for(now) >= kLongBeat) &&
              clock_.may_begin_rest(now)) {
     plan_.mutable_rest()->set_from_ns(known_.clock().ns_at(now));
     plan_.mutable_rest()->set_until_ns(kNoEnd);
