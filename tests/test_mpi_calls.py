@@ -8,7 +8,8 @@ from under_test import BUILD, SOURCE
 
 pytestmark = pytest.mark.parametrize("mpi", MPIRUN)
 
-LINES = re.findall(r"^((?:COLLECTIVE|POLL|WAIT)\((\w+),.*)$", (SOURCE / "src/paths/calls.inc").read_text(), re.M)
+EXPANDED = call("cpp", "-P", "-imacros", "boost/preprocessor/arithmetic.hpp", SOURCE / "src/paths/calls.inc").stdout
+LINES = re.findall(r"((?:COLLECTIVE|POLL|WAIT)\((\w+),[^)]*\))", EXPANDED)
 
 # What never waits for another process. A new call of MPI's fails the test until it is here or in the list.
 LOCAL = re.compile(r"""

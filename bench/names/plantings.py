@@ -92,9 +92,10 @@ def small_functions(program: Program) -> list[str]:
     run(program, [], TRIAL_SECONDS, [])
     seconds = perf_seconds(program, 0)
     small = sorted(symbol for symbol in exported & set(seconds) if seconds[symbol] < 0.1 * TRIAL_SECONDS)
-    run(program, [Planting(symbol, begin=time.time() + TRIAL_SECONDS * 0.7) for symbol in small], TRIAL_SECONDS, [])
+    # Counting calls slows a program's set-up down, and its functions must not pass for those of the steps.
+    run(program, [Planting(symbol, begin=time.time() + 2 * TRIAL_SECONDS) for symbol in small], 3 * TRIAL_SECONDS, [])
     calls = np.min([np.fromfile(f"calls.{rank}", np.int64)[:len(small)] for rank in range(program.ranks)], axis=0)
-    called = [symbol for symbol, count in zip(small, calls) if 5 < count / (TRIAL_SECONDS * 0.3) < 1e5]
+    called = [symbol for symbol, count in zip(small, calls) if 5 < count / TRIAL_SECONDS < 1e5]
     return list({plain_name(symbol): symbol for symbol in called}.values())
 
 

@@ -17,10 +17,11 @@ constexpr size_t kMostSampledStacks = 50'000;
 // Only to weigh samples against stretches, where they disagree on a function's callers.
 constexpr double kSampleNs = 20e6;
 
-MemoryMap read_map(const std::filesystem::path& path, int pid) {
-  MemoryMap map(pid);
-  map.read(path);
-  return map;
+// All processes that run one file share what is known of their code.
+Code& code_of(MemoryMap& map, const std::filesystem::path& saved_maps, Programs& programs) {
+  map.read(saved_maps);
+  const Mapping* program = map.program();
+  return programs[program != nullptr ? program->inode : 0];
 }
 
 }  // namespace
@@ -29,9 +30,8 @@ CallPaths::CallPaths(PathFile& file, std::filesystem::path saved_maps, int pid, 
                      Names& names)
     : file_(file),
       saved_maps_(std::move(saved_maps)),
-      map_(read_map(saved_maps_, pid)),
-      code_(programs[map_.program()]),
-      program_(code_.program),
+      map_(pid),
+      code_(code_of(map_, saved_maps_, programs)),
       names_(names) {}
 
 // The program may have loaded a library while it was not sampled. Once a look is enough to find
@@ -60,7 +60,7 @@ bool CallPaths::unwind_new_sites() {
     const auto number = static_cast<uint16_t>(copy.site % kMaxSites);
     Registers registers = copy.registers;
     know_code_at(--registers.pc);
-    const std::vector<ReturnAddress> callers = program_.unwind(
+    const std::vector<ReturnAddress> callers = program().unwind(
         map_, {registers, {copy.stack, std::min(copy.bytes, kStackCopyBytes) / sizeof(uint64_t)}});
 
     Site& site = file_.sites[number];
@@ -82,15 +82,15 @@ bool CallPaths::unwind_new_sites() {
 CallPaths::Stack CallPaths::stack_from(uint64_t address, uint64_t sp,
                                        std::span<const ReturnAddress> callers) {
   know_code_at(address);
-  Stack stack{{address, 0, &program_.function_at(map_, address)}};
+  Stack stack{{address, 0, &program().function_at(map_, address)}};
   for (const ReturnAddress& caller : callers) {
     const uint64_t call = uint64_t{caller.pc} - 1;
     stack.push_back(
-        {call, sp + caller.words_above_sp * sizeof(uint64_t), &program_.function_at(map_, call)});
+        {call, sp + caller.words_above_sp * sizeof(uint64_t), &program().function_at(map_, call)});
   }
   const auto python = std::ranges::find(stack, FunctionKind::kInterpreter,
                                         [](const Frame& frame) { return frame.function->kind; });
-  has_seen_python_ |= python != stack.end();
+  code_.has_seen_python |= python != stack.end();
   stack.erase(python, stack.end());
   return stack;
 }
@@ -110,7 +110,7 @@ const CallPaths::Stack& CallPaths::stack_of(uint16_t number) {
 uint64_t CallPaths::key_of(uint16_t site) {
   size_t& key = keys_[site];
   if (key != 0) return key;
-  key = latest_replacement_;
+  key = latest_replacement_ + (map_.program() != nullptr ? map_.program()->inode : 0);
   for (const Frame& frame : stack_of(site)) {
     constexpr uint64_t kSmallestPage = 4096;  // Files are loaded by whole pages.
     boost::hash_combine(key, frame.function->name);
@@ -181,7 +181,7 @@ Name CallPaths::name_of_call(const std::string& call, uint16_t site, double seen
   Name name{{call, RegionKind::kWait}};
   if (frame < stack.size()) {
     name.region.name += " in " + stack[frame].function->name;
-    name.region.source = program_.source_at(map_, stack[frame].address);
+    name.region.source = program().source_at(map_, stack[frame].address);
     Name caller = name_of_frame(stack, frame);
     caller.seen_ns = seen_ns;
     name.made_by = names_.intern(std::move(caller));
@@ -189,7 +189,7 @@ Name CallPaths::name_of_call(const std::string& call, uint16_t site, double seen
   return name;
 }
 
-Name CallPaths::name_of_stretch(uint16_t before, uint16_t after) {
+Name CallPaths::name_of_stretch(uint16_t before, uint16_t after, bool may_leave) {
   const Stack& stack = stack_of(after);
   const Stack& earlier = stack_of(before);
   // Stacks end at Python's interpreter. Unless both begin alike there, Python ran between them.
@@ -198,17 +198,14 @@ Name CallPaths::name_of_stretch(uint16_t before, uint16_t after) {
         std::ranges::find_if(of.rbegin(), of.rend(), &Function::has_own_time, &Frame::function);
     return frame != of.rend() ? frame->function : nullptr;
   };
-  if (has_seen_python_ && (entry(stack) == nullptr || entry(stack) != entry(earlier)))
+  if (code_.has_seen_python && (entry(stack) == nullptr || entry(stack) != entry(earlier)))
     return {{"Python code"}};
-  return name_of_frame(stack, innermost_shared(stack, earlier));
-}
-
-bool CallPaths::leads_back(uint16_t before, uint16_t after) {
-  const Stack& stack = stack_of(after);
-  if (stack.empty()) return false;
-  const Frame& shared = stack[innermost_shared(stack, stack_of(before))];
-  const auto earlier = std::ranges::find(stack_of(before), shared.function, &Frame::function);
-  return earlier != stack_of(before).end() && earlier->address >= shared.address;
+  // A stretch that leads back in its function may as well go round a loop of any caller's.
+  const size_t shared = innermost_shared(stack, earlier);
+  const auto start = std::ranges::find(earlier, stack.empty() ? nullptr : stack[shared].function,
+                                       &Frame::function);
+  const bool leads_back = start != earlier.end() && start->address >= stack[shared].address;
+  return name_of_frame(stack, leads_back && may_leave ? innermost_shared(stack, {}) : shared);
 }
 
 void CallPaths::learn(Code::Known& known, const Stack& stack, Name* python) {
@@ -232,8 +229,8 @@ void CallPaths::learn(Code::Known& known, const Stack& stack, Name* python) {
   Name* whole = known.sighted.name = names_.intern(std::move(name));
 
   Name* parent = caller < stack.size() ? names_.intern(name_of_frame(stack, caller)) : nullptr;
-  if (python != nullptr) parent = python;
-  if (parent == nullptr) parent = whole->made_by;  // Python's frames were gone, or are as before.
+  // Where Python's frames were read too late, they are taken to be as before.
+  if (code_.has_seen_python) parent = python != nullptr ? python : whole->made_by;
   if (parent == nullptr || !has_no_caller_in_name || !function.has_symbol()) return;
   known.sighted.name = names_.intern({.region = {function.name + " in " + parent->region.name},
                                       .made_by = parent,
@@ -243,7 +240,7 @@ void CallPaths::learn(Code::Known& known, const Stack& stack, Name* python) {
 Sighted CallPaths::name_of_sample(const Snapshot& snapshot, Name* python) {
   const Registers& registers = snapshot.registers;
   know_code_at(registers.pc);
-  const Stack stack = stack_from(registers.pc, registers.sp, program_.unwind(map_, snapshot));
+  const Stack stack = stack_from(registers.pc, registers.sp, program().unwind(map_, snapshot));
   size_t key = boost::hash_value(python);
   for (const Frame& frame : stack) boost::hash_combine(key, frame.function);
   if (code_.stacks.size() >= kMostSampledStacks) code_.stacks.clear();
@@ -256,7 +253,7 @@ Sighted CallPaths::name_of_sample(const Snapshot& snapshot, Name* python) {
   const Frame& frame = stack[known.frame];
   if (frame.function->source.empty() || !frame.function->has_symbol()) return sighted;
   if (code_.callers_of_mpi.contains(frame.function->name)) {
-    if (const Function& inlined = program_.inlined_at(map_, frame.address);
+    if (const Function& inlined = program().inlined_at(map_, frame.address);
         inlined.name != frame.function->name) {
       const Region region{.name = inlined.name, .source = inlined.source};
       Name name{region, whole_of(sighted.name)->callers, known.samples * kSampleNs};
@@ -264,7 +261,7 @@ Sighted CallPaths::name_of_sample(const Snapshot& snapshot, Name* python) {
       sighted = {names_.intern(std::move(name))};
     }
   }
-  names_.count_line(*whole_of(sighted.name), program_.source_at(map_, frame.address));
+  names_.count_line(*whole_of(sighted.name), program().source_at(map_, frame.address));
   return sighted;
 }
 

@@ -27,10 +27,11 @@ struct Code {
   };
 
   Program program;
+  bool has_seen_python = false;
   std::unordered_set<std::string_view> callers_of_mpi;
   std::unordered_map<uint64_t, Known> stacks;  // By a hash of their functions.
 };
-using Programs = std::map<std::string, Code>;
+using Programs = std::map<uint64_t, Code>;  // By inode.
 
 class CallPaths {
  public:
@@ -43,15 +44,15 @@ class CallPaths {
   bool unwind_new_sites();
   void note_mapping(Mapping mapping);
   const MemoryMap& map() const { return map_; }
-  bool has_seen_python() const { return has_seen_python_; }
+  Program& program() { return code_.program; }
+  bool has_seen_python() const { return code_.has_seen_python; }
 
   // "MPI_Wait in exchange", after the function that made the call.
   Name name_of_call(const std::string& call, uint16_t site, double seen_ns);
   // The innermost function that ran from one site to the other. The same work may end in different
   // calls on different ranks, but it lies in the same function.
-  Name name_of_stretch(uint16_t before, uint16_t after);
-  // Whether the stretch leads back in that function. Then the loop may as well be a caller's.
-  bool leads_back(uint16_t before, uint16_t after);
+  // With `may_leave`, a function that surely held all of it.
+  Name name_of_stretch(uint16_t before, uint16_t after, bool may_leave);
   // Equal for all processes of the program that take this path, under any agent. A library
   // that takes another's place changes all keys, since old samples may then name what is gone.
   uint64_t key_of(uint16_t site);
@@ -82,9 +83,7 @@ class CallPaths {
   bool map_is_fresh_ = false;
   bool code_was_replaced_ = false;
   size_t latest_replacement_ = 0;
-  bool has_seen_python_ = false;
   Code& code_;
-  Program& program_;
   Names& names_;
   std::unordered_map<uint16_t, Stack> stacks_;
   std::unordered_map<uint16_t, size_t> keys_;

@@ -9,28 +9,30 @@
 // `arguments` counts those of the C call, and `strings` those of them that are text. `forms` is BOTH
 // if the call also has a form for large counts, and else ONE.
 
-COLLECTIVE(Allgather, allgather, 7, BOTH)
-COLLECTIVE(Allgatherv, allgatherv, 8, BOTH)
-COLLECTIVE(Allreduce, allreduce, 6, BOTH)
-COLLECTIVE(Alltoall, alltoall, 7, BOTH)
-COLLECTIVE(Alltoallv, alltoallv, 9, BOTH)
-COLLECTIVE(Alltoallw, alltoallw, 9, BOTH)
-COLLECTIVE(Barrier, barrier, 1, ONE)
-COLLECTIVE(Bcast, bcast, 5, BOTH)
-COLLECTIVE(Exscan, exscan, 6, BOTH)
-COLLECTIVE(Gather, gather, 8, BOTH)
-COLLECTIVE(Gatherv, gatherv, 9, BOTH)
-COLLECTIVE(Neighbor_allgather, neighbor_allgather, 7, BOTH)
-COLLECTIVE(Neighbor_allgatherv, neighbor_allgatherv, 8, BOTH)
-COLLECTIVE(Neighbor_alltoall, neighbor_alltoall, 7, BOTH)
-COLLECTIVE(Neighbor_alltoallv, neighbor_alltoallv, 9, BOTH)
-COLLECTIVE(Neighbor_alltoallw, neighbor_alltoallw, 9, BOTH)
-COLLECTIVE(Reduce, reduce, 7, BOTH)
-COLLECTIVE(Reduce_scatter, reduce_scatter, 6, BOTH)
-COLLECTIVE(Reduce_scatter_block, reduce_scatter_block, 6, BOTH)
-COLLECTIVE(Scan, scan, 6, BOTH)
-COLLECTIVE(Scatter, scatter, 8, BOTH)
-COLLECTIVE(Scatterv, scatterv, 9, BOTH)
+#define EACH_COLLECTIVE(AS) \
+  AS(Allgather, allgather, 7, BOTH) \
+  AS(Allgatherv, allgatherv, 8, BOTH) \
+  AS(Allreduce, allreduce, 6, BOTH) \
+  AS(Alltoall, alltoall, 7, BOTH) \
+  AS(Alltoallv, alltoallv, 9, BOTH) \
+  AS(Alltoallw, alltoallw, 9, BOTH) \
+  AS(Barrier, barrier, 1, ONE) \
+  AS(Bcast, bcast, 5, BOTH) \
+  AS(Exscan, exscan, 6, BOTH) \
+  AS(Gather, gather, 8, BOTH) \
+  AS(Gatherv, gatherv, 9, BOTH) \
+  AS(Neighbor_allgather, neighbor_allgather, 7, BOTH) \
+  AS(Neighbor_allgatherv, neighbor_allgatherv, 8, BOTH) \
+  AS(Neighbor_alltoall, neighbor_alltoall, 7, BOTH) \
+  AS(Neighbor_alltoallv, neighbor_alltoallv, 9, BOTH) \
+  AS(Neighbor_alltoallw, neighbor_alltoallw, 9, BOTH) \
+  AS(Reduce, reduce, 7, BOTH) \
+  AS(Reduce_scatter, reduce_scatter, 6, BOTH) \
+  AS(Reduce_scatter_block, reduce_scatter_block, 6, BOTH) \
+  AS(Scan, scan, 6, BOTH) \
+  AS(Scatter, scatter, 8, BOTH) \
+  AS(Scatterv, scatterv, 9, BOTH)
+EACH_COLLECTIVE(COLLECTIVE)
 
 POLL(Improbe, improbe, 6, 3)
 POLL(Iprobe, iprobe, 5, 3)
@@ -46,53 +48,11 @@ POLL(Testsome, testsome, 5, 2)
 POLL(Win_sync, win_sync, 1, NONE)
 POLL(Win_test, win_test, 2, 1)
 
-// Starting collectives
-WAIT(Iallgather, iallgather, 8, 0, BOTH)
-WAIT(Iallgatherv, iallgatherv, 9, 0, BOTH)
-WAIT(Iallreduce, iallreduce, 7, 0, BOTH)
-WAIT(Ialltoall, ialltoall, 8, 0, BOTH)
-WAIT(Ialltoallv, ialltoallv, 10, 0, BOTH)
-WAIT(Ialltoallw, ialltoallw, 10, 0, BOTH)
-WAIT(Ibarrier, ibarrier, 2, 0, ONE)
-WAIT(Ibcast, ibcast, 6, 0, BOTH)
-WAIT(Iexscan, iexscan, 7, 0, BOTH)
-WAIT(Igather, igather, 9, 0, BOTH)
-WAIT(Igatherv, igatherv, 10, 0, BOTH)
-WAIT(Ineighbor_allgather, ineighbor_allgather, 8, 0, BOTH)
-WAIT(Ineighbor_allgatherv, ineighbor_allgatherv, 9, 0, BOTH)
-WAIT(Ineighbor_alltoall, ineighbor_alltoall, 8, 0, BOTH)
-WAIT(Ineighbor_alltoallv, ineighbor_alltoallv, 10, 0, BOTH)
-WAIT(Ineighbor_alltoallw, ineighbor_alltoallw, 10, 0, BOTH)
-WAIT(Ireduce, ireduce, 8, 0, BOTH)
-WAIT(Ireduce_scatter, ireduce_scatter, 7, 0, BOTH)
-WAIT(Ireduce_scatter_block, ireduce_scatter_block, 7, 0, BOTH)
-WAIT(Iscan, iscan, 7, 0, BOTH)
-WAIT(Iscatter, iscatter, 9, 0, BOTH)
-WAIT(Iscatterv, iscatterv, 10, 0, BOTH)
-
-// Setting up persistent collectives, which is collective itself
-WAIT(Allgather_init, allgather_init, 9, 0, BOTH)
-WAIT(Allgatherv_init, allgatherv_init, 10, 0, BOTH)
-WAIT(Allreduce_init, allreduce_init, 8, 0, BOTH)
-WAIT(Alltoall_init, alltoall_init, 9, 0, BOTH)
-WAIT(Alltoallv_init, alltoallv_init, 11, 0, BOTH)
-WAIT(Alltoallw_init, alltoallw_init, 11, 0, BOTH)
-WAIT(Barrier_init, barrier_init, 3, 0, ONE)
-WAIT(Bcast_init, bcast_init, 7, 0, BOTH)
-WAIT(Exscan_init, exscan_init, 8, 0, BOTH)
-WAIT(Gather_init, gather_init, 10, 0, BOTH)
-WAIT(Gatherv_init, gatherv_init, 11, 0, BOTH)
-WAIT(Neighbor_allgather_init, neighbor_allgather_init, 9, 0, BOTH)
-WAIT(Neighbor_allgatherv_init, neighbor_allgatherv_init, 10, 0, BOTH)
-WAIT(Neighbor_alltoall_init, neighbor_alltoall_init, 9, 0, BOTH)
-WAIT(Neighbor_alltoallv_init, neighbor_alltoallv_init, 11, 0, BOTH)
-WAIT(Neighbor_alltoallw_init, neighbor_alltoallw_init, 11, 0, BOTH)
-WAIT(Reduce_init, reduce_init, 9, 0, BOTH)
-WAIT(Reduce_scatter_block_init, reduce_scatter_block_init, 8, 0, BOTH)
-WAIT(Reduce_scatter_init, reduce_scatter_init, 8, 0, BOTH)
-WAIT(Scan_init, scan_init, 8, 0, BOTH)
-WAIT(Scatter_init, scatter_init, 10, 0, BOTH)
-WAIT(Scatterv_init, scatterv_init, 11, 0, BOTH)
+// Each can also be started, or set up as a persistent one, which is collective itself.
+#define OTHER_FORMS(Name, name, arguments, forms)           \
+  WAIT(I##name, i##name, BOOST_PP_INC(arguments), 0, forms) \
+  WAIT(Name##_init, name##_init, BOOST_PP_ADD(arguments, 2), 0, forms)
+EACH_COLLECTIVE(OTHER_FORMS)
 
 // Point to point
 WAIT(Bsend, bsend, 6, 0, BOTH)

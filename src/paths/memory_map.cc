@@ -1,6 +1,5 @@
 #include "paths/memory_map.h"
 
-#include <fmt/format.h>
 #include <sys/uio.h>
 
 #include <algorithm>
@@ -51,16 +50,14 @@ const Mapping* MemoryMap::find(uint64_t address) const {
   return found != by_end_.end() && found->second.start <= address ? &found->second : nullptr;
 }
 
-std::string MemoryMap::program() const {
-  for (const auto& [end, mapping] : by_end_) {
-    if (mapping.inode != 0) return fmt::format("{} {}", mapping.file, mapping.inode);
-  }
-  return "";
+const Mapping* MemoryMap::program() const {
+  const auto found = std::ranges::find_if(by_end_, [](auto& entry) { return entry.second.inode; });
+  return found != by_end_.end() ? &found->second : nullptr;
 }
 
-size_t MemoryMap::copy_memory(uint64_t address, std::span<std::byte> into) const {
-  const iovec here{into.data(), into.size()};
-  const iovec there{std::bit_cast<void*>(address), into.size()};
+size_t MemoryMap::copy_memory(uint64_t address, void* into, size_t bytes) const {
+  const iovec here{into, bytes};
+  const iovec there{std::bit_cast<void*>(address), bytes};
   return std::max<ssize_t>(process_vm_readv(pid_, &here, 1, &there, 1, 0), 0);
 }
 

@@ -5,7 +5,6 @@
 #include <cstdint>
 #include <filesystem>
 #include <map>
-#include <span>
 #include <string>
 
 namespace laggard::paths {
@@ -37,12 +36,13 @@ class MemoryMap {
 
   // Null if no code lies there.
   const Mapping* find(uint64_t address) const;
-  // The lowest file, which is the program's own. Empty if none is known.
-  std::string program() const;
+  const std::map<uint64_t, Mapping>& by_end() const { return by_end_; }
+  // The lowest file, which is the program's own. Null if none is known.
+  const Mapping* program() const;
 
   int pid() const { return pid_; }
   // Returns how many bytes from `address` on it could copy.
-  size_t copy_memory(uint64_t address, std::span<std::byte> into) const;
+  size_t copy_memory(uint64_t address, void* into, size_t bytes) const;
 
  private:
   int pid_;

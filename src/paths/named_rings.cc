@@ -34,14 +34,14 @@ SharedList without_names_of_meters(std::vector<Region> regions) {
   for (Region& region : regions) {
     if (meter_named(region)) region.name.clear();
   }
+  while (!regions.empty() && regions.back().name.empty()) regions.pop_back();
   return std::make_shared<std::vector<Region>>(std::move(regions));
 }
 
 class NamedRing final : public Ring {
  public:
-  NamedRing(std::unique_ptr<Ring> ring, std::shared_ptr<const fs::path> folder,
-            std::shared_ptr<Namer> namer)
-      : ring_(std::move(ring)), folder_(std::move(folder)), namer_(std::move(namer)) {}
+  NamedRing(std::unique_ptr<Ring> ring, std::shared_ptr<Namer> namer)
+      : ring_(std::move(ring)), namer_(std::move(namer)) {}
 
   RingStatus status() override {
     RingStatus status = ring_->status();
@@ -90,10 +90,9 @@ class NamedRing final : public Ring {
   };
 
   struct Named {
-    fs::path path_file;
-    std::string sent_regions;
+    std::shared_ptr<Exchange> exchange;
+    std::string sent_regions = read_note(with_suffix(exchange->path_file, kRegionsSuffix));
     Translator translator{unpack_regions(sent_regions)};
-    std::shared_ptr<Exchange> exchange = std::make_shared<Exchange>();
     std::string packed_ring_regions{};
     int64_t unix_ahead_ns = 0;
     int64_t good_through_ns = 0;
@@ -107,11 +106,11 @@ class NamedRing final : public Ring {
     for (const Region& region : unpack_regions(status.regions)) {
       const std::optional<MeterName> name = meter_named(region);
       if (!name) continue;
-      const fs::path path_file = *folder_ / name->path_file;
+      const fs::path path_file = namer_->folder() / name->path_file;
       fetch_from_first_launch(path_file);
-      named_.reset(new Named{path_file, read_note(with_suffix(path_file, kRegionsSuffix))});
+      named_.reset(new Named{std::shared_ptr<Exchange>(new Exchange{path_file})});
       learn_names(status);
-      namer_->watch(path_file, named_->exchange);
+      namer_->watch(named_->exchange);
       return;
     }
   }
@@ -138,7 +137,7 @@ class NamedRing final : public Ring {
     if (has_changed) named.sent_regions = pack_regions(named.translator.regions());
     // A leaf takes it that a process's regions only grow, whichever agent sends them.
     if (named.translator.regions().size() != sent) {
-      write_note(with_suffix(named.path_file, kRegionsSuffix), named.sent_regions);
+      write_note(with_suffix(exchange.path_file, kRegionsSuffix), named.sent_regions);
     }
   }
 
@@ -157,7 +156,6 @@ class NamedRing final : public Ring {
   }
 
   const std::unique_ptr<Ring> ring_;
-  const std::shared_ptr<const fs::path> folder_;
   const std::shared_ptr<Namer> namer_;
   size_t plain_bytes_ = 0;        // Of the regions when they last had no meter.
   std::unique_ptr<Named> named_;  // Null until the ring has a meter.
@@ -166,15 +164,13 @@ class NamedRing final : public Ring {
 class NamedRingFinder final : public RingFinder {
  public:
   NamedRingFinder(std::unique_ptr<RingFinder> finder, const fs::path& folder)
-      : finder_(std::move(finder)),
-        folder_(std::make_shared<fs::path>(folder)),
-        namer_(std::make_shared<Namer>(folder)) {}
+      : finder_(std::move(finder)), namer_(std::make_shared<Namer>(folder)) {}
 
   std::vector<std::unique_ptr<Ring>> find_new() override {
     namer_->beat();
     std::vector<std::unique_ptr<Ring>> rings = finder_->find_new();
     for (std::unique_ptr<Ring>& ring : rings) {
-      ring = std::make_unique<NamedRing>(std::move(ring), folder_, namer_);
+      ring = std::make_unique<NamedRing>(std::move(ring), namer_);
       ring->status();  // Sampling starts now, not when the tree is ready.
     }
     return rings;
@@ -182,7 +178,6 @@ class NamedRingFinder final : public RingFinder {
 
  private:
   const std::unique_ptr<RingFinder> finder_;
-  const std::shared_ptr<const fs::path> folder_;
   const std::shared_ptr<Namer> namer_;
 };
 

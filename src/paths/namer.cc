@@ -21,8 +21,6 @@ namespace {
 constexpr int64_t kShortestBeatNs = 1'000'000'000;
 constexpr int64_t kLongestBeatNs = 3'000'000'000;
 
-// The agent's own thread sees its rows at about the time of a look.
-constexpr int64_t kSameBeatNs = 50'000'000;
 // A stretch has changed if it has gained or lost this share of a beat. The more processes there
 // are, the more of them differ by chance.
 constexpr double kLeastChange = 0.02;
@@ -65,9 +63,9 @@ class Watches {
   }
 
   // A process that cannot be watched goes without names.
-  void add(const std::filesystem::path& path_file, const std::shared_ptr<Exchange>& exchange) {
+  void add(const std::shared_ptr<Exchange>& exchange) {
     try {
-      watches_.emplace_back(path_file, host_, exchange).process.sample_every(host_.thin_period_ns);
+      processes_.emplace_back(exchange, host_).sample_every(host_.thin_period_ns);
     } catch (const std::exception& error) {
       spdlog::warn("cannot name the code of a process: {}", error.what());
       const std::lock_guard lock(exchange->mutex);
@@ -79,24 +77,12 @@ class Watches {
   int64_t look() {
     host_.least_change =
         kLeastChange *
-        std::sqrt(std::max(1.0, static_cast<double>(watches_.size()) / kFewProcesses));
-    for (Watch& watch : watches_) {
-      std::unique_lock lock(watch.exchange->mutex);
-      const SharedList own_regions = watch.exchange->own_regions;
-      watch.ended = watch.exchange->ended;
-      lock.unlock();
-      watch.process.look(own_regions, watch.ended);
-    }
-    for (Watch& watch : watches_) watch.process.name_meters();
+        std::sqrt(std::max(1.0, static_cast<double>(processes_.size()) / kFewProcesses));
+    for (WatchedProcess& process : processes_) process.look();
+    for (WatchedProcess& process : processes_) process.name_meters();
     int64_t wait_ns = kLongestBeatNs;
-    for (auto& [process, exchange, ended] : watches_) {
-      std::shared_ptr<const Naming> naming = process.take_naming();
-      wait_ns = std::min(wait_ns, process.patience_ns());
-      const std::lock_guard lock(exchange->mutex);
-      if (naming) exchange->naming = std::move(naming);
-      exchange->good_through_ns = ended ? INT64_MAX : process.named_through_ns() + kSameBeatNs;
-    }
-    watches_.remove_if([](const Watch& watch) { return watch.ended; });
+    for (WatchedProcess& process : processes_) wait_ns = std::min(wait_ns, process.hand_over());
+    processes_.remove_if([](const WatchedProcess& process) { return process.has_ended(); });
     choose_periods();
     if (now_ns() >= save_at_ns_) {
       write_note(note_, save_stretches(host_.stretches));
@@ -111,15 +97,6 @@ class Watches {
   }
 
  private:
-  struct Watch {
-    Watch(const std::filesystem::path& path_file, Host& host, std::shared_ptr<Exchange> with)
-        : process(path_file, host), exchange(std::move(with)) {}
-
-    WatchedProcess process;
-    std::shared_ptr<Exchange> exchange;
-    bool ended = false;
-  };
-
   void choose_periods() {
     const auto passed_ns = static_cast<double>(now_ns() - std::exchange(chosen_ns_, now_ns()));
     close_ns_ = close_ns_ * std::exp(-passed_ns / kMinuteNs) +
@@ -127,10 +104,10 @@ class Watches {
     const double least_doubt = kLeastDoubt * std::exp2(close_ns_ / kCloseNsPerDoubling);
     unsigned threads = 0;
     close_.clear();
-    for (Watch& watch : watches_) {
-      threads += watch.process.collector().working_threads() +
-                 (watch.process.collector().runs_python() ? kPythonWeight - 1 : 0);
-      if (watch.process.doubt() >= least_doubt) close_.push_back(&watch.process);
+    for (WatchedProcess& process : processes_) {
+      threads += process.collector().working_threads() +
+                 (process.collector().runs_python() ? kPythonWeight - 1 : 0);
+      if (process.doubt() >= least_doubt) close_.push_back(&process);
     }
     std::ranges::stable_sort(close_, std::greater(), &WatchedProcess::doubt);
     close_.resize(std::min(close_.size(), kMostClose));
@@ -142,17 +119,17 @@ class Watches {
     host_.thin_period_ns =
         kPeriodNs * threads *
         std::bit_floor(std::min({fillings, threads / kFewestThreads, kMostThinning}));
-    for (Watch& watch : watches_) {
+    for (WatchedProcess& process : processes_) {
       const int64_t close_period_ns =
-          kPeriodNs * (1 + (watch.process.collector().working_threads() - 1) / kThreadsOfClose);
-      const bool is_close = std::ranges::find(close_, &watch.process) != close_.end();
-      watch.process.sample_every(is_close ? close_period_ns : host_.thin_period_ns);
+          kPeriodNs * (1 + (process.collector().working_threads() - 1) / kThreadsOfClose);
+      const bool is_close = std::ranges::find(close_, &process) != close_.end();
+      process.sample_every(is_close ? close_period_ns : host_.thin_period_ns);
     }
   }
 
   const std::filesystem::path note_;
   Host host_;
-  std::list<Watch> watches_;
+  std::list<WatchedProcess> processes_;
   std::vector<WatchedProcess*> close_;
   std::vector<WatchedProcess*> sleepers_;
   double close_ns_ = 0;  // A sum that fades.
@@ -173,9 +150,9 @@ Namer::~Namer() {
   thread_.join();
 }
 
-void Namer::watch(const std::filesystem::path& path_file, std::shared_ptr<Exchange> exchange) {
+void Namer::watch(std::shared_ptr<Exchange> exchange) {
   const std::lock_guard lock(mutex_);
-  requests_.push_back({path_file, std::move(exchange)});
+  requests_.push_back(std::move(exchange));
   if (!thread_.joinable()) thread_ = std::thread([this] { run(); });
   hurry();
 }
@@ -210,9 +187,9 @@ void Namer::run() {
 
     looked_ns_ = now_ns();
     std::unique_lock lock(mutex_);
-    const std::vector<Request> requests = std::exchange(requests_, {});
+    const auto requests = std::exchange(requests_, {});
     lock.unlock();
-    for (const Request& request : requests) watches.add(request.path_file, request.exchange);
+    for (const auto& exchange : requests) watches.add(exchange);
     look_ns = looked_ns_ + watches.look();
   }
 }

@@ -1,8 +1,10 @@
-// What the meters of one process stand for. Plain data, which never changes once it is handed
-// over.
+// What the meters of one process stand for, and how that reaches its ring. A Naming never changes
+// once it is handed over.
 #pragma once
 
+#include <filesystem>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <vector>
 
@@ -45,6 +47,18 @@ struct Naming {
   // In the order of their ends.
   std::shared_ptr<const std::vector<Earlier>> earlier = std::make_shared<std::vector<Earlier>>();
   std::optional<uint32_t> stuck_in{};  // The name of a call that has lasted since the look before.
+};
+
+// What passes between one process's ring and the namer.
+struct Exchange {
+  const std::filesystem::path path_file;
+  std::mutex mutex{};
+  // Those of the ring, under its numbers, up to its last that is no meter. Meters are nameless.
+  SharedList own_regions = std::make_shared<std::vector<Region>>();
+  bool ended = false;
+  std::shared_ptr<const Naming> naming{};  // Null unless it is new to the ring.
+  // Rows that were there by then, on CLOCK_MONOTONIC, will get no better names.
+  int64_t good_through_ns = 0;
 };
 
 }  // namespace laggard::paths

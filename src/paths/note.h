@@ -1,9 +1,10 @@
 // Small files that an agent leaves beside a path file, for the agent that follows it. Any thread.
 #pragma once
 
+#include <cstdio>
 #include <filesystem>
+#include <fstream>
 #include <string>
-#include <string_view>
 
 namespace laggard::paths {
 
@@ -12,8 +13,15 @@ inline std::filesystem::path with_suffix(std::filesystem::path path, const char*
 }
 
 // Empty if there is none.
-std::string read_note(const std::filesystem::path& path);
-// Replaces it whole, or returns false and leaves it as it was.
-bool write_note(const std::filesystem::path& path, std::string_view bytes);
+inline std::string read_note(const std::filesystem::path& path) {
+  std::ifstream file(path);
+  return {std::istreambuf_iterator<char>(file), {}};
+}
+
+// Replaces it whole, or else leaves it as it was.
+inline void write_note(const std::filesystem::path& path, const std::string& bytes) {
+  const std::filesystem::path draft = with_suffix(path, ".new");
+  if (std::ofstream(draft) << bytes << std::flush) std::rename(draft.c_str(), path.c_str());
+}
 
 }  // namespace laggard::paths

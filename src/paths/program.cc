@@ -24,6 +24,7 @@ constexpr uint64_t kFileSpacing = uint64_t{1} << 33;
 constexpr uint64_t kAddressMask = (uint64_t{1} << 48) - 1;  // Arm may sign a return address.
 constexpr uint64_t kInLink = UINT16_MAX;
 constexpr int kLinkRegister = 30;
+constexpr uint8_t kLocal = UINT8_MAX;
 
 // Bounds the search for a path that is known. Real codes had up to 48 to one MPI call.
 constexpr size_t kPathsOfFunction = 128;
@@ -256,9 +257,9 @@ void Program::open(const MemoryMap& map, const Mapping& mapping) {
       mapping.shift = bias + code.p_vaddr - code.p_offset + mapping.file_offset - mapping.start;
       const auto [location, id] = build_id_of(module);
       std::vector<uint8_t> held(id.size());
-      is_certain = is_certain || (map.copy_memory(location - mapping.shift,
-                                                  std::as_writable_bytes(std::span(held))) > 0 &&
-                                  std::ranges::equal(held, id));
+      is_certain =
+          is_certain || (map.copy_memory(location - mapping.shift, held.data(), id.size()) > 0 &&
+                         std::ranges::equal(held, id));
       if (is_certain) mapping.state = Mapping::State::kOpen;
       return is_certain;
     }
@@ -338,6 +339,40 @@ std::optional<std::vector<ReturnAddress>> Program::follow(const Path& path, cons
   return callers;
 }
 
+// elfutils would search the whole table for each address, which takes 0.3 ms in a large library.
+const std::vector<Program::Symbol>& Program::symbols_of(Dwfl_Module* module) {
+  const auto [entry, is_new] = symbols_.try_emplace(module);
+  std::vector<Symbol>& symbols = entry->second;
+  for (int number = 0, count = is_new ? dwfl_module_getsymtab(module) : 0; number < count;
+       ++number) {
+    GElf_Sym symbol;
+    GElf_Addr start = 0;
+    const char* name =
+        dwfl_module_getsym_info(module, number, &symbol, &start, nullptr, nullptr, nullptr);
+    if (name == nullptr || *name == '\0' || symbol.st_size == 0 || symbol.st_shndx == SHN_UNDEF ||
+        GELF_ST_TYPE(symbol.st_info) == STT_TLS)
+      continue;
+    const uint8_t binding = GELF_ST_BIND(symbol.st_info);
+    symbols.push_back(
+        {start, start + symbol.st_size, name, binding == STB_LOCAL ? kLocal : binding});
+  }
+  const auto order = [](const Symbol& symbol) { return std::pair(~symbol.start, symbol.weakness); };
+  if (is_new) std::ranges::stable_sort(symbols, {}, order);
+  return symbols;
+}
+
+uint64_t Program::address_of(const MemoryMap& map, std::string_view symbol) {
+  for (const auto& [end, mapping] : map.by_end()) {
+    const bool may_have_it =
+        &mapping == map.program() || kind_of(mapping.file) == FunctionKind::kInterpreter;
+    if (!may_have_it || locate(map, mapping.start) == 0) continue;
+    const std::vector<Symbol>& symbols = symbols_of(modules_[{mapping.file, mapping.inode}]);
+    const auto found = std::ranges::find(symbols, symbol, &Symbol::name);
+    if (found != symbols.end()) return found->start - mapping.shift;
+  }
+  return 0;
+}
+
 const Function& Program::function_at(const MemoryMap& map, uint64_t address) {
   static const Function unknown{.name = "unknown code", .kind = FunctionKind::kRuntime};
   const uint64_t location = locate(map, address);
@@ -356,9 +391,9 @@ const Function& Program::function_at(const MemoryMap& map, uint64_t address) {
   }
 
   // Nothing is named after a run-time library, whose symbols may lie in a large compressed file.
-  const Symbols::Symbol* symbol =
-      function.has_own_time() ? symbols_.try_emplace(module, module).first->second.find(location)
-                              : nullptr;
+  const auto symbols = function.has_own_time() ? symbols_of(module) : std::span<const Symbol>{};
+  const auto below = std::ranges::lower_bound(symbols, location, std::greater(), &Symbol::start);
+  const Symbol* symbol = below != symbols.end() && location < below->end ? &*below : nullptr;
   uint64_t start = 0;
   uint64_t end = 0;
   if (symbol != nullptr) {
@@ -379,7 +414,8 @@ const Function& Program::function_at(const MemoryMap& map, uint64_t address) {
   }
   // The inner names of such a library mean nothing to its users.
   if (function.kind == FunctionKind::kMathematics) {
-    if (symbol == nullptr || !symbol->is_public) function.name = file.substr(0, file.find('.'));
+    if (symbol == nullptr || symbol->weakness == kLocal)
+      function.name = file.substr(0, file.find('.'));
   } else if (symbol != nullptr) {
     function.source = source_of(start);
   } else {

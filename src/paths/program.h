@@ -14,9 +14,9 @@
 
 #include "model/block_shape.h"
 #include "paths/sampler.h"
-#include "paths/symbols.h"
 
 struct Dwfl;
+struct Dwfl_Module;
 
 namespace laggard::paths {
 
@@ -61,9 +61,17 @@ class Program {
   const Function& inlined_at(const MemoryMap& map, uint64_t address);
   // Its line. For code from a header of the system or the compiler, the line that used that code.
   const std::string& source_at(const MemoryMap& map, uint64_t address);
+  // Where a symbol of the program itself or of Python's library lies. Zero if there is none.
+  uint64_t address_of(const MemoryMap& map, std::string_view symbol);
 
  private:
   struct Unwinding;
+  struct Symbol {
+    uint64_t start;
+    uint64_t end;
+    const char* name;
+    uint8_t weakness;  // Global names come first, and local ones last.
+  };
   struct Extent {
     uint64_t start;
     Function function;
@@ -86,13 +94,14 @@ class Program {
   void open(const MemoryMap& map, const Mapping& mapping);
   // Null if that is no ELF file.
   Dwfl_Module* add_module(const std::string& name, const Descriptor& file);
+  const std::vector<Symbol>& symbols_of(Dwfl_Module* module);
   const std::string& source_of(uint64_t location);
 
   Dwfl* dwfl_;
   std::unique_ptr<Unwinding> unwinding_;
   std::map<std::pair<std::string, uint64_t>, Dwfl_Module*> modules_;  // By name and inode.
   std::map<std::string, Function> unread_files_;
-  std::map<Dwfl_Module*, Symbols> symbols_;
+  std::map<Dwfl_Module*, std::vector<Symbol>> symbols_;
   // By their innermost function. Most processes take the same ones, and unwinding is slow.
   std::unordered_map<const Function*, std::deque<Path>> paths_;
   std::map<uint64_t, Extent> functions_by_end_;

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/range/adaptor/reversed.hpp>
 #include <cinttypes>
 #include <utility>
 
@@ -17,36 +18,29 @@ constexpr int64_t kFreshSampleNs = 5'000'000;
 // A thread counts as working for this many periods after a sample showed it so.
 constexpr int64_t kWorkingPeriods = 30;
 constexpr int64_t kShortestWorkingNs = 10'000'000'000;
-constexpr size_t kPeriodsKept = 16;
 
 }  // namespace
 
-SampleCollector::SampleCollector(const PathFile& file, int thread, VisitLog& log, CallPaths& paths,
-                                 Names& names, int epoll)
-    : file_(file), thread_(thread), log_(log), paths_(paths), names_(names), epoll_(epoll) {}
-
 void SampleCollector::start() {
-  const int pid = paths_.map().pid();
-  started_with_python_ = paths_.has_seen_python();
-  if (std::string why_not; started_with_python_) {
-    python_ = python::Interpreter::find(pid, why_not);
-    is_memory_refused_ = python_ == nullptr;
-  }
+  if (paths_.has_seen_python()) python_ = python::Interpreter::find(paths_.map(), paths_.program());
+  is_memory_refused_ = paths_.has_seen_python() && python_ == nullptr;
   threads_.clear();
   auto main = Sampler::open(thread_, python_ ? Sampler::Role::kInterpreter : Sampler::Role::kMain,
                             epoll_, this);
   is_refused_ = main == nullptr && errno != ESRCH;
   if (main == nullptr) return;
   threads_.push_back({thread_, std::move(main)});
-  may_have_new_threads_ = true;
+  list_threads();
 }
 
-void SampleCollector::find_new_threads() {
+void SampleCollector::list_threads() {
+  const std::filesystem::path tasks = fmt::format("/proc/{}/task", paths_.map().pid());
   std::error_code gone;
-  for (std::filesystem::directory_iterator
-           task(fmt::format("/proc/{}/task", paths_.map().pid()), gone),
-       end;
-       task != end; task.increment(gone)) {
+  std::erase_if(threads_, [&](const Thread& thread) {
+    return thread.id != thread_ && !exists(tasks / std::to_string(thread.id), gone);
+  });
+  for (std::filesystem::directory_iterator task(tasks, gone), end; task != end;
+       task.increment(gone)) {
     const int thread = std::stoi(task->path().filename());
     if (std::ranges::find(threads_, thread, &Thread::id) != threads_.end()) continue;
     auto sampler = Sampler::open(thread, Sampler::Role::kWorker, epoll_, this);
@@ -58,7 +52,7 @@ void SampleCollector::find_new_threads() {
 
 void SampleCollector::set_period(int64_t period_ns) {
   const bool starts =
-      periods_.back().since_ns == 0 || started_with_python_ != paths_.has_seen_python();
+      std::exchange(started_with_python_, paths_.has_seen_python()) != paths_.has_seen_python();
   if (!starts && (period_ns == this->period_ns() || threads_.empty())) return;
   is_refused_ |= period_ns != 0 && paths_.map().pid() == 0 && !has_ended(file_.process);
   if (period_ns == 0) {
@@ -67,44 +61,31 @@ void SampleCollector::set_period(int64_t period_ns) {
     start();
   }
   for (const Thread& thread : threads_) thread.sampler->set_period(period_ns);
-  add_period({clock_ns(CLOCK_MONOTONIC), threads_.empty() ? 0 : period_ns});
-}
-
-void SampleCollector::add_period(Period period) {
-  if (periods_.size() == kPeriodsKept) periods_.pop_front();
-  period.since_ns = std::max(period.since_ns, periods_.back().since_ns);
-  periods_.push_back(period);
-}
-
-void SampleCollector::on_loss(int64_t since_ns) {
-  if (heard_ != &threads_.front()) return;
-  const int64_t period = period_ns();
-  add_period({since_ns, 0});
-  add_period({log_.now_ns(), period});
+  periods_ns_[clock_ns(CLOCK_MONOTONIC)] = threads_.empty() ? 0 : period_ns;
 }
 
 double SampleCollector::samples_due(int64_t begin_ns, int64_t end_ns) const {
   double samples = 0;
-  int64_t until_ns = end_ns;
-  for (auto period = periods_.rbegin(); period != periods_.rend() && until_ns > begin_ns;
-       ++period) {
-    const int64_t from_ns = std::clamp(period->since_ns, begin_ns, until_ns);
-    if (period->ns != 0)
-      samples += static_cast<double>(until_ns - from_ns) / static_cast<double>(period->ns);
-    until_ns = from_ns;
+  for (const auto& [since_ns, period_ns] : boost::adaptors::reverse(periods_ns_)) {
+    const int64_t from_ns = std::clamp(since_ns, begin_ns, end_ns);
+    const auto ns = static_cast<double>(std::exchange(end_ns, from_ns) - from_ns);
+    if (period_ns != 0) samples += ns / static_cast<double>(period_ns);
   }
   return samples;
 }
 
 void SampleCollector::take() {
   log_.refresh();
+  bool threads_changed = false;
   for (Thread& thread : threads_) {
-    heard_ = &thread;
-    thread.sampler->take(*this);
+    const Sampler::News news = thread.sampler->take(
+        [&](int64_t at_ns, const Snapshot& snapshot) { on_sample(thread, at_ns, snapshot); },
+        [&](Mapping mapping) { paths_.note_mapping(std::move(mapping)); });
+    threads_changed |= news.of_threads;
+    if (news.lost_since_ns && thread.id == thread_)
+      periods_ns_.insert({{*news.lost_since_ns, 0}, {log_.now_ns(), period_ns()}});
   }
-  threads_.remove_if(
-      [&](const Thread& thread) { return thread.has_ended && thread.id != thread_; });
-  if (!threads_.empty() && std::exchange(may_have_new_threads_, false)) find_new_threads();
+  if (threads_changed) list_threads();
   const int64_t since_ns =
       log_.now_ns() - std::max(kWorkingPeriods * period_ns(), kShortestWorkingNs);
   working_threads_ = 1;
@@ -124,18 +105,18 @@ Name* SampleCollector::python_function() {
   return name;
 }
 
-void SampleCollector::on_sample(int64_t at_ns, const Snapshot& snapshot) {
+void SampleCollector::on_sample(Thread& thread, int64_t at_ns, const Snapshot& snapshot) {
   const bool is_present = at_ns >= log_.present().begin_ns;
   const std::optional<Span> visit = is_present ? std::nullopt : log_.visit_at(at_ns);
   if (is_present ? log_.purpose().activity == Activity::kCall : !visit) return;
 
-  const bool is_main = heard_ == &threads_.front();
+  const bool is_main = thread.id == thread_;
   const bool is_fresh = is_main && is_present && log_.now_ns() - at_ns < kFreshSampleNs;
   const Sighted sighted = paths_.name_of_sample(snapshot, is_fresh ? python_function() : nullptr);
   Sample sample{at_ns, visit ? std::optional(visit->meter) : std::nullopt, &Evidence::running,
                 sighted.name};
   if (!is_main) {
-    if (sighted.name != nullptr || sighted.waits_for_threads) heard_->worked_ns = at_ns;
+    if (sighted.name != nullptr || sighted.waits_for_threads) thread.worked_ns = at_ns;
     if (sighted.name == nullptr || sighted.waits_for_threads) return;
     sample = {at_ns, sample.meter, &Evidence::beside, whole_of(sighted.name)};
   } else if (sighted.waits_for_threads && sighted.name != nullptr) {
@@ -170,8 +151,7 @@ void SampleCollector::peek() {
 
   const int64_t at_ns = clock_ns(CLOCK_MONOTONIC);
   std::array<uint64_t, kStackCopyBytes / sizeof(uint64_t)> stack;
-  const size_t bytes =
-      paths_.map().copy_memory(registers.sp, std::as_writable_bytes(std::span(stack)));
+  const size_t bytes = paths_.map().copy_memory(registers.sp, stack.data(), sizeof stack);
   Name* python = python_function();
   if (read_state() != state) return;
   const Sighted sighted =
@@ -196,6 +176,7 @@ void SampleCollector::move_samples(const Span& span, Evidence& evidence) {
 
 void SampleCollector::forget_before(int64_t at_ns) {
   std::erase_if(samples_, [&](const Sample& sample) { return sample.at_ns < at_ns; });
+  periods_ns_.erase(periods_ns_.begin(), std::prev(periods_ns_.upper_bound(at_ns)));
 }
 
 }  // namespace laggard::paths

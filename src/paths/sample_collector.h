@@ -2,9 +2,6 @@
 // One thread at a time.
 #pragma once
 
-#include <deque>
-#include <list>
-
 #include "paths/call_paths.h"
 #include "paths/evidence.h"
 #include "paths/python/interpreter.h"
@@ -12,16 +9,17 @@
 
 namespace laggard::paths {
 
-class SampleCollector final : private Sampler::Listener {
+class SampleCollector {
  public:
   // `thread` is the agent's number for the main one. `epoll` wakes with this object when take() is
   // due before the next look.
   SampleCollector(const PathFile& file, int thread, VisitLog& log, CallPaths& paths, Names& names,
-                  int epoll);
+                  int epoll)
+      : file_(file), thread_(thread), log_(log), paths_(paths), names_(names), epoll_(epoll) {}
 
   // Starts the samplers, or changes their period. Zero ends them for good.
   void set_period(int64_t period_ns);
-  int64_t period_ns() const { return periods_.back().ns; }
+  int64_t period_ns() const { return periods_ns_.rbegin()->second; }
   // Takes the samples that wait in the kernel's buffers. Refreshes the log.
   void take();
   // Finds out where the main thread sleeps, if it does so now and outside MPI.
@@ -44,7 +42,6 @@ class SampleCollector final : private Sampler::Listener {
     int id;
     std::unique_ptr<Sampler> sampler;
     int64_t worked_ns = INT64_MIN;
-    bool has_ended = false;
   };
   struct Sample {
     int64_t at_ns;
@@ -52,21 +49,10 @@ class SampleCollector final : private Sampler::Listener {
     ByName Evidence::*kind;
     Name* name;
   };
-  // From then on samples came after so much processor time. Zero if none came.
-  struct Period {
-    int64_t since_ns;
-    int64_t ns;
-  };
 
-  void on_sample(int64_t at_ns, const Snapshot& snapshot) override;
-  void on_mapping(Mapping mapping) override { paths_.note_mapping(std::move(mapping)); }
-  void on_fork() override { may_have_new_threads_ = true; }
-  void on_exit() override { heard_->has_ended = true; }
-  void on_loss(int64_t since_ns) override;
-
+  void on_sample(Thread& thread, int64_t at_ns, const Snapshot& snapshot);
   void start();
-  void find_new_threads();
-  void add_period(Period period);
+  void list_threads();
   Name* python_function();
 
   const PathFile& file_;
@@ -76,15 +62,14 @@ class SampleCollector final : private Sampler::Listener {
   Names& names_;
   const int epoll_;
 
-  std::list<Thread> threads_;  // The main one first.
-  Thread* heard_ = nullptr;
+  std::vector<Thread> threads_;  // The main one first.
   int working_threads_ = 1;
   std::unique_ptr<python::Interpreter> python_;
-  bool started_with_python_ = false;
-  bool may_have_new_threads_ = false;
+  std::optional<bool> started_with_python_;
   bool is_refused_ = false;
   bool is_memory_refused_ = false;
-  std::deque<Period> periods_{{0, 0}};
+  // From each of these times on, samples came after so much processor time. Zero if none came.
+  std::map<int64_t, int64_t> periods_ns_{{0, 0}};
   std::vector<Sample> samples_;
 };
 

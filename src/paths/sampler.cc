@@ -29,13 +29,11 @@ constexpr size_t kWordBytes = sizeof(uint64_t);
 // The words of a sample's record. The stack is followed by the number of its bytes that are valid.
 #if defined(__x86_64__)
 constexpr uint64_t kRegisters = 1 << PERF_REG_X86_BP | 1 << PERF_REG_X86_SP | 1 << PERF_REG_X86_IP;
-enum Word : uint8_t { kTime = 1, kAbi, kFp, kSp, kPc, kStackSize, kStack };
-uint64_t link_in(std::span<const uint64_t> /*record*/) { return 0; }
+enum Word : uint8_t { kLink, kTime, kAbi, kFp, kSp, kPc, kStackSize, kStack };
 #else
 constexpr uint64_t kRegisters = 1ULL << PERF_REG_ARM64_X29 | 1ULL << PERF_REG_ARM64_LR |
                                 1ULL << PERF_REG_ARM64_SP | 1ULL << PERF_REG_ARM64_PC;
 enum Word : uint8_t { kTime = 1, kAbi, kFp, kLink, kSp, kPc, kStackSize, kStack };
-uint64_t link_in(std::span<const uint64_t> record) { return record[kLink]; }
 #endif
 
 // Pools of idle threads must leave room for the main threads of processes that start later.
@@ -49,24 +47,6 @@ struct MappingRecord {
   uint64_t inode, generation;
   uint32_t protection, flags;  // The file's name follows.
 };
-
-void tell(std::span<const uint64_t> record, Sampler::Listener& listener) {
-  const auto type = std::bit_cast<perf_event_header>(record[0]).type;
-  if (type == PERF_RECORD_SAMPLE && record.size() > kStack) {
-    listener.on_sample(static_cast<int64_t>(record[kTime]),
-                       {{record[kPc], record[kSp], record[kFp]},
-                        record.subspan(kStack, record.back() / kWordBytes),
-                        link_in(record)});
-  } else if (type == PERF_RECORD_MMAP2) {
-    const auto* made = reinterpret_cast<const MappingRecord*>(record.data());
-    listener.on_mapping({made->start, made->start + made->bytes, made->file_offset, made->inode,
-                         reinterpret_cast<const char*>(made + 1)});
-  } else if (type == PERF_RECORD_FORK) {
-    listener.on_fork();
-  } else if (type == PERF_RECORD_EXIT) {
-    listener.on_exit();
-  }
-}
 
 }  // namespace
 
@@ -117,15 +97,16 @@ void Sampler::set_period(int64_t period_ns) {
   ioctl(event_.get(), PERF_EVENT_IOC_PERIOD, &period_ns);
 }
 
-void Sampler::take(Listener& listener) {
+Sampler::News Sampler::take(const std::function<void(int64_t, const Snapshot&)>& on_sample,
+                            const std::function<void(Mapping)>& on_mapping) {
   auto* page = static_cast<perf_event_mmap_page*>(buffer_);
   const std::span words(static_cast<const uint64_t*>(buffer_) + page->data_offset / kWordBytes,
                         page->data_size / kWordBytes);
   const uint64_t head = std::atomic_ref(page->data_head).load(std::memory_order_acquire);
-  const bool was_full =
-      head - page->data_tail + (kStack + 1) * kWordBytes + stack_bytes_ > page->data_size;
+  News news;
+  if (head - page->data_tail + (kStack + 1) * kWordBytes + stack_bytes_ > page->data_size)
+    news.lost_since_ns = 0;
 
-  int64_t last_ns = 0;
   std::vector<uint64_t> joined;
   for (uint64_t tail = page->data_tail; tail < head;) {
     const std::span rest = words.subspan(tail / kWordBytes % words.size());
@@ -136,12 +117,22 @@ void Sampler::take(Listener& listener) {
       joined.insert(joined.end(), words.data(), words.data() + size - rest.size());
     }
     const std::span<const uint64_t> record = size > rest.size() ? joined : rest.first(size);
-    if (header.type == PERF_RECORD_SAMPLE) last_ns = static_cast<int64_t>(record[kTime]);
-    tell(record, listener);
+    if (header.type == PERF_RECORD_SAMPLE && size > kStack) {
+      const auto at_ns = static_cast<int64_t>(record[kTime]);
+      if (news.lost_since_ns) news.lost_since_ns = at_ns;
+      on_sample(at_ns, {{record[kPc], record[kSp], record[kFp]},
+                        record.subspan(kStack, record.back() / kWordBytes),
+                        kLink != 0 ? record[kLink] : 0});
+    } else if (header.type == PERF_RECORD_MMAP2) {
+      const auto* made = reinterpret_cast<const MappingRecord*>(record.data());
+      on_mapping({made->start, made->start + made->bytes, made->file_offset, made->inode,
+                  reinterpret_cast<const char*>(made + 1)});
+    }
+    news.of_threads |= header.type == PERF_RECORD_FORK || header.type == PERF_RECORD_EXIT;
     tail += header.size;
   }
   std::atomic_ref(page->data_tail).store(head, std::memory_order_release);
-  if (was_full) listener.on_loss(last_ns);
+  return news;
 }
 
 }  // namespace laggard::paths

@@ -2,8 +2,9 @@
 // gets no signal, and none of its calls is cut short. One thread at a time.
 #pragma once
 
-#include <cstdint>
+#include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "paths/layout.h"
@@ -27,17 +28,9 @@ class Sampler {
     kWorker,       // Only its innermost functions matter.
   };
 
-  // Hears what the thread did, in order. Times are on CLOCK_MONOTONIC.
-  class Listener {
-   public:
-    virtual void on_sample(int64_t at_ns, const Snapshot& snapshot) = 0;
-    virtual void on_mapping(Mapping mapping) = 0;
-    virtual void on_fork() = 0;
-    virtual void on_exit() = 0;
-    virtual void on_loss(int64_t since_ns) = 0;
-
-   protected:
-    ~Listener() = default;
+  struct News {
+    bool of_threads = false;  // One has begun or ended.
+    std::optional<int64_t> lost_since_ns{};
   };
 
   // Null where the kernel refuses it. `epoll` wakes with `key` when there is something to take.
@@ -47,7 +40,9 @@ class Sampler {
 
   // Samples after each so much processor time, counted from now. It takes none before.
   void set_period(int64_t period_ns);
-  void take(Listener& listener);
+  // Tells what the thread did, in order. Times are on CLOCK_MONOTONIC.
+  News take(const std::function<void(int64_t, const Snapshot&)>& on_sample,
+            const std::function<void(Mapping)>& on_mapping);
 
  private:
   Descriptor event_;

@@ -41,7 +41,8 @@ void remember(Evidence& all, const Evidence& more, double weight, int64_t now_ns
 struct Stretch {
   // All processes go by `usual`, which changes for all at once, and seldom.
   int version = 0;
-  Name* name = nullptr;  // The call's, or that of the function around the stretch.
+  Name* name = nullptr;   // The call's, or that of the function in which the stretch ends.
+  Name* outer = nullptr;  // That of one which surely holds all of it.
   double named_ns = 0;
   SharedSplit split{};  // Of `usual`. Null until a process has made it.
   Profile usual{};

@@ -30,6 +30,8 @@ constexpr double kLeastNews = 0.25;
 constexpr double kSmallestChangeNs = 10e6;
 // Rows wait for the end of a visit that has lasted this long. It may prove longer than usual.
 constexpr int64_t kLastingNs = 250'000'000;
+// The agent's own thread sees its rows at about the time of a look.
+constexpr int64_t kSameBeatNs = 50'000'000;
 // Rows are read within minutes, unless they cannot be saved. Those of an outage get later names.
 constexpr size_t kEarlierKept = 512;
 
@@ -41,8 +43,6 @@ constexpr int64_t kShortestRunNs = 10'000'000'000;
 constexpr size_t kFewMeters = 16;
 // A function is divided among its callers if two have this share of the process's time in it.
 constexpr double kLargeCallerShare = 0.04;
-// A function with this share of a stretch shows what enclosed the stretch.
-constexpr double kLeadingShare = 0.1;
 
 // The agent's number for a thread of the process, which in a container has another of its own. Zero
 // if it is out of reach.
@@ -72,50 +72,54 @@ const Region* own_region(const Purpose& purpose, const std::vector<Region>& own_
                                                                           : nullptr;
 }
 
-}  // namespace
-
-WatchedProcess::Mapped WatchedProcess::map(const fs::path& path) {
+std::shared_ptr<PathFile> map_file(const fs::path& path) {
   const Descriptor file(open(path.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW));
-  struct stat status {};
   void* memory =
-      fstat(file.get(), &status) == 0 && status.st_size == sizeof(PathFile)
+      lseek(file.get(), 0, SEEK_END) == sizeof(PathFile)
           ? mmap(nullptr, sizeof(PathFile), PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0)
           : MAP_FAILED;
   if (memory == MAP_FAILED) throw Error("cannot map {}", path.string());
-  Mapped mapped(static_cast<PathFile*>(memory), [](PathFile* own) { munmap(own, sizeof *own); });
+  std::shared_ptr<PathFile> mapped(static_cast<PathFile*>(memory),
+                                   [](PathFile* own) { munmap(own, sizeof *own); });
   if (mapped->magic != kPathFileMagic) throw Error("{} is of another release", path.string());
   return mapped;
 }
 
-WatchedProcess::WatchedProcess(const fs::path& path, Host& host)
-    : file_(map(path)),
+}  // namespace
+
+WatchedProcess::WatchedProcess(std::shared_ptr<Exchange> exchange, Host& host)
+    : exchange_(std::move(exchange)),
+      file_(map_file(exchange_->path_file)),
       pid_(number_here(file_->process, file_->process.pid)),
       thread_(number_here(file_->process, file_->thread)),
       thread_times_(fmt::format("/proc/{}/task/{}", pid_, thread_)),
       host_(host),
       names_(host.names),
       log_(*file_),
-      paths_(*file_, with_suffix(path, kMapsSuffix), pid_, host.programs, names_),
+      paths_(*file_, with_suffix(exchange_->path_file, kMapsSuffix), pid_, host.programs, names_),
       collector_(*file_, thread_, log_, paths_, names_, host.epoll),
       profile_(*file_, log_, collector_, idleness_),
       looked_ns_(file_->opened_ns) {}
 
-void WatchedProcess::look(const SharedList& own_regions, bool ended) {
-  ended_ = ended;
+void WatchedProcess::look() {
+  std::unique_lock lock(exchange_->mutex);
+  bool has_new_paths =
+      std::exchange(own_regions_, exchange_->own_regions) != exchange_->own_regions;
+  ended_ = all_are_due_ = exchange_->ended;
+  lock.unlock();
   has_more_stacks_ = file_->stacks_copied - file_->stacks_unwound >= kStackCopies / 2;
   // Stacks that were copied before a library was replaced need the map as it was.
-  bool has_new_paths = paths_.unwind_new_sites();
+  has_new_paths |= paths_.unwind_new_sites();
   collector_.take();
   has_new_paths |= paths_.unwind_new_sites();
   period_ns_ = static_cast<double>(log_.now_ns() - std::exchange(looked_ns_, log_.now_ns()));
   const bool is_calm =
       profile_.read_meters(std::max(host_.least_change * period_ns_, kSmallestChangeNs));
-  has_new_paths |= std::exchange(own_regions_, own_regions) != own_regions;
-  const bool is_reviewed = ended || looked_ns_ - reviewed_ns_ >=
-                                        std::min(reviewed_ns_ - file_->opened_ns, kLongestReviewNs);
+  const bool is_reviewed =
+      ended_ ||
+      looked_ns_ - reviewed_ns_ >= std::min(reviewed_ns_ - file_->opened_ns, kLongestReviewNs);
   if (is_reviewed) reviewed_ns_ = looked_ns_;
   has_news_ = is_reviewed;
-  all_are_due_ = ended;
   if (has_new_paths || is_reviewed || named_.size() != profile_.uses().size()) find_stretches();
 
   // Reading the scheduler's counts would be half of a look.
@@ -144,7 +148,6 @@ void WatchedProcess::find_stretches() {
     if (const uint16_t site = work.purpose.after; !work.is_call() && site < kMaxSites)
       main_path(site) = std::max(main_path(site), {work.ns, site});
   }
-  const size_t program = boost::hash_value(paths_.map().program());
   for (size_t meter = 0; meter < uses.size(); ++meter) {
     Use& use = uses[meter];
     Purpose purpose = use.purpose;
@@ -153,10 +156,11 @@ void WatchedProcess::find_stretches() {
       purpose.after = main_path(purpose.after).second;
     const Region* own = own_region(purpose, *own_regions_);
     Stretch& stretch = host_.stretches[boost::hash_value(
-        std::tuple(program, purpose.activity, purpose.call, own != nullptr ? own->name : "",
+        std::tuple(purpose.activity, purpose.call, own != nullptr ? own->name : "",
                    paths_.key_of(purpose.before), paths_.key_of(purpose.after)))];
     if (stretch.name == nullptr || ns > 2 * stretch.named_ns) {
       stretch.name = name_of(purpose, ns);
+      stretch.outer = name_of(purpose, ns, /*may_leave=*/purpose.activity == Activity::kWork);
       stretch.named_ns = ns;
     }
     if (std::exchange(use.stretch, &stretch) == &stretch) continue;
@@ -190,22 +194,14 @@ bool WatchedProcess::sleeps() const {
 
 // The visits of a program with regions of its own take in those regions' time.
 void WatchedProcess::sample_every(int64_t period_ns) {
-  if (period_ns == collector_.period_ns() && !has_news_) return;
-  const bool has_own_regions =
-      std::ranges::any_of(*own_regions_, [](const Region& region) { return !region.name.empty(); });
-  collector_.set_period(has_own_regions ? 0 : period_ns);
+  collector_.set_period(!own_regions_->empty() ? 0 : period_ns);
 }
 
-int64_t WatchedProcess::patience_ns() const {
-  const int64_t age_ns = looked_ns_ - file_->opened_ns;
-  if (has_more_stacks_) return kHurriedLookNs;
-  return age_ns < kYouthNs ? std::max(age_ns, 2 * kHurriedLookNs) : INT64_MAX;
-}
-
-Name* WatchedProcess::name_of(const Purpose& purpose, double ns) {
+Name* WatchedProcess::name_of(const Purpose& purpose, double ns, bool may_leave) {
   const Region* own = own_region(purpose, *own_regions_);
   if (purpose.activity != Activity::kCall) {
-    Name name = own != nullptr ? Name{*own} : paths_.name_of_stretch(purpose.before, purpose.after);
+    Name name = own != nullptr ? Name{*own}
+                               : paths_.name_of_stretch(purpose.before, purpose.after, may_leave);
     name.seen_ns = own != nullptr ? 0 : ns;
     return names_.intern(std::move(name));
   }
@@ -216,39 +212,11 @@ Name* WatchedProcess::name_of(const Purpose& purpose, double ns) {
   return names_.intern(paths_.name_of_call(call, purpose.after, ns));
 }
 
-// Two calls from one function may be two calls of that function. Then the work between them lies
-// further out: where the samples' callers join the stretch's, or else in the outermost function.
-Name* WatchedProcess::enclosing(Purpose purpose, const ByName& shares) {
-  Name* own = name_of(purpose, 0);
-  std::vector<std::string> chain = own->callers;
-  chain.insert(chain.begin(), own->region.name);
-  std::optional<size_t> depth;
-  for (const auto& [part, share] : shares) {
-    if (part == nullptr || share < kLeadingShare) continue;
-    const Name* name = whole_of(part);
-    if (name->callers.empty() && name->made_by != nullptr) name = name->made_by;
-    const auto joined = std::ranges::find_if(chain, [&](const std::string& function) {
-      return function == name->region.name || std::ranges::count(name->callers, function) > 0;
-    });
-    if (joined != chain.end()) depth = std::max<size_t>(depth.value_or(0), joined - chain.begin());
-  }
-  if (!depth && purpose.activity == Activity::kWork &&
-      paths_.leads_back(purpose.before, purpose.after)) {
-    purpose.before = kNoSite;
-    return name_of(purpose, 0);
-  }
-  if (depth.value_or(0) == 0) return own;
-  const Region region{chain[*depth]};
-  const std::span further = std::span(chain).subspan(*depth + 1);
-  return names_.intern({region, {further.begin(), further.end()}});
-}
-
-SharedSplit WatchedProcess::split_of(ByName shares, const Purpose& purpose) {
+SharedSplit WatchedProcess::split_of(ByName shares, Name& outer) {
   if (const double unexplained = shares[nullptr]; unexplained > 0) {
-    Name* outer = enclosing(purpose, shares);
-    shares[outer] += unexplained;
-    if (collector_.is_refused()) names_.mark(*outer, Nature::kUnsampled);
-    if (collector_.is_memory_refused()) names_.mark(*outer, Nature::kUnreadMemory);
+    shares[&outer] += unexplained;
+    if (collector_.is_refused()) names_.mark(outer, Nature::kUnsampled);
+    if (collector_.is_memory_refused()) names_.mark(outer, Nature::kUnreadMemory);
   }
   Split split;
   for (const auto& [name, part] : shares) {
@@ -263,7 +231,7 @@ SharedSplit WatchedProcess::name_spell(const Use& use, const Spell& spell, doubl
   Stretch& stretch = *use.stretch;
   if (!stretch.split)
     stretch.split =
-        split_of(use.is_call() ? all_in(stretch.name) : stretch.usual.shares, use.purpose);
+        split_of(use.is_call() ? all_in(stretch.name) : stretch.usual.shares, *stretch.outer);
   const bool polls = use.purpose.activity == Activity::kBetweenPolls;
   const double waited = polls ? idleness_.share_of_naps() : idleness_.share_behind_other_threads();
   const bool is_small = spell.ns < kSmallestChangeNs;
@@ -279,7 +247,7 @@ SharedSplit WatchedProcess::name_spell(const Use& use, const Spell& spell, doubl
     profile.shares[polls ? name_of(call, 0)
                          : names_.intern({{"MPI on other threads", RegionKind::kWait}})] += waited;
   }
-  const SharedSplit split = split_of(std::move(profile.shares), use.purpose);
+  const SharedSplit split = split_of(std::move(profile.shares), *stretch.outer);
   const int64_t end_ns = &spell == &use.present ? looked_ns_ : spell.span.end_ns;
   const auto lasted_ns =
       static_cast<double>(end_ns - std::max(spell.span.begin_ns, file_->opened_ns) + 1);
@@ -319,7 +287,7 @@ void WatchedProcess::name_earlier() {
     Name* call = name_of(log_.purpose(), 0);
     names_.offer(*call, 1);
     naming_.stuck_in = names_.id_of(*call);
-    add(present, /*is_one_visit=*/true, split_of(all_in(call), {}));
+    add(present, /*is_one_visit=*/true, split_of(all_in(call), *call));
   }
   naming_.earlier = std::make_shared<std::vector<Naming::Earlier>>(std::move(all));
   has_news_ = true;
@@ -374,6 +342,11 @@ void WatchedProcess::name_meters() {
       naming_.meters[meter].split = name_spell(use, spell, named.doubt);
       has_news_ = true;
     }
+    if (use.is_call() && use.visits > 0) {
+      const auto ticks = static_cast<double>(file_->meters[meter].shortest_ticks);
+      naming_.meters[meter].calls = {static_cast<uint64_t>(use.visits),
+                                     static_cast<int64_t>(ticks * file_->ns_per_tick)};
+    }
     has_news_ |= use.is_call() && !use.stretch->name->number && use.recent_ns >= kBurstNs;
     const bool can_be_sampled = use.recent_ns > 2 * kShortestLoggedVisitNs * use.recent_visits;
     if (can_be_sampled) doubt_ = std::max(doubt_, named.doubt * use.recent_ns / period_ns_);
@@ -381,24 +354,22 @@ void WatchedProcess::name_meters() {
   name_earlier();
   if (collector_.period_ns() == 0) doubt_ = 0;
   if (has_news_) offer_names();
-  const bool lasts =
-      log_.purpose().activity != Activity::kCall && log_.present().ns() >= kLastingNs;
-  if (doubt_ < kLeastDoubt) named_through_ns_ = lasts ? log_.present().begin_ns : looked_ns_;
 }
 
-std::shared_ptr<const Naming> WatchedProcess::take_naming() {
-  const SharedList before = naming_.regions;
+int64_t WatchedProcess::hand_over() {
+  const SharedList regions = naming_.regions;
   names_.describe(naming_);
-  if (!has_news_ && naming_.regions == before) return nullptr;
-  for (size_t meter = 0; meter < named_.size(); ++meter) {
-    const Use& use = profile_.uses()[meter];
-    if (!use.is_call() || use.visits == 0) continue;
-    const double shortest_ns =
-        static_cast<double>(file_->meters[meter].shortest_ticks) * file_->ns_per_tick;
-    naming_.meters[meter].calls = {static_cast<uint64_t>(use.visits),
-                                   static_cast<int64_t>(shortest_ns)};
-  }
-  return std::make_shared<Naming>(naming_);
+  const bool lasts =
+      log_.purpose().activity != Activity::kCall && log_.present().ns() >= kLastingNs;
+  const std::lock_guard lock(exchange_->mutex);
+  if (has_news_ || naming_.regions != regions)
+    exchange_->naming = std::make_shared<Naming>(naming_);
+  if (doubt_ < kLeastDoubt)
+    exchange_->good_through_ns = (lasts ? log_.present().begin_ns : looked_ns_) + kSameBeatNs;
+  if (ended_) exchange_->good_through_ns = INT64_MAX;
+  const int64_t age_ns = looked_ns_ - file_->opened_ns;
+  if (has_more_stacks_) return kHurriedLookNs;
+  return age_ns < kYouthNs ? std::max(age_ns, 2 * kHurriedLookNs) : INT64_MAX;
 }
 
 }  // namespace laggard::paths

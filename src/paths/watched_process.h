@@ -1,8 +1,6 @@
 // Follows one process through its path file, and names its meters. One thread at a time.
 #pragma once
 
-#include <filesystem>
-
 #include "paths/work_profile.h"
 
 namespace laggard::paths {
@@ -24,26 +22,22 @@ struct Host {
 class WatchedProcess {
  public:
   // Throws Error if the file is missing or damaged.
-  WatchedProcess(const std::filesystem::path& path, Host& host);
+  WatchedProcess(std::shared_ptr<Exchange> exchange, Host& host);
 
   // Call these in turn, each for all processes before the next, so that each gains from the others'
-  // samples and has their regions. The last returns null if there is nothing new.
-  void look(const SharedList& own_regions, bool ended);
+  // samples and has their regions. The last returns how long the next look can wait.
+  void look();
   void name_meters();
-  std::shared_ptr<const Naming> take_naming();
+  int64_t hand_over();
+  bool has_ended() const { return ended_; }
 
   // The share of its time that its own samples would help to name.
   double doubt() const { return doubt_; }
   bool sleeps() const;
-  // Later rows may yet get better names.
-  int64_t named_through_ns() const { return named_through_ns_; }
   void sample_every(int64_t period_ns);
   SampleCollector& collector() { return collector_; }
-  // How long its next look can wait.
-  int64_t patience_ns() const;
 
  private:
-  using Mapped = std::unique_ptr<PathFile, void (*)(PathFile*)>;
   using Use = WorkProfile::Use;
 
   // What a meter's present split was made from.
@@ -54,19 +48,17 @@ class WatchedProcess {
     double doubt = 0;
   };
 
-  static Mapped map(const std::filesystem::path& path);
-
   void find_stretches();
   void note_idleness();
-  Name* name_of(const Purpose& purpose, double ns);
-  Name* enclosing(Purpose purpose, const ByName& shares);
+  Name* name_of(const Purpose& purpose, double ns, bool may_leave = false);
   // Gives unexplained time to the function that enclosed it.
-  SharedSplit split_of(ByName shares, const Purpose& purpose);
+  SharedSplit split_of(ByName shares, Name& outer);
   SharedSplit name_spell(const Use& use, const Spell& spell, double& doubt);
   void name_earlier();
   void offer_names();
 
-  const Mapped file_;
+  const std::shared_ptr<Exchange> exchange_;
+  const std::shared_ptr<PathFile> file_;
   const int pid_;  // Zero if the process is out of reach.
   const int thread_;
   ThreadTimesFile thread_times_;
@@ -87,7 +79,6 @@ class WatchedProcess {
   double period_ns_ = 0;  // Since the look before.
   int64_t reviewed_ns_ = 0;
   double doubt_ = 0;
-  int64_t named_through_ns_ = 0;
   std::vector<Named> named_;
   Naming naming_;
 };

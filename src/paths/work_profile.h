@@ -2,6 +2,8 @@
 // each sample to the spell in which it fell. One thread at a time.
 #pragma once
 
+#include <deque>
+
 #include "paths/idleness.h"
 #include "paths/sample_collector.h"
 #include "paths/stretch.h"

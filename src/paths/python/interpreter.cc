@@ -1,14 +1,7 @@
 #include "paths/python/interpreter.h"
 
-#include <elfutils/libdwfl.h>
-#include <fcntl.h>
-#include <fmt/format.h>
-#include <sys/uio.h>
-
 #include <boost/locale/encoding_utf.hpp>
 #include <cstring>
-#include <map>
-#include <utility>
 
 namespace laggard::paths::python {
 namespace {
@@ -19,68 +12,6 @@ constexpr int kMostThreads = 1000;
 constexpr size_t kMostCodes = 20'000;
 constexpr uint64_t kLongestText = 4096;
 constexpr uint64_t kLongestLineTable = 1 << 20;
-
-bool copy(int pid, uint64_t address, void* into, size_t bytes) {
-  const iovec here{into, bytes};
-  const iovec there{reinterpret_cast<void*>(address), bytes};  // NOLINT(performance-no-int-to-ptr)
-  return process_vm_readv(pid, &here, 1, &there, 1, 0) > 0;
-}
-
-std::string_view without_folder(std::string_view path) { return path.substr(path.rfind('/') + 1); }
-
-// The symbols of the process's interpreter, which is its program or a libpython.
-struct Exports {
-  std::string root;  // The process's own, which may be a container's.
-  std::map<std::string, uint64_t, std::less<>> addresses{};
-  bool is_past_program = false;
-
-  uint64_t operator[](std::string_view name) const {
-    const auto found = addresses.find(name);
-    return found != addresses.end() ? found->second : 0;
-  }
-};
-
-int open_file(Dwfl_Module* /*module*/, void** exports, const char* name, Dwarf_Addr /*base*/,
-              char** /*file_name*/, Elf** /*elf*/) {
-  return open((static_cast<Exports*>(*exports)->root + name).c_str(), O_RDONLY | O_CLOEXEC);
-}
-
-int add_exports(Dwfl_Module* module, void** user, const char* name, Dwarf_Addr /*base*/,
-                void* all) {
-  Exports& exports = *static_cast<Exports*>(*user = all);
-  const std::string_view file = without_folder(name);
-  const bool is_program = !std::exchange(exports.is_past_program, true);
-  if (!is_program && !file.starts_with("python") && !file.starts_with("libpython"))
-    return DWARF_CB_OK;
-  for (int i = dwfl_module_getsymtab(module); i-- > 0;) {
-    GElf_Sym symbol;
-    GElf_Addr address = 0;
-    const char* text =
-        dwfl_module_getsym_info(module, i, &symbol, &address, nullptr, nullptr, nullptr);
-    if (text != nullptr && symbol.st_shndx != SHN_UNDEF) exports.addresses.emplace(text, address);
-  }
-  return DWARF_CB_OK;
-}
-
-Exports exports_of(int pid) {
-  static const Dwfl_Callbacks kCallbacks{open_file, [](auto...) { return -1; }, nullptr, nullptr};
-  const std::unique_ptr<Dwfl, void (*)(Dwfl*)> dwfl(dwfl_begin(&kCallbacks), dwfl_end);
-  Exports exports{fmt::format("/proc/{}/root", pid)};
-  dwfl_linux_proc_report(dwfl.get(), pid);
-  dwfl_report_end(dwfl.get(), nullptr, nullptr);
-  dwfl_getmodules(dwfl.get(), add_exports, &exports, 0);
-  return exports;
-}
-
-// Before 3.11, only the functions that it has tell a version.
-int minor_version(int pid, const Exports& exports) {
-  if (uint64_t version = 0; copy(pid, exports["Py_Version"], &version, sizeof version)) {
-    return static_cast<int>(version >> 16 & 0xff);
-  }
-  if (exports["Py_NewRef"] != 0) return 10;
-  if (exports["PyFrame_GetBack"] != 0) return 9;
-  return exports["PyCode_NewWithPosOnlyArgs"] != 0 ? 8 : 0;
-}
 
 // By a package, or by Python itself as a mark between its frames.
 bool is_generated(std::string_view path) {
@@ -99,7 +30,7 @@ bool is_programs_own(std::string_view path, std::string_view name) {
 class Interpreter::Copy {
  public:
   Copy(const Interpreter& interpreter, uint64_t address) : layout_(interpreter.layout_) {
-    copy(interpreter.pid_, address, bytes_, sizeof bytes_);
+    interpreter.map_.copy_memory(address, bytes_, sizeof bytes_);
   }
 
   template <typename Value = uint64_t>
@@ -115,28 +46,24 @@ class Interpreter::Copy {
   char bytes_[256] = {};
 };
 
-std::unique_ptr<Interpreter> Interpreter::find(int pid, std::string& why_not) {
-  const Exports exports = exports_of(pid);
+std::unique_ptr<Interpreter> Interpreter::find(const MemoryMap& map, Program& program) {
+  const auto symbol = [&](const char* name) { return program.address_of(map, name); };
+  // Before 3.11, only the functions that it has tell a version.
+  int minor = symbol("PyCode_NewWithPosOnlyArgs") != 0 ? 8 : 0;
+  if (symbol("PyFrame_GetBack") != 0) minor = symbol("Py_NewRef") != 0 ? 10 : 9;
+  if (uint64_t version = 0; map.copy_memory(symbol("Py_Version"), &version, sizeof version) > 0)
+    minor = static_cast<int>(version >> 16 & 0xff);
   RuntimeStart runtime{};
-  if (!copy(pid, exports["_PyRuntime"], &runtime, sizeof runtime) && errno != EFAULT) {
-    why_not =
-        "the kernel does not let the agent read Python's memory; set kernel.yama.ptrace_scope "
-        "to 0, or give a container SYS_PTRACE";
-    return nullptr;
-  }
-  const std::optional<Layout> layout = layout_of(minor_version(pid, exports), runtime);
-  if (!layout || exports["_PyRuntime"] == 0) {
-    why_not = fmt::format("only the functions of CPython 3.{} to 3.{} can be read", kOldestMinor,
-                          kNewestMinor);
-    return nullptr;
-  }
+  const bool is_read = map.copy_memory(symbol("_PyRuntime"), &runtime, sizeof runtime) > 0;
+  const std::optional<Layout> layout = layout_of(minor, runtime);
+  if (!is_read || !layout) return nullptr;
   return std::unique_ptr<Interpreter>(
-      new Interpreter(pid, *layout, exports["_PyRuntime"], exports["PyCode_Type"]));
+      new Interpreter(map, *layout, symbol("_PyRuntime"), symbol("PyCode_Type")));
 }
 
 uint64_t Interpreter::word_at(uint64_t address) const {
   uint64_t word = 0;
-  copy(pid_, address, &word, sizeof word);
+  map_.copy_memory(address, &word, sizeof word);
   return word;
 }
 
@@ -147,7 +74,7 @@ uint64_t Interpreter::innermost_frame(int thread) const {
     const Copy state(*this, next);
     next = state.get(kNextThread);
     const bool is_it = layout_.minor >= 11 ? state.get<int32_t>(kThreadsNumber) == thread
-                                           : thread == pid_ && next == 0;
+                                           : thread == map_.pid() && next == 0;
     if (!is_it) continue;
     // These two versions point to the frame from a record on the machine's stack.
     if (layout_.minor == 11) return word_at(state.get(kThreadsFrame) + sizeof(uint64_t));
@@ -168,7 +95,7 @@ std::string Interpreter::text_at(uint64_t address) const {
   const uint32_t width = state & 7;
   if (width > sizeof(char32_t)) return {};
   std::string packed(length * width, 0);
-  copy(pid_, start, packed.data(), packed.size());
+  map_.copy_memory(start, packed.data(), packed.size());
   std::u32string letters(length, 0);
   for (size_t i = 0; i < length; ++i) std::memcpy(&letters[i], &packed[i * width], width);
   return boost::locale::conv::utf_to_utf<char>(letters);
@@ -176,7 +103,7 @@ std::string Interpreter::text_at(uint64_t address) const {
 
 std::string Interpreter::bytes_at(uint64_t address) const {
   std::string bytes(std::min(word_at(address + layout_[kByteCount]), kLongestLineTable), 0);
-  copy(pid_, address + layout_[kBytes], bytes.data(), bytes.size());
+  map_.copy_memory(address + layout_[kBytes], bytes.data(), bytes.size());
   return bytes;
 }
 
@@ -190,7 +117,7 @@ const Interpreter::Code* Interpreter::code_at(uint64_t address) {
     const std::string name = text_at(object.get(kName));
     const std::string path = text_at(object.get(kFile));
     if (name.empty() || is_generated(path)) return nullptr;
-    const std::string file(without_folder(path));
+    const std::string file = path.substr(path.rfind('/') + 1);
     code = {.identity = identity,
             .frame = {name == "<module>" ? file : name, file, first_line},
             .is_own = is_programs_own(path, name),

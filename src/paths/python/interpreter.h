@@ -3,13 +3,7 @@
 // thread at a time.
 #pragma once
 
-#include <array>
-#include <cstdint>
-#include <memory>
-#include <optional>
-#include <string>
-#include <unordered_map>
-
+#include "paths/program.h"
 #include "paths/python/layout.h"
 
 namespace laggard::paths::python {
@@ -23,8 +17,8 @@ struct Frame {
 
 class Interpreter {
  public:
-  // Null if its frames cannot be read, and then `why_not` has the reason, for the user.
-  static std::unique_ptr<Interpreter> find(int pid, std::string& why_not);
+  // Null if its version is not known, or its memory cannot be read. It goes on using `map`.
+  static std::unique_ptr<Interpreter> find(const MemoryMap& map, Program& program);
 
   // The thread's innermost frame of the program's own, or else its innermost. Installed packages,
   // lambdas and comprehensions are not its own. Before Python 3.11 only the main thread is found.
@@ -41,8 +35,8 @@ class Interpreter {
   // The start of one of Python's structures.
   class Copy;
 
-  Interpreter(int pid, const Layout& layout, uint64_t runtime, uint64_t code_type)
-      : pid_(pid), layout_(layout), runtime_(runtime), code_type_(code_type) {}
+  Interpreter(const MemoryMap& map, const Layout& layout, uint64_t runtime, uint64_t code_type)
+      : map_(map), layout_(layout), runtime_(runtime), code_type_(code_type) {}
 
   uint64_t word_at(uint64_t address) const;
   uint64_t innermost_frame(int thread) const;
@@ -50,7 +44,7 @@ class Interpreter {
   std::string text_at(uint64_t address) const;
   std::string bytes_at(uint64_t address) const;
 
-  const int pid_;
+  const MemoryMap& map_;
   const Layout layout_;
   const uint64_t runtime_;
   const uint64_t code_type_;

@@ -25,8 +25,10 @@ def ready(): print(os.getpid(), threading.get_native_id(), sys.version_info[1], 
 exec(compile(""")" + text + R"(""", "/home/model/ocean.py", "exec"))')";
     output_ = popen(command.c_str(), "r");
     EXPECT_EQ(std::fscanf(output_, "%d %d %d", &pid_, &thread_, &minor_), 3);
-    interpreter_ = Interpreter::find(pid_, why_not_);
-    EXPECT_EQ(why_not_, "");
+    map_ = MemoryMap(pid_);
+    map_.read(fmt::format("/proc/{}/maps", pid_));
+    interpreter_ = Interpreter::find(map_, program_);
+    EXPECT_NE(interpreter_, nullptr);
   }
   ~Script() {
     if (pid_ > 0) kill(pid_, SIGKILL);
@@ -51,7 +53,8 @@ exec(compile(""")" + text + R"(""", "/home/model/ocean.py", "exec"))')";
   int pid_ = 0;
   int thread_ = 0;
   int minor_ = 0;
-  std::string why_not_;
+  MemoryMap map_;
+  Program program_;
   std::unique_ptr<Interpreter> interpreter_;
 };
 
@@ -111,10 +114,11 @@ while True:
   EXPECT_GE(names.size(), 2);
 }
 
-TEST(Interpreter, SaysWhyAProcessCannotBeRead) {
-  std::string why_not;
-  EXPECT_EQ(Interpreter::find(getpid(), why_not), nullptr);
-  EXPECT_THAT(why_not, testing::HasSubstr("CPython 3.8 to"));
+TEST(Interpreter, IsNotFoundInAnotherProgram) {
+  MemoryMap map(getpid());
+  map.read("/proc/self/maps");
+  Program program;
+  EXPECT_EQ(Interpreter::find(map, program), nullptr);
 }
 
 }  // namespace
