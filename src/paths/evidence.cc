@@ -14,11 +14,13 @@ constexpr double kSureNats = 8;
 constexpr double kLikelyNats = 4;
 constexpr double kFaintNats = 2;
 constexpr double kChanceErrors = 3;
-// So many samples give a profile to within a few percent.
-constexpr double kEnoughSamples = 400;
+// With so many samples, sleep that nobody has seen is not looked for any longer.
+constexpr double kSamplesOfSearch = 800;
 // A shared cache or a busy neighbour adds up to this share to a visit, and seldom for long.
 constexpr double kLargestNoise = 0.5;
 constexpr double kLongestNoiseNs = 0.5e9;
+// If all stretches grow alike, the core has mostly slowed down. But one function may lie in all.
+constexpr double kDoubtOfPaced = 0.25;
 // Equal work takes equal time to within about this share.
 constexpr double kPaceError = 0.015;
 // A smaller function would go unnoticed if its excess were spread over all.
@@ -55,7 +57,7 @@ ByName of_nature(ByName values, std::initializer_list<Nature> natures) {
 // For a name's share being `story` and not `rival`, when it had `share` of the samples.
 double nats_for(double story, double rival, double share, const Profile& usual,
                 const Profile& seen) {
-  const double least = 0.5 / (usual.samples + 1);
+  const double least = 0.5 / (usual.samples + 2);
   story = std::clamp(story, least, 1 - least);
   rival = std::clamp(rival, least, 1 - least);
   return (share * std::log(story / rival) + (1 - share) * std::log((1 - story) / (1 - rival))) /
@@ -105,8 +107,7 @@ void Evidence::fade(int64_t now_ns, int64_t half_life_ns) {
 Profile Profile::of(const Evidence& evidence, const Profile* usual) {
   const double samples = evidence.expected;
   if (!(samples > 0)) return {};
-  Profile profile{.samples = samples,
-                  .visit_ns = evidence.visit_ns(),
+  Profile profile{.visit_ns = evidence.visit_ns(),
                   .paced_ns = samples / evidence.paced,
                   .asleep_ns = evidence.asleep / evidence.visits};
   const double shortfall = std::max(samples - sum_of(evidence.running), 0.0);
@@ -115,7 +116,7 @@ Profile Profile::of(const Evidence& evidence, const Profile* usual) {
   // Samples also fall short by chance. So sleep needs a witness: the agent has seen it, it is usual
   // here, or the visits have grown as the process's sleep has.
   if (sum_of(places) < kFewestSamples) {
-    profile.doubt = slept / samples;
+    profile.doubt.unnamed = slept / samples;
     places = usual != nullptr
                  ? of_nature(usual->shares, {Nature::kOffProcessor, Nature::kIdleThreads})
                  : ByName{};
@@ -130,47 +131,49 @@ Profile Profile::of(const Evidence& evidence, const Profile* usual) {
   const double missing = shortfall > kChanceErrors * std::sqrt(samples) ? shortfall : slept;
   ByName counts = evidence.running;
   if (missing > 0) add_to(counts, normalised(std::move(places)), missing);
-  if (sum_of(counts) >= kFewestSamples) profile.shares = normalised(std::move(counts));
+  profile.samples = sum_of(counts) + 1e-9;
+  profile.shares = normalised(std::move(counts));
   return profile;
 }
 
-// An excess that no name is shown to hold is more of the same if it is as brief and mild as noise,
-// or if samples rule out each small function. Else it stays unexplained.
+Profile Profile::alone(const Evidence& evidence) {
+  Profile profile = of(evidence);
+  if (profile.samples < kFewestSamples) profile.shares = all_in(nullptr);
+  profile.doubt = {0, std::max(profile.samples < kSamplesOfSearch ? profile.doubt.unnamed : 0,
+                               std::min(1.0, 0.5 / std::sqrt(profile.samples)))};
+  return profile;
+}
+
+// An excess that no name is shown to hold is more of the same if it looks like noise, or if samples
+// rule out each small function. Else it stays unexplained.
 Verdict judge(const Profile& usual, const Profile& seen, double lasted_ns) {
   if (usual.visit_ns == 0 || seen.visit_ns == 0) return {};
-  const double whole_excess = 1 - usual.visit_ns / seen.visit_ns;
-  const bool has_names = value_of(seen.shares, nullptr) < 1 || seen.samples > 3 * kFewestSamples;
-  Verdict verdict{has_names ? find_changes(usual, seen, whole_excess) : ByName{}};
-  const double excess = std::clamp(1 - usual.paced_ns / seen.paced_ns, std::min(whole_excess, 0.0),
-                                   std::max(whole_excess, 0.0));
-  if (value_of(verdict.changes, nullptr) > 0) verdict.doubt = seen.doubt;
-  if (std::abs(excess) < kAlike) return verdict;
-  if (!verdict.changes.empty()) {
-    if (seen.samples < kEnoughSamples / 4)
-      verdict.doubt = std::max(verdict.doubt, std::abs(excess));
-    return verdict;
-  }
+  const double excess = 1 - usual.visit_ns / seen.visit_ns;
+  Verdict verdict{find_changes(usual, seen, excess)};
+  const bool is_paced = std::abs(1 - usual.paced_ns / seen.paced_ns) < std::abs(excess) / 2;
+  const double weight = is_paced ? kDoubtOfPaced : 1;
+  verdict.doubt.error = weight * std::min(std::abs(excess), 0.5 / std::sqrt(seen.samples));
+  if (value_of(verdict.changes, nullptr) > 0) verdict.doubt.unnamed = seen.doubt.unnamed;
+  if (excess < kAlike || !verdict.changes.empty()) return verdict;
 
-  const bool is_noise = excess < kLargestNoise && excess * lasted_ns < kLongestNoiseNs;
-  bool is_unexplained = false;
+  const bool is_noise =
+      is_paced || (excess < kLargestNoise && excess * lasted_ns < kLongestNoiseNs);
   const auto try_as_holder = [&](double was, double share) {
-    const double with_it = was * (1 - excess) + excess;
-    const double nats = has_names ? nats_for(with_it, was, share, usual, seen) : 0;
-    if (nats > -kLikelyNats && with_it > -kAlike && seen.samples < kEnoughSamples)
-      verdict.doubt = std::max(verdict.doubt, std::abs(with_it - was));
-    is_unexplained |=
-        was < std::min(excess, kSmallFunction) && nats > (is_noise ? kLikelyNats : -kFaintNats);
+    if (was >= std::min(excess, kSmallFunction)) return;
+    const double nats = nats_for(was * (1 - excess) + excess, was, share, usual, seen);
+    if (nats > -kLikelyNats)
+      verdict.doubt.unnamed = std::max(verdict.doubt.unnamed, (nats > 1 ? 1 : weight) * excess);
+    if (nats > (is_noise ? kLikelyNats : -kFaintNats)) verdict.changes = all_in(nullptr, excess);
   };
   try_as_holder(0, 0);
   for (const auto& [name, was] : usual.shares) try_as_holder(was, value_of(seen.shares, name));
   for (const auto& [name, share] : seen.shares) try_as_holder(value_of(usual.shares, name), share);
-  if (is_unexplained && excess > 0) verdict.changes = all_in(nullptr, excess);
   return verdict;
 }
 
 Profile changed(const Profile& usual, const Profile& seen, const ByName& changes) {
   Profile profile = seen;
-  profile.samples = usual.samples;
+  profile.samples = std::max(usual.samples, seen.samples);
   profile.shares = changes;
   const double scale = usual.visit_ns / seen.visit_ns;
   add_to(profile.shares, usual.shares, scale);

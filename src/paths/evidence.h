@@ -39,6 +39,12 @@ struct Evidence {
   void fade(int64_t now_ns, int64_t half_life_ns);
 };
 
+// The shares of some time that more samples would help with.
+struct Doubt {
+  double unnamed = 0;  // A small function may have grown by so much.
+  double error = 0;    // Known names may be off by so much.
+};
+
 // How a visit's time divides, as far as that is known.
 struct Profile {
   ByName shares = all_in(nullptr);  // They add up to 1.
@@ -46,16 +52,18 @@ struct Profile {
   double visit_ns = 0;
   double paced_ns = 0;
   double asleep_ns = 0;  // For each visit.
-  double doubt = 0;      // The share that more samples would help to name.
+  Doubt doubt{};
 
   // Sleep that has not been seen yet lies where `usual` has it, unless it is far more.
   static Profile of(const Evidence& evidence, const Profile* usual = nullptr);
+  // With nothing to compare it with, too few samples leave it all unexplained.
+  static Profile alone(const Evidence& evidence);
 };
 
 // What sets some visits apart from the usual ones.
 struct Verdict {
   ByName changes{};  // As shares of a visit. With none, the visits hold more or less of the same.
-  double doubt = 0;
+  Doubt doubt{};
 };
 
 // `lasted_ns` is the time of all the visits that were `seen`.

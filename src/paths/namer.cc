@@ -24,7 +24,7 @@ constexpr int64_t kLongestBeatNs = 3'000'000'000;
 // A stretch has changed if it has gained or lost this share of a beat. The more processes there
 // are, the more of them differ by chance.
 constexpr double kLeastChange = 0.02;
-constexpr double kFewProcesses = 8;
+constexpr size_t kFewProcesses = 10;
 
 // A sample costs its thread some 20 microseconds, and a balanced program waits for each. So all
 // threads of a host together take about one in this period, and none takes over a quarter of those.
@@ -34,7 +34,7 @@ constexpr unsigned kFewestThreads = 4;
 // Where there are many, each one's own samples say little. So theirs get up to four times rarer
 // once the host's pool has filled.
 constexpr int64_t kFillingNs = 5'000'000'000;
-constexpr unsigned kMostThinning = 4;
+constexpr size_t kMostThinning = 4;
 // Each sample of a Python process also wakes the agent.
 constexpr unsigned kPythonWeight = 4;
 
@@ -44,6 +44,8 @@ constexpr int kThreadsOfClose = 8;
 // The doubt that it takes doubles with each so many seconds of close sampling in the last minute.
 constexpr double kCloseNsPerDoubling = 8e9;
 constexpr double kMinuteNs = 60e9;
+// But noise must not price a real change out: the process most in doubt never needs more than this.
+constexpr double kGraveDoubt = 0.1;
 // If one of them sleeps, the agent looks where. Mostly it then has that one's core.
 constexpr int64_t kPeekNs = 23'000'000;
 
@@ -107,18 +109,22 @@ class Watches {
     for (WatchedProcess& process : processes_) {
       threads += process.collector().working_threads() +
                  (process.collector().runs_python() ? kPythonWeight - 1 : 0);
-      if (process.doubt() >= least_doubt) close_.push_back(&process);
+      close_.push_back(&process);
     }
     std::ranges::stable_sort(close_, std::greater(), &WatchedProcess::doubt);
-    close_.resize(std::min(close_.size(), kMostClose));
+    size_t count = 0;
+    while (count < std::min(close_.size(), kMostClose) &&
+           close_[count]->doubt() >= (count > 0 ? least_doubt : std::min(least_doubt, kGraveDoubt)))
+      ++count;
+    close_.resize(count);
     sleepers_.clear();
     std::ranges::copy_if(close_, std::back_inserter(sleepers_), &WatchedProcess::sleeps);
 
-    threads = std::bit_ceil(std::max(threads, kFewestThreads));
-    const auto fillings = static_cast<unsigned>(1 + (now_ns() - started_ns_) / kFillingNs);
-    host_.thin_period_ns =
-        kPeriodNs * threads *
-        std::bit_floor(std::min({fillings, threads / kFewestThreads, kMostThinning}));
+    const auto fillings = static_cast<size_t>(1 + (now_ns() - started_ns_) / kFillingNs);
+    const size_t thinning =
+        std::min({fillings, 1 + processes_.size() / kFewProcesses, kMostThinning});
+    host_.thin_period_ns = kPeriodNs * std::bit_ceil(std::max(threads, kFewestThreads)) *
+                           std::bit_floor<unsigned>(thinning);
     for (WatchedProcess& process : processes_) {
       const int64_t close_period_ns =
           kPeriodNs * (1 + (process.collector().working_threads() - 1) / kThreadsOfClose);

@@ -12,8 +12,10 @@ using Json = nlohmann::json;
 // Processes that depart at one time probably do so for one reason. Those of a minute ago may not.
 constexpr int64_t kDepartedHalfLifeNs = 10'000'000'000;
 constexpr double kWeightOfDeparted = 0.25;
-// Until a profile has so many samples, each is welcome.
-constexpr double kWelcomeSamples = 200;
+// While a stretch is this new, each sample is welcome, however closely it was taken.
+constexpr int64_t kWelcomeNs = 5'000'000'000;
+// A process's past is what most of its spells were like, but it gives way after this long.
+constexpr double kLongestLeadNs = 60e9;
 constexpr double kChangeBeyondChance = 3;
 // Fewer samples than this cannot show that visits of the usual length hold other work.
 constexpr double kTellingSamples = 12;
@@ -80,18 +82,28 @@ bool Spell::is_other_work(const Evidence& later) const {
   return !changes.empty() && !changes.contains(nullptr);
 }
 
-void remember(Evidence& all, const Evidence& more, double weight, int64_t now_ns) {
-  all.fade(now_ns, kHalfLifeNs);
-  const bool departs = pool_of(more, /*is_one_visit=*/false, all.visit_ns()) != 0;
-  all.add(more, all.expected < kWelcomeSamples ? 1 : weight * (departs ? kWeightOfDeparted : 1));
+// This is Boyer and Moore's vote, with each spell's time as its voices.
+void Spell::remember(const Spell& ended, int64_t now_ns) {
+  const double ratio =
+      ended.evidence.expected * evidence.paced / (ended.evidence.paced * evidence.expected);
+  const bool is_alike = std::abs(ratio - 1) < 2 * kAlike;
+  ns += is_alike ? ended.ns : -ended.ns;
+  evidence.fade(now_ns, kHalfLifeNs);
+  if (is_alike) evidence.add(ended.evidence);
+  if (ns < 0) evidence = ended.evidence;
+  ns = std::min(std::abs(ns), kLongestLeadNs);
 }
 
 void Stretch::add(const Spell& spell, const Evidence& more, double weight, int64_t now_ns) {
+  born_ns = std::min(born_ns, now_ns);
+  const int pool = pool_of(spell.evidence, spell.is_one_visit, pools[0].visit_ns());
   if (!spell.is_one_visit) {
-    remember(pools[0], more, weight, now_ns);
-    news += more.expected * (usual.samples < kWelcomeSamples ? 1 : weight);
+    weight = now_ns - born_ns < kWelcomeNs ? 1 : weight * (pool != 0 ? kWeightOfDeparted : 1);
+    pools[0].fade(now_ns, kHalfLifeNs);
+    pools[0].add(more, weight);
+    news += weight * more.expected;
   }
-  if (const int pool = pool_of(spell.evidence, spell.is_one_visit, pools[0].visit_ns())) {
+  if (pool != 0) {
     pools[pool].fade(now_ns, spell.is_one_visit ? kHalfLifeNs : kDepartedHalfLifeNs);
     pools[pool].add(more);
   }
@@ -99,9 +111,7 @@ void Stretch::add(const Spell& spell, const Evidence& more, double weight, int64
 
 void Stretch::renew(double least_news) {
   if (news <= (usual.visit_ns > 0 ? least_news * (usual.samples + 1) : 0)) return;
-  usual = Profile::of(pools[0]);
-  usual.doubt = std::max(usual.samples < 4 * kWelcomeSamples ? usual.doubt : 0,
-                         usual.samples < 2 * kFewestSamples ? 1 : 0.5 / std::sqrt(usual.samples));
+  usual = Profile::alone(pools[0]);
   news = 0;
   split = nullptr;
   ++version;
@@ -112,25 +122,25 @@ void Stretch::renew(double least_news) {
 Profile Stretch::estimate(const Evidence& past, const Spell& spell, Names& names) const {
   Profile profile = usual;
   const Evidence* team = pools.contains(0) ? &pools.at(0) : &spell.evidence;
-  double doubt = usual.doubt;
+  Doubt doubt;
   for (const Evidence* own : {&past, &spell.evidence}) {
     const bool is_one_visit = own != &past && spell.is_one_visit;
     if (own->expected == 0 || own->expected < spell.evidence.expected / 4) continue;
     const Profile seen = Profile::of(*own, &profile);
     const auto like = pools.find(pool_of(*own, is_one_visit, usual.visit_ns));
     const bool has_peers =
-        like != pools.end() && like->first != 0 && like->second.expected > 2 * seen.samples;
+        like != pools.end() && like->first != 0 && like->second.expected > 2 * own->expected;
     if (profile.visit_ns == 0 || (is_one_visit && seen.samples > 2 * profile.samples)) {
       team = has_peers && seen.samples < kTellingSamples ? &like->second : own;
-      profile = Profile::of(*team);
-      doubt = std::max(profile.doubt, std::min(1.0, 1 / std::sqrt(profile.samples)));
+      profile = Profile::alone(*team);
+      doubt = profile.doubt;
       continue;
     }
     const double lasted_ns = own == &past ? INFINITY : spell.ns;
     Verdict verdict = judge(profile, seen, lasted_ns);
     const bool is_open = verdict.changes.empty() || verdict.changes.contains(nullptr);
     if (!is_open) team = own;
-    if (has_peers && is_open && verdict.doubt > 0) {
+    if (has_peers && is_open && verdict.doubt.unnamed + verdict.doubt.error > kAlike) {
       const Profile peers = Profile::of(like->second, &profile);
       Verdict theirs = judge(profile, peers, lasted_ns);
       const double scale =
@@ -143,7 +153,9 @@ Profile Stretch::estimate(const Evidence& past, const Spell& spell, Names& names
         verdict.changes = std::move(theirs.changes);
       }
     }
-    if (own != &past || verdict.changes.contains(nullptr)) doubt = std::max(doubt, verdict.doubt);
+    const double inherited =
+        verdict.changes.empty() && profile.shares.contains(nullptr) ? doubt.unnamed : 0;
+    doubt = {std::max(inherited, verdict.doubt.unnamed), verdict.doubt.error};
     profile = changed(profile, seen, verdict.changes);
   }
   if (team->threads > 1) count_idle_threads(profile.shares, *team, names);

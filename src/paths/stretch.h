@@ -32,10 +32,9 @@ struct Spell {
   std::optional<size_t> find_change(std::span<const Span> later, double least_ns) const;
   // Whether those samples cannot be of this spell's work, however long the visits were.
   bool is_other_work(const Evidence& later) const;
+  // Keeps this spell as the most common kind of those that have ended.
+  void remember(const Spell& ended, int64_t now_ns);
 };
-
-// Adds to the samples of a long time. `weight` makes up for close sampling.
-void remember(Evidence& all, const Evidence& more, double weight, int64_t now_ns);
 
 // The host's part. A call has one too, for its name alone.
 struct Stretch {
@@ -48,13 +47,14 @@ struct Stretch {
   Profile usual{};
   // Under 0 are all usual visits. The others hold the latest that stood out, by their length.
   std::map<int, Evidence> pools{};
+  int64_t born_ns = INT64_MAX;
   double news = 0;  // Samples that `usual` lacks.
 
-  // `spell` has just grown by `more`.
+  // `spell` has just grown by `more`. `weight` makes up for close sampling.
   void add(const Spell& spell, const Evidence& more, double weight, int64_t now_ns);
   // Renews `usual` if it lacks that share of the samples.
   void renew(double least_news);
-  // `past` holds the process's spells before.
+  // `past` holds the process's spells before. The doubt is its own, without that of `usual`.
   Profile estimate(const Evidence& past, const Spell& spell, Names& names) const;
 };
 

@@ -26,8 +26,7 @@ class StretchTest : public testing::TestWithParam<int> {
       if (name != sleeper) ++more.running[name];
     }
     auto& [past, spell] = own_[rank];
-    if (spell.differs(1e9, visits, 0))
-      remember(past, std::exchange(spell, {}).evidence, 1, now_ns_);
+    if (spell.differs(1e9, visits, 0)) past.remember(std::exchange(spell, {}), now_ns_);
     spell.ns += 1e9;
     spell.visits += visits;
     spell.evidence.add(more);
@@ -43,7 +42,7 @@ class StretchTest : public testing::TestWithParam<int> {
 
   ByName usual() const { return {{dynamics_, 16}, {mixing_, 3}, {ice_, 1}}; }
   Profile estimate(size_t rank) {
-    return stretch_.estimate(own_[rank].first, own_[rank].second, names_);
+    return stretch_.estimate(own_[rank].first.evidence, own_[rank].second, names_);
   }
 
   static constexpr double kThin = 6;
@@ -53,7 +52,7 @@ class StretchTest : public testing::TestWithParam<int> {
   const Region ice_region_{.name = "ice \xff", .source = "ice.f90:7"};
   Name* ice_ = names_.intern({ice_region_, {"step", "main"}});
   Stretch stretch_;
-  std::array<std::pair<Evidence, Spell>, 4> own_;
+  std::array<std::pair<Spell, Spell>, 4> own_;
   int64_t now_ns_ = kSecond;
   std::mt19937 random_{static_cast<unsigned>(GetParam())};
 };
@@ -63,7 +62,7 @@ TEST_P(StretchTest, EqualProcessesGetEqualShares) {
   run_evenly(120);
   EXPECT_NEAR(estimate(0).shares[dynamics_], 0.8, 0.03);
   EXPECT_NEAR(estimate(0).shares[dynamics_], estimate(3).shares[dynamics_], 1e-9);
-  EXPECT_LT(estimate(0).doubt, 0.03);
+  EXPECT_LT(estimate(0).doubt.unnamed, 0.03);
 }
 
 TEST_P(StretchTest, ABurstOfNoiseChangesNoShare) {
@@ -78,11 +77,11 @@ TEST_P(StretchTest, ALastingExcessIsNobodysUntilSamplesShowWhose) {
   const ByName slow{{dynamics_, 16}, {mixing_, 3}, {ice_, 6}};
   for (int second = 0; second < 3; ++second) run_second(2, slow, 1);
   EXPECT_NEAR(25 * estimate(2).shares[dynamics_], 16, 0.6);
-  EXPECT_NEAR(estimate(2).doubt, 0.2, 0.02);
+  EXPECT_NEAR(estimate(2).doubt.unnamed, 0.2, 0.02);
   for (int second = 0; second < 3; ++second) run_second(2, slow, 100);
   EXPECT_NEAR(25 * estimate(2).shares[ice_], 6, 0.5);
   EXPECT_NEAR(25 * estimate(2).shares[dynamics_], 16, 0.6);
-  EXPECT_LT(estimate(2).doubt, 0.03);
+  EXPECT_LT(estimate(2).doubt.unnamed, 0.03);
 }
 
 TEST_P(StretchTest, TimeThatSamplesMissIsNeverGivenToThoseThatRan) {
@@ -109,6 +108,15 @@ TEST_P(StretchTest, AFunctionThatAProcessNeverRunsGetsNoneOfItsTime) {
     run_second(1, {{dynamics_, 16}, {mixing_, 3}}, 100);
   }
   EXPECT_EQ(estimate(1).shares[ice_], 0);
+}
+
+TEST_P(StretchTest, CloseSamplesOfOneProcessDoNotChangeTheOthers) {
+  run_evenly(8);
+  for (int second = 0; second < 10; ++second, now_ns_ += kSecond) {
+    run_second(2, {{dynamics_, 16}, {mixing_, 3}, {ice_, 11}}, 100);
+    for (const size_t rank : {0, 1, 3}) run_second(rank, usual(), kThin);
+  }
+  EXPECT_LT(20 * estimate(0).shares[ice_], 2);
 }
 
 TEST_P(StretchTest, SamplesShowOtherWorkThatTakesEquallyLong) {

@@ -227,7 +227,7 @@ SharedSplit WatchedProcess::split_of(ByName shares, Name& outer) {
   return std::make_shared<Split>(std::move(split));
 }
 
-SharedSplit WatchedProcess::name_spell(const Use& use, const Spell& spell, double& doubt) {
+SharedSplit WatchedProcess::name_spell(const Use& use, const Spell& spell, Doubt& doubt) {
   Stretch& stretch = *use.stretch;
   if (!stretch.split)
     stretch.split =
@@ -235,11 +235,10 @@ SharedSplit WatchedProcess::name_spell(const Use& use, const Spell& spell, doubl
   const bool polls = use.purpose.activity == Activity::kBetweenPolls;
   const double waited = polls ? idleness_.share_of_naps() : idleness_.share_behind_other_threads();
   const bool is_small = spell.ns < kSmallestChangeNs;
-  doubt = 0;
   if (use.is_call() || (is_small && waited == 0)) return stretch.split;
 
-  Profile profile = stretch.estimate(use.past, spell, names_);
-  doubt = profile.doubt * (1 - waited);
+  Profile profile = stretch.estimate(use.past.evidence, spell, names_);
+  if (waited == 0) doubt = profile.doubt;
   if (waited > 0) {
     Purpose call = use.purpose;
     call.activity = Activity::kCall;
@@ -277,11 +276,12 @@ void WatchedProcess::name_earlier() {
     if (all.size() > kEarlierKept) all.erase(all.begin());
   };
   for (const Spell& spell : profile_.unsettled()) {
-    double doubt = 0;
+    Doubt doubt;
     add(spell.span, spell.is_one_visit,
         name_spell(profile_.uses()[spell.span.meter], spell, doubt));
     if (spell.is_one_visit)
-      doubt_ += doubt * spell.ns / std::min<double>(kSettlingNs, 2 * period_ns_);
+      doubt_ += std::max(doubt.unnamed, doubt.error) * spell.ns /
+                std::min<double>(kSettlingNs, 2 * period_ns_);
   }
   if (is_stuck) {
     Name* call = name_of(log_.purpose(), 0);
@@ -328,12 +328,13 @@ void WatchedProcess::offer_names() {
 
 void WatchedProcess::name_meters() {
   doubt_ = 0;
+  double error = 0;
   for (size_t meter = 0; meter < named_.size(); ++meter) {
     const Use& use = profile_.uses()[meter];
     const Spell& spell = use.present;
     Named& named = named_[meter];
     use.stretch->renew(ended_ ? 0 : kLeastNews);
-    const bool is_in_doubt = named.doubt * use.recent_ns > kLeastDoubt * period_ns_;
+    const bool is_in_doubt = named.doubt.unnamed * use.recent_ns > kSmallestChangeNs;
     if (all_are_due_ || is_in_doubt || named.version != use.stretch->version ||
         (!use.is_call() &&
          (named.begin_ns != spell.span.begin_ns ||
@@ -349,8 +350,12 @@ void WatchedProcess::name_meters() {
     }
     has_news_ |= use.is_call() && !use.stretch->name->number && use.recent_ns >= kBurstNs;
     const bool can_be_sampled = use.recent_ns > 2 * kShortestLoggedVisitNs * use.recent_visits;
-    if (can_be_sampled) doubt_ = std::max(doubt_, named.doubt * use.recent_ns / period_ns_);
+    const double share =
+        can_be_sampled && use.purpose.activity == Activity::kWork ? use.recent_ns / period_ns_ : 0;
+    doubt_ += named.doubt.unnamed * share;
+    error = std::max(error, std::max(named.doubt.error, use.stretch->usual.doubt.error) * share);
   }
+  doubt_ = std::max(doubt_, error);
   name_earlier();
   if (collector_.period_ns() == 0) doubt_ = 0;
   if (has_news_) offer_names();

@@ -45,7 +45,7 @@ class WatchedProcess {
     int version = -1;
     int64_t begin_ns = 0;
     double samples = 0;
-    double doubt = 0;
+    Doubt doubt{};
   };
 
   void find_stretches();
@@ -53,7 +53,7 @@ class WatchedProcess {
   Name* name_of(const Purpose& purpose, double ns, bool may_leave = false);
   // Gives unexplained time to the function that enclosed it.
   SharedSplit split_of(ByName shares, Name& outer);
-  SharedSplit name_spell(const Use& use, const Spell& spell, double& doubt);
+  SharedSplit name_spell(const Use& use, const Spell& spell, Doubt& doubt);
   void name_earlier();
   void offer_names();
 

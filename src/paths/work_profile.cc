@@ -109,6 +109,7 @@ double WorkProfile::pace_of(const Use& use) const {
 
 void WorkProfile::begin_spell(Use& use, int64_t at_ns) {
   use.present.span.end_ns = at_ns;
+  use.past.remember(use.present, at_ns);
   unsettled_.push_back(std::exchange(use.present, {{use.present.span.meter, at_ns, at_ns}}));
 }
 
@@ -147,16 +148,8 @@ void WorkProfile::credit_usual_visits(uint16_t meter, std::span<const Span> logg
 void WorkProfile::credit_samples(double weight) {
   weight_ = weight;
   while (unsettled_.size() > (last_goes_on_ ? 1 : 0) &&
-         unsettled_.front().span.end_ns < log_.now_ns() - kSettlingNs) {
-    const Spell& old = unsettled_.front();
-    // A spell counts for its time, however closely it was sampled.
-    const double thin_samples = old.ns * weight / static_cast<double>(collector_.period_ns() + 1);
-    if (!old.is_one_visit) {
-      remember(uses_[old.span.meter].past, old.evidence,
-               std::min(1.0, thin_samples / old.evidence.expected), log_.now_ns());
-    }
+         unsettled_.front().span.end_ns < log_.now_ns() - kSettlingNs)
     unsettled_.pop_front();
-  }
 
   std::vector<Span> usual = is_calm_ ? std::vector<Span>{} : log_.visits_from(next_visit_);
   std::erase_if(usual, [&](const Span& visit) {

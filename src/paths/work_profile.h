@@ -20,7 +20,7 @@ class WorkProfile {
     double recent_visits = 0;
     Stretch* stretch = nullptr;
     Spell present{};
-    Evidence past{};  // Of the spells that have settled.
+    Spell past{};
 
     bool is_call() const { return purpose.activity == Activity::kCall; }
   };
