@@ -86,6 +86,21 @@ TEST(BusyHosts, BringNoProcessTwiceTheMessagesWhenTheyAreFourTimesAsMany) {
     EXPECT_LT(load.messages, 2 * few.at(kind).messages) << kind;
 }
 
+TEST(BusyHosts, EachGetAsLittleFromTheCoordinatorWhenTheyAreFourTimesAsMany) {
+  const auto bytes_for_each = [](uint32_t hosts) {
+    BusyJob run(hosts);
+    double bytes = 0;
+    run.world.on_delivery = [&](const Delivery& delivery) {
+      const auto message = launch::open_message(delivery.service, *delivery.message);
+      if (message && message->has_welcome()) bytes += delivery.message->size();
+    };
+    run.world.run_until(kStart);
+    EXPECT_EQ(run.job.starts.size(), hosts + run.scenario.aggregators + launch::kStores);
+    return bytes / hosts;
+  };
+  EXPECT_LT(bytes_for_each(640), 1.25 * bytes_for_each(160));
+}
+
 TEST(BusyHosts, HaveSupervisorsThatSpeakOnlyOnTheAgentsBeat) {
   BusyJob run(100);
   run.world.run_until(kStart);

@@ -18,7 +18,8 @@ void merge_places(Places& places, const Places& others) {
   const auto order = [](const wire::Place& place) {
     return std::tuple(place.generation(), place.address(), place.supervisor());
   };
-  for (int index = 0; index < places.size(); ++index) {
+  if (places.empty()) return places.CopyFrom(others);
+  for (int index = 0; index < others.size(); ++index) {
     wire::Place& place = places[index];
     const wire::Place& other = others[index];
     const uint64_t withdrawn = std::max(place.withdrawn(), other.withdrawn());
@@ -50,12 +51,12 @@ std::vector<net::Address> addresses_of(const Places& places) {
 }  // namespace
 
 bool is_well_formed(const wire::Assignment& assignment) {
-  return assignment.stores_size() == kStores && assignment.replacements_size() == kStores &&
-         !assignment.aggregators().empty();
+  return assignment.stores_size() == kStores && assignment.replacements_size() == kStores;
 }
 
 bool fits(const wire::Assignment& assignment, const wire::Assignment& other) {
-  return is_well_formed(other) && other.aggregators_size() == assignment.aggregators_size();
+  return is_well_formed(other) && (is_outline(assignment) || is_outline(other) ||
+                                   other.aggregators_size() == assignment.aggregators_size());
 }
 
 void merge(wire::Assignment& assignment, const wire::Assignment& other) {

@@ -16,6 +16,10 @@ namespace laggard::launch {
 using store::kStores;
 
 bool is_well_formed(const wire::Assignment& assignment);
+// It lacks the aggregators, whose number grows with the hosts. Its host starts no role yet.
+inline bool is_outline(const wire::Assignment& assignment) {
+  return assignment.aggregators().empty();
+}
 // Whether `other` is an assignment of the same launch, as far as its shape tells.
 bool fits(const wire::Assignment& assignment, const wire::Assignment& other);
 // Takes from `other`, which must fit, whatever is later.

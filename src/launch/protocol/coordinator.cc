@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <boost/range/adaptor/map.hpp>
+#include <boost/range/adaptor/reversed.hpp>
 #include <utility>
 
 #include "launch/protocol/layout.h"
@@ -83,9 +84,11 @@ void Coordinator::welcome(const std::string& name, bool wants_hello) {
   for (const Launch& launch : launches_) {
     if (!launch.supervisor) continue;
     const wire::Launch& assigned = launch.supervisor->launch();
-    if (!lists(over_ ? host.hello.finished() : host.hello.known(), assigned.number())) {
-      (*welcome.add_launches() = assigned).set_parent(parent_of(name));
-    }
+    if (lists(over_ ? host.hello.finished() : host.hello.known(), assigned.number())) continue;
+    // The others get the aggregators down their tree, or the bytes sent here would be quadratic.
+    const bool watches =
+        std::ranges::count(assigned.assignment().stores(), name, &wire::Place::host) > 0;
+    (*welcome.add_launches() = watches ? assigned : launch.outline).set_parent(parent_of(name));
   }
   for (const uint32_t owner : host.owners) {
     const Launch* launch = owner != 0 ? &launches_[owner - 1] : nullptr;
@@ -117,9 +120,10 @@ net::Address Coordinator::parent_of(const std::string& name) {
              : hosts_.at(names_[place / options_.fan_in - 1]).hello.supervisor();
 }
 
+// Parents come first, so that they know a new launch by the time that their children ask.
 void Coordinator::call_roll() {
   roll_called_at_ = io_.now();
-  for (const auto& [name, host] : hosts_) welcome(name, true);
+  for (const auto& [name, host] : boost::adaptors::reverse(hosts_)) welcome(name, true);
 }
 
 // That reaches even a host that is at rest and has lost its connection to this process.

@@ -82,6 +82,7 @@ class Coordinator final : public net::Node {
     std::map<std::string, wire::LaunchNote::Member> members;
     net::Time grew_at{};
     std::optional<Supervisor> supervisor;
+    wire::Launch outline;  // Its supervisor's launch as of the last note, without the aggregators.
     Warnings warnings;
     bool may_be_mixed = false;
     std::optional<std::pair<uint32_t, uint64_t>> remembered;  // Its rings and its digest then.

@@ -184,7 +184,10 @@ void Coordinator::remember() {
     note.set_number(number);
     *note.mutable_set() = launch.set;
     for (const auto& [name, member] : launch.members) *note.add_members() = member;
-    if (launch.supervisor) *note.mutable_assigned() = launch.supervisor->launch();
+    if (launch.supervisor) {
+      launch.outline = *note.mutable_assigned() = launch.supervisor->launch();
+      launch.outline.mutable_assignment()->clear_aggregators();
+    }
     options_.remember(note);
   }
 }

@@ -63,10 +63,7 @@ void HostNode::join(const wire::Launch& launch) {
   if (!is_well_formed(launch.assignment())) return;
   const auto [found, is_new] =
       supervisors_.try_emplace(launch.number(), io_, platform_, self_, launch);
-  if (!is_new) return found->second.learn(launch.assignment());
-  for (uint32_t place = 0; place < place_count(launch.assignment()); ++place) {
-    std::erase(offers_, latest_in(launch.assignment(), place).address());
-  }
+  if (!is_new) found->second.learn(launch.assignment());
 }
 
 void HostNode::on_tick() {
@@ -85,8 +82,8 @@ void HostNode::on_tick() {
     supervisor.on_tick(circumstances);
   }
   rescue_orphans(rings);
-  say_hello(rings, was_calm);
   remember();
+  say_hello(rings, was_calm);
 }
 
 // A launch that comes when there is no coordinator any more gets no roles. Its hosts put their rows
@@ -182,8 +179,11 @@ void HostNode::remember() {
   memory.set_supervisor(self_.address);
   *memory.mutable_first() = first_;
   memory.mutable_owners()->Assign(owners_.begin(), owners_.end());
-  for (const auto& [number, supervisor] : supervisors_)
+  for (const auto& [number, supervisor] : supervisors_) {
     *memory.add_launches() = supervisor.launch();
+    for (uint32_t place = 0; place < place_count(supervisor.assignment()); ++place)
+      std::erase(offers_, latest_in(supervisor.assignment(), place).address());
+  }
   platform_.remember(memory);
 }
 

@@ -112,7 +112,7 @@ void Replacer::invite() {
 bool Replacer::may_accept(const wire::Invitation& invitation) const {
   const wire::Assignment& assignment = launch_.assignment();
   const uint32_t place = invitation.place();
-  return place < place_count(assignment) &&
+  return !is_outline(assignment) && place < place_count(assignment) &&
          invitation.generation() == next_generation(assignment, place) &&
          (place >= kStores || !has_other_replacement(assignment, place));
 }

@@ -70,8 +70,8 @@ void Supervisor::on_tick(const Circumstances& circumstances) {
 
 bool Supervisor::is_calm() const {
   return !assignment().ending() && !assignment().ended() && !assignment().abandoned() &&
-         !circumstances_.terminated_at && missed_.empty() && !replacement_place() &&
-         (self_.coordinates() || hears_running()) &&
+         !is_outline(assignment()) && !circumstances_.terminated_at && missed_.empty() &&
+         !replacement_place() && (self_.coordinates() || hears_running()) &&
          (watches() ? prober_ && prober_->finds_all_well() : !unanswered_since_);
 }
 
@@ -203,7 +203,7 @@ void Supervisor::advance() {
 
 void Supervisor::assign_duties() {
   const std::tuple grounds(digest_, circumstances_.ring_set, replacement_may_start());
-  if (std::exchange(assigned_, grounds) == grounds) return;
+  if (is_outline(assignment()) || std::exchange(assigned_, grounds) == grounds) return;
   platform_.run_roles(
       launch_, duties_of(launch_, self_.address, circumstances_.ring_set, replacement_may_start()));
   if (!self_.coordinates() && !store_place()) return;
@@ -237,7 +237,7 @@ void Supervisor::choose_contacts() {
 
 void Supervisor::report() {
   if (!watches()) prober_.reset();
-  const bool is_watching = watches() && !assignment().has_outcome();
+  const bool is_watching = watches() && !is_outline(assignment()) && !assignment().has_outcome();
   reported_at_ = io_.now();
   reported_signs_ = signs();
   choose_contacts();
