@@ -41,17 +41,12 @@ class EndAwareAgent final : public tree::Agent {
     if (unanswered_for() < next_question_) return;
     next_question_ =
         unanswered_for() + std::min<net::Time>(unanswered_for(), std::chrono::minutes(5));
-    io_.offload(
-        [cluster = cluster_, ended = ended_] {
-          try {
-            for (const store::RunListing& run : store::check_health(cluster).runs) {
-              if (run.name == cluster.run && run.ended) *ended = true;
-            }
-          } catch (const std::exception& error) {
-            spdlog::warn("cannot ask the stores: {}", error.what());
-          }
-        },
-        [] {});
+    const auto ask = [cluster = cluster_, ended = ended_] {
+      if (store::check_health(cluster).run(cluster.run).ended) *ended = true;
+    };
+    net::offload_fallible(io_, ask, [](const std::string& failure) {
+      if (!failure.empty()) spdlog::warn("cannot ask the stores: {}", failure);
+    });
   }
 
   // They are its supervisor, and that one's children.

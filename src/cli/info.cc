@@ -147,9 +147,8 @@ Action define(CLI::App& app) {
                            {"regions", selection.columns.size()}};
     }
     if (flags->live()) {
-      for (const store::RunListing& run : store::check_health(flags->cluster().cluster()).runs) {
-        if (run.name == flags->name()) facts["bytes_on_all_stores"] = run.bytes_on_all_stores;
-      }
+      const auto run = store::check_health(flags->cluster().cluster()).run(flags->name());
+      if (run.records > 0) facts["bytes_on_all_stores"] = run.bytes_on_all_stores;
     }
     write_stdout(json->as<bool>() ? facts.dump() + '\n' : for_people(trace, facts, flags->live()));
     return 0;

@@ -9,8 +9,6 @@
 namespace laggard::cli {
 namespace {
 
-using State = store::StoreHealth::State;
-
 struct Flags {
   ClusterFlags cluster;
   bool json = false;
@@ -70,7 +68,7 @@ void print_tables(const store::Health& found) {
 int list(const Flags& flags) {
   const store::Health found = store::check_health(flags.cluster.cluster());
   flags.json ? print_json(found) : print_tables(found);
-  if (std::ranges::count(found.stores, State::kServing, &store::StoreHealth::state) < 2) {
+  if (!found.can_save()) {
     std::fflush(stdout);
     throw Error("fewer than two stores are serving, so this list may be incomplete");
   }

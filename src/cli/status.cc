@@ -37,9 +37,7 @@ struct Status {
 };
 
 void add_stores(Status& status, const store::Health& found) {
-  size_t serving = 0;
   for (const store::StoreHealth& health : found.stores) {
-    serving += health.state == store::StoreHealth::State::kServing;
     status.json["stores"].push_back({{"address", health.address},
                                      {"state", health.state_name()},
                                      {"records_behind", health.records_behind},
@@ -49,7 +47,7 @@ void add_stores(Status& status, const store::Health& found) {
         health.records_behind ? fmt::format(", {} records behind", health.records_behind) : "",
         health.problem.empty() ? "" : ": " + printable(health.problem));
   }
-  status.can_save = serving >= 2;
+  status.can_save = found.can_save();
 }
 
 void add_aggregators(Status& status, const net::Cluster& cluster, const tree::wire::Plan& plan) {
@@ -113,15 +111,15 @@ void add_progress(Status& status, const tree::wire::Status& root) {
              size_text(root.header().budget_bytes()), size_text(root.paced_bytes()));
 }
 
-void add_run(Status& status, const net::Cluster& cluster, const store::RunListing* listed,
+void add_run(Status& status, const net::Cluster& cluster, const store::RunListing& listed,
              const std::optional<tree::wire::Message>& root) {
-  const bool ended = listed && listed->ended;
+  const bool ended = listed.ended;
   // A file for long-lived stores names no aggregators, so there only the stores can be asked.
-  const bool unasked_root = cluster.aggregators.empty() && listed && listed->has_root;
+  const bool unasked_root = cluster.aggregators.empty() && listed.has_root;
   const char* state = ended ? "ended" : root || unasked_root ? "recording" : "without a root";
   status.json["run"] = cluster.run;
   status.json["state"] = state;
-  if (!listed && !root && status.can_save) {
+  if (listed.records == 0 && !root && status.can_save) {
     status.say("run", "the stores have no run {}, or it has not started yet",
                printable(cluster.run));
   } else {
@@ -138,9 +136,9 @@ void add_run(Status& status, const net::Cluster& cluster, const store::RunListin
   if (unasked_root && !ended) {
     status.say("progress", "for lag and rings, give the cluster.json in the run's working folder");
   }
-  if (listed && listed->records > 0 && status.can_save) {
-    status.json["bytes_on_all_stores"] = listed->bytes_on_all_stores;
-    status.say("stored", "{} on all stores together", size_text(listed->bytes_on_all_stores));
+  if (listed.records > 0 && status.can_save) {
+    status.json["bytes_on_all_stores"] = listed.bytes_on_all_stores;
+    status.say("stored", "{} on all stores together", size_text(listed.bytes_on_all_stores));
     const std::string given_up =
         analysis::describe_lost_detail(query::Trace(store::open_live_log(cluster, cluster.run)));
     status.json["given_up"] = given_up;
@@ -170,8 +168,7 @@ int show(const Flags& flags) {
   if (cluster.run.empty()) {
     add_open_runs(status, found);
   } else {
-    const auto listed = std::ranges::find(found.runs, cluster.run, &store::RunListing::name);
-    add_run(status, cluster, listed == found.runs.end() ? nullptr : &*listed, root.get());
+    add_run(status, cluster, found.run(cluster.run), root.get());
   }
   status.json["can_save"] = status.can_save;
   if (!status.can_save) status.say("saving", "is not possible at present; rows wait in the rings");

@@ -1,6 +1,5 @@
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <cstdio>
 #include <cstdlib>
 #include <filesystem>
@@ -32,10 +31,8 @@ struct Flags {
 view::Pulse take_pulse(const net::Cluster& cluster, const std::string& name,
                        tree::RootContact& contact) {
   // Only the run's own cluster file names its aggregators.
-  if (cluster.run != name || cluster.aggregators.empty()) {
-    return {std::ranges::any_of(store::check_health(cluster).runs,
-                                [&](const auto& run) { return run.name == name && run.has_root; })};
-  }
+  if (cluster.run != name || cluster.aggregators.empty())
+    return {store::check_health(cluster).run(name).has_root};
   const auto root = contact.ask();
   return root ? view::Pulse{true, tree::whereabouts_of(root->status().progress())} : view::Pulse{};
 }

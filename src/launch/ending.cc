@@ -1,7 +1,5 @@
 #include "launch/ending.h"
 
-#include <algorithm>
-
 #include "store/client.h"
 #include "tree/control.h"
 
@@ -18,9 +16,7 @@ constexpr auto kBetweenQuestions = 2s;
 }  // namespace
 
 bool stores_hold_the_end(const net::Cluster& cluster) {
-  return std::ranges::any_of(store::check_health(cluster).runs, [&](const store::RunListing& run) {
-    return run.name == cluster.run && run.stores_with_end >= 2;
-  });
+  return store::check_health(cluster).run(cluster.run).stores_with_end >= 2;
 }
 
 bool wait_for_end(const net::Cluster& cluster,

@@ -51,10 +51,8 @@ class TraceWriter {
   wire::Outcome write() {
     wire::Outcome outcome;
     try {
-      stores_are_out_ =
-          launch_.lasting_stores() && !launch_.assignment().ended() && !launch_.out().empty() &&
-          std::ranges::count(store::check_health(cluster_).stores,
-                             store::StoreHealth::State::kServing, &store::StoreHealth::state) < 2;
+      stores_are_out_ = launch_.lasting_stores() && !launch_.assignment().ended() &&
+                        !launch_.out().empty() && !store::check_health(cluster_).can_save();
       const size_t kept_rings =
           launch_.assignment().ended() ? 0 : count_kept_rings(rows_folders_of(launch_));
       write_somewhere(outcome);

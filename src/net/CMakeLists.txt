@@ -1,2 +1,2 @@
-laggard_component(net laggard_model Boost::headers OpenSSL::SSL Threads::Threads nlohmann_json::nlohmann_json
+laggard_component(net laggard_format Boost::headers OpenSSL::SSL Threads::Threads nlohmann_json::nlohmann_json
                   spdlog::spdlog)

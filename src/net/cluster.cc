@@ -1,6 +1,5 @@
 #include "net/cluster.h"
 
-#include <fcntl.h>
 #include <openssl/rand.h>
 #include <openssl/sha.h>
 #include <unistd.h>
@@ -12,6 +11,7 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
+#include "format/new_file.h"
 #include "model/error.h"
 #include "model/text.h"
 
@@ -81,15 +81,9 @@ void replace_file(const fs::path& path, const std::string& text) {
 void create_secret_file(const fs::path& path) {
   std::array<unsigned char, 32> bytes;
   if (RAND_bytes(bytes.data(), bytes.size()) != 1) throw Error("no source of random numbers");
-  const std::string text = fmt::format("{:02x}\n", fmt::join(bytes, ""));
-
-  const int file = open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
-  if (file < 0) throw Error("cannot create {}: {}", path.string(), std::strerror(errno));
-  const bool written =
-      write(file, text.data(), text.size()) == std::ssize(text) && fsync(file) == 0;
-  const int cause = errno;
-  close(file);
-  if (!written) throw Error("cannot write {}: {}", path.string(), std::strerror(cause));
+  format::NewFile file(path);
+  file.append(fmt::format("{:02x}\n", fmt::join(bytes, "")));
+  file.finish_durably();
 }
 
 std::string read_secret_file(const fs::path& path) {

@@ -5,6 +5,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
+#include <boost/lexical_cast.hpp>
 #include <random>
 #include <unordered_map>
 
@@ -50,17 +51,6 @@ class EventLoop::Impl final : public Link::Owner {
     if (options.listen) listen(*options.listen);
   }
 
-  Address listening_address() const {
-    const tcp::endpoint place = acceptor_.local_endpoint();
-    const std::string host = place.address().to_string();
-    return fmt::format("{}:{}", place.address().is_v6() ? '[' + host + ']' : host, place.port());
-  }
-
-  std::string last_failure(const Address& address) const {
-    const auto found = failures_.find(address);
-    return found == failures_.end() ? "" : found->second;
-  }
-
   // A node that was starved reads its messages before it judges anyone's silence, for one tick at
   // most.
   bool run_until(Node& node, const std::function<bool()>& finished, Time timeout) {
@@ -86,45 +76,9 @@ class EventLoop::Impl final : public Link::Owner {
     return true;
   }
 
-  void serve(Node& node) {
-    asio::signal_set signals(context_, SIGTERM, SIGINT);
-    signals.async_wait([&node](const error_code& cancelled, int) {
-      if (!cancelled) node.on_stop_request();
-    });
-    serves_ = true;
-    run_until(
-        node, [&] { return node.done(); }, Time::max());
-  }
-
-  void wake_on(int signal) {
-    serves_ = true;
-    if (!wakers_) wakers_.emplace(context_, signal);
-    wakers_->async_wait([this](const error_code& cancelled, int number) {
-      if (!cancelled) wake_on(number);
-    });
-  }
-
-  void send(const Address& to, Service service, Bytes message) {
-    if (!links_.contains(to) && !to.starts_with(kInboundMark)) dial(to);
-    if (const auto found = links_.find(to); found != links_.end()) {
-      found->second->send(service, std::move(message));
-    }
-  }
-
-  void offload(std::function<void()> work, std::function<void()> done) {
-    workers_.add(std::move(work), [this, done = std::move(done)]() mutable {
-      asio::post(context_, std::move(done));
-    });
-  }
-
-  void do_in_turn(const std::function<void()>& work, std::function<void()> done) {
-    work();
-    asio::post(context_, std::move(done));
-  }
-
-  uint64_t random() { return random_(); }
-
  private:
+  friend class EventLoop;
+
   void tick() {
     node_->on_tick();
     ticked_at_ = steady_now();
@@ -226,19 +180,35 @@ class EventLoop::Impl final : public Link::Owner {
 EventLoop::EventLoop(const LoopOptions& options) : impl_(std::make_unique<Impl>(options)) {}
 EventLoop::~EventLoop() = default;
 
-Address EventLoop::listening_address() const { return impl_->listening_address(); }
+Address EventLoop::listening_address() const {
+  return boost::lexical_cast<Address>(impl_->acceptor_.local_endpoint());
+}
 
 std::string EventLoop::last_failure(const Address& address) const {
-  return impl_->last_failure(address);
+  const auto found = impl_->failures_.find(address);
+  return found == impl_->failures_.end() ? "" : found->second;
 }
 
 bool EventLoop::run_until(Node& node, const std::function<bool()>& finished, Time timeout) {
   return impl_->run_until(node, finished, timeout);
 }
 
-void EventLoop::serve(Node& node) { impl_->serve(node); }
+void EventLoop::serve(Node& node) {
+  asio::signal_set signals(impl_->context_, SIGTERM, SIGINT);
+  signals.async_wait([&node](const error_code& cancelled, int) {
+    if (!cancelled) node.on_stop_request();
+  });
+  impl_->serves_ = true;
+  run_until(node, std::bind_front(&Node::done, &node), kNoDeadline);
+}
 
-void EventLoop::wake_on(int signal) { impl_->wake_on(signal); }
+void EventLoop::wake_on(int signal) {
+  impl_->serves_ = true;
+  if (!impl_->wakers_) impl_->wakers_.emplace(impl_->context_, signal);
+  impl_->wakers_->async_wait([this](const error_code& cancelled, int number) {
+    if (!cancelled) wake_on(number);
+  });
+}
 
 Time EventLoop::now() { return steady_now(); }
 
@@ -248,18 +218,25 @@ Time EventLoop::processor_time() {
   return std::chrono::seconds(used.tv_sec) + Time(used.tv_nsec);
 }
 
-uint64_t EventLoop::random() { return impl_->random(); }
+uint64_t EventLoop::random() { return impl_->random_(); }
 
 void EventLoop::send(const Address& to, Service service, Bytes message) {
-  impl_->send(to, service, std::move(message));
+  auto& links = impl_->links_;
+  if (!links.contains(to) && !to.starts_with(kInboundMark)) impl_->dial(to);
+  if (const auto found = links.find(to); found != links.end())
+    found->second->send(service, std::move(message));
 }
 
 void EventLoop::offload_brief(std::function<void()> work, std::function<void()> done) {
-  impl_->do_in_turn(work, std::move(done));
+  work();
+  asio::post(impl_->context_, std::move(done));
 }
 
 void EventLoop::offload(std::function<void()> work, std::function<void()> done) {
-  impl_->offload(std::move(work), std::move(done));
+  impl_->workers_.add(std::move(work),
+                      [&context = impl_->context_, done = std::move(done)]() mutable {
+                        asio::post(context, std::move(done));
+                      });
 }
 
 }  // namespace laggard::net

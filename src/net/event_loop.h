@@ -14,7 +14,7 @@ namespace laggard::net {
 
 struct LoopOptions {
   std::string secret;
-  std::optional<Address> listen;  // Port 0 takes a free one. Clients do not listen.
+  std::optional<Address> listen = {};  // Port 0 takes a free one. Clients do not listen.
   Time tick = std::chrono::milliseconds(20);
   unsigned worker_threads = 1;
   // The kernels at both ends of an idle link probe it so often, to notice a lost host.

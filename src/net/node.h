@@ -49,6 +49,20 @@ class Io {
   }
 };
 
+// As Io::offload, but `work` may throw. `done` gets the text of what it threw, or none.
+template <typename Work, typename Done>
+void offload_fallible(Io& io, Work work, Done done) {
+  const auto failure = std::make_shared<std::string>();
+  auto attempt = [failure, work = std::move(work)] {
+    try {
+      work();
+    } catch (const std::exception& error) {
+      *failure = error.what();
+    }
+  };
+  io.offload(std::move(attempt), [failure, done = std::move(done)] { done(*failure); });
+}
+
 // All calls come from one thread.
 class Node {
  public:

@@ -28,16 +28,14 @@ class LiveLog : public format::LogSource {
     const Mark saved = session->find_saved();
     std::vector<format::RecordHead> heads;
     for (Mark from = known_mark(first); from.records() < saved.records();) {
-      bool done = false;
       const auto take = [&](std::vector<format::RecordHead> more, const Mark& to) {
         remember(from, more);
         for (format::RecordHead& head : more) {
           if (head.header.index >= first) heads.push_back(std::move(head));
         }
         from = to;
-        done = true;
       };
-      session->read(from.records(), done,
+      session->read(from.records(),
                     [&](LogReader& reader) { reader.read_heads(from, saved, take); });
     }
     give_back(std::move(session));
@@ -49,13 +47,9 @@ class LiveLog : public format::LogSource {
     const uint64_t start = locate(index, offset, bytes);
     std::string part;
     if (bytes == 0) return part;
-    bool done = false;
     std::unique_ptr<Session> session = borrow();
-    session->read(index, done, [&](LogReader& reader) {
-      reader.read_range(start, bytes, expected, [&](std::string data) {
-        part = std::move(data);
-        done = true;
-      });
+    session->read(index, [&](LogReader& reader) {
+      reader.read_range(start, bytes, expected, [&](std::string data) { part = std::move(data); });
     });
     give_back(std::move(session));
     return part;
@@ -73,7 +67,7 @@ class LiveLog : public format::LogSource {
     if (idle_.empty()) {
       if (std::exchange(has_read_, true)) follow_cluster_file();
       idle_.push_back(std::make_unique<Session>(options_, directory_, run_));
-      idle_.back()->reader().prefer(good_store_);
+      idle_.back()->reader().fetcher().prefer(good_store_);
     }
     std::unique_ptr<Session> session = std::move(idle_.back());
     idle_.pop_back();
@@ -85,11 +79,8 @@ class LiveLog : public format::LogSource {
     std::error_code unreadable;
     if (!std::filesystem::exists(cluster_file_, unreadable)) return;
     const net::Cluster now = net::read_cluster_file(cluster_file_);
-    for (uint32_t store = 0; store < kStores && now.stores.size() == kStores; ++store) {
-      if (now.stores[store] == directory_.configured_address(store)) continue;
+    if (now.stores.size() == kStores && now.stores != directory_.configured())
       directory_ = Directory(now.stores);
-      return;
-    }
   }
 
   void give_back(std::unique_ptr<Session> session) {
@@ -97,7 +88,7 @@ class LiveLog : public format::LogSource {
     for (uint32_t store = 0; store < kStores; ++store) {
       directory_.learn(store, session->reader().directory().member(store));
     }
-    good_store_ = session->reader().source();
+    good_store_ = session->reader().fetcher().source();
     idle_.push_back(std::move(session));
   }
 
@@ -147,10 +138,7 @@ class LiveLog : public format::LogSource {
 class LogThenFile : public format::LogSource {
  public:
   LogThenFile(const net::Cluster& cluster, const std::string& run)
-      : live_(cluster, run),
-        path_(cluster.trace_file),
-        run_(run),
-        identity_(cluster.run_identity) {}
+      : live_(cluster, run), cluster_(cluster), run_(run) {}
 
   std::vector<format::RecordHead> heads(uint64_t first) override {
     look_for_file();
@@ -165,13 +153,11 @@ class LogThenFile : public format::LogSource {
  private:
   template <typename Read>
   std::invoke_result_t<Read, LogSource&> read(Read from) {
-    if (!file()) {
-      try {
-        return from(live_);
-      } catch (const Error&) {
-        look_for_file();
-        if (!file()) throw;
-      }
+    try {
+      if (!file()) return from(live_);
+    } catch (const Error&) {
+      look_for_file();
+      if (!file()) throw;
     }
     return from(*file());
   }
@@ -183,15 +169,14 @@ class LogThenFile : public format::LogSource {
 
   void look_for_file() {
     const std::lock_guard lock(mutex_);
-    if (file_ || !is_trace_of(path_, run_, identity_)) return;
-    file_ = format::open_file_log(path_);
+    if (file_ || !is_trace_of(cluster_.trace_file, run_, cluster_.run_identity)) return;
+    file_ = format::open_file_log(cluster_.trace_file);
     file_->heads(0);
   }
 
   LiveLog live_;
-  const std::filesystem::path path_;
+  const net::Cluster cluster_;
   const std::string run_;
-  const std::string identity_;
   std::mutex mutex_;
   std::unique_ptr<LogSource> file_;
 };
@@ -220,7 +205,7 @@ std::unique_ptr<format::LogSource> open_live_log(const net::Cluster& cluster,
 void save_trace_file(const net::Cluster& cluster, const std::string& run,
                      const std::filesystem::path& path) {
   format::NewFile file(path);
-  Session session(client_options(cluster), Directory(cluster.stores), run);
+  Session session(cluster, run);
   const Mark saved = session.find_saved();
   if (saved.records() == 0) throw Error("the stores hold nothing of run {}", run);
   session.read_records(saved, [&](std::string_view records) { file.append(records); });

@@ -64,6 +64,10 @@ struct RunListing {
 struct Health {
   std::vector<StoreHealth> stores;  // In the cluster's order.
   std::vector<RunListing> runs;     // By name, as far as the stores that answered know.
+
+  // One without records if they do not know it.
+  RunListing run(const std::string& name) const;
+  bool can_save() const;  // Two stores are serving.
 };
 
 // Waits up to a second for each store, and does not throw for those that stay silent.

@@ -1,9 +1,9 @@
 #include "store/close.h"
 
-#include <algorithm>
 #include <functional>
 #include <memory>
 #include <set>
+#include <utility>
 
 #include "format/new_file.h"
 #include "format/trace.pb.h"
@@ -45,86 +45,37 @@ std::string end_after(const format::RecordHead& last, const Closed& closed) {
   return end.SerializeAsString();
 }
 
-struct ProposerNode : net::Node {
-  explicit ProposerNode(Proposer& proposer) : proposer(proposer) {}
-  void on_message(const net::Address& from, net::Service, std::string_view bytes) override {
-    proposer.on_message(from, bytes);
-  }
-  void on_tick() override { proposer.on_tick(); }
-
-  Proposer& proposer;
-};
-
-format::RecordHead read_last_head(Session& session, const Mark& saved) {
-  format::RecordHead last;
-  bool done = false;
-  session.read(saved.records() - 1, done, [&](LogReader& reader) {
-    reader.read_last_head(saved, [&](format::RecordHead head) {
-      last = std::move(head);
-      done = true;
-    });
-  });
-  return last;
-}
-
-struct Copy {
-  RunFiles files;
-  Mark committed;
-};
-
-// Records after `from` out of the first copy that has any intact. `from` moves past them.
-std::string next_records(const std::vector<Copy>& copies, Mark& from, const std::string& run) {
-  std::string failure;
-  for (const auto& [files, committed] : copies) {
-    if (committed.records() <= from.records()) continue;
-    try {
-      std::string records = files.read_records(from.bytes(), committed.bytes(), kCopyBytes);
-      const Mark to = extend(from, records);
-      if (to == from) continue;
-      records.resize(to.bytes() - from.bytes());
-      from = to;
-      return records;
-    } catch (const Error& error) {
-      failure = fmt::format(" ({})", error.what());
-    }
-  }
-  throw Error("record {} of run {} is damaged in every folder given{}; add another of its stores",
-              from.records(), run, failure);
-}
-
-std::string choose_run(const std::vector<std::unique_ptr<Disk>>& disks, const std::string& wanted) {
-  std::set<std::string> runs;
-  for (const auto& disk : disks) {
-    for (std::string& run : list_runs(*disk)) runs.insert(std::move(run));
-  }
-  if (runs.contains(wanted)) return wanted;
-  if (runs.empty()) throw Error("these folders hold no run");
-  if (wanted.empty() && runs.size() == 1) return *runs.begin();
-  throw Error("name one of the runs in these folders: {}", fmt::join(runs, ", "));
-}
-
 // All that some data folders hold of one run.
 class Holdings {
  public:
   Holdings(const std::vector<fs::path>& folders, InUse in_use) {
     std::set<uint64_t> clusters;
     for (const fs::path& folder : folders) {
-      disks.push_back(open_data_folder_to_read(folder, in_use));
-      const uint64_t cluster = read_roster(*disks.back()).value_or(Roster()).cluster();
+      disks_.push_back(open_data_folder_to_read(folder, in_use));
+      const uint64_t cluster = read_roster(*disks_.back()).value_or(Roster()).cluster();
       if (cluster != 0) clusters.insert(cluster);
     }
     if (clusters.size() > 1) throw Error("these folders belong to different clusters");
   }
 
+  std::string choose_run(const std::string& wanted) const {
+    std::set<std::string> runs;
+    for (const auto& disk : disks_) runs.merge(list_runs(*disk));
+    if (runs.contains(wanted)) return wanted;
+    if (runs.empty()) throw Error("these folders hold no run");
+    if (wanted.empty() && runs.size() == 1) return *runs.begin();
+    throw Error("name one of the runs in these folders: {}", fmt::join(runs, ", "));
+  }
+
   void load(const std::string& run) {
-    for (const auto& disk : disks) {
+    for (const auto& disk : disks_) {
       RunFiles files(*disk, run);
       const LoadedRun loaded = files.load();
       const Mark& committed = loaded.state.committed();
       const std::optional<Roster> roster = read_roster(*disk);
       if (roster && roster->recovered() && !loaded.salvaged) witnesses.insert(roster->index());
       if (committed.records() > furthest.records()) furthest = committed;
-      copies_.push_back({files, committed});
+      copies_.emplace_back(files, committed);
     }
   }
 
@@ -132,7 +83,7 @@ class Holdings {
   format::RecordHead read(const std::string& run, const TakeRecords& take) const {
     format::RecordHead last;
     for (Mark from; from.records() < furthest.records();) {
-      const std::string records = next_records(copies_, from, run);
+      const std::string records = next_records(from, run);
       take(records);
       std::string_view last_record(records.end() - from.last_bytes(), records.end());
       last = take_head(last_record).value();
@@ -143,12 +94,30 @@ class Holdings {
     return last;
   }
 
-  std::vector<std::unique_ptr<Disk>> disks;
   std::set<uint32_t> witnesses;  // Stores that were recovered, and so know all that they committed.
   Mark furthest;
 
  private:
-  std::vector<Copy> copies_;
+  // Records after `from` out of the first copy that has any intact. `from` moves past them.
+  std::string next_records(Mark& from, const std::string& run) const {
+    std::string failure;
+    for (const auto& [files, committed] : copies_) {
+      if (committed.records() <= from.records()) continue;
+      try {
+        std::string records = files.read_records(from.bytes(), committed.bytes(), kCopyBytes);
+        const Mark to = extend(from, records);
+        records.resize(to.bytes() - std::exchange(from, to).bytes());
+        if (!records.empty()) return records;
+      } catch (const Error& error) {
+        failure = fmt::format(" ({})", error.what());
+      }
+    }
+    throw Error("record {} of run {} is damaged in every folder given{}; add another of its stores",
+                from.records(), run, failure);
+  }
+
+  std::vector<std::unique_ptr<Disk>> disks_;
+  std::vector<std::pair<RunFiles, Mark>> copies_;  // Each with its commit mark.
 };
 
 // Writes a run's records, as they are read, to several new data folders.
@@ -175,18 +144,16 @@ class NewCopies {
 }  // namespace
 
 Closed close_run(const net::Cluster& cluster, const std::string& run) {
-  const net::LoopOptions options = client_options(cluster);
-  Session session(options, Directory(cluster.stores), run);
+  Session session(cluster, run);
   const Mark saved = session.find_saved();
   if (saved.records() == 0) throw Error("the stores hold nothing of run {}", run);
-  if (saved.ended()) return describe(read_last_head(session, saved), run);
+  if (saved.ended()) return describe(session.read_last_head(saved), run);
 
-  net::EventLoop loop(options);
+  net::EventLoop loop(client_options(cluster));
   Proposer proposer(loop, cluster.stores, run);
-  ProposerNode node(proposer);
   const auto leads = [&] { return proposer.role() == Proposer::Role::kLeading; };
   proposer.campaign();
-  if (!loop.run_until(node, leads, kCloseTimeout)) {
+  if (!loop.run_until(proposer, leads, kCloseTimeout)) {
     session.find_saved();
     if (!session.reader().led()) throw Error("cannot close run {}: two stores must take it", run);
     throw Error("run {} is still being recorded; stop its aggregators first", run);
@@ -196,7 +163,7 @@ Closed close_run(const net::Cluster& cluster, const std::string& run) {
   if (closed.had_ended) return closed;
   proposer.append(end_after(last, closed), "", true);
   const auto settled = [&] { return !proposer.appending(); };
-  if (!loop.run_until(node, settled, kCloseTimeout) || !leads()) {
+  if (!loop.run_until(proposer, settled, kCloseTimeout) || !leads()) {
     throw Error("two stores did not confirm the end of run {}; try again", run);
   }
   return closed;
@@ -212,7 +179,7 @@ void copy_to_new_stores(const std::vector<fs::path>& folders, const std::string&
 
 void copy_to_new_stores(const net::Cluster& cluster, const std::string& run,
                         const std::vector<fs::path>& copies) {
-  Session session(client_options(cluster), Directory(cluster.stores), run);
+  Session session(cluster, run);
   const Mark saved = session.find_saved(Session::Stores::kAny);
   NewCopies write(copies, run);
   session.read_records(saved, std::ref(write));
@@ -221,7 +188,7 @@ void copy_to_new_stores(const net::Cluster& cluster, const std::string& run,
 Closed close_from_folders(const std::vector<fs::path>& folders, std::string run,
                           const fs::path& out, InUse in_use) {
   Holdings holdings(folders, in_use);
-  run = choose_run(holdings.disks, run);
+  run = holdings.choose_run(run);
   holdings.load(run);
   if (holdings.furthest.records() == 0)
     throw Error("these folders hold nothing saved of run {}", run);

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <memory>
 #include <utility>
 
 namespace laggard::store {
@@ -13,19 +12,11 @@ Context::Context(net::Io& io, Disk& disk, StoreOptions options)
 void Context::offload(std::function<void()> work, std::function<void(const std::string&)> done) {
   if (stopping_) return;
   ++jobs_;
-  auto failure = std::make_shared<std::string>();
-  io.offload(
-      [work = std::move(work), failure] {
-        try {
-          work();
-        } catch (const std::exception& error) {
-          *failure = error.what();
-        }
-      },
-      [this, done = std::move(done), failure] {
-        --jobs_;
-        if (!stopping_) done(*failure);
-      });
+  net::offload_fallible(io, std::move(work),
+                        [this, done = std::move(done)](const std::string& failure) {
+                          --jobs_;
+                          if (!stopping_) done(failure);
+                        });
 }
 
 void Context::read(std::function<void()> work, std::function<void(bool)> done) {
@@ -44,10 +35,8 @@ void Context::write(std::function<void()> work, std::function<void(bool)> done) 
   });
 }
 
-bool Context::retries_a_write() const {
-  return !write_failure_.empty() && io.now() - write_failed_at_ < 4 * kDiskRetry;
+std::string_view Context::disk_problem() const {
+  return io.now() - write_failed_at_ < 4 * kDiskRetry ? write_failure_ : std::string_view();
 }
-
-std::string Context::disk_problem() const { return retries_a_write() ? write_failure_ : ""; }
 
 }  // namespace laggard::store

@@ -40,8 +40,7 @@ class Context {
   void read(std::function<void()> work, std::function<void(bool)> done);
   void write(std::function<void()> work, std::function<void(bool)> done);
   // Why writes have been failing just now. Empty if they have not.
-  std::string disk_problem() const;
-  bool retries_a_write() const;
+  std::string_view disk_problem() const;
 
   void stop() { stopping_ = true; }
   bool stopped() const { return stopping_ && jobs_ == 0; }

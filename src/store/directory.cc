@@ -42,7 +42,14 @@ void Directory::reconfigure(uint32_t index, const net::Address& address) {
 }
 
 const net::Address& Directory::address(uint32_t index) const {
-  return member(index).generation() > 0 ? member(index).address() : configured_address(index);
+  return member(index).generation() > 0 ? member(index).address() : configured_.at(index);
+}
+
+std::optional<uint32_t> Directory::store_at(const net::Address& address) const {
+  for (uint32_t store = 0; store < kStores; ++store) {
+    if (this->address(store) == address) return store;
+  }
+  return std::nullopt;
 }
 
 }  // namespace laggard::store

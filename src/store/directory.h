@@ -37,7 +37,8 @@ class Directory {
     return std::ranges::equal(members, members_, is_same);
   }
   const net::Address& address(uint32_t index) const;
-  const net::Address& configured_address(uint32_t index) const { return configured_.at(index); }
+  std::optional<uint32_t> store_at(const net::Address& address) const;
+  const std::vector<net::Address>& configured() const { return configured_; }
 
  private:
   std::vector<net::Address> configured_;

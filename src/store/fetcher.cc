@@ -23,7 +23,7 @@ void Fetcher::fetch(Read read, Accept accept) {
   accept_ = std::move(accept);
   bytes_.clear();
   attempts_ = 0;
-  saw_damage_ = false;
+  result_ = Result::kMissing;
   request();
 }
 
@@ -64,9 +64,7 @@ bool Fetcher::on_data(const net::Address& from, Data& data) {
     if (from == directory_.address(source_)) try_next_store();
     return true;
   }
-  for (uint32_t store = 0; store < kStores; ++store) {
-    if (from == directory_.address(store)) prefer(store);
-  }
+  prefer(directory_.store_at(from).value_or(source_));
   read_.set_id(io_.random());
   if (bytes_.empty()) {
     total_ = data.total();
@@ -78,9 +76,10 @@ bool Fetcher::on_data(const net::Address& from, Data& data) {
   if (bytes_.size() < total_) {
     request();
   } else if (std::string whole = std::exchange(bytes_, {}); accept_(whole)) {
+    result_ = Result::kAccepted;
     cancel();
   } else {
-    saw_damage_ = true;
+    result_ = Result::kDamaged;
     try_next_store();
   }
   return true;

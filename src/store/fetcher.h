@@ -16,6 +16,7 @@ class Fetcher {
   // Checks the bytes and may take them. Returns false if they are damaged. It must not call
   // fetch().
   using Accept = std::function<bool(std::string& bytes)>;
+  enum class Result { kMissing, kDamaged, kAccepted };
 
   // A store passes its own index as `except`.
   Fetcher(net::Io& io, const Directory& directory, std::optional<uint32_t> except = std::nullopt);
@@ -29,7 +30,7 @@ class Fetcher {
   void prefer(uint32_t store);
   uint32_t source() const { return source_; }
   bool busy() const { return accept_ != nullptr; }
-  bool saw_damage() const { return saw_damage_; }  // In the last fetch.
+  Result result() const { return result_; }  // Of the last fetch.
 
   // Returns whether the data was meant for this fetcher.
   bool on_data(const net::Address& from, Data& data);
@@ -50,7 +51,7 @@ class Fetcher {
   uint64_t total_ = 0;
   uint32_t attempts_ = 0;
   net::Time deadline_{};
-  bool saw_damage_ = false;
+  Result result_ = Result::kMissing;
 };
 
 Read read_request(const std::string& run, Read::Kind kind, uint64_t offset, uint64_t end);

@@ -80,11 +80,19 @@ uint64_t tally(const Report& report, StoreHealth& health, std::map<std::string, 
 
 }  // namespace
 
+RunListing Health::run(const std::string& name) const {
+  const auto found = std::ranges::find(runs, name, &RunListing::name);
+  return found == runs.end() ? RunListing{} : *found;
+}
+
+bool Health::can_save() const {
+  return std::ranges::count(stores, StoreHealth::State::kServing, &StoreHealth::state) >= 2;
+}
+
 Health check_health(const net::Cluster& cluster) {
   net::EventLoop loop(client_options(cluster));
   HealthCheck check(loop, cluster.stores);
-  loop.run_until(
-      check, [&] { return check.done(); }, kPatience);
+  loop.run_until(check, std::bind_front(&HealthCheck::done, &check), kPatience);
 
   Health survey;
   std::map<std::string, RunListing> runs;

@@ -121,10 +121,6 @@ void LogReader::read_records(const Mark& from, const Mark& to,
   fetcher_.fetch(read_request(run_, Read::RECORDS, from.bytes(), to.bytes()), accept);
 }
 
-void LogReader::read_last_head(const Mark& mark, std::function<void(format::RecordHead)> take) {
-  fetcher_.fetch_head(run_, mark.bytes() - mark.last_bytes(), std::move(take));
-}
-
 void LogReader::read_range(uint64_t offset, uint64_t bytes, uint64_t checksum,
                            std::function<void(std::string)> take) {
   const auto accept = [bytes, checksum, take = std::move(take)](std::string& data) {

@@ -36,18 +36,13 @@ class LogReader : public net::Node {
                   std::function<void(std::vector<format::RecordHead>, const Mark&)> take);
   void read_records(const Mark& from, const Mark& to,
                     std::function<void(std::string_view, const Mark&)> take);
-  void read_last_head(const Mark& mark, std::function<void(format::RecordHead)> take);
   void read_range(uint64_t offset, uint64_t bytes, uint64_t checksum,
                   std::function<void(std::string)> take);
-
-  // The store that reads go to first.
-  uint32_t source() const { return fetcher_.source(); }
-  void prefer(uint32_t store) { fetcher_.prefer(store); }
 
   bool busy() const { return finding_ || fetcher_.busy(); }
   const Mark& saved() const { return saved_; }
   bool led() const { return led_; }  // Whether the run had a root when saved() was found.
-  bool saw_damage() const { return fetcher_.saw_damage(); }
+  Fetcher& fetcher() { return fetcher_; }
   // What find_saved() has heard from a store, in words. Empty if nothing that counts.
   std::string_view answer_of(uint32_t store) const;
   const Directory& directory() const { return directory_; }

@@ -69,7 +69,7 @@ Membership::Membership(Context& context, std::function<void(Gossip&)> add_runs,
 }
 
 const net::Address& Membership::own_address() const {
-  return context_.directory.configured_address(self_);
+  return context_.directory.configured().at(self_);
 }
 
 void Membership::claim() {
@@ -220,8 +220,8 @@ void Membership::announce() {
     if (!needs_gossip(peer)) continue;
     send_gossip(directory.address(peer), true);
     // The address on this disk may be older than the one in the cluster file.
-    if (!confirmed(peer) && directory.configured_address(peer) != directory.address(peer)) {
-      send_gossip(directory.configured_address(peer), true);
+    if (!confirmed(peer) && directory.configured().at(peer) != directory.address(peer)) {
+      send_gossip(directory.configured().at(peer), true);
     }
   }
 }

@@ -104,13 +104,6 @@ struct Proposer::State {
     links[store].lease_serial = ask(store, Ask::LEAD);
   }
 
-  std::optional<uint32_t> store_at(const net::Address& address) const {
-    for (uint32_t store = 0; store < kStores; ++store) {
-      if (directory.address(store) == address) return store;
-    }
-    return std::nullopt;
-  }
-
   Ask::Intent intent() const {
     if (phase == Phase::kPolling) return Ask::CANVASS;
     return phase == Phase::kPreparing ? Ask::PREPARE : Ask::LEAD;
@@ -323,9 +316,9 @@ Proposer::Proposer(net::Io& io, std::vector<net::Address> stores, std::string ru
 
 Proposer::~Proposer() = default;
 
-void Proposer::on_message(const net::Address& from, std::string_view message) {
+void Proposer::on_message(const net::Address& from, net::Service, std::string_view bytes) {
   State& state = *state_;
-  std::optional<Message> parsed = parse(message);
+  std::optional<Message> parsed = parse(bytes);
   if (!parsed || state.phase == Phase::kIdle) return;
   state.excuse_silence();
   if (parsed->has_data()) state.fetcher.on_data(from, *parsed->mutable_data());
@@ -333,13 +326,13 @@ void Proposer::on_message(const net::Address& from, std::string_view message) {
     state.links[parsed->status().index()].heard_at = state.io.now();
   }
   if (parsed->has_doubt() && state.phase > Phase::kPreparing) {
-    if (const auto store = state.store_at(from)) state.renew_lease(*store);
+    if (const auto store = state.directory.store_at(from)) state.renew_lease(*store);
   }
   state.advance();
 }
 
 void Proposer::on_link_lost(const net::Address& peer) {
-  const std::optional<uint32_t> store = state_->store_at(peer);
+  const std::optional<uint32_t> store = state_->directory.store_at(peer);
   if (store && state_->is_content(*store)) state_->renew_lease(*store);
 }
 

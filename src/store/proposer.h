@@ -14,19 +14,19 @@
 
 namespace laggard::store {
 
-class Proposer {
+class Proposer final : public net::Node {
  public:
   enum class Role { kIdle, kCampaigning, kLeading };
 
   Proposer(net::Io& io, std::vector<net::Address> stores, std::string run);
-  ~Proposer();
+  ~Proposer() override;
 
-  void on_message(const net::Address& from, std::string_view message);
-  // As in net::Node. A store that has started again must hear who leads.
-  void on_link_lost(const net::Address& peer);
-  void on_tick();
-  // As in net::Node. A leader whose records are on all three stores needs no tick.
-  net::Time idle_until() const;
+  void on_message(const net::Address& from, net::Service service, std::string_view bytes) override;
+  // A store that has started again must hear who leads.
+  void on_link_lost(const net::Address& peer) override;
+  void on_tick() override;
+  // A leader whose records are on all three stores needs no tick.
+  net::Time idle_until() const override;
   // When it last had word from two stores.
   net::Time heard_at() const;
   // Only a leader hears of replacements from the stores, and it may have to start over.

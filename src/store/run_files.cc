@@ -1,7 +1,6 @@
 #include "store/run_files.h"
 
 #include <algorithm>
-#include <set>
 #include <utility>
 
 #include "model/error.h"
@@ -16,13 +15,13 @@ constexpr uint64_t kPiecesPerRead = 8;
 
 }  // namespace
 
-std::vector<std::string> list_runs(Disk& disk) {
+std::set<std::string> list_runs(Disk& disk) {
   std::set<std::string> runs;
   for (const std::filesystem::path file : disk.list(kRunsFolder)) {
     const bool ours = file.extension() == ".log" || file.extension() == ".state";
     if (ours && is_run_name(file.stem().string())) runs.insert(file.stem());
   }
-  return {runs.begin(), runs.end()};
+  return runs;
 }
 
 RunFiles::RunFiles(Disk& disk, const std::string& run)

@@ -2,9 +2,9 @@
 // load() and save() are for one thread at a time; the rest may be called from any.
 #pragma once
 
+#include <set>
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "store/disk.h"
 #include "store/protocol.h"
@@ -12,8 +12,8 @@
 
 namespace laggard::store {
 
-// The names of the runs in a data folder, in order.
-std::vector<std::string> list_runs(Disk& disk);
+// The names of the runs in a data folder.
+std::set<std::string> list_runs(Disk& disk);
 
 struct LoadedRun {
   RunState state;

@@ -12,16 +12,6 @@ constexpr int kReadRounds = 3;
 
 }  // namespace
 
-net::LoopOptions client_options(const net::Cluster& cluster) {
-  net::LoopOptions options;
-  options.secret = net::read_secret_file(cluster.secret_file);
-  return options;
-}
-
-Session::Session(const net::LoopOptions& options, const Directory& directory,
-                 const std::string& run)
-    : run_(run), loop_(options), reader_(loop_, directory, run) {}
-
 bool Session::wait(net::Time timeout) {
   return loop_.run_until(
       reader_, [this] { return !reader_.busy(); }, timeout);
@@ -44,22 +34,29 @@ const Mark& Session::find_saved(Stores needed) {
 
 void Session::read_records(const Mark& to, const TakeRecords& take) {
   for (Mark from; from.records() < to.records();) {
-    bool done = false;
     const auto advance = [&](std::string_view records, const Mark& after) {
       take(records);
       from = after;
-      done = true;
     };
-    read(from.records(), done, [&](LogReader& reader) { reader.read_records(from, to, advance); });
+    read(from.records(), [&](LogReader& reader) { reader.read_records(from, to, advance); });
   }
 }
 
-void Session::read(uint64_t index, const bool& done, const std::function<void(LogReader&)>& start) {
+format::RecordHead Session::read_last_head(const Mark& saved) {
+  format::RecordHead last;
+  read(saved.records() - 1, [&](LogReader& reader) {
+    reader.fetcher().fetch_head(run_, saved.bytes() - saved.last_bytes(),
+                                [&](auto head) { last = std::move(head); });
+  });
+  return last;
+}
+
+void Session::read(uint64_t index, const std::function<void(LogReader&)>& start) {
   for (int round = 0; round < kReadRounds; ++round) {
     start(reader_);
     wait(kReadTimeout);
-    if (done) return;
-    if (reader_.saw_damage()) {
+    if (reader_.fetcher().result() == Fetcher::Result::kAccepted) return;
+    if (reader_.fetcher().result() == Fetcher::Result::kDamaged) {
       throw Error("record {} of run {} is damaged on every store that answers", index, run_);
     }
   }

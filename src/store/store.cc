@@ -84,7 +84,7 @@ void Store::forget_old_watches() {
 }
 
 net::Time Store::idle_until() const {
-  if (retirement() || !has_recovered_ || some_behind_ || context_.retries_a_write()) {
+  if (retirement() || !has_recovered_ || some_behind_ || !context_.disk_problem().empty()) {
     return net::kAtOnce;
   }
   return std::min(membership_.idle_until(), scrubber_.idle_until());
@@ -270,7 +270,7 @@ void Store::on_report_request(const net::Address& from) {
   for (auto& [run, replica] : replicas_) replica.doubt_leader();  // For the next report.
   *report.mutable_holdings() = membership_.gossip();
   report.set_serving(serving());
-  report.set_problem(context_.disk_problem());
+  report.set_problem(std::string(context_.disk_problem()));
   if (report.problem().empty() && !membership_.awaited().empty()) {
     report.set_problem(kAwaitsPeers + membership_.awaited());
   }

@@ -35,7 +35,7 @@ void Aggregator::on_message(const net::Address& from, net::Service service,
   if (service == net::Service::kStore) {
     const net::Time heard_at = log_.heard_at();
     const bool was_awaited = log_.appending();
-    log_.on_message(from, bytes);
+    log_.on_message(from, service, bytes);
     if (was_awaited)
       failure_timeout_.note_delay(log_.heard_at() - heard_at - kHeartbeat, io_.now());
   } else if (auto message = open_message(service, bytes, cluster_.run)) {

@@ -87,7 +87,7 @@ class RivalWriter : public net::Node {
 
   void on_message(const net::Address& from, net::Service, std::string_view bytes) override {
     const bool was_free = leads() && !proposer_.appending();
-    proposer_.on_message(from, bytes);
+    proposer_.on_message(from, net::Service::kStore, bytes);
     notice_outcome();
     // So that a rival often finds it in the middle of a record.
     if (!was_free && leads() && !proposer_.appending() && !random_.one_in(3)) append();

@@ -24,7 +24,7 @@ struct Writer : net::Node {
     return proposer.last_saved() ? proposer.last_saved()->header.index + 1 : 0;
   }
   void on_message(const net::Address& from, net::Service, std::string_view bytes) override {
-    proposer.on_message(from, bytes);
+    proposer.on_message(from, net::Service::kStore, bytes);
   }
   void on_link_lost(const net::Address& peer) override { proposer.on_link_lost(peer); }
   void on_tick() override {

@@ -112,7 +112,7 @@ class LocalStores {
   std::array<Running, kStores> running_;
 };
 
-class BlockingWriter : public net::Node {
+class BlockingWriter {
  public:
   BlockingWriter(const net::Cluster& cluster, const std::string& run)
       : loop_(client_options(cluster)), proposer_(loop_, cluster.stores, run) {}
@@ -126,18 +126,13 @@ class BlockingWriter : public net::Node {
     };
     for (std::optional<uint64_t> before;;) {
       proposer_.campaign();
-      if (!loop_.run_until(*this, leads, kTimeout)) throw Error("no stores to write to");
+      if (!loop_.run_until(proposer_, leads, kTimeout)) throw Error("no stores to write to");
       if (before && records() > *before) return proposer_.last_saved()->header;
       before = records();
       proposer_.append(manifest, std::string(body), false);
-      if (!loop_.run_until(*this, settled, kTimeout)) throw Error("the record was not saved");
+      if (!loop_.run_until(proposer_, settled, kTimeout)) throw Error("the record was not saved");
     }
   }
-
-  void on_message(const net::Address& from, net::Service, std::string_view bytes) override {
-    proposer_.on_message(from, bytes);
-  }
-  void on_tick() override { proposer_.on_tick(); }
 
  private:
   static constexpr net::Time kTimeout = std::chrono::seconds(60);

@@ -224,20 +224,12 @@ void HostPlatform::run_roles(const wire::Launch& launch, const std::vector<Duty>
 
 void HostPlatform::in_background(std::function<void()> work,
                                  std::function<void(const std::string&)> done) {
-  const auto failure = std::make_shared<std::string>();
   ++background_jobs_;
-  loop_.offload(
-      [failure, work = std::move(work)] {
-        try {
-          work();
-        } catch (const std::exception& error) {
-          *failure = error.what();
-        }
-      },
-      [this, failure, done = std::move(done)] {
-        --background_jobs_;
-        done(*failure);
-      });
+  net::offload_fallible(loop_, std::move(work),
+                        [this, done = std::move(done)](const std::string& failure) {
+                          --background_jobs_;
+                          done(failure);
+                        });
 }
 
 void HostPlatform::keep_rows(const wire::Launch& launch, uint32_t ring_set,
