@@ -47,10 +47,6 @@ def serving_stores(laggard, site, folder):
     return listing.count('"serving"')
 
 
-def replacements(folder):
-    return {notice.stem: json.loads(notice.read_text()) for notice in folder.glob("t.lag.work-*/board/stores/*.json")}
-
-
 def lose(laggard, site, host):
     site.signal(SIGSTOP, laggard, host)  # Or one might restart another.
     site.signal(SIGKILL, laggard, host)
@@ -181,10 +177,11 @@ def test_a_store_can_restart_after_the_host_of_another_is_lost(laggard, site, tm
     wait_until(lambda: serving_stores(laggard, site, tmp_path) == 3)
     lose(laggard, site, "n2")
     site.signal(SIGKILL, laggard, "n3", "store")
-    wait_until(lambda: replacements(tmp_path) and serving_stores(laggard, site, tmp_path) == 3)
+    wait_until(lambda: plan_of(tmp_path)["stores"][0] != "n2" and serving_stores(laggard, site, tmp_path) == 3)
     (tmp_path / "go").touch()
     require_finished(laggard, command, 100)
-    assert replacements(tmp_path) == {"0-1": "n0"}
+    assert plan_of(tmp_path)["stores"] == ["n0", "n3", "n1"]
+    assert [log.name for log in tmp_path.glob("t.lag.work-*/logs/store?.*.log")] == ["store0.1.log"]
 
 
 def test_a_run_may_end_while_a_store_is_being_replaced(laggard, site, tmp_path, wait_until):

@@ -13,7 +13,6 @@
 #include "launch/process/memory_file.h"
 #include "launch/process/signals.h"
 #include "launch/protocol/timing.h"
-#include "launch/site/environment.h"
 #include "launch/site/interface.h"
 #include "launch/site/site.h"
 #include "store/client.h"
@@ -52,9 +51,8 @@ Prepared prepare(ApplicationOptions& options, std::optional<ReservedPort>& port)
   const Launcher launcher = launcher_of(options.command);
   if (tracer.host_launcher.empty()) {
     tracer.host_launcher = once_on_each_host(launcher, options.command);
-    if (!tracer.host_launcher.empty()) {
-      tracer.launcher_for = std::bind_front(once_on, launcher, options.command);
-    }
+    if (!tracer.host_launcher.empty())
+      tracer.launcher_for = std::bind_front(once_on_each_host, launcher, options.command);
   }
   const bool alone = tracer.host_launcher.empty();
   port.emplace(alone ? kLoopback : listening_on(tracer.interface).ip_address,

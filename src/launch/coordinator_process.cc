@@ -15,7 +15,6 @@
 #include "launch/process/console.h"
 #include "launch/process/signals.h"
 #include "launch/protocol/coordinator.h"
-#include "launch/site/environment.h"
 #include "launch/site/launchers.h"
 #include "launch/site/site.h"
 #include "model/text.h"

@@ -8,8 +8,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Longer than the root waits for the rows of a host that is gone.
-constexpr auto kPatience = 25s;
 constexpr auto kFirstQuestion = 300ms;
 constexpr auto kBetweenQuestions = 2s;
 
@@ -36,16 +34,6 @@ bool wait_for_end(const net::Cluster& cluster,
     return ended_unheard ? tree::NextMove::kLeave : decide(progress);
   });
   return ended || ended_unheard;
-}
-
-bool end_run(const net::Cluster& cluster, const std::function<bool()>& tend) {
-  StallClock stall;
-  const auto decide = [&](const tree::RunProgress& progress) {
-    stall.note(progress);
-    return tend() && stall.stalled_for() < kPatience ? tree::NextMove::kEndRun
-                                                     : tree::NextMove::kLeave;
-  };
-  return wait_for_end(cluster, decide, [] { return true; });
 }
 
 }  // namespace laggard::launch

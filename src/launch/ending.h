@@ -35,8 +35,4 @@ bool wait_for_end(const net::Cluster& cluster,
                   const std::function<tree::NextMove(const tree::RunProgress&)>& decide,
                   const std::function<bool()>& rows_are_in);
 
-// Has every whole step saved, and returns whether the run's end is saved too. Calls `tend` every
-// few milliseconds, and gives up if that returns false or if nothing moves for a while.
-bool end_run(const net::Cluster& cluster, const std::function<bool()>& tend);
-
 }  // namespace laggard::launch

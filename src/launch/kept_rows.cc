@@ -25,6 +25,8 @@ namespace fs = std::filesystem;
 
 constexpr const char* kSettingsName = "settings";  // The aggregators' flags, one a line.
 constexpr const char* kIdentityName = "identity";  // The run's. Release 1.0 wrote none.
+// Longer than the root waits for the rows of a host that is gone.
+constexpr std::chrono::seconds kPatience(25);
 
 // Those that are still being written have a dot in front.
 std::vector<fs::path> hosts_in(const std::vector<fs::path>& folders) {
@@ -169,11 +171,15 @@ void complete_run(const Completion& completion) {
   for (const fs::path& host : hosts) {
     recording.start_agent(host.filename(), scratch.path / "rows" / host.filename());
   }
-  const bool ended = end_run(recording.cluster(), [&] {
+  StallClock stall;
+  const auto decide = [&](const tree::RunProgress& progress) {
+    stall.note(progress);
     recording.tend();
-    return !recording.failing();
-  });
-  if (!ended) throw Error("the stores did not take the kept rows");
+    const bool is_stuck = recording.failing() || stall.stalled_for() >= kPatience;
+    return is_stuck ? tree::NextMove::kLeave : tree::NextMove::kEndRun;
+  };
+  if (!wait_for_end(recording.cluster(), decide, [] { return true; }))
+    throw Error("the stores did not take the kept rows");
   recording.save(true);
 }
 

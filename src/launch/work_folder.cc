@@ -44,24 +44,14 @@ void WorkFolder::write_cluster_file(net::Cluster cluster) const {
 }
 
 void WorkFolder::write_contact_files(const wire::Launch& launch) const {
-  const auto show = [&](const fs::path& name, const nlohmann::ordered_json& json) {
-    fs::create_directories(path / name.parent_path());
-    net::replace_file(path / name, json.dump() + '\n');
-  };
-  const wire::Assignment& assignment = launch.assignment();
-  nlohmann::ordered_json hosts;
-  for (uint32_t store = 0; store < kStores; ++store) {
-    const wire::Place& place = assignment.stores(store);
-    hosts["stores"].push_back(valid_utf8(place.host()));
-    if (place.generation() == 0) continue;
-    show(fmt::format("board/stores/{}-{}.json", store, place.generation()),
-         valid_utf8(place.host()));
+  nlohmann::ordered_json plan;
+  for (uint32_t place = 0; place < place_count(launch.assignment()); ++place) {
+    plan[place < kStores ? "stores" : "aggregators"].push_back(
+        valid_utf8(holder_of(launch.assignment(), place).host()));
   }
-  for (const wire::Place& place : assignment.aggregators()) {
-    hosts["aggregators"].push_back(valid_utf8(place.host()));
-  }
-  for (const std::string& flag : launch.settings()) hosts["settings"].push_back(flag);
-  show("board/orders/plan.json", hosts);
+  for (const std::string& flag : launch.settings()) plan["settings"].push_back(flag);
+  fs::create_directories(path / "board/orders");
+  net::replace_file(path / "board/orders/plan.json", plan.dump() + '\n');
 
   net::Cluster cluster = cluster_of(launch);
   cluster.secret_file = launch.secret_file();

@@ -1,6 +1,7 @@
 #include "launch/host/folder_writer.h"
 
 #include <fstream>
+#include <memory>
 #include <utility>
 
 #include "launch/work_folder.h"
@@ -37,12 +38,7 @@ struct Round {
 }  // namespace
 
 fs::path FolderWriter::log_for(const fs::path& destination) {
-  if (!logs_.contains(destination)) add_log(destination, std::make_shared<MemoryFile>());
-  return logs_.at(destination).file->path();
-}
-
-void FolderWriter::add_log(const fs::path& destination, std::shared_ptr<MemoryFile> file) {
-  logs_.try_emplace(destination, Log{std::move(file)});
+  return logs_[destination].file.path();
 }
 
 void FolderWriter::publish(const wire::Launch& launch) {
@@ -60,7 +56,7 @@ void FolderWriter::write() {
   const auto round = std::make_shared<Round>();
   round->unpublished = std::exchange(unpublished_, {});
   for (const auto& [destination, log] : logs_) {
-    std::string news = log.file->read_from(log.copied);
+    std::string news = log.file.read_from(log.copied);
     if (!news.empty()) round->logs[destination] = std::move(news);
   }
   if (round->unpublished.empty() && round->logs.empty()) return;

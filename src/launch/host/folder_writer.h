@@ -4,7 +4,6 @@
 
 #include <filesystem>
 #include <map>
-#include <memory>
 
 #include "launch/launch.pb.h"
 #include "launch/process/memory_file.h"
@@ -18,7 +17,6 @@ class FolderWriter {
 
   // A file in memory, whose contents will be appended to `destination`.
   std::filesystem::path log_for(const std::filesystem::path& destination);
-  void add_log(const std::filesystem::path& destination, std::shared_ptr<MemoryFile> file);
   void publish(const wire::Launch& launch);
 
   // Starts a round of writing now and then.
@@ -30,7 +28,7 @@ class FolderWriter {
 
  private:
   struct Log {
-    std::shared_ptr<MemoryFile> file;
+    MemoryFile file;
     size_t copied = 0;
   };
 

@@ -47,8 +47,6 @@ constexpr int kLauncherStops = SIGQUIT;
   if (rings->is_gone()) _exit(0);
 
   const std::string name = boost::asio::ip::host_name();
-  const auto log = std::make_shared<MemoryFile>();
-  dup2(open(log->path().c_str(), O_WRONLY | O_APPEND | O_CLOEXEC), STDERR_FILENO);
   const wire::Memory memory = HostPlatform::recall(*rings);
   const Listening own = net::split_address(options.coordinator).host == kLoopback
                             ? Listening{kLoopback, ""}
@@ -59,7 +57,8 @@ constexpr int kLauncherStops = SIGQUIT;
       secret, memory.supervisor().empty() ? port.address() : memory.supervisor()));
   HostPlatform platform(loop, name, secret, &*rings, ports);
   platform.complain(own.complaint);
-  platform.writer().add_log(options.logs / fmt::format("host-{}.log", name), log);
+  const auto log = platform.writer().log_for(options.logs / fmt::format("host-{}.log", name));
+  dup2(open(log.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC), STDERR_FILENO);
   HostNode node(loop, platform, {name, loop.listening_address(), options.coordinator},
                 launched_count(), memory);
 
@@ -75,8 +74,7 @@ constexpr int kLauncherStops = SIGQUIT;
     HostOptions again = options;
     again.secret_file = "/dev/stdin";
     try {
-      new_guard.emplace(
-          Process::start_detached(host_command(again), platform.secret_file(), log->path()));
+      new_guard.emplace(Process::start_detached(host_command(again), platform.secret_file(), log));
     } catch (const Error& error) {
       platform.complain(error.what());
     }

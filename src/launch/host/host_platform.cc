@@ -70,9 +70,7 @@ net::LoopOptions HostPlatform::loop_options(const std::string& secret,
 wire::Memory HostPlatform::recall(const RingFolder& rings) {
   std::ifstream file(rings.path() / kSupervisorName, std::ios::binary);
   wire::Memory memory;
-  if (!memory.ParseFromString(std::string(std::istreambuf_iterator<char>(file), {})))
-    memory.Clear();
-  return memory;
+  return memory.ParseFromIstream(&file) ? memory : wire::Memory();
 }
 
 // If the rings have left no room for it, a restarted supervisor joins as a new host.

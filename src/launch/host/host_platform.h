@@ -93,8 +93,8 @@ class HostPlatform final : public Platform, private net::Node {
   FolderWriter writer_;
   const PortRange port_range_;
   std::vector<ReservedPort> ports_;
-  std::set<net::Address>
-      assigned_;  // Perhaps before this process took over, and so not in `ports_`.
+  // Perhaps before this process took over, and so not in `ports_`.
+  std::set<net::Address> assigned_;
   std::vector<RingSet> ring_sets_;
   std::map<uint32_t, Roles> roles_;  // By launch.
   std::string complaint_;

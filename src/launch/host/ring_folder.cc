@@ -10,6 +10,7 @@
 #include <regex>
 
 #include "model/error.h"
+#include "recorder/library/descriptor.h"
 
 namespace laggard::launch {
 namespace {
@@ -29,14 +30,9 @@ int open_folder(const fs::path& path) {
   return open(path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC);
 }
 
-void sweep(const fs::path& folder) {
-  std::error_code ignored;
-  fs::remove_all(folder, ignored);
-}
-
 // A batch system's SIGKILL leaves nobody to sweep. A folder in use is locked.
 void sweep_abandoned() {
-  std::error_code error;
+  std::error_code error, ignored;
   for (fs::directory_iterator entry(kSharedMemory, error), end; entry != end;
        entry.increment(error)) {
     if (!is_ring_folder(entry->path())) continue;
@@ -44,7 +40,7 @@ void sweep_abandoned() {
     if (lstat(entry->path().c_str(), &status) == 0 && status.st_uid == geteuid() &&
         std::time(nullptr) - status.st_mtime > kAbandonedSeconds &&
         RingFolder::is_unheld(entry->path())) {
-      sweep(entry->path());
+      fs::remove_all(entry->path(), ignored);
     }
   }
 }
@@ -60,7 +56,8 @@ RingFolder::RingFolder(fs::path path) : path_(std::move(path)) {
 }
 
 RingFolder::~RingFolder() {
-  if (!left_behind_) sweep(path_);
+  std::error_code ignored;
+  if (!left_behind_) fs::remove_all(path_, ignored);
   close(lock_);
 }
 
@@ -75,11 +72,8 @@ void RingFolder::check(const fs::path& path) {
 }
 
 bool RingFolder::is_unheld(const fs::path& path) {
-  const int folder = open_folder(path);
-  if (folder < 0) return false;
-  const bool is_free = flock(folder, LOCK_EX | LOCK_NB) == 0;
-  close(folder);
-  return is_free;
+  const Descriptor folder(open_folder(path));
+  return folder.is_open() && flock(folder.get(), LOCK_EX | LOCK_NB) == 0;
 }
 
 bool RingFolder::is_gone() const {

@@ -16,18 +16,6 @@ namespace {
 
 constexpr std::chrono::milliseconds kBetweenLooks{100};
 
-query::Trace wait_for_run(const net::Cluster& cluster) {
-  const std::shared_ptr log = store::open_live_log(cluster, cluster.run);
-  for (;;) {
-    std::this_thread::sleep_for(kBetweenLooks);
-    try {
-      return query::Trace(log);
-    } catch (const Error&) {
-      continue;  // The stores are still starting, or the run is.
-    }
-  }
-}
-
 }  // namespace
 
 // The process may be killed at any moment, so it never writes the latest result.
@@ -54,14 +42,15 @@ void EarlyCheck::follow(const Source& source, const net::Cluster& cluster) const
     shared().results[next] = verified;
     shared().latest = next;
   };
-  query::Trace trace = wait_for_run(cluster);
-  try {
-    for (simulate::Verified verified; !trace.ended();) {
-      verified = simulate::verify_more(source, trace, verified, publish);
-      if (!trace.refresh()) std::this_thread::sleep_for(kBetweenLooks);
+  const std::shared_ptr log = store::open_live_log(cluster, cluster.run);
+  for (std::optional<query::Trace> trace;; std::this_thread::sleep_for(kBetweenLooks)) {
+    try {
+      if (!trace) trace.emplace(log);
+      do simulate::verify_more(source, *trace, shared().results[shared().latest], publish);
+      while (trace->refresh());
+    } catch (const Error&) {
+      if (trace) return;  // Otherwise the stores are still starting, or the run is.
     }
-  } catch (const Error&) {
-    return;
   }
 }
 

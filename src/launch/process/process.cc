@@ -207,6 +207,15 @@ std::string variable(const char* name) {
   return value != nullptr ? value : "";
 }
 
+Variables environment() {
+  Variables variables;
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    if (const char* equals = std::strchr(*entry, '='))
+      variables.emplace(std::string(*entry, equals - *entry), equals + 1);
+  }
+  return variables;
+}
+
 const std::filesystem::path& this_program() {
   static const std::filesystem::path path = std::filesystem::read_symlink("/proc/self/exe");
   return path;

@@ -82,6 +82,8 @@ std::string output_of(const Arguments& command);
 
 // Empty if it is not set.
 std::string variable(const char* name);
+inline bool is_set(const char* name) { return !variable(name).empty(); }
+Variables environment();
 const std::filesystem::path& this_program();
 Arguments own_command_line();
 // Those in the affinity mask.

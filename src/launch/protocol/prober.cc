@@ -120,20 +120,14 @@ bool Prober::finds_all_well() const {
          root_->saving_ms() * 1ms < kProbe && root_->progress().silent() == 0;
 }
 
+Prober::Role Prober::role_at(const net::Address& address) const {
+  const auto role = roles_.find(address);
+  return role == roles_.end() ? Role{} : role->second;
+}
+
 net::Time Prober::silence_of(const net::Address& address) const {
-  const auto role = roles_.find(address);
-  return role == roles_.end() ? net::Time::zero()
-                              : io_.now() - role->second.silent_since.value_or(io_.now());
-}
-
-bool Prober::is_ready(const net::Address& address) const {
-  const auto role = roles_.find(address);
-  return role != roles_.end() && role->second.ready;
-}
-
-bool Prober::holds_end(const net::Address& address) const {
-  const auto role = roles_.find(address);
-  return role != roles_.end() && role->second.holds_end;
+  const std::optional<net::Time> since = role_at(address).silent_since;
+  return since ? io_.now() - *since : net::Time::zero();
 }
 
 const tree::wire::Status* Prober::root() const {

@@ -15,6 +15,12 @@ namespace laggard::launch {
 
 class Prober {
  public:
+  struct Role {
+    std::optional<net::Time> silent_since;
+    bool ready = false;  // It is a store that has recovered the run.
+    bool holds_end = false;
+  };
+
   // It follows `launch` as that changes.
   Prober(net::Io& io, const wire::Launch& launch);
 
@@ -31,9 +37,7 @@ class Prober {
   bool finds_all_well() const;
   // How long the role at `address` has not answered, counted from the first question that it left.
   net::Time silence_of(const net::Address& address) const;
-  // Whether the store at `address` has recovered the run.
-  bool is_ready(const net::Address& address) const;
-  bool holds_end(const net::Address& address) const;
+  Role role_at(const net::Address& address) const;
   // Only once two stores hold the end, since until then a reader may miss it.
   bool run_has_ended() const { return stores_with_end_.count() >= 2; }
 
@@ -49,12 +53,6 @@ class Prober {
   const std::string& store_problem() const { return store_problem_; }
 
  private:
-  struct Role {
-    std::optional<net::Time> silent_since;
-    bool ready = false;
-    bool holds_end = false;
-  };
-
   void await(const net::Address& address);
   void probe_store(const net::Address& address);
   void take_status(const net::Address& from, const store::Status& status);

@@ -156,7 +156,8 @@ void Supervisor::follow_replacement() {
     confirmed_ = {*store, replacement.generation()};
     assign_duties();
   }
-  if (!launch_.lasting_stores() && !(prober_ && prober_->is_ready(replacement.address()))) return;
+  if (!launch_.lasting_stores() && !(prober_ && prober_->role_at(replacement.address()).ready))
+    return;
   announce([&](wire::Assignment& news) { *news.mutable_stores(*store) = replacement; });
 }
 

@@ -95,7 +95,7 @@ void Supervisor::write_trace() {
     const bool may_shrink = self_.coordinates() && outcome.verified() && launch_.temporary_folder();
     for (uint32_t store = 0; store < kStores && may_shrink && prober_; ++store) {
       const wire::Place& place = assignment().stores(store);
-      if (prober_->holds_end(place.address()))
+      if (prober_->role_at(place.address()).holds_end)
         outcome.set_kept_store(store_name(store, place.generation()));
     }
     announce([&](wire::Assignment& news) { *news.mutable_outcome() = outcome; });

@@ -2,12 +2,12 @@
 
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
+#include <boost/range/adaptor/map.hpp>
 #include <cstdlib>
 #include <fstream>
 #include <set>
 #include <sstream>
 
-#include "launch/site/environment.h"
 #include "launch/site/launcher_options.h"
 #include "model/error.h"
 
@@ -117,7 +117,7 @@ int count_ranks(const Arguments& command, const std::vector<LauncherOption>& opt
 void pass_through_open_mpi(Arguments& command, Variables& variables) {
   constexpr const char* kList = "mca_base_env_list";
   constexpr const char* kListVariable = "OMPI_MCA_mca_base_env_list";
-  const Arguments names = names_of(variables);
+  const auto names = boost::adaptors::keys(variables);
   const std::string more = fmt::format(";{}", fmt::join(names, ";"));
   if (const auto list = std::ranges::find(command, kList); command.end() - list > 1) {
     list[1] += more;
@@ -144,7 +144,8 @@ Launcher kind_of_mpirun(const std::string& program) {
   return mentions("mpiexec version ") ? Launcher::kPals : Launcher::kUnsupported;
 }
 
-Arguments second_mpirun(Launcher launcher, const Arguments& command, bool job_names_hosts) {
+Arguments second_mpirun(Launcher launcher, const Arguments& command, bool job_names_hosts,
+                        const Arguments& some) {
   const Dialect dialect = dialect_of(launcher);
   const std::vector<LauncherOption> options = launcher_options(command, dialect.syntax);
   if (launcher == Launcher::kPals) {
@@ -156,23 +157,17 @@ Arguments second_mpirun(Launcher launcher, const Arguments& command, bool job_na
     return join(join(start, dialect.once_a_host), with_host_count(hosts.size()));
   }
   Arguments words = {command.front()};
-  bool has_hosts =
-      job_names_hosts || std::ranges::any_of(names_of(environment()), is_setting_for_hosts);
+  const bool is_narrowed = launcher != Launcher::kHydra && !some.empty();
+  if (is_narrowed) words = join(words, {"--host", fmt::format("{}", fmt::join(some, ","))});
+  bool has_hosts = job_names_hosts || std::ranges::any_of(environment(), is_setting_for_hosts,
+                                                          &Variables::value_type::first);
   for (const LauncherOption& option : options) {
     const bool names_hosts = is_one_of(option, dialect.naming_hosts);
-    if (names_hosts || is_one_of(option, dialect.reaching_hosts)) words = join(words, option.words);
+    if ((names_hosts && !is_narrowed) || is_one_of(option, dialect.reaching_hosts))
+      words = join(words, option.words);
     has_hosts |= names_hosts || is_setting_for_hosts(option.value);
   }
   return has_hosts ? join(words, dialect.once_a_host) : Arguments();
-}
-
-Arguments open_mpi_on(Launcher launcher, const Arguments& command, const Arguments& hosts) {
-  const Dialect dialect = dialect_of(launcher);
-  Arguments words = {command.front(), "--host", fmt::format("{}", fmt::join(hosts, ","))};
-  for (const LauncherOption& option : launcher_options(command, dialect.syntax)) {
-    if (is_one_of(option, dialect.reaching_hosts)) words = join(words, option.words);
-  }
-  return join(words, dialect.once_a_host);
 }
 
 void pass_through_mpirun(Launcher launcher, Arguments& command, Variables& variables) {

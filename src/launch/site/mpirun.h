@@ -11,11 +11,10 @@ namespace laggard::launch {
 Launcher kind_of_mpirun(const std::string& program);
 
 // The launcher of `command` once more, with its options for choosing and reaching hosts, and one
-// process on each. Empty if neither it, nor its variables, nor the job name any hosts.
-Arguments second_mpirun(Launcher launcher, const Arguments& command, bool job_names_hosts);
-
-// The same for Open MPI, on `hosts` in the place of those that it names.
-Arguments open_mpi_on(Launcher launcher, const Arguments& command, const Arguments& hosts);
+// process on each. Empty if neither it, nor its variables, nor the job name any hosts. Open MPI
+// goes only to `some`, if any are given.
+Arguments second_mpirun(Launcher launcher, const Arguments& command, bool job_names_hosts,
+                        const Arguments& some = {});
 
 void pass_through_mpirun(Launcher launcher, Arguments& command, Variables& variables);
 

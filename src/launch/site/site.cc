@@ -6,7 +6,6 @@
 #include <limits>
 
 #include "launch/process/console.h"
-#include "launch/site/environment.h"
 #include "launch/site/mpirun.h"
 #include "launch/site/slurm.h"
 #include "model/error.h"
@@ -15,7 +14,7 @@ namespace laggard::launch {
 namespace {
 
 // How many processes a launcher started. The first is ours, for the launchers that do not say.
-constexpr std::array kCountVariables = {kHostCountVariable, "OMPI_COMM_WORLD_SIZE", "PMI_SIZE",
+constexpr std::array kCountVariables = {"LAGGARD_HOST_COUNT", "OMPI_COMM_WORLD_SIZE", "PMI_SIZE",
                                         "FLUX_JOB_SIZE", "SLURM_STEP_NUM_TASKS"};
 // Of PBS, LSF and Grid Engine.
 constexpr std::array kOtherJobVariables = {"PBS_NODEFILE", "LSB_MCPU_HOSTS", "PE_HOSTFILE"};
@@ -65,7 +64,7 @@ Launcher launcher_of(const Arguments& command) {
                                                              : Launcher::kOther;
 }
 
-Arguments once_on_each_host(Launcher launcher, const Arguments& command) {
+Arguments once_on_each_host(Launcher launcher, const Arguments& command, const Arguments& some) {
   if (launched_count() > 1 && !is_set("SLURM_PTY_PORT")) {
     throw Error("the launcher goes inside: laggard run --out T.lag -- mpirun ... (or srun ...)");
   }
@@ -78,7 +77,7 @@ Arguments once_on_each_host(Launcher launcher, const Arguments& command) {
   if (launcher == Launcher::kFlux) {
     throw Error("this flux would get nodes of its own; start laggard inside flux batch or alloc");
   }
-  if (is_mpirun(launcher)) return second_mpirun(launcher, command, in_other_job());
+  if (is_mpirun(launcher)) return second_mpirun(launcher, command, in_other_job(), some);
   if (launcher == Launcher::kOther && !in_other_job()) return {};
   Arguments words = launcher == Launcher::kOther ? scripts_mpiexec() : Arguments();
   if (words.empty()) {
@@ -86,13 +85,6 @@ Arguments once_on_each_host(Launcher launcher, const Arguments& command) {
         advice_on_unheard_ranks(launcher, false));
   }
   return words;
-}
-
-Arguments once_on(Launcher launcher, const Arguments& command, const Arguments& hosts) {
-  const bool is_open_mpi = launcher == Launcher::kOpenMpi || launcher == Launcher::kPrte;
-  return is_open_mpi && !in_slurm_job() && !in_flux_instance()
-             ? open_mpi_on(launcher, command, hosts)
-             : once_on_each_host(launcher, command);
 }
 
 uint32_t launched_count() {

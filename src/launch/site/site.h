@@ -31,14 +31,18 @@ Launcher launcher_of(const Arguments& command);
 
 // The words that start what follows them once on each host of the job. Empty if the job has no
 // other host than this one, or none that can be reached, which it says. Throws Error if the command
-// would get hosts that nobody can know yet.
-Arguments once_on_each_host(Launcher launcher, const Arguments& command);
-
-// The same for at least `hosts`, when others may be dead. Open MPI starts nothing if any is.
-Arguments once_on(Launcher launcher, const Arguments& command, const Arguments& hosts);
+// would get hosts that nobody can know yet. If `some` are given, it may leave out the others: Open
+// MPI starts nothing if any host is dead.
+Arguments once_on_each_host(Launcher launcher, const Arguments& command,
+                            const Arguments& some = {});
 
 // In a process that those words started, the number of such processes. Zero if unknown.
 uint32_t launched_count();
+
+// The words that tell the command after them that number, under a launcher that does not.
+inline Arguments with_host_count(size_t hosts) {
+  return {"env", "LAGGARD_HOST_COUNT=" + std::to_string(hosts)};
+}
 
 // Changes either so that `variables` reach the ranks on other hosts.
 void pass_to_ranks(Launcher launcher, Arguments& command, Variables& variables);

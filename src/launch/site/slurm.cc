@@ -2,10 +2,10 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/range/adaptor/map.hpp>
 #include <cstdlib>
 #include <regex>
 
-#include "launch/site/environment.h"
 #include "launch/site/launcher_options.h"
 #include "model/error.h"
 
@@ -21,7 +21,8 @@ constexpr std::array kKeptPrefixes = {"SLURM_CLUSTER", "SLURM_CONF",  "SLURM_HET
 
 Arguments without_options_from_environment() {
   Arguments words = {"env"};
-  for (const std::string& name : names_of(environment())) {
+  for (const auto& entry : environment()) {
+    const std::string& name = entry.first;
     const auto leads = [&](const char* prefix) { return name.starts_with(prefix); };
     if ((leads("SLURM_") || leads("SRUN_")) && std::ranges::none_of(kKeptPrefixes, leads)) {
       words.push_back("--unset=" + name);
@@ -109,7 +110,7 @@ Arguments slurm_side_step() {
 }
 
 void pass_through_srun(bool command_is_srun, Arguments& command, Variables& variables) {
-  const std::string names = fmt::format("{}", fmt::join(names_of(variables), ","));
+  const std::string names = fmt::format("{}", fmt::join(boost::adaptors::keys(variables), ","));
   for (const char* name : {"SLURM_EXPORT_ENV", "SRUN_EXPORT_ENV"}) {
     const std::string exported = variable(name);
     if (!exported.empty()) variables[name] = also_exporting(exported, names);
