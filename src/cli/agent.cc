@@ -91,25 +91,21 @@ int run_agent(const Flags& flags) {
   return 0;
 }
 
-Action define(CLI::App& app) {
-  const auto flags = std::make_shared<Flags>();
-  app.add_option("--rings", flags->rings, "The folder that recorders find in LAGGARD_RINGS")
-      ->type_name("DIR")
+void define(CLI::App& app, Flags& flags) {
+  add_value(app, "--rings", "DIR", flags.rings, "The folder that recorders find in LAGGARD_RINGS")
       ->required();
-  app.add_option("--host", flags->host, "This host's name in the trace")->type_name("NAME");
-  app.add_option("--rank-hosts", flags->rank_hosts, "From replay: lines of a rank and its host")
+  add_value(app, "--host", "NAME", flags.host, "This host's name in the trace");
+  app.add_option("--rank-hosts", flags.rank_hosts, "From replay: lines of a rank and its host")
       ->check(CLI::ExistingFile)
       ->group("");
-  app.add_option("--poll-ms,--sip-ms", flags->poll_ms,
-                 "Between looks at the rings, when the beat is not enough [100]")
-      ->type_name("N")
-      ->transform(whole_number(1, 1000));
-  flags->cluster.add_to(app);
+  add_number(app, "--poll-ms,--sip-ms", 1, 1000, flags.poll_ms,
+             "Between looks at the rings, when the beat is not enough [100]");
+  flags.cluster.add_to(app);
   app.footer("Example:\n  laggard agent --cluster cluster.json --rings /dev/shm/laggard-run7");
-  return [flags] { return run_agent(*flags); };
 }
 
-const Command kAgent(Topic::kOperate, "agent", "Send one host's rows to the aggregators", define);
+const Command kAgent(Topic::kOperate, "agent", "Send one host's rows to the aggregators", define,
+                     run_agent);
 
 }  // namespace
 }  // namespace laggard::cli

@@ -14,7 +14,7 @@ namespace {
 
 struct Flags {
   ClusterFlags cluster;
-  RunFlags run;
+  tree::RunSettings settings;
   uint32_t index = 0;
   std::string listen;
   unsigned threads = std::min(4U, launch::usable_cores());
@@ -26,7 +26,7 @@ int run_aggregator(const Flags& flags) {
     throw Error("--index is {}, but the cluster has {} aggregators, numbered from 0", flags.index,
                 cluster.aggregators.size());
   }
-  tree::check_budget(flags.run.settings);
+  tree::check_budget(flags.settings);
   tree::CrashGuard guard(cluster.run + ' ' + cluster.aggregators[flags.index]);
   keep_freed_memory(256 << 20);  // A block of 16 tiles, with room to spare.
   put_heap_on_huge_pages(128 << 20);
@@ -35,31 +35,26 @@ int run_aggregator(const Flags& flags) {
        .listen = flags.listen.empty() ? cluster.aggregators[flags.index] : flags.listen,
        .tick = tree::kAggregatorTick,
        .worker_threads = flags.threads});
-  tree::Aggregator aggregator(loop, cluster, flags.index, flags.run.settings, &guard);
+  tree::Aggregator aggregator(loop, cluster, flags.index, flags.settings, &guard);
   loop.serve(aggregator);
   return 0;
 }
 
-Action define(CLI::App& app) {
-  const auto flags = std::make_shared<Flags>();
-  app.add_option("--index", flags->index, "Its place in the cluster's aggregators, from 0")
-      ->type_name("N")
-      ->transform(whole_number(0, UINT16_MAX))
+void define(CLI::App& app, Flags& flags) {
+  add_number(app, "--index", 0, UINT16_MAX, flags.index,
+             "Its place in the cluster's aggregators, from 0")
       ->required();
-  app.add_option("--listen", flags->listen, "Listen here instead of on its address in the cluster")
-      ->type_name("HOST:PORT");
-  app.add_option("--threads", flags->threads, "Tiles to code at once [4, or the cores]")
-      ->type_name("N")
-      ->transform(whole_number(0, 256));
-  flags->cluster.add_to(app);
-  flags->run.add_to(app);
+  add_value(app, "--listen", "HOST:PORT", flags.listen,
+            "Listen here instead of on its address in the cluster");
+  add_number(app, "--threads", 0, 256, flags.threads, "Tiles to code at once [4, or the cores]");
+  flags.cluster.add_to(app);
+  add_run_flags(app, flags.settings);
   app.footer(
       "Example:\n  laggard aggregator --cluster cluster.json --index 0 --expected-steps 43200");
-  return [flags] { return run_aggregator(*flags); };
 }
 
 const Command kAggregator(Topic::kOperate, "aggregator",
-                          "Compress rows and save them on the stores", define);
+                          "Compress rows and save them on the stores", define, run_aggregator);
 
 }  // namespace
 }  // namespace laggard::cli

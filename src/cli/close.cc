@@ -72,30 +72,25 @@ int close(const Flags& flags) {
   return 0;
 }
 
-Action define(CLI::App& app) {
-  auto flags = std::make_shared<Flags>();
-  app.add_option("RUN", flags->run, "The run's name, unless the cluster file or folders settle it");
-  CLI::Option* out = app.add_option("-o,--out", flags->out, "Also write the trace to this new file")
-                         ->type_name("FILE");
-  app.add_option("--data", flags->folders, "A stopped store's folder; repeat it for each one left")
-      ->type_name("DIR")
-      ->allow_extra_args(false)
+void define(CLI::App& app, Flags& flags) {
+  app.add_option("RUN", flags.run, "The run's name, unless the cluster file or folders settle it");
+  CLI::Option* out =
+      add_value(app, "-o,--out", "FILE", flags.out, "Also write the trace to this new file");
+  add_value(app, "--data", "DIR", flags.folders,
+            "A stopped store's folder; repeat it for each one left")
       ->needs(out);
-  app.add_option("--rows", flags->rows,
-                 "First save the rows that `laggard run` kept in this folder")
-      ->type_name("DIR")
-      ->allow_extra_args(false);
-  app.add_flag("--if-any", flags->if_any, "Go on if no rows were kept")->needs("--rows");
-  flags->cluster.add_to(app);
+  add_value(app, "--rows", "DIR", flags.rows,
+            "First save the rows that `laggard run` kept in this folder");
+  app.add_flag("--if-any", flags.if_any, "Go on if no rows were kept")->needs("--rows");
+  flags.cluster.add_to(app);
   app.footer(
       "Examples:\n"
       "  laggard close tide-7 --cluster cluster.json --out tide-7.lag\n"
       "  laggard close --data store0 --data store1 --data store2 --out tide-7.lag");
-  return [flags] { return close(*flags); };
 }
 
 const Command kCommand(Topic::kOperate, "close", "End a run that was killed, and write its trace",
-                       define);
+                       define, close);
 
 }  // namespace
 }  // namespace laggard::cli

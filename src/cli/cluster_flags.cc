@@ -7,18 +7,14 @@
 namespace laggard::cli {
 
 void ClusterFlags::add_to(CLI::App& app) {
-  const auto add = [&](const char* flag, auto& value, const char* type, const char* help) {
-    return app.add_option(flag, value, help)->type_name(type)->group("Cluster");
-  };
-  add("--cluster", file_, "FILE", "The cluster file; the flags below override it");
-  add("--stores", flags_.stores, "A,B,C", "The three stores, as host:port")
-      ->delimiter(',')
-      ->allow_extra_args(false);
-  add("--aggregators", flags_.aggregators, "A,...", "The run's aggregators, as host:port")
-      ->delimiter(',')
-      ->allow_extra_args(false);
-  add("--secret-file", flags_.secret_file, "FILE", "The file that holds the cluster's secret");
-  add("--run", flags_.run, "NAME", "The run's name on the stores");
+  const Section section(app, "Cluster");
+  add_value(app, "--cluster", "FILE", file_, "The cluster file; the flags below override it");
+  add_list(app, "--stores", "A,B,C", flags_.stores, "The three stores, as host:port");
+  add_list(app, "--aggregators", "A,...", flags_.aggregators,
+           "The run's aggregators, as host:port");
+  add_value(app, "--secret-file", "FILE", flags_.secret_file,
+            "The file that holds the cluster's secret");
+  add_value(app, "--run", "NAME", flags_.run, "The run's name on the stores");
   app.add_option("--run-identity", flags_.run_identity)->group("");  // From `run` to its roles.
   app.add_option("--supervisor", flags_.supervisor)->group("");
 }

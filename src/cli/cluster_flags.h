@@ -2,10 +2,9 @@
 // other.
 #pragma once
 
-#include <CLI/CLI.hpp>
-
 #include <filesystem>
 
+#include "cli/flags.h"
 #include "net/cluster.h"
 
 namespace laggard::cli {

@@ -1,12 +1,11 @@
 // How a command joins the program. Each lives in a file of its own, which defines one Command.
 #pragma once
 
-#include <CLI/CLI.hpp>
-
-#include <cstdint>
 #include <functional>
-#include <string>
+#include <memory>
 #include <vector>
+
+#include "cli/flags.h"
 
 namespace laggard::cli {
 
@@ -17,18 +16,27 @@ enum class Topic { kRecord, kRead, kOperate };
 using Action = std::function<int()>;
 
 struct Command {
-  // `define` adds the command's flags and examples.
-  Command(Topic topic, const char* name, const char* purpose, Action (*define)(CLI::App&)) noexcept;
-  static std::vector<const Command*>& all();
+  // `define` adds the command's flags and examples, and `run` is its Action on those flags.
+  template <typename Flags, typename Run>
+  Command(Topic topic, const char* name, const char* purpose, void (*define)(CLI::App&, Flags&),
+          Run run) noexcept
+      : topic(topic), name(name), purpose(purpose), add_to([=](CLI::App& app) -> Action {
+          const auto flags = std::make_shared<Flags>();
+          define(app, *flags);
+          return [=] { return run(*flags); };
+        }) {
+    all().push_back(this);
+  }
+
+  static std::vector<const Command*>& all() {
+    static std::vector<const Command*> commands;
+    return commands;
+  }
 
   Topic topic;
   const char* name;
   const char* purpose;
-  Action (*define)(CLI::App&);
+  std::function<Action(CLI::App&)> add_to;
 };
-
-// For ->transform() on every integer flag: decimal digits only, from `least` to `most`. CLI11 by
-// itself reads "-1" as the largest number and "010" as 8.
-CLI::Validator whole_number(uint64_t least, uint64_t most);
 
 }  // namespace laggard::cli

@@ -26,27 +26,24 @@ int run(const Flags& flags) {
   return analysis::complain_of_damage(b, comparison.runs[1].unreadable) || a_damaged ? 1 : 0;
 }
 
-Action define(CLI::App& app) {
-  const auto flags = std::make_shared<Flags>();
-  flags->trace.add_to(app);
-  app.add_option("OTHER", flags->other, "The trace after the change")->required();
-  flags->trace.add_selection_to(app);
+void define(CLI::App& app, Flags& flags) {
+  flags.trace.add_to(app);
+  app.add_option("OTHER", flags.other, "The trace after the change")->required();
+  flags.trace.add_selection_to(app);
   // Sums are over all ranks, or over a group.
   for (const char* name : {"--ranks", "--grid"}) app.remove_option(app.get_option(name));
-  app.add_flag("--json", flags->json, "Print one JSON object, with every region");
-  app.add_option("--top", flags->top, "Rows in the table of regions")
-      ->transform(whole_number(1, UINT32_MAX))
-      ->type_name("N");
+  app.add_flag("--json", flags.json, "Print one JSON object, with every region");
+  add_number(app, "--top", 1, UINT32_MAX, flags.top, "Rows in the table of regions");
   app.footer(
       "Compares the runs' total time, and splits the difference among their regions, which are\n"
       "matched by name. The runs may differ in steps and in ranks.\n\n"
       "Examples:\n"
       "  laggard diff before.lag after.lag\n"
       "  laggard diff before.lag after.lag --steps 100-");
-  return [flags] { return run(*flags); };
 }
 
-const Command kDiff(Topic::kRead, "diff", "Compare two runs' time, in all and by region", define);
+const Command kDiff(Topic::kRead, "diff", "Compare two runs' time, in all and by region", define,
+                    run);
 
 }  // namespace
 }  // namespace laggard::cli

@@ -142,18 +142,15 @@ int run(const Flags& flags) {
   return 0;
 }
 
-Action define(CLI::App& app) {
-  const auto flags = std::make_shared<Flags>();
-  flags->trace.add_to(app);
-  flags->trace.add_selection_to(app);
-  app.add_option("--format", flags->format,
-                 "csv, jsonl, npy, perfetto or weights; by default as --out ends")
-      ->type_name("NAME");
-  app.add_option("-o,--out", flags->out, "A new file; by default the standard output")
-      ->type_name("FILE");
-  app.add_flag("--times", flags->times,
+void define(CLI::App& app, Flags& flags) {
+  flags.trace.add_to(app);
+  flags.trace.add_selection_to(app);
+  add_value(app, "--format", "NAME", flags.format,
+            "csv, jsonl, npy, perfetto or weights; by default as --out ends");
+  add_value(app, "-o,--out", "FILE", flags.out, "A new file; by default the standard output");
+  app.add_flag("--times", flags.times,
                "In csv and jsonl, add each window's cut, beginning and length");
-  app.add_flag("--each-step", flags->each_step,
+  app.add_flag("--each-step", flags.each_step,
                "Give single steps, as estimates where the budget summed them into windows");
   app.footer(
       "Examples:\n"
@@ -162,12 +159,11 @@ Action define(CLI::App& app) {
       "  laggard export run.lag --steps 0-63 --format npy --out start.npy\n"
       "  laggard export run.lag --steps 1200-1210 --ranks 0-255 --format perfetto --out "
       "stall.json");
-  return [flags] { return run(*flags); };
 }
 
 const Command kExport(Topic::kRead, "export",
                       "Write values as CSV, JSON Lines or .npy, for Perfetto, or as weights",
-                      define);
+                      define, run);
 
 }  // namespace
 }  // namespace laggard::cli

@@ -6,30 +6,29 @@
 namespace laggard::cli {
 namespace {
 
-Action define(CLI::App& app) {
-  const auto options = std::make_shared<launch::HostOptions>();
-  app.add_option("--join", options->coordinator, "Where the job's `laggard run` listens")
-      ->type_name("HOST:PORT")
-      ->required();
-  app.add_option("--secret-file", options->secret_file, "The file that holds the run's secret")
-      ->type_name("FILE")
-      ->required();
-  app.add_option("--rings", options->rings, "The folder that recorders find in LAGGARD_RINGS")
-      ->type_name("DIR")
-      ->required();
-  app.add_option("--logs", options->logs, "The folder for its log")->type_name("DIR")->required();
-  app.add_option("--interface", options->interface, "The network between hosts")->type_name("NAME");
-  app.add_option("--ports", options->ports, "The ports to listen on")->type_name("A-B");
-  app.add_flag("--revive", options->revive,
-               "Exit at once unless this host has lost its supervisor");
-  app.footer("`laggard run` starts this on each host of a job.");
-  return [options] {
-    launch::serve_host(*options);
-    return 0;
-  };
+int run(const launch::HostOptions& options) {
+  launch::serve_host(options);
+  return 0;
 }
 
-const Command kHost(Topic::kOperate, "host", "Keep one host's roles running, for `run`", define);
+void define(CLI::App& app, launch::HostOptions& options) {
+  add_value(app, "--join", "HOST:PORT", options.coordinator,
+            "Where the job's `laggard run` listens")
+      ->required();
+  add_value(app, "--secret-file", "FILE", options.secret_file,
+            "The file that holds the run's secret")
+      ->required();
+  add_value(app, "--rings", "DIR", options.rings, "The folder that recorders find in LAGGARD_RINGS")
+      ->required();
+  add_value(app, "--logs", "DIR", options.logs, "The folder for its log")->required();
+  add_value(app, "--interface", "NAME", options.interface, "The network between hosts");
+  add_value(app, "--ports", "A-B", options.ports, "The ports to listen on");
+  app.add_flag("--revive", options.revive, "Exit at once unless this host has lost its supervisor");
+  app.footer("`laggard run` starts this on each host of a job.");
+}
+
+const Command kHost(Topic::kOperate, "host", "Keep one host's roles running, for `run`", define,
+                    run);
 
 }  // namespace
 }  // namespace laggard::cli

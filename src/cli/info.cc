@@ -127,35 +127,42 @@ std::string for_people(const query::Trace& trace, const nlohmann::ordered_json& 
   return text;
 }
 
-Action define(CLI::App& app) {
-  const auto flags = std::make_shared<TraceFlags>();
-  flags->add_to(app);
-  flags->add_selection_to(app);
-  const CLI::Option* json = app.add_flag("--json")->description("Print one JSON object");
+struct Flags {
+  TraceFlags trace;
+  bool json = false;
+};
+
+int run(const Flags& flags) {
+  const query::Trace trace = flags.trace.open();
+  nlohmann::ordered_json facts = query::describe_trace(trace);
+  if (flags.trace.selects()) {
+    const query::Selection selection = flags.trace.selection(trace);
+    facts["selected"] = {{"windows", trace.windows(selection.steps).size()},
+                         {"ranks", selection.rank_count()},
+                         {"regions", selection.columns.size()}};
+  }
+  if (flags.trace.live()) {
+    const auto listed =
+        store::check_health(flags.trace.cluster().cluster()).run(flags.trace.name());
+    if (listed.records > 0) facts["bytes_on_all_stores"] = listed.bytes_on_all_stores;
+  }
+  write_stdout(flags.json ? facts.dump() + '\n' : for_people(trace, facts, flags.trace.live()));
+  return 0;
+}
+
+void define(CLI::App& app, Flags& flags) {
+  flags.trace.add_to(app);
+  flags.trace.add_selection_to(app);
+  app.add_flag("--json", flags.json, "Print one JSON object");
   app.footer(
       "A selection adds the shape that `export` would give it.\n\n"
       "Examples:\n"
       "  laggard info run.lag\n"
       "  laggard info ocean --cluster cluster.json --json");
-  return [flags, json] {
-    const query::Trace trace = flags->open();
-    nlohmann::ordered_json facts = query::describe_trace(trace);
-    if (flags->selects()) {
-      const query::Selection selection = flags->selection(trace);
-      facts["selected"] = {{"windows", trace.windows(selection.steps).size()},
-                           {"ranks", selection.rank_count()},
-                           {"regions", selection.columns.size()}};
-    }
-    if (flags->live()) {
-      const auto run = store::check_health(flags->cluster().cluster()).run(flags->name());
-      if (run.records > 0) facts["bytes_on_all_stores"] = run.bytes_on_all_stores;
-    }
-    write_stdout(json->as<bool>() ? facts.dump() + '\n' : for_people(trace, facts, flags->live()));
-    return 0;
-  };
 }
 
-const Command kInfo(Topic::kRead, "info", "Show a trace's ranks, regions, steps and size", define);
+const Command kInfo(Topic::kRead, "info", "Show a trace's ranks, regions, steps and size", define,
+                    run);
 
 }  // namespace
 }  // namespace laggard::cli

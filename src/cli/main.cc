@@ -57,7 +57,7 @@ int run(int argc, char** argv) {
   for (const Command* command : Command::all()) {
     CLI::App& flags = *app.add_subcommand(command->name, command->purpose);
     flags.group(kTopicTitles.at(static_cast<size_t>(command->topic)))->footer("");
-    flags.callback([&chosen, action = command->define(flags)] { chosen = action; });
+    flags.callback([&chosen, action = command->add_to(flags)] { chosen = action; });
   }
 
   const std::vector<std::string> words = arguments_of(argc, argv);

@@ -10,28 +10,34 @@
 namespace laggard::cli {
 namespace {
 
-Action define(CLI::App& app) {
-  const auto flags = std::make_shared<TraceFlags>();
-  flags->add_to(app);
-  const auto files = std::make_shared<std::vector<std::filesystem::path>>();
-  app.add_option("--from", *files,
+struct Flags {
+  TraceFlags trace;
+  std::vector<std::filesystem::path> files;
+  std::string out;
+};
+
+int run(const Flags& flags) {
+  format::NewFile copy(flags.out);
+  const size_t named =
+      paths::copy_with_names(*flags.trace.source(flags.trace.name()), flags.files, copy);
+  if (named == 0) throw Error("those files are stripped too");
+  copy.finish_durably();
+  write_stdout(fmt::format("Named {} in {}.\n", count_text(named, "function"), flags.out));
+  return 0;
+}
+
+void define(CLI::App& app, Flags& flags) {
+  flags.trace.add_to(app);
+  app.add_option("--from", flags.files,
                  "Unstripped copies of the program or its libraries, or their debug files")
       ->required()
       ->check(CLI::ExistingFile);
-  const CLI::Option* out = app.add_option("--out")->description("The new trace")->required();
+  add_value(app, "--out", "FILE", flags.out, "The new trace")->required();
   app.footer("Example:\n  laggard name run.lag --from build/model --out named.lag");
-  return [=] {
-    format::NewFile copy(out->as<std::string>());
-    const size_t named = paths::copy_with_names(*flags->source(flags->name()), *files, copy);
-    if (named == 0) throw Error("those files are stripped too");
-    copy.finish_durably();
-    write_stdout(
-        fmt::format("Named {} in {}.\n", count_text(named, "function"), out->as<std::string>()));
-    return 0;
-  };
 }
 
-const Command kName(Topic::kRead, "name", "Give the trace of a stripped program its names", define);
+const Command kName(Topic::kRead, "name", "Give the trace of a stripped program its names", define,
+                    run);
 
 }  // namespace
 }  // namespace laggard::cli

@@ -21,8 +21,7 @@ int perform(const Flags& flags) {
   }
   std::set<std::string> hosts;
   for (const net::Address& address : flags.stores) hosts.insert(net::split_address(address).host);
-  format::NewFile::check(
-      flags.file);  // Refuses a bad path before there is a secret to leave behind.
+  format::NewFile::check(flags.file);  // Before there is a secret to leave behind.
 
   const std::filesystem::path secret = flags.file.string() + ".secret";
   net::create_secret_file(secret);
@@ -38,20 +37,14 @@ int perform(const Flags& flags) {
   return 0;
 }
 
-Action define(CLI::App& app) {
-  const auto flags = std::make_shared<Flags>();
-  app.add_option("FILE", flags->file, "The cluster file to write")->type_name("")->required();
-  app.add_option("--stores", flags->stores, "The three stores, as host:port")
-      ->type_name("A,B,C")
-      ->delimiter(',')
-      ->allow_extra_args(false)
-      ->required();
+void define(CLI::App& app, Flags& flags) {
+  app.add_option("FILE", flags.file, "The cluster file to write")->type_name("")->required();
+  add_list(app, "--stores", "A,B,C", flags.stores, "The three stores, as host:port")->required();
   app.footer("Example:\n  laggard new-cluster stores.json --stores io1:7100,io2:7100,io3:7100");
-  return [flags] { return perform(*flags); };
 }
 
 const Command kNewCluster(Topic::kOperate, "new-cluster",
-                          "Make a cluster file and secret for long-lived stores", define);
+                          "Make a cluster file and secret for long-lived stores", define, perform);
 
 }  // namespace
 }  // namespace laggard::cli

@@ -3,7 +3,6 @@
 #include <boost/asio/ip/host_name.hpp>
 #include <nlohmann/json.hpp>
 
-#include "cli/command.h"
 #include "launch/process/console.h"
 #include "model/error.h"
 #include "query/selection.h"
@@ -72,35 +71,31 @@ void check_trace(const Source& source, const query::Trace& trace, bool json,
 void Playback::add_to(CLI::App& app) {
   recording_.add_to(app);
   app.add_flag("--verify", verify_, "Check every value, list and sum of the trace");
-  app.add_option("--check", check_, "Play nothing, and check this file or live run in the same way")
-      ->type_name("TRACE")
+  add_value(app, "--check", "TRACE", check_,
+            "Play nothing, and check this file or live run in the same way")
       ->excludes("--out");
   app.add_flag("--json", json_, "Print the check's result as one JSON object");
-  add_playing_flags(app);
-}
 
-void Playback::add_playing_flags(CLI::App& app) {
-  const auto add = [&](const char* flag, auto& value, const char* type, const char* help) {
-    return app.add_option(flag, value, help)->type_name(type)->group("Playing");
-  };
-  add("--steps-per-second", options_.steps_per_second, "N",
-      "Never wait, like a real application [as fast as the cluster takes rows]")
+  const Section section(app, "Playing");
+  add_value(app, "--steps-per-second", "N", options_.steps_per_second,
+            "Never wait, like a real application [as fast as the cluster takes rows]")
       ->check(number_between(0.001, 1e6));
-  add("--start-at", options_.start_unix_seconds, "TIME", "When step 0 begins, in Unix seconds")
+  add_value(app, "--start-at", "TIME", options_.start_unix_seconds,
+            "When step 0 begins, in Unix seconds")
       ->check(number_between(1, 4e9))
       ->needs("--steps-per-second");
-  add("--hosts", host_count_, "N",
-      origin_ == Origin::kSimulated
-          ? "Simulated hosts, each with an agent [32 ranks each, up to 64]"
-          : "The run had N hosts, with its ranks in order [the file's hosts, or none]")
-      ->transform(whole_number(1, kMaxHosts));
-  app.add_flag("--uneven", uneven_, "Give hosts very different numbers of ranks")->group("Playing");
-  add("--ring-rows", options_.ring_rows, "N", "Rows in each ring [192, or if paced up to 1024]")
-      ->transform(whole_number(2, 1'000'000));
-  add("--rank-range", rank_range_, "A-B", "Play only these ranks, into a running cluster");
-  add("--host", options_.host, "NAME", "The host of that range [this machine's name]")
+  add_number(app, "--hosts", 1, kMaxHosts, host_count_,
+             origin_ == Origin::kSimulated
+                 ? "Simulated hosts, each with an agent [32 ranks each, up to 64]"
+                 : "The run had N hosts, with its ranks in order [the file's hosts, or none]");
+  app.add_flag("--uneven", uneven_, "Give hosts very different numbers of ranks");
+  add_number(app, "--ring-rows", 2, 1'000'000, options_.ring_rows,
+             "Rows in each ring [192, or if paced up to 1024]");
+  add_value(app, "--rank-range", "A-B", rank_range_,
+            "Play only these ranks, into a running cluster");
+  add_value(app, "--host", "NAME", options_.host, "The host of that range [this machine's name]")
       ->excludes("--hosts");
-  add("--rings", options_.rings, "DIR", "Start no agent, and record into this folder");
+  add_value(app, "--rings", "DIR", options_.rings, "Start no agent, and record into this folder");
 }
 
 simulate::HostLayout Playback::hosts(uint32_t ranks) const {
@@ -113,23 +108,18 @@ bool Playback::wanted() const {
   return !check_.empty() || !options.out.empty() || options.cluster || !options_.rings.empty();
 }
 
-launch::SimulationOptions Playback::options_for(const Source& source) {
-  tree::RunSettings& settings = recording_.run().settings;
-  if (!recording_.has_expected_length()) {
-    settings.expected_steps = source.steps();
-  }
+launch::SimulationOptions Playback::options_for(const Source& source) const {
+  launch::SimulationOptions options = options_;
+  options.recording = recording_.options();
+  tree::RunSettings& settings = options.recording.settings;
+  if (!options.recording.has_expected_length) settings.expected_steps = source.steps();
   const bool replayed = origin_ == Origin::kReplayed;
   settings.no_clock = replayed || options_.steps_per_second == 0;
   settings.no_hosts =
       replayed && source.hosts.names.empty() && host_count_ == 0 && options_.host.empty();
   tree::check_budget(settings, source.ranks());
 
-  launch::SimulationOptions options = options_;
-  options.recording = recording_.options();
   options.recording.can_be_repeated = replayed && options_.steps_per_second == 0;
-  options.settings = recording_.run().as_arguments();
-  options.tile_ranks = settings.tile_ranks;
-  options.budget_bytes = settings.budget_bytes;
   options.will_be_verified = verify_;
   options.wait_for_end = verify_ || !options.recording.out.empty();
   options.ranks = {0, source.ranks()};
@@ -174,7 +164,7 @@ query::Trace Playback::open_checked() const {
   return query::Trace(store::open_live_log(*cluster, check_));
 }
 
-int Playback::perform(const Source& source) {
+int Playback::perform(const Source& source) const {
   if (!wanted()) throw Error("give --out, the trace file to write");
   if (!check_.empty()) {
     check_trace(source, open_checked(), json_);

@@ -2,8 +2,6 @@
 // trace against it.
 #pragma once
 
-#include <CLI/CLI.hpp>
-
 #include <cstdint>
 #include <string>
 
@@ -29,11 +27,10 @@ class Playback {
   // Whether the flags ask for anything to be played or checked.
   bool wanted() const;
   // Returns the exit status.
-  int perform(const Source& source);
+  int perform(const Source& source) const;
 
  private:
-  void add_playing_flags(CLI::App& app);
-  launch::SimulationOptions options_for(const Source& source);
+  launch::SimulationOptions options_for(const Source& source) const;
   void place_ranks(const Source& source, launch::SimulationOptions& options) const;
   query::Trace open_checked() const;
 

@@ -1,33 +1,26 @@
 #include "cli/recording_flags.h"
 
-#include "cli/command.h"
+#include "cli/run_flags.h"
 
 namespace laggard::cli {
 
 void RecordingFlags::add_to(CLI::App& app) {
   app_ = &app;
-  app.add_option("-o,--out", options_.out, "The trace to write; it must not exist")
-      ->type_name("T.lag");
-  run_.add_to(app);
+  add_value(app, "-o,--out", "T.lag", options_.out, "The trace to write; it must not exist");
+  add_run_flags(app, options_.settings);
   cluster_.add_to(app);
-  app.add_option("--aggregator-count", options_.aggregator_count,
-                 "Aggregators to start [from the run's size]")
-      ->type_name("N")
-      ->transform(whole_number(1, 4096))
-      ->group("Cluster");
-  app.add_option("--work-dir", options_.work_folder,
-                 "A new folder for the cluster file, logs and stores, which is kept")
-      ->type_name("DIR")
-      ->group("Cluster");
-}
-
-bool RecordingFlags::has_expected_length() const {
-  return app_->count("--expected-steps") + app_->count("--expected-seconds") > 0;
+  const Section section(app, "Cluster");
+  add_number(app, "--aggregator-count", 1, 4096, options_.aggregator_count,
+             "Aggregators to start [from the run's size]");
+  add_value(app, "--work-dir", "DIR", options_.work_folder,
+            "A new folder for the cluster file, logs and stores, which is kept");
 }
 
 launch::RecordingOptions RecordingFlags::options() const {
   launch::RecordingOptions options = options_;
   options.run = cluster_.run();
+  options.has_expected_length =
+      app_->count("--expected-steps") + app_->count("--expected-seconds") > 0;
   if (cluster_.given()) {
     options.cluster = cluster_.cluster();
     if (!options.cluster->aggregators.empty()) options.cluster = cluster_.cluster_with_run();

@@ -76,32 +76,28 @@ int run(const Flags& flags) {
   return analysis::complain_of_damage(trace, report.series.unreadable) ? 1 : 0;
 }
 
-Action define(CLI::App& app) {
-  const auto flags = std::make_shared<Flags>();
-  flags->trace.add_to(app);
-  flags->trace.add_selection_to(app);
-  app.add_flag("--json", flags->json, "Print one JSON object");
-  flags->html =
-      app.add_option("--html", flags->page, "Write one self-contained web page, to FILE if given")
+void define(CLI::App& app, Flags& flags) {
+  flags.trace.add_to(app);
+  flags.trace.add_selection_to(app);
+  app.add_flag("--json", flags.json, "Print one JSON object");
+  flags.html =
+      app.add_option("--html", flags.page, "Write one self-contained web page, to FILE if given")
           ->expected(0, 1)
           ->type_name("[FILE]")
           ->excludes("--json");
-  app.add_option("-o,--out", flags->out,
-                 "A new file, which may end in .html or .json; by default the standard output")
-      ->type_name("FILE");
-  app.add_option("--top", flags->top, "Show every table, with this many rows")
-      ->transform(whole_number(1, 1'000'000))
-      ->type_name("N");
+  add_value(app, "-o,--out", "FILE", flags.out,
+            "A new file, which may end in .html or .json; by default the standard output");
+  add_number(app, "--top", 1, 1'000'000, flags.top, "Show every table, with this many rows");
   app.footer(
       "--steps and --group narrow everything. --ranks and --regions narrow the tables only.\n\n"
       "Examples:\n"
       "  laggard report run.lag\n"
       "  laggard report run.lag --steps 20000- --top 10\n"
       "  laggard report run.lag --html report.html");
-  return [flags] { return run(*flags); };
 }
 
-const Command kReport(Topic::kRead, "report", "Say who fell behind, where, when and why", define);
+const Command kReport(Topic::kRead, "report", "Say who fell behind, where, when and why", define,
+                      run);
 
 }  // namespace
 }  // namespace laggard::cli

@@ -5,7 +5,6 @@
 #include "cli/recording_flags.h"
 #include "launch/application.h"
 #include "launch/process/console.h"
-#include "launch/site/site.h"
 #include "model/error.h"
 #include "model/text.h"
 
@@ -24,8 +23,7 @@ struct Flags {
   bool kokkos = false;
   uint32_t sum_steps = 0;
   std::string host_launcher;
-  std::string interface;
-  std::string ports;
+  launch::TracerOptions tracer;
 };
 
 // Beside the program in a build tree, and in the library folder once installed.
@@ -85,15 +83,6 @@ launch::Variables variables_for(const Flags& flags, launch::Arguments& command) 
   return variables;
 }
 
-launch::Arguments aggregator_settings(RecordingFlags& recording) {
-  RunFlags run = recording.run();
-  if (recording.has_expected_length()) return run.as_arguments();
-  if (const auto left = launch::job_time_left()) {
-    run.settings.expected_seconds = std::clamp<int64_t>(left->count(), 1, int64_t{365} * 24 * 3600);
-  }
-  return run.as_arguments();
-}
-
 // CLI11 would split an argument such as [a,b] in two.
 launch::Arguments words_after_dashes(const std::string& program) {
   const launch::Arguments words = launch::own_command_line();
@@ -105,20 +94,16 @@ launch::Arguments words_after_dashes(const std::string& program) {
   return {dashes + 1, words.end()};
 }
 
-int perform(Flags& flags) {
+int perform(const Flags& flags) {
   launch::Arguments command = words_after_dashes(flags.command->results().front());
-  tree::check_budget(flags.recording.run().settings);
-  launch::TracerOptions tracer;
+  launch::TracerOptions tracer = flags.tracer;
   tracer.recording = flags.recording.options();
+  tree::check_budget(tracer.recording.settings);
   if (flags.mpi || !flags.mpi_step.empty()) {
     tracer.recording.advice_on_one_step =
         "to see steps, name a collective that the program calls once in each with --mpi-step";
   }
-  tracer.tile_ranks = flags.recording.run().settings.tile_ranks;
-  tracer.settings = [&] { return aggregator_settings(flags.recording); };
-  tracer.interface = flags.interface;
-  launch::PortRange::parse(flags.ports);
-  tracer.ports = flags.ports;
+  launch::PortRange::parse(tracer.ports);
   if (!flags.host_launcher.empty()) {
     tracer.host_launcher = {"sh", "-c", flags.host_launcher + R"( "$@")", "sh"};
   }
@@ -126,46 +111,40 @@ int perform(Flags& flags) {
   return launch::run_application({command, variables, tracer});
 }
 
-Action define(CLI::App& app) {
-  const auto flags = std::make_shared<Flags>();
+void define(CLI::App& app, Flags& flags) {
   app.positionals_at_end();  // No flag of the application's is taken for one of ours.
-  flags->command = app.add_option("COMMAND", "The application's command, after --")
-                       ->type_name("")
-                       ->expected(1, -1)
-                       ->allow_extra_args()
-                       ->required();
-  flags->recording.add_to(app);
-  app.add_flag("--mpi", flags->mpi,
+  flags.command = app.add_option("COMMAND", "The application's command, after --")
+                      ->type_name("")
+                      ->expected(1, -1)
+                      ->allow_extra_args()
+                      ->required();
+  flags.recording.add_to(app);
+  app.add_flag("--mpi", flags.mpi,
                "Start recording in MPI_Init, even if the program has Laggard calls");
-  app.add_option("--mpi-step", flags->mpi_step,
-                 "The call that ends a step, such as MPI_Allreduce; implies --mpi [MPI_Pcontrol]")
-      ->type_name("NAME");
-  app.add_flag("--no-mpi", flags->no_mpi,
+  add_value(app, "--mpi-step", "NAME", flags.mpi_step,
+            "The call that ends a step, such as MPI_Allreduce; implies --mpi [MPI_Pcontrol]");
+  app.add_flag("--no-mpi", flags.no_mpi,
                "Preload nothing, and leave the program's MPI calls untimed")
       ->excludes("--mpi", "--mpi-step");
-  app.add_flag("--kokkos", flags->kokkos, "Record the program's Kokkos regions");
-  app.add_option("--sum-steps", flags->sum_steps, "Record this many short steps as one")
-      ->type_name("K")
-      ->transform(whole_number(1, 1'000'000'000));
-  app.add_option("--interface", flags->interface, "The network between hosts, such as ib0")
-      ->type_name("NAME")
-      ->group("Cluster");
-  app.add_option("--ports", flags->ports, "The ports to listen on, such as 7000-7099 [any]")
-      ->type_name("A-B")
-      ->group("Cluster");
-  app.add_option("--host-launcher", flags->host_launcher,
-                 "Starts a command once on each host [from Slurm, or from mpirun's options]")
-      ->type_name("COMMAND")
-      ->group("Cluster");
+  app.add_flag("--kokkos", flags.kokkos, "Record the program's Kokkos regions");
+  add_number(app, "--sum-steps", 1, 1'000'000'000, flags.sum_steps,
+             "Record this many short steps as one")
+      ->type_name("K");
+  const Section section(app, "Cluster");
+  add_value(app, "--interface", "NAME", flags.tracer.interface,
+            "The network between hosts, such as ib0");
+  add_value(app, "--ports", "A-B", flags.tracer.ports,
+            "The ports to listen on, such as 7000-7099 [any]");
+  add_value(app, "--host-launcher", "COMMAND", flags.host_launcher,
+            "Starts a command once on each host [from Slurm, or from mpirun's options]");
   app.footer(
       "Examples:\n"
       "  laggard run -- mpirun -n 64 ./app input.nml\n"
       "  laggard run --out run.lag --mpi-step MPI_Allreduce -- srun ./app\n"
       "  laggard run --cluster stores.json --run tide-7 -- srun ./app");
-  return [flags] { return perform(*flags); };
 }
 
-const Command kRun(Topic::kRecord, "run", "Trace an application", define);
+const Command kRun(Topic::kRecord, "run", "Trace an application", define, perform);
 
 }  // namespace
 }  // namespace laggard::cli

@@ -75,16 +75,14 @@ int list(const Flags& flags) {
   return 0;
 }
 
-Action define(CLI::App& app) {
-  auto flags = std::make_shared<Flags>();
-  app.add_flag("--json", flags->json, "Print one JSON object for each store and each run");
-  flags->cluster.add_to(app);
+void define(CLI::App& app, Flags& flags) {
+  app.add_flag("--json", flags.json, "Print one JSON object for each store and each run");
+  flags.cluster.add_to(app);
   app.footer("Example:\n  laggard runs --cluster cluster.json");
-  return [flags] { return list(*flags); };
 }
 
 const Command kCommand(Topic::kOperate, "runs", "List the stores and the runs that they hold",
-                       define);
+                       define, list);
 
 }  // namespace
 }  // namespace laggard::cli

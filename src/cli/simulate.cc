@@ -48,7 +48,7 @@ void write_planted(const simulate::Pattern& pattern, const std::filesystem::path
   file.finish();
 }
 
-int perform(Flags& flags) {
+int perform(const Flags& flags) {
   const auto pattern = simulate::make_pattern(flags.pattern, flags.playback.hosts(flags.ranks),
                                               flags.steps, flags.seed);
   if (flags.planted.empty()) return flags.playback.perform(*pattern);
@@ -59,27 +59,18 @@ int perform(Flags& flags) {
   return 0;
 }
 
-Action define(CLI::App& app) {
-  const auto flags = std::make_shared<Flags>();
-  app.add_option("--pattern", flags->pattern, "One of the patterns below [tidewater]")
-      ->type_name("NAME");
-  app.add_option("--ranks", flags->ranks, "Simulated processes [1024]")
-      ->type_name("N")
-      ->transform(whole_number(1, kMaxRanks));
-  app.add_option("--steps", flags->steps, "Steps [300]")
-      ->type_name("N")
-      ->transform(whole_number(1, uint64_t{1} << 40));
-  app.add_option("--seed", flags->seed, "Chooses among the pattern's runs [1]")
-      ->type_name("N")
-      ->transform(whole_number(0, UINT64_MAX));
-  app.add_option("--planted", flags->planted, "Write the planted events here, as JSON lines")
-      ->type_name("FILE");
-  flags->playback.add_to(app);
+void define(CLI::App& app, Flags& flags) {
+  add_value(app, "--pattern", "NAME", flags.pattern, "One of the patterns below [tidewater]");
+  add_number(app, "--ranks", 1, kMaxRanks, flags.ranks, "Simulated processes [1024]");
+  add_number(app, "--steps", 1, uint64_t{1} << 40, flags.steps, "Steps [300]");
+  add_number(app, "--seed", 0, UINT64_MAX, flags.seed, "Chooses among the pattern's runs [1]");
+  add_value(app, "--planted", "FILE", flags.planted,
+            "Write the planted events here, as JSON lines");
+  flags.playback.add_to(app);
   app.footer(footer());
-  return [flags] { return perform(*flags); };
 }
 
-const Command kSimulate(Topic::kRecord, "simulate", "Trace simulated processes", define);
+const Command kSimulate(Topic::kRecord, "simulate", "Trace simulated processes", define, perform);
 
 }  // namespace
 }  // namespace laggard::cli

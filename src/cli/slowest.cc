@@ -88,29 +88,34 @@ std::string lists_of(const Batch& batch, query::ListKind kind, bool json) {
   return fmt::to_string(text);
 }
 
-Action define(CLI::App& app) {
-  const auto printer = std::make_shared<WindowPrinter>();
-  printer->add_to(app);
-  const CLI::Option* total = app.add_flag("--total")
-                                 ->description("List the ranks with the most total work instead")
-                                 ->excludes("--regions");
+struct Flags {
+  WindowPrinter printer;
+  bool total = false;
+};
+
+int run(Flags& flags) {
+  const auto kind = flags.total ? query::ListKind::kTotalWork : query::ListKind::kRegions;
+  flags.printer.print(
+      fmt::format(kColumns, "Steps", "Elapsed", "Region", "Mean", "Slowest (rank: time)"),
+      [&](const Batch& batch) { return lists_of(batch, kind, flags.printer.json()); });
+  return 0;
+}
+
+void define(CLI::App& app, Flags& flags) {
+  flags.printer.add_to(app);
+  app.add_flag("--total", flags.total, "List the ranks with the most total work instead")
+      ->excludes("--regions");
   app.footer(
       "The lists are exact, and are over all ranks: --ranks keeps only those ranks' entries.\n"
       "With --group they are over that group, and say how far off they can be.\n\n"
       "Examples:\n"
       "  laggard slowest run.lag --steps 1200 --regions advect\n"
       "  laggard slowest run.lag --total --json");
-  return [printer, total] {
-    const auto kind = total->as<bool>() ? query::ListKind::kTotalWork : query::ListKind::kRegions;
-    printer->print(
-        fmt::format(kColumns, "Steps", "Elapsed", "Region", "Mean", "Slowest (rank: time)"),
-        [&](const Batch& batch) { return lists_of(batch, kind, printer->json()); });
-    return 0;
-  };
 }
 
 const Command kSlowestCommand(Topic::kRead, "slowest",
-                              "List the ten slowest processes of each window and region", define);
+                              "List the ten slowest processes of each window and region", define,
+                              run);
 
 }  // namespace
 }  // namespace laggard::cli

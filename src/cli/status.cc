@@ -176,16 +176,14 @@ int show(const Flags& flags) {
   return status.can_save ? 0 : 1;
 }
 
-Action define(CLI::App& app) {
-  const auto flags = std::make_shared<Flags>();
-  app.add_flag("--json", flags->json, "Print one JSON object");
-  flags->cluster.add_to(app);
+void define(CLI::App& app, Flags& flags) {
+  app.add_flag("--json", flags.json, "Print one JSON object");
+  flags.cluster.add_to(app);
   app.footer("Example:\n  laggard status --cluster cluster.json");
-  return [flags] { return show(*flags); };
 }
 
 const Command kStatus(Topic::kOperate, "status", "Show a cluster's health and its run's progress",
-                      define);
+                      define, show);
 
 }  // namespace
 }  // namespace laggard::cli

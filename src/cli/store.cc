@@ -19,14 +19,13 @@ constexpr std::chrono::milliseconds kTick(100);
 
 struct Flags {
   ClusterFlags cluster;
-  uint32_t index = 0;
+  store::StoreOptions options;
   std::filesystem::path data;
   std::string listen;
   std::string replace_at;
-  bool replace_alone = store::StoreOptions{}.replace_alone;
   bool scratch = false;
-  uint64_t scrub_mb_per_second = store::StoreOptions{}.scrub_bytes_per_second / 1'000'000;
-  uint64_t scrub_pause_seconds = store::StoreOptions{}.scrub_pause / std::chrono::seconds(1);
+  uint64_t scrub_mb_per_second = options.scrub_bytes_per_second / 1'000'000;
+  uint64_t scrub_pause_seconds = options.scrub_pause / std::chrono::seconds(1);
 };
 
 // Only opening the folder can throw a DiskFault: a store that runs tries its writes again.
@@ -44,72 +43,67 @@ void serve_folder(net::EventLoop& loop, const Flags& flags, const store::StoreOp
 int serve(const Flags& flags) {
   const net::Cluster cluster = flags.cluster.cluster();
   const std::string secret = net::read_secret_file(cluster.secret_file);
-  store::StoreOptions options;
+  store::StoreOptions options = flags.options;
   options.cluster = net::cluster_identity(secret);
-  options.index = flags.index;
   options.stores = cluster.stores;
   options.scrub_bytes_per_second = flags.scrub_mb_per_second * 1'000'000;
   options.scrub_pause = std::chrono::seconds(flags.scrub_pause_seconds);
   if (!flags.replace_at.empty()) {
     net::split_address(flags.replace_at);
-    options.stores[flags.index] = flags.replace_at;
+    options.stores[options.index] = flags.replace_at;
     options.replace = true;
-    options.replace_alone = flags.replace_alone;
   }
   std::signal(SIGXFSZ, SIG_IGN);  // A file size limit is then a full disk like any other.
 
   // Listening comes first, so that a mistaken address leaves no folder behind.
-  net::EventLoop loop({.secret = secret,
-                       .listen = flags.listen.empty() ? options.stores[flags.index] : flags.listen,
-                       .tick = kTick,
-                       .worker_threads = flags.scratch ? 0 : store::kStoreThreads});
+  net::EventLoop loop(
+      {.secret = secret,
+       .listen = flags.listen.empty() ? options.stores[options.index] : flags.listen,
+       .tick = kTick,
+       .worker_threads = flags.scratch ? 0 : store::kStoreThreads});
   for (bool first = true;; first = false) {
     try {
       serve_folder(loop, flags, options);
       return 0;
     } catch (const format::DiskFault& fault) {
-      if (first) spdlog::error("store {}: {}; retrying", flags.index, fault.what());
-      store::StandIn stand_in(loop, flags.index, fault.what());
+      if (first) spdlog::error("store {}: {}; retrying", options.index, fault.what());
+      store::StandIn stand_in(loop, options.index, fault.what());
       loop.serve(stand_in);
       if (stand_in.was_stopped()) return 0;
     }
   }
 }
 
-Action define(CLI::App& app) {
-  auto flags = std::make_shared<Flags>();
-  app.add_option("--index", flags->index, "Which of the three stores this is: 0, 1 or 2")
-      ->required()
-      ->transform(whole_number(0, store::kStores - 1));
-  app.add_option("--data", flags->data, "The folder for its logs; an empty one is filled by peers")
-      ->required()
-      ->type_name("DIR");
-  app.add_option("--listen", flags->listen, "Where to listen, if not at the store's own address")
-      ->type_name("HOST:PORT");
-  app.add_option("--replace-at", flags->replace_at,
-                 "Take over this index at a new address, and retire the old store for good")
-      ->type_name("HOST:PORT");
-  app.add_flag("--replace-alone,!--replace-together", flags->replace_alone,
+void define(CLI::App& app, Flags& flags) {
+  add_number(app, "--index", 0, store::kStores - 1, flags.options.index,
+             "Which of the three stores this is: 0, 1 or 2")
+      ->required();
+  add_value(app, "--data", "DIR", flags.data,
+            "The folder for its logs; an empty one is filled by peers")
+      ->required();
+  add_value(app, "--listen", "HOST:PORT", flags.listen,
+            "Where to listen, if not at the store's own address");
+  add_value(app, "--replace-at", "HOST:PORT", flags.replace_at,
+            "Take over this index at a new address, and retire the old store for good");
+  app.add_flag("--replace-alone,!--replace-together", flags.options.replace_alone,
                "Wait for another replacement to be filled first, as by default, or give up what "
                "only the two old stores held")
       ->needs("--replace-at");
-  app.add_option("--scrub-mb-per-second", flags->scrub_mb_per_second,
-                 "How fast to read the logs in search of damage")
-      ->capture_default_str()
-      ->transform(whole_number(1, 100'000));
-  app.add_option("--scrub-pause-seconds", flags->scrub_pause_seconds, "Between two such readings")
-      ->capture_default_str()
-      ->transform(whole_number(1, 1'000'000));
-  app.add_flag("--scratch", flags->scratch)->group("");  // For `replay` alone, so not in the help.
-  flags->cluster.add_to(app);
+  add_number(app, "--scrub-mb-per-second", 1, 100'000, flags.scrub_mb_per_second,
+             "How fast to read the logs in search of damage")
+      ->capture_default_str();
+  add_number(app, "--scrub-pause-seconds", 1, 1'000'000, flags.scrub_pause_seconds,
+             "Between two such readings")
+      ->capture_default_str();
+  app.add_flag("--scratch", flags.scratch)->group("");  // For `replay` alone, so not in the help.
+  flags.cluster.add_to(app);
   app.footer(
       "Examples:\n"
       "  laggard store --cluster cluster.json --index 0 --data /var/lib/laggard\n"
       "  laggard store --cluster cluster.json --index 2 --data new --replace-at spare:7100");
-  return [flags] { return serve(*flags); };
 }
 
-const Command kCommand(Topic::kOperate, "store", "Run one of the three stores", define);
+const Command kCommand(Topic::kOperate, "store", "Run one of the three stores", define, serve);
 
 }  // namespace
 }  // namespace laggard::cli

@@ -79,17 +79,15 @@ int run(const Flags& flags) {
   return complain_of_damage(trace, found.unreadable) ? 1 : 0;
 }
 
-Action define(CLI::App& app) {
-  const auto flags = std::make_shared<Flags>();
-  flags->trace.add_to(app);
-  flags->trace.add_selection_to(app);
-  app.add_flag("--json", flags->json, "Print one JSON object a line, for every episode");
-  app.add_flag("--periodic", flags->periodic,
+void define(CLI::App& app, Flags& flags) {
+  flags.trace.add_to(app);
+  flags.trace.add_selection_to(app);
+  app.add_flag("--json", flags.json, "Print one JSON object a line, for every episode");
+  app.add_flag("--periodic", flags.periodic,
                "List the periodic output of rank 0 or evenly spaced ranks instead");
-  app.add_flag("--thorough", flags->thorough, "Search every value, however large the trace");
-  app.add_option("--top", flags->top, "Only the worst N; without --json, 20 by default")
-      ->transform(whole_number(1, UINT32_MAX))
-      ->type_name("N");
+  app.add_flag("--thorough", flags.thorough, "Search every value, however large the trace");
+  add_number(app, "--top", 1, UINT32_MAX, flags.top,
+             "Only the worst N; without --json, 20 by default");
   app.footer(
       "An episode is up to 128 steps in which a process, or several together, took far longer in "
       "a\n"
@@ -97,11 +95,10 @@ Action define(CLI::App& app) {
       "Examples:\n"
       "  laggard stragglers run.lag\n"
       "  laggard stragglers run.lag --ranks 0-31 --json");
-  return [flags] { return run(*flags); };
 }
 
 const Command kStragglers(Topic::kRead, "stragglers",
-                          "List the times a process took far longer than usual", define);
+                          "List the times a process took far longer than usual", define, run);
 
 }  // namespace
 }  // namespace laggard::cli

@@ -15,20 +15,16 @@ void TraceFlags::add_to(CLI::App& app) {
 }
 
 void TraceFlags::add_selection_to(CLI::App& app) {
-  app.add_option("--steps", selection_.steps,
-                 "Only these steps or times: 7, 100-199, 100-, 90s-2min or 1:30-2:00")
-      ->type_name("RANGE");
-  app.add_option("--ranks", selection_.ranks, "Only these ranks: 0-31,64, or with --grid 3-5x10-12")
-      ->type_name("LIST");
-  app.add_option("--grid", selection_.grid,
-                 "The ranks lie in so many rows and columns: 32x48 or 4x32x48")
-      ->type_name("SHAPE");
-  app.add_option("--group", selection_.group, "Only this group of ranks, with figures of it alone")
-      ->type_name("NAME");
-  app.add_option("--regions", selection_.regions,
-                 "Only these regions, by name or column: ice,halo or 0-3")
-      ->type_name("LIST")
-      ->allow_extra_args(false);
+  add_value(app, "--steps", "RANGE", selection_.steps,
+            "Only these steps or times: 7, 100-199, 100-, 90s-2min or 1:30-2:00");
+  add_value(app, "--ranks", "LIST", selection_.ranks,
+            "Only these ranks: 0-31,64, or with --grid 3-5x10-12");
+  add_value(app, "--grid", "SHAPE", selection_.grid,
+            "The ranks lie in so many rows and columns: 32x48 or 4x32x48");
+  add_value(app, "--group", "NAME", selection_.group,
+            "Only this group of ranks, with figures of it alone");
+  add_value(app, "--regions", "LIST", selection_.regions,
+            "Only these regions, by name or column: ice,halo or 0-3");
 }
 
 std::string TraceFlags::name() const {

@@ -1,8 +1,6 @@
 // The TRACE argument of the commands that read, and the flags that select a part of it.
 #pragma once
 
-#include <CLI/CLI.hpp>
-
 #include <string>
 
 #include "cli/cluster_flags.h"

@@ -19,32 +19,37 @@ std::string for_people(const query::Trace& trace, const std::vector<std::string>
                      fmt::join(damage, "\n"), std::max<uint64_t>(trace.steps(), 1) - 1);
 }
 
-Action define(CLI::App& app) {
-  const auto flags = std::make_shared<TraceFlags>();
-  flags->add_to(app);
-  const CLI::Option* decode =
-      app.add_flag("--decode")->description("Also decode every value, which is slower");
-  const CLI::Option* json = app.add_flag("--json")->description("Print one JSON object");
+struct Flags {
+  TraceFlags trace;
+  bool decode = false;
+  bool json = false;
+};
+
+int run(const Flags& flags) {
+  const query::Trace trace(flags.trace.source(flags.trace.name()));
+  const std::vector<std::string> damage = query::find_damage(
+      trace, flags.decode ? query::Thoroughness::kDecode : query::Thoroughness::kChecksums);
+  const nlohmann::ordered_json verdict = {{"intact", damage.empty()},
+                                          {"state", trace.state()},
+                                          {"steps", trace.steps()},
+                                          {"bytes", trace.stored_bytes()},
+                                          {"damage", damage}};
+  write_stdout(flags.json ? verdict.dump() + '\n' : for_people(trace, damage));
+  return damage.empty() ? 0 : 1;
+}
+
+void define(CLI::App& app, Flags& flags) {
+  flags.trace.add_to(app);
+  app.add_flag("--decode", flags.decode, "Also decode every value, which is slower");
+  app.add_flag("--json", flags.json, "Print one JSON object");
   app.footer(
       "The exit status is 0 only if the trace is intact.\n\n"
       "Example:\n"
       "  laggard verify run.lag");
-  return [=] {
-    const query::Trace trace(flags->source(flags->name()));
-    const std::vector<std::string> damage = query::find_damage(
-        trace, decode->as<bool>() ? query::Thoroughness::kDecode : query::Thoroughness::kChecksums);
-    const nlohmann::ordered_json verdict = {{"intact", damage.empty()},
-                                            {"state", trace.state()},
-                                            {"steps", trace.steps()},
-                                            {"bytes", trace.stored_bytes()},
-                                            {"damage", damage}};
-    write_stdout(json->as<bool>() ? verdict.dump() + '\n' : for_people(trace, damage));
-    return damage.empty() ? 0 : 1;
-  };
 }
 
 const Command kVerify(Topic::kRead, "verify", "Check every byte of a trace against its checksums",
-                      define);
+                      define, run);
 
 }  // namespace
 }  // namespace laggard::cli

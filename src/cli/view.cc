@@ -111,22 +111,19 @@ int run(const Flags& flags) {
         {&first, &second});
 }
 
-Action define(CLI::App& app) {
-  const auto flags = std::make_shared<Flags>();
-  flags->trace.add_to(app);
-  app.add_option("OTHER", flags->other,
-                 "A trace to set beside it, as `laggard diff` compares them");
-  app.add_option("--port", flags->port, "The port on 127.0.0.1 (default: any free one)")
-      ->transform(whole_number(0, UINT16_MAX));
+void define(CLI::App& app, Flags& flags) {
+  flags.trace.add_to(app);
+  app.add_option("OTHER", flags.other, "A trace to set beside it, as `laggard diff` compares them");
+  add_number(app, "--port", 0, UINT16_MAX, flags.port,
+             "The port on 127.0.0.1 (default: any free one)");
   app.footer(
       "Examples:\n"
       "  laggard view run.lag\n"
       "  laggard view before.lag after.lag\n"
       "  laggard view run.lag --port 8080   # after ssh -L 8080:127.0.0.1:8080 login-node");
-  return [flags] { return run(*flags); };
 }
 
-const Command kView(Topic::kRead, "view", "Explore a trace in a web browser", define);
+const Command kView(Topic::kRead, "view", "Explore a trace in a web browser", define, run);
 
 }  // namespace
 }  // namespace laggard::cli

@@ -2,8 +2,6 @@
 // with --follow going on as a live run saves more.
 #pragma once
 
-#include <CLI/CLI.hpp>
-
 #include <functional>
 #include <span>
 #include <string>

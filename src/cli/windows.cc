@@ -45,30 +45,31 @@ std::string line_for_people(const query::Trace& trace, const query::Window& wind
                      when ? local_time(times.back().end_unix_ms) : "-", state);
 }
 
-Action define(CLI::App& app) {
-  const auto printer = std::make_shared<WindowPrinter>();
-  printer->add_to(app);
+int run(WindowPrinter& printer) {
+  const auto lines_of = [&](const Batch& batch) {
+    std::string text;
+    for (const query::Window& window : batch.windows) {
+      text += printer.json() ? query::describe_window(batch.trace, window).dump() + '\n'
+                             : line_for_people(batch.trace, window);
+    }
+    return text;
+  };
+  printer.print(
+      fmt::format(kColumns, "Steps", "Elapsed", "Length", "Cut", "Label", "Ended", "State"),
+      lines_of);
+  return 0;
+}
+
+void define(CLI::App& app, WindowPrinter& printer) {
+  printer.add_to(app);
   app.footer(
       "Examples:\n"
       "  laggard windows run.lag --steps 100-199\n"
       "  laggard windows ocean --cluster cluster.json --follow --json");
-  return [printer] {
-    printer->print(
-        fmt::format(kColumns, "Steps", "Elapsed", "Length", "Cut", "Label", "Ended", "State"),
-        [&](const Batch& batch) {
-          std::string text;
-          for (const query::Window& window : batch.windows) {
-            text += printer->json() ? query::describe_window(batch.trace, window).dump() + '\n'
-                                    : line_for_people(batch.trace, window);
-          }
-          return text;
-        });
-    return 0;
-  };
 }
 
 const Command kWindows(Topic::kRead, "windows", "List the saved windows and the gaps, in order",
-                       define);
+                       define, run);
 
 }  // namespace
 }  // namespace laggard::cli

@@ -45,7 +45,11 @@ CoordinatorOptions coordinator_options(const TracerOptions& options, const Prepa
   first.set_spare_folder(fs::absolute(fs::temp_directory_path(none), none) /
                          options.rings.filename());
   first.set_temporary_folder(recording.work_folder.empty());
-  for (const std::string& flag : options.settings()) first.add_settings(flag);
+  tree::RunSettings settings = recording.settings;
+  // Asking may be slow, so it waits until the application has started.
+  if (const auto left = recording.has_expected_length ? std::nullopt : job_time_left())
+    settings.expected_seconds = std::clamp<int64_t>(left->count(), 1, int64_t{365} * 24 * 3600);
+  for (const std::string& flag : flags_of(settings)) first.add_settings(flag);
   std::set<std::string> variables;
   for (const auto& [name, value] : environment())
     variables.insert(fmt::format("{}={}", name, value));
@@ -53,7 +57,7 @@ CoordinatorOptions coordinator_options(const TracerOptions& options, const Prepa
           .first = first,
           .stores = prepared.cluster.stores,
           .aggregators = prepared.cluster.aggregators,
-          .tile_ranks = options.tile_ranks,
+          .tile_ranks = settings.tile_ranks,
           .aggregator_count = recording.aggregator_count,
           .launched = options.host_launcher.empty() ? 1U : 0U,
           .advice_on_unheard_ranks = options.advice_on_unheard_ranks,

@@ -15,9 +15,6 @@ namespace laggard::launch {
 
 struct TracerOptions {
   RecordingOptions recording;
-  uint32_t tile_ranks = 0;
-  // Gives the aggregators' flags. It may be slow, so it is called after the application's start.
-  std::function<Arguments()> settings;
   std::filesystem::path rings;
   Arguments host_launcher;  // Starts what follows it once on each host. Empty for this host alone.
   // The same for at least the given hosts. If empty, `host_launcher` does that too.

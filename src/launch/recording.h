@@ -20,6 +20,8 @@ struct RecordingOptions {
   std::filesystem::path work_folder;  // If given, it is kept.
   std::string run;                    // Its name. See claim_run().
   std::string run_identity;
+  tree::RunSettings settings;
+  bool has_expected_length = false;  // The user has said how long the run is.
   // Stores, and perhaps aggregators, that someone else runs.
   std::optional<net::Cluster> cluster;
   uint32_t aggregator_count = 0;   // If zero, it follows from the run's size.

@@ -12,6 +12,24 @@ namespace laggard::launch {
 
 namespace fs = std::filesystem;
 
+Arguments flags_of(const tree::RunSettings& settings) {
+  Arguments words{fmt::format("--budget={}", settings.budget_bytes),
+                  settings.expected_steps != 0
+                      ? fmt::format("--expected-steps={}", settings.expected_steps)
+                      : fmt::format("--expected-seconds={}", settings.expected_seconds),
+                  fmt::format("--window-error={:.6f}", settings.window_error_ppm / 1e6),
+                  fmt::format("--region-error={:.6f}", settings.region_error_ppm / 1e6),
+                  fmt::format("--block-steps={}", settings.block_steps),
+                  fmt::format("--block-seconds={}", settings.block_seconds),
+                  fmt::format("--deadline-seconds={}", settings.deadline_seconds),
+                  fmt::format("--no-clock={}", settings.no_clock),
+                  fmt::format("--no-hosts={}", settings.no_hosts)};
+  if (settings.tile_ranks != 0)
+    words.push_back(fmt::format("--tile-ranks={}", settings.tile_ranks));
+  if (settings.fan_in != 0) words.push_back(fmt::format("--fan-in={}", settings.fan_in));
+  return words;
+}
+
 fs::path WorkFolder::store_folder(uint32_t index, uint64_t generation) const {
   return path / store_name(index, generation);
 }

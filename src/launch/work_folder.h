@@ -8,8 +8,12 @@
 #include "launch/launch.pb.h"
 #include "launch/process/roles.h"
 #include "net/cluster.h"
+#include "tree/run_settings.h"
 
 namespace laggard::launch {
+
+// Those that give an aggregator these settings.
+Arguments flags_of(const tree::RunSettings& settings);
 
 struct WorkFolder {
   std::filesystem::path path;

@@ -57,7 +57,8 @@ uint64_t choose_ring_bytes(const Source& source, const SimulationOptions& option
                       : std::clamp(affordable, kPatientRingRows, kPacedRingRows);
   // A window lies in the rings until it is saved, and one takes about this much at the worst.
   const uint64_t window_bytes = 512 + source.regions().size() * (64 + source.ranks());
-  const uint64_t window_steps = source.steps() / (options.budget_bytes / window_bytes + 1);
+  const uint64_t window_steps =
+      source.steps() / (options.recording.settings.budget_bytes / window_bytes + 1);
   rows = std::max(rows,
                   std::min({4 * window_steps, uint64_t{2} * kMaxWideBlockSteps, affordable / 4}));
   // The root starts to hurry when a ring is nearly full, so leave room even in a short run.
@@ -132,7 +133,7 @@ class Simulation {
   }
 
   uint32_t aggregator_count() const {
-    const Tiling tiling = choose_tiling(source_.ranks(), options_.tile_ranks, 0);
+    const Tiling tiling = choose_tiling(source_.ranks(), options_.recording.settings.tile_ranks, 0);
     const uint32_t tiles = tiling.tiles();
     // A second one would only stand by, and a rank that waits for room loses nothing in a restart.
     if (tiles == 1 && patient()) return 1;
@@ -143,7 +144,8 @@ class Simulation {
   Arguments aggregator_flags() const {
     const bool is_tiny = patient() && options_.recording.aggregator_count == 0 &&
                          aggregator_count() == 1 && values_in_a_step() <= kMostValuesInTinySteps;
-    return is_tiny ? join(options_.settings, {"--threads", "0"}) : options_.settings;
+    return join(flags_of(options_.recording.settings),
+                is_tiny ? Arguments{"--threads", "0"} : Arguments{});
   }
 
   fs::path ring_folder(uint32_t rank) const {

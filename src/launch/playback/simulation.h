@@ -15,15 +15,12 @@ namespace laggard::launch {
 
 struct SimulationOptions {
   RecordingOptions recording;
-  Arguments settings;  // For the aggregators.
-  uint32_t tile_ranks = 0;
   RankRange ranks;  // Those to play here.
   // If empty, they all belong to this machine, under the name `host`.
   query::Hosts hosts;
   std::string host;
   std::filesystem::path rings;  // If given, someone else runs the agents, which look here.
-  uint64_t budget_bytes = 0;
-  uint32_t ring_rows = 0;  // If zero, chosen from the pace and the size.
+  uint32_t ring_rows = 0;       // If zero, chosen from the pace and the size.
   double steps_per_second = 0;
   double start_unix_seconds = 0;  // If zero, as soon as the rings exist.
   bool wait_for_end = false;      // Even if the aggregators are someone else's.
