@@ -1,9 +1,10 @@
-#include "reader.h"
-
+// The C interface that the Python package loads with ctypes; laggard/_reader.py mirrors its
+// structs. A trace never changes once it is open, so any call may run on several threads at once.
 #include <nlohmann/json.hpp>
 
 #include <algorithm>
 #include <limits>
+#include <map>
 
 #include "analysis/report/report.h"
 #include "model/error.h"
@@ -15,20 +16,70 @@
 #include "query/values.h"
 #include "store/client.h"
 
-struct laggard_reader_trace : laggard::query::Trace {};
-
 namespace laggard::query {
+
+// What every call returns: text, an array of records, or an error's message.
+struct Answer {
+  const char* bytes = nullptr;
+  size_t size = 0;
+  bool failed = false;
+  std::string storage;  // Python does not look this far.
+};
+
+// A Selection, as Python gives it.
+struct Given {
+  uint64_t first_step;
+  uint64_t steps;
+  const uint32_t* ranks;  // Rising.
+  size_t rank_count;
+  const uint32_t* columns;
+  size_t column_count;
+  int64_t group;     // -1 for none.
+  const char* grid;  // As the command line takes it, or empty.
+};
+
 namespace {
 
 constexpr double kRoomToSpare = 1.05;
 
-struct Answer : laggard_reader_answer {
-  std::string storage;
+// A saved window or a gap. Unknown times are -1, and a gap's other fields are zero.
+struct WindowRecord {
+  int64_t first_step;
+  int64_t steps;
+  int64_t label;
+  int64_t end_unix_ms;
+  int64_t begin_ns;
+  int64_t wall_ns;
+  int32_t region_error_ppm;
+  bool saved;
+  bool step_lists;
+  bool work_steps;
+  bool by_clock;
+};
+
+// One place in a ten-slowest list.
+struct EntryRecord {
+  int64_t first_step;
+  int64_t ns;
+  int32_t steps;
+  int32_t rank;
+  int16_t column;  // -1 for total work.
+  int16_t place;   // From 1.
+};
+
+// One region over all ranks or a group, in one step or, where steps keep no lists, in one window.
+struct TallyRecord {
+  int64_t first_step;
+  int64_t steps;
+  double sum_ns;  // NaN in a gap, as are the next two.
+  double max_ns;
+  double slowest_rank;
+  int64_t column;
 };
 
 // No exception may reach Python.
 template <typename Ask>
-laggard_reader_result answer(Ask ask) {
+const Answer* answer(Ask ask) {
   auto answer = std::make_unique<Answer>();
   try {
     answer->storage = ask();
@@ -41,11 +92,18 @@ laggard_reader_result answer(Ask ask) {
   return answer.release();
 }
 
-Selection selection_of(const laggard_reader_selection& given) {
+// The answer is the address of a new trace.
+template <typename Open>
+const Answer* opened(Open open) {
+  return answer([&] { return std::to_string(reinterpret_cast<uintptr_t>(new Trace(open()))); });
+}
+
+Selection selection_of(const Trace& trace, const Given& given) {
   return {.steps = {given.first_step, given.steps},
           .ranks = ranges_of({given.ranks, given.rank_count}),
           .columns = {given.columns, given.columns + given.column_count},
-          .group = given.group < 0 ? std::nullopt : std::optional<size_t>(given.group)};
+          .group = given.group < 0 ? std::nullopt : std::optional<size_t>(given.group),
+          .grid = *given.grid == 0 ? RankGrid{} : RankGrid::parse(given.grid, trace.ranks())};
 }
 
 template <typename Record>
@@ -81,9 +139,9 @@ std::string gather(const Trace& trace, const Selection& selection, Write write) 
   return records;
 }
 
-laggard_reader_window window_record(const Trace& trace, const Window& window) {
+WindowRecord window_record(const Trace& trace, const Window& window) {
   const Range<int64_t> when = trace.when(window.steps).value_or(Range<int64_t>{-1, -1});
-  laggard_reader_window record{};
+  WindowRecord record{};
   record.first_step = static_cast<int64_t>(window.steps.first);
   record.steps = static_cast<int64_t>(window.steps.count);
   record.begin_ns = when.first;
@@ -123,7 +181,8 @@ std::string interference(const Trace& trace, const Selection& selection) {
   return intervals.dump();
 }
 
-std::string entries(const Trace& trace, const Selection& selection, ListKind kind) {
+template <ListKind kind>
+std::string entries(const Trace& trace, const Selection& selection) {
   return gather(trace, selection, [&](std::span<const Window> windows, std::string& records) {
     if (!windows[0].saved()) return;
     const auto write = [&](const List& list) {
@@ -131,12 +190,12 @@ std::string entries(const Trace& trace, const Selection& selection, ListKind kin
       for (const RankValue& entry : list.tally.slowest()) {
         ++place;
         if (!selection.has_rank(entry.rank)) continue;
-        append(records, laggard_reader_entry{.first_step = static_cast<int64_t>(list.steps.first),
-                                             .ns = entry.ns,
-                                             .steps = static_cast<int32_t>(list.steps.count),
-                                             .rank = static_cast<int32_t>(entry.rank),
-                                             .column = column_number(list.column),
-                                             .place = place});
+        append(records, EntryRecord{.first_step = static_cast<int64_t>(list.steps.first),
+                                    .ns = entry.ns,
+                                    .steps = static_cast<int32_t>(list.steps.count),
+                                    .rank = static_cast<int32_t>(entry.rank),
+                                    .column = column_number(list.column),
+                                    .place = place});
       }
     };
     const BlockLists lists(trace, windows[0].block, selection);
@@ -144,8 +203,7 @@ std::string entries(const Trace& trace, const Selection& selection, ListKind kin
   });
 }
 
-laggard_reader_tally tally_record(StepRange steps, std::optional<size_t> column,
-                                  const Tally* tally) {
+TallyRecord tally_record(StepRange steps, std::optional<size_t> column, const Tally* tally) {
   constexpr double kNan = std::numeric_limits<double>::quiet_NaN();
   return {.first_step = static_cast<int64_t>(steps.first),
           .steps = static_cast<int64_t>(steps.count),
@@ -155,6 +213,7 @@ laggard_reader_tally tally_record(StepRange steps, std::optional<size_t> column,
           .column = column_number(column)};
 }
 
+// For each block, a double for each column: its sum over the selected steps.
 std::string sums(const Trace& trace, const Selection& selection) {
   return gather(trace, selection, [&](std::span<const Window> windows, std::string& records) {
     if (!windows[0].saved()) return;
@@ -169,7 +228,8 @@ std::string sums(const Trace& trace, const Selection& selection) {
   });
 }
 
-std::string tallies(const Trace& trace, const Selection& selection, ListKind kind) {
+template <ListKind kind>
+std::string tallies(const Trace& trace, const Selection& selection) {
   return gather(trace, selection, [&](std::span<const Window> windows, std::string& records) {
     if (!windows[0].saved()) {
       const StepRange gap = windows[0].steps;
@@ -188,38 +248,13 @@ std::string tallies(const Trace& trace, const Selection& selection, ListKind kin
   });
 }
 
-ListKind list_kind(bool total_work) {
-  return total_work ? ListKind::kTotalWork : ListKind::kRegions;
-}
-
 std::string stragglers(const Trace& trace, const Selection& selection) {
   const analysis::Stragglers found = analysis::find_stragglers(trace, selection);
   // A list with a silent hole in it would pass for a clean bill of health.
   if (!found.unreadable.empty()) throw Error("{}", found.unreadable[0].complaint);
-  std::string records;
-  int64_t number = 0;
-  for (const analysis::Episode& episode : found.episodes) {
-    const StepTime& time = trace.time_of(episode.steps.first);
-    for (const uint32_t rank : episode.ranks) {
-      append(records,
-             laggard_reader_straggler{.episode = number,
-                                      .rank = rank,
-                                      .first_step = static_cast<int64_t>(episode.steps.first),
-                                      .steps = static_cast<int64_t>(episode.steps.count),
-                                      .column = column_number(episode.column),
-                                      .excess_ns = episode.excess_ns(),
-                                      .worst_rank = episode.rank,
-                                      .ns = episode.ns,
-                                      .usual_ns = episode.usual_ns,
-                                      .elsewhere_ns = episode.elsewhere_ns,
-                                      .all_ranks_excess_ns = episode.all_ranks_excess_ns,
-                                      .label = time.label,
-                                      .end_unix_ms = time.end_unix_ms,
-                                      .exact = episode.exact ? 1 : 0});
-    }
-    ++number;
-  }
-  return records;
+  std::string lines;
+  for (const analysis::Episode& episode : found.episodes) lines += to_json_line(trace, episode);
+  return lines;
 }
 
 std::string report(const Trace& trace, const Selection& selection) {
@@ -228,140 +263,107 @@ std::string report(const Trace& trace, const Selection& selection) {
   return to_json(report).dump();
 }
 
-Trace open(const char* name, const char* cluster_file) {
-  if (cluster_file == nullptr) return Trace::open_file(name);
-  return Trace(store::open_live_log(net::read_cluster_file(cluster_file), name));
+std::string info(const Trace& trace, const Selection&) { return describe_trace(trace).dump(); }
+
+std::string hosts(const Trace& trace, const Selection&) {
+  std::vector<std::string> names = trace.hosts().names;
+  std::ranges::transform(names, names.begin(), valid_utf8);
+  return nlohmann::ordered_json{{"names", names}, {"of_rank", trace.hosts().of_rank}}.dump();
+}
+
+std::string weights(const Trace& trace, const Selection& selection) {
+  return nlohmann::json(weights_of(trace, selection)).dump();
+}
+
+std::string gaps(const Trace& trace, const Selection& selection) {
+  auto gaps = nlohmann::ordered_json::array();
+  for (const Window& window : trace.windows(selection.steps)) {
+    if (!window.saved()) gaps.push_back(describe_window(trace, window));
+  }
+  return gaps.dump();
+}
+
+std::string window_count(const Trace& trace, const Selection& selection) {
+  return std::to_string(trace.windows(selection.steps).size());
+}
+
+using Question = std::string (*)(const Trace&, const Selection&);
+
+Question question_called(std::string_view name) {
+  static const std::map<std::string_view, Question> questions = {
+      // These answer in JSON.
+      {"info", info},
+      {"hosts", hosts},
+      {"weights", weights},
+      {"gaps", gaps},
+      {"interference", interference},
+      {"window_count", window_count},
+      {"stragglers", stragglers},
+      {"report", report},
+      // These answer with arrays of records.
+      {"windows", windows},
+      {"sums", sums},
+      {"entries", entries<ListKind::kRegions>},
+      {"total_entries", entries<ListKind::kTotalWork>},
+      {"tallies", tallies<ListKind::kRegions>},
+      {"total_tallies", tallies<ListKind::kTotalWork>}};
+  return questions.at(name);
 }
 
 }  // namespace
-}  // namespace laggard::query
 
-using namespace laggard::query;
+extern "C" {
 
-void laggard_reader_free(laggard_reader_result answer) {
-  delete static_cast<const Answer*>(answer);
-}
+void laggard_reader_free(const Answer* answer) { delete answer; }
+void laggard_reader_close(const Trace* trace) { delete trace; }
 
-laggard_reader_result laggard_reader_open(const char* name, const char* cluster_file,
-                                          laggard_reader_trace** opened) {
-  return answer([&] {
-    *opened = new laggard_reader_trace{open(name, cluster_file)};
-    return "";
+// `name` is a file's path or, if `cluster_file` is not null, the name of a run on those stores.
+const Answer* laggard_reader_open(const char* name, const char* cluster_file) {
+  return opened([&] {
+    if (cluster_file == nullptr) return Trace::open_file(name);
+    return Trace(store::open_live_log(net::read_cluster_file(cluster_file), name));
   });
 }
 
-laggard_reader_result laggard_reader_reopen(const laggard_reader_trace* trace,
-                                            laggard_reader_trace** opened) {
-  return answer([&] {
-    auto copy = std::make_unique<laggard_reader_trace>(*trace);
-    copy->refresh();
-    *opened = copy.release();
-    return "";
+// Opens a second trace with all that has been saved by now.
+const Answer* laggard_reader_reopen(const Trace* trace) {
+  return opened([&] {
+    Trace copy = *trace;
+    copy.refresh();
+    return copy;
   });
 }
 
-laggard_reader_result laggard_reader_by_step(const laggard_reader_trace* trace,
-                                             const laggard_reader_selection* selection,
-                                             laggard_reader_trace** opened) {
-  return answer([&] {
-    *opened = new laggard_reader_trace{trace->by_step({selection->first_step, selection->steps})};
-    return "";
-  });
+// Opens a second trace in which each selected step is a window, for its values alone.
+const Answer* laggard_reader_by_step(const Trace* trace, const Given* given) {
+  return opened([&] { return trace->by_step({given->first_step, given->steps}); });
 }
 
-void laggard_reader_close(laggard_reader_trace* trace) { delete trace; }
-
-laggard_reader_result laggard_reader_info(const laggard_reader_trace* trace) {
-  return answer([&] { return describe_trace(*trace).dump(); });
-}
-
-laggard_reader_result laggard_reader_hosts(const laggard_reader_trace* trace) {
-  return answer([&] {
-    std::vector<std::string> names = trace->hosts().names;
-    std::ranges::transform(names, names.begin(), laggard::valid_utf8);
-    return nlohmann::ordered_json{{"names", names}, {"of_rank", trace->hosts().of_rank}}.dump();
-  });
-}
-
-laggard_reader_result laggard_reader_select(const laggard_reader_trace* trace, const char* steps,
-                                            const char* ranks, const char* grid) {
+// Reads steps, ranks and a grid as the command line takes them, and answers in JSON.
+const Answer* laggard_reader_select(const Trace* trace, const char* steps, const char* ranks,
+                                    const char* grid) {
   return answer([&] {
     const Selection chosen = select(*trace, {steps, ranks, {}, "", grid});
-    const laggard::StepRange saved = chosen.steps.within({0, trace->steps()});
+    const StepRange saved = chosen.steps.within({0, trace->steps()});
     return nlohmann::json{{"steps", {saved.first, saved.end()}}, {"ranks", chosen.rank_list()}}
         .dump();
   });
 }
 
-laggard_reader_result laggard_reader_weights(const laggard_reader_trace* trace,
-                                             const laggard_reader_selection* selection) {
-  return answer(
-      [&] { return nlohmann::json(weights_of(*trace, selection_of(*selection))).dump(); });
-}
-
-laggard_reader_result laggard_reader_windows(const laggard_reader_trace* trace,
-                                             const laggard_reader_selection* selection) {
-  return answer([&] { return windows(*trace, selection_of(*selection)); });
-}
-
-laggard_reader_result laggard_reader_gaps(const laggard_reader_trace* trace,
-                                          const laggard_reader_selection* selection) {
+const Answer* laggard_reader_ask(const Trace* trace, const char* question, const Given* given) {
   return answer([&] {
-    auto gaps = nlohmann::ordered_json::array();
-    for (const Window& window : trace->windows(selection_of(*selection).steps)) {
-      if (!window.saved()) gaps.push_back(describe_window(*trace, window));
-    }
-    return gaps.dump();
+    return question_called(question)(*trace, given ? selection_of(*trace, *given) : Selection{});
   });
 }
 
-laggard_reader_result laggard_reader_interference(const laggard_reader_trace* trace,
-                                                  const laggard_reader_selection* selection) {
-  return answer([&] { return interference(*trace, selection_of(*selection)); });
-}
-
-laggard_reader_result laggard_reader_window_count(const laggard_reader_trace* trace,
-                                                  const laggard_reader_selection* selection) {
-  return answer(
-      [&] { return std::to_string(trace->windows(selection_of(*selection).steps).size()); });
-}
-
-laggard_reader_result laggard_reader_stragglers(const laggard_reader_trace* trace,
-                                                const laggard_reader_selection* selection) {
-  return answer([&] { return stragglers(*trace, selection_of(*selection)); });
-}
-
-laggard_reader_result laggard_reader_report(const laggard_reader_trace* trace,
-                                            const laggard_reader_selection* selection) {
+// Fills `count` values by window, rank and column, or else their errors.
+const Answer* laggard_reader_values(const Trace* trace, const Given* given, size_t count,
+                                    double* ns, bool errors) {
   return answer([&] {
-    Selection chosen = selection_of(*selection);
-    if (*selection->grid != 0) chosen.grid = RankGrid::parse(selection->grid, trace->ranks());
-    return report(*trace, chosen);
-  });
-}
-
-laggard_reader_result laggard_reader_entries(const laggard_reader_trace* trace,
-                                             const laggard_reader_selection* selection,
-                                             bool total_work) {
-  return answer([&] { return entries(*trace, selection_of(*selection), list_kind(total_work)); });
-}
-
-laggard_reader_result laggard_reader_tallies(const laggard_reader_trace* trace,
-                                             const laggard_reader_selection* selection,
-                                             bool total_work) {
-  return answer([&] { return tallies(*trace, selection_of(*selection), list_kind(total_work)); });
-}
-
-laggard_reader_result laggard_reader_sums(const laggard_reader_trace* trace,
-                                          const laggard_reader_selection* selection) {
-  return answer([&] { return sums(*trace, selection_of(*selection)); });
-}
-
-laggard_reader_result laggard_reader_values(const laggard_reader_trace* trace,
-                                            const laggard_reader_selection* selection, size_t count,
-                                            double* ns, bool errors) {
-  return answer([&] {
-    read_values(*trace, selection_of(*selection), {ns, count}, {ns, errors ? count : 0});
+    read_values(*trace, selection_of(*trace, *given), {ns, count}, {ns, errors ? count : 0});
     return "";
   });
 }
+
+}  // extern "C"
+}  // namespace laggard::query

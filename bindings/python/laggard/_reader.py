@@ -1,4 +1,4 @@
-"""Calls the C++ reader through the interface in reader.h."""
+"""Calls the C++ reader through the interface in reader.cc."""
 
 from __future__ import annotations
 
@@ -29,8 +29,6 @@ WINDOW = np.dtype(
     },
     align=True,
 )
-STRAGGLER_FIGURES = "excess_ns worst_rank ns usual_ns elsewhere_ns all_ranks_excess_ns label end_unix_ms exact".split()
-STRAGGLER = np.dtype([(name, "i8") for name in "episode rank first_step steps column".split() + STRAGGLER_FIGURES])
 
 _library = ctypes.CDLL(str(Path(__file__).with_name("libreader.so")))
 
@@ -79,8 +77,7 @@ class _Handle(ctypes.c_void_p):
     """One of the reader's traces, which is closed when nothing refers to it any more."""
 
     def __init__(self, opener: str, *arguments: object) -> None:
-        super().__init__()
-        _call(opener, *arguments, ctypes.byref(self))
+        super().__init__(int(_call(opener, *arguments).raw))
         weakref.finalize(self, _library.laggard_reader_close, ctypes.c_void_p(self.value)).atexit = False
 
 
@@ -105,20 +102,20 @@ class Snapshot:
         texts = [text.replace("\0", "?").encode() for text in (steps, ranks, self.grid)]
         return json.loads(_call("select", self._handle, *texts).raw)
 
-    def json(self, name: str, *selection: Selection) -> Any:
-        return json.loads(_call(name, self._handle, *map(ctypes.byref, selection)).raw)
+    def ask(self, question: str, selection: Selection | None) -> Any:
+        return _call("ask", self._handle, question.encode(), selection and ctypes.byref(selection))
+
+    def json(self, question: str, selection: Selection | None = None) -> Any:
+        return json.loads(self.ask(question, selection).raw)
 
     def hosts(self) -> list[str]:
         hosts = self.json("hosts")
         return [hosts["names"][host] for host in hosts["of_rank"]]
 
-    def records(self, name: str, dtype: np.dtype[Any], selection: Selection, *flags: bool) -> NDArray[Any]:
-        return np.frombuffer(_call(name, self._handle, ctypes.byref(selection), *map(ctypes.c_bool, flags)), dtype)
-
     def values(self, selection: Selection, errors: bool, each_step: bool) -> NDArray[np.float64]:
         """The values by window or step, rank and column, or else their errors."""
         handle = _Handle("by_step", self._handle, ctypes.byref(selection)) if each_step else self._handle
-        planes = int(_call("window_count", handle, ctypes.byref(selection)).raw)
+        planes = int(_call("ask", handle, b"window_count", ctypes.byref(selection)).raw)
         ns = np.empty((planes, selection.rank_count, selection.column_count))
         _call("values", handle, ctypes.byref(selection), ctypes.c_size_t(ns.size), ctypes.c_void_p(ns.ctypes.data),
               ctypes.c_bool(errors))

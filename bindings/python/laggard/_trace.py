@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ._keys import Group, Ranks, Regions, Steps, columns_of, group_of, is_single, ranks_of, steps_of
-from ._reader import ENTRY, STRAGGLER, TALLY, WINDOW, Selection, Snapshot
+from ._reader import ENTRY, TALLY, WINDOW, Selection, Snapshot
 
 # pandas takes longer to import than most queries take to run, so only the frames load it.
 if TYPE_CHECKING:
@@ -191,7 +191,7 @@ class Trace:
 
         snapshot = self._snapshot
         selection = _select(snapshot, steps)
-        records = snapshot.records("windows", WINDOW, selection)
+        records = np.frombuffer(snapshot.ask("windows", selection), WINDOW)
         return _frames.windows(records, snapshot.json("gaps", selection), snapshot.info["window_error"])
 
     def slowest(
@@ -207,8 +207,8 @@ class Trace:
         from . import _frames
 
         snapshot = self._snapshot
-        entries = snapshot.records("entries", ENTRY, _select(snapshot, steps, ranks, regions, group), total)
-        return _frames.slowest(entries, None if total else snapshot.regions)
+        entries = snapshot.ask("total_entries" if total else "entries", _select(snapshot, steps, ranks, regions, group))
+        return _frames.slowest(np.frombuffer(entries, ENTRY), None if total else snapshot.regions)
 
     def summary(
         self, steps: Steps = None, regions: Regions = None, *, group: Group = None, total: bool = False
@@ -217,7 +217,8 @@ class Trace:
         from . import _frames
 
         snapshot = self._snapshot
-        tallies = snapshot.records("tallies", TALLY, _select(snapshot, steps, None, regions, group), total)
+        answer = snapshot.ask("total_tallies" if total else "tallies", _select(snapshot, steps, None, regions, group))
+        tallies = np.frombuffer(answer, TALLY)
         waits = [region["kind"] == "wait" for region in snapshot.info["regions"]]
         return _frames.summary(tallies, None if total else snapshot.regions, waits, _peers(snapshot, group))
 
@@ -226,7 +227,7 @@ class Trace:
         from . import _frames
 
         snapshot = self._snapshot
-        sums_ns = snapshot.records("sums", np.dtype(np.float64), _select(snapshot, steps, group=group))
+        sums_ns = np.frombuffer(snapshot.ask("sums", _select(snapshot, steps, group=group)), np.float64)
         own_ns = sums_ns.reshape(-1, max(len(snapshot.regions), 1)).sum(axis=0)[:len(snapshot.regions)]
         own_ns /= _peers(snapshot, group)
         return _frames.region_tree(snapshot.info["regions"], own_ns, own_ns @ _nesting(snapshot))
@@ -245,8 +246,8 @@ class Trace:
         from . import _frames
 
         snapshot = self._snapshot
-        records = snapshot.records("stragglers", STRAGGLER, _select(snapshot, steps, ranks, regions, group))
-        return _frames.stragglers(records, snapshot.regions, snapshot.hosts() or [""] * snapshot.info["ranks"])
+        lines = snapshot.ask("stragglers", _select(snapshot, steps, ranks, regions, group)).raw
+        return _frames.stragglers(lines, snapshot.regions)
 
     def weights(
         self, steps: Steps = None, ranks: Ranks = None, regions: Regions = None, *, group: Group = None
