@@ -17,6 +17,15 @@ size_t worker_count();
 // Calls `task` once for each index below `count`, in any order.
 void parallel_for(size_t count, const std::function<void(size_t)>& task);
 
+// What `produce` gives for each index below `count`.
+template <typename Produce>
+auto parallel_map(size_t count, Produce produce) {
+  std::vector<std::invoke_result_t<Produce, size_t>> results(count);
+  static_assert(!std::is_same_v<decltype(results), std::vector<bool>>);
+  parallel_for(count, [&](size_t index) { results[index] = produce(index); });
+  return results;
+}
+
 // Runs `work`, whose loops get the workers only while no other caller wants them.
 void in_background(const std::function<void()>& work);
 

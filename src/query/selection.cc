@@ -11,6 +11,7 @@
 #include <regex>
 
 #include "model/error.h"
+#include "model/sequences.h"
 #include "model/text.h"
 
 namespace laggard::query {
@@ -119,15 +120,7 @@ std::vector<RankRange> Selection::peers(const Trace& trace) const {
   return group ? trace.groups().at(*group).ranks : std::vector<RankRange>{{0, trace.ranks()}};
 }
 
-size_t Selection::rank_count() const { return count_of(ranks); }
-
-std::vector<uint32_t> Selection::rank_list() const {
-  std::vector<uint32_t> list;
-  for (const RankRange& range : ranks) {
-    for (uint32_t rank = range.first; rank < range.end(); ++rank) list.push_back(rank);
-  }
-  return list;
-}
+std::vector<uint32_t> Selection::rank_list() const { return query::rank_list(ranks); }
 
 bool Selection::has_rank(uint32_t rank) const {
   const auto found = std::ranges::upper_bound(ranks, rank, {}, &RankRange::end);
@@ -152,6 +145,12 @@ std::vector<uint32_t> Selection::tiles(const Tiling& tiling) const {
     }
   }
   return tiles;
+}
+
+std::vector<uint32_t> rank_list(const std::vector<RankRange>& ranges) {
+  std::vector<uint32_t> ranks;
+  for (const RankRange& range : ranges) append(ranks, indexes(range.first, range.end()));
+  return ranks;
 }
 
 std::vector<RankRange> ranges_of(std::span<const uint32_t> ranks) {

@@ -28,7 +28,7 @@ struct Selection {
 
   // The ranks that means, maxima and lists are over: the group's, or else all.
   std::vector<RankRange> peers(const Trace& trace) const;
-  size_t rank_count() const;
+  size_t rank_count() const { return count_of(ranks); }
   std::vector<uint32_t> rank_list() const;
   bool has_rank(uint32_t rank) const;
   bool has_column(size_t column) const;
@@ -38,6 +38,7 @@ struct Selection {
   std::vector<uint32_t> tiles(const Tiling& tiling) const;
 };
 
+std::vector<uint32_t> rank_list(const std::vector<RankRange>& ranges);
 // `ranks` must rise.
 std::vector<RankRange> ranges_of(std::span<const uint32_t> ranks);
 

@@ -320,12 +320,33 @@ std::optional<size_t> Trace::parent_of(size_t column) const {
 
 std::span<const Window> Trace::windows(StepRange steps) const {
   if (steps.count == 0) return {};
+  // As a rule each step has its own.
+  if (steps.count == 1 && steps.first < windows_.size() && windows_[steps.first].steps == steps)
+    return {&windows_[steps.first], 1};
   const auto first = std::ranges::partition_point(
       windows_, [&](const Window& window) { return window.steps.end() <= steps.first; });
   const auto end = std::partition_point(first, windows_.end(), [&](const Window& window) {
     return window.steps.first < steps.end();
   });
   return {first, end};
+}
+
+StepRange Trace::whole_windows(StepRange steps) const {
+  const std::span<const Window> found = windows(steps);
+  if (found.empty()) return {};
+  const auto kept = [&](const Window& of) {
+    return of.saved() ? of.steps : of.steps.within(steps);
+  };
+  return {kept(found.front()).first, kept(found.back()).end() - kept(found.front()).first};
+}
+
+uint32_t Trace::running_ranks(uint64_t step, std::optional<size_t> group) const {
+  int64_t running = group ? count_of(groups()[*group].ranks) : ranks();
+  for (const Departure& left : departures()) {
+    if (left.step > step) break;
+    running -= group ? count_of(overlap(left.ranks, groups()[*group].ranks)) : count_of(left.ranks);
+  }
+  return std::max<int64_t>(running, 1);
 }
 
 std::span<const StepTime> Trace::times(const Window& window) const {

@@ -139,6 +139,8 @@ class Trace {
   uint32_t threads_of(uint32_t rank) const { return processes_.groups().threads_of(rank); }
   // The ranks that finished or died before the run's last step, in order of step.
   const std::vector<Departure>& departures() const { return processes_.departures(); }
+  // How many of a group's ranks, or of all, had not left before that step. At least one.
+  uint32_t running_ranks(uint64_t step, std::optional<size_t> group = {}) const;
   // Where the processes were at the end of a run that did not finish.
   const std::vector<Whereabouts>& whereabouts() const { return processes_.whereabouts(); }
   // Where they were when the last block was saved, if the run hung then.
@@ -149,6 +151,8 @@ class Trace {
   std::span<const Window> windows() const { return windows_; }
   // Those that overlap `steps`, whole.
   std::span<const Window> windows(StepRange steps) const;
+  // Their steps. A gap at either end stays cut.
+  StepRange whole_windows(StepRange steps) const;
   // One for each step of a saved window.
   std::span<const StepTime> times(const Window& window) const;
   // `step` must be saved.

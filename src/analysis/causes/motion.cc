@@ -16,13 +16,9 @@ constexpr double kSteadyTravel = 0.8;
 constexpr double kSmooth = 0.25;
 constexpr size_t kPathMoments = 8;
 
-double product(std::span<const float> a, std::span<const float> b) {
-  return std::transform_reduce(a.begin(), a.end(), b.begin(), 0.0);
-}
-
 double squares_of(std::span<const std::vector<float>> lines) {
   double squares = 0;
-  for (const std::vector<float>& line : lines) squares += product(line, line);
+  for (const std::vector<float>& line : lines) squares += dot(line, line);
   return squares;
 }
 
@@ -31,8 +27,8 @@ bool is_smooth(std::span<const std::vector<float>> lines) {
   double squares = 0;
   for (const std::span<const float> line : lines) {
     const double level = std::pow(mean(line), 2) * line.size();
-    neighbours += product(line.first(line.size() - 1), line.subspan(1)) - level;
-    squares += product(line, line) - level;
+    neighbours += dot(line.first(line.size() - 1), line.subspan(1)) - level;
+    squares += dot(line, line) - level;
   }
   return neighbours > kSmooth * squares;
 }
@@ -66,15 +62,14 @@ std::vector<std::vector<float>> Motion::left_by_sets() const {
        ++set) {
     std::vector<double> explained(left.size());
     for_each_plane(left.size(), [&](size_t a) {
-      for (const std::vector<float>& other : left)
-        explained[a] += std::pow(product(left[a], other), 2);
-      explained[a] /= product(left[a], left[a]) + 1;
+      for (const std::vector<float>& other : left) explained[a] += std::pow(dot(left[a], other), 2);
+      explained[a] /= dot(left[a], left[a]) + 1;
     });
     const auto most = std::ranges::max_element(explained);
     if (*most > kOneSet * all) return {};
     const std::vector<float> best = left[most - explained.begin()];
     for (std::vector<float>& line : left) {
-      const auto share = static_cast<float>(product(line, best) / (product(best, best) + 1));
+      const auto share = static_cast<float>(dot(line, best) / (dot(best, best) + 1));
       for (size_t i = 0; i < line.size(); ++i) line[i] -= share * best[i];
     }
   }
@@ -130,16 +125,13 @@ std::vector<double> Motion::rises() const {
   const std::vector<size_t> columns = replay.phases.pace_columns();
   std::vector<double> rises(replay.sample.columns());
   const std::vector<Picture> few = thinned<Picture>(pictures_, kFewestPlanes);
+  const double squares =
+      1 + sum(mapped(few, [](const Picture& of) { return covariation(of.ns, of.ns); }));
   for_each_plane(columns.size(), [&](size_t k) {
     double products = 0;
-    double squares = 1;
     for (const Picture& picture : few) {
       const std::vector<float> own = replay.read(picture.plane, columns[k], band_.peers.ranks);
-      const double centre = mean(picture.ns);
-      for (size_t i = 0; i < own.size(); ++i) {
-        products += (picture.ns[i] - centre) * own[i];
-        squares += (picture.ns[i] - centre) * (picture.ns[i] - centre);
-      }
+      products += covariation(picture.ns, own);
     }
     rises[columns[k]] = products / squares;
   });

@@ -48,6 +48,13 @@ Course ramp(std::span<const uint64_t> steps, size_t first) {
   return course;
 }
 
+// The usual value, and that of the higher ones: those that differ, and are above zero.
+std::vector<double> likely_levels(std::span<const double> values) {
+  std::vector<double> levels = {median(values), median(low_and_high(values)[1])};
+  if (levels[1] - levels[0] < kSameLevel * levels[1]) levels.pop_back();
+  return filtered(levels, [](double level) { return level > 0; });
+}
+
 struct Trial {
   Course course;
   double rest = 0;
@@ -57,11 +64,14 @@ struct Trial {
 class Contest {
  public:
   Contest(const Replay& replay, std::span<const double> excess, const Noise& noise)
-      : steps_(replay.steps()), excess_(excess), smooth_(despiked(excess, 2)) {
-    for (const double share : excess) logs_.push_back(log_of(share));
+      : steps_(replay.steps()),
+        excess_(excess),
+        smooth_(despiked(excess, 2)),
+        logs_(mapped(excess, log_of)) {
     const double high = log_of(std::ranges::max(smooth_));
     noise_ = noise.at_least(kDoubt * std::min(high, 1.0));
-    for (double& deviation : noise_.scales) deviation = std::max(deviation, jitter(logs_));
+    for (const double least = jitter(logs_); double& scale : noise_.scales)
+      scale = std::max(scale, least);
     always_ = {lasting_course(replay), 0, noise_.misfit(logs_)};
     always_.course.when.level = middle(std::vector(excess.begin(), excess.end()));
   }
@@ -72,8 +82,7 @@ class Contest {
     std::vector<double> rests = {quantile(smooth_, kRestQuantile), median(smooth_)};
     if (rests[0] > 2 * noise_.of_one_step()) rests.push_back(0);
     for (const double rest : rests) {
-      std::vector<double> raised(excess_.begin(), excess_.end());
-      for (double& value : raised) value -= rest;
+      const std::vector<double> raised = mapped(excess_, [&](double of) { return of - rest; });
       for (const double level : likely_levels(raised)) try_level(raised, level);
     }
     try_ramps();
@@ -83,13 +92,12 @@ class Contest {
  private:
   void try_level(std::span<const double> raised, double level) {
     const std::vector<double> evidence = evidence_for(raised, level, noise_.of_one_step());
-    const RankStructure scattered = best_scattered(evidence);
-    std::vector<RankStructure> patterns = {best_range(evidence),
-                                           best_periodic(evidence, steps_, scattered)};
+    auto patterns = best_shapes(evidence, steps_);
+    auto& [range, periodic, scattered] = patterns;
     // A shape with a few more steps beside it is two causes.
-    if (patterns[0].score < kMostInSpell * scattered.score &&
-        patterns[1].score < kMostInPeriod * scattered.score)
-      patterns.push_back(scattered);
+    if (range.score >= kMostInSpell * scattered.score ||
+        periodic.score >= kMostInPeriod * scattered.score)
+      scattered.members.clear();
     for (RankStructure& pattern : patterns) {
       if (pattern.members.empty() || !tried_.insert(pattern.members).second) continue;
       if (pattern.members.back() - pattern.members.front() + 1 == pattern.members.size()) {
@@ -121,15 +129,9 @@ class Contest {
       const size_t first = end * i / kRampStarts;
       if (end - first < kPartsOfDrift) break;
       Course course = ramp(steps_, first);
-      const double height = mean(course.heights);
-      double products = 0;
-      double squares = 0;
-      for (size_t plane = 0; plane < smooth_.size(); ++plane) {
-        products += (course.heights[plane] - height) * smooth_[plane];
-        squares += std::pow(course.heights[plane] - height, 2);
-      }
-      course.when.level = products / squares;
-      const double rest = mean(smooth_) - course.when.level * height;
+      course.when.level =
+          covariation(course.heights, smooth_) / covariation(course.heights, course.heights);
+      const double rest = mean(smooth_) - course.when.level * mean(course.heights);
       judge(std::move(course), rest);
     }
   }

@@ -24,30 +24,23 @@ Estimate estimate(const Residual& residual, const Noise& noise, const Term& term
   std::vector<uint32_t> ranks = thinned<uint32_t>(who.ranks, kFewestRanks);
   const size_t members = ranks.size();
   const std::vector<uint32_t> others = thinned<uint32_t>(who.others, kFewestRanks);
-  ranks.insert(ranks.end(), others.begin(), others.end());
+  append(ranks, others);
   const RankProfile profile = take_profile(residual, noise, term.course, ranks, kFewValues);
   const std::vector theirs(profile.rises.begin() + members, profile.rises.end());
   const double centre = middle(theirs);
-  std::vector<double> rises;
-  std::vector<double> shares;
-  for (size_t i = 0; i < members; ++i) {
-    rises.push_back((profile.rises[i] - centre) *
-                    (residual.model.multiplies ? 1 : profile.factors[i]));
-    shares.push_back(who.share_of(ranks[i]));
-  }
-  const double rise = who.graded ? mean(rises) / mean(shares) : middle(rises);
+  const std::vector<double> rises = mapped(indexes(members), [&](size_t i) {
+    return (profile.rises[i] - centre) * (residual.model.multiplies ? 1 : profile.factors[i]);
+  });
+  const double shares = sum_over(members, [&](size_t i) { return who.share_of(ranks[i]); });
+  const double rise = who.graded ? sum(rises) / shares : middle(rises);
   const double deviation = std::max(spread(theirs), profile.error);
 
   std::span<const uint32_t> planes = term.course.when.members;
   if (term.course.when.shape == When::Shape::kDrift)
     planes = planes.last((planes.size() + kPartsOfDrift - 1) / kPartsOfDrift);
-  std::vector<double> usual;
-  std::vector<double> yardsticks;
-  for (const size_t plane : thinned(planes, kFewestPlanes)) {
-    usual.push_back(bulk(residual.read(plane, others)));
-    yardsticks.push_back(residual.yardstick(plane));
-  }
-  const double scale_ns = middle(yardsticks);
+  const std::vector<uint32_t> few = thinned(planes, kFewestPlanes);
+  const auto usual = mapped(few, [&](size_t plane) { return bulk(residual.read(plane, others)); });
+  const double scale_ns = middle(mapped(few, [&](size_t of) { return residual.yardstick(of); }));
   return {std::max(middle(usual) - residual.team.cushion_ns(residual.where), 0.0), rise * scale_ns,
           deviation * scale_ns * std::sqrt(1.0 / members + 1.0 / others.size())};
 }
@@ -82,20 +75,17 @@ std::vector<Layout> layouts_for(std::span<const Estimate> estimates) {
 
 void locate(const Team& team, const Model& model, const Noise& noise, Term& term) {
   const std::vector<size_t> columns = team.replay.phases.pace_columns();
-  std::vector<Estimate> estimates(columns.size());
-  query::parallel_for(columns.size(), [&](size_t i) {
-    const Residual residual(team, model, columns[i]);
-    estimates[i] = estimate(residual, noise, term);
+  std::vector<Estimate> estimates = query::parallel_map(columns.size(), [&](size_t i) {
+    return estimate(Residual(team, model, columns[i]), noise, term);
   });
   double all_ns = 1;
   for (const Estimate& of : estimates) all_ns += std::max(of.extra_ns, 0.0);
   for (Estimate& of : estimates)
     of.error_ns = std::hypot(of.error_ns, kDoubt * of.extra_ns, kLeastNoise * all_ns);
   const Layout best = std::ranges::min(layouts_for(estimates), {}, [&](const Layout& layout) {
-    double misfit = layout.cost;
-    for (size_t i = 0; i < estimates.size(); ++i)
-      misfit += surprise((estimates[i].extra_ns - layout.extra_ns[i]) / estimates[i].error_ns);
-    return misfit;
+    return layout.cost + sum_over(estimates.size(), [&](size_t i) {
+             return surprise((estimates[i].extra_ns - layout.extra_ns[i]) / estimates[i].error_ns);
+           });
   });
 
   term.rises.assign(team.columns(), 0);

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "analysis/patterns/pattern.h"
 #include "analysis/patterns/statistics.h"
 
 namespace laggard::analysis {
@@ -35,25 +34,21 @@ Team::Team(const Replay& replay, const Peers& peers) : replay(replay), peers(pee
                       series.work.mean_ns / 2);
   step_ns_ /= replay.counted_steps();
   for (size_t column = 0; column <= columns(); ++column) {
-    std::vector<double> slowest;
-    for (size_t plane = 0; plane < replay.planes(); ++plane) {
-      const Moment& moment = replay.moment(plane);
-      const Load load =
-          column < columns() ? series.load_of(replay.sample.moment_of(plane), column) : moment.work;
-      slowest.push_back(load.max_ns / moment.steps.count);
-    }
+    const Where where = column < columns() ? Where(column) : std::nullopt;
+    const auto slowest = mapped(replay.all_planes(), [&](size_t plane) {
+      return series.load_of(replay.sample.moment_of(plane), where).max_ns /
+             replay.moment(plane).steps.count;
+    });
     cushions_ns_.push_back(kCushionOfStep * step_ns_ +
-                           kCushionOfSlowest * quantile(std::move(slowest), 1 - kRestQuantile));
+                           kCushionOfSlowest * quantile(slowest, 1 - kRestQuantile));
   }
 }
 
 double Term::rise(const Team& team, Where in, const Term* other) const {
   const auto times = [&](size_t column) { return other != nullptr ? other->rises[column] : 1; };
   if (in) return rises[*in] * times(*in);
-  double ns = 0;
-  for (size_t column = 0; column < team.columns(); ++column)
-    ns += extra_ns(team, column) * times(column);
-  return ns / (sum(usual_ns) + team.cushion_ns(in));
+  return sum_over(team.columns(), [&](size_t of) { return extra_ns(team, of) * times(of); }) /
+         (sum(usual_ns) + team.cushion_ns(in));
 }
 
 bool Term::shares_ranks_with(const Term& other) const {
@@ -79,25 +74,21 @@ Residual::Residual(const Team& team, const Model& model, Where where)
   for (const auto& term : model.terms) {
     const double rise = term->rise(team, where);
     if (rise == 0) continue;
-    for (const Part& earlier : parts_) {
-      if (!model.multiplies || !term->shares_ranks_with(*earlier.term)) continue;
-      overlaps_.push_back({earlier.term, term.get(), term->rise(team, where, earlier.term)});
+    for (const Part& earlier : std::vector(parts_)) {
+      if (model.multiplies && earlier.other == nullptr && term->shares_ranks_with(*earlier.term))
+        parts_.push_back({earlier.term, term.get(), term->rise(team, where, earlier.term)});
     }
-    parts_.push_back({term.get(), rise});
+    parts_.push_back({term.get(), nullptr, rise});
   }
 }
 
 std::vector<float> Residual::factors(size_t plane, std::span<const uint32_t> ranks) const {
   std::vector<float> factors(ranks.size(), 1);
-  for (const auto& [term, rise] : parts_) {
-    const auto now = static_cast<float>(rise * term->course.heights[plane]);
-    for (size_t i = 0; now > 0 && i < ranks.size(); ++i) factors[i] += now * term->shares[ranks[i]];
-  }
-  for (const auto& [first, second, rise] : overlaps_) {
-    const auto now =
-        static_cast<float>(rise * first->course.heights[plane] * second->course.heights[plane]);
+  for (const auto& [term, other, rise] : parts_) {
+    const auto now = static_cast<float>(rise * term->course.heights[plane] *
+                                        (other ? other->course.heights[plane] : 1));
     for (size_t i = 0; now > 0 && i < ranks.size(); ++i)
-      factors[i] += now * first->shares[ranks[i]] * second->shares[ranks[i]];
+      factors[i] += now * term->shares[ranks[i]] * (other ? other->shares[ranks[i]] : 1);
   }
   return factors;
 }
@@ -118,10 +109,8 @@ double Residual::yardstick(size_t plane) const {
 }
 
 double Residual::usual_ns() const {
-  std::vector<double> yardsticks;
-  for (const size_t plane : thinned<uint32_t>(all_but({}, team.replay.planes()), kFewestPlanes))
-    yardsticks.push_back(yardstick(plane));
-  return mean(yardsticks);
+  return mean(mapped(thinned<uint32_t>(team.replay.all_planes(), kFewestPlanes),
+                     [&](size_t plane) { return yardstick(plane); }));
 }
 
 std::vector<std::vector<double>> Residual::lines(std::span<const uint32_t> ranks,
@@ -139,9 +128,8 @@ Noise Residual::noise(Outliers outliers, const Who& who, const Course& course) c
   const size_t planes = team.replay.planes();
   const std::vector<uint32_t> ranks = thinned<uint32_t>(
       team.peers.few, std::clamp(kFewValues / planes, 2 * kMostCauses, kFewestRanks));
-  std::vector<double> rises;
-  rises.reserve(ranks.size());
-  for (const uint32_t rank : ranks) rises.push_back(who.share_of(rank) * course.when.level);
+  const auto rises =
+      mapped(ranks, [&](uint32_t of) { return who.share_of(of) * course.when.level; });
   std::vector<std::vector<double>> lines(ranks.size(), std::vector<double>(planes));
   for (size_t plane = 0; plane < planes; ++plane) {
     std::vector<float> values = read(plane, ranks);
@@ -161,19 +149,15 @@ Noise Residual::noise(Outliers outliers, const Who& who, const Course& course) c
 std::vector<double> Residual::excess(const Who& who) const {
   const std::vector<uint32_t> ranks = thinned<uint32_t>(who.ranks, kFewestRanks);
   const std::vector<uint32_t> others = thinned<uint32_t>(who.others, kFewestRanks);
-  std::vector<float> shares;
-  shares.reserve(ranks.size());
-  for (const uint32_t rank : ranks) shares.push_back(who.share_of(rank));
-  std::vector<double> series;
-  for (size_t plane = 0; plane < team.replay.planes(); ++plane) {
+  const double share = mean(mapped(ranks, [&](uint32_t rank) { return who.share_of(rank); }));
+  return mapped(indexes(team.replay.planes()), [&](size_t plane) {
     const auto usual_ns = static_cast<float>(bulk(read(plane, others)));
     std::vector<float> values = read(plane, ranks);
     for (float& value : values) value = value / usual_ns - 1;
     if (!model.multiplies)
       std::ranges::transform(values, factors(plane, ranks), values.begin(), std::multiplies{});
-    series.push_back(who.graded ? mean(values) / mean(shares) : middle(std::move(values)));
-  }
-  return series;
+    return who.graded ? mean(values) / share : middle(std::move(values));
+  });
 }
 
 }  // namespace laggard::analysis

@@ -56,8 +56,10 @@ struct Term {
   bool is_sure_at(double significance) const;
 };
 
+using TermPointer = std::shared_ptr<const Term>;
+
 struct Model {
-  std::vector<std::shared_ptr<const Term>> terms;
+  std::vector<TermPointer> terms;
   // Where two terms touch one value. A slow core multiplies all else; more work adds to it.
   bool multiplies = true;
 };
@@ -89,19 +91,14 @@ class Residual {
   std::vector<double> excess(const Who& who) const;
 
  private:
+  // A term, or where two multiply, their product.
   struct Part {
     const Term* term = nullptr;
-    double rise = 0;
-  };
-  // Where two parts multiply, the rise of their product.
-  struct Overlap {
-    const Term* first = nullptr;
-    const Term* second = nullptr;
+    const Term* other = nullptr;
     double rise = 0;
   };
 
   std::vector<Part> parts_;
-  std::vector<Overlap> overlaps_;
   mutable std::vector<std::atomic<float>> yardsticks_;  // By plane. Zero until it is asked for.
 };
 

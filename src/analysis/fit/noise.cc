@@ -5,7 +5,6 @@
 #include <cmath>
 
 #include "analysis/patterns/statistics.h"
-#include "model/range.h"
 
 namespace laggard::analysis {
 namespace {
@@ -48,30 +47,23 @@ double typical_deviation(std::vector<double> values) {
 }
 
 double deviation_within(std::span<const double> values, double limit) {
-  double squares = 0;
-  for (const double value : values) squares += std::min(value * value, limit * limit);
-  return std::sqrt(squares / values.size());
+  return std::sqrt(
+      mean(mapped(values, [&](double of) { return std::min(of * of, limit * limit); })));
 }
 
 }  // namespace
 
 double Noise::of_one_step() const {
-  double squares = 0;
-  for (size_t scale = 0; scale < scales.size(); ++scale)
-    squares += scales[scale] * scales[scale] / (size_t{2} << scale);
-  return std::sqrt(squares);
+  return std::sqrt(
+      sum_over(scales.size(), [&](size_t i) { return scales[i] * scales[i] / (size_t{2} << i); }));
 }
 
 Noise Noise::times(double factor) const {
-  Noise noise = {scales, factor * level};
-  for (double& deviation : noise.scales) deviation *= factor;
-  return noise;
+  return {mapped(scales, [&](double of) { return factor * of; }), factor * level};
 }
 
 Noise Noise::at_least(double least) const {
-  Noise noise = {scales, std::max(level, least)};
-  for (double& deviation : noise.scales) deviation = std::max(deviation, least);
-  return noise;
+  return {mapped(scales, [&](double of) { return std::max(of, least); }), std::max(level, least)};
 }
 
 double Noise::misfit(std::span<const double> series) const {
@@ -111,15 +103,12 @@ Noise white_noise(size_t steps, double deviation) {
 Noise measure_noise(std::span<const std::vector<double>> lines, Outliers outliers) {
   const size_t steps = lines[0].size();
   std::vector<std::vector<double>> by_scale(std::bit_width(steps - 1));
-  std::vector<double> levels;
-  for (const std::vector<double>& line : lines) {
-    const auto note = [&](const Wavelet& of, double held) { by_scale[of.scale()].push_back(held); };
-    levels.push_back(transform(line, 0, steps, note) / steps);
-  }
+  const auto note = [&](const Wavelet& of, double held) { by_scale[of.scale()].push_back(held); };
+  auto levels =
+      mapped(lines, [&](const auto& line) { return transform(line, 0, steps, note) / steps; });
   // Lingering noise comes and goes in jumps, which at short scales look like outliers.
-  double widest = 0;
-  for (const std::vector<double>& values : by_scale)
-    widest = std::max(widest, typical_deviation(values));
+  const double widest =
+      by_scale.empty() ? 0 : std::ranges::max(mapped(by_scale, typical_deviation));
   const double counted = outliers == Outliers::kCounted ? kCountedDeviations : kFewDeviations;
   // The long scales have few values, and noise never falls towards them.
   Noise noise;

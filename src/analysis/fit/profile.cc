@@ -27,7 +27,7 @@ struct Planes {
     const size_t kinds = 1 + !low.empty() + !between.empty();
     for (const std::vector<uint32_t>* planes : {&high, &low, &between}) {
       const size_t count = most >= heights.size() ? most : std::max(most / kinds, kFewestPlanes);
-      std::ranges::copy(thinned<uint32_t>(*planes, count), std::back_inserter(all));
+      append(all, thinned<uint32_t>(*planes, count));
     }
     std::ranges::sort(all);
     high = thinned<uint32_t>(high, kFewestPlanes);
@@ -51,8 +51,7 @@ RankProfile take_profile(const Residual& residual, const Noise& noise, const Cou
   };
   const auto medians_of = [&](std::span<const uint32_t> planes) {
     if (planes.empty()) return std::vector<float>(ranks.size(), 1);
-    std::vector<std::vector<float>> lines;
-    for (const size_t plane : planes) lines.push_back(line_of(plane));
+    std::vector<std::vector<float>> lines = mapped(planes, line_of);
     return medians_across(lines);
   };
   const Planes planes(course.heights, most_values / ranks.size());
@@ -77,9 +76,8 @@ RankProfile take_profile(const Residual& residual, const Noise& noise, const Cou
       rises[i] += weight * std::min(std::max(line[i] - expected, -limit), limit);
     }
   }
-  std::vector<std::vector<float>> factors;
-  for (const size_t plane : thinned<uint32_t>(planes.high, 3))
-    factors.push_back(residual.factors(plane, ranks));
+  auto factors = mapped(thinned<uint32_t>(planes.high, 3),
+                        [&](size_t plane) { return residual.factors(plane, ranks); });
   const std::vector<float> factor = medians_across(factors);
   return {{rises.begin(), rises.end()}, {factor.begin(), factor.end()}, contrast.error};
 }

@@ -11,18 +11,13 @@
 namespace laggard::analysis {
 namespace {
 
-using TermPointer = std::shared_ptr<const Term>;
-
 // Terms whose courses have this much in common may be halves of one.
 constexpr double kLikeCourses = 0.7;
 // Models are compared in so many regions.
 constexpr size_t kColumnsCompared = 6;
 
 double likeness(std::span<const double> a, std::span<const double> b) {
-  const auto product = [](auto x, auto y) {
-    return std::inner_product(x.begin(), x.end(), y.begin(), 0.0);
-  };
-  return product(a, b) / std::sqrt(product(a, a) * product(b, b));
+  return dot(a, b) / std::sqrt(dot(a, a) * dot(b, b));
 }
 
 bool are_rivals(const Term& a, const Term& b) {
@@ -31,15 +26,12 @@ bool are_rivals(const Term& a, const Term& b) {
 }
 
 // Those that the terms raise most.
-std::vector<Where> columns_to_compare(const Team& team, std::span<const Term* const> terms) {
-  std::multimap<double, size_t, std::greater<>> by_extra;
-  for (size_t column = 0; column < team.columns(); ++column) {
-    double ns = 0;
-    for (const Term* term : terms) ns += term->extra_ns(team, column);
-    if (ns > 0) by_extra.emplace(ns, column);
-  }
-  std::vector<Where> columns;
-  for (const auto& [ns, column] : by_extra) columns.emplace_back(column);
+std::vector<size_t> columns_to_compare(const Team& team, std::span<const Term* const> terms) {
+  const auto extra_ns = [&](size_t column) {
+    return sum_over(terms.size(), [&](size_t i) { return terms[i]->extra_ns(team, column); });
+  };
+  auto columns = filtered(indexes(team.columns()), [&](size_t of) { return extra_ns(of) > 0; });
+  std::ranges::stable_sort(columns, std::greater{}, extra_ns);
   columns.resize(std::min(columns.size(), kColumnsCompared));
   return columns;
 }
@@ -54,7 +46,7 @@ Model likeliest(const Team& team, const Model& common, std::vector<Model> models
       misfits[i] += term->cost + kCostOfNumber;
     }
   }
-  const std::vector<Where> columns = columns_to_compare(team, terms);
+  const std::vector<size_t> columns = columns_to_compare(team, terms);
   // A few of the ranks that all these terms treat alike stand for the rest of them.
   std::map<uint64_t, std::vector<uint32_t>> kinds;
   for (const uint32_t rank : team.peers.ranks) {
@@ -71,19 +63,18 @@ Model likeliest(const Team& team, const Model& common, std::vector<Model> models
   }
   const std::vector<uint32_t> others = thinned<uint32_t>(team.peers.few, kFewestRanks);
 
-  std::vector<std::vector<double>> by_column(columns.size(), std::vector<double>(models.size()));
-  query::parallel_for(columns.size(), [&](size_t place) {
-    const Where column = columns[place];
+  const auto by_column = query::parallel_map(columns.size(), [&](size_t place) {
+    const size_t column = columns[place];
     double rise = 0;
     for (const Term* term : terms) rise = std::max(rise, term->rise(team, column));
     const Noise noise = Residual(team, models[0], column)
                             .noise(Outliers::kCounted)
                             .at_least(kDoubt * rise / (1 + rise));
-    query::parallel_for(models.size(), [&](size_t i) {
+    return query::parallel_map(models.size(), [&](size_t i) {
       const auto lines = Residual(team, models[i], column).lines(ranks, others);
-      for (size_t k = 0; k < lines.size(); ++k)
-        by_column[place][i] +=
-            weights[k] * (noise.misfit(lines[k]) + surprise(mean(lines[k]) / noise.level));
+      return dot(weights, mapped(lines, [&](const auto& of) {
+                   return noise.misfit(of) + surprise(mean(of) / noise.level);
+                 }));
     });
   });
   for (const std::vector<double>& more : by_column)

@@ -60,9 +60,8 @@ std::vector<Suspects> find_suspects(const Team& team, const Model& model) {
     if (columns.size() > 1 && replay.series.regions[column].max_ns > least_ns)
       places.emplace_back(column);
   }
-  std::vector<Suspects> all(places.size());
-  query::parallel_for(places.size(),
-                      [&](size_t i) { all[i] = suspects_in(Residual(team, model, places[i])); });
+  std::vector<Suspects> all = query::parallel_map(
+      places.size(), [&](size_t i) { return suspects_in(Residual(team, model, places[i])); });
   std::stable_sort(all.begin() + 1, all.end(),
                    [](const Suspects& a, const Suspects& b) { return a.lead_ns > b.lead_ns; });
   const size_t most = std::clamp(kSearchedValues / (replay.planes() * team.peers.ranks.size()),
@@ -75,24 +74,18 @@ std::vector<Suspects> find_suspects(const Team& team, const Model& model) {
   return all;
 }
 
-struct Guess {
-  size_t place = 0;  // Among the suspects.
-  Course course;
-  std::optional<FirstGuess> sketch = {};
-};
+using Guess = std::pair<size_t, std::optional<FirstGuess>>;  // With its place among the suspects.
 
 std::vector<Course> guess_courses(const TermFit& fit, const Suspects& suspects) {
   const Team& team = fit.residual().team;
-  std::vector<Course> courses(suspects.ranks.size());
-  query::parallel_for(courses.size(), [&](size_t i) {
-    courses[i] = fit.course_of(one_rank(team.peers, suspects.ranks[i]), false);
+  std::vector<Course> courses = query::parallel_map(suspects.ranks.size(), [&](size_t i) {
+    const std::vector<uint32_t> one = {suspects.ranks[i]};
+    return fit.course_of({one, {1}, others_than(team.peers, one)}, false);
   });
   std::vector<Course> distinct = {lasting_course(team.replay), rising_course(team.replay)};
   for (Course& course : courses) {
     const std::vector<uint32_t>& planes = course.when.members;
-    const std::vector<double> leads_ns = pick(suspects.leads_ns, planes);
-    const std::vector<double> weights = pick(team.replay.weights(), planes);
-    if (std::inner_product(leads_ns.begin(), leads_ns.end(), weights.begin(), 0.0) >=
+    if (dot(pick(suspects.leads_ns, planes), pick(team.replay.weights(), planes)) >=
             kLeastSaving * team.replay.series.recorded_ns &&
         std::ranges::count(distinct, course.heights, &Course::heights) == 0)
       distinct.push_back(std::move(course));
@@ -106,15 +99,12 @@ bool could_matter(const Residual& residual, const FirstGuess& sketch,
   const Replay& replay = residual.team.replay;
   const Course& course = sketch.course;
   const std::vector<uint32_t> planes = thinned<uint32_t>(course.when.members, kFewPlanes);
-  double extra_ns = 0;
-  for (const size_t plane : planes)
-    extra_ns += course.when.level * course.heights[plane] * residual.yardstick(plane);
+  const double extra_ns = sum(mapped(planes, [&](size_t plane) {
+    return course.when.level * course.heights[plane] * residual.yardstick(plane);
+  }));
   if (2 * extra_ns * std::ranges::max(sketch.who.shares) > sum(pick(leads_ns, planes))) return true;
   const std::vector<uint32_t>& all = residual.team.peers.ranks;
-  std::vector<float> shares(replay.sample.ranks());
-  for (size_t i = 0; i < sketch.who.ranks.size(); ++i)
-    shares[sketch.who.ranks[i]] = sketch.who.shares[i];
-  shares = gather(shares, all);
+  const std::vector<float> shares = gather(sketch.who.shares_by_rank(replay.sample.ranks()), all);
   double saved_ns = 0;
   for (const size_t plane : planes) {
     std::vector<float> values = residual.read(plane, all);
@@ -129,39 +119,32 @@ bool could_matter(const Residual& residual, const FirstGuess& sketch,
 // Guesses times from the ranks that lead, sketches a term for each guess, and completes the largest
 // that can be believed. It passes over one that has been `tried` and keeps losing to its rivals.
 std::optional<Term> next_term(const Team& team, const Model& model,
-                              std::span<const std::shared_ptr<const Term>> tried) {
+                              std::span<const TermPointer> tried) {
   const std::vector<Suspects> suspects = find_suspects(team, model);
   std::vector<std::optional<TermFit>> fits(suspects.size());
-  std::vector<Guess> guesses;
-  query::parallel_in_order(
-      suspects.size(),
-      [&](size_t i) {
-        return guess_courses(fits[i].emplace(team, model, suspects[i].where), suspects[i]);
-      },
-      [&](size_t i, std::vector<Course> courses) {
-        for (Course& course : courses) guesses.push_back({i, std::move(course)});
-      });
-  query::parallel_for(guesses.size(), [&](size_t i) {
-    guesses[i].sketch = fits[guesses[i].place]->sketch(guesses[i].course);
-  });
-  const bool ticks = team.replay.series.moments.back().by_clock;
-  std::multimap<double, size_t, std::greater<>> by_size;
-  for (size_t i = 0; i < guesses.size(); ++i) {
-    const std::optional<FirstGuess>& sketch = guesses[i].sketch;
-    if (sketch)
-      by_size.emplace(sketch->excess_ns * (sketch->course.lasts() || ticks ? 1 : kPreferPassing),
-                      i);
+  std::vector<Guess> guesses = flattened(query::parallel_map(suspects.size(), [&](size_t place) {
+    const TermFit& fit = fits[place].emplace(team, model, suspects[place].where);
+    const std::vector<Course> courses = guess_courses(fit, suspects[place]);
+    return query::parallel_map(courses.size(),
+                               [&](size_t i) { return Guess(place, fit.sketch(courses[i])); });
+  }));
+  std::multimap<double, Guess*, std::greater<>> by_size;
+  for (Guess& guess : guesses) {
+    if (!guess.second) continue;
+    const bool passes = !guess.second->course.lasts() && !team.replay.series.in_ticks();
+    by_size.emplace(guess.second->excess_ns * (passes ? kPreferPassing : 1), &guess);
   }
   // Each in turn is tested, and goes back in line with its size lowered by the doubt that remains.
   while (!by_size.empty()) {
-    const auto [size, i] = *by_size.begin();
+    const auto [size, guess] = *by_size.begin();
     by_size.erase(by_size.begin());
-    const TermFit& fit = *fits[guesses[i].place];
-    FirstGuess& sketch = *guesses[i].sketch;
+    const TermFit& fit = *fits[guess->first];
+    FirstGuess& sketch = guess->second.value();
     if (const std::optional<double> tested = sketch.significance; !tested) {
-      if (could_matter(fit.residual(), sketch, suspects[guesses[i].place].leads_ns) &&
+      if (could_matter(fit.residual(), sketch, suspects[guess->first].leads_ns) &&
           fit.stands_out(sketch))
-        by_size.emplace(size * *sketch.significance / (*sketch.significance + kHalfBelieved), i);
+        by_size.emplace(size * *sketch.significance / (*sketch.significance + kHalfBelieved),
+                        guess);
     } else if (auto term = fit.complete(std::move(sketch))) {
       const auto same = [&](const auto& of) {
         return of->where == term->where && of->who.ranks == term->who.ranks &&
@@ -175,8 +158,7 @@ std::optional<Term> next_term(const Team& team, const Model& model,
 
 // The search saw past outliers. In the end each term must stand out with those counted as noise.
 void drop_doubtful(const Team& team, Model& model) {
-  std::vector<std::shared_ptr<const Term>> kept(model.terms.size());
-  query::parallel_for(kept.size(), [&](size_t i) {
+  model.terms = query::parallel_map(model.terms.size(), [&](size_t i) {
     Term term = *model.terms[i];
     Model others = model;
     std::erase_if(others.terms, [&](const auto& of) {
@@ -185,18 +167,16 @@ void drop_doubtful(const Team& team, Model& model) {
     const double found =
         TermFit(team, others, term.where).significance(term.who, term.course, Outliers::kCounted);
     term.sure = term.is_sure_at(found);
-    if (found >= term.significance_needed())
-      kept[i] = std::make_shared<const Term>(std::move(term));
+    return found >= term.significance_needed() ? std::make_shared<const Term>(term) : nullptr;
   });
-  std::erase(kept, nullptr);
-  model.terms = std::move(kept);
+  std::erase(model.terms, nullptr);
 }
 
 }  // namespace
 
 Model fit_model(const Team& team) {
   Model model;
-  std::vector<std::shared_ptr<const Term>> tried;
+  std::vector<TermPointer> tried;
   // More terms are slices of a load that has no sets, and each costs more than the last.
   while (team.peers.ranks.size() > 1 && model.terms.size() <= kMostCauses &&
          tried.size() < kMostRounds) {

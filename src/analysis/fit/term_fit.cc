@@ -30,8 +30,11 @@ double over_their_steps(const Replay& replay, const Who& who, const When& when,
                         std::span<const double> figures) {
   Removal removal = {who.ranks, {}};
   replay.weigh(when, removal);
-  const std::vector<double> own = pick(figures, removal.planes);
-  return std::inner_product(own.begin(), own.end(), removal.weights.begin(), 0.0);
+  return dot(pick(figures, removal.planes), removal.weights);
+}
+
+bool is_slight(const Replay& replay, const Who& who, double excess_ns) {
+  return excess_ns * std::ranges::max(who.shares) < kLeastTerm * replay.series.recorded_ns;
 }
 
 }  // namespace
@@ -64,14 +67,12 @@ std::optional<FirstGuess> TermFit::sketch(Who who, bool may_last) const {
     raised_ns[plane] *=
         course.when.level * (course.lasts() ? usual_ns_ : residual_.yardstick(plane));
   const double excess_ns = over_their_steps(replay, who, course.when, raised_ns);
-  if (excess_ns * std::ranges::max(who.shares) < kLeastTerm * replay.series.recorded_ns)
-    return std::nullopt;
+  if (is_slight(replay, who, excess_ns)) return std::nullopt;
   return FirstGuess{std::move(who), std::move(course), excess_ns};
 }
 
 bool TermFit::stands_out(FirstGuess& sketch) const {
-  if (!sketch.significance)
-    sketch.significance = significance(sketch.who, sketch.course, Outliers::kIgnored);
+  sketch.significance = significance(sketch.who, sketch.course, Outliers::kIgnored);
   return sketch.significance >= 0;
 }
 
@@ -94,34 +95,25 @@ std::optional<Term> TermFit::complete(FirstGuess found) const {
   term.course.when.level = term.rise(team, term.where);
   if (term.course.when.level <= 0) return std::nullopt;
   term.sure = term.is_sure_at(found.significance.value_or(0));
-  term.shares.resize(team.replay.sample.ranks());
-  for (size_t i = 0; i < term.who.ranks.size(); ++i)
-    term.shares[term.who.ranks[i]] = term.who.shares[i];
-  for (size_t column = 0; column < team.columns(); ++column)
-    term.excess_ns += term.extra_ns(team, column);
-  term.excess_ns *= over_their_steps(team.replay, term.who, when, term.course.heights);
-  if (term.excess_ns * std::ranges::max(term.who.shares) <
-      kLeastTerm * team.replay.series.recorded_ns)
-    return std::nullopt;
-  return term;
+  term.shares = term.who.shares_by_rank(team.replay.sample.ranks());
+  term.excess_ns = sum_over(team.columns(), [&](size_t of) { return term.extra_ns(team, of); }) *
+                   over_their_steps(team.replay, term.who, when, term.course.heights);
+  return is_slight(team.replay, term.who, term.excess_ns) ? std::nullopt : std::optional(term);
 }
 
 double TermFit::significance(const Who& who, const Course& course, Outliers outliers) const {
   const Noise noise = residual_.noise(outliers, who, course);
   const Contrast contrast = noise.contrast(course.heights);
-  const std::vector<double> excess = residual_.excess(who);
-  const double held =
-      std::inner_product(excess.begin(), excess.end(), contrast.weights.begin(), 0.0);
+  const double held = dot(residual_.excess(who), contrast.weights);
   const double error = mean(course.heights) > 1 - kRestQuantile
                            ? std::min(contrast.error, noise.level)
                            : contrast.error;
   const double deviations = std::clamp(held, 0.0, course.when.level) / error;
-  double evidence = 0;
-  for (const float share : who.shares) evidence += surprise(share * deviations);
+  const double evidence =
+      sum(mapped(who.shares, [&](float of) { return surprise(of * deviations); }));
   // Their peers' middle is no surer than their own.
   const size_t peers = residual_.team.peers.ranks.size();
-  evidence *= 1.0 * (peers - who.ranks.size()) / peers;
-  return evidence - who.cost - course.cost;
+  return evidence * (peers - who.ranks.size()) / peers - who.cost - course.cost;
 }
 
 }  // namespace laggard::analysis

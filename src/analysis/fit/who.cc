@@ -36,16 +36,9 @@ size_t fewest_others(size_t peers) {
   return std::max<size_t>(std::lround((1 - kLargestShare) * peers), peers > 2 ? 2 : 1);
 }
 
-std::pair<std::vector<double>, std::vector<double>> low_and_high(std::span<const double> values) {
-  const double split = best_split({values.begin(), values.end()});
-  std::pair<std::vector<double>, std::vector<double>> parts;
-  for (const double value : values) (value > split ? parts.second : parts.first).push_back(value);
-  return parts;
-}
-
 // That of all ranks, unless so many stand out that they would hide themselves.
 Background first_background(std::span<const double> profile, double least_spread) {
-  std::vector<double> few = thinned(profile, kFewValues);
+  std::vector<double> few = thinned(profile, kFewValues / kFewestPlanes);
   const size_t least_count = fewest_others(few.size());
   Background background = {middle(few), std::max(spread(few), least_spread)};
   for (int depth = 0; depth < 2; ++depth) {
@@ -63,19 +56,19 @@ Background first_background(std::span<const double> profile, double least_spread
 RankStructure simplest_set(const query::Trace& trace, std::span<const uint32_t> ranks,
                            std::span<const double> evidence) {
   const auto [hosts, places] = placement_of(trace, ranks);
-  const RankStructure scattered = best_scattered(evidence);
-  std::vector<RankStructure> patterns = {
-      best_classes(evidence, hosts, Shape::kHosts),
-      best_classes(evidence, places, Shape::kPlacesOnHosts), best_range(evidence),
-      best_periodic(evidence, std::vector<uint64_t>(ranks.begin(), ranks.end()), scattered)};
-  std::erase_if(patterns, [&](const RankStructure& of) {
+  const auto [range, periodic, scattered] =
+      best_shapes(evidence, std::vector<uint64_t>(ranks.begin(), ranks.end()));
+  std::vector<RankStructure> patterns = {best_classes(evidence, hosts, Shape::kHosts),
+                                         best_classes(evidence, places, Shape::kPlacesOnHosts),
+                                         range, periodic};
+  std::erase_if(patterns, [&, &list = scattered](const RankStructure& of) {
     const auto doubtful =
         std::ranges::count_if(of.members, [&](auto i) { return evidence[i] < 0; });
-    return of.score < scattered.score &&
+    return of.score < list.score &&
            (of.members.size() < kLeastStructure || doubtful > kDoubt * of.members.size() ||
-            2 * of.members.size() < scattered.members.size());
+            2 * of.members.size() < list.members.size());
   });
-  return patterns.empty() ? scattered : best_of(std::move(patterns));
+  return patterns.empty() ? scattered : std::ranges::max(patterns, {}, &RankStructure::score);
 }
 
 // Some ranks, how far each of the peers lies over the rest, and how widely the rest lie.
@@ -98,7 +91,7 @@ std::optional<Split> split_at(const query::Trace& trace, const Peers& peers, Spl
     if (set.members.empty() || set.members.size() + fewest_others(count) > count)
       return std::nullopt;
     const std::vector<double> rest = pick(split.excess, all_but(set.members, count));
-    const double centre = middle(thinned<double>(rest, kFewValues));
+    const double centre = middle(thinned<double>(rest, kFewValues / kFewestPlanes));
     for (double& value : split.excess) value -= centre;
     const double before = std::exchange(split.level, middle(pick(split.excess, set.members)));
     split.cost = cost_of(set, evidence);
@@ -159,24 +152,24 @@ float Who::share_of(uint32_t rank) const {
   return found != ranks.end() && *found == rank ? shares[found - ranks.begin()] : 0;
 }
 
+std::vector<float> Who::shares_by_rank(size_t count) const {
+  std::vector<float> all(count);
+  for (size_t i = 0; i < ranks.size(); ++i) all[ranks[i]] = shares[i];
+  return all;
+}
+
 std::optional<Who> find_who(const query::Trace& trace, const Peers& peers,
                             std::span<const double> profile, double least) {
   const Background background = first_background(profile, kSameLevel * least);
-  Split start = {{}, {profile.begin(), profile.end()}, background.spread};
-  for (double& value : start.excess) value -= background.centre;
+  Split start = {
+      {}, mapped(profile, [&](double of) { return of - background.centre; }), background.spread};
   const double highest = std::ranges::max(start.excess);
   least = std::max(least, kLeastShareOfHighest * highest);
   const double beyond_chance = std::max(chance_deviations(profile.size()) * start.spread, least);
-  std::vector<double> clear;
-  std::ranges::copy_if(start.excess, std::back_inserter(clear),
-                       [&](double value) { return value > beyond_chance; });
+  const auto clear = filtered(start.excess, [&](double value) { return value > beyond_chance; });
   start.level = clear.empty() ? kBelowHighest * highest : median(clear);
   const std::optional<Split> split = split_at(trace, peers, std::move(start), least);
   return split ? std::optional(to_who(peers, *split)) : std::nullopt;
-}
-
-Who one_rank(const Peers& peers, uint32_t rank) {
-  return {.ranks = {rank}, .shares = {1}, .others = others_than(peers, {&rank, 1})};
 }
 
 }  // namespace laggard::analysis

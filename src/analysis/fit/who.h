@@ -19,12 +19,11 @@ struct Who {
 
   // Zero for any other rank.
   float share_of(uint32_t rank) const;
+  std::vector<float> shares_by_rank(size_t count) const;
 };
 
 // `profile` has a figure for each of the peers. The set lies over the rest by `least` or more.
 std::optional<Who> find_who(const query::Trace& trace, const Peers& peers,
                             std::span<const double> profile, double least);
-
-Who one_rank(const Peers& peers, uint32_t rank);
 
 }  // namespace laggard::analysis

@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
-#include <numeric>
+#include <set>
 #include <tuple>
-#include <utility>
 
+#include "analysis/patterns/statistics.h"
 #include "model/range.h"
 
 namespace laggard::analysis {
@@ -26,11 +26,8 @@ struct Chosen {
 
 // The best of the classes with these sums of evidence. Naming k of n costs ln(n choose k).
 Chosen choose_classes(std::span<const double> sums) {
-  std::vector<uint32_t> order;
-  for (uint32_t i = 0; i < sums.size(); ++i) {
-    if (sums[i] > 0) order.push_back(i);
-  }
-  std::ranges::sort(order, std::greater{}, [&](uint32_t i) { return sums[i]; });
+  std::vector<size_t> order = filtered(indexes(sums.size()), [&](size_t i) { return sums[i] > 0; });
+  std::ranges::sort(order, std::greater{}, [&](size_t i) { return sums[i]; });
   Chosen chosen = {std::vector<bool>(sums.size())};
   size_t count = 0;
   double score = 0;
@@ -80,72 +77,23 @@ std::vector<double> folded(std::span<const double> evidence, std::span<const uin
   return sums;
 }
 
-}  // namespace
-
-std::vector<double> evidence_for(std::span<const double> values, double level, double noise) {
-  const double weight = std::pow(std::max(noise / level, kLeastSpread), -2);
-  std::vector<double> evidence(values.size());
-  std::ranges::transform(values, evidence.begin(), [&](double value) {
-    return weight * (std::clamp(value / level, -kOvershoot, 1 + kOvershoot) - 0.5);
-  });
-  return evidence;
-}
-
-RankStructure best_range(std::span<const double> evidence) {
-  RankStructure best = {.shape = RankStructure::Shape::kRange, .members = {}};
-  const double cost_of_end = std::log(evidence.size());
-  size_t best_first = 0;
-  size_t best_end = 0;
-  double score = 0;
-  for (size_t i = 0, first = 0; i < evidence.size(); ++i) {
-    if (score < -cost_of_end) std::tie(score, first) = std::pair(-cost_of_end, i);
-    score += evidence[i];
-    const double ended = score - (i + 1 < evidence.size() ? cost_of_end : 0);
-    if (ended > best.score)
-      std::tie(best.score, best_first, best_end) = std::tuple(ended, first, i + 1);
-  }
-  best.members.resize(best_end - best_first);
-  std::iota(best.members.begin(), best.members.end(), best_first);
-  return best;
-}
-
-RankStructure best_classes(std::span<const double> evidence, std::span<const uint32_t> classes,
-                           RankStructure::Shape shape) {
-  std::vector<double> sums(classes.empty() ? 0 : std::ranges::max(classes) + 1);
-  for (size_t i = 0; i < classes.size(); ++i) sums[classes[i]] += evidence[i];
-  const Chosen chosen = choose_classes(sums);
-  RankStructure pattern = {.shape = shape, .members = {}, .score = chosen.score};
-  for (uint32_t i = 0; i < classes.size(); ++i) {
-    if (chosen.classes[classes[i]]) pattern.members.push_back(i);
-  }
-  return pattern;
-}
-
-RankStructure best_scattered(std::span<const double> evidence) {
-  return best_classes(evidence, all_but({}, evidence.size()), RankStructure::Shape::kScattered);
-}
-
+// `scattered` suggests periods too long to try.
 RankStructure best_periodic(std::span<const double> evidence, std::span<const uint64_t> numbers,
                             const RankStructure& scattered) {
-  std::vector<uint64_t> periods(kLongestPeriodTried - 1);
-  std::iota(periods.begin(), periods.end(), 2);
-  periods.push_back(usual_distance(scattered, numbers));
+  std::set<uint64_t, std::greater<>> periods = {usual_distance(scattered, numbers)};
+  for (const uint64_t period : indexes(2, kLongestPeriodTried + 1)) periods.insert(period);
   const std::vector<Range<size_t>> runs = runs_of(numbers);
   std::multimap<double, std::pair<uint64_t, std::vector<bool>>, std::greater<>> by_score;
   // A short period is folded from the sums of its double, so the long ones go first.
   std::map<uint64_t, std::vector<double>> sums;
-  std::ranges::sort(periods, std::greater{});
   for (const uint64_t period : periods) {
     if (period < 2 || period > (numbers.back() - numbers.front()) / (kLeastRepeats - 1)) continue;
-    std::vector<double>& own = sums[period];
-    if (const auto twice = sums.find(2 * period); twice != sums.end()) {
-      own.resize(period);
-      for (size_t i = 0; i < period; ++i) own[i] = twice->second[i] + twice->second[period + i];
-    } else {
-      own = folded(evidence, numbers, runs, period);
-    }
-    Chosen chosen = choose_classes(own);
-    by_score.emplace(chosen.score - std::log(period), std::pair(period, std::move(chosen.classes)));
+    const auto twice = sums.find(2 * period);
+    const auto both = [&](size_t i) { return twice->second[i] + twice->second[period + i]; };
+    const Chosen chosen = choose_classes(
+        sums[period] = twice != sums.end() ? mapped(indexes(period), both)
+                                           : folded(evidence, numbers, runs, period));
+    by_score.emplace(chosen.score - std::log(period), std::pair(period, chosen.classes));
   }
   for (const auto& [score, choice] : by_score) {
     if (score <= 0) break;
@@ -163,20 +111,57 @@ RankStructure best_periodic(std::span<const double> evidence, std::span<const ui
   return {};
 }
 
-double cost_of(const RankStructure& pattern, std::span<const double> evidence) {
-  double held = 0;
-  for (const uint32_t i : pattern.members) held += evidence[i];
-  return held - pattern.score;
+}  // namespace
+
+std::vector<double> evidence_for(std::span<const double> values, double level, double noise) {
+  const double weight = std::pow(std::max(noise / level, kLeastSpread), -2);
+  return mapped(values, [&](double value) {
+    return weight * (std::clamp(value / level, -kOvershoot, 1 + kOvershoot) - 0.5);
+  });
 }
 
-RankStructure best_of(std::vector<RankStructure> patterns) {
-  return std::move(*std::ranges::max_element(patterns, {}, &RankStructure::score));
+RankStructure best_range(std::span<const double> evidence) {
+  const double cost_of_end = std::log(evidence.size());
+  Range<size_t> best;
+  double most = 0;
+  double score = 0;
+  for (size_t i = 0, first = 0; i < evidence.size(); ++i) {
+    if (score < -cost_of_end) std::tie(score, first) = std::pair(-cost_of_end, i);
+    score += evidence[i];
+    const double ended = score - (i + 1 < evidence.size() ? cost_of_end : 0);
+    if (ended > most) std::tie(most, best) = std::pair(ended, Range<size_t>{first, i + 1 - first});
+  }
+  const auto members = indexes(best.first, best.end());
+  return {RankStructure::Shape::kRange, {members.begin(), members.end()}, 0, most};
+}
+
+RankStructure best_classes(std::span<const double> evidence, std::span<const uint32_t> classes,
+                           RankStructure::Shape shape) {
+  std::vector<double> sums(classes.empty() ? 0 : std::ranges::max(classes) + 1);
+  for (size_t i = 0; i < classes.size(); ++i) sums[classes[i]] += evidence[i];
+  const Chosen chosen = choose_classes(sums);
+  RankStructure pattern = {.shape = shape, .members = {}, .score = chosen.score};
+  for (uint32_t i = 0; i < classes.size(); ++i) {
+    if (chosen.classes[classes[i]]) pattern.members.push_back(i);
+  }
+  return pattern;
+}
+
+std::array<RankStructure, 3> best_shapes(std::span<const double> evidence,
+                                         std::span<const uint64_t> numbers) {
+  const RankStructure scattered =
+      best_classes(evidence, all_but({}, evidence.size()), RankStructure::Shape::kScattered);
+  return {best_range(evidence), best_periodic(evidence, numbers, scattered), scattered};
+}
+
+double cost_of(const RankStructure& pattern, std::span<const double> evidence) {
+  return sum(pick(evidence, pattern.members)) - pattern.score;
 }
 
 double best_split(std::vector<double> values) {
   if (values.empty()) return 0;
   std::ranges::sort(values);
-  const double all = std::accumulate(values.begin(), values.end(), 0.0);
+  const double all = sum(values);
   double split = values.back();
   double best = 0;
   double low = 0;
@@ -190,22 +175,22 @@ double best_split(std::vector<double> values) {
   return split;
 }
 
+std::array<std::vector<double>, 2> low_and_high(std::span<const double> values) {
+  const double split = best_split({values.begin(), values.end()});
+  std::array<std::vector<double>, 2> parts;
+  for (const double value : values) parts[value > split ? 1 : 0].push_back(value);
+  return parts;
+}
+
 std::vector<double> pick(std::span<const double> values, std::span<const uint32_t> members) {
-  std::vector<double> picked(members.size());
-  std::ranges::transform(members, picked.begin(), [&](uint32_t i) { return values[i]; });
-  return picked;
+  return mapped(members, [&](uint32_t i) { return values[i]; });
 }
 
 std::vector<uint32_t> all_but(std::span<const uint32_t> members, size_t count) {
+  const auto all = boost::irange<uint32_t>(count);
   std::vector<uint32_t> rest;
-  auto next = members.begin();
-  for (uint32_t i = 0; i < count; ++i) {
-    if (next != members.end() && *next == i) {
-      ++next;
-    } else {
-      rest.push_back(i);
-    }
-  }
+  std::set_difference(all.begin(), all.end(), members.begin(), members.end(),
+                      std::back_inserter(rest));
   return rest;
 }
 

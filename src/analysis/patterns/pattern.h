@@ -3,6 +3,7 @@
 // list, even where noise hides single members. Pure functions.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -22,22 +23,19 @@ struct RankStructure {
 std::vector<double> evidence_for(std::span<const double> values, double level, double noise);
 
 RankStructure best_range(std::span<const double> evidence);
-RankStructure best_scattered(std::span<const double> evidence);
 // Whole classes, such as hosts. `classes` has one for each element, numbered from zero.
 RankStructure best_classes(std::span<const double> evidence, std::span<const uint32_t> classes,
                            RankStructure::Shape shape);
-// `numbers` are the elements' steps or ranks. `scattered` suggests periods too long to try.
-RankStructure best_periodic(std::span<const double> evidence, std::span<const uint64_t> numbers,
-                            const RankStructure& scattered);
+// The best range, the best period and the best list. `numbers` are the elements' steps or ranks.
+std::array<RankStructure, 3> best_shapes(std::span<const double> evidence,
+                                         std::span<const uint64_t> numbers);
 
 // What naming a pattern that was fitted to this evidence cost.
 double cost_of(const RankStructure& pattern, std::span<const double> evidence);
 
-// The first of those with the highest score.
-RankStructure best_of(std::vector<RankStructure> patterns);
-
 // The value that best parts the high values from the low.
 double best_split(std::vector<double> values);
+std::array<std::vector<double>, 2> low_and_high(std::span<const double> values);
 
 std::vector<double> pick(std::span<const double> values, std::span<const uint32_t> members);
 // The places below `count` that are not among `members`.

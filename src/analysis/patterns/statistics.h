@@ -10,28 +10,41 @@
 #include <vector>
 
 #include "model/quantile.h"
+#include "model/sequences.h"
 
 namespace laggard::analysis {
 
 // Normal values' standard deviation, over their median distance from the centre.
 inline constexpr double kDeviationsPerMedian = 1.4826;
 
-inline double sum(std::span<const double> values) {
-  return std::accumulate(values.begin(), values.end(), 0.0);
+// Of `term(i)` for each i below `count`. Several at a time, which the compiler will not do unasked.
+template <typename Term>
+double sum_over(size_t count, const Term& term) {
+  std::array<double, 8> sums{};
+  size_t first = 0;
+  for (; first + sums.size() <= count; first += sums.size()) {
+    for (size_t i = 0; i < sums.size(); ++i) sums[i] += term(first + i);
+  }
+  for (; first < count; ++first) sums[0] += term(first);
+  return std::accumulate(sums.begin(), sums.end(), 0.0);
+}
+
+double sum(const auto& values) {
+  return sum_over(values.size(), [&](size_t i) { return values[i]; });
+}
+
+double dot(const auto& a, const auto& b) {
+  return sum_over(a.size(), [&](size_t i) { return a[i] * b[i]; });
 }
 
 // Zero for no values, as are the others.
-template <typename Values>
-double median(const Values& values) {
+double median(const auto& values) {
   return quantile(std::vector(values.begin(), values.end()), 0.5);
 }
 
-template <typename Values>
-double mean(const Values& values) {
-  return values.empty() ? 0 : std::accumulate(values.begin(), values.end(), 0.0) / values.size();
-}
+double mean(const auto& values) { return values.empty() ? 0 : sum(values) / values.size(); }
 
-// Of values that are not negative. Several at a time, which the compiler will not do unasked.
+// Of values that are not negative, several at a time.
 inline float largest(std::span<const float> values) {
   std::array<float, 16> most{};
   for (; values.size() >= most.size(); values = values.subspan(most.size())) {
@@ -72,9 +85,8 @@ inline double bulk(std::vector<float> values) {
 
 // The standard deviation of the noise of a series whose level may change.
 inline double jitter(std::span<const double> series) {
-  std::vector<double> changes;
-  for (size_t i = 1; i < series.size(); ++i) changes.push_back(series[i] - series[i - 1]);
-  return spread(std::move(changes)) / std::numbers::sqrt2;
+  const auto change = [&](size_t i) { return series[i] - series[i - 1]; };
+  return spread(mapped(indexes(1, series.size()), change)) / std::numbers::sqrt2;
 }
 
 // For each place, the median of the lines' values there, or the value that another `share` lie
@@ -100,49 +112,32 @@ inline std::vector<float> medians_across(std::vector<std::vector<float>>& lines,
 template <typename Value>
 std::vector<Value> thinned(std::span<const Value> values, size_t most) {
   if (values.size() <= most) return {values.begin(), values.end()};
-  std::vector<Value> few;
-  for (size_t i = 0; i < most; ++i) {
+  return mapped(indexes(most), [&](size_t i) {
     const size_t first = i * values.size() / most;
     const size_t count = (i + 1) * values.size() / most - first;
-    few.push_back(values[first + static_cast<size_t>(count * std::fmod(i * std::numbers::phi, 1))]);
-  }
-  return few;
+    const double turns = i * std::numbers::phi;
+    return values[first + static_cast<size_t>(count * (turns - static_cast<size_t>(turns)))];
+  });
 }
 
 // Each value as the median of those within `reach` of it, which removes spikes and keeps edges.
 inline std::vector<double> despiked(std::span<const double> series, size_t reach) {
-  std::vector<double> smooth;
   const size_t width = std::min(2 * reach + 1, series.size());
-  for (size_t i = 0; i < series.size(); ++i) {
-    const size_t first = std::min(i - std::min(i, reach), series.size() - width);
-    smooth.push_back(median(series.subspan(first, width)));
-  }
-  return smooth;
+  return mapped(indexes(series.size()), [&](size_t i) {
+    return median(series.subspan(std::min(i - std::min(i, reach), series.size() - width), width));
+  });
+}
+
+// The sum of the products of their distances from their means.
+double covariation(const auto& a, const auto& b) {
+  return sum_over(a.size(),
+                  [&, x = mean(a), y = mean(b)](size_t i) { return (a[i] - x) * (b[i] - y); });
 }
 
 // From -1 to 1, and zero if either has all values alike.
-template <typename Values>
-double correlation(const Values& a, const Values& b) {
-  const double centre_a = mean(a);
-  const double centre_b = mean(b);
-  std::array<double, 3> products{};
-  for (size_t i = 0; i < a.size(); ++i) {
-    products[0] += (a[i] - centre_a) * (b[i] - centre_b);
-    products[1] += (a[i] - centre_a) * (a[i] - centre_a);
-    products[2] += (b[i] - centre_b) * (b[i] - centre_b);
-  }
-  return products[1] * products[2] > 0 ? products[0] / std::sqrt(products[1] * products[2]) : 0;
-}
-
-// How far two series rise and fall together from one value to the next, from -1 to 1. The largest
-// changes count no more than ordinary ones.
-inline double moves_with(std::span<const double> a, std::span<const double> b) {
-  double agreed = 0;
-  for (size_t i = 1; i < a.size(); ++i) {
-    const double product = (a[i] - a[i - 1]) * (b[i] - b[i - 1]);
-    agreed += (product > 0) - (product < 0);
-  }
-  return a.size() < 2 ? 0 : std::sin(std::numbers::pi / 2 * agreed / (a.size() - 1));
+double correlation(const auto& a, const auto& b) {
+  const double squares = covariation(a, a) * covariation(b, b);
+  return squares > 0 ? covariation(a, b) / std::sqrt(squares) : 0;
 }
 
 }  // namespace laggard::analysis

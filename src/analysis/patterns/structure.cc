@@ -7,6 +7,7 @@
 
 #include "analysis/patterns/pattern.h"
 #include "analysis/wording/figures.h"
+#include "model/sequences.h"
 #include "query/selection.h"
 
 namespace laggard::analysis {
@@ -15,9 +16,8 @@ namespace {
 constexpr size_t kHostsNamed = 3;
 
 std::string hosts_text(const query::Trace& trace, std::span<const uint32_t> hosts) {
-  std::vector<std::string> names;
-  for (const uint32_t host : hosts.first(std::min(hosts.size(), kHostsNamed)))
-    names.push_back(printable(trace.hosts().names[host]));
+  const auto names = mapped(hosts.first(std::min(hosts.size(), kHostsNamed)),
+                            [&](uint32_t host) { return printable(trace.hosts().names[host]); });
   const std::string more =
       hosts.size() > names.size() ? fmt::format(" and {} more", hosts.size() - names.size()) : "";
   return fmt::format("{}{}", fmt::join(names, ", "), more);
@@ -56,14 +56,9 @@ std::array<std::vector<uint32_t>, 2> placement_of(const query::Trace& trace,
   const query::Hosts& hosts = trace.hosts();
   if (hosts.names.size() < 2) return {};
   std::vector<uint32_t> seen(hosts.names.size());
-  std::vector<uint32_t> places;
-  for (const uint32_t host : hosts.of_rank) places.push_back(seen[host]++);
-  std::array<std::vector<uint32_t>, 2> placement;
-  for (const uint32_t rank : ranks) {
-    placement[0].push_back(hosts.of_rank[rank]);
-    placement[1].push_back(places[rank]);
-  }
-  return placement;
+  const auto places = mapped(hosts.of_rank, [&](uint32_t host) { return seen[host]++; });
+  return {mapped(ranks, [&](uint32_t rank) { return hosts.of_rank[rank]; }),
+          mapped(ranks, [&](uint32_t rank) { return places[rank]; })};
 }
 
 Structure structure_of(const query::Trace& trace, std::span<const uint32_t> ranks) {

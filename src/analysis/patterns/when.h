@@ -34,9 +34,6 @@ inline constexpr double kRestQuantile = 0.1;
 // A drift is measured in the last of so many parts of its steps.
 inline constexpr size_t kPartsOfDrift = 8;
 
-// The usual value, and that of the higher ones: those that differ, and are above zero.
-std::vector<double> likely_levels(std::span<const double> values);
-
 // The simplest pattern of the values that lie at `level` and not at zero. `steps` has each one's
 // step.
 std::optional<When> find_when(std::span<const double> values, double level, double noise,

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "analysis/causes/finding.h"
+#include "analysis/patterns/pattern.h"
 #include "analysis/patterns/statistics.h"
 #include "analysis/sample/peers.h"
 
@@ -32,11 +33,9 @@ constexpr size_t kMostLoadsCompared = 7'000'000;  // Eight bytes each.
 
 // The largest regions, as many as there is room for.
 std::vector<size_t> telling_columns(const Series& series) {
-  std::vector<size_t> columns;
-  for (size_t column = 0; column < series.regions.size(); ++column) {
-    if (series.regions[column].max_ns >= kLeastSaving * series.recorded_ns)
-      columns.push_back(column);
-  }
+  std::vector<size_t> columns = filtered(indexes(series.regions.size()), [&](size_t column) {
+    return series.regions[column].max_ns >= kLeastSaving * series.recorded_ns;
+  });
   const size_t most = std::max<size_t>(kMostLoadsCompared / series.moments.size(), 1);
   if (columns.size() <= most) return columns;
   std::ranges::stable_sort(columns, std::greater{},
@@ -95,9 +94,9 @@ class Chooser {
       if (const auto next = next_window(moment))
         by_oddness.emplace(std::abs(turnover(moment, *next) - usual), *next);
     }
-    auto next = by_oddness.begin();
-    for (size_t i = 0; i < std::min(kNeighbouringPairs, by_oddness.size()); ++i)
-      choose(next++->second);
+    for (size_t taken = 0; const auto& [oddness, next] : by_oddness) {
+      if (taken++ < kNeighbouringPairs) choose(next);
+    }
   }
 
   // Draws a moment, each as likely as the time that its stand-in accounts for wrongly.
@@ -116,12 +115,10 @@ class Chooser {
   }
 
   Choice finish() const {
-    Choice choice = {{chosen_.begin(), chosen_.end()}, {}};
-    for (const uint32_t moment : nearest_) {
-      choice.stand_ins.push_back(std::ranges::lower_bound(choice.moments, moment) -
-                                 choice.moments.begin());
-    }
-    return choice;
+    const std::vector<uint32_t> moments(chosen_.begin(), chosen_.end());
+    return {moments, mapped(nearest_, [&](uint32_t moment) -> uint32_t {
+              return std::ranges::lower_bound(moments, moment) - moments.begin();
+            })};
   }
 
  private:
@@ -163,11 +160,11 @@ class Chooser {
 void choose_evenly(const Series& series, size_t count, size_t most_blocks, Chooser& chooser) {
   const size_t moments = series.moments.size();
   const size_t blocks = series.moments.back().block - series.moments.front().block + 1;
-  const size_t places = std::min(count, blocks <= most_blocks ? count : (most_blocks + 1) / 2);
+  const size_t places = std::min(count, (most_blocks + 1) / 2);
   for (size_t i = 0; i < count; ++i) {
     // Golden strides, so that no period of the program's is met always in the same phase.
     const double share = std::fmod((i + 1) * std::numbers::phi, 1);
-    if (places == count && blocks <= most_blocks) {
+    if (blocks <= most_blocks) {
       chooser.choose((i + share) * moments / count);
       continue;
     }
@@ -188,8 +185,7 @@ Choice choose_moments(const query::Trace& trace, const Series& series, const Eff
   const size_t most_planes = std::max<size_t>(
       effort.held_values / (plane_values + kWorkingColumns * trace.ranks()), kFewestPlanes);
   if (series.moments.size() <= std::min(most_planes, kFewValues)) {
-    std::vector<uint32_t> all(series.moments.size());
-    std::iota(all.begin(), all.end(), 0);
+    const std::vector<uint32_t> all = all_but({}, series.moments.size());
     return {all, all};
   }
   // Decoding a long run takes room of its own.

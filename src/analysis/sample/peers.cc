@@ -109,14 +109,6 @@ std::vector<Peers> split_by_regions(const query::Trace& trace, const Habits& hab
 
 }  // namespace
 
-std::vector<uint32_t> rank_list(const std::vector<RankRange>& ranges) {
-  std::vector<uint32_t> ranks;
-  for (const RankRange& range : ranges) {
-    for (uint32_t rank = range.first; rank < range.end(); ++rank) ranks.push_back(rank);
-  }
-  return ranks;
-}
-
 std::vector<uint32_t> others_than(const Peers& peers, std::span<const uint32_t> ranks) {
   std::vector<uint32_t> others;
   std::ranges::set_difference(peers.ranks, ranks, std::back_inserter(others));
@@ -143,9 +135,7 @@ void narrow_to(const query::Trace& trace, const Group& group, Sample& sample, Se
   std::vector<std::vector<Load>> loads(sample.planes());
   for_each_plane(sample.planes(), [&](size_t plane) {
     Moment& moment = moments[plane];
-    std::vector<RankValue> totals;
-    totals.reserve(ranks.size());
-    for (const uint32_t rank : ranks) totals.push_back({rank, 0});
+    std::vector<RankValue> totals = mapped(ranks, [](uint32_t rank) { return RankValue{rank, 0}; });
     double furthest_ns = 0;
     for (size_t column = 0; column < sample.columns(); ++column) {
       const std::span<float> line = sample.line(plane, column);
@@ -164,7 +154,7 @@ void narrow_to(const query::Trace& trace, const Group& group, Sample& sample, Se
         std::ranges::partial_sort_copy(totals, moment.entries, slower).out - moment.entries.begin();
     moment.work.max_ns = std::max<double>(moment.entries[0].ns, moment.work.mean_ns);
   });
-  series.block_loads.clear();
+  std::ranges::fill(series.regions, Load{});
   for (size_t i = 0; i < series.moments.size(); ++i) {
     Moment& moment = series.moments[i];
     const Moment& own = moments[sample.plane_for(i)];
@@ -179,12 +169,10 @@ void narrow_to(const query::Trace& trace, const Group& group, Sample& sample, Se
     moment.listed = own.listed;
     moment.entries = own.entries;
     for (RankValue& entry : moment.entries) entry.ns *= static_cast<int64_t>(moment.steps.count);
-    std::vector<Load>& sums = series.block_loads[moment.block];
-    sums.resize(sample.columns());
-    for (size_t column = 0; column < sums.size(); ++column) {
+    for (size_t column = 0; column < sample.columns(); ++column) {
       const Load load = all_steps(loads[sample.plane_for(i)][column]);
-      series.loads[i * sums.size() + column] = RoughLoad(load);
-      sums[column] += load;
+      series.loads[i * sample.columns() + column] = RoughLoad(load);
+      series.regions[column] += load;
     }
   }
   series.add_up();

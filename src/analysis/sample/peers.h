@@ -6,8 +6,11 @@
 #include <vector>
 
 #include "analysis/sample/sample.h"
+#include "query/selection.h"
 
 namespace laggard::analysis {
+
+using query::rank_list;
 
 // Ranks that do the same job.
 struct Peers {
@@ -39,7 +42,5 @@ void stand_in_for_finished(const query::Trace& trace, const Series& series,
 
 // A few of the peers that are not among `ranks`.
 std::vector<uint32_t> others_than(const Peers& peers, std::span<const uint32_t> ranks);
-
-std::vector<uint32_t> rank_list(const std::vector<RankRange>& ranges);
 
 }  // namespace laggard::analysis

@@ -2,13 +2,14 @@
 
 #include <algorithm>
 #include <array>
-#include <mutex>
-#include <numeric>
 
 #include "analysis/patterns/statistics.h"
-#include "model/error.h"
+#include "model/huge_pages.h"
+#include "model/vectorised.h"
+#include "query/attempts.h"
 #include "query/block_reader.h"
 #include "query/parallel.h"
+#include "query/selection.h"
 #include "query/step_shares.h"
 
 namespace laggard::analysis {
@@ -17,44 +18,33 @@ namespace {
 // Enough tasks to keep the workers evenly busy, and few enough to cost nothing.
 constexpr size_t kTasksPerWorker = 4;
 
-// The errors of a rank's regions add up, but the largest totals are known exactly.
-void match_total_work(const query::Trace& trace, const Moment& moment, size_t plane,
-                      Sample& sample) {
+LAGGARD_VECTORISED void convert(std::span<const int64_t> ns, float* line) {
+  std::ranges::copy(ns, line);
+}
+
+LAGGARD_VECTORISED bool rise_by_one(std::span<const uint32_t> ranks) {
+  uint32_t skips = 0;
+  for (uint32_t expected = ranks[0]; const uint32_t rank : ranks) skips |= rank ^ expected++;
+  return skips == 0;
+}
+
+// The errors of a rank's regions add up, but the largest totals are known exactly. And a moment's
+// values become those of one of its steps.
+void refine(const query::Trace& trace, const Moment& moment, size_t plane, Sample& sample) {
   const std::vector<size_t> work = work_columns(trace);
   std::vector<float> totals(sample.ranks());
   sample.add_up(plane, work, totals);
-  std::vector<float> factors(sample.ranks());
   const float tenth = moment.slowest().back().ns;
-  for (size_t rank = 0; rank < totals.size(); ++rank)
-    factors[rank] = totals[rank] > tenth ? tenth / totals[rank] : 1;
+  auto factors = mapped(totals, [&](float ns) { return ns > tenth ? tenth / ns : 1; });
   for (const RankValue& entry : moment.slowest())
     factors[entry.rank] = entry.ns / std::max(totals[entry.rank], 1.0F);
+  const auto off = filtered(indexes(factors.size()), [&](size_t of) { return factors[of] != 1; });
   for (const size_t column : work) {
-    const std::span<float> line = sample.line(plane, column);
-    std::ranges::transform(line, factors, line.begin(), std::multiplies{});
+    for (const size_t rank : off) sample.line(plane, column)[rank] *= factors[rank];
   }
-}
-
-// Turns a moment's values into those of one of its steps.
-void refine(const query::Trace& trace, const Moment& moment, size_t plane, Sample& sample) {
-  match_total_work(trace, moment, plane, sample);
   for (size_t column = 0; moment.steps.count > 1 && column < sample.columns(); ++column) {
     for (float& ns : sample.line(plane, column)) ns /= moment.steps.count;
   }
-}
-
-void leave_out(Series& series, const Unreadable& part) {
-  const auto before = [&](const Moment& of) { return of.steps.first < part.steps.first; };
-  const auto within = [&](const Moment& of) { return of.steps.first < part.steps.end(); };
-  const size_t first =
-      std::ranges::partition_point(series.moments, before) - series.moments.begin();
-  const size_t end = std::ranges::partition_point(series.moments, within) - series.moments.begin();
-  const size_t columns = series.regions.size();
-  if (first < end) series.block_loads.erase(series.moments[first].block);
-  series.moments.erase(series.moments.begin() + first, series.moments.begin() + end);
-  series.loads.erase(series.loads.begin() + first * columns, series.loads.begin() + end * columns);
-  series.unreadable.push_back(part);
-  series.add_up();
 }
 
 }  // namespace
@@ -65,9 +55,10 @@ Sample::Sample(const query::Trace& trace, Series& series, const Effort& effort)
     choice_ = choose_moments(trace, series, effort);
     values_.reset();
     values_ = std::make_unique_for_overwrite<float[]>(planes() * columns_ * ranks_);
-    const std::vector<Unreadable> damaged = decode(trace, series);
-    if (damaged.empty()) break;
-    for (const Unreadable& part : damaged) leave_out(series, part);
+    ask_for_huge_pages(values_.get(), planes() * columns_ * ranks_ * sizeof(float));
+    if (decode(trace, series)) break;
+    series = read_series(
+        trace, series.steps, [](size_t, const Summary&) {}, series.unreadable);
   }
   weigh(series.moments);
 }
@@ -91,7 +82,7 @@ void Sample::weigh(std::span<const Moment> moments) {
   for (size_t i = 0; i < moments.size(); ++i) weights_[plane_for(i)] += moments[i].steps.count;
 }
 
-std::vector<Unreadable> Sample::decode(const query::Trace& trace, const Series& series) {
+bool Sample::decode(const query::Trace& trace, Series& series) {
   std::vector<Range<size_t>> blocks;  // The planes of each.
   const auto moment = [&](size_t plane) -> const Moment& {
     return series.moments[moment_of(plane)];
@@ -100,12 +91,10 @@ std::vector<Unreadable> Sample::decode(const query::Trace& trace, const Series& 
     if (plane == 0 || moment(plane).block != moment(plane - 1).block) blocks.push_back({plane, 0});
     ++blocks.back().count;
   }
-  std::vector<std::string> complaints(blocks.size());
   const auto decode_block = [&](size_t index) {
     const Range<size_t> own = blocks[index];
     const query::BlockReader reader(trace, moment(own.first).block);
-    query::TileSelection part{std::vector<size_t>(columns_), {}};
-    std::iota(part.columns.begin(), part.columns.end(), 0);
+    query::TileSelection part{query::Selection::all(trace).columns, {}};
     std::array<size_t, kBlockSteps> plane_of_row{};
     for (size_t plane = own.first; plane < own.end(); ++plane) {
       part.planes.set(moment(plane).tally_row);
@@ -113,28 +102,21 @@ std::vector<Unreadable> Sample::decode(const query::Trace& trace, const Series& 
     }
     query::parallel_for(trace.tiling().tiles(), [&](size_t tile) {
       const size_t first_rank = tile * trace.tiling().tile_ranks;
-      query::decode_finest(
-          reader, tile, part, [&](size_t row, size_t column, std::span<const int64_t> ns) {
-            std::ranges::copy(ns, line(plane_of_row[row], column).begin() + first_rank);
-          });
+      query::decode_finest(reader, tile, part,
+                           [&](size_t row, size_t column, std::span<const int64_t> ns) {
+                             convert(ns, &line(plane_of_row[row], column)[first_rank]);
+                           });
     });
     query::parallel_for(
         own.count, [&](size_t i) { refine(trace, moment(own.first + i), own.first + i, *this); });
   };
+  query::Attempts attempts;
   query::parallel_for(blocks.size(), [&](size_t index) {
-    try {
-      decode_block(index);
-    } catch (const Error& error) {
-      complaints[index] = error.what();
-    }
+    attempts.run([&] { decode_block(index); }, moment(blocks[index].first).block);
   });
-
-  std::vector<Unreadable> damaged;
-  for (size_t i = 0; i < blocks.size(); ++i) {
-    if (!complaints[i].empty())
-      damaged.push_back({trace.block(moment(blocks[i].first).block).steps(), complaints[i]});
-  }
-  return damaged;
+  for (const auto& [block, problem] : attempts.problems)
+    series.unreadable.push_back({trace.block(block).steps(), problem});
+  return attempts.problems.empty();
 }
 
 void Sample::add_up(size_t plane, std::span<const size_t> columns, std::span<float> sums) const {
@@ -145,16 +127,12 @@ void Sample::add_up(size_t plane, std::span<const size_t> columns, std::span<flo
 }
 
 bool are_consecutive(std::span<const uint32_t> ranks) {
-  uint32_t skips = 0;
-  for (size_t i = 1; i < ranks.size(); ++i) skips |= ranks[i] - ranks[i - 1] - 1;
-  return !ranks.empty() && skips == 0;
+  return !ranks.empty() && ranks.back() - ranks.front() + 1 == ranks.size() && rise_by_one(ranks);
 }
 
 std::vector<float> gather(std::span<const float> line, std::span<const uint32_t> ranks) {
   if (are_consecutive(ranks)) return {&line[ranks.front()], &line[ranks.back()] + 1};
-  std::vector<float> values(ranks.size());
-  std::ranges::transform(ranks, values.begin(), [&](uint32_t rank) { return line[rank]; });
-  return values;
+  return mapped(ranks, [&](uint32_t rank) { return line[rank]; });
 }
 
 void for_each_plane(size_t planes, const std::function<void(size_t)>& visit) {

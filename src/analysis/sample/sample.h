@@ -48,7 +48,8 @@ class Sample {
   void add_up(size_t plane, std::span<const size_t> columns, std::span<float> sums) const;
 
  private:
-  std::vector<Unreadable> decode(const query::Trace& trace, const Series& series);
+  // Returns whether it could read all.
+  bool decode(const query::Trace& trace, Series& series);
   void weigh(std::span<const Moment> moments);
 
   uint32_t ranks_;

@@ -19,9 +19,8 @@ void add_mix(const query::Trace& trace, const Series& series, size_t moment, dou
 }
 
 double purity(std::span<const double> own, std::span<const double> other) {
-  double pure_ns = 0;
-  for (size_t i = 0; i < own.size(); ++i) pure_ns += own[i] * own[i] / (own[i] + other[i] + 1);
-  return pure_ns / (sum(own) + 1);
+  return sum_over(own.size(), [&](size_t i) { return own[i] * own[i] / (own[i] + other[i] + 1); }) /
+         (sum(own) + 1);
 }
 
 void cut(const query::Trace& trace, const Series& series, Range<size_t> whole,

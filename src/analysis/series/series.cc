@@ -7,6 +7,7 @@
 #include "analysis/causes/finding.h"
 #include "model/check.h"
 #include "model/error.h"
+#include "model/sequences.h"
 #include "query/block_reader.h"
 #include "query/parallel.h"
 
@@ -15,23 +16,6 @@ namespace {
 
 // More than this is no damage to work around, but a store that is out of reach.
 constexpr size_t kMostUnreadable = 16;
-
-// What one block adds. Workers prepare these, so that joining them in order is quick.
-struct Piece {
-  std::optional<std::string> complaint;
-  std::vector<Moment> moments;
-  std::vector<RoughLoad> loads;
-  std::vector<Load> sums;
-};
-
-uint32_t running_ranks(const query::Trace& trace, uint64_t step) {
-  uint32_t running = trace.ranks();
-  for (const Departure& departure : trace.departures()) {
-    if (departure.step > step) break;
-    running -= std::min(count_of(departure.ranks), running - 1);
-  }
-  return running;
-}
 
 void measure(const query::Trace& trace, const Tallies& tallies, Moment& moment,
              std::span<Load> loads) {
@@ -56,12 +40,13 @@ void measure(const query::Trace& trace, const Tallies& tallies, Moment& moment,
   }
 }
 
-Piece piece_of(const query::Trace& trace, size_t index, const Summary& summary, StepRange steps) {
+// What one block adds. Workers prepare these, so that joining them in order is quick.
+Series piece_of(const query::Trace& trace, size_t index, const Summary& summary, StepRange steps) {
   const query::Block& block = trace.block(index);
   const bool by_step = summary.steps.planes() > 0;
   const size_t columns = trace.regions().size();
-  Piece piece;
-  piece.sums.resize(columns);
+  Series piece;
+  piece.regions.resize(columns);
   std::vector<Load> loads(columns);
   uint32_t step_row = 0;
   for (uint32_t row = 0; row < block.shape.windows.size(); ++row) {
@@ -74,14 +59,14 @@ Piece piece_of(const query::Trace& trace, size_t index, const Summary& summary, 
       moment.block = index;
       moment.window_row = row;
       moment.tally_row = by_step ? step_row : row;
-      moment.running_ranks = running_ranks(trace, step);
+      moment.running_ranks = trace.running_ranks(step);
       moment.by_clock = block.cut() == query::Cut::kClock;
       for (const query::StepTime& time : std::span(block.times).subspan(step_row, length))
         moment.wall_ns += time.wall_ns;
-      measure(trace, finest_tallies(summary), moment, loads);
+      measure(trace, summary.finest(), moment, loads);
       for (size_t column = 0; column < columns; ++column) {
         piece.loads.emplace_back(loads[column]);
-        piece.sums[column] += loads[column];
+        piece.regions[column] += loads[column];
       }
     }
   }
@@ -100,22 +85,7 @@ bool lacks_waits(const Series& series) {
   return most_ns > (1 + kLeastSaving) * recorded_ns;
 }
 
-StepRange whole_windows(const query::Trace& trace, StepRange steps) {
-  const auto windows = trace.windows(steps);
-  if (windows.empty()) return {};
-  const query::Window& first = windows.front();
-  const query::Window& last = windows.back();
-  const uint64_t from =
-      first.saved() ? first.steps.first : std::max(first.steps.first, steps.first);
-  const uint64_t end = last.saved() ? last.steps.end() : std::min(last.steps.end(), steps.end());
-  return {from, end - from};
-}
-
 }  // namespace
-
-const Tallies& finest_tallies(const Summary& summary) {
-  return summary.steps.planes() > 0 ? summary.steps : summary.windows;
-}
 
 uint32_t newcomers(const Moment& earlier, const Moment& later) {
   return std::ranges::count_if(later.slowest(), [&](const RankValue& entry) {
@@ -153,61 +123,53 @@ void Series::add_up() {
     recorded_ns += moment.recorded_ns;
     work += moment.work;
   }
-  std::ranges::fill(regions, Load{});
-  for (const auto& [block, sums] : block_loads) {
-    for (size_t column = 0; column < sums.size(); ++column) regions[column] += sums[column];
-  }
 }
 
 Series Series::slice(Range<size_t> part) const {
   LAGGARD_CHECK(part.count > 0 && part.end() <= moments.size());
   const uint64_t first = moments[part.first].steps.first;
-  Series own;
-  own.steps = {first, moments[part.end() - 1].steps.end() - first};
-  own.source = source;
-  own.has_waits = has_waits;
-  own.longest_over_mean = longest_over_mean;
-  own.moments.assign(moments.begin() + part.first, moments.begin() + part.end());
-  own.loads.assign(loads.begin() + part.first * regions.size(),
-                   loads.begin() + part.end() * regions.size());
+  Series own = {
+      {first, moments[part.end() - 1].steps.end() - first}, has_waits, source, longest_over_mean};
+  append(own.moments, std::span(moments).subspan(part.first, part.count));
+  append(own.loads,
+         std::span(loads).subspan(part.first * regions.size(), part.count * regions.size()));
   own.regions.resize(regions.size());
-  std::vector<Load>& sums = own.block_loads[0] = own.regions;
-  for (size_t i = 0; i < own.loads.size(); ++i) sums[i % sums.size()] += own.loads[i].load();
+  for (size_t i = 0; i < own.loads.size(); ++i)
+    own.regions[i % regions.size()] += own.loads[i].load();
   own.add_up();
   return own;
 }
 
 Series read_series(const query::Trace& trace, StepRange steps,
-                   const std::function<void(size_t block, const Summary&)>& visit) {
-  Series series;
-  series.steps = whole_windows(trace, steps);
+                   const std::function<void(size_t block, const Summary&)>& visit,
+                   std::span<const Unreadable> left_out) {
+  Series series = {.steps = trace.whole_windows(steps),
+                   .unreadable = {left_out.begin(), left_out.end()}};
   series.regions.resize(trace.regions().size());
   const Range<size_t> blocks = trace.blocks(series.steps);
   series.moments.reserve(blocks.count * kBlockSteps);
   series.loads.reserve(series.moments.capacity() * series.regions.size());
-  query::parallel_in_order(
-      blocks.count,
-      [&](size_t i) {
-        try {
-          const Summary summary = query::read_summary(trace, blocks.first + i);
-          visit(blocks.first + i, summary);
-          return piece_of(trace, blocks.first + i, summary, series.steps);
-        } catch (const Error& error) {
-          return Piece{error.what(), {}, {}, {}};
-        }
-      },
-      [&](size_t i, const Piece& piece) {
-        series.moments.insert(series.moments.end(), piece.moments.begin(), piece.moments.end());
-        series.loads.insert(series.loads.end(), piece.loads.begin(), piece.loads.end());
-        series.block_loads.emplace(blocks.first + i, piece.sums);
-        if (!piece.complaint) return;
-        if (series.unreadable.size() == kMostUnreadable) throw Error("{}", *piece.complaint);
-        series.unreadable.push_back({trace.block(blocks.first + i).steps(), *piece.complaint});
-      });
-  for (const auto& [block, sums] : series.block_loads) {
-    for (size_t column = 0; column < sums.size(); ++column)
-      series.has_waits |= is_wait(trace, column) && sums[column].max_ns > 0;
-  }
+  const auto read = [&](size_t i) -> Series {
+    const StepRange own = trace.block(blocks.first + i).steps();
+    if (std::ranges::count(left_out, own, &Unreadable::steps) > 0) return {};
+    try {
+      const Summary summary = query::read_summary(trace, blocks.first + i);
+      visit(blocks.first + i, summary);
+      return piece_of(trace, blocks.first + i, summary, series.steps);
+    } catch (const Error& error) {
+      return {.unreadable = {{own, error.what()}}};
+    }
+  };
+  query::parallel_in_order(blocks.count, read, [&](size_t, const Series& piece) {
+    append(series.moments, piece.moments);
+    append(series.loads, piece.loads);
+    append(series.unreadable, piece.unreadable);
+    for (size_t i = 0; i < piece.regions.size(); ++i) series.regions[i] += piece.regions[i];
+    if (series.unreadable.size() > left_out.size() + kMostUnreadable)
+      throw Error("{}", series.unreadable.back().complaint);
+  });
+  for (const size_t column : trace.columns_of_kind(RegionKind::kWait))
+    series.has_waits |= series.regions[column].max_ns > 0;
   series.source = wall_source(trace, series.has_waits && !lacks_waits(series));
   series.add_up();
   return series;

@@ -5,7 +5,6 @@
 #include <array>
 #include <cstdint>
 #include <functional>
-#include <map>
 #include <optional>
 #include <span>
 #include <vector>
@@ -25,7 +24,7 @@ struct Moment {
   StepRange steps;
   uint32_t block = 0;
   uint32_t window_row = 0;
-  uint32_t tally_row = 0;  // In the block's tallies of steps if it has those, else of windows.
+  uint32_t tally_row = 0;  // In the block's finest tallies.
   uint32_t running_ranks = 0;
   bool by_clock = false;
   Load work;
@@ -53,20 +52,19 @@ struct RoughLoad {
 };
 
 struct Series {
-  StepRange steps;  // Whole windows, gaps included.
-  uint64_t saved_steps = 0;
+  StepRange steps = {};  // Whole windows, gaps included.
   bool has_waits = false;
   WallSource source = WallSource::kSums;
   double longest_over_mean = 1;  // Of the ranks' own sums, if those give the wall time.
-  std::vector<Moment> moments;
-  std::vector<RoughLoad> loads;                       // By moment, then by column.
-  std::map<uint32_t, std::vector<Load>> block_loads;  // Their exact sums, by column.
-  std::vector<Unreadable> unreadable;
+  std::vector<Moment> moments = {};
+  std::vector<RoughLoad> loads = {};  // By moment, then by column.
+  std::vector<Unreadable> unreadable = {};
   // Sums over all moments.
+  uint64_t saved_steps = 0;
   double wall_ns = 0;
   double recorded_ns = 0;
-  Load work;
-  std::vector<Load> regions;  // By column.
+  Load work = {};
+  std::vector<Load> regions = {};  // By column.
 
   // With no column, that of total work.
   Load load_of(size_t moment, std::optional<size_t> column) const {
@@ -75,18 +73,17 @@ struct Series {
   // The first that ends after `step`, or their number.
   size_t moment_from(uint64_t step) const;
   bool in_ticks() const { return moments.back().by_clock; }
+  // The moments, but not their regions.
   void add_up();
   // Some of its moments as a run of their own. The regions' sums are then rough.
   Series slice(Range<size_t> part) const;
 };
 
 // Shows each summary to `visit` as well, from any thread, so that none is decoded twice. Throws
-// Error if more than a few blocks cannot be read.
+// Error if more than a few blocks cannot be read, besides those that are `left_out`.
 Series read_series(const query::Trace& trace, StepRange steps,
-                   const std::function<void(size_t block, const Summary&)>& visit);
-
-// Those that Moment::tally_row refers to.
-const Tallies& finest_tallies(const Summary& summary);
+                   const std::function<void(size_t block, const Summary&)>& visit,
+                   std::span<const Unreadable> left_out = {});
 
 // How many of the later moment's slowest ranks were not among the earlier one's.
 uint32_t newcomers(const Moment& earlier, const Moment& later);
@@ -104,11 +101,7 @@ inline bool is_wait(const query::Trace& trace, size_t column) {
 }
 
 inline std::vector<size_t> work_columns(const query::Trace& trace) {
-  std::vector<size_t> columns;
-  for (size_t column = 0; column < trace.regions().size(); ++column) {
-    if (!is_wait(trace, column)) columns.push_back(column);
-  }
-  return columns;
+  return trace.columns_of_kind(RegionKind::kWork);
 }
 
 }  // namespace laggard::analysis

@@ -1,7 +1,5 @@
 #include "analysis/series/timeline.h"
 
-#include <boost/range/irange.hpp>
-
 #include <algorithm>
 
 #include "analysis/causes/finding.h"
@@ -21,13 +19,10 @@ constexpr double kLeastFactor = 1.25;
 // And telling the parts apart must explain this share of the variance.
 constexpr double kLeastExplained = 0.25;
 
-double mean_step_ns(const Series& series) {
-  return series.work.mean_ns / std::max<uint64_t>(series.saved_steps, 1);
-}
-
 // Imbalance over the mean work, where short steps count for no more than they cost.
 double over_mean(const Series& series, const Moment& moment) {
-  const double least_ns = kLeastShareOfStep * mean_step_ns(series) * moment.steps.count;
+  const double least_ns =
+      kLeastShareOfStep * series.work.mean_ns / series.saved_steps * moment.steps.count;
   return moment.work.imbalance_ns() / std::max({moment.work.mean_ns, least_ns, 1.0});
 }
 
@@ -44,12 +39,9 @@ std::pair<Range<size_t>, double> stretch_above(std::span<const double> values, d
   if (best.first < kLeastMoments) best = {0, best.end()};
   if (best.end() + kLeastMoments > values.size()) best.count = values.size() - best.first;
   if (best.count < kLeastMoments || best.count == values.size()) return {};
-  const double centre = mean(values);
-  double variance = 0;
-  for (const double value : values) variance += (value - centre) * (value - centre);
-  const double apart = mean(values.subspan(best.first, best.count)) - centre;
-  return {best,
-          apart * apart * best.count * values.size() / (values.size() - best.count) / variance};
+  const auto inside =
+      mapped(indexes(values.size()), [&](size_t i) { return best.contains(i) ? 1.0 : 0; });
+  return {best, std::pow(correlation(values, inside), 2)};
 }
 
 }  // namespace
@@ -72,15 +64,12 @@ Timeline draw_up_timeline(const query::Trace& trace, const Series& series) {
   if (in_time) timeline.ends = {elapsed_text(start), elapsed_text(start + length)};
   size_t next = 0;
   for (uint64_t first = series.steps.first; first < series.steps.end();) {
-    const auto later = boost::irange(first + 1, series.steps.end());
-    uint64_t end = first + 1 +
-                   (std::partition_point(later.begin(), later.end(),
-                                         [&](uint64_t step) {
-                                           return place_of(step) < place_of(first) + length / kBars;
-                                         }) -
-                    later.begin());
-    if (const query::Window& last = trace.windows({end - 1, 1})[0]; last.saved())
-      end = last.steps.end();
+    const auto later = indexes(first + 1, series.steps.end());
+    const auto is_near = [&](uint64_t of) {
+      return place_of(of) < place_of(first) + length / kBars;
+    };
+    uint64_t end = *std::partition_point(later.begin(), later.end(), is_near);
+    end = trace.whole_windows({end - 1, 1}).end();
     Bar& bar = timeline.bars.emplace_back();
     bar.steps = {first, end - first};
     bar.from = (place_of(first) - start) / length;
@@ -103,10 +92,8 @@ Timeline draw_up_timeline(const query::Trace& trace, const Series& series) {
 std::optional<Change> find_change(const Series& series) {
   const std::vector<Moment>& moments = series.moments;
   if (moments.size() < 2 * kLeastMoments) return std::nullopt;
-  std::vector<double> values;
-  values.reserve(moments.size());
-  for (const Moment& moment : moments) values.push_back(over_mean(series, moment));
-  values = despiked(values, 1);
+  const std::vector<double> values =
+      despiked(mapped(moments, [&](const Moment& of) { return over_mean(series, of); }), 1);
   auto [part, explained] = stretch_above(values, best_split(values));
   if (explained < kLeastExplained) return std::nullopt;
   if (part.first == 0) part = {part.count, moments.size() - part.count};

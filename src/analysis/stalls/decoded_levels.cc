@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "model/huge_pages.h"
 #include "model/quantile.h"
+#include "model/sequences.h"
 #include "model/vectorised.h"
 #include "query/parallel.h"
 #include "summary/jumps.h"
@@ -30,7 +32,7 @@ std::vector<DecodedLevels> split_by_group(const query::Trace& trace,
                            [](const DecodedLevels& of) { return of.ranks.size(); });
   std::vector<uint32_t>& largest = groups[0].ranks;
   for (; groups.size() > 1 && groups.back().ranks.size() < kLeastSample; groups.pop_back())
-    largest.insert(largest.end(), groups.back().ranks.begin(), groups.back().ranks.end());
+    append(largest, groups.back().ranks);
   std::ranges::sort(largest);
   return groups;
 }
@@ -68,20 +70,18 @@ std::vector<StepRange> planes_in(const query::Block& block) {
   return block.shape.work_steps ? block.shape.single_steps() : block.shape.windows;
 }
 
-std::vector<Plane> open_planes(const query::Trace& trace, Range<size_t> blocks, Damage& damage) {
-  std::vector<Plane> planes;
-  const auto open = [&](size_t i) {
+std::vector<Plane> open_planes(const query::Trace& trace, Range<size_t> blocks,
+                               query::Attempts& attempts) {
+  return flattened(query::parallel_map(blocks.count, [&](size_t i) {
+    std::vector<Plane> planes;
+    const size_t block = blocks.first + i;
     std::shared_ptr<const query::BlockReader> reader;
-    damage.attempt(blocks.first + i,
-                   [&] { reader = std::make_shared<query::BlockReader>(trace, blocks.first + i); });
-    return reader;
-  };
-  query::parallel_in_order(blocks.count, open, [&](size_t i, const auto& reader) {
-    if (!reader) return;
-    for (size_t row = 0; const StepRange steps : planes_in(reader->block()))
-      planes.push_back({steps, reader, blocks.first + i, row++});
-  });
-  return planes;
+    if (!attempts.run([&] { reader = std::make_shared<query::BlockReader>(trace, block); }, block))
+      return planes;
+    for (const StepRange steps : planes_in(reader->block()))
+      planes.push_back({steps, reader, block, planes.size()});
+    return planes;
+  }));
 }
 
 const Tally& Plane::tally(size_t column) const {
@@ -124,20 +124,21 @@ std::vector<double> DecodedLevels::swells_ns(size_t column, size_t width) const 
 }
 
 std::vector<DecodedLevels> decode_levels(const query::Trace& trace, std::span<const Plane> planes,
-                                         std::span<const uint32_t> tiles, Damage& damage) {
+                                         std::span<const uint32_t> tiles,
+                                         query::Attempts& attempts) {
   std::vector<DecodedLevels> groups = split_by_group(trace, tiles);
   const std::vector<size_t> work = trace.columns_of_kind(RegionKind::kWork);
   for (DecodedLevels& group : groups) {
     group.columns.resize(trace.regions().size());
     query::parallel_for(work.size(), [&](size_t i) {
-      group.columns[work[i]].resize(planes.size() * group.ranks.size());
+      resize_on_huge_pages(group.columns[work[i]], planes.size() * group.ranks.size());
     });
   }
   query::parallel_for(planes.size() * tiles.size(), [&](size_t task) {
     const size_t plane = task / tiles.size();
     if (planes[plane].row != 0) return;
-    damage.attempt(planes[plane].block,
-                   [&] { decode_tile(trace, planes, plane, tiles[task % tiles.size()], groups); });
+    attempts.run([&] { decode_tile(trace, planes, plane, tiles[task % tiles.size()], groups); },
+                 planes[plane].block);
   });
   return groups;
 }

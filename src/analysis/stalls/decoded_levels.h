@@ -7,7 +7,7 @@
 #include <span>
 #include <vector>
 
-#include "analysis/stalls/damage.h"
+#include "query/attempts.h"
 #include "query/block_reader.h"
 #include "summary/levels.h"
 
@@ -31,7 +31,8 @@ struct Plane {
 };
 
 // Of those blocks that can be read.
-std::vector<Plane> open_planes(const query::Trace& trace, Range<size_t> blocks, Damage& damage);
+std::vector<Plane> open_planes(const query::Trace& trace, Range<size_t> blocks,
+                               query::Attempts& attempts);
 
 // Ranks that can be compared with each other.
 struct DecodedLevels {
@@ -51,6 +52,7 @@ struct DecodedLevels {
 // One for each group that has enough ranks in `tiles`, which rise; the others join the largest.
 // A tile that cannot be read stays zero.
 std::vector<DecodedLevels> decode_levels(const query::Trace& trace, std::span<const Plane> planes,
-                                         std::span<const uint32_t> tiles, Damage& damage);
+                                         std::span<const uint32_t> tiles,
+                                         query::Attempts& attempts);
 
 }  // namespace laggard::analysis

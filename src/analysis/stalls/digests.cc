@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "model/quantile.h"
+#include "model/sequences.h"
 #include "query/parallel.h"
 #include "summary/excursions.h"
 #include "summary/stalls.h"
@@ -19,14 +20,15 @@ void Digests::add(size_t index, const Summary& summary) {
   if (!blocks_.contains(index)) return;
   const query::Block& block = trace_.block(index);
   Digest& digest = digests_[index - blocks_.first];
-  digest.peaks.resize(trace_.regions().size());
+  digest.columns.resize(trace_.regions().size());
   if (block.cut() == query::Cut::kClock) {
     const std::lock_guard lock(holdups_mutex_);
     return holdups_.add(block, block.shape.widened() ? summary.steps : summary.windows);
   }
   digest.overfull = summary.stalls_dropped;
   for (const auto& [step, rank, region, ns, usual_ns, elsewhere_ns] : summary.stalls)
-    digest.spells.push_back({{step, 1}, rank, block.columns[region], ns, usual_ns, elsewhere_ns});
+    digest.columns[block.columns[region]].spells.push_back(
+        {{step, 1}, rank, block.columns[region], ns, usual_ns, elsewhere_ns});
 
   digest.planes = summary.steps.planes() > 0 ? block.shape.single_steps() : block.shape.windows;
   digest.work_ns = static_cast<double>(summary.finest().total_work(0).sum_ns) / trace_.ranks() /
@@ -39,24 +41,26 @@ void Digests::add(size_t index, const Summary& summary) {
     for (size_t plane = 0; const StepRange window : digest.planes) {
       const Tally& tally = summary.finest().at(plane++, region);
       const auto steps = static_cast<float>(window.count);
-      digest.peaks[column].push_back(
+      digest.columns[column].peaks.push_back(
           {static_cast<float>(tally.max_ns()) / steps,
            static_cast<float>(tally.slowest().back().ns) / steps,
            static_cast<float>(tally.sum_ns) / steps / static_cast<float>(trace_.ranks())});
       if (!window.contains(whole.first + depth) && !window.contains(whole.end() - 1 - depth))
         continue;
       for (const RankValue& entry : tally.slowest())
-        digest.listed.push_back({window, entry.rank, column, entry.ns});
+        digest.columns[column].listed.push_back({window, entry.rank, column, entry.ns});
     }
   }
 }
 
 std::vector<Spell> Digests::spells() const {
-  std::vector<Spell> spells;
-  for (const Digest& of : digests_) spells.insert(spells.end(), of.spells.begin(), of.spells.end());
-  spells = joined(std::move(spells));
-  std::erase_if(spells, [&](const Spell& of) { return !uphold(of); });
-  return spells;
+  return flattened(query::parallel_map(trace_.regions().size(), [&](size_t column) {
+    std::vector<Spell> spells;
+    for (const Digest& of : digests_) {
+      if (!of.columns.empty()) append(spells, of.columns[column].spells);
+    }
+    return filtered(joined(std::move(spells)), [&](const Spell& of) { return uphold(of); });
+  }));
 }
 
 Digests::Peak Digests::usual_peak(StepRange steps, size_t column, double share) const {
@@ -64,7 +68,7 @@ Digests::Peak Digests::usual_peak(StepRange steps, size_t column, double share) 
   const Range<size_t> blocks = trace_.blocks(steps);
   for (size_t block = blocks.first; block < blocks.end(); ++block) {
     if (!has(block)) continue;
-    for (size_t plane = 0; const Peak& peak : at(block).peaks[column]) {
+    for (size_t plane = 0; const Peak& peak : at(block).columns[column].peaks) {
       if (at(block).planes[plane++].overlaps(steps) && peak.mean_ns > 0) peaks.push_back(peak);
     }
   }
@@ -79,8 +83,8 @@ bool Digests::may_go_on(const Spell& spell, uint64_t step) const {
       trace_.block(block.first).steps().overlaps(spell.steps))
     return false;
   return spell.ratio() < kLikeness ||
-         std::ranges::any_of(at(block.first).listed, [&](const Spell& of) {
-           return of.who() == spell.who() && of.steps.overlaps(widened_by({step, 1}, kSideSteps)) &&
+         std::ranges::any_of(at(block.first).columns[spell.column].listed, [&](const Spell& of) {
+           return of.rank == spell.rank && of.steps.overlaps(widened_by({step, 1}, kSideSteps)) &&
                   2 * of.per_step(of.ns) >= spell.per_step(spell.ns + spell.usual_ns);
          });
 }
@@ -112,10 +116,10 @@ std::vector<Lead> Digests::leads() const {
   const auto leads_in = [&](size_t column) {
     std::vector<Lead> leads;
     for (size_t block = blocks_.first; block < blocks_.end(); ++block) {
-      if (!has(block) || at(block).peaks[column].empty()) continue;
+      if (!has(block) || at(block).columns[column].peaks.empty()) continue;
       const Peak usual =
           usual_peak(widened_by(trace_.block(block).steps(), kLongestStallSteps), column, 0.5);
-      for (size_t plane = 0; const Peak& peak : at(block).peaks[column]) {
+      for (size_t plane = 0; const Peak& peak : at(block).columns[column].peaks) {
         const StepRange steps = at(block).planes[plane++];
         const double usual_ns =
             usual.slowest_ns * std::max(peak.mean_ns / (usual.mean_ns + 1), 1.F);
@@ -133,10 +137,7 @@ std::vector<Lead> Digests::leads() const {
     });
     return leads;
   };
-  std::vector<Lead> leads;
-  query::parallel_in_order(trace_.regions().size(), leads_in, [&](size_t, const auto& some) {
-    std::ranges::copy(some, std::back_inserter(leads));
-  });
+  std::vector<Lead> leads = flattened(query::parallel_map(trace_.regions().size(), leads_in));
   std::ranges::stable_sort(leads, std::greater{}, &Lead::excess_ns);
   return leads;
 }

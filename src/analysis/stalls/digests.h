@@ -26,7 +26,7 @@ class Digests {
       : trace_(trace), blocks_(blocks), digests_(blocks.count) {}
 
   Range<size_t> blocks() const { return blocks_; }
-  bool has(size_t block) const { return blocks_.contains(block) && !at(block).peaks.empty(); }
+  bool has(size_t block) const { return blocks_.contains(block) && !at(block).columns.empty(); }
   bool is_overfull(size_t block) const { return at(block).overfull; }
   // Once for a block.
   void add(size_t block, const Summary& summary);
@@ -45,14 +45,17 @@ class Digests {
 
     bool operator<(const Peak& other) const { return slowest_ns < other.slowest_ns; }
   };
+  // Empty for a wait.
+  struct Column {
+    std::vector<Peak> peaks;  // By plane.
+    std::vector<Spell> spells;
+    std::vector<Spell> listed;  // Its lists, kSideSteps from each end of the block.
+  };
   struct Digest {
     bool overfull = false;
-    double work_ns = 0;  // The mean rank's, in its first step.
-    std::vector<Spell> spells;
-    std::vector<StepRange> planes;         // The shortest spans that have lists.
-    std::vector<std::vector<Peak>> peaks;  // By column and plane. None for a wait.
-    // The work regions' lists, kSideSteps from each end of the block.
-    std::vector<Spell> listed;
+    double work_ns = 0;             // The mean rank's, in its first step.
+    std::vector<StepRange> planes;  // The shortest spans that have lists.
+    std::vector<Column> columns;
   };
 
   const Digest& at(size_t block) const { return digests_[block - blocks_.first]; }

@@ -1,11 +1,15 @@
 #include "analysis/stalls/episodes.h"
 
+#include <boost/iterator/counting_iterator.hpp>
+
 #include <algorithm>
 #include <functional>
 #include <map>
 #include <numeric>
 #include <tuple>
+#include <unordered_map>
 
+#include "model/sequences.h"
 #include "query/parallel.h"
 
 namespace laggard::analysis {
@@ -30,10 +34,6 @@ struct Draft {          // NOLINT(bugprone-exception-escape): moving a small_vec
   uint64_t period = 0;
 
   uint64_t first_step() const { return members[0]->steps.first; }
-  // The same for each time that something recurs.
-  std::pair<uint64_t, uint64_t> who() const {
-    return {stride, stride > 1 ? members[0]->rank % stride : members[0]->rank};
-  }
   // Programs leave their output to the first rank, or to one in every so many.
   bool writes() const { return stride > 1 || (members.size() == 1 && members[0]->rank == 0); }
 };
@@ -62,13 +62,13 @@ struct Spacing {
 // The spacing that three quarters of the spells' places have, if any. They may lack many of its
 // own.
 std::optional<Spacing> spacing_of(std::span<const Spell* const> spells, auto place_of) {
-  std::vector<uint64_t> places(spells.size());
-  std::ranges::transform(spells, places.begin(), place_of);
+  auto places =
+      mapped(spells, [&](const Spell* of) -> uint64_t { return std::invoke(place_of, of); });
   std::ranges::sort(places);
   places.erase(std::unique(places.begin(), places.end()), places.end());
   if (places.size() < kLeastSpaced) return std::nullopt;
-  std::vector<uint64_t> strides;
-  for (size_t i = 1; i < places.size(); ++i) strides.push_back(places[i] - places[i - 1]);
+  auto strides =
+      mapped(indexes(1, places.size()), [&](size_t i) { return places[i] - places[i - 1]; });
   if (places.size() >= kLeastSampled) {
     for (size_t i = 0; i + 2 < strides.size(); ++i)
       strides[i] = std::gcd(strides[i], std::gcd(strides[i + 1], strides[i + 2]));
@@ -158,12 +158,13 @@ void draft_episodes(const query::Hosts& hosts, Members spells, size_t crowd_size
   }
 }
 
-// `spells` are one region's.
-std::vector<Draft> draft_region(const query::Hosts& hosts, Members& spells, StepRange searched) {
-  const auto order = [](const Spell* of) { return std::pair(of->steps.first, of->rank); };
-  std::ranges::sort(spells, {}, order);
+// `all` are one region's, by step and rank.
+std::vector<Draft> draft_region(const query::Hosts& hosts, std::span<const Spell> all,
+                                StepRange searched) {
+  Members spells(boost::counting_iterator(all.data()),
+                 boost::counting_iterator(all.data() + all.size()));
   std::vector<Draft> drafts = take_sampled_output(spells);
-  std::ranges::sort(spells, {}, order);
+  std::ranges::stable_sort(spells);
   const size_t crowd_size = kCrowd + kCrowdOverChance * spells.size() / searched.count;
   for (auto first = spells.begin(); first != spells.end();) {
     const StepRange steps = (*first)->steps;
@@ -179,31 +180,29 @@ std::vector<Draft> draft_region(const query::Hosts& hosts, Members& spells, Step
   return drafts;
 }
 
-// `series` are by step, and of the same ranks and region.
-void mark_period(std::span<Draft> series, StepRange searched) {
+// `series` are of the same ranks and region.
+void mark_period(std::span<Draft*> series, StepRange searched) {
   if (series.size() < 3) return;
-  std::vector<uint64_t> intervals;
-  for (size_t i = 1; i < series.size(); ++i)
-    intervals.push_back(series[i].first_step() - series[i - 1].first_step());
-  const auto [period, count] = most_common(intervals);
+  std::ranges::sort(series, {}, &Draft::first_step);
+  const std::vector<uint64_t> steps = mapped(series, &Draft::first_step);
+  const auto [period, count] = most_common(
+      mapped(indexes(1, steps.size()), [&](size_t i) { return steps[i] - steps[i - 1]; }));
   const bool spans = count >= kSureIntervals || (count + 2) * period >= searched.count;
-  if (period == 0 || count < 2 || !spans || 2 * count < intervals.size()) return;
-  const auto has = [&](uint64_t step) {
-    return std::ranges::binary_search(series, step, {}, &Draft::first_step);
-  };
-  for (Draft& draft : series) {
-    const auto recurs = [&](int times) { return has(draft.first_step() + times * period); };
-    if (std::ranges::any_of(std::array{-2, -1, 1, 2}, recurs)) draft.period = period;
+  if (period == 0 || count < 2 || !spans || 2 * count < steps.size() - 1) return;
+  for (Draft* draft : series) {
+    for (const int times : {-2, -1, 1, 2}) {
+      if (std::ranges::binary_search(steps, draft->first_step() + times * period))
+        draft->period = period;
+    }
   }
 }
 
 void mark_periods(std::vector<Draft>& drafts, StepRange searched) {
-  std::ranges::stable_sort(drafts, {},
-                           [](const Draft& of) { return std::pair(of.who(), of.first_step()); });
-  for (auto first = drafts.begin(); first != drafts.end();) {
-    const auto end = std::ranges::upper_bound(first, drafts.end(), first->who(), {}, &Draft::who);
-    mark_period({std::exchange(first, end), end}, searched);
-  }
+  std::unordered_map<uint64_t, boost::container::small_vector<Draft*, 4>> by_ranks;
+  for (Draft& of : drafts)
+    by_ranks[of.stride * kMaxRanks + of.members[0]->rank % (of.stride > 1 ? of.stride : kMaxRanks)]
+        .push_back(&of);
+  for (auto& [ranks, series] : by_ranks) mark_period({series.data(), series.size()}, searched);
 }
 
 // Without ranks if none is selected.
@@ -224,26 +223,28 @@ Episode episode_of(const Draft& draft, const query::Selection& selection) {
 
 void list_episodes(const query::Trace& trace, const std::vector<Spell>& spells, StepRange searched,
                    const query::Selection& selection, Stragglers& found) {
-  std::vector<Members> by_column(trace.regions().size());
-  for (const Spell& spell : spells) by_column[spell.column].push_back(&spell);
-  query::parallel_in_order(
-      selection.columns.size(),
-      [&](size_t i) {
-        std::vector<Draft> drafts =
-            draft_region(trace.hosts(), by_column[selection.columns[i]], searched);
-        mark_periods(drafts, searched);
-        return drafts;
-      },
-      [&](size_t, const std::vector<Draft>& drafts) {
-        for (const Draft& draft : drafts) {
-          Episode episode = episode_of(draft, selection);
-          if (episode.ranks.empty()) continue;
-          (draft.period != 0 && draft.writes() ? found.periodic : found.episodes)
-              .push_back(std::move(episode));
-        }
-      });
-  for (std::vector<Episode>* list : {&found.episodes, &found.periodic}) {
-    std::ranges::sort(*list, {}, [](const Episode& of) {
+  std::vector<std::vector<Spell>> by_column(trace.regions().size());
+  for (const Spell& spell : spells) by_column[spell.column].push_back(spell);
+  const auto list = [&](size_t i) {
+    std::vector<Spell> own = std::move(by_column[selection.columns[i]]);
+    std::ranges::sort(own, {}, [](const Spell& of) { return std::pair(of.steps.first, of.rank); });
+    std::vector<Draft> drafts = draft_region(trace.hosts(), own, searched);
+    mark_periods(drafts, searched);
+    Stragglers some;
+    for (const Draft& draft : drafts) {
+      if (Episode episode = episode_of(draft, selection); !episode.ranks.empty())
+        (draft.period != 0 && draft.writes() ? some.periodic : some.episodes)
+            .push_back(std::move(episode));
+    }
+    return some;
+  };
+  found.episodes.reserve(spells.size());
+  query::parallel_in_order(selection.columns.size(), list, [&](size_t, const Stragglers& some) {
+    append(found.episodes, some.episodes);
+    append(found.periodic, some.periodic);
+  });
+  for (std::vector<Episode>* episodes : {&found.episodes, &found.periodic}) {
+    std::ranges::sort(*episodes, {}, [](const Episode& of) {
       return std::tuple(-of.excess_ns(), of.steps.first, of.rank, of.column);
     });
   }

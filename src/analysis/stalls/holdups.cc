@@ -4,6 +4,7 @@
 #include <span>
 
 #include "model/quantile.h"
+#include "model/sequences.h"
 
 namespace laggard::analysis {
 namespace {
@@ -95,9 +96,8 @@ std::vector<Spell> Holdups::find(uint32_t ranks) {
     time.busy_ticks = merged(std::move(time.busy_ticks));
     std::ranges::sort(time.busy_ticks, std::greater{}, &StepRange::count);
   }
-  std::vector<double> shares(ticks_.size());
-  std::ranges::transform(ticks_, shares.begin(), [](auto& of) { return of.second.others_share; });
-  const double held_share = kSeldom * quantile(std::move(shares), 0.75);
+  const auto shares = mapped(ticks_, [](const auto& of) { return of.second.others_share; });
+  const double held_share = kSeldom * quantile(shares, 0.75);
   const std::vector<Spell> holds = joined(busy_);
   std::vector<Spell> stalls;
   for (const Spell& hold : holds) {

@@ -5,6 +5,7 @@
 
 #include "analysis/stalls/decoded_levels.h"
 #include "analysis/stalls/episodes.h"
+#include "model/sequences.h"
 #include "query/block_reader.h"
 #include "query/parallel.h"
 #include "summary/excursions.h"
@@ -94,11 +95,11 @@ Stragglers StragglerSearch::finish() && {
   Stragglers found;
   const Range<size_t> blocks = digests_.blocks();
   if (blocks.count == 0) return found;
-  Damage damage;
+  query::Attempts attempts;
   query::parallel_for(blocks.count, [&](size_t i) {
     const size_t block = blocks.first + i;
     if (!digests_.has(block))
-      damage.attempt(block, [&] { add(block, query::read_summary(trace_, block)); });
+      attempts.run([&] { add(block, query::read_summary(trace_, block)); }, block);
   });
   const std::vector<Chapter> chapters = choose_chapters();
   const auto is_searched = [&](StepRange steps) {
@@ -106,18 +107,18 @@ Stragglers StragglerSearch::finish() && {
                          chapters, [&](const Chapter& of) { return of.steps.overlaps(steps); });
   };
   std::vector<Spell> spells = digests_.spells();
-  const std::vector<Spell> shown = search_values(trace_, chapters, selection_, spells, damage);
+  const std::vector<Spell> shown = search_values(trace_, chapters, selection_, spells, attempts);
   std::erase_if(spells, [&](const Spell& of) { return is_searched({of.steps.first, 1}); });
-  spells.insert(spells.end(), shown.begin(), shown.end());
-  std::ranges::copy(digests_.holdups(), std::back_inserter(spells));
+  append(spells, shown);
+  append(spells, digests_.holdups());
   list_episodes(trace_, without_repeats(std::move(spells)), steps_of(trace_, blocks), selection_,
                 found);
 
   for (size_t index = blocks.first; index < blocks.end(); ++index) {
     const query::Block& block = trace_.block(index);
     if (!block.steps().overlaps(selection_.steps)) continue;
-    if (damage.complaints.contains(index))
-      found.unreadable.push_back({block.steps(), damage.complaints[index]});
+    if (attempts.problems.contains(index))
+      found.unreadable.push_back({block.steps(), attempts.problems[index]});
     if (digests_.has(index) && !is_searched(block.steps()) && !planes_in(block).empty())
       found.unsearched_steps += block.shape.saved_steps();
     if (digests_.is_overfull(index)) found.overfull_steps += block.shape.saved_steps();

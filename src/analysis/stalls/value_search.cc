@@ -6,6 +6,7 @@
 
 #include "analysis/stalls/decoded_levels.h"
 #include "model/quantile.h"
+#include "model/sequences.h"
 #include "query/parallel.h"
 #include "summary/excursions.h"
 
@@ -200,7 +201,7 @@ std::vector<std::vector<uint32_t>> tile_sets(const query::Trace& trace, size_t p
 std::vector<Chapter> chapters_of(const query::Trace& trace, StepRange steps) {
   std::vector<StepRange> all;
   for (size_t block = 0; block < trace.block_count(); ++block)
-    std::ranges::copy(planes_in(trace.block(block)), std::back_inserter(all));
+    append(all, planes_in(trace.block(block)));
   const auto steps_between = [&](size_t first, size_t end) {
     return StepRange{all[first].first, all[std::min(end, all.size()) - 1].end() - all[first].first};
   };
@@ -217,13 +218,13 @@ std::vector<Chapter> chapters_of(const query::Trace& trace, StepRange steps) {
 
 std::vector<Spell> search_values(const query::Trace& trace, std::span<const Chapter> chapters,
                                  const query::Selection& selection, std::span<const Spell> stored,
-                                 Damage& damage) {
+                                 query::Attempts& attempts) {
   const auto search = [&](size_t index) {
     std::vector<Spell> found;
     const std::vector<Plane> planes =
-        open_planes(trace, trace.blocks(chapters[index].seen), damage);
+        open_planes(trace, trace.blocks(chapters[index].seen), attempts);
     for (const std::vector<uint32_t>& tiles : tile_sets(trace, planes.size(), selection)) {
-      for (const DecodedLevels& group : decode_levels(trace, planes, tiles, damage))
+      for (const DecodedLevels& group : decode_levels(trace, planes, tiles, attempts))
         GroupSearch(planes, group, chapters[index].steps).find(stored, found);
     }
     return found;
@@ -231,8 +232,7 @@ std::vector<Spell> search_values(const query::Trace& trace, std::span<const Chap
   const size_t chapter_levels = kChapterPlanes * (trace.regions().size() + 1) * trace.ranks();
   std::vector<Spell> spells;
   query::parallel_in_order(
-      chapters.size(), search,
-      [&](size_t, const auto& found) { std::ranges::copy(found, std::back_inserter(spells)); },
+      chapters.size(), search, [&](size_t, const auto& found) { append(spells, found); },
       std::clamp<size_t>(kMostLevels / chapter_levels, 1, query::worker_count()));
   return spells;
 }

@@ -5,8 +5,8 @@
 #include <span>
 #include <vector>
 
-#include "analysis/stalls/damage.h"
 #include "analysis/stalls/spell.h"
+#include "query/attempts.h"
 #include "query/selection.h"
 
 namespace laggard::analysis {
@@ -24,6 +24,6 @@ std::vector<Chapter> chapters_of(const query::Trace& trace, StepRange steps);
 // values bear out, and others that the error bounds cannot explain. The two kinds may overlap.
 std::vector<Spell> search_values(const query::Trace& trace, std::span<const Chapter> chapters,
                                  const query::Selection& selection, std::span<const Spell> stored,
-                                 Damage& damage);
+                                 query::Attempts& attempts);
 
 }  // namespace laggard::analysis
