@@ -40,7 +40,11 @@ bool Cadence::take(const Sight& sight, Plan& plan, net::Time now) {
   if (is_awaited) plan.learn(plan.roused(plan.clock().next_beat(now + kSavePatience)));
   if (sight.has_ending || sight.is_in_trouble || sight.still_for >= kSilence)
     plan.learn(plan.roused(now));
-  const bool speaks = now >= report_at(plan) || is_awaited || sight.has_ending || sight.has_backlog;
+  // In a large run, the rows of a long beat would hold up the block's last one on its way.
+  const bool clears_way = plan.wire().ranks() > kMostRanksOnEachBeat && sight.sent + 1 < end &&
+                          steps_left(sight, plan) == 1 && !plan.schedule().by_clock();
+  const bool speaks =
+      now >= report_at(plan) || is_awaited || clears_way || sight.has_ending || sight.has_backlog;
   if (speaks) spoke_at_ = now;
   return speaks;
 }

@@ -24,6 +24,16 @@ class CadenceTest : public testing::Test {
     plan_.learn(plan);
   }
 
+  void rest_in_large_run() {
+    wire::Plan plan = plan_.wire();
+    plan.set_version(1);
+    plan.set_ranks(4096);
+    plan.set_tile_ranks(1024);
+    plan.set_fan_in(4);
+    plan_.learn(plan);
+    rest();
+  }
+
   bool look() {
     const bool speaks = cadence_.take(sight_, plan_, now_);
     if (speaks) sight_.sent = std::min(sight_.ready, sight_.credited);
@@ -60,13 +70,7 @@ TEST_F(CadenceTest, InARestLooksOnEachBeatAndSpeaksOnTheLongOne) {
 }
 
 TEST_F(CadenceTest, InALargeRunsRestLooksOnEveryOtherBeatWhileAllMovesOn) {
-  wire::Plan plan = plan_.wire();
-  plan.set_version(1);
-  plan.set_ranks(4096);
-  plan.set_tile_ranks(1024);
-  plan.set_fan_in(4);
-  plan_.learn(plan);
-  rest();
+  rest_in_large_run();
   for (const int beat : {1, 2, 4, 6, 8}) {
     sight_.still_for = beat == 8 ? kBeat : 0s;
     sleep_and_look();
@@ -76,6 +80,15 @@ TEST_F(CadenceTest, InALargeRunsRestLooksOnEveryOtherBeatWhileAllMovesOn) {
   sight_.still_for = {};
   while (sight_.sent < 64) sleep_and_look();
   EXPECT_LE(now_, 64s + kBeat / 4);
+}
+
+TEST_F(CadenceTest, InALargeRunsRestSendsABlocksLastRowAlone) {
+  rest_in_large_run();
+  while (sight_.sent < 63) sleep_and_look();
+  EXPECT_EQ(sight_.sent, 63);
+  EXPECT_TRUE(plan_.rests());
+  while (!sleep_and_look()) continue;
+  EXPECT_EQ(sight_.sent, 64);
 }
 
 TEST_F(CadenceTest, SendsABlocksLastRowWithoutWaitingForTheBeat) {
