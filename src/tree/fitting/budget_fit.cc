@@ -9,7 +9,7 @@ namespace {
 // detail, to say what that would cost.
 constexpr uint64_t kStepsBetweenFreshTries = uint64_t{32} * kBlockSteps;
 // What a block leaves unspent goes to the next, so the search need not be exact: it may leave this
-// share of the trace so far, but no more than the second share of its own room.
+// share of the trace, but no more than the second share of its own room.
 constexpr double kSlackOfTrace = 0.04;
 constexpr double kSlackOfRoom = 0.4;
 
@@ -29,13 +29,11 @@ bool expects_to_miss(const format::Ledger& before, StepRange steps) {
 }
 
 BudgetFit::BudgetFit(const Measured& block, const std::optional<RecordSize>& full_detail,
-                     const format::Ledger& before, uint64_t room_bytes, bool is_last_block)
+                     const format::Ledger& before, uint64_t room_bytes, uint64_t trace_bytes)
     : noise_bytes_(block.noise_bytes()),
       scale_(full_detail ? (full_detail->value_bytes + 1) / noise_bytes_ : before.noise_scale()),
       full_detail_scale_(before.full_detail_scale()),
-      search_(ladder_for(block, scale_),
-              enough_of(room_bytes, room_bytes + (is_last_block ? 0 : before.bytes_before())),
-              room_bytes) {
+      search_(ladder_for(block, scale_), enough_of(room_bytes, trace_bytes), room_bytes) {
   if (full_detail) note(*full_detail, false);
 }
 

@@ -19,9 +19,9 @@ bool expects_to_miss(const format::Ledger& before, StepRange steps);
 class BudgetFit {
  public:
   // `before` is the ledger of the trace so far. Without a size at `full_detail`, it must expect to
-  // miss.
+  // miss. The larger `trace_bytes` is beside the room, the sooner an attempt is good enough.
   BudgetFit(const Measured& block, const std::optional<RecordSize>& full_detail,
-            const format::Ledger& before, uint64_t room_bytes, bool is_last_block);
+            const format::Ledger& before, uint64_t room_bytes, uint64_t trace_bytes);
 
   // Moves on to the next rung to try. False if the last one that fitted is good enough, or none
   // can.

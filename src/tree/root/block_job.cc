@@ -179,7 +179,11 @@ BlockJob::Next BlockJob::take_noise(const wire::Noise& noise) {
   block.summary_bytes = summary_->stored.size();
   block.manifest_bytes =
       Record{manifest_, {}}.bytes() + kManifestBytesPerSection * block.shape.tiling.tiles();
-  fit_.emplace(block, first_miss_, ledger_before_, room_.paced_bytes, order_.is_last);
+  // Each attempt takes time from ranks that run, so their blocks count on all of the trace to come.
+  const uint64_t room = room_.paced_bytes;
+  const uint64_t trace =
+      header_.no_clock() ? ledger_before_.bytes_before() + room : header_.budget_bytes();
+  fit_.emplace(block, first_miss_, ledger_before_, room, order_.is_last ? room : trace);
   return search_on();
 }
 
