@@ -386,6 +386,13 @@ void Aggregator::to_peer(const net::Address& peer, wire::Message message) {
 }
 
 void Aggregator::offload(std::function<void()> work, std::function<void()> done) {
+  work = [work = std::move(work)] {
+    try {
+      work();
+    } catch (const std::exception& error) {
+      spdlog::warn("a block must start again: {}", error.what());
+    }
+  };
   if (guard_)
     work = std::bind_front(&CrashGuard::perform, guard_, std::move(work), plan_.released());
   done = [this, done = std::move(done)] {

@@ -33,7 +33,7 @@ class RootWatcher : public net::Node {
 
   void on_tick() override {
     const net::Time now = loop_.now();
-    if (!ending_ && plan_.has_tree() &&
+    if (!ask_.end_run() && plan_.has_tree() &&
         now - asked_at_ < (has_news() && asked_at_ < answered_at_ ? kHeartbeat : kSearchPause))
       return;
     asked_at_ = now;
@@ -44,25 +44,32 @@ class RootWatcher : public net::Node {
     }
   }
 
-  bool wait_until(const std::function<bool()>& finished, net::Time timeout) {
-    return loop_.run_until(*this, finished, timeout);
+  bool follow(const std::function<NextMove(const RunProgress&)>& decide) {
+    const auto finished = [&] {
+      const wire::Status& status = latest_ ? latest_->status() : wire::Status::default_instance();
+      const NextMove decision = decide(
+          {status.progress().recorded(), status.settled_steps(), status.bytes(), plan_.ended()});
+      if (decision == NextMove::kEndRun) ask_.set_end_run(true);
+      return plan_.ended() || decision == NextMove::kLeave;
+    };
+    loop_.run_until(*this, finished, net::Time::max());
+    return plan_.ended();
   }
-  void forget(bool rouses) {
-    rouses_ = rouses;
+
+  std::optional<wire::Message> await_news(bool rouses) {
+    ask_.set_rouses(rouses);
     latest_.reset();
     answered_at_ = loop_.now();
+    loop_.run_until(*this, std::bind_front(&RootWatcher::has_news, this), 2 * kFailure);
+    return latest_;
   }
-  bool has_news() const { return latest_ && !(rouses_ && latest_->status().is_stale()); }
-  void end_run() { ending_ = true; }
-  bool ended() const { return plan_.ended(); }
-  const std::optional<wire::Message>& latest() const { return latest_; }
 
  private:
+  bool has_news() const { return latest_ && !(ask_.rouses() && latest_->status().is_stale()); }
   void ask(uint32_t aggregator) {
     wire::Message message;
-    message.mutable_ask()->set_end_run(ending_);
+    *message.mutable_ask() = ask_;
     message.mutable_ask()->set_follows(true);
-    message.mutable_ask()->set_rouses(rouses_);
     post(loop_, cluster_.aggregators[aggregator], cluster_.run, plan_, std::move(message));
   }
 
@@ -72,35 +79,19 @@ class RootWatcher : public net::Node {
   std::optional<wire::Message> latest_;
   net::Time answered_at_, asked_at_{}, searched_at_{};
   uint32_t contact_ = 0;
-  bool ending_ = false;
-  bool rouses_ = false;
+  wire::Ask ask_;
 };
 
 bool watch_run(const net::Cluster& cluster,
                const std::function<NextMove(const RunProgress&)>& decide) {
-  RootWatcher watcher(cluster);
-  RunProgress progress;
-  const auto finished = [&] {
-    if (const auto& latest = watcher.latest()) {
-      const wire::Status& status = latest->status();
-      progress = {status.progress().recorded(), status.settled_steps(), status.bytes()};
-    }
-    progress.ended = watcher.ended();
-    const NextMove decision = decide(progress);
-    if (decision == NextMove::kEndRun) watcher.end_run();
-    return progress.ended || decision == NextMove::kLeave;
-  };
-  watcher.wait_until(finished, net::Time::max());
-  return progress.ended;
+  return RootWatcher(cluster).follow(decide);
 }
 
 RootContact::RootContact(const net::Cluster& cluster)
     : watcher_(std::make_shared<RootWatcher>(cluster)) {}
 
 std::optional<wire::Message> RootContact::ask(News news) {
-  watcher_->forget(news == News::kFresh);
-  watcher_->wait_until([&] { return watcher_->has_news(); }, 2 * kFailure);
-  return watcher_->latest();
+  return watcher_->await_news(news == News::kFresh);
 }
 
 }  // namespace laggard::tree

@@ -27,12 +27,6 @@ std::string join_summaries(const BlockShape& shape, std::span<const wire::Result
   return pack_summary(joined);
 }
 
-wire::Noise join_noise(const BlockShape& shape, std::span<const wire::Result> children) {
-  wire::Noise joined = no_noise(shape);
-  for (const wire::Result& child : children) add_noise(joined, child.noise());
-  return joined;
-}
-
 wire::Coded join_codings(const BlockShape& shape, const wire::Task& task,
                          std::span<wire::Result> children) {
   wire::Coded joined;
@@ -86,11 +80,8 @@ wire::Progress no_progress(RankRange ranks) {
 }
 
 void merge_progress(wire::Progress& into, const wire::Progress& higher) {
-  if (higher.complete() < into.complete()) {
-    into.set_complete(higher.complete());
-    into.clear_holding();
-  }
-  if (higher.complete() == into.complete()) add_ranks(*into.mutable_holding(), higher.holding());
+  add_holding(into, higher.complete(), higher.holding());
+  add_dropping(into, higher.dropped_until(), higher.dropping());
   into.set_recorded(std::max(into.recorded(), higher.recorded()));
   into.set_running(into.running() + higher.running());
   into.set_silent(into.silent() + higher.silent());
@@ -101,13 +92,6 @@ void merge_progress(wire::Progress& into, const wire::Progress& higher) {
   into.set_ring_rows(smaller_ring(into.ring_rows(), higher.ring_rows()));
   into.set_may_drop(into.may_drop() || higher.may_drop());
   into.set_flush_through(std::max(into.flush_through(), higher.flush_through()));
-  if (higher.dropped_until() > into.dropped_until()) {
-    into.set_dropped_until(higher.dropped_until());
-    into.clear_dropping();
-  }
-  if (higher.dropped_until() == into.dropped_until()) {
-    add_ranks(*into.mutable_dropping(), higher.dropping());
-  }
   into.set_heartbeat(std::min(into.heartbeat(), higher.heartbeat()));
   join_own_time(*into.mutable_agents(), higher.agents());
   join_own_time(*into.mutable_aggregators(), higher.aggregators());
@@ -134,7 +118,10 @@ wire::Result join_results(const wire::Task& task, std::span<wire::Result> childr
   }
   const BlockShape shape = format::shape_of(task.header(), task.block(), task.end_step());
   if (task.has_summarize()) result.set_summary(join_summaries(shape, children));
-  if (task.has_measure_noise()) *result.mutable_noise() = join_noise(shape, children);
+  if (task.has_measure_noise()) {
+    *result.mutable_noise() = no_noise(shape);
+    for (const wire::Result& child : children) add_noise(*result.mutable_noise(), child.noise());
+  }
   if (task.has_encode()) *result.mutable_coded() = join_codings(shape, task, children);
   return result;
 }

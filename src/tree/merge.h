@@ -18,6 +18,19 @@ inline uint32_t smaller_ring(uint32_t rows, uint32_t other_rows) {
   return rows == 0 || (other_rows != 0 && other_rows < rows) ? other_rows : rows;
 }
 
+// `higher` ranks have all their rows below `step`, or have dropped all up to there. Only the ranks
+// with the lowest such step stay listed, and only those with the highest.
+void add_holding(wire::Progress& into, uint64_t step, const auto& higher) {
+  if (step < into.complete()) into.clear_holding();
+  into.set_complete(std::min(into.complete(), step));
+  if (step == into.complete()) add_ranks(*into.mutable_holding(), higher);
+}
+void add_dropping(wire::Progress& into, uint64_t step, const auto& higher) {
+  if (step > into.dropped_until()) into.clear_dropping();
+  into.set_dropped_until(std::max(into.dropped_until(), step));
+  if (step == into.dropped_until()) add_ranks(*into.mutable_dropping(), higher);
+}
+
 // What is known of ranks from which nothing has been heard.
 wire::Progress no_progress(RankRange ranks);
 void merge_progress(wire::Progress& into, const wire::Progress& higher);

@@ -1,7 +1,5 @@
 #include "tree/owned_nodes.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 #include "format/manifest.h"
@@ -104,7 +102,7 @@ wire::Credit OwnedNodes::take_rows(wire::Rows rows) {
   if (may_end || std::ranges::any_of(credit.next_steps(), is_in_later_block)) {
     report_milestone(found->first, owned);
   }
-  work_ahead(found->first, owned);
+  owned.answers.work_ahead(*owned.tile, worker(found->first, *owned.tile));
   return credit;
 }
 
@@ -206,30 +204,17 @@ void OwnedNodes::start_task(TreeNode node, uint64_t job, wire::Task task) {
     owned.gathering = std::move(task);
     return ask_children(owned);
   }
-  const TileAnswers::Found kept = owned.answers.find(task, *owned.tile);
-  owned.answer = kept.answer;
-  owned.next_tasks.note(task);
-  if (kept.is_new)
-    work_on_tile(node, *owned.tile, std::move(task), kept.answer);
-  else
-    send_answer(node, owned);
-  work_ahead(node, owned);
+  owned.answer = owned.answers.take(std::move(task), *owned.tile, worker(node, *owned.tile));
+  send_answer(node, owned);
+  owned.answers.work_ahead(*owned.tile, worker(node, *owned.tile));
 }
 
-void OwnedNodes::work_ahead(TreeNode node, OwnedNode& owned) {
-  for (wire::Task& task : owned.next_tasks.take_guesses(*owned.tile)) {
-    const TileAnswers::Found kept = owned.answers.find(task, *owned.tile);
-    if (kept.is_new) work_on_tile(node, *owned.tile, std::move(task), kept.answer);
-  }
-}
-
-void OwnedNodes::work_on_tile(TreeNode node, const TileBuffer& tile, wire::Task task,
-                              std::shared_ptr<Answer> answer) {
-  const uint64_t first = task.block().first_step();
-  auto view = tile.view({first, task.end_step() - first});
-  compute(node, std::move(answer), [task = std::move(task), view = std::move(view)] {
-    return view ? do_tile_task(task, *view) : wire::Result{};
-  });
+TileAnswers::Start OwnedNodes::worker(TreeNode node, const TileBuffer& tile) {
+  return [this, node, &tile](wire::Task task, std::shared_ptr<Answer> answer) {
+    compute(node, std::move(answer), [view = tile.view(steps_of(task)), task] {
+      return view ? do_tile_task(task, *view) : wire::Result{};
+    });
+  };
 }
 
 // A task may be large, so each aggregator gets one copy, and none for a child that is at work on
@@ -289,20 +274,13 @@ void OwnedNodes::take_result(wire::Result result) {
 void OwnedNodes::compute(TreeNode node, std::shared_ptr<Answer> answer,
                          std::function<wire::Result()> work) {
   const auto result = std::make_shared<wire::Result>();
-  outbox_.offload(
-      [result, work = std::move(work)] {
-        try {
-          *result = work();
-        } catch (const std::exception& error) {
-          spdlog::warn("a block must start again: {}", error.what());
-        }
-      },
-      [this, result, node, answer = std::move(answer)] {
-        *answer = std::move(*result);
-        const auto found = nodes_.find(node);
-        if (found != nodes_.end() && found->second.answer == answer)
-          send_answer(node, found->second);
-      });
+  outbox_.offload([result, work = std::move(work)] { *result = work(); },
+                  [this, result, node, answer = std::move(answer)] {
+                    *answer = std::move(*result);
+                    const auto found = nodes_.find(node);
+                    if (found != nodes_.end() && found->second.answer == answer)
+                      send_answer(node, found->second);
+                  });
 }
 
 void OwnedNodes::fail(TreeNode node, OwnedNode& owned) {

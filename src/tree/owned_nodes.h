@@ -8,7 +8,6 @@
 #include <set>
 #include <vector>
 
-#include "tree/leaf/next_tasks.h"
 #include "tree/leaf/tile_answers.h"
 #include "tree/leaf/tile_buffer.h"
 #include "tree/own_time.h"
@@ -21,7 +20,7 @@ namespace laggard::tree {
 class Outbox {
  public:
   virtual void to_aggregator(uint32_t index, wire::Message message) = 0;
-  // Io::offload, after which messages to the aggregator itself are delivered.
+  // Io::offload, after which messages to the aggregator itself are delivered. `work` may throw.
   virtual void offload(std::function<void()> work, std::function<void()> done) = 0;
 
  protected:
@@ -71,9 +70,8 @@ class OwnedNodes {
   };
 
   struct OwnedNode {
-    std::optional<TileBuffer> tile;  // Of a leaf, as are the next two.
+    std::optional<TileBuffer> tile;  // Of a leaf, as is the next.
     TileAnswers answers;
-    NextTasks next_tasks;
     std::vector<Child> children;  // Of an inner node.
     Milestone reported;
     net::Time wave_at{};                // When it last reported without a milestone.
@@ -97,9 +95,7 @@ class OwnedNodes {
   void report(TreeNode node, OwnedNode& owned);
   void start_task(TreeNode node, uint64_t job, wire::Task task);
   void ask_children(OwnedNode& owned);
-  void work_on_tile(TreeNode node, const TileBuffer& tile, wire::Task task,
-                    std::shared_ptr<Answer> answer);
-  void work_ahead(TreeNode node, OwnedNode& owned);
+  TileAnswers::Start worker(TreeNode node, const TileBuffer& tile);
   void compute(TreeNode node, std::shared_ptr<Answer> answer, std::function<wire::Result()> work);
   void fail(TreeNode node, OwnedNode& owned);
   void send_answer(TreeNode node, OwnedNode& owned);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <map>
 #include <unordered_map>
 
 #include "format/process_facts.h"
@@ -137,70 +136,46 @@ class RowCount {
   std::array<int64_t, kSlabRows> column_{};
 };
 
+// `more` is of later ranks than all that are listed.
+void add_departure(wire::Census& census, const format::Departure& more) {
+  const auto when = [](const format::Departure& some) {
+    return std::pair(some.step(), some.died());
+  };
+  auto& listed = *census.mutable_departures();
+  const auto same = std::ranges::find(listed, when(more), when);
+  if (same != listed.end())
+    return format::append_runs(*same->mutable_ranks(), more.ranks(), kMaxRanks);
+  *listed.Add() = more;
+  std::ranges::sort(listed, {}, when);
+}
+
 void list_departures(const TileView& tile, wire::Census& census) {
-  std::map<std::pair<uint64_t, bool>, std::vector<RankRange>> departures;
   for (uint32_t place = 0; place < tile.ranks.count; ++place) {
     const HeardProcess& process = tile.processes[place];
     if (process.state == wire::Rows::RUNNING || process.recorded >= tile.steps.end()) continue;
     census.set_some_gone(true);
     if (process.recorded < tile.steps.first) continue;
-    departures[{process.recorded, process.state == wire::Rows::DIED}].push_back(
-        {tile.ranks.first + place, 1});
-  }
-  for (auto& [when, ranks] : departures) {
-    *census.add_departures() =
-        format::to_message(Departure{merged(std::move(ranks)), when.first, when.second});
+    const bool died = process.state == wire::Rows::DIED;
+    add_departure(census, format::to_message(
+                              Departure{{{tile.ranks.first + place, 1}}, process.recorded, died}));
   }
 }
 
-void join_departures(wire::Census& into, const wire::Census& higher, uint32_t ranks) {
-  const auto when = [](const format::Departure& some) {
-    return std::pair(some.step(), some.died());
-  };
-  auto& listed = *into.mutable_departures();
-  for (const format::Departure& more : higher.departures()) {
-    const auto same = std::ranges::find(listed, when(more), when);
-    if (same == listed.end()) {
-      *listed.Add() = more;
-    } else {
-      format::append_runs(*same->mutable_ranks(), more.ranks(), ranks);
-    }
-  }
-  std::ranges::sort(listed, {}, when);
-  if (higher.some_gone()) into.set_some_gone(true);
-}
-
-format::Placement list_hosts(const TileView& tile) {
-  format::Placement placement;
-  for (const HeardProcess& process : tile.processes) {
-    const std::string host = process.host ? *process.host : "";
-    if (placement.names().empty() || *placement.names().rbegin() != host) {
-      placement.add_hosts(placement.names_size());
-      placement.add_names(host);
+// The hosts of ranks, in rank order.
+struct HostList {
+  void add(const std::string& name, uint32_t ranks) {
+    const auto [place, is_new] = places.emplace(name, places.size());
+    if (is_new) placement.add_names(name);
+    if (placement.hosts().empty() || *placement.hosts().rbegin() != place->second) {
+      placement.add_hosts(place->second);
       placement.add_counts(0);
     }
-    ++*placement.mutable_counts()->rbegin();
+    *placement.mutable_counts()->rbegin() += ranks;
   }
-  return placement;
-}
 
-format::Placement join_placements(std::span<const wire::Result> children) {
-  format::Placement joined;
-  std::unordered_map<std::string_view, uint32_t> places;
-  for (const wire::Result& child : children) {
-    const format::Placement& part = child.census().placement();
-    for (int i = 0; i < part.hosts_size(); ++i) {
-      if (i >= part.counts_size() || part.hosts(i) >= static_cast<uint32_t>(part.names_size())) {
-        throw Error("a child's list of hosts is invalid");
-      }
-      const auto [place, is_new] = places.emplace(part.names(part.hosts(i)), places.size());
-      if (is_new) joined.add_names(std::string(place->first));
-      joined.add_hosts(place->second);
-      joined.add_counts(part.counts(i));
-    }
-  }
-  return joined;
-}
+  format::Placement& placement;
+  std::unordered_map<std::string, uint32_t> places{};
+};
 
 }  // namespace
 
@@ -216,14 +191,19 @@ wire::Census take_census(const wire::Task& task, const TileView& tile) {
   list_cohorts(tile, totals, count.marks_steps(task.block().tick_us() != 0), census);
   list_departures(tile, census);
   list_interference(tile, task.block().tick_us() != 0, census);
-  if (task.census().with_placement()) *census.mutable_placement() = list_hosts(tile);
+  if (task.census().with_placement()) {
+    HostList hosts{*census.mutable_placement()};
+    for (const HeardProcess& process : tile.processes)
+      hosts.add(process.host ? *process.host : "", 1);
+  }
   return census;
 }
 
 wire::Census join_censuses(const wire::Task& task, std::span<const wire::Result> children) {
-  const uint64_t steps = task.end_step() - task.block().first_step();
+  const uint64_t steps = steps_of(task).count;
   const uint32_t ranks = task.header().ranks();
   wire::Census joined;
+  HostList hosts{*joined.mutable_placement()};
   for (const wire::Result& child : children) {
     const wire::Census& part = child.census();
     if (static_cast<uint64_t>(part.steps_size()) != steps) throw Error("a census has wrong steps");
@@ -233,10 +213,16 @@ wire::Census join_censuses(const wire::Task& task, std::span<const wire::Result>
     }
     join_regions(joined, part);
     join_cohorts(joined, part, ranks);
-    join_departures(joined, part, ranks);
     join_interference(joined, part, ranks);
+    for (const format::Departure& some : part.departures()) add_departure(joined, some);
+    if (part.some_gone()) joined.set_some_gone(true);
+    const format::Placement& more = part.placement();
+    for (int i = 0; i < more.hosts_size(); ++i) {
+      if (i >= more.counts_size() || more.hosts(i) >= static_cast<uint32_t>(more.names_size()))
+        throw Error("a child's list of hosts is invalid");
+      hosts.add(more.names(more.hosts(i)), more.counts(i));
+    }
   }
-  *joined.mutable_placement() = join_placements(children);
   return joined;
 }
 

@@ -89,11 +89,15 @@ void keep_worst(std::vector<Interference> intervals, wire::Census& census) {
     *census.add_interference() = format::to_message(interval, 0);
 }
 
+int64_t to_ns(uint64_t us) {
+  return static_cast<int64_t>(std::min<uint64_t>(us, kMaxStepNs / 1000)) * 1000;
+}
+
 int64_t least_dated_ns(const TileView& tile, bool by_clock) {
   std::vector<int64_t> losses_ns;
   for (const HeardProcess& process : tile.processes) {
-    for (const Observed::Interval& seen : process.observed.intervals())
-      losses_ns.push_back(seen.off_core_ns);
+    for (const wire::Observation::Interval& seen : process.observed().intervals())
+      losses_ns.push_back(to_ns(seen.off_core_us()));
   }
   if (!by_clock || losses_ns.size() <= kMostDatedInTicks) return 0;
   std::ranges::nth_element(losses_ns, losses_ns.end() - kMostDatedInTicks);
@@ -105,18 +109,19 @@ void add_intervals(const TileView& tile, uint32_t place, LossDater& dater, int64
   const size_t others = intervals.size();
   const uint32_t rank = tile.ranks.first + place;
   const StepRange block = tile.steps;
-  for (Observed::Interval seen : tile.processes[place].observed.intervals()) {
-    if (seen.stopped_ns == 0 && seen.off_core_ns >= dated_from_ns)
-      seen.steps = dater.narrow(place, seen.steps, seen.off_core_ns);
-    const StepRange inside = seen.steps.within(block);
+  for (const wire::Observation::Interval& seen : tile.processes[place].observed().intervals()) {
+    StepRange steps{seen.first_step(), seen.steps()};
+    if (seen.stopped_us() == 0 && to_ns(seen.off_core_us()) >= dated_from_ns)
+      steps = dater.narrow(place, steps, to_ns(seen.off_core_us()));
+    const StepRange inside = steps.within(block);
     if (inside.count == 0) continue;
-    const auto part = [&](int64_t ns) {
-      return static_cast<int64_t>(__int128{ns} * inside.count / seen.steps.count);
+    const auto part = [&](uint64_t us) {
+      return static_cast<int64_t>(__int128{to_ns(us)} * inside.count / steps.count);
     };
     Interference interval = {{{rank, 1}},
                              {inside.first - block.first, inside.count},
-                             part(seen.off_core_ns),
-                             part(seen.stopped_ns)};
+                             part(seen.off_core_us()),
+                             part(seen.stopped_us())};
     if (intervals.size() == others || !runs_on(intervals.back(), interval)) {
       intervals.push_back(std::move(interval));
       continue;
@@ -138,7 +143,7 @@ void list_interference(const TileView& tile, bool by_clock, wire::Census& census
     const HeardProcess& process = tile.processes[i];
     add_intervals(tile, i, dater, dated_from_ns, intervals);
     const bool ran = process.state == wire::Rows::RUNNING || process.recorded > tile.steps.first;
-    if (ran && process.observed.latest().threads() == 0) {
+    if (ran && process.observed().threads() == 0) {
       census.set_scheduler_unread(true);
     }
   }

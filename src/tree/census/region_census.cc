@@ -80,8 +80,7 @@ void list_regions(const TileView& tile, std::span<const RankTotals> totals, wire
         regions.push_back(&in_order.emplace_back());
         *regions.back()->mutable_region() = format::to_message((*process.table)[place]);
       }
-      add_rank(*regions[place], totals[rank][place], process.observed.latest(),
-               static_cast<int>(place));
+      add_rank(*regions[place], totals[rank][place], process.observed(), static_cast<int>(place));
     }
   }
   RegionList list(census);

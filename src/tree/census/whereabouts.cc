@@ -17,22 +17,15 @@ constexpr size_t kMostPlaces = 16;
 constexpr size_t kMostRanges = 8;
 constexpr std::string_view kElsewhere = "other regions";
 
-void add_to(Whereabouts& into, const Whereabouts& more) {
-  into.ranks.insert(into.ranks.end(), more.ranks.begin(), more.ranks.end());
-  into.count += more.count;
-  into.shortest_ms = std::min(into.shortest_ms, more.shortest_ms);
-  into.longest_ms = std::max(into.longest_ms, more.longest_ms);
-}
-
-auto find_place(std::vector<Whereabouts>& places, State state, bool wait, std::string_view region) {
-  return std::ranges::find_if(places, [&](const Whereabouts& place) {
-    return place.state == state && place.wait == wait && place.region == region;
+void add_place(std::vector<Whereabouts>& places, const Whereabouts& more) {
+  const auto same = std::ranges::find_if(places, [&](const Whereabouts& place) {
+    return place.state == more.state && place.wait == more.wait && place.region == more.region;
   });
-}
-
-void add_place(std::vector<Whereabouts>& places, Whereabouts more) {
-  const auto same = find_place(places, more.state, more.wait, more.region);
-  same == places.end() ? places.push_back(std::move(more)) : add_to(*same, more);
+  if (same == places.end()) return places.push_back(more);
+  same->ranks.insert(same->ranks.end(), more.ranks.begin(), more.ranks.end());
+  same->count += more.count;
+  same->shortest_ms = std::min(same->shortest_ms, more.shortest_ms);
+  same->longest_ms = std::max(same->longest_ms, more.longest_ms);
 }
 
 // Those that cannot run come first, then those that have stayed the longest.
@@ -46,7 +39,7 @@ void keep_most_telling(std::vector<Whereabouts> places, wire::Progress& progress
       place.region = kElsewhere;
       place.wait = false;
     }
-    add_place(kept, std::move(place));
+    add_place(kept, place);
   }
   progress.clear_whereabouts();
   for (Whereabouts& place : kept) {
@@ -56,50 +49,37 @@ void keep_most_telling(std::vector<Whereabouts> places, wire::Progress& progress
   }
 }
 
-// Ranks come in rising order. This runs for every rank with each heartbeat, so it allocates little.
-void add_process(std::vector<Whereabouts>& places, const HeardProcess& process, uint32_t rank) {
+void locate(const HeardProcess& process, Whereabouts& place) {
   const bool finished = process.state == wire::Rows::FINISHED;
   static const Region kNone;
   const bool is_inside = !finished && process.table && process.open_region < process.table->size();
   const Region& open = is_inside ? (*process.table)[process.open_region] : kNone;
-  const bool wait = open.kind == RegionKind::kWait;
+  place.region = open.name;
+  place.wait = open.kind == RegionKind::kWait;
   const State living = process.stopped ? State::kStopped : State::kRunning;
-  const State state = finished                            ? State::kFinished
-                      : process.state == wire::Rows::DIED ? State::kDead
-                                                          : living;
-  const auto stay_ms = finished ? 0 : static_cast<int64_t>(process.open_for_ms);
-  const auto same = find_place(places, state, wait, open.name);
-  if (same == places.end()) {
-    places.push_back({{{rank, 1}}, 1, state, open.name, wait, stay_ms, stay_ms});
-    return;
-  }
-  if (same->ranks.back().end() == rank) {
-    ++same->ranks.back().count;
-  } else if (same->ranks.size() < kMostRanges) {
-    same->ranks.push_back({rank, 1});
-  }
-  ++same->count;
-  same->shortest_ms = std::min(same->shortest_ms, stay_ms);
-  same->longest_ms = std::max(same->longest_ms, stay_ms);
+  place.state = finished                            ? State::kFinished
+                : process.state == wire::Rows::DIED ? State::kDead
+                                                    : living;
+  place.shortest_ms = place.longest_ms = finished ? 0 : static_cast<int64_t>(process.open_for_ms);
 }
 
 }  // namespace
 
 void list_whereabouts(const TileBuffer& tile, net::Time now, wire::Progress& progress) {
   std::vector<Whereabouts> places;
-  const RankRange ranks = tile.ranks();
-  for (uint32_t i = 0; i < ranks.count; ++i) {
-    const HeardProcess& process = tile.processes()[i];
-    const bool in_touch = process.host && now - process.heard_at <= kSilence;
-    if (in_touch || process.state != wire::Rows::RUNNING)
-      add_process(places, process, ranks.first + i);
+  Whereabouts own;  // This runs for every rank with each heartbeat, so it keeps its memory.
+  own.count = 1;
+  for (uint32_t rank = tile.ranks().first; const HeardProcess& process : tile.processes()) {
+    own.ranks = {{rank++, 1}};
+    locate(process, own);
+    if (process.is_in_touch(now) || process.state != wire::Rows::RUNNING) add_place(places, own);
   }
   keep_most_telling(std::move(places), progress);
 }
 
 void join_whereabouts(wire::Progress& into, const wire::Progress& higher) {
   std::vector<Whereabouts> places = whereabouts_of(into);
-  for (Whereabouts& place : whereabouts_of(higher)) add_place(places, std::move(place));
+  for (const Whereabouts& place : whereabouts_of(higher)) add_place(places, place);
   keep_most_telling(std::move(places), into);
 }
 

@@ -14,8 +14,37 @@ constexpr size_t kMostKept = 16;
 
 }  // namespace
 
-TileAnswers::Found TileAnswers::find(const wire::Task& task, const TileBuffer& tile) {
-  const StepRange steps{task.block().first_step(), task.end_step() - task.block().first_step()};
+std::shared_ptr<Answer> TileAnswers::take(wire::Task task, const TileBuffer& tile,
+                                          const Start& start) {
+  const StepRange steps = steps_of(task);
+  Guess& guess = guesses_[task.has_census() ? 0 : 1];
+  const bool is_first_of_kind = steps_of(guess.task).first != steps.end();
+  if ((task.has_census() || task.has_summarize()) && is_first_of_kind) {
+    guess = {task,
+             !guess.task.has_block() || guess.task.SerializeAsString() == task.SerializeAsString()};
+    if (task.has_census()) guess.task.mutable_census()->clear_with_placement();
+    guess.task.mutable_block()->set_first_step(steps.end());
+    guess.task.set_end_step(steps.end() + steps.count);
+  }
+  return find(std::move(task), tile, start);
+}
+
+void TileAnswers::work_ahead(const TileBuffer& tile, const Start& start) {
+  for (Guess& guess : guesses_) {
+    const StepRange steps = steps_of(guess.task);
+    // A real run is a block ahead only after an outage, when a wrong guess would delay its
+    // recovery.
+    if (!guess.is_due || (tile.may_drop() && steps.first != tile.released())) continue;
+    guess.is_due = std::ranges::any_of(tile.processes(), [&](const HeardProcess& process) {
+      return process.next_step < steps.end();
+    });
+    if (!guess.is_due) find(guess.task, tile, start);
+  }
+}
+
+std::shared_ptr<Answer> TileAnswers::find(wire::Task task, const TileBuffer& tile,
+                                          const Start& start) {
+  const StepRange steps = steps_of(task);
   std::erase_if(kept_, [&](const Kept& kept) {
     const bool failed =
         *kept.answer && (*kept.answer)->outcome_case() == wire::Result::OUTCOME_NOT_SET;
@@ -23,15 +52,16 @@ TileAnswers::Found TileAnswers::find(const wire::Task& task, const TileBuffer& t
   });
   const uint64_t digest = format::checksum(task.SerializeAsString()) + launch_of(tile.processes());
   const auto same = std::ranges::find(kept_, digest, &Kept::digest);
-  if (same != kept_.end()) return {same->answer, false};
+  if (same != kept_.end()) return same->answer;
 
-  const auto answer = std::make_shared<Answer>();
+  auto answer = std::make_shared<Answer>();
   const bool rows_may_come =
       std::ranges::any_of(tile.processes(), [&](const HeardProcess& process) {
         return process.owes_rows() && process.next_step < steps.end();
       });
   if (!rows_may_come && kept_.size() < kMostKept) kept_.push_back({steps, digest, answer});
-  return {answer, true};
+  start(std::move(task), answer);
+  return answer;
 }
 
 void TileAnswers::forget_steps_below(uint64_t step) {

@@ -1,7 +1,12 @@
 // What a leaf has worked out for the block in progress, and guessed for the next. When a tile moves
-// or the root changes, the block starts again, and every other leaf answers from here. One thread.
+// or the root changes, the block starts again, and every other leaf answers from here. A leaf takes
+// the next block's census and summary for like the last ones, and starts on them as soon as it has
+// the rows, so that of a block's three tasks only the encoding waits for the slowest leaf. A guess
+// is used only if the root then asks for the very same. One thread.
 #pragma once
 
+#include <array>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -15,13 +20,13 @@ using Answer = std::optional<wire::Result>;
 
 class TileAnswers {
  public:
-  struct Found {
-    std::shared_ptr<Answer> answer;
-    bool is_new = false;  // So nobody is working on it.
-  };
+  // Starts on a task that nobody is working on.
+  using Start = std::function<void(wire::Task, std::shared_ptr<Answer>)>;
 
   // The place for the answer to `task`, which must have no job, since that differs each time.
-  Found find(const wire::Task& task, const TileBuffer& tile);
+  std::shared_ptr<Answer> take(wire::Task task, const TileBuffer& tile, const Start& start);
+  // Starts on each guess once, when `tile` has its rows.
+  void work_ahead(const TileBuffer& tile, const Start& start);
   void forget_steps_below(uint64_t step);
 
  private:
@@ -30,8 +35,15 @@ class TileAnswers {
     uint64_t digest;
     std::shared_ptr<Answer> answer;
   };
+  struct Guess {
+    wire::Task task;
+    bool is_due = false;  // Not after a wrong guess, since this one is likely to be wrong too.
+  };
+
+  std::shared_ptr<Answer> find(wire::Task task, const TileBuffer& tile, const Start& start);
 
   std::vector<Kept> kept_;
+  std::array<Guess, 2> guesses_;  // The census and the summary.
 };
 
 }  // namespace laggard::tree

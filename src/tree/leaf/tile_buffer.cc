@@ -17,6 +17,8 @@ namespace laggard::tree {
 namespace {
 
 constexpr size_t kMaxHostNameBytes = 255;
+// Far more than the steps that are usually unsettled at a leaf.
+constexpr int kMostIntervals = 512;
 
 std::shared_ptr<const std::string> host_called(const std::string& name) {
   return std::make_shared<const std::string>(name, 0, kMaxHostNameBytes);
@@ -33,36 +35,37 @@ format::Gap::Cause cause_of(Lack lack) {
   }
 }
 
-// What a leaf must know of each of a slab's rows before it keeps it.
-struct RowChecks {
-  explicit RowChecks(Slab slab) {  // NOLINT(*-member-init): filled as far as used.
-    slab.field(Field::kRegions).copy_to(std::span(regions).first(slab.rows()));
-    slab.field(Field::kLack).copy_to(std::span(lacks).first(slab.rows()));
-    for (size_t region = 0; region < slab.regions(); ++region) {
-      const Column column = slab.values(region);
-      if (std::cmp_greater(8 * column.width, std::bit_width(uint64_t{kMaxStepNs})))
-        mark_impossible(column);
+// The intervals stay in order, and apart from each other.
+void observe(HeardProcess& process, wire::Observation latest, uint64_t released) {
+  const auto news = std::exchange(*latest.mutable_intervals(), {});
+  uint64_t end = 0;
+  for (const auto* list : {&process.observed().intervals(), &news}) {
+    for (const wire::Observation::Interval& interval : *list) {
+      if (interval.first_step() < end || interval.first_step() >= kNever || interval.steps() == 0 ||
+          interval.steps() >= kNever || latest.intervals_size() == kMostIntervals)
+        continue;
+      end = interval.first_step() + interval.steps();
+      if (end > released) *latest.add_intervals() = interval;
     }
   }
+  process.observation = std::make_shared<const wire::Observation>(std::move(latest));
+}
 
-  void mark_impossible(const Column& column) {
-    std::vector<int64_t> values(column.rows);
-    column.copy_to(values);
-    for (size_t row = 0; row < values.size(); ++row) {
+// Each row's Lack, which is kDamaged if a value is impossible.
+std::array<int64_t, kSlabRows> lacks_of(Slab slab) {
+  std::array<int64_t, kSlabRows> lacks, values;  // NOLINT(*-member-init): filled as far as used.
+  slab.field(Field::kLack).copy_to(std::span(lacks).first(slab.rows()));
+  for (size_t region = 0; region < slab.regions(); ++region) {
+    const Column column = slab.values(region);
+    if (std::cmp_less_equal(8 * column.width, std::bit_width(uint64_t{kMaxStepNs}))) continue;
+    column.copy_to(std::span(values).first(slab.rows()));
+    for (size_t row = 0; row < slab.rows(); ++row) {
       if (values[row] < 0 || values[row] > kMaxStepNs)
         lacks[row] = static_cast<int>(Lack::kDamaged);
     }
   }
-
-  Lack lack_of(size_t row, const RegionTable* table) const {
-    const bool has_names = table != nullptr && static_cast<uint64_t>(regions[row]) <= table->size();
-    const auto lack = static_cast<Lack>(lacks[row]);
-    return lack == Lack::kNone && !has_names ? Lack::kDamaged : lack;
-  }
-
-  std::array<int64_t, kSlabRows> regions;
-  std::array<int64_t, kSlabRows> lacks;
-};
+  return lacks;
+}
 
 }  // namespace
 
@@ -90,8 +93,6 @@ TileBuffer::TileBuffer(RankRange ranks, const Plan& plan)
       slots_(credit_steps_ * ranks.count) {
   for (HeardProcess& process : processes_) process.next_step = released_;
 }
-
-size_t TileBuffer::slot_offset(uint64_t step) const { return step % credit_steps_ * ranks_.count; }
 
 void TileBuffer::take(wire::Rows rows, net::Time now, wire::Credit& credit) {
   if (schedule_of(rows.schedule()) != schedule_) return;
@@ -125,7 +126,7 @@ void TileBuffer::take(wire::Rows rows, net::Time now, wire::Credit& credit) {
     process->stopped = batch.stopped();
     process->open_region = batch.has_open_region() ? batch.open_region() : UINT32_MAX;
     process->open_for_ms = batch.open_for_ms();
-    if (batch.has_observation()) process->observed.take(batch.observation(), released_);
+    if (batch.has_observation()) observe(*process, batch.observation(), released_);
   }
   take_rows(rows, senders);
   for (const HeardProcess* process : senders)
@@ -149,7 +150,7 @@ HeardProcess* TileBuffer::claim(const wire::Rows::Batch& batch,
     return process.opened_unix_ns == batch.opened_unix_ns() ? &process : nullptr;
   }
   if (process.host) {
-    for (uint64_t step = 0; step < credit_steps_; ++step) slots_of(step)[place] = {};
+    for (uint64_t step = 0; step < credit_steps_; ++step) slots_[slot_of(step) + place] = {};
   }
   process = {};
   process.next_step = released_;
@@ -163,19 +164,21 @@ void TileBuffer::take_rows(wire::Rows& rows, std::span<HeardProcess* const> send
   Parcel parcel{std::make_shared<const std::string>(std::move(*rows.mutable_slabs()))};
   RowOrder order(rows);
   for (std::string_view rest = *parcel.data; const std::optional<Slab> slab = Slab::take(rest);) {
-    const RowChecks checks(*slab);
+    const std::array<int64_t, kSlabRows> lacks = lacks_of(*slab);
+    const Column regions = slab->field(Field::kRegions);
     for (uint32_t row = 0, end = slab->rows(); row < end; ++row) {
       const std::optional<RowOrder::Place> place = order.next();
       HeardProcess* const process = place ? senders[place->batch] : nullptr;
       if (!process || place->step != process->next_step || place->step >= released_ + credit_steps_)
         continue;
       ++process->next_step;
-      const Lack lack = checks.lack_of(row, process->table.get());
-      if (lack == Lack::kNone) {
-        slots_of(place->step)[process - processes_.data()] = {*slab, row};
+      const auto lack = static_cast<Lack>(lacks[row]);
+      if (lack == Lack::kNone && process->table &&
+          static_cast<uint64_t>(regions.at(row)) <= process->table->size()) {
+        slots_[slot_of(place->step) + (process - processes_.data())] = {*slab, row};
         parcel.end_step = std::max(parcel.end_step, process->next_step);
       } else if (lack != Lack::kDropped) {
-        process->lacks[place->step] = lack;
+        process->lacks[place->step] = lack == Lack::kNone ? Lack::kDamaged : lack;
       }
     }
   }
@@ -195,7 +198,7 @@ std::shared_ptr<const RegionTable> TileBuffer::table_for(const std::string& byte
 void TileBuffer::release(uint64_t step) {
   if (step <= released_) return;
   for (uint64_t old = released_; old < std::min(step, released_ + credit_steps_); ++old) {
-    std::fill_n(slots_of(old), ranks_.count, Slot{});
+    std::fill_n(&slots_[slot_of(old)], ranks_.count, Slot{});
   }
   released_ = step;
   for (HeardProcess& process : processes_) {
@@ -206,54 +209,27 @@ void TileBuffer::release(uint64_t step) {
 }
 
 wire::Progress TileBuffer::progress(net::Time now) const {
-  uint64_t complete = kNever, recorded = 0;
-  uint32_t running = 0, silent = 0, active = 0;
-  bool died = false, some_ended = false;
-  for (const HeardProcess& process : processes_) {
-    recorded = std::max(recorded, process.recorded);
-    running += process.state == wire::Rows::RUNNING;
-    died |= process.state == wire::Rows::DIED;
-    const bool in_touch = process.host && now - process.heard_at <= kSilence;
-    some_ended |= in_touch && process.state != wire::Rows::RUNNING;
-    if (!process.owes_rows()) continue;
-    complete = std::min(complete, process.next_step);
-    silent += !in_touch;
-    active += in_touch && process.state == wire::Rows::RUNNING;
-  }
-
   wire::Progress progress;
-  progress.set_complete(complete);
-  progress.set_recorded(recorded);
-  progress.set_running(running);
-  progress.set_silent(silent);
-  progress.set_active(active);
-  progress.set_some_ended(some_ended);
+  progress.set_complete(kNever);
+  for (uint32_t rank = ranks_.first; const HeardProcess& process : processes_) {
+    const RankRange own{rank++, 1};
+    const bool runs = process.state == wire::Rows::RUNNING, in_touch = process.is_in_touch(now);
+    progress.set_recorded(std::max(progress.recorded(), process.recorded));
+    progress.set_running(progress.running() + runs);
+    progress.set_active(progress.active() + (runs && in_touch));
+    progress.set_silent(progress.silent() + (process.owes_rows() && !in_touch));
+    if (process.state == wire::Rows::DIED) progress.set_died(true);
+    if (in_touch && !runs) progress.set_some_ended(true);
+    if (process.owes_rows()) add_holding(progress, process.next_step, own);
+    if (process.dropped_until > released_) add_dropping(progress, process.dropped_until, own);
+  }
   progress.set_launch(launch_of(processes_));
-  progress.set_died(died);
   progress.set_ring_rows(ring_rows_);
   progress.set_may_drop(may_drop_);
   progress.set_flush_through(flush_through_);
-  const uint64_t dropped_until =
-      std::ranges::max_element(processes_, {}, &HeardProcess::dropped_until)->dropped_until;
-  progress.set_dropped_until(dropped_until);
-  for (uint32_t place = 0; dropped_until > released_ && place < ranks_.count; ++place) {
-    if (processes_[place].dropped_until != dropped_until) continue;
-    add_ranks(*progress.mutable_dropping(), RankRange{ranks_.first + place, 1});
-  }
   for (const auto& [rank, news] : agents_) {
     join_pace(*progress.mutable_pace(), news.pace);
     join_own_time(*progress.mutable_agents(), news.own_time);
-  }
-  const auto holds = [&](const HeardProcess& process) {
-    return process.next_step == complete && process.owes_rows();
-  };
-  for (auto at = processes_.begin(); !progress.holding().more();) {
-    const auto first = std::find_if(at, processes_.end(), holds);
-    if (first == processes_.end()) break;
-    at = std::find_if_not(first, processes_.end(), holds);
-    add_ranks(*progress.mutable_holding(),
-              RankRange{static_cast<uint32_t>(ranks_.first + (first - processes_.begin())),
-                        static_cast<uint32_t>(at - first)});
   }
   return progress;
 }
@@ -267,7 +243,7 @@ std::optional<TileView> TileBuffer::view(StepRange steps) const {
       .ranks = ranks_, .steps = steps, .processes = processes_, .runs = {}, .storage = {}};
   for (uint64_t step = steps.first; step < steps.end(); ++step) {
     std::vector<RowRun>& runs = view.runs.emplace_back();
-    const Slot* const slots = &slots_[slot_offset(step)];
+    const Slot* const slots = &slots_[slot_of(step)];
     for (uint32_t first = 0, end = 0; first < ranks_.count; first = end) {
       const auto [slab, row] = slots[first];
       while (end < ranks_.count && slots[end].slab == slab &&

@@ -12,7 +12,6 @@
 
 #include "model/block_shape.h"
 #include "net/node.h"
-#include "tree/leaf/observed.h"
 #include "tree/wire/plan.h"
 #include "tree/wire/slab.h"
 
@@ -34,10 +33,14 @@ struct HeardProcess {
   std::shared_ptr<const std::string> host;  // Null until it has been heard of.
   int64_t opened_unix_ns = 0;
   net::Time heard_at{};
-  Observed observed;
+  std::shared_ptr<const wire::Observation> observation;  // With all unsettled intervals.
   Lack unreadable = Lack::kNone;
   std::map<uint64_t, Lack> lacks;  // By step, for rows that came without values.
 
+  const wire::Observation& observed() const {
+    return observation ? *observation : wire::Observation::default_instance();
+  }
+  bool is_in_touch(net::Time now) const { return host && now - heard_at <= kSilence; }
   bool owes_rows() const { return state == wire::Rows::RUNNING || next_step < recorded; }
   // Why it has no row for `step`. UNKNOWN if it had finished, so that its values are zero.
   format::Gap::Cause why_no_row(uint64_t step) const;
@@ -107,8 +110,7 @@ class TileBuffer {
   // `senders` has each batch's process, or null.
   void take_rows(wire::Rows& rows, std::span<HeardProcess* const> senders);
   std::shared_ptr<const RegionTable> table_for(const std::string& bytes);
-  Slot* slots_of(uint64_t step) { return &slots_[slot_offset(step)]; }
-  size_t slot_offset(uint64_t step) const;
+  size_t slot_of(uint64_t step) const { return step % credit_steps_ * ranks_.count; }
 
   RankRange ranks_;
   Schedule schedule_;

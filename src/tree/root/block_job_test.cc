@@ -246,13 +246,14 @@ TEST(BlockJob, WidensPastABlockBeforeAnyGap) {
   EXPECT_LE(trace.stored_bytes(), kSteps);
   EXPECT_GT(trace.stored_bytes(), kSteps * 8 / 10);
 
-  const query::Window& last = trace.windows().back();
-  ASSERT_GT(last.steps.count, kBlockSteps);
+  const query::Window& widest = *std::ranges::max_element(
+      trace.windows(), {}, [](const query::Window& window) { return window.steps.count; });
+  ASSERT_GT(widest.steps.count, kBlockSteps);
   int64_t sum_ns = 0;
-  for (uint64_t step = last.steps.first; step < last.steps.end(); ++step)
+  for (uint64_t step = widest.steps.first; step < widest.steps.end(); ++step)
     sum_ns += process.ns(step, 1);
   Grid values;
-  query::BlockReader(trace, last.block).decode_tile(1, values);
+  query::BlockReader(trace, widest.block).decode_tile(1, values);
   EXPECT_EQ(values.line(0, 1)[3], sum_ns);
   EXPECT_EQ(trace.elapsed_ns(), static_cast<int64_t>(trace.steps()) * process.step_ns);
 }

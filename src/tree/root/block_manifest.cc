@@ -16,27 +16,6 @@ using format::Gap;
 // Fifty years. No clock that is wrong by more can overflow a sum.
 constexpr int64_t kLongestNs = int64_t{50} * 365 * 24 * 3600 * 1'000'000'000;
 
-// Steps of one cause become one gap, which names every rank that any of them lacked.
-void add_gap(format::Block& block, uint64_t step, Gap::Cause cause, const wire::Ranks& lacking) {
-  auto& gaps = *block.mutable_gaps();
-  if (gaps.empty() || gaps.rbegin()->cause() != cause ||
-      gaps.rbegin()->first_step() + gaps.rbegin()->steps() != step) {
-    gaps.Add()->set_first_step(step);
-  }
-  Gap& gap = *gaps.rbegin();
-  gap.set_cause(cause);
-  gap.set_steps(gap.steps() + 1);
-
-  std::vector<RankRange> ranges;
-  for (const auto* list : {&gap.missing(), &lacking.ranges()}) {
-    for (const format::RankRange& range : *list) ranges.push_back({range.first(), range.count()});
-  }
-  wire::Ranks all;
-  for (const RankRange range : merged(std::move(ranges))) add_ranks(all, range);
-  *gap.mutable_missing() = all.ranges();
-  gap.set_more_missing(gap.more_missing() || lacking.more() || all.more());
-}
-
 // Zero for the one nameless group of single threads that a reader assumes. Names that only tell
 // groups apart may change from block to block, and do not count.
 uint32_t digest_of(format::Profiles profiles) {
@@ -64,6 +43,26 @@ int64_t measured_length_ns(const wire::Census::Step& step, int64_t begin_ns, int
 
 }  // namespace
 
+void add_gap(format::Block& block, StepRange steps, Gap::Cause cause, const wire::Ranks& lacking) {
+  auto& gaps = *block.mutable_gaps();
+  if (gaps.empty() || gaps.rbegin()->cause() != cause ||
+      gaps.rbegin()->first_step() + gaps.rbegin()->steps() != steps.first) {
+    gaps.Add()->set_first_step(steps.first);
+  }
+  Gap& gap = *gaps.rbegin();
+  gap.set_cause(cause);
+  gap.set_steps(gap.steps() + steps.count);
+
+  std::vector<RankRange> ranges;
+  for (const auto* list : {&gap.missing(), &lacking.ranges()}) {
+    for (const format::RankRange& range : *list) ranges.push_back({range.first(), range.count()});
+  }
+  wire::Ranks all;
+  for (const RankRange range : merged(std::move(ranges))) add_ranks(all, range);
+  *gap.mutable_missing() = all.ranges();
+  gap.set_more_missing(gap.more_missing() || lacking.more() || all.more());
+}
+
 size_t describe_gaps(const wire::Census& census, Gap::Cause cause_of_whole_steps,
                      format::Block& block) {
   size_t runs = 0;
@@ -72,7 +71,7 @@ size_t describe_gaps(const wire::Census& census, Gap::Cause cause_of_whole_steps
   for (const wire::Census::Step& found : census.steps()) {
     const Gap::Cause cause = found.lack() != Gap::UNKNOWN ? found.lack() : cause_of_whole_steps;
     if (cause != Gap::UNKNOWN) {
-      add_gap(block, step, cause, found.lacking());
+      add_gap(block, {step, 1}, cause, found.lacking());
     } else {
       runs += !in_run;
       block.set_unbalanced_calls(block.unbalanced_calls() + found.unbalanced_calls());

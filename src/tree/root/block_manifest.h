@@ -9,6 +9,10 @@
 
 namespace laggard::tree {
 
+// Steps of one cause become one gap, which names every rank that any of them lacked.
+void add_gap(format::Block& block, StepRange steps, format::Gap::Cause cause,
+             const wire::Ranks& lacking);
+
 // The steps that lack rows become gaps, as do the others unless `cause_of_whole_steps` is UNKNOWN.
 // Notes the ranks that ended, too. Returns how many runs of saved steps there are.
 size_t describe_gaps(const wire::Census& census, format::Gap::Cause cause_of_whole_steps,

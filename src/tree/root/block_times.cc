@@ -10,17 +10,6 @@ namespace laggard::tree {
 namespace {
 
 using namespace std::chrono_literals;
-using Microseconds = google::protobuf::RepeatedField<uint64_t>;
-
-uint64_t sum_of(const Microseconds& parts) {
-  return std::accumulate(parts.begin(), parts.end(), uint64_t{0});
-}
-
-std::string in_ms(const Microseconds& parts) {
-  std::string text;
-  for (const uint64_t us : parts) text += fmt::format("{}{}", text.empty() ? "" : "+", us / 1000);
-  return text;
-}
 
 std::string_view task_of(const wire::Result& result) {
   if (result.has_census()) return "census";
@@ -32,19 +21,19 @@ std::string_view task_of(const wire::Result& result) {
 }  // namespace
 
 void TaskTimer::note_child(const wire::Delays& child, net::Time now) {
-  const uint64_t all_leaves_us = below_.all_leaves_us() + child.all_leaves_us();
-  const uint64_t waited_us = (now - arrived_at_) / 1us;
-  const uint64_t explained_us = sum_of(child.work_us()) + sum_of(child.transit_us());
+  const float all_leaves_ms = below_.all_leaves_ms() + child.all_leaves_ms();
+  const float explained_ms = std::reduce(child.work_ms().begin(), child.work_ms().end()) +
+                             std::reduce(child.transit_ms().begin(), child.transit_ms().end());
   below_ = child;
-  below_.add_transit_us(waited_us - std::min(waited_us, explained_us));
-  below_.set_all_leaves_us(all_leaves_us);
+  below_.add_transit_ms(std::max<float>((now - arrived_at_) / 1.0ms - explained_ms, 0));
+  below_.set_all_leaves_ms(all_leaves_ms);
   work_since_ = now;
 }
 
 wire::Delays TaskTimer::delays(net::Time now) const {
   wire::Delays delays = below_;
-  delays.add_work_us((now - work_since_) / 1us);
-  if (delays.transit_us().empty()) delays.set_all_leaves_us(delays.work_us(0));
+  delays.add_work_ms((now - work_since_) / 1.0ms);
+  if (delays.transit_ms().empty()) delays.set_all_leaves_ms(delays.work_ms(0));
   return delays;
 }
 
@@ -56,8 +45,9 @@ void BlockTimes::note(std::string_view stage, net::Time now) {
 void BlockTimes::note_task(const wire::Result& top, uint32_t tiles, net::Time now) {
   const wire::Delays& delays = top.delays();
   note(task_of(top), now);
-  text_ += fmt::format(" [work {}, transit {}, mean leaf {}]", in_ms(delays.work_us()),
-                       in_ms(delays.transit_us()), delays.all_leaves_us() / tiles / 1000);
+  text_ += fmt::format(" [work {:.0f}, transit {:.0f}, mean leaf {:.0f}]",
+                       fmt::join(delays.work_ms(), "+"), fmt::join(delays.transit_ms(), "+"),
+                       delays.all_leaves_ms() / tiles);
 }
 
 }  // namespace laggard::tree

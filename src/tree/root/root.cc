@@ -7,6 +7,7 @@
 #include "model/check.h"
 #include "model/error.h"
 #include "tree/census/whereabouts.h"
+#include "tree/root/block_manifest.h"
 #include "tree/timing.h"
 
 namespace laggard::tree {
@@ -167,16 +168,16 @@ void Root::announce_new_plan() {
 
 void Root::start_next() {
   const net::Time now = io_.now();
+  const wire::Progress& progress = clock_.progress();
   times_ = BlockTimes(now);
   if (!header_) {
     if (ranks_heard_ != 0 || clock_.run_is_over(now)) append_header();
-  } else if (!exhausted_ &&
-             clock_.progress().dropped_until() >= ledger_.next_step() + kLongGapSteps) {
-    append_dropped_steps();
+  } else if (!exhausted_ && progress.dropped_until() >= ledger_.next_step() + kLongGapSteps) {
+    append_gap(progress.dropped_until(), format::Gap::RING_FULL, progress.dropping());
   } else if (const auto order = exhausted_ ? std::nullopt : clock_.due_block(now)) {
     start_block(*order);
   } else if (clock_.run_is_over(now) || header_->ranks() == 0) {
-    if (exhausted_ || ledger_.next_step() >= clock_.progress().recorded()) append_end();
+    if (exhausted_ || ledger_.next_step() >= progress.recorded()) append_end();
   }
 }
 
@@ -184,7 +185,10 @@ void Root::start_next() {
 void Root::start_block(BlockOrder order) {
   LAGGARD_CHECK(order.steps.first == ledger_.next_step() && order.steps.count > 0);
   if (failed_tries_ >= kMostFailedTries) {
-    if (order.steps.first < one_by_one_until_) return append_uncodable_step();
+    if (order.steps.first < one_by_one_until_) {
+      spdlog::error("step {} cannot be coded, and is a gap", order.steps.first);
+      return append_gap(order.steps.first + 1, format::Gap::UNCODABLE, {});
+    }
     one_by_one_until_ = order.steps.end();
     failed_tries_ = 0;
   }
@@ -209,26 +213,11 @@ void Root::note_own_time() {
   ledger_.set_tracer_burst_us(agents.burst_us() + aggregators.burst_us());
 }
 
-void Root::append_uncodable_step() {
-  spdlog::error("step {} cannot be coded, and is a gap", ledger_.next_step());
-  append_gap(ledger_.next_step() + 1, format::Gap::UNCODABLE, {});
-}
-
-void Root::append_dropped_steps() {
-  const wire::Progress& progress = clock_.progress();
-  append_gap(progress.dropped_until(), format::Gap::RING_FULL, progress.dropping());
-}
-
 void Root::append_gap(uint64_t end_step, format::Gap::Cause cause, const wire::Ranks& lacking) {
   const uint64_t step = ledger_.next_step();
   format::Manifest manifest = manifest_at(end_step);
   manifest.mutable_block()->set_first_step(step);
-  format::Gap& gap = *manifest.mutable_block()->add_gaps();
-  gap.set_first_step(step);
-  gap.set_steps(end_step - step);
-  gap.set_cause(cause);
-  *gap.mutable_missing() = lacking.ranges();
-  gap.set_more_missing(lacking.more());
+  add_gap(*manifest.mutable_block(), {step, end_step - step}, cause, lacking);
   follow(BlockJob::Record{manifest, {}});
 }
 
@@ -239,12 +228,8 @@ void Root::take_result(wire::Result result) {
   const auto next = std::make_shared<std::optional<BlockJob::Next>>();  // Empty if coding failed.
   outbox_.offload(
       [next, job = job_, result = std::move(result)]() mutable {
-        try {
-          if (result.outcome_case() == wire::Result::OUTCOME_NOT_SET) return;
+        if (result.outcome_case() != wire::Result::OUTCOME_NOT_SET)
           *next = job->take(std::move(result));
-        } catch (const std::exception& error) {
-          spdlog::warn("a block must start again: {}", error.what());
-        }
       },
       [weak = weak_from_this(), next, job = job_] {
         const auto root = weak.lock();

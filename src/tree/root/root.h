@@ -57,8 +57,6 @@ class Root : public std::enable_shared_from_this<Root> {
   void start_next();
   void start_block(BlockOrder order);
   void note_own_time();
-  void append_uncodable_step();
-  void append_dropped_steps();
   void append_gap(uint64_t end_step, format::Gap::Cause cause, const wire::Ranks& lacking);
   void follow(BlockJob::Next next);
   void append_header();

@@ -23,6 +23,9 @@ inline constexpr int64_t kNoEnd = INT64_MAX;
 
 inline TreeNode node_of(const wire::Node& node) { return {node.level(), node.index()}; }
 wire::Node to_wire(TreeNode node);
+inline StepRange steps_of(const wire::Task& task) {
+  return {task.block().first_step(), task.end_step() - task.block().first_step()};
+}
 
 class Plan {
  public:

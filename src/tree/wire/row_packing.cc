@@ -14,55 +14,17 @@ namespace {
 // can wait in a core's own cache for their rounds.
 constexpr size_t kRowsInHand = 2048;
 
-// The rows of some rounds of a message.
-class RowsInHand {
- public:
-  RowsInHand(const RowReader& read, const wire::Rows& message) : read_(read), message_(message) {}
-
-  std::string_view bytes() const { return bytes_; }
-  size_t start_of(RowOrder::Place place) const {
-    const uint64_t round = place.step - first_steps_[place.batch];
-    return starts_[place.batch * rounds_ + round];
+// Appends a batch's rows to `bytes`, and says where each begins, unless it was dropped.
+void read_batch(const RowReader& read, uint32_t batch, StepRange steps, std::string& bytes,
+                std::span<size_t> starts) {
+  size_t start = bytes.size();
+  read(batch, steps, bytes);
+  while (start < bytes.size()) {
+    const auto& header = reinterpret_cast<const RowHeader&>(bytes[start]);
+    if (steps.contains(header.step)) starts[header.step - steps.first] = start;
+    start += header.row_bytes();
   }
-
-  // Returns the number of rows, dropped ones included.
-  size_t read(uint64_t first_round, uint64_t rounds) {
-    RowHeader dropped{};
-    dropped.lack = Lack::kDropped;
-    bytes_.assign(reinterpret_cast<const char*>(&dropped), sizeof dropped);
-    rounds_ = rounds;
-    starts_.assign(message_.batches_size() * rounds, 0);
-    first_steps_.clear();
-    size_t count = 0;
-    for (uint32_t place = 0; const wire::Rows::Batch& batch : message_.batches()) {
-      const StepRange steps = StepRange{batch.first_step(), batch.steps()}.within(
-          {batch.first_step() + first_round, rounds});
-      first_steps_.push_back(steps.first);
-      if (steps.count > 0) read_batch(place, steps);
-      count += steps.count;
-      ++place;
-    }
-    return count;
-  }
-
- private:
-  void read_batch(uint32_t batch, StepRange steps) {
-    size_t start = bytes_.size();
-    read_(batch, steps, bytes_);
-    while (start < bytes_.size()) {
-      const auto& header = reinterpret_cast<const RowHeader&>(bytes_[start]);
-      if (steps.contains(header.step)) starts_[batch * rounds_ + header.step - steps.first] = start;
-      start += header.row_bytes();
-    }
-  }
-
-  const RowReader& read_;
-  const wire::Rows& message_;
-  uint64_t rounds_ = 0;
-  std::string bytes_;           // Begins with a row that stands for all dropped ones.
-  std::vector<size_t> starts_;  // For each batch and round.
-  std::vector<uint64_t> first_steps_;
-};
+}
 
 }  // namespace
 
@@ -95,16 +57,31 @@ size_t pack_rows(const RowReader& read, wire::Rows& message) {
   if (count == 0) return 0;
   const uint64_t rounds = std::clamp<uint64_t>(kRowsInHand / message.batches_size(), 1, all_rounds);
   std::string& slabs = *message.mutable_slabs();
-  RowsInHand rows(read, message);
-  std::vector<size_t> starts;
+  RowHeader dropped{};
+  dropped.lack = Lack::kDropped;
+  std::string bytes;  // Begins with a row that stands for all dropped ones.
+  std::vector<size_t> by_batch, in_order;
   RowOrder order(message);
   for (uint64_t round = 0; round < all_rounds; round += rounds) {
-    const size_t in_hand = rows.read(round, rounds);
-    if (round == 0) slabs.reserve(rows.bytes().size() / in_hand * count);
-    for (size_t left = in_hand; left > 0; left -= starts.size()) {
-      starts.resize(std::min<size_t>(left, kSlabRows));
-      for (size_t& start : starts) start = rows.start_of(order.next().value());
-      append_slab(rows.bytes(), starts, slabs);
+    bytes.assign(reinterpret_cast<const char*>(&dropped), sizeof dropped);
+    by_batch.assign(message.batches_size() * rounds, 0);
+    size_t in_hand = 0;
+    for (uint32_t place = 0; const wire::Rows::Batch& batch : message.batches()) {
+      const StepRange steps =
+          StepRange{batch.first_step(), batch.steps()}.within({batch.first_step() + round, rounds});
+      if (steps.count > 0)
+        read_batch(read, place, steps, bytes, std::span(by_batch).subspan(place * rounds));
+      in_hand += steps.count;
+      ++place;
+    }
+    if (round == 0) slabs.reserve(bytes.size() / in_hand * count);
+    for (; in_hand > 0; in_hand -= in_order.size()) {
+      in_order.resize(std::min<size_t>(in_hand, kSlabRows));
+      for (size_t& start : in_order) {
+        const uint32_t batch = order.next().value().batch;
+        start = by_batch[batch * rounds + order.round() - round];
+      }
+      append_slab(bytes, in_order, slabs);
     }
   }
   return count;

@@ -29,6 +29,8 @@ class RowOrder {
     const Batch& batch = batches_[next_++];
     return Place{batch.place, batch.first_step + round_};
   }
+  // Of the row that came last.
+  uint32_t round() const { return round_; }
 
  private:
   struct Batch {

@@ -73,56 +73,41 @@ Group take_group(std::string_view& bytes) {
 // What one column's next value is compared with.
 class Guess {
  public:
-  explicit Guess(uint32_t round_rows) : round_(round_rows) {}
+  explicit Guess(uint32_t round_rows) : round_rows_(round_rows), last_(std::bit_ceil(round_rows)) {}
 
-  uint64_t code_of(uint64_t value) {
-    const auto difference = static_cast<int64_t>(value - round_[place_]);
-    note(value);
-    return static_cast<uint64_t>(difference) << 1 ^ static_cast<uint64_t>(difference >> 63);
-  }
-
-  uint64_t value_of(uint64_t code) {
-    const uint64_t value = round_[place_] + (code >> 1 ^ -(code & 1));
-    note(value);
-    return value;
-  }
+  uint64_t next() { return at(rows_ - (rows_ < round_rows_ ? 1 : round_rows_)); }
+  void note(uint64_t value) { at(rows_++) = value; }
 
  private:
-  void note(uint64_t value) {
-    round_[place_] = value;
-    if (++place_ == round_.size()) {
-      place_ = 0;
-      is_first_round_ = false;
-    }
-    if (is_first_round_) round_[place_] = value;
-  }
+  uint64_t& at(size_t row) { return last_[row & (last_.size() - 1)]; }
 
-  std::vector<uint64_t> round_;
-  size_t place_ = 0;
-  bool is_first_round_ = true;
+  size_t round_rows_;
+  std::vector<uint64_t> last_;
+  size_t rows_ = 0;
 };
 
 void squeeze_column(const Column& column, Guess& guess, std::string& squeezed) {
-  std::array<int64_t, kSlabRows> values;  // NOLINT(*-member-init): filled as far as used.
-  column.copy_to(std::span(values).first(column.rows));
-  for (size_t first = 0; column.width > 0 && first < column.rows; first += kGroupRows) {
+  for (uint32_t first = 0; first < column.rows; first += kGroupRows) {
+    std::array<int64_t, kGroupRows> room{};
+    const auto values = std::span(room).first(std::min<size_t>(kGroupRows, column.rows - first));
+    column.copy_to(values, first);
     Group codes{};
-    for (size_t i = 0; i < std::min(kGroupRows, column.rows - first); ++i)
-      codes[i] = guess.code_of(values[first + i]);
+    for (size_t i = 0; i < values.size(); guess.note(values[i++])) {
+      const auto difference = static_cast<int64_t>(values[i] - guess.next());
+      codes[i] = static_cast<uint64_t>(difference) << 1 ^ static_cast<uint64_t>(difference >> 63);
+    }
     put_group(squeezed, codes);
   }
-  // It stays in step with the rows.
-  for (size_t row = 0; column.width == 0 && row < column.rows; ++row) guess.code_of(0);
 }
 
 void unsqueeze_column(std::string_view& squeezed, Guess& guess, const Column& column, char* parts) {
   std::array<uint64_t, kSlabRows> values;  // NOLINT(*-member-init): filled as far as used.
-  for (size_t first = 0; column.width > 0 && first < column.rows; first += kGroupRows) {
-    const Group codes = take_group(squeezed);
-    for (size_t i = 0; i < std::min(kGroupRows, column.rows - first); ++i)
-      values[first + i] = guess.value_of(codes[i]);
+  Group codes{};
+  for (size_t row = 0; row < column.rows; guess.note(values[row++])) {
+    if (row % kGroupRows == 0) codes = take_group(squeezed);
+    const uint64_t code = codes[row % kGroupRows];
+    values[row] = guess.next() + (code >> 1 ^ -(code & 1));
   }
-  for (size_t row = 0; column.width == 0 && row < column.rows; ++row) guess.code_of(0);
   write_column(std::span(values).first(column.rows), column.width, parts);
 }
 

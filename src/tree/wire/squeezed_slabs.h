@@ -3,7 +3,7 @@
 //
 //   uint32 the slabs' bytes, uint32 the rows in a round
 //   for each slab:  uint16 the bytes before its columns, and those bytes
-//     for each column that has a width, in groups of 32 rows:  uint8 bits, and so many for each row
+//     for each column, in groups of 32 rows:  uint8 bits, and so many for each row
 //
 // Those bits are a value's difference from the same rank's in the round before, or in the first
 // round from the rank before, with the sign in the lowest.
