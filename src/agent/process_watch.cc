@@ -1,6 +1,7 @@
 #include "agent/process_watch.h"
 
 #include <algorithm>
+#include <cmath>
 #include <string>
 #include <utility>
 
@@ -18,8 +19,8 @@ constexpr int kMostTimePerLoss = 40;
 // A process may be stopped if it sleeps, or makes no call, for this much longer than it has before.
 constexpr double kUnusualSleepShare = 0.02;
 constexpr net::Time kUnusualSilence = 20ms;
-// What is usual fades, so that a long sleep hides no later stop.
-constexpr double kFading = 0.995;
+// What is usual fades by this factor each second, so that a long sleep hides no later stop.
+constexpr double kFading = 0.99;
 // Enough for the steps of a few blocks. In a long outage the oldest go.
 constexpr size_t kMostIntervals = 512;
 
@@ -49,8 +50,11 @@ void ProcessWatch::look(const RingStatus& status, bool reads_counts, net::Time n
 }
 
 bool ProcessWatch::is_suspect(const RingStatus& status) const {
-  return has_lost_time_ ||
-         net::Time(status.open_for_ns) > std::min(usual_silence_ * 5 / 4 + kUnusualSilence, kBeat);
+  return has_lost_time_ || is_unusually_quiet(status);
+}
+
+bool ProcessWatch::is_unusually_quiet(const RingStatus& status) const {
+  return net::Time(status.open_for_ns) > std::min(usual_silence_ * 5 / 4 + kUnusualSilence, kBeat);
 }
 
 // Threads mostly start early, so they are listed ever more rarely.
@@ -63,7 +67,7 @@ void ProcessWatch::sample(const RingStatus& status, net::Time now) {
   const net::Time asleep = std::max(now - from - sample.awake, net::Time{});
   has_lost_time_ = is_interval(sample.off_core, now - from);
   const bool was_stopped = stopped_;
-  stopped_ = finds_stop(sample, silence, now - from);
+  stopped_ = finds_stop(sample, status, now - from);
   if (was_stopped || !stopped_) {
     return note_loss({from, now, sample.off_core, was_stopped ? asleep : 0s}, status.steps);
   }
@@ -75,16 +79,21 @@ void ProcessWatch::sample(const RingStatus& status, net::Time now) {
 }
 
 // A process's state costs several times as much to read as its counts, so only a suspect's is.
-bool ProcessWatch::finds_stop(const SchedulerCounts::Sample& sample, net::Time silence,
+bool ProcessWatch::finds_stop(const SchedulerCounts::Sample& sample, const RingStatus& status,
                               net::Time length) {
   const double sleep_share = 1 - 1.0 * sample.awake / length;
   const bool may_be_stopped =
       sample.awake == 0s || sleep_share > usual_sleep_share_ + kUnusualSleepShare ||
-      (sleep_share > kUnusualSleepShare && silence > usual_silence_ + kUnusualSilence);
+      (length - sample.awake > kUnusualSilence && is_unusually_quiet(status));
   if ((stopped_ || may_be_stopped) && counts_->is_stopped()) return true;
   if (stopped_) return false;
-  usual_sleep_share_ = std::max(sleep_share, usual_sleep_share_ * kFading);
-  usual_silence_ = std::max(silence, std::chrono::round<net::Time>(usual_silence_ * kFading));
+  const double fading = std::pow(kFading, length / 1.0s);
+  usual_sleep_share_ = std::max(sleep_share, usual_sleep_share_ * fading);
+  // One that is longer than a step, or than a beat, is a wait for something amiss.
+  const net::Time step(status.pace.usual_step_ns), silence(status.open_for_ns);
+  usual_silence_ = std::chrono::round<net::Time>(usual_silence_ * fading);
+  if (silence < (step > 0s ? std::min(step, kBeat) : kBeat))
+    usual_silence_ = std::max(usual_silence_, silence);
   return false;
 }
 

@@ -40,7 +40,9 @@ class ProcessWatch {
   };
 
   void sample(const RingStatus& status, net::Time now);
-  bool finds_stop(const SchedulerCounts::Sample& sample, net::Time silence, net::Time length);
+  bool is_unusually_quiet(const RingStatus& status) const;
+  bool finds_stop(const SchedulerCounts::Sample& sample, const RingStatus& status,
+                  net::Time length);
   void note_loss(const Loss& loss, uint64_t end_step);
   uint64_t tick_at(net::Time time) const {
     return schedule_.steps_at({0, (time + clock_ahead_).count()});

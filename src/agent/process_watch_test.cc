@@ -98,6 +98,21 @@ TEST_F(Watched, ALossOrAnUnusualSilenceMakesASuspect) {
   EXPECT_FALSE(watch_.is_suspect(status_));
 }
 
+TEST_F(Watched, OneLongSleepHidesNoLaterStop) {
+  status_.pace.usual_step_ns = 100'000'000;
+  for (const int64_t silence_ms : {900, 2600}) {
+    now_ += 10s;
+    status_.open_for_ns = silence_ms * 1'000'000;
+    pass(0ms, 0ms, 0, 'S');
+  }
+  now_ += 10s;
+  ran_ += 9700ms;
+  status_.open_for_ns = 300'000'000;
+  EXPECT_TRUE(watch_.is_suspect(status_));
+  pass(0ms, 0ms, 90, 'T');
+  EXPECT_TRUE(watch_.is_stopped());
+}
+
 TEST_F(Watched, AHandleThatEndsStepsIsNotStuck) {
   status_.pid = 0;
   status_.open_for_ns = 26'000'000'000;

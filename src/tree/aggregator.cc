@@ -250,7 +250,7 @@ void Aggregator::learn(const wire::Plan& plan) {
     spdlog::info("the rest {} at step {}", rested ? "ends" : "begins", plan_.released());
   if (change.rest && !plan_.rests()) pass_on_rousing();
   if (!change.owners && !change.settled && !change.rest) return;
-  if (change.owners || change.settled) failure_timeout_.note(change, io_.now());
+  failure_timeout_.note(change, io_.now());
   if (root_ && change.owners) {
     send_heartbeats(/*may_relay=*/false);
   } else if (is_large() && !plan_.ended()) {

@@ -60,7 +60,11 @@ class RootWatcher : public net::Node {
     ask_.set_rouses(rouses);
     latest_.reset();
     answered_at_ = loop_.now();
-    loop_.run_until(*this, std::bind_front(&RootWatcher::has_news, this), 2 * kFailure);
+    const auto has_come = std::bind_front(&RootWatcher::has_news, this);
+    loop_.run_until(*this, has_come, 2 * kFailure);
+    // In a rest this question may be the first to miss a root, and must then outlast the failover.
+    if (rouses && plan_.wire().rest().from_ns() != 0)
+      loop_.run_until(*this, has_come, 2 * kFailure);
     return latest_;
   }
 

@@ -187,6 +187,25 @@ TEST(Rest, EndsForAFreshStatus) {
   }
 }
 
+TEST(Rest, GivesNoStatusAsFreshUntilANewRootHasHeardTheRanks) {
+  for (uint64_t seed = 0; seed < 8; ++seed) {
+    Watched run(seed, resting(many_tiles(8, 0)));
+    run.world.run_until(20s + seed * 1s);
+    run.deployment.root()->pause(1h);
+    int fresh = 0;
+    run.on_message = [&](const tree::wire::Message& message) {
+      if (!message.has_status() || message.status().is_stale()) return;
+      ++fresh;
+      EXPECT_EQ(message.status().progress().silent(), 0) << seed;
+    };
+    tree::wire::Ask ask;
+    ask.set_rouses(true);
+    run.deployment.start_asking(ask);
+    run.world.run_until(run.world.now() + 5s);
+    EXPECT_GT(fresh, 0) << seed;
+  }
+}
+
 TEST(Failover, HoldsUpABlockOfALargeRunForLessThanThreeSeconds) {
   constexpr Time kLastRow = 32s;
   for (Time before = 0ms; before <= 3s; before += 600ms) {

@@ -21,6 +21,7 @@ constexpr net::Time kLoadMemory = 5min;
 }  // namespace
 
 void FailureTimeout::note(Plan::Change change, net::Time now) {
+  if (!change.failover && !change.settled) return;
   changes_ = change.settled ? 0 : changes(now) + 1;
   changed_at_ = now;
 }

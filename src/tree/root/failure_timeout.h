@@ -1,6 +1,6 @@
 // How long to wait before taking silence for failure. A failover is itself work, so on starved
 // machines it does harm and can cause the next. The wait therefore grows with the delays of those
-// that turn out to be alive, and while plans keep changing and nothing is saved. One thread.
+// that turn out to be alive, and while nodes keep moving and nothing is saved. One thread.
 #pragma once
 
 #include <optional>

@@ -86,11 +86,27 @@ TEST(FailureTimeout, GrowsOnlyOnceWithShortFaults) {
   EXPECT_EQ(timeout.at(60s), kFailure + 1s);
 }
 
+TEST(FailureTimeout, IsNotStretchedByNewSchedules) {
+  FailureTimeout timeout;
+  Plan plan(3);
+  wire::Plan next;
+  next.set_epoch(1);
+  for (int version = 1; version <= 8; ++version) {
+    next.set_version(version);
+    timeout.note(plan.learn(next), version * 1s);
+  }
+  EXPECT_EQ(timeout.at(9s), kFailure);
+  EXPECT_TRUE(timeout.is_calm(9s));
+  next.set_version(9);
+  next.add_absent(2);
+  EXPECT_TRUE(plan.learn(next).failover);
+}
+
 TEST(FailureTimeout, StretchesTheTimeoutOnlyWhileChangesSaveNothing) {
   FailureTimeout timeout;
-  for (int i = 0; i < 4; ++i) timeout.note({.owners = true}, i * 3s);
+  for (int i = 0; i < 4; ++i) timeout.note({.owners = true, .failover = true}, i * 3s);
   EXPECT_EQ(timeout.at(10s), kFailure);
-  for (int i = 4; i < 6; ++i) timeout.note({.owners = true}, i * 3s);
+  for (int i = 4; i < 6; ++i) timeout.note({.owners = true, .failover = true}, i * 3s);
   EXPECT_EQ(timeout.at(16s), 4 * kFailure);
   EXPECT_EQ(timeout.at(60s), kFailure);
   timeout.note({.settled = true}, 17s);

@@ -16,8 +16,11 @@ wire::Node to_wire(TreeNode node) {
 
 Plan::Change Plan::learn(const wire::Plan& other) {
   if (!is_valid(other)) return {};
-  const Change change{.owners = std::pair(other.epoch(), other.version()) >
-                                std::pair(plan_.epoch(), plan_.version()),
+  const bool is_newer =
+      std::pair(other.epoch(), other.version()) > std::pair(plan_.epoch(), plan_.version());
+  const Change change{.owners = is_newer,
+                      .failover = is_newer && (other.epoch() != plan_.epoch() ||
+                                               !std::ranges::equal(other.absent(), plan_.absent())),
                       .settled = other.released() > released() || (other.ended() && !ended()),
                       .rest = learn_rest(other),
                       .addresses = learn_moves(other)};

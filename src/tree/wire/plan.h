@@ -32,6 +32,7 @@ class Plan {
   // How much of a plan was news.
   struct Change {
     bool owners = false;
+    bool failover = false;  // They are new because the root or the absent aggregators are.
     bool settled = false;
     bool rest = false;  // One has begun, or will end sooner.
     bool addresses = false;
