@@ -16,6 +16,7 @@ namespace laggard::tree {
 namespace {
 
 using Cohort = wire::Census::Cohort;
+using Times = std::map<uint64_t, double>;
 using Key = std::tuple<std::string_view, std::string_view, uint32_t, bool, std::string_view>;
 
 // Ranks do the same job if one spends at least this share of what the other does in that other's
@@ -30,6 +31,16 @@ constexpr size_t kMostJobs = 32;
 Key key_of(const Cohort& cohort) {
   return {cohort.group(), cohort.executable(), cohort.threads(), cohort.marks_steps(),
           cohort.main_region()};
+}
+
+void add_times(Cohort& cohort, Times times) {
+  for (const Cohort::Time& time : cohort.times()) times[time.region()] += time.ns();
+  cohort.clear_times();
+  for (const auto& [region, ns] : times) {
+    Cohort::Time& time = *cohort.add_times();
+    time.set_region(region);
+    time.set_ns(ns);
+  }
 }
 
 // Empty if the rank did no work.
@@ -69,8 +80,8 @@ uint32_t size_of(const Cohort& cohort) {
 }
 
 double mean_ns(const Cohort& cohort, uint64_t region) {
-  const auto found = cohort.ns().find(region);
-  return found == cohort.ns().end() ? 0 : found->second / size_of(cohort);
+  const auto found = std::ranges::find(cohort.times(), region, &Cohort::Time::region);
+  return found == cohort.times().end() ? 0 : found->ns() / size_of(cohort);
 }
 
 // What `cohort` spends in the main region of `owner`.
@@ -84,9 +95,8 @@ bool takes_part(const Cohort& cohort, const Cohort& owner) {
 
 // It does next to nothing, and spends its time in a wait that `busy` passes through too.
 bool only_waits_for(const Cohort& cohort, const Cohort& busy) {
-  std::pair<double, uint64_t> longest;
-  for (const auto& [region, ns] : cohort.ns()) longest = std::max(longest, {ns, region});
-  return mean_ns(busy, longest.second) > 0 &&
+  const auto longest = std::ranges::max_element(cohort.times(), {}, &Cohort::Time::ns);
+  return longest != cohort.times().end() && mean_ns(busy, longest->region()) > 0 &&
          main_ns(cohort, cohort) < kUnderloadedShare * main_ns(busy, busy);
 }
 
@@ -204,12 +214,13 @@ void list_cohorts(const TileView& tile, std::span<const RankTotals> totals,
     if (const auto& table = tile.processes[first_place].table) {
       list_regions_around_main(*table, cohort);
     }
+    Times times;
     for (const auto& [table, sums] : members.totals) {
       for (size_t place = 0; place < sums.size(); ++place) {
-        if (sums[place] > 0)
-          (*cohort.mutable_ns())[format::checksum((*table)[place].name)] += sums[place];
+        if (sums[place] > 0) times[format::checksum((*table)[place].name)] += sums[place];
       }
     }
+    add_times(cohort, std::move(times));
   }
 }
 
@@ -223,7 +234,9 @@ void join_cohorts(wire::Census& into, const wire::Census& higher, uint32_t ranks
       continue;
     }
     format::append_runs(*found->second->mutable_ranks(), more.ranks(), ranks);
-    for (const auto& [region, ns] : more.ns()) (*found->second->mutable_ns())[region] += ns;
+    Times times;
+    for (const Cohort::Time& time : more.times()) times[time.region()] = time.ns();
+    add_times(*found->second, std::move(times));
   }
 }
 
