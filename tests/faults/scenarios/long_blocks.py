@@ -1,8 +1,14 @@
 """Faults in a run whose blocks are so far apart that it rests between them, and speaks only on the long beat."""
 
+import re
+import signal
+
 from applications import SmallRun
 from faults import CUTS, DOWN, paused
+from job import BUSY, SPARE, Job, Site
 from trial import scenario
+
+from .ticks import MirroredJob, SiteWithWrongClocks
 
 BLOCK_STEPS = 64
 STEPS_PER_SECOND = 5
@@ -53,3 +59,53 @@ def status_and_hangs_end_a_rest(trial):
     step = run.step_now() + 5
     with run.held(run.producers[:1], step):
         trial.time_until_saved(run, step - 1, "a hang")
+
+
+def await_rest_of_job(job):
+    def rests():
+        logs = "".join(path.read_text() for path in job.work.rglob("aggregator*.log"))
+        changes = re.findall(r"^(.*) info: the rest (begins|ends)", logs, re.MULTILINE)
+        return bool(changes) and max(changes)[1] == "begins"
+
+    job.trial.wait_until("the run rests", rests, 0.2)
+
+
+class RestingJob(Job):
+    RANKS = 72
+    STEPS_PER_SECOND = STEPS_PER_SECOND
+
+
+@scenario
+def job_loses_a_host_in_a_rest(trial):
+    """The supervisors are on the long beat too. The lost roles must move, and the run must rest again."""
+    site = Site(trial)
+    job = RestingJob(site, "--aggregator-count=4", block_steps=BLOCK_STEPS).watched()
+    await_rest_of_job(job)
+    trial.sleep(trial.draw.uniform(0, 10))
+    host, since = trial.draw.choice(SPARE), job.step_now()
+    with site.cut_off(host):
+        site.destroy(host)
+        job.wait_for_repair(host)
+        await_rest_of_job(job)
+        job.note_slowest_block(f"losing {host}", since)
+        job.finish()
+
+
+class RestingTicks(MirroredJob):
+    RANKS = 72
+
+    def saves_again(self):
+        """Its first block comes shortly before its end, so the faults cannot wait for that."""
+
+
+@scenario
+def bounds_of_ticks_through_a_rest(trial):
+    """An agent and one host's aggregators are killed before any tick is saved."""
+    site = SiteWithWrongClocks(trial)
+    job = RestingTicks(site, "clock", block_steps=BLOCK_STEPS).watched()
+    await_rest_of_job(job)
+    trial.sleep(trial.draw.uniform(0, 5))
+    site.send(site.processes("agent", host=trial.draw.choice(BUSY))
+              + site.processes("aggregator", host=trial.draw.choice(SPARE)), signal.SIGKILL)
+    job.wait()
+    trial.require(job.check() == ["clock"], "kinds: not all windows are ticks")

@@ -43,9 +43,9 @@ class TimedJob(Job):
     RANKS = 9
     PROGRAM = SOURCE / "tests/programs/paces.c"
 
-    def __init__(self, site, windows):
+    def __init__(self, site, windows, **options):
         self._windows = windows
-        super().__init__(site, "--aggregator-count=3")
+        super().__init__(site, "--aggregator-count=3", **options)
 
     def _application(self, local):
         library, program = self.trial.laggard.parent, self.folder / self.PROGRAM.stem
