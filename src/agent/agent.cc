@@ -122,13 +122,12 @@ void Agent::on_stop_request() {
 
 void Agent::flush_all_steps() {
   flush_through_ = 0;
-  for (Source& source : newcomers_) {
+  const auto flush = [this](const Source& source) {
     flush_through_ = std::max(flush_through_, source.ring->status().steps);
-  }
+  };
+  std::ranges::for_each(newcomers_, flush);
   for (auto& [tile, stream] : streams_) {
-    for (Source& source : stream.sources) {
-      flush_through_ = std::max(flush_through_, source.ring->status().steps);
-    }
+    std::ranges::for_each(stream.sources, flush);
     stream.cadence.hurry();
   }
 }

@@ -24,7 +24,7 @@ SchedulerCounts::Sample SchedulerCounts::read(bool all_threads) {
     const std::optional<ThreadTimes> now = thread.file.read();
     thread.gone = !now;
     if (!now) continue;
-    if (!first_ && now->running_ns >= least_ns) {
+    if (now->running_ns >= least_ns) {
       const std::chrono::nanoseconds waited(now->runnable_ns - thread.times.runnable_ns);
       sample.off_core = std::max(sample.off_core, waited);
       sample.awake =
@@ -33,7 +33,6 @@ SchedulerCounts::Sample SchedulerCounts::read(bool all_threads) {
     }
     thread.times = *now;
   }
-  first_ = false;
   return sample;
 }
 

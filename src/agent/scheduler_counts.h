@@ -40,7 +40,6 @@ class SchedulerCounts {
 
   std::filesystem::path folder_;
   std::map<std::filesystem::path, Thread> threads_;  // By each one's folder.
-  bool first_ = true;
 };
 
 }  // namespace laggard::tree

@@ -78,8 +78,13 @@ void Aggregator::on_tick() {
   log_.set_patience(failure_timeout_.for_load(now));
   log_.on_tick();
   follow_election();
-  if (root_) root_->on_tick();
-  consider_leadership();
+  if (root_) {
+    root_->on_tick();
+    election_.lead(root_->is_isolated(), root_->hears_most(), plan_.ended(), now);
+    follow_election();
+  } else {
+    election_.follow(plan_.ended(), now);
+  }
   if (misses_root()) nodes_.on_heartbeat(0);
   // Word of the rest's end may have been lost on its way up.
   if (misses_root() && plan_.awake_for(now) < kSuspicion) to_aggregator(plan_.wire().root(), {});
@@ -334,12 +339,6 @@ void Aggregator::follow_election() {
                                    cluster_, settings_, index_, plan_, follows_rival);
     election_.won(io_.now());
   }
-}
-
-void Aggregator::consider_leadership() {
-  if (!root_) return election_.follow(plan_.ended(), io_.now());
-  election_.lead(root_->is_isolated(), root_->hears_most(), plan_.ended(), io_.now());
-  follow_election();
 }
 
 bool Aggregator::is_answered() const {

@@ -50,7 +50,6 @@ class Aggregator final : public net::Node, private Outbox {
   void settle();
   bool misses_root() const;
   void follow_election();
-  void consider_leadership();
   void root_has_gone();
   net::Time next_heartbeat() const;
   void send_heartbeats(bool may_relay);

@@ -8,7 +8,6 @@
 #include "model/error.h"
 #include "summary/layers.h"
 #include "tree/census/census.h"
-#include "tree/census/whereabouts.h"
 #include "tree/fitting/noise.h"
 #include "tree/own_time.h"
 #include "tree/wire/plan.h"
@@ -96,7 +95,6 @@ void merge_progress(wire::Progress& into, const wire::Progress& higher) {
   join_own_time(*into.mutable_agents(), higher.agents());
   join_own_time(*into.mutable_aggregators(), higher.aggregators());
   join_pace(*into.mutable_pace(), higher.pace());
-  join_whereabouts(into, higher);
 }
 
 void add_coding(wire::Coded& coded, const wire::Task& task, Layer layer, codec::Coded own) {

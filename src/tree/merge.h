@@ -33,6 +33,7 @@ void add_dropping(wire::Progress& into, uint64_t step, const auto& higher) {
 
 // What is known of ranks from which nothing has been heard.
 wire::Progress no_progress(RankRange ranks);
+// Leaves the whereabouts as they are.
 void merge_progress(wire::Progress& into, const wire::Progress& higher);
 
 // Adds the section of the task's own node, and keeps only the size once it passes the limit.

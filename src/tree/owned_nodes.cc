@@ -23,7 +23,7 @@ void OwnedNodes::follow_plan(Plan::Change change) {
   for (auto& [node, owned] : nodes_) {
     if (owned.tile) owned.tile->release(plan_.released());
     owned.answers.forget_steps_below(plan_.released());
-    owned.tile&& change.owners ? report_wave(node, owned) : report_milestone(node, owned);
+    report(node, owned, /*is_wave=*/owned.tile && change.owners);
   }
 }
 
@@ -69,7 +69,7 @@ void OwnedNodes::on_heartbeat(uint64_t serial) {
   for (auto& [node, owned] : nodes_) {
     if (owned.tile ? is_new || now - owned.wave_at >= kWaveTime
                    : awake_after(owned.wave_at) >= kBeat + kLate)
-      report_wave(node, owned);
+      report(node, owned, /*is_wave=*/true);
     if (owned.gathering && now - owned.asked_at >= kTaskRetry) ask_children(owned);
   }
 }
@@ -99,9 +99,8 @@ wire::Credit OwnedNodes::take_rows(wire::Rows rows) {
   const auto is_in_later_block = [&](uint64_t step) {
     return plan_.block_start(step) > owned.reported.complete;
   };
-  if (may_end || std::ranges::any_of(credit.next_steps(), is_in_later_block)) {
-    report_milestone(found->first, owned);
-  }
+  if (may_end || std::ranges::any_of(credit.next_steps(), is_in_later_block))
+    report(found->first, owned, /*is_wave=*/false);
   owned.answers.work_ahead(*owned.tile, worker(found->first, *owned.tile));
   return credit;
 }
@@ -116,11 +115,10 @@ void OwnedNodes::take_progress(const wire::Progress& progress) {
   OwnedNode& owned = nodes_.at(parent);
   uint64_t answered = UINT64_MAX;
   for (const Child& each : owned.children) {
-    if (!each.progress.has_node()) return report_milestone(parent, owned);
+    if (!each.progress.has_node()) return report(parent, owned, /*is_wave=*/false);
     answered = std::min(answered, each.progress.heartbeat());
   }
-  const bool wave_has_come = std::exchange(owned.heartbeat, answered) != answered;
-  wave_has_come ? report_wave(parent, owned) : report_milestone(parent, owned);
+  report(parent, owned, /*is_wave=*/std::exchange(owned.heartbeat, answered) != answered);
 }
 
 OwnedNodes::Child* OwnedNodes::find_child(TreeNode node) {
@@ -131,41 +129,28 @@ OwnedNodes::Child* OwnedNodes::find_child(TreeNode node) {
   return child == children.end() ? nullptr : &*child;
 }
 
-OwnedNodes::Milestone OwnedNodes::milestone_of(const OwnedNode& owned) const {
-  Milestone milestone{.complete = kNever, .all_ended = true};
-  const auto add = [&](const wire::Progress& progress) {
-    milestone.complete = std::min(milestone.complete, progress.complete());
-    milestone.all_ended &= progress.running() == 0;
-    if (progress.flush_through() > plan_.released()) {
-      milestone.flush_through = std::max(milestone.flush_through, progress.flush_through());
-    }
-  };
-  if (owned.tile) add(owned.tile->progress(roll_call_at()));
-  for (const Child& child : owned.children) add(child.progress);
-  if (!milestone.all_ended && milestone.flush_through == 0) {
-    milestone.complete = plan_.block_start(milestone.complete);
-  }
-  return milestone;
+// All but the whereabouts, which take long to gather.
+wire::Progress OwnedNodes::progress_of(const OwnedNode& owned) const {
+  if (owned.tile) return owned.tile->progress(roll_call_at());
+  wire::Progress progress = owned.children.front().progress;
+  progress.clear_whereabouts();
+  for (const Child& child : std::span(owned.children).subspan(1))
+    merge_progress(progress, child.progress);
+  return progress;
 }
 
-void OwnedNodes::report_milestone(TreeNode node, OwnedNode& owned) {
-  const Milestone milestone = milestone_of(owned);
-  if (std::exchange(owned.reported, milestone) != milestone) report(node, owned);
-}
-
-void OwnedNodes::report_wave(TreeNode node, OwnedNode& owned) {
-  owned.wave_at = io_.now();
-  owned.reported = milestone_of(owned);
-  report(node, owned);
-}
-
-void OwnedNodes::report(TreeNode node, OwnedNode& owned) {
+// Outside a wave, only a new milestone goes up.
+void OwnedNodes::report(TreeNode node, OwnedNode& owned, bool is_wave) {
   wire::Message message;
-  wire::Progress& progress = *message.mutable_progress();
-  progress = owned.tile ? owned.tile->progress(roll_call_at()) : owned.children.front().progress;
-  for (size_t i = 1; i < owned.children.size(); ++i) {
-    merge_progress(progress, owned.children[i].progress);
-  }
+  wire::Progress& progress = *message.mutable_progress() = progress_of(owned);
+  Milestone milestone{progress.complete(), progress.flush_through(), progress.running() == 0};
+  if (milestone.flush_through <= plan_.released()) milestone.flush_through = 0;
+  if (!milestone.all_ended && milestone.flush_through == 0)
+    milestone.complete = plan_.block_start(milestone.complete);
+  if (std::exchange(owned.reported, milestone) == milestone && !is_wave) return;
+  if (is_wave) owned.wave_at = io_.now();
+
+  for (const Child& child : owned.children) join_whereabouts(progress, child.progress);
   if (owned.tile) {
     list_whereabouts(*owned.tile, roll_call_at(), progress);
     progress.set_heartbeat(heartbeat_);
@@ -245,7 +230,11 @@ void OwnedNodes::take_result(wire::Result result) {
   const TreeNode node = tiling_.parent(child->node);
   OwnedNode& owned = nodes_.at(node);
   if (!owned.gathering || result.job() != owned.job) return;
-  if (result.outcome_case() == wire::Result::OUTCOME_NOT_SET) return fail(node, owned);
+  if (result.outcome_case() == wire::Result::OUTCOME_NOT_SET) {
+    owned.gathering.reset();
+    owned.answer = std::make_shared<Answer>(std::in_place);
+    return send_answer(node, owned);
+  }
   if (!child->result) owned.timer.note_child(result.delays(), io_.now());
   child->result = std::move(result);
 
@@ -281,13 +270,6 @@ void OwnedNodes::compute(TreeNode node, std::shared_ptr<Answer> answer,
                     if (found != nodes_.end() && found->second.answer == answer)
                       send_answer(node, found->second);
                   });
-}
-
-void OwnedNodes::fail(TreeNode node, OwnedNode& owned) {
-  owned.gathering.reset();
-  if (!owned.answer) owned.answer = std::make_shared<Answer>();
-  owned.answer->emplace();
-  send_answer(node, owned);
 }
 
 // Does nothing until there is one.
@@ -332,10 +314,7 @@ void OwnedNodes::discount_pause() {
 
 uint64_t OwnedNodes::recorded_steps() const {
   uint64_t steps = 0;
-  for (const auto& [node, owned] : nodes_) {
-    if (owned.tile) steps = std::max(steps, owned.tile->progress(roll_call_at()).recorded());
-    for (const Child& child : owned.children) steps = std::max(steps, child.progress.recorded());
-  }
+  for (const auto& [node, owned] : nodes_) steps = std::max(steps, progress_of(owned).recorded());
   return steps;
 }
 

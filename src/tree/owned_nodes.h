@@ -89,15 +89,12 @@ class OwnedNodes {
   net::Time awake_after(net::Time time) const;
   net::Time roll_call_at() const;
   Child* find_child(TreeNode node);
-  Milestone milestone_of(const OwnedNode& owned) const;
-  void report_milestone(TreeNode node, OwnedNode& owned);
-  void report_wave(TreeNode node, OwnedNode& owned);
-  void report(TreeNode node, OwnedNode& owned);
+  wire::Progress progress_of(const OwnedNode& owned) const;
+  void report(TreeNode node, OwnedNode& owned, bool is_wave);
   void start_task(TreeNode node, uint64_t job, wire::Task task);
   void ask_children(OwnedNode& owned);
   TileAnswers::Start worker(TreeNode node, const TileBuffer& tile);
   void compute(TreeNode node, std::shared_ptr<Answer> answer, std::function<wire::Result()> work);
-  void fail(TreeNode node, OwnedNode& owned);
   void send_answer(TreeNode node, OwnedNode& owned);
   void to_parent(TreeNode node, wire::Message message);
 

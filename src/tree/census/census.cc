@@ -84,13 +84,8 @@ class RowCount {
     return totals;
   }
 
-  // Under `by_clock`, a row's label is the number of steps that its process had marked.
-  std::vector<bool> marks_steps(bool by_clock) const {
-    std::vector<bool> marks;
-    marks.reserve(last_labels_.size());
-    for (const int64_t label : last_labels_) marks.push_back(!by_clock || label > 0);
-    return marks;
-  }
+  // In ticks, a row's label is the number of steps that its process had marked.
+  std::span<const int64_t> last_labels() const { return last_labels_; }
 
  private:
   std::span<const int64_t> read(const RowRun& run, Field field) {
@@ -188,7 +183,9 @@ wire::Census take_census(const wire::Task& task, const TileView& tile) {
   count.add_values();
   const std::vector<RankTotals> totals = count.totals();
   list_regions(tile, totals, census);
-  list_cohorts(tile, totals, count.marks_steps(task.block().tick_us() != 0), census);
+  list_cohorts(tile, totals,
+               task.block().tick_us() != 0 ? count.last_labels() : std::span<const int64_t>(),
+               census);
   list_departures(tile, census);
   list_interference(tile, task.block().tick_us() != 0, census);
   if (task.census().with_placement()) {

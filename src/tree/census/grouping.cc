@@ -183,7 +183,7 @@ std::vector<std::string> name_jobs(const std::vector<Job>& jobs) {
 }  // namespace
 
 void list_cohorts(const TileView& tile, std::span<const RankTotals> totals,
-                  const std::vector<bool>& marks_steps, wire::Census& census) {
+                  std::span<const int64_t> marked_steps, wire::Census& census) {
   struct Members {
     std::vector<RankRange> ranks;
     std::unordered_map<const RegionTable*, RankTotals> totals;
@@ -193,7 +193,8 @@ void list_cohorts(const TileView& tile, std::span<const RankTotals> totals,
     const RegionTable* table = tile.processes[place].table.get();
     const wire::Observation& seen = tile.processes[place].observed();
     Members& members = cohorts[{seen.group(), seen.executable(), std::max(seen.threads(), 1U),
-                                marks_steps[place], main_region_of(table, totals[place])}];
+                                marked_steps.empty() || marked_steps[place] > 0,
+                                main_region_of(table, totals[place])}];
     members.ranks.push_back({tile.ranks.first + place, 1});
     RankTotals& sums = members.totals[table];
     sums.resize(std::max(sums.size(), totals[place].size()));

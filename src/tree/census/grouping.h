@@ -9,8 +9,9 @@
 
 namespace laggard::tree {
 
+// `marked_steps` has each rank's count, or is empty unless the clock cut the steps.
 void list_cohorts(const TileView& tile, std::span<const RankTotals> totals,
-                  const std::vector<bool>& marks_steps, wire::Census& census);
+                  std::span<const int64_t> marked_steps, wire::Census& census);
 // `higher` is of later ranks in a run of `ranks`.
 void join_cohorts(wire::Census& into, const wire::Census& higher, uint32_t ranks);
 

@@ -104,15 +104,15 @@ int64_t least_dated_ns(const TileView& tile, bool by_clock) {
   return *(losses_ns.end() - kMostDatedInTicks);
 }
 
-void add_intervals(const TileView& tile, uint32_t place, LossDater& dater, int64_t dated_from_ns,
-                   std::vector<Interference>& intervals) {
+void add_intervals(const TileView& tile, uint32_t place, std::span<const double> peers_ns,
+                   int64_t dated_from_ns, std::vector<Interference>& intervals) {
   const size_t others = intervals.size();
   const uint32_t rank = tile.ranks.first + place;
   const StepRange block = tile.steps;
   for (const wire::Observation::Interval& seen : tile.processes[place].observed().intervals()) {
     StepRange steps{seen.first_step(), seen.steps()};
     if (seen.stopped_us() == 0 && to_ns(seen.off_core_us()) >= dated_from_ns)
-      steps = dater.narrow(place, steps, to_ns(seen.off_core_us()));
+      steps = date_loss(tile, peers_ns, place, steps, to_ns(seen.off_core_us()));
     const StepRange inside = steps.within(block);
     if (inside.count == 0) continue;
     const auto part = [&](uint64_t us) {
@@ -136,12 +136,12 @@ void add_intervals(const TileView& tile, uint32_t place, LossDater& dater, int64
 }  // namespace
 
 void list_interference(const TileView& tile, bool by_clock, wire::Census& census) {
-  LossDater dater(tile, by_clock);
+  const std::vector<double> peers_ns = by_clock ? peers_work_ns(tile) : std::vector<double>();
   const int64_t dated_from_ns = least_dated_ns(tile, by_clock);
   std::vector<Interference> intervals;
   for (uint32_t i = 0; i < tile.ranks.count; ++i) {
     const HeardProcess& process = tile.processes[i];
-    add_intervals(tile, i, dater, dated_from_ns, intervals);
+    add_intervals(tile, i, peers_ns, dated_from_ns, intervals);
     const bool ran = process.state == wire::Rows::RUNNING || process.recorded > tile.steps.first;
     if (ran && process.observed().threads() == 0) {
       census.set_scheduler_unread(true);

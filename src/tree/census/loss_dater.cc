@@ -9,16 +9,15 @@ constexpr uint32_t kPeers = 8;
 // The rows must show this much of a loss, since part of it may have fallen into a wait.
 constexpr double kLeastShareShown = 0.5;
 
-}  // namespace
-
-double LossDater::load_ns(uint32_t place, uint64_t step) const {
+// How long the step took the rank, or in a tick how long it worked.
+double load_ns(const TileView& tile, bool by_clock, uint32_t place, uint64_t step) {
   const RowRun& run = *std::ranges::partition_point(
-      tile_.runs_of(step), [place](const RowRun& each) { return each.places.end() <= place; });
+      tile.runs_of(step), [place](const RowRun& each) { return each.places.end() <= place; });
   if (!run.slab) return 0;
   const uint32_t row = run.first_row + place - run.places.first;
-  if (!by_clock_) return static_cast<double>(run.slab.field(Field::kWallNs).at(row));
+  if (!by_clock) return static_cast<double>(run.slab.field(Field::kWallNs).at(row));
   double ns = 0;
-  const RegionTable& table = *tile_.processes[place].table;
+  const RegionTable& table = *tile.processes[place].table;
   for (size_t region = 0; region < std::min<size_t>(table.size(), run.slab.regions()); ++region) {
     if (table[region].kind == RegionKind::kWork)
       ns += static_cast<double>(run.slab.values(region).at(row));
@@ -26,27 +25,31 @@ double LossDater::load_ns(uint32_t place, uint64_t step) const {
   return ns;
 }
 
-double LossDater::peers_ns(uint64_t step) {
-  if (!by_clock_) return 0;
-  const uint32_t peers = std::min(kPeers, tile_.ranks.count);
-  for (uint64_t next = tile_.steps.first + peers_ns_.size(); next <= step; ++next) {
-    double& ns = peers_ns_.emplace_back();
+}  // namespace
+
+std::vector<double> peers_work_ns(const TileView& tile) {
+  const uint32_t peers = std::min(kPeers, tile.ranks.count);
+  std::vector<double> ns(tile.steps.count);
+  for (size_t i = 0; i < ns.size(); ++i) {
     for (uint32_t peer = 0; peer < peers; ++peer)
-      ns += load_ns(peer * tile_.ranks.count / peers, next) / peers;
+      ns[i] += load_ns(tile, true, peer * tile.ranks.count / peers, tile.steps.first + i) / peers;
   }
-  return peers_ns_[step - tile_.steps.first];
+  return ns;
 }
 
-StepRange LossDater::narrow(uint32_t place, StepRange steps, int64_t lost_ns) {
-  const StepRange inside = steps.within(tile_.steps);
+StepRange date_loss(const TileView& tile, std::span<const double> peers_ns, uint32_t place,
+                    StepRange steps, int64_t lost_ns) {
+  const StepRange inside = steps.within(tile.steps);
   if (steps.count < 2 || inside.count == 0) return steps;
   // What is usual is the lower quartile of these steps, and of as many on either side.
-  const uint64_t before = std::min(steps.count, inside.first - tile_.steps.first);
+  const uint64_t before = std::min(steps.count, inside.first - tile.steps.first);
   const StepRange around =
-      StepRange{inside.first - before, before + inside.count + steps.count}.within(tile_.steps);
+      StepRange{inside.first - before, before + inside.count + steps.count}.within(tile.steps);
   std::vector<double> loads;
   for (uint64_t step = around.first; step < around.end(); ++step)
-    loads.push_back(load_ns(place, step) - peers_ns(step));
+    loads.push_back(peers_ns.empty()
+                        ? load_ns(tile, false, place, step)
+                        : load_ns(tile, true, place, step) - peers_ns[step - tile.steps.first]);
   std::vector<double> sorted = loads;
   std::ranges::sort(sorted);
   const double usual_ns = sorted[sorted.size() / 4];

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 #include <utility>
 
 #include "model/check.h"
@@ -40,16 +39,6 @@ size_t notch_of_loose(const std::vector<uint32_t>& notches) {
   return (std::ranges::find(notches, kLoosePpm) - notches.begin()) % notches.size();
 }
 
-// What the steps inside a widened window keep.
-struct Kept {
-  bool step_lists = false;
-  bool step_shifts = false;
-  bool work_steps = false;
-  double looseness = 1;  // Of the bound on their work, in those of a window.
-};
-
-constexpr Kept kWorkSteps = {.step_lists = true, .step_shifts = true, .work_steps = true};
-
 class LadderBuilder {
  public:
   LadderBuilder(const Measured& block, double scale)
@@ -77,10 +66,10 @@ class LadderBuilder {
     sum_waits(all, notches);
     end_kind();
     if (ladder_.back().work_steps) loosen_work_steps(notches);
-    add_widenings(notches, {.step_lists = true, .step_shifts = true});
+    add_widenings(notches, {.step_shifts = true});
     add_widenings(none, {.step_lists = true});
     end_kind();
-    add_widenings(notches, {.step_shifts = true});
+    add_widenings(notches, {.step_lists = false, .step_shifts = true});
     end_with_least_detail(none);
     LAGGARD_CHECK(std::ranges::is_sorted(ladder_, std::greater{}, &Rung::bytes));
     return std::move(ladder_);
@@ -156,8 +145,8 @@ class LadderBuilder {
     return sum_ns;
   }
 
-  Rung rung_of(const Notches& notches) const {
-    Rung rung = {.other_bytes = block_.manifest_bytes};
+  Rung rung_of(const Notches& notches, Rung rung = {}) const {
+    rung.other_bytes = block_.manifest_bytes;
     for (const size_t notch : notches) rung.region_ppm.push_back(notches_[notch]);
     return rung;
   }
@@ -183,16 +172,16 @@ class LadderBuilder {
   }
 
   // Of one window of so many steps, if a single step's values take `one_step_bytes`.
-  static double window_bytes(double one_step_bytes, Kept kept, uint32_t width) {
+  static double window_bytes(double one_step_bytes, const Rung& kept, uint32_t width) {
     const double shifts = kept.step_shifts && width > 1 ? kShiftsShare * width : 0;
     return one_step_bytes * (std::pow(width, kWidthPower) + shifts);
   }
   // A window has lists of its own, unless they are those of its only step.
-  double list_bytes(Kept kept, uint32_t width) const {
+  double list_bytes(const Rung& kept, uint32_t width) const {
     return block_.summary_bytes / steps_ * (kept.step_lists && width > 1 ? width + 1 : 1);
   }
 
-  std::vector<Widening> widenings(const Notches& notches, Kept kept) const {
+  std::vector<Widening> widenings(const Notches& notches, const Rung& kept) const {
     const double one_step_bytes = bytes_at(notches).of_steps / steps_;
     return widenings_of(
         block_.shape,
@@ -202,19 +191,17 @@ class LadderBuilder {
         });
   }
 
-  void add_widened(const Notches& notches, Kept kept, const Widening& widening) {
+  // `kept` says what the steps inside its windows keep. `looseness` is of the bound on their work.
+  void add_widened(const Notches& notches, const Rung& kept, const Widening& widening,
+                   double looseness = 1) {
     if (widening.widths.size() == block_.shape.windows.size()) return add(single_steps(notches));
     const double one_step_bytes = bytes_at(notches).of_steps / steps_;
-    Rung rung = rung_of(notches);
+    Rung rung = rung_of(notches, kept);
     rung.widths = widening.widths;
-    rung.step_lists = kept.step_lists;
-    rung.step_shifts = kept.step_shifts;
-    rung.work_steps = kept.work_steps;
-    if (kept.looseness > 1)
-      rung.step_ppm = std::lround(kept.looseness * block_.shape.bounds.window_ppm);
+    if (looseness > 1) rung.step_ppm = std::lround(looseness * block_.shape.bounds.window_ppm);
     rung.value_bytes = bytes_at(notches).of_levels;
     if (kept.work_steps)
-      rung.value_bytes += bytes_at(notches, true).all() * std::pow(kept.looseness, kLoosenessPower);
+      rung.value_bytes += bytes_at(notches, true).all() * std::pow(looseness, kLoosenessPower);
     for (const uint32_t width : widening.widths) {
       rung.value_bytes += window_bytes(one_step_bytes, kept, width);
       rung.other_bytes += list_bytes(kept, width);
@@ -222,7 +209,7 @@ class LadderBuilder {
     add(std::move(rung));
   }
 
-  void add_widenings(const Notches& notches, Kept kept) {
+  void add_widenings(const Notches& notches, const Rung& kept) {
     for (const Widening& widening : widenings(notches, kept)) add_widened(notches, kept, widening);
   }
 
@@ -231,23 +218,23 @@ class LadderBuilder {
     for (size_t region = 0; region < regions_; ++region) {
       if (is_work(region)) notches[region] = 0;
     }
-    const std::vector<Widening> all = widenings(notches, kWorkSteps);
+    const std::vector<Widening> all = widenings(notches, work_steps_);
     for (const Widening& widening : all) {
-      add_widened(notches, kWorkSteps, widening);
+      add_widened(notches, work_steps_, widening);
       if (widening.widths.size() * kUsualWaitSteps > steps_ && &widening != &all.back()) continue;
       for (const Loosening& loosening : std::exchange(loosenings, {})) {
         if (!is_work(loosening.region)) continue;
         ++notches[loosening.region];
-        add_widened(notches, kWorkSteps, widening);
+        add_widened(notches, work_steps_, widening);
       }
     }
   }
 
   // A bound that is looser, but known, still loses less than estimates do.
   void loosen_work_steps(const Notches& notches) {
-    Kept kept = kWorkSteps;
-    const Widening widest = widenings(notches, kept).back();
-    while ((kept.looseness += kLoosenessStep) <= kMostLooseness) add_widened(notches, kept, widest);
+    const Widening widest = widenings(notches, work_steps_).back();
+    for (double looseness = 1; (looseness += kLoosenessStep) <= kMostLooseness;)
+      add_widened(notches, work_steps_, widest, looseness);
   }
 
   // Whatever the estimates say, it is tried before the block becomes a gap.
@@ -268,6 +255,7 @@ class LadderBuilder {
   }
   void end_kind() { ladder_.back().last_of_kind = true; }
 
+  const Rung work_steps_{.step_shifts = true, .work_steps = true};
   const Measured& block_;
   double scale_;
   std::vector<uint32_t> notches_;

@@ -8,8 +8,6 @@
 #include "model/packed_regions.h"
 #include "tree/merge.h"
 #include "tree/own_time.h"
-#include "tree/timing.h"
-#include "tree/wire/plan.h"
 #include "tree/wire/row_packing.h"
 #include "tree/wire/squeezed_slabs.h"
 

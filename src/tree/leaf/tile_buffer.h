@@ -12,6 +12,7 @@
 
 #include "model/block_shape.h"
 #include "net/node.h"
+#include "tree/timing.h"
 #include "tree/wire/plan.h"
 #include "tree/wire/slab.h"
 

@@ -3,7 +3,6 @@
 // than to unpack again. Any thread.
 #pragma once
 
-#include <string>
 #include <unordered_map>
 #include <vector>
 

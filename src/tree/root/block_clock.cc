@@ -31,7 +31,7 @@ void BlockClock::observe(const wire::Progress& progress, net::Time now) {
   in_outage_ |= progress_.silent() > 0 && most_complete_ > 0 && has_stalled(now);
   if (progress.silent() == 0 && std::exchange(in_outage_, false)) held_up_end_ = recorded;
   if (complete > std::max(most_complete_, settled_))
-    note_movement(now, held_for(progress.pace(), is_excused_ ? kLongBeat : kBeat));
+    moved_ = {now, held_for(progress.pace(), is_excused_ ? kLongBeat : kBeat)};
   most_complete_ = std::max(most_complete_, complete);
   if (recorded > progress_.recorded()) {
     measure_pace({recorded, now});
@@ -49,11 +49,6 @@ void BlockClock::observe(const wire::Progress& progress, net::Time now) {
   flush_through(progress.flush_through());
 }
 
-void BlockClock::note_movement(net::Time now, net::Time held_for) {
-  moved_at_ = now;
-  held_for_ = held_for;
-}
-
 void BlockClock::measure_pace(Sighting latest) {
   if (!paced_from_ || paced_from_->recorded >= latest.recorded) paced_from_ = latest;
   const net::Time took = latest.at - paced_from_->at;
@@ -62,11 +57,7 @@ void BlockClock::measure_pace(Sighting latest) {
 }
 
 bool BlockClock::has_stalled(net::Time now) const {
-  return !is_excused_ && now - moved_at_ + held_for_ >= kHang;
-}
-
-void BlockClock::end_run(net::Time now) {
-  if (!told_to_end_at_) told_to_end_at_ = now;
+  return !is_excused_ && now - moved_.at + moved_.held_for >= kHang;
 }
 
 void BlockClock::settle(uint64_t steps) {
@@ -148,9 +139,9 @@ bool BlockClock::may_go_on_resting() const {
 bool BlockClock::may_begin_rest(net::Time now) const {
   const auto steps_left =
       static_cast<int64_t>(settled_ + full_block_steps() - progress_.recorded());
-  const bool moves = schedule_.by_clock()
-                         ? progress_.pace().busy()
-                         : step_time_ < kSilence - kLate && now - moved_at_ + held_for_ < kSilence;
+  const bool moves = schedule_.by_clock() ? progress_.pace().busy()
+                                          : step_time_ < kSilence - kLate &&
+                                                now - moved_.at + moved_.held_for < kSilence;
   return moves && step_time_ * steps_left >= kLongBeat / 2;
 }
 
@@ -182,7 +173,7 @@ std::optional<BlockOrder> BlockClock::due_block(net::Time now) const {
 
   const bool is_last = run_is_over(now) && end == progress_.recorded();
   // After an outage every step is old, and waiting for the backlog makes whole blocks of it.
-  const bool catching_up = progress_.recorded() >= full_end && now - moved_at_ < kStall;
+  const bool catching_up = progress_.recorded() >= full_end && now - moved_.at < kStall;
   const bool is_old = seen_before(now, settings_.block_seconds) > settled_ && !catching_up;
   const bool may_hang = progress_.may_drop() && has_stalled(now);
   // The outage closed a block early, and the rest of its steps should not wait for a whole new one.
@@ -203,7 +194,7 @@ std::optional<BlockOrder> BlockClock::due_block(net::Time now) const {
 
 uint64_t BlockClock::overdue_end(net::Time now) const {
   if (gave_up_on_last_rows(now)) return progress_.recorded();
-  if (is_excused_ || now - moved_at_ < kStall) return 0;
+  if (is_excused_ || now - moved_.at < kStall) return 0;
 
   // A process that is merely slow, with its agent in touch, is what the trace is for: no deadline.
   uint64_t end = progress_.silent() > 0 ? seen_before(now, settings_.deadline_seconds) : 0;
@@ -227,11 +218,11 @@ bool BlockClock::gave_up_on_last_rows(net::Time now) const {
   // All that can be heard have ended, and the rest are on hosts that were lost.
   const net::Time deadline = std::chrono::seconds(settings_.deadline_seconds);
   if (progress_.silent() > 0 && progress_.some_ended() && now - active_at_ >= deadline &&
-      now - moved_at_ >= kStall)
+      now - moved_.at >= kStall)
     return true;
   if (!told_to_end_at_) return false;
   const bool all_in_touch = progress_.silent() == 0;
-  return now - std::max(moved_at_, *told_to_end_at_) >= (all_in_touch ? kLastRows : kStall);
+  return now - std::max(moved_.at, *told_to_end_at_) >= (all_in_touch ? kLastRows : kStall);
 }
 
 bool BlockClock::run_is_over(net::Time now) const {

@@ -17,15 +17,15 @@ namespace laggard::tree {
 class BlockClock {
  public:
   BlockClock(const RunSettings& settings, net::Time now)
-      : settings_(settings), progress_(no_progress({0, 1})), moved_at_(now), active_at_(now) {}
+      : settings_(settings), progress_(no_progress({0, 1})), moved_{now}, active_at_(now) {}
 
   void observe(const wire::Progress& progress, net::Time now);
   // Nodes have moved or this process was paused, so rows may be late through no fault of their own.
-  void restart_patience(net::Time now) { note_movement(now, {}); }
+  void restart_patience(net::Time now) { moved_ = {now}; }
   // In a rest and just after it, progress may be a long beat old.
   void excuse_silence(bool is_excused) { is_excused_ = is_excused; }
   void flush_through(uint64_t step) { flush_through_ = std::max(flush_through_, step); }
-  void end_run(net::Time now);
+  void end_run(net::Time now) { told_to_end_at_ = told_to_end_at_.value_or(now); }
   // Every step below is saved or marked as a gap.
   void settle(uint64_t steps);
 
@@ -61,7 +61,6 @@ class BlockClock {
     net::Time at;
   };
 
-  void note_movement(net::Time now, net::Time held_for);
   void measure_pace(Sighting latest);
   bool is_needed_soon() const;
   bool has_stalled(net::Time now) const;
@@ -84,9 +83,11 @@ class BlockClock {
   wire::Progress progress_;
   uint64_t settled_ = 0;
   uint64_t most_complete_ = 0;
-  net::Time moved_at_;
-  net::Time held_for_{};  // How long the rows that came then had waited in their rings.
-  net::Time active_at_;   // When a running rank was last in touch, or none had ended.
+  struct {
+    net::Time at;
+    net::Time held_for{};  // How long the rows that came then had waited in their rings.
+  } moved_;
+  net::Time active_at_;  // When a running rank was last in touch, or none had ended.
   std::deque<Sighting> sightings_;
   std::optional<Sighting> paced_from_;  // About when the last block closed.
   net::Time step_time_{};               // Zero until it has been measured.

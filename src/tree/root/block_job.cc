@@ -33,7 +33,7 @@ BlockJob::BlockJob(const format::Header& header, const format::Ledger& ledger,
                    const BlockOrder& order)
     : header_(header), ledger_before_(ledger), order_(order) {
   if (!is_time_to_try_afresh(order.steps)) return;
-  (was_over_budget() ? order_.trials.over_budget : order_.trials.at_full_detail).clear();
+  (ledger.noise_scale() > 0 ? order_.trials.over_budget : order_.trials.at_full_detail).clear();
 }
 
 wire::Task BlockJob::start() {
@@ -46,11 +46,7 @@ wire::Task BlockJob::start() {
 wire::Task BlockJob::start_shorter(uint64_t steps) {
   order_.steps.count = steps;
   order_.is_last = order_.can_widen = false;
-  summary_.reset();
-  full_detail_.reset();
-  first_miss_.reset();
-  fit_.reset();
-  best_.reset();
+  *this = BlockJob(header_, ledger_before_, order_);
   return start();
 }
 
@@ -138,10 +134,6 @@ BlockJob::Next BlockJob::attempt(const Rung& rung) {
   };
   if (summary_ && kept(summary_->shape) == kept(now)) return encoding();
   if (full_detail_ && !now.widened()) return take_summary(*full_detail_);
-  return summarizing();
-}
-
-wire::Task BlockJob::summarizing() const {
   wire::Task request = task();
   request.mutable_summarize();
   return request;

@@ -67,13 +67,11 @@ class BlockJob {
   Next take_miss(RecordSize size);
   Next search_on();
   Next give_up();
-  wire::Task summarizing() const;
   wire::Task encoding();
   wire::Task noise_measuring() const;
   void note_cost(uint64_t value_bytes, format::Manifest& manifest) const;
   std::vector<wire::Trial>& trials();
   BlockShape shape() const;
-  bool was_over_budget() const { return ledger_before_.noise_scale() > 0; }
   bool is_wide() const { return order_.steps.count > kBlockSteps; }
   wire::Task start_shorter(uint64_t steps);
   void start_manifest();
@@ -81,8 +79,8 @@ class BlockJob {
   uint64_t allowed_bytes() const;
   bool can_widen() const { return order_.can_widen && order_.steps.count < kMaxWideBlockSteps; }
 
-  const format::Header header_;
-  const format::Ledger ledger_before_;
+  format::Header header_;
+  format::Ledger ledger_before_;
   BlockOrder order_;
 
   wire::Census census_;

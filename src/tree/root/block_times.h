@@ -34,6 +34,7 @@ class BlockTimes {
   void note(std::string_view stage, net::Time now);
   void note_task(const wire::Result& top, uint32_t tiles, net::Time now);
 
+  net::Time noted_at() const { return noted_at_; }
   net::Time total() const { return noted_at_ - due_at_; }
   // As in "census 41 [work 36+1+1, transit 2+1, mean leaf 25], root 2, ...", in milliseconds.
   const std::string& text() const { return text_; }

@@ -308,7 +308,6 @@ format::Manifest Root::manifest_at(uint64_t next_step) const {
 void Root::append(const format::Manifest& manifest, std::string body) {
   LAGGARD_CHECK(!appending_ && !plan_.ended() && manifest.has_header() == !header_);
   LAGGARD_CHECK(manifest.ledger().bytes_before() == ledger_.bytes_before());
-  appending_since_ = io_.now();
   appending_ = true;
   log_.append(manifest.SerializeAsString(), std::move(body), manifest.has_end());
   times_.note("sealing", io_.now());
@@ -350,7 +349,7 @@ wire::Status Root::take_request(const wire::Ask& ask) {
   status.set_is_stale(known_.awake_for(io_.now()) < kWaking || is_gathering);
   status.set_bytes(ledger_.bytes_before());
   status.set_settled_steps(ledger_.next_step());
-  if (appending_) status.set_saving_ms((io_.now() - appending_since_) / 1ms);
+  if (appending_) status.set_saving_ms((io_.now() - times_.noted_at()) / 1ms);
   if (last_gap_) *status.mutable_last_gap() = *last_gap_;
   if (header_) {
     *status.mutable_header() = *header_;

@@ -84,7 +84,6 @@ class Root : public std::enable_shared_from_this<Root> {
   bool exhausted_ = false;
   bool appending_ = false;
   bool told_of_other_launch_ = false;
-  net::Time appending_since_{};
   std::optional<format::Gap> last_gap_;
 
   std::shared_ptr<BlockJob> job_;

@@ -4,7 +4,6 @@
 // own and no master to lose. One thread.
 #pragma once
 
-#include <algorithm>
 #include <optional>
 
 #include "model/schedule.h"

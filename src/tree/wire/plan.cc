@@ -28,9 +28,9 @@ Plan::Change Plan::learn(const wire::Plan& other) {
   const uint64_t saved_through = std::max(plan_.saved_through(), other.saved_through());
   const bool ended = plan_.ended() || other.ended();
   if (change.owners) {
-    auto moves = std::move(*plan_.mutable_moves());
-    plan_ = other;
-    *plan_.mutable_moves() = std::move(moves);
+    const wire::Plan before = std::exchange(plan_, other);
+    *plan_.mutable_moves() = before.moves();
+    *plan_.mutable_rest() = before.rest();
     present_.clear();
     for (uint32_t aggregator = 0; aggregator < aggregators_; ++aggregator) {
       if (!std::ranges::binary_search(plan_.absent(), aggregator)) present_.push_back(aggregator);
@@ -45,7 +45,6 @@ Plan::Change Plan::learn(const wire::Plan& other) {
   plan_.set_released(released);
   plan_.set_saved_through(saved_through);
   plan_.set_ended(ended);
-  *plan_.mutable_rest() = rest_;
   return change;
 }
 
@@ -83,27 +82,27 @@ void Plan::relocate(net::Cluster& cluster) const {
 
 // An end that only comes a little sooner is not worth a message.
 bool Plan::learn_rest(const wire::Plan& other) {
-  if (other.rest().from_ns() < rest_.from_ns()) return false;
-  const wire::Rest before = std::exchange(rest_, other.rest());
-  if (rest_.from_ns() > before.from_ns()) return true;
-  rest_.set_until_ns(std::min(rest_.until_ns(), before.until_ns()));
-  return rest_.until_ns() < before.until_ns() - kLate / 1ns;
+  if (other.rest().from_ns() < plan_.rest().from_ns()) return false;
+  const wire::Rest before = std::exchange(*plan_.mutable_rest(), other.rest());
+  if (plan_.rest().from_ns() > before.from_ns()) return true;
+  plan_.mutable_rest()->set_until_ns(std::min(plan_.rest().until_ns(), before.until_ns()));
+  return plan_.rest().until_ns() < before.until_ns() - kLate / 1ns;
 }
 
 net::Time Plan::awake_for(net::Time now) const {
-  if (rest_.from_ns() == 0) return net::kNoDeadline;
-  return net::Time(clock_.ns_at(now) - std::min(clock_.ns_at(now), rest_.until_ns()));
+  if (plan_.rest().from_ns() == 0) return net::kNoDeadline;
+  return net::Time(clock_.ns_at(now) - std::min(clock_.ns_at(now), plan_.rest().until_ns()));
 }
 
 net::Time Plan::next_report(net::Time now) const {
-  const net::Time left(rest_.until_ns() - clock_.ns_at(now));
+  const net::Time left(plan_.rest().until_ns() - clock_.ns_at(now));
   return left > 0s ? now + std::min(left, clock_.next_beat(now, kLongBeat) - now)
                    : clock_.next_beat(now);
 }
 
 wire::Plan Plan::roused(net::Time at) const {
   wire::Plan plan;
-  plan.mutable_rest()->set_from_ns(rest_.from_ns());
+  plan.mutable_rest()->set_from_ns(plan_.rest().from_ns());
   plan.mutable_rest()->set_until_ns(clock_.ns_at(at));
   return plan;
 }

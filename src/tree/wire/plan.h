@@ -67,7 +67,7 @@ class Plan {
   uint64_t block_steps() const { return std::max(plan_.block_steps(), 1U); }
 
   // Whether the run is in a rest that nobody has set an end to.
-  bool rests() const { return rest_.until_ns() == kNoEnd; }
+  bool rests() const { return plan_.rest().until_ns() == kNoEnd; }
   // Since the last rest ended, and zero until it has.
   net::Time awake_for(net::Time now) const;
   // When the agents next send their rows unasked.
@@ -87,7 +87,6 @@ class Plan {
 
   uint32_t aggregators_;
   wire::Plan plan_;
-  wire::Rest rest_;
   RunClock clock_;
   std::vector<uint32_t> present_;
   std::vector<bool> busy_;  // By aggregator: it has a node.

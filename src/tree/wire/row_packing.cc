@@ -1,7 +1,6 @@
 #include "tree/wire/row_packing.h"
 
 #include <algorithm>
-#include <cstring>
 
 #include "model/row.h"
 #include "tree/wire/slab.h"
@@ -28,23 +27,18 @@ void read_batch(const RowReader& read, uint32_t batch, StepRange steps, std::str
 
 }  // namespace
 
-RowOrder::RowOrder(const wire::Rows& message) {
-  batches_.reserve(message.batches_size());
-  for (uint32_t place = 0; const wire::Rows::Batch& batch : message.batches()) {
-    if (batch.steps() > 0) {
-      batches_.push_back({batch.rank(), place, batch.first_step(), batch.steps()});
-    }
-    ++place;
+RowOrder::RowOrder(const wire::Rows& message) : message_(message) {
+  for (int place = 0; place < message.batches_size(); ++place) {
+    if (message.batches(place).steps() > 0) places_.push_back(place);
   }
-  if (!std::ranges::is_sorted(batches_, {}, &Batch::rank)) {
-    std::ranges::stable_sort(batches_, {}, &Batch::rank);
-  }
+  const auto rank = [&](int place) { return message.batches(place).rank(); };
+  if (!std::ranges::is_sorted(places_, {}, rank)) std::ranges::stable_sort(places_, {}, rank);
 }
 
 void RowOrder::start_round() {
   next_ = 0;
   ++round_;
-  std::erase_if(batches_, [this](const Batch& batch) { return batch.steps == round_; });
+  std::erase_if(places_, [this](int place) { return message_.batches(place).steps() == round_; });
 }
 
 size_t pack_rows(const RowReader& read, wire::Rows& message) {

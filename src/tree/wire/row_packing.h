@@ -24,25 +24,19 @@ class RowOrder {
 
   // Empty after the last row.
   std::optional<Place> next() {
-    if (next_ == batches_.size()) start_round();
-    if (batches_.empty()) return std::nullopt;
-    const Batch& batch = batches_[next_++];
-    return Place{batch.place, batch.first_step + round_};
+    if (next_ == places_.size()) start_round();
+    if (places_.empty()) return std::nullopt;
+    const int place = places_[next_++];
+    return Place{static_cast<uint32_t>(place), message_.batches(place).first_step() + round_};
   }
   // Of the row that came last.
   uint32_t round() const { return round_; }
 
  private:
-  struct Batch {
-    uint32_t rank;
-    uint32_t place;
-    uint64_t first_step;
-    uint32_t steps;
-  };
-
   void start_round();
 
-  std::vector<Batch> batches_;  // Those that have a row in this round.
+  const wire::Rows& message_;
+  std::vector<int> places_;  // Of the batches that have a row in this round.
   size_t next_ = 0;
   uint32_t round_ = 0;
 };
