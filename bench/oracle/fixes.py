@@ -76,7 +76,7 @@ class Fixes:
     def usual(self, finding: Record, steps: Array, column: int) -> float:
         """What the mean rank takes without a slowdown."""
         level = self.load[:, :, column].mean(1)
-        others = level[steps[:max(len(steps) // 20, 1)]] if "steadily" in finding["text"] else np.delete(level, steps)
+        others = level[steps[:max(len(steps) // 20, 1)]] if " at first" in finding["text"] else np.delete(level, steps)
         return float(np.median(others if len(others) else level))
 
 

@@ -101,12 +101,15 @@ def slow_host(read: Reading) -> None:
     read.check("slow in all regions", (values[ranks].mean(0) > 1.01 * np.median(values, 0))[large].all())
 
 
-@says(r"and the others waited for that", clause=True)
+@says(r"^Their messages are slow, or those of a rank that they wait for")
 def slow_transfer(read: Reading) -> None:
-    finding, program = read.finding, read.program
+    finding, program, ranks = read.finding, read.program, read.finding["ranks"]
     transfers = (program.load * program.noise)[read.truth.program_steps(finding["first_step"], finding["steps"])]
-    transfers = transfers[:, :, read.columns() if finding["region"] else program.waits].sum((0, 2))
-    read.check("slow communication", transfers[finding["ranks"]].mean() > 1.2 * np.median(transfers))
+    own = transfers[:, :, read.columns() if finding["region"] else program.waits].sum((0, 2))
+    slow = transfers[:, :, program.waits].sum((0, 2))
+    slow = (slow - np.median(slow) > 0.5 * read.excess()[read.steps()].sum()).astype(float)
+    wait = next(phase for phase in program.phases if phase.wait == read.columns()[0])
+    read.check("slow communication", own[ranks].mean() > 1.2 * np.median(own) or wait.coupling(slow, 0)[ranks].mean() > 0.7)
 
 
 def excess_by_region(read: Reading) -> Array:
@@ -126,7 +129,7 @@ def most_of_all(read: Reading, region: str) -> None:
         read.check("most of all", excess[column] > 0.5 * excess[read.program.work].max())
 
 
-@says(r"all processes (?:took longer|got steadily slower).*: (?:{D}(?: a step)?|{P} of the time) on average"
+@says(r"all processes (?:took longer|got (?:steadily )?slower).*: (?:{D}(?: a step)?|{P} of the time) on average"
       r"( at last)?, against (?:{D}|{P}|none) at (?:first|other times)")
 def slowdown(read: Reading, own: str, own_share: str, drift: str, usual: str, usual_share: str) -> None:
     finding, line = read.finding, read.line(read.finding["region"])

@@ -4,14 +4,18 @@
 
 #include <vector>
 
-#include "analysis/causes/motion.h"
 #include "analysis/causes/regrids.h"
 #include "analysis/sample/replay.h"
 
 namespace laggard::analysis {
 
+// A part of the run, or of the work, bears a claim out if it shows this share of the excess.
+inline constexpr double kBorneOut = 0.35;
+// Nothing is said of "every" step unless this share shows it.
+inline constexpr double kNearlyAll = 0.8;
+
 // Ranks that could not run, as the scheduler counted.
-std::vector<Cause> take_interference(Replay& replay);
+void take_interference(Replay& replay, std::vector<Cause>& causes);
 
 // One or two steps that were long for all ranks. They are set aside.
 void take_long_steps(Replay& replay, std::vector<Cause>& causes);
@@ -25,15 +29,14 @@ void take_idle_threads(Replay& replay, std::vector<Cause>& causes);
 // Load that moves from rank to rank, where fixed sets would cut it into scraps.
 std::vector<Cause> take_fields(Replay& replay, const Regrids& regrids);
 
-// Takes a band's moving part away, unless the values show no heavy ranks along its path.
-std::optional<Cause> take_motion(Replay& replay, const Band& band, const Motion& motion,
-                                 const Regrids& regrids);
-
 // Sets of ranks that stand out from their peers in some regions at some times, the largest first.
 void take_slow_ranks(Replay& replay, std::vector<Cause>& causes);
 
 // Spells of one rank in a region where it and its peers otherwise take little.
 void take_plain_spells(Replay& replay, std::vector<Cause>& causes);
+
+// Two groups that work one after another.
+bool find_turns_of_groups(const Replay& replay, std::vector<Cause>& causes);
 
 // A group that the others wait for.
 void take_slow_group(Replay& replay, std::vector<Cause>& causes);
@@ -68,14 +71,40 @@ bool may_be_rhythm(const Replay& replay, const Finding& finding);
 void price_last(Replay& replay, Cause& cause);
 
 // Adds what can be said of the imbalance that is left, if that is large.
-void add_remainder(Replay& replay, const Regrids& regrids, std::vector<Cause>& causes);
+void add_remainder(Replay& replay, std::vector<Cause>& causes);
+
+// Leaves the causes that a reader gets: their ranks named, their figures measured, and their kinds
+// no more than those bear out. All must have been put back. The next three are its parts.
+void confirm(const Replay& replay, std::vector<Cause>& causes);
+// Leaves a set the ranks with more than an even share of the extra work, since the others would get
+// more if it were dealt out. Fails if, in ticks, they are merely out of step.
+bool keep_heavy_ranks(const Replay& replay, Cause& cause);
+// Ranks that are `named` are slow for some reason. Fails if the values do not show the cause.
+bool measure_claim(const Replay& replay, const std::vector<bool>& named, Cause& cause);
+// Keeps the moments at which the ranks of a path are about as heavy as any, with their figures.
+void measure_path(const Replay& replay, const Peers& peers, Finding& finding);
+
+// What the ranks' sums over the run show of a region's load.
+struct Habit {
+  bool lasts = false;  // Those that are heavy in the first half are so in the second too.
+  bool moves = false;  // No one rank is nearly as far ahead as the slowest of each step are.
+};
+Habit habit_of(const Replay& replay, const Peers& peers, Where where);
+
+// A region with the work inside it, or all work.
+std::vector<size_t> columns_in(const query::Trace& trace, Where where);
+// Each rank's sum over these columns, and over the planes from `first` up to `end`.
+std::vector<float> totals_of(const Replay& replay, std::span<const size_t> columns,
+                             std::span<const uint32_t> ranks, size_t first, size_t end);
+// The steps whose values went into a plane: those of its window, and of the ticks around it.
+StepRange steps_behind(const Replay& replay, size_t plane);
 
 // The column that has most of these times, if one has.
 std::optional<size_t> main_column(std::span<const double> ns_by_column);
 // Names that one, or the innermost region that holds most, and says where the largest part lies.
 void name_region(const query::Trace& trace, std::span<const double> ns_by_column, Finding& finding);
 
-// A cause that touches these ranks in every plane.
-Cause lasting_cause(const Replay& replay, const Peers& peers, std::vector<uint32_t> ranks);
+// One that touches every plane.
+Cause lasting_cause(const Replay& replay, Finding::Kind kind, const Peers& peers);
 
 }  // namespace laggard::analysis

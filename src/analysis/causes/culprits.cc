@@ -65,9 +65,8 @@ bool is_explained(const Episode& episode, std::span<const Finding> findings) {
       return false;
     if (of.ranks.empty())
       return of.kind == Finding::Kind::kSlowdown && of.steps.count <= episode.steps.count;
-    return std::ranges::binary_search(of.ranks, episode.rank) &&
-           (of.shape != When::Shape::kAlways || of.kind == Finding::Kind::kSlowGroup ||
-            of.is_interference());
+    return of.names(episode.rank) && (of.shape != When::Shape::kAlways ||
+                                      of.kind == Finding::Kind::kSlowGroup || of.is_interference());
   });
 }
 

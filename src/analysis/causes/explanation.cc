@@ -3,21 +3,20 @@
 #include <algorithm>
 
 #include "analysis/causes/causes.h"
-#include "analysis/causes/claims.h"
 #include "analysis/sample/ticks.h"
 #include "analysis/series/parts.h"
+#include "model/sequences.h"
 
 namespace laggard::analysis {
 namespace {
 
 std::optional<size_t> largest_column(const query::Trace& trace, const Series& series, bool wait) {
-  std::optional<size_t> found;
-  double most_ns = 0;
-  for (size_t column = 0; column < series.regions.size(); ++column) {
-    if (is_wait(trace, column) == wait && series.regions[column].mean_ns > most_ns)
-      std::tie(most_ns, found) = std::pair(series.regions[column].mean_ns, column);
-  }
-  return found;
+  const auto ran = [&](size_t of) {
+    return is_wait(trace, of) == wait && series.regions[of].mean_ns > 0;
+  };
+  const std::vector<size_t> columns = filtered(indexes(series.regions.size()), ran);
+  if (columns.empty()) return std::nullopt;
+  return std::ranges::max(columns, {}, [&](size_t of) { return series.regions[of].mean_ns; });
 }
 
 Finding standstill(const query::Trace& trace, const Series& series) {
@@ -31,7 +30,8 @@ Finding standstill(const query::Trace& trace, const Series& series) {
 
 void find_causes(Replay& replay, Explanation& found) {
   const Series& series = replay.series;
-  std::vector<Cause> causes = take_interference(replay);
+  std::vector<Cause> causes;
+  take_interference(replay, causes);
   for (const Cause& cause : causes) book_held(cause, found.account);
   take_turns(replay, causes);
   take_long_steps(replay, causes);
@@ -42,7 +42,7 @@ void find_causes(Replay& replay, Explanation& found) {
   if (reach > 0) replay.blur_ticks(reach);
   take_plain_spells(replay, causes);
   take_slow_ranks(replay, causes);
-  take_slow_group(replay, causes);
+  if (!find_turns_of_groups(replay, causes)) take_slow_group(replay, causes);
   join_causes(series, causes);
   take_slowdowns(replay, false, causes);
   // In ticks that short, a stall is the program's own rhythm.
@@ -54,7 +54,7 @@ void find_causes(Replay& replay, Explanation& found) {
   take_slowdowns(replay, true, causes);
 
   drop_slight_causes(replay, causes);
-  add_remainder(replay, regrids, causes);
+  add_remainder(replay, causes);
   for (const Cause& cause : causes) replay.put_back(cause);
   confirm(replay, causes);
   found.remedies = price_remedies(replay, regrids, causes);

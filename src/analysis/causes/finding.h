@@ -111,6 +111,16 @@ struct Finding {
   uint64_t steps_a_period() const {
     return std::max<uint64_t>((2 * touched_steps + periods()) / (2 * periods()), 1);
   }
+  // Adds steps that come after those that it has.
+  void touch(StepRange more) {
+    const uint64_t first = touched_steps == 0 ? more.first : steps.first;
+    steps = {first, more.end() - first};
+    touched_steps += more.count;
+  }
+  bool names(uint32_t rank) const { return std::ranges::binary_search(ranks, rank); }
+  bool path_moves() const {
+    return std::ranges::any_of(path, [&](const Claim& of) { return of.ranks != path[0].ranks; });
+  }
   bool is_interference() const { return kind == Kind::kCoreTaken || kind == Kind::kStopped; }
   double over_mean() const { return work_ns > 1 ? excess_ns / work_ns : 0; }
 };

@@ -1,18 +1,17 @@
 // Turns the scheduler's counts into causes: ranks that lost their cores, or were stopped.
 #include <algorithm>
-#include <map>
 
 #include "analysis/causes/account.h"
 #include "analysis/causes/causes.h"
-#include "analysis/patterns/pattern.h"
 #include "analysis/patterns/statistics.h"
 
 namespace laggard::analysis {
 namespace {
 
+using Kind = Finding::Kind;
+
 // Any busy machine takes a little from every process.
 constexpr double kLeastShareOfStep = 0.15;
-
 // Ranks differ from one time to another anyway, so the growth of their work is trusted only so far.
 constexpr double kDoubtOfGrowth = 1.5;
 
@@ -21,238 +20,180 @@ double length_ns(const Moment& moment) { return std::max(moment.wall_ns, moment.
 
 // An Interference, over a series' moments.
 struct Interval {
-  const Interference* of = nullptr;
+  std::vector<uint32_t> ranks;
   Range<size_t> moments;
   double share = 0;  // Of their wall time.
 };
 
-std::vector<Interval> intervals_of(const query::Trace& trace, const Series& series,
-                                   Finding::Kind kind) {
+// The steps of `known` causes are left alone.
+std::vector<Interval> intervals_of(const Replay& replay, Kind kind, std::span<const Cause> known) {
+  const Series& series = replay.series;
   std::vector<Interval> intervals;
-  if (!trace.has_clock()) return intervals;  // Then the processes only played the values.
-  const Range<size_t> blocks = trace.blocks(series.steps);
+  const Range<size_t> blocks = replay.trace.blocks(series.steps);
   for (size_t block = blocks.first; block < blocks.end(); ++block) {
-    for (const Interference& interval : trace.block(block).interference) {
-      if (is_the_tracers(trace.block(block), interval.off_core_ns + interval.stopped_ns)) continue;
-      const size_t first = series.moment_from(interval.steps.first);
-      size_t end = first;
+    for (const Interference& of : replay.trace.block(block).interference) {
+      const auto holds_it = [&](const Cause& cause) {
+        return 2 * cause.finding.steps.within(of.steps).count > of.steps.count;
+      };
+      Range<size_t> moments = {series.moment_from(of.steps.first), 0};
       double wall_ns = 0;
-      uint64_t steps = 0;
-      for (; end < series.moments.size() && series.moments[end].steps.overlaps(interval.steps);
-           ++end) {
-        wall_ns += length_ns(series.moments[end]);
-        steps += series.moments[end].steps.count;
+      double steps = 0;
+      for (; moments.end() < series.moments.size() &&
+             series.moments[moments.end()].steps.overlaps(of.steps);
+           ++moments.count) {
+        wall_ns += length_ns(series.moments[moments.end()]);
+        steps += series.moments[moments.end()].steps.count;
       }
+      if (wall_ns == 0 || std::ranges::any_of(known, holds_it) ||
+          is_the_tracers(replay.trace.block(block), of.off_core_ns + of.stopped_ns))
+        continue;
       // The selection may hold only a part of it.
-      wall_ns *=
-          std::max(static_cast<double>(interval.steps.count) / std::max<uint64_t>(steps, 1), 1.0);
-      const double share = std::min(
-          (kind == Finding::Kind::kStopped ? interval.stopped_ns : interval.off_core_ns) / wall_ns,
-          1.0);
-      if (wall_ns > 0 && share >= kLeastShareOfStep)
-        intervals.push_back({&interval, {first, end - first}, share});
+      const double share = (kind == Kind::kStopped ? of.stopped_ns : of.off_core_ns) / wall_ns *
+                           std::min(steps / of.steps.count, 1.0);
+      if (share >= kLeastShareOfStep)
+        intervals.push_back({rank_list(of.ranks), moments, std::min(share, 1.0)});
     }
   }
   return intervals;
 }
 
-// Half of what was lost was lost at this share or more.
-double usual_share(std::vector<double> shares) {
-  std::ranges::sort(shares);
-  std::vector<double> running(shares.size());
-  std::partial_sum(shares.begin(), shares.end(), running.begin());
-  return shares[std::ranges::lower_bound(running, running.back() / 2) - running.begin()];
+// The moments in which a rank lost much of its time, if any.
+std::optional<When> when_hit(const Series& series, const std::vector<double>& shares) {
+  const auto steps = mapped(series.moments, [](const Moment& of) { return of.steps.first; });
+  std::optional<When> when =
+      find_when(shares, typical(shares), steps.size() < kFewestPlanes ? 0 : jitter(shares), steps);
+  if (!when || when->shape != When::Shape::kScattered) return when;
+  // A busy machine adds scraps before and after one long spell, which would blur when that was.
+  const std::vector<uint32_t> spell = best_range(evidence_for(shares, when->level, 0)).members;
+  return 2 * sum(pick(shares, spell)) < sum(pick(shares, when->members))
+             ? when
+             : When{When::Shape::kSpell, spell};
 }
 
-// A busy machine adds scraps before and after one long spell, which would blur when that was.
-void keep_main_spell(std::span<const double> shares, When& when) {
-  RankStructure spell = best_range(evidence_for(shares, when.level, 0));
-  const auto lost = [&](std::span<const uint32_t> moments) {
-    return mean(pick(shares, moments)) * moments.size();
-  };
-  if (2 * lost(spell.members) < lost(when.members)) return;
-  when.shape = When::Shape::kSpell;
-  when.members = std::move(spell.members);
+// A rank that yields its core while it waits loses no work. So its work counts as lost only as far
+// as it grew beside that of the ranks that were spared.
+double most_share_of_work(const Replay& replay, uint32_t rank, std::span<const uint32_t> spared,
+                          std::span<const uint32_t> planes) {
+  std::array<double, 2> own_ns{};
+  std::array<double, 2> spared_ns{};
+  for (uint32_t plane = 0; plane < replay.planes(); ++plane) {
+    const bool hit = std::ranges::binary_search(planes, plane);
+    own_ns[hit] += replay.read(plane, std::nullopt, {&rank, 1})[0];
+    spared_ns[hit] += mean(replay.read(plane, std::nullopt, spared));
+  }
+  if (spared_ns[0] <= kLeastShareOfStep * spared_ns[1] || own_ns[1] * spared_ns[0] == 0) return 1;
+  return std::clamp(kDoubtOfGrowth * (1 - own_ns[0] * spared_ns[1] / (own_ns[1] * spared_ns[0])),
+                    0.0, 1.0);
 }
 
-class Search {
- public:
-  // `known` are causes whose steps are left alone.
-  Search(Replay& replay, Finding::Kind kind, std::span<const Cause> known)
-      : replay_(replay),
-        kind_(kind),
-        moments_(replay.series.moments),
-        intervals_(intervals_of(replay.trace, replay.series, kind)),
-        spent_(replay.sample.ranks(), true) {
-    std::erase_if(intervals_, [&](const Interval& interval) {
-      const StepRange steps = interval.of->steps;
-      return std::ranges::any_of(known, [&](const Cause& of) {
-        return 2 * of.finding.steps.within(steps).count > steps.count;
-      });
-    });
-    for (const Peers& peers : replay.groups) {
-      for (const uint32_t rank : peers.ranks) spent_[rank] = false;
-    }
-  }
-
-  std::optional<Cause> take_next() {
-    if (intervals_.empty()) return std::nullopt;
-    const std::vector<double> in_all = lost_by_rank(std::vector(moments_.size(), true));
-    const uint32_t worst = std::ranges::max_element(in_all) - in_all.begin();
-    if (in_all[worst] < kLeastSaving * replay_.series.recorded_ns) return std::nullopt;
-
-    std::vector<double> shares(moments_.size());
-
-    for (const Interval& interval : intervals_) {
-      const auto has_worst = [&](RankRange ranks) { return ranks.contains(worst); };
-      if (std::ranges::none_of(interval.of->ranks, has_worst)) continue;
-      std::fill_n(&shares[interval.moments.first], interval.moments.count, interval.share);
-    }
-    std::vector<double> walls;
-    std::vector<uint64_t> steps;
-    for (const Moment& moment : moments_) {
-      walls.push_back(length_ns(moment));
-      steps.push_back(moment.steps.first);
-    }
-    std::optional<When> when = find_when(shares, usual_share(shares),
-                                         steps.size() < kFewestPlanes ? 0 : jitter(shares), steps);
-    if (!when) return std::nullopt;
-    if (when->shape == When::Shape::kScattered) keep_main_spell(shares, *when);
-    std::vector<bool> hit(moments_.size());
-    for (const size_t moment : when->members) hit[moment] = true;
-    const std::vector<double> then = lost_by_rank(hit);
-
-    Finding finding = {.kind = kind_, .shape = when->shape, .period = when->period};
-    for (uint32_t rank = 0; rank < then.size(); ++rank) {
-      if (2 * then[rank] < then[worst]) continue;
-      finding.ranks.push_back(rank);
-      spent_[rank] = true;
-    }
-    finding.steps.first = steps[when->members.front()];
-    finding.steps.count = moments_[when->members.back()].steps.end() - finding.steps.first;
-    for (const size_t moment : when->members) {
-      finding.touched_steps += moments_[moment].steps.count;
-      finding.work_ns += walls[moment];
-    }
-    finding.work_ns /= finding.touched_steps;
-    finding.excess_ns = then[worst] / finding.touched_steps;
-    return take_away(std::move(finding), worst, hit, shares);
-  }
-
- private:
-  std::vector<double> lost_by_rank(const std::vector<bool>& counted) const {
-    std::vector<double> lost(spent_.size());
-    for (const Interval& interval : intervals_) {
-      double ns = 0;
-      for (size_t i = interval.moments.first; i < interval.moments.end(); ++i)
-        ns += counted[i] ? interval.share * length_ns(moments_[i]) : 0;
-      for (const uint32_t rank : rank_list(interval.of->ranks)) lost[rank] += spent_[rank] ? 0 : ns;
-    }
-    return lost;
-  }
-
-  // A rank that yields its core while it waits loses no work. So its work counts as lost only as
-  // far as it grew beside that of the ranks that were spared.
-  double most_share_of_work(uint32_t rank, const std::vector<bool>& hit) const {
-    std::vector<uint32_t> spared;
-    for (const Peers& peers : replay_.groups)
-      std::ranges::copy_if(peers.few, std::back_inserter(spared),
-                           [&](uint32_t of) { return !spent_[of]; });
-    std::array<double, 2> own_ns{};
-    std::array<double, 2> spared_ns{};
-    for (size_t plane = 0; plane < replay_.planes(); ++plane) {
-      const size_t then = hit[replay_.sample.moment_of(plane)] ? 1 : 0;
-      own_ns[then] += replay_.read(plane, std::nullopt, {&rank, 1})[0];
-      spared_ns[then] += mean(replay_.read(plane, std::nullopt, spared));
-    }
-    if (spared_ns[0] <= kLeastShareOfStep * spared_ns[1] || own_ns[1] * spared_ns[0] == 0) return 1;
-    return std::clamp(kDoubtOfGrowth * (1 - own_ns[0] * spared_ns[1] / (own_ns[1] * spared_ns[0])),
-                      0.0, 1.0);
-  }
-
-  Cause take_away(Finding finding, uint32_t worst, const std::vector<bool>& hit,
-                  std::span<const double> shares) {
-    const Sample& sample = replay_.sample;
-    Removal removal = {finding.ranks, {}};
-    double own_steps = 0;
-    for (uint32_t plane = 0; plane < sample.planes(); ++plane) {
-      if (!hit[sample.moment_of(plane)]) continue;
-      removal.planes.push_back(plane);
-      own_steps += replay_.moment(plane).steps.count;
-    }
-    if (removal.planes.empty()) finding.lost_ns = finding.excess_ns * finding.touched_steps;
-    const double most_of_work = most_share_of_work(worst, hit);
-    std::vector<double> by_column(sample.columns());
-    double held_ns = 0;
-    double as_turns_ns = 0;
-    for (const size_t plane : removal.planes) {
-      const double share = shares[sample.moment_of(plane)];
-      const double weight = removal.weights.emplace_back(replay_.moment(plane).steps.count *
-                                                         finding.touched_steps / own_steps);
-      for (size_t column = 0; column < sample.columns(); ++column)
-        by_column[column] += share * sample.line(plane, column)[worst];
-      // Time lost inside a wait is in no phase. It held the others up as far as all were waiting.
-      double waited_ns = 0;
-      for (const size_t column : replay_.phases.slack)
-        waited_ns += sample.line(plane, column)[worst];
-      const double ns = std::clamp(replay_.unpaced_ns(plane), 0.0, share * waited_ns);
-      held_ns += weight * ns;
-      as_turns_ns += weight * std::min(ns, least_turns_ns(replay_, plane));
-    }
-    finding.lost_ns += held_ns;
-    finding.column = main_column(by_column);
-    replay_.take_away(removal, [&](size_t plane, size_t, std::span<float> values) {
-      for (float& ns : values)
-        ns *= static_cast<float>(1 - std::min(shares[sample.moment_of(plane)], most_of_work));
-    });
-    if (kind_ == Finding::Kind::kStopped) set_standstill_aside(removal, finding);
-    return {.finding = std::move(finding),
-            .removals = {std::move(removal)},
-            .held_ns = held_ns,
-            .held_as_turns_ns = as_turns_ns};
-  }
-
-  // Ticks in which all waited for a stopped rank say nothing about the program, and would put a
-  // hole in every lasting cause. What was taken from them is settled at once.
-  void set_standstill_aside(Removal& removal, Finding& finding) {
-    std::vector<uint32_t> idle;
-    for (size_t place = 0; place < removal.planes.size(); ++place) {
-      const Moment& moment = replay_.moment(removal.planes[place]);
-      if (!moment.by_clock || replay_.paced_ns(removal.planes[place]) >
-                                  kLeastShareOfStep * moment.wall_ns / moment.steps.count)
-        continue;
-      idle.push_back(removal.planes[place]);
-      const std::span<float> taken(&removal.ns[removal.offset(place, 0)], removal.offset(1, 0));
-      for (size_t k = 0; k < removal.columns.size(); ++k)
-        finding.lost_ns += removal.weights[place] *
-                           largest(taken.subspan(removal.offset(0, k), removal.ranks.size()));
+// Ticks in which all waited for a stopped rank say nothing about the program, and would put a hole
+// in every lasting cause. What was taken from them is settled at once.
+void set_standstill_aside(Replay& replay, Removal& removal, Finding& finding) {
+  std::vector<uint32_t> idle;
+  for (size_t place = 0; place < removal.planes.size(); ++place) {
+    const Moment& moment = replay.moment(removal.planes[place]);
+    if (!moment.by_clock || replay.paced_ns(removal.planes[place]) >
+                                kLeastShareOfStep * moment.wall_ns / moment.steps.count)
+      continue;
+    idle.push_back(removal.planes[place]);
+    for (size_t k = 0; k < removal.columns.size(); ++k) {
+      const std::span taken(&removal.ns[removal.offset(place, k)], removal.ranks.size());
+      finding.lost_ns += removal.weights[place] * largest(taken);
       std::ranges::fill(taken, 0.0F);
     }
-    const std::vector<uint32_t> others = all_but(idle, replay_.planes());
-    for (size_t i = 0; i < idle.size() && !others.empty(); ++i)
-      replay_.set_aside(idle[i], others[others.size() - 1 - i % others.size()]);
   }
+  const std::vector<uint32_t> others = all_but(idle, replay.planes());
+  for (size_t i = 0; i < idle.size() && !others.empty(); ++i)
+    replay.set_aside(idle[i], others[others.size() - 1 - i % others.size()]);
+}
 
-  Replay& replay_;
-  Finding::Kind kind_;
-  std::span<const Moment> moments_;
-  std::vector<Interval> intervals_;
-  std::vector<bool> spent_;  // By rank: already in a cause, or not selected.
-};
+// Takes the `shares` of each moment that the `worst` rank lost from all of the cause's ranks.
+void take_away(Replay& replay, uint32_t worst, std::span<const double> shares,
+               std::span<const uint32_t> spared, Cause& cause) {
+  const Sample& sample = replay.sample;
+  Finding& finding = cause.finding;
+  Removal& removal = cause.removals[0];
+  const auto steps =
+      mapped(removal.planes, [&](size_t of) { return replay.moment(of).steps.count; });
+  removal.weights = mapped(
+      steps, [&, all = sum(steps)](double own) { return own * finding.touched_steps / all; });
+  std::vector<double> by_column(sample.columns());
+  for (size_t place = 0; const size_t plane : removal.planes) {
+    const auto lost_ns = [&](size_t column) {
+      return shares[sample.moment_of(plane)] * sample.line(plane, column)[worst];
+    };
+    for (size_t column = 0; column < sample.columns(); ++column)
+      by_column[column] += lost_ns(column);
+    // Time lost inside a wait is in no phase. It held the others up as far as all were waiting.
+    const double ns =
+        std::clamp(replay.unpaced_ns(plane), 0.0, sum(mapped(replay.phases.slack, lost_ns)));
+    cause.held_ns += removal.weights[place] * ns;
+    cause.held_as_turns_ns +=
+        removal.weights[place++] * std::min(ns, least_turns_ns(replay, plane));
+  }
+  finding.lost_ns = steps.empty() ? finding.excess_ns * finding.touched_steps : cause.held_ns;
+  finding.column = main_column(by_column);
+  const double most = most_share_of_work(replay, worst, spared, removal.planes);
+  replay.take_away(removal, [&](size_t plane, size_t, std::span<float> values) {
+    for (float& ns : values)
+      ns *= static_cast<float>(1 - std::min(shares[sample.moment_of(plane)], most));
+  });
+  if (finding.kind == Kind::kStopped) set_standstill_aside(replay, removal, finding);
+}
+
+// Takes the rank that lost most out of the `rest`, with those that lost alike at its times.
+bool take_worst(Replay& replay, Kind kind, std::span<const Interval> intervals,
+                std::vector<uint32_t>& rest, std::vector<Cause>& causes) {
+  const std::vector<Moment>& moments = replay.series.moments;
+  const auto lost_by_rank = [&](const std::vector<double>& walls_ns) {
+    std::vector<double> lost(replay.sample.ranks());
+    for (const Interval& of : intervals) {
+      const double ns =
+          of.share * sum(std::span(walls_ns).subspan(of.moments.first, of.moments.count));
+      for (const uint32_t rank : of.ranks)
+        lost[rank] += std::ranges::binary_search(rest, rank) ? ns : 0;
+    }
+    return lost;
+  };
+  const std::vector<double> in_all = lost_by_rank(mapped(moments, length_ns));
+  const uint32_t worst = std::ranges::max_element(in_all) - in_all.begin();
+  if (in_all[worst] < kLeastSaving * replay.series.recorded_ns) return false;
+  std::vector<double> shares(moments.size());
+  for (const Interval& of : intervals) {
+    if (std::ranges::count(of.ranks, worst) > 0)
+      std::fill_n(&shares[of.moments.first], of.moments.count, of.share);
+  }
+  const std::optional<When> when = when_hit(replay.series, shares);
+  if (!when) return false;
+
+  Finding finding = {.kind = kind, .shape = when->shape, .period = when->period};
+  std::vector<double> walls_ns(moments.size());
+  for (const size_t moment : when->members) {
+    walls_ns[moment] = length_ns(moments[moment]);
+    finding.touch(moments[moment].steps);
+  }
+  const std::vector<double> then = lost_by_rank(walls_ns);
+  finding.ranks = ranks_over(then, then[worst] / 2 / std::ranges::max(then));
+  finding.work_ns = sum(walls_ns) / finding.touched_steps;
+  finding.excess_ns = then[worst] / finding.touched_steps;
+  std::erase_if(rest, [&](uint32_t rank) { return finding.names(rank); });
+  const auto is_hit = [&](uint32_t plane) { return walls_ns[replay.sample.moment_of(plane)] > 0; };
+  causes.push_back({finding, {{finding.ranks, filtered(replay.all_planes(), is_hit)}}});
+  take_away(replay, worst, shares, thinned<uint32_t>(rest, kFewRanks), causes.back());
+  return true;
+}
 
 }  // namespace
 
-std::vector<Cause> take_interference(Replay& replay) {
-  std::vector<Cause> causes;
-  for (const Finding::Kind kind : {Finding::Kind::kStopped, Finding::Kind::kCoreTaken}) {
-    Search search(replay, kind, causes);
-    for (size_t sets = 0; sets < kMostCauses; ++sets) {
-      std::optional<Cause> cause = search.take_next();
-      if (!cause) break;
-      causes.push_back(std::move(*cause));
-    }
+void take_interference(Replay& replay, std::vector<Cause>& causes) {
+  if (!replay.trace.has_clock()) return;  // Then the processes only played the values.
+  for (const Kind kind : {Kind::kStopped, Kind::kCoreTaken}) {
+    const std::vector<Interval> intervals = intervals_of(replay, kind, causes);
+    std::vector<uint32_t> rest = flattened(mapped(replay.groups, &Peers::ranks));
+    std::ranges::sort(rest);
+    for (size_t sets = 0; sets < kMostCauses && take_worst(replay, kind, intervals, rest, causes);)
+      ++sets;
   }
-  return causes;
 }
 
 }  // namespace laggard::analysis

@@ -15,10 +15,6 @@ using Shape = When::Shape;
 // A scrap of a field stands no more than this many times as high as the field does.
 constexpr double kScrap = 1.5;
 
-bool lies_in(const Cause& part, const Cause& whole) {
-  return std::ranges::includes(whole.finding.ranks, part.finding.ranks);
-}
-
 // Whether the second has most of the first one's steps.
 bool is_during(const Cause& a, const Cause& b) {
   const Removal& own = a.removals[0];
@@ -29,17 +25,17 @@ bool is_during(const Cause& a, const Cause& b) {
 }
 
 bool have_same_ranks(const Finding& a, const Finding& b) {
-  std::vector<uint32_t> common;
-  std::ranges::set_intersection(a.ranks, b.ranks, std::back_inserter(common));
-  return common.size() >= kNearlyAlways * (a.ranks.size() + b.ranks.size() - common.size());
+  const size_t common = std::ranges::count_if(a.ranks, [&](uint32_t of) { return b.names(of); });
+  return common >= kNearlyAlways * (a.ranks.size() + b.ranks.size() - common);
 }
 
 // Whether it is lower and lies next to the other all along, as the grades of one load do.
 bool flanks(const Finding& side, const Finding& middle) {
-  const auto has = [&](uint32_t rank) { return std::ranges::binary_search(middle.ranks, rank); };
+  const auto is_next = [&](RankRange of) {
+    return middle.names(of.first - 1) || middle.names(of.end());
+  };
   return side.ranks.size() > 1 && side.excess_ns < kNearlyAlways * middle.excess_ns &&
-         std::ranges::all_of(query::ranges_of(side.ranks),
-                             [&](RankRange of) { return has(of.first - 1) || has(of.end()); });
+         std::ranges::all_of(query::ranges_of(side.ranks), is_next);
 }
 
 // Whether a smaller term is part of the same cause: what one shape left of the same ranks, or other
@@ -49,29 +45,31 @@ bool are_one(const Cause& first, const Cause& second, bool ticks) {
   const Finding& b = second.finding;
   if (b.kind != Kind::kOverloaded && b.kind != Kind::kSlowGroup) return false;
   const bool during = is_during(second, first);
+  const bool within = std::ranges::includes(a.ranks, b.ranks);
   // A rank that has lost its core may well be overloaded too. Only a small rest is the same cause.
   if (a.is_interference())
-    return during && lies_in(second, first) && 2 * second.excess_ns < a.excess_ns * a.touched_steps;
-  if (first.peers != second.peers) return false;
-  if (a.kind != b.kind) return false;
+    return during && within && 2 * second.excess_ns < a.excess_ns * a.touched_steps;
+  if (first.peers != second.peers || a.kind != b.kind) return false;
   if (first.plain) return during && (a.ranks == b.ranks || a.steps == b.steps);
   // Dealing work out evenly mends every lasting difference at once.
   if ((first.must_be_shared || second.must_be_shared) && a.column == b.column &&
       a.shape == b.shape && during)
     return true;
   // A tick shows one region of a long step, so there a cause is found once in each.
-  if (ticks && during && lies_in(second, first)) return true;
+  if (ticks && during && within) return true;
   // No two causes keep the very same times. If those are all, they must be alike in all else too.
   if (during && is_during(first, second) && a.shape == b.shape && a.period == b.period) {
     const double apart = std::abs(std::log2(a.excess_ns / b.excess_ns));
     if (a.shape != Shape::kAlways && a.shape != Shape::kDrift && a.steps == b.steps &&
-        (a.touched_steps == 1 || (a.column == b.column ? apart < 1 : lies_in(second, first))))
+        (a.touched_steps == 1 || (a.column == b.column ? apart < 1 : within)))
       return true;
     if (a.column == b.column && ((first.peers->ranks.size() > 2 * kMostCauses && flanks(b, a)) ||
-                                 (a.column && apart < 2 * kSameLevel)))
+                                 (a.column && a.steps == b.steps && apart < 2 * kSameLevel)))
       return true;
   }
   if (!have_same_ranks(a, b) || (a.column != b.column && a.column && b.column)) return false;
+  if (a.period * b.period > 0)
+    return std::max(a.period, b.period) % std::min(a.period, b.period) == 0;
   // Work at even intervals, or one stall, has a reason of its own.
   if (a.period != b.period || (a.touched_steps == 1) != (b.touched_steps == 1)) return false;
   const bool meet = a.steps.first <= b.steps.end() && b.steps.first <= a.steps.end();
@@ -92,7 +90,7 @@ void join(Cause& first, Cause second) {
   kept.ranks = std::move(ranks);
   // A small part changes neither its dates nor its region.
   if (!kept.is_interference() && size(second) > (1 - kNearlyAlways) * size(first)) {
-    if (!is_during(second, first)) {
+    if (kept.shape != Shape::kPeriodic && !is_during(second, first)) {
       const uint64_t from = std::min(kept.steps.first, other.steps.first);
       kept.steps = {from, std::max(kept.steps.end(), other.steps.end()) - from};
       kept.touched_steps = std::min(kept.touched_steps + other.touched_steps, kept.steps.count);

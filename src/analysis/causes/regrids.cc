@@ -121,11 +121,6 @@ size_t Regrids::age_of(size_t moment) const {
   return next == moments.begin() ? moment : moment - next[-1];
 }
 
-void Regrids::explain(Finding& finding) const {
-  finding.regrid_column = column;
-  finding.period = period;
-}
-
 Regrids find_regrids(const query::Trace& trace, const Series& series) {
   const std::vector<Moment>& moments = series.moments;
   if (moments.size() != series.saved_steps) return {};  // A window hides how often a region runs.

@@ -20,8 +20,6 @@ struct Regrids {
 
   // The moments since the last one, or since the start.
   size_t age_of(size_t moment) const;
-  // Notes them in a finding of load that moves.
-  void explain(Finding& finding) const;
 };
 
 // Those after which the imbalance falls and climbs again, or else other ranks are the slowest.

@@ -1,7 +1,6 @@
 // Finds a group that keeps the other groups waiting.
 #include <algorithm>
 
-#include "analysis/causes/account.h"
 #include "analysis/causes/causes.h"
 #include "analysis/fit/course.h"
 #include "analysis/patterns/statistics.h"
@@ -24,21 +23,13 @@ struct Race {
 
 Race race_of(const Replay& replay, const Peers& slow, std::span<const uint32_t> planes) {
   const auto typical = [&](std::span<const size_t> columns, const Peers& peers) {
-    double ns = 0;
-    for (const size_t plane : planes) {
-      std::vector<float> sums(peers.few.size());
-      for (const size_t column : columns)
-        std::ranges::transform(sums, replay.read(plane, column, peers.few), sums.begin(),
-                               std::plus{});
-      ns += middle(std::move(sums)) / planes.size();
-    }
-    return ns;
+    return mean(mapped(planes, [&](size_t of) {
+      return middle(totals_of(replay, columns, peers.few, of, of + 1));
+    }));
   };
   const auto next = [&](std::span<const size_t> columns) {
-    double ns = 0;
-    for (const Peers& of : replay.groups)
-      ns = &of == &slow ? ns : std::max(ns, typical(columns, of));
-    return ns;
+    return std::ranges::max(mapped(
+        replay.groups, [&](const Peers& of) { return &of == &slow ? 0 : typical(columns, of); }));
   };
   const std::vector<size_t> all = replay.phases.pace_columns();
   Race race = {typical(all, slow), next(all), 0, {}};
@@ -55,35 +46,16 @@ Race race_of(const Replay& replay, const Peers& slow, std::span<const uint32_t> 
   return race;
 }
 
-// Two groups take turns if the waiting for that is the shorter one's work.
-std::optional<Cause> turns_of_groups(const Replay& replay, const Race& race) {
-  const double next_ns = race.next_ns * replay.counted_steps();
-  if (replay.groups.size() != 2 || replay.horizon() >= 2 ||
-      std::abs(replay.over_run([&](size_t of) { return least_turns_ns(replay, of); }) - next_ns) >
-          kLargeLoss * next_ns)
-    return std::nullopt;
-  Cause cause = lasting_cause(replay, replay.groups[0], {});
-  cause.finding.kind = Finding::Kind::kTurns;
-  cause.finding.group = replay.groups[0].name;
-  cause.finding.next_group = replay.groups[1].name;
-  cause.finding.lost_ns = next_ns;
-  return cause;
-}
-
-// Where its time rose when it fell behind, or else where it lies in the phases that it leads.
-std::optional<size_t> slow_column(const Replay& replay, const Cause& cause, const When& when) {
+// By how much its time rose in each column when it fell behind. Empty if that cannot be told.
+std::vector<double> rises_of(const Replay& replay, const Peers& slow, const When& when) {
   std::vector<uint32_t> level = all_but(when.members, replay.planes());
   if (when.shape == When::Shape::kDrift) level = {0};
-  if (level.empty() || replay.series.in_ticks())  // A tick is full either way.
-    return main_column(cause.by_column(replay.sample.columns()));
+  if (level.empty() || replay.series.in_ticks()) return {};  // A tick is full either way.
   std::vector<double> rises(replay.sample.columns());
-  for (const size_t column : replay.phases.pace_columns()) {
-    const auto typical = [&](std::span<const uint32_t> planes) {
-      return middle(replay.read(planes[planes.size() / 2], column, cause.peers->few));
-    };
-    rises[column] = typical(when.members) - typical(level);
-  }
-  return main_column(rises);
+  for (const size_t column : replay.phases.pace_columns())
+    rises[column] = middle(replay.read(median(when.members), column, slow.few)) -
+                    middle(replay.read(median(level), column, slow.few));
+  return rises;
 }
 
 }  // namespace
@@ -112,8 +84,6 @@ void take_slow_group(Replay& replay, std::vector<Cause>& causes) {
       std::tie(slow, races, leads) = std::tuple(&peers, own, own_leads);
   }
   if (slow == nullptr) return;
-  if (std::optional<Cause> turns = turns_of_groups(replay, race_of(replay, *slow, planes)))
-    return causes.push_back(std::move(*turns));
   const When when =
       fit_course(replay, leads, white_noise(planes.size(), kLeastSaving / 2), true).when;
   if (when.level < (when.shape == When::Shape::kScattered ? kLeastBurst : kLeastExcess)) return;
@@ -128,13 +98,12 @@ void take_slow_group(Replay& replay, std::vector<Cause>& causes) {
   finding.work_ns = std::max(races[when.members[when.members.size() / 2]].next_ns, 1.0);
   cause.excess_ns = finding.excess_ns * finding.touched_steps;
   cause.sure = when.level > kDeviationsApart * jitter(leads);
+  const std::vector<double> rises = rises_of(replay, *slow, when);
   replay.take_away(cause.removals[0], [&](size_t plane, size_t column, std::span<float> values) {
     const auto share = static_cast<float>(races[plane].shares[replay.phases.phase_of(column)]);
     for (float& ns : values) ns -= share * ns;
   });
-  replay.put_back(cause);
-  finding.column = slow_column(replay, cause, when);
-  replay.take_again(cause);
+  finding.column = main_column(rises.empty() ? cause.by_column(replay.sample.columns()) : rises);
   causes.push_back(std::move(cause));
 }
 

@@ -2,6 +2,7 @@
 // of the run.
 #include <algorithm>
 
+#include "analysis/causes/band.h"
 #include "analysis/causes/causes.h"
 #include "analysis/fit/course.h"
 #include "analysis/patterns/statistics.h"
@@ -36,11 +37,9 @@ std::vector<uint32_t> long_planes(const Replay& replay, std::span<const double> 
   const double usual_ns = median(replay.by_plane([&](size_t of) { return step_ns(replay, of); }));
   if (common.size() <= 2 * kStallSteps + 1 || jitter(common) > kRegular * usual_ns) return {};
   const std::vector<double> around = despiked(common, kStallSteps);
-  std::vector<uint32_t> planes = replay.all_planes();
-  std::erase_if(planes, [&](uint32_t of) {
-    return common[of] - around[of] < usual_ns || replay.weights()[of] == 0;
+  return filtered(replay.all_planes(), [&](uint32_t of) {
+    return common[of] - around[of] >= usual_ns && replay.weights()[of] > 0;
   });
-  return planes;
 }
 
 // The planes that some are compared with. For a drift, those are its own first ones.
@@ -55,17 +54,11 @@ std::vector<uint32_t> usual_planes(const Replay& replay, When::Shape shape,
 std::optional<Cause> slowdown(const Replay& replay, const When& when, bool in_waits,
                               std::span<const double> common) {
   const std::vector<uint32_t> usual = usual_planes(replay, when.shape, when.members);
-  const std::vector<uint32_t> ranks = [&] {
-    std::vector<uint32_t> all;
-    for (const Peers& peers : replay.groups)
-      all.insert(all.end(), peers.ranks.begin(), peers.ranks.end());
-    return thinned<uint32_t>(all, kFewRanks);
-  }();
+  const auto ranks = thinned<uint32_t>(flattened(mapped(replay.groups, &Peers::ranks)), kFewRanks);
   const auto least_rise_ns = [&](Where where) {
     const auto level = [&](std::span<const uint32_t> planes) {
-      std::vector<std::vector<float>> lines;
-      for (const size_t plane : thinned(planes, kFewestPlanes))
-        lines.push_back(replay.read(plane, where, ranks));
+      auto lines = mapped(thinned(planes, kFewestPlanes),
+                          [&](size_t of) { return replay.read(of, where, ranks); });
       return medians_across(lines);
     };
     std::vector<float> rises = level(std::span(when.members).subspan(when.members.size() / 2));
@@ -102,14 +95,11 @@ void scale_down(Replay& replay, Cause& cause) {
   Removal& removal = cause.removals[0];
   removal.ranks = all_but({}, replay.sample.ranks());
   if (cause.finding.column) removal.columns = {*cause.finding.column};
-  const std::vector<uint32_t> usual = usual_planes(replay, cause.finding.shape, removal.planes);
-  std::vector<double> usual_ns(replay.sample.columns());
-  for (const size_t column : replay.phases.pace_columns()) {
-    std::vector<double> means;
-    for (const size_t plane : thinned<uint32_t>(usual, kFewestPlanes))
-      means.push_back(mean(replay.sample.line(plane, column)));
-    usual_ns[column] = median(means);
-  }
+  const std::vector<uint32_t> usual =
+      thinned<uint32_t>(usual_planes(replay, cause.finding.shape, removal.planes), kFewestPlanes);
+  const auto usual_ns = mapped(indexes(replay.sample.columns()), [&](size_t column) {
+    return median(mapped(usual, [&](size_t of) { return mean(replay.sample.line(of, column)); }));
+  });
   replay.take_away(removal, [&](size_t, size_t column, std::span<float> values) {
     const auto share = static_cast<float>(std::min(usual_ns[column] / (mean(values) + 1), 1.0));
     for (float& ns : values) ns *= share;
@@ -117,7 +107,7 @@ void scale_down(Replay& replay, Cause& cause) {
   cause.finding.lost_ns = 0;
 }
 
-// A spell or a drift, apart from the planes in which ranks could not run.
+// Spells or a drift, apart from the planes in which ranks could not run.
 std::optional<When> slow_time(const Replay& replay, std::vector<double> common,
                               std::span<const Cause> known) {
   const double mean_step_ns = replay.series.recorded_ns / replay.series.saved_steps;
@@ -131,14 +121,15 @@ std::optional<When> slow_time(const Replay& replay, std::vector<double> common,
   const When when = fit_course(replay, despiked(common, kStallSteps),
                                white_noise(common.size(), std::max(noise, kLeastSaving / 2)), false)
                         .when;
-  // A few quick steps are a set-up, and no yardstick. A run that has become quicker lost nothing.
-  const double share = 1.0 * when.members.size() / common.size();
-  const bool is_spell =
-      when.shape == Shape::kSpell && share <= (when.members[0] > 0 ? 1 - kRestQuantile : kRegular);
-  if ((!is_spell && when.shape != Shape::kDrift) ||
+  if (when.shape == Shape::kAlways ||
       when.level < std::max(2 * kLeastExcess, kDeviationsApart * noise))
     return std::nullopt;
-  return when;
+  // A run that has become quicker lost nothing. A few quick steps are no yardstick: they are a
+  // set-up, or the start of a climb.
+  const double share = 1.0 * when.members.size() / common.size();
+  if (when.shape == Shape::kSpell && when.members[0] == 0 && share > kRegular) return std::nullopt;
+  return when.shape != Shape::kDrift && share > 1 - kRestQuantile ? rising_course(replay).when
+                                                                  : when;
 }
 
 }  // namespace

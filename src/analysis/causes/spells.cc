@@ -2,6 +2,7 @@
 // total.
 #include <algorithm>
 
+#include "analysis/causes/band.h"
 #include "analysis/causes/causes.h"
 #include "analysis/patterns/statistics.h"
 
@@ -11,50 +12,52 @@ namespace {
 // Such a spell has so many times what the peers take there, and what its rank takes at other times.
 constexpr double kPlainly = 2.5;
 
-// The stretch of planes in which a rank lies furthest over its peers, by a large share of each
-// step.
-std::vector<uint32_t> find_spell(const Band& band, size_t place_of_rank) {
-  std::vector<double> evidence(band.replay.planes(), -1);
-  for (size_t place = 0; place < band.planes().size(); ++place) {
-    const Moment& moment = band.replay.moment(band.planes()[place]);
-    const double share =
-        band.excess(place)[place_of_rank] * moment.steps.count / std::max(moment.wall_ns, 1.0);
-    evidence[band.planes()[place]] = std::clamp(2 * share / kLargeLoss - 1, -1.0, kPlainly);
-  }
-  return best_range(evidence).members;
-}
-
-std::optional<Cause> take_spell(Replay& replay, const Peers& peers, size_t column) {
-  const Band band(replay, peers, column);
-  std::vector<double> totals(peers.ranks.size());
-  for (size_t place = 0; place < band.planes().size(); ++place)
-    std::ranges::transform(totals, band.excess(place), totals.begin(), std::plus{});
-  const size_t heaviest = std::ranges::max_element(totals) - totals.begin();
-  const uint32_t rank = peers.ranks[heaviest];
-  const std::vector<uint32_t> planes = find_spell(band, heaviest);
-  if (planes.size() <= 2 * kStallSteps || 2 * planes.size() > replay.planes()) return std::nullopt;
+// Takes a rank's time in these planes away, if it stands out plainly.
+void take_spell(Replay& replay, const Peers& peers, size_t column, uint32_t rank,
+                const std::vector<uint32_t>& planes, std::vector<Cause>& causes) {
+  const auto own = replay.by_plane([&](size_t of) { return replay.sample.line(of, column)[rank]; });
   const std::vector<uint32_t> others = others_than(peers, {&rank, 1});
-  const auto own =
-      replay.by_plane([&](size_t plane) { return replay.sample.line(plane, column)[rank]; });
   const auto theirs =
-      replay.by_plane([&](size_t plane) { return largest(replay.read(plane, column, others)); });
+      replay.by_plane([&](size_t of) { return largest(replay.read(of, column, others)); });
   const double usual_ns =
       std::max(mean(pick(theirs, planes)), median(pick(own, all_but(planes, own.size()))));
-  if (median(pick(own, planes)) < kPlainly * usual_ns || sum(pick(own, planes)) < kLeastSpellNs)
-    return std::nullopt;
+  const std::vector<double> then = pick(own, planes);
+  if (median(then) < kPlainly * usual_ns || sum(then) < kLeastSpellNs) return;
 
-  Cause cause = {.finding = {.ranks = {rank}, .column = column},
+  Cause cause = {.finding = {.ranks = {rank}, .column = column, .excess_ns = mean(then) - usual_ns},
                  .removals = {{{rank}, {}, {column}}},
                  .peers = &peers,
                  .plain = true};
   replay.date({When::Shape::kSpell, planes}, cause.removals[0], cause.finding);
   cause.finding.work_ns = replay.series.work.mean_ns / replay.series.saved_steps;
-  cause.finding.excess_ns = mean(pick(own, planes)) - usual_ns;
   cause.excess_ns = cause.finding.excess_ns * cause.finding.touched_steps;
   replay.take_away(cause.removals[0], [&](size_t plane, size_t, std::span<float> values) {
     values[0] = std::min<float>(values[0], theirs[plane]);
   });
-  return cause;
+  causes.push_back(std::move(cause));
+}
+
+// Tries the stretches in which one rank lies furthest over its peers, by a large share of each
+// step. One that is not plain, as in a program's set-up, must not hide the next.
+void take_spells(Replay& replay, const Peers& peers, size_t column, std::vector<Cause>& causes) {
+  std::vector evidence(peers.ranks.size(), std::vector<float>(replay.planes(), -1));
+  for (const size_t plane : replay.planes_with(column)) {
+    const Moment& moment = replay.moment(plane);
+    const double least_ns = kLargeLoss / 2 * std::max(moment.wall_ns, 1.0) / moment.steps.count;
+    const double usual_ns = replay.yardstick_ns(plane, column, peers);
+    for (size_t i = 0; const float ns : replay.read(plane, column, peers.ranks))
+      evidence[i++][plane] = std::clamp((ns - usual_ns) / least_ns - 1, -1.0, kPlainly);
+  }
+  const auto in_favour = [](auto& of) {
+    return sum(filtered(of, [](float is) { return is > 0; }));
+  };
+  for (size_t tried = 0; tried < kMostCauses; ++tried) {
+    const auto own = std::ranges::max_element(evidence, {}, in_favour);
+    const auto planes = best_range(std::vector<double>(own->begin(), own->end())).members;
+    if (planes.size() <= 2 * kStallSteps || 2 * planes.size() > replay.planes()) return;
+    take_spell(replay, peers, column, peers.ranks[own - evidence.begin()], planes, causes);
+    for (const size_t plane : planes) (*own)[plane] = -1;
+  }
 }
 
 }  // namespace
@@ -65,20 +68,13 @@ void take_plain_spells(Replay& replay, std::vector<Cause>& causes) {
   if (!replay.sample.whole()) return;
   for (const size_t column : replay.phases.pace_columns()) {
     // The exact series rules most regions out.
-    std::vector<double> shares;
-    for (size_t i = 0; i < series.moments.size(); ++i)
-      shares.push_back(series.load_of(i, column).imbalance_ns() /
-                       std::max(series.moments[i].wall_ns, 1.0));
+    const auto shares = mapped(indexes(series.moments.size()), [&](size_t i) {
+      return series.load_of(i, column).imbalance_ns() / std::max(series.moments[i].wall_ns, 1.0);
+    });
     const double least = std::max(kLargeLoss / 2, 2 * median(shares));
-    if (std::ranges::count_if(shares, [&](double share) { return share > least; }) <=
-        ptrdiff_t{2 * kStallSteps})
-      continue;
+    if (filtered(shares, [&](double of) { return of > least; }).size() <= 2 * kStallSteps) continue;
     for (const Peers& peers : replay.groups) {
-      for (size_t found = 0; found < kMostCauses && peers.ranks.size() > 1; ++found) {
-        std::optional<Cause> cause = take_spell(replay, peers, column);
-        if (!cause) break;
-        causes.push_back(std::move(*cause));
-      }
+      if (peers.ranks.size() > 1) take_spells(replay, peers, column, causes);
     }
   }
 }

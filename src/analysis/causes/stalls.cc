@@ -7,6 +7,7 @@
 #include "analysis/causes/causes.h"
 #include "analysis/fit/noise.h"
 #include "analysis/patterns/statistics.h"
+#include "query/parallel.h"
 
 namespace laggard::analysis {
 namespace {
@@ -76,46 +77,32 @@ uint64_t period_of(const Replay& replay, const Cause& cause) {
 // The few ranks that stall again and again, or the one that has it all.
 std::vector<uint32_t> usual_ranks(const Replay& replay, const Cause& cause) {
   const std::vector<double> by_rank = cause.by_rank(replay.sample.ranks());
-  const double most_ns = std::ranges::max(by_rank);
-  std::vector<uint32_t> ranks = cause.peers->ranks;
-  std::erase_if(ranks, [&](uint32_t rank) { return by_rank[rank] < kLargeLoss * most_ns; });
-  size_t stalls = 0;
-  for (const Removal& removal : cause.removals) stalls += removal.ranks.size();
+  const std::vector<uint32_t> ranks = ranks_over(by_rank, kLargeLoss);
+  const double stalls =
+      sum(mapped(cause.removals, [](const Removal& of) { return of.ranks.size(); }));
   const bool few = 4 * ranks.size() <= cause.peers->ranks.size() && 2 * stalls >= 5 * ranks.size();
   if ((!few && ranks.size() > 1) || sum(pick(by_rank, ranks)) < kNearlyWhole * sum(by_rank))
     return {};
   return ranks;
 }
 
-// The stall that half of the time is lost in ones no longer than. Far shorter ones are let go.
-std::optional<Stall> keep_typical(std::vector<std::vector<Stall>>& found) {
-  std::vector<Stall> all;
-  for (const std::vector<Stall>& stalls : found)
-    all.insert(all.end(), stalls.begin(), stalls.end());
-  std::ranges::sort(all, {}, &Stall::ns);
-  double left_ns = 0;
-  for (const Stall& stall : all) left_ns += stall.ns / 2;
-  const auto typical =
-      std::ranges::find_if(all, [&](const Stall& of) { return (left_ns -= of.ns) <= 0; });
-  if (typical == all.end()) return std::nullopt;
-  for (std::vector<Stall>& stalls : found)
-    std::erase_if(stalls, [&](const Stall& of) { return 3 * of.ns < typical->ns; });
-  return *typical;
-}
-
 std::optional<Cause> take_stalls_of(Replay& replay, const Peers& peers) {
   const Band band(replay, peers, std::nullopt);
   if (band.planes().size() <= 2 * kStallSteps) return std::nullopt;
-  std::vector<std::vector<Stall>> found(band.planes().size());
-  for_each_plane(found.size(), [&](size_t place) { found[place] = stalls_at(band, place); });
-  const std::optional<Stall> typical = keep_typical(found);
-  if (!typical || typical->ns < kClearOfNoise * typical->least_ns) return std::nullopt;
+  const auto found =
+      query::parallel_map(band.planes().size(), [&](size_t of) { return stalls_at(band, of); });
+  const std::vector<Stall> all = flattened(found);
+  const double typical_ns = typical(mapped(all, [](const Stall& of) -> double { return of.ns; }));
+  if (all.empty() ||
+      typical_ns < kClearOfNoise * std::ranges::find(all, typical_ns, &Stall::ns)->least_ns)
+    return std::nullopt;
   Cause cause = {.finding = {.kind = Finding::Kind::kStalls}, .peers = &peers};
   Finding& finding = cause.finding;
   std::vector<uint32_t> planes;
   std::set<uint32_t> excused;  // Blocks.
   for (size_t place = 0; place < found.size(); ++place) {
-    const std::vector<Stall>& stalls = found[place];
+    // Far shorter ones than the typical are let go.
+    const auto stalls = filtered(found[place], [&](auto& of) { return 3 * of.ns >= typical_ns; });
     const uint32_t plane = band.planes()[place];
     if (stalls.empty() || replay.weights()[plane] == 0) continue;
     // The tracer works at length once in a block.
@@ -124,13 +111,11 @@ std::optional<Cause> take_stalls_of(Replay& replay, const Peers& peers) {
         excused.insert(block).second)
       continue;
     planes.push_back(plane);
-    Removal& removal =
-        cause.removals.emplace_back(Removal{{}, {plane}, {}, {replay.weights()[plane]}});
-    for (const Stall& stall : stalls) {
-      removal.ranks.push_back(stall.rank);
-      if (std::ranges::count(removal.columns, stall.column) == 0)
-        removal.columns.push_back(stall.column);
-    }
+    Removal& removal = cause.removals.emplace_back(
+        Removal{mapped(stalls, &Stall::rank), {plane}, {}, {replay.weights()[plane]}});
+    removal.columns = filtered(replay.phases.pace_columns(), [&](size_t of) {
+      return std::ranges::count(stalls, of, &Stall::column) > 0;
+    });
     replay.take_away(removal, [&](size_t, size_t column, std::span<float> values) {
       for (size_t i = 0; i < values.size(); ++i)
         values[i] -= stalls[i].column == column ? std::min(stalls[i].ns, values[i]) : 0;
@@ -140,7 +125,7 @@ std::optional<Cause> take_stalls_of(Replay& replay, const Peers& peers) {
   const When when = replay.pattern_of(planes);
   replay.date(when, finding);
   finding.period = when.period > 0 ? when.period : period_of(replay, cause);
-  finding.excess_ns = typical->ns;
+  finding.excess_ns = typical_ns;
   name_region(replay.trace, cause.by_column(replay.sample.columns()), finding);
   finding.ranks = usual_ranks(replay, cause);
   return cause;
@@ -152,15 +137,12 @@ void take_stalls(Replay& replay, std::vector<Cause>& causes) {
   for (const Peers& peers : replay.groups) {
     std::optional<Cause> stalls = take_stalls_of(replay, peers);
     // Sets that stall as others do are merely those whose turn came more often.
-    std::vector<Finding> brief;
     const auto is_brief = [&](const Cause& of) {
       return of.peers == &peers && of.finding.kind == Finding::Kind::kOverloaded &&
              (of.finding.shape == When::Shape::kScattered ||
               (of.finding.touched_steps <= kStallSteps && of.finding.ranks.size() == 1));
     };
-    for (const Cause& cause : causes) {
-      if (is_brief(cause)) brief.push_back(cause.finding);
-    }
+    std::vector<Finding> brief = mapped(filtered(causes, is_brief), &Cause::finding);
     if (stalls) brief.push_back(stalls->finding);
     const size_t absorbed = std::erase_if(causes, [&](const Cause& cause) {
       const Finding& own = cause.finding;

@@ -1,11 +1,24 @@
-// Finds regions that the ranks run one after another.
+// Finds work that others stand idle for: that of ranks or of groups that run one after another, and
+// that of single threads.
 #include <algorithm>
 
+#include "analysis/causes/account.h"
 #include "analysis/causes/causes.h"
 #include "analysis/patterns/statistics.h"
 
 namespace laggard::analysis {
 namespace {
+
+// A cause that is all of a region's time in these planes.
+Cause take_region(Replay& replay, Finding::Kind kind, size_t column, const When& when) {
+  Cause cause = {{.kind = kind, .column = column},
+                 {{all_but({}, replay.sample.ranks()), {}, {column}}},
+                 &replay.groups[0]};
+  replay.date(when, cause.removals[0], cause.finding);
+  replay.take_away(cause.removals[0],
+                   [](size_t, size_t, std::span<float> ns) { std::ranges::fill(ns, 0.0F); });
+  return cause;
+}
 
 // The time of the moments in which a region runs, less what their other work usually takes.
 double span_ns(const Series& series, std::span<const size_t> columns, size_t column) {
@@ -20,21 +33,27 @@ double span_ns(const Series& series, std::span<const size_t> columns, size_t col
   return walls_ns[1] - others_ns[1] * (others_ns[0] > 0 ? walls_ns[0] / others_ns[0] : 1);
 }
 
+// Waiting in every step could be for anything, unless it rises and falls with the region's time, or
+// the steps hold nothing else.
+bool is_waited_for(const Series& series, size_t column) {
+  const auto own = mapped(indexes(series.moments.size()),
+                          [&](size_t i) { return series.load_of(i, column).mean_ns; });
+  const auto waits =
+      mapped(series.moments, [](const Moment& of) { return of.recorded_ns - of.work.max_ns; });
+  return sum(own) >= kNearlyWhole * series.work.mean_ns ||
+         (!series.in_ticks() && correlation(own, waits) > 0.5);
+}
+
 // Whether every rank has its part in the region's first run, and waits for those of the others. A
 // run is a step or some ticks in a row, and the last wait may end in the next.
 bool all_take_part(const Replay& replay, size_t column, std::span<const uint32_t> planes) {
-  std::vector<float> own(replay.sample.ranks());
-  std::vector<float> waits(own.size());
-  const auto add = [&](size_t plane, size_t of, std::vector<float>& sums) {
-    std::ranges::transform(sums, replay.sample.line(plane, of), sums.begin(), std::plus{});
-  };
   size_t count = 1;
   while (replay.series.in_ticks() && count < planes.size() && planes[count] == planes[0] + count)
     ++count;
-  for (const size_t plane : planes.first(count)) add(plane, column, own);
-  for (size_t plane = planes[0]; plane <= planes[0] + count && plane < replay.planes(); ++plane) {
-    for (const size_t wait : replay.phases.slack) add(plane, wait, waits);
-  }
+  const std::vector<uint32_t> ranks = all_but({}, replay.sample.ranks());
+  const auto own = totals_of(replay, {&column, 1}, ranks, planes[0], planes[0] + count);
+  const auto waits = totals_of(replay, replay.phases.slack, ranks, planes[0],
+                               std::min(planes[0] + count + 1, replay.planes()));
   return 3 * quantile(own, kRestQuantile) > largest(own) &&
          2 * std::ranges::min(waits) > mean(own) * (own.size() - 1);
 }
@@ -49,24 +68,48 @@ void take_turns(Replay& replay, std::vector<Cause>& causes) {
   for (const size_t column : replay.phases.pace_columns()) {
     const double own_ns = series.regions[column].mean_ns;
     const std::vector<uint32_t> planes = replay.planes_with(column);
-    // Waiting in every step could be for anything, unless the steps hold nothing else.
     if (ranks == 1 || planes.empty() || own_ns * ranks < kLeastExcess * series.recorded_ns ||
-        (4 * planes.size() > 3 * replay.planes() &&
-         (own_ns < kNearlyWhole * series.work.mean_ns || ranks < 2 * kMostCauses)) ||
         std::abs(span_ns(series, replay.phases.pace_columns(), column) - own_ns * ranks) >
             kLargeLoss * own_ns * (ranks - 1) ||
+        (4 * planes.size() > 3 * replay.planes() &&
+         (ranks < 2 * kMostCauses || !is_waited_for(series, column))) ||
         !all_take_part(replay, column, planes))
       continue;
-    Cause cause = {{.kind = Finding::Kind::kTurns, .column = column},
-                   {{all_but({}, ranks), {}, {column}}}};
-    replay.date({When::Shape::kScattered, planes}, cause.removals[0], cause.finding);
     const double before_ns = replay.play_ns();
-    replay.take_away(cause.removals[0], [](size_t, size_t, std::span<float> values) {
-      std::ranges::fill(values, 0.0F);
-    });
+    causes.push_back(
+        take_region(replay, Finding::Kind::kTurns, column, {When::Shape::kScattered, planes}));
     // Pricing adds what the replay shows of it.
-    cause.finding.lost_ns = own_ns * (ranks - 1) - (before_ns - replay.play_ns());
-    causes.push_back(std::move(cause));
+    causes.back().finding.lost_ns = own_ns * (ranks - 1) - (before_ns - replay.play_ns());
+  }
+}
+
+// They do so if the waiting for that is the shorter one's work.
+bool find_turns_of_groups(const Replay& replay, std::vector<Cause>& causes) {
+  if (replay.groups.size() != 2 || replay.horizon() >= 2) return false;
+  const double shorter_ns = std::ranges::min(mapped(replay.groups, [&](const Peers& peers) {
+    return replay.over_run([&](size_t of) { return middle(replay.read(of, {}, peers.few)); });
+  }));
+  const double turns_ns = replay.over_run([&](size_t of) { return least_turns_ns(replay, of); });
+  if (std::abs(turns_ns - shorter_ns) >= kLargeLoss * shorter_ns) return false;
+  Finding& finding =
+      causes.emplace_back(lasting_cause(replay, Finding::Kind::kTurns, replay.groups[0])).finding;
+  finding.group = replay.groups[0].name;
+  finding.next_group = replay.groups[1].name;
+  finding.lost_ns = shorter_ns;
+  return true;
+}
+
+void take_idle_threads(Replay& replay, std::vector<Cause>& causes) {
+  for (const size_t column : replay.phases.pace_columns()) {
+    if (replay.trace.regions()[column].nature != Nature::kIdleThreads) continue;
+    Cause& cause = causes.emplace_back(take_region(replay, Finding::Kind::kIdleThreads, column,
+                                                   {When::Shape::kAlways, replay.all_planes()}));
+    const std::vector<double> by_rank = cause.by_rank(replay.sample.ranks());
+    Finding& finding = cause.finding;
+    finding.ranks = ranks_over(by_rank, 0.5);
+    finding.column = replay.trace.parent_of(column).value_or(column);
+    cause.excess_ns = mean(pick(by_rank, finding.ranks));
+    finding.excess_ns = cause.excess_ns / finding.touched_steps;
   }
 }
 

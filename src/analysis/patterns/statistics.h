@@ -83,6 +83,22 @@ inline double bulk(std::vector<float> values) {
   return middle(std::move(values));
 }
 
+// Half of the values' sum is in those that are at least this large.
+inline double typical(std::vector<double> values) {
+  std::ranges::sort(values);
+  double left = sum(values) / 2;
+  return values.empty() ? 0 : *std::find_if(values.begin(), values.end() - 1, [&](double of) {
+    return (left -= of) <= 0;
+  });
+}
+
+// The places of the values that are at least this share of the largest.
+inline std::vector<uint32_t> ranks_over(std::span<const double> values, double share) {
+  const double least = share * std::ranges::max(values);
+  return filtered(boost::irange<uint32_t>(values.size()),
+                  [&](size_t i) { return values[i] >= least; });
+}
+
 // The standard deviation of the noise of a series whose level may change.
 inline double jitter(std::span<const double> series) {
   const auto change = [&](size_t i) { return series[i] - series[i - 1]; };

@@ -9,6 +9,7 @@
 #include "analysis/patterns/structure.h"
 #include "analysis/report/wording.h"
 #include "analysis/wording/figures.h"
+#include "model/sequences.h"
 
 namespace laggard::analysis {
 namespace {
@@ -69,10 +70,11 @@ class Writer {
     const uint64_t all = moments.back().steps.end() - moments.front().steps.first;
     const bool whole =
         steps.count >= all * (finding_.shape == Shape::kAlways ? 1 - kLeastExcess : 1);
-    if (whole) return finding_.steady ? "throughout" : "on average, though not at all times";
+    const bool steady = finding_.steady || finding_.shape == Shape::kDrift;
+    if (whole) return steady ? "throughout" : "on average, though not at all times";
     if (steps.count == 1) return "at " + first;
     return (to_the_end ? fmt::format("from {} on", first) : (by_clock_ ? "from " : "in ") + span) +
-           (finding_.steady ? "" : ", on average");
+           (steady ? "" : ", on average");
   }
 
   std::string what(const std::string& who) const {
@@ -96,8 +98,9 @@ class Writer {
             &finding_ == report_.findings.data() ? ""
                                                  : " It sets the pace once the above is fixed.");
       case Kind::kSlowCommunication:
-        return fmt::format("{} {}{} {}, and the others waited for that.", who, took(), place,
-                           when());
+        return fmt::format(
+            "{} {}{} {}. Their messages are slow, or those of a rank that they wait for.", who,
+            took(), place, when());
       case Kind::kCoreTaken:
         return fmt::format("{} {} ready to run but had no core for {}, {} of the time {}.", who,
                            was, lost, over, when());
@@ -122,25 +125,24 @@ class Writer {
         return fmt::format("processes run {} one after another, while the rest wait.",
                            region_text(trace_, finding_.column));
       case Kind::kGrowsToRegrid:
-        return fmt::format("imbalance{} climbs for about {}, then falls {}.", place, period(),
-                           finding_.regrid_column ? when_regridding() : "at once");
+        return fmt::format("imbalance{} climbs for about {}, then falls {}.{}", place, period(),
+                           finding_.regrid_column ? when_regridding() : "at once", path());
       case Kind::kFront:
       case Kind::kMovingLoad:
         return motion(finding_.column ? place : most.empty() ? "" : most + ",");
       case Kind::kLingering:
       case Kind::kNoise:
-        return fmt::format(
-            "{}the work is uneven among the processes{}.{}",
-            report_.findings.size() == 1 ? "" : "apart from the other findings, ",
-            finding_.column ? ", most of all" + place : most,
-            finding_.kind == Kind::kNoise
-                ? fmt::format(" The slowest is another from one {} to the next: that "
-                              "is noise, or work that varies at random.",
-                              unit_)
-                : "");
+        return fmt::format("{}the work is uneven among the processes{}.{}",
+                           report_.findings.size() == 1 ? "" : "apart from the other findings, ",
+                           finding_.column ? ", most of all" + place : most,
+                           finding_.kind == Kind::kNoise
+                               ? fmt::format(" The slowest is another from one {} to the next, as "
+                                             "with noise or work that varies at random.",
+                                             unit_)
+                               : "");
       case Kind::kLastingDifferences:
-        return fmt::format("ranks differ by degrees{}. The heaviest, {}, {} {}.", place + most, who,
-                           took(), when());
+        return fmt::format("ranks differ by degrees{}. The heaviest{}, {}, {} {}.", place + most,
+                           is_beside_sets() ? " of the rest" : "", who, took(), when());
       case Kind::kStalls:
         if (finding_.work_ns == 0) return stalls(who, place);
         break;
@@ -202,23 +204,32 @@ class Writer {
                        none ? little : duration_text(claim.peers_ns), others);
   }
 
-  std::string motion(const std::string& place) const {
+  bool is_beside_sets() const {
+    return std::ranges::any_of(
+        report_.findings, [&](const Finding& of) { return &of != &finding_ && !of.ranks.empty(); });
+  }
+
+  std::string path() const {
     const std::vector<Claim>& path = finding_.path;
-    std::string text = fmt::format(
-        "{}extra work{} {}", finding_.beneath ? "apart from what lasts, " : "", place,
-        finding_.kind == Kind::kFront ? "travels through the ranks" : "moves from rank to rank");
-    if (finding_.regrid_column)
-      text += fmt::format(" {}, about every {}", when_regridding(), period());
-    std::vector<std::string> stops;
-    for (const size_t i : std::set{size_t{0}, path.size() / 2, path.size() - 1}) {
+    if (path.size() < 2) return "";
+    const auto stops = mapped(std::set{size_t{0}, path.size() / 2, path.size() - 1}, [&](size_t i) {
       const std::string place = report_.grid.describe(path[i].ranks);
-      stops.push_back(fmt::format("{} at {}", place.empty() ? ranks_text(path[i].ranks, 2) : place,
-                                  span_text(trace_, {path[i].steps[0].first, 1})));
-    }
-    text += fmt::format(". The heavy ranks are {}.", fmt::join(stops, "; "));
-    if (finding_.stay_steps == 0) return text;
-    return text + fmt::format(" A rank stays heavy for about {}.",
-                              length_text(trace_, path[0].steps[0].first, finding_.stay_steps));
+      return fmt::format("{} at {}", place.empty() ? ranks_text(path[i].ranks, 2) : place,
+                         span_text(trace_, {path[i].steps[0].first, 1}));
+    });
+    return fmt::format(" The heavy ranks are {}.", fmt::join(stops, "; "));
+  }
+
+  std::string motion(const std::string& place) const {
+    const std::string stay =
+        length_text(trace_, finding_.steps.first + finding_.steps.count / 2, finding_.stay_steps);
+    return fmt::format(
+        "{}extra work{} {}{}.{}{}", finding_.beneath ? "apart from what lasts, " : "", place,
+        finding_.kind == Kind::kFront ? "travels through the ranks" : "moves from rank to rank",
+        finding_.regrid_column ? fmt::format(" {}, about every {}", when_regridding(), period())
+                               : "",
+        path(),
+        finding_.stay_steps == 0 ? "" : fmt::format(" A rank stays heavy for about {}.", stay));
   }
 
   std::string slowdown(const std::string& place) const {
@@ -228,8 +239,10 @@ class Writer {
     };
     const bool drift = finding_.shape == Shape::kDrift;
     return fmt::format("all processes {}{} {}: {}{} on average{}, against {} {}.",
-                       drift ? "got steadily slower" : "took longer", place, when(),
-                       amount(claim.ns), by_clock_ ? " of the time" : each(),
+                       !drift            ? "took longer"
+                       : finding_.steady ? "got steadily slower"
+                                         : "got slower",
+                       place, when(), amount(claim.ns), by_clock_ ? " of the time" : each(),
                        drift ? " at last" : "",
                        claim.peers_ns < 1 ? "none" : amount(claim.peers_ns),
                        drift ? "at first" : "at other times");
@@ -292,6 +305,8 @@ FindingText describe(const Report& report, const Finding& finding) {
   const Writer writer(report, finding);
   FindingText text;
   std::tie(text.kind, text.title) = kNames[static_cast<size_t>(finding.kind)];
+  if (finding.kind == Kind::kGrowsToRegrid && !finding.regrid_column)
+    text.title = "Grows and falls back";
   if (!finding.ranks.empty()) {
     const Structure structure = structure_of(report.trace, finding.ranks);
     // Several hosts' names would lay the blame on the machines.

@@ -390,11 +390,7 @@ void Replay::date(const When& when, Removal& removal, Finding& finding) const {
   finding.period = when.period;
   finding.touched_steps = 0;
   for (size_t i = 0; i < touched.size(); ++i) {
-    if (touched[i] == 0) continue;
-    const StepRange steps = series.moments[i].steps;
-    if (finding.touched_steps == 0) finding.steps.first = steps.first;
-    finding.steps.count = steps.end() - finding.steps.first;
-    finding.touched_steps += steps.count;
+    if (touched[i] > 0) finding.touch(series.moments[i].steps);
   }
   const bool has_edges = when.shape == When::Shape::kScattered ||
                          when.shape == When::Shape::kPeriodic || when.shape == When::Shape::kSpell;

@@ -53,6 +53,7 @@ struct Cause {
   double held_as_turns_ns = 0;
   double unplayed_ns = 0;  // What fixing it saves besides what its removals do.
 
+  Finding::Kind kind() const { return finding.kind; }
   // What was taken over the whole run: from each rank, and in each column from whoever gave most.
   std::vector<double> by_rank(size_t ranks) const;
   std::vector<double> by_column(size_t columns) const;

@@ -91,7 +91,7 @@ struct Judge {
       return sum_over(others.size(),
                       [&](size_t k) { return series.load_of(i, others[k]).imbalance_ns(); });
     });
-    return moves_with(own, lateness) > kMatch &&
+    return moves_with(own, lateness) > kMatch && jitter(own) > kMatch * jitter(lateness) &&
            matters(over_run(column, [&](size_t plane, std::span<const float> totals) {
              const Lie lie = lie_of(sample.line(plane, column));
              const double uneven_ns = totals[lie.lowest] - lie_of(totals).usual_ns;

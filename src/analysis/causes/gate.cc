@@ -1,0 +1,123 @@
+// The searches only propose. This gate tests what a finding would say, before it is said, and a
+// claim that fails gives way to a plainer one or to silence.
+#include <algorithm>
+
+#include "analysis/causes/causes.h"
+#include "analysis/patterns/statistics.h"
+#include "query/parallel.h"
+
+namespace laggard::analysis {
+namespace {
+
+using Kind = Finding::Kind;
+
+// Whether what its kind says of the load is so.
+bool has_its_habit(const Replay& replay, Cause& cause, bool alone) {
+  Finding& finding = cause.finding;
+  if (finding.kind == Kind::kLastingDifferences)
+    return habit_of(replay, *cause.peers, finding.column).lasts;
+  if (finding.kind != Kind::kFront && finding.kind != Kind::kMovingLoad) return true;
+  finding.beneath = !habit_of(replay, *cause.peers, finding.column).moves;
+  // Ticks catch the ranks at different places in a region that runs only now and then.
+  return finding.path_moves() &&
+         (!finding.beneath || (!alone && finding.lost_ns >= kLargeLoss * replay.series.wall_ns)) &&
+         (!replay.series.in_ticks() ||
+          2 * replay.planes_with(finding.column).size() > replay.planes());
+}
+
+// Any start-up, and any other program on the host, makes brief losses. Beside a far larger cause,
+// values are decoded coarsely, and in ticks its waves of waiting look like differences in work.
+bool is_scrap(const Replay& replay, const Cause& cause, double most_ns) {
+  const Finding& finding = cause.finding;
+  const bool ticks = replay.series.in_ticks();
+  // The tracer works at length once in a block.
+  const Range<size_t> blocks = replay.trace.blocks(finding.steps);
+  if (finding.touched_steps <= blocks.count &&
+      is_the_tracers(replay.trace.block(blocks.first), finding.excess_ns) && finding.excess_ns > 0)
+    return true;
+  if (ticks && finding.kind >= Kind::kLingering) return finding.lost_ns < most_ns;
+  if (finding.lost_ns >= kLargeLoss * replay.series.wall_ns) return false;
+  if (replay.trace.has_clock() && finding.shape != When::Shape::kAlways &&
+      std::max(finding.lost_ns, finding.excess_ns * finding.touched_steps) < kLeastSpellNs)
+    return true;
+  return !cause.plain && !finding.is_interference() &&
+         finding.lost_ns < (ticks ? 2 : 0.7) * kLargeLoss * most_ns;
+}
+
+}  // namespace
+
+Habit habit_of(const Replay& replay, const Peers& peers, Where where) {
+  const std::vector<size_t> columns =
+      where ? columns_in(replay.trace, where) : replay.phases.pace_columns();
+  std::array<double, 2> leads_ns{};
+  auto halves = query::parallel_map(2, [&](size_t half) {
+    std::vector<float> sums(peers.ranks.size());
+    for (size_t plane = half * replay.planes() / 2; plane < (half + 1) * replay.planes() / 2;
+         ++plane) {
+      const auto line = where ? totals_of(replay, columns, peers.ranks, plane, plane + 1)
+                              : replay.read(plane, where, peers.ranks);
+      std::ranges::transform(sums, line, sums.begin(), std::plus{});
+      leads_ns[half] += largest(line) - mean(line);
+    }
+    return sums;
+  });
+  const bool lasts = correlation(halves[0], halves[1]) > 0.5;
+  std::ranges::transform(halves[0], halves[1], halves[0].begin(), std::plus{});
+  return {lasts, largest(halves[0]) - mean(halves[0]) < (1 - kYardstickQuantile) * sum(leads_ns)};
+}
+
+void measure_path(const Replay& replay, const Peers& peers, Finding& finding) {
+  const std::vector<size_t> columns = columns_in(replay.trace, finding.column);
+  const size_t doubtful = std::erase_if(finding.path, [&](Claim& stop) {
+    const size_t plane = replay.sample.plane_for(replay.series.moment_from(stop.steps[0].first));
+    std::vector<float> all = totals_of(replay, columns, peers.ranks, plane, plane + 1);
+    std::ranges::nth_element(all, all.end() - stop.ranks.size());
+    stop.steps = {steps_behind(replay, plane)};
+    stop.ns = mean(totals_of(replay, columns, stop.ranks, plane, plane + 1));
+    stop.peers_ns = mean(all);
+    const double most_ns = mean(std::span(all).last(stop.ranks.size())) - stop.peers_ns;
+    const double exact_ns =
+        replay.series.load_of(replay.sample.moment_of(plane), finding.column).imbalance_ns();
+    return stop.excess_ns() <=
+           std::max({kNearlyAll * most_ns, 1.5 * kLargeLoss * stop.peers_ns, kBorneOut * exact_ns});
+  });
+  const double most_ns = quantile(mapped(finding.path, &Claim::excess_ns), 1.0);
+  std::erase_if(finding.path, [&](const Claim& of) { return 4 * of.excess_ns() < most_ns; });
+  // Where other load or noise is as high, it decides for how long a rank is heavy.
+  const auto is_faint = [](const Claim& of) {
+    return of.excess_ns() < kNearlyAlways * of.peers_ns;
+  };
+  if (doubtful > 1 || std::ranges::count_if(finding.path, is_faint) > 1) finding.stay_steps = 0;
+}
+
+void confirm(const Replay& replay, std::vector<Cause>& causes) {
+  std::erase_if(causes, [&](Cause& of) {
+    return of.kind() == Kind::kOverloaded && !keep_heavy_ranks(replay, of);
+  });
+  double most_ns = 0;
+  std::vector<bool> named(replay.sample.ranks());
+  for (const Cause& of : causes) {
+    if (of.kind() != Kind::kSlowdown && of.kind() != Kind::kTurns)
+      most_ns = std::max(most_ns, of.finding.lost_ns);
+    for (const uint32_t rank : of.finding.ranks)
+      named[rank] = named[rank] || of.kind() == Kind::kOverloaded;
+  }
+  const bool alone = causes.size() == 1;
+  std::erase_if(causes, [&](Cause& cause) {
+    Finding& finding = cause.finding;
+    // Ticks were averaged only after a path had been measured.
+    if (!finding.path.empty() && replay.blurred_reach() == 0)
+      measure_path(replay, *cause.peers, finding);
+    if (finding.lost_ns < most_ns) finding.stay_steps = 0;
+    if (!measure_claim(replay, named, cause) || is_scrap(replay, cause, most_ns)) return true;
+    if (has_its_habit(replay, cause, alone)) return false;
+    // That the work is uneven is still so.
+    finding = {.kind = Kind::kLingering,
+               .column = finding.column,
+               .steps = finding.steps,
+               .touched_steps = finding.touched_steps};
+    return !alone;
+  });
+}
+
+}  // namespace laggard::analysis
