@@ -109,7 +109,8 @@ def slow_transfer(read: Reading) -> None:
     slow = transfers[:, :, program.waits].sum((0, 2))
     slow = (slow - np.median(slow) > 0.5 * read.excess()[read.steps()].sum()).astype(float)
     wait = next(phase for phase in program.phases if phase.wait == read.columns()[0])
-    read.check("slow communication", own[ranks].mean() > 1.2 * np.median(own) or wait.coupling(slow, 0)[ranks].mean() > 0.7)
+    behind_one = wait.coupling(slow, 0)[ranks].mean() > 0.7
+    read.check("slow communication", own[ranks].mean() > 1.2 * np.median(own) or behind_one)
 
 
 def excess_by_region(read: Reading) -> Array:
@@ -130,8 +131,8 @@ def most_of_all(read: Reading, region: str) -> None:
 
 
 @says(r"all processes (?:took longer|got (?:steadily )?slower).*: (?:{D}(?: a step)?|{P} of the time) on average"
-      r"( at last)?, against (?:{D}|{P}|none) at (?:first|other times)")
-def slowdown(read: Reading, own: str, own_share: str, drift: str, usual: str, usual_share: str) -> None:
+      r"( at last)?, against (?:{D}|{P}|none)( on average)? at (?:first|other times)")
+def slowdown(read: Reading, own: str, own_share: str, drift: str, usual: str, usual_share: str, mean: str) -> None:
     finding, line = read.finding, read.line(read.finding["region"])
     steps = numbers_in(finding["claim"]["steps"])
     part = next(of for of in reversed(read.report["parts"]) if of["first_step"] <= steps[0])
@@ -140,7 +141,8 @@ def slowdown(read: Reading, own: str, own_share: str, drift: str, usual: str, us
     unit = read.truth.tracing.tick if own_share else 1
     read.check("all processes", (line[steps].mean(0) > np.median(line[others], 0)).mean() > 0.75)
     read.near("slowdown", own or own_share, line[steps].mean() / unit, ESTIMATE)
-    read.near("time without a slowdown", usual or usual_share or 0.0, np.median(line[others].mean(1)) / unit, ESTIMATE,
+    true = line[others][read.truth.saved[others]].mean() if mean else np.median(line[others].mean(1))
+    read.near("time without a slowdown", usual or usual_share or 0.0, true / unit, ESTIMATE,
               0.02 * line[steps].mean() / unit)
 
 

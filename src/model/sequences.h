@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <span>
 #include <vector>
 
 namespace laggard {
@@ -25,6 +26,11 @@ auto filtered(const Items& items, Wanted wanted) {
   std::vector<std::decay_t<decltype(*items.begin())>> kept;
   std::copy_if(items.begin(), items.end(), std::back_inserter(kept), std::ref(wanted));
   return kept;
+}
+
+// The items must outlive it.
+auto first_of(const auto& items, size_t most) {
+  return std::span(items.begin(), std::min(items.size(), most));
 }
 
 template <typename Item, typename Items>

@@ -26,8 +26,9 @@ void take_turns(Replay& replay, std::vector<Cause>& causes);
 // The time that the threads of a rank wait for each other.
 void take_idle_threads(Replay& replay, std::vector<Cause>& causes);
 
-// Load that moves from rank to rank, where fixed sets would cut it into scraps.
-std::vector<Cause> take_fields(Replay& replay, const Regrids& regrids);
+// Load that moves from rank to rank, where fixed sets would cut it into scraps, or have
+// failed to explain it.
+std::vector<Cause> take_fields(Replay& replay, const Regrids& regrids, bool after_sets);
 
 // Sets of ranks that stand out from their peers in some regions at some times, the largest first.
 void take_slow_ranks(Replay& replay, std::vector<Cause>& causes);
@@ -93,9 +94,6 @@ Habit habit_of(const Replay& replay, const Peers& peers, Where where);
 
 // A region with the work inside it, or all work.
 std::vector<size_t> columns_in(const query::Trace& trace, Where where);
-// Each rank's sum over these columns, and over the planes from `first` up to `end`.
-std::vector<float> totals_of(const Replay& replay, std::span<const size_t> columns,
-                             std::span<const uint32_t> ranks, size_t first, size_t end);
 // The steps whose values went into a plane: those of its window, and of the ticks around it.
 StepRange steps_behind(const Replay& replay, size_t plane);
 

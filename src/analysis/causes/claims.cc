@@ -74,8 +74,8 @@ Readings read(const Replay& replay, const Claim& claim, std::span<const size_t> 
               Readings readings) {
   for_each_plane(readings.size(), [&](size_t i) {
     Reading& of = readings[i];
-    of.ns = mean(totals_of(replay, columns, claim.ranks, of.plane, of.plane + 1));
-    of.peers_ns = mean(totals_of(replay, columns, claim.peers, of.plane, of.plane + 1));
+    of.ns = mean(replay.sample.totals(columns, claim.ranks, of.plane, of.plane + 1));
+    of.peers_ns = mean(replay.sample.totals(columns, claim.peers, of.plane, of.plane + 1));
     // Decoding may miss a small region's level, but its longest time is exact.
     const size_t moment = replay.sample.moment_of(of.plane);
     if (columns.size() == 1 && replay.blurred_reach() == 0)
@@ -104,8 +104,11 @@ Readings read_all(const Replay& replay, const Finding& finding, Readings reading
                : !std::ranges::binary_search(readings, replay.sample.plane_for(i), {},
                                              &Reading::plane);
   };
-  const double peers_ns =
-      median(mapped(filtered(indexes(series.moments.size()), is_usual), mean_ns));
+  const auto usual = filtered(indexes(series.moments.size()), is_usual);
+  const auto usual_ns = mapped(usual, mean_ns);
+  const auto steps = mapped(usual, [&](size_t of) { return series.moments[of].steps.count; });
+  const bool is_widened = series.moments.size() < series.saved_steps && !usual.empty();
+  const double peers_ns = is_widened ? dot(usual_ns, steps) / sum(steps) : median(usual_ns);
   for (Reading& of : readings)
     of = {of.plane, of.steps, mean_ns(replay.sample.moment_of(of.plane)), peers_ns};
   return readings;
@@ -295,16 +298,6 @@ std::vector<size_t> columns_in(const query::Trace& trace, Where where) {
   if (where && is_wait(trace, *where)) return {*where};
   return filtered(work_columns(trace),
                   [&](size_t of) { return !where || lies_within(trace, of, *where); });
-}
-
-std::vector<float> totals_of(const Replay& replay, std::span<const size_t> columns,
-                             std::span<const uint32_t> ranks, size_t first, size_t end) {
-  std::vector<float> sums(ranks.size());
-  for (const size_t plane : indexes(first, end)) {
-    for (const size_t column : columns)
-      std::ranges::transform(sums, replay.read(plane, column, ranks), sums.begin(), std::plus{});
-  }
-  return sums;
 }
 
 StepRange steps_behind(const Replay& replay, size_t plane) {

@@ -37,7 +37,7 @@ void find_causes(Replay& replay, Explanation& found) {
   take_long_steps(replay, causes);
   const Regrids regrids = find_regrids(replay.trace, series);
   take_idle_threads(replay, causes);
-  std::vector<Cause> fields = take_fields(replay, regrids);
+  std::vector<Cause> fields = take_fields(replay, regrids, false);
   const size_t reach = replay.sample.whole() ? reach_of_steps(series, replay.weights()) : 0;
   if (reach > 0) replay.blur_ticks(reach);
   take_plain_spells(replay, causes);
@@ -47,6 +47,7 @@ void find_causes(Replay& replay, Explanation& found) {
   take_slowdowns(replay, false, causes);
   // In ticks that short, a stall is the program's own rhythm.
   if (reach == 0) take_stalls(replay, causes);
+  if (fields.empty() && !series.in_ticks()) fields = take_fields(replay, regrids, true);
   for (Cause& field : fields) {
     join_scraps(field, causes);
     causes.push_back(std::move(field));
@@ -64,6 +65,13 @@ void find_causes(Replay& replay, Explanation& found) {
                                           series.recorded_ns - series.work.mean_ns)
                                : account.imbalance_ns + account.turns_ns + account.communication_ns;
   found.unexplained_ns = std::min(price(replay, causes), waited_ns);
+  // With no other finding, the exact series tells where the work is uneven.
+  if (causes.size() == 1 && causes[0].kind() >= Finding::Kind::kLingering) {
+    name_region(replay.trace, mapped(indexes(series.regions.size()), [&](size_t of) {
+      return is_wait(replay.trace, of) ? 0 : series.regions[of].imbalance_ns();
+    }), causes[0].finding);
+    causes[0].finding.other_columns.clear();
+  }
   for (Cause& cause : causes) found.findings.push_back(std::move(cause.finding));
 }
 
@@ -95,17 +103,6 @@ Explanation explain(const query::Trace& trace, const Series& series, Sample& sam
   found.account = take_account(replay);
   find_causes(replay, found);
   return found;
-}
-
-void merge_by_cost(std::vector<Finding>& findings, std::span<const Finding> more) {
-  size_t place = 0;
-  for (const Finding& finding : more) {
-    const auto larger = [&](const Finding& of) { return of.lost_ns >= finding.lost_ns; };
-    const size_t after =
-        std::find_if(findings.rbegin(), findings.rend(), larger).base() - findings.begin();
-    place = std::max(place, after);
-    findings.insert(findings.begin() + place++, finding);
-  }
 }
 
 }  // namespace laggard::analysis

@@ -29,7 +29,4 @@ struct Explanation {
 Explanation explain(const query::Trace& trace, const Series& series, Sample& sample,
                     const std::vector<Peers>& groups);
 
-// For findings that cannot hide each other. Both lists keep their own order.
-void merge_by_cost(std::vector<Finding>& findings, std::span<const Finding> more);
-
 }  // namespace laggard::analysis

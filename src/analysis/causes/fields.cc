@@ -142,9 +142,12 @@ bool is_sawtooth(const Series& series, uint64_t period) {
          teeth.end() - std::ranges::adjacent_find(teeth, falls) <= 2;
 }
 
-// Takes a band's moving part away. Unless it `grows` between regrids, it must be large, have a
-// shape that fixed sets lack, and show heavy ranks along its path.
-bool take_field(Replay& replay, const Band& band, const Regrids& regrids, bool grows,
+// Load that grows between regrids is a field in any case. Other load must be large and have a shape,
+// and before the search for sets it must also beat those.
+enum class Search : uint8_t { kGrowth, kBeforeSets, kAfterSets };
+
+// Takes a band's moving part away, unless the values show no heavy ranks along its path.
+bool take_field(Replay& replay, const Band& band, const Regrids& regrids, Search search,
                 std::vector<Cause>& causes) {
   const auto places = thinned<uint32_t>(all_but({}, band.planes().size()), kFewPlanes);
   Pictures pictures =
@@ -155,12 +158,16 @@ bool take_field(Replay& replay, const Band& band, const Regrids& regrids, bool g
   removal.weights = pick(replay.weights(), removal.planes);
   const double excess_ns = lead_ns * sum(removal.weights);
   if (pictures.empty()) return false;
+  const bool grows = search == Search::kGrowth;
   Finding finding = {.kind = Kind::kGrowsToRegrid, .regrid_column = regrids.column};
   if (!grows) {
     if (2 * excess_ns < kLargeLoss * replay.series.recorded_ns || !band.lingers()) return false;
     const Pictures left = left_by_sets(pictures);
-    finding.kind = travels(replay, pictures) ? Kind::kFront : Kind::kMovingLoad;
-    if (left.empty() || (finding.kind != Kind::kFront && !is_smooth(left))) return false;
+    const bool goes = travels(replay, pictures);
+    if (search == Search::kBeforeSets ? left.empty() || !(goes || is_smooth(left))
+                                      : !(goes || regrids.column || is_smooth(pictures)) || !habit_of(replay, band.peers, band.where).moves)
+      return false;
+    finding.kind = goes && !left.empty() ? Kind::kFront : Kind::kMovingLoad;
     finding.stay_steps = stay_steps(replay, pictures);
   }
   replay.date({When::Shape::kAlways, removal.planes, regrids.period}, finding);
@@ -192,14 +199,16 @@ bool take_field(Replay& replay, const Band& band, const Regrids& regrids, bool g
 
 }  // namespace
 
-std::vector<Cause> take_fields(Replay& replay, const Regrids& regrids) {
+std::vector<Cause> take_fields(Replay& replay, const Regrids& regrids, bool after_sets) {
   const Series& series = replay.series;
+  const Search search = after_sets ? Search::kAfterSets : Search::kBeforeSets;
   const auto imbalance_ns = [&](size_t column) { return series.regions[column].imbalance_ns(); };
   std::vector<size_t> columns = filtered(replay.phases.pace_columns(), [&](size_t of) {
     return !is_wait(replay.trace, of) && 2 * imbalance_ns(of) >= kLargeLoss * series.recorded_ns;
   });
   std::ranges::stable_sort(columns, std::greater{}, imbalance_ns);
-  const bool grows =
+  if (after_sets && columns.size() > 1) columns.resize(1);
+  const bool grows = !after_sets &&
       regrids.growth_ns > 0 && (series.in_ticks() || is_sawtooth(series, regrids.period));
   const std::vector<uint32_t> fresh = filtered(replay.all_planes(), [&](uint32_t of) {
     return regrids.age_of(replay.sample.moment_of(of)) <= 1;
@@ -208,13 +217,13 @@ std::vector<Cause> take_fields(Replay& replay, const Regrids& regrids) {
   for (const Peers& peers : replay.groups) {
     if (peers.ranks.size() == 1 ||
         (grows &&
-         take_field(replay, Band(replay, peers, std::nullopt, 0, fresh), regrids, true, causes)))
+         take_field(replay, Band(replay, peers, std::nullopt, 0, fresh), regrids, Search::kGrowth, causes)))
       continue;
     bool found = false;
     for (const size_t column : columns)
-      found |= take_field(replay, Band(replay, peers, column), regrids, false, causes);
-    if (!found && replay.phases.pace_columns().size() > 1)
-      take_field(replay, Band(replay, peers, std::nullopt), regrids, false, causes);
+      found |= take_field(replay, Band(replay, peers, column), regrids, search, causes);
+    if (!found && !after_sets && replay.phases.pace_columns().size() > 1)
+      take_field(replay, Band(replay, peers, std::nullopt), regrids, search, causes);
   }
   return causes;
 }

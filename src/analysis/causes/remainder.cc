@@ -45,10 +45,10 @@ Cause lasting_differences(const Replay& replay) {
 
 // A set that lasts is only the top of a load that differs by degrees, if other ranks come close to
 // its lower ones. Such a one is put back.
-bool put_back_if_grade(Replay& replay, const Finding& rest, const Cause& set) {
+bool put_back_if_grade(Replay& replay, const Cause& set) {
   const Finding& of = set.finding;
   if (of.kind != Kind::kOverloaded || of.period != 0 || of.shape == When::Shape::kDrift ||
-      (of.column && rest.column && of.column != rest.column) ||
+      
       of.touched_steps < kNearlyAlways * replay.counted_steps())
     return false;
   replay.put_back(set);
@@ -106,6 +106,9 @@ Cause lasting_cause(const Replay& replay, Kind kind, const Peers& peers) {
 }
 
 void add_remainder(Replay& replay, std::vector<Cause>& causes) {
+  const auto is_wide = [](const Cause& of) { return of.peers && 3 * of.finding.ranks.size() > std::max(of.peers->ranks.size(), kFewestRanks); };
+  if (std::ranges::count_if(causes, is_wide) > 1)
+    std::erase_if(causes, [&](const Cause& of) { return is_wide(of) && put_back_if_grade(replay, of); });
   double left_ns = std::max(replay.play_ns() - Levels::even_ns(replay), 0.0);
   // Among many ranks the slowest is always some deviations over the mean.
   const double large_ns = kLargeLoss * replay.series.recorded_ns;
@@ -115,8 +118,8 @@ void add_remainder(Replay& replay, std::vector<Cause>& causes) {
                                           left_ns < large_ns ? left_ns / 2 : 0) &&
       habit_of(replay, *lasting.peers, lasting.finding.column).lasts) {
     left_ns -= lasting.finding.lost_ns;
-    const auto is_grade = [&](const Cause& of) {
-      return of.peers == lasting.peers && put_back_if_grade(replay, lasting.finding, of);
+    const auto is_grade = [&, column = lasting.finding.column](const Cause& of) {
+      return of.peers == lasting.peers && (!column || of.finding.column.value_or(*column) == column) && put_back_if_grade(replay, of);
     };
     while (std::erase_if(causes, is_grade) > 0) lasting = lasting_differences(replay);
     // What is left of an overloaded rank is the same overload.

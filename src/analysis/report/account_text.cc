@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "analysis/report/missing_names.h"
+#include "analysis/patterns/statistics.h"
 #include "analysis/report/wording.h"
 #include "analysis/wording/figures.h"
 #include "query/whereabouts.h"
@@ -29,7 +29,7 @@ std::string balance_text(const Report& report) {
   if (!report.groups.empty()) {
     std::vector<std::string> each;
     for (const GroupLoad& group :
-         std::span(report.groups).first(std::min(report.groups.size(), kMostListed))) {
+         first_of(report.groups, kMostListed)) {
       each.push_back(group.ranks.size() == 1
                          ? fmt::format("{} is rank {} alone", printable(group.name), group.ranks[0])
                          : fmt::format("{:.2f} in {} (ranks {})", group.work.balance(),
@@ -69,41 +69,38 @@ std::string balance_text(const Report& report) {
 
 std::string waiting_text(const Report& report) {
   const Series& series = report.series;
-  std::vector<size_t> waits;
-  double all_ns = 0;
-  for (size_t column = 0; column < series.regions.size(); ++column) {
-    if (!is_wait(report.trace, column) || series.regions[column].mean_ns == 0) continue;
-    waits.push_back(column);
-    all_ns += series.regions[column].mean_ns;
-  }
-  std::ranges::stable_sort(waits, std::greater{},
-                           [&](size_t of) { return series.regions[of].mean_ns; });
+  const auto mean_ns = [&](size_t column) { return series.regions[column].mean_ns; };
+  auto waits = filtered(indexes(series.regions.size()), [&](size_t of) { return is_wait(report.trace, of) && mean_ns(of) > 0; });
+  std::ranges::stable_sort(waits, std::greater{}, mean_ns);
   std::vector<std::string> places;
-  for (const size_t column : std::span(waits).first(std::min(waits.size(), kMostListed))) {
+  for (const size_t column : first_of(waits, kMostListed)) {
     const double share = series.regions[column].mean_ns / series.wall_ns;
     if (share >= kLeastExcess || places.empty())
       places.push_back(
           fmt::format("{} in {}", percent_text(share), region_text(report.trace, column)));
   }
   return fmt::format("Processes waited for {} of the run: {}.",
-                     percent_text(all_ns / series.wall_ns), fmt::join(places, ", "));
+                     percent_text(sum(mapped(waits, mean_ns)) / series.wall_ns), fmt::join(places, ", "));
 }
 
-void add_branches(const std::vector<std::vector<Branch>>& children, size_t parent, size_t depth,
-                  std::vector<Branch>& tree) {
-  for (Branch branch : children[parent]) {
-    branch.depth = depth;
-    tree.push_back(branch);
-    add_branches(children, branch.column, depth + 1, tree);
+// Adds the regions inside `parent`. Returns their time.
+double add_branches(const query::Trace& trace, const Series& series, Where parent, size_t depth, std::vector<Branch>& tree) {
+  std::vector<std::vector<Branch>> children;
+  for (const size_t column : indexes(series.regions.size())) {
+    if (trace.parent_of(column) != parent) continue;
+    std::vector<Branch>& own = children.emplace_back(1, Branch{column, depth});
+    const double inner_ns = add_branches(trace, series, column, depth + 1, own);
+    own[0].inclusive_ns = series.regions[column].mean_ns + inner_ns;
   }
+  std::ranges::stable_sort(children, std::greater{}, [](auto& of) { return of[0].inclusive_ns; });
+  append(tree, flattened(children));
+  return sum(mapped(children, [](auto& of) { return of[0].inclusive_ns; }));
 }
 
 }  // namespace
 
 std::string names_text(const query::Trace& trace, std::span<const size_t> columns) {
-  std::vector<std::string> names;
-  for (const size_t column : columns.first(std::min(columns.size(), kMostListed)))
-    names.push_back(region_text(trace, column));
+  const auto names = mapped(first_of(columns, kMostListed), [&](size_t of) { return region_text(trace, of); });
   return fmt::format("{}{}", fmt::join(names, ", "),
                      names.size() < columns.size() ? " and others" : "");
 }
@@ -188,38 +185,18 @@ std::vector<std::string> notes(const Report& report) {
     found.push_back(
         fmt::format("Processes wait for each other inside {}, which counts as work above.",
                     names_text(trace, report.hiding_columns)));
-  std::vector<size_t> disputed;
-  for (size_t column = 0; column < trace.regions().size(); ++column) {
-    if (trace.regions()[column].kind_disputed) disputed.push_back(column);
-  }
+  const auto disputed = filtered(indexes(trace.regions().size()), [&](size_t of) { return trace.regions()[of].kind_disputed; });
   if (!disputed.empty())
     found.push_back(fmt::format(
         "Some processes marked {} as a wait and others as work. It counts as work on all.",
         names_text(trace, disputed)));
-  std::vector<size_t> blamed;
-  for (const Finding& finding : report.findings) {
-    for (const std::optional<size_t> column : {finding.column, finding.top_column}) {
-      if (column) blamed.push_back(*column);
-    }
-  }
-  std::ranges::move(missing_names(trace.regions(), blamed), std::back_inserter(found));
+  note_missing_names(report, found);
   return found;
 }
 
 std::vector<Branch> region_tree(const query::Trace& trace, const Series& series) {
-  const size_t top = series.regions.size();
-  std::vector<double> inclusive(top);
-  for (size_t column = 0; column < top; ++column) {
-    for (std::optional<size_t> at = column; at; at = trace.parent_of(*at))
-      inclusive[*at] += series.regions[column].mean_ns;
-  }
-  std::vector<std::vector<Branch>> children(top + 1);
-  for (size_t column = 0; column < top; ++column)
-    children[trace.parent_of(column).value_or(top)].push_back({column, 0, inclusive[column]});
-  for (std::vector<Branch>& siblings : children)
-    std::ranges::stable_sort(siblings, std::greater{}, &Branch::inclusive_ns);
   std::vector<Branch> tree;
-  add_branches(children, top, 0, tree);
+  add_branches(trace, series, std::nullopt, 0, tree);
   return tree;
 }
 

@@ -51,7 +51,7 @@ class Writer {
         trace_(report.trace),
         finding_(finding),
         by_clock_(is_tick(trace_, finding.steps.end() - 1)),
-        unit_(by_clock_ ? "tick" : "step") {}
+        each_(finding.touched_steps == 1 ? "" : " a step") {}
 
   std::string when() const {
     const StepRange steps = finding_.steps;
@@ -65,7 +65,7 @@ class Writer {
                          first);
     if (finding_.shape == Shape::kPeriodic) return fmt::format("every {} from {}", period(), first);
     if (finding_.shape == Shape::kScattered && steps.count > finding_.touched_steps)
-      return fmt::format("in {} {} {}", count_text(finding_.touched_steps, unit_),
+      return fmt::format("in {} {} {}", count_text(finding_.touched_steps, by_clock_ ? "tick" : "step"),
                          by_clock_ ? "from" : "among", span);
     const uint64_t all = moments.back().steps.end() - moments.front().steps.first;
     const bool whole =
@@ -88,9 +88,7 @@ class Writer {
         return fmt::format("{} got steadily slower{} {}, and at last {}.", who, place, when(),
                            boost::trim_right_copy_if(took(), boost::is_any_of(",")));
       case Kind::kSlowGroup:
-        return fmt::format(
-            "{} (rank{} {}) {} {}{}.{}", printable(finding_.group),
-            finding_.ranks.size() == 1 ? "" : "s", ranks_text(finding_.ranks),
+        return fmt::format("{} ({}) {} {}{}.{}", printable(finding_.group), numbers_text(finding_.ranks),
             took("the mean of " + printable(finding_.next_group)), when(),
             finding_.column && region_text(trace_, finding_.column) != printable(finding_.group)
                 ? ", most of all" + place
@@ -136,10 +134,8 @@ class Writer {
                            report_.findings.size() == 1 ? "" : "apart from the other findings, ",
                            finding_.column ? ", most of all" + place : most,
                            finding_.kind == Kind::kNoise
-                               ? fmt::format(" The slowest is another from one {} to the next, as "
-                                             "with noise or work that varies at random.",
-                                             unit_)
-                               : "");
+                               ? " The slowest is another from one step to the next, as with noise or work that varies at random."
+                : "");
       case Kind::kLastingDifferences:
         return fmt::format("ranks differ by degrees{}. The heaviest{}, {}, {} {}.", place + most,
                            is_beside_sets() ? " of the rest" : "", who, took(), when());
@@ -178,10 +174,6 @@ class Writer {
     return length_text(trace_, finding_.steps.end() - 1, finding_.period);
   }
 
-  std::string each() const {
-    return finding_.touched_steps == 1 ? "" : fmt::format(" a {}", unit_);
-  }
-
   std::string when_regridding() const {
     return fmt::format("when {} runs", region_text(trace_, finding_.regrid_column));
   }
@@ -200,7 +192,7 @@ class Writer {
       return fmt::format("spent {} of the time, against {} for {},",
                          percent_text(std::min(claim.ns / claim.step_ns, 1.0)),
                          none ? little : percent_text(claim.peers_ns / claim.step_ns), others);
-    return fmt::format("took {}{} against {} for {}", duration_text(claim.ns), each(),
+    return fmt::format("took {}{} against {} for {}", duration_text(claim.ns), each_,
                        none ? little : duration_text(claim.peers_ns), others);
   }
 
@@ -238,14 +230,15 @@ class Writer {
       return by_clock_ ? percent_text(std::min(ns / claim.step_ns, 1.0)) : duration_text(ns);
     };
     const bool drift = finding_.shape == Shape::kDrift;
+    const bool is_widened = report_.series.moments.size() < report_.series.saved_steps;
     return fmt::format("all processes {}{} {}: {}{} on average{}, against {} {}.",
                        !drift            ? "took longer"
                        : finding_.steady ? "got steadily slower"
                                          : "got slower",
-                       place, when(), amount(claim.ns), by_clock_ ? " of the time" : each(),
+                       place, when(), amount(claim.ns), by_clock_ ? " of the time" : each_,
                        drift ? " at last" : "",
                        claim.peers_ns < 1 ? "none" : amount(claim.peers_ns),
-                       drift ? "at first" : "at other times");
+                       drift ? "at first" : is_widened ? "on average at other times" : "at other times");
   }
 
   std::string stalls(const std::string& who, const std::string& place) const {
@@ -261,17 +254,12 @@ class Writer {
   // The scheduler's counts can rule one reason out.
   std::string_view why() const {
     const Range<size_t> blocks = trace_.blocks(finding_.steps);
-    for (size_t index = blocks.first; index < blocks.end(); ++index) {
+    const auto hit_them = [&](const Interference& of) {
+      return of.steps.overlaps(finding_.steps) && std::ranges::any_of(rank_list(of.ranks), [&](uint32_t rank) { return finding_.names(rank); });
+    };
+    for (const size_t index : indexes(blocks.first, blocks.end())) {
       const query::Block& block = trace_.block(index);
-      if (!block.scheduler_read || !trace_.has_clock() || block.more_interference) return "";
-      for (const Interference& interval : block.interference) {
-        const auto named = [&](RankRange ranks) {
-          const auto first = std::ranges::lower_bound(finding_.ranks, ranks.first);
-          return first != finding_.ranks.end() && ranks.contains(*first);
-        };
-        if (interval.steps.overlaps(finding_.steps) && std::ranges::any_of(interval.ranks, named))
-          return "";
-      }
+      if (!block.scheduler_read || !trace_.has_clock() || block.more_interference || std::ranges::any_of(block.interference, hit_them)) return "";
     }
     return " No core was taken away.";
   }
@@ -280,7 +268,7 @@ class Writer {
   const query::Trace& trace_;
   const Finding& finding_;
   bool by_clock_;
-  std::string_view unit_;
+  std::string_view each_;
 };
 
 }  // namespace

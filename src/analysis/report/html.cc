@@ -8,6 +8,7 @@
 
 #include "analysis/report/wording.h"
 #include "analysis/wording/figures.h"
+#include "model/sequences.h"
 
 namespace laggard::analysis {
 namespace {
@@ -100,76 +101,53 @@ std::string account_html(const Report& report) {
   return picture("Where the time went", kAccountPixels, boxes) + "<small>" + keys + "</small>\n";
 }
 
-class Chart {
- public:
-  explicit Chart(const Report& report) : report_(report), timeline_(report.timeline) {}
+std::string box_over(const Report& report, std::string_view style, const Bar& bar, double height,
+                     const std::string& tip, double opacity = 1) {
+  const std::string span = bar.saved_steps == bar.steps.count ? span_text(report.trace, bar.steps) : steps_text(bar.steps);
+  return box(style, kUnitsWide * bar.from, kUnitsWide * (bar.to - bar.from), height, span + ": " + tip, opacity);
+}
 
-  std::string draw() const {
-    double top = kLeastTop;
-    for (const Bar& bar : timeline_.bars)
-      top = std::max({top, bar.worst_over_mean, bar.work.over_mean()});
+std::string chart_html(const Report& report) {
+  const Timeline& timeline = report.timeline;
+  double top = kLeastTop;
+  for (const Bar& bar : timeline.bars) top = std::max({top, bar.worst_over_mean, bar.work.over_mean()});
+  std::string boxes;
+  for (const Bar& bar : timeline.bars) {
+    if (bar.saved_steps < bar.steps.count) boxes += box_over(report, "gap", bar, 1, "has a gap", 0.35);
+    if (bar.saved_steps == 0) continue;
+    const std::string tip = fmt::format("{} on average, {} at worst", percent_text(bar.work.over_mean()), percent_text(bar.worst_over_mean));
+    boxes += box_over(report, "worst", bar, bar.worst_over_mean / top, tip) + box_over(report, "mean", bar, bar.work.over_mean() / top, tip);
+  }
+  const auto end_text = [&](size_t end, uint64_t step) {
+    if (timeline.ends[end] != std::to_string(step)) return timeline.ends[end];
+    const bool saved = (end == 0 ? report.series.moments[0] : report.series.moments.back()).steps.contains(step);
+    return saved ? span_text(report.trace, {step, 1}) : steps_text({step, 1});
+  };
+  return fmt::format("<small>{}{}{}</small><small class=\"scale\">{}</small>{}"
+                     "<small class=\"ends\"><span>{}</span><span>{}</span></small>\n",
+             key("mean", "average"), key("worst", "worst step"), key("gap", "gap"), percent_text(top), picture("Imbalance over time", kTimelinePixels, boxes),
+             end_text(0, timeline.steps.first), end_text(1, timeline.steps.end() - 1));
+}
+
+std::string strips_html(const Report& report) {
+  const auto share_lost = [](const Bar& bar, size_t column) {
+    return bar.wall_ns == 0 ? 0 : bar.regions[column].imbalance_ns() / bar.wall_ns;
+  };
+  double top = 0;
+  for (const size_t column : first_of(report.columns, kStrips)) {
+    for (const Bar& bar : report.timeline.bars) top = std::max(top, share_lost(bar, column));
+  }
+  std::string out = "<p>Imbalance time by region: the stronger the colour, the more.</p>\n";
+  for (const size_t column : first_of(report.columns, kStrips)) {
     std::string boxes;
-    for (const Bar& bar : timeline_.bars) {
-      if (bar.saved_steps < bar.steps.count) boxes += over("gap", bar, 1, "has a gap", 0.35);
-      if (bar.saved_steps == 0) continue;
-      const std::string tip =
-          fmt::format("{} on average, {} at worst", percent_text(bar.work.over_mean()),
-                      percent_text(bar.worst_over_mean));
-      boxes += over("worst", bar, bar.worst_over_mean / top, tip) +
-               over("mean", bar, bar.work.over_mean() / top, tip);
+    for (const Bar& bar : report.timeline.bars) {
+      if (const double share = share_lost(bar, column); share > 0)
+        boxes += box_over(report, "mean", bar, 1, percent_text(share) + " of the time", share / top);
     }
-    const std::vector<Moment>& moments = report_.series.moments;
-    const auto end_text = [&](size_t end, uint64_t step, uint64_t saved) {
-      if (timeline_.ends[end] != std::to_string(step)) return timeline_.ends[end];
-      return step == saved ? span_text(report_.trace, {step, 1}) : steps_text({step, 1});
-    };
-    return fmt::format(
-               "<small>{}{}{}</small><small class=\"scale\">{}</small>{}"
-               "<small class=\"ends\"><span>{}</span><span>{}</span></small>\n",
-               key("mean", "average"), key("worst", "worst step"), key("gap", "gap"),
-               percent_text(top), picture("Imbalance over time", kTimelinePixels, boxes),
-               end_text(0, timeline_.steps.first, moments.front().steps.first),
-               end_text(1, timeline_.steps.end() - 1, moments.back().steps.end() - 1)) +
-           strips();
+    out += fmt::format("<small>{}</small>{}", escaped(region_text(report.trace, column)), picture("Its imbalance over time", kStripPixels, boxes));
   }
-
- private:
-  std::string over(std::string_view style, const Bar& bar, double height, const std::string& tip,
-                   double opacity = 1) const {
-    const std::string span = bar.saved_steps == bar.steps.count
-                                 ? span_text(report_.trace, bar.steps)
-                                 : steps_text(bar.steps);
-    return box(style, kUnitsWide * bar.from, kUnitsWide * (bar.to - bar.from), height,
-               span + ": " + tip, opacity);
-  }
-
-  std::string strips() const {
-    const auto columns =
-        std::span(report_.columns).first(std::min(report_.columns.size(), kStrips));
-    const auto share_lost = [](const Bar& bar, size_t column) {
-      return bar.wall_ns == 0 ? 0 : bar.regions[column].imbalance_ns() / bar.wall_ns;
-    };
-    double top = 0;
-    for (const size_t column : columns) {
-      for (const Bar& bar : timeline_.bars) top = std::max(top, share_lost(bar, column));
-    }
-    std::string out = "<p>Imbalance time by region: the stronger the colour, the more.</p>\n";
-    for (const size_t column : columns) {
-      std::string boxes;
-      for (const Bar& bar : timeline_.bars) {
-        const double share = share_lost(bar, column);
-        if (share > 0)
-          boxes += over("mean", bar, 1, percent_text(share) + " of the time", share / top);
-      }
-      out += fmt::format("<small>{}</small>{}", escaped(region_text(report_.trace, column)),
-                         picture("Its imbalance over time", kStripPixels, boxes));
-    }
-    return out;
-  }
-
-  const Report& report_;
-  const Timeline& timeline_;
-};
+  return out;
+}
 
 std::string table_html(const Table& table) {
   if (table.rows.empty()) return "";
@@ -201,7 +179,7 @@ std::string to_html(const Document& document, const Report& report) {
   out += account_html(report);
   for (const Section& section : document.sections) {
     if (!section.title.empty()) out += fmt::format("<h2>{}</h2>\n", escaped(section.title));
-    if (section.timeline) out += Chart(report).draw();
+    if (section.timeline) out += chart_html(report) + strips_html(report);
     out += table_html(section.table);
     if (section.bullets) out += "<ul>\n";
     for (const std::string& line : section.lines)

@@ -5,6 +5,7 @@
 
 #include "analysis/patterns/statistics.h"
 #include "analysis/series/parts.h"
+#include "query/parallel.h"
 
 namespace laggard::analysis {
 namespace {
@@ -12,58 +13,39 @@ namespace {
 // Reading a region's list takes as long as searching so many values for stalls.
 constexpr double kValuesLikeList = 100;
 
-std::vector<size_t> costliest_columns(const query::Trace& trace, std::span<const Load> loads) {
-  std::vector<size_t> columns;
-  for (size_t column = 0; column < loads.size(); ++column) {
-    if (!is_wait(trace, column) && loads[column].max_ns > 0) columns.push_back(column);
-  }
-  std::ranges::stable_sort(columns, std::greater{},
-                           [&](size_t of) { return loads[of].imbalance_ns(); });
-  return columns;
+std::vector<double> sums_over_run(const Sample& sample, size_t column, std::span<const uint32_t> ranks) {
+  return mapped(ranks, [&](uint32_t rank) {
+    return sum_over(sample.planes(), [&](size_t of) { return sample.weight(of) * sample.line(of, column)[rank]; });
+  });
 }
 
 // Groups that have no work in a region are left out of its mean.
 void note_groups(const Sample& sample, const std::vector<Peers>& groups, Report& report) {
-  const std::vector<size_t> work = work_columns(report.trace);
-  std::vector<std::vector<double>> means_ns(sample.columns(), std::vector<double>(groups.size()));
-  std::vector<float> totals(sample.ranks());
-  for (const Peers& peers : groups) report.groups.push_back({peers.name, peers.ranks, {}});
-  for (size_t plane = 0; plane < sample.planes(); ++plane) {
-    const double steps = sample.weight(plane);
-    sample.add_up(plane, work, totals);
-    for (size_t i = 0; i < groups.size(); ++i) {
-      const std::vector<float> own = gather(totals, groups[i].ranks);
-      report.groups[i].work += {steps * largest(own), steps * mean(own)};
-      for (size_t column = 0; column < sample.columns(); ++column)
-        means_ns[column][i] += steps * mean(gather(sample.line(plane, column), groups[i].few));
+  for (const Peers& peers : groups) {
+    Load& work = report.groups.emplace_back(GroupLoad{peers.name, peers.ranks, {}}).work;
+    for (const size_t plane : indexes(sample.planes())) {
+      const auto own = sample.totals(work_columns(report.trace), peers.ranks, plane, plane + 1);
+      work += {sample.weight(plane) * largest(own), sample.weight(plane) * mean(own)};
     }
   }
   for (size_t column = 0; column < sample.columns(); ++column) {
+    const auto means_ns = mapped(groups, [&](const Peers& of) { return mean(sums_over_run(sample, column, of.few)); });
     size_t& working = report.working_ranks[column] = 0;
-    for (size_t i = 0; i < groups.size(); ++i) {
-      if (means_ns[column][i] >= kLeastShareOfRegion * std::ranges::max(means_ns[column]))
-        working += groups[i].ranks.size();
-    }
+    for (const size_t i : ranks_over(means_ns, kLeastShareOfRegion)) working += groups[i].ranks.size();
     Load& load = report.loads[column];
     load.mean_ns = std::min(load.mean_ns * report.rank_count / working, load.max_ns);
   }
 }
 
-// Without a clock, a run lasts as long as its longest rank. A slight lead is an error of decoding.
+// Without a clock, a run lasts as long as its longest rank. A slight lead of a few is an error of
+// decoding.
 void measure_longest_rank(const Sample& sample, Series& series) {
   if (series.source == WallSource::kClock || !sample.whole()) return;
-  std::vector<std::vector<double>> sums(sample.columns(), std::vector<double>(sample.ranks()));
-  for_each_plane(sample.columns(), [&](size_t column) {
-    for (size_t plane = 0; plane < sample.planes(); ++plane) {
-      const double steps = sample.weight(plane);
-      std::ranges::transform(sums[column], sample.line(plane, column), sums[column].begin(),
-                             [&](double sum_ns, float ns) { return sum_ns + steps * ns; });
-    }
-  });
-  for (size_t column = 1; column < sums.size(); ++column)
-    std::ranges::transform(sums[0], sums[column], sums[0].begin(), std::plus{});
-  const double ratio = std::ranges::max(sums[0]) / series.wall_ns;
-  if (ratio <= 1 + kLeastSaving) return;
+  const std::vector<uint32_t> ranks = all_but({}, sample.ranks());
+  const auto columns = query::parallel_map(sample.columns(), [&](size_t of) { return sums_over_run(sample, of, ranks); });
+  const auto ratios = mapped(ranks, [&](uint32_t rank) { return sum(mapped(columns, [&](auto& of) { return of[rank]; })) / series.wall_ns; });
+  const double ratio = quantile(ratios, std::ranges::max(ratios) > 1 + 2 * kLeastSaving ? 1 : kNearlyWhole);
+  if (ratio <= 1 + kLeastSaving / 2) return;
   series.longest_over_mean = ratio;
   series.add_up();
 }
@@ -86,7 +68,13 @@ void add_part(Explanation found, Report& report) {
                                    kLeastSaving * report.series.wall_ns,
                                    kLargeLoss * report.series.wall_ns);
   });
-  merge_by_cost(report.findings, found.findings);
+  // Parts cannot hide each other's findings, so those are merged by cost, each list in its own order.
+  auto place = report.findings.begin();
+  for (const Finding& finding : found.findings) {
+    const auto larger = [&](const Finding& of) { return of.lost_ns >= finding.lost_ns; };
+    const auto after = std::find_if(report.findings.rbegin(), report.findings.rend(), larger).base();
+    place = report.findings.insert(std::max(place, after), finding) + 1;
+  }
 }
 
 void decode_and_explain(Report& report, const Effort& effort) {
@@ -137,8 +125,8 @@ Report::Report(const query::Trace& trace, const query::Selection& selection, con
   decode_and_explain(*this, effort);
   stragglers = found.get();
 
-  columns = costliest_columns(trace, loads);
-  std::erase_if(columns, [&](size_t column) { return !selection.has_column(column); });
+  columns = filtered(work_columns(trace), [&](size_t of) { return loads[of].max_ns > 0 && selection.has_column(of); });
+  std::ranges::stable_sort(columns, std::greater{}, [&](size_t of) { return loads[of].imbalance_ns(); });
   timeline = draw_up_timeline(trace, series);
   change = find_change(series);
   ranks = find_culprits(trace, series, Unit::kRank);

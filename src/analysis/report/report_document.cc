@@ -3,11 +3,11 @@
 
 #include <algorithm>
 #include <cmath>
-#include <set>
 
 #include "analysis/report/wording.h"
 #include "analysis/series/lost_detail.h"
 #include "analysis/wording/figures.h"
+#include "model/sequences.h"
 
 namespace laggard::analysis {
 namespace {
@@ -15,11 +15,7 @@ namespace {
 // Less of the wall time than this is not mentioned as unexplained, or shown in the tree.
 constexpr double kLeastMentioned = 0.01;
 
-Section opening(const Report& report) {
-  Section section = {"", {headline(report)}};
-  std::ranges::copy(notes(report), std::back_inserter(section.lines));
-  return section;
-}
+Section opening(const Report& report) { return {"", flattened<std::string>({{headline(report)}, notes(report)})}; }
 
 Section causes(const Report& report, size_t rows) {
   Section section = {.title = "What to fix, in this order", .bullets = true};
@@ -66,16 +62,9 @@ Section rest(const Report& report) {
 }
 
 Section stalls(const Report& report, size_t rows) {
-  std::vector<Episode> apart;
-  for (const Episode& episode : report.stragglers.episodes) {
-    if (apart.size() < rows && !is_explained(episode, report.findings)) apart.push_back(episode);
-  }
-  return {"Worst stalls", {}, episode_table(report.trace, apart, rows, report.grid)};
-}
-
-Section spare(int order, Section section) {
-  section.spare = order;
-  return section;
+  auto apart = filtered(report.stragglers.episodes, [&](const Episode& of) { return !is_explained(of, report.findings); });
+  apart.resize(std::min(apart.size(), rows));
+  return {"Worst stalls", {}, episode_table(report.trace, apart, rows, report.grid), 3};
 }
 
 Section regions(const Report& report, size_t rows) {
@@ -83,9 +72,9 @@ Section regions(const Report& report, size_t rows) {
                      {},
                      {{"Work region", "Imbalance time", "Load balance", "Imbalance",
                        report.series.moments.back().by_clock ? "Mean a tick" : "Mean a step"},
-                      "<>>>>"}};
+                      "<>>>>"}, 1};
   for (const size_t column :
-       std::span(report.columns).first(std::min(rows, report.columns.size()))) {
+       first_of(report.columns, rows)) {
     const Load& load = report.loads[column];
     section.table.rows.push_back(
         {region_text(report.trace, column), duration_text(load.imbalance_ns()),
@@ -98,15 +87,13 @@ Section regions(const Report& report, size_t rows) {
 // Empty if no region lies inside another.
 Section tree(const Report& report, size_t rows) {
   Section section = {
-      "Regions and those inside them", {}, {{"Region", "In all", "Itself", "Source"}, "<>><"}};
+      "Regions and those inside them", {}, {{"Region", "In all", "Itself", "Source"}, "<>><"}, 2};
   const std::vector<Branch> branches = region_tree(report.trace, report.series);
   if (std::ranges::all_of(branches, [](const Branch& of) { return of.depth == 0; })) return section;
   const double wall_ns = report.series.wall_ns;
-  std::vector<double> times = {kLeastMentioned * wall_ns};
-  for (const Branch& branch : branches) times.push_back(branch.inclusive_ns);
+  std::vector<double> times = mapped(branches, &Branch::inclusive_ns);
   std::ranges::sort(times, std::greater{});
-  const double least_ns =
-      std::max(times[std::min(rows, times.size()) - 1], kLeastMentioned * wall_ns);
+  const double least_ns = std::max(first_of(times, rows).back(), kLeastMentioned * wall_ns);
   bool any_source = false;
   for (const Branch& branch : branches) {
     if (branch.inclusive_ns < least_ns || section.table.rows.size() == rows) continue;
@@ -152,18 +139,18 @@ Section culprits(const Report& report, size_t rows) {
       "Who was the slowest",
       {},
       {{"Rank", hosts.names.empty() ? "" : "Host", "Slowest in", "Others waited", "Mostly in"},
-       "><>><"}};
+       "><>><"}, 4};
   const auto share = [&](const Culprit& of) {
     return percent_text(static_cast<double>(of.slowest_steps) / report.series.saved_steps);
   };
-  for (const Culprit& rank : std::span(report.ranks).first(std::min(rows, report.ranks.size()))) {
+  for (const Culprit& rank : first_of(report.ranks, rows)) {
     if (rank.slowest_steps == 0) break;
     section.table.rows.push_back({std::to_string(rank.id), printable(hosts.name_of(rank.id)),
                                   share(rank), duration_text(rank.lost_ns),
                                   region_text(report.trace, rank.column)});
   }
   std::vector<std::string> each;
-  for (const Culprit& host : std::span(report.hosts).first(std::min(rows, report.hosts.size()))) {
+  for (const Culprit& host : first_of(report.hosts, rows)) {
     if (host.slowest_steps == 0 || hosts.names.size() == 1) break;
     each.push_back(fmt::format("{} {} ({} of steps)", printable(hosts.names[host.id]),
                                duration_text(host.lost_ns), share(host)));
@@ -191,23 +178,19 @@ std::string exactness_text(const Report& report) {
 // Empty if the clock cut nothing.
 std::string ticks_text(const Report& report) {
   const std::vector<Moment>& moments = report.series.moments;
-  std::set<int64_t> lengths_ns;
-  StepRange steps;
-  for (const Moment& moment : moments) {
-    if (!moment.by_clock) continue;
-    if (lengths_ns.empty()) steps.first = moment.steps.first;
-    steps.count = moment.steps.end() - steps.first;
-    lengths_ns.insert(report.trace.block(moment.block).tick_ns);
-  }
-  if (lengths_ns.empty()) return "";
+  const auto ticks = filtered(indexes(moments.size()), [&](size_t of) { return moments[of].by_clock; });
+  if (ticks.empty()) return "";
+  const auto [least_ns, most_ns] = std::ranges::minmax(mapped(ticks, [&](size_t of) { return report.trace.block(moments[of].block).tick_ns; }));
+  const uint64_t first = moments[ticks[0]].steps.first;
+  const StepRange steps = {first, moments[ticks.back()].steps.end() - first};
   const std::string which =
       !moments.back().by_clock ? fmt::format("In {}, a step", steps_text(steps))
       : moments[0].by_clock    ? "A step here"
                                : fmt::format("From step {} on, a step", steps.first);
   return fmt::format(
       "{} is a tick of the clock, of {}{}. Imbalance that moves faster shows only as waiting.",
-      which, duration_text(*lengths_ns.begin()),
-      lengths_ns.size() > 1 ? " to " + duration_text(*lengths_ns.rbegin()) : "");
+      which, duration_text(least_ns),
+      most_ns > least_ns ? " to " + duration_text(most_ns) : "");
 }
 
 Section coverage(const Report& report) {
@@ -267,13 +250,8 @@ std::string short_answer(const query::Trace& trace) {
 Document to_document(const Report& report, std::string_view name, size_t rows) {
   Document document = {title(report, name), {opening(report)}};
   if (report.series.work.max_ns > 0) {
-    for (const Section& section :
-         {causes(report, rows), rest(report), spare(1, regions(report, rows)),
-          spare(2, tree(report, 2 * rows)), timeline(report), spare(4, culprits(report, rows)),
-          spare(3, stalls(report, rows))}) {
-      if (!section.lines.empty() || !section.table.rows.empty())
-        document.sections.push_back(section);
-    }
+    append(document.sections, std::array{causes(report, rows), rest(report), regions(report, rows), tree(report, 2 * rows), timeline(report), culprits(report, rows), stalls(report, rows)});
+    std::erase_if(document.sections, [](auto& of) { return of.lines.empty() && of.table.rows.empty(); });
   }
   document.sections.push_back(coverage(report));
   return document;

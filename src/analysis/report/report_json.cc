@@ -7,6 +7,7 @@
 
 #include "analysis/report/wording.h"
 #include "analysis/series/lost_detail.h"
+#include "model/sequences.h"
 #include "model/text.h"
 #include "query/whereabouts.h"
 
@@ -37,18 +38,13 @@ Json with_load(Json json, const Load& load) {
 
 template <typename Item, typename Convert>
 Json array_of(const std::vector<Item>& items, Convert convert, size_t most = SIZE_MAX) {
-  Json array = Json::array();
-  for (size_t i = 0; i < std::min(items.size(), most); ++i) array.push_back(convert(items[i]));
-  return array;
+  return mapped(first_of(items, most), convert);
 }
 
 // Such as "0-15,32".
 template <typename Number>
 std::string list_text(const std::vector<Range<Number>>& ranges) {
-  std::vector<std::string> texts;
-  texts.reserve(ranges.size());
-  for (const Range<Number>& range : ranges) texts.push_back(to_text(range));
-  return fmt::format("{}", fmt::join(texts, ","));
+  return fmt::format("{}", fmt::join(mapped(ranges, [](auto of) { return to_text(of); }), ","));
 }
 
 Json claim_json(const query::Trace& trace, const std::optional<Claim>& claim) {
@@ -220,10 +216,8 @@ void add_tables(const Report& report, Json& json) {
 void add_coverage(const Report& report, Json& json) {
   const query::Trace& trace = report.trace;
   json["decoded_windows"] = report.decoded_moments;
-  json["gaps"] = Json::array();
-  for (const query::Window& window : trace.windows(report.series.steps)) {
-    if (!window.saved()) json["gaps"].push_back(query::describe_window(trace, window));
-  }
+  json["gaps"] = array_of(filtered(trace.windows(report.series.steps), std::not_fn(&query::Window::saved)),
+                          [&](const query::Window& of) { return query::describe_window(trace, of); });
   json["unreadable"] = array_of(report.series.unreadable, [](const Unreadable& part) {
     return Json{{"first_step", part.steps.first}, {"steps", part.steps.count}};
   });

@@ -46,6 +46,7 @@ std::string headline(const Report& report);
 // What else a reader must know to take the figures rightly: how the run ended, who left early, and
 // what was not seen.
 std::vector<std::string> notes(const Report& report);
+void note_missing_names(const Report& report, std::vector<std::string>& notes);
 
 // "step 7", "steps 7-26 (0:07.000 to 0:27.000)", or for ticks of the clock their times alone.
 std::string span_text(const query::Trace& trace, StepRange steps);

@@ -19,9 +19,8 @@ struct Section {
   std::string title;
   std::vector<std::string> lines = {};
   Table table = {};
+  int spare = 0;  // On a full screen, the highest is left out first. Zero never is.
   bool bullets = false;
-  int spare =
-      0;  // On a full screen, the section with the highest is left out first. Zero never is.
   bool timeline = false;  // The imbalance over time is drawn here.
 };
 

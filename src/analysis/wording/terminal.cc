@@ -83,20 +83,18 @@ std::string bars_text(const Timeline& timeline) {
 std::string to_terminal(const Table& table) {
   if (table.rows.empty()) return "";
   std::vector<size_t> widths(table.heads.size());
-  const auto for_each_row = [&](auto visit) {
-    visit(table.heads);
-    std::ranges::for_each(table.rows, visit);
-  };
-  for_each_row([&](const std::vector<std::string>& row) {
+  std::vector<std::vector<std::string>> rows = table.rows;
+  rows.insert(rows.begin(), table.heads);
+  for (const auto& row : rows) {
     for (size_t i = 0; i < row.size(); ++i) widths[i] = std::max(widths[i], width_of(row[i]));
-  });
+  }
   for (size_t all = std::accumulate(widths.begin(), widths.end(), 2 * widths.size()); all > kWidth;
        --all) {
     size_t& widest = *std::ranges::max_element(widths);
     widest -= widest > kLeastNameWidth ? 1 : 0;
   }
   std::string out;
-  for_each_row([&](const std::vector<std::string>& row) {
+  for (const auto& row : rows) {
     for (size_t i = 0; i < row.size(); ++i) {
       if (widths[i] == 0) continue;
       const std::string cell = shortened(row[i], widths[i]);
@@ -105,7 +103,7 @@ std::string to_terminal(const Table& table) {
     }
     out.erase(out.find_last_not_of(' ') + 1);
     out += '\n';
-  });
+  }
   return out;
 }
 
