@@ -74,8 +74,8 @@ Readings read(const Replay& replay, const Claim& claim, std::span<const size_t> 
               Readings readings) {
   for_each_plane(readings.size(), [&](size_t i) {
     Reading& of = readings[i];
-    of.ns = mean(replay.sample.totals(columns, claim.ranks, of.plane, of.plane + 1));
-    of.peers_ns = mean(replay.sample.totals(columns, claim.peers, of.plane, of.plane + 1));
+    of.ns = mean(replay.sample.totals(of.plane, columns, claim.ranks));
+    of.peers_ns = mean(replay.sample.totals(of.plane, columns, claim.peers));
     // Decoding may miss a small region's level, but its longest time is exact.
     const size_t moment = replay.sample.moment_of(of.plane);
     if (columns.size() == 1 && replay.blurred_reach() == 0)

@@ -67,9 +67,12 @@ void find_causes(Replay& replay, Explanation& found) {
   found.unexplained_ns = std::min(price(replay, causes), waited_ns);
   // With no other finding, the exact series tells where the work is uneven.
   if (causes.size() == 1 && causes[0].kind() >= Finding::Kind::kLingering) {
-    name_region(replay.trace, mapped(indexes(series.regions.size()), [&](size_t of) {
-      return is_wait(replay.trace, of) ? 0 : series.regions[of].imbalance_ns();
-    }), causes[0].finding);
+    name_region(replay.trace,
+                mapped(indexes(series.regions.size()),
+                       [&](size_t of) {
+                         return is_wait(replay.trace, of) ? 0 : series.regions[of].imbalance_ns();
+                       }),
+                causes[0].finding);
     causes[0].finding.other_columns.clear();
   }
   for (Cause& cause : causes) found.findings.push_back(std::move(cause.finding));

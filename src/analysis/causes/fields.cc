@@ -142,8 +142,8 @@ bool is_sawtooth(const Series& series, uint64_t period) {
          teeth.end() - std::ranges::adjacent_find(teeth, falls) <= 2;
 }
 
-// Load that grows between regrids is a field in any case. Other load must be large and have a shape,
-// and before the search for sets it must also beat those.
+// Load that grows between regrids is a field in any case. Other load must be large and have a
+// shape, and before the search for sets it must also beat those.
 enum class Search : uint8_t { kGrowth, kBeforeSets, kAfterSets };
 
 // Takes a band's moving part away, unless the values show no heavy ranks along its path.
@@ -164,8 +164,15 @@ bool take_field(Replay& replay, const Band& band, const Regrids& regrids, Search
     if (2 * excess_ns < kLargeLoss * replay.series.recorded_ns || !band.lingers()) return false;
     const Pictures left = left_by_sets(pictures);
     const bool goes = travels(replay, pictures);
-    if (search == Search::kBeforeSets ? left.empty() || !(goes || is_smooth(left))
-                                      : !(goes || regrids.column || is_smooth(pictures)) || !habit_of(replay, band.peers, band.where).moves)
+    // A few ranks show no shape, but noise does not keep one or another of them so far ahead.
+    const double mean_ns =
+        (band.where ? replay.series.regions[*band.where] : replay.series.work).mean_ns;
+    const bool is_plain = band.peers.ranks.size() <= kFewestPlanes && 2 * excess_ns > mean_ns &&
+                          pictures.size() > kNearlyAll * places.size();
+    const bool beats_sets = !left.empty() && (goes || is_smooth(left));
+    const bool is_left =
+        search == Search::kAfterSets && (goes || regrids.column || is_smooth(pictures));
+    if (!beats_sets && (!(is_plain || is_left) || !habit_of(replay, band.peers, band.where).moves))
       return false;
     finding.kind = goes && !left.empty() ? Kind::kFront : Kind::kMovingLoad;
     finding.stay_steps = stay_steps(replay, pictures);
@@ -207,20 +214,20 @@ std::vector<Cause> take_fields(Replay& replay, const Regrids& regrids, bool afte
     return !is_wait(replay.trace, of) && 2 * imbalance_ns(of) >= kLargeLoss * series.recorded_ns;
   });
   std::ranges::stable_sort(columns, std::greater{}, imbalance_ns);
-  if (after_sets && columns.size() > 1) columns.resize(1);
-  const bool grows = !after_sets &&
-      regrids.growth_ns > 0 && (series.in_ticks() || is_sawtooth(series, regrids.period));
+
+  const bool grows = !after_sets && regrids.growth_ns > 0 &&
+                     (series.in_ticks() || is_sawtooth(series, regrids.period));
   const std::vector<uint32_t> fresh = filtered(replay.all_planes(), [&](uint32_t of) {
     return regrids.age_of(replay.sample.moment_of(of)) <= 1;
   });
   std::vector<Cause> causes;
   for (const Peers& peers : replay.groups) {
     if (peers.ranks.size() == 1 ||
-        (grows &&
-         take_field(replay, Band(replay, peers, std::nullopt, 0, fresh), regrids, Search::kGrowth, causes)))
+        (grows && take_field(replay, Band(replay, peers, std::nullopt, 0, fresh), regrids,
+                             Search::kGrowth, causes)))
       continue;
     bool found = false;
-    for (const size_t column : columns)
+    for (const size_t column : first_of(columns, after_sets ? 1 : columns.size()))
       found |= take_field(replay, Band(replay, peers, column), regrids, search, causes);
     if (!found && !after_sets && replay.phases.pace_columns().size() > 1)
       take_field(replay, Band(replay, peers, std::nullopt), regrids, search, causes);

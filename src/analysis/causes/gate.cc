@@ -54,7 +54,7 @@ Habit habit_of(const Replay& replay, const Peers& peers, Where where) {
     std::vector<float> sums(peers.ranks.size());
     for (size_t plane = half * replay.planes() / 2; plane < (half + 1) * replay.planes() / 2;
          ++plane) {
-      const auto line = where ? replay.sample.totals(columns, peers.ranks, plane, plane + 1)
+      const auto line = where ? replay.sample.totals(plane, columns, peers.ranks)
                               : replay.read(plane, where, peers.ranks);
       std::ranges::transform(sums, line, sums.begin(), std::plus{});
       leads_ns[half] += largest(line) - mean(line);
@@ -70,10 +70,10 @@ void measure_path(const Replay& replay, const Peers& peers, Finding& finding) {
   const std::vector<size_t> columns = columns_in(replay.trace, finding.column);
   const size_t doubtful = std::erase_if(finding.path, [&](Claim& stop) {
     const size_t plane = replay.sample.plane_for(replay.series.moment_from(stop.steps[0].first));
-    std::vector<float> all = replay.sample.totals(columns, peers.ranks, plane, plane + 1);
+    std::vector<float> all = replay.sample.totals(plane, columns, peers.ranks);
     std::ranges::nth_element(all, all.end() - stop.ranks.size());
     stop.steps = {steps_behind(replay, plane)};
-    stop.ns = mean(replay.sample.totals(columns, stop.ranks, plane, plane + 1));
+    stop.ns = mean(replay.sample.totals(plane, columns, stop.ranks));
     stop.peers_ns = mean(all);
     const double most_ns = mean(std::span(all).last(stop.ranks.size())) - stop.peers_ns;
     const double exact_ns =
@@ -113,7 +113,7 @@ void confirm(const Replay& replay, std::vector<Cause>& causes) {
     if (has_its_habit(replay, cause, alone)) return false;
     // That the work is uneven is still so.
     finding = {.kind = Kind::kLingering,
-               
+
                .steps = finding.steps,
                .touched_steps = finding.touched_steps};
     return !alone;

@@ -90,12 +90,14 @@ void join(Cause& first, Cause second) {
   kept.ranks = std::move(ranks);
   // A small part changes neither its dates nor its region.
   if (!kept.is_interference() && size(second) > (1 - kNearlyAlways) * size(first)) {
-    if (!is_during(second, first) && (kept.period == 0 || size(second) > kNearlyAlways * size(first))) {
+    if (!is_during(second, first) &&
+        (kept.period == 0 || size(second) > kNearlyAlways * size(first))) {
       const uint64_t from = std::min(kept.steps.first, other.steps.first);
       kept.steps = {from, std::max(kept.steps.end(), other.steps.end()) - from};
       kept.touched_steps = std::min(kept.touched_steps + other.touched_steps, kept.steps.count);
       if (other.shape == Shape::kDrift) kept.shape = Shape::kDrift;
-      if (std::exchange(kept.period, 0) > 0 || (kept.shape == Shape::kSpell && kept.touched_steps < kept.steps.count))
+      if (std::exchange(kept.period, 0) > 0 ||
+          (kept.shape == Shape::kSpell && kept.touched_steps < kept.steps.count))
         kept.shape = Shape::kScattered;
     }
     if (kept.column && kept.column != other.column && size(second) > kNearlyAlways * size(first))
@@ -112,9 +114,12 @@ void join(Cause& first, Cause second) {
 void join_scraps(Cause& field, std::vector<Cause>& causes) {
   std::erase_if(causes, [&](Cause& cause) {
     const Finding& of = cause.finding;
-    const bool is_scrap = (of.kind == Kind::kSlowdown ? of.touched_steps < of.steps.count : (of.kind == Kind::kOverloaded || of.kind == Kind::kStalls) && cause.peers == field.peers) && of.shape != Shape::kAlways &&
-                          of.column == field.finding.column &&
-                          of.excess_ns * field.finding.touched_steps < kScrap * field.excess_ns;
+    const bool is_scrap =
+        (of.kind == Kind::kSlowdown ? of.touched_steps < of.steps.count
+                                    : (of.kind == Kind::kOverloaded || of.kind == Kind::kStalls) &&
+                                          cause.peers == field.peers) &&
+        of.shape != Shape::kAlways && of.column == field.finding.column &&
+        of.excess_ns * field.finding.touched_steps < kScrap * field.excess_ns;
     if (is_scrap) std::ranges::move(cause.removals, std::back_inserter(field.removals));
     return is_scrap;
   });

@@ -43,13 +43,31 @@ Cause lasting_differences(const Replay& replay) {
   return cause;
 }
 
-// A set that lasts is only the top of a load that differs by degrees, if other ranks come close to
-// its lower ones. Such a one is put back.
-bool put_back_if_grade(Replay& replay, const Cause& set) {
+bool is_lasting_set(const Replay& replay, const Finding& of) {
+  return of.kind == Kind::kOverloaded && of.period == 0 && of.shape != When::Shape::kDrift &&
+         of.touched_steps >= kNearlyAlways * replay.counted_steps();
+}
+
+// Wide sets that last in one region are the grades of one load.
+void put_back_wide_sets(Replay& replay, std::vector<Cause>& causes) {
+  const auto is_wide = [&](const Cause& of) {
+    return is_lasting_set(replay, of.finding) &&
+           3 * of.finding.ranks.size() > std::max(of.peers->ranks.size(), kFewestRanks);
+  };
+  const auto columns =
+      mapped(filtered(causes, is_wide), [](auto& of) { return of.finding.column; });
+  std::erase_if(causes, [&](const Cause& of) {
+    const bool is_grade = is_wide(of) && std::ranges::count(columns, of.finding.column) > 1;
+    if (is_grade) replay.put_back(of);
+    return is_grade;
+  });
+}
+
+// So is a set whose lower ranks others come close to, where the `rest` differ by degrees.
+bool put_back_if_grade(Replay& replay, const Cause& rest, const Cause& set) {
   const Finding& of = set.finding;
-  if (of.kind != Kind::kOverloaded || of.period != 0 || of.shape == When::Shape::kDrift ||
-      
-      of.touched_steps < kNearlyAlways * replay.counted_steps())
+  if (!is_lasting_set(replay, of) || set.peers != rest.peers ||
+      (of.column && rest.finding.column && of.column != rest.finding.column))
     return false;
   replay.put_back(set);
   const std::vector<double> excess = Levels(replay).excess_ns();
@@ -106,9 +124,7 @@ Cause lasting_cause(const Replay& replay, Kind kind, const Peers& peers) {
 }
 
 void add_remainder(Replay& replay, std::vector<Cause>& causes) {
-  const auto is_wide = [](const Cause& of) { return of.peers && 3 * of.finding.ranks.size() > std::max(of.peers->ranks.size(), kFewestRanks); };
-  if (std::ranges::count_if(causes, is_wide) > 1)
-    std::erase_if(causes, [&](const Cause& of) { return is_wide(of) && put_back_if_grade(replay, of); });
+  put_back_wide_sets(replay, causes);
   double left_ns = std::max(replay.play_ns() - Levels::even_ns(replay), 0.0);
   // Among many ranks the slowest is always some deviations over the mean.
   const double large_ns = kLargeLoss * replay.series.recorded_ns;
@@ -118,9 +134,7 @@ void add_remainder(Replay& replay, std::vector<Cause>& causes) {
                                           left_ns < large_ns ? left_ns / 2 : 0) &&
       habit_of(replay, *lasting.peers, lasting.finding.column).lasts) {
     left_ns -= lasting.finding.lost_ns;
-    const auto is_grade = [&, column = lasting.finding.column](const Cause& of) {
-      return of.peers == lasting.peers && (!column || of.finding.column.value_or(*column) == column) && put_back_if_grade(replay, of);
-    };
+    const auto is_grade = [&](const Cause& of) { return put_back_if_grade(replay, lasting, of); };
     while (std::erase_if(causes, is_grade) > 0) lasting = lasting_differences(replay);
     // What is left of an overloaded rank is the same overload.
     const auto names_them = [&](const Cause& of) {

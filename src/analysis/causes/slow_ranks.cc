@@ -20,10 +20,12 @@ constexpr double kIdlePeers = 2.5;
 
 void note_location(const Team& team, const Term& term, Finding& finding) {
   const query::Trace& trace = team.replay.trace;
-  const auto excess = mapped(indexes(team.columns()), [&](size_t of) { return term.extra_ns(team, of); });
+  const auto excess =
+      mapped(indexes(team.columns()), [&](size_t of) { return term.extra_ns(team, of); });
   finding.work_ns = std::max(sum(term.usual_ns), 1.0);
   finding.excess_ns = sum(excess);
-  const double usual_ns = sum_over(excess.size(), [&](size_t of) { return excess[of] > 0 ? term.usual_ns[of] : 0; });
+  const double usual_ns =
+      sum_over(excess.size(), [&](size_t of) { return excess[of] > 0 ? term.usual_ns[of] : 0; });
   name_region(trace, excess, finding);
   const size_t main = std::ranges::max_element(excess) - excess.begin();
   const bool alike = excess[main] * (usual_ns - term.usual_ns[main]) <=
@@ -54,7 +56,8 @@ Cause take_away(Replay& replay, const Team& team, const Model& model) {
   cause.must_be_shared = cause.sharers > 0 && ranks.size() >= kLargeSet * cause.sharers &&
                          2 * finding.touched_steps > replay.counted_steps() &&
                          finding.work_ns + finding.excess_ns > kIdlePeers * finding.work_ns;
-  cause.removals[0].columns = filtered(replay.phases.pace_columns(), [&](size_t of) { return term.rises[of] > 0; });
+  cause.removals[0].columns =
+      filtered(replay.phases.pace_columns(), [&](size_t of) { return term.rises[of] > 0; });
   Model rest = model;
   rest.terms.pop_back();
   std::vector<std::pair<Residual, Residual>> residuals;
@@ -91,14 +94,17 @@ void name_region(const query::Trace& trace, std::span<const double> ns_by_column
   finding.column = trace.parent_of(main) ? main : main_column(ns_by_column);
   for (std::optional<size_t> outer = main; outer && trace.parent_of(*outer);
        outer = trace.parent_of(*outer)) {
-    const auto inside_ns = [&](size_t of) { return lies_within(trace, of, *outer) ? ns_by_column[of] : 0; };
+    const auto inside_ns = [&](size_t of) {
+      return lies_within(trace, of, *outer) ? ns_by_column[of] : 0;
+    };
     if (2 * sum_over(ns_by_column.size(), inside_ns) < sum(ns_by_column)) continue;
     finding.column = outer;
     break;
   }
   finding.top_column = finding.column == main ? Where() : main;
   finding.other_columns = filtered(indexes(ns_by_column.size()), [&](size_t of) {
-    return finding.column && ns_by_column[of] > kLargeLoss * ns_by_column[main] && !lies_within(trace, of, *finding.column);
+    return finding.column && ns_by_column[of] > kLargeLoss * ns_by_column[main] &&
+           !lies_within(trace, of, *finding.column);
   });
   std::ranges::sort(finding.other_columns, std::greater{},
                     [&](size_t of) { return ns_by_column[of]; });

@@ -51,9 +51,8 @@ bool all_take_part(const Replay& replay, size_t column, std::span<const uint32_t
   while (replay.series.in_ticks() && count < planes.size() && planes[count] == planes[0] + count)
     ++count;
   const std::vector<uint32_t> ranks = all_but({}, replay.sample.ranks());
-  const auto own = replay.sample.totals({&column, 1}, ranks, planes[0], planes[0] + count);
-  const auto waits = replay.sample.totals(replay.phases.slack, ranks, planes[0],
-                               std::min(planes[0] + count + 1, replay.planes()));
+  const auto own = replay.sample.totals(planes[0], {&column, 1}, ranks, count);
+  const auto waits = replay.sample.totals(planes[0], replay.phases.slack, ranks, count + 1);
   return 3 * quantile(own, kRestQuantile) > largest(own) &&
          2 * std::ranges::min(waits) > mean(own) * (own.size() - 1);
 }

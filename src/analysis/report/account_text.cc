@@ -28,8 +28,7 @@ std::string balance_text(const Report& report) {
   if (report.rank_count == 1) return "";
   if (!report.groups.empty()) {
     std::vector<std::string> each;
-    for (const GroupLoad& group :
-         first_of(report.groups, kMostListed)) {
+    for (const GroupLoad& group : first_of(report.groups, kMostListed)) {
       each.push_back(group.ranks.size() == 1
                          ? fmt::format("{} is rank {} alone", printable(group.name), group.ranks[0])
                          : fmt::format("{:.2f} in {} (ranks {})", group.work.balance(),
@@ -70,7 +69,8 @@ std::string balance_text(const Report& report) {
 std::string waiting_text(const Report& report) {
   const Series& series = report.series;
   const auto mean_ns = [&](size_t column) { return series.regions[column].mean_ns; };
-  auto waits = filtered(indexes(series.regions.size()), [&](size_t of) { return is_wait(report.trace, of) && mean_ns(of) > 0; });
+  auto waits = filtered(indexes(series.regions.size()),
+                        [&](size_t of) { return is_wait(report.trace, of) && mean_ns(of) > 0; });
   std::ranges::stable_sort(waits, std::greater{}, mean_ns);
   std::vector<std::string> places;
   for (const size_t column : first_of(waits, kMostListed)) {
@@ -80,11 +80,13 @@ std::string waiting_text(const Report& report) {
           fmt::format("{} in {}", percent_text(share), region_text(report.trace, column)));
   }
   return fmt::format("Processes waited for {} of the run: {}.",
-                     percent_text(sum(mapped(waits, mean_ns)) / series.wall_ns), fmt::join(places, ", "));
+                     percent_text(sum(mapped(waits, mean_ns)) / series.wall_ns),
+                     fmt::join(places, ", "));
 }
 
 // Adds the regions inside `parent`. Returns their time.
-double add_branches(const query::Trace& trace, const Series& series, Where parent, size_t depth, std::vector<Branch>& tree) {
+double add_branches(const query::Trace& trace, const Series& series, Where parent, size_t depth,
+                    std::vector<Branch>& tree) {
   std::vector<std::vector<Branch>> children;
   for (const size_t column : indexes(series.regions.size())) {
     if (trace.parent_of(column) != parent) continue;
@@ -100,7 +102,8 @@ double add_branches(const query::Trace& trace, const Series& series, Where paren
 }  // namespace
 
 std::string names_text(const query::Trace& trace, std::span<const size_t> columns) {
-  const auto names = mapped(first_of(columns, kMostListed), [&](size_t of) { return region_text(trace, of); });
+  const auto names =
+      mapped(first_of(columns, kMostListed), [&](size_t of) { return region_text(trace, of); });
   return fmt::format("{}{}", fmt::join(names, ", "),
                      names.size() < columns.size() ? " and others" : "");
 }
@@ -185,7 +188,8 @@ std::vector<std::string> notes(const Report& report) {
     found.push_back(
         fmt::format("Processes wait for each other inside {}, which counts as work above.",
                     names_text(trace, report.hiding_columns)));
-  const auto disputed = filtered(indexes(trace.regions().size()), [&](size_t of) { return trace.regions()[of].kind_disputed; });
+  const auto disputed = filtered(indexes(trace.regions().size()),
+                                 [&](size_t of) { return trace.regions()[of].kind_disputed; });
   if (!disputed.empty())
     found.push_back(fmt::format(
         "Some processes marked {} as a wait and others as work. It counts as work on all.",

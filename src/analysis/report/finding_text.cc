@@ -65,7 +65,8 @@ class Writer {
                          first);
     if (finding_.shape == Shape::kPeriodic) return fmt::format("every {} from {}", period(), first);
     if (finding_.shape == Shape::kScattered && steps.count > finding_.touched_steps)
-      return fmt::format("in {} {} {}", count_text(finding_.touched_steps, by_clock_ ? "tick" : "step"),
+      return fmt::format("in {} {} {}",
+                         count_text(finding_.touched_steps, by_clock_ ? "tick" : "step"),
                          by_clock_ ? "from" : "among", span);
     const uint64_t all = moments.back().steps.end() - moments.front().steps.first;
     const bool whole =
@@ -88,7 +89,8 @@ class Writer {
         return fmt::format("{} got steadily slower{} {}, and at last {}.", who, place, when(),
                            boost::trim_right_copy_if(took(), boost::is_any_of(",")));
       case Kind::kSlowGroup:
-        return fmt::format("{} ({}) {} {}{}.{}", printable(finding_.group), numbers_text(finding_.ranks),
+        return fmt::format(
+            "{} ({}) {} {}{}.{}", printable(finding_.group), numbers_text(finding_.ranks),
             took("the mean of " + printable(finding_.next_group)), when(),
             finding_.column && region_text(trace_, finding_.column) != printable(finding_.group)
                 ? ", most of all" + place
@@ -132,10 +134,11 @@ class Writer {
       case Kind::kNoise:
         return fmt::format("{}the work is uneven among the processes{}.{}",
                            report_.findings.size() == 1 ? "" : "apart from the other findings, ",
-                           finding_.column ? ", most of all" + place : most,
+                           most.empty() && finding_.column ? ", most of all" + place : most,
                            finding_.kind == Kind::kNoise
-                               ? " The slowest is another from one step to the next, as with noise or work that varies at random."
-                : "");
+                               ? " The slowest is another from one step to the next, as with noise "
+                                 "or work that varies at random."
+                               : "");
       case Kind::kLastingDifferences:
         return fmt::format("ranks differ by degrees{}. The heaviest{}, {}, {} {}.", place + most,
                            is_beside_sets() ? " of the rest" : "", who, took(), when());
@@ -238,7 +241,9 @@ class Writer {
                        place, when(), amount(claim.ns), by_clock_ ? " of the time" : each_,
                        drift ? " at last" : "",
                        claim.peers_ns < 1 ? "none" : amount(claim.peers_ns),
-                       drift ? "at first" : is_widened ? "on average at other times" : "at other times");
+                       drift        ? "at first"
+                       : is_widened ? "on average at other times"
+                                    : "at other times");
   }
 
   std::string stalls(const std::string& who, const std::string& place) const {
@@ -255,11 +260,15 @@ class Writer {
   std::string_view why() const {
     const Range<size_t> blocks = trace_.blocks(finding_.steps);
     const auto hit_them = [&](const Interference& of) {
-      return of.steps.overlaps(finding_.steps) && std::ranges::any_of(rank_list(of.ranks), [&](uint32_t rank) { return finding_.names(rank); });
+      return of.steps.overlaps(finding_.steps) &&
+             std::ranges::any_of(rank_list(of.ranks),
+                                 [&](uint32_t rank) { return finding_.names(rank); });
     };
     for (const size_t index : indexes(blocks.first, blocks.end())) {
       const query::Block& block = trace_.block(index);
-      if (!block.scheduler_read || !trace_.has_clock() || block.more_interference || std::ranges::any_of(block.interference, hit_them)) return "";
+      if (!block.scheduler_read || !trace_.has_clock() || block.more_interference ||
+          std::ranges::any_of(block.interference, hit_them))
+        return "";
     }
     return " No core was taken away.";
   }

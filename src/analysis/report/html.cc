@@ -103,30 +103,40 @@ std::string account_html(const Report& report) {
 
 std::string box_over(const Report& report, std::string_view style, const Bar& bar, double height,
                      const std::string& tip, double opacity = 1) {
-  const std::string span = bar.saved_steps == bar.steps.count ? span_text(report.trace, bar.steps) : steps_text(bar.steps);
-  return box(style, kUnitsWide * bar.from, kUnitsWide * (bar.to - bar.from), height, span + ": " + tip, opacity);
+  const std::string span = bar.saved_steps == bar.steps.count ? span_text(report.trace, bar.steps)
+                                                              : steps_text(bar.steps);
+  return box(style, kUnitsWide * bar.from, kUnitsWide * (bar.to - bar.from), height,
+             span + ": " + tip, opacity);
 }
 
 std::string chart_html(const Report& report) {
   const Timeline& timeline = report.timeline;
   double top = kLeastTop;
-  for (const Bar& bar : timeline.bars) top = std::max({top, bar.worst_over_mean, bar.work.over_mean()});
+  for (const Bar& bar : timeline.bars)
+    top = std::max({top, bar.worst_over_mean, bar.work.over_mean()});
   std::string boxes;
   for (const Bar& bar : timeline.bars) {
-    if (bar.saved_steps < bar.steps.count) boxes += box_over(report, "gap", bar, 1, "has a gap", 0.35);
+    if (bar.saved_steps < bar.steps.count)
+      boxes += box_over(report, "gap", bar, 1, "has a gap", 0.35);
     if (bar.saved_steps == 0) continue;
-    const std::string tip = fmt::format("{} on average, {} at worst", percent_text(bar.work.over_mean()), percent_text(bar.worst_over_mean));
-    boxes += box_over(report, "worst", bar, bar.worst_over_mean / top, tip) + box_over(report, "mean", bar, bar.work.over_mean() / top, tip);
+    const std::string tip =
+        fmt::format("{} on average, {} at worst", percent_text(bar.work.over_mean()),
+                    percent_text(bar.worst_over_mean));
+    boxes += box_over(report, "worst", bar, bar.worst_over_mean / top, tip) +
+             box_over(report, "mean", bar, bar.work.over_mean() / top, tip);
   }
   const auto end_text = [&](size_t end, uint64_t step) {
     if (timeline.ends[end] != std::to_string(step)) return timeline.ends[end];
-    const bool saved = (end == 0 ? report.series.moments[0] : report.series.moments.back()).steps.contains(step);
+    const bool saved =
+        (end == 0 ? report.series.moments[0] : report.series.moments.back()).steps.contains(step);
     return saved ? span_text(report.trace, {step, 1}) : steps_text({step, 1});
   };
-  return fmt::format("<small>{}{}{}</small><small class=\"scale\">{}</small>{}"
-                     "<small class=\"ends\"><span>{}</span><span>{}</span></small>\n",
-             key("mean", "average"), key("worst", "worst step"), key("gap", "gap"), percent_text(top), picture("Imbalance over time", kTimelinePixels, boxes),
-             end_text(0, timeline.steps.first), end_text(1, timeline.steps.end() - 1));
+  return fmt::format(
+      "<small>{}{}{}</small><small class=\"scale\">{}</small>{}"
+      "<small class=\"ends\"><span>{}</span><span>{}</span></small>\n",
+      key("mean", "average"), key("worst", "worst step"), key("gap", "gap"), percent_text(top),
+      picture("Imbalance over time", kTimelinePixels, boxes), end_text(0, timeline.steps.first),
+      end_text(1, timeline.steps.end() - 1));
 }
 
 std::string strips_html(const Report& report) {
@@ -142,9 +152,11 @@ std::string strips_html(const Report& report) {
     std::string boxes;
     for (const Bar& bar : report.timeline.bars) {
       if (const double share = share_lost(bar, column); share > 0)
-        boxes += box_over(report, "mean", bar, 1, percent_text(share) + " of the time", share / top);
+        boxes +=
+            box_over(report, "mean", bar, 1, percent_text(share) + " of the time", share / top);
     }
-    out += fmt::format("<small>{}</small>{}", escaped(region_text(report.trace, column)), picture("Its imbalance over time", kStripPixels, boxes));
+    out += fmt::format("<small>{}</small>{}", escaped(region_text(report.trace, column)),
+                       picture("Its imbalance over time", kStripPixels, boxes));
   }
   return out;
 }

@@ -7,17 +7,23 @@
 namespace laggard::analysis {
 
 void note_missing_names(const Report& report, std::vector<std::string>& notes) {
-  const auto note = [&](std::span<const Region> among, Nature nature, fmt::format_string<std::string> text) {
+  const auto note = [&](std::span<const Region> among, Nature nature,
+                        fmt::format_string<std::string> text) {
     const auto region = std::ranges::find(among, nature, &Region::nature);
     if (region != among.end()) notes.push_back(fmt::format(text, printable(region->name)));
   };
   const std::span<const Region> regions = report.trace.regions();
   note(regions, Nature::kUnsampled,
-       "The kernel refused to sample the program, so {} and its like hold all the functions that they call. For finer names, set kernel.perf_event_paranoid to 2 or less. A container must allow perf_event_open.");
+       "The kernel refused to sample the program, so {} and its like hold all the functions that "
+       "they call. For finer names, set kernel.perf_event_paranoid to 2 or less. A container must "
+       "allow perf_event_open.");
   note(regions, Nature::kUnreadMemory,
-       "The ranks' memory could not be read, so Python's functions and those that block have no names, and their time is in {}. That needs kernel.yama.ptrace_scope at 0, and for Python a release that Laggard knows.");
+       "The ranks' memory could not be read, so Python's functions and those that block have no "
+       "names, and their time is in {}. That needs kernel.yama.ptrace_scope at 0, and for Python a "
+       "release that Laggard knows.");
   note(regions, Nature::kUnreadFile,
-       "The functions of {} have no names, because that file could not be read or was no longer the one that ran. Keep it readable and in place while the program runs.");
+       "The functions of {} have no names, because that file could not be read or was no longer "
+       "the one that ran. Keep it readable and in place while the program runs.");
   // Most programs use some stripped library, so that is said only of one that is blamed.
   std::vector<Region> blamed;
   for (const Finding& finding : report.findings) {
@@ -25,7 +31,8 @@ void note_missing_names(const Report& report, std::vector<std::string>& notes) {
       if (column) blamed.push_back(regions[*column]);
     }
   }
-  note(blamed, Nature::kStripped, "{} is in a stripped file. `laggard name` takes its names from an unstripped copy.");
+  note(blamed, Nature::kStripped,
+       "{} is in a stripped file. `laggard name` takes its names from an unstripped copy.");
 }
 
 }  // namespace laggard::analysis

@@ -13,9 +13,11 @@ namespace {
 // Reading a region's list takes as long as searching so many values for stalls.
 constexpr double kValuesLikeList = 100;
 
-std::vector<double> sums_over_run(const Sample& sample, size_t column, std::span<const uint32_t> ranks) {
+std::vector<double> sums_over_run(const Sample& sample, size_t column,
+                                  std::span<const uint32_t> ranks) {
   return mapped(ranks, [&](uint32_t rank) {
-    return sum_over(sample.planes(), [&](size_t of) { return sample.weight(of) * sample.line(of, column)[rank]; });
+    return sum_over(sample.planes(),
+                    [&](size_t of) { return sample.weight(of) * sample.line(of, column)[rank]; });
   });
 }
 
@@ -24,14 +26,16 @@ void note_groups(const Sample& sample, const std::vector<Peers>& groups, Report&
   for (const Peers& peers : groups) {
     Load& work = report.groups.emplace_back(GroupLoad{peers.name, peers.ranks, {}}).work;
     for (const size_t plane : indexes(sample.planes())) {
-      const auto own = sample.totals(work_columns(report.trace), peers.ranks, plane, plane + 1);
+      const auto own = sample.totals(plane, work_columns(report.trace), peers.ranks);
       work += {sample.weight(plane) * largest(own), sample.weight(plane) * mean(own)};
     }
   }
   for (size_t column = 0; column < sample.columns(); ++column) {
-    const auto means_ns = mapped(groups, [&](const Peers& of) { return mean(sums_over_run(sample, column, of.few)); });
+    const auto means_ns = mapped(
+        groups, [&](const Peers& of) { return mean(sums_over_run(sample, column, of.few)); });
     size_t& working = report.working_ranks[column] = 0;
-    for (const size_t i : ranks_over(means_ns, kLeastShareOfRegion)) working += groups[i].ranks.size();
+    for (const size_t i : ranks_over(means_ns, kLeastShareOfRegion))
+      working += groups[i].ranks.size();
     Load& load = report.loads[column];
     load.mean_ns = std::min(load.mean_ns * report.rank_count / working, load.max_ns);
   }
@@ -42,9 +46,13 @@ void note_groups(const Sample& sample, const std::vector<Peers>& groups, Report&
 void measure_longest_rank(const Sample& sample, Series& series) {
   if (series.source == WallSource::kClock || !sample.whole()) return;
   const std::vector<uint32_t> ranks = all_but({}, sample.ranks());
-  const auto columns = query::parallel_map(sample.columns(), [&](size_t of) { return sums_over_run(sample, of, ranks); });
-  const auto ratios = mapped(ranks, [&](uint32_t rank) { return sum(mapped(columns, [&](auto& of) { return of[rank]; })) / series.wall_ns; });
-  const double ratio = quantile(ratios, std::ranges::max(ratios) > 1 + 2 * kLeastSaving ? 1 : kNearlyWhole);
+  const auto columns = query::parallel_map(
+      sample.columns(), [&](size_t of) { return sums_over_run(sample, of, ranks); });
+  const auto ratios = mapped(ranks, [&](uint32_t rank) {
+    return sum(mapped(columns, [&](auto& of) { return of[rank]; })) / series.wall_ns;
+  });
+  const double ratio =
+      quantile(ratios, std::ranges::max(ratios) > 1 + 2 * kLeastSaving ? 1 : kNearlyWhole);
   if (ratio <= 1 + kLeastSaving / 2) return;
   series.longest_over_mean = ratio;
   series.add_up();
@@ -68,11 +76,13 @@ void add_part(Explanation found, Report& report) {
                                    kLeastSaving * report.series.wall_ns,
                                    kLargeLoss * report.series.wall_ns);
   });
-  // Parts cannot hide each other's findings, so those are merged by cost, each list in its own order.
+  // Parts cannot hide each other's findings, so those are merged by cost, each list in its own
+  // order.
   auto place = report.findings.begin();
   for (const Finding& finding : found.findings) {
     const auto larger = [&](const Finding& of) { return of.lost_ns >= finding.lost_ns; };
-    const auto after = std::find_if(report.findings.rbegin(), report.findings.rend(), larger).base();
+    const auto after =
+        std::find_if(report.findings.rbegin(), report.findings.rend(), larger).base();
     place = report.findings.insert(std::max(place, after), finding) + 1;
   }
 }
@@ -125,8 +135,10 @@ Report::Report(const query::Trace& trace, const query::Selection& selection, con
   decode_and_explain(*this, effort);
   stragglers = found.get();
 
-  columns = filtered(work_columns(trace), [&](size_t of) { return loads[of].max_ns > 0 && selection.has_column(of); });
-  std::ranges::stable_sort(columns, std::greater{}, [&](size_t of) { return loads[of].imbalance_ns(); });
+  columns = filtered(work_columns(trace),
+                     [&](size_t of) { return loads[of].max_ns > 0 && selection.has_column(of); });
+  std::ranges::stable_sort(columns, std::greater{},
+                           [&](size_t of) { return loads[of].imbalance_ns(); });
   timeline = draw_up_timeline(trace, series);
   change = find_change(series);
   ranks = find_culprits(trace, series, Unit::kRank);

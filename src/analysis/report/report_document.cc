@@ -15,7 +15,9 @@ namespace {
 // Less of the wall time than this is not mentioned as unexplained, or shown in the tree.
 constexpr double kLeastMentioned = 0.01;
 
-Section opening(const Report& report) { return {"", flattened<std::string>({{headline(report)}, notes(report)})}; }
+Section opening(const Report& report) {
+  return {"", flattened<std::string>({{headline(report)}, notes(report)})};
+}
 
 Section causes(const Report& report, size_t rows) {
   Section section = {.title = "What to fix, in this order", .bullets = true};
@@ -62,7 +64,8 @@ Section rest(const Report& report) {
 }
 
 Section stalls(const Report& report, size_t rows) {
-  auto apart = filtered(report.stragglers.episodes, [&](const Episode& of) { return !is_explained(of, report.findings); });
+  auto apart = filtered(report.stragglers.episodes,
+                        [&](const Episode& of) { return !is_explained(of, report.findings); });
   apart.resize(std::min(apart.size(), rows));
   return {"Worst stalls", {}, episode_table(report.trace, apart, rows, report.grid), 3};
 }
@@ -72,9 +75,9 @@ Section regions(const Report& report, size_t rows) {
                      {},
                      {{"Work region", "Imbalance time", "Load balance", "Imbalance",
                        report.series.moments.back().by_clock ? "Mean a tick" : "Mean a step"},
-                      "<>>>>"}, 1};
-  for (const size_t column :
-       first_of(report.columns, rows)) {
+                      "<>>>>"},
+                     1};
+  for (const size_t column : first_of(report.columns, rows)) {
     const Load& load = report.loads[column];
     section.table.rows.push_back(
         {region_text(report.trace, column), duration_text(load.imbalance_ns()),
@@ -139,7 +142,8 @@ Section culprits(const Report& report, size_t rows) {
       "Who was the slowest",
       {},
       {{"Rank", hosts.names.empty() ? "" : "Host", "Slowest in", "Others waited", "Mostly in"},
-       "><>><"}, 4};
+       "><>><"},
+      4};
   const auto share = [&](const Culprit& of) {
     return percent_text(static_cast<double>(of.slowest_steps) / report.series.saved_steps);
   };
@@ -178,9 +182,11 @@ std::string exactness_text(const Report& report) {
 // Empty if the clock cut nothing.
 std::string ticks_text(const Report& report) {
   const std::vector<Moment>& moments = report.series.moments;
-  const auto ticks = filtered(indexes(moments.size()), [&](size_t of) { return moments[of].by_clock; });
+  const auto ticks =
+      filtered(indexes(moments.size()), [&](size_t of) { return moments[of].by_clock; });
   if (ticks.empty()) return "";
-  const auto [least_ns, most_ns] = std::ranges::minmax(mapped(ticks, [&](size_t of) { return report.trace.block(moments[of].block).tick_ns; }));
+  const auto [least_ns, most_ns] = std::ranges::minmax(
+      mapped(ticks, [&](size_t of) { return report.trace.block(moments[of].block).tick_ns; }));
   const uint64_t first = moments[ticks[0]].steps.first;
   const StepRange steps = {first, moments[ticks.back()].steps.end() - first};
   const std::string which =
@@ -189,8 +195,7 @@ std::string ticks_text(const Report& report) {
                                : fmt::format("From step {} on, a step", steps.first);
   return fmt::format(
       "{} is a tick of the clock, of {}{}. Imbalance that moves faster shows only as waiting.",
-      which, duration_text(least_ns),
-      most_ns > least_ns ? " to " + duration_text(most_ns) : "");
+      which, duration_text(least_ns), most_ns > least_ns ? " to " + duration_text(most_ns) : "");
 }
 
 Section coverage(const Report& report) {
@@ -250,8 +255,11 @@ std::string short_answer(const query::Trace& trace) {
 Document to_document(const Report& report, std::string_view name, size_t rows) {
   Document document = {title(report, name), {opening(report)}};
   if (report.series.work.max_ns > 0) {
-    append(document.sections, std::array{causes(report, rows), rest(report), regions(report, rows), tree(report, 2 * rows), timeline(report), culprits(report, rows), stalls(report, rows)});
-    std::erase_if(document.sections, [](auto& of) { return of.lines.empty() && of.table.rows.empty(); });
+    append(document.sections, std::array{causes(report, rows), rest(report), regions(report, rows),
+                                         tree(report, 2 * rows), timeline(report),
+                                         culprits(report, rows), stalls(report, rows)});
+    std::erase_if(document.sections,
+                  [](auto& of) { return of.lines.empty() && of.table.rows.empty(); });
   }
   document.sections.push_back(coverage(report));
   return document;

@@ -216,8 +216,9 @@ void add_tables(const Report& report, Json& json) {
 void add_coverage(const Report& report, Json& json) {
   const query::Trace& trace = report.trace;
   json["decoded_windows"] = report.decoded_moments;
-  json["gaps"] = array_of(filtered(trace.windows(report.series.steps), std::not_fn(&query::Window::saved)),
-                          [&](const query::Window& of) { return query::describe_window(trace, of); });
+  json["gaps"] =
+      array_of(filtered(trace.windows(report.series.steps), std::not_fn(&query::Window::saved)),
+               [&](const query::Window& of) { return query::describe_window(trace, of); });
   json["unreadable"] = array_of(report.series.unreadable, [](const Unreadable& part) {
     return Json{{"first_step", part.steps.first}, {"steps", part.steps.count}};
   });

@@ -126,6 +126,16 @@ void Sample::add_up(size_t plane, std::span<const size_t> columns, std::span<flo
                    std::plus{});
 }
 
+std::vector<float> Sample::totals(size_t plane, std::span<const size_t> columns,
+                                  std::span<const uint32_t> ranks, size_t count) const {
+  std::vector<float> sums(ranks.size());
+  for (const size_t each : indexes(plane, std::min(plane + count, planes()))) {
+    for (const size_t column : columns)
+      std::ranges::transform(sums, gather(line(each, column), ranks), sums.begin(), std::plus{});
+  }
+  return sums;
+}
+
 bool are_consecutive(std::span<const uint32_t> ranks) {
   return !ranks.empty() && ranks.back() - ranks.front() + 1 == ranks.size() && rise_by_one(ranks);
 }

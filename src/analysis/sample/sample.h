@@ -46,6 +46,9 @@ class Sample {
     return {&values_[(plane * columns_ + column) * ranks_], ranks_};
   }
   void add_up(size_t plane, std::span<const size_t> columns, std::span<float> sums) const;
+  // The same for some ranks, and over so many planes from that one on.
+  std::vector<float> totals(size_t plane, std::span<const size_t> columns,
+                            std::span<const uint32_t> ranks, size_t count = 1) const;
 
  private:
   // Returns whether it could read all.
