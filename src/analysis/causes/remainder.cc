@@ -63,7 +63,8 @@ void put_back_wide_sets(Replay& replay, std::vector<Cause>& causes) {
   });
 }
 
-// So is a set whose lower ranks others come close to, where the `rest` differ by degrees.
+// Where the `rest` differ by degrees, so is a set that others come close to, or that reaches below
+// the mean.
 bool put_back_if_grade(Replay& replay, const Cause& rest, const Cause& set) {
   const Finding& of = set.finding;
   if (!is_lasting_set(replay, of) || set.peers != rest.peers ||
@@ -72,7 +73,8 @@ bool put_back_if_grade(Replay& replay, const Cause& rest, const Cause& set) {
   replay.put_back(set);
   const std::vector<double> excess = Levels(replay).excess_ns();
   const double others_ns = std::ranges::max(pick(excess, all_but(of.ranks, excess.size())));
-  if (others_ns >= kNearlyAlways * quantile(pick(excess, of.ranks), kYardstickQuantile))
+  const std::vector<double> own = pick(excess, of.ranks);
+  if (others_ns >= kNearlyAlways * median(own) || quantile(own, kYardstickQuantile) == 0)
     return true;
   replay.take_again(set);
   return false;
