@@ -63,7 +63,7 @@ def run(program: Program, plantings: list[Planting], seconds: float, before: lis
     subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-include", "plantings.h", SOURCE, "-o", "plant.so"], check=True)
     for old in [*Path().glob("calls.*"), *Path().glob("perf.*")]:
         old.unlink()
-    rank = (f'exec perf record -qNB -e cpu-clock -F {PERF_HZ} -o perf.$OMPI_COMM_WORLD_RANK --'
+    rank = (f'exec perf record -qN -e cpu-clock -F {PERF_HZ} -o perf.$OMPI_COMM_WORLD_RANK --'
             f' timeout -s KILL {seconds} env LD_PRELOAD="$LD_PRELOAD $PWD/plant.so" "$@"')
     variables = {"OMP_NUM_THREADS": str(program.threads), "PLANTED_LIBRARY": str(program.library), **program.variables}
     launch = ["mpirun.openmpi", "--allow-run-as-root", "--oversubscribe", "--bind-to", "none", "-n", program.ranks]
@@ -72,11 +72,11 @@ def run(program: Program, plantings: list[Planting], seconds: float, before: lis
         subprocess.run(command, env={**os.environ, **variables}, stdout=said, stderr=said, stdin=subprocess.DEVNULL)
 
 
-def perf_seconds(program: Program, rank: int) -> dict[str, float]:
+def perf_seconds(program: Program, rank: int, *flags: str) -> dict[str, float]:
     """By symbol: the main thread's time, or the mean of all threads for a function that others run too."""
     main: dict[str, float] = collections.defaultdict(float)
     others: dict[str, float] = collections.defaultdict(float)
-    samples = output("perf", "script", "-i", f"perf.{rank}", "--no-demangle", "-F", "pid,tid,ip,sym,dso")
+    samples = output("perf", "script", "-i", f"perf.{rank}", "--no-demangle", "-F", "pid,tid,ip,sym,dso", *flags)
     for line in samples.splitlines():
         ids, _, symbol, *_, file = line.split()
         if not re.search(UNNAMED, symbol + file):
@@ -89,9 +89,10 @@ def small_functions(program: Program) -> list[str]:
     """Those that were seen to run, and that every rank goes on calling often and through the dynamic linker."""
     exported = {line.split()[-1] for line in output("nm", "-D", "--defined-only", program.library).splitlines()
                 if " _Z" in line}
-    run(program, [], TRIAL_SECONDS, [])
-    seconds = perf_seconds(program, 0)
-    small = sorted(symbol for symbol in exported & set(seconds) if seconds[symbol] < 0.1 * TRIAL_SECONDS)
+    run(program, [], 2 * TRIAL_SECONDS, [])
+    after_set_up = [perf_seconds(program, rank, "--time", "50%-100%") for rank in range(program.ranks)]
+    large = {symbol for seconds in after_set_up for symbol in seconds if seconds[symbol] >= 0.1 * TRIAL_SECONDS}
+    small = sorted(exported & set(perf_seconds(program, 0)) - large)
     # Counting calls slows a program's set-up down, and its functions must not pass for those of the steps.
     run(program, [Planting(symbol, begin=time.time() + 2 * TRIAL_SECONDS) for symbol in small], 3 * TRIAL_SECONDS, [])
     calls = np.min([np.fromfile(f"calls.{rank}", np.int64)[:len(small)] for rank in range(program.ranks)], axis=0)
