@@ -15,3 +15,7 @@ it gives 101 steps for a loop of 100. It becomes a step only if a region was beg
 **Threads.** A sum over threads is no longer time on the critical path, and a maximum needs atomics
 in every call. One thread's time is what the next collective waits for, provided that it joins the
 others first. The cost is that imbalance between the threads of one process is not shown.
+
+**Two switches stay off.** `sum_steps` makes k steps one row, for a k-th of the rows. But ranks that are slow in turn look equal in a sum,
+and the clock already takes over where steps are too short. `patient` drops no row, because the caller waits for room. A replay needs that, and a real
+program must never wait for us.

@@ -15,13 +15,19 @@ struct Options {
   int32_t size = 1;
   uint64_t ring_bytes = 0;  // Zero for as much as suits the host, like `name_bytes`.
   uint32_t name_bytes = 0;
+  // Sums save bytes, but hide imbalance that moves from step to step. Raise it where each time step
+  // is marked several times. See journal/recorder-rules.md.
   uint32_t sum_steps = 1;
   uint32_t max_regions = kMaxRegions;
   // Long enough for most programs' set-up. A block of steps may stay open as long.
   uint32_t first_step_seconds = 120;
   Windows windows = Windows::kAuto;
+  // No row is dropped, since the caller waits for room. That is for replays, and would disturb a
+  // real program. See journal/recorder-rules.md.
   bool patient = false;
   bool is_handle = false;
+  // For a host whose counter is unsteady though its kernel trusts it. A pair of calls then takes
+  // 83 ns, not 29. See journal/recorder-clock.md.
   bool avoids_cycle_counter = false;
   char group[RingState::kNameBytes] = {};
   char executable[RingState::kNameBytes] = {};
