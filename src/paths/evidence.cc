@@ -171,6 +171,15 @@ Verdict judge(const Profile& usual, const Profile& seen, double lasted_ns) {
   return verdict;
 }
 
+bool may_hold(const ByName& changes, const Profile& usual, const Profile& seen) {
+  return std::ranges::all_of(changes, [&](const auto& change) {
+    const double was = value_of(usual.shares, change.first);
+    const double story = was * usual.visit_ns / seen.visit_ns + change.second;
+    const double most = value_of(seen.shares, change.first) + value_of(seen.shares, nullptr);
+    return change.first != nullptr && nats_for(story, was, most, usual, seen) > -kFaintNats;
+  });
+}
+
 Profile changed(const Profile& usual, const Profile& seen, const ByName& changes) {
   Profile profile = seen;
   profile.samples = std::max(usual.samples, seen.samples);

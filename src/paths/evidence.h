@@ -68,6 +68,8 @@ struct Verdict {
 
 // `lasted_ns` is the time of all the visits that were `seen`.
 Verdict judge(const Profile& usual, const Profile& seen, double lasted_ns);
+// Whether those changes all have names, and the samples that were `seen` allow them.
+bool may_hold(const ByName& changes, const Profile& usual, const Profile& seen);
 // `usual`, with those changes and the length of `seen`.
 Profile changed(const Profile& usual, const Profile& seen, const ByName& changes);
 

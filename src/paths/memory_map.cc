@@ -14,14 +14,13 @@ void MemoryMap::read(const std::filesystem::path& path) {
   constexpr std::string_view kDeleted = " (deleted)";
   std::ifstream file(path);
   for (std::string line; std::getline(file, line);) {
-    if (line.find("xp ") == line.npos) continue;  // Most are not code.
+    if (line.find("xp ") > line.find(' ') + 3) continue;  // It is no code.
     if (line.ends_with(kDeleted)) line.resize(line.size() - kDeleted.size());
     Mapping mapping;
-    char executable = 0;
-    const int fields = std::sscanf(
-        line.c_str(), "%" SCNx64 "-%" SCNx64 " %*c%*c%c%*c %" SCNx64 " %*s %" SCNu64,
-        &mapping.start, &mapping.end, &executable, &mapping.file_offset, &mapping.inode);
-    if (fields != 5 || executable != 'x') continue;
+    const int fields =
+        std::sscanf(line.c_str(), "%" SCNx64 "-%" SCNx64 " %*s %" SCNx64 " %*s %" SCNu64,
+                    &mapping.start, &mapping.end, &mapping.file_offset, &mapping.inode);
+    if (fields != 4) continue;
     mapping.file = line.substr(std::min(line.find_first_of("/["), line.size()));
     const auto next = by_end_.upper_bound(mapping.start);
     if (next == by_end_.end() || next->second.start >= mapping.end) replace(std::move(mapping));

@@ -130,7 +130,8 @@ class NamedRing final : public Ring {
       named.packed_ring_regions = status.regions;
       const std::vector<Region> ring_regions = unpack_regions(status.regions);
       exchange.own_regions = without_names_of_meters(ring_regions);
-      has_changed |= named.translator.learn(ring_regions);
+      named.translator.learn(ring_regions);
+      has_changed = true;
     }
     lock.unlock();
 

@@ -8,6 +8,7 @@
 #include <array>
 #include <bit>
 #include <cmath>
+#include <functional>
 #include <list>
 #include <utility>
 
@@ -21,11 +22,6 @@ namespace {
 constexpr int64_t kShortestBeatNs = 1'000'000'000;
 constexpr int64_t kLongestBeatNs = 3'000'000'000;
 
-// A stretch has changed if it has gained or lost this share of a beat. The more processes there
-// are, the more of them differ by chance.
-constexpr double kLeastChange = 0.02;
-constexpr size_t kFewProcesses = 10;
-
 // A sample costs its thread some 20 microseconds, and a balanced program waits for each. So all
 // threads of a host together take about one in this period, and none takes over a quarter of those.
 // It is not round, so as not to keep step with the program.
@@ -34,6 +30,7 @@ constexpr unsigned kFewestThreads = 4;
 // Where there are many, each one's own samples say little. So theirs get up to four times rarer
 // once the host's pool has filled.
 constexpr int64_t kFillingNs = 5'000'000'000;
+constexpr size_t kFewProcesses = 10;
 constexpr size_t kMostThinning = 4;
 // Each sample of a Python process also wakes the agent.
 constexpr unsigned kPythonWeight = 4;
@@ -41,6 +38,8 @@ constexpr unsigned kPythonWeight = 4;
 // A few processes whose time is in doubt are sampled closely: one sample in each period.
 constexpr size_t kMostClose = 4;
 constexpr int kThreadsOfClose = 8;
+// Most doubt is noise, which a first beat with one in so many periods rules out.
+constexpr int64_t kFirstPeriods = 5;
 // The doubt that it takes doubles with each so many seconds of close sampling in the last minute.
 constexpr double kCloseNsPerDoubling = 8e9;
 constexpr double kMinuteNs = 60e9;
@@ -77,9 +76,6 @@ class Watches {
 
   // Returns how long the next look can wait.
   int64_t look() {
-    host_.least_change =
-        kLeastChange *
-        std::sqrt(std::max(1.0, static_cast<double>(processes_.size()) / kFewProcesses));
     for (WatchedProcess& process : processes_) process.look();
     for (WatchedProcess& process : processes_) process.name_meters();
     int64_t wait_ns = kLongestBeatNs;
@@ -93,9 +89,11 @@ class Watches {
     return wait_ns;
   }
 
-  bool has_sleepers() const { return !sleepers_.empty(); }
+  bool has_sleepers() const { return std::ranges::any_of(close_, &WatchedProcess::sleeps); }
   void peek() {
-    for (WatchedProcess* process : sleepers_) process->collector().peek();
+    for (WatchedProcess* process : close_) {
+      if (process->sleeps()) process->collector().peek();
+    }
   }
 
  private:
@@ -105,7 +103,7 @@ class Watches {
                 passed_ns * static_cast<double>(close_.size());
     const double least_doubt = kLeastDoubt * std::exp2(close_ns_ / kCloseNsPerDoubling);
     unsigned threads = 0;
-    close_.clear();
+    const std::vector<WatchedProcess*> were_close = std::exchange(close_, {});
     for (WatchedProcess& process : processes_) {
       threads += process.collector().working_threads() +
                  (process.collector().runs_python() ? kPythonWeight - 1 : 0);
@@ -117,8 +115,6 @@ class Watches {
            close_[count]->doubt() >= (count > 0 ? least_doubt : std::min(least_doubt, kGraveDoubt)))
       ++count;
     close_.resize(count);
-    sleepers_.clear();
-    std::ranges::copy_if(close_, std::back_inserter(sleepers_), &WatchedProcess::sleeps);
 
     const auto fillings = static_cast<size_t>(1 + (now_ns() - started_ns_) / kFillingNs);
     const size_t thinning =
@@ -127,7 +123,10 @@ class Watches {
                            std::bit_floor<unsigned>(thinning);
     for (WatchedProcess& process : processes_) {
       const int64_t close_period_ns =
-          kPeriodNs * (1 + (process.collector().working_threads() - 1) / kThreadsOfClose);
+          std::max(kPeriodNs * (1 + (process.collector().working_threads() - 1) / kThreadsOfClose),
+                   std::ranges::count(were_close, &process) > 0
+                       ? 0
+                       : std::min(kPeriodNs * kFirstPeriods, host_.thin_period_ns / 4));
       const bool is_close = std::ranges::find(close_, &process) != close_.end();
       process.sample_every(is_close ? close_period_ns : host_.thin_period_ns);
     }
@@ -137,7 +136,6 @@ class Watches {
   Host host_;
   std::list<WatchedProcess> processes_;
   std::vector<WatchedProcess*> close_;
-  std::vector<WatchedProcess*> sleepers_;
   double close_ns_ = 0;  // A sum that fades.
   const int64_t started_ns_ = now_ns();
   int64_t chosen_ns_ = started_ns_;
@@ -150,16 +148,14 @@ Namer::Namer(std::filesystem::path folder)
     : folder_(std::move(folder)), alarm_(eventfd(0, EFD_CLOEXEC)) {}
 
 Namer::~Namer() {
-  if (!thread_.joinable()) return;
-  stopping_ = true;
+  thread_.request_stop();
   hurry();
-  thread_.join();
 }
 
 void Namer::watch(std::shared_ptr<Exchange> exchange) {
   const std::lock_guard lock(mutex_);
   requests_.push_back(std::move(exchange));
-  if (!thread_.joinable()) thread_ = std::thread([this] { run(); });
+  if (!thread_.joinable()) thread_ = std::jthread(std::bind_front(&Namer::run, this));
   hurry();
 }
 
@@ -169,12 +165,12 @@ void Namer::beat() {
   if (now_ns() - kShortestBeatNs >= looked_ns_) hurry();
 }
 
-void Namer::run() {
+void Namer::run(const std::stop_token& stop) {
   const Descriptor epoll(epoll_create1(EPOLL_CLOEXEC));
   epoll_event alarm{EPOLLIN | EPOLLET, {.ptr = nullptr}};
   epoll_ctl(epoll.get(), EPOLL_CTL_ADD, alarm_.get(), &alarm);
   Watches watches(folder_, epoll.get());
-  for (int64_t look_ns = 0, peek_ns = 0; !stopping_;) {
+  for (int64_t look_ns = 0, peek_ns = 0; !stop.stop_requested();) {
     const int64_t wake_ns = watches.has_sleepers() ? std::min(look_ns, peek_ns) : look_ns;
     const auto wait = std::chrono::ceil<std::chrono::milliseconds>(
         std::chrono::nanoseconds(std::max<int64_t>(wake_ns - now_ns(), 0)));

@@ -27,15 +27,14 @@ class Namer {
   void beat();
 
  private:
-  void run();
+  void run(const std::stop_token& stop);
 
   const std::filesystem::path folder_;
   const Descriptor alarm_;
   std::mutex mutex_;
   std::vector<std::shared_ptr<Exchange>> requests_;
   std::atomic<int64_t> looked_ns_ = INT64_MAX;
-  std::atomic<bool> stopping_ = false;
-  std::thread thread_;  // Started with the first request.
+  std::jthread thread_;  // Started with the first request.
 };
 
 }  // namespace laggard::paths

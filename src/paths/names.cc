@@ -15,10 +15,6 @@ constexpr double kRegionsPerDoubling = 24;
 
 }  // namespace
 
-Names::Names()
-    : other_work_(intern({{std::string(kOtherWork), RegionKind::kWork}})),
-      other_waits_(intern({{std::string(kOtherWaits), RegionKind::kWait}})) {}
-
 Name* Names::intern(Name name) {
   name.region.name.resize(std::min<size_t>(name.region.name.size(), kMaxRegionNameBytes));
   const std::pair key(name.region.name, name.region.kind);
@@ -112,7 +108,7 @@ uint16_t Names::number_of(const Name& name) {
   if (name.whole != nullptr) return number_of(*name.whole);
   const Name* caller = name.region.kind == RegionKind::kWork ? enclosing_region(name) : nullptr;
   if (caller != nullptr) return caller->number.value_or(0);
-  Name& rest = *other(name.region.kind);
+  Name& rest = *intern({other_region(name.region.kind)});
   admit(rest);
   return rest.number.value_or(0);
 }

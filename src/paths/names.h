@@ -35,11 +35,8 @@ inline Name* whole_of(Name* name) {
 
 class Names {
  public:
-  Names();
-
   // The one Name that is so called. It lasts as long as this object.
   Name* intern(Name name);
-  Name* other(RegionKind kind) { return kind == RegionKind::kWork ? other_work_ : other_waits_; }
   // The time that a function spent off the processor, or its threads idle.
   Name* part_of(Name& function, Nature nature);
 
@@ -70,8 +67,6 @@ class Names {
   std::vector<Name*> by_id_;
   bool may_have_changed_ = true;
   std::vector<const Name*> admitted_;
-  Name* other_work_;
-  Name* other_waits_;
 };
 
 }  // namespace laggard::paths

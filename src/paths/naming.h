@@ -18,6 +18,11 @@ using SharedList = std::shared_ptr<const std::vector<Region>>;
 // An estimate gains from later samples for this long. Rows wait for no longer.
 inline constexpr int64_t kSettlingNs = 3'500'000'000;
 
+// For all that has no name of its own.
+inline Region other_region(RegionKind kind) {
+  return {std::string(kind == RegionKind::kWork ? kOtherWork : kOtherWaits), kind};
+}
+
 struct Share {
   uint32_t name;  // See Naming::region_of_name.
   float part;

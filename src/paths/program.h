@@ -46,7 +46,6 @@ class Program {
  public:
   Program();
   ~Program();
-  Program(const Program&) = delete;
 
   // The return addresses in a copy of a stack, innermost first, as far as they can be found.
   std::vector<ReturnAddress> unwind(const MemoryMap& map, const Snapshot& snapshot);

@@ -107,18 +107,16 @@ Name* SampleCollector::python_function() {
 
 void SampleCollector::on_sample(Thread& thread, int64_t at_ns, const Snapshot& snapshot) {
   const bool is_present = at_ns >= log_.present().begin_ns;
-  const std::optional<Span> visit = is_present ? std::nullopt : log_.visit_at(at_ns);
-  if (is_present ? log_.purpose().activity == Activity::kCall : !visit) return;
+  if (is_present ? log_.purpose().activity == Activity::kCall : !log_.visit_at(at_ns)) return;
 
   const bool is_main = thread.id == thread_;
   const bool is_fresh = is_main && is_present && log_.now_ns() - at_ns < kFreshSampleNs;
   const Sighted sighted = paths_.name_of_sample(snapshot, is_fresh ? python_function() : nullptr);
-  Sample sample{at_ns, visit ? std::optional(visit->meter) : std::nullopt, &Evidence::running,
-                sighted.name};
+  Sample sample{at_ns, &Evidence::running, sighted.name};
   if (!is_main) {
     if (sighted.name != nullptr || sighted.waits_for_threads) thread.worked_ns = at_ns;
     if (sighted.name == nullptr || sighted.waits_for_threads) return;
-    sample = {at_ns, sample.meter, &Evidence::beside, whole_of(sighted.name)};
+    sample = {at_ns, &Evidence::beside, whole_of(sighted.name)};
   } else if (sighted.waits_for_threads && sighted.name != nullptr) {
     sample.name = names_.part_of(*whole_of(sighted.name), Nature::kIdleThreads);
   }
@@ -160,7 +158,7 @@ void SampleCollector::peek() {
       sighted.waits_for_threads || (std::atoi(state.c_str()) == SYS_futex && working_threads() > 1);
   const Nature nature = waits_for_threads ? Nature::kIdleThreads : Nature::kOffProcessor;
   Name* name = sighted.name != nullptr ? names_.part_of(*whole_of(sighted.name), nature) : nullptr;
-  samples_.push_back({at_ns, std::nullopt, &Evidence::blocked, name});
+  samples_.push_back({at_ns, &Evidence::blocked, name});
 }
 
 void SampleCollector::move_samples(const Span& span, Evidence& evidence) {

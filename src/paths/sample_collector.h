@@ -45,9 +45,9 @@ class SampleCollector {
   };
   struct Sample {
     int64_t at_ns;
-    std::optional<uint16_t> meter;  // None while its visit lasts.
     ByName Evidence::*kind;
     Name* name;
+    std::optional<uint16_t> meter{};  // None while its visit lasts.
   };
 
   void on_sample(Thread& thread, int64_t at_ns, const Snapshot& snapshot);

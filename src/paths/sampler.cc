@@ -24,6 +24,7 @@ constexpr uint32_t kMainStackBytes = 8 << 10;
 constexpr uint32_t kWorkerStackBytes = 2 << 10;
 constexpr unsigned kWorkersOfCore = 3;
 constexpr size_t kStacksInBuffer = 32;
+constexpr size_t kStacksToWake = 27;
 constexpr size_t kWordBytes = sizeof(uint64_t);
 
 // The words of a sample's record. The stack is followed by the number of its bytes that are valid.
@@ -63,7 +64,8 @@ std::unique_ptr<Sampler> Sampler::open(int thread, Role role, int epoll, void* k
   settings.sample_stack_user = role == Role::kWorker ? kWorkerStackBytes : kMainStackBytes;
   settings.mmap = settings.mmap2 = settings.task = settings.use_clockid = settings.exclude_hv = 1;
   settings.clockid = CLOCK_MONOTONIC;
-  settings.wakeup_events = role == Role::kInterpreter ? 1 : 0;  // Zero means when half full.
+  settings.watermark = role == Role::kInterpreter ? 0 : 1;
+  settings.wakeup_watermark = settings.watermark ? kStacksToWake * settings.sample_stack_user : 1;
   const auto try_open = [&] {
     return static_cast<int>(
         syscall(SYS_perf_event_open, &settings, thread, -1, -1, PERF_FLAG_FD_CLOEXEC));

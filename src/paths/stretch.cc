@@ -9,13 +9,13 @@ namespace {
 
 using Json = nlohmann::json;
 
-// Processes that depart at one time probably do so for one reason. Those of a minute ago may not.
-constexpr int64_t kDepartedHalfLifeNs = 10'000'000'000;
+// Processes that depart at one time, and about as far, probably do so for one reason.
+constexpr double kLeastLikeness = 0.5;
 constexpr double kWeightOfDeparted = 0.25;
 // While a stretch is this new, each sample is welcome, however closely it was taken.
 constexpr int64_t kWelcomeNs = 5'000'000'000;
-// A process's past is what most of its spells were like, but it gives way after this long.
-constexpr double kLongestLeadNs = 60e9;
+// A process's past is what many of its spells were like. With this lead it gives way in a minute.
+constexpr double kLongestLeadNs = kWeightOfDeparted * 60e9;
 constexpr double kChangeBeyondChance = 3;
 // Fewer samples than this cannot show that visits of the usual length hold other work.
 constexpr double kTellingSamples = 12;
@@ -82,12 +82,13 @@ bool Spell::is_other_work(const Evidence& later) const {
   return !changes.empty() && !changes.contains(nullptr);
 }
 
-// This is Boyer and Moore's vote, with each spell's time as its voices.
+// This is Boyer and Moore's vote, with each spell's time as its voices. Those against count less,
+// or noise would use the lead up.
 void Spell::remember(const Spell& ended, int64_t now_ns) {
   const double ratio =
       ended.evidence.expected * evidence.paced / (ended.evidence.paced * evidence.expected);
-  const bool is_alike = std::abs(ratio - 1) < 2 * kAlike;
-  ns += is_alike ? ended.ns : -ended.ns;
+  const bool is_alike = std::abs(ratio - 1) < 2 * kAlike && !is_other_work(ended.evidence);
+  ns += is_alike ? ended.ns : -kWeightOfDeparted * ended.ns;
   evidence.fade(now_ns, kHalfLifeNs);
   if (is_alike) evidence.add(ended.evidence);
   if (ns < 0) evidence = ended.evidence;
@@ -97,15 +98,18 @@ void Spell::remember(const Spell& ended, int64_t now_ns) {
 void Stretch::add(const Spell& spell, const Evidence& more, double weight, int64_t now_ns) {
   born_ns = std::min(born_ns, now_ns);
   const int pool = pool_of(spell.evidence, spell.is_one_visit, pools[0].visit_ns());
-  if (!spell.is_one_visit) {
-    weight = now_ns - born_ns < kWelcomeNs ? 1 : weight * (pool != 0 ? kWeightOfDeparted : 1);
-    pools[0].fade(now_ns, kHalfLifeNs);
-    pools[0].add(more, weight);
-    news += weight * more.expected;
-  }
-  if (pool != 0) {
-    pools[pool].fade(now_ns, spell.is_one_visit ? kHalfLifeNs : kDepartedHalfLifeNs);
-    pools[pool].add(more);
+  weight = spell.is_one_visit || now_ns - born_ns < kWelcomeNs
+               ? 1
+               : weight * (pool != 0 ? kWeightOfDeparted : 1);
+  Evidence& all = pools[spell.is_one_visit ? pool : 0];
+  all.fade(now_ns, kHalfLifeNs);
+  all.add(more, weight);
+  if (spell.is_one_visit) return;
+  news += weight * more.expected;
+  if (Evidence& witness = pools[pool]; pool != 0 && (spell.evidence.expected > witness.expected ||
+                                                     now_ns - witness.faded_ns > kSettlingNs)) {
+    witness = spell.evidence;
+    witness.faded_ns = now_ns;
   }
 }
 
@@ -146,9 +150,11 @@ Profile Stretch::estimate(const Evidence& past, const Spell& spell, Names& names
       const double scale =
           (1 - profile.visit_ns / seen.visit_ns) / (1 - profile.visit_ns / peers.visit_ns);
       for (auto& [function, change] : theirs.changes) change *= scale;
-      const bool sleeps_alike = std::abs(seen.asleep_ns - peers.asleep_ns) <
-                                std::abs(seen.visit_ns - profile.visit_ns) / 2;
-      if (scale > 0 && sleeps_alike && !theirs.changes.contains(nullptr)) {
+      const auto is_sleep = [&](const Profile& of) {
+        return (of.asleep_ns - profile.asleep_ns) / (of.visit_ns - profile.visit_ns) > 0.5;
+      };
+      if (scale > kLeastLikeness && is_sleep(seen) == is_sleep(peers) &&
+          may_hold(theirs.changes, profile, seen)) {
         if (!theirs.changes.empty()) team = &like->second;
         verdict.changes = std::move(theirs.changes);
       }

@@ -45,7 +45,8 @@ struct Stretch {
   double named_ns = 0;
   SharedSplit split{};  // Of `usual`. Null until a process has made it.
   Profile usual{};
-  // Under 0 are all usual visits. The others hold the latest that stood out, by their length.
+  // Under 0 are all usual visits, and from 2 on the long ones, by their length. 1 and -1 have the
+  // best sampled of the spells that are slower or faster than usual just now.
   std::map<int, Evidence> pools{};
   int64_t born_ns = INT64_MAX;
   double news = 0;  // Samples that `usual` lacks.

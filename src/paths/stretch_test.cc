@@ -119,6 +119,47 @@ TEST_P(StretchTest, CloseSamplesOfOneProcessDoNotChangeTheOthers) {
   EXPECT_LT(20 * estimate(0).shares[ice_], 2);
 }
 
+TEST_P(StretchTest, AnExcessThatHasEndedLendsNoNameToALaterOne) {
+  run_evenly(60);
+  for (int second = 0; second < 10; ++second, now_ns_ += kSecond)
+    run_second(2, {{dynamics_, 16}, {mixing_, 3}, {ice_, 9}}, 100);
+  run_evenly(4);
+  run_second(1, {{dynamics_, 24}, {mixing_, 3}, {ice_, 1}}, 1);
+  EXPECT_LT(28 * estimate(1).shares[ice_], 2);
+}
+
+TEST_P(StretchTest, AProcessBorrowsNoNameThatItsOwnSamplesRuleOut) {
+  run_evenly(60);
+  for (int second = 0; second < 10; ++second, now_ns_ += kSecond) {
+    run_second(2, {{dynamics_, 16}, {mixing_, 3}, {ice_, 9}}, 100);
+    run_second(1, {{dynamics_, 22.4}, {mixing_, 4.2}, {ice_, 1.4}}, kThin);
+  }
+  EXPECT_LT(28 * estimate(1).shares[ice_], 3);
+}
+
+TEST_P(StretchTest, ASlowdownAmidNoiseDoesNotBecomeThePast) {
+  for (int round = 0; round < 30; ++round, now_ns_ += 2 * kSecond) {
+    run_second(2, usual(), kThin);
+    run_second(2, {{dynamics_, 20}, {mixing_, 3.75}, {ice_, 1.25}}, kThin);
+  }
+  for (int second = 0; second < 10; ++second, now_ns_ += kSecond)
+    run_second(2, {{dynamics_, 16}, {mixing_, 3}, {ice_, 9}}, 100);
+  run_second(2, usual(), 1);
+  EXPECT_LT(20 * estimate(2).shares[ice_], 2);
+}
+
+TEST_P(StretchTest, SleepKeepsItsPlaceWhenNoiseBeginsANewSpell) {
+  run_evenly(60);
+  Name* nap = names_.part_of(*ice_, Nature::kOffProcessor);
+  ByName slow = usual();
+  slow[nap] = 10;
+  for (int second = 0; second < 3; ++second) run_second(2, slow, 100, nap);
+  stretch_.pools[1].blocked = all_in(nap, 40);
+  slow[nap] = 13;
+  run_second(2, slow, 30, nap);
+  EXPECT_NEAR(33 * estimate(2).shares[nap], 13, 3);
+}
+
 TEST_P(StretchTest, SamplesShowOtherWorkThatTakesEquallyLong) {
   run_evenly(60);
   Evidence evidence{.expected = 30, .visits = 30, .paced = 30};

@@ -9,13 +9,6 @@
 #include "paths/layout.h"
 
 namespace laggard::paths {
-namespace {
-
-Region other(RegionKind kind) {
-  return {std::string(kind == RegionKind::kWork ? kOtherWork : kOtherWaits), kind};
-}
-
-}  // namespace
 
 std::optional<MeterName> meter_named(const Region& region) {
   const std::string& name = region.name;
@@ -34,16 +27,11 @@ Translator::Translator(std::vector<Region> regions) : regions_(std::move(regions
 // The last two places are kept for all the rest.
 uint16_t Translator::place(const Region& region) {
   const std::pair key(region.name, region.kind);
-  if (const auto known = places_.find(key); known != places_.end()) {
-    has_changed_ |= std::exchange(regions_[known->second], region) != region;
-    return known->second;
-  }
-  if (regions_.size() >= kMaxProcessRegions - 2 && region != other(region.kind)) {
-    return place(other(region.kind));
-  }
-  regions_.push_back(region);
-  has_changed_ = true;
-  return places_[key] = regions_.size() - 1;
+  const bool is_full = regions_.size() >= kMaxProcessRegions - 2 && !places_.contains(key);
+  if (is_full && region != other_region(region.kind)) return place(other_region(region.kind));
+  const uint16_t place = places_.try_emplace(key, regions_.size()).first->second;
+  (place < regions_.size() ? regions_[place] : regions_.emplace_back()) = region;
+  return place;
 }
 
 const Split* Translator::split_of(size_t ring_region) const {
@@ -51,25 +39,22 @@ const Split* Translator::split_of(size_t ring_region) const {
   return meter < naming_->meters.size() ? naming_->meters[meter].split.get() : nullptr;
 }
 
-bool Translator::learn(std::span<const Region> ring_regions) {
+void Translator::learn(std::span<const Region> ring_regions) {
   ring_regions_.clear();
   for (const Region& region : ring_regions) {
     const std::optional<MeterName> name = meter_named(region);
     RingRegion& known = ring_regions_.emplace_back();
     if (name) known.meter = name->meter;
     if (split_of(ring_regions_.size() - 1) == nullptr)
-      known.unnamed_place = place(name ? other(region.kind) : region);
+      known.unnamed_place = place(name ? other_region(region.kind) : region);
   }
-  return std::exchange(has_changed_, false);
 }
 
-bool Translator::learn(std::shared_ptr<const Naming> naming) {
-  if (naming->regions != naming_->regions) {
-    named_places_.clear();
-    for (const Region& region : *naming->regions) named_places_.push_back(place(region));
-  }
-  naming_ = std::move(naming);
-  return std::exchange(has_changed_, false);
+bool Translator::learn(const std::shared_ptr<const Naming>& naming) {
+  if (std::exchange(naming_, naming)->regions == naming->regions) return false;
+  named_places_.clear();
+  for (const Region& region : *naming->regions) named_places_.push_back(place(region));
+  return true;
 }
 
 // A call that is made for the first time has no meter of its own yet.

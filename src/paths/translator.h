@@ -24,9 +24,9 @@ class Translator {
   explicit Translator(std::vector<Region> regions);
 
   // Call these after each change. Meters that `naming` does not know count as other work or other
-  // waits. Each says whether regions() has changed.
-  bool learn(std::span<const Region> ring_regions);
-  bool learn(std::shared_ptr<const Naming> naming);
+  // waits. The second says whether regions() may have changed.
+  void learn(std::span<const Region> ring_regions);
+  bool learn(const std::shared_ptr<const Naming>& naming);
 
   // Only ever grows.
   const std::vector<Region>& regions() const { return regions_; }
@@ -57,7 +57,6 @@ class Translator {
   std::vector<uint16_t> named_places_;
   std::vector<RingRegion> ring_regions_;
   std::shared_ptr<const Naming> naming_ = std::make_shared<Naming>();
-  bool has_changed_ = false;
 };
 
 }  // namespace laggard::paths

@@ -55,10 +55,11 @@ std::optional<Span> VisitLog::visit_at(int64_t at_ns) const {
   return visit(number);
 }
 
-std::vector<Span> VisitLog::visits_from(uint64_t first) const {
+std::vector<Span> VisitLog::visits_from(uint64_t first,
+                                        const std::bitset<kMaxRegions>& meters) const {
   std::vector<Span> visits;
-  for (uint64_t number = std::max(first, oldest()); number < count_; ++number) {
-    visits.push_back(visit(number));
+  for (uint64_t number = std::max(first, oldest()); meters.any() && number < count_; ++number) {
+    if (meters[file_.visits[number % kVisits].meter % kMaxRegions]) visits.push_back(visit(number));
   }
   return visits;
 }

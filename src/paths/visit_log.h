@@ -2,6 +2,7 @@
 // a time.
 #pragma once
 
+#include <bitset>
 #include <optional>
 #include <vector>
 
@@ -33,8 +34,8 @@ class VisitLog {
   const Purpose& purpose() const { return purpose_; }
   // The logged visit that holds the moment. There is none in calls, or in the shortest work.
   std::optional<Span> visit_at(int64_t at_ns) const;
-  // Those from number `first` on that are still there.
-  std::vector<Span> visits_from(uint64_t first) const;
+  // Those of some meters, from number `first` on, that are still there.
+  std::vector<Span> visits_from(uint64_t first, const std::bitset<kMaxRegions>& meters) const;
   // The time from which they are all there.
   int64_t whole_since_ns(uint64_t first) const;
 

@@ -26,7 +26,8 @@ constexpr int64_t kHurriedLookNs = 25'000'000;
 constexpr int64_t kLongestReviewNs = 30'000'000'000;
 // An estimate is renewed when its samples have grown by this share.
 constexpr double kLeastNews = 0.25;
-// A change matters from so much on.
+// A change matters from this share of a beat, and from so much on.
+constexpr double kLeastChange = 0.02;
 constexpr double kSmallestChangeNs = 10e6;
 // Rows wait for the end of a visit that has lasted this long. It may prove longer than usual.
 constexpr int64_t kLastingNs = 250'000'000;
@@ -113,8 +114,7 @@ void WatchedProcess::look() {
   collector_.take();
   has_new_paths |= paths_.unwind_new_sites();
   period_ns_ = static_cast<double>(log_.now_ns() - std::exchange(looked_ns_, log_.now_ns()));
-  const bool is_calm =
-      profile_.read_meters(std::max(host_.least_change * period_ns_, kSmallestChangeNs));
+  const bool is_calm = profile_.read_meters(std::max(kLeastChange * period_ns_, kSmallestChangeNs));
   const bool is_reviewed =
       ended_ ||
       looked_ns_ - reviewed_ns_ >= std::min(reviewed_ns_ - file_->opened_ns, kLongestReviewNs);
@@ -205,7 +205,8 @@ Name* WatchedProcess::name_of(const Purpose& purpose, double ns, bool may_leave)
     name.seen_ns = own != nullptr ? 0 : ns;
     return names_.intern(std::move(name));
   }
-  if (purpose.call >= std::size(kCallNames)) return names_.other(RegionKind::kWait);
+  if (purpose.call >= std::size(kCallNames))
+    return names_.intern({other_region(RegionKind::kWait)});
   const std::string call = kCallNames[purpose.call];
   if (own != nullptr)
     return names_.intern({{call + " in " + own->name, RegionKind::kWait, own->name}});

@@ -16,7 +16,6 @@ struct Host {
   Names names{};
   Stretches stretches{};
   int64_t thin_period_ns = 0;  // That of a process in no doubt.
-  double least_change = 0;     // A stretch that gains or loses less of the time has not changed.
 };
 
 class WatchedProcess {

@@ -22,28 +22,20 @@ constexpr double kLeastRate = 1e-15;
 
 }  // namespace
 
-WorkProfile::WorkProfile(const PathFile& file, const VisitLog& log, SampleCollector& collector,
-                         const Idleness& idleness)
-    : file_(file),
-      log_(log),
-      collector_(collector),
-      idleness_(idleness),
-      credited_ns_(file.opened_ns) {}
-
 bool WorkProfile::read_meters(double least_ns) {
   const size_t used = std::min(file_.meters_used.load(std::memory_order_acquire), kMaxRegions);
   while (uses_.size() < used) uses_.push_back({file_.meters[uses_.size()].purpose});
   least_ns_ = least_ns;
-  is_calm_ = !last_goes_on_;
-  for (const Meter* meter = file_.meters; Use & use : uses_) {
-    use.recent_ns = static_cast<double>(meter->ticks) * file_.ns_per_tick - use.ns;
-    use.recent_visits = static_cast<double>(meter++->visits) - use.visits;
+  for (size_t meter = 0; meter < uses_.size(); ++meter) {
+    Use& use = uses_[meter];
+    use.recent_ns = static_cast<double>(file_.meters[meter].ticks) * file_.ns_per_tick - use.ns;
+    use.recent_visits = static_cast<double>(file_.meters[meter].visits) - use.visits;
     use.ns += use.recent_ns;
     use.visits += use.recent_visits;
-    is_calm_ &= use.is_call() ||
-                std::abs(use.present.excess_ns(use.recent_ns, use.recent_visits)) < least_ns;
+    const double excess_ns = use.present.excess_ns(use.recent_ns, use.recent_visits);
+    changed_[meter] = !use.is_call() && (last_goes_on_ || std::abs(excess_ns) >= least_ns);
   }
-  return is_calm_ && log_.present().ns() < kShortestLongVisitNs;
+  return changed_.none() && log_.present().ns() < kShortestLongVisitNs;
 }
 
 bool WorkProfile::is_long(const Span& visit) const {
@@ -129,7 +121,7 @@ void WorkProfile::credit_usual_visits(uint16_t meter, std::span<const Span> logg
     use.stretch->add(spell, more, weight_, log_.now_ns());
   };
   std::vector<Span> own;
-  std::ranges::copy_if(logged, std::back_inserter(own),
+  std::ranges::copy_if(logged.first(changed_[meter] ? logged.size() : 0), std::back_inserter(own),
                        [&](const Span& visit) { return visit.meter == meter; });
   Spell before{{meter, credited_ns_, credited_ns_}};
   if (static_cast<double>(own.size()) < kWellLogged * use.recent_visits) {
@@ -151,7 +143,7 @@ void WorkProfile::credit_samples(double weight) {
          unsettled_.front().span.end_ns < log_.now_ns() - kSettlingNs)
     unsettled_.pop_front();
 
-  std::vector<Span> usual = is_calm_ ? std::vector<Span>{} : log_.visits_from(next_visit_);
+  std::vector<Span> usual = log_.visits_from(next_visit_, changed_);
   std::erase_if(usual, [&](const Span& visit) {
     if (!is_long(visit)) return false;
     add_long_visit(visit);

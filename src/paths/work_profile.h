@@ -26,7 +26,8 @@ class WorkProfile {
   };
 
   WorkProfile(const PathFile& file, const VisitLog& log, SampleCollector& collector,
-              const Idleness& idleness);
+              const Idleness& idleness)
+      : file_(file), log_(log), collector_(collector), idleness_(idleness) {}
 
   // Call both at each look, and give each use its stretch between them. The first says whether all
   // is as it was, give or take `least_ns`. `weight` is the period of the samples over that of thin
@@ -56,9 +57,9 @@ class WorkProfile {
   bool last_goes_on_ = false;
   // The first visit that has not been credited, and a time before its beginning.
   uint64_t next_visit_ = 0;
-  int64_t credited_ns_;
+  int64_t credited_ns_ = file_.opened_ns;
   // These are of the present look.
-  bool is_calm_ = false;
+  std::bitset<kMaxRegions> changed_;  // The meters whose visits are worth reading.
   double least_ns_ = 0;
   double weight_ = 1;
   double worked_ns_ = 0;
