@@ -28,6 +28,8 @@ from whole_run import count_steps
 
 BLOCK_STEPS = 64
 START_SECONDS = 10
+# The rings' memory is taken before the first step. A late start would count as lag, and as slow blocks.
+RINGS_A_SECOND = 1000
 PAUSE_SECONDS = 6
 
 
@@ -61,7 +63,7 @@ def main() -> None:
     args = parser.parse_args()
 
     block_seconds = BLOCK_STEPS / args.steps_per_second
-    start = int(time.time()) + START_SECONDS
+    start = int(time.time()) + START_SECONDS + args.ranks // RINGS_A_SECOND
     # The run outlasts the last pause.
     steps = args.blocks * BLOCK_STEPS + (PAUSE_SECONDS + 2) * args.steps_per_second
     simulate = [args.laggard, "simulate", f"--steps={steps}", f"--start-at={start}",

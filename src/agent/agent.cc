@@ -257,7 +257,7 @@ void Agent::poll(uint32_t tile, Stream& stream) {
 Sight Agent::sight_of(const Stream& stream, std::span<const RingStatus> statuses) const {
   Sight sight{.credited = credit_end(stream)};
   uint64_t rows = 0;
-  net::Time since_any_call = net::kNoDeadline;
+  std::vector<net::Time> silences;
   for (size_t i = 0; i < statuses.size(); ++i) {
     const Source& source = stream.sources[i];
     const RingStatus& status = statuses[i];
@@ -272,11 +272,10 @@ Sight Agent::sight_of(const Stream& stream, std::span<const RingStatus> statuses
     sight.ready = std::min({sight.ready, status.steps, status.ready_steps});
     sight.sent = std::min(sight.sent, source.next_step);
     sight.ring_rows = std::min<uint64_t>(sight.ring_rows, status.capacity_rows);
-    since_any_call = std::min(since_any_call, net::Time(status.open_for_ns));
-    sight.still_for = schedule_.by_clock()
-                          ? since_any_call
-                          : std::max(sight.still_for, io_.now() - source.watch.stepped_at());
+    silences.push_back(schedule_.by_clock() ? net::Time(status.open_for_ns)
+                                            : io_.now() - source.watch.stepped_at());
   }
+  sight.still_for = time_held_up(silences, schedule_.by_clock());
   sight.has_backlog |= rows >= rows_per_message(statuses, stream.row_bytes);
   return sight;
 }

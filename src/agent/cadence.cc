@@ -23,6 +23,15 @@ uint64_t steps_left(const Sight& sight, const Plan& plan) {
 
 }  // namespace
 
+// In ticks, one may idle for good while others go on. Its silence counts only until the root knows.
+net::Time time_held_up(std::span<const net::Time> silences, bool by_clock) {
+  net::Time longest = silences.empty() ? 0s : std::ranges::min(silences);
+  for (const net::Time silence : silences) {
+    if (!by_clock || silence < kHang + 2 * kBeat) longest = std::max(longest, silence);
+  }
+  return longest;
+}
+
 bool Cadence::take(const Sight& sight, Plan& plan, net::Time now) {
   if (now >= beat_at_) {
     const uint64_t gain =

@@ -3,6 +3,8 @@
 // waits for a beat unless the tree may be waiting for it. One thread.
 #pragma once
 
+#include <span>
+
 #include "tree/wire/plan.h"
 
 namespace laggard::tree {
@@ -13,7 +15,7 @@ struct Sight {
   uint64_t sent = kNever;      // Steps that the leaf has.
   uint64_t credited = kNever;  // Steps that the leaf would take.
   uint64_t ring_rows = kNever;
-  net::Time still_for{};       // Since a step became ready or, in ticks, since any process's call.
+  net::Time still_for{};       // See time_held_up().
   bool has_backlog = false;    // Rows were left out of the last message, or would be of the next.
   bool has_ending = false;     // A process has ended, and the leaf does not know.
   bool is_in_trouble = false;  // A process is stopped or waits for the agent.
@@ -22,6 +24,10 @@ struct Sight {
     return ready == kNever || plan.block_start(ready) > sent;
   }
 };
+
+// How long a hang may have lasted. `silences` are since each running process's last step or, in
+// ticks, its last call.
+net::Time time_held_up(std::span<const net::Time> silences, bool by_clock);
 
 class Cadence {
  public:

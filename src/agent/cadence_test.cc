@@ -114,6 +114,16 @@ TEST_F(CadenceTest, EndsARestAtOnceForAHangAStopOrADeath) {
   }
 }
 
+TEST(HeldUp, InTicksByOneSilentProcessOnlyWhileThatIsNews) {
+  const auto held_up = [](net::Time one, net::Time other, bool by_clock) {
+    return time_held_up(std::array{one, other}, by_clock);
+  };
+  EXPECT_EQ(held_up(4s, 1ms, true), 4s);
+  EXPECT_EQ(held_up(60s, 1ms, true), 1ms);
+  EXPECT_EQ(held_up(60s, 50s, true), 50s);
+  EXPECT_EQ(held_up(60s, 1ms, false), 60s);
+}
+
 TEST_F(CadenceTest, SpeaksWhenAnotherEndsTheRest) {
   rest();
   EXPECT_FALSE(sleep_and_look());

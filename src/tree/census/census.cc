@@ -47,6 +47,7 @@ class RowCount {
     for (const RowRun& run : tile_.runs_of(step)) {
       if (run.slab) {
         add_fields(run, found);
+        add_values(run);
         continue;
       }
       for (uint32_t place = run.places.first; place < run.places.end(); ++place) {
@@ -54,21 +55,6 @@ class RowCount {
         if (cause == format::Gap::UNKNOWN) continue;
         add_lack(found, cause);
         add_ranks(*found.mutable_lacking(), {tile_.ranks.first + place, 1});
-      }
-    }
-  }
-
-  // A few hundred ranks at a time, so that their sums stay in the cache from step to step.
-  void add_values() {
-    for (uint32_t first = 0; first < tile_.ranks.count; first += kSlabRows) {
-      for (const std::vector<RowRun>& runs : tile_.runs) {
-        const auto from = [&](uint32_t place) {
-          return std::ranges::partition_point(
-              runs, [place](const RowRun& run) { return run.places.first < place; });
-        };
-        std::for_each(from(first), from(first + kSlabRows), [this](const RowRun& run) {
-          if (run.slab) add_values(run);
-        });
       }
     }
   }
@@ -180,7 +166,6 @@ wire::Census take_census(const wire::Task& task, const TileView& tile) {
   for (uint64_t step = tile.steps.first; step < tile.steps.end(); ++step) {
     count.count_step(step, *census.add_steps());
   }
-  count.add_values();
   const std::vector<RankTotals> totals = count.totals();
   list_regions(tile, totals, census);
   list_cohorts(tile, totals,
