@@ -72,6 +72,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [quiet-roles](quiet-roles.md): Roles sleep between blocks.
 - [the-beat](the-beat.md): Every host wakes on one beat.
 - [the-rest](the-rest.md): A calm run speaks once in 10 s between blocks.
+- [a-blocks-time](a-blocks-time.md): Leaves work ahead, and a million ranks take 2.4 times as long.
 - [control-tree](control-tree.md): Supervisors report through a tree.
 - [moving-roles](moving-roles.md): Moves travel in the plan and restart nobody, and supervisors keep the agents' beat.
 - [scaling](scaling.md): What grew with the ranks on one machine.

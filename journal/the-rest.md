@@ -74,11 +74,32 @@ Its untraced runs differ by 2%. But the tracer runs in under 3% of its stretches
 in the same run. On 32 idle cores, three runs of 90 steps lost 0.12, 0.03 and 0.14%: together 0.10%, with a 95% interval of 0.05 to 0.15. The same sum over calm
 stretches gave -0.03%. For 3bb600d, three runs of 18 steps gave 1.96% (1.69 to 2.25), where whole runs had given 1.4 to 1.6%. The recording calls are not in these figures.
 
-## A block's time
+## What an independent check found
+
+| Fault | Cause | Now |
+|---|---|---|
+| In a run of ticks, one pause in the first minute held up a block for 6.6 to 7.7 s | Each longer tick counted as a failover, and the timeout had doubled to 12 s | Only a new root or other absent aggregators count: 2.2 to 3.1 s |
+| `status` called all ranks silent, or the run rootless | Its own question started the failover, and a new root gave its empty progress as fresh | It waits for the new root's first wave |
+| Stops of 1.5 to 2.5 s had no name, and those of 4 s half their length | One long wait raised what was usual, which faded with each reading. Rests made readings rare | It fades with time, and a silence longer than a step is never usual. 13 of 13 such stops were named, but 1 of 5 under a second |
+| In ticks, the viewer named a hang among polling peers after up to 18 s | No agent ended the rest while any rank made calls | One rank's new silence ends it |
+
+## The time for a value
+
+On 256 machines of one core, the roles together took 173 ns for each value, over 116 s with the first block. At 3bb600d it was 5,900, and the floor is near 20.
+
+| Part | Nanoseconds |
+|---|---|
+| Leaves, on the block. The first tries both of the codec's modes, and takes over twice as long as later ones | 64 |
+| Agents' long beats: the scheduler's counts, the rows and one exchange | 38 |
+| Agents' looks for the block's last row, and sending it | 31 |
+| Agents' looks between, which find hangs and stops | 24 |
+| Supervisors | 14 |
+| Leaves' long beats | 8 |
+
+These are from the first block's end and the 51 s after it, so their sum differs a little. All but the first part are mostly wake-ups of cold processes, whatever the values.
+
+## The slowest saves
 
 `slowest_saves.py --blocks 200 --steps-per-second 10 --slow` gives one aggregator a quarter of a core. With 32,768 ranks and all roles on one machine of eight cores, a
 block was saved 0.47 s after its last row in the median. The slowest 1% took 0.73 s or more, and the worst 3.3 s. The simulated processes fell behind by up to 6 s in that run,
-and we did not find out why. Only the encoding waited for the slow aggregator, since leaves had done the census and the summary ahead. We have not measured a million ranks again.
-
-A small run's block is saved after 0.15 s, where 1.1 took 0.08. Our reading, which we did not test, is that a look for its last row comes only every 0.1 s. In a rest
-the looks now follow the pace, down to 40 ms.
+[probably at its start](a-blocks-time.md#two-figures-that-had-looked-worse). Only the encoding waited for the slow aggregator, since leaves had done the census and the summary ahead.
