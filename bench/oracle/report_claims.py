@@ -62,6 +62,13 @@ def only_then(read: Reading, *_: str) -> None:
         read.check("when", inside.mean() > 0)
 
 
+@says(r" in steps (\d[\d-]*(?:, \d[\d-]*)+)", clause=True)
+def in_these_steps(read: Reading, told: str) -> None:
+    line = read.excess() if read.finding["ranks"] else read.line(read.finding["region"]).mean(1)
+    usual = np.median(np.delete(line, numbers_in(told)))
+    read.check("when", all(line[numbers_in(steps)].mean() > usual for steps in told.split(", ")))
+
+
 @says(r"(?:for {L} in )?every {L} from {S}", clause=True)
 def periodic(read: Reading, length: str, period: str, first: str) -> None:
     """Ticks cut a period unevenly, so there each rise may lie a tick further on."""
@@ -91,7 +98,7 @@ def steadily(read: Reading) -> None:
                and rises.max() < 0.85 * rises.sum(), f"quarters {parts / 1e6}")
 
 
-@says(r"^Slow host", clause=True)
+@says(r"^Slow (?:or overloaded )?host", clause=True)
 def slow_host(read: Reading) -> None:
     ranks, size = read.finding["ranks"], read.program.host_ranks
     hosts = np.arange(read.program.ranks) // max(size, 1)

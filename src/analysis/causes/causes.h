@@ -45,6 +45,10 @@ void take_slow_group(Replay& replay, std::vector<Cause>& causes);
 // Joins those that a reader would take for one, such as two fits of the same ranks.
 void join_causes(const Series& series, std::vector<Cause>& causes);
 
+// Several wide sets that last in one region are the grades of one load, and several spells of
+// neighbouring ranks are load that spreads or moves.
+void put_back_slices(Replay& replay, std::vector<Cause>& causes);
+
 // Gives a field the causes that come and go in its region, and stand no higher. They are its
 // scraps.
 void join_scraps(Cause& field, std::vector<Cause>& causes);

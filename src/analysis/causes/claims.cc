@@ -20,6 +20,7 @@ struct Reading {
   double steps = 1;
   double ns = 0;
   double peers_ns = 0;
+  double unit = 1;  // See unit_of().
 
   double excess_ns() const { return ns - peers_ns; }
 };
@@ -50,7 +51,7 @@ Readings planes_of(const Replay& replay, const Cause& cause) {
   const size_t reach = cause.kind() == Kind::kSlowdown ? 0 : replay.blurred_reach();
   for (const auto& [plane, steps] : weights) {
     if (readings.empty() || plane > readings.back().plane + 2 * reach)
-      readings.push_back({plane, steps});
+      readings.push_back({plane, steps, 0, 0, unit_of(replay.series, replay.moment(plane))});
   }
   return readings;
 }
@@ -105,20 +106,23 @@ Readings read_all(const Replay& replay, const Finding& finding, Readings reading
                                              &Reading::plane);
   };
   const auto usual = filtered(indexes(series.moments.size()), is_usual);
-  const auto usual_ns = mapped(usual, mean_ns);
+  const auto usual_ns =
+      mapped(usual, [&](size_t of) { return mean_ns(of) / unit_of(series, series.moments[of]); });
   const auto steps = mapped(usual, [&](size_t of) { return series.moments[of].steps.count; });
   const bool is_widened = series.moments.size() < series.saved_steps && !usual.empty();
   const double peers_ns = is_widened ? dot(usual_ns, steps) / sum(steps) : median(usual_ns);
   for (Reading& of : readings)
-    of = {of.plane, of.steps, mean_ns(replay.sample.moment_of(of.plane)), peers_ns};
+    std::tie(of.ns, of.peers_ns) =
+        std::pair(mean_ns(replay.sample.moment_of(of.plane)), peers_ns * of.unit);
   return readings;
 }
 
 std::vector<double> excess_by_quarter(std::span<const Reading> readings) {
   const size_t count = std::min<size_t>(readings.size(), 4);
   return mapped(indexes(count), [&](size_t i) {
-    return excess_of(
-        readings.first(readings.size() * (i + 1) / count).subspan(readings.size() * i / count));
+    const auto part =
+        readings.first(readings.size() * (i + 1) / count).subspan(readings.size() * i / count);
+    return excess_of(part) / mean_of(part, &Reading::unit) * mean_of(readings, &Reading::unit);
   });
 }
 
@@ -182,8 +186,9 @@ Kind kind_of_set(const Replay& replay, const Finding& finding, const Readings& p
   if (finding.shape == Shape::kPeriodic) return Kind::kPeriodicWork;
   // Any wide load covers some hosts.
   const size_t hosts = structure_of(replay.trace, finding.ranks).hosts.size();
-  const size_t share = query::ranges_of(finding.ranks).size() > 2 ? 2 : 4;
-  const bool few = hosts <= std::max(kMostCauses, replay.trace.hosts().names.size() / share);
+  const size_t share = !finding.column && query::ranges_of(finding.ranks).size() > 2 ? 2 : 4;
+  const bool few = 2 * finding.ranks.size() <= replay.sample.ranks() &&
+                   hosts <= std::max(kMostCauses, replay.trace.hosts().names.size() / share);
   return finding.steady && hosts > 0 && few &&
                  is_slower_in_all(replay, *finding.claim, thinned<Reading>(planes, kFewPlanes))
              ? Kind::kSlowHost
@@ -263,9 +268,20 @@ bool is_borne_out(const Replay& replay, const Finding& finding, const Readings& 
 
 // Fills in the claim. Fails if that does not show them slower.
 bool compare(const Replay& replay, Claim claim, Readings readings, Finding& finding) {
+  if (finding.shape == Shape::kDrift && !claim.ranks.empty() && !climbs(readings)) {
+    // It is a spell then, which begins where it shows.
+    const auto is_idle = [least_ns = kLeastExcess * excess_of(readings)](auto& of) {
+      return of.excess_ns() / of.unit < least_ns;
+    };
+    readings.erase(
+        readings.begin(),
+        std::find_if(readings.rend() - readings.size() / 2, readings.rend(), is_idle).base());
+    const uint64_t first = replay.steps()[readings[0].plane];
+    finding.steps = {first, finding.steps.end() - first};
+    std::tie(finding.shape, finding.touched_steps) =
+        std::pair(Shape::kSpell, std::min(finding.touched_steps, finding.steps.count));
+  }
   const uint32_t first_plane = readings[0].plane;
-  const bool drifts = finding.shape == Shape::kDrift;
-  if (drifts && !claim.ranks.empty() && !climbs(readings)) finding.shape = Shape::kSpell;
   finding.steady = finding.shape == Shape::kDrift ? climbs(readings)
                                                   : std::ranges::min(excess_by_quarter(readings)) >=
                                                         kBorneOut * excess_of(readings);

@@ -44,10 +44,11 @@ void find_causes(Replay& replay, Explanation& found) {
   take_slow_ranks(replay, causes);
   if (!find_turns_of_groups(replay, causes)) take_slow_group(replay, causes);
   join_causes(series, causes);
+  put_back_slices(replay, causes);
   take_slowdowns(replay, false, causes);
+  if (fields.empty() && !series.in_ticks()) fields = take_fields(replay, regrids, true);
   // In ticks that short, a stall is the program's own rhythm.
   if (reach == 0) take_stalls(replay, causes);
-  if (fields.empty() && !series.in_ticks()) fields = take_fields(replay, regrids, true);
   for (Cause& field : fields) {
     join_scraps(field, causes);
     causes.push_back(std::move(field));

@@ -129,10 +129,10 @@ double stay_steps(const Replay& replay, const Pictures& pictures) {
 }
 
 // The exact imbalance, laid period upon period, falls once and otherwise does not.
-bool is_sawtooth(const Series& series, uint64_t period) {
+bool is_sawtooth(const Series& series, uint64_t period, Where where) {
   std::vector<double> teeth(period);
   for (size_t i = 0; i < series.moments.size() / period * period; ++i)
-    teeth[i % period] += series.moments[i].work.imbalance_ns();
+    teeth[i % period] += series.load_of(i, where).imbalance_ns();
   const auto [least_ns, most_ns] = std::ranges::minmax(teeth);
   std::rotate(teeth.begin(), std::ranges::min_element(teeth), teeth.end());
   const auto falls = [least = kLargeLoss * (most_ns - least_ns)](double a, double b) {
@@ -172,7 +172,7 @@ bool take_field(Replay& replay, const Band& band, const Regrids& regrids, Search
     const bool beats_sets = !left.empty() && (goes || is_smooth(left));
     const bool is_left =
         search == Search::kAfterSets && (goes || regrids.column || is_smooth(pictures));
-    if (!beats_sets && (!(is_plain || is_left) || !habit_of(replay, band.peers, band.where).moves))
+    if (!beats_sets && !is_left && !(is_plain && habit_of(replay, band.peers, band.where).moves))
       return false;
     finding.kind = goes && !left.empty() ? Kind::kFront : Kind::kMovingLoad;
     finding.stay_steps = stay_steps(replay, pictures);
@@ -180,6 +180,9 @@ bool take_field(Replay& replay, const Band& band, const Regrids& regrids, Search
   replay.date({When::Shape::kAlways, removal.planes, regrids.period}, finding);
   const std::vector<double> rises = rises_of(band, thinned<Picture>(pictures, kFewestPlanes));
   name_region(replay.trace, rises, finding);
+  if (grows && !replay.series.in_ticks() &&
+      !is_sawtooth(replay.series, regrids.period, finding.column))
+    return false;
   const size_t stops = std::min(kPathMoments, pictures.size());
   for (size_t i = 0; i < stops; ++i) {
     const Picture& at = pictures[i * (pictures.size() - 1) / std::max<size_t>(stops - 1, 1)];
@@ -215,8 +218,7 @@ std::vector<Cause> take_fields(Replay& replay, const Regrids& regrids, bool afte
   });
   std::ranges::stable_sort(columns, std::greater{}, imbalance_ns);
 
-  const bool grows = !after_sets && regrids.growth_ns > 0 &&
-                     (series.in_ticks() || is_sawtooth(series, regrids.period));
+  const bool grows = !after_sets && regrids.growth_ns > 0;
   const std::vector<uint32_t> fresh = filtered(replay.all_planes(), [&](uint32_t of) {
     return regrids.age_of(replay.sample.moment_of(of)) <= 1;
   });

@@ -12,7 +12,7 @@ namespace {
 using Kind = Finding::Kind;
 
 // Whether what its kind says of the load is so.
-bool has_its_habit(const Replay& replay, Cause& cause, bool alone) {
+bool has_its_habit(const Replay& replay, Cause& cause) {
   Finding& finding = cause.finding;
   if (finding.kind == Kind::kLastingDifferences)
     return habit_of(replay, *cause.peers, finding.column).lasts;
@@ -20,7 +20,7 @@ bool has_its_habit(const Replay& replay, Cause& cause, bool alone) {
   finding.beneath = !habit_of(replay, *cause.peers, finding.column).moves;
   // Ticks catch the ranks at different places in a region that runs only now and then.
   return finding.path_moves() &&
-         (!finding.beneath || (!alone && finding.lost_ns >= kLargeLoss * replay.series.wall_ns)) &&
+         (!finding.beneath || finding.lost_ns >= kLargeLoss * replay.series.wall_ns) &&
          (!replay.series.in_ticks() ||
           2 * replay.planes_with(finding.column).size() > replay.planes());
 }
@@ -110,7 +110,7 @@ void confirm(const Replay& replay, std::vector<Cause>& causes) {
       measure_path(replay, *cause.peers, finding);
     if (finding.lost_ns < most_ns) finding.stay_steps = 0;
     if (!measure_claim(replay, named, cause) || is_scrap(replay, cause, most_ns)) return true;
-    if (has_its_habit(replay, cause, alone)) return false;
+    if (has_its_habit(replay, cause)) return false;
     // That the work is uneven is still so.
     finding = {.kind = Kind::kLingering,
 

@@ -4,6 +4,7 @@
 
 #include "analysis/causes/causes.h"
 #include "analysis/patterns/statistics.h"
+#include "analysis/patterns/structure.h"
 #include "query/selection.h"
 
 namespace laggard::analysis {
@@ -63,8 +64,8 @@ bool are_one(const Cause& first, const Cause& second, bool ticks) {
     if (a.shape != Shape::kAlways && a.shape != Shape::kDrift && a.steps == b.steps &&
         (a.touched_steps == 1 || (a.column == b.column ? apart < 1 : within)))
       return true;
-    if (a.column == b.column && ((first.peers->ranks.size() > 2 * kMostCauses && flanks(b, a)) ||
-                                 (a.column && a.steps == b.steps && apart < 2 * kSameLevel)))
+    if ((a.column == b.column && first.peers->ranks.size() > 2 * kMostCauses && flanks(b, a)) ||
+        (a.column && a.column == b.column && a.steps == b.steps && apart < 2 * kSameLevel))
       return true;
   }
   if (!have_same_ranks(a, b) || (a.column != b.column && a.column && b.column)) return false;
@@ -110,6 +111,28 @@ void join(Cause& first, Cause second) {
 }
 
 }  // namespace
+
+void put_back_slices(Replay& replay, std::vector<Cause>& causes) {
+  const auto is_slice = [&](const Cause& cause, bool passes) {
+    const Finding& of = cause.finding;
+    if (of.kind != Kind::kOverloaded || of.period != 0 || cause.plain) return false;
+    return passes ? of.shape == Shape::kSpell && of.ranks.size() > 1 &&
+                        query::ranges_of(of.ranks).size() == 1 &&
+                        structure_of(replay.trace, of.ranks).hosts.empty()
+                  : of.touched_steps >= kNearlyAlways * replay.counted_steps() &&
+                        3 * of.ranks.size() > std::max(cause.peers->ranks.size(), kFewestRanks);
+  };
+  for (const bool passes : {false, true}) {
+    const auto columns = mapped(filtered(causes, [&](auto& of) { return is_slice(of, passes); }),
+                                [](auto& of) { return of.finding.column; });
+    std::erase_if(causes, [&](const Cause& of) {
+      const bool is_one =
+          is_slice(of, passes) && std::ranges::count(columns, of.finding.column) > (passes ? 2 : 1);
+      if (is_one) replay.put_back(of);
+      return is_one;
+    });
+  }
+}
 
 void join_scraps(Cause& field, std::vector<Cause>& causes) {
   std::erase_if(causes, [&](Cause& cause) {

@@ -43,38 +43,23 @@ Cause lasting_differences(const Replay& replay) {
   return cause;
 }
 
-bool is_lasting_set(const Replay& replay, const Finding& of) {
-  return of.kind == Kind::kOverloaded && of.period == 0 && of.shape != When::Shape::kDrift &&
-         of.touched_steps >= kNearlyAlways * replay.counted_steps();
-}
-
-// Wide sets that last in one region are the grades of one load.
-void put_back_wide_sets(Replay& replay, std::vector<Cause>& causes) {
-  const auto is_wide = [&](const Cause& of) {
-    return is_lasting_set(replay, of.finding) &&
-           3 * of.finding.ranks.size() > std::max(of.peers->ranks.size(), kFewestRanks);
-  };
-  const auto columns =
-      mapped(filtered(causes, is_wide), [](auto& of) { return of.finding.column; });
-  std::erase_if(causes, [&](const Cause& of) {
-    const bool is_grade = is_wide(of) && std::ranges::count(columns, of.finding.column) > 1;
-    if (is_grade) replay.put_back(of);
-    return is_grade;
-  });
-}
-
-// Where the `rest` differ by degrees, so is a set that others come close to, or that reaches below
-// the mean.
+// Where the `rest` differ by degrees, a set that lasts is only their top if it is still among the
+// heaviest, if others come close to it, or if it reaches below the mean. Such a one is put back.
 bool put_back_if_grade(Replay& replay, const Cause& rest, const Cause& set) {
   const Finding& of = set.finding;
-  if (!is_lasting_set(replay, of) || set.peers != rest.peers ||
+  if (of.kind != Kind::kOverloaded || of.period != 0 || of.shape == When::Shape::kDrift ||
+      set.peers != rest.peers || of.touched_steps < kNearlyAlways * replay.counted_steps() ||
+      of.ranks == rest.finding.ranks ||
       (of.column && rest.finding.column && of.column != rest.finding.column))
     return false;
   replay.put_back(set);
   const std::vector<double> excess = Levels(replay).excess_ns();
   const double others_ns = std::ranges::max(pick(excess, all_but(of.ranks, excess.size())));
   const std::vector<double> own = pick(excess, of.ranks);
-  if (others_ns >= kNearlyAlways * median(own) || quantile(own, kYardstickQuantile) == 0)
+  const size_t heaviest =
+      std::ranges::count_if(of.ranks, [&](uint32_t rank) { return rest.finding.names(rank); });
+  if (5 * heaviest >= of.ranks.size() || others_ns >= kNearlyAlways * median(own) ||
+      quantile(own, kYardstickQuantile) == 0)
     return true;
   replay.take_again(set);
   return false;
@@ -126,7 +111,6 @@ Cause lasting_cause(const Replay& replay, Kind kind, const Peers& peers) {
 }
 
 void add_remainder(Replay& replay, std::vector<Cause>& causes) {
-  put_back_wide_sets(replay, causes);
   double left_ns = std::max(replay.play_ns() - Levels::even_ns(replay), 0.0);
   // Among many ranks the slowest is always some deviations over the mean.
   const double large_ns = kLargeLoss * replay.series.recorded_ns;

@@ -21,14 +21,17 @@ double step_ns(const Replay& replay, size_t plane) {
   return replay.moment(plane).recorded_ns / replay.moment(plane).steps.count;
 }
 
-// What nearly all ranks work at least, or what all wait with no slower rank to account for it.
-std::vector<double> common_ns(const Replay& replay, bool in_waits) {
-  return replay.by_plane([&](size_t plane) {
-    if (!in_waits) return replay.yardstick_ns(plane, std::nullopt, replay.groups[0]);
+// What all but a `share` of the ranks work at least, or what all wait with no slower rank to
+// account for it.
+std::vector<double> common_ns(const Replay& replay, bool in_waits,
+                              double share = kYardstickQuantile) {
+  return replay.by_plane([&](size_t plane) -> double {
+    if (!in_waits) return quantile(replay.read(plane, std::nullopt, replay.groups[0].few), share);
     // A group that is seen alone may be waiting for another, and loose ranks for an earlier delay.
     if (replay.rank_count() < replay.sample.ranks() || replay.horizon() >= 2) return 0.0;
     return std::clamp(replay.unpaced_ns(plane), 0.0,
-                      least_slack_ns(replay.sample, plane, replay.groups, replay.phases));
+                      least_slack_ns(replay.sample, plane, replay.groups, replay.phases)) /
+           unit_of(replay.series, replay.moment(plane));
   });
 }
 
@@ -72,11 +75,13 @@ std::optional<Cause> slowdown(const Replay& replay, const When& when, bool in_wa
   Cause cause = {{.kind = Finding::Kind::kSlowdown, .column = main_column(rises)}, {{}}};
   Finding& finding = cause.finding;
   replay.date(when, cause.removals[0], finding);
-  finding.work_ns = step_ns(replay, usual[usual.size() / 2]);
+  finding.work_ns = step_ns(replay, usual[usual.size() / 2]) /
+                    unit_of(replay.series, replay.moment(usual[usual.size() / 2]));
   const double usual_ns = median(pick(common, usual));
   double usual_time_ns = 0;
   for (const size_t plane : when.members) {
-    finding.lost_ns += replay.weights()[plane] * (common[plane] - usual_ns);
+    finding.lost_ns += replay.weights()[plane] * (common[plane] - usual_ns) *
+                       unit_of(replay.series, replay.moment(plane));
     usual_time_ns += replay.weights()[plane] * step_ns(replay, plane);
   }
   // A tick cannot grow. What is lost is the share of the usual work that was not done.
@@ -107,7 +112,7 @@ void scale_down(Replay& replay, Cause& cause) {
   cause.finding.lost_ns = 0;
 }
 
-// Spells or a drift, apart from the planes in which ranks could not run.
+// Spells or a drift, apart from the planes in which ranks could not run and those of known ones.
 std::optional<When> slow_time(const Replay& replay, std::vector<double> common,
                               std::span<const Cause> known) {
   const double mean_step_ns = replay.series.recorded_ns / replay.series.saved_steps;
@@ -115,8 +120,8 @@ std::optional<When> slow_time(const Replay& replay, std::vector<double> common,
   const double lowest_ns = quantile(common, kRestQuantile);
   for (double& ns : common) ns = (ns - lowest_ns) / mean_step_ns;
   for (const Cause& cause : known) {
-    for (const size_t plane : cause.removals[0].planes)
-      common[plane] = cause.finding.is_interference() ? 0 : common[plane];
+    if (!cause.finding.is_interference() && cause.kind() != Finding::Kind::kSlowdown) continue;
+    for (const size_t plane : cause.removals[0].planes) common[plane] = 0;
   }
   const When when = fit_course(replay, despiked(common, kStallSteps),
                                white_noise(common.size(), std::max(noise, kLeastSaving / 2)), false)
@@ -159,15 +164,21 @@ void take_slowdowns(Replay& replay, bool recurring, std::vector<Cause>& causes) 
   if (replay.planes() <= 2 * kStallSteps + 1 || series.moments[0].by_clock != series.in_ticks())
     return;
   for (const bool in_waits : {false, true}) {
-    if (!in_waits && series.in_ticks()) continue;
-    const std::vector<double> common = common_ns(replay, in_waits);
-    const std::vector<uint32_t> planes = long_planes(replay, common);
-    const std::optional<When> when = !recurring       ? slow_time(replay, common, causes)
-                                     : planes.empty() ? std::nullopt
-                                                      : std::optional(replay.pattern_of(planes));
-    std::optional<Cause> cause = when ? slowdown(replay, *when, in_waits, common) : std::nullopt;
-    if (cause && !in_waits) scale_down(replay, *cause);
-    if (cause) causes.push_back(std::move(*cause));
+    // Another spell counts if it is about as high, and no mere flank of the last.
+    for (double least = 0; in_waits || !series.in_ticks();) {
+      const std::vector<double> common =
+          common_ns(replay, in_waits, recurring ? 0.5 : kYardstickQuantile);
+      const std::vector<uint32_t> planes = long_planes(replay, common);
+      const std::optional<When> when = !recurring       ? slow_time(replay, common, causes)
+                                       : planes.empty() ? std::nullopt
+                                                        : std::optional(replay.pattern_of(planes));
+      std::optional<Cause> cause =
+          when && when->level >= least ? slowdown(replay, *when, in_waits, common) : std::nullopt;
+      if (cause && !in_waits) scale_down(replay, *cause);
+      if (cause) causes.push_back(std::move(*cause));
+      if (!cause || when->shape != Shape::kSpell || causes.size() > 3 * kMostCauses) break;
+      least = std::max(least, kNearlyAlways * when->level);
+    }
   }
 }
 

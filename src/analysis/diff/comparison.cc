@@ -3,9 +3,8 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
-#include <numeric>
 
-#include "model/quantile.h"
+#include "analysis/patterns/statistics.h"
 #include "query/rank_sums.h"
 
 namespace laggard::analysis {
@@ -36,21 +35,18 @@ std::vector<double> times_of_parts(const RunProfile& run, WallSource source, siz
     const double ns = run.counts_steps ? time_of(row, source) : row.work.mean_ns;
     steps_ns[i * parts / run.rows.size()].push_back(ns / static_cast<double>(row.steps.count));
   }
-  std::vector<double> medians_ns(parts);
-  for (size_t part = 0; part < parts; ++part) medians_ns[part] = quantile(steps_ns[part], 0.5) + 1;
-  return medians_ns;
+  return mapped(steps_ns, [](const std::vector<double>& part) { return median(part) + 1; });
 }
 
 // The standard error of B's total over A's, if each part varies alone and in proportion to its
 // length. Ratios remove the phases that both runs have, and their differences remove a trend.
 double standard_error(const std::vector<double>& a_ns, const std::vector<double>& b_ns) {
-  std::vector<double> differences;
-  for (size_t i = 1; i < a_ns.size(); ++i)
-    differences.push_back(std::abs(std::log(b_ns[i] / a_ns[i] * a_ns[i - 1] / b_ns[i - 1])));
-  const double squares = std::inner_product(a_ns.begin(), a_ns.end(), a_ns.begin(), 0.0);
+  const auto difference = [&](size_t i) {
+    return std::abs(std::log(b_ns[i] / a_ns[i] * a_ns[i - 1] / b_ns[i - 1]));
+  };
   // The median difference of two normal draws is about their standard deviation.
-  return quantile(std::move(differences), 0.5) * std::sqrt(squares) /
-         std::reduce(a_ns.begin(), a_ns.end());
+  return median(mapped(indexes(1, a_ns.size()), difference)) * std::sqrt(dot(a_ns, a_ns)) /
+         sum(a_ns);
 }
 
 // The share by which two such runs may differ by chance. Single steps count where a few long ones
@@ -141,11 +137,10 @@ void fold_lone_regions(std::vector<RegionChange>& regions, const query::Trace& a
 void mark_doubtful(std::vector<RegionChange>& regions) {
   for (RegionChange& change : regions) {
     const size_t side = change.change_ns() > 0 ? 0 : 1;
-    double lone_ns = 0;
-    for (const RegionChange& of : regions) {
-      if (!of.step_loads[1 - side] && of.region.kind == change.region.kind)
-        lone_ns += of.total_ns[side];
-    }
+    const double lone_ns = sum(mapped(regions, [&](const RegionChange& of) {
+      return !of.step_loads[1 - side] && of.region.kind == change.region.kind ? of.total_ns[side]
+                                                                              : 0;
+    }));
     change.doubtful = change.step_loads[0] && change.step_loads[1] &&
                       2 * lone_ns > std::abs(change.change_ns()) &&
                       std::abs(change.change_ns()) > kSureChange * change.total_ns[0];

@@ -64,6 +64,11 @@ class Writer {
                          length_text(trace_, steps.first, finding_.steps_a_period()), period(),
                          first);
     if (finding_.shape == Shape::kPeriodic) return fmt::format("every {} from {}", period(), first);
+    if (const auto& claim = finding_.claim;
+        finding_.shape == Shape::kScattered && claim && !by_clock_ &&
+        claim->excess_ns() > claim->peers_ns / 4 && claim->steps.size() > 1 &&
+        claim->steps.size() <= kMostCauses)
+      return fmt::format("in steps {}", list_text(claim->steps, ", "));
     if (finding_.shape == Shape::kScattered && steps.count > finding_.touched_steps)
       return fmt::format("in {} {} {}",
                          count_text(finding_.touched_steps, by_clock_ ? "tick" : "step"),
@@ -302,6 +307,8 @@ FindingText describe(const Report& report, const Finding& finding) {
   const Writer writer(report, finding);
   FindingText text;
   std::tie(text.kind, text.title) = kNames[static_cast<size_t>(finding.kind)];
+  // In one region alone, a slow machine looks like more work.
+  if (finding.kind == Kind::kSlowHost && finding.column) text.title = "Slow or overloaded host";
   if (finding.kind == Kind::kGrowsToRegrid && !finding.regrid_column)
     text.title = "Grows and falls back";
   if (!finding.ranks.empty()) {

@@ -41,8 +41,8 @@ void note_groups(const Sample& sample, const std::vector<Peers>& groups, Report&
   }
 }
 
-// Without a clock, a run lasts as long as its longest rank. A slight lead of a few is an error of
-// decoding.
+// Without a clock, a run lasts as long as its longest rank. Decoding errs either way, so that seems
+// a little longer than it is.
 void measure_longest_rank(const Sample& sample, Series& series) {
   if (series.source == WallSource::kClock || !sample.whole()) return;
   const std::vector<uint32_t> ranks = all_but({}, sample.ranks());
@@ -51,9 +51,8 @@ void measure_longest_rank(const Sample& sample, Series& series) {
   const auto ratios = mapped(ranks, [&](uint32_t rank) {
     return sum(mapped(columns, [&](auto& of) { return of[rank]; })) / series.wall_ns;
   });
-  const double ratio =
-      quantile(ratios, std::ranges::max(ratios) > 1 + 2 * kLeastSaving ? 1 : kNearlyWhole);
-  if (ratio <= 1 + kLeastSaving / 2) return;
+  const double ratio = std::ranges::max(ratios) - kLeastSaving / 2;
+  if (ratio <= 1) return;
   series.longest_over_mean = ratio;
   series.add_up();
 }

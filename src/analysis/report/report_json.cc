@@ -1,5 +1,4 @@
 // A report as one JSON object. docs/reading.md describes its fields.
-#include <fmt/ranges.h>
 #include <nlohmann/json.hpp>
 
 #include <algorithm>
@@ -7,8 +6,7 @@
 
 #include "analysis/report/wording.h"
 #include "analysis/series/lost_detail.h"
-#include "model/sequences.h"
-#include "model/text.h"
+#include "analysis/wording/figures.h"
 #include "query/whereabouts.h"
 
 namespace laggard::analysis {
@@ -39,12 +37,6 @@ Json with_load(Json json, const Load& load) {
 template <typename Item, typename Convert>
 Json array_of(const std::vector<Item>& items, Convert convert, size_t most = SIZE_MAX) {
   return mapped(first_of(items, most), convert);
-}
-
-// Such as "0-15,32".
-template <typename Number>
-std::string list_text(const std::vector<Range<Number>>& ranges) {
-  return fmt::format("{}", fmt::join(mapped(ranges, [](auto of) { return to_text(of); }), ","));
 }
 
 Json claim_json(const query::Trace& trace, const std::optional<Claim>& claim) {

@@ -91,6 +91,13 @@ uint32_t newcomers(const Moment& earlier, const Moment& later);
 // Whether a region is `outer`, or nested in it at any depth.
 bool lies_within(const query::Trace& trace, size_t column, size_t outer);
 
+// Ticks grow in the course of a run, so their times are compared in units of the mean one.
+inline double unit_of(const Series& series, const Moment& moment) {
+  return moment.by_clock ? std::max(moment.wall_ns, 1.0) / moment.steps.count * series.saved_steps /
+                               series.wall_ns
+                         : 1;
+}
+
 // Whether the tracer's own longest piece of work in a block could account for a rank's loss.
 inline bool is_the_tracers(const query::Block& block, double lost_ns) {
   return lost_ns <= 1.25 * block.tracer_burst_ns;

@@ -1,7 +1,5 @@
 #include "analysis/wording/figures.h"
 
-#include <fmt/ranges.h>
-
 #include <algorithm>
 #include <cmath>
 #include <vector>
@@ -17,9 +15,9 @@ std::string steps_text(StepRange steps) {
 }
 
 std::string ranks_text(std::span<const uint32_t> ranks, size_t most_ranges) {
-  std::vector<RankRange> all;
-  for (const uint32_t rank : ranks) all.push_back({rank, 1});
-  all = merged(std::move(all));
+  const std::vector<RankRange> all = merged(mapped(ranks, [](uint32_t of) {
+    return RankRange{of, 1};
+  }));
   std::vector<RankRange> shown;
   size_t named = 0;
   for (size_t i = 0; i < ranks.size() && shown.size() < std::min(most_ranges, all.size()); ++i) {
@@ -28,11 +26,9 @@ std::string ranks_text(std::span<const uint32_t> ranks, size_t most_ranges) {
     shown.push_back(range);
     named += range.count;
   }
-  std::vector<std::string> texts;
-  for (const RankRange& range : merged(shown)) texts.push_back(to_text(range));
   const std::string more =
       named < ranks.size() ? fmt::format(" and {} more", ranks.size() - named) : "";
-  return fmt::format("{}{}", fmt::join(texts, ", "), more);
+  return list_text(merged(shown), ", ") + more;
 }
 
 }  // namespace laggard::analysis

@@ -1,12 +1,15 @@
 // How reports spell their figures. Pure functions.
 #pragma once
 
+#include <fmt/ranges.h>
+
 #include <cstdint>
 #include <span>
 #include <string>
 #include <string_view>
 
 #include "model/range.h"
+#include "model/sequences.h"
 #include "model/text.h"
 
 namespace laggard::analysis {
@@ -15,6 +18,10 @@ namespace laggard::analysis {
 std::string percent_text(double fraction);
 // "step 7", "steps 7-26"
 std::string steps_text(StepRange steps);
+// "0-15,32"
+std::string list_text(const auto& ranges, std::string_view between = ",") {
+  return fmt::format("{}", fmt::join(mapped(ranges, [](auto of) { return to_text(of); }), between));
+}
 // "3, 8-11 and 20 more". A few ranges are shown, those of the first ranks for choice.
 std::string ranks_text(std::span<const uint32_t> ranks, size_t most_ranges = 4);
 
