@@ -189,13 +189,13 @@ void OwnedNodes::start_task(TreeNode node, uint64_t job, wire::Task task) {
     owned.gathering = std::move(task);
     return ask_children(owned);
   }
-  owned.answer = owned.answers.take(std::move(task), *owned.tile, worker(node, *owned.tile));
+  owned.answer = owned.answers.take(task, *owned.tile, worker(node, *owned.tile));
   send_answer(node, owned);
   owned.answers.work_ahead(*owned.tile, worker(node, *owned.tile));
 }
 
 TileAnswers::Start OwnedNodes::worker(TreeNode node, const TileBuffer& tile) {
-  return [this, node, &tile](wire::Task task, std::shared_ptr<Answer> answer) {
+  return [this, node, &tile](const wire::Task& task, std::shared_ptr<Answer> answer) {
     compute(node, std::move(answer), [view = tile.view(steps_of(task)), task] {
       return view ? do_tile_task(task, *view) : wire::Result{};
     });

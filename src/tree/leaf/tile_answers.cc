@@ -14,7 +14,7 @@ constexpr size_t kMostKept = 16;
 
 }  // namespace
 
-std::shared_ptr<Answer> TileAnswers::take(wire::Task task, const TileBuffer& tile,
+std::shared_ptr<Answer> TileAnswers::take(const wire::Task& task, const TileBuffer& tile,
                                           const Start& start) {
   const StepRange steps = steps_of(task);
   Guess& guess = guesses_[task.has_census() ? 0 : 1];
@@ -26,7 +26,7 @@ std::shared_ptr<Answer> TileAnswers::take(wire::Task task, const TileBuffer& til
     guess.task.mutable_block()->set_first_step(steps.end());
     guess.task.set_end_step(steps.end() + steps.count);
   }
-  return find(std::move(task), tile, start);
+  return find(task, tile, start);
 }
 
 void TileAnswers::work_ahead(const TileBuffer& tile, const Start& start) {
@@ -42,7 +42,7 @@ void TileAnswers::work_ahead(const TileBuffer& tile, const Start& start) {
   }
 }
 
-std::shared_ptr<Answer> TileAnswers::find(wire::Task task, const TileBuffer& tile,
+std::shared_ptr<Answer> TileAnswers::find(const wire::Task& task, const TileBuffer& tile,
                                           const Start& start) {
   const StepRange steps = steps_of(task);
   std::erase_if(kept_, [&](const Kept& kept) {
@@ -60,7 +60,7 @@ std::shared_ptr<Answer> TileAnswers::find(wire::Task task, const TileBuffer& til
         return process.owes_rows() && process.next_step < steps.end();
       });
   if (!rows_may_come && kept_.size() < kMostKept) kept_.push_back({steps, digest, answer});
-  start(std::move(task), answer);
+  start(task, answer);
   return answer;
 }
 

@@ -21,10 +21,10 @@ using Answer = std::optional<wire::Result>;
 class TileAnswers {
  public:
   // Starts on a task that nobody is working on.
-  using Start = std::function<void(wire::Task, std::shared_ptr<Answer>)>;
+  using Start = std::function<void(const wire::Task&, std::shared_ptr<Answer>)>;
 
   // The place for the answer to `task`, which must have no job, since that differs each time.
-  std::shared_ptr<Answer> take(wire::Task task, const TileBuffer& tile, const Start& start);
+  std::shared_ptr<Answer> take(const wire::Task& task, const TileBuffer& tile, const Start& start);
   // Starts on each guess once, when `tile` has its rows.
   void work_ahead(const TileBuffer& tile, const Start& start);
   void forget_steps_below(uint64_t step);
@@ -40,7 +40,7 @@ class TileAnswers {
     bool is_due = false;  // Not after a wrong guess, since this one is likely to be wrong too.
   };
 
-  std::shared_ptr<Answer> find(wire::Task task, const TileBuffer& tile, const Start& start);
+  std::shared_ptr<Answer> find(const wire::Task& task, const TileBuffer& tile, const Start& start);
 
   std::vector<Kept> kept_;
   std::array<Guess, 2> guesses_;  // The census and the summary.

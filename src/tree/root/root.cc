@@ -161,6 +161,7 @@ void Root::update_schedule() {
 void Root::announce_new_plan() {
   plan_.set_version(plan_.version() + 1);
   announced_at_ = io_.now();
+  *plan_.mutable_rest() = known_.roused(io_.now()).rest();  // Even if its end was set for later.
   job_.reset();
   clock_.observe(no_progress({0, std::max(plan_.ranks(), 1U)}), io_.now());
   clock_.restart_patience(io_.now());
