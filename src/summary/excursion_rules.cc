@@ -53,10 +53,9 @@ void ExcursionFinder::raise_baseline(std::span<const Level> levels, const RankSe
 // side if `both` count, or if too few planes show that the other side is quicker.
 Level ExcursionFinder::level_beside(std::span<const Level> levels, size_t rank,
                                     Range<uint32_t> planes, bool both) const {
-  std::array<std::vector<Level>, 2> sides;
+  std::array<boost::container::small_vector<Level, kSidePlanes>, 2> sides;
   for (const int direction : {-1, 1}) {
-    std::vector<Level>& side = sides[direction > 0 ? 1 : 0];
-    side.reserve(kSidePlanes);
+    auto& side = sides[direction > 0 ? 1 : 0];
     for (uint32_t plane = direction > 0 ? planes.end() : planes.first - 1;
          plane < sheet_.planes && side.size() < kSidePlanes; plane += direction) {
       if (const Level level = levels[plane * sheet_.ranks + rank]) side.push_back(level);
@@ -131,7 +130,7 @@ bool ExcursionFinder::is_new_load(uint32_t region, const RankSeries& series,
 std::optional<bool> ExcursionFinder::rank_wide(uint32_t region, uint32_t rank, size_t inside_plane,
                                                size_t outside_plane) const {
   double inside_ns = 0, outside_ns = 0;
-  for (const size_t other : main_regions_) {
+  for (const size_t other : regions().first(std::min(regions_.size(), kMainRegions))) {
     if (other == region) continue;
     const double inside = sheet_.work_ns(other, inside_plane, rank);
     const double outside = sheet_.work_ns(other, outside_plane, rank);

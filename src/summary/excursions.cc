@@ -23,6 +23,9 @@ constexpr double kLargeShare = 0.2;
 
 // However noisy a region is, so many of its jumps are examined.
 constexpr size_t kAlwaysExamined = 160;
+// The regions share the examining: a jump is passed over if so many regions' worth of those before
+// it had a higher claim.
+constexpr size_t kRegionsExamined = 16;
 
 // A jump under this many standard deviations of the rank's own noise is the edge of nothing.
 constexpr int kEdgeDeviations = 2;
@@ -34,8 +37,6 @@ constexpr double kLikeRatios = 1.5;
 constexpr double kJointShare = 0.75;
 // A rank's average work is estimated from this many planes.
 constexpr size_t kWorkSamples = 19;
-// So many of the largest regions show whether a rank's load as a whole has changed.
-constexpr size_t kMainRegions = 6;
 
 bool stalled_together(const Excursion& a, const Excursion& b) {
   const uint32_t shared =
@@ -66,10 +67,9 @@ ExcursionFinder::ExcursionFinder(Sheet sheet) : sheet_(std::move(sheet)) {
   }
   least_severe_ = level_of_work(kLeastSevereShare);
   least_large_ = level_of_work(kLargeShare);
-  main_regions_.resize(sheet_.regions);
-  std::iota(main_regions_.begin(), main_regions_.end(), 0);
-  std::ranges::stable_sort(main_regions_, std::greater{}, [&](size_t of) { return region_ns[of]; });
-  main_regions_.resize(std::min(main_regions_.size(), kMainRegions));
+  regions_.resize(sheet_.regions);
+  std::iota(regions_.begin(), regions_.end(), 0);
+  std::ranges::stable_sort(regions_, std::greater{}, [&](size_t of) { return region_ns[of]; });
 }
 
 Level ExcursionFinder::level_of_work(double share) const {
@@ -85,7 +85,7 @@ double ExcursionFinder::total_work_ns(size_t plane, size_t rank) const {
 }
 
 void ExcursionFinder::examine(uint32_t region, std::span<const Level> levels) {
-  if (sheet_.planes < 2) return;
+  if (sheet_.planes < 2 || std::ranges::max(levels) < least_severe_) return;
   const int least_points = static_cast<int>(std::min<size_t>(sheet_.planes, kLeastPoints));
   jumps_.measure(levels, sheet_.ranks, sheet_.peers);
   routine_jump_ = jumps_.routine_jump();
@@ -136,7 +136,8 @@ std::vector<ExcursionFinder::Outlier> ExcursionFinder::choose_jumps(std::span<co
   // The high side must be at least the least excess, or three times that of a mild one.
   Hurdles hurdles = {.mild = level_of_work(3 * kLeastPartShare),
                      .severe = least_severe_,
-                     .severe_size = kSevereHeight};
+                     .severe_size = kSevereHeight,
+                     .claim = least_claim_};
   const size_t most = std::max(levels.size() / sheet_.values_per_jump, kAlwaysExamined);
   std::vector<uint64_t> chosen;  // Each one's claim, and below it its place in `levels`.
   constexpr int kPlaceBits = 48;
@@ -164,12 +165,20 @@ std::vector<ExcursionFinder::Outlier> ExcursionFinder::choose_jumps(std::span<co
   std::vector<Outlier> outliers;
   outliers.reserve(chosen.size());
   for (const uint64_t one : chosen) {
+    claims_.push_back(static_cast<Level>(one >> kPlaceBits));
     const uint64_t place = one % (uint64_t{1} << kPlaceBits);
     const uint32_t step = place / sheet_.ranks, rank = place % sheet_.ranks;
     const int jump = jumps_.of_step(step)[rank];
     uint32_t high_step = jump > 0 ? step : jumps_.steps()[step].before;
     while (levels[high_step * sheet_.ranks + rank] == 0) --high_step;
     outliers.push_back({step, high_step, rank, std::abs(jump), jump > 0});
+  }
+  if (const size_t enough = kRegionsExamined * most; claims_.size() > enough) {
+    std::ranges::nth_element(claims_, claims_.begin() + static_cast<ptrdiff_t>(enough),
+                             std::greater{});
+    least_claim_ = claims_[enough];
+    claims_.resize(enough);
+    examined_all_ = false;
   }
   return outliers;
 }

@@ -58,6 +58,8 @@ class ExcursionFinder {
  public:
   explicit ExcursionFinder(Sheet sheet);
 
+  // The largest first, which is the quickest order in which to examine them.
+  std::span<const size_t> regions() const { return regions_; }
   // `levels` holds a work region's lines, one plane after another.
   void examine(uint32_t region, std::span<const Level> levels);
   bool examined_all() const { return examined_all_; }
@@ -77,6 +79,8 @@ class ExcursionFinder {
 
   // What a rank took beside an excursion is the median of so many planes on each side.
   static constexpr size_t kSidePlanes = 5;
+  // So many of the largest regions show whether a rank's load as a whole has changed.
+  static constexpr size_t kMainRegions = 6;
   // A lone excursion is this much higher than its rank ever is otherwise (1.47 times).
   static constexpr int kLoneHeight = 284;
 
@@ -115,7 +119,9 @@ class ExcursionFinder {
   double step_work_ns_ = 0;  // A rank's work in an average plane.
   Level least_severe_ = 0;   // No lower value can be a stall that matters.
   Level least_large_ = 0;
-  std::vector<size_t> main_regions_;
+  std::vector<size_t> regions_;
+  std::vector<Level> claims_;  // The largest of the jumps that were examined.
+  Level least_claim_ = 0;
   Jumps jumps_;
   int routine_jump_ = 0;
   bool examined_all_ = true;

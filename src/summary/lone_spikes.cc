@@ -33,8 +33,7 @@ std::optional<int> ExcursionFinder::spike_height(std::span<const Level> levels, 
                                                  size_t plane) const {
   const std::vector<Jumps::Step>& steps = jumps_.steps();
   const int own = levels[plane * sheet_.ranks + rank];
-  std::vector<int> heights;
-  heights.reserve(2 * kSidePlanes);
+  LevelSample heights;
   size_t unlike = 0;
   for (size_t other = std::max(plane, kSidePlanes) - kSidePlanes;
        other <= std::min(plane + kSidePlanes, sheet_.planes - 1); ++other) {
@@ -46,19 +45,18 @@ std::optional<int> ExcursionFinder::spike_height(std::span<const Level> levels, 
     unlike += std::abs(shared) > kUnlikeSteps ? 1 : 0;
   }
   const bool alone = heights.size() < unlike + kSidePlanes;
-  const int height = quantile(std::move(heights), 0.5);
+  const int height = heights.empty() ? 0 : median_of(heights);
   if (!alone && height >= kSevereHeight) return height;
   // A rank need not follow its peers' rhythm in full. These are the steps in which they took as
   // long.
-  std::vector<int> over_like;
-  over_like.reserve(sheet_.planes);
+  LevelSample over_like;
   for (size_t other = 0; other < sheet_.planes && (alone || height >= kLoneHeight); ++other) {
     const int level = levels[other * sheet_.ranks + rank];
     if (other != plane && level != 0 &&
         std::abs(steps[plane].common - steps[other].common) < kLeastJump)
       over_like.push_back(own - level);
   }
-  if (over_like.size() >= kLeastLikeSteps) return quantile(std::move(over_like), 0.5);
+  if (over_like.size() >= kLeastLikeSteps) return median_of(over_like);
   if (unlike < kSidePlanes || height < kLoneHeight) return std::nullopt;
   // In a step like no other, only its peers show what is usual.
   const auto line = levels.subspan(plane * sheet_.ranks, sheet_.ranks);

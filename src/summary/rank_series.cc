@@ -1,14 +1,11 @@
 #include "summary/rank_series.h"
 
-#include <boost/container/small_vector.hpp>
-
 #include <algorithm>
 #include <array>
 #include <climits>
 #include <span>
 #include <utility>
 
-#include "model/limits.h"
 #include "model/vectorised.h"
 
 namespace laggard {
@@ -36,8 +33,6 @@ constexpr int kMedianPoints = 15;  // Enough to tell what most are.
 constexpr int kToweringHeight = 3 * kLevelsPerDoubling / 4;
 constexpr int kToweringPoints = 12;
 
-using Sample = boost::container::small_vector<int, kBlockSteps>;
-
 // A sort would mispredict half of its branches. So each value's place is counted, in vectors.
 template <int kRoom>
 [[gnu::always_inline]] inline int count_to_median(std::span<const int> sample) {
@@ -61,15 +56,6 @@ template <int kRoom>
   return (at((size - 1) / 2) + at(size / 2)) / 2;
 }
 
-LAGGARD_VECTORISED int median_of(Sample& sample) {
-  if (sample.size() <= 16) return count_to_median<16>({sample.data(), sample.size()});
-  if (sample.size() <= 64) return count_to_median<64>({sample.data(), sample.size()});
-  const auto middle = sample.begin() + std::ssize(sample) / 2;
-  std::nth_element(sample.begin(), middle, sample.end());
-  return sample.size() % 2 == 1 ? *middle
-                                : (*middle + *std::max_element(sample.begin(), middle)) / 2;
-}
-
 int median_between(const RankSeries& series, int one, int other) {
   const auto points =
       std::span(series.points).subspan(std::min(one, other), std::abs(one - other) + 1);
@@ -82,7 +68,7 @@ int median_between(const RankSeries& series, int one, int other) {
     }
     return (sorted[(points.size() - 1) / 2] + sorted[points.size() / 2]) / 2;
   }
-  Sample sample;
+  LevelSample sample;
   for (const RankSeries::Point& point : points) sample.push_back(point.level);
   return median_of(sample);
 }
@@ -105,6 +91,15 @@ int far_end(const RankSeries& series, int edge, int direction, int baseline, int
 
 }  // namespace
 
+LAGGARD_VECTORISED int median_of(LevelSample& sample) {
+  if (sample.size() <= 16) return count_to_median<16>({sample.data(), sample.size()});
+  if (sample.size() <= 64) return count_to_median<64>({sample.data(), sample.size()});
+  const auto middle = sample.begin() + std::ssize(sample) / 2;
+  std::nth_element(sample.begin(), middle, sample.end());
+  return sample.size() % 2 == 1 ? *middle
+                                : (*middle + *std::max_element(sample.begin(), middle)) / 2;
+}
+
 bool RankSeries::reshuffled_beside(int point, int direction, int size) const {
   const int later = direction > 0 ? point + 1 : point;
   return later > 0 && later < std::ssize(points) && points[later].reshuffle >= size;
@@ -121,10 +116,10 @@ std::optional<int> RankSeries::level_from(int point, int direction, int most) co
 
 // For normal noise, the median jump is about the standard deviation of a level.
 void RankSeries::measure() {
-  Sample jumps(std::max(size() - 1, 0), boost::container::default_init);
+  LevelSample jumps(std::max(size() - 1, 0), boost::container::default_init);
   for (int i = 1; i < size(); ++i) jumps[i - 1] = std::abs(points[i].level - points[i - 1].level);
   noise = jumps.empty() ? 0 : median_of(jumps);
-  Sample some;
+  LevelSample some;
   for (int i = 0; i < size(); i += size() / kMedianPoints + 1) some.push_back(points[i].level);
   median = median_of(some);
 }

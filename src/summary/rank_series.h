@@ -2,13 +2,20 @@
 // in which they stand above their surroundings. Plain data and pure functions.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
+
 #include <cstdint>
 #include <optional>
 #include <vector>
 
+#include "model/limits.h"
 #include "summary/jumps.h"
 
 namespace laggard {
+
+using LevelSample = boost::container::small_vector<int, kBlockSteps>;
+// It must not be empty, and may be left in another order.
+int median_of(LevelSample& sample);
 
 // Points from `first` to `last` of a series.
 struct Stretch {

@@ -71,7 +71,7 @@ Summary summarize_tile(const BlockShape& shape, const GridSource& windows) {
   if (shape.widened()) return summary;
   const Sheet sheet = sheet_of(shape, windows.ranks(), levels);
   ExcursionFinder finder(sheet);
-  for (size_t region = 0; region < levels.size(); ++region) {
+  for (const size_t region : finder.regions()) {
     if (!levels[region].empty()) finder.examine(region, levels[region]);
   }
   summary.stalls_dropped = !finder.examined_all();

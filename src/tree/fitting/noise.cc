@@ -92,27 +92,20 @@ struct Sample {
     }
   }
 
-  // A rest that is much like the one before, as after a regrid, is no surprise.
-  std::vector<Series> step_surprises_ns() const {
-    std::vector<Series> surprises_ns(rests_ns.size());
+  // A rest that is much like the one before, as after a regrid, is no surprise. The first step
+  // also bears how far the rank's level is from its neighbour's.
+  std::vector<Series> surprises_ns() const {
+    std::vector<Series> all_ns(rests_ns.size());
     for (size_t i = 0; i < rests_ns.size(); ++i) {
       const Series& rest_ns = rests_ns[i];
-      surprises_ns[i][0] = std::abs(rest_ns[0]);
+      all_ns[i][0] =
+          std::abs(rest_ns[0] + levels_ns[i] - levels_ns[std::min(i ^ 1, levels_ns.size() - 1)]);
       for (size_t step = 1; step < kBlockSteps; ++step) {
-        surprises_ns[i][step] =
+        all_ns[i][step] =
             std::min(std::abs(rest_ns[step]), std::abs(rest_ns[step] - rest_ns[step - 1]));
       }
     }
-    return surprises_ns;
-  }
-
-  // Laid out as if they were steps.
-  std::vector<Series> level_surprises_ns() const {
-    const float mean_ns = std::reduce(levels_ns.begin(), levels_ns.end()) / levels_ns.size();
-    std::vector<Series> surprises_ns(levels_ns.size() / kBlockSteps + 1);
-    for (size_t i = 0; i < levels_ns.size(); ++i)
-      surprises_ns[i / kBlockSteps][i % kBlockSteps] = std::abs(levels_ns[i] - mean_ns);
-    return surprises_ns;
+    return all_ns;
   }
 
   std::vector<float> levels_ns;
@@ -164,14 +157,12 @@ wire::Noise measure_noise(const BlockShape& shape, const Tallies& tallies,
 
   wire::Noise noise;
   std::vector<Series> distances(steps.windows());
-  Series tolerances_ns{}, mean_tolerance_ns{};
+  Series tolerances_ns{};
   for (size_t region = 0; region < steps.regions(); ++region) {
     const Sample sample(shape, tallies, steps, region, runs);
-    const std::vector<Series> of_steps = sample.step_surprises_ns();
-    const std::vector<Series> of_levels = sample.level_surprises_ns();
+    const std::vector<Series> surprises_ns = sample.surprises_ns();
     add_distances(sample.rests_ns, per_ns, distances);
-    std::optional<double> step_bytes;
-    double level_bytes = 0;
+    std::optional<double> bytes;
     for (const uint32_t ppm : notches_from(shape.bounds.region_ppm.value_or(0))) {
       const Series before_ns = tolerances_ns;
       const ErrorBounds bounds = {shape.bounds.window_ppm, std::nullopt, {ppm}};
@@ -180,14 +171,9 @@ wire::Noise measure_noise(const BlockShape& shape, const Tallies& tallies,
         tolerances_ns[step] = static_cast<float>(bounds.tolerance(0, maxima_ns[step], max_ns));
       }
       // In a large region the window's bound is the tighter one.
-      if (!step_bytes || tolerances_ns != before_ns) {
-        mean_tolerance_ns.fill(std::reduce(tolerances_ns.begin(), tolerances_ns.end()) /
-                               steps.windows());
-        step_bytes = bytes_of_misses(of_steps, tolerances_ns, sampled * steps.windows());
-        level_bytes = bytes_of_misses(of_levels, mean_tolerance_ns, sampled);
-      }
-      noise.add_step_bytes(weight * *step_bytes);
-      noise.add_level_bytes(weight * level_bytes);
+      if (!bytes || tolerances_ns != before_ns)
+        bytes = bytes_of_misses(surprises_ns, tolerances_ns, sampled * steps.windows());
+      noise.add_bytes(weight * *bytes);
     }
   }
   for (size_t later = 0; later < steps.windows(); ++later) {
@@ -215,15 +201,13 @@ wire::Noise without_sums(wire::Noise noise, const BlockShape& shape, const Talli
 wire::Noise no_noise(const BlockShape& shape) {
   const size_t notches = notches_from(shape.bounds.region_ppm.value_or(0)).size();
   wire::Noise noise;
-  noise.mutable_step_bytes()->Resize(static_cast<int>(shape.regions.size() * notches), 0);
-  *noise.mutable_level_bytes() = noise.step_bytes();
+  noise.mutable_bytes()->Resize(static_cast<int>(shape.regions.size() * notches), 0);
   noise.mutable_unlikeness()->Resize(pair_of(0, shape.windows.size()), 0);
   return noise;
 }
 
 void add_noise(wire::Noise& sum, const wire::Noise& more) {
-  add_figures(*sum.mutable_step_bytes(), more.step_bytes());
-  add_figures(*sum.mutable_level_bytes(), more.level_bytes());
+  add_figures(*sum.mutable_bytes(), more.bytes());
   add_figures(*sum.mutable_unlikeness(), more.unlikeness());
 }
 

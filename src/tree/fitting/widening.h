@@ -1,8 +1,7 @@
-// Where to sum steps into windows, so as to lose the least for the bytes saved. A pure function.
+// Where to sum steps into windows, so as to lose little. A pure function.
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <vector>
 
 #include "model/block_shape.h"
@@ -10,15 +9,10 @@
 
 namespace laggard::tree {
 
-struct Widening {
-  std::vector<uint32_t> widths;  // The steps of each window. None spans a gap.
-  double bytes = 0;
-  double loss = 0;
-};
+using Widths = std::vector<uint32_t>;  // The steps of each window. None spans a gap.
 
-// The best that there is for its bytes, each smaller than the one before. They begin with single
-// steps, which `shape` must have. `bytes_of` prices one window of so many steps.
-std::vector<Widening> widenings_of(const BlockShape& shape, const wire::Noise& noise,
-                                   const std::function<double(uint32_t steps)>& bytes_of);
+// They begin with single steps, which `shape` must have. Each joins the two windows of the one
+// before that are most alike.
+std::vector<Widths> widenings_of(const BlockShape& shape, const wire::Noise& noise);
 
 }  // namespace laggard::tree
