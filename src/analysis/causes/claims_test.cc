@@ -91,6 +91,66 @@ TEST(Claims, ASlowdownHasItsMeanAndTakesItsOwnNoiseWithIt) {
   EXPECT_NEAR(answer.finding().claim.value().peers_ns, 4 * kMs, 0.2 * kMs);
 }
 
+TEST(Claims, ASlowdownThatLevelsOffIsToldButNotCalledSteady) {
+  const auto push = [](size_t step, uint32_t) { return 150 - 90 * std::exp(step / -120.0); };
+  const Answer answer(Program(32, 500).add({"push"}, push).barrier().trace());
+  ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kSlowdown)) << answer.page();
+  EXPECT_THAT(answer.text(), HasSubstr("all processes got slower in push throughout"));
+  EXPECT_NEAR(answer.finding().claim.value().ns, 148 * kMs, 3 * kMs);
+}
+
+TEST(Claims, AFewSpellsAreEachDated) {
+  const auto io = [](size_t step, uint32_t) { return step / 50 == 2 || step / 50 == 7 ? 105 : 5; };
+  const Answer answer(Program(32, 500).add({"io"}, io).add({"rest"}, all(80)).barrier().trace());
+  ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kSlowdown)) << answer.page();
+  EXPECT_THAT(answer.text(), HasSubstr("in io in steps 100-149, 350-399"));
+}
+
+TEST(Claims, RanksThatTurnSlowAtOtherTimesKeepTheirOwnDates) {
+  const auto solve = [](size_t step, uint32_t rank) {
+    return (rank == 3 && step >= 50) || (rank == 30 && step >= 120) ? 160 : 100;
+  };
+  const Answer answer(Program(64, 300).add({"solve"}, solve).barrier().trace());
+  ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kOverloaded, Kind::kOverloaded)) << answer.page();
+  for (const Finding& finding : answer.report.findings)
+    EXPECT_EQ(finding.steps.first, finding.names(3) ? 50U : 120U);
+}
+
+TEST(Claims, LoadByDegreesIsOneFindingThatNamesTheHeaviest) {
+  for (const uint32_t ranks : {4, 64}) {
+    const auto solve = [=](size_t, uint32_t rank) { return 100 + 120.0 * rank / ranks; };
+    const Answer answer(Program(ranks, 200).add({"solve"}, solve).barrier().trace());
+    ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kLastingDifferences)) << answer.page();
+    EXPECT_EQ(answer.finding().ranks.back(), ranks - 1);
+    EXPECT_GE(answer.finding().ranks.front(), ranks / 2);
+  }
+}
+
+TEST(Claims, AHostIsNotCalledSlowIfEvenASmallRegionIsAsQuick) {
+  const Program program = Program(32).add({"sample"}, some({16, 8}, 800, 500));
+  EXPECT_THAT(Answer(Program(program).add({"energy"}, all(20)).barrier().trace()).kinds(),
+              ElementsAre(Kind::kOverloaded));
+  EXPECT_THAT(Answer(Program(program).barrier().trace()).text(), HasSubstr("Slow or overloaded"));
+}
+
+TEST(Claims, TicksThatGrowMakeNoDriftAndNoSlowdown) {
+  const std::vector<Region> regions = {{"solve"}, {"sum", RegionKind::kWait}};
+  query::TraceBuilder builder = Program(4).builder({});
+  for (const int64_t tick_ns : {10'000'000, 20'000'000, 40'000'000, 80'000'000}) {
+    Grid grid(kBlockSteps, regions.size(), {0, 4});
+    for (size_t tick = 0; tick < kBlockSteps; ++tick) {
+      for (uint32_t rank = 0; rank < 4; ++rank) {
+        grid.line(tick, 0)[rank] = tick_ns * (rank == 1 ? 0.6 : 0.02) * (1 + draw(tick, rank) / 20);
+        grid.line(tick, 1)[rank] = tick_ns - grid.line(tick, 0)[rank];
+      }
+    }
+    builder.add_steps(regions, grid, {.tick_ns = tick_ns});
+  }
+  const Answer answer(builder.end().open());
+  ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kOverloaded)) << answer.page();
+  EXPECT_THAT(answer.text(), HasSubstr("throughout"));
+}
+
 TEST(Claims, TheTailOfRandomWorkIsNoStallAndNoTurn) {
   const auto pack = [](size_t step, uint32_t rank) {
     return step % 3 == 0 ? 20 - 40 * std::log(draw(step, rank)) : 0;

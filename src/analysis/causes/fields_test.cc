@@ -64,6 +64,50 @@ TEST(Fields, DealingDaylightOutSavesNoMoreThanWasWaited) {
   EXPECT_NEAR(answer.finding().stay_steps, 24, 3);
 }
 
+TEST(Fields, ASlabThatDriftsOverFourRanksIsLoadThatMoves) {
+  const auto pair = [](size_t step, uint32_t rank) {
+    const double away = std::abs(std::remainder(rank - step / 130.0, 4));
+    return 20 * std::clamp(1.6 - away, 0.0, 1.0);
+  };
+  const Answer answer(Program(4, 400).add({"pair"}, pair).add({"rest"}, all(2)).barrier().trace());
+  ASSERT_GE(answer.finding().path.size(), 3U) << answer.page();
+  EXPECT_TRUE(answer.finding().path_moves());
+  EXPECT_EQ(answer.region(), "pair");
+}
+
+TEST(Fields, LoadThatFillsTheRanksOneByOneIsNotCutIntoSpells) {
+  const auto spray = [](size_t step, uint32_t rank) { return 5 * rank < step ? 102 : 2; };
+  const Answer answer(
+      Program(64, 300).add({"spray"}, spray).add({"flow"}, all(60)).barrier().trace());
+  EXPECT_THAT(answer.kinds(), ::testing::Contains(Kind::kMovingLoad)) << answer.page();
+  EXPECT_THAT(answer.kinds(), ::testing::Not(::testing::Contains(Kind::kOverloaded)));
+}
+
+TEST(Fields, WorkThatGrowsAndFallsBackNamesItsRankAndNoRegrid) {
+  const auto history = [](size_t step, uint32_t rank) {
+    return rank == 0 ? 5 + 2 * (step % 60) : 1;
+  };
+  const Answer answer(
+      Program(48, 360).add({"land"}, all(80)).add({"history"}, history).barrier().trace());
+  EXPECT_THAT(answer.text(), HasSubstr("The heavy ranks are 0 at"));
+  EXPECT_THAT(answer.text(), ::testing::Not(HasSubstr("regrid")));
+}
+
+TEST(Fields, RanksThatReadInTurnInEveryStepAndAManagerThatWorksAloneTakeTurns) {
+  const Answer reading(
+      Program(32).in_turn({"read"}, all(40)).barrier().add({"find"}, all(900)).barrier().trace());
+  ASSERT_THAT(reading.kinds(), ElementsAre(Kind::kTurns)) << reading.page();
+  EXPECT_NEAR(reading.saved_ms_a_step(), 31 * 40, 100);
+  const Answer managed(Program(32)
+                           .add({"deal"}, some({0, 1}, 40, 0))
+                           .barrier({"receive", RegionKind::kWait})
+                           .add({"work"}, some({0, 1}, 0, 60))
+                           .barrier()
+                           .trace());
+  ASSERT_THAT(managed.kinds(), ElementsAre(Kind::kTurns)) << managed.page();
+  EXPECT_NEAR(managed.saved_ms_a_step(), 40, 3);
+}
+
 TEST(Fields, PausesInNearlyEveryStepAreStallsWithTheirPeriod) {
   const auto solve = [](size_t step, uint32_t rank) {
     return (step + rank * 7) % 80 == 0 ? 350 : 100;
