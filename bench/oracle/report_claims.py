@@ -18,16 +18,17 @@ def nobody(read: Reading) -> None:
     read.check("nobody stands out", sums.max() < 1.25 * np.quantile(sums, 0.75) or read.uneven < 0.05 * read.wall)
 
 
-@says(r"took {P} longer than the (?:others|mean of)")
-def longer(read: Reading, told: str) -> None:
+@says(r"took (at least )?{P} longer than the (?:others|mean of)")
+def longer(read: Reading, at_least: str, told: str) -> None:
     own, peers = read.compared()
-    read.near("longer than the others", told, own.mean() / peers.mean() - 1, ESTIMATE, 0.01)
+    true = own.mean() / peers.mean() - 1
+    read.near("longer than the others", told, min(true, number(told)) if at_least else true, ESTIMATE, 0.01)
 
 
-@says(r"took {D}(?: a step)? against (?:{D}|none|(little)) for the (?:others|mean of)")
-def against(read: Reading, told: str, others: str, little: str) -> None:
+@says(r"took (at least )?{D}(?: a step)? against (?:{D}|none|(little)) for the (?:others|mean of)")
+def against(read: Reading, at_least: str, told: str, others: str, little: str) -> None:
     own, peers = read.compared()
-    read.near("their time", told, own.mean(), ESTIMATE)
+    read.near("their time", told, min(own.mean(), number(told)) if at_least else own.mean(), ESTIMATE)
     read.near("the others' time", others or 0.0, peers.mean(), ESTIMATE, (LITTLE if little else 0.025) * own.mean())
 
 
@@ -217,8 +218,20 @@ def stay(read: Reading, told: str) -> None:
 
 @says(r"the work is uneven among the processes")
 def uneven(read: Reading) -> None:
-    work = read.rest()[:, :, read.program.work]
+    work = (read.values[read.steps()] if "tick by tick" in read.finding["text"] else read.rest())[..., read.program.work]
     read.check("uneven work", (work.max(1) - work.mean(1)).sum() > 0.02 * work.mean(1).sum())
+
+
+@says(r"^That is tick by tick")
+def by_ticks(read: Reading) -> None:
+    read.check("tick by tick", read.truth.by_ticks)
+
+
+@says(r"^Some of them began later")
+def staggered(read: Reading) -> None:
+    early = np.array_split(read.span(), 3)[0].mean(0)
+    excess = early[read.finding["ranks"]] - early[read.others()].mean()
+    read.check("began later", excess.min() < 0.5 * excess.mean())
 
 
 @says(r"^The slowest is another from one \w+ to the next")

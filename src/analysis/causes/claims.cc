@@ -78,10 +78,9 @@ Readings read(const Replay& replay, const Claim& claim, std::span<const size_t> 
     of.ns = mean(replay.sample.totals(of.plane, columns, claim.ranks));
     of.peers_ns = mean(replay.sample.totals(of.plane, columns, claim.peers));
     // Decoding may miss a small region's level, but its longest time is exact.
-    const size_t moment = replay.sample.moment_of(of.plane);
-    if (columns.size() == 1 && replay.blurred_reach() == 0)
-      of.ns = std::min(of.ns, replay.series.load_of(moment, columns[0]).max_ns /
-                                  replay.moment(of.plane).steps.count);
+    if (replay.blurred_reach() == 0 && (columns.size() == 1 || !claim.column))
+      of.ns =
+          std::min(of.ns, replay.load(of.plane, columns.size() == 1 ? columns[0] : Where()).max_ns);
   });
   return readings;
 }
@@ -165,9 +164,7 @@ bool is_slower_in_all(const Replay& replay, const Claim& claim, const Readings& 
       return true;
     const Readings own = read(replay, claim, {&column, 1}, planes);
     const double peers_ns = mean_of(own, &Reading::peers_ns);
-    const auto load = [&](const Reading& of) {
-      return replay.series.load_of(replay.sample.moment_of(of.plane), column);
-    };
+    const auto load = [&](const Reading& of) { return replay.load(of.plane, column); };
     return 2 * peers_ns >= kLargeLoss * work_ns
                ? excess_of(own) >= least * peers_ns
                : mean_of(own, [&](auto& of) {
@@ -249,12 +246,21 @@ uint64_t climbing_steps(const Replay& replay, const Claim& claim, uint32_t first
              : 0;
 }
 
+bool is_staggered(const Replay& replay, const Claim& claim, std::span<const Reading> readings) {
+  const Readings early = thinned(readings.first(readings.size() / 4), kFewestPlanes);
+  const auto is_late = [&](uint32_t rank) {
+    return excess_of(read(replay, {claim.column, {rank}, thinned<uint32_t>(claim.peers, kFewRanks)},
+                          early)) < 2 * kLargeLoss * excess_of(early);
+  };
+  return excess_of(early) > kLargeLoss * mean_of(early, &Reading::peers_ns) &&
+         !replay.is_summed() &&
+         std::ranges::any_of(thinned<uint32_t>(claim.ranks, kFewestPlanes), is_late);
+}
+
 // What its kind needs beyond the excess itself.
 bool is_borne_out(const Replay& replay, const Finding& finding, const Readings& readings) {
   // Those that wait for a slower rank's work are not slow themselves.
-  const auto late_ns = [&](const Reading& of) {
-    return replay.moment(of.plane).work.imbalance_ns() / replay.moment(of.plane).steps.count;
-  };
+  const auto late_ns = [&](const Reading& of) { return replay.load(of.plane, {}).imbalance_ns(); };
   if (finding.kind == Kind::kSlowCommunication)
     return quantile(mapped(readings, late_ns), kYardstickQuantile) <
            kNearlyAlways * finding.excess_ns;
@@ -282,6 +288,8 @@ bool compare(const Replay& replay, Claim claim, Readings readings, Finding& find
         std::pair(Shape::kSpell, std::min(finding.touched_steps, finding.steps.count));
   }
   const uint32_t first_plane = readings[0].plane;
+  finding.staggered = (finding.shape == Shape::kSpell || finding.shape == Shape::kDrift) &&
+                      readings.size() >= kFewestPlanes && is_staggered(replay, claim, readings);
   finding.steady = finding.shape == Shape::kDrift ? climbs(readings)
                                                   : std::ranges::min(excess_by_quarter(readings)) >=
                                                         kBorneOut * excess_of(readings);

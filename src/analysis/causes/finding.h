@@ -84,6 +84,8 @@ struct Finding {
   bool steady = true;           // Each quarter of its steps bears its claim out.
   bool beside_unnamed = false;  // Its claim leaves out the peers that other findings name.
   bool beneath = false;         // It shows only apart from the other findings.
+  bool staggered = false;       // Some of its ranks show nothing in the first quarter.
+  bool at_least = false;        // Its figures may be far too low.
   bool masked = false;          // It saves far more once later findings are fixed too.
   StepRange steps = {};         // From the first that it touched to the last.
   uint64_t climbing_steps = 0;  // Those before a spell in which it was already growing.

@@ -35,7 +35,8 @@ bool is_scrap(const Replay& replay, const Cause& cause, double most_ns) {
   if (finding.touched_steps <= blocks.count &&
       is_the_tracers(replay.trace.block(blocks.first), finding.excess_ns) && finding.excess_ns > 0)
     return true;
-  if (ticks && finding.kind >= Kind::kLingering) return finding.lost_ns < most_ns;
+  const bool is_wave = finding.kind == Kind::kStalls && !finding.claim && !replay.has_barriers();
+  if (ticks && (is_wave || finding.kind >= Kind::kLingering)) return finding.lost_ns < most_ns;
   if (finding.lost_ns >= kLargeLoss * replay.series.wall_ns) return false;
   if (replay.trace.has_clock() && finding.shape != When::Shape::kAlways &&
       std::max(finding.lost_ns, finding.excess_ns * finding.touched_steps) < kLeastSpellNs)
@@ -76,8 +77,7 @@ void measure_path(const Replay& replay, const Peers& peers, Finding& finding) {
     stop.ns = mean(replay.sample.totals(plane, columns, stop.ranks));
     stop.peers_ns = mean(all);
     const double most_ns = mean(std::span(all).last(stop.ranks.size())) - stop.peers_ns;
-    const double exact_ns =
-        replay.series.load_of(replay.sample.moment_of(plane), finding.column).imbalance_ns();
+    const double exact_ns = replay.load(plane, finding.column).imbalance_ns();
     return stop.excess_ns() <=
            std::max({kNearlyAll * most_ns, 1.5 * kLargeLoss * stop.peers_ns, kBorneOut * exact_ns});
   });
@@ -108,7 +108,12 @@ void confirm(const Replay& replay, std::vector<Cause>& causes) {
     // Ticks were averaged only after a path had been measured.
     if (!finding.path.empty() && replay.blurred_reach() == 0)
       measure_path(replay, *cause.peers, finding);
-    if (finding.lost_ns < most_ns) finding.stay_steps = 0;
+    if (finding.lost_ns < most_ns || replay.is_summed()) finding.stay_steps = 0;
+    // Summing steps into windows lowers what comes and goes.
+    finding.at_least =
+        finding.shape != When::Shape::kAlways && finding.shape != When::Shape::kDrift &&
+        replay.trace.windows(finding.steps).size() < finding.steps.count &&
+        (finding.shape != When::Shape::kSpell || finding.steps.count < kFewestPlanes);
     if (!measure_claim(replay, named, cause) || is_scrap(replay, cause, most_ns)) return true;
     if (has_its_habit(replay, cause)) return false;
     // That the work is uneven is still so.

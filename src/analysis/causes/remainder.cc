@@ -44,7 +44,7 @@ Cause lasting_differences(const Replay& replay) {
 }
 
 // Where the `rest` differ by degrees, a set that lasts is only their top if it is still among the
-// heaviest, if others come close to it, or if it reaches below the mean. Such a one is put back.
+// heaviest, or if others come close to its lower ranks. Such a one is put back.
 bool put_back_if_grade(Replay& replay, const Cause& rest, const Cause& set) {
   const Finding& of = set.finding;
   if (of.kind != Kind::kOverloaded || of.period != 0 || of.shape == When::Shape::kDrift ||
@@ -58,8 +58,9 @@ bool put_back_if_grade(Replay& replay, const Cause& rest, const Cause& set) {
   const std::vector<double> own = pick(excess, of.ranks);
   const size_t heaviest =
       std::ranges::count_if(of.ranks, [&](uint32_t rank) { return rest.finding.names(rank); });
-  if (5 * heaviest >= of.ranks.size() || others_ns >= kNearlyAlways * median(own) ||
-      quantile(own, kYardstickQuantile) == 0)
+  const double lower_ns =
+      5 * own.size() >= set.peers->ranks.size() ? std::ranges::min(own) : median(own);
+  if (5 * heaviest >= own.size() || lower_ns - others_ns <= (1 - kNearlyAlways) * median(own))
     return true;
   replay.take_again(set);
   return false;

@@ -92,7 +92,12 @@ std::optional<Cause> take_stalls_of(Replay& replay, const Peers& peers) {
   const auto found =
       query::parallel_map(band.planes().size(), [&](size_t of) { return stalls_at(band, of); });
   const std::vector<Stall> all = flattened(found);
-  const double typical_ns = typical(mapped(all, [](const Stall& of) -> double { return of.ns; }));
+  const auto typical_in = [&](Where where) {
+    return typical(mapped(all, [&](const Stall& of) -> double {
+      return !where || lies_within(replay.trace, of.column, *where) ? of.ns : 0;
+    }));
+  };
+  const double typical_ns = typical_in({});
   if (all.empty() ||
       typical_ns < kClearOfNoise * std::ranges::find(all, typical_ns, &Stall::ns)->least_ns)
     return std::nullopt;
@@ -125,8 +130,8 @@ std::optional<Cause> take_stalls_of(Replay& replay, const Peers& peers) {
   const When when = replay.pattern_of(planes);
   replay.date(when, finding);
   finding.period = when.period > 0 ? when.period : period_of(replay, cause);
-  finding.excess_ns = typical_ns;
   name_region(replay.trace, cause.by_column(replay.sample.columns()), finding);
+  finding.excess_ns = typical_in(finding.column);
   finding.ranks = usual_ranks(replay, cause);
   return cause;
 }

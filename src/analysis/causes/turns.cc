@@ -33,14 +33,21 @@ double span_ns(const Series& series, std::span<const size_t> columns, size_t col
   return walls_ns[1] - others_ns[1] * (others_ns[0] > 0 ? walls_ns[0] / others_ns[0] : 1);
 }
 
-// Waiting in every step could be for anything, unless it rises and falls with the region's time, or
-// the steps hold nothing else.
-bool is_waited_for(const Series& series, size_t column) {
+// Waiting in every step could be for anything, unless it rises and falls with the region's time, a
+// wait grows from rank to rank, or the steps hold nothing else.
+bool is_waited_for(const Replay& replay, size_t column) {
+  const Series& series = replay.series;
+  const std::vector<uint32_t> ranks = all_but({}, replay.sample.ranks());
+  const auto is_a_queue = [&](size_t wait) {
+    return std::abs(correlation(ranks, replay.sample.totals(0, {&wait, 1}, ranks, kFewPlanes))) >
+           kNearlyWhole;
+  };
   const auto own = mapped(indexes(series.moments.size()),
                           [&](size_t i) { return series.load_of(i, column).mean_ns; });
   const auto waits =
       mapped(series.moments, [](const Moment& of) { return of.recorded_ns - of.work.max_ns; });
   return sum(own) >= kNearlyWhole * series.work.mean_ns ||
+         std::ranges::any_of(replay.phases.slack, is_a_queue) ||
          (!series.in_ticks() && correlation(own, waits) > 0.5);
 }
 
@@ -71,7 +78,7 @@ void take_turns(Replay& replay, std::vector<Cause>& causes) {
         std::abs(span_ns(series, replay.phases.pace_columns(), column) - own_ns * ranks) >
             kLargeLoss * own_ns * (ranks - 1) ||
         (4 * planes.size() > 3 * replay.planes() &&
-         (ranks < 2 * kMostCauses || !is_waited_for(series, column))) ||
+         (ranks < 2 * kMostCauses || !is_waited_for(replay, column))) ||
         !all_take_part(replay, column, planes))
       continue;
     const double before_ns = replay.play_ns();

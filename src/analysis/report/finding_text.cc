@@ -65,7 +65,7 @@ class Writer {
                          first);
     if (finding_.shape == Shape::kPeriodic) return fmt::format("every {} from {}", period(), first);
     if (const auto& claim = finding_.claim;
-        finding_.shape == Shape::kScattered && claim && !by_clock_ &&
+        finding_.shape == Shape::kScattered && claim && !by_clock_ && !finding_.at_least &&
         claim->excess_ns() > claim->peers_ns / 4 && claim->steps.size() > 1 &&
         claim->steps.size() <= kMostCauses)
       return fmt::format("in steps {}", list_text(claim->steps, ", "));
@@ -143,7 +143,8 @@ class Writer {
                            finding_.kind == Kind::kNoise
                                ? " The slowest is another from one step to the next, as with noise "
                                  "or work that varies at random."
-                               : "");
+                           : by_clock_ ? " That is tick by tick, so they may only be out of step."
+                                       : "");
       case Kind::kLastingDifferences:
         return fmt::format("ranks differ by degrees{}. The heaviest{}, {}, {} {}.", place + most,
                            is_beside_sets() ? " of the rest" : "", who, took(), when());
@@ -164,8 +165,10 @@ class Writer {
   }
 
   std::string elsewhere() const {
-    if (finding_.other_columns.empty() || !finding_.column) return "";
-    return fmt::format(" Some of the loss is in {}.", names_text(trace_, finding_.other_columns));
+    const std::string late = finding_.staggered ? " Some of them began later." : "";
+    if (finding_.other_columns.empty() || !finding_.column) return late;
+    return fmt::format("{} Some of the loss is in {}.", late,
+                       names_text(trace_, finding_.other_columns));
   }
 
  private:
@@ -190,9 +193,10 @@ class Writer {
   std::string took(std::string others = "the others") const {
     if (finding_.beside_unnamed) others += " that are not slow";
     const Claim& claim = finding_.claim.value();
+    const std::string_view bound = finding_.at_least ? "at least " : "";
     if (claim.ns <= 2 * claim.peers_ns)
-      return fmt::format("took {} longer than {}", percent_text(claim.excess_ns() / claim.peers_ns),
-                         others);
+      return fmt::format("took {}{} longer than {}", bound,
+                         percent_text(claim.excess_ns() / claim.peers_ns), others);
     // Values are decoded to a share of the largest.
     const bool none = claim.peers_ns < kLargeLoss / 2 * claim.ns;
     const std::string little = claim.peers_ns < 1 ? "none" : "little";
@@ -200,7 +204,7 @@ class Writer {
       return fmt::format("spent {} of the time, against {} for {},",
                          percent_text(std::min(claim.ns / claim.step_ns, 1.0)),
                          none ? little : percent_text(claim.peers_ns / claim.step_ns), others);
-    return fmt::format("took {}{} against {} for {}", duration_text(claim.ns), each_,
+    return fmt::format("took {}{}{} against {} for {}", bound, duration_text(claim.ns), each_,
                        none ? little : duration_text(claim.peers_ns), others);
   }
 
@@ -252,9 +256,10 @@ class Writer {
   }
 
   std::string stalls(const std::string& who, const std::string& place) const {
-    std::string text = fmt::format(
-        "{} lost {} {} at a time{}, {}.", who.empty() ? "one process or another" : who,
-        by_clock_ ? "at least" : "about", duration_text(finding_.excess_ns), place, when());
+    std::string text =
+        fmt::format("{} lost {} {} at a time{}, {}.", who.empty() ? "one process or another" : who,
+                    by_clock_ || finding_.at_least ? "at least" : "about",
+                    duration_text(finding_.excess_ns), place, when());
     if (finding_.period != 0 && finding_.shape != Shape::kPeriodic)
       text += fmt::format(" Each does so about every {}{}.", period(),
                           who.empty() ? ", so have them all do it in the same step" : "");

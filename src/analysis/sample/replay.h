@@ -78,6 +78,11 @@ class Replay {
   // Those in which any rank spent time there.
   std::vector<uint32_t> planes_with(Where where) const;
   const Moment& moment(size_t plane) const { return series.moments[sample.moment_of(plane)]; }
+  // The exact figures of one step there.
+  Load load(size_t plane, Where where) const {
+    const Load all = series.load_of(sample.moment_of(plane), where);
+    return {all.max_ns / moment(plane).steps.count, all.mean_ns / moment(plane).steps.count};
+  }
   // For each plane.
   std::span<const uint64_t> steps() const { return steps_; }
   std::span<const double> weights() const { return weights_; }
