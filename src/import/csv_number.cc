@@ -1,10 +1,10 @@
 #include "import/csv_number.h"
 
 #include <algorithm>
-#include <array>
 #include <charconv>
 #include <string>
 #include <utility>
+#include <vector>
 
 namespace laggard::importer {
 namespace {
@@ -78,29 +78,17 @@ std::optional<CsvNumber> parse_csv_number(std::string_view cell, char decimal_ma
 }
 
 std::optional<double> ns_per_unit(std::string_view unit) {
-  constexpr std::array<std::pair<std::string_view, double>, 19> kUnits = {{{"ns", 1},
-                                                                           {"nsec", 1},
-                                                                           {"nanosecond", 1},
-                                                                           {"nano", 1},
-                                                                           {"us", 1e3},
-                                                                           {"usec", 1e3},
-                                                                           {"microsecond", 1e3},
-                                                                           {"\u00b5s", 1e3},
-                                                                           {"\u03bcs", 1e3},
-                                                                           {"ms", 1e6},
-                                                                           {"msec", 1e6},
-                                                                           {"millisecond", 1e6},
-                                                                           {"s", 1e9},
-                                                                           {"sec", 1e9},
-                                                                           {"second", 1e9},
-                                                                           {"min", 60e9},
-                                                                           {"minute", 60e9},
-                                                                           {"h", 3600e9},
-                                                                           {"hour", 3600e9}}};
-  for (const auto& [name, ns] : kUnits) {
-    const bool plural =
-        name.size() > 2 && unit.ends_with('s') && unit.substr(0, unit.size() - 1) == name;
-    if (unit == name || plural) return ns;
+  static const std::pair<double, std::vector<std::string_view>> kUnits[] = {
+      {1, {"ns", "nsec", "nanosecond", "nano"}},
+      {1e3, {"us", "usec", "microsecond", "\u00b5s", "\u03bcs"}},
+      {1e6, {"ms", "msec", "millisecond"}},
+      {1e9, {"s", "sec", "second"}},
+      {60e9, {"min", "minute"}},
+      {3600e9, {"h", "hour"}}};
+  const bool may_be_plural = unit.size() > 3 && unit.ends_with('s');
+  const std::string_view singular = unit.substr(0, unit.size() - (may_be_plural ? 1 : 0));
+  for (const auto& [ns, names] : kUnits) {
+    if (std::ranges::count(names, singular) > 0) return ns;
   }
   return std::nullopt;
 }

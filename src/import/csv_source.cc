@@ -17,23 +17,12 @@ constexpr size_t kRanksShown = 4;
 
 uint32_t rank_of(const CsvTiming& timing) { return timing.rank; }
 
-std::vector<Region> with_chosen_waits(const std::vector<Region>& in_file,
-                                      const ReplayOptions& options) {
-  std::vector<std::string> names;
-  names.reserve(in_file.size());
-  for (const Region& region : in_file) names.push_back(region.name);
-  std::vector<Region> regions = regions_called(names, options.wait_regions);
-  for (size_t column = 0; column < regions.size(); ++column) {
-    if (in_file[column].kind == RegionKind::kWait) regions[column].kind = RegionKind::kWait;
-  }
-  return regions;
-}
-
 // Holds only the file's rows, so a sparse file takes little memory.
 class CsvSource final : public Source {
  public:
   CsvSource(CsvTable table, const ReplayOptions& options)
-      : regions_(with_chosen_waits(table.regions, options)), timings_(std::move(table.timings)) {
+      : Source(0, 0, with_chosen_waits(table.regions, options)),
+        timings_(std::move(table.timings)) {
     if (!table.assumed_unit.empty()) {
       options.tell(
           fmt::format("reading the times as {}; --time-unit says otherwise", table.assumed_unit));
@@ -45,10 +34,6 @@ class CsvSource final : public Source {
     tell_of_rising_times(options);
   }
 
-  uint64_t steps() const override { return windows_.back().steps.end(); }
-  uint32_t ranks() const override { return ranks_; }
-  const std::vector<Region>& regions() const override { return regions_; }
-  int64_t largest_ns() const override { return largest_ns_; }
   bool has_step(uint64_t step) const override { return !window_of(step).timings.empty(); }
 
   int64_t label(uint64_t step) const override {
@@ -170,7 +155,8 @@ class CsvSource final : public Source {
       const auto timings =
           std::span(std::ranges::lower_bound(timings_, label, {}, &CsvTiming::label),
                     std::ranges::upper_bound(timings_, label, {}, &CsvTiming::label));
-      windows_.push_back({{windows_.empty() ? 0 : steps(), window.steps}, label, timings});
+      windows_.push_back({{steps_, window.steps}, label, timings});
+      steps_ += window.steps;
       if (window.steps > 1 && !timings.empty()) widened_steps += window.steps;
     }
     if (widened_steps == 0) return;
@@ -210,11 +196,8 @@ class CsvSource final : public Source {
         "if they are timestamps or running totals");
   }
 
-  std::vector<Region> regions_;
   CsvTimings timings_;  // By step, rank and region.
   std::vector<Window> windows_;
-  uint32_t ranks_ = 0;
-  int64_t largest_ns_ = 0;
 };
 
 }  // namespace

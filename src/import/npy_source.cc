@@ -90,7 +90,9 @@ class NpySource : public Source {
  public:
   NpySource(ipc::mapped_region file, Array array, std::vector<Region> regions,
             const ReplayOptions& options)
-      : file_(std::move(file)), array_(std::move(array)), regions_(std::move(regions)) {
+      : Source(array.steps, array.ranks, std::move(regions)),
+        file_(std::move(file)),
+        array_(std::move(array)) {
     check_length();
     if (!options.time_unit.empty()) unit_ns_ = *ns_per_unit(options.time_unit);
     // Then every value is in range.
@@ -106,10 +108,6 @@ class NpySource : public Source {
     largest_ns_ = to_ns(at(extent.largest_at));
   }
 
-  uint64_t steps() const override { return array_.steps; }
-  uint32_t ranks() const override { return array_.ranks; }
-  const std::vector<Region>& regions() const override { return regions_; }
-  int64_t largest_ns() const override { return largest_ns_; }
   // Our own exports have a plane of NaN for a gap.
   bool has_step(uint64_t step) const override { return !std::isnan(at(step * strides()[0])); }
 
@@ -201,17 +199,17 @@ class NpySource : public Source {
 
   ipc::mapped_region file_;
   Array array_;
-  std::vector<Region> regions_;
   double unit_ns_ = 1;
-  int64_t largest_ns_ = UINT32_MAX;
 };
 
-std::vector<std::string> column_names(const Array& array, std::vector<std::string> given) {
-  if (!given.empty() && given.size() != array.regions) {
-    throw Error("the array has {} regions, but --region-names has {}", array.regions, given.size());
+std::vector<Region> regions_of(const Array& array, const std::vector<std::string>& names) {
+  if (!names.empty() && names.size() != array.regions) {
+    throw Error("the array has {} regions, but --region-names has {}", array.regions, names.size());
   }
-  while (given.size() < array.regions) given.push_back(fmt::format("region_{}", given.size()));
-  return given;
+  std::vector<Region> regions(array.regions);
+  for (size_t i = 0; i < regions.size(); ++i)
+    regions[i].name = names.empty() ? fmt::format("region_{}", i) : names[i];
+  return regions;
 }
 
 }  // namespace
@@ -222,8 +220,8 @@ std::unique_ptr<Source> open_npy(ipc::mapped_region file, const ReplayOptions& o
   const Array array = parse({static_cast<const char*>(file.get_address()), file.get_size()});
   const auto open_as = [&](auto value) -> std::unique_ptr<Source> {
     return std::make_unique<NpySource<decltype(value)>>(
-        std::move(file), array,
-        regions_called(column_names(array, options.region_names), options.wait_regions), options);
+        std::move(file), array, with_chosen_waits(regions_of(array, options.region_names), options),
+        options);
   };
   if (array.type == "u1") return open_as(uint8_t{});
   if (array.type == "u2") return open_as(uint16_t{});

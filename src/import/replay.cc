@@ -16,36 +16,35 @@
 namespace laggard::importer {
 namespace {
 
-Range<size_t> find_columns(const std::vector<std::string>& names, const std::string& choice) {
-  if (const auto named = std::ranges::find(names, choice); named != names.end()) {
-    return {static_cast<size_t>(named - names.begin()), 1};
+Range<size_t> find_columns(const std::vector<Region>& regions, const std::string& choice) {
+  if (const auto named = std::ranges::find(regions, choice, &Region::name);
+      named != regions.end()) {
+    return {static_cast<size_t>(named - regions.begin()), 1};
   }
   static const std::regex numbers(R"((\d{1,9})(?:-(\d{1,9}))?)");
   if (std::smatch ends; choice.size() < 20 && std::regex_match(choice, ends, numbers)) {
     const size_t first = std::stoul(ends[1]);
     const size_t last = ends[2].matched ? std::stoul(ends[2]) : first;
-    if (first <= last && last < names.size()) return {first, last - first + 1};
+    if (first <= last && last < regions.size()) return {first, last - first + 1};
   }
   throw Error("--wait-regions: {} is not a region's name, nor a column or range within 0-{}",
-              in_quotes(choice), names.size() - 1);
+              in_quotes(choice), regions.size() - 1);
 }
 
 }  // namespace
 
-std::vector<Region> regions_called(const std::vector<std::string>& names,
-                                   const std::vector<std::string>& wait_regions) {
-  std::vector<Region> regions;
-  for (const std::string& name : names) {
+std::vector<Region> with_chosen_waits(std::vector<Region> regions, const ReplayOptions& options) {
+  for (const Region& region : regions) {
+    const std::string& name = region.name;
     if (name.empty() || name.size() > kMaxRegionNameBytes) {
       throw Error("the region name {} must have 1 to {} bytes", in_quotes(name),
                   kMaxRegionNameBytes);
     }
-    if (std::ranges::count(names, name) > 1)
+    if (std::ranges::count(regions, name, &Region::name) > 1)
       throw Error("two regions are called {}", in_quotes(name));
-    regions.push_back({name});
   }
-  for (const std::string& choice : wait_regions) {
-    const Range<size_t> columns = find_columns(names, choice);
+  for (const std::string& choice : options.wait_regions) {
+    const Range<size_t> columns = find_columns(regions, choice);
     for (size_t column = columns.first; column < columns.end(); ++column) {
       regions[column].kind = RegionKind::kWait;
     }

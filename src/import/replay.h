@@ -30,8 +30,7 @@ struct ReplayOptions {
 std::unique_ptr<Source> open_timings(const std::filesystem::path& path,
                                      const ReplayOptions& options);
 
-// Gives a file's columns their kinds. Throws Error for a name or a choice that cannot be used.
-std::vector<Region> regions_called(const std::vector<std::string>& names,
-                                   const std::vector<std::string>& wait_regions);
+// Marks the waits that the user has named. Throws Error for a name or a choice that cannot be used.
+std::vector<Region> with_chosen_waits(std::vector<Region> regions, const ReplayOptions& options);
 
 }  // namespace laggard::importer

@@ -18,15 +18,15 @@ class Source {
  public:
   virtual ~Source() = default;
 
-  virtual uint64_t steps() const = 0;
-  virtual uint32_t ranks() const = 0;
-  virtual const std::vector<Region>& regions() const = 0;
+  uint64_t steps() const { return steps_; }
+  uint32_t ranks() const { return ranks_; }
+  const std::vector<Region>& regions() const { return regions_; }
   // The application's own number for a step.
   virtual int64_t label(uint64_t step) const { return static_cast<int64_t>(step); }
   // False for a step whose values are unknown, as in an exported gap. It is never read.
   virtual bool has_step(uint64_t /*step*/) const { return true; }
   // No value is larger. It sizes the rings.
-  virtual int64_t largest_ns() const { return kMaxStepNs; }
+  int64_t largest_ns() const { return largest_ns_; }
   // Writes a row of regions().size() values, each from 0 to kMaxStepNs, for each of `ranks`.
   // It cannot fail: a source checks its whole input when it is opened.
   virtual void read(uint64_t step, RankRange ranks, std::span<int64_t> rows) const = 0;
@@ -35,6 +35,15 @@ class Source {
   virtual void read_lines(uint64_t step, RankRange ranks, const TakeLine& take) const;
 
   query::Hosts hosts;  // Empty unless the user's files name them.
+
+ protected:
+  Source(uint64_t steps, uint32_t ranks, std::vector<Region> regions)
+      : steps_(steps), ranks_(ranks), regions_(std::move(regions)) {}
+
+  uint64_t steps_;
+  uint32_t ranks_;
+  std::vector<Region> regions_;
+  int64_t largest_ns_ = UINT32_MAX;
 };
 
 }  // namespace laggard

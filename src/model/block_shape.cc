@@ -1,7 +1,6 @@
 #include "model/block_shape.h"
 
 #include <algorithm>
-#include <functional>
 
 namespace laggard {
 namespace {
@@ -44,22 +43,6 @@ std::vector<StepRange> BlockShape::single_steps() const {
     for (uint64_t step = window.first; step < window.end(); ++step) steps.push_back({step, 1});
   }
   return steps;
-}
-
-void sum_into_windows(const Grid& steps, const BlockShape& shape, Grid& windows) {
-  windows.reshape(shape.windows.size(), steps.regions(), steps.ranks());
-  size_t first = 0;
-  for (size_t window = 0; window < shape.windows.size(); ++window) {
-    const size_t end = first + shape.windows[window].count;
-    for (size_t region = 0; region < steps.regions(); ++region) {
-      const auto sum = windows.line(window, region);
-      std::ranges::copy(steps.line(first, region), sum.begin());
-      for (size_t step = first + 1; step < end; ++step) {
-        std::ranges::transform(sum, steps.line(step, region), sum.begin(), std::plus{});
-      }
-    }
-    first = end;
-  }
 }
 
 }  // namespace laggard

@@ -115,7 +115,4 @@ struct BlockShape {
   bool wide() const { return saved_steps() > kBlockSteps; }
 };
 
-// Sums a grid with one plane for each saved step into one with a plane for each window.
-void sum_into_windows(const Grid& steps, const BlockShape& shape, Grid& windows);
-
 }  // namespace laggard

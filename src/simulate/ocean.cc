@@ -119,14 +119,9 @@ void write_lines(Stretch& stretch, size_t ranks, const Source::TakeLine& take) {
 class Ocean : public Pattern {
  public:
   Ocean(const OceanModel& model, const HostLayout& hosts, uint64_t steps, uint64_t seed)
-      : ranks_(hosts.ranks()),
-        steps_(steps),
+      : Pattern(steps, hosts.ranks(), ocean_regions()),
         draws_(seed),
         work_(model, hosts, draws_.branch(Stream::kWork)) {}
-
-  uint64_t steps() const override { return steps_; }
-  uint32_t ranks() const override { return ranks_; }
-  const std::vector<Region>& regions() const override { return ocean_regions(); }
 
   void list_planted(const std::function<void(const PlantedEvent&)>& take) const override {
     work_.list_planted(steps_, take);
@@ -223,8 +218,6 @@ class Ocean : public Pattern {
     float ns;
   };
 
-  uint32_t ranks_;
-  uint64_t steps_;
   Draws draws_;
   OceanWork work_;
   // Shared with forks, so that only the first process to reach a step looks for its end.
@@ -234,25 +227,22 @@ class Ocean : public Pattern {
 
 }  // namespace
 
-const std::vector<Region>& ocean_regions() {
-  static const std::vector<Region> regions = [] {
-    constexpr std::array<const char*, kRegions> kNames = {
-        "density",        "pressure",    "coriolis",      "momentum_flux", "viscosity",
-        "wind_stress",    "bottom_drag", "velocity",      "free_surface",  "tides",
-        "barotropic",     "wetting",     "divergence",    "vertical_flow", "time_filter",
-        "open_boundary",  "heat_flux",   "salt_flux",     "limiter",       "mixing",
-        "convection",     "radiation",   "rivers",        "plankton",      "ice_growth",
-        "ice_stress",     "ice_drift",   "ice_ridging",   "coupling",      "diagnostics",
-        "error_estimate", "flag_cells",  "halo_momentum", "halo_surface",  "halo_tracers",
-        "halo_ice",       "allreduce",   "regrid",        "output",        "checkpoint"};
-    std::vector<Region> named;
-    for (uint32_t region = 0; region < kRegions; ++region) {
-      const bool waits = region >= kFirstHalo && region <= kAllreduce;
-      named.push_back({kNames[region], waits ? RegionKind::kWait : RegionKind::kWork});
-    }
-    return named;
-  }();
-  return regions;
+std::vector<Region> ocean_regions() {
+  constexpr std::array<const char*, kRegions> kNames = {
+      "density",        "pressure",    "coriolis",      "momentum_flux", "viscosity",
+      "wind_stress",    "bottom_drag", "velocity",      "free_surface",  "tides",
+      "barotropic",     "wetting",     "divergence",    "vertical_flow", "time_filter",
+      "open_boundary",  "heat_flux",   "salt_flux",     "limiter",       "mixing",
+      "convection",     "radiation",   "rivers",        "plankton",      "ice_growth",
+      "ice_stress",     "ice_drift",   "ice_ridging",   "coupling",      "diagnostics",
+      "error_estimate", "flag_cells",  "halo_momentum", "halo_surface",  "halo_tracers",
+      "halo_ice",       "allreduce",   "regrid",        "output",        "checkpoint"};
+  std::vector<Region> named;
+  for (uint32_t region = 0; region < kRegions; ++region) {
+    const bool waits = region >= kFirstHalo && region <= kAllreduce;
+    named.push_back({kNames[region], waits ? RegionKind::kWait : RegionKind::kWork});
+  }
+  return named;
 }
 
 std::unique_ptr<Pattern> make_ocean(const OceanModel& model, const HostLayout& hosts,

@@ -10,7 +10,7 @@
 
 namespace laggard::simulate {
 
-const std::vector<Region>& ocean_regions();
+std::vector<Region> ocean_regions();
 
 std::unique_ptr<Pattern> make_ocean(const OceanModel& model, const HostLayout& hosts,
                                     uint64_t steps, uint64_t seed);

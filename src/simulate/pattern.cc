@@ -38,12 +38,7 @@ constexpr std::array<PatternKind, 10> kKinds = {{
 class Incompressible : public Pattern {
  public:
   Incompressible(uint32_t ranks, uint64_t steps, uint64_t seed)
-      : ranks_(ranks), steps_(steps), draws_(seed) {}
-
-  uint64_t steps() const override { return steps_; }
-  uint32_t ranks() const override { return ranks_; }
-  const std::vector<Region>& regions() const override { return ocean_regions(); }
-  void list_planted(const std::function<void(const PlantedEvent&)>&) const override {}
+      : Pattern(steps, ranks, ocean_regions()), draws_(seed) {}
 
   void read(uint64_t step, RankRange ranks, std::span<int64_t> rows) const override {
     const Draws draws = draws_.branch(step);
@@ -52,8 +47,6 @@ class Incompressible : public Pattern {
   }
 
  private:
-  uint32_t ranks_;
-  uint64_t steps_;
   Draws draws_;
 };
 

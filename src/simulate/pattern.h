@@ -27,8 +27,10 @@ struct PlantedEvent {
 
 class Pattern : public Source {
  public:
-  int64_t largest_ns() const final { return UINT32_MAX; }
-  virtual void list_planted(const std::function<void(const PlantedEvent&)>& take) const = 0;
+  virtual void list_planted(const std::function<void(const PlantedEvent&)>& /*take*/) const {}
+
+ protected:
+  using Source::Source;
 };
 
 struct PatternKind {

@@ -22,15 +22,15 @@ constexpr uint64_t kSteps = 70;
 // A pattern's values, which a test can change after it has made a trace of them.
 class Timings final : public Source {
  public:
-  Timings() : pattern_(make_pattern("tidewater", HostLayout(kRanks, 4, false), kSteps, 5)) {
+  Timings()
+      : Source(kSteps, kRanks, {}),
+        pattern_(make_pattern("tidewater", HostLayout(kRanks, 4, false), kSteps, 5)) {
+    regions_ = pattern_->regions();
     for (uint64_t step = 0; step < kSteps; ++step) {
       pattern_->read(step, {0, kRanks}, planes_.emplace_back(kRanks * regions().size()));
     }
   }
 
-  uint64_t steps() const override { return kSteps; }
-  uint32_t ranks() const override { return kRanks; }
-  const std::vector<Region>& regions() const override { return pattern_->regions(); }
   int64_t label(uint64_t step) const override { return query::TraceBuilder::kFirstLabel + step; }
   void read(uint64_t step, RankRange ranks, std::span<int64_t> rows) const override {
     std::copy_n(&planes_[step][ranks.first * regions().size()], rows.size(), rows.begin());

@@ -72,7 +72,7 @@ TEST(Summary, AgreesWithSortingAndSurvivesStorage) {
         const BlockShape shape = shape_for(ranks, window_steps);
         const Grid steps = random_steps(shape, most_ns, ranks);
         Grid windows;
-        sum_into_windows(steps, shape, windows);
+        laggard::testing::sum_into_windows(steps, shape, windows);
         const Summary summary = summarize(shape, steps);
         EXPECT_TRUE(summary.windows == sorted_tallies(windows));
         EXPECT_TRUE(summary.steps == (shape.widened() ? sorted_tallies(steps) : Tallies()));

@@ -3,12 +3,30 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <random>
 #include <string>
 
 #include "summary/summary.h"
 
 namespace laggard::testing {
+
+// Sums a grid with one plane for each saved step into one with a plane for each window.
+inline void sum_into_windows(const Grid& steps, const BlockShape& shape, Grid& windows) {
+  windows.reshape(shape.windows.size(), steps.regions(), steps.ranks());
+  size_t first = 0;
+  for (size_t window = 0; window < shape.windows.size(); ++window) {
+    const size_t end = first + shape.windows[window].count;
+    for (size_t region = 0; region < steps.regions(); ++region) {
+      const auto sum = windows.line(window, region);
+      std::ranges::copy(steps.line(first, region), sum.begin());
+      for (size_t step = first + 1; step < end; ++step) {
+        std::ranges::transform(sum, steps.line(step, region), sum.begin(), std::plus{});
+      }
+    }
+    first = end;
+  }
+}
 
 // As the tree does it: tile by tile, through the packed form.
 inline Summary summarize(const BlockShape& shape, const Grid& steps) {

@@ -10,6 +10,7 @@
 #include "format/manifest.h"
 #include "format/process_facts.h"
 #include "summary/layers.h"
+#include "support/summaries.h"
 #include "support/whole_block.h"
 
 namespace laggard::query {
@@ -35,7 +36,7 @@ std::vector<std::string> encode_sections(const BlockShape& shape, const Grid& st
   std::vector<Grid> windows(tiling.tiles()), singles;
   for (uint32_t tile = 0; tile < tiling.tiles(); ++tile) {
     singles.push_back(tile_of(steps, planes, tiling.ranks_of({0, tile})));
-    sum_into_windows(singles.back(), shape, windows[tile]);
+    testing::sum_into_windows(singles.back(), shape, windows[tile]);
   }
   Summary summary = codec::summarize_block(shape, windows);
   if (shape.widened() && !shape.wide()) {
