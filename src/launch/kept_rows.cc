@@ -174,8 +174,8 @@ void complete_run(const Completion& completion) {
   StallClock stall;
   const auto decide = [&](const tree::RunProgress& progress) {
     stall.note(progress);
-    recording.tend();
-    const bool is_stuck = recording.failing() || stall.stalled_for() >= kPatience;
+    recording.roles().tend();
+    const bool is_stuck = recording.roles().failing() || stall.stalled_for() >= kPatience;
     return is_stuck ? tree::NextMove::kLeave : tree::NextMove::kEndRun;
   };
   if (!wait_for_end(recording.cluster(), decide, [] { return true; }))

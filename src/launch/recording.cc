@@ -13,7 +13,6 @@
 #include "format/new_file.h"
 #include "launch/ending.h"
 #include "launch/process/console.h"
-#include "launch/process/shell_words.h"
 #include "launch/site/interface.h"
 #include "model/error.h"
 #include "query/trace.h"
@@ -146,14 +145,14 @@ std::string describe_trace(const fs::path& path) {
 }
 
 Recording::Recording(RecordingOptions options, Upkeep upkeep)
-    : options_(std::move(options)), stores_(upkeep), aggregators_(upkeep), agents_(upkeep) {
+    : options_(std::move(options)), roles_(upkeep) {
   Prepared prepared = prepare_run(options_);
   folder_ = std::move(prepared.folder);
   cluster_ = std::move(prepared.cluster);
 }
 
 Recording::~Recording() {
-  for (Roles* roles : {&agents_, &aggregators_, &stores_}) roles->kill_all();
+  roles_.kill_all();
   std::error_code ignored;
   if (!worth_keeping_ && options_.work_folder.empty()) fs::remove_all(folder_.path, ignored);
 }
@@ -172,10 +171,10 @@ void Recording::start_here(uint32_t aggregator_count, const Arguments& settings)
   if (options_.can_be_repeated && options_.work_folder.empty())
     store_flags.emplace_back("--scratch");
   for (uint32_t index = 0; index < kStores && options_.owns_stores(); ++index) {
-    stores_.start(folder_.store(store_flags, index));
+    roles_.start(folder_.store(store_flags, index));
   }
   for (uint32_t index = 0; index < aggregator_count && options_.owns_aggregators(); ++index) {
-    aggregators_.start(folder_.aggregator(join(cluster_flags(), settings), index));
+    roles_.start(folder_.aggregator(join(cluster_flags(), settings), index));
   }
 }
 
@@ -183,20 +182,11 @@ void Recording::start_agent(const std::string& host, const fs::path& rings, cons
                             Priority priority) {
   Role agent = folder_.agent(join(cluster_flags(), flags), host, rings);
   agent.priority = priority;
-  agents_.start(std::move(agent));
-}
-
-void Recording::tend() {
-  for (Roles* roles : {&agents_, &aggregators_, &stores_}) roles->tend();
-}
-
-bool Recording::failing() const {
-  return !(agents_.failure() + aggregators_.failure() + stores_.failure()).empty();
+  roles_.start(std::move(agent));
 }
 
 void Recording::save(bool ended) {
-  agents_.kill_all();
-  aggregators_.kill_all();
+  roles_.kill_all();
   if (!options_.owns_stores()) {
     if (!ended) {
       std::this_thread::sleep_for(kRootIsForgotten);
@@ -206,7 +196,6 @@ void Recording::save(bool ended) {
     return;
   }
   // Their folders hold all that they saved, and can be read even if a store cannot be restarted.
-  stores_.kill_all();
   std::vector<fs::path> folders;
   for (uint32_t index = 0; index < kStores; ++index) {
     if (fs::exists(folder_.store_folder(index))) folders.push_back(folder_.store_folder(index));

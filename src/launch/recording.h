@@ -68,10 +68,7 @@ class Recording {
   void start_here(uint32_t aggregator_count, const Arguments& settings);
   void start_agent(const std::string& host, const std::filesystem::path& rings,
                    const Arguments& flags = {}, Priority priority = Priority::kUsual);
-  const Roles& agents() const { return agents_; }
-  // Restarts the roles that have died.
-  void tend();
-  bool failing() const;
+  Roles& roles() { return roles_; }
 
   // Stops the roles, closes the run unless it has `ended`, and writes the trace.
   void save(bool ended);
@@ -86,9 +83,7 @@ class Recording {
   net::Cluster cluster_;
   bool worth_keeping_ = false;
   std::vector<ReservedPort> ports_;
-  Roles stores_;
-  Roles aggregators_;
-  Roles agents_;
+  Roles roles_;
 };
 
 }  // namespace laggard::launch

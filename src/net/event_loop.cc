@@ -91,13 +91,8 @@ class EventLoop::Impl final : public Link::Owner {
     return std::max(time, ticked_at_ + time_to_beat(tick_, ticked_on_wall_));
   }
 
-  // Asio's timed wait returns each second, which lets `finished` depend on other threads. A node
-  // that is served, or woken by a signal, has no use for that.
+  // Asio's own timed wait would return each second.
   void await_event(Clock::time_point until) {
-    if (!serves_) {
-      context_.run_one_until(until);
-      return;
-    }
     if (std::chrono::abs(until - alarm_.expiry()) > kSameMoment ||
         alarm_.expiry() <= Clock::now()) {
       alarm_.expires_at(until);
@@ -167,7 +162,6 @@ class EventLoop::Impl final : public Link::Owner {
   uint64_t accepted_ = 0;
 
   Node* node_ = nullptr;
-  bool serves_ = false;
   const Time tick_;
   const std::chrono::seconds keep_alive_;
   Time ticked_at_{};
@@ -198,12 +192,10 @@ void EventLoop::serve(Node& node) {
   signals.async_wait([&node](const error_code& cancelled, int) {
     if (!cancelled) node.on_stop_request();
   });
-  impl_->serves_ = true;
   run_until(node, std::bind_front(&Node::done, &node), kNoDeadline);
 }
 
 void EventLoop::wake_on(int signal) {
-  impl_->serves_ = true;
   if (!impl_->wakers_) impl_->wakers_.emplace(impl_->context_, signal);
   impl_->wakers_->async_wait([this](const error_code& cancelled, int number) {
     if (!cancelled) wake_on(number);

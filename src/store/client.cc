@@ -57,8 +57,8 @@ class LiveLog : public format::LogSource {
 
  private:
   struct Place {
-    uint64_t offset;
-    format::RecordHeader header;
+    Mark after;
+    uint64_t body_bytes;
   };
 
   // Each thread reads through a session of its own. One that has thrown is not given back.
@@ -96,19 +96,14 @@ class LiveLog : public format::LogSource {
   Mark known_mark(uint64_t records) {
     const std::lock_guard lock(mutex_);
     records = std::min<uint64_t>(records, places_.size());
-    if (records == 0) return {};
-    Mark before;
-    before.set_records(records - 1);
-    before.set_bytes(places_[records - 1].offset);
-    return mark_after(before, places_[records - 1].header);
+    return records == 0 ? Mark() : places_[records - 1].after;
   }
 
-  void remember(const Mark& from, const std::vector<format::RecordHead>& heads) {
+  void remember(Mark mark, const std::vector<format::RecordHead>& heads) {
     const std::lock_guard lock(mutex_);
-    uint64_t offset = from.bytes();
     for (const format::RecordHead& head : heads) {
-      if (head.header.index == places_.size()) places_.push_back({offset, head.header});
-      offset += head.header.record_bytes();
+      mark = mark_after(mark, head.header);
+      if (head.header.index == places_.size()) places_.push_back({mark, head.header.body_bytes});
     }
   }
 
@@ -116,11 +111,11 @@ class LiveLog : public format::LogSource {
   uint64_t locate(uint64_t index, uint64_t offset, uint64_t bytes) {
     const std::lock_guard lock(mutex_);
     if (index >= places_.size()) throw Error("run {} has no record {}", run_, index);
-    const auto& [start, header] = places_[index];
-    if (offset > header.body_bytes || bytes > header.body_bytes - offset) {
+    const auto& [after, body_bytes] = places_[index];
+    if (offset > body_bytes || bytes > body_bytes - offset) {
       throw Error("the manifest of record {} of run {} points outside its body", index, run_);
     }
-    return start + sizeof header + header.manifest_bytes + offset;
+    return after.bytes() - body_bytes + offset;
   }
 
   const net::LoopOptions options_;

@@ -104,10 +104,10 @@ Membership::Holdings Membership::on_gossip(const net::Address& from, const Gossi
   }
   context_.directory.learn(gossip.members());
   Peer& peer = peers_[sender];
-  peer.heard = true;
   peer.heard_at = context_.io.now();
   peer.members = gossip.members();
-  const bool heard_both = peers_[others_[0]].heard && peers_[others_[1]].heard;
+  const bool heard_both =
+      !peers_[others_[0]].members.empty() && !peers_[others_[1]].members.empty();
   if (claim_ ? is_later(context_.directory.member(self_), *claim_) : heard_both) claim();
 
   const bool current = is_same(gossip.members(sender), context_.directory.member(sender));

@@ -59,14 +59,13 @@ class Membership {
 
  private:
   struct Peer {
-    bool heard = false;
     net::Time heard_at{};
     std::optional<Member> confirmed_by;
     std::optional<net::Address> reply_to;
     bool reply_may_ask = false;
     bool is_level = false;
     bool is_shunned = false;  // Both it and this store are replacements that are being filled.
-    Members members;          // In its latest gossip.
+    Members members;          // In its latest gossip, if it has sent any.
   };
 
   const net::Address& own_address() const;

@@ -102,7 +102,7 @@ class LocalStores {
             if (stop.stop_requested()) store.on_stop_request();
             return store.done();
           };
-          loop.run_until(store, finished, net::Time::max());
+          while (!loop.run_until(store, finished, std::chrono::seconds(1))) continue;
         });
   }
 

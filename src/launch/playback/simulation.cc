@@ -211,7 +211,7 @@ class Simulation {
 
   // Returns whether there is any point in waiting longer.
   bool tend() {
-    if (recording_) recording_->tend();
+    if (recording_) recording_->roles().tend();
     for (const SignalCatcher::Caught caught : signals_.take()) {
       // A signal that is sent to the whole group and then passed on as well arrives twice.
       if (status_ != 0 && stall_.stalled_for() > 500ms) return false;
@@ -220,7 +220,7 @@ class Simulation {
     }
     if (producers_->poll() == Producers::State::kFailed) stop(1);
     if (stall_.stalled_for() < kPatienceWithFailure) return true;
-    return status_ == 0 && !(recording_ && (recording_->failing() || own_disks_fail()));
+    return status_ == 0 && !(recording_ && (recording_->roles().failing() || own_disks_fail()));
   }
 
   // Two of the three are needed, and nobody else will make room on them.
@@ -283,7 +283,7 @@ class Simulation {
 
   // Agents exit once the whole run has ended, and until then they may have to send rows again.
   void wait_for_agents() {
-    while (!recording_->agents().all_finished()) {
+    while (!recording_->roles().all_finished()) {
       if (!tend() || (status_ != 0 && stall_.stalled_for() > kShortPatience)) return stop(1);
       std::this_thread::sleep_for(kPoll);
     }

@@ -44,16 +44,6 @@ void give_way() {
   setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kNiceness);
 }
 
-pid_t fork_dependent(Priority priority) {
-  const pid_t parent = getpid();
-  const pid_t id = fork_or_throw();
-  if (id != 0) return id;
-  priority == Priority::kGivesWay ? give_way() : void(setsid());
-  prctl(PR_SET_PDEATHSIG, SIGKILL);
-  if (getppid() != parent) _exit(1);
-  return 0;
-}
-
 [[noreturn]] void execute(const Arguments& command) {
   std::vector<char*> words;
   for (const std::string& word : command) words.push_back(const_cast<char*>(word.c_str()));
@@ -96,33 +86,25 @@ int open_log(const std::filesystem::path& log) {
   return open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600);
 }
 
-void redirect(const std::filesystem::path& input, const std::filesystem::path& log) {
+}  // namespace
+
+void become(const Arguments& command, const std::filesystem::path& input,
+            const std::filesystem::path& log) {
   const int output = open_log(log);
   redirect(input, output, output);
+  execute(command);
 }
-
-}  // namespace
 
 std::string Ending::description() const {
   if (signal != 0) return fmt::format("was ended by signal {} ({})", signal, strsignal(signal));
   return fmt::format("exited with status {}", code);
 }
 
-Process Process::start_helper(const Arguments& command, const std::filesystem::path& input,
-                              const std::filesystem::path& log, OnSigterm on_sigterm,
-                              Priority priority) {
-  if (const pid_t id = fork_dependent(priority); id != 0) return Process(id);
-  if (on_sigterm == OnSigterm::kCarryOn) block_all_signals();
-  redirect(input, log);
-  execute(command);
-}
-
 Process Process::start_detached(const Arguments& command, const std::filesystem::path& input,
                                 const std::filesystem::path& log) {
   if (const pid_t id = fork_or_throw(); id != 0) return Process(id);
   setsid();
-  redirect(input, log);
-  execute(command);
+  become(command, input, log);
 }
 
 Process Process::fork_detached(const std::function<void()>& work, int messages,
@@ -134,7 +116,11 @@ Process Process::fork_detached(const std::function<void()>& work, int messages,
 }
 
 Process Process::fork_helper(const std::function<void()>& work, Priority priority) {
-  if (const pid_t id = fork_dependent(priority); id != 0) return Process(id);
+  const pid_t parent = getpid();
+  if (const pid_t id = fork_or_throw(); id != 0) return Process(id);
+  priority == Priority::kGivesWay ? give_way() : void(setsid());
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (getppid() != parent) _exit(1);
   perform(work);
 }
 

@@ -13,9 +13,6 @@
 
 namespace laggard::launch {
 
-// A batch system sends SIGTERM to every process of a job at once, long before it kills them.
-enum class OnSigterm { kObey, kCarryOn };
-
 // One that gives way gets a busy core only after the helpers that do not.
 enum class Priority { kUsual, kGivesWay };
 
@@ -33,14 +30,10 @@ using Variables = std::map<std::string, std::string>;
 class Process {
  public:
   // Helpers get no signals from the terminal, and are killed when this process dies in any way.
-  // This one runs a command that reads `input`, and appends its output to `log`.
-  static Process start_helper(const Arguments& command, const std::filesystem::path& input,
-                              const std::filesystem::path& log, OnSigterm on_sigterm,
-                              Priority priority = Priority::kUsual);
-  // This one runs `work` in a copy of this process. An exception is shown, and gives status 1.
+  // It runs `work` in a copy of this process. An exception is shown, and gives status 1.
   static Process fork_helper(const std::function<void()>& work,
                              Priority priority = Priority::kUsual);
-  // Like a helper, but it outlives this process if that is killed.
+  // Like a helper that calls become(), but it outlives this process if that is killed.
   static Process start_detached(const Arguments& command, const std::filesystem::path& input,
                                 const std::filesystem::path& log);
   // Likewise, but it has none of this process's descriptors, and writes its messages to `messages`,
@@ -71,6 +64,10 @@ class Process {
   pid_t id_;
   std::optional<Ending> ending_;
 };
+
+// Turns this process into a command that reads `input`, and appends its output to `log`.
+[[noreturn]] void become(const Arguments& command, const std::filesystem::path& input,
+                         const std::filesystem::path& log);
 
 // Whether poll() has news for some child. One system call, however many children there are.
 bool any_child_has_ended();

@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "launch/process/console.h"
+#include "launch/process/signals.h"
 #include "model/error.h"
 #include "model/text.h"
 
@@ -44,10 +45,13 @@ void Roles::launch(Member& member) {
   const Role& role = member.role;
   member.started = Clock::now();
   member.restart_at.reset();
+  const auto play = [&] {
+    // A batch system sends SIGTERM to every process of a job at once, long before it kills them.
+    if (upkeep_ == Upkeep::kInBatchJob) block_all_signals();
+    become(join({this_program()}, role.arguments), role.input, role.log);
+  };
   try {
-    member.process.emplace(Process::start_helper(
-        join({this_program()}, role.arguments), role.input, role.log,
-        upkeep_ == Upkeep::kInBatchJob ? OnSigterm::kCarryOn : OnSigterm::kObey, role.priority));
+    member.process.emplace(Process::fork_helper(play, role.priority));
   } catch (const Error& error) {  // The host is out of processes or memory, perhaps only for now.
     note_death(member, {.code = 1});
     if (!member.failure.empty()) member.failure = error.what();

@@ -48,6 +48,7 @@ class Roles {
   bool all_finished() const;
   // Which role dies again and again as soon as it starts, and why. Empty if none does.
   std::string failure() const;
+  bool failing() const { return !failure().empty(); }
 
  private:
   using Clock = std::chrono::steady_clock;
