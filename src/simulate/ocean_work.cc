@@ -65,21 +65,9 @@ LAGGARD_VECTORISED void compute_paces(Draws draws, uint64_t step, float rank_noi
   }
 }
 
-LAGGARD_VECTORISED void update_quirks(Draws draws, Work& work) {
-  if (work.quirks_draws == draws && work.quirks_ranks == work.ranks) return;
-  work.quirks_draws = draws;
-  work.quirks_ranks = work.ranks;
-  work.quirks.resize(work.ranks.size() * kWorkRegions);
-  float* quirks = work.quirks.data();
-  for (const uint32_t rank : work.ranks) {
-    for (uint32_t region = 0; region < kWorkRegions; ++region) {
-      *quirks++ = 0.01F * draws.triangular(rank * kWorkRegions + region);
-    }
-  }
-}
-
 LAGGARD_VECTORISED void compute_regions(Draws draws, uint64_t step, float region_noise,
                                         OceanWork::Costs costs, Work& work) {
+  const Draws quirks = draws.branch(Stream::kOwnPace);  // The same in every step.
   const Draws noise = draws.branch(Stream::kRegionNoise).branch(step);
   const size_t count = work.ranks.size();
   for (size_t i = 0; i < count; ++i) {
@@ -87,12 +75,12 @@ LAGGARD_VECTORISED void compute_regions(Draws draws, uint64_t step, float region
     const float faces = work.paces[i] * work.loads[1][i];
     const float ice = work.paces[i] * work.loads[2][i];
     const uint32_t first_draw = work.ranks[i] * kWorkRegions;
-    const float* const quirks = &work.quirks[i * kWorkRegions];
     int32_t* const ns = work.of(i).data();
     for (uint32_t region = 0; region < kWorkRegions; ++region) {
       const float usual =
           cells * costs[0][region] + faces * costs[1][region] + ice * costs[2][region];
-      const float x = quirks[region] + region_noise * noise.normal(first_draw + region);
+      const float x = 0.01F * quirks.triangular(first_draw + region) +
+                      region_noise * noise.normal(first_draw + region);
       ns[region] = static_cast<int32_t>(usual * (1 + x * (1 + 0.5F * x)));  // exp(x) for small x.
     }
   }
@@ -233,7 +221,6 @@ void OceanWork::compute_without_straggler(uint64_t step, Work& work) const {
   work.paces.resize(count);
   compute_paces(draws_, step, model_.rank_noise, work.ranks, work.paces.data());
   work.ns.resize(count * kWorkRegions);
-  update_quirks(draws_.branch(Stream::kOwnPace), work);
   compute_regions(draws_, step, model_.region_noise, costs_, work);
   add_delays(step, work);
 }

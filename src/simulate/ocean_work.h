@@ -26,12 +26,6 @@ struct Work {
   std::vector<int32_t> ns;
   std::vector<uint8_t> delayed;
 
-  // How each rank differs from others in each region. It is the same in every step, so it is kept
-  // while the ranks and their draws stay.
-  std::vector<float> quirks;
-  std::vector<uint32_t> quirks_ranks;
-  std::optional<Draws> quirks_draws;
-
   // The regions of ranks[i].
   std::span<int32_t> of(size_t i) { return {&ns[i * kWorkRegions], kWorkRegions}; }
 };

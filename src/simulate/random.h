@@ -34,8 +34,6 @@ class Draws {
     return Draws(key_ ^ scramble(static_cast<uint64_t>(label)));
   }
 
-  bool operator==(const Draws&) const = default;
-
   uint32_t bits(uint32_t index) const {
     uint32_t x = (index + static_cast<uint32_t>(key_)) * 0x9e3779b1U;
     x = (x ^ (x >> 16) ^ static_cast<uint32_t>(key_ >> 32)) * 0x21f0aaadU;
