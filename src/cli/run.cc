@@ -103,7 +103,7 @@ int perform(const Flags& flags) {
     tracer.recording.advice_on_one_step =
         "to see steps, name a collective that the program calls once in each with --mpi-step";
   }
-  launch::PortRange::parse(tracer.ports);
+  launch::PortRange::parse(tracer.host.ports);
   if (!flags.host_launcher.empty()) {
     tracer.host_launcher = {"sh", "-c", flags.host_launcher + R"( "$@")", "sh"};
   }
@@ -131,9 +131,9 @@ void define(CLI::App& app, Flags& flags) {
              "Record this many short steps as one")
       ->type_name("K");
   const Section section(app, "Cluster");
-  add_value(app, "--interface", "NAME", flags.tracer.interface,
+  add_value(app, "--interface", "NAME", flags.tracer.host.interface,
             "The network between hosts, such as ib0");
-  add_value(app, "--ports", "A-B", flags.tracer.ports,
+  add_value(app, "--ports", "A-B", flags.tracer.host.ports,
             "The ports to listen on, such as 7000-7099 [any]");
   add_value(app, "--host-launcher", "COMMAND", flags.host_launcher,
             "Starts a command once on each host [from Slurm, or from mpirun's options]");

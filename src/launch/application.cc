@@ -55,15 +55,17 @@ Prepared prepare(ApplicationOptions& options, std::optional<ReservedPort>& port)
       tracer.launcher_for = std::bind_front(once_on_each_host, launcher, options.command);
   }
   const bool alone = tracer.host_launcher.empty();
-  port.emplace(alone ? kLoopback : listening_on(tracer.interface).ip_address,
-               PortRange::parse(tracer.ports));
-  tracer.address = port->address();
+  port.emplace(alone ? kLoopback : listening_on(tracer.host.interface).ip_address,
+               PortRange::parse(tracer.host.ports));
+  tracer.host.coordinator = port->address();
   tracer.advice_on_unheard_ranks = advice_on_unheard_ranks(launcher, !alone);
-  tracer.rings = RingFolder::fresh_path();
+  tracer.host.rings = RingFolder::fresh_path();
   claim_run(recording, /*must_record=*/true);
   if (recording.out.empty() && recording.owns_stores()) recording.out = first_free(kUsualTrace);
   Prepared prepared = prepare_run(recording);
-  options.variables["LAGGARD_RINGS"] = tracer.rings;
+  tracer.host.secret_file = prepared.cluster.secret_file;
+  tracer.host.logs = prepared.folder.logs();
+  options.variables["LAGGARD_RINGS"] = tracer.host.rings;
   options.variables["LAGGARD_LAUNCHES"] = std::string("1");
   add_users_settings(options.variables);
   pass_to_ranks(launcher, options.command, options.variables);

@@ -12,7 +12,7 @@ namespace laggard::launch {
 struct ApplicationOptions {
   Arguments command;
   Variables variables;   // For its ranks, beside LAGGARD_RINGS and the user's own LAGGARD_ ones.
-  TracerOptions tracer;  // `rings` is chosen here, and `host_launcher` unless it is given.
+  TracerOptions tracer;  // What the user has not given of `host` and its launcher is chosen here.
 };
 
 // Returns the command's exit status, as a shell would. Throws Error before starting it if the

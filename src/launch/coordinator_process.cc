@@ -9,7 +9,6 @@
 
 #include "analysis/report/report.h"
 #include "format/file.h"
-#include "launch/host/host.h"
 #include "launch/host/host_platform.h"
 #include "launch/launch_notes.h"
 #include "launch/process/console.h"
@@ -33,7 +32,7 @@ constexpr net::Time kHostsLeave = 300ms;
 constexpr size_t kMostHostsNamed = 8;
 
 CoordinatorOptions coordinator_options(const TracerOptions& options, const Prepared& prepared,
-                                       LaunchNotes& notes, net::Address address) {
+                                       LaunchNotes& notes) {
   const RecordingOptions& recording = options.recording;
   wire::Launch first;
   first.set_run(prepared.cluster.run);
@@ -43,7 +42,7 @@ CoordinatorOptions coordinator_options(const TracerOptions& options, const Prepa
   first.set_secret_file(prepared.cluster.secret_file);
   std::error_code none;
   first.set_spare_folder(fs::absolute(fs::temp_directory_path(none), none) /
-                         options.rings.filename());
+                         options.host.rings.filename());
   first.set_temporary_folder(recording.work_folder.empty());
   tree::RunSettings settings = recording.settings;
   // Asking may be slow, so it waits until the application has started.
@@ -53,7 +52,7 @@ CoordinatorOptions coordinator_options(const TracerOptions& options, const Prepa
   std::set<std::string> variables;
   for (const auto& [name, value] : environment())
     variables.insert(fmt::format("{}={}", name, value));
-  return {.address = std::move(address),
+  return {.address = options.host.coordinator,
           .first = first,
           .stores = prepared.cluster.stores,
           .aggregators = prepared.cluster.aggregators,
@@ -73,7 +72,7 @@ class CoordinatorProcess {
       : options_(options),
         folder_(prepared.folder),
         secret_(net::read_secret_file(prepared.cluster.secret_file)),
-        loop_(HostPlatform::loop_options(secret_, options.address)),
+        loop_(HostPlatform::loop_options(secret_, options.host.coordinator)),
         platform_(loop_, "", secret_, nullptr, {}),
         launcher_log_(platform_.writer().log_for(folder_.logs() / "hosts.log")),
         launchers_(
@@ -81,11 +80,8 @@ class CoordinatorProcess {
               return hosts.empty() || !options.launcher_for ? options.host_launcher
                                                             : options.launcher_for(hosts);
             },
-            host_command({loop_.listening_address(), prepared.cluster.secret_file, options.rings,
-                          folder_.logs(), options.interface, options.ports}),
-            launcher_log_),
-        coordinator_(loop_, platform_,
-                     coordinator_options(options, prepared, notes, loop_.listening_address())) {
+            host_command(options.host), launcher_log_),
+        coordinator_(loop_, platform_, coordinator_options(options, prepared, notes)) {
     if (job.terminated) coordinator_.on_stop_request();
   }
 

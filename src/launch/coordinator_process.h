@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "launch/host/host.h"
 #include "launch/process/shell_words.h"
 #include "launch/recording.h"
 #include "recorder/library/process.h"
@@ -15,13 +16,10 @@ namespace laggard::launch {
 
 struct TracerOptions {
   RecordingOptions recording;
-  std::filesystem::path rings;
+  HostOptions host;
   Arguments host_launcher;  // Starts what follows it once on each host. Empty for this host alone.
   // The same for at least the given hosts. If empty, `host_launcher` does that too.
   std::function<Arguments(const Arguments& hosts)> launcher_for;
-  net::Address address;  // The coordinator's.
-  std::string interface;
-  std::string ports;  // As PortRange::parse takes them.
   std::string advice_on_unheard_ranks;
 };
 

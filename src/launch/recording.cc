@@ -15,7 +15,7 @@
 #include "launch/process/console.h"
 #include "launch/site/interface.h"
 #include "model/error.h"
-#include "query/trace.h"
+#include "query/describe.h"
 #include "store/client.h"
 #include "store/close.h"
 #include "store/protocol.h"
@@ -135,13 +135,9 @@ fs::path first_free(const fs::path& wanted) {
 
 std::string describe_trace(const fs::path& path) {
   const query::Trace trace = query::Trace::open_file(path);
-  uint64_t gap_steps = 0;
-  for (const query::Window& window : trace.windows()) {
-    if (!window.saved()) gap_steps += window.steps.count;
-  }
   return fmt::format("{}: {} ranks, {} regions, {} steps ({} in gaps), {} bytes", path.string(),
-                     trace.ranks(), trace.regions().size(), trace.steps(), gap_steps,
-                     trace.stored_bytes());
+                     trace.ranks(), trace.regions().size(), trace.steps(),
+                     query::count_steps(trace).gap, trace.stored_bytes());
 }
 
 Recording::Recording(RecordingOptions options, Upkeep upkeep)

@@ -120,26 +120,20 @@ class Holdings {
   std::vector<std::pair<RunFiles, Mark>> copies_;  // Each with its commit mark.
 };
 
-// Writes a run's records, as they are read, to several new data folders.
-class NewCopies {
- public:
-  NewCopies(const std::vector<fs::path>& folders, const std::string& run) {
-    for (const fs::path& folder : folders) {
-      files_.emplace_back(*disks_.emplace_back(open_data_folder(folder)), run);
-    }
-  }
-
-  void operator()(std::string_view records) {
-    const Mark from = state_.committed();
-    *state_.mutable_committed() = extend(from, records);
-    for (RunFiles& files : files_) files.save(state_, from.bytes(), records);
-  }
-
- private:
-  std::vector<std::unique_ptr<Disk>> disks_;
-  std::vector<RunFiles> files_;
-  RunState state_;
-};
+// Makes data folders with the records that `read` passes on.
+void write_new_stores(const std::vector<fs::path>& folders, const std::string& run,
+                      const std::function<void(const TakeRecords&)>& read) {
+  std::vector<std::unique_ptr<Disk>> disks;
+  std::vector<RunFiles> copies;
+  for (const fs::path& folder : folders)
+    copies.emplace_back(*disks.emplace_back(open_data_folder(folder)), run);
+  RunState state;
+  read([&](std::string_view records) {
+    const Mark from = state.committed();
+    *state.mutable_committed() = extend(from, records);
+    for (RunFiles& files : copies) files.save(state, from.bytes(), records);
+  });
+}
 
 }  // namespace
 
@@ -173,16 +167,15 @@ void copy_to_new_stores(const std::vector<fs::path>& folders, const std::string&
                         const std::vector<fs::path>& copies) {
   Holdings holdings(folders, InUse::kRead);
   holdings.load(run);
-  NewCopies write(copies, run);
-  holdings.read(run, std::ref(write));
+  write_new_stores(copies, run, [&](const TakeRecords& take) { holdings.read(run, take); });
 }
 
 void copy_to_new_stores(const net::Cluster& cluster, const std::string& run,
                         const std::vector<fs::path>& copies) {
   Session session(cluster, run);
   const Mark saved = session.find_saved(Session::Stores::kAny);
-  NewCopies write(copies, run);
-  session.read_records(saved, std::ref(write));
+  write_new_stores(copies, run,
+                   [&](const TakeRecords& take) { session.read_records(saved, take); });
 }
 
 Closed close_from_folders(const std::vector<fs::path>& folders, std::string run,

@@ -17,7 +17,7 @@ struct HostOptions {
   std::filesystem::path rings;
   std::filesystem::path logs;
   std::string interface;
-  std::string ports;
+  std::string ports;    // As PortRange::parse takes them.
   bool revive = false;  // Do nothing, unless this host was in the job and has lost both processes.
 };
 

@@ -3,8 +3,7 @@
 // that block to the check of the finished trace. Main thread only.
 #pragma once
 
-#include <boost/interprocess/mapped_region.hpp>
-
+#include "launch/process/memory_file.h"
 #include "launch/process/process.h"
 #include "net/cluster.h"
 #include "simulate/verify.h"
@@ -19,12 +18,7 @@ class EarlyCheck {
   simulate::Verified stop();
 
  private:
-  struct Shared;
-
-  Shared& shared() const;
-  void follow(const Source& source, const net::Cluster& cluster) const;
-
-  boost::interprocess::mapped_region memory_;
+  MemoryFile result_;
   Process process_;
 };
 
