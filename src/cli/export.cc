@@ -24,16 +24,7 @@ namespace {
 // The most that Linux allows by default. A larger pipe wakes both of its ends less often.
 constexpr int kPipeBytes = 1 << 20;
 
-struct Format {
-  std::string_view name;
-  std::string_view extension;
-};
-
-constexpr std::array<Format, 5> kFormats = {{{"csv", ".csv"},
-                                             {"jsonl", ".jsonl"},
-                                             {"npy", ".npy"},
-                                             {"perfetto", ".json"},
-                                             {"weights", ".weights"}}};
+constexpr std::array<std::string_view, 5> kFormats = {"csv", "jsonl", "npy", "perfetto", "weights"};
 
 struct Flags {
   TraceFlags trace;
@@ -43,18 +34,18 @@ struct Flags {
   bool each_step = false;
 };
 
-const Format& choose_format(const Flags& flags) {
-  const std::string extension = flags.out == "-" ? ".csv" : flags.out.extension().string();
-  const auto* found = flags.format.empty()
-                          ? std::ranges::find(kFormats, extension, &Format::extension)
-                          : std::ranges::find(kFormats, flags.format, &Format::name);
-  if (found == kFormats.end()) throw Error("give --format csv, jsonl, npy, perfetto or weights");
-  return *found;
+std::string choose_format(const Flags& flags) {
+  std::string name = flags.out == "-" ? "csv" : flags.out.extension().string().erase(0, 1);
+  if (name == "json") name = "perfetto";
+  if (!flags.format.empty()) name = flags.format;
+  if (std::ranges::count(kFormats, name) == 0)
+    throw Error("give --format csv, jsonl, npy, perfetto or weights");
+  return name;
 }
 
 void write(const Flags& flags, const query::Trace& trace, const query::Selection& selection,
            const query::Output& output) {
-  const std::string_view format = choose_format(flags).name;
+  const std::string format = choose_format(flags);
   if (format == "csv") return query::export_csv(trace, selection, output, flags.times);
   if (format == "jsonl") return query::export_json_lines(trace, selection, output, flags.times);
   if (format == "npy") return query::export_npy(trace, selection, output);
@@ -80,7 +71,7 @@ void remove_on_signal(const std::string& path) {
 
 void tell_what_was_written(const Flags& flags, const query::Trace& trace,
                            const query::Selection& selection) {
-  if (choose_format(flags).name == "weights")
+  if (choose_format(flags) == "weights")
     return fmt::print(stderr, "Wrote {}: a weight for each of {}. Their mean is 1000.\n",
                       printable(flags.out.string()), count_text(selection.rank_count(), "rank"));
   const auto windows = trace.windows(selection.steps);
@@ -114,25 +105,24 @@ bool goes_to_stdout(const std::filesystem::path& out) {
 }
 
 int run(const Flags& flags) {
-  const Format& format = choose_format(flags);
-  if (flags.times && format.name == "npy") {
+  const std::string format = choose_format(flags);
+  if (flags.times && format == "npy") {
     throw Error("npy holds only values; `laggard windows --json` has the time of each plane");
   }
   query::Trace trace = flags.trace.open();
   const query::Selection selection = flags.trace.selection(trace);
-  if (format.name == "weights" && (flags.times || flags.each_step))
+  if (format == "weights" && (flags.times || flags.each_step))
     throw Error("weights are sums over the steps: leave out --times and --each-step");
   if (flags.each_step) trace = trace.by_step(selection.steps);
   if (goes_to_stdout(flags.out)) {
-    if (format.name == "npy" && isatty(STDOUT_FILENO) != 0)
-      throw Error("npy is binary: give --out");
+    if (format == "npy" && isatty(STDOUT_FILENO) != 0) throw Error("npy is binary: give --out");
     fcntl(STDOUT_FILENO, F_SETPIPE_SZ, kPipeBytes);  // Only a pipe takes it, and it need not.
     write(flags, trace, selection, write_stdout);
     return 0;
   }
   format::NewFile file(flags.out);
   remove_on_signal(file.draft_path());
-  if (format.name == "npy") {
+  if (format == "npy") {
     query::export_npy_file(trace, selection, file);
   } else {
     write(flags, trace, selection, [&](std::string_view bytes) { file.append(bytes); });

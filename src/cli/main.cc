@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "cli/command.h"
-#include "cli/output.h"
+#include "cli/trace_flags.h"
 #include "model/text.h"
 
 namespace laggard::cli {
@@ -73,7 +73,7 @@ int run(int argc, char** argv) {
   }
   if (chosen) {
     const int status = chosen();
-    return status == 0 && warned_of_damage() ? kFailure : status;
+    return status == 0 && TraceFlags::found_damage ? kFailure : status;
   }
   fmt::print(stderr, "{}", app.help());
   return kBadUsage;

@@ -8,6 +8,7 @@
 #include "cli/output.h"
 #include "cli/trace_flags.h"
 #include "format/new_file.h"
+#include "model/text.h"
 
 namespace laggard::cli {
 namespace {
@@ -24,20 +25,11 @@ struct Flags {
   size_t top = 0;
 };
 
-enum class Form { kText, kJson, kHtml };
-
-// As the flags say, or else as the file's name ends.
-Form choose_form(const Flags& flags) {
-  if (flags.json) return Form::kJson;
-  if (flags.html->count() > 0 || flags.out.ends_with(".html")) return Form::kHtml;
-  return flags.out.ends_with(".json") ? Form::kJson : Form::kText;
-}
-
 std::string render(const Flags& flags, const std::filesystem::path& trace,
                    const analysis::Report& report) {
-  const Form form = choose_form(flags);
-  if (form == Form::kJson) return to_json(report).dump() + "\n";
-  const bool html = form == Form::kHtml;
+  // As the flags say, or else as the file's name ends.
+  const bool html = flags.html->count() > 0 || flags.out.ends_with(".html");
+  if (flags.json || (!html && flags.out.ends_with(".json"))) return to_json(report).dump() + "\n";
   const size_t rows = flags.top != 0 ? flags.top : html ? kPageRows : kScreenRows;
   // A page is for sending on, so it does not tell where the file lay.
   const analysis::Document document =

@@ -7,6 +7,7 @@
 #include "cli/freed_memory.h"
 #include "cli/output.h"
 #include "cli/trace_flags.h"
+#include "model/text.h"
 #include "query/parallel.h"
 
 namespace laggard::cli {

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "cli/output.h"
 #include "format/file_log.h"
 #include "model/error.h"
 #include "store/client.h"
@@ -44,7 +43,10 @@ std::shared_ptr<format::LogSource> TraceFlags::source(const std::string& name) c
 
 query::Trace TraceFlags::open(std::shared_ptr<format::LogSource> source) const {
   query::Trace trace(std::move(source));
-  for (const std::string& flaw : trace.damage()) warn_of_damage(flaw);
+  for (const std::string& flaw : trace.damage()) {
+    fmt::print(stderr, "laggard: warning: {}\n", flaw);
+    found_damage = true;
+  }
   return trace;
 }
 

@@ -18,8 +18,10 @@ class TraceFlags {
   // Adds --steps, --ranks, --grid, --group and --regions.
   void add_selection_to(CLI::App& app);
 
-  // Warns of any damage, which also fails the command. Throws Error if there is no such trace.
+  // Warns of any damage. Throws Error if there is no such trace.
   query::Trace open() const { return open(name()); }
+  // The command goes on with what can be read, and then exits with status 1.
+  static inline bool found_damage = false;
   // Another file, or another run on the same stores.
   query::Trace open(const std::string& name) const { return open(source(name)); }
   query::Trace open(std::shared_ptr<format::LogSource> source) const;

@@ -6,6 +6,7 @@
 #include "cli/command.h"
 #include "cli/output.h"
 #include "cli/trace_flags.h"
+#include "model/text.h"
 
 namespace laggard::cli {
 namespace {
