@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "cli/command.h"
-#include "cli/output.h"
 #include "cli/window_printer.h"
 #include "model/text.h"
 #include "query/describe.h"

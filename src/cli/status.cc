@@ -5,7 +5,6 @@
 #include "analysis/series/lost_detail.h"
 #include "cli/cluster_flags.h"
 #include "cli/command.h"
-#include "model/error.h"
 #include "model/text.h"
 #include "query/trace.h"
 #include "query/whereabouts.h"

@@ -4,7 +4,6 @@
 #include <algorithm>
 
 #include "cli/command.h"
-#include "cli/output.h"
 #include "cli/window_printer.h"
 #include "model/text.h"
 #include "query/describe.h"

@@ -2,8 +2,6 @@
 // with the tracer can stop it, delay it or change its exit status. Main thread only.
 #pragma once
 
-#include <string>
-
 #include "launch/coordinator_process.h"
 #include "launch/process/process.h"
 

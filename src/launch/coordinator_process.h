@@ -5,7 +5,6 @@
 
 #include <functional>
 #include <string>
-#include <vector>
 
 #include "launch/host/host.h"
 #include "launch/process/shell_words.h"

@@ -3,7 +3,6 @@
 #include <boost/random/gamma_distribution.hpp>
 
 #include <algorithm>
-#include <cmath>
 #include <numeric>
 #include <random>
 

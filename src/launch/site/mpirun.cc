@@ -1,5 +1,7 @@
 #include "launch/site/mpirun.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
 #include <boost/range/adaptor/map.hpp>
@@ -9,7 +11,6 @@
 #include <sstream>
 
 #include "launch/site/launcher_options.h"
-#include "model/error.h"
 
 namespace laggard::launch {
 namespace {
