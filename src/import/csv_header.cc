@@ -3,7 +3,6 @@
 #include <boost/algorithm/string.hpp>
 
 #include <algorithm>
-#include <array>
 
 #include "import/csv_number.h"
 #include "import/csv_rows.h"
@@ -15,7 +14,6 @@ namespace {
 
 constexpr uint64_t kLastHeaderLine = 1000;
 
-enum Role { kStep, kRank, kRegion, kTime, kKind, kUnit, kHost, kThread, kRoles };
 constexpr size_t kRequiredRoles = kKind;
 
 // The names that each role goes by, in lower case and without spaces or punctuation. Its own name
@@ -181,7 +179,7 @@ std::optional<size_t> choose(const Candidate& found, Role role, const Choices& c
 }
 
 std::optional<double> choose_unit(const CsvHeader& header, const ReplayOptions& options) {
-  const std::string& name = header.cells[header.time];
+  const std::string& name = header.cells[*header.places[kTime]];
   const std::optional<double> in_name = unit_in_name(name);
   const bool minimum_or_minutes = in_name && plain_name(name).ends_with("min");
   if (options.time_unit.empty()) {
@@ -205,15 +203,8 @@ CsvHeader find_csv_header(std::string_view text, const ReplayOptions& options) {
         "between them");
   }
   CsvHeader header = best.header;
-  const auto place_of = [&](Role role) { return choose(best, role, choices, options); };
-  header.step = *place_of(kStep);
-  header.rank = *place_of(kRank);
-  header.region = *place_of(kRegion);
-  header.time = *place_of(kTime);
-  header.kind = place_of(kKind);
-  header.unit = place_of(kUnit);
-  header.host = place_of(kHost);
-  header.thread = place_of(kThread);
+  for (int role = 0; role < kRoles; ++role)
+    header.places[role] = choose(best, Role(role), choices, options);
   header.ns_per_unit = choose_unit(header, options);
 
   const auto called = [&](std::string_view name) -> std::optional<size_t> {
@@ -222,7 +213,7 @@ CsvHeader find_csv_header(std::string_view text, const ReplayOptions& options) {
     return found - header.cells.begin();
   };
   header.gap = called("gap");
-  if (called("firststep") == header.step) header.steps = called("steps");
+  if (called("firststep") == header.places[kStep]) header.steps = called("steps");
   return header;
 }
 

@@ -1,6 +1,7 @@
 // Finds the row that names a CSV file's columns, and what it says. Pure functions.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -11,20 +12,16 @@
 
 namespace laggard::importer {
 
+// What a column holds. Every file has the first four. A kind is "work" or "wait", and a unit is
+// that of its row's time. Rows that differ in their thread, or trial, must not be added up.
+enum Role { kStep, kRank, kRegion, kTime, kKind, kUnit, kHost, kThread, kRoles };
+
 struct CsvHeader {
   char delimiter = ',';
   uint64_t line = 0;
   std::vector<std::string> cells;
 
-  // Places among the cells.
-  size_t step = 0;
-  size_t rank = 0;
-  size_t region = 0;
-  size_t time = 0;
-  std::optional<size_t> kind;  // "work" or "wait".
-  std::optional<size_t> unit;  // Of that row's time.
-  std::optional<size_t> host;
-  std::optional<size_t> thread;  // Or trial: rows that differ in it must not be added up.
+  std::array<std::optional<size_t>, kRoles> places;  // Among the cells.
   // Only in an exported trace: the steps that a row covers, and why it holds no value.
   std::optional<size_t> steps;
   std::optional<size_t> gap;

@@ -196,7 +196,7 @@ class CsvSource final : public Source {
         "if they are timestamps or running totals");
   }
 
-  CsvTimings timings_;  // By step, rank and region.
+  std::vector<CsvTiming> timings_;  // By step, rank and region.
   std::vector<Window> windows_;
 };
 

@@ -87,6 +87,7 @@ class Reading {
   static std::string_view cell(Cells cells, std::optional<size_t> place) {
     return place && *place < cells.size() ? cells[*place] : std::string_view();
   }
+  std::string_view cell(Cells cells, Role role) const { return cell(cells, header_.places[role]); }
 
   std::string name_of(std::string_view text) const {
     return header_.exported() ? bytes_of_csv_text(text) : std::string(text);
@@ -94,8 +95,8 @@ class Reading {
 
   // A row that starts with a spreadsheet's "#DIV/0!" is not one.
   bool is_comment(Cells cells) const {
-    return cells[0].starts_with('#') && !parse_csv_number(cell(cells, header_.step), mark_) &&
-           !parse_csv_number(cell(cells, header_.rank), mark_);
+    return cells[0].starts_with('#') && !parse_csv_number(cell(cells, kStep), mark_) &&
+           !parse_csv_number(cell(cells, kRank), mark_);
   }
 
   void take(Cells cells) {
@@ -105,20 +106,19 @@ class Reading {
       fail("the row has {} cells, but the header has {}; a cell with a '{}' in it needs quotes",
            cells.size(), header_.cells.size(), header_.delimiter);
     }
-    const int64_t label = whole(cell(cells, header_.step), "step", -kLargestLabel, kLargestLabel);
-    const bool gap = !cell(cells, header_.gap).empty() && cell(cells, header_.time).empty();
+    const int64_t label = whole(cell(cells, kStep), "step", -kLargestLabel, kLargestLabel);
+    const bool gap = !cell(cells, header_.gap).empty() && cell(cells, kTime).empty();
     if (gap || header_.exported()) take_window(label, cell(cells, header_.steps), gap);
     if (gap) return;
-    const auto rank =
-        static_cast<uint32_t>(whole(cell(cells, header_.rank), "rank", 0, kMaxRanks - 1));
-    const uint32_t column = region(cell(cells, header_.region), cell(cells, header_.kind));
-    const double ns = time(cell(cells, header_.time), cell(cells, header_.unit));
+    const auto rank = static_cast<uint32_t>(whole(cell(cells, kRank), "rank", 0, kMaxRanks - 1));
+    const uint32_t column = region(cell(cells, kRegion), cell(cells, kKind));
+    const double ns = time(cell(cells, kTime), cell(cells, kUnit));
     table_.timings.push_back({label, ns, rank, column, line_});
-    if (header_.host) take_host(rank, cell(cells, header_.host));
-    if (!header_.thread) return;
-    if (table_.timings.size() == 1) first_thread_ = cell(cells, header_.thread);
-    if (first_thread_ != cell(cells, header_.thread))
-      table_.several_threads = header_.cells[*header_.thread];
+    if (header_.places[kHost]) take_host(rank, cell(cells, kHost));
+    if (!header_.places[kThread]) return;
+    if (table_.timings.size() == 1) first_thread_ = cell(cells, kThread);
+    if (first_thread_ != cell(cells, kThread))
+      table_.several_threads = header_.cells[*header_.places[kThread]];
   }
 
   void take_window(int64_t label, std::string_view steps, bool gap) {

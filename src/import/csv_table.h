@@ -1,11 +1,8 @@
 // Reads the timings in a CSV file: a row for each time. Pure functions.
 #pragma once
 
-#include <sys/mman.h>
-
 #include <cstdint>
 #include <map>
-#include <new>
 #include <string>
 #include <string_view>
 #include <unordered_map>
@@ -27,24 +24,6 @@ struct CsvTiming {
 };
 static_assert(kMaxRanks <= 1 << 22 && kMaxRegions <= 1 << 8);
 
-// A fork copies the page tables of private memory, and `replay` forks for each host. With a large
-// table that takes longer than all else, so it lies in shared memory.
-template <typename Item>
-struct SharedAllocator {
-  using value_type = Item;
-
-  Item* allocate(size_t count) {
-    void* memory = mmap(nullptr, count * sizeof(Item), PROT_READ | PROT_WRITE,
-                        MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-    if (memory == MAP_FAILED) throw std::bad_alloc();
-    return static_cast<Item*>(memory);
-  }
-  void deallocate(Item* items, size_t count) { munmap(items, count * sizeof(Item)); }
-  bool operator==(const SharedAllocator&) const = default;
-};
-
-using CsvTimings = std::vector<CsvTiming, SharedAllocator<CsvTiming>>;
-
 // What an exported trace says of a window or a gap.
 struct CsvWindow {
   uint64_t steps = 1;
@@ -54,10 +33,10 @@ struct CsvWindow {
 };
 
 struct CsvTable {
-  std::vector<Region> regions;  // In order of first appearance.
-  CsvTimings timings;           // In the file's order, and never empty.
-  std::string assumed_unit;     // If neither the file nor the options name one.
-  std::string several_threads;  // The name of the column of threads or trials, if it varies.
+  std::vector<Region> regions;     // In order of first appearance.
+  std::vector<CsvTiming> timings;  // In the file's order, and never empty.
+  std::string assumed_unit;        // If neither the file nor the options name one.
+  std::string several_threads;     // The name of the column of threads or trials, if it varies.
   std::map<int64_t, CsvWindow> windows;  // By label.
 
   HostNames hosts;
