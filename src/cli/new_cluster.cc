@@ -2,9 +2,8 @@
 #include "cli/command.h"
 #include "format/new_file.h"
 #include "launch/process/shell_words.h"
-#include "model/error.h"
 #include "net/cluster.h"
-#include "store/protocol.h"
+#include "store/directory.h"
 
 namespace laggard::cli {
 namespace {
@@ -15,10 +14,7 @@ struct Flags {
 };
 
 int perform(const Flags& flags) {
-  if (flags.stores.size() != store::kStores ||
-      std::set(flags.stores.begin(), flags.stores.end()).size() != store::kStores) {
-    throw Error("--stores takes three different addresses");
-  }
+  const store::Directory checked(flags.stores);
   std::set<std::string> hosts;
   for (const net::Address& address : flags.stores) hosts.insert(net::split_address(address).host);
   format::NewFile::check(flags.file);  // Before there is a secret to leave behind.

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
-#include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/host_name.hpp>
 #include <boost/asio/local/datagram_protocol.hpp>
 #include <climits>
@@ -47,30 +46,25 @@ void keep_out_other_hosts(const fs::path& host_file) {
 
 }  // namespace
 
-struct FolderLock::Claim {
-  boost::asio::io_context context;
-  Local::socket socket{context, Local()};
-  fs::path host_file;  // Empty for a reader.
-};
-
 FolderLock::FolderLock(const fs::path& folder, Use use)
     : file_(folder / kLockFile, use == Use::kWriting ? O_RDWR | O_CREAT : O_RDONLY) {
   const File::Lock lock = file_.try_lock(use == Use::kWriting ? LOCK_EX : LOCK_SH);
   if (lock == File::Lock::kBusy) refuse(folder);
   if (lock == File::Lock::kHeld) return;
 
-  claim_ = std::make_unique<Claim>();
-  boost::system::error_code taken;
-  if (claim_->socket.bind(socket_name(folder), taken); taken) refuse(folder);
+  const Local::endpoint name = socket_name(folder);
+  const int claim = socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0);
+  socket_.emplace(claim, folder);
+  if (bind(claim, name.data(), name.size()) != 0) refuse(folder);
   // A reader cannot ask another host, and the folder of a lost host must stay readable.
   if (use == Use::kReading) return;
-  claim_->host_file = folder / kHostFile;
-  keep_out_other_hosts(claim_->host_file);
+  host_file_ = folder / kHostFile;
+  keep_out_other_hosts(host_file_);
 }
 
 FolderLock::~FolderLock() {
   std::error_code stays_for_this_host;
-  if (claim_ && !claim_->host_file.empty()) fs::remove(claim_->host_file, stays_for_this_host);
+  if (!host_file_.empty()) fs::remove(host_file_, stays_for_this_host);
 }
 
 }  // namespace laggard::store

@@ -6,7 +6,7 @@
 #pragma once
 
 #include <filesystem>
-#include <memory>
+#include <optional>
 
 #include "format/file.h"
 
@@ -25,10 +25,9 @@ class FolderLock {
   ~FolderLock();
 
  private:
-  struct Claim;
-
   format::File file_;
-  std::unique_ptr<Claim> claim_;
+  std::optional<format::File> socket_;
+  std::filesystem::path host_file_;  // Empty for a reader, and with flock.
 };
 
 }  // namespace laggard::store
