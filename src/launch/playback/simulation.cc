@@ -31,9 +31,6 @@ constexpr uint64_t kPatientRingRows = 3 * kBlockSteps;
 constexpr uint64_t kPacedRingRows = 1024;
 constexpr uint64_t kUsualRingMemory = uint64_t{8} << 30;
 constexpr uint64_t kRingOverheadBytes = 8192;
-// A block of such steps is coded in a few milliseconds, and waking threads for it would cost as
-// much.
-constexpr uint64_t kMostValuesInTinySteps = 1024;
 // A smaller block takes longer to fetch from the stores than to verify.
 constexpr uint64_t kLeastValuesToCheckEarly = 16384;
 // Of an agent that stands in for the hosts of a replay. Its slabs are then full.
@@ -109,7 +106,8 @@ class Simulation {
   }
 
   Simulated run() {
-    if (recording_) recording_->start_here(aggregator_count(), aggregator_flags());
+    if (recording_)
+      recording_->start_here(aggregator_count(), flags_of(options_.recording.settings));
     if (own_rings_) start_agents();
     start_producers();
     if (!recording_) {
@@ -125,7 +123,6 @@ class Simulation {
 
  private:
   bool patient() const { return options_.steps_per_second == 0; }
-  uint64_t values_in_a_step() const { return source_.ranks() * source_.regions().size(); }
   // Those that run a block ahead can use the cores that the aggregators' waves leave idle.
   Priority senders_priority() const { return patient() ? Priority::kGivesWay : Priority::kUsual; }
   bool follows_run() const {
@@ -139,13 +136,6 @@ class Simulation {
     if (tiles == 1 && patient()) return 1;
     const uint32_t for_speed = std::min(tiles, patient() ? usable_cores() / 2 : 3);
     return std::max(aggregators_for(tiling.weighted_tiles()), for_speed);
-  }
-
-  Arguments aggregator_flags() const {
-    const bool is_tiny = patient() && options_.recording.aggregator_count == 0 &&
-                         aggregator_count() == 1 && values_in_a_step() <= kMostValuesInTinySteps;
-    return join(flags_of(options_.recording.settings),
-                is_tiny ? Arguments{"--threads", "0"} : Arguments{});
   }
 
   fs::path ring_folder(uint32_t rank) const {
@@ -241,7 +231,8 @@ class Simulation {
 
   // A paced run should have the machine as a real one would.
   bool is_checked_early() const {
-    return options_.will_be_verified && patient() && values_in_a_step() >= kLeastValuesToCheckEarly;
+    return options_.will_be_verified && patient() &&
+           source_.ranks() * source_.regions().size() >= kLeastValuesToCheckEarly;
   }
 
   void follow_run() {
