@@ -143,7 +143,6 @@ std::vector<wire::RingSet> HostPlatform::look_at_rings() {
     if (!fs::is_directory(folder, absent)) break;
     ring_sets_.push_back({folder, watch_ring_folder(folder), {}, {}});
   }
-  std::vector<wire::RingSet> all;
   for (RingSet& set : ring_sets_) {
     try {
       if (set.finder) {
@@ -162,9 +161,8 @@ std::vector<wire::RingSet> HostPlatform::look_at_rings() {
       if (status.state == ProcessState::kRunning) break;
     }
     set.seen.set_running(!set.running.empty());
-    all.push_back(set.seen);
   }
-  return all;
+  return mapped(ring_sets_, &RingSet::seen);
 }
 
 void HostPlatform::add_ring(RingSet& set, std::unique_ptr<Ring> ring) const {
@@ -199,7 +197,7 @@ Role HostPlatform::role_for(const wire::Launch& launch, const Duty& duty) {
     if (duty.generation > 0) flags = join(flags, {"--replace-at", duty.address});
     role = folder.store(flags, duty.index, duty.generation);
   } else if (duty.role == Duty::Role::kAggregator) {
-    flags.insert(flags.end(), launch.settings().begin(), launch.settings().end());
+    append(flags, launch.settings());
     role = folder.aggregator(flags, duty.index);
   } else {
     flags.push_back("--supervisor=" + loop_.listening_address());
@@ -213,11 +211,8 @@ Role HostPlatform::role_for(const wire::Launch& launch, const Duty& duty) {
 }
 
 void HostPlatform::run_roles(const wire::Launch& launch, const std::vector<Duty>& duties) {
-  std::vector<Role> roles;
-  roles.reserve(duties.size());
-  for (const Duty& duty : duties) roles.push_back(role_for(launch, duty));
-  roles_.try_emplace(launch.number(), Upkeep::kInBatchJob)
-      .first->second.keep_only(std::move(roles));
+  Roles& roles = roles_.try_emplace(launch.number(), Upkeep::kInBatchJob).first->second;
+  roles.keep_only(mapped(duties, [&](const Duty& duty) { return role_for(launch, duty); }));
 }
 
 void HostPlatform::in_background(std::function<void()> work,

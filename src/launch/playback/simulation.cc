@@ -111,7 +111,7 @@ class Simulation {
     if (own_rings_) start_agents();
     start_producers();
     if (!recording_) {
-      wait_for_producers();
+      while (tend() && playing()) std::this_thread::sleep_for(kPoll);
     } else if (follows_run()) {
       follow_run();
     } else {
@@ -264,12 +264,6 @@ class Simulation {
     const RecordingOptions& options = options_.recording;
     if (!options.out.empty()) say("wrote {}", describe_trace(options.out));
     if (!options.owns_stores()) say("the stores hold it as the run {}", recording_->cluster().run);
-  }
-
-  void wait_for_producers() {
-    while (tend() && playing()) {
-      std::this_thread::sleep_for(kPoll);
-    }
   }
 
   // Agents exit once the whole run has ended, and until then they may have to send rows again.

@@ -42,12 +42,6 @@ auto merit(const wire::Outcome& outcome) {
                     !outcome.kept_store().empty(), outcome.SerializeAsString());
 }
 
-std::vector<net::Address> addresses_of(const Places& places) {
-  std::vector<net::Address> addresses;
-  for (const wire::Place& place : places) addresses.push_back(place.address());
-  return addresses;
-}
-
 }  // namespace
 
 bool is_well_formed(const wire::Assignment& assignment) {
@@ -127,8 +121,8 @@ wire::Launch later_launch(wire::Launch launch, uint32_t number) {
 
 net::Cluster cluster_of(const wire::Launch& launch) {
   return {.secret_file = {},
-          .stores = addresses_of(launch.assignment().stores()),
-          .aggregators = addresses_of(launch.assignment().aggregators()),
+          .stores = mapped(launch.assignment().stores(), &wire::Place::address),
+          .aggregators = mapped(launch.assignment().aggregators(), &wire::Place::address),
           .run = launch.run(),
           .run_identity = launch.identity()};
 }

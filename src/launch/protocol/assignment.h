@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "launch/launch.pb.h"
+#include "model/sequences.h"
 #include "net/cluster.h"
 #include "store/protocol.h"
 #include "tree/wire/plan.h"

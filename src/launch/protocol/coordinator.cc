@@ -242,27 +242,20 @@ bool Coordinator::has_unsaved_rows(const std::string& name) const {
 }
 
 std::vector<std::string> Coordinator::hosts_with_unsaved_rows() const {
-  std::vector<std::string> names;
-  for (const auto& [name, host] : hosts_) {
-    if (has_unsaved_rows(name)) names.push_back(name);
-  }
-  return names;
+  return filtered(boost::adaptors::keys(hosts_),
+                  std::bind_front(&Coordinator::has_unsaved_rows, this));
 }
 
 std::vector<std::string> Coordinator::missed_hosts() const {
-  std::vector<std::string> names;
-  for (const auto& [name, asked_at] : asked_at_) {
-    if (silence_of(name) >= kMissed && has_unsaved_rows(name)) names.push_back(name);
-  }
-  return names;
+  return filtered(boost::adaptors::keys(asked_at_), [&](const std::string& name) {
+    return silence_of(name) >= kMissed && has_unsaved_rows(name);
+  });
 }
 
 void Coordinator::assign(uint32_t number) {
   Launch& launch = launches_[number - 1];
   Allocation allocation;
-  for (const auto& entry : hosts_) {
-    const std::string& name = entry.first;
-    const Host& host = entry.second;
+  for (const auto& [name, host] : hosts_) {
     if (silence_of(name) >= kRollCall) continue;
     // A host offers enough for one launch, and offers more once it has heard of that one.
     const auto is_free = [&](const net::Address& offer) { return !taken_.contains(offer); };

@@ -24,10 +24,9 @@ uint32_t first_own_place(const wire::Launch& launch) {
 }
 
 std::string ranks_text(const tree::wire::Ranks& ranks) {
-  std::vector<std::string> ranges;
-  for (const format::RankRange& range : ranks.ranges()) {
-    ranges.push_back(to_text(RankRange{range.first(), range.count()}));
-  }
+  const auto ranges = mapped(ranks.ranges(), [](const format::RankRange& range) {
+    return to_text(RankRange{range.first(), range.count()});
+  });
   return fmt::format("{}{}", fmt::join(ranges, ", "), ranks.more() ? " and more" : "");
 }
 
