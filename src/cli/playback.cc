@@ -3,6 +3,7 @@
 #include <boost/asio/ip/host_name.hpp>
 #include <nlohmann/json.hpp>
 
+#include "format/file_log.h"
 #include "launch/process/console.h"
 #include "model/error.h"
 #include "query/selection.h"
@@ -55,8 +56,9 @@ void print_verified(const simulate::Verified& verified, const query::Trace& trac
   fmt::print("{}\n", line.dump());
 }
 
-void check_trace(const Source& source, const query::Trace& trace, bool json,
+void check_trace(const Source& source, std::shared_ptr<format::LogSource> log, bool json,
                  const simulate::Verified& earlier = {}) {
+  const query::Trace trace(std::move(log));
   std::optional<launch::Progress> shown(std::in_place, "verified", trace.steps());
   const auto show = [&](const simulate::Verified& so_far) {
     shown->update(trace.block(so_far.blocks - 1).steps().end());
@@ -158,16 +160,14 @@ void Playback::place_ranks(const Source& source, launch::SimulationOptions& opti
   }
 }
 
-query::Trace Playback::open_checked() const {
-  const std::optional<net::Cluster> cluster = recording_.options().cluster;
-  if (!cluster || std::filesystem::is_regular_file(check_)) return query::Trace::open_file(check_);
-  return query::Trace(store::open_live_log(*cluster, check_));
-}
-
 int Playback::perform(const Source& source) const {
   if (!wanted()) throw Error("give --out, the trace file to write");
   if (!check_.empty()) {
-    check_trace(source, open_checked(), json_);
+    const std::optional<net::Cluster> cluster = recording_.options().cluster;
+    const bool is_live = cluster && !std::filesystem::is_regular_file(check_);
+    check_trace(source,
+                is_live ? store::open_live_log(*cluster, check_) : format::open_file_log(check_),
+                json_);
     return 0;
   }
   const launch::SimulationOptions options = options_for(source);
@@ -175,9 +175,8 @@ int Playback::perform(const Source& source) const {
   if (simulated.status != 0 || !verify_) return simulated.status;
   const std::filesystem::path& out = options.recording.out;
   check_trace(source,
-              out.empty()
-                  ? query::Trace(store::open_live_log(simulated.cluster, simulated.cluster.run))
-                  : query::Trace::open_file(out),
+              out.empty() ? store::open_live_log(simulated.cluster, simulated.cluster.run)
+                          : format::open_file_log(out),
               json_, simulated.verified);
   return 0;
 }

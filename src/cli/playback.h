@@ -32,7 +32,6 @@ class Playback {
  private:
   launch::SimulationOptions options_for(const Source& source) const;
   void place_ranks(const Source& source, launch::SimulationOptions& options) const;
-  query::Trace open_checked() const;
 
   Origin origin_;
   RecordingFlags recording_;

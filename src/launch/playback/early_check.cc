@@ -1,12 +1,10 @@
 #include "launch/playback/early_check.h"
 
-#include <fcntl.h>
 #include <sched.h>
 
 #include <csignal>
 #include <thread>
 
-#include "format/file.h"
 #include "store/client.h"
 
 namespace laggard::launch {
@@ -14,7 +12,7 @@ namespace {
 
 constexpr std::chrono::milliseconds kBetweenLooks{100};
 
-void follow(const Source& source, const net::Cluster& cluster, const format::File& result) {
+void follow(const Source& source, const net::Cluster& cluster, const MemoryFile& result) {
   // Unlike a low priority, this makes its cores count as free when another thread wakes.
   const sched_param no_priority{};
   sched_setscheduler(0, SCHED_IDLE, &no_priority);
@@ -38,11 +36,8 @@ void follow(const Source& source, const net::Cluster& cluster, const format::Fil
 }  // namespace
 
 EarlyCheck::EarlyCheck(const Source& source, const net::Cluster& cluster)
-    : process_(Process::fork_helper(
-          [&] {
-            follow(source, cluster, {result_.path(), O_WRONLY});
-          },
-          Priority::kGivesWay)) {}
+    : process_(
+          Process::fork_helper([&] { follow(source, cluster, result_); }, Priority::kGivesWay)) {}
 
 simulate::Verified EarlyCheck::stop() {
   process_.signal(SIGKILL);

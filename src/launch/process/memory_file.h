@@ -1,25 +1,32 @@
 // A private file that is on no disk, so it is never full and never hangs. Any thread.
 #pragma once
 
-#include <filesystem>
-#include <string>
-#include <string_view>
+#include <sys/mman.h>
+#include <sys/stat.h>
 
-#include "recorder/library/descriptor.h"
+#include "format/file.h"
 
 namespace laggard::launch {
 
-class MemoryFile {
+class MemoryFile : public format::File {
  public:
   // Throws Error if it cannot be made.
-  explicit MemoryFile(std::string_view contents = {});
+  explicit MemoryFile(std::string_view contents = {})
+      : MemoryFile(memfd_create("laggard", MFD_CLOEXEC)) {
+    write(0, contents);
+  }
 
   // By which this process opens it, and a child that has not yet run another program.
-  std::filesystem::path path() const;
-  std::string read_from(size_t offset) const;
+  std::filesystem::path path() const { return fmt::format("/proc/self/fd/{}", number_); }
+  std::string read_from(size_t offset) const { return read(offset, size() - offset); }
 
  private:
-  const Descriptor file_;
+  explicit MemoryFile(int number) : File(number, "a file in memory"), number_(number) {
+    if (number < 0 || fchmod(number, S_IRUSR | S_IWUSR) != 0)
+      format::fail_to("make", "a file in memory");
+  }
+
+  const int number_;
 };
 
 }  // namespace laggard::launch
