@@ -140,6 +140,8 @@ void define(CLI::App& app, Flags& flags) {
   add_value(app, "-o,--out", "FILE", flags.out, "A new file; by default the standard output");
   app.add_flag("--times", flags.times,
                "In csv and jsonl, add each window's cut, beginning and length");
+  // It gives a row for each step of a run over budget. It is off because only windows have the
+  // bounds. Use it where a tool needs even steps. See journal/budget-ladder.md.
   app.add_flag("--each-step", flags.each_step,
                "Give single steps, as estimates where the budget summed them into windows");
   app.footer(

@@ -95,7 +95,10 @@ void define(CLI::App& app, Flags& flags) {
   add_number(app, "--scrub-pause-seconds", 1, 1'000'000, flags.scrub_pause_seconds,
              "Between two such readings")
       ->capture_default_str();
-  app.add_flag("--scratch", flags.scratch)->group("");  // For `replay` alone, so not in the help.
+  // Without syncs and threads, small blocks are saved five times as fast. It is off because a power
+  // loss then loses them. Only `replay`, which can be repeated, sets it. See
+  // journal/pipeline-speed.md.
+  app.add_flag("--scratch", flags.scratch)->group("");
   flags.cluster.add_to(app);
   app.footer(
       "Examples:\n"

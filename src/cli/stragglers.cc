@@ -86,6 +86,8 @@ void define(CLI::App& app, Flags& flags) {
   app.add_flag("--json", flags.json, "Print one JSON object a line, for every episode");
   app.add_flag("--periodic", flags.periodic,
                "List the periodic output of rank 0 or evenly spaced ranks instead");
+  // It finds more, and fewer false ones, in a trace too large to search whole. It is off because
+  // that takes minutes. Use it when a listed stall matters. See journal/stalls-above-the-field.md.
   app.add_flag("--thorough", flags.thorough, "Search every value, however large the trace");
   add_number(app, "--top", 1, UINT32_MAX, flags.top,
              "Only the worst N; without --json, 20 by default");

@@ -41,6 +41,8 @@ int run(const Flags& flags) {
 
 void define(CLI::App& app, Flags& flags) {
   flags.trace.add_to(app);
+  // It also finds a faulty writer. It is off because checksums find all damage, far sooner. Use it
+  // on a trace that reads wrongly though it is intact. See journal/figures-of-1.1.md.
   app.add_flag("--decode", flags.decode, "Also decode every value, which is slower");
   app.add_flag("--json", flags.json, "Print one JSON object");
   app.footer(
