@@ -75,6 +75,8 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [a-blocks-time](a-blocks-time.md): Leaves work ahead, and a million ranks take 2.4 times as long.
 - [control-tree](control-tree.md): Supervisors report through a tree.
 - [moving-roles](moving-roles.md): Moves travel in the plan and restart nobody, and supervisors keep the agents' beat.
+- [first-assignment](first-assignment.md): Hosts get the list of aggregators from their parents.
+- [smaller-plumbing](smaller-plumbing.md): What the launcher, the stores and the commands could do without.
 - [scaling](scaling.md): What grew with the ranks on one machine.
 - [real-machines](real-machines.md): What up to 1,000 machines added.
 - [pipeline-speed](pipeline-speed.md): Where an unpaced run's time goes.

@@ -73,7 +73,7 @@ At the start the watchers asked every aggregator until there was a root, which w
 each time, and take 3.3. Three things still grow.
 
 - **The coordinator's start.** It takes a few messages from each host and sends each the whole assignment, whose size is an eighth of the hosts. That is
-  quadratic: 6 ms, 34 ms and 3.8 s of a core, once. Passing the first assignment down the supervisors' tree would make it linear, and is not built.
+  quadratic: 6 ms, 34 ms and 3.8 s of a core, once. Passing the first assignment down the supervisors' tree makes it linear, and [has since been built](first-assignment.md).
 - **A new root's first heartbeats** go to every aggregator.
 - **Each move sends the whole assignment to every host.** For one host that is 60 kB at 10,000, but one simulating process pays for all of them. This is why
   losing a tenth of 10,000 hosts does not finish there: it took 7 GB, mostly copying places. The earlier run of that size also told every
