@@ -6,8 +6,9 @@ namespace laggard::store {
 namespace {
 
 constexpr net::Time kAskInterval = std::chrono::milliseconds(50);
-// An end that two stores hold is one that every later reader finds, so they get this long.
-constexpr net::Time kPatienceForTwo = std::chrono::milliseconds(250);
+// An end that two stores hold is one that every later reader finds, so they get nearly all of a
+// client's patience.
+constexpr net::Time kPatienceForTwo = std::chrono::seconds(4);
 
 // Only a store with the folder of another cluster can send a chain that leads elsewhere.
 bool leads_to(const Mark& mark, const Mark& to) {
@@ -34,7 +35,9 @@ void LogReader::on_tick() {
   fetcher_.on_tick();
   if (!finding_) return;
   const std::optional<Status>& furthest = quorum_.furthest();
-  if (furthest && furthest->state().committed().ended() && io_.now() >= one_will_do_at_) {
+  const bool has_end = furthest && furthest->state().committed().ended();
+  if (has_end) candidate_ = furthest->state().committed();
+  if (has_end && io_.now() >= one_will_do_at_) {
     make_do();
   } else if (io_.now() >= ask_at_) {
     ask_all();

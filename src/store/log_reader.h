@@ -5,8 +5,8 @@
 // is at least what any earlier reader saw. But it may be on one store only, where a later reader
 // could miss it. So the reader passes it on, and uses it only once it is on two.
 //
-// A committed end needs no second store: nothing can follow it, and every window before it was on
-// two stores before the end was proposed.
+// A committed end is passed on too, but in the end needs no second store: nothing can follow it,
+// and every window before it was on two stores before the end was proposed.
 #pragma once
 
 #include <functional>

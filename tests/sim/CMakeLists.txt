@@ -23,6 +23,6 @@ foreach(part RANGE 0 15)
   add_test(NAME simulation.from_seed_${first} COMMAND simulation --seed ${first} --count ${seeds_per_test})
 endforeach()
 # Each found a fault that fewer than one seed in 10,000 finds.
-foreach(seed 51316 3001836 3014792 700079599 700084320 700094897 910046128)
+foreach(seed 51316 3001836 3014792 78000449 700079599 700084320 700094897 910046128)
   add_test(NAME simulation.seed_${seed} COMMAND simulation --seed ${seed})
 endforeach()
