@@ -218,7 +218,8 @@ def stay(read: Reading, told: str) -> None:
 
 @says(r"the work is uneven among the processes")
 def uneven(read: Reading) -> None:
-    work = (read.values[read.steps()] if "tick by tick" in read.finding["text"] else read.rest())[..., read.program.work]
+    values = read.values[read.steps()] if "tick by tick" in read.finding["text"] else read.rest()
+    work = values[:, :, read.program.work]
     read.check("uneven work", (work.max(1) - work.mean(1)).sum() > 0.02 * work.mean(1).sum())
 
 

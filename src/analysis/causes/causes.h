@@ -9,6 +9,9 @@
 
 namespace laggard::analysis {
 
+using Kind = Finding::Kind;
+using Shape = When::Shape;
+
 // A part of the run, or of the work, bears a claim out if it shows this share of the excess.
 inline constexpr double kBorneOut = 0.35;
 // Nothing is said of "every" step unless this share shows it.
@@ -106,7 +109,15 @@ std::optional<size_t> main_column(std::span<const double> ns_by_column);
 // Names that one, or the innermost region that holds most, and says where the largest part lies.
 void name_region(const query::Trace& trace, std::span<const double> ns_by_column, Finding& finding);
 
-// One that touches every plane.
-Cause lasting_cause(const Replay& replay, Finding::Kind kind, const Peers& peers);
+// One whose removal has these ranks and columns at that time, which is by default the whole run.
+// Nothing is taken away yet.
+Cause new_cause(const Replay& replay, Finding finding, const Peers* peers, Removal removal = {},
+                const std::optional<When>& when = {});
+
+// Puts back and drops those that fit. Returns how many.
+size_t put_back_if(Replay& replay, std::vector<Cause>& causes, auto fits) {
+  return std::erase_if(causes,
+                       [&](const Cause& of) { return fits(of) && (replay.put_back(of), true); });
+}
 
 }  // namespace laggard::analysis

@@ -11,9 +11,6 @@
 namespace laggard::analysis {
 namespace {
 
-using Kind = Finding::Kind;
-using Shape = When::Shape;
-
 // The means of one rank in one step of a plane, which stands for `steps`.
 struct Reading {
   uint32_t plane = 0;

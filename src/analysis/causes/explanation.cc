@@ -20,9 +20,9 @@ std::optional<size_t> largest_column(const query::Trace& trace, const Series& se
 }
 
 Finding standstill(const query::Trace& trace, const Series& series) {
-  return {.kind = Finding::Kind::kStandstill,
+  return {.kind = Kind::kStandstill,
           .column = largest_column(trace, series, true),
-          .shape = When::Shape::kSpell,
+          .shape = Shape::kSpell,
           .steps = series.steps,
           .touched_steps = series.saved_steps,
           .lost_ns = series.wall_ns};
@@ -67,13 +67,11 @@ void find_causes(Replay& replay, Explanation& found) {
                                : account.imbalance_ns + account.turns_ns + account.communication_ns;
   found.unexplained_ns = std::min(price(replay, causes), waited_ns);
   // With no other finding, the exact series tells where the work is uneven.
-  if (causes.size() == 1 && causes[0].kind() >= Finding::Kind::kLingering) {
-    name_region(replay.trace,
-                mapped(indexes(series.regions.size()),
-                       [&](size_t of) {
-                         return is_wait(replay.trace, of) ? 0 : series.regions[of].imbalance_ns();
-                       }),
-                causes[0].finding);
+  if (causes.size() == 1 && causes[0].kind() >= Kind::kLingering) {
+    std::vector<double> uneven_ns(series.regions.size());
+    for (const size_t of : work_columns(replay.trace))
+      uneven_ns[of] = series.regions[of].imbalance_ns();
+    name_region(replay.trace, uneven_ns, causes[0].finding);
     causes[0].finding.other_columns.clear();
   }
   for (Cause& cause : causes) found.findings.push_back(std::move(cause.finding));
@@ -95,8 +93,7 @@ Explanation explain(const query::Trace& trace, const Series& series, Sample& sam
       *std::ranges::max_element(groups, {}, [](const Peers& of) { return of.ranks.size(); });
   Phases phases = find_roles(trace, series, sample, largest_group);
   split_phases(series, sample, phases);
-  std::ranges::copy_if(phases.slack, std::back_inserter(found.hiding_columns),
-                       [&](size_t column) { return !is_wait(trace, column); });
+  found.hiding_columns = filtered(phases.slack, [&](size_t of) { return !is_wait(trace, of); });
   const bool shows_waits = sample.whole() && !series.in_ticks() &&
                            series.source != WallSource::kSupposed && !phases.slack.empty();
   Coupling coupling = shows_waits ? fit_coupling(series, sample, groups, phases) : Coupling();

@@ -9,8 +9,6 @@
 namespace laggard::analysis {
 namespace {
 
-using Kind = Finding::Kind;
-
 // Load moves if so many fixed sets of ranks leave this share of its squares unexplained, and if
 // none of them explains the second share.
 constexpr size_t kFewSets = 3;
@@ -177,7 +175,7 @@ bool take_field(Replay& replay, const Band& band, const Regrids& regrids, Search
     finding.kind = goes && !left.empty() ? Kind::kFront : Kind::kMovingLoad;
     finding.stay_steps = stay_steps(replay, pictures);
   }
-  replay.date({When::Shape::kAlways, removal.planes, regrids.period}, finding);
+  replay.date({Shape::kAlways, removal.planes, regrids.period}, finding);
   const std::vector<double> rises = rises_of(band, thinned<Picture>(pictures, kFewestPlanes));
   name_region(replay.trace, rises, finding);
   if (grows && !replay.series.in_ticks() &&

@@ -9,8 +9,6 @@
 namespace laggard::analysis {
 namespace {
 
-using Kind = Finding::Kind;
-
 // Whether what its kind says of the load is so.
 bool has_its_habit(const Replay& replay, Cause& cause) {
   Finding& finding = cause.finding;
@@ -38,7 +36,7 @@ bool is_scrap(const Replay& replay, const Cause& cause, double most_ns) {
   const bool is_wave = finding.kind == Kind::kStalls && !finding.claim && !replay.has_barriers();
   if (ticks && (is_wave || finding.kind >= Kind::kLingering)) return finding.lost_ns < most_ns;
   if (finding.lost_ns >= kLargeLoss * replay.series.wall_ns) return false;
-  if (replay.trace.has_clock() && finding.shape != When::Shape::kAlways &&
+  if (replay.trace.has_clock() && finding.shape != Shape::kAlways &&
       std::max(finding.lost_ns, finding.excess_ns * finding.touched_steps) < kLeastSpellNs)
     return true;
   return !cause.plain && !finding.is_interference() &&
@@ -110,10 +108,9 @@ void confirm(const Replay& replay, std::vector<Cause>& causes) {
       measure_path(replay, *cause.peers, finding);
     if (finding.lost_ns < most_ns || replay.is_summed()) finding.stay_steps = 0;
     // Summing steps into windows lowers what comes and goes.
-    finding.at_least =
-        finding.shape != When::Shape::kAlways && finding.shape != When::Shape::kDrift &&
-        replay.trace.windows(finding.steps).size() < finding.steps.count &&
-        (finding.shape != When::Shape::kSpell || finding.steps.count < kFewestPlanes);
+    finding.at_least = finding.shape != Shape::kAlways && finding.shape != Shape::kDrift &&
+                       replay.trace.windows(finding.steps).size() < finding.steps.count &&
+                       (finding.shape != Shape::kSpell || finding.steps.count < kFewestPlanes);
     if (!measure_claim(replay, named, cause) || is_scrap(replay, cause, most_ns)) return true;
     if (has_its_habit(replay, cause)) return false;
     // That the work is uneven is still so.

@@ -8,8 +8,6 @@
 namespace laggard::analysis {
 namespace {
 
-using Kind = Finding::Kind;
-
 // Any busy machine takes a little from every process.
 constexpr double kLeastShareOfStep = 0.15;
 // Ranks differ from one time to another anyway, so the growth of their work is trusted only so far.
@@ -62,12 +60,12 @@ std::optional<When> when_hit(const Series& series, const std::vector<double>& sh
   const auto steps = mapped(series.moments, [](const Moment& of) { return of.steps.first; });
   std::optional<When> when =
       find_when(shares, typical(shares), steps.size() < kFewestPlanes ? 0 : jitter(shares), steps);
-  if (!when || when->shape != When::Shape::kScattered) return when;
+  if (!when || when->shape != Shape::kScattered) return when;
   // A busy machine adds scraps before and after one long spell, which would blur when that was.
   const std::vector<uint32_t> spell = best_range(evidence_for(shares, when->level, 0)).members;
   return 2 * sum(pick(shares, spell)) < sum(pick(shares, when->members))
              ? when
-             : When{When::Shape::kSpell, spell};
+             : When{Shape::kSpell, spell};
 }
 
 // A rank that yields its core while it waits loses no work. So its work counts as lost only as far

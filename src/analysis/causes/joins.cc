@@ -10,9 +10,6 @@
 namespace laggard::analysis {
 namespace {
 
-using Kind = Finding::Kind;
-using Shape = When::Shape;
-
 // A scrap of a field stands no more than this many times as high as the field does.
 constexpr double kScrap = 1.5;
 
@@ -86,9 +83,8 @@ void join(Cause& first, Cause second) {
   first.must_be_shared = shared && first.sharers > 0;
   Finding& kept = first.finding;
   const Finding& other = second.finding;
-  std::vector<uint32_t> ranks;
-  std::ranges::set_union(kept.ranks, other.ranks, std::back_inserter(ranks));
-  kept.ranks = std::move(ranks);
+  std::ranges::set_union(std::exchange(kept.ranks, {}), other.ranks,
+                         std::back_inserter(kept.ranks));
   // A small part changes neither its dates nor its region.
   if (!kept.is_interference() && size(second) > (1 - kNearlyAlways) * size(first)) {
     if (!is_during(second, first) &&
@@ -125,11 +121,9 @@ void put_back_slices(Replay& replay, std::vector<Cause>& causes) {
   for (const bool passes : {false, true}) {
     const auto columns = mapped(filtered(causes, [&](auto& of) { return is_slice(of, passes); }),
                                 [](auto& of) { return of.finding.column; });
-    std::erase_if(causes, [&](const Cause& of) {
-      const bool is_one =
-          is_slice(of, passes) && std::ranges::count(columns, of.finding.column) > (passes ? 2 : 1);
-      if (is_one) replay.put_back(of);
-      return is_one;
+    put_back_if(replay, causes, [&](const Cause& of) {
+      return is_slice(of, passes) &&
+             std::ranges::count(columns, of.finding.column) > (passes ? 2 : 1);
     });
   }
 }

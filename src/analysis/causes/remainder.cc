@@ -9,8 +9,6 @@
 namespace laggard::analysis {
 namespace {
 
-using Kind = Finding::Kind;
-
 // Where these ranks, or with none the slowest, lie over the mean of their peers.
 std::vector<double> excess_by_column(const Replay& replay, const Peers& peers,
                                      std::span<const uint32_t> ranks = {}) {
@@ -34,7 +32,7 @@ Cause lasting_differences(const Replay& replay) {
   const std::vector<double> excess = levels.excess_ns();
   const Peers& peers = *std::ranges::max_element(
       replay.groups, {}, [&](const Peers& of) { return std::ranges::max(pick(excess, of.ranks)); });
-  Cause cause = lasting_cause(replay, Kind::kLastingDifferences, peers);
+  Cause cause = new_cause(replay, {Kind::kLastingDifferences}, &peers);
   const double most_ns = std::ranges::max(excess);
   cause.finding.ranks =
       filtered(peers.ranks, [&](uint32_t of) { return 2 * excess[of] >= most_ns; });
@@ -47,7 +45,7 @@ Cause lasting_differences(const Replay& replay) {
 // heaviest, or if others come close to its lower ranks. Such a one is put back.
 bool put_back_if_grade(Replay& replay, const Cause& rest, const Cause& set) {
   const Finding& of = set.finding;
-  if (of.kind != Kind::kOverloaded || of.period != 0 || of.shape == When::Shape::kDrift ||
+  if (of.kind != Kind::kOverloaded || of.period != 0 || of.shape == Shape::kDrift ||
       set.peers != rest.peers || of.touched_steps < kNearlyAlways * replay.counted_steps() ||
       of.ranks == rest.finding.ranks ||
       (of.column && rest.finding.column && of.column != rest.finding.column))
@@ -93,7 +91,7 @@ Cause uneven_steps(const Replay& replay, std::span<const Cause> causes, double l
   });
   const bool is_noise = std::ranges::count(causes, Kind::kStalls, &Cause::kind) == 0 &&
                         changes_each_step(replay, peers);
-  Cause cause = lasting_cause(replay, is_noise ? Kind::kNoise : Kind::kLingering, peers);
+  Cause cause = new_cause(replay, {is_noise ? Kind::kNoise : Kind::kLingering}, &peers);
   Finding& finding = cause.finding;
   if (!blurred) name_region(replay.trace, excess, finding);
   finding.other_columns.clear();
@@ -105,10 +103,10 @@ Cause uneven_steps(const Replay& replay, std::span<const Cause> causes, double l
 
 }  // namespace
 
-Cause lasting_cause(const Replay& replay, Kind kind, const Peers& peers) {
-  Cause cause = {{.kind = kind}, {{}}, &peers};
-  replay.date({When::Shape::kAlways, replay.all_planes()}, cause.removals[0], cause.finding);
-  return cause;
+Cause new_cause(const Replay& replay, Finding finding, const Peers* peers, Removal removal,
+                const std::optional<When>& when) {
+  replay.date(when.value_or(When{Shape::kAlways, replay.all_planes()}), removal, finding);
+  return {std::move(finding), {std::move(removal)}, peers};
 }
 
 void add_remainder(Replay& replay, std::vector<Cause>& causes) {

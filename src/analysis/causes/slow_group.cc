@@ -48,7 +48,7 @@ Race race_of(const Replay& replay, const Peers& slow, std::span<const uint32_t> 
 // By how much its time rose in each column when it fell behind. Empty if that cannot be told.
 std::vector<double> rises_of(const Replay& replay, const Peers& slow, const When& when) {
   std::vector<uint32_t> level = all_but(when.members, replay.planes());
-  if (when.shape == When::Shape::kDrift) level = {0};
+  if (when.shape == Shape::kDrift) level = {0};
   if (level.empty() || replay.series.in_ticks()) return {};  // A tick is full either way.
   std::vector<double> rises(replay.sample.columns());
   for (const size_t column : replay.phases.pace_columns())
@@ -61,7 +61,7 @@ std::vector<double> rises_of(const Replay& replay, const Peers& slow, const When
 
 void take_slow_group(Replay& replay, std::vector<Cause>& causes) {
   const std::vector<uint32_t> planes = replay.all_planes();
-  const double step_ns = replay.series.recorded_ns / replay.series.saved_steps;
+  const double step_ns = replay.series.step_ns();
   const Peers* slow = nullptr;
   std::vector<Race> races;
   std::vector<double> leads;
@@ -85,14 +85,12 @@ void take_slow_group(Replay& replay, std::vector<Cause>& causes) {
   if (slow == nullptr) return;
   const When when =
       fit_course(replay, leads, white_noise(planes.size(), kLeastSaving / 2), true).when;
-  if (when.level < (when.shape == When::Shape::kScattered ? kLeastBurst : kLeastExcess)) return;
+  if (when.level < (when.shape == Shape::kScattered ? kLeastBurst : kLeastExcess)) return;
 
-  Cause cause = {{.kind = Finding::Kind::kSlowGroup, .ranks = slow->ranks, .group = slow->name},
-                 {{slow->ranks, {}}},
-                 slow,
-                 replay.rank_count()};
+  Cause cause =
+      new_cause(replay, {Kind::kSlowGroup, slow->ranks, slow->name}, slow, {slow->ranks}, when);
   Finding& finding = cause.finding;
-  replay.date(when, cause.removals[0], finding);
+  cause.sharers = replay.rank_count();
   finding.excess_ns = when.level * step_ns;
   finding.work_ns = std::max(races[when.members[when.members.size() / 2]].next_ns, 1.0);
   cause.excess_ns = finding.excess_ns * finding.touched_steps;

@@ -43,14 +43,10 @@ void note_location(const Team& team, const Term& term, Finding& finding) {
 Cause take_away(Replay& replay, const Team& team, const Model& model) {
   const Term& term = *model.terms.back();
   const std::vector<uint32_t>& ranks = term.who.ranks;
-  Cause cause = {.finding = {.ranks = ranks},
-                 .removals = {{ranks, {}}},
-                 .peers = &team.peers,
-                 .excess_ns = term.excess_ns,
-                 .sure = term.sure};
+  Cause cause = new_cause(replay, {.ranks = ranks}, &team.peers, {ranks}, term.course.when);
+  std::tie(cause.excess_ns, cause.sure) = std::pair(term.excess_ns, term.sure);
   Finding& finding = cause.finding;
   note_location(team, term, finding);
-  replay.date(term.course.when, cause.removals[0], finding);
   if (!(finding.column && is_wait(replay.trace, *finding.column)))
     cause.sharers = team.peers.ranks.size();
   cause.must_be_shared = cause.sharers > 0 && ranks.size() >= kLargeSet * cause.sharers &&

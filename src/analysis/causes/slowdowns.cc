@@ -10,8 +10,6 @@
 namespace laggard::analysis {
 namespace {
 
-using Shape = When::Shape;
-
 // Only steps that are as a rule within this share of each other have a usual length.
 constexpr double kRegular = 0.25;
 // More long steps than this are part of what the program does, as output is.
@@ -46,7 +44,7 @@ std::vector<uint32_t> long_planes(const Replay& replay, std::span<const double> 
 }
 
 // The planes that some are compared with. For a drift, those are its own first ones.
-std::vector<uint32_t> usual_planes(const Replay& replay, When::Shape shape,
+std::vector<uint32_t> usual_planes(const Replay& replay, Shape shape,
                                    std::span<const uint32_t> planes) {
   if (shape != Shape::kDrift) return all_but(planes, replay.planes());
   return {planes.begin(), planes.begin() + planes.size() / kPartsOfDrift + 1};
@@ -72,9 +70,9 @@ std::optional<Cause> slowdown(const Replay& replay, const When& when, bool in_wa
   std::vector<double> rises(replay.sample.columns());
   for (const size_t column : in_waits ? replay.phases.slack : replay.phases.pace_columns())
     rises[column] = least_rise_ns(column);
-  Cause cause = {{.kind = Finding::Kind::kSlowdown, .column = main_column(rises)}, {{}}};
+  Cause cause =
+      new_cause(replay, {.kind = Kind::kSlowdown, .column = main_column(rises)}, nullptr, {}, when);
   Finding& finding = cause.finding;
-  replay.date(when, cause.removals[0], finding);
   finding.work_ns = step_ns(replay, usual[usual.size() / 2]) /
                     unit_of(replay.series, replay.moment(usual[usual.size() / 2]));
   const double usual_ns = median(pick(common, usual));
@@ -115,12 +113,11 @@ void scale_down(Replay& replay, Cause& cause) {
 // Spells or a drift, apart from the planes in which ranks could not run and those of known ones.
 std::optional<When> slow_time(const Replay& replay, std::vector<double> common,
                               std::span<const Cause> known) {
-  const double mean_step_ns = replay.series.recorded_ns / replay.series.saved_steps;
-  const double noise = jitter(common) / mean_step_ns;
+  const double noise = jitter(common) / replay.series.step_ns();
   const double lowest_ns = quantile(common, kRestQuantile);
-  for (double& ns : common) ns = (ns - lowest_ns) / mean_step_ns;
+  for (double& ns : common) ns = (ns - lowest_ns) / replay.series.step_ns();
   for (const Cause& cause : known) {
-    if (!cause.finding.is_interference() && cause.kind() != Finding::Kind::kSlowdown) continue;
+    if (!cause.finding.is_interference() && cause.kind() != Kind::kSlowdown) continue;
     for (const size_t plane : cause.removals[0].planes) common[plane] = 0;
   }
   const When when = fit_course(replay, despiked(common, kStallSteps),

@@ -24,11 +24,10 @@ void take_spell(Replay& replay, const Peers& peers, size_t column, uint32_t rank
   const std::vector<double> then = pick(own, planes);
   if (median(then) < kPlainly * usual_ns || sum(then) < kLeastSpellNs) return;
 
-  Cause cause = {.finding = {.ranks = {rank}, .column = column, .excess_ns = mean(then) - usual_ns},
-                 .removals = {{{rank}, {}, {column}}},
-                 .peers = &peers,
-                 .plain = true};
-  replay.date({When::Shape::kSpell, planes}, cause.removals[0], cause.finding);
+  Cause cause =
+      new_cause(replay, {.ranks = {rank}, .column = column, .excess_ns = mean(then) - usual_ns},
+                &peers, {{rank}, {}, {column}}, When{Shape::kSpell, planes});
+  cause.plain = true;
   cause.finding.work_ns = replay.series.work.mean_ns / replay.series.saved_steps;
   cause.excess_ns = cause.finding.excess_ns * cause.finding.touched_steps;
   replay.take_away(cause.removals[0], [&](size_t plane, size_t, std::span<float> values) {

@@ -38,7 +38,7 @@ std::vector<Stall> stalls_at(const Band& band, size_t place) {
   }
   const double least_ns =
       std::max(median(noise) + 2 * chance_deviations(kFewRanks) * spread(noise),
-               kLargeLoss * std::max(replay.series.recorded_ns / replay.series.saved_steps,
+               kLargeLoss * std::max(replay.series.step_ns(),
                                      2 * replay.yardstick_ns(plane, std::nullopt, band.peers)));
   std::vector<Stall> stalls;
   for (size_t i = 0; i < above.size(); ++i) {
@@ -101,7 +101,7 @@ std::optional<Cause> take_stalls_of(Replay& replay, const Peers& peers) {
   if (all.empty() ||
       typical_ns < kClearOfNoise * std::ranges::find(all, typical_ns, &Stall::ns)->least_ns)
     return std::nullopt;
-  Cause cause = {.finding = {.kind = Finding::Kind::kStalls}, .peers = &peers};
+  Cause cause = {.finding = {.kind = Kind::kStalls}, .peers = &peers};
   Finding& finding = cause.finding;
   std::vector<uint32_t> planes;
   std::set<uint32_t> excused;  // Blocks.
@@ -143,21 +143,19 @@ void take_stalls(Replay& replay, std::vector<Cause>& causes) {
     std::optional<Cause> stalls = take_stalls_of(replay, peers);
     // Sets that stall as others do are merely those whose turn came more often.
     const auto is_brief = [&](const Cause& of) {
-      return of.peers == &peers && of.finding.kind == Finding::Kind::kOverloaded &&
-             (of.finding.shape == When::Shape::kScattered ||
+      return of.peers == &peers && of.finding.kind == Kind::kOverloaded &&
+             (of.finding.shape == Shape::kScattered ||
               (of.finding.touched_steps <= kStallSteps && of.finding.ranks.size() == 1));
     };
     std::vector<Finding> brief = mapped(filtered(causes, is_brief), &Cause::finding);
     if (stalls) brief.push_back(stalls->finding);
-    const size_t absorbed = std::erase_if(causes, [&](const Cause& cause) {
+    const size_t absorbed = put_back_if(replay, causes, [&](const Cause& cause) {
       const Finding& own = cause.finding;
       const auto is_alike = [&](const Finding& of) {
         return (!own.column || of.column == own.column) &&
                std::abs(std::log2(of.excess_ns / own.excess_ns)) < 1;
       };
-      if (!is_brief(cause) || std::ranges::count_if(brief, is_alike) < 2) return false;
-      replay.put_back(cause);
-      return true;
+      return is_brief(cause) && std::ranges::count_if(brief, is_alike) > 1;
     });
     if (absorbed > 0 && stalls) replay.put_back(*stalls);
     if (absorbed > 0) stalls = take_stalls_of(replay, peers);

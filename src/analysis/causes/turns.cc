@@ -10,11 +10,9 @@ namespace laggard::analysis {
 namespace {
 
 // A cause that is all of a region's time in these planes.
-Cause take_region(Replay& replay, Finding::Kind kind, size_t column, const When& when) {
-  Cause cause = {{.kind = kind, .column = column},
-                 {{all_but({}, replay.sample.ranks()), {}, {column}}},
-                 &replay.groups[0]};
-  replay.date(when, cause.removals[0], cause.finding);
+Cause take_region(Replay& replay, Kind kind, size_t column, const std::optional<When>& when = {}) {
+  Cause cause = new_cause(replay, {.kind = kind, .column = column}, &replay.groups[0],
+                          {all_but({}, replay.sample.ranks()), {}, {column}}, when);
   replay.take_away(cause.removals[0],
                    [](size_t, size_t, std::span<float> ns) { std::ranges::fill(ns, 0.0F); });
   return cause;
@@ -82,8 +80,7 @@ void take_turns(Replay& replay, std::vector<Cause>& causes) {
         !all_take_part(replay, column, planes))
       continue;
     const double before_ns = replay.play_ns();
-    causes.push_back(
-        take_region(replay, Finding::Kind::kTurns, column, {When::Shape::kScattered, planes}));
+    causes.push_back(take_region(replay, Kind::kTurns, column, When{Shape::kScattered, planes}));
     // Pricing adds what the replay shows of it.
     causes.back().finding.lost_ns = own_ns * (ranks - 1) - (before_ns - replay.play_ns());
   }
@@ -97,19 +94,19 @@ bool find_turns_of_groups(const Replay& replay, std::vector<Cause>& causes) {
   }));
   const double turns_ns = replay.over_run([&](size_t of) { return least_turns_ns(replay, of); });
   if (std::abs(turns_ns - shorter_ns) >= kLargeLoss * shorter_ns) return false;
-  Finding& finding =
-      causes.emplace_back(lasting_cause(replay, Finding::Kind::kTurns, replay.groups[0])).finding;
-  finding.group = replay.groups[0].name;
-  finding.next_group = replay.groups[1].name;
-  finding.lost_ns = shorter_ns;
+  causes.push_back(new_cause(replay,
+                             {.kind = Kind::kTurns,
+                              .group = replay.groups[0].name,
+                              .next_group = replay.groups[1].name,
+                              .lost_ns = shorter_ns},
+                             &replay.groups[0]));
   return true;
 }
 
 void take_idle_threads(Replay& replay, std::vector<Cause>& causes) {
   for (const size_t column : replay.phases.pace_columns()) {
     if (replay.trace.regions()[column].nature != Nature::kIdleThreads) continue;
-    Cause& cause = causes.emplace_back(take_region(replay, Finding::Kind::kIdleThreads, column,
-                                                   {When::Shape::kAlways, replay.all_planes()}));
+    Cause& cause = causes.emplace_back(take_region(replay, Kind::kIdleThreads, column));
     const std::vector<double> by_rank = cause.by_rank(replay.sample.ranks());
     Finding& finding = cause.finding;
     finding.ranks = ranks_over(by_rank, 0.5);

@@ -23,8 +23,8 @@ inline constexpr double kYardstickQuantile = 0.2;
 
 // Time that was taken out of some ranks in some planes.
 struct Removal {
-  std::vector<uint32_t> ranks;
-  std::vector<uint32_t> planes;
+  std::vector<uint32_t> ranks = {};
+  std::vector<uint32_t> planes = {};
   std::vector<size_t> columns = {};  // If none are given, all that set the pace.
   std::vector<double> weights = {};  // For each of `planes`, the steps that it stands for here.
   std::vector<float> ns = {};        // By place in `planes`, in `columns` and in `ranks`.

@@ -72,6 +72,7 @@ struct Series {
   }
   // The first that ends after `step`, or their number.
   size_t moment_from(uint64_t step) const;
+  double step_ns() const { return recorded_ns / saved_steps; }
   bool in_ticks() const { return moments.back().by_clock; }
   // The moments, but not their regions.
   void add_up();
