@@ -38,6 +38,7 @@ class Program:
     intervals: list[int]
     every: Callable[[int], list[object]]  # The arguments that rebalance so often.
     weighted: Callable[[Path], list[object]]  # Those that partition by a file of weights.
+    is_spot: bool = False  # Whether its load is far smaller than a rank's patch.
 
 
 def eddy(build: Path, folder: Path) -> Program:
@@ -45,7 +46,7 @@ def eddy(build: Path, folder: Path) -> Program:
     call("mpicc.openmpi", "-O2", source / "examples" / "eddy.c", "-I", source / "include", "-L", build,
          "-llaggard_mpi", "-llaggard", f"-Wl,-rpath,{build}", "-lp4est", "-lsc", "-lm", "-o", folder / "eddy")
     return Program([folder / "eddy", "--steps=600"], 600, [10, 20, 50, 100],
-                   lambda steps: [f"--repartition={steps}"], lambda path: [f"--weights={path}"])
+                   lambda steps: [f"--repartition={steps}"], lambda path: [f"--weights={path}"], is_spot=True)
 
 
 def lammps(build: Path, folder: Path) -> Program:
@@ -95,7 +96,9 @@ class Trial:
         program, weights = self.program, self.folder / "ranks.weights"
         self.run_rounds({"none": []})
         first, promise = self.advice("none")
-        promises = {"weights": self.fastest("none")["remedies"]["weights_ns"] / 1e9, f"every {first}": promise}
+        remedies = self.fastest("none")["remedies"]
+        weights_ns = program.is_spot and remedies["spot_weights_ns"] or remedies["weights_ns"]
+        promises = {"weights": weights_ns / 1e9, f"every {first}": promise}
         call(self.args.build / "laggard", "export", self.fastest("none")["trace"], "--out", weights)
         self.run_rounds({"weights": program.weighted(weights),
                          **{f"every {steps}": program.every(steps) for steps in sorted({first, *program.intervals})}})

@@ -81,9 +81,10 @@ class Fixes:
 
 
 def generality(finding: Record) -> tuple[int, int]:
-    order = ["named", "Stalls", "Slowdown", "Lasting differences", "field", "Uneven steps"]
+    order = ["named", "Stalls", "lasting", "Slowdown", "Lasting differences", "field", "Uneven steps"]
     named = finding["ranks"] and finding["kind"] != "uneven_load"
-    title = "named" if named else finding["title"] if finding["title"] in order else "field"
+    lasts = finding["kind"] != "stalls" and not finding["period"] and 2 * finding["touched_steps"] >= finding["steps"]
+    title = ("lasting" if lasts else "named") if named else finding["title"] if finding["title"] in order else "field"
     return order.index(title), finding["touched_steps"]
 
 

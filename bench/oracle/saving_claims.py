@@ -4,7 +4,7 @@ from typing import Any
 
 import numpy as np
 from program import Array
-from reading import ESTIMATE, ROUNDING, Reading, says
+from reading import ROUNDING, Reading, says
 from words import number, pattern
 
 
@@ -100,19 +100,21 @@ def saved_by(read: Reading, load: Array, phases: Any = ()) -> float:
     return read.truth.run.wall - read.program.run((load + read.program.delays) * read.program.noise, phases).wall
 
 
-@says(f"^Fixed weights in the partitioner would save (?:next to nothing|{SAVING})")
-def weights(read: Reading, at_most: str, told: str, *words: str) -> None:
-    program = read.program
-    load = (program.load - program.delays) * read.truth.lingering
+@says(f"^Fixed weights in the partitioner would save (?:next to nothing|{SAVING})"
+      f"(, or (?:next to nothing|{SAVING}) if what moves is a spot that no cut divides)?")
+def weights(read: Reading, *words: str) -> None:
+    program, lingering = read.program, read.truth.lingering
+    load = (program.load - program.delays) * lingering
     sums = (program.load * program.noise)[program.solving][:, :, program.mesh].sum((0, 2))
-    true = max(saved_by(read, program.dealt(load, sums) / read.truth.lingering), 0)
-    if at_most:
-        read.marks.aim("saving: fixed weights, at most", abs(number(told) - true) <= ESTIMATE * true, read.sentence)
-        read.check("most that weights save", true < (1 + ESTIMATE) * number(told) + 0.03 * read.wall)
-    elif told:
-        saves(read, "fixed weights", true, at_most, told, *words)
-    else:
-        read.check("weights save nothing", true < 0.05 * read.wall, f"{true / read.wall:.0%}")
+    # A spot stays whole on one rank, so only the load that each has at rest is dealt out.
+    spot = np.maximum(load - np.quantile(load[program.solving], 0.2, 0), 0)
+    figures = [("fixed weights", 0 * spot, words[:5]), ("weights on a spot", spot, words[6:])]
+    for kind, whole, told in figures[:1 + bool(words[5])]:
+        true = max(saved_by(read, (program.dealt(load - whole, sums) + whole) / lingering), 0)
+        if told[1]:
+            saves(read, kind, true, *told)
+        else:
+            read.check("weights save nothing", true < 0.05 * read.wall, f"{true / read.wall:.0%}")
 
 
 @says(r"^The load is rebalanced every {L}(?:, at {D} a time)?")

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "analysis/causes/levels.h"
 #include "analysis/patterns/pattern.h"
 #include "analysis/patterns/statistics.h"
 
@@ -83,9 +82,13 @@ Account take_account(const Replay& replay) {
   account.imbalance_ns -= overlap_ns;
   account.communication_ns += overlap_ns;
   account.doubtful_ns += overlap_ns;
-  const double even_ns = Levels::even_ns(replay);
-  const Saving all = replay.saving(replay.play(), {even_ns, even_ns});
-  if (3 * all.less_ns > all.ns) account.harmless_ns = account.imbalance_ns * all.less_ns / all.ns;
+  const Saving all =
+      replay.series.in_ticks() ? replay.rough(replay.saving_of_all()) : replay.saving_of_all();
+  // A slow transfer that sets the pace hides any imbalance beneath it.
+  const bool hidden = std::ranges::any_of(replay.phases.pace_columns(),
+                                          [&](size_t of) { return is_wait(replay.trace, of); });
+  if (hidden || 4 * all.least_ns < 3 * all.ns)
+    account.harmless_ns = account.imbalance_ns * (hidden ? 1 : 1 - all.least_ns / all.ns);
   const auto turns_ns = [&](size_t plane) { return least_turns_ns(replay, plane); };
   account.turns_ns = std::clamp(replay.has_barriers() ? replay.over_run(turns_ns) : beyond_ns, 0.0,
                                 account.doubtful_ns);

@@ -65,8 +65,8 @@ void take_slowdowns(Replay& replay, bool recurring, std::vector<Cause>& causes);
 // Those that would save too little are put back and dropped, and the rest stay taken away.
 void drop_slight_causes(Replay& replay, std::vector<Cause>& causes);
 
-// Takes each away anew, as its words say. After that only the replay's sums mean anything.
-void take_as_told(Replay& replay, std::span<Cause> causes);
+// Takes it away anew, as its words say. After that only the replay's sums mean anything.
+void take_as_told(Replay& replay, Cause& cause);
 
 // Gives each its saving, and puts them in the order in which to fix them. All must have been put
 // back, and the replay is then spent. Returns the imbalance that is in none of them.

@@ -26,11 +26,23 @@ inline constexpr double kNearlyWhole = 0.9;
 // More causes of one kind than this are slices of something else.
 inline constexpr size_t kMostCauses = 4;
 
-// Wall time that something would save, and how much less and more that might be.
+// Two savings are told apart if the lesser is under this share of the greater.
+inline constexpr double kNotablyLess = 0.85;
+// Where the replay is not the program's very steps, a saving may be so many times more or less.
+inline constexpr double kRoughly = 1.4;
+
+// Wall time that something would save, and the least and the most that it might be.
 struct Saving {
   double ns = 0;
-  double less_ns = 0;
-  double more_ns = 0;
+  double least_ns = ns;
+  double most_ns = ns;
+
+  Saving holding(const Saving& other) const {
+    return {ns, std::min(least_ns, other.least_ns), std::max(most_ns, other.most_ns)};
+  }
+  Saving at_most(double top_ns) const {
+    return {std::min(ns, top_ns), std::min(least_ns, top_ns), std::min(most_ns, top_ns)};
+  }
 };
 
 // A comparison that was measured on the untouched values, and that anyone can test. One without

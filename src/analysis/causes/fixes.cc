@@ -24,31 +24,30 @@ std::vector<double> totals(const Replay& replay, size_t column, std::span<const 
   return sums;
 }
 
-// Brings the removal's ranks down to the middle one of their peers.
+// Brings the removal's ranks down towards the middle one of their peers. A rank keeps its noise, so
+// it cannot do less in all than that one. In a tick the peers may be anywhere in their step, and
+// only the totals of the run count.
 Replay::Scale level(const Replay& replay, const Removal& removal, size_t column,
-                    const std::vector<uint32_t>& peers) {
-  Replay::Scale cut = [&replay, peers](size_t plane, size_t column, std::span<float> values) {
-    const auto usual_ns = static_cast<float>(median(replay.read(plane, column, peers)));
-    for (float& ns : values) ns = std::min(ns, usual_ns);
+                    const Cause& cause) {
+  const std::vector<uint32_t> peers = others_than(*cause.peers, removal.ranks);
+  const bool ticks = replay.series.in_ticks();
+  const std::vector<double> usual_ns = replay.by_plane(
+      [&](size_t plane) { return ticks ? 0 : median(replay.read(plane, column, peers)); });
+  const auto excess = [usual_ns](size_t plane, float ns) {
+    return std::max(ns - static_cast<float>(usual_ns[plane]), 0.0F);
   };
-  // A rank keeps its noise, and in a tick may only be catching up. So it cannot do less in all than
-  // its peers do.
-  const std::vector<uint32_t> planes =
-      replay.series.in_ticks() ? replay.all_planes() : removal.planes;
-  const std::vector<double> theirs = totals(replay, column, peers, planes);
-  const double usual_ns = replay.series.in_ticks() ? median(theirs)
-                                                   : std::min(quantile(theirs, 1 - kLeastExcess),
-                                                              median(theirs) + 3 * spread(theirs));
-  const auto all = totals(replay, column, removal.ranks, planes);
-  const auto before = totals(replay, column, removal.ranks, removal.planes);
-  const auto after = totals(replay, column, removal.ranks, removal.planes, cut);
-  return [=](size_t plane, size_t column, std::span<float> values) {
-    std::vector<float> least(values.begin(), values.end());
-    cut(plane, column, least);
-    for (size_t i = 0; i < values.size(); ++i) {
-      const double share = std::clamp((all[i] - usual_ns) / (before[i] - after[i] + 1), 0.0, 1.0);
-      values[i] = std::lerp(values[i], least[i], static_cast<float>(share));
-    }
+  const std::vector<uint32_t> planes = ticks ? replay.all_planes() : removal.planes;
+  std::vector<double> shares = totals(replay, column, removal.ranks, planes);
+  const std::vector<double> over_ns = totals(replay, column, removal.ranks, removal.planes,
+                                             [&](size_t plane, size_t, std::span<float> line) {
+                                               for (float& ns : line) ns = excess(plane, ns);
+                                             });
+  const double theirs_ns = median(totals(replay, column, peers, planes));
+  for (size_t i = 0; i < shares.size(); ++i)
+    shares[i] = std::clamp((shares[i] - theirs_ns) / (over_ns[i] + 1), 0.0, 1.0);
+  return [=](size_t plane, size_t, std::span<float> ns) {
+    for (size_t i = 0; i < ns.size(); ++i)
+      ns[i] -= static_cast<float>(shares[i]) * excess(plane, ns[i]);
   };
 }
 
@@ -69,8 +68,7 @@ Replay::Scale fix_in(const Replay& replay, const Cause& cause, const Removal& re
       std::ranges::transform(ns, shares, ns.begin(), std::multiplies{});
     };
   }
-  if (finding.claim)
-    return level(replay, removal, column, others_than(*cause.peers, removal.ranks));
+  if (finding.claim) return level(replay, removal, column, cause);
   // Load that moves is the low band, and stalls are what stands above it.
   return [&finding, band = Band(replay, *cause.peers, column)](size_t plane, size_t,
                                                                std::span<float> ns) {
@@ -91,18 +89,16 @@ Replay::Scale fix_in(const Replay& replay, const Cause& cause, const Removal& re
   };
 }
 
-bool is_of_all(const Finding& finding) {
-  return finding.kind >= Kind::kGrowsToRegrid || (finding.kind == Kind::kStalls && !finding.claim);
-}
+}  // namespace
 
-bool is_of_set(const Finding& finding) {
-  return !is_of_all(finding) && finding.claim && finding.kind != Kind::kSlowGroup &&
-         finding.kind != Kind::kSlowdown;
-}
-
-void take_as_told(Replay& replay, Cause& cause, bool keeps) {
+void take_as_told(Replay& replay, Cause& cause) {
   const Finding& finding = cause.finding;
-  const bool of_all = is_of_all(finding);
+  const bool of_all =
+      finding.kind >= Kind::kGrowsToRegrid || (finding.kind == Kind::kStalls && !finding.claim);
+  // The other searches take no more and no less than their words say.
+  if (!of_all &&
+      (!finding.claim || finding.kind == Kind::kSlowGroup || finding.kind == Kind::kSlowdown))
+    return replay.take_again(cause);
   std::set<uint32_t> planes;
   for (const Removal& removal : cause.removals)
     planes.insert(removal.planes.begin(), removal.planes.end());
@@ -111,9 +107,10 @@ void take_as_told(Replay& replay, Cause& cause, bool keeps) {
         replay.moment(plane).steps.overlaps(finding.steps))
       planes.insert(plane);
   }
-  if (!keeps) cause.removals.clear();
-  Removal& removal = cause.removals.emplace_back(
-      Removal{of_all ? std::vector<uint32_t>() : finding.ranks, {}, replay.phases.pace_columns()});
+  if (!of_all && !replay.series.in_ticks()) cause.other = std::move(cause.removals);
+  cause.removals = {
+      {of_all ? std::vector<uint32_t>() : finding.ranks, {}, replay.phases.pace_columns()}};
+  Removal& removal = cause.removals[0];
   replay.weigh({finding.shape, {planes.begin(), planes.end()}}, removal);
   if (of_all) removal.ranks = cause.peers->ranks;
   std::erase_if(removal.columns, [&](size_t column) {
@@ -121,25 +118,8 @@ void take_as_told(Replay& replay, Cause& cause, bool keeps) {
     return finding.column && !holds_it(*finding.column) &&
            std::ranges::none_of(finding.other_columns, holds_it);
   });
-  replay.take_for_good(removal,
-                       [&](size_t column) { return fix_in(replay, cause, removal, column); });
-}
-
-}  // namespace
-
-void take_as_told(Replay& replay, std::span<Cause> causes) {
-  // Where two sets share ranks, only the fit knows which has how much. In ticks it knows little.
-  const bool keeps = !replay.series.in_ticks();
-  for (const Cause& cause : causes) {
-    if (keeps && is_of_set(cause.finding)) replay.take_again(cause);
-  }
-  for (Cause& cause : causes) {
-    if (is_of_set(cause.finding) || is_of_all(cause.finding)) {
-      take_as_told(replay, cause, keeps && is_of_set(cause.finding));
-    } else {
-      replay.take_again(cause);  // Its search took no more and no less than its words say.
-    }
-  }
+  replay.take_away(removal, true,
+                   [&](size_t column) { return fix_in(replay, cause, removal, column); });
 }
 
 }  // namespace laggard::analysis

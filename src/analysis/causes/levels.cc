@@ -6,21 +6,23 @@
 
 namespace laggard::analysis {
 
-void deal(std::span<const float> weights, const Peers& peers, std::span<float> ns) {
-  double even = 0;
-  for (const uint32_t rank : peers.ranks) even += weights[rank];
-  even /= peers.ranks.size();
-  double shed_ns = 0;
-  double room = 0;
-  for (const uint32_t rank : peers.ranks) {
-    const double share = weights[rank] > even && even > 0 ? 1 - even / weights[rank] : 0;
-    shed_ns += share * ns[rank];
-    ns[rank] -= static_cast<float>(share * ns[rank]);
-    room += std::max(even - weights[rank], 0.0);
+void deal(const Replay& replay, std::span<const float> weights, std::span<const float> movable_ns,
+          std::span<float> ns) {
+  for (const Peers& peers : replay.groups) {
+    const auto even = static_cast<float>(mean(gather(weights, peers.ranks))) + 1;
+    double shed_ns = 0;
+    double room = 0;
+    for (const uint32_t rank : peers.ranks) {
+      const float own_ns =
+          (1 - even / std::max(weights[rank], even)) * std::min(ns[rank], movable_ns[rank]);
+      shed_ns += own_ns;
+      ns[rank] -= own_ns;
+      room += std::max(even - weights[rank], 0.0F);
+    }
+    const auto each_ns = static_cast<float>(shed_ns / (room + 1));
+    for (const uint32_t rank : peers.ranks)
+      ns[rank] += each_ns * std::max(even - weights[rank], 0.0F);
   }
-  const double each_ns = room > 0 ? shed_ns / room : 0;
-  for (const uint32_t rank : peers.ranks)
-    ns[rank] += static_cast<float>(each_ns * std::max(even - weights[rank], 0.0));
 }
 
 // A sample's planes lie in a few blocks, and load that stays through one of those need not last.
@@ -44,22 +46,18 @@ Levels::Levels(const Replay& replay) : replay_(replay), halves_(replay.planes())
   });
 }
 
-double Levels::even_ns(const Replay& replay, std::span<const double> weights) {
-  // Even ranks never wait for each other, and barriers are the quickest to play.
-  const double pull = replay.groups.size() == 1 ? 1 : replay.pull();
-  return replay.play_ns(pull, weights, [&](size_t, size_t, std::span<float> sums) {
-    for (const Peers& peers : replay.groups) {
-      const auto mean_ns = static_cast<float>(mean(gather(sums, peers.ranks)));
-      for (const uint32_t rank : peers.ranks) sums[rank] = mean_ns;
-    }
+Saving Levels::saving(Weights kind, bool stays_whole) const {
+  std::vector<std::vector<float>> usual(stays_whole ? replay_.phase_count() : 0);
+  for_each_plane(usual.size(), [&](size_t phase) {
+    std::vector<std::vector<float>> lines;
+    for (const size_t plane : thinned<uint32_t>(replay_.all_planes(), kFewestPlanes))
+      lines.emplace_back(replay_.sums(plane, phase).begin(), replay_.sums(plane, phase).end());
+    usual[phase] = medians_across(lines, kYardstickQuantile);
   });
-}
-
-Saving Levels::saving(Weights kind) const {
   const auto deal_out = [&](size_t plane, size_t phase, std::span<float> ns) {
     const auto& weights = sums_[1 - halves_[plane]];
-    for (const Peers& peers : replay_.groups)
-      deal(kind == Weights::kOneForEachPhase ? weights[phase] : weights.back(), peers, ns);
+    deal(replay_, kind == Weights::kOneForEachPhase ? weights[phase] : weights.back(),
+         stays_whole ? usual[phase] : ns, ns);
   };
   return replay_.saving(replay_.play(), replay_.play(deal_out));
 }

@@ -9,9 +9,10 @@
 
 namespace laggard::analysis {
 
-// Deals a group's work out as a partitioner would. A rank that is over the mean by these weights
-// sheds that share of its present work, and those under it take that on as they have room.
-void deal(std::span<const float> weights, const Peers& peers, std::span<float> ns);
+// Deals each group's work out as a partitioner would. A rank that is over the mean by these weights
+// sheds that share of its movable work, and those under it take that on as they have room.
+void deal(const Replay& replay, std::span<const float> weights, std::span<const float> movable_ns,
+          std::span<float> ns);
 
 // Most partitioners take one weight for each rank. Some balance each phase by itself.
 enum class Weights : bool { kOneForEachRank, kOneForEachPhase };
@@ -20,12 +21,9 @@ class Levels {
  public:
   explicit Levels(const Replay& replay);
 
-  // How long the run would take, but for its communication, if each group's ranks were even.
-  static double even_ns(const Replay& replay, std::span<const double> weights);
-  static double even_ns(const Replay& replay) { return even_ns(replay, replay.weights()); }
-
-  // What it would save to deal the work out by these levels.
-  Saving saving(Weights kind) const;
+  // What it would save to deal the work out by these levels. If what comes and goes `stays_whole`,
+  // each rank gives up only of its usual work.
+  Saving saving(Weights kind, bool stays_whole = false) const;
   // Each rank's lasting excess in a step, summed over the phases in which it has one.
   std::vector<double> excess_ns() const;
 

@@ -3,10 +3,6 @@
 #include <utility>
 
 #include "analysis/causes/causes.h"
-#include "analysis/causes/levels.h"
-#include "analysis/patterns/statistics.h"
-#include "analysis/patterns/structure.h"
-#include "model/check.h"
 
 namespace laggard::analysis {
 namespace {
@@ -31,28 +27,25 @@ double time_ns(const Replay& replay, const Cause& cause) {
   return replay.play_ns(1, weights);
 }
 
-// Whether it is in the replay or taken away, it is left so.
-double saving_ns(Replay& replay, const Cause& cause, bool is_taken) {
-  const double now_ns = time_ns(replay, cause);
-  is_taken ? replay.put_back(cause, kSums) : replay.take_again(cause, kSums);
-  const double other_ns = time_ns(replay, cause);
-  is_taken ? replay.take_again(cause, kSums) : replay.put_back(cause, kSums);
-  return std::max(is_taken ? other_ns - now_ns : now_ns - other_ns, 0.0) + cause.unplayed_ns;
-}
-
 // Each of the sharers takes on as much more, and no more can be saved than they waited.
 double shared_ns(const Replay& replay, const Cause& cause, double saved_ns) {
   const double ns = saved_ns - sum(cause.by_rank(replay.sample.ranks())) / cause.sharers;
   return std::clamp(ns, 0.0, replay.waited_ns());
 }
 
+// Whether it is in the replay or taken away, it is left so.
 double net_saving_ns(Replay& replay, const Cause& cause, bool is_taken) {
-  const double ns = saving_ns(replay, cause, is_taken);
+  const double now_ns = time_ns(replay, cause);
+  is_taken ? replay.put_back(cause, kSums) : replay.take_again(cause, kSums);
+  const double gain_ns = (now_ns - time_ns(replay, cause)) * (is_taken ? -1 : 1);
+  is_taken ? replay.take_again(cause, kSums) : replay.put_back(cause, kSums);
+  const double ns = std::max(gain_ns, 0.0) + cause.unplayed_ns;
   return cause.must_be_shared ? shared_ns(replay, cause, ns) : ns;
 }
 
-bool is_worth_telling(const Replay& replay, const Cause& cause, double alone_ns, double rest_ns) {
+bool is_worth_telling(const Replay& replay, const Cause& cause, double rest_ns) {
   const Finding& finding = cause.finding;
+  const double alone_ns = finding.lost_ns;
   const double run_ns = replay.series.recorded_ns;
   // The scheduler's counts are facts, and mean that the timings are not the program's own.
   if (finding.is_interference() &&
@@ -70,9 +63,11 @@ bool is_worth_telling(const Replay& replay, const Cause& cause, double alone_ns,
 // The most particular causes take their part first, so that no time is taken twice.
 auto generality(const Cause& cause) {
   const Finding& of = cause.finding;
-  const bool of_load = is_of_load(of);
-  return std::tuple(of.kind >= Kind::kLingering, of_load && of.kind != Kind::kLastingDifferences,
-                    of_load, of.kind == Kind::kSlowdown, of.ranks.empty(), of.touched_steps);
+  const bool lasts =
+      of.kind != Kind::kStalls && of.period == 0 && 2 * of.touched_steps >= of.steps.count;
+  return std::tuple(is_of_load(of) && of.kind != Kind::kLastingDifferences, is_of_load(of),
+                    of.kind == Kind::kSlowdown, of.claim && lasts, of.ranks.empty(),
+                    of.touched_steps);
 }
 
 // Whether they may claim the same time, so that the split of their saving is a guess.
@@ -84,27 +79,77 @@ bool overlap(const Finding& a, const Finding& b) {
          (in_field || std::ranges::any_of(a.ranks, is_in_b));
 }
 
-// Takes the cause away.
-void note_saving(Replay& replay, double saved_ns, double alone_ns, std::span<const Cause> all,
-                 Cause& cause) {
+// Judges each by what it saves when all the others are fixed, and puts back those that it drops.
+void drop_unless(Replay& replay, std::vector<Cause>& causes, Replay::Depth depth,
+                 const std::function<bool(const Cause&)>& stays) {
+  std::erase_if(causes, [&](Cause& cause) {
+    price_last(replay, cause);
+    if (stays(cause)) return false;
+    replay.put_back(cause, depth);
+    return true;
+  });
+}
+
+void note(const Saving& saving, Finding& finding) {
+  finding.lost_ns = saving.ns;
+  finding.less_ns = saving.ns - saving.least_ns;
+  finding.more_ns = saving.most_ns - saving.ns;
+}
+
+// Takes away the one that saves most, and moves it to the front. Each one's `lost_ns` must be what
+// it saves when all the others are fixed.
+Saving take_best(Replay& replay, std::span<Cause> causes) {
+  const std::vector<double> savings = mapped(causes, [&](const Cause& of) {
+    return causes.size() == 1 ? of.finding.lost_ns : net_saving_ns(replay, of, false);
+  });
+  // Named ranks are the surer finding and the easier fix, so load in general counts half.
+  const size_t best = std::ranges::max(indexes(causes.size()), {}, [&](size_t i) {
+    const Finding& of = causes[i].finding;
+    return (savings[i] + kTieBreak * of.lost_ns) / (is_of_load(of) ? 2 : 1);
+  });
+  std::swap(causes[0], causes[best]);
+  Finding& finding = causes[0].finding;
+  const double ns = savings[best];
+  finding.masked = finding.lost_ns > 2 * ns;
   const Replay::Times before = replay.play();
-  replay.take_again(cause, kSums);
-  Finding& finding = cause.finding;
-  const bool is_rough =
-      (replay.is_summed() && (finding.kind == Kind::kStalls || !finding.claim)) ||
-      std::ranges::any_of(all, [&](const Cause& of) { return overlap(finding, of.finding); });
-  const Saving played = replay.saving(before, replay.play(), is_rough);
-  finding.masked = alone_ns > 2 * saved_ns;
-  // Whatever was joined to it, its steps cannot take less than none.
-  if (finding.is_interference())
-    saved_ns = std::min(saved_ns, finding.work_ns * finding.touched_steps);
-  finding.lost_ns = saved_ns;
-  finding.less_ns = may_be_rhythm(replay, finding) ? saved_ns : std::min(played.less_ns, saved_ns);
-  const bool keeps_the_work = cause.must_be_shared || is_of_load(finding);
-  const double most_ns = keeps_the_work ? replay.waited_ns() : before[0] + cause.unplayed_ns;
-  finding.more_ns = std::min(played.more_ns, std::max(most_ns - saved_ns, 0.0));
-  if (finding.shared_ns)
-    finding.shared_ns = cause.must_be_shared ? saved_ns : shared_ns(replay, cause, saved_ns);
+  replay.take_again(causes[0], kSums);
+  // What all ranks lose does not depend on who waits for whom.
+  if (finding.kind == Kind::kTurns || finding.kind == Kind::kSlowdown) return {ns};
+  // A window hides part of each stall.
+  if (finding.kind == Kind::kStalls && replay.is_summed())
+    return {ns, ns, ns + std::min(replay.unplayed_ns(), ns)};
+  const Saving played = replay.saving(before, replay.play());
+  return {ns, std::max(ns + played.least_ns - played.ns, 0.0), ns + played.most_ns - played.ns};
+}
+
+// The words give all of a shared rank to one set, and name only some of the ranks whose work must
+// be dealt out. The fit knows better.
+bool needs_fit(std::span<const Cause> all) {
+  return std::ranges::any_of(all, [&](const Cause& one) {
+    return !one.other.empty() &&
+           (one.must_be_shared || std::ranges::any_of(all, [&](const Cause& of) {
+              return !of.other.empty() && overlap(one.finding, of.finding);
+            }));
+  });
+}
+
+// Widens each set's range by its other reading. The words also take a set's own noise, so a figure
+// that follows them leans towards the fit's.
+void hold_other_readings(Replay& replay, std::span<Cause> causes, std::span<Saving> savings) {
+  if (std::ranges::all_of(causes, [](const Cause& of) { return of.other.empty(); })) return;
+  for (const Cause& cause : causes) replay.put_back(cause, kSums);
+  for (size_t i = 0; i < causes.size(); ++i) {
+    if (const double ns = savings[i].ns; !causes[i].other.empty()) {
+      causes[i].removals.swap(causes[i].other);
+      double other_ns = net_saving_ns(replay, causes[i], false);
+      if (!needs_fit(causes)) {
+        other_ns = std::clamp(other_ns, ns / kRoughly, ns * kRoughly);
+        savings[i].ns = std::clamp(other_ns, ns * kNotablyLess, ns / kNotablyLess);
+      }
+      savings[i] = savings[i].holding({other_ns});
+    }
+    replay.take_again(causes[i], kSums);
+  }
 }
 
 }  // namespace
@@ -121,57 +166,60 @@ void price_last(Replay& replay, Cause& cause) {
 void drop_slight_causes(Replay& replay, std::vector<Cause>& causes) {
   if (causes.empty()) return;
   for (Cause& cause : causes) cause.unplayed_ns = cause.finding.lost_ns;
-  const double rest_ns = replay.play_ns() - Levels::even_ns(replay);
+  const double rest_ns = replay.uneven_ns();
   // One that is put back may hide those that were judged before it.
-  for (size_t before = 0; std::exchange(before, causes.size()) != causes.size();) {
-    for (auto cause = causes.begin(); cause != causes.end();) {
-      price_last(replay, *cause);
-      const bool slight = !is_worth_telling(replay, *cause, cause->finding.lost_ns, rest_ns);
-      if (slight) replay.put_back(*cause);
-      cause = slight ? causes.erase(cause) : cause + 1;
-    }
-  }
+  for (size_t before = 0; std::exchange(before, causes.size()) != causes.size();)
+    drop_unless(replay, causes, kValues,
+                [&](const Cause& of) { return is_worth_telling(replay, of, rest_ns); });
 }
 
 double price(Replay& replay, std::vector<Cause>& causes) {
+  const auto is_rest = [](const Cause& of) { return of.finding.kind >= Kind::kLingering; };
+  std::vector<Cause> rest = filtered(causes, is_rest);
+  std::erase_if(causes, is_rest);
   std::ranges::stable_sort(causes, {}, generality);
-  const size_t rest = !causes.empty() && causes.back().finding.kind >= Kind::kLingering ? 1 : 0;
-  take_as_told(replay, std::span(causes).first(causes.size() - rest));
-  std::vector<double> alone;
-  for (auto cause = causes.begin(); cause != causes.end() - rest;) {
-    const double ns = net_saving_ns(replay, *cause, true);
-    const bool is_void = !cause->plain && !cause->finding.is_interference() &&
-                         2 * ns < kLeastSaving * replay.series.recorded_ns;
-    is_void ? replay.put_back(*cause, kSums) : alone.push_back(ns);
-    cause = is_void ? causes.erase(cause) : cause + 1;
-  }
-  const std::span fixed = std::span(causes).first(alone.size());
-  for (const Cause& cause : fixed) replay.put_back(cause, kSums);
-  for (size_t next = 0; next < fixed.size(); ++next) {
-    std::vector<double> savings(fixed.size());
-    size_t best = next;
-    // Named ranks are the surer finding and the easier fix, so load in general counts half.
-    const auto worth = [&](size_t i) {
-      return (savings[i] + kTieBreak * alone[i]) / (is_of_load(fixed[i].finding) ? 2 : 1);
-    };
-    for (size_t i = next; i < fixed.size(); ++i) {
-      savings[i] = fixed.size() == 1 ? alone[i] : net_saving_ns(replay, fixed[i], false);
-      if (worth(i) > worth(best)) best = i;
+  const double all_ns = replay.play_ns();
+  for (Cause& cause : causes) take_as_told(replay, cause);
+  drop_unless(replay, causes, kSums, [&](const Cause& of) {
+    return of.plain || of.finding.is_interference() ||
+           2 * of.finding.lost_ns >= kLeastSaving * replay.series.recorded_ns;
+  });
+  if (needs_fit(causes)) {
+    for (Cause& cause : causes) {
+      replay.put_back(cause, kSums);
+      if (!cause.other.empty()) cause.removals.swap(cause.other);
+      replay.take_again(cause, kSums);
     }
-    note_saving(replay, savings[best], alone[best], fixed, fixed[best]);
-    std::swap(fixed[next], fixed[best]);
-    std::swap(alone[next], alone[best]);
+    for (Cause& cause : causes) price_last(replay, cause);
   }
-  const double even_ns = Levels::even_ns(replay);
-  const double left_ns = std::max(replay.play_ns() - even_ns, 0.0);
-  if (rest == 0) return left_ns;
-  Finding& finding = causes.back().finding;
-  const Saving all = replay.saving_of_all(even_ns);
-  std::tie(finding.lost_ns, finding.less_ns, finding.more_ns) =
-      std::tuple(all.ns, all.less_ns, all.more_ns);
-  if (2 * all.ns >= kLargeLoss * replay.series.recorded_ns) return 0;
-  causes.pop_back();  // The other fixes have taken most of it.
-  return left_ns;
+  for (const Cause& cause : causes) replay.put_back(cause, kSums);
+  std::vector<Saving> savings;
+  while (savings.size() < causes.size())
+    savings.push_back(take_best(replay, std::span(causes).subspan(savings.size())));
+  const Saving left =
+      replay.rough(replay.saving_of_all(), !replay.is_summed()).at_most(replay.waited_ns());
+  const double left_ns = replay.uneven_ns();
+  hold_other_readings(replay, causes, savings);
+  for (size_t i = 0; i < causes.size(); ++i) {
+    Cause& cause = causes[i];
+    Finding& finding = cause.finding;
+    const bool is_rough =
+        (replay.is_summed() && (finding.kind == Kind::kStalls || !finding.claim)) ||
+        std::ranges::any_of(causes, [&](const Cause& of) { return overlap(finding, of.finding); });
+    Saving saving = replay.rough(savings[i], !is_rough);
+    if (may_be_rhythm(replay, finding)) saving.least_ns = 0;
+    // Whatever was joined to it, its steps cannot take less than none.
+    if (finding.is_interference()) saving = saving.at_most(finding.work_ns * finding.touched_steps);
+    const bool keeps_the_work = cause.must_be_shared || is_of_load(finding);
+    note(saving.at_most(keeps_the_work ? replay.waited_ns() : all_ns + cause.unplayed_ns), finding);
+    if (finding.shared_ns)
+      finding.shared_ns =
+          cause.must_be_shared ? finding.lost_ns : shared_ns(replay, cause, finding.lost_ns);
+  }
+  // The other fixes may have taken most of the rest.
+  if (rest.empty() || 2 * left.ns < kLargeLoss * replay.series.recorded_ns) return left_ns;
+  note(left, causes.emplace_back(std::move(rest.back())).finding);
+  return 0;
 }
 
 }  // namespace laggard::analysis

@@ -111,7 +111,8 @@ std::optional<double> cost_ns(const Series& series, const Regrids& regrids) {
         waited_ns +
         (regrids.column ? series.load_of(i, *regrids.column).max_ns : moment.work.mean_ns));
   }
-  return std::max(sum(times[1]) - times[1].size() * median(times[0]), 0.0) / regrids.moments.size();
+  const double ns = regrids.column ? mean(times[1]) : median(times[1]);
+  return std::max(ns - median(times[0]), 0.0) * times[1].size() / regrids.moments.size();
 }
 
 }  // namespace

@@ -110,7 +110,7 @@ Cause new_cause(const Replay& replay, Finding finding, const Peers* peers, Remov
 }
 
 void add_remainder(Replay& replay, std::vector<Cause>& causes) {
-  double left_ns = std::max(replay.play_ns() - Levels::even_ns(replay), 0.0);
+  double left_ns = replay.uneven_ns();
   // Among many ranks the slowest is always some deviations over the mean.
   const double large_ns = kLargeLoss * replay.series.recorded_ns;
   if (2 * left_ns < large_ns) return;

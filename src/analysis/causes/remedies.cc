@@ -43,9 +43,9 @@ double saving_ns(const Replay& replay, uint64_t first_step, uint64_t steps, doub
             std::transform(load.begin(), load.end(), replay.sums(sources[plane], other).begin(),
                            load.begin(), std::plus{});
         }
-        for (const Peers& peers : replay.groups) deal(load, peers, sums);
+        deal(replay, load, sums, sums);
       });
-  const double seen_ns = before_ns - Levels::even_ns(replay, weights);
+  const double seen_ns = before_ns - replay.even_ns(weights);
   return seen_ns > 0 ? std::min((before_ns - after_ns) / seen_ns, 1.0) * uneven_ns : 0;
 }
 
@@ -93,19 +93,26 @@ std::vector<Interval> extrapolate_intervals(const Series& series, const Regrids&
 
 Remedies price_remedies(const Replay& replay, const Regrids& regrids,
                         std::span<const Cause> causes) {
-  Remedies remedies = {replay.series.steps,
-                       std::max(replay.play_ns() - Levels::even_ns(replay), 0.0)};
+  const Saving all = replay.saving_of_all();
+  Remedies remedies = {replay.series.steps, replay.uneven_ns()};
   const double least_ns = kLeastSaving * replay.series.recorded_ns;
   remedies.unsavable_ns = remedies.uneven_ns;
   if (remedies.uneven_ns < least_ns || replay.planes() <= 2 * kStallSteps) return remedies;
   const Levels levels(replay);
-  Saving& weights = remedies.weights = levels.saving(Weights::kOneForEachRank);
-  weights.more_ns = std::min(weights.more_ns, std::max(replay.waited_ns() - weights.ns, 0.0));
-  // A fall that costs nothing is the load's own.
+  const bool moves = std::ranges::any_of(causes, [](const Cause& of) {
+    return !of.finding.path.empty() || of.finding.kind == Finding::Kind::kDrift;
+  });
+  const bool stalls = std::ranges::any_of(
+      causes, [](const Cause& of) { return of.finding.kind == Finding::Kind::kStalls; });
+  const Saving weights = levels.saving(Weights::kOneForEachRank);
+  remedies.weights =
+      replay.rough(weights, !stalls && !replay.is_summed()).at_most(replay.waited_ns());
+  // A fall that costs nothing, or that leaves the same ranks heavy, is the load's own.
   const bool rebalances =
       regrids.growth_ns > 0 &&
       (regrids.column ||
        (replay.has_barriers() &&
+        std::ranges::any_of(causes, [](const Cause& of) { return of.finding.path_moves(); }) &&
         regrids.cost_ns > kLargeLoss * replay.series.recorded_ns / replay.series.saved_steps));
   if (rebalances) remedies.rebalances = regrids;
   remedies.intervals = rebalances ? extrapolate_intervals(replay.series, regrids)
@@ -118,20 +125,18 @@ Remedies price_remedies(const Replay& replay, const Regrids& regrids,
                 regrids.growth_ns * (regrids.period - 1.0) / 2 * replay.series.saved_steps});
   savable_ns = std::max({savable_ns, levels.saving(Weights::kOneForEachPhase).ns,
                          saving_ns(replay, 0, 2, remedies.uneven_ns, Weights::kOneForEachPhase)});
-  const double even_ns = Levels::even_ns(replay);
   remedies.unsavable_ns = std::max(
-      remedies.uneven_ns - savable_ns - replay.saving(replay.play(), {even_ns, even_ns}).less_ns,
-      0.0);
+      std::min(all.least_ns, remedies.uneven_ns) - std::max(savable_ns, weights.most_ns), 0.0);
   // Noise that lingers gives rebalancing a little, of a loss that it mostly cannot touch.
-  const bool moves = std::ranges::any_of(causes, [](const Cause& of) {
-    return !of.finding.path.empty() || of.finding.kind == Finding::Kind::kDrift;
-  });
   const double left_ns = remedies.uneven_ns - remedies.weights.ns;
   const double needed_ns = moves
                                ? std::max(least_ns, left_ns / 4)
                                : std::max(kLargeLoss * replay.series.recorded_ns, left_ns * 2 / 3);
-  if (rebalances ? 2 * most_ns < least_ns : most_ns - remedies.weights.ns < needed_ns)
-    return remedies;
+  const bool pays =
+      rebalances ? 2 * most_ns >= least_ns : most_ns - remedies.weights.ns >= needed_ns;
+  if (moves || pays)
+    remedies.spot = replay.rough(levels.saving(Weights::kOneForEachRank, true), false);
+  if (!pays) return remedies;
   for (const Interval& interval : remedies.intervals) {
     if (interval.saved_ns >= (remedies.rebalances.cost_ns ? 1 : kGoodEnough) * most_ns)
       remedies.advice = interval;
@@ -140,8 +145,7 @@ Remedies price_remedies(const Replay& replay, const Regrids& regrids,
   const double ns = remedies.advice.value().saved_ns;
   const bool doubted = std::ranges::any_of(
       causes, [&](const Cause& of) { return may_be_rhythm(replay, of.finding); });
-  remedies.advised = {ns, doubted ? ns : ns * 2 / 5,
-                      std::clamp(replay.waited_ns() - ns, 0.0, ns / 6)};
+  remedies.advised = {ns, doubted ? 0 : ns * 3 / 5, std::clamp(replay.waited_ns(), ns, ns * 7 / 6)};
   return remedies;
 }
 

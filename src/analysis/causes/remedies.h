@@ -16,6 +16,7 @@ struct Remedies {
   StepRange steps;
   double uneven_ns = 0;                  // Saved if every phase were even within each group.
   Saving weights = {};                   // Of the best fixed weights.
+  std::optional<Saving> spot = {};       // The same, if the load that moves is too small to be cut.
   double unsavable_ns = 0;               // Changes faster than any partition can follow.
   std::vector<Interval> intervals = {};  // Of rebalancing, the shortest first.
   std::optional<Interval> advice = {};   // Empty if none is worth its trouble.

@@ -63,6 +63,15 @@ TEST(Remedies, WeightsGetHoldOfLoadThatComesInEveryOtherStep) {
   EXPECT_GT(remedies.weights.ns, 0.4 * remedies.uneven_ns);
 }
 
+TEST(Remedies, WeightsArePromisedLittleOfASpotThatMoves) {
+  const auto solve = [](size_t step, uint32_t rank) { return rank == step / 200 ? 300 : 30; };
+  const Answer answer(Program(8, 400).add({"solve"}, solve).barrier().trace());
+  const Remedies remedies = answer.report.remedies.value();
+  EXPECT_GT(remedies.weights.ns, 0.5 * remedies.uneven_ns);
+  EXPECT_LT(remedies.spot.value().ns, 0.15 * remedies.uneven_ns);
+  EXPECT_THAT(remedies_text(answer.report), HasSubstr("a spot that no cut divides"));
+}
+
 TEST(Remedies, EachTimeScaleHasItsOwn) {
   const auto remedies = [](size_t lasts) {
     const auto solve = [=](size_t step, uint32_t rank) {

@@ -45,6 +45,7 @@ std::string balance_text(const Report& report) {
   const bool is_exact = report.series.moments.size() == report.series.saved_steps;
   const bool good = work.balance() >= kGoodBalance && is_exact && report.series.has_waits &&
                     std::ranges::all_of(report.findings, small) &&
+                    report.account.turns_ns < (1 - kGoodBalance) * report.series.wall_ns &&
                     report.account.work_ns >= kPoorBalance * report.series.wall_ns;
   const Account& account = report.account;
   const double core_hours = account.imbalance_ns * report.cores / 3.6e12;
@@ -110,7 +111,7 @@ std::string names_text(const query::Trace& trace, std::span<const size_t> column
 
 std::vector<AccountPart> parts_of(const Report& report) {
   const Account& of = report.account;
-  const bool doubtful = of.doubtful_ns >= kLargeLoss * report.series.wall_ns;
+  const bool doubtful = 2 * of.doubtful_ns >= kLargeLoss * report.series.wall_ns;
   const bool unlisted = 2 * of.unlisted_ns > of.communication_ns + of.turns_ns;
   const double least_turns_ns = std::max(of.turns_ns - of.unlisted_ns, 0.0);
   return {{"work", "work", of.work_ns, of.work_ns, of.work_ns},

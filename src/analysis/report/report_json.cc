@@ -65,6 +65,7 @@ Json remedies_json(const Report& report) {
       {"steps", of.steps.count},
       {"uneven_ns", std::round(of.uneven_ns)},
       {"weights_ns", std::round(of.weights.ns)},
+      {"spot_weights_ns", of.spot ? Json(std::round(of.spot->ns)) : Json()},
       {"unsavable_ns", std::round(of.unsavable_ns)},
       {"intervals",
        array_of(

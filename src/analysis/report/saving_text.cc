@@ -11,20 +11,16 @@ namespace {
 
 using Kind = Finding::Kind;
 
-// A second figure for a saving is told if the lesser is under this share of the greater.
-constexpr double kNotablyLess = 0.85;
-
 std::string share_text(const Report& report, double ns) {
   return fmt::format("{} ({})", duration_text(ns), percent_text(ns / report.series.wall_ns));
 }
 
 // One figure if the range is narrow, and only its top if it starts at next to nothing.
 std::string saving_text(const Report& report, const Saving& saving) {
-  const double least_ns = saving.ns - saving.less_ns;
-  const double most_ns = saving.ns + saving.more_ns;
+  const auto [ns, least_ns, most_ns] = saving;
   if (least_ns >= kNotablyLess * most_ns ||
       most_ns - least_ns < kLeastSaving / 4 * report.series.wall_ns)
-    return share_text(report, saving.ns);
+    return share_text(report, ns);
   if (least_ns < kLargeLoss * most_ns) return "at most " + share_text(report, most_ns);
   return fmt::format("{} to {}", share_text(report, least_ns), share_text(report, most_ns));
 }
@@ -32,19 +28,21 @@ std::string saving_text(const Report& report, const Saving& saving) {
 }  // namespace
 
 std::string saving_sentence(const Report& report, const Finding& finding) {
+  const auto around = [&](double ns) {
+    return Saving{ns, ns - finding.less_ns, ns + finding.more_ns};
+  };
   std::string text =
       fmt::format("{} would save {}",
                   finding.kind == Kind::kTurns           ? "Running it on all at once"
                   : finding.shared_ns == finding.lost_ns ? "Dealing that work out evenly"
                   : finding.kind >= Kind::kGrowsToRegrid ? "Evening it out"
                                                          : "Fixing it",
-                  saving_text(report, {finding.lost_ns, finding.less_ns, finding.more_ns}));
+                  saving_text(report, around(finding.lost_ns)));
   const double shared_ns = finding.shared_ns.value_or(0);
   if (shared_ns > 0 && shared_ns < kNotablyLess * finding.lost_ns && !finding.masked) {
     const bool is_vague = 2 * (shared_ns - finding.less_ns) < shared_ns + finding.more_ns;
-    text += fmt::format(
-        ", or {} if that work must be dealt out",
-        is_vague ? "less" : saving_text(report, {shared_ns, finding.less_ns, finding.more_ns}));
+    text += fmt::format(", or {} if that work must be dealt out",
+                        is_vague ? "less" : saving_text(report, around(shared_ns)));
   }
   return text + (finding.masked ? ", and clears the way for what follows." : ".");
 }
@@ -59,12 +57,16 @@ std::string remedies_text(const Report& report) {
     return length_text(report.trace, of.steps.end() - 1, steps);
   };
   const double least_ns = kLeastSaving * report.series.wall_ns;
-  // Load that moves may lie anywhere inside a rank, so weights may not get hold of it.
-  std::string text = fmt::format(
-      "Fixed weights in the partitioner would save {}.",
-      of.weights.ns + of.weights.more_ns < kLeastExcess * report.series.wall_ns ? "next to nothing"
-      : of.advice ? "at most " + share_text(report, of.weights.ns + of.weights.more_ns)
-                  : saving_text(report, of.weights));
+  const auto weights_text = [&](const Saving& saving) {
+    const bool is_slight = saving.most_ns < kLeastExcess * report.series.wall_ns;
+    return is_slight ? "next to nothing" : saving_text(report, saving);
+  };
+  std::string text = "Fixed weights in the partitioner would save " + weights_text(of.weights);
+  // A trace does not show where load lies inside a rank.
+  if (of.spot && of.spot->ns < kNotablyLess * of.weights.ns && !text.ends_with("nothing"))
+    text +=
+        fmt::format(", or {} if what moves is a spot that no cut divides", weights_text(*of.spot));
+  text += ".";
   const Regrids& own = of.rebalances;
   if (own.period != 0) {
     text += fmt::format(" The load is rebalanced every {}{}.", every(own.period),
@@ -81,7 +83,8 @@ std::string remedies_text(const Report& report) {
                 : fmt::format(" less its own cost, and pays if one rebalance takes under {}.",
                               duration_text(of.advice->saved_ns / added));
   }
-  if (of.unsavable_ns >= least_ns)
+  // Ticks do not show what changes from step to step.
+  if (of.unsavable_ns >= least_ns && !report.series.in_ticks())
     text += fmt::format(
         " About {} changes within a few steps, and only a balancer that knows each step's work in "
         "advance could save it.",

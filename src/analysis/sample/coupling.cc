@@ -16,76 +16,38 @@ constexpr double kLeastMisfit = 0.012;
 // Each candidate is tried on so many of the first values.
 constexpr size_t kTriedValues = 2'000'000;
 
-using Strides = std::set<uint32_t>;  // Of a grid's dimensions, and last the number of ranks.
-
-Partners on_grid(const Strides& strides, bool wraps) {
-  Partners partners;
-  for (auto outer = strides.begin(), inner = outer++; outer != strides.end(); inner = outer++) {
-    for (const bool up : {true, false}) {
-      const uint32_t move = up ? *inner : *outer - *inner;
-      std::vector<uint32_t>& near = partners.neighbours.emplace_back(*strides.rbegin());
-      for (uint32_t rank = 0; rank < near.size(); ++rank) {
-        const uint32_t other = rank - rank % *outer + (rank + move) % *outer;
-        near[rank] = wraps || (other > rank) == up ? other : rank;
-      }
-    }
+// The groups, and teams of consecutive ranks.
+std::vector<Partners> all_teams(const std::vector<Peers>& groups, uint32_t ranks) {
+  std::vector<Partners> all = {{.teams = std::vector<uint32_t>(ranks)}};
+  for (const Peers& peers : groups) {
+    for (const uint32_t rank : peers.ranks) all[0].teams[rank] = peers.ranks[0];
   }
-  return partners;
+  for (uint32_t size = 1; 2 * size <= ranks; ++size) {
+    if (ranks % size == 0 || size == ranks / std::min(ranks / size, 8U))
+      all.push_back({false, mapped(indexes(ranks), [&](uint32_t of) { return of - of % size; })});
+  }
+  return all;
 }
 
-// The groups, teams of consecutive ranks, and grids of up to three dimensions.
-std::vector<std::function<Partners()>> candidates(const std::vector<Peers>& groups,
-                                                  uint32_t ranks) {
-  std::vector<std::function<Partners()>> all = {[&groups, ranks] {
-    Partners partners = {.teams = std::vector<uint32_t>(ranks)};
-    for (const Peers& peers : groups) {
-      for (const uint32_t rank : peers.ranks) partners.teams[rank] = peers.ranks[0];
-    }
-    return partners;
-  }};
-  std::set<Strides> grids;
-  for (uint32_t size = 1; 2 * size <= ranks; ++size) {
-    if (ranks % size == 0 || size == ranks / std::min(ranks / size, 8U)) {
-      all.emplace_back([=] {
-        Partners partners;
-        for (uint32_t rank = 0; rank < ranks; ++rank) partners.teams.push_back(rank - rank % size);
-        return partners;
-      });
-    }
+// Those of up to three dimensions.
+std::vector<Partners> all_grids(uint32_t ranks) {
+  std::set<std::set<uint32_t>> grids = {{1, ranks}};
+  for (uint32_t size = 1; size < ranks; ++size) {
     for (uint32_t outer = size; ranks % size == 0 && outer < ranks; outer += size) {
       if (ranks % outer == 0) grids.insert({1, size, outer, ranks});
     }
   }
-  for (const Strides& strides : grids) {
-    for (const bool wraps : {true, false})
-      all.emplace_back([=] { return on_grid(strides, wraps); });
-  }
-  return all;
+  return mapped(indexes(2 * grids.size()), [&](size_t i) {
+    const std::set<uint32_t>& strides = *std::next(grids.begin(), i / 2);
+    return Partners{false, {}, {strides.begin(), strides.end()}, i % 2 == 0};
+  });
 }
 
 // How much was not played of some waits, apart from a transfer that all have.
 double misfit_ns(std::span<const float> unplayed_ns, double most_transfer_ns) {
   const auto transfer_ns = static_cast<float>(std::clamp(mean(unplayed_ns), 0.0, most_transfer_ns));
-  float sum = 0;
-  for (const float ns : unplayed_ns) sum += std::abs(ns - transfer_ns);
-  return sum / unplayed_ns.size();
-}
-
-double misfit_of_barriers_ns(const Sample& sample, const Phases& phases, size_t planes) {
-  std::vector<double> misfits(planes);
-  for_each_plane(planes, [&](size_t plane) {
-    std::vector<float> work(sample.ranks());
-    std::vector<float> unplayed = work;
-    sample.add_up(plane, phases.slack, unplayed);
-    const float most_transfer_ns = std::ranges::min(unplayed);
-    for (const std::vector<size_t>& columns : phases.columns) {
-      sample.add_up(plane, columns, work);
-      const float last = largest(work);
-      for (size_t i = 0; i < work.size(); ++i) unplayed[i] -= last - work[i];
-    }
-    misfits[plane] = sample.weight(plane) * misfit_ns(unplayed, most_transfer_ns);
-  });
-  return sum(misfits);
+  const auto off_ns = [&](size_t i) { return std::abs(unplayed_ns[i] - transfer_ns); };
+  return sum_over(unplayed_ns.size(), off_ns) / unplayed_ns.size();
 }
 
 // A step as its columns lie: some work, some waits, and so on.
@@ -148,28 +110,35 @@ struct Order {
   std::vector<std::vector<size_t>> waits = {{}};
 };
 
+// The one that fits best beside barriers, with its misfit. Each round gives a third of them three
+// times as many planes.
+std::pair<double, Partners> best_of(std::vector<Partners> all, const Sample& sample,
+                                    const Order& order, size_t planes) {
+  for (size_t tried = std::max(3 * planes / all.size(), kFewestPlanes);; tried *= 3) {
+    auto fits = query::parallel_map(all.size(), [&](size_t i) {
+      return std::pair(
+          order.follow(sample, std::min(tried, planes), {{true}, all[i], {}}).misfit_ns, i);
+    });
+    std::ranges::sort(fits);
+    if (tried >= planes) return {fits[0].first, all[fits[0].second]};
+    all = mapped(indexes(all.size() / 3 + 1), [&](size_t i) { return all[fits[i].second]; });
+  }
+}
+
 // A program may have both teams and neighbours, so the best of each kind is kept.
 Coupling search(const Sample& sample, const std::vector<Peers>& groups, const Order& order,
                 size_t planes, double floor_ns) {
-  std::vector<Partners> kept = Coupling().partners;
-  Coupling best = order.follow(sample, planes, kept);
+  Coupling best = order.follow(sample, planes, Coupling().partners);
   if (best.misfit_ns < floor_ns) return best;
-  const auto all = candidates(groups, sample.ranks());
-  std::vector<double> misfits(all.size());
-  std::vector<uint8_t> has_teams(all.size());
-  query::parallel_for(all.size(), [&](size_t i) {
-    std::vector<Partners> tried = {kept[0], all[i](), kept[1]};
-    has_teams[i] = !tried[1].teams.empty();
-    misfits[i] = order.follow(sample, planes, std::move(tried)).misfit_ns;
-  });
-  for (size_t kind = 0; kind < 2; ++kind) {
-    const size_t found = std::ranges::min_element(misfits) - misfits.begin();
-    kept.insert(kept.end() - 1, all[found]());
-    Coupling tried = order.follow(sample, planes, kept);
+  std::array kinds = {best_of(all_teams(groups, sample.ranks()), sample, order, planes),
+                      best_of(all_grids(sample.ranks()), sample, order, planes)};
+  if (kinds[1].first < kinds[0].first) std::swap(kinds[0], kinds[1]);
+  for (const auto& [misfit, partners] : kinds) {
+    std::vector<Partners> kept = best.partners;
+    kept.insert(kept.end() - 1, partners);
+    Coupling tried = order.follow(sample, planes, std::move(kept));
     if (tried.misfit_ns > kClearlyLess * best.misfit_ns) break;
     best = std::move(tried);
-    for (size_t i = 0; i < all.size(); ++i)
-      misfits[i] = has_teams[i] == has_teams[found] ? INFINITY : misfits[i];
   }
   return best;
 }
@@ -180,8 +149,19 @@ void Partners::wait(std::span<const float> arrivals, float pull, std::span<float
   std::ranges::copy(arrivals, ends.begin());
   for (size_t i = 0; i < teams.size(); ++i) ends[teams[i]] = std::max(ends[teams[i]], arrivals[i]);
   for (size_t i = 0; i < teams.size(); ++i) ends[i] = ends[teams[i]];
-  for (const std::vector<uint32_t>& near : neighbours) {
-    for (size_t i = 0; i < near.size(); ++i) ends[i] = std::max(ends[i], arrivals[near[i]]);
+  const auto meet = [&](size_t low, size_t high, size_t count) {
+    for (const auto& [own, other] : {std::pair(low, high), {high, low}}) {
+      for (size_t i = 0; i < count; ++i)
+        ends[own + i] = std::max(ends[own + i], arrivals[other + i]);
+    }
+  };
+  for (size_t axis = 1; axis < strides.size(); ++axis) {
+    const size_t inner = strides[axis - 1];
+    for (size_t first = 0, rest = strides[axis] - inner; first < ends.size();
+         first += strides[axis]) {
+      meet(first, first + inner, rest);
+      if (wraps) meet(first, first + rest, inner);
+    }
   }
   const float share = everyone ? 1 : pull;
   if (share == 0) return;
@@ -204,7 +184,11 @@ Coupling fit_coupling(const Series& series, const Sample& sample, const std::vec
     if (found.is_loose() && found.misfit_ns < kClearlyLess * kClearlyLess * best.misfit_ns)
       std::tie(best, order) = std::pair(std::move(found), whole);
   }
-  const double barriers_ns = misfit_of_barriers_ns(sample, phases, planes);
+  Order barriers = order;
+  barriers.work = phases.columns;
+  barriers.waits.assign(phases.columns.size(), {});
+  barriers.waits.back() = phases.slack;
+  const double barriers_ns = barriers.follow(sample, planes, {{true}, {true}}).misfit_ns;
   if (best.is_loose() ? kClearlyLess * barriers_ns < best.misfit_ns
                       : barriers_ns < kClearlyLess * best.misfit_ns ||
                             order.work.size() <= phases.columns.size())

@@ -3,7 +3,6 @@
 // Fitting uses all workers; after that any thread may read it.
 #pragma once
 
-#include <functional>
 #include <span>
 #include <vector>
 
@@ -15,7 +14,8 @@ namespace laggard::analysis {
 struct Partners {
   bool everyone = false;
   std::vector<uint32_t> teams = {};  // For each rank, the first of its team. Empty if it is alone.
-  std::vector<std::vector<uint32_t>> neighbours = {};  // By direction and rank.
+  std::vector<uint32_t> strides = {};  // Of a grid's dimensions, and last the number of ranks.
+  bool wraps = false;
 
   // From when each rank arrives to when it may leave. `pull` stands in for partners that are not
   // known: it is the share of its lead over the last rank that each gives up.

@@ -71,6 +71,21 @@ TEST(Coupling, InTicksASavingIsARangeThatHoldsTheTruth) {
   EXPECT_THAT(answer.text(), ::testing::HasSubstr(") to "));
 }
 
+TEST(Coupling, ASlowTransferThatSetsThePaceLeavesNoPromiseStanding) {
+  const auto heavy = [](double ms) {
+    const auto link = [](size_t step, uint32_t rank) { return rank == 40 ? 0.5 * step : 0; };
+    const Region barrier = {"barrier", RegionKind::kWait};
+    return Program(64, 200).add({"solve"}, some({20, 2}, ms, 100)).barrier().add(barrier, link);
+  };
+  const double truth_ns = heavy(115).wall_ns() - heavy(100).wall_ns();
+  const Answer answer(heavy(115).trace());
+  const auto found =
+      std::ranges::find(answer.report.findings, std::vector{20U, 21U}, &Finding::ranks);
+  ASSERT_NE(found, answer.report.findings.end()) << answer.page();
+  EXPECT_LT(found->lost_ns - found->less_ns, 1.2 * truth_ns);
+  EXPECT_GT(found->lost_ns + found->more_ns, truth_ns);
+}
+
 TEST(Coupling, ABarrierIsRecognised) {
   EXPECT_EQ(Answer(delayed(60).halo().barrier().trace()).report.parts[0].horizon_steps, 1);
 }

@@ -1,11 +1,8 @@
 #include "analysis/sample/replay.h"
 
 #include <algorithm>
-#include <deque>
-#include <map>
-#include <numeric>
+#include <utility>
 
-#include "analysis/patterns/statistics.h"
 #include "model/check.h"
 #include "query/parallel.h"
 
@@ -21,8 +18,6 @@ constexpr double kDoubtOfStandIns = 0.25;
 
 // Ticks do not show whom ranks wait for, so they may meet as rarely as with this pull.
 constexpr double kLoosePull = 0.05;
-// Where the replay is not the program's very steps, a saving may be so many times more or less.
-constexpr double kRoughly = 1.39;
 
 bool lists_any(const Moment& moment, std::span<const uint32_t> ranks, size_t places) {
   return std::ranges::any_of(
@@ -30,26 +25,15 @@ bool lists_any(const Moment& moment, std::span<const uint32_t> ranks, size_t pla
       [&](const RankValue& entry) { return std::ranges::binary_search(ranks, entry.rank); });
 }
 
-// A tick may hold parts of several phases, but lasts no longer for that.
-double within_tick_ns(const Moment& moment, double ns) {
-  return moment.by_clock ? std::min(ns, moment.wall_ns / moment.steps.count) : ns;
-}
-
 // A few planes show a period or an edge poorly. All the moments that they stand for show it well.
 void date_by_moments(const Series& series, std::span<const double> touched, Finding& finding) {
-  std::vector<uint64_t> steps;
-  for (const Moment& moment : series.moments) steps.push_back(moment.steps.first);
+  const auto steps = mapped(series.moments, [](const Moment& of) { return of.steps.first; });
   const std::optional<When> when = find_when(touched, 1, kDoubtOfStandIns, steps);
   if (!when) return;
   finding.shape = when->shape;
   finding.period = when->period;
   finding.steps.first = steps[when->members.front()];
   finding.steps.count = series.moments[when->members.back()].steps.end() - finding.steps.first;
-}
-
-void make_room(Removal& removal) {
-  LAGGARD_CHECK(removal.weights.size() == removal.planes.size());
-  removal.ns.assign(removal.offset(removal.planes.size(), 0), 0);
 }
 
 // A field touches every rank, and a loop over consecutive ones can use vectors.
@@ -86,13 +70,10 @@ Replay::Replay(const query::Trace& trace, const Series& series, Sample& sample,
       values_(sample),
       sums_(std::make_unique_for_overwrite<float[]>(planes() * phase_count() * sample.ranks())),
       coupling_(std::move(coupling)) {
-  for (size_t plane = 0; plane < planes(); ++plane) {
-    steps_.push_back(moment(plane).steps.first);
-    weights_.push_back(sample.weight(plane));
-  }
+  steps_ = mapped(indexes(planes()), [&](size_t plane) { return moment(plane).steps.first; });
+  weights_ = mapped(indexes(planes()), [&](size_t plane) { return sample.weight(plane); });
   unpaced_ns_ = by_plane([&](size_t plane) {
-    for (size_t phase = 0; phase < phase_count(); ++phase)
-      sample.add_up(plane, phases.columns[phase], own_sums(plane, phase));
+    add_up(plane);
     return moment(plane).recorded_ns / moment(plane).steps.count - paced_ns(plane);
   });
   calibrate();
@@ -101,67 +82,84 @@ Replay::Replay(const query::Trace& trace, const Series& series, Sample& sample,
 // With barriers, the phases cannot take longer than the steps did. If they do, and the waits do not
 // tell why, the pull makes up for it.
 void Replay::calibrate() {
-  const bool known = !coupling_.waits.empty();
-  const double transfer_ns = over_run([&](size_t plane) {
-    const double ns = series.in_ticks() ? 0 : least_slack_ns(sample, plane, groups, phases);
-    return known ? ns : std::clamp(unpaced_ns_[plane], 0.0, ns);
-  });
-  pull_ = known ? 0 : 1;
-  const double played_ns = play_ns();
-  unplayed_ns_ = std::max(series.recorded_ns - transfer_ns - played_ns, 0.0);
-  if (known || series.in_ticks() || series.source == WallSource::kSupposed ||
-      played_ns + transfer_ns < (1 + kLeastSaving) * series.wall_ns)
-    return;
-  // It may be anything from one down to next to none, so it is sought by ratios.
-  for (int halving = 0; halving < 8; ++halving) {
-    const double factor = std::exp2(-std::ldexp(5, -halving));
-    if (play_ns(pull_ * factor, weights_) + transfer_ns > series.wall_ns) pull_ *= factor;
+  const std::vector<double> slack =
+      by_plane([&](size_t plane) { return least_slack_ns(sample, plane, groups, phases); });
+  const double transfer_ns =
+      over_run([&](size_t plane) { return std::clamp(unpaced_ns_[plane], 0.0, slack[plane]); });
+  pull_ = coupling_.waits.empty() ? 1 : 0;
+  if (has_barriers() && !series.in_ticks() && series.source != WallSource::kSupposed &&
+      play_ns() + transfer_ns > (1 + kLeastSaving) * series.wall_ns) {
+    // It may be anything from one down to next to none, so it is sought by ratios.
+    for (int halving = 0; halving < 8; ++halving) {
+      const double factor = std::exp2(-std::ldexp(5, -halving));
+      if (play_ns(pull_ * factor, weights_) + transfer_ns > series.wall_ns) pull_ *= factor;
+    }
   }
+  double meetings = 0;
+  for (size_t plane = 0; plane < planes(); ++plane) {
+    const auto meet = [&](size_t of) { return coupling_.at(plane * phase_count() + of).everyone; };
+    meetings += std::ranges::any_of(indexes(phase_count()), meet) ? 1 : pull_;
+  }
+  horizon_ = planes() / std::max(meetings, 1.0);
+  const double played_ns = play_ns();
+  // Ticks of ranks that finish apart hold more work than the mean rank had time for.
+  const bool apart = played_ns > (1 + kLeastExcess) * series.recorded_ns;
+  looser_pull_ = series.in_ticks() ? (apart ? 0 : kLoosePull) : has_barriers() ? 1 : pull_ / 2;
+  // Ranks that end a part of the run early do their waiting in the next.
+  waited_ns_ = std::max(series.wall_ns, pull_ == 0 ? played_ns : 0);
+  for (const size_t column : phases.pace_columns())
+    waited_ns_ = std::max(waited_ns_ - series.regions[column].mean_ns, 0.0);
+  const double steady_ns = series.in_ticks() ? 0 : quantile(slack, kRestQuantile) * counted_steps();
+  unplayed_ns_ = std::max(series.recorded_ns - played_ns - steady_ns, 0.0);
+  if (!has_barriers() || series.in_ticks() || is_summed()) return;
+  // A transfer that sets the pace seems the longer, the less a step's ranks differ.
+  const std::vector<double> uneven = mapped(indexes(planes()), [&](size_t plane) {
+    return moment(plane).recorded_ns - moment(plane).work.mean_ns - unpaced_ns_[plane];
+  });
+  const double deviation_ns = std::sqrt(covariation(unpaced_ns_, unpaced_ns_) / planes());
+  unplayed_ns_ +=
+      std::max(-correlation(uneven, unpaced_ns_), 0.0) * 2 * deviation_ns * counted_steps();
 }
 
 Replay::Times Replay::play(const Change& change) const {
-  const double looser = series.in_ticks() ? kLoosePull : has_barriers() ? 1 : pull_ / 2;
   const double ns = play_ns(change);
-  return {ns, looser == pull_ ? ns : play_ns(looser, weights_, change)};
+  return {ns, looser_pull_ == pull_ ? ns : play_ns(looser_pull_, weights_, change)};
 }
 
-Saving Replay::saving(Times before, Times after, bool is_rough) const {
-  const double ns = std::max(before[0] - after[0], 0.0);
-  const double looser_ns = std::max(before[1] - after[1], 0.0);
-  const double unplayed = unplayed_ns_ / series.recorded_ns;
-  const bool plain = !series.in_ticks() && !is_rough && (pull_ == 0 || pull_ == 1) &&
-                     unplayed < kLeastExcess &&
-                     coupling_.misfit_ns < 2 * kLeastExcess * series.recorded_ns;
-  if (plain) return {ns};
-  // Waiting that the replay cannot account for may hide a fix's gain.
-  const double middle_ns = std::sqrt(ns * looser_ns);
-  const double least_ns =
-      std::min({ns * std::max(1 - 2 * unplayed, 0.0), looser_ns, middle_ns / kRoughly});
-  return {ns, ns - least_ns, std::max({ns, looser_ns, middle_ns * kRoughly}) - ns};
+// What all seem to wait alike may be the transfer of a few, who then set the pace. Where single
+// steps cannot be seen, it is more likely imbalance within a window.
+Saving Replay::saving(Times before, Times after) const {
+  Saving both =
+      Saving{std::max(before[0] - after[0], 0.0)}.holding({std::max(before[1] - after[1], 0.0)});
+  const double explained = std::max(1 - unplayed_ns_ / (waited_ns_ + 1), 0.0);
+  both.least_ns *= series.in_ticks() || is_summed() ? std::sqrt(explained) : explained * explained;
+  return both;
 }
 
-Saving Replay::saving_of_all(double even_ns) const {
-  Saving all = saving(play(), {even_ns - blurred_ns_, even_ns - blurred_ns_}, is_summed());
-  if (series.in_ticks()) all.more_ns = std::max(all.more_ns, unplayed_ns_);
-  all.more_ns = std::min(all.more_ns, std::max(waited_ns() - all.ns, 0.0));
-  return all;
+// A looser coupling leaves some of the measured waiting unexplained, and so shows too little.
+Saving Replay::saving_of_all() const {
+  const Times before = play();
+  const double even = even_ns(weights_) - blurred_ns_;
+  return saving({before[0] - even, std::min(before[0] - even, kRoughly * (before[1] - even))}, {});
 }
 
-double Replay::waited_ns() const {
-  double ns = series.wall_ns;
-  for (const size_t column : phases.pace_columns()) ns -= series.regions[column].mean_ns;
-  return std::max(ns, 0.0);
+Saving Replay::rough(const Saving& saving, bool is_plain) const {
+  if (is_plain && !series.in_ticks() && looser_pull_ == pull_ &&
+      saving.least_ns > kNotablyLess * saving.most_ns &&
+      coupling_.misfit_ns < 2 * kLeastExcess * series.recorded_ns)
+    return {saving.ns};
+  const double middle_ns = std::sqrt(saving.least_ns * saving.most_ns);
+  return saving.holding({middle_ns, middle_ns / kRoughly, middle_ns * kRoughly});
 }
 
-double Replay::horizon() const {
-  double meetings = 0;
-  for (size_t plane = 0; plane < planes(); ++plane) {
-    bool meet = false;
-    for (size_t phase = 0; phase < phase_count(); ++phase)
-      meet |= coupling_.at(plane * phase_count() + phase).everyone;
-    meetings += meet ? 1 : pull_;
-  }
-  return planes() / std::max(meetings, 1.0);
+// Even ranks never wait for each other, and barriers are the quickest to play.
+double Replay::even_ns(std::span<const double> weights) const {
+  return play_ns(groups.size() == 1 ? 1 : pull_, weights, [&](size_t, size_t, std::span<float> ns) {
+    for (const Peers& peers : groups) {
+      const auto mean_ns = static_cast<float>(mean(gather(ns, peers.ranks)));
+      for (const uint32_t rank : peers.ranks) ns[rank] = mean_ns;
+    }
+  });
 }
 
 double Replay::play_ns(double pull, std::span<const double> weights, const Change& change) const {
@@ -175,15 +173,11 @@ double Replay::play_ns(double pull, std::span<const double> weights, const Chang
     return work;
   };
   if (pull == 1) {
-    return sum(by_plane([&](size_t plane) {
-      if (weights[plane] == 0 || !change)
-        return weights[plane] == 0 ? 0 : weights[plane] * paced_ns(plane);
-      const std::vector<float> work = work_in(plane);
-      double ns = 0;
-      for (size_t first = 0; first < work.size(); first += ranks)
-        ns += largest({&work[first], ranks});
-      return weights[plane] * (phase_count() > 1 ? within_tick_ns(moment(plane), ns) : ns);
-    }));
+    return dot(weights, by_plane([&](size_t plane) {
+                 if (weights[plane] == 0 || !change)
+                   return weights[plane] == 0 ? 0 : paced_ns(plane);
+                 return paced_ns(plane, work_in(plane));
+               }));
   }
   double ns = 0;
   std::vector<float> clocks(ranks);  // The last rank's is zero between planes.
@@ -204,39 +198,25 @@ double Replay::play_ns(double pull, std::span<const double> weights, const Chang
   return ns;
 }
 
-size_t Replay::rank_count() const {
-  size_t count = 0;
-  for (const Peers& peers : groups) count += peers.ranks.size();
-  return count;
-}
-
 std::vector<uint32_t> Replay::planes_with(Where where) const {
-  std::vector<uint32_t> found = all_planes();
-  std::erase_if(found, [&](uint32_t plane) {
-    return series.load_of(sample.moment_of(plane), where).max_ns == 0;
+  return filtered(all_planes(), [&](uint32_t plane) {
+    return series.load_of(sample.moment_of(plane), where).max_ns > 0;
   });
-  return found;
 }
 
-double Replay::counted_steps() const { return sum(weights_); }
-
-std::vector<double> Replay::by_plane(const std::function<double(size_t)>& figure) const {
+std::vector<double> Replay::by_plane(const Figure& figure) const {
   std::vector<double> figures(planes());
   for_each_plane(planes(), [&](size_t plane) { figures[plane] = figure(plane); });
   return figures;
 }
 
-double Replay::over_run(const std::function<double(size_t)>& figure) const {
-  const std::vector<double> figures = by_plane(figure);
-  return std::inner_product(figures.begin(), figures.end(), weights_.begin(), 0.0);
-}
-
-std::span<const float> Replay::sums(size_t plane, size_t phase) const {
+std::span<float> Replay::own_sums(size_t plane, size_t phase) const {
   return {&sums_[(plane * phase_count() + phase) * sample.ranks()], sample.ranks()};
 }
 
-std::span<float> Replay::own_sums(size_t plane, size_t phase) {
-  return {&sums_[(plane * phase_count() + phase) * sample.ranks()], sample.ranks()};
+void Replay::add_up(size_t plane) {
+  for (size_t phase = 0; phase < phase_count(); ++phase)
+    sample.add_up(plane, phases.columns[phase], own_sums(plane, phase));
 }
 
 std::vector<float> Replay::read(size_t plane, Where where, std::span<const uint32_t> ranks) const {
@@ -248,10 +228,14 @@ std::vector<float> Replay::read(size_t plane, Where where, std::span<const uint3
   return values;
 }
 
-double Replay::paced_ns(size_t plane) const {
+// A tick may hold parts of several phases, but lasts no longer for that.
+double Replay::paced_ns(size_t plane, std::span<const float> work) const {
   double ns = 0;
-  for (size_t phase = 0; phase < phase_count(); ++phase) ns += largest(sums(plane, phase));
-  return phase_count() > 1 ? within_tick_ns(moment(plane), ns) : ns;
+  for (size_t phase = 0; phase < phase_count(); ++phase)
+    ns += largest(work.empty() ? sums(plane, phase)
+                               : work.subspan(phase * sample.ranks(), sample.ranks()));
+  const Moment& own = moment(plane);
+  return own.by_clock && phase_count() > 1 ? std::min(ns, own.wall_ns / own.steps.count) : ns;
 }
 
 double Replay::yardstick_ns(size_t plane, Where where, const Peers& peers) const {
@@ -260,45 +244,43 @@ double Replay::yardstick_ns(size_t plane, Where where, const Peers& peers) const
 
 void Replay::take_away(Removal& removal, const Scale& scale) {
   if (removal.columns.empty()) removal.columns = phases.pace_columns();
-  make_room(removal);
-  for (size_t k = 0; k < removal.columns.size(); ++k) take(removal, k, removal.columns[k], scale);
+  take_away(removal, false, [&](size_t) { return scale; });
 }
 
-void Replay::take_for_good(Removal& removal, const std::function<Scale(size_t)>& scale_of) {
-  std::map<size_t, std::vector<size_t>> by_phase;
-  for (const size_t column : std::exchange(removal.columns, {}))
-    by_phase[phases.phase_of(column)].push_back(column);
-  for (const auto& [phase, columns] : by_phase) removal.columns.push_back(columns[0]);
-  make_room(removal);
-  for (size_t k = 0; const auto& [phase, columns] : by_phase) {
-    for (const size_t column : columns) take(removal, k, column, scale_of(column));
-    ++k;
+void Replay::take_away(Removal& removal, bool by_phase,
+                       const std::function<Scale(size_t)>& scale_of) {
+  LAGGARD_CHECK(removal.weights.size() == removal.planes.size());
+  const std::vector<size_t> columns = std::exchange(removal.columns, {});
+  const auto key = [&](size_t column) { return by_phase ? phases.phase_of(column) : column; };
+  const auto place_of = [&](size_t column) -> size_t {
+    return std::ranges::find(removal.columns, key(column), key) - removal.columns.begin();
+  };
+  for (const size_t column : columns) {
+    if (place_of(column) == removal.columns.size()) removal.columns.push_back(column);
   }
-}
-
-// Adds what it takes from a column to the removal's lines in that place.
-void Replay::take(Removal& removal, size_t column_place, size_t column, const Scale& scale) {
-  const size_t phase = phases.phase_of(column);
-  for_each_plane(removal.planes.size(), [&](size_t place) {
-    const size_t plane = removal.planes[place];
-    const std::span<float> line = values_.line(plane, column);
-    const std::span<float> own = own_sums(plane, phase);
-    float* removed = &removal.ns[removal.offset(place, column_place)];
-    std::vector<float> values = gather(line, removal.ranks);
-    scale(plane, column, values);
-    for_each_rank(removal, [&](size_t i, size_t rank) {
-      const float ns = std::exchange(line[rank], values[i]) - values[i];
-      removed[i] += ns;
-      own[rank] -= ns;
+  removal.ns.assign(removal.offset(removal.planes.size(), 0), 0);
+  for (const size_t column : columns) {
+    for_each_plane(removal.planes.size(), [&, scale = scale_of(column), k = place_of(column),
+                                           phase = phases.phase_of(column)](size_t place) {
+      const size_t plane = removal.planes[place];
+      const std::span<float> line = values_.line(plane, column);
+      const std::span<float> own = own_sums(plane, phase);
+      float* removed = &removal.ns[removal.offset(place, k)];
+      std::vector<float> values = gather(line, removal.ranks);
+      scale(plane, column, values);
+      for_each_rank(removal, [&](size_t i, size_t rank) {
+        const float ns = std::exchange(line[rank], values[i]) - values[i];
+        removed[i] += ns;
+        own[rank] -= ns;
+      });
     });
-  });
+  }
 }
 
 void Replay::set_aside(size_t plane, size_t usual) {
   for (size_t column = 0; column < sample.columns(); ++column)
     std::ranges::copy(sample.line(usual, column), values_.line(plane, column).begin());
-  for (size_t phase = 0; phase < phase_count(); ++phase)
-    std::ranges::copy(sums(usual, phase), own_sums(plane, phase).begin());
+  add_up(plane);
   unpaced_ns_[plane] = unpaced_ns_[usual];
   weights_[plane] = 0;
 }
@@ -306,34 +288,22 @@ void Replay::set_aside(size_t plane, size_t usual) {
 void Replay::blur_ticks(size_t reach) {
   reach_ = reach;
   blurred_ns_ = play_ns();
-  const auto blur = [&](const std::function<std::span<float>(size_t plane)>& line_of) {
-    std::deque<std::vector<float>> before;  // The last few lines as they were.
-    for (size_t plane = 0; plane < planes(); ++plane) {
-      if (!moment(plane).by_clock) {
-        before.clear();
-        continue;
-      }
-      const std::span<float> line = line_of(plane);
-      const std::vector<float> own(line.begin(), line.end());
-      float count = 1;
-      const auto add = [&](std::span<const float> other) {
-        std::ranges::transform(line, other, line.begin(), std::plus{});
-        ++count;
-      };
-      std::ranges::for_each(before, add);
-      for (size_t next = plane + 1;
-           next <= plane + reach && next < planes() && moment(next).by_clock; ++next)
-        add(line_of(next));
-      for (float& ns : line) ns /= count;
-      before.push_back(own);
-      if (before.size() > reach) before.pop_front();
-    }
-  };
+  const auto is_tick = [&](size_t plane) { return moment(plane).by_clock; };
+  const std::vector<uint32_t> ranks = all_but({}, sample.ranks());
   for_each_plane(sample.columns(), [&](size_t column) {
-    blur([&](size_t plane) { return values_.line(plane, column); });
+    const auto lines =
+        mapped(indexes(planes()), [&](size_t of) { return read(of, column, ranks); });
+    for (const size_t plane : filtered(indexes(planes()), is_tick)) {
+      const auto near = filtered(
+          indexes(plane - std::min(plane, reach), std::min(plane + reach + 1, planes())), is_tick);
+      const std::span<float> line = values_.line(plane, column);
+      std::ranges::fill(line, 0.0F);
+      for (const size_t of : near)
+        std::ranges::transform(line, lines[of], line.begin(), std::plus{});
+      for (float& ns : line) ns /= near.size();
+    }
   });
-  for_each_plane(phase_count(),
-                 [&](size_t phase) { blur([&](size_t plane) { return own_sums(plane, phase); }); });
+  for_each_plane(planes(), [&](size_t plane) { add_up(plane); });
   blurred_ns_ -= play_ns();
 }
 

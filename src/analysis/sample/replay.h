@@ -10,6 +10,7 @@
 
 #include "analysis/causes/finding.h"
 #include "analysis/patterns/pattern.h"
+#include "analysis/patterns/statistics.h"
 #include "analysis/sample/coupling.h"
 
 namespace laggard::analysis {
@@ -52,6 +53,8 @@ struct Cause {
   double held_ns = 0;
   double held_as_turns_ns = 0;
   double unplayed_ns = 0;  // What fixing it saves besides what its removals do.
+  // A set can be read by its words or by its fit. This is the reading that `removals` is not.
+  std::vector<Removal> other = {};
 
   Finding::Kind kind() const { return finding.kind; }
   // What was taken over the whole run: from each rank, and in each column from whoever gave most.
@@ -72,7 +75,9 @@ class Replay {
   const Phases& phases;
 
   size_t planes() const { return sample.planes(); }
-  size_t rank_count() const;  // Of all its groups.
+  size_t rank_count() const {
+    return sum(mapped(groups, [](const Peers& of) { return of.ranks.size(); }));
+  }
   size_t phase_count() const { return phases.columns.size(); }
   std::vector<uint32_t> all_planes() const { return all_but({}, planes()); }
   // Those in which any rank spent time there.
@@ -87,15 +92,17 @@ class Replay {
   std::span<const uint64_t> steps() const { return steps_; }
   std::span<const double> weights() const { return weights_; }
   // Their sum: the saved steps that are not set aside.
-  double counted_steps() const;
-  std::vector<double> by_plane(const std::function<double(size_t plane)>& figure) const;
+  double counted_steps() const { return sum(weights_); }
+  using Figure = std::function<double(size_t plane)>;
+  std::vector<double> by_plane(const Figure& figure) const;
   // The sum over the run of a figure for one step.
-  double over_run(const std::function<double(size_t plane)>& figure) const;
+  double over_run(const Figure& figure) const { return dot(by_plane(figure), weights_); }
 
   // These leave out what has been taken away.
-  std::span<const float> sums(size_t plane, size_t phase) const;
+  std::span<const float> sums(size_t plane, size_t phase) const { return own_sums(plane, phase); }
   std::vector<float> read(size_t plane, Where where, std::span<const uint32_t> ranks) const;
-  double paced_ns(size_t plane) const;
+  // With barriers, and if it is given with other `work`, by phase and rank.
+  double paced_ns(size_t plane, std::span<const float> work = {}) const;
   double yardstick_ns(size_t plane, Where where, const Peers& peers) const;
 
   // Changes a copy of a phase's sums in one plane.
@@ -103,33 +110,39 @@ class Replay {
   // How long the run would take, but for its communication, if each plane stood for so many steps.
   double play_ns(double pull, std::span<const double> weights, const Change& change = {}) const;
   double play_ns(const Change& change = {}) const { return play_ns(pull_, weights_, change); }
+  double even_ns(std::span<const double> weights) const;  // If each group's ranks were even.
+  double uneven_ns() const { return std::max(play_ns() - even_ns(weights_), 0.0); }
+
   // With the coupling that fits, and with a looser one that cannot be ruled out.
   using Times = std::array<double, 2>;
   Times play(const Change& change = {}) const;
-  // It has a range if the fix `is_rough`, or if the replay is not the program's very steps.
-  Saving saving(Times before, Times after, bool is_rough = false) const;
+  // Its range holds both, and allows for slow transfers that may hide the gain.
+  Saving saving(Times before, Times after) const;
+  // Of making all ranks even, which also saves the imbalance that no plane shows.
+  Saving saving_of_all() const;
+  // Widens it to twofold, unless the fix is plain and the replay is the program's very steps.
+  Saving rough(const Saving& saving, bool is_plain = true) const;
   // Whether widened windows show single steps only roughly.
   bool is_summed() const { return trace.windows(series.steps).size() < series.steps.count; }
-  // Of making all ranks even, which also saves the imbalance that no plane shows.
-  Saving saving_of_all(double even_ns) const;
   // By the mean rank, which is the most that dealing work out can save.
-  double waited_ns() const;
+  double waited_ns() const { return waited_ns_; }
+  // The waiting that neither the replay nor a steady transfer explains.
+  double unplayed_ns() const { return unplayed_ns_; }
   // The one with which the recorded work gives the recorded time. See Partners::wait().
   double pull() const { return pull_; }
   bool has_barriers() const { return pull_ == 1; }
   // In how many planes all ranks meet once.
-  double horizon() const;
+  double horizon() const { return horizon_; }
 
   // What the phases did not explain of a step, before anything was taken away.
-  std::span<const double> unpaced_ns() const { return unpaced_ns_; }
   double unpaced_ns(size_t plane) const { return unpaced_ns_[plane]; }
 
   // Multiplies the values of the removal's ranks in its planes, and notes what that took.
   using Scale = std::function<void(size_t plane, size_t column, std::span<float> values)>;
   void take_away(Removal& removal, const Scale& scale);
-  // The same, with a scale that is made for each column in turn. It notes only what each phase
-  // lost, so that putting it back restores the sums but not the values.
-  void take_for_good(Removal& removal, const std::function<Scale(size_t column)>& scale_of);
+  // The same, with a scale that is made for each column in turn. If it notes only what was lost
+  // `by_phase`, putting it back restores the sums but not the values.
+  void take_away(Removal& removal, bool by_phase, const std::function<Scale(size_t)>& scale_of);
   // Gives a plane the values of a `usual` one, and no weight.
   void set_aside(size_t plane, size_t usual);
 
@@ -152,8 +165,8 @@ class Replay {
 
  private:
   void calibrate();
-  std::span<float> own_sums(size_t plane, size_t phase);
-  void take(Removal& removal, size_t column_place, size_t column, const Scale& scale);
+  void add_up(size_t plane);
+  std::span<float> own_sums(size_t plane, size_t phase) const;
   void shift(const Cause& cause, float sign, Depth depth);
 
   Sample& values_;
@@ -163,8 +176,11 @@ class Replay {
   std::vector<double> unpaced_ns_;
   Coupling coupling_;
   double pull_ = 1;
-  double unplayed_ns_ = 0;  // What neither the replay nor a transfer explains of the run.
-  double blurred_ns_ = 0;   // The imbalance that blurring hid.
+  double looser_pull_ = 1;
+  double horizon_ = 1;
+  double waited_ns_ = 0;
+  double unplayed_ns_ = 0;
+  double blurred_ns_ = 0;  // The imbalance that blurring hid.
   size_t reach_ = 0;
 };
 
