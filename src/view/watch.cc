@@ -33,10 +33,9 @@ void Watch::check() {
 }
 
 void Watch::follow(const std::stop_token& stop) {
-  for (bool with_pulse = true; !stop.stop_requested();) {
+  while (!stop.stop_requested()) {
     const auto next_poll = std::chrono::steady_clock::now() + live_->poll_every;
-    with_pulse = !with_pulse && looked_at_.exchange(false);
-    if (state()->may_grow) refresh(with_pulse);
+    if (state()->may_grow) refresh(/*with_pulse=*/looked_at_.exchange(false));
     const std::shared_ptr<const RunState> now = state();
     const auto more = [&] { return kept_blocks_ < now->trace.block_count(); };
     while (more() && keep_block(now->trace) && std::chrono::steady_clock::now() < next_poll) {

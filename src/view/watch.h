@@ -28,7 +28,7 @@ struct Live {
   std::function<Pulse()> take_pulse;
   // What to do now that nothing is saving it.
   std::function<std::string(bool stores_answer)> advise;
-  // The stores are asked for news this often, and the pulse is taken at most half as often.
+  // The stores are asked for news this often, and the pulse is taken as often while someone looks.
   std::chrono::milliseconds poll_every{2000};
 };
 
