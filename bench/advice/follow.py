@@ -38,7 +38,6 @@ class Program:
     intervals: list[int]
     every: Callable[[int], list[object]]  # The arguments that rebalance so often.
     weighted: Callable[[Path], list[object]]  # Those that partition by a file of weights.
-    is_spot: bool = False  # Whether its load is far smaller than a rank's patch.
 
 
 def eddy(build: Path, folder: Path) -> Program:
@@ -46,7 +45,7 @@ def eddy(build: Path, folder: Path) -> Program:
     call("mpicc.openmpi", "-O2", source / "examples" / "eddy.c", "-I", source / "include", "-L", build,
          "-llaggard_mpi", "-llaggard", f"-Wl,-rpath,{build}", "-lp4est", "-lsc", "-lm", "-o", folder / "eddy")
     return Program([folder / "eddy", "--steps=600"], 600, [10, 20, 50, 100],
-                   lambda steps: [f"--repartition={steps}"], lambda path: [f"--weights={path}"], is_spot=True)
+                   lambda steps: [f"--repartition={steps}"], lambda path: [f"--weights={path}"])
 
 
 def lammps(build: Path, folder: Path) -> Program:
@@ -97,8 +96,8 @@ class Trial:
         self.run_rounds({"none": []})
         first, promise = self.advice("none")
         remedies = self.fastest("none")["remedies"]
-        weights_ns = program.is_spot and remedies["spot_weights_ns"] or remedies["weights_ns"]
-        promises = {"weights": weights_ns / 1e9, f"every {first}": promise}
+        ends = [f"{remedies[end] / 1e9:.2f}" for end in ("spot_weights_ns", "weights_ns") if remedies[end] is not None]
+        promises = {"weights": " to ".join(ends), f"every {first}": f"{promise:.2f}"}
         call(self.args.build / "laggard", "export", self.fastest("none")["trace"], "--out", weights)
         self.run_rounds({"weights": program.weighted(weights),
                          **{f"every {steps}": program.every(steps) for steps in sorted({first, *program.intervals})}})
@@ -108,7 +107,7 @@ class Trial:
         saved = {name: self.seconds("none") - self.seconds(name) for name in self.reports}
         for name, seconds in saved.items():
             walls = [report["wall_ns"] / 1e9 for report in self.reports[name]]
-            told = f", promised {promises[name]:.2f} s" if name in promises else ""
+            told = f", promised {promises[name]} s" if name in promises else ""
             print(f"  {name:10} took {min(walls):.2f} to {max(walls):.2f} s and saved {seconds:.2f} s{told}")
         best = max(seconds for name, seconds in saved.items() if name.startswith("every"))
         print(f"  Of the best interval's saving, the first advice ({first}) gave {saved[f'every {first}'] / best:.0%}, "

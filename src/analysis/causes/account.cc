@@ -32,12 +32,9 @@ double least_turns_ns(const Replay& replay, size_t plane) {
   const Moment& moment = replay.moment(plane);
   const double waited_ns = (moment.recorded_ns - moment.work.max_ns) / moment.steps.count;
   double most_transfer_ns = least_slack_ns(replay.sample, plane, replay.groups, replay.phases);
-  for (const std::vector<size_t>& phase : replay.phases.columns) {
-    for (const size_t column : phase) {
-      if (is_wait(replay.trace, column))
-        most_transfer_ns += largest(replay.sample.line(plane, column));
-    }
-  }
+  for (const size_t column : replay.phases.pace_columns())
+    most_transfer_ns +=
+        is_wait(replay.trace, column) ? largest(replay.sample.line(plane, column)) : 0;
   const double between_phases_ns =
       replay.paced_ns(plane) - largest(replay.read(plane, std::nullopt, ranks));
   return std::clamp(std::max(between_phases_ns, waited_ns - most_transfer_ns), 0.0,

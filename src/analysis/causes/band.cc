@@ -1,6 +1,7 @@
 #include "analysis/causes/band.h"
 
 #include "analysis/patterns/statistics.h"
+#include "query/parallel.h"
 
 namespace laggard::analysis {
 namespace {
@@ -39,24 +40,18 @@ Band::Band(const Replay& replay, const Peers& peers, Where where, size_t stall_s
                   yardstick_ns;
   });
   if (replay.sample.whole()) tops_ = despiked(tops_, stall_steps);
-  std::vector<uint32_t> places = all_but({}, planes_.size());
-  const auto is_loaded = [&](uint32_t place) {
-    return !std::ranges::binary_search(at_rest, planes_[place]);
-  };
-  if (!std::ranges::all_of(places, is_loaded)) std::erase_if(places, is_loaded);
-  places = thinned<uint32_t>(places, kFewPlanes);
-  std::vector<std::vector<float>> lines(places.size());
-  for_each_plane(places.size(), [&](size_t i) { lines[i] = low(places[i]); });
+  std::vector<uint32_t> places = filtered(all_but({}, planes_.size()), [&](uint32_t place) {
+    return std::ranges::binary_search(at_rest, planes_[place]);
+  });
+  places = thinned<uint32_t>(places.empty() ? all_but({}, planes_.size()) : places, kFewPlanes);
+  auto lines = query::parallel_map(places.size(), [&](size_t i) { return low(places[i]); });
   if (!lines.empty()) lasting_ = medians_across(lines, kRestQuantile);
   for (float& ns : lasting_) ns = std::max(ns, 0.0F);
 }
 
 std::vector<float> Band::low(size_t place) const {
-  if (!replay.sample.whole()) {
-    std::vector<float> line = excess_[place];
-    for (float& ns : line) ns = std::min<float>(ns, tops_[place]);
-    return line;
-  }
+  if (!replay.sample.whole())
+    return mapped(excess_[place], [&](float ns) { return std::min<float>(ns, tops_[place]); });
   const size_t width = std::min(2 * stall_steps_ + 1, excess_.size());
   const auto first =
       excess_.begin() + std::min(place - std::min(place, stall_steps_), excess_.size() - width);
@@ -82,18 +77,15 @@ std::vector<float> Band::field(size_t place) const {
 }
 
 bool Band::lingers() const {
-  std::vector<uint32_t> places;
-  for (uint32_t place = 1; place < planes_.size(); ++place) {
+  const auto places = filtered(indexes(1, planes_.size()), [&](size_t place) {
     const Moment& a = replay.moment(planes_[place - 1]);
     const Moment& b = replay.moment(planes_[place]);
-    const bool apart = a.block != b.block || a.window_row != b.window_row;
-    if (apart &&
-        (replay.sample.whole() || (a.block == b.block && a.window_row + 1 == b.window_row)))
-      places.push_back(place);
-  }
+    return replay.sample.whole() ? a.block != b.block || a.window_row != b.window_row
+                                 : a.block == b.block && a.window_row + 1 == b.window_row;
+  });
   double agreed_ns = 0;
   double all_ns = 0;
-  for (const size_t place : thinned<uint32_t>(places, kFewPlanes)) {
+  for (const size_t place : thinned<size_t>(places, kFewPlanes)) {
     std::array pair = {excess_[place - 1], excess_[place]};
     for (std::vector<float>& line : pair)
       std::ranges::transform(line, lasting_, line.begin(), std::minus{});

@@ -72,11 +72,10 @@ auto generality(const Cause& cause) {
 
 // Whether they may claim the same time, so that the split of their saving is a guess.
 bool overlap(const Finding& a, const Finding& b) {
-  const auto is_in_b = [&](uint32_t rank) { return std::ranges::binary_search(b.ranks, rank); };
   const bool in_field = (is_of_load(a) && b.claim) || (is_of_load(b) && a.claim);
   return &a != &b && a.steps.overlaps(b.steps) &&
          (a.column == b.column || !a.column || !b.column) &&
-         (in_field || std::ranges::any_of(a.ranks, is_in_b));
+         (in_field || std::ranges::any_of(a.ranks, [&](uint32_t of) { return b.names(of); }));
 }
 
 // Judges each by what it saves when all the others are fixed, and puts back those that it drops.

@@ -15,20 +15,15 @@ constexpr double kGrows = 0.5;
 // A regrid brings this many times the usual number of new ranks into the ten slowest.
 constexpr double kNewcomers = 1.5;
 
-double imbalance_ns(const Series& series, size_t moment) {
-  return series.moments[moment].work.imbalance_ns();
-}
-
 // The places at which the imbalance halves, and stays down.
 std::vector<uint32_t> find_falls(const Series& series) {
+  const auto ns = mapped(series.moments, [](const Moment& of) { return of.work.imbalance_ns(); });
   std::vector<uint32_t> falls;
-  for (uint32_t i = 2; i + 1 < series.moments.size(); ++i) {
-    const double before_ns = std::min(imbalance_ns(series, i - 2), imbalance_ns(series, i - 1));
-    const double fall_ns =
-        before_ns - std::min(imbalance_ns(series, i), imbalance_ns(series, i + 1));
-    if (imbalance_ns(series, i - 1) > 2 * imbalance_ns(series, i) &&
-        fall_ns > kLeastExcess * series.moments[i - 1].recorded_ns &&
-        imbalance_ns(series, i + 1) < before_ns && (falls.empty() || falls.back() + 1 < i))
+  for (uint32_t i = 2; i + 1 < ns.size(); ++i) {
+    const double before_ns = std::min(ns[i - 2], ns[i - 1]);
+    const double fall_ns = before_ns - std::min(ns[i], ns[i + 1]);
+    if (ns[i - 1] > 2 * ns[i] && fall_ns > kLeastExcess * series.moments[i - 1].recorded_ns &&
+        ns[i + 1] < before_ns && (falls.empty() || falls.back() + 1 < i))
       falls.push_back(i);
   }
   return falls;
@@ -71,33 +66,24 @@ bool is_regridding(const Series& series, const Regrids& regrids, size_t moment) 
 
 // Zero unless it climbs all the way, in the earlier half of a period as in the later.
 double growth_ns(const Series& series, const Regrids& regrids) {
-  std::array<std::vector<double>, 3> ages;
-  std::array<std::vector<double>, 3> losses;
-  for (size_t i = 0; i < series.moments.size(); ++i) {
-    if (is_regridding(series, regrids, i)) continue;
-    const size_t age = regrids.age_of(i);
-    if (age > 2 * regrids.period) continue;
-    for (const size_t part : {0, 1, 2}) {
-      if ((part == 1 && 2 * age > regrids.period + 1) || (part == 2 && 2 * age < regrids.period))
-        continue;
-      ages[part].push_back(age);
-      losses[part].push_back(imbalance_ns(series, i));
-    }
-  }
-  const auto slope = [&](size_t part) {
-    double products = 0;
-    double squares = 0;
-    const double centre = mean(ages[part]);
-    for (size_t i = 0; i < ages[part].size(); ++i) {
-      products += (ages[part][i] - centre) * losses[part][i];
-      squares += (ages[part][i] - centre) * (ages[part][i] - centre);
-    }
-    return squares > 0 ? products / squares : 0;
+  // The slope of the imbalance between two ages, how well it fits, and the loss that it makes.
+  const auto fit = [&](size_t from, size_t to) {
+    const auto found = filtered(indexes(series.moments.size()), [&](size_t i) {
+      return !is_regridding(series, regrids, i) && regrids.age_of(i) >= from &&
+             regrids.age_of(i) <= to;
+    });
+    const auto ages = mapped(found, [&](size_t i) { return 1.0 * regrids.age_of(i); });
+    const auto losses =
+        mapped(found, [&](size_t i) { return series.moments[i].work.imbalance_ns(); });
+    const double slope = covariation(ages, losses) / std::max(covariation(ages, ages), kGrows);
+    return std::array{slope, correlation(ages, losses), slope * sum(ages)};
   };
-  const bool grows = correlation(ages[0], losses[0]) > kGrows &&
-                     std::min(slope(1), slope(2)) > kGrows * kGrows * slope(0) &&
-                     slope(0) * sum(ages[0]) > kLeastSaving * series.recorded_ns;
-  return grows ? slope(0) : 0;
+  const size_t half = (regrids.period + 1) / 2;
+  const auto [slope, likeness, loss_ns] = fit(0, 2 * regrids.period);
+  const bool grows =
+      likeness > kGrows && loss_ns > kLeastSaving * series.recorded_ns &&
+      std::min(fit(0, half)[0], fit(half, 2 * regrids.period)[0]) > kGrows * kGrows * slope;
+  return grows ? slope : 0;
 }
 
 // What those steps take beyond the others, apart from the load's own imbalance.

@@ -1,6 +1,5 @@
 #include "analysis/causes/remedies.h"
 
-#include <algorithm>
 #include <set>
 
 #include "analysis/causes/band.h"
@@ -83,10 +82,7 @@ std::vector<Interval> extrapolate_intervals(const Series& series, const Regrids&
     tried.insert(std::clamp<uint64_t>(
         std::llround(std::sqrt(2 * *regrids.cost_ns / regrids.growth_ns)), 1, kFurthest * now));
   tried.erase(0);
-  std::vector<Interval> intervals;
-  intervals.reserve(tried.size());
-  for (const uint64_t steps : tried) intervals.push_back({steps, loss_ns(now) - loss_ns(steps)});
-  return intervals;
+  return mapped(tried, [&](uint64_t of) { return Interval{of, loss_ns(now) - loss_ns(of)}; });
 }
 
 }  // namespace
@@ -99,11 +95,10 @@ Remedies price_remedies(const Replay& replay, const Regrids& regrids,
   remedies.unsavable_ns = remedies.uneven_ns;
   if (remedies.uneven_ns < least_ns || replay.planes() <= 2 * kStallSteps) return remedies;
   const Levels levels(replay);
-  const bool moves = std::ranges::any_of(causes, [](const Cause& of) {
-    return !of.finding.path.empty() || of.finding.kind == Finding::Kind::kDrift;
-  });
-  const bool stalls = std::ranges::any_of(
-      causes, [](const Cause& of) { return of.finding.kind == Finding::Kind::kStalls; });
+  const auto any = [&](const auto& is) { return std::ranges::any_of(causes, is, &Cause::finding); };
+  const bool moves =
+      any([](const Finding& of) { return !of.path.empty() || of.kind == Finding::Kind::kDrift; });
+  const bool stalls = any([](const Finding& of) { return of.kind == Finding::Kind::kStalls; });
   const Saving weights = levels.saving(Weights::kOneForEachRank);
   remedies.weights =
       replay.rough(weights, !stalls && !replay.is_summed()).at_most(replay.waited_ns());
@@ -111,8 +106,7 @@ Remedies price_remedies(const Replay& replay, const Regrids& regrids,
   const bool rebalances =
       regrids.growth_ns > 0 &&
       (regrids.column ||
-       (replay.has_barriers() &&
-        std::ranges::any_of(causes, [](const Cause& of) { return of.finding.path_moves(); }) &&
+       (replay.has_barriers() && any(&Finding::path_moves) &&
         regrids.cost_ns > kLargeLoss * replay.series.recorded_ns / replay.series.saved_steps));
   if (rebalances) remedies.rebalances = regrids;
   remedies.intervals = rebalances ? extrapolate_intervals(replay.series, regrids)
@@ -143,8 +137,7 @@ Remedies price_remedies(const Replay& replay, const Regrids& regrids,
   }
   // A real partitioner changes the patches, and so how soon the load leaves them.
   const double ns = remedies.advice.value().saved_ns;
-  const bool doubted = std::ranges::any_of(
-      causes, [&](const Cause& of) { return may_be_rhythm(replay, of.finding); });
+  const bool doubted = any([&](const Finding& of) { return may_be_rhythm(replay, of); });
   remedies.advised = {ns, doubted ? 0 : ns * 3 / 5, std::clamp(replay.waited_ns(), ns, ns * 7 / 6)};
   return remedies;
 }

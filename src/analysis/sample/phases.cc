@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <limits>
 #include <set>
 
 #include "analysis/causes/finding.h"
@@ -33,66 +32,43 @@ constexpr double kLeastGain = 0.08;
 
 // What is needed of one plane to try an assignment.
 struct Contest {
-  size_t contenders = 0;
-  std::vector<float> values;  // By column, then by contender.
+  std::vector<std::vector<float>> values;  // By column, then by contender.
   double step_ns = 0;
-
-  double paced_ns(const Assignment& assignment) const {
-    std::vector<float> sums((std::ranges::max(assignment) + 1) * contenders);
-    for (size_t column = 0; column < assignment.size(); ++column) {
-      float* sum = &sums[assignment[column] * contenders];
-      for (size_t i = 0; i < contenders; ++i) sum[i] += values[column * contenders + i];
-    }
-    double ns = 0;
-    for (size_t first = 0; first < sums.size(); first += contenders)
-      ns += std::ranges::max(std::span(sums).subspan(first, contenders));
-    return ns;
-  }
 };
-
-void add_slowest(std::span<const float> line, std::set<uint32_t>& ranks) {
-  std::vector<std::pair<float, uint32_t>> slowest;  // A heap with the least on top.
-  for (uint32_t rank = 0; rank < line.size(); ++rank) {
-    if (slowest.size() == kContendersOfColumn) {
-      if (line[rank] <= slowest[0].first) continue;
-      std::ranges::pop_heap(slowest, std::greater{});
-      slowest.pop_back();
-    }
-    slowest.emplace_back(line[rank], rank);
-    std::ranges::push_heap(slowest, std::greater{});
-  }
-  for (const auto& [ns, rank] : slowest) ranks.insert(rank);
-}
 
 Contest contest_in(const Sample& sample, size_t plane, const Moment& moment,
                    std::span<const size_t> columns) {
-  std::set<uint32_t> ranks;
-  for (const RankValue& entry : moment.slowest()) ranks.insert(entry.rank);
-  for (const size_t column : columns) add_slowest(sample.line(plane, column), ranks);
-  Contest contest = {ranks.size(), {}, std::max(moment.recorded_ns / moment.steps.count, 1.0)};
+  std::set<uint32_t> found;
+  for (const RankValue& entry : moment.slowest()) found.insert(entry.rank);
   for (const size_t column : columns) {
-    for (const uint32_t rank : ranks) contest.values.push_back(sample.line(plane, column)[rank]);
+    std::vector<uint32_t> slowest(std::min<size_t>(kContendersOfColumn, sample.ranks()));
+    const auto ns = [line = sample.line(plane, column)](uint32_t rank) { return line[rank]; };
+    std::ranges::partial_sort_copy(indexes(sample.ranks()), slowest, std::greater{}, ns, ns);
+    found.insert(slowest.begin(), slowest.end());
   }
-  return contest;
+  const std::vector<uint32_t> ranks(found.begin(), found.end());
+  return {mapped(columns, [&](size_t of) { return gather(sample.line(plane, of), ranks); }),
+          std::max(moment.recorded_ns / moment.steps.count, 1.0)};
 }
 
 // What the phases leave of each step is communication. It should be steady, small, and possible.
 double misfit(std::span<const Contest> contests, const Assignment& assignment) {
-  std::vector<double> left;
-  double off = 0;
-  double over = 0;
-  for (const Contest& contest : contests) {
-    const double ns = left.emplace_back(contest.step_ns - contest.paced_ns(assignment));
-    off += (ns < 0 ? -kImpossible * ns : ns) / contest.step_ns;
-    over -= ns / contest.step_ns;
-  }
+  const std::vector<double> left = mapped(contests, [&](const Contest& of) {
+    std::vector sums(std::ranges::max(assignment) + 1, std::vector<float>(of.values[0].size()));
+    for (size_t column = 0; column < assignment.size(); ++column) {
+      std::vector<float>& own = sums[assignment[column]];
+      std::ranges::transform(own, of.values[column], own.begin(), std::plus{});
+    }
+    return of.step_ns - sum(mapped(sums, largest));
+  });
+  const auto share = [&](const auto& term) {
+    return sum_over(left.size(), [&](size_t i) { return term(left[i]) / contests[i].step_ns; }) /
+           left.size();
+  };
   const double usual_ns = middle(left);
-  double unsteady = 0;
-  for (size_t i = 0; i < left.size(); ++i)
-    unsteady += std::abs(left[i] - usual_ns) / contests[i].step_ns;
-  return std::log(unsteady / left.size() + kSteadinessFloor) +
-         std::log(off / left.size() + kLevelFloor) +
-         kCostOfOverrun * std::max(over / left.size() - kLeastSaving, 0.0);
+  return std::log(share([&](double ns) { return std::abs(ns - usual_ns); }) + kSteadinessFloor) +
+         std::log(share([](double ns) { return std::max(-kImpossible * ns, ns); }) + kLevelFloor) +
+         kCostOfOverrun * std::max(share(std::negate{}) - kLeastSaving, 0.0);
 }
 
 // Numbered by first appearance, so that equal ones are equal.
@@ -126,63 +102,42 @@ std::vector<Assignment> neighbours(const Assignment& from, std::span<const uint3
   return {found.begin(), found.end()};
 }
 
-Assignment improve(Assignment best, std::span<const Contest> contests,
-                   std::span<const uint32_t> movable) {
-  for (double least = misfit(contests, best);;) {
-    const std::vector<Assignment> tried = neighbours(best, movable);
-    std::vector<double> misfits(tried.size());
-    query::parallel_for(tried.size(), [&](size_t i) { misfits[i] = misfit(contests, tried[i]); });
-    const auto found = std::ranges::min_element(misfits);
-    if (!(*found < least - kLeastGain)) return best;
-    least = *found;
-    best = tried[found - misfits.begin()];
-  }
-}
-
 }  // namespace
 
-std::vector<size_t> Phases::pace_columns() const {
-  std::vector<size_t> all;
-  for (const std::vector<size_t>& phase : columns)
-    all.insert(all.end(), phase.begin(), phase.end());
-  return all;
-}
-
 size_t Phases::phase_of(size_t column) const {
-  const auto has_it = [&](const std::vector<size_t>& of) {
-    return std::ranges::count(of, column) > 0;
-  };
+  const auto has_it = [&](const auto& of) { return std::ranges::count(of, column) > 0; };
   return std::ranges::find_if(columns, has_it) - columns.begin();
 }
 
 double least_slack_ns(const Sample& sample, size_t plane, const std::vector<Peers>& groups,
                       const Phases& phases) {
-  double least_ns = std::numeric_limits<double>::max();
-  for (const Peers& peers : groups) {
-    double ns = 0;
-    for (const size_t column : phases.slack)
-      ns += std::ranges::min(gather(sample.line(plane, column), peers.ranks));
-    least_ns = std::min(least_ns, ns);
-  }
-  return least_ns;
+  return std::ranges::min(mapped(groups, [&](const Peers& peers) {
+    return sum_over(phases.slack.size(), [&](size_t i) {
+      return std::ranges::min(gather(sample.line(plane, phases.slack[i]), peers.ranks));
+    });
+  }));
 }
 
 void split_phases(const Series& series, const Sample& sample, Phases& phases) {
   const std::vector<size_t> columns = phases.columns[0];
   if (columns.size() < 2 || phases.slack.empty()) return;
-  const std::vector<uint32_t> planes =
-      thinned<uint32_t>(all_but({}, sample.planes()), 2 * kFewPlanes);
-  std::vector<Contest> contests(planes.size());
-  for_each_plane(planes.size(), [&](size_t i) {
-    contests[i] =
-        contest_in(sample, planes[i], series.moments[sample.moment_of(planes[i])], columns);
+  const auto planes = thinned<uint32_t>(all_but({}, sample.planes()), 2 * kFewPlanes);
+  const std::vector<Contest> contests = query::parallel_map(planes.size(), [&](size_t i) {
+    return contest_in(sample, planes[i], series.moments[sample.moment_of(planes[i])], columns);
   });
   std::vector<uint32_t> movable = all_but({}, columns.size());
   std::ranges::stable_sort(movable, std::greater{},
                            [&](uint32_t i) { return series.regions[columns[i]].imbalance_ns(); });
   movable.resize(std::min(movable.size(), kMostMoved));
 
-  const Assignment best = improve(Assignment(columns.size()), contests, movable);
+  Assignment best(columns.size());
+  for (double least = misfit(contests, best);;) {
+    const std::vector<Assignment> tried = neighbours(best, movable);
+    const auto fit = [&](size_t i) { return std::pair(misfit(contests, tried[i]), i); };
+    const auto [found, place] = std::ranges::min(query::parallel_map(tried.size(), fit));
+    if (!(found < least - kLeastGain)) break;
+    std::tie(least, best) = std::tie(found, tried[place]);
+  }
   phases.columns.assign(std::ranges::max(best) + 1, {});
   for (size_t i = 0; i < columns.size(); ++i) phases.columns[best[i]].push_back(columns[i]);
 }

@@ -7,6 +7,7 @@
 
 #include "analysis/sample/peers.h"
 #include "analysis/sample/sample.h"
+#include "model/sequences.h"
 
 namespace laggard::analysis {
 
@@ -17,7 +18,7 @@ struct Phases {
   // Those that take up the slack: waits as a rule, but also work with waiting hidden in it.
   std::vector<size_t> slack;
 
-  std::vector<size_t> pace_columns() const;
+  std::vector<size_t> pace_columns() const { return flattened(columns); }
   size_t phase_of(size_t column) const;
 };
 

@@ -25,17 +25,6 @@ bool lists_any(const Moment& moment, std::span<const uint32_t> ranks, size_t pla
       [&](const RankValue& entry) { return std::ranges::binary_search(ranks, entry.rank); });
 }
 
-// A few planes show a period or an edge poorly. All the moments that they stand for show it well.
-void date_by_moments(const Series& series, std::span<const double> touched, Finding& finding) {
-  const auto steps = mapped(series.moments, [](const Moment& of) { return of.steps.first; });
-  const std::optional<When> when = find_when(touched, 1, kDoubtOfStandIns, steps);
-  if (!when) return;
-  finding.shape = when->shape;
-  finding.period = when->period;
-  finding.steps.first = steps[when->members.front()];
-  finding.steps.count = series.moments[when->members.back()].steps.end() - finding.steps.first;
-}
-
 // A field touches every rank, and a loop over consecutive ones can use vectors.
 template <typename Visit>
 void for_each_rank(const Removal& removal, const Visit& visit) {
@@ -44,17 +33,6 @@ void for_each_rank(const Removal& removal, const Visit& visit) {
     for (size_t i = 0, first = ranks.front(); i < ranks.size(); ++i) visit(i, first + i);
   } else {
     for (size_t i = 0; i < ranks.size(); ++i) visit(i, ranks[i]);
-  }
-}
-
-template <typename Visit>
-void for_each_line(const Cause& cause, const Visit& visit) {
-  for (const Removal& removal : cause.removals) {
-    for (size_t place = 0; place < removal.planes.size(); ++place) {
-      for (size_t k = 0; k < removal.columns.size(); ++k)
-        visit(removal, removal.columns[k], removal.weights[place] * removal.share(k),
-              &removal.ns[removal.offset(place, k)]);
-    }
   }
 }
 
@@ -172,13 +150,11 @@ double Replay::play_ns(double pull, std::span<const double> weights, const Chang
       change(plane, phase, std::span(work).subspan(phase * ranks, ranks));
     return work;
   };
-  if (pull == 1) {
-    return dot(weights, by_plane([&](size_t plane) {
-                 if (weights[plane] == 0 || !change)
-                   return weights[plane] == 0 ? 0 : paced_ns(plane);
-                 return paced_ns(plane, work_in(plane));
-               }));
-  }
+  const auto paced = [&](size_t plane) {
+    return weights[plane] == 0 ? 0
+                               : paced_ns(plane, change ? work_in(plane) : std::vector<float>());
+  };
+  if (pull == 1) return dot(weights, by_plane(paced));
   double ns = 0;
   std::vector<float> clocks(ranks);  // The last rank's is zero between planes.
   std::vector<float> arrivals(ranks);
@@ -364,28 +340,29 @@ void Replay::date(const When& when, Removal& removal, Finding& finding) const {
   }
   const bool has_edges = when.shape == When::Shape::kScattered ||
                          when.shape == When::Shape::kPeriodic || when.shape == When::Shape::kSpell;
-  if (!sample.whole() && has_edges) date_by_moments(series, touched, finding);
+  if (sample.whole() || !has_edges) return;
+  // A few planes show a period or an edge poorly. All the moments that they stand for show it well.
+  const auto steps = mapped(series.moments, [](const Moment& of) { return of.steps.first; });
+  if (const std::optional<When> seen = find_when(touched, 1, kDoubtOfStandIns, steps)) {
+    std::tie(finding.shape, finding.period) = std::tie(seen->shape, seen->period);
+    const uint64_t first = steps[seen->members.front()];
+    finding.steps = {first, series.moments[seen->members.back()].steps.end() - first};
+  }
 }
 
-void Replay::date(const When& when, Finding& finding) const {
-  Removal of_nobody;
-  date(when, of_nobody, finding);
-}
-
-std::vector<double> Cause::by_rank(size_t ranks) const {
-  std::vector<double> ns(ranks);
-  for_each_line(*this, [&](const Removal& removal, size_t, double weight, const float* line) {
-    for_each_rank(removal, [&](size_t i, size_t rank) { ns[rank] += weight * line[i]; });
-  });
-  return ns;
-}
-
-std::vector<double> Cause::by_column(size_t columns) const {
-  std::vector<double> ns(columns);
-  for_each_line(*this,
-                [&](const Removal& removal, size_t column, double weight, const float* line) {
-                  ns[column] += weight * largest({line, removal.ranks.size()});
-                });
+std::vector<double> Cause::add_up(size_t count, bool by_rank) const {
+  std::vector<double> ns(count);
+  for (const Removal& removal : removals) {
+    for (size_t i = 0; i < removal.planes.size() * removal.columns.size(); ++i) {
+      const size_t place = i / removal.columns.size();
+      const size_t k = i % removal.columns.size();
+      const double weight = removal.weights[place] * removal.share(k);
+      const std::span line(&removal.ns[removal.offset(place, k)], removal.ranks.size());
+      if (!by_rank) ns[removal.columns[k]] += weight * largest(line);
+      if (by_rank)
+        for_each_rank(removal, [&](size_t at, size_t rank) { ns[rank] += weight * line[at]; });
+    }
+  }
   return ns;
 }
 

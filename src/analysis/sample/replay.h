@@ -58,8 +58,9 @@ struct Cause {
 
   Finding::Kind kind() const { return finding.kind; }
   // What was taken over the whole run: from each rank, and in each column from whoever gave most.
-  std::vector<double> by_rank(size_t ranks) const;
-  std::vector<double> by_column(size_t columns) const;
+  std::vector<double> by_rank(size_t ranks) const { return add_up(ranks, true); }
+  std::vector<double> by_column(size_t columns) const { return add_up(columns, false); }
+  std::vector<double> add_up(size_t count, bool by_rank) const;
 };
 
 class Replay {
@@ -161,7 +162,9 @@ class Replay {
   std::vector<double> weigh(const When& when, Removal& removal) const;
   // The same, and the finding's steps from them.
   void date(const When& when, Removal& removal, Finding& finding) const;
-  void date(const When& when, Finding& finding) const;
+  void date(const When& when, Finding& finding, Removal of_nobody = {}) const {
+    date(when, of_nobody, finding);
+  }
 
  private:
   void calibrate();
