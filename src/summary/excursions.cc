@@ -7,7 +7,7 @@
 #include <tuple>
 
 #include "model/quantile.h"
-#include "summary/jump_lines.h"
+#include "model/vectorised.h"
 
 namespace laggard {
 namespace {
@@ -37,6 +37,30 @@ constexpr double kLikeRatios = 1.5;
 constexpr double kJointShare = 0.75;
 // A rank's average work is estimated from this many planes.
 constexpr size_t kWorkSamples = 19;
+
+// What a jump must reach to be examined.
+struct Hurdles {
+  Level size = 0;
+  Level mild = 0;    // By its high side.
+  Level severe = 0;  // The same, if the jump comes within kLeastJump of `severe_size`.
+  Level severe_size = 0;
+  Level claim = 0;
+};
+
+// Writes each jump's claim, which grows with its size and its high side, and marks with 1 those
+// that pass. They led to `levels`, and `together` has been taken out of them.
+LAGGARD_VECTORISED void mark_outliers(std::span<const Level> jumps, const Level* __restrict levels,
+                                      Level together, Hurdles hurdles, Level* __restrict claims,
+                                      uint8_t* __restrict marks) {
+  const auto nearly_severe = static_cast<Level>(hurdles.severe_size - kLeastJump);
+  for (size_t i = 0; i < jumps.size(); ++i) {
+    const Level size = size_of_jump(jumps[i]);
+    const auto high = static_cast<Level>(levels[i] - (jumps[i] > 0 ? 0 : jumps[i] + together));
+    claims[i] = static_cast<Level>(high + 2 * std::min(size, hurdles.severe_size));
+    marks[i] = (size >= hurdles.size) & (size != kNoJump) & (claims[i] >= hurdles.claim) &
+               (high >= (size >= nearly_severe ? hurdles.severe : hurdles.mild));
+  }
+}
 
 bool stalled_together(const Excursion& a, const Excursion& b) {
   const uint32_t shared =

@@ -20,6 +20,11 @@ inline constexpr int kUnlikeSteps = 3 * kLevelsPerDoubling / 2;
 // Fewer jumps than this show no scatter.
 inline constexpr size_t kLeastSample = 8;
 
+inline constexpr Level kNoJump = INT16_MAX;  // Above every real one, so that counts leave it out.
+inline constexpr int kLargestJump = 16'383;
+
+inline Level size_of_jump(Level jump) { return std::max(jump, static_cast<Level>(-jump)); }
+
 class Jumps {
  public:
   // What is ordinary between a step and the last of its kind, in levels.
