@@ -44,6 +44,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [stall-index](stall-index.md): The leaves find and store stalls.
 - [budget-ladder](budget-ladder.md): What a block gives up when it does not fit.
 - [waits-first](waits-first.md): Waits give way before work.
+- [small-stalls](small-stalls.md): Which small stalls the gigabyte loses, with a control and a third program.
 - [format-2](format-2.md): What format 2 added, and at what size.
 
 ## The tree and the stores

@@ -13,7 +13,7 @@ eight. Seven are measured, and 24 were drawn at random from families of noise, r
 | The same, and the whole tile both ways where that is close | 6 | 11% | 1.38; 1.64 |
 | The same with four runs of 64 ranks | 5 to 10 | 17% | 1.65; 2.10 |
 | Always both | 0 | 0 | 1.71; 2.51 |
-| **Both once, then the winner until the tile's size drifts 1.4 times, or for 32 blocks** | 0 at a trial | | The row above at a trial, and else 1 |
+| **Both once, then the winner until the tile's size doubles or halves, or for 32 blocks** | 0 at a trial | | The row above at a trial, and else 1 |
 
 We expected a slice to do. But both modes learn, at different rates, and a slice lacks the partners and the unlike hosts of the whole. Its
 ratio was often off by a tenth, which is the whole difference on real noise. The wavelet mode also has a cost of some 5 µs a line, so a
@@ -25,6 +25,9 @@ budget always keeps room, and a new root loses only one trial. Blocks over budge
 full detail would upset them each time.
 
 Over both blocks of MITgcm, AMReX and the new LAMMPS run at 8,192 ranks, each with three bounds, it gave exactly the better mode's bytes.
+
+The wavelet mode is slower on noise, so it must win by 1.5%. On 22 sets of 2,048 ranks with three bounds each, seven of them measured, the choice took the smaller mode's bytes in all 66 cases.
+We looked again for a way to skip the trial. Neither the stepwise mode's bits a value nor the noise parts the sets: at about 0.3 bits the wavelet is 15% larger on MITgcm, and 34% smaller on the work of `noisy`.
 
 The price is a run's first block, which takes up to five times as long in the stepwise case. Where two waits for regular partners follow from the work of single
 steps, the wavelet won every time, and the other mode is not tried.
@@ -62,6 +65,8 @@ comes from the next window in which the same regions run.
 | The 24, after | -3.1% | +12%, +5%, +4%; the former worst is at -26% |
 | 24 drawn afterwards, before | +0.8% | +15%, +13%, +12% |
 | Those, after | -2.2% | +12%, +11%, +9% |
+
+Four more, made afterwards from the reference workloads at 4,096 ranks, are 3.7 to 7.8% under format 1. Release 1.1 was 2.0 to 4.5% under it, so none of them had that fault.
 
 What remains has other causes. The +12% of the first set stays when the rhythm and the writers are taken out: with Pareto noise on an even load, a spike
 makes another rank the last to arrive, and the decoder's filter learns only about the usual one. That is 5% of its trace, with the lists. The two worst of the second set

@@ -59,7 +59,7 @@ These are 32,768 ranks and 128 steps on the pace of 1 GB, with the planting of `
 | LAMMPS stretched | 60 of 67 | 42 of 46 | 34 |
 | LAMMPS in step | 99 of 102 | 55 of 59 | 99 |
 
-The aim of 98% is met only for the large ones of MITgcm and AMReX. Of all that the full trace lists, planted or not, 2 to 78% is kept.
+[Later figures](small-stalls.md) have a control. The aim of 98% is met only for the large ones of MITgcm and AMReX. Of all that the full trace lists, planted or not, 2 to 78% is kept.
 
 The small stalls that are planted are no different from the real ones around them. At 8,192 ranks the full AMReX trace listed 130,000 single steps of at least 2.3 times with an excess over a thousandth of
 the work. That is 4,000 a step at 32,768 ranks, whose places alone take 10 bits each: 5 kB of the 23 kB that a step may have, and 20 kB with their times. Thirty times the room cost 2.5 kB a step at 8,192 ranks, and

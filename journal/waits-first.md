@@ -87,9 +87,22 @@ A block of MITgcm in step at 32,768 ranks took 2.1 processor seconds in release 
 | [No tile is coded twice](codec-modes.md), and stepwise wins on AMReX | 63% of AMReX's encoding, and about half of MITgcm's |
 | A rank's load is judged by its six largest regions, since each value is a cache miss | A fifth of AMReX's summary |
 | Noise is priced in vectors, from short runs of ranks | 25 to 40% of its time with four runs of 32. Those missed which steps were unlike, so it takes sixteen of 8 |
+| The search for stalls runs in vectors and on levels, and a block is summarised once | Not measured alone |
+| The regions share the examining: a jump is passed over if sixteen regions' worth had a higher claim | 15% of AMReX's summary, in one run. With eight, MITgcm lost 2.5% of its small stalls |
 
-Together, a later block of 8,192 ranks takes 39% of release 1.1's time on MITgcm stretched, 52% in step, and 58% on AMReX in step. Those are medians of three
-alternating runs of all tasks on one thread of a busy machine; single pairs gave 31 to 83%. A run's first block takes longer than it did, for its trials. The reference
-workloads, at 4,096 ranks, grew by 0.05% at most.
+These are processor seconds of all leaves' tasks for a block of 32,768 ranks on the pace of 1 GB, lists and stalls included. Each is the median and the range of three alternating runs of 512 steps, on 32 idle AMD EPYC cores.
 
-The search for stalls is still about half of what is left. It is scalar, and examines some thirty candidates for each that a block has room for.
+| Later blocks | Release 1.1 | Now | Ratio | The first block: release 1.1; now |
+|---|---|---|---|---|
+| MITgcm stretched | 3.5 (3.3 to 4.3) | 1.6 (1.3 to 1.9) | 46% | 7.2; 7.4 |
+| MITgcm in step | 3.3 (2.8 to 3.5) | 2.2 (1.5 to 2.2) | 65% | 6.3; 6.8 |
+| AMReX stretched | 4.8 (4.2 to 5.0) | 3.8 (3.8 to 3.9) | 80% | 8.6; 10.9 |
+| AMReX in step | 5.1 (4.3 to 5.7) | 2.4 (2.0 to 2.5) | 46% | 10.4; 10.4 |
+
+The aim was half, and two sets miss it. No function takes over 6% of what is left on AMReX stretched. Its blocks are often coded twice or three times, since a short trace must spend its room closely. The first block pays for the trials of both modes.
+The five reference workloads, at 32,768 ranks, grew by 0.04% at most.
+
+## A smaller ladder
+
+Windows came from dynamic programming on bytes plus loss, and are now joined greedily, two at a time. A rank's level had a price of its own, and is now a part of its first step's. One function prices every rung.
+That removed 120 lines, and kept [as many stalls](small-stalls.md). Pricing a level against the mean of all ranks made quiet regions look dear, and cost them their bounds. It is held against a neighbour's.
