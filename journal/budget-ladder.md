@@ -39,7 +39,7 @@ each bound. Against the real coder:
 | p4est kernels | 1.24 to 1.36 | 0.94 |
 
 The same pass gives the distance between each two steps, and takes under 3% of a run's processor time. From it the root builds
-100 to 400 rungs. Windows came from dynamic programming on bytes plus loss, until [joining them greedily](waits-first.md#a-smaller-ladder) did as well.
+100 to 400 rungs. Windows came from dynamic programming on bytes plus loss, and now from [a simpler table](waits-first.md#a-smaller-ladder).
 
 | Search | Codings of a block | Weakness |
 |---|---|---|

@@ -104,5 +104,5 @@ The five reference workloads, at 32,768 ranks, grew by 0.04% at most.
 
 ## A smaller ladder
 
-Windows came from dynamic programming on bytes plus loss, and are now joined greedily, two at a time. A rank's level had a price of its own, and is now a part of its first step's. One function prices every rung.
-That removed 120 lines, and kept [as many stalls](small-stalls.md). Pricing a level against the mean of all ranks made quiet regions look dear, and cost them their bounds. It is held against a neighbour's.
+Windows came from dynamic programming on bytes plus loss, for every weight of the two. One table now gives the least loss for each number of windows. Joining them greedily, two at a time, was tried first: it left a window of 12 steps among ones of 4, and a tight trace's worst error rose by half. The table did the same until a wide window's loss counted for more, by the square root of its steps for the fourth root: the price in bytes had been keeping widths even. In nine tight traces of 2,048 ranks, the errors' RMS is then within 15% of what it was, or lower. A rank's level had a price of its own, and is now a part of its first step's. One function prices every rung.
+That removed 110 lines. [The stalls](small-stalls.md) were counted with the greedy windows. Pricing a level against the mean of all ranks made quiet regions look dear, and cost them their bounds. It is held against a neighbour's.

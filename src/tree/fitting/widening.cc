@@ -1,6 +1,7 @@
 #include "tree/fitting/widening.h"
 
 #include <cmath>
+#include <utility>
 
 #include "tree/fitting/noise.h"
 
@@ -9,7 +10,7 @@ namespace {
 
 // A wide window also blurs when things happened, so its errors count for more: by this power of
 // its steps. Without it, pure noise would as soon get one wide window as many narrow ones.
-constexpr double kBlurPower = 0.25;
+constexpr double kBlurPower = 0.5;
 // Steps that are just alike still lose a little, so that their windows widen evenly.
 constexpr double kLeastUnlikeness = 1e-9;
 
@@ -26,22 +27,31 @@ double loss_of(const wire::Noise& noise, size_t first, size_t width) {
 }  // namespace
 
 std::vector<Widths> widenings_of(const BlockShape& shape, const wire::Noise& noise) {
-  std::vector<Widths> all;
-  for (Widths widths(shape.windows.size(), 1);;) {
-    all.push_back(widths);
-    size_t best = 0;
-    double least = INFINITY;
-    for (size_t i = 1, first = 0; i < widths.size(); first += widths[i - 1], ++i) {
-      const size_t middle = first + widths[i - 1];
-      const double more = loss_of(noise, first, widths[i - 1] + widths[i]) -
-                          loss_of(noise, first, widths[i - 1]) - loss_of(noise, middle, widths[i]);
-      if (more < least && shape.windows[middle - 1].end() == shape.windows[middle].first)
-        best = i, least = more;
+  struct Best {
+    double loss = INFINITY;
+    Widths widths;
+  };
+  // By the number of steps from the first, and then of the windows that cover them.
+  const size_t steps = shape.windows.size();
+  std::vector best(steps + 1, std::vector<Best>(steps + 1));
+  best[0][0].loss = 0;
+  for (size_t end = 1; end <= steps; ++end) {
+    for (size_t first = 0; first < end; ++first) {
+      const auto width = static_cast<uint32_t>(end - first);
+      if (shape.windows[first].first + width != shape.windows[end - 1].end()) continue;
+      const double loss = loss_of(noise, first, width);
+      for (size_t count = 0; count <= first; ++count) {
+        Best& longer = best[end][count + 1];
+        if (best[first][count].loss + loss >= longer.loss) continue;
+        longer = {best[first][count].loss + loss, best[first][count].widths};
+        longer.widths.push_back(width);
+      }
     }
-    if (best == 0) return all;
-    widths[best - 1] += widths[best];
-    widths.erase(widths.begin() + static_cast<ptrdiff_t>(best));
   }
+  std::vector<Widths> all;
+  for (size_t count = steps; !best[steps][count].widths.empty(); --count)
+    all.push_back(std::move(best[steps][count].widths));
+  return all;
 }
 
 }  // namespace laggard::tree

@@ -11,8 +11,8 @@ namespace laggard::tree {
 
 using Widths = std::vector<uint32_t>;  // The steps of each window. None spans a gap.
 
-// They begin with single steps, which `shape` must have. Each joins the two windows of the one
-// before that are most alike.
+// They begin with single steps, which `shape` must have. Each has one window fewer than the one
+// before, and loses the least that so many can.
 std::vector<Widths> widenings_of(const BlockShape& shape, const wire::Noise& noise);
 
 }  // namespace laggard::tree
