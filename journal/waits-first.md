@@ -105,4 +105,4 @@ The five reference workloads, at 32,768 ranks, grew by 0.04% at most.
 ## A smaller ladder
 
 Windows came from dynamic programming on bytes plus loss, for every weight of the two. One table now gives the least loss for each number of windows. Joining them greedily, two at a time, was tried first: it left a window of 12 steps among ones of 4, and a tight trace's worst error rose by half. The table did the same until a wide window's loss counted for more, by the square root of its steps for the fourth root: the price in bytes had been keeping widths even. In nine tight traces of 2,048 ranks, the errors' RMS is then within 15% of what it was, or lower. A rank's level had a price of its own, and is now a part of its first step's. One function prices every rung.
-That removed 110 lines. [The stalls](small-stalls.md) were counted with the greedy windows. Pricing a level against the mean of all ranks made quiet regions look dear, and cost them their bounds. It is held against a neighbour's.
+That removed about 130 lines. [The stalls](small-stalls.md) were counted with the greedy windows. With the table, seed 21 kept 99 for 98 on MITgcm stretched, and 127 as before in step. Pricing a level against the mean of all ranks made quiet regions look dear, and cost them their bounds. It is held against a neighbour's.
