@@ -75,9 +75,6 @@ double price(Replay& replay, std::vector<Cause>& causes);
 // In ticks, ranks that run ahead or stall for long look like load that moves without a direction.
 bool may_be_rhythm(const Replay& replay, const Finding& finding);
 
-// Takes one that has just been found through the same steps, after all others.
-void price_last(Replay& replay, Cause& cause);
-
 // Adds what can be said of the imbalance that is left, if that is large.
 void add_remainder(Replay& replay, std::vector<Cause>& causes);
 

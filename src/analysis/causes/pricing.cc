@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "analysis/causes/causes.h"
+#include "query/parallel.h"
 
 namespace laggard::analysis {
 namespace {
@@ -16,31 +17,32 @@ constexpr double kTieBreak = 0.01;
 
 bool is_of_load(const Finding& finding) { return finding.kind >= Kind::kGrowsToRegrid; }
 
-// The time of the steps that a cause touched, or of all if ranks can run ahead.
-double time_ns(const Replay& replay, const Cause& cause) {
-  if (!replay.has_barriers()) return replay.play_ns();
-  std::vector<double> weights(replay.planes());
-  for (const Removal& removal : cause.removals) {
-    for (size_t i = 0; i < removal.planes.size(); ++i)
-      weights[removal.planes[i]] = std::max(weights[removal.planes[i]], removal.weights[i]);
-  }
-  return replay.play_ns(1, weights);
-}
-
 // Each of the sharers takes on as much more, and no more can be saved than they waited.
 double shared_ns(const Replay& replay, const Cause& cause, double saved_ns) {
   const double ns = saved_ns - sum(cause.by_rank(replay.sample.ranks())) / cause.sharers;
   return std::clamp(ns, 0.0, replay.waited_ns());
 }
 
-// Whether it is in the replay or taken away, it is left so.
-double net_saving_ns(Replay& replay, const Cause& cause, bool is_taken) {
-  const double now_ns = time_ns(replay, cause);
-  is_taken ? replay.put_back(cause, kSums) : replay.take_again(cause, kSums);
-  const double gain_ns = (now_ns - time_ns(replay, cause)) * (is_taken ? -1 : 1);
-  is_taken ? replay.take_again(cause, kSums) : replay.put_back(cause, kSums);
-  const double ns = std::max(gain_ns, 0.0) + cause.unplayed_ns;
-  return cause.must_be_shared ? shared_ns(replay, cause, ns) : ns;
+// What each would save by itself. They are all in the replay, or all taken away, and are left so.
+std::vector<double> net_savings_ns(const Replay& replay, std::span<const Cause> causes,
+                                   bool taken) {
+  const double loose_ns = replay.has_barriers() || causes.empty() ? 0 : replay.play_ns();
+  return query::parallel_map(causes.size(), [&](size_t i) {
+    const Cause& cause = causes[i];
+    // Only the steps that it touched count, unless ranks can run ahead.
+    std::vector<double> weights(replay.planes());
+    for (const Removal& removal : cause.removals) {
+      for (size_t k = 0; k < removal.planes.size(); ++k)
+        weights[removal.planes[k]] = std::max(weights[removal.planes[k]], removal.weights[k]);
+    }
+    const float sign = taken ? 1 : -1;
+    const Replay::Change change = replay.shifted(cause, sign);
+    const double more_ns = replay.has_barriers()
+                               ? replay.play_ns(1, weights, change) - replay.play_ns(1, weights)
+                               : replay.play_ns(change) - loose_ns;
+    const double ns = std::max(sign * more_ns, 0.0) + cause.unplayed_ns;
+    return cause.must_be_shared ? shared_ns(replay, cause, ns) : ns;
+  });
 }
 
 bool is_worth_telling(const Replay& replay, const Cause& cause, double rest_ns) {
@@ -78,15 +80,24 @@ bool overlap(const Finding& a, const Finding& b) {
          (in_field || std::ranges::any_of(a.ranks, [&](uint32_t of) { return b.names(of); }));
 }
 
-// Judges each by what it saves when all the others are fixed, and puts back those that it drops.
+// Notes what each saves when all the others are fixed.
+void price_alone(const Replay& replay, std::span<Cause> causes) {
+  for (size_t i = 0; const double ns : net_savings_ns(replay, causes, true)) {
+    if (causes[i].sharers > 0) causes[i].finding.shared_ns = ns;
+    causes[i++].finding.lost_ns = ns;
+  }
+}
+
+// Puts back those that are dropped. Each may hide some of the others, so those are judged again.
 void drop_unless(Replay& replay, std::vector<Cause>& causes, Replay::Depth depth,
                  const std::function<bool(const Cause&)>& stays) {
-  std::erase_if(causes, [&](Cause& cause) {
-    price_last(replay, cause);
+  const auto drop = [&](const Cause& cause) {
     if (stays(cause)) return false;
     replay.put_back(cause, depth);
     return true;
-  });
+  };
+  do price_alone(replay, causes);
+  while (std::erase_if(causes, drop) > 0);
 }
 
 void note(const Saving& saving, Finding& finding) {
@@ -98,9 +109,8 @@ void note(const Saving& saving, Finding& finding) {
 // Takes away the one that saves most, and moves it to the front. Each one's `lost_ns` must be what
 // it saves when all the others are fixed.
 Saving take_best(Replay& replay, std::span<Cause> causes) {
-  const std::vector<double> savings = mapped(causes, [&](const Cause& of) {
-    return causes.size() == 1 ? of.finding.lost_ns : net_saving_ns(replay, of, false);
-  });
+  const std::vector<double> savings = causes.size() == 1 ? std::vector{causes[0].finding.lost_ns}
+                                                         : net_savings_ns(replay, causes, false);
   // Named ranks are the surer finding and the easier fix, so load in general counts half.
   const size_t best = std::ranges::max(indexes(causes.size()), {}, [&](size_t i) {
     const Finding& of = causes[i].finding;
@@ -140,7 +150,7 @@ void hold_other_readings(Replay& replay, std::span<Cause> causes, std::span<Savi
   for (size_t i = 0; i < causes.size(); ++i) {
     if (const double ns = savings[i].ns; !causes[i].other.empty()) {
       causes[i].removals.swap(causes[i].other);
-      double other_ns = net_saving_ns(replay, causes[i], false);
+      double other_ns = net_savings_ns(replay, causes.subspan(i, 1), false)[0];
       if (!needs_fit(causes)) {
         other_ns = std::clamp(other_ns, ns / kRoughly, ns * kRoughly);
         savings[i].ns = std::clamp(other_ns, ns * kNotablyLess, ns / kNotablyLess);
@@ -157,19 +167,12 @@ bool may_be_rhythm(const Replay& replay, const Finding& finding) {
   return replay.series.in_ticks() && finding.kind == Kind::kMovingLoad;
 }
 
-void price_last(Replay& replay, Cause& cause) {
-  cause.finding.lost_ns = net_saving_ns(replay, cause, true);
-  if (cause.sharers > 0) cause.finding.shared_ns = cause.finding.lost_ns;
-}
-
 void drop_slight_causes(Replay& replay, std::vector<Cause>& causes) {
   if (causes.empty()) return;
   for (Cause& cause : causes) cause.unplayed_ns = cause.finding.lost_ns;
   const double rest_ns = replay.uneven_ns();
-  // One that is put back may hide those that were judged before it.
-  for (size_t before = 0; std::exchange(before, causes.size()) != causes.size();)
-    drop_unless(replay, causes, kValues,
-                [&](const Cause& of) { return is_worth_telling(replay, of, rest_ns); });
+  drop_unless(replay, causes, kValues,
+              [&](const Cause& of) { return is_worth_telling(replay, of, rest_ns); });
 }
 
 double price(Replay& replay, std::vector<Cause>& causes) {
@@ -189,7 +192,7 @@ double price(Replay& replay, std::vector<Cause>& causes) {
       if (!cause.other.empty()) cause.removals.swap(cause.other);
       replay.take_again(cause, kSums);
     }
-    for (Cause& cause : causes) price_last(replay, cause);
+    price_alone(replay, causes);
   }
   for (const Cause& cause : causes) replay.put_back(cause, kSums);
   std::vector<Saving> savings;

@@ -6,6 +6,7 @@
 #include "analysis/causes/causes.h"
 #include "analysis/causes/levels.h"
 #include "analysis/patterns/statistics.h"
+#include "query/parallel.h"
 
 namespace laggard::analysis {
 namespace {
@@ -59,15 +60,17 @@ std::vector<Interval> play_intervals(const Replay& replay, const Regrids& regrid
   const uint64_t briefest = unit > 1            ? 1
                             : series.in_ticks() ? 2 * replay.blurred_reach() + 1
                                                 : kStallSteps;
-  std::vector<Interval> intervals;
+  std::vector<uint64_t> tried;
   for (uint64_t power = unit; 2 * power <= series.steps.count; power *= 10) {
     for (const uint64_t steps : {power, 2 * power, 5 * power}) {
       if (steps > std::max(window, briefest) && 2 * steps <= series.steps.count)
-        intervals.push_back(
-            {steps, saving_ns(replay, first_step, steps, uneven_ns, Weights::kOneForEachRank)});
+        tried.push_back(steps);
     }
   }
-  return intervals;
+  return query::parallel_map(tried.size(), [&](size_t i) {
+    return Interval{tried[i],
+                    saving_ns(replay, first_step, tried[i], uneven_ns, Weights::kOneForEachRank)};
+  });
 }
 
 // The mean imbalance rises with the interval, while the cost of each rebalance is spread over it.

@@ -149,19 +149,19 @@ void Partners::wait(std::span<const float> arrivals, float pull, std::span<float
   std::ranges::copy(arrivals, ends.begin());
   for (size_t i = 0; i < teams.size(); ++i) ends[teams[i]] = std::max(ends[teams[i]], arrivals[i]);
   for (size_t i = 0; i < teams.size(); ++i) ends[i] = ends[teams[i]];
-  const auto meet = [&](size_t low, size_t high, size_t count) {
-    for (const auto& [own, other] : {std::pair(low, high), {high, low}}) {
-      for (size_t i = 0; i < count; ++i)
-        ends[own + i] = std::max(ends[own + i], arrivals[other + i]);
+  // Each direction's arrivals are lined up first, so that the loop over all ranks uses vectors.
+  thread_local std::vector<float> near;
+  near.resize(ends.size());
+  for (size_t way = 2; way < 2 * strides.size(); ++way) {
+    const size_t inner = strides[way / 2 - 1];
+    const size_t rest = strides[way / 2] - inner;
+    const size_t up = way % 2;
+    std::copy_n(&arrivals[up * inner], near.size() - inner, &near[(1 - up) * inner]);
+    for (size_t first = 0; first < near.size(); first += inner + rest) {
+      const size_t from = first + (wraps ? 1 - up : up) * rest;
+      for (size_t i = 0; i < inner; ++i) near[first + up * rest + i] = arrivals[from + i];
     }
-  };
-  for (size_t axis = 1; axis < strides.size(); ++axis) {
-    const size_t inner = strides[axis - 1];
-    for (size_t first = 0, rest = strides[axis] - inner; first < ends.size();
-         first += strides[axis]) {
-      meet(first, first + inner, rest);
-      if (wraps) meet(first, first + rest, inner);
-    }
+    for (size_t i = 0; i < ends.size(); ++i) ends[i] = near[i] > ends[i] ? near[i] : ends[i];
   }
   const float share = everyone ? 1 : pull;
   if (share == 0) return;

@@ -36,6 +36,13 @@ void for_each_rank(const Removal& removal, const Visit& visit) {
   }
 }
 
+void add_to(std::span<float> line, const Removal& removal, size_t place, size_t k, float times) {
+  const float* ns = &removal.ns[removal.offset(place, k)];
+  for_each_rank(removal, [=, share = times * removal.share(k)](size_t i, size_t rank) {
+    line[rank] += share * ns[i];
+  });
+}
+
 }  // namespace
 
 Replay::Replay(const query::Trace& trace, const Series& series, Sample& sample,
@@ -66,7 +73,7 @@ void Replay::calibrate() {
       over_run([&](size_t plane) { return std::clamp(unpaced_ns_[plane], 0.0, slack[plane]); });
   pull_ = coupling_.waits.empty() ? 1 : 0;
   if (has_barriers() && !series.in_ticks() && series.source != WallSource::kSupposed &&
-      play_ns() + transfer_ns > (1 + kLeastSaving) * series.wall_ns) {
+      play_ns(1, weights_) + transfer_ns > (1 + kLeastSaving) * series.wall_ns) {
     // It may be anything from one down to next to none, so it is sought by ratios.
     for (int halving = 0; halving < 8; ++halving) {
       const double factor = std::exp2(-std::ldexp(5, -halving));
@@ -99,6 +106,11 @@ void Replay::calibrate() {
       std::max(-correlation(uneven, unpaced_ns_), 0.0) * 2 * deviation_ns * counted_steps();
 }
 
+double Replay::play_ns(const Change& change) const {
+  if (change) return play_ns(pull_, weights_, change);
+  return played_ns_ < 0 ? played_ns_ = play_ns(pull_, weights_) : played_ns_.load();
+}
+
 Replay::Times Replay::play(const Change& change) const {
   const double ns = play_ns(change);
   return {ns, looser_pull_ == pull_ ? ns : play_ns(looser_pull_, weights_, change)};
@@ -122,8 +134,7 @@ Saving Replay::saving_of_all() const {
 }
 
 Saving Replay::rough(const Saving& saving, bool is_plain) const {
-  if (is_plain && !series.in_ticks() && looser_pull_ == pull_ &&
-      saving.least_ns > kNotablyLess * saving.most_ns &&
+  if (is_plain && looser_pull_ == pull_ && saving.least_ns > kNotablyLess * saving.most_ns &&
       coupling_.misfit_ns < 2 * kLeastExcess * series.recorded_ns)
     return {saving.ns};
   const double middle_ns = std::sqrt(saving.least_ns * saving.most_ns);
@@ -191,6 +202,7 @@ std::span<float> Replay::own_sums(size_t plane, size_t phase) const {
 }
 
 void Replay::add_up(size_t plane) {
+  played_ns_ = -1;
   for (size_t phase = 0; phase < phase_count(); ++phase)
     sample.add_up(plane, phases.columns[phase], own_sums(plane, phase));
 }
@@ -226,6 +238,7 @@ void Replay::take_away(Removal& removal, const Scale& scale) {
 void Replay::take_away(Removal& removal, bool by_phase,
                        const std::function<Scale(size_t)>& scale_of) {
   LAGGARD_CHECK(removal.weights.size() == removal.planes.size());
+  played_ns_ = -1;
   const std::vector<size_t> columns = std::exchange(removal.columns, {});
   const auto key = [&](size_t column) { return by_phase ? phases.phase_of(column) : column; };
   const auto place_of = [&](size_t column) -> size_t {
@@ -283,17 +296,31 @@ void Replay::blur_ticks(size_t reach) {
   blurred_ns_ -= play_ns();
 }
 
+Replay::Change Replay::shifted(const Cause& cause, float times) const {
+  std::vector<std::vector<std::tuple<const Removal*, size_t, size_t>>> lines(planes() *
+                                                                             phase_count());
+  for (const Removal& removal : cause.removals) {
+    for (size_t k = 0; k < removal.columns.size(); ++k) {
+      const size_t phase = phases.phase_of(removal.columns[k]);
+      for (size_t place = 0; place < removal.planes.size(); ++place)
+        lines[removal.planes[place] * phase_count() + phase].emplace_back(&removal, place, k);
+    }
+  }
+  return [this, times, lines = std::move(lines)](size_t plane, size_t phase, std::span<float> ns) {
+    for (const auto& [removal, place, k] : lines[plane * phase_count() + phase])
+      add_to(ns, *removal, place, k, times);
+  };
+}
+
 void Replay::shift(const Cause& cause, float sign, Depth depth) {
+  played_ns_ = -1;
   for (const Removal& removal : cause.removals) {
     for_each_plane(removal.planes.size(), [&](size_t place) {
       const size_t plane = removal.planes[place];
       for (size_t k = 0; k < removal.columns.size(); ++k) {
-        const auto add_to = [&, ns = &removal.ns[removal.offset(place, k)],
-                             share = sign * removal.share(k)](std::span<float> line) {
-          for_each_rank(removal, [=](size_t i, size_t rank) { line[rank] += share * ns[i]; });
-        };
-        add_to(own_sums(plane, phases.phase_of(removal.columns[k])));
-        if (depth == Depth::kValues) add_to(values_.line(plane, removal.columns[k]));
+        add_to(own_sums(plane, phases.phase_of(removal.columns[k])), removal, place, k, sign);
+        if (depth == Depth::kValues)
+          add_to(values_.line(plane, removal.columns[k]), removal, place, k, sign);
       }
     });
   }

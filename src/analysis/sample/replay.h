@@ -3,6 +3,7 @@
 // threads at once.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <optional>
 #include <span>
@@ -110,9 +111,12 @@ class Replay {
   using Change = std::function<void(size_t plane, size_t phase, std::span<float> sums)>;
   // How long the run would take, but for its communication, if each plane stood for so many steps.
   double play_ns(double pull, std::span<const double> weights, const Change& change = {}) const;
-  double play_ns(const Change& change = {}) const { return play_ns(pull_, weights_, change); }
+  double play_ns(const Change& change = {}) const;
   double even_ns(std::span<const double> weights) const;  // If each group's ranks were even.
   double uneven_ns() const { return std::max(play_ns() - even_ns(weights_), 0.0); }
+
+  // As if so many times the cause were added. The cause must outlive it.
+  Change shifted(const Cause& cause, float times) const;
 
   // With the coupling that fits, and with a looser one that cannot be ruled out.
   using Times = std::array<double, 2>;
@@ -178,6 +182,7 @@ class Replay {
   std::unique_ptr<float[]> sums_;
   std::vector<double> unpaced_ns_;
   Coupling coupling_;
+  mutable std::atomic<double> played_ns_ = -1;  // As it stands. Negative once that has changed.
   double pull_ = 1;
   double looser_pull_ = 1;
   double horizon_ = 1;
