@@ -206,7 +206,8 @@ double price(Replay& replay, std::vector<Cause>& causes) {
     Cause& cause = causes[i];
     Finding& finding = cause.finding;
     const bool is_rough =
-        (replay.is_summed() && (finding.kind == Kind::kStalls || !finding.claim)) ||
+        (replay.is_summed() &&
+         (finding.kind == Kind::kStalls || is_of_load(finding) || !finding.claim)) ||
         std::ranges::any_of(causes, [&](const Cause& of) { return overlap(finding, of.finding); });
     Saving saving = replay.rough(savings[i], !is_rough);
     if (may_be_rhythm(replay, finding)) saving.least_ns = 0;

@@ -112,7 +112,14 @@ Remedies price_remedies(const Replay& replay, const Regrids& regrids,
        (replay.has_barriers() && any(&Finding::path_moves) &&
         regrids.cost_ns > kLargeLoss * replay.series.recorded_ns / replay.series.saved_steps));
   if (rebalances) remedies.rebalances = regrids;
-  remedies.intervals = rebalances ? extrapolate_intervals(replay.series, regrids)
+  // Ranks that ran ahead wait there for delays that would have reached them anyway.
+  if (rebalances && !replay.has_barriers()) {
+    remedies.rebalances.cost_ns = replay.over_run([&](size_t plane) {
+      const double ns = replay.load(plane, regrids.column).max_ns;
+      return ns > 0 ? ns + least_slack_ns(replay.sample, plane, replay.groups, replay.phases) : 0;
+    }) / regrids.moments.size();
+  }
+  remedies.intervals = rebalances ? extrapolate_intervals(replay.series, remedies.rebalances)
                                   : play_intervals(replay, regrids, remedies.uneven_ns);
   double most_ns = 0;
   for (const Interval& interval : remedies.intervals)
