@@ -150,12 +150,11 @@ void hold_other_readings(Replay& replay, std::span<Cause> causes, std::span<Savi
   for (size_t i = 0; i < causes.size(); ++i) {
     if (const double ns = savings[i].ns; !causes[i].other.empty()) {
       causes[i].removals.swap(causes[i].other);
-      double other_ns = net_savings_ns(replay, causes.subspan(i, 1), false)[0];
-      if (!needs_fit(causes)) {
-        other_ns = std::clamp(other_ns, ns / kRoughly, ns * kRoughly);
-        savings[i].ns = std::clamp(other_ns, ns * kNotablyLess, ns / kNotablyLess);
-      }
-      savings[i] = savings[i].holding({other_ns});
+      const double other_ns = net_savings_ns(replay, causes.subspan(i, 1), false)[0];
+      savings[i] =
+          needs_fit(causes)
+              ? savings[i].holding({other_ns})
+              : Saving{std::clamp(other_ns, ns / kRoughly, ns * kRoughly)}.holding(savings[i]);
     }
     replay.take_again(causes[i], kSums);
   }
