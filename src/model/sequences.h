@@ -33,6 +33,13 @@ auto first_of(const auto& items, size_t most) {
   return std::span(items.begin(), std::min(items.size(), most));
 }
 
+template <typename Items, typename Figure>
+auto sum_of(const Items& items, Figure figure) {
+  std::decay_t<decltype(std::invoke(figure, *items.begin()))> all{};
+  for (const auto& item : items) all += std::invoke(figure, item);
+  return all;
+}
+
 template <typename Item, typename Items>
 void append(std::vector<Item>& to, const Items& more) {
   to.insert(to.end(), more.begin(), more.end());
@@ -41,6 +48,7 @@ void append(std::vector<Item>& to, const Items& more) {
 template <typename Item>
 std::vector<Item> flattened(const std::vector<std::vector<Item>>& lists) {
   std::vector<Item> all;
+  all.reserve(sum_of(lists, [](const auto& list) { return list.size(); }));
   for (const std::vector<Item>& list : lists) append(all, list);
   return all;
 }

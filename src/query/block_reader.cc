@@ -1,13 +1,14 @@
 #include "query/block_reader.h"
 
 #include <algorithm>
-#include <numeric>
 #include <set>
 #include <utility>
 
 #include "format/manifest.h"
 #include "model/error.h"
+#include "model/sequences.h"
 #include "model/text.h"
+#include "query/selection.h"
 #include "summary/layers.h"
 
 namespace laggard::query {
@@ -96,10 +97,9 @@ const codec::BlockDecoder& BlockReader::decoder(Layer layer) const {
     const Tiling& tiling = block_.shape.tiling;
     const size_t first = format::section_of(tiling, {1, 0}, layer);
     const size_t last = format::section_of(tiling, tiling.top(), layer);
-    std::vector<std::string> inner;
-    for (size_t section = first; section <= last; ++section) {
-      inner.push_back(read_section(trace_, block_, section));
-    }
+    const std::vector<std::string> inner = mapped(indexes(first, last + 1), [&](size_t section) {
+      return read_section(trace_, block_, section);
+    });
     decoder = naming_the_place(block_, first, [&] {
       auto [shape, tallies] = facts_of(layer, block_.shape, summary_);
       return std::make_unique<codec::BlockDecoder>(std::move(shape), std::move(tallies), inner);
@@ -174,13 +174,12 @@ void BlockReader::decode_lines(uint32_t tile, const TileSelection& part,
 }
 
 void BlockReader::decode_tile(uint32_t tile, Grid& windows) const {
-  TileSelection all{std::vector<size_t>(trace_.regions().size())};
+  const TileSelection all{Selection::all(trace_).columns};
   if (has_every_column_in_order(block_, all.columns.size())) {
     return with_section(tile, Layer::kWindows, [&](const auto& tiles, std::string_view stored) {
       tiles.decode_tile(tile, stored, windows);
     });
   }
-  std::iota(all.columns.begin(), all.columns.end(), 0);
   windows.reshape(block_.shape.windows.size(), all.columns.size(),
                   block_.shape.tiling.ranks_of({0, tile}));
   decode_lines(tile, all, [&](size_t plane, size_t column, std::span<const int64_t> ns) {
@@ -205,6 +204,19 @@ void BlockReader::decode_levels(uint32_t tile, Grid& levels) const {
   for (size_t region = 0; region < own.regions(); ++region) {
     std::ranges::copy(own.line(0, region), levels.line(0, block_.columns[region]).begin());
   }
+}
+
+void BlockReader::decode_sums(
+    uint32_t tile, const TileSelection& part, bool from_levels,
+    const std::function<void(size_t, std::span<const int64_t>, double)>& take) const {
+  if (!from_levels)
+    return decode_lines(tile, part, [&](size_t, size_t column, auto ns) { take(column, ns, 1); });
+  Grid levels;
+  decode_levels(tile, levels);
+  const auto [first, count] = part.ranks.within(levels.ranks());
+  for (const size_t column : part.columns)
+    take(column, levels.line(0, column).subspan(first - levels.ranks().first, count),
+         block_.shape.saved_steps());
 }
 
 }  // namespace laggard::query

@@ -62,6 +62,10 @@ class BlockReader {
   // Fills one plane with each rank's mean for a saved step of the block, in the trace's columns.
   // It is far quicker than decode_tile, except in format 1.
   void decode_levels(uint32_t tile, Grid& levels) const;
+  // Calls `take(column, ns, times)` with lines that add up to the part's, each so many times. They
+  // are its windows, or else its levels, which stand for all windows.
+  void decode_sums(uint32_t tile, const TileSelection& part, bool from_levels,
+                   const std::function<void(size_t, std::span<const int64_t>, double)>& take) const;
   // Null unless the block keeps them.
   std::shared_ptr<const StepShifts> step_shifts(uint32_t tile) const;
   // Means of groups of ranks, which need no tile.

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "model/sequences.h"
 #include "model/text.h"
 #include "query/whereabouts.h"
 
@@ -27,23 +28,19 @@ Json describe_regions(const Trace& trace) {
 }
 
 Json describe_groups(const Trace& trace) {
-  Json groups = Json::array();
-  for (const Group& group : trace.groups()) {
-    groups.push_back({{"name", valid_utf8(group.name)},
-                      {"ranks", describe_ranks(group.ranks)},
-                      {"count", count_of(group.ranks)}});
-  }
-  return groups;
+  return mapped(trace.groups(), [](const Group& group) -> Json {
+    return {{"name", valid_utf8(group.name)},
+            {"ranks", describe_ranks(group.ranks)},
+            {"count", count_of(group.ranks)}};
+  });
 }
 
 Json describe_departures(const Trace& trace) {
-  Json departures = Json::array();
-  for (const Departure& departure : trace.departures()) {
-    departures.push_back({{"ranks", describe_ranks(departure.ranks)},
-                          {"step", departure.step},
-                          {"how", departure.died ? "died" : "finished"}});
-  }
-  return departures;
+  return mapped(trace.departures(), [](const Departure& departure) -> Json {
+    return {{"ranks", describe_ranks(departure.ranks)},
+            {"step", departure.step},
+            {"how", departure.died ? "died" : "finished"}};
+  });
 }
 
 // Consecutive blocks that were cut alike.
@@ -65,14 +62,12 @@ std::vector<Stretch> stretches_of(const Trace& trace) {
 }
 
 Json describe_cuts(const Trace& trace) {
-  Json cuts = Json::array();
-  for (const auto& [steps, tick_ns] : stretches_of(trace)) {
-    cuts.push_back({{"first_step", steps.first},
-                    {"steps", steps.count},
-                    {"cut", cut_name(tick_ns == 0 ? Cut::kSteps : Cut::kClock)},
-                    {"tick_ns", tick_ns == 0 ? Json() : Json(tick_ns)}});
-  }
-  return cuts;
+  return mapped(stretches_of(trace), [](const Stretch& of) -> Json {
+    return {{"first_step", of.steps.first},
+            {"steps", of.steps.count},
+            {"cut", cut_name(of.tick_ns == 0 ? Cut::kSteps : Cut::kClock)},
+            {"tick_ns", of.tick_ns == 0 ? Json() : Json(of.tick_ns)}};
+  });
 }
 
 // By name, since a saved window must read the same when later blocks add columns.
@@ -138,10 +133,8 @@ std::string cuts_text(const Trace& trace) {
 Json describe_trace(const Trace& trace) {
   const format::Header& header = trace.header();
   const StepCounts steps = count_steps(trace);
-  uint64_t unbalanced_calls = 0;
-  for (size_t block = 0; block < trace.block_count(); ++block) {
-    unbalanced_calls += trace.block(block).unbalanced_calls;
-  }
+  const uint64_t unbalanced_calls = sum_of(
+      indexes(trace.block_count()), [&](size_t of) { return trace.block(of).unbalanced_calls; });
   const bool timed = trace.has_clock() && trace.block_count() > 0;
   return {
       {"run", valid_utf8(header.run())},

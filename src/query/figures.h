@@ -13,12 +13,6 @@ namespace laggard::query {
 // Then no tile need be decoded, and a group's figures are exact too.
 inline bool lists_hold_every_rank(const Trace& trace) { return trace.ranks() <= kSlowest; }
 
-// Holds the truth. A figure is exact only if the two are equal.
-struct Interval {
-  double least = 0;
-  double most = 0;
-};
-
 class Figures {
  public:
   // `group` is a place in the trace's groups, or empty for all ranks.
@@ -34,8 +28,6 @@ class Figures {
   uint32_t ranks() const { return ranks_; }
   // The most by which one rank's decoded value in that window can be off.
   int64_t tolerance_ns(size_t window, std::optional<size_t> column) const;
-  // The slowest rank's time less the mean, summed over the steps of one plane of finest().
-  Interval imbalance_ns(size_t place, std::optional<size_t> column) const;
 
  private:
   const Trace& trace_;

@@ -1,6 +1,7 @@
 #include "query/gap.h"
 
 #include <algorithm>
+#include <map>
 
 #include "model/error.h"
 
@@ -16,29 +17,20 @@ struct GapWords {
 
 GapWords words_for(const Gap& gap) {
   if (gap.damaged) return {"damaged", "this copy of the trace is damaged"};
-  switch (gap.cause) {
-    case format::Gap::RING_FULL:
-      return {"ring_full", "a recorder's ring was full"};
-    case format::Gap::PROCESS_DIED:
-      return {"process_died", "a process died"};
-    case format::Gap::MISSING:
-      return {"missing", "rows did not arrive in time"};
-    case format::Gap::BUDGET:
-      return {"budget", "the budget had no room"};
-    case format::Gap::TOO_MANY_REGIONS:
-      return {"too_many_regions", "the processes named too many regions"};
-    case format::Gap::NOT_IN_INPUT:
-      return {"not_in_input", "the replayed file has no values there"};
-    case format::Gap::UNCODABLE:
-      return {"uncodable", "the encoder failed on it"};
-    case format::Gap::RING_DAMAGED:
+  static const std::map<format::Gap::Cause, GapWords> kWords = {
+      {format::Gap::RING_FULL, {"ring_full", "a recorder's ring was full"}},
+      {format::Gap::PROCESS_DIED, {"process_died", "a process died"}},
+      {format::Gap::MISSING, {"missing", "rows did not arrive in time"}},
+      {format::Gap::BUDGET, {"budget", "the budget had no room"}},
+      {format::Gap::TOO_MANY_REGIONS, {"too_many_regions", "the processes named too many regions"}},
+      {format::Gap::NOT_IN_INPUT, {"not_in_input", "the replayed file has no values there"}},
+      {format::Gap::UNCODABLE, {"uncodable", "the encoder failed on it"}},
       // Programs that read release 1.0's reasons know this one, and the row did never arrive.
-      return {"missing", "a recorder's ring was overwritten or unreadable"};
-    case format::Gap::RING_VERSION:
-      return {"ring_version", "a process uses a recorder that this Laggard cannot read"};
-    default:
-      return {"unknown", "the cause is unknown"};
-  }
+      {format::Gap::RING_DAMAGED, {"missing", "a recorder's ring was overwritten or unreadable"}},
+      {format::Gap::RING_VERSION,
+       {"ring_version", "a process uses a recorder that this Laggard cannot read"}}};
+  const auto found = kWords.find(gap.cause);
+  return found != kWords.end() ? found->second : GapWords{"unknown", "the cause is unknown"};
 }
 
 }  // namespace

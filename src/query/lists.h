@@ -20,17 +20,13 @@ struct List {
   bool finest = true;            // No lists of single steps follow it.
 };
 
-// Visits the stored lists of one saved window of the reader's block: the window's own, and then, if
-// it is widened and keeps them, those of each selected step inside it.
-void for_each_list(const BlockReader& reader, const Window& window, const Selection& selection,
-                   ListKind kind, const std::function<void(const List&)>& visit);
-
 // The lists of one block for the selection's peers. The trace and the selection must outlive it.
 class BlockLists {
  public:
   BlockLists(const Trace& trace, size_t block, const Selection& selection);
 
-  // As for_each_list(), but a group has no lists of steps inside widened windows.
+  // Visits the lists of one of its saved windows: the window's own, and then, if it is widened and
+  // keeps them, those of each selected step inside it. A group has none of the latter.
   void for_each(const Window& window, ListKind kind,
                 const std::function<void(const List&)>& visit) const;
 

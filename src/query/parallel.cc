@@ -5,6 +5,7 @@
 #include <oneapi/tbb/parallel_pipeline.h>
 #include <oneapi/tbb/task_arena.h>
 
+#include <memory>
 #include <utility>
 
 namespace laggard::query {
@@ -14,23 +15,14 @@ constexpr size_t kMostWorkers = 12;
 
 thread_local bool is_in_arena = false;
 
-// Marks a thread while it works in an arena, so that the loops which it starts stay there.
-class InArena {
- public:
-  InArena() = default;
-  InArena(const InArena&) = delete;
-  InArena& operator=(const InArena&) = delete;
-  ~InArena() { is_in_arena = was_in_arena_; }
-
- private:
-  bool was_in_arena_ = std::exchange(is_in_arena, true);
-};
-
-// The same function, for a thread of an arena to call.
+// The same function, which marks a thread while it works in an arena, so that the loops which it
+// starts stay there.
 template <typename... Arguments>
 auto marked(const std::function<void(Arguments...)>& function) {
   return [&function](Arguments... arguments) {
-    const InArena mark;
+    const bool was_in_arena = std::exchange(is_in_arena, true);
+    const std::unique_ptr<const bool, void (*)(const bool*)> restore(
+        &was_in_arena, [](const bool* was) { is_in_arena = *was; });
     function(arguments...);
   };
 }

@@ -2,6 +2,7 @@
 
 #include "format/manifest.h"
 #include "format/process_facts.h"
+#include "model/sequences.h"
 
 namespace laggard::query {
 namespace {
@@ -17,9 +18,7 @@ Hosts hosts_of(const format::Placement& placement) {
 
 std::vector<Whereabouts> read_whereabouts(
     const google::protobuf::RepeatedPtrField<format::Whereabouts>& messages, uint32_t ranks) {
-  std::vector<Whereabouts> all;
-  for (const format::Whereabouts& some : messages) all.push_back(format::from_message(some, ranks));
-  return all;
+  return mapped(messages, [&](const auto& some) { return format::from_message(some, ranks); });
 }
 
 }  // namespace

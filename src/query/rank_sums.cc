@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "model/error.h"
+#include "model/sequences.h"
 #include "query/block_reader.h"
 #include "query/parallel.h"
 
@@ -17,20 +18,14 @@ std::vector<double> sum_tile(const Trace& trace, const Selection& selection,
                              const BlockReader& reader, uint32_t tile) {
   const std::vector<StepRange>& windows = reader.block().shape.windows;
   std::vector<double> sums_ns(trace.tiling().ranks_of({0, tile}).count);
-  const auto add = [&](std::span<const int64_t> line, double times) {
-    for (size_t i = 0; i < line.size(); ++i) sums_ns[i] += times * static_cast<double>(line[i]);
-  };
-  if (selection.steps.overlaps(windows.front()) && selection.steps.overlaps(windows.back())) {
-    Grid levels;
-    reader.decode_levels(tile, levels);
-    for (const size_t column : selection.columns)
-      add(levels.line(0, column), reader.block().shape.saved_steps());
-    return sums_ns;
-  }
   TileSelection part = {.columns = selection.columns, .planes = {}};
   for (size_t plane = 0; plane < windows.size(); ++plane)
     part.planes[plane] = selection.steps.overlaps(windows[plane]);
-  reader.decode_lines(tile, part, [&](size_t, size_t, auto line) { add(line, 1); });
+  reader.decode_sums(tile, part, part.planes.count() == windows.size(),
+                     [&](size_t, auto line, double times) {
+                       for (size_t i = 0; i < line.size(); ++i)
+                         sums_ns[i] += times * static_cast<double>(line[i]);
+                     });
   return sums_ns;
 }
 
@@ -50,9 +45,7 @@ std::vector<double> sum_by_rank(const Trace& trace, const Selection& selection) 
       for (const double ns : sums_ns) all_ns[rank++] += static_cast<int64_t>(ns);
     });
   });
-  std::vector<double> sums_ns;
-  for (const uint32_t rank : selection.rank_list()) sums_ns.push_back(all_ns[rank]);
-  return sums_ns;
+  return mapped(selection.rank_list(), [&](uint32_t rank) -> double { return all_ns[rank]; });
 }
 
 std::vector<int64_t> weights_of(const Trace& trace, Selection selection) {
@@ -61,11 +54,9 @@ std::vector<int64_t> weights_of(const Trace& trace, Selection selection) {
   const std::vector<double> sums_ns = sum_by_rank(trace, selection);
   const double all_ns = std::reduce(sums_ns.begin(), sums_ns.end());
   if (all_ns == 0) throw Error("there are no weights: those steps and regions hold no work");
-  std::vector<int64_t> weights(sums_ns.size());
-  std::ranges::transform(sums_ns, weights.begin(), [&](double ns) {
+  return mapped(sums_ns, [&](double ns) {
     return std::max<int64_t>(std::llround(1000 * ns * sums_ns.size() / all_ns), 1);
   });
-  return weights;
 }
 
 }  // namespace laggard::query

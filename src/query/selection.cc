@@ -1,13 +1,11 @@
 #include "query/selection.h"
 
 #include <boost/algorithm/string/split.hpp>
-#include <boost/iterator/counting_iterator.hpp>
 
 #include <algorithm>
 #include <charconv>
 #include <cmath>
 #include <map>
-#include <numeric>
 #include <regex>
 
 #include "model/error.h"
@@ -70,8 +68,8 @@ StepRange steps_during(const std::string& text, const Trace& trace) {
         printable(text));
   if (!trace.has_clock()) throw Error("this trace has no clock, so give steps and not times");
   const auto steps_ended_by = [&](double ns) {
-    using Step = boost::counting_iterator<uint64_t>;
-    return *std::partition_point(Step(0), Step(trace.steps()), [&](uint64_t step) {
+    const auto all = indexes(trace.steps());
+    return *std::partition_point(all.begin(), all.end(), [&](uint64_t step) {
       const std::optional<Range<int64_t>> when = trace.when({step, 1});
       return when && static_cast<double>(when->end()) <= ns;
     });
@@ -88,11 +86,8 @@ std::vector<RankRange> parse_patch(const std::string& text, const RankGrid& grid
   const std::vector<std::string> axes = split_at('x', text);
   if (axes.size() != grid.sides.size())
     throw Error("'{}' needs a --grid that has {} axes", printable(text), axes.size());
-  std::vector<std::vector<RankRange>> places;
-  places.reserve(axes.size());
-  for (const std::string& axis : axes)
-    places.push_back(parse_ranks(axis, grid.sides[places.size()]));
-  return grid.ranks_at(places);
+  return grid.ranks_at(
+      mapped(indexes(axes.size()), [&](size_t i) { return parse_ranks(axes[i], grid.sides[i]); }));
 }
 
 // As the commands show it, or by its bytes.
@@ -110,10 +105,8 @@ Range<uint64_t> columns_named(std::string_view text, const Trace& trace) {
 }  // namespace
 
 Selection Selection::all(const Trace& trace) {
-  Selection all{.ranks = {{0, trace.ranks()}}, .columns = {}};
-  all.columns.resize(trace.regions().size());
-  std::iota(all.columns.begin(), all.columns.end(), 0);
-  return all;
+  const auto columns = indexes(trace.regions().size());
+  return {.ranks = {{0, trace.ranks()}}, .columns = {columns.begin(), columns.end()}};
 }
 
 std::vector<RankRange> Selection::peers(const Trace& trace) const {

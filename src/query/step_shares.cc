@@ -149,13 +149,10 @@ void StepShares::shift(uint64_t step, RankRange ranks, std::span<const int64_t> 
   }
 }
 
-bool StepShares::is_exact(uint64_t step, uint32_t rank) const {
-  const auto found = listed_.find(rank);
-  return found != listed_.end() && found->second.ns_of_step.contains(step);
-}
-
 int64_t StepShares::error_ns(uint64_t step, uint32_t rank, int64_t ns) const {
-  return is_exact(step, rank) ? 0 : std::max(ns, steps_[step - first_step_].most_ns - ns);
+  const auto found = listed_.find(rank);
+  if (found != listed_.end() && found->second.ns_of_step.contains(step)) return 0;
+  return std::max(ns, steps_[step - first_step_].most_ns - ns);
 }
 
 void decode_steps(const BlockReader& reader, uint32_t tile, const TileSelection& part,

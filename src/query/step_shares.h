@@ -26,7 +26,6 @@ class StepShares {
   // Turns the window's decoded values of one tile's `ranks` into those of `step`, which lies in it.
   void share_out(uint64_t step, RankRange ranks, std::span<const int64_t> window_ns,
                  std::span<int64_t> step_ns) const;
-  bool is_exact(uint64_t step, uint32_t rank) const;
   // The most by which a value from share_out() can be off. The true one is known only to lie
   // between zero and its step's tenth place, or without step lists its window's first.
   int64_t error_ns(uint64_t step, uint32_t rank, int64_t ns) const;

@@ -4,7 +4,6 @@
 
 #include <numeric>
 
-#include "query/figures.h"
 #include "query/values.h"
 #include "support/codec_blocks.h"
 #include "support/grids.h"
@@ -107,30 +106,6 @@ TEST(WorkSteps, CostNothingForWaits) {
     return trace.block(0).sections[section].bytes;
   };
   EXPECT_LT(bytes({.window_steps = 8, .work_steps = true}, 3), 0.5 * bytes({}, 1));
-}
-
-TEST(Imbalance, IsExactOnlyForSingleStepsOfAllRanks) {
-  const Grid truth = noise(8);
-  for (const bool step_lists : {true, false}) {
-    const Trace trace =
-        TraceBuilder({kRanks})
-            .set_groups({{"a", {{0, 40}}}, {"b", {{40, 60}}}})
-            .add_steps(kWorkAndWait, truth, {.window_steps = 8, .step_lists = step_lists})
-            .open();
-    for (const std::optional<size_t> group : {std::optional<size_t>(), std::optional<size_t>(0)}) {
-      const Figures figures(trace, 0, group);
-      double truth_ns = 0;
-      for (size_t step = 0; step < (step_lists ? 1 : 8); ++step) {
-        const auto line = truth.line(step, 0).first(figures.ranks());
-        truth_ns +=
-            std::ranges::max(line) - std::reduce(line.begin(), line.end(), 0.0) / line.size();
-      }
-      const auto [least, most] = figures.imbalance_ns(0, std::nullopt);
-      EXPECT_LE(least, truth_ns);
-      EXPECT_GE(most, truth_ns);
-      EXPECT_EQ(least == most, step_lists && !group);
-    }
-  }
 }
 
 }  // namespace

@@ -9,6 +9,7 @@
 #include "format/process_facts.h"
 #include "model/error.h"
 #include "model/limits.h"
+#include "model/sequences.h"
 
 namespace laggard::query {
 namespace {
@@ -292,11 +293,7 @@ std::string_view Trace::state() const {
 std::vector<std::string> Trace::damage() const { return source_->damage(); }
 
 std::vector<size_t> Trace::columns_of_kind(RegionKind kind) const {
-  std::vector<size_t> columns;
-  for (size_t column = 0; column < regions_.size(); ++column) {
-    if (regions_[column].kind == kind) columns.push_back(column);
-  }
-  return columns;
+  return filtered(indexes(regions_.size()), [&](size_t of) { return regions_[of].kind == kind; });
 }
 
 std::optional<size_t> Trace::column_of(std::string_view name) const {

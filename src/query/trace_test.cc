@@ -80,10 +80,10 @@ TEST(Lists, AWidenedWindowAlsoListsItsSelectedSteps) {
                           .add_steps(work_regions({"a"}), grid, {.window_steps = 4, .gaps = {}})
                           .open();
   const Selection selection = select(trace, {"2-", "", {}});
-  const BlockReader reader(trace, 0);
+  const BlockLists lists(trace, 0, selection);
   std::vector<std::string> listed;
   for (const Window& window : trace.windows(selection.steps)) {
-    for_each_list(reader, window, selection, ListKind::kRegions, [&](const List& list) {
+    lists.for_each(window, ListKind::kRegions, [&](const List& list) {
       listed.push_back(to_text(list.steps));
       int64_t sum = 0;
       for (auto step = list.steps.first; step < list.steps.end(); ++step)

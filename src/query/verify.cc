@@ -2,32 +2,24 @@
 
 #include <fmt/format.h>
 
-#include <functional>
-
-#include "model/error.h"
+#include "model/sequences.h"
 #include "model/text.h"
+#include "query/attempts.h"
 #include "query/block_reader.h"
 #include "query/parallel.h"
 
 namespace laggard::query {
 namespace {
 
-using Flaws = std::vector<std::string>;
-
-void note_failure(Flaws& flaws, const std::function<void()>& read) {
-  try {
-    read();
-  } catch (const Error& error) {
-    flaws.emplace_back(error.what());
-  }
+// Adds why `read` failed, if it did.
+void note_failure(std::vector<std::string>& flaws, const auto& read) {
+  if (Attempts attempts; !attempts.run(read)) flaws.push_back(attempts.problem());
 }
 
-Flaws check_block(const Trace& trace, size_t index) {
-  Flaws flaws;
-  const Block& block = trace.block(index);
-  for (size_t section = 0; section < block.sections.size(); ++section) {
+std::vector<std::string> check_block(const Trace& trace, const Block& block) {
+  std::vector<std::string> flaws;
+  for (size_t section = 0; section < block.sections.size(); ++section)
     note_failure(flaws, [&] { read_section(trace, block, section); });
-  }
   return flaws;
 }
 
@@ -39,15 +31,14 @@ void decode_block(const Trace& trace, size_t block) {
 }  // namespace
 
 std::vector<std::string> find_damage(const Trace& trace, Thoroughness depth) {
-  Flaws flaws = trace.damage();
+  std::vector<std::string> flaws = trace.damage();
   for (const Window& window : trace.windows()) {
     if (window.saved() || !window.gap->damaged) continue;
     flaws.push_back(
         fmt::format("cannot read steps {}: their record is lost", to_text(window.steps)));
   }
-  parallel_in_order(
-      trace.block_count(), [&](size_t block) { return check_block(trace, block); },
-      [&](size_t, const Flaws& found) { flaws.insert(flaws.end(), found.begin(), found.end()); });
+  const auto check = [&](size_t block) { return check_block(trace, trace.block(block)); };
+  append(flaws, flattened(parallel_map(trace.block_count(), check)));
   // Decoding stops at the first failure, so it could add nothing to a flaw that is known.
   if (depth == Thoroughness::kDecode && flaws.empty()) {
     note_failure(flaws, [&] {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "model/sequences.h"
 #include "model/text.h"
 
 namespace laggard::query {
@@ -98,11 +99,7 @@ std::string departure_text(const Departure& departure) {
 }
 
 Json describe_ranks(const std::vector<RankRange>& ranks) {
-  Json list = Json::array();
-  for (const RankRange& range : ranks) {
-    list.push_back({{"first", range.first}, {"count", range.count}});
-  }
-  return list;
+  return mapped(ranks, [](RankRange of) { return Json{{"first", of.first}, {"count", of.count}}; });
 }
 
 }  // namespace laggard::query

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "analysis/report/report.h"
+#include "model/sequences.h"
 #include "model/text.h"
 #include "view/details.h"
 #include "view/page.h"
@@ -71,23 +72,8 @@ StepBins step_bins_of(const Request& request) {
 }
 
 std::optional<Backdrop> source_of(const Request& request) {
-  const std::string_view word = request.word("source", {"auto", "sketch", "levels", "tiles"});
-  if (word == "auto") return std::nullopt;
-  if (word == "sketch") return Backdrop::kSketch;
-  return word == "levels" ? Backdrop::kLevels : Backdrop::kTiles;
-}
-
-Measure measure_of(const Request& request) {
-  const std::string_view word = request.word("show", {"time", "over-mean", "stalls"});
-  if (word == "stalls") return Measure::kStalls;
-  return word == "over-mean" ? Measure::kOverMean : Measure::kTime;
-}
-
-Order order_of(const Request& request) {
-  const std::string_view word = request.word("order", {"rank", "host", "group", "slowness"});
-  if (word == "rank") return Order::kRank;
-  if (word == "host") return Order::kHost;
-  return word == "group" ? Order::kGroup : Order::kSlowness;
+  const size_t place = request.choice("source", {"auto", "sketch", "levels", "tiles"});
+  return place == 0 ? std::nullopt : std::optional(static_cast<Backdrop>(place));
 }
 
 struct Who {
@@ -98,9 +84,9 @@ struct Who {
 // The selected rank, or its host or group.
 Who selected_in(const Request& request, const query::Trace& trace) {
   const auto rank = static_cast<uint32_t>(index_of(request, "rank", trace.ranks()));
-  const std::string_view word = request.word("who", {"rank", "host", "group"});
-  if (word == "rank") return {fmt::format("Rank {}", count_text(rank)), {{rank, 1}}};
-  if (word == "group") {
+  const size_t kind = request.choice("who", {"rank", "group", "host"});
+  if (kind == 0) return {fmt::format("Rank {}", count_text(rank)), {{rank, 1}}};
+  if (kind == 1) {
     const Group& group = trace.groups()[trace.group_of(rank)];
     return {"Group " + group.name, group.ranks};
   }
@@ -202,7 +188,8 @@ std::shared_ptr<const json> Api::episodes(const query::Trace& trace, Scope scope
 }
 
 Ordering Api::ordering(const query::Trace& trace, const Request& request) {
-  const Order order = order_of(request);
+  const Order order =
+      static_cast<Order>(request.choice("order", {"rank", "host", "group", "slowness"}));
   if (order == Order::kHost) require_hosts(trace);
   const StepRange steps = request.range("ordered", {0, trace.steps()});
   return with_scope_first(trace, *orderings_.find(trace, order, series_of(request, trace), steps),
@@ -216,7 +203,7 @@ LaneBins Api::lane_bins(const query::Trace& trace, const Request& request) {
       .count = static_cast<uint32_t>(request.number("rows", 1, kMostBins)),
       .lanes_each = static_cast<uint32_t>(request.number("row_lanes", 1, kMaxRanks)),
       .in_view = {static_cast<uint32_t>(within.first), static_cast<uint32_t>(within.count)}};
-  const bool by_host = request.word("lanes", {"ranks", "hosts"}) == "hosts";
+  const bool by_host = request.choice("lanes", {"ranks", "hosts"}) == 1;
   if (by_host) require_hosts(trace);
   std::vector<uint32_t> lanes =
       by_host ? trace.hosts().of_rank : ordering(trace, request).lane_of_rank;
@@ -241,7 +228,9 @@ Response Api::timeline(const query::Trace& trace, const Request& request) {
 }
 
 Response Api::picture(const query::Trace& trace, const Request& request) {
-  const Subject subject{series_of(request, trace), measure_of(request), scope_of(request, trace)};
+  const auto measure =
+      static_cast<Measure>(request.choice("show", {"time", "over-mean", "stalls"}));
+  const Subject subject{series_of(request, trace), measure, scope_of(request, trace)};
   const StepBins across = step_bins_of(request);
   // The reply is a copy of the cells.
   const size_t cells = across.count() * request.number("rows", 1, kMostBins);

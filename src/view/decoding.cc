@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <vector>
 
-#include "model/error.h"
 #include "query/parallel.h"
 #include "query/selection.h"
 
@@ -16,10 +15,6 @@ constexpr double kLevelsShare = 0.1;
 // An entry in a summary's lists takes as long as this many values.
 constexpr double kListEntryCost = 30;
 
-size_t tile_ranks(const query::Trace& trace) {
-  return std::min(trace.ranks(), trace.tiling().tile_ranks);
-}
-
 }  // namespace
 
 Depth depth_for(const query::Block& block, Depth wanted) {
@@ -30,7 +25,8 @@ double decoding_cost(const query::Trace& trace, size_t block, size_t tiles, Dept
   if (tiles == 0) return 0;
   const BlockShape& shape = trace.block(block).shape;
   const double share = depth_for(trace.block(block), depth) == Depth::kLevels ? kLevelsShare : 1;
-  const size_t values = shape.windows.size() * shape.regions.size() * tiles * tile_ranks(trace);
+  const size_t values =
+      shape.windows.size() * shape.regions.size() * tiles * trace.tiling().ranks_of({0, 0}).count;
   return share * static_cast<double>(values) + summary_cost(trace, block);
 }
 
@@ -58,16 +54,6 @@ size_t prepare_some(Range<size_t> blocks, size_t ready, const std::function<doub
   }
   query::parallel_for(now.size(), [&](size_t i) { prepare(now[i]); });
   return std::min(ready, blocks.count);
-}
-
-bool Attempts::run(const std::function<void()>& read) {
-  try {
-    read();
-    return true;
-  } catch (const Error& error) {
-    std::call_once(failed_, [&] { problem_ = error.what(); });
-    return false;
-  }
 }
 
 }  // namespace laggard::view

@@ -4,9 +4,8 @@
 
 #include <cstdint>
 #include <functional>
-#include <mutex>
-#include <string>
 
+#include "query/attempts.h"
 #include "query/block_reader.h"
 #include "view/subject.h"
 
@@ -34,17 +33,6 @@ double quick_cost();
 size_t prepare_some(Range<size_t> blocks, size_t ready, const std::function<double(size_t)>& cost,
                     const std::function<void(size_t)>& prepare);
 
-// Runs reads on any thread, and remembers why one failed. What can be read is still shown.
-class Attempts {
- public:
-  // Returns whether it succeeded.
-  bool run(const std::function<void()>& read);
-  // Empty if none failed. Call it after the reads.
-  const std::string& problem() const { return problem_; }
-
- private:
-  std::once_flag failed_;
-  std::string problem_;
-};
+using query::Attempts;
 
 }  // namespace laggard::view

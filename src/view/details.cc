@@ -9,6 +9,7 @@
 
 #include "analysis/stalls/stragglers.h"
 #include "model/error.h"
+#include "model/sequences.h"
 #include "model/text.h"
 #include "query/describe.h"
 #include "query/whereabouts.h"
@@ -56,13 +57,11 @@ json describe_regions(const query::Trace& trace) {
 }
 
 json describe_groups(const query::Trace& trace) {
-  json groups = json::array();
-  for (const Group& group : trace.groups()) {
-    json ranks = json::array();
-    for (const RankRange range : group.ranks) ranks.push_back({range.first, range.count});
-    groups.push_back({{"name", valid_utf8(group.name)}, {"ranks", std::move(ranks)}});
-  }
-  return groups;
+  return mapped(trace.groups(), [](const Group& group) {
+    const auto ranks =
+        mapped(group.ranks, [](RankRange of) { return std::pair(of.first, of.count); });
+    return json{{"name", valid_utf8(group.name)}, {"ranks", ranks}};
+  });
 }
 
 bool is_held_up(const query::Trace& trace, const std::vector<Whereabouts>& all) {
@@ -144,13 +143,7 @@ json describe_saved(const query::Trace& trace, const query::Window& window, uint
   const StepRange steps = own_list ? StepRange{step, 1} : window.steps;
   const Tally& tally =
       figures.tally(figures.finest(), own_list ? window.step_plane + offset : window.plane, series);
-  std::vector<uint32_t> ranks;
-  std::vector<int64_t> ns;
-  for (const RankValue& entry : tally.slowest()) {
-    ranks.push_back(entry.rank);
-    ns.push_back(entry.ns);
-  }
-  const uint32_t running = running_ranks(trace, scope, steps.first);
+  const uint32_t running = trace.running_ranks(steps.first, scope);
   const query::StepTime& time = trace.times(window)[offset];
   return {{"state", "saved"},
           {"first_step", steps.first},
@@ -162,23 +155,16 @@ json describe_saved(const query::Trace& trace, const query::Window& window, uint
           {"mean_ns", analysis::Load::of(tally, running).mean_ns},
           {"of_ranks", running},
           {"exact", is_exact(trace, scope)},
-          {"ranks", ranks},
-          {"ns", ns}};
+          {"ranks", mapped(tally.slowest(), &RankValue::rank)},
+          {"ns", mapped(tally.slowest(), &RankValue::ns)}};
 }
 
 }  // namespace
 
 json describe_run(const RunState& state, std::string_view name) {
   const query::Trace& trace = state.trace;
-  uint64_t saved_steps = 0;
-  uint64_t clock_steps = 0;
-  for (size_t block = 0; block < trace.block_count(); ++block) {
-    saved_steps += trace.block(block).times.size();
-    if (trace.block(block).cut() == query::Cut::kClock)
-      clock_steps += trace.block(block).times.size();
-  }
-  std::vector<std::string> damage = state.damage.empty() ? trace.damage() : state.damage;
-  for (std::string& flaw : damage) flaw = valid_utf8(flaw);
+  const query::StepCounts steps = query::count_steps(trace);
+  const auto damage = mapped(state.damage.empty() ? trace.damage() : state.damage, valid_utf8);
   const std::vector<Whereabouts> whereabouts = notable_whereabouts(state);
   std::string_view standing = damage.empty() ? trace.state() : "damaged";
   if (state.pulse.recording) standing = whereabouts.empty() ? "live" : "held up";
@@ -186,11 +172,11 @@ json describe_run(const RunState& state, std::string_view name) {
           {"ranks", trace.ranks()},
           {"hosts", trace.hosts().names.size()},
           {"steps", trace.steps()},
-          {"gap_steps", trace.steps() - saved_steps},
-          {"clock_steps", clock_steps},
+          {"gap_steps", steps.gap},
+          {"clock_steps", steps.ticks},
           {"elapsed_ms", elapsed_ms(trace, trace.elapsed_ns())},
           {"stretches",
-           clock_steps > 0 && trace.has_clock() ? describe_stretches(trace) : json::array()},
+           steps.ticks > 0 && trace.has_clock() ? describe_stretches(trace) : json::array()},
           {"ends_in_gap", trace.steps() > 0 && !trace.windows().back().saved()},
           {"regions", describe_regions(trace)},
           {"groups", describe_groups(trace)},
@@ -202,20 +188,16 @@ json describe_run(const RunState& state, std::string_view name) {
 }
 
 json describe_gaps(const query::Trace& trace) {
-  std::vector<query::Window> gaps;
-  std::ranges::remove_copy_if(trace.windows(), std::back_inserter(gaps), &query::Window::saved);
+  auto gaps = filtered(trace.windows(), std::not_fn(&query::Window::saved));
   const size_t count = gaps.size();
   std::ranges::stable_sort(gaps, std::greater(), [](const auto& gap) { return gap.steps.count; });
   gaps.resize(std::min(count, kListedGaps));
   std::ranges::sort(gaps, {}, [](const auto& gap) { return gap.steps.first; });
-  json listed = json::array();
-  for (const query::Window& gap : gaps) listed.push_back(describe_gap(gap));
-  return {{"count", count}, {"gaps", std::move(listed)}};
+  return {{"count", count},
+          {"gaps", mapped(gaps, [](const auto& gap) { return describe_gap(gap); })}};
 }
 
 json describe_hosts(const query::Trace& trace) {
-  std::vector<std::string> names;
-  for (const std::string& name : trace.hosts().names) names.push_back(valid_utf8(name));
   std::vector<uint32_t> hosts;
   std::vector<uint32_t> counts;
   for (const uint32_t host : trace.hosts().of_rank) {
@@ -225,7 +207,7 @@ json describe_hosts(const query::Trace& trace) {
     }
     ++counts.back();
   }
-  return {{"names", names}, {"hosts", hosts}, {"counts", counts}};
+  return {{"names", mapped(trace.hosts().names, valid_utf8)}, {"hosts", hosts}, {"counts", counts}};
 }
 
 json describe_episodes(const query::Trace& trace, const query::Selection& selection) {

@@ -68,14 +68,14 @@ StepRange Request::range(const std::string& name, StepRange otherwise) const {
   }
 }
 
-std::string_view Request::word(const std::string& name,
-                               std::initializer_list<std::string_view> words) const {
-  if (!has(name)) return *words.begin();
+size_t Request::choice(const std::string& name,
+                       std::initializer_list<std::string_view> words) const {
+  if (!has(name)) return 0;
   const auto* found = std::ranges::find(words, values_.at(name));
   if (found == words.end()) {
     throw BadRequest("'{}' must be one of: {}", name, fmt::join(words, ", "));
   }
-  return *found;
+  return found - words.begin();
 }
 
 }  // namespace laggard::view

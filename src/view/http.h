@@ -36,9 +36,9 @@ class Request {
   std::vector<uint64_t> numbers(const std::string& name, uint64_t least, uint64_t most) const;
   // "10-19" holds ten. It is `otherwise` if absent. Throws BadRequest if it is no such range.
   StepRange range(const std::string& name, StepRange otherwise) const;
-  // The first of `words` if it is absent. Throws BadRequest if it is none of them.
-  std::string_view word(const std::string& name,
-                        std::initializer_list<std::string_view> words) const;
+  // Its place among `words`, and the first if it is absent. Throws BadRequest if it is none of
+  // them.
+  size_t choice(const std::string& name, std::initializer_list<std::string_view> words) const;
 
  private:
   std::string path_;

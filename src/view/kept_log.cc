@@ -9,21 +9,13 @@
 #include "model/error.h"
 
 namespace laggard::view {
-namespace {
-
-std::filesystem::path temporary_path() {
-  return std::filesystem::temp_directory_path() /
-         fmt::format("laggard-view-{:x}", std::random_device()());
-}
-
-}  // namespace
 
 KeptLog::KeptLog(std::shared_ptr<format::LogSource> stores)
-    : KeptLog(std::move(stores), temporary_path()) {}
-
-KeptLog::KeptLog(std::shared_ptr<format::LogSource> stores, const std::filesystem::path& copy)
-    : stores_(std::move(stores)), copy_(copy, O_RDWR | O_CREAT | O_EXCL) {
-  std::filesystem::remove(copy);  // It lasts as long as it is open.
+    : stores_(std::move(stores)),
+      path_(std::filesystem::temp_directory_path() /
+            fmt::format("laggard-view-{:x}", std::random_device()())),
+      copy_(path_, O_RDWR | O_CREAT | O_EXCL) {
+  std::filesystem::remove(path_);  // It lasts as long as it is open.
 }
 
 std::vector<format::RecordHead> KeptLog::heads(uint64_t first) {

@@ -23,9 +23,8 @@ class KeptLog final : public format::LogSource {
   std::vector<std::string> damage() override { return stores_->damage(); }
 
  private:
-  KeptLog(std::shared_ptr<format::LogSource> stores, const std::filesystem::path& copy);
-
   const std::shared_ptr<format::LogSource> stores_;
+  const std::filesystem::path path_;
   const format::File copy_;
   // While heads() fails, bodies are not asked for, since each would wait for the stores in vain.
   std::atomic<bool> stores_silent_ = false;

@@ -24,33 +24,18 @@ std::optional<int64_t> step_tolerance_ns(const query::BlockReader& reader, size_
   return sum_ns;
 }
 
-std::vector<float> add_up_levels(const query::BlockReader& reader, uint32_t tile,
-                                 const query::TileSelection& part) {
+RoughTimes add_up_levels(const query::BlockReader& reader, uint32_t tile,
+                         const query::TileSelection& part) {
   std::vector<double> sums(part.ranks.count);
-  const auto add = [&](std::span<const int64_t> ns, double share) {
+  const bool has_levels = depth_for(reader.block(), Depth::kLevels) == Depth::kLevels;
+  reader.decode_sums(tile, part, has_levels, [&](size_t, auto ns, double times) {
+    const double share = times / reader.block().shape.saved_steps();
     for (size_t i = 0; i < sums.size(); ++i) sums[i] += share * static_cast<double>(ns[i]);
-  };
-  if (depth_for(reader.block(), Depth::kLevels) == Depth::kLevels) {
-    Grid levels;
-    reader.decode_levels(tile, levels);
-    for (const size_t column : part.columns) {
-      add(levels.line(0, column).subspan(part.ranks.first - levels.ranks().first), 1);
-    }
-  } else {
-    const double share = 1.0 / static_cast<double>(reader.block().shape.saved_steps());
-    reader.decode_lines(tile, part,
-                        [&](size_t, size_t, std::span<const int64_t> ns) { add(ns, share); });
-  }
+  });
   return {sums.begin(), sums.end()};
 }
 
 }  // namespace
-
-std::vector<float> RoughTimes::ns() const {
-  std::vector<float> ns(times_.size());
-  std::ranges::transform(times_, ns.begin(), [](RoughNs time) { return time.ns(); });
-  return ns;
-}
 
 Listings::Listings(size_t count, size_t entries_each, bool stored)
     : entries_each_(entries_each), stored_(stored) {
@@ -80,7 +65,7 @@ size_t Listings::bytes() const {
 
 size_t Sketch::bytes() const {
   return sizeof(Sketch) + windows.bytes() + steps.bytes() + stalls.size() * sizeof(Stall) +
-         totals.size() * sizeof(analysis::Load) + means.bytes() +
+         totals.size() * sizeof(analysis::Load) + means.size() * sizeof(RoughNs) +
          neighbours.size() * sizeof(RankRange) +
          rank_sums.regions() * rank_sums.ranks().count * sizeof(int64_t);
 }
@@ -90,7 +75,7 @@ Totals sum_totals(const query::Trace& trace, const query::Figures& figures, Scop
   const Tallies& tallies = figures.finest();
   Totals totals(trace.regions().size() + 1);
   for (size_t place = places.first; place < places.end(); ++place) {
-    const uint32_t ranks = running_ranks(trace, scope, finest.all()[place].steps.first);
+    const uint32_t ranks = trace.running_ranks(finest.all()[place].steps.first, scope);
     totals[0] += analysis::Load::of(tallies.total_work(place), ranks);
     for (size_t region = 0; region < tallies.regions(); ++region) {
       totals[1 + figures.reader().block().columns[region]] +=
@@ -126,7 +111,7 @@ Sketch make_sketch(const query::Trace& trace, size_t block, Series series, Scope
       const Tally& tally = figures.tally(tallies, place, series);
       const StepRange steps = of_windows ? reader.block().shape.windows[place]
                                          : StepRange{reader.block().times[place].step, 1};
-      const uint32_t ranks = running_ranks(trace, scope, steps.first);
+      const uint32_t ranks = trace.running_ranks(steps.first, scope);
       Listing listing{steps, analysis::Load::of(tally, ranks)};
       for (const size_t wait : waits) {
         listing.waits_ns += static_cast<float>(figures.tally(tallies, place, wait).sum_ns) / ranks;
@@ -155,7 +140,7 @@ Sketch make_sketch(const query::Trace& trace, size_t block, Series series, Scope
   if (!query::lists_hold_every_rank(trace)) {
     codec::Overview overview = series ? reader.overview(*series) : reader.total_work_overview();
     sketch.neighbours = std::move(overview.groups);
-    sketch.means = RoughTimes(overview.mean_ns);
+    sketch.means = RoughTimes(overview.mean_ns.begin(), overview.mean_ns.end());
   } else if (series == kTotalWork && scope == kAllRanks) {
     sketch.rank_sums = sum_listed(trace, reader, ~std::bitset<kBlockSteps>());
   }
@@ -167,7 +152,7 @@ Plane make_plane(const query::Trace& trace, const query::BlockReader& reader, Ra
   const uint32_t tile = trace.tiling().tile_of(ranks.first);
   const query::TileSelection part{.columns = columns_of(trace, series), .ranks = ranks};
   if (depth == Depth::kLevels) {
-    return {.ranks = ranks, .levels = RoughTimes(add_up_levels(reader, tile, part))};
+    return {.ranks = ranks, .levels = add_up_levels(reader, tile, part)};
   }
   const Grid sums = query::add_up_finest(reader, tile, part);
   Plane plane{ranks, std::vector<float>(sums.windows() * ranks.count)};

@@ -17,17 +17,7 @@
 namespace laggard::view {
 
 // For means that are themselves good to a percent or so.
-class RoughTimes {
- public:
-  RoughTimes() = default;
-  explicit RoughTimes(std::span<const float> ns) : times_(ns.begin(), ns.end()) {}
-
-  std::vector<float> ns() const;
-  size_t bytes() const { return times_.size() * sizeof(RoughNs); }
-
- private:
-  std::vector<RoughNs> times_;
-};
+using RoughTimes = std::vector<RoughNs>;
 
 // The error of a figure for which the trace promises nothing. That of an exact one is zero.
 inline constexpr float kUnbounded = std::numeric_limits<float>::infinity();
@@ -103,7 +93,7 @@ struct Plane {
   std::vector<float> ns{};
   RoughTimes levels{};
 
-  size_t bytes() const { return ns.size() * sizeof(float) + levels.bytes(); }
+  size_t bytes() const { return ns.size() * sizeof(float) + levels.size() * sizeof(RoughNs); }
 };
 
 // Over some of the block's finest listings.

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 #include <memory>
-#include <numeric>
 #include <optional>
 #include <vector>
 
+#include "model/sequences.h"
 #include "query/parallel.h"
 
 namespace laggard::view {
@@ -39,9 +39,7 @@ RankRange ranks_to_keep(const Tiling& tiling, RankRange span, Depth depth) {
 
 std::vector<size_t> blocks_in(const query::Trace& trace, StepRange steps) {
   const Range<size_t> range = trace.blocks(steps);
-  std::vector<size_t> blocks(range.count);
-  std::iota(blocks.begin(), blocks.end(), range.first);
-  return blocks;
+  return mapped(indexes(range.first, range.end()), std::identity());
 }
 
 Library::Library(uint32_t ranks, size_t sharers) : ranks_(ranks), sharers_(sharers) {
@@ -101,11 +99,9 @@ void Library::for_each_sketch(const query::Trace& trace, std::span<const size_t>
 
 double Library::sketching_cost(const query::Trace& trace, std::span<const size_t> blocks,
                                Series series) {
-  double cost = 0;
-  for (const size_t block : blocks) {
-    if (!sketches_.find({block, series, kAllRanks})) cost += summary_cost(trace, block);
-  }
-  return cost;
+  return sum_of(blocks, [&](size_t block) {
+    return sketches_.find({block, series, kAllRanks}) ? 0 : summary_cost(trace, block);
+  });
 }
 
 size_t Library::prepare_sketches(const query::Trace& trace, StepRange steps, Series series,

@@ -2,9 +2,10 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 
+#include "model/sequences.h"
 #include "query/parallel.h"
+#include "query/selection.h"
 
 namespace laggard::view {
 namespace {
@@ -16,8 +17,7 @@ constexpr size_t kMostSampleBlocks = 256;
 
 template <typename Key>
 Ordering sorted_by(const query::Trace& trace, Key key) {
-  std::vector<uint32_t> ranks(trace.ranks());
-  std::iota(ranks.begin(), ranks.end(), 0);
+  std::vector<uint32_t> ranks = query::rank_list({{0, trace.ranks()}});
   std::ranges::stable_sort(ranks, {}, key);
   Ordering ordering{std::vector<uint32_t>(ranks.size())};
   for (uint32_t lane = 0; lane < ranks.size(); ++lane) ordering.lane_of_rank[ranks[lane]] = lane;
@@ -31,8 +31,9 @@ std::vector<int64_t> sum_ranks(const query::Trace& trace, Library& library, Seri
   const Range<size_t> blocks = trace.blocks(steps);
   std::vector<int64_t> sums(tiling.ranks);
   if (blocks.count == 0) return sums;
-  std::vector<RankRange> tiles(tiling.tiles());
-  for (uint32_t tile = 0; tile < tiles.size(); ++tile) tiles[tile] = tiling.ranks_of({0, tile});
+  const auto tiles = mapped(indexes(tiling.tiles()), [&](uint32_t tile) {
+    return tiling.ranks_of({0, tile});
+  });
   const double affordable =
       kSampleCost / (1 + decoding_cost(trace, blocks.first, tiles.size(), Depth::kLevels));
   const size_t sample = std::min(blocks.count, std::clamp(static_cast<size_t>(affordable),
@@ -47,7 +48,7 @@ std::vector<int64_t> sum_ranks(const query::Trace& trace, Library& library, Seri
     const auto add = [&](size_t, const Plane* plane) {
       if (!plane) return;
       const RankRange ranks = plane->ranks;
-      const std::vector<float> ns = whole ? plane->levels.ns() : plane->ns;
+      const std::vector<float> ns = whole ? mapped(plane->levels, &RoughNs::ns) : plane->ns;
       const std::scoped_lock lock(mutex);
       const size_t lines = ns.size() / ranks.count;
       for (size_t line = 0; line < lines; ++line) {
@@ -71,10 +72,9 @@ std::vector<int64_t> sum_ranks(const query::Trace& trace, Library& library, Seri
 
 Ordering with_scope_first(const query::Trace& trace, const Ordering& ordering, Scope scope) {
   if (scope == kAllRanks) return ordering;
-  std::vector<std::pair<bool, uint32_t>> keys;
-  for (uint32_t rank = 0; rank < trace.ranks(); ++rank) {
-    keys.emplace_back(trace.group_of(rank) != scope, ordering.lane_of_rank[rank]);
-  }
+  const auto keys = mapped(indexes(trace.ranks()), [&](uint32_t rank) {
+    return std::pair(trace.group_of(rank) != scope, ordering.lane_of_rank[rank]);
+  });
   return sorted_by(trace, [&](uint32_t rank) { return keys[rank]; });
 }
 

@@ -1,4 +1,5 @@
 #include "view/picture.h"
+#include "model/sequences.h"
 
 #include <algorithm>
 #include <mutex>
@@ -89,7 +90,8 @@ class Painter {
     canvas_.paint_lists(sketch.finest());
     if (query::lists_hold_every_rank(trace_)) return;
     if (picture_.source > Backdrop::kSketch) return paint_planes(block, sketch);
-    canvas_.paint_lines(sketch.windows, sketch.means.ns(), 0, down_.spots(sketch.neighbours),
+    canvas_.paint_lines(sketch.windows, mapped(sketch.means, &RoughNs::ns), 0,
+                        down_.spots(sketch.neighbours),
                         /*decoded=*/false);
   }
 
@@ -101,7 +103,7 @@ class Painter {
       if (!plane) return canvas_.mark_damaged(windows, spots);
       const size_t skipped = down_.spans()[span].first - plane->ranks.first;
       if (depth == Depth::kLevels) {
-        const std::vector<float> levels = plane->levels.ns();
+        const std::vector<float> levels = mapped(plane->levels, &RoughNs::ns);
         return canvas_.paint_levels(windows, std::span(levels).subspan(skipped), spots);
       }
       canvas_.paint_lines(sketch.finest(), plane->ns, skipped, spots, /*decoded=*/true);

@@ -35,7 +35,7 @@ struct Cast {
 };
 
 // `line` has a value for each of `ranks`.
-double sum_of(const query::Selection& who, RankRange ranks, std::span<const int64_t> line) {
+double time_of(const query::Selection& who, RankRange ranks, std::span<const int64_t> line) {
   double sum = 0;
   for (auto range = std::ranges::upper_bound(who.ranks, ranks.first, {}, &RankRange::end);
        range != who.ranks.end() && range->first < ranks.end(); ++range) {
@@ -53,97 +53,54 @@ Profile exact_share(const Cast& cast, const Grid& rank_sums, uint64_t saved_step
   part.saved_steps = saved_steps;
   for (size_t column = 0; column < rank_sums.regions(); ++column) {
     const std::span<const int64_t> line = rank_sums.line(0, column);
-    part.regions.push_back({.ns = sum_of(cast.own, rank_sums.ranks(), line),
-                            .peers_ns = sum_of(cast.peers, rank_sums.ranks(), line),
+    part.regions.push_back({.ns = time_of(cast.own, rank_sums.ranks(), line),
+                            .peers_ns = time_of(cast.peers, rank_sums.ranks(), line),
                             .mean_ns = std::accumulate(line.begin(), line.end(), 0.0)});
   }
   return part;
 }
 
 // Likewise, from the block itself.
-class BlockSummer {
- public:
-  BlockSummer(const query::Trace& trace, size_t block, const Cast& cast, StepRange steps)
-      : trace_(trace), reader_(trace, block), cast_(cast), windows_(trace.windows(steps)) {
-    part_.regions.resize(trace.regions().size());
-  }
-
-  Profile sum(Depth depth) {
-    for (const query::Window& window : windows_) {
-      if (window.saved()) add_tallies(window);
-    }
-    if (query::lists_hold_every_rank(trace_)) {
-      return exact_share(cast_, sum_listed(trace_, reader_, planes_), part_.saved_steps);
-    }
-    if (cast_.everyone) return std::move(part_);
-    part_.estimated = depth == Depth::kLevels;
-    query::parallel_for(cast_.tiles.size(), [&](size_t i) {
-      part_.estimated ? add_levels(cast_.tiles[i]) : add_values(cast_.tiles[i]);
-    });
-    return std::move(part_);
-  }
-
- private:
-  void add_tallies(const query::Window& window) {
-    part_.saved_steps += window.steps.count;
-    planes_.set(window.plane);
-    for (size_t column = 0; column < part_.regions.size(); ++column) {
-      RegionShare& share = part_.regions[column];
-      const Tally& tally = reader_.tally(reader_.summary().windows, window.plane, column);
+Profile sum_block(const query::Trace& trace, size_t block, const Cast& cast, StepRange steps,
+                  Depth depth) {
+  const query::BlockReader reader(trace, block);
+  Profile part;
+  part.regions.resize(trace.regions().size());
+  std::bitset<kBlockSteps> planes;
+  for (const query::Window& window : trace.windows(steps)) {
+    if (!window.saved()) continue;
+    part.saved_steps += window.steps.count;
+    planes.set(window.plane);
+    for (size_t column = 0; RegionShare & share : part.regions) {
+      const Tally& tally = reader.tally(reader.summary().windows, window.plane, column);
+      const auto is_own = [&](const RankValue& of) { return cast.own.has_rank(of.rank); };
+      const size_t unlisted =
+          cast.everyone ? 0
+                        : cast.own.rank_count() - std::ranges::count_if(tally.slowest(), is_own);
+      share.error_ns += static_cast<double>(unlisted) * reader.tolerance_ns(window.plane, column++);
       share.mean_ns += static_cast<double>(tally.sum_ns);
-      if (cast_.everyone) {
-        share.ns = share.mean_ns;
-        continue;
-      }
-      size_t unlisted = cast_.own.rank_count();
-      for (const RankValue& entry : tally.slowest())
-        unlisted -= cast_.own.has_rank(entry.rank) ? 1 : 0;
-      share.error_ns += static_cast<double>(unlisted) * reader_.tolerance_ns(window.plane, column);
+      if (cast.everyone) share.ns = share.mean_ns;
     }
   }
-
-  void add_levels(uint32_t tile) {
-    Grid levels;
-    reader_.decode_levels(tile, levels);
-    for (size_t column = 0; column < levels.regions(); ++column) {
-      add_line(column, levels.ranks(), levels.line(0, column), part_.saved_steps);
-    }
-  }
-
-  void add_values(uint32_t tile) {
-    const std::vector<uint32_t>& columns = reader_.block().columns;
-    query::TileSelection part{
-        {columns.begin(), columns.end()}, planes_, trace_.tiling().ranks_of({0, tile})};
-    if (cast_.peers.ranks.empty()) part.ranks = cast_.own.span_in(part.ranks);
-    reader_.decode_lines(tile, part, [&](size_t, size_t column, std::span<const int64_t> ns) {
-      add_line(column, part.ranks, ns, 1);
-    });
-  }
-
-  void add_line(size_t column, RankRange ranks, std::span<const int64_t> ns, uint64_t times) {
-    const double own_ns = sum_of(cast_.own, ranks, ns);
-    const double peers_ns = sum_of(cast_.peers, ranks, ns);
-    const std::scoped_lock lock(mutex_);
-    part_.regions[column].ns += static_cast<double>(times) * own_ns;
-    part_.regions[column].peers_ns += static_cast<double>(times) * peers_ns;
-  }
-
-  const query::Trace& trace_;
-  const query::BlockReader reader_;
-  const Cast& cast_;
-  std::span<const query::Window> windows_;
-  std::bitset<kBlockSteps> planes_;  // Of the saved ones.
-  std::mutex mutex_;
-  Profile part_;
-};
-
-// A gap at either end stays cut.
-StepRange whole_windows(const query::Trace& trace, StepRange steps) {
-  steps = steps.within({0, trace.steps()});
-  const std::span<const query::Window> windows = trace.windows(steps);
-  if (windows.empty()) return steps;
-  const uint64_t first = (windows.front().saved() ? windows.front().steps : steps).first;
-  return {first, (windows.back().saved() ? windows.back().steps : steps).end() - first};
+  if (query::lists_hold_every_rank(trace))
+    return exact_share(cast, sum_listed(trace, reader, planes), part.saved_steps);
+  part.estimated = depth == Depth::kLevels && !cast.everyone;
+  const std::vector<uint32_t>& columns = reader.block().columns;
+  std::mutex mutex;
+  query::parallel_for(cast.tiles.size(), [&](size_t i) {
+    RankRange ranks = trace.tiling().ranks_of({0, cast.tiles[i]});
+    if (cast.peers.ranks.empty()) ranks = cast.own.span_in(ranks);
+    const auto add_line = [&](size_t column, std::span<const int64_t> ns, double times) {
+      const double own_ns = time_of(cast.own, ranks, ns);
+      const double peers_ns = time_of(cast.peers, ranks, ns);
+      const std::scoped_lock lock(mutex);
+      part.regions[column].ns += times * own_ns;
+      part.regions[column].peers_ns += times * peers_ns;
+    };
+    reader.decode_sums(cast.tiles[i], {{columns.begin(), columns.end()}, planes, ranks},
+                       part.estimated, add_line);
+  });
+  return part;
 }
 
 void add(Profile& sums, const Profile& part) {
@@ -176,11 +133,8 @@ void divide_by_ranks(Profile& sums, const Cast& cast, uint32_t ranks) {
 std::vector<RankRange> peers_of(const query::Trace& trace, const std::vector<RankRange>& ranks) {
   std::vector<bool> own(trace.ranks());
   std::vector<bool> in_group(trace.groups().size());
-  for (const RankRange range : ranks) {
-    for (uint32_t rank = range.first; rank < range.end(); ++rank) {
-      own[rank] = in_group[trace.group_of(rank)] = true;
-    }
-  }
+  for (const uint32_t rank : query::rank_list(ranks))
+    own[rank] = in_group[trace.group_of(rank)] = true;
   std::vector<uint32_t> peers;
   std::vector<uint32_t> others;
   for (uint32_t rank = 0; rank < trace.ranks(); ++rank) {
@@ -196,7 +150,7 @@ class Profiles::Job {
       Profiles& profiles)
       : trace_(trace),
         cast_(trace, ranks),
-        steps_(whole_windows(trace, steps)),
+        steps_(trace.whole_windows(steps)),
         blocks_(trace.blocks(steps_)),
         who_(format::checksum(
             {reinterpret_cast<const char*>(ranks.data()), ranks.size() * sizeof(RankRange)})),
@@ -262,7 +216,7 @@ class Profiles::Job {
   std::shared_ptr<const Profile> share_of(size_t block) {
     if (auto found = shares_.find(key_of(block))) return found;
     return shares_.insert(key_of(block),
-                          BlockSummer(trace_, block, cast_, steps_in(block)).sum(depth_in(block)));
+                          sum_block(trace_, block, cast_, steps_in(block), depth_in(block)));
   }
 
   const query::Trace& trace_;

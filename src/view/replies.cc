@@ -8,6 +8,7 @@
 #include <cmath>
 #include <utility>
 
+#include "model/sequences.h"
 #include "model/text.h"
 #include "view/details.h"
 
@@ -49,21 +50,13 @@ Response json_reply(const json& value) {
 }
 
 Response timeline_reply(const BinnedTimeline& timeline, Series series) {
-  json bins = json::array();
-  for (const TimelineBin& bin : timeline.bins) bins.push_back(to_json(bin));
-  std::vector<double> imbalance_ns;
-  std::vector<double> mean_ns;
-  for (const analysis::Load& load : timeline.totals) {
-    imbalance_ns.push_back(load.imbalance_ns());
-    mean_ns.push_back(load.mean_ns);
-  }
   const analysis::Load& own = timeline.totals[series ? 1 + *series : 0];
-  return json_reply({{"columns", std::move(bins)},
+  return json_reply({{"columns", mapped(timeline.bins, to_json)},
                      {"first_step", timeline.steps.first},
                      {"steps", timeline.steps.count},
                      {"saved_steps", timeline.saved_steps},
-                     {"imbalance_ns", imbalance_ns},
-                     {"mean_ns", mean_ns},
+                     {"imbalance_ns", mapped(timeline.totals, &analysis::Load::imbalance_ns)},
+                     {"mean_ns", mapped(timeline.totals, &analysis::Load::mean_ns)},
                      {"exact", timeline.exact},
                      {"decoded", timeline.decoded},
                      {"load_balance", own.max_ns > 0 ? own.balance() : 0},

@@ -9,7 +9,7 @@
 namespace laggard::view {
 namespace {
 
-// The order does not matter. Until Accumulator::finish(), the averages are sums.
+// The order does not matter. Until all are merged, the averages are sums.
 void merge(TimelineBin& into, const TimelineBin& part) {
   if (into.saved_steps == 0) {
     into = part;
@@ -79,80 +79,54 @@ TimelineBin part_of(const query::Trace& trace, const query::Block& block, const 
   return part;
 }
 
-// Adds blocks up, from several threads at once.
-class Accumulator {
- public:
-  Accumulator(const query::Trace& trace, const StepBins& across, Scope scope)
-      : trace_(trace), across_(across), scope_(scope) {
-    timeline_.decoded = !is_exact(trace, scope);
-    timeline_.bins.resize(across.count());
-    timeline_.steps = across.steps().within({0, trace.steps()});
-    timeline_.totals.resize(trace.regions().size() + 1);
-  }
-
-  void add(size_t block, const Sketch& sketch) {
-    const Listings& finest = sketch.finest();
-    const Range<size_t> shown = finest.overlapping(across_.steps());
-    // A sketch has only the whole block's totals, so the view's two ends are summed afresh.
-    if (shown.count == finest.all().size()) {
-      add_totals(sketch.totals, finest.all());
-    } else {
-      add_totals(sum_totals(trace_, query::Figures(trace_, block, scope_), scope_, finest, shown),
-                 finest.all().subspan(shown.first, shown.count));
-    }
-    across_.split(trace_.block(block).steps(), [&](size_t bin, StepRange steps) {
-      const TimelineBin part = part_of(trace_, trace_.block(block), sketch, steps);
-      const std::scoped_lock lock(mutex_);
-      if (part.saved_steps > 0) merge(timeline_.bins[bin], part);
-    });
-  }
-
-  BinnedTimeline finish() {
-    across_.split({0, trace_.steps()}, [&](size_t place, StepRange steps) {
-      TimelineBin& bin = timeline_.bins[place];
-      bin.first_step = steps.first;
-      bin.gap_steps = steps.count - bin.saved_steps;
-      timeline_.exact = timeline_.exact && bin.unlisted_steps == 0;
-      for (double* sum : {&bin.mean_ns, &bin.imbalance_ns, &bin.waits_ns, &bin.length_ns}) {
-        *sum /= static_cast<double>(std::max<uint64_t>(1, bin.saved_steps));
-      }
-    });
-    return std::move(timeline_);
-  }
-
- private:
-  void add_totals(const Totals& totals, std::span<const Listing> listings) {
-    if (listings.empty()) return;
-    uint64_t saved_steps = 0;
-    for (const Listing& listing : listings) saved_steps += listing.steps.count;
-    const std::scoped_lock lock(mutex_);
-    timeline_.saved_steps += saved_steps;
-    const uint64_t first = std::min(timeline_.steps.first, listings.front().steps.first);
-    timeline_.steps = {first, std::max(timeline_.steps.end(), listings.back().steps.end()) - first};
-    // A sketch made from a later state of a live run may know more regions.
-    for (size_t i = 0; i < std::min(totals.size(), timeline_.totals.size()); ++i) {
-      timeline_.totals[i] += totals[i];
-    }
-  }
-
-  const query::Trace& trace_;
-  const StepBins& across_;
-  Scope scope_;
-  std::mutex mutex_;
-  BinnedTimeline timeline_;
-};
+void add_totals(const Totals& totals, std::span<const Listing> listings, BinnedTimeline& timeline) {
+  if (listings.empty()) return;
+  for (const Listing& listing : listings) timeline.saved_steps += listing.steps.count;
+  const uint64_t first = std::min(timeline.steps.first, listings.front().steps.first);
+  timeline.steps = {first, std::max(timeline.steps.end(), listings.back().steps.end()) - first};
+  // A sketch made from a later state of a live run may know more regions.
+  for (size_t i = 0; i < std::min(totals.size(), timeline.totals.size()); ++i)
+    timeline.totals[i] += totals[i];
+}
 
 }  // namespace
 
 BinnedTimeline make_timeline(const query::Trace& trace, Library& library, Series series,
                              const StepBins& across, Scope scope) {
-  Accumulator accumulator(trace, across, scope);
+  BinnedTimeline timeline;
+  timeline.decoded = !is_exact(trace, scope);
+  timeline.bins.resize(across.count());
+  timeline.steps = across.steps().within({0, trace.steps()});
+  timeline.totals.resize(trace.regions().size() + 1);
+  std::mutex mutex;
+  const auto add = [&](size_t block, const Sketch& sketch) {
+    const Listings& finest = sketch.finest();
+    const Range<size_t> shown = finest.overlapping(across.steps());
+    // A sketch has only the whole block's totals, so the view's two ends are summed afresh.
+    const Totals totals =
+        shown.count == finest.all().size()
+            ? sketch.totals
+            : sum_totals(trace, query::Figures(trace, block, scope), scope, finest, shown);
+    across.split(trace.block(block).steps(), [&](size_t bin, StepRange steps) {
+      const TimelineBin part = part_of(trace, trace.block(block), sketch, steps);
+      const std::scoped_lock lock(mutex);
+      if (part.saved_steps > 0) merge(timeline.bins[bin], part);
+    });
+    const std::scoped_lock lock(mutex);
+    add_totals(totals, finest.all().subspan(shown.first, shown.count), timeline);
+  };
   Attempts attempts;
-  library.for_each_sketch(trace, blocks_in(trace, across.steps()), series, scope, attempts,
-                          [&](size_t block, const Sketch& sketch) {
-                            attempts.run([&] { accumulator.add(block, sketch); });
-                          });
-  BinnedTimeline timeline = accumulator.finish();
+  library.for_each_sketch(
+      trace, blocks_in(trace, across.steps()), series, scope, attempts,
+      [&](size_t block, const Sketch& of) { attempts.run([&] { add(block, of); }); });
+  across.split({0, trace.steps()}, [&](size_t place, StepRange steps) {
+    TimelineBin& bin = timeline.bins[place];
+    bin.first_step = steps.first;
+    bin.gap_steps = steps.count - bin.saved_steps;
+    timeline.exact = timeline.exact && bin.unlisted_steps == 0;
+    for (double* sum : {&bin.mean_ns, &bin.imbalance_ns, &bin.waits_ns, &bin.length_ns})
+      *sum /= static_cast<double>(std::max<uint64_t>(1, bin.saved_steps));
+  });
   timeline.problem = attempts.problem();
   return timeline;
 }

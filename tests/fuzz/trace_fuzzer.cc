@@ -116,10 +116,10 @@ void read_manifests(const Trace& trace) {
 void read_block(const Trace& trace, size_t block) {
   Selection selection = Selection::all(trace);
   selection.steps = trace.block(block).steps();
-  const BlockReader reader(trace, block);
+  const BlockLists lists(trace, block, selection);
   for (const Window& window : trace.windows(selection.steps)) {
     if (!window.saved()) continue;
-    for_each_list(reader, window, selection, ListKind::kRegions, [&](const List& list) {
+    lists.for_each(window, ListKind::kRegions, [&](const List& list) {
       for (const RankValue& entry : list.tally.slowest()) {
         require(entry.rank < trace.ranks() && entry.ns >= 0);
       }

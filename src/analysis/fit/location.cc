@@ -1,9 +1,9 @@
-#include "analysis/fit/location.h"
-
+// Finds the regions in which some ranks are raised: one, all alike, or several by their own
+// amounts, whichever is likeliest. Uses all workers.
 #include <algorithm>
 #include <cmath>
 
-#include "analysis/fit/profile.h"
+#include "analysis/fit/term_fit.h"
 #include "analysis/patterns/statistics.h"
 #include "query/parallel.h"
 

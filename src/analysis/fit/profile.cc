@@ -1,7 +1,7 @@
-#include "analysis/fit/profile.h"
-
+// How much of a course each rank's series holds. A pure function.
 #include <algorithm>
 
+#include "analysis/fit/term_fit.h"
 #include "analysis/patterns/pattern.h"
 #include "analysis/patterns/statistics.h"
 

@@ -1,9 +1,10 @@
-#include "analysis/fit/rivals.h"
-
+// Two terms that were fitted one after the other may have taken each other's ranks, steps or
+// regions, or be halves of one. This fits them again in several ways, and keeps the likeliest.
 #include <algorithm>
 #include <cmath>
 #include <map>
 
+#include "analysis/fit/search.h"
 #include "analysis/fit/term_fit.h"
 #include "analysis/patterns/statistics.h"
 #include "query/parallel.h"

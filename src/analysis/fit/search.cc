@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <map>
 
-#include "analysis/fit/rivals.h"
 #include "analysis/fit/term_fit.h"
 #include "analysis/patterns/statistics.h"
 #include "query/parallel.h"

@@ -9,4 +9,7 @@ namespace laggard::analysis {
 // Each of its terms stands out from all that it leaves.
 Model fit_model(const Team& team);
 
+// Fits the last term again with each that could be mistaken for it.
+Model settle_rivals(const Team& team, Model model);
+
 }  // namespace laggard::analysis

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "analysis/fit/location.h"
-#include "analysis/fit/profile.h"
 #include "analysis/patterns/pattern.h"
 #include "analysis/patterns/statistics.h"
 

@@ -8,6 +8,23 @@
 
 namespace laggard::analysis {
 
+struct RankProfile {
+  // For each rank, as a share of the usual time. Only their differences mean anything.
+  std::vector<double> rises;
+  // By how much the model has raised each then. What adds to that looks so much smaller.
+  std::vector<double> factors;
+  double error = 0;  // Of a rise.
+};
+
+// How much of a course each rank's series holds. Stalls and other causes that come and go change it
+// little. Unless the course lasts, neither do lasting ones.
+RankProfile take_profile(const Residual& residual, const Noise& noise, const Course& course,
+                         std::span<const uint32_t> ranks, size_t most_values);
+
+// Fills in the term's rises and usual times, adds their cost, and says where it shows best. `model`
+// is without it.
+void locate(const Team& team, const Model& model, const Noise& noise, Term& term);
+
 // Who and when, as one column or the sum of all shows them.
 struct FirstGuess {
   Who who;

@@ -44,15 +44,8 @@ double median(const auto& values) {
 
 double mean(const auto& values) { return values.empty() ? 0 : sum(values) / values.size(); }
 
-// Of values that are not negative, several at a time.
-inline float largest(std::span<const float> values) {
-  std::array<float, 16> most{};
-  for (; values.size() >= most.size(); values = values.subspan(most.size())) {
-    for (size_t i = 0; i < most.size(); ++i) most[i] = values[i] > most[i] ? values[i] : most[i];
-  }
-  for (const float value : values) most[0] = std::max(most[0], value);
-  return std::ranges::max(most);
-}
+// Of values that are not negative.
+float largest(std::span<const float> values);
 
 // The mean of the middle half. Outliers move it as little as a median, but it does not stick to the
 // few levels that decoded values take.
@@ -107,22 +100,7 @@ inline double jitter(std::span<const double> series) {
 
 // For each place, the median of the lines' values there, or the value that another `share` lie
 // below. It sorts many places at once, which is several times quicker than selecting in each.
-inline std::vector<float> medians_across(std::vector<std::vector<float>>& lines,
-                                         double share = 0.5) {
-  const auto wanted = static_cast<size_t>(lines.size() * share);
-  for (size_t low = 0; low <= wanted; ++low) {
-    for (size_t other = low + 1; other < lines.size(); ++other) {
-      float* a = lines[low].data();
-      float* b = lines[other].data();
-      for (size_t i = 0, end = lines[low].size(); i < end; ++i) {
-        const float least = a[i] < b[i] ? a[i] : b[i];
-        b[i] = a[i] > b[i] ? a[i] : b[i];
-        a[i] = least;
-      }
-    }
-  }
-  return lines[wanted];
-}
+std::vector<float> medians_across(std::vector<std::vector<float>>& lines, double share = 0.5);
 
 // At most `most` of the values, in order, from all over and at no fixed stride.
 template <typename Value>

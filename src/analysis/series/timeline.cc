@@ -28,14 +28,9 @@ double over_mean(const Series& series, const Moment& moment) {
 
 // The stretch that differs most from the rest by lying above `split`, and the variance it explains.
 std::pair<Range<size_t>, double> stretch_above(std::span<const double> values, double split) {
-  Range<size_t> best;
-  double most = 0;
-  double sum = 0;
-  for (size_t i = 0, first = 0; i < values.size(); ++i) {
-    sum += values[i] - split;
-    if (sum <= 0) std::tie(sum, first) = std::pair(0.0, i + 1);
-    if (sum > most) std::tie(most, best) = std::pair(sum, Range<size_t>{first, i + 1 - first});
-  }
+  const std::vector<uint32_t> above = best_range(evidence_for(values, 2 * split, 0)).members;
+  if (above.empty()) return {};
+  Range<size_t> best = {above[0], above.size()};
   if (best.first < kLeastMoments) best = {0, best.end()};
   if (best.end() + kLeastMoments > values.size()) best.count = values.size() - best.first;
   if (best.count < kLeastMoments || best.count == values.size()) return {};

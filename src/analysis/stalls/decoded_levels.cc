@@ -101,18 +101,15 @@ double Plane::error_ns(size_t column, uint32_t rank) const {
   return static_cast<double>(reader->tolerance_ns(row, column)) / static_cast<double>(steps.count);
 }
 
-std::vector<double> DecodedLevels::swells_ns(size_t column, size_t width) const {
-  const size_t planes = columns[column].size() / ranks.size();
-  std::vector<double> most_ns((planes + width - 1) / width);
+std::vector<double> DecodedLevels::swells_ns(size_t column,
+                                             std::span<const size_t> stretches) const {
+  std::vector<double> most_ns(stretches.back() + 1);
   std::vector<double> least_ns(most_ns.size(), INFINITY);
   for (size_t place = 0; place < ranks.size(); ++place) {
     std::vector<Level> lows(most_ns.size(), INT16_MAX);
-    for (size_t plane = 0; plane < planes; ++plane)
-      lows[plane / width] =
-          std::min(lows[plane / width], columns[column][plane * ranks.size() + place]);
-    std::vector<Level> ran = lows;
-    std::erase(ran, 0);
-    const double light_ns = ns_of(quantile(std::move(ran), kLightShare));
+    for (size_t plane = 0; const size_t own : stretches)
+      lows[own] = std::min(lows[own], columns[column][plane++ * ranks.size() + place]);
+    const double light_ns = ns_of(quantile(filtered(lows, std::identity()), kLightShare));
     for (size_t i = 0; i < lows.size(); ++i) {
       const double over_ns = std::max(ns_of(lows[i]) - light_ns, 0.0);
       most_ns[i] = std::max(most_ns[i], over_ns);

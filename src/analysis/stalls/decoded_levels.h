@@ -44,9 +44,9 @@ struct DecodedLevels {
   double ns(size_t column, size_t plane, size_t place) const {
     return columns[column].empty() ? 0 : ns_of(columns[column][plane * ranks.size() + place]);
   }
-  // The height of the load that moves, for each `width` planes: the most by which any rank stays
-  // above its own light times for all of them, less what all ranks share.
-  std::vector<double> swells_ns(size_t column, size_t width) const;
+  // The height of the load that moves, for each of the stretches that the planes lie in: the most
+  // by which any rank stays above its own light times throughout it, less what all ranks share.
+  std::vector<double> swells_ns(size_t column, std::span<const size_t> stretches) const;
 };
 
 // One for each group that has enough ranks in `tiles`, which rise; the others join the largest.

@@ -1,5 +1,4 @@
-#include "analysis/stalls/episodes.h"
-
+// Joins the spells of ranks that stalled together into episodes, and finds those that recur.
 #include <boost/iterator/counting_iterator.hpp>
 
 #include <algorithm>
@@ -9,6 +8,7 @@
 #include <tuple>
 #include <unordered_map>
 
+#include "analysis/stalls/stragglers.h"
 #include "model/sequences.h"
 #include "query/parallel.h"
 

@@ -4,7 +4,6 @@
 #include <cmath>
 
 #include "analysis/stalls/decoded_levels.h"
-#include "analysis/stalls/episodes.h"
 #include "model/sequences.h"
 #include "query/block_reader.h"
 #include "query/parallel.h"

@@ -42,6 +42,10 @@ struct Stragglers {
   uint64_t overfull_steps = 0;
 };
 
+// Fills the two lists. All spells take part in what recurs, but only selected ones are listed.
+void list_episodes(const query::Trace& trace, const std::vector<Spell>& spells, StepRange searched,
+                   const query::Selection& selection, Stragglers& found);
+
 // About three seconds of one core. In a selection with more values, the lists say where to look.
 inline constexpr double kUsualSearchValues = 5e8;
 

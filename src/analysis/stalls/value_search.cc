@@ -26,7 +26,12 @@ constexpr double kMostErrorShare = 0.2;
 class GroupSearch {
  public:
   GroupSearch(std::span<const Plane> planes, const DecodedLevels& levels, StepRange steps)
-      : planes_(planes), levels_(levels), steps_(steps), swells_(levels.columns.size()) {}
+      : planes_(planes), levels_(levels), steps_(steps), swells_(levels.columns.size()) {
+    for (uint64_t stretch = 0, length = 0; const Plane& plane : planes) {
+      stretches_.push_back(stretch);
+      if ((length += plane.steps.count) >= kBriefSteps) ++stretch, length = 0;
+    }
+  }
 
   void find(std::span<const Spell> stored, std::vector<Spell>& spells) {
     for (const Excursion& excursion : find_excursions()) add_spells(excursion, spells);
@@ -45,9 +50,6 @@ class GroupSearch {
     size_t farthest = 0;
   };
 
-  size_t plane_steps() const {
-    return planes_.empty() ? 1 : planes_[planes_.size() / 2].steps.count;
-  }
   size_t plane_of(uint64_t step) const {
     const auto is_before = [&](const Plane& of) { return of.steps.end() <= step; };
     return std::ranges::partition_point(planes_, is_before) - planes_.begin();
@@ -57,7 +59,7 @@ class GroupSearch {
     const auto work_ns = std::bind_front(&DecodedLevels::ns, &levels_);
     const ExcursionFinder fresh({planes_.size(), levels_.ranks.size(), levels_.columns.size(),
                                  work_ns, true, kValuesPerJump, kDecodedSevereRatio, true,
-                                 plane_steps() > 1});
+                                 !planes_.empty() && planes_[planes_.size() / 2].steps.count > 1});
     ExcursionFinder all = fresh;
     query::parallel_in_order(
         levels_.columns.size(),
@@ -169,14 +171,14 @@ class GroupSearch {
   }
 
   double swell_at(size_t column, size_t plane) {
-    const size_t width = (kBriefSteps - 1) / plane_steps() + 1;
-    if (swells_[column].empty()) swells_[column] = levels_.swells_ns(column, width);
-    return swells_[column][plane / width];
+    if (swells_[column].empty()) swells_[column] = levels_.swells_ns(column, stretches_);
+    return swells_[column][stretches_[plane]];
   }
 
   std::span<const Plane> planes_;
   const DecodedLevels& levels_;
   StepRange steps_;
+  std::vector<size_t> stretches_;  // For each plane. Each is as short as kBriefSteps allow.
   std::vector<std::vector<double>> swells_;  // By column. Each is worked out when first needed.
 };
 
