@@ -252,9 +252,21 @@ std::string stragglers(const Trace& trace, const Selection& selection) {
   const analysis::Stragglers found = analysis::find_stragglers(trace, selection);
   // A list with a silent hole in it would pass for a clean bill of health.
   if (!found.unreadable.empty()) throw Error("{}", found.unreadable[0].complaint);
-  std::string lines;
-  for (const analysis::Episode& episode : found.episodes) lines += to_json_line(trace, episode);
-  return lines;
+  // One record for each rank of each episode. JSON would take three times as long.
+  std::string records;
+  for (int64_t number = 0; const analysis::Episode& of : found.episodes) {
+    const StepTime& time = trace.time_of(of.steps.first);
+    const Range<int64_t> steps = {static_cast<int64_t>(of.steps.first),
+                                  static_cast<int64_t>(of.steps.count)};
+    for (const uint32_t rank : of.ranks) {
+      append(records, std::array<int64_t, 14>{number, rank, steps.first, steps.count, of.column,
+                                              of.excess_ns(), of.rank, of.ns, of.usual_ns,
+                                              of.elsewhere_ns, of.all_ranks_excess_ns, time.label,
+                                              time.end_unix_ms, of.exact});
+    }
+    ++number;
+  }
+  return records;
 }
 
 std::string report(const Trace& trace, const Selection& selection) {
@@ -298,9 +310,9 @@ Question question_called(std::string_view name) {
       {"gaps", gaps},
       {"interference", interference},
       {"window_count", window_count},
-      {"stragglers", stragglers},
       {"report", report},
       // These answer with arrays of records.
+      {"stragglers", stragglers},
       {"windows", windows},
       {"sums", sums},
       {"entries", entries<ListKind::kRegions>},

@@ -239,5 +239,12 @@ TEST(Stalls, TheWorstOutlastAFlood) {
   EXPECT_THAT(places_of(stalls), ::testing::Contains(Place{9, 1020, 3}));
 }
 
+TEST(Stalls, AFloodThatTheValuesShowGetsNoMoreRoom) {
+  Grid grid = Model{.ranks = 1024}.grid();
+  for (uint32_t i = 0; i < 4000; ++i)
+    slow_down(grid, {i * 7 % 64, 1}, {i % 1000, 1}, {i % 2, 1}, 6);
+  EXPECT_EQ(stored_stalls(grid).size(), 7 * 64U);
+}
+
 }  // namespace
 }  // namespace laggard

@@ -2,12 +2,13 @@
 
 from __future__ import annotations
 
-import json
 from typing import Any
 
 import numpy as np
 import pandas as pd
 from numpy.typing import NDArray
+
+from ._reader import EPISODE_FIGURES
 
 
 def _where(records: NDArray[Any], regions: list[str] | None) -> dict[str, Any]:
@@ -57,12 +58,16 @@ def interference(intervals: list[dict[str, Any]]) -> pd.DataFrame:
     return pd.DataFrame(intervals, columns=list(types)).astype(types)
 
 
-def stragglers(lines: bytes, regions: list[str]) -> pd.DataFrame:
-    """`lines` has a JSON object for each episode."""
-    figures = "excess_ns worst_rank ns usual_ns elsewhere_ns all_ranks_excess_ns label end_unix_ms exact".split()
-    who = {"region": pd.CategoricalDtype(regions), "ranks": "object", "host": "object"}
-    types = {"first_step": "int64", "steps": "int64"} | who | dict.fromkeys(figures, "int64")
-    return pd.DataFrame(json.loads(b"[%b]" % b",".join(lines.splitlines())), columns=list(types)).astype(types)
+def stragglers(records: NDArray[Any], regions: list[str], hosts: list[str]) -> pd.DataFrame:
+    """`records` has one for each rank of each episode."""
+    starts = np.flatnonzero(np.diff(records["episode"], prepend=-1))
+    episodes, ranks, edges = records[starts], records["rank"].tolist(), [*starts.tolist(), len(records)]
+    who = {
+        "ranks": pd.Series([ranks[start:end] for start, end in zip(edges, edges[1:])], dtype=object),
+        "host": np.array(hosts, dtype=object)[episodes["worst_rank"]],
+    }
+    figures = {name: episodes[name] for name in EPISODE_FIGURES}
+    return pd.DataFrame(_where(episodes, regions) | who | figures, copy=False)
 
 
 def slowest(entries: NDArray[Any], regions: list[str] | None) -> pd.DataFrame:

@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ._keys import Group, Ranks, Regions, Steps, columns_of, group_of, is_single, ranks_of, steps_of
-from ._reader import ENTRY, TALLY, WINDOW, Selection, Snapshot
+from ._reader import ENTRY, STRAGGLER, TALLY, WINDOW, Selection, Snapshot
 
 # pandas takes longer to import than most queries take to run, so only the frames load it.
 if TYPE_CHECKING:
@@ -246,8 +246,8 @@ class Trace:
         from . import _frames
 
         snapshot = self._snapshot
-        lines = snapshot.ask("stragglers", _select(snapshot, steps, ranks, regions, group)).raw
-        return _frames.stragglers(lines, snapshot.regions)
+        records = np.frombuffer(snapshot.ask("stragglers", _select(snapshot, steps, ranks, regions, group)), STRAGGLER)
+        return _frames.stragglers(records, snapshot.regions, snapshot.hosts() or [""] * snapshot.info["ranks"])
 
     def weights(
         self, steps: Steps = None, ranks: Ranks = None, regions: Regions = None, *, group: Group = None

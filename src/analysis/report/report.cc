@@ -86,11 +86,9 @@ void add_part(Explanation found, Report& report) {
   }
 }
 
-void decode_and_explain(Report& report, const Effort& effort) {
+void explain_run(Sample& sample, Report& report) {
   const query::Trace& trace = report.trace;
-  Series& series = report.series;
-  Sample sample(trace, series, effort);
-  if (report.group) narrow_to(trace, trace.groups()[*report.group], sample, series);
+  const Series& series = report.series;
   report.decoded_moments = sample.planes();
   report.loads = series.regions;
   report.working_ranks.assign(series.regions.size(), report.rank_count);
@@ -98,7 +96,6 @@ void decode_and_explain(Report& report, const Effort& effort) {
     report.account = take_account(trace, series);
     return;
   }
-  measure_longest_rank(sample, series);
   const std::vector<Peers> groups = find_peers(trace, series, sample, report.group);
   stand_in_for_finished(trace, series, groups, sample);
   if (groups.size() > 1) note_groups(sample, groups, report);
@@ -124,25 +121,28 @@ Report::Report(const query::Trace& trace, const query::Selection& selection, con
                          Leads::kIgnored);
   series = read_series(trace, selection.steps,
                        [&](size_t block, const Summary& summary) { search.add(block, summary); });
-  // Listing stalls leaves most workers idle, so it goes on beside the rest. Searching values for
-  // them does not, and takes too much memory for that.
+  // Searching values for stalls takes too much memory to go on beside the rest.
   const bool searches_values = search.searches_all_values();
-  std::future<Stragglers> found =
-      std::async(searches_values ? std::launch::deferred : std::launch::async,
-                 [&] { return std::move(search).finish(); });
-  if (searches_values) found.wait();
-  decode_and_explain(*this, effort);
-  stragglers = found.get();
+  if (searches_values) stragglers = search.finish();
+  Sample sample(trace, series, effort);
+  if (group) narrow_to(trace, trace.groups()[*group], sample, series);
+  if (series.work.max_ns > 0) measure_longest_rank(sample, series);
+  // Explaining leaves workers idle now and then, so the tables are made beside it.
+  std::future<void> tables = std::async(std::launch::async, [&] {
+    if (!searches_values) stragglers = search.finish();
+    timeline = draw_up_timeline(trace, series);
+    change = find_change(series);
+    ranks = find_culprits(trace, series, Unit::kRank);
+    hosts = find_culprits(trace, series, Unit::kHost);
+  });
+  explain_run(sample, *this);
+  tables.get();
 
   columns = filtered(work_columns(trace),
                      [&](size_t of) { return loads[of].max_ns > 0 && selection.has_column(of); });
   std::ranges::stable_sort(columns, std::greater{},
                            [&](size_t of) { return loads[of].imbalance_ns(); });
-  timeline = draw_up_timeline(trace, series);
-  change = find_change(series);
-  ranks = find_culprits(trace, series, Unit::kRank);
   std::erase_if(ranks, [&](const Culprit& rank) { return !selection.has_rank(rank.id); });
-  hosts = find_culprits(trace, series, Unit::kHost);
   const Range<size_t> blocks = trace.blocks(series.steps);
   for (size_t i = blocks.first; i < blocks.end(); ++i)
     unbalanced_calls += trace.block(i).unbalanced_calls;

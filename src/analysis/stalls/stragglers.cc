@@ -90,7 +90,7 @@ std::vector<Chapter> StragglerSearch::choose_chapters() const {
   return chapters;
 }
 
-Stragglers StragglerSearch::finish() && {
+Stragglers StragglerSearch::finish() {
   Stragglers found;
   const Range<size_t> blocks = digests_.blocks();
   if (blocks.count == 0) return found;

@@ -62,8 +62,8 @@ class StragglerSearch {
 
   // From any thread and in any order, but once for a block.
   void add(size_t block, const Summary& summary) { digests_.add(block, summary); }
-  // Reads whatever else it needs.
-  Stragglers finish() &&;
+  // Once. It reads whatever else it needs.
+  Stragglers finish();
 
  private:
   std::vector<Chapter> choose_chapters() const;

@@ -48,6 +48,7 @@ class GroupSearch {
     double ns = 0;
     double error_ns = 0;
     size_t farthest = 0;
+    uint64_t steps = 0;
   };
 
   size_t plane_of(uint64_t step) const {
@@ -160,12 +161,16 @@ class GroupSearch {
          plane < planes_.size() && near.size() < kSideSteps; plane += direction) {
       if (planes_[plane].tally(spell.column).sum_ns == 0) continue;
       near.push_back({levels_.ns(spell.column, plane, place),
-                      planes_[plane].error_ns(spell.column, spell.rank), plane});
+                      planes_[plane].error_ns(spell.column, spell.rank), plane,
+                      planes_[plane].steps.count});
     }
     // The run may end within a widened window.
-    if (near.empty() || (near.size() == 1 && planes_[near[0].farthest].steps.count > 1))
-      return std::nullopt;
+    if (near.empty() || (near.size() == 1 && near[0].steps > 1)) return std::nullopt;
     for (Side& side : near) side.farthest = near.back().farthest;
+    // In wide windows, the far ones would miss a load that was already climbing.
+    while (near.size() > kBriefSteps &&
+           sum_of(near, &Side::steps) - near.back().steps >= kSideSteps)
+      near.pop_back();
     std::ranges::sort(near, {}, &Side::ns);
     return near[near.size() / 2];
   }
