@@ -78,6 +78,9 @@ bool may_be_rhythm(const Replay& replay, const Finding& finding);
 // Adds what can be said of the imbalance that is left, if that is large.
 void add_remainder(Replay& replay, std::vector<Cause>& causes);
 
+// Names the region of the last part of that, once the `others` are final.
+void place_remainder(const Replay& replay, std::span<const Cause> others, Finding& finding);
+
 // Leaves the causes that a reader gets: their ranks named, their figures measured, and their kinds
 // no more than those bear out. All must have been put back. The next three are its parts.
 void confirm(const Replay& replay, std::vector<Cause>& causes);

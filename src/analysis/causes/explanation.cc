@@ -66,14 +66,8 @@ void find_causes(Replay& replay, Explanation& found) {
                                           series.recorded_ns - series.work.mean_ns)
                                : account.imbalance_ns + account.turns_ns + account.communication_ns;
   found.unexplained_ns = std::min(price(replay, causes), waited_ns);
-  // With no other finding, the exact series tells where the work is uneven.
-  if (causes.size() == 1 && causes[0].kind() >= Kind::kLingering) {
-    std::vector<double> uneven_ns(series.regions.size());
-    for (const size_t of : work_columns(replay.trace))
-      uneven_ns[of] = series.regions[of].imbalance_ns();
-    name_region(replay.trace, uneven_ns, causes[0].finding);
-    causes[0].finding.other_columns.clear();
-  }
+  if (!causes.empty() && causes.back().kind() >= Kind::kLingering)
+    place_remainder(replay, first_of(causes, causes.size() - 1), causes.back().finding);
   for (Cause& cause : causes) found.findings.push_back(std::move(cause.finding));
 }
 

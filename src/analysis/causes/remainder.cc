@@ -9,9 +9,9 @@
 namespace laggard::analysis {
 namespace {
 
-// Where these ranks, or with none the slowest, lie over the mean of their peers.
+// Where these ranks lie over the mean of their peers.
 std::vector<double> excess_by_column(const Replay& replay, const Peers& peers,
-                                     std::span<const uint32_t> ranks = {}) {
+                                     std::span<const uint32_t> ranks) {
   std::vector<double> excess(replay.sample.columns());
   const std::vector<size_t> columns = filtered(replay.phases.pace_columns(), [&](size_t of) {
     return 2 * replay.series.regions[of].imbalance_ns() >= kLeastSaving * replay.series.recorded_ns;
@@ -19,9 +19,8 @@ std::vector<double> excess_by_column(const Replay& replay, const Peers& peers,
   const std::vector<uint32_t> own = thinned(ranks, kFewRanks);
   for_each_plane(columns.size(), [&](size_t i) {
     excess[columns[i]] = sum_over(replay.planes(), [&](size_t plane) {
-      const std::vector<float> line = replay.read(plane, columns[i], peers.ranks);
-      const double ns = own.empty() ? largest(line) : mean(replay.read(plane, columns[i], own));
-      return replay.weights()[plane] * (ns - mean(line));
+      return replay.weights()[plane] * (mean(replay.read(plane, columns[i], own)) -
+                                        mean(replay.read(plane, columns[i], peers.few)));
     });
   });
   return excess;
@@ -75,32 +74,6 @@ bool changes_each_step(const Replay& replay, const Peers& peers) {
          3 * stays < slowest.size() && !Band(replay, peers, std::nullopt).lingers();
 }
 
-Cause uneven_steps(const Replay& replay, std::span<const Cause> causes, double left_ns) {
-  const Peers& peers = *std::ranges::max_element(replay.groups, {}, [&](const Peers& of) {
-    return replay.over_run([&](size_t plane) {
-      const std::vector<float> totals = replay.read(plane, std::nullopt, of.few);
-      return largest(totals) - mean(totals);
-    });
-  });
-  // What other causes leave in a region is unsure, and in ticks so is what they leave elsewhere.
-  const std::vector<double> excess = excess_by_column(replay, peers);
-  const size_t main = std::ranges::max_element(excess) - excess.begin();
-  const bool blurred = std::ranges::any_of(causes, [&](const Cause& of) {
-    return !of.plain && (replay.series.in_ticks() || of.finding.column.value_or(main) == main ||
-                         std::ranges::count(of.finding.other_columns, main) > 0);
-  });
-  const bool is_noise = std::ranges::count(causes, Kind::kStalls, &Cause::kind) == 0 &&
-                        changes_each_step(replay, peers);
-  Cause cause = new_cause(replay, {is_noise ? Kind::kNoise : Kind::kLingering}, &peers);
-  Finding& finding = cause.finding;
-  if (!blurred) name_region(replay.trace, excess, finding);
-  finding.other_columns.clear();
-  finding.lost_ns = left_ns;
-  finding.excess_ns = left_ns / replay.counted_steps();
-  finding.work_ns = replay.series.work.mean_ns / replay.series.saved_steps;
-  return cause;
-}
-
 }  // namespace
 
 Cause new_cause(const Replay& replay, Finding finding, const Peers* peers, Removal removal,
@@ -115,6 +88,7 @@ void add_remainder(Replay& replay, std::vector<Cause>& causes) {
   const double large_ns = kLargeLoss * replay.series.recorded_ns;
   if (2 * left_ns < large_ns) return;
   Cause lasting = lasting_differences(replay);
+  const Peers* peers = lasting.peers;
   if (lasting.finding.lost_ns >= std::max(kLeastExcess * replay.series.recorded_ns,
                                           left_ns < large_ns ? left_ns / 2 : 0) &&
       habit_of(replay, *lasting.peers, lasting.finding.column).lasts) {
@@ -127,7 +101,32 @@ void add_remainder(Replay& replay, std::vector<Cause>& causes) {
     };
     if (std::ranges::none_of(causes, names_them)) causes.push_back(std::move(lasting));
   }
-  if (left_ns >= large_ns) causes.push_back(uneven_steps(replay, causes, left_ns));
+  if (left_ns < large_ns) return;
+  const bool is_noise = std::ranges::count(causes, Kind::kStalls, &Cause::kind) == 0 &&
+                        changes_each_step(replay, *peers);
+  causes.push_back(new_cause(replay,
+                             {.kind = is_noise ? Kind::kNoise : Kind::kLingering,
+                              .excess_ns = left_ns / replay.counted_steps(),
+                              .work_ns = replay.series.work.mean_ns / replay.series.saved_steps,
+                              .lost_ns = left_ns},
+                             peers));
+}
+
+// Only the exact series of a region that no other cause touches can tell. In ticks not even that.
+void place_remainder(const Replay& replay, std::span<const Cause> others, Finding& finding) {
+  const auto uneven_ns = mapped(indexes(replay.sample.columns()), [&](size_t column) {
+    const auto touches = [&](const Cause& of) {
+      return replay.series.in_ticks() ||
+             lies_within(replay.trace, column, of.finding.column.value_or(column)) ||
+             std::ranges::count(of.finding.other_columns, column) > 0;
+    };
+    return is_wait(replay.trace, column) || std::ranges::any_of(others, touches)
+               ? 0
+               : replay.series.regions[column].imbalance_ns();
+  });
+  if (others.empty() || std::ranges::max(uneven_ns) > finding.lost_ns / 2)
+    name_region(replay.trace, uneven_ns, finding);
+  finding.other_columns.clear();
 }
 
 }  // namespace laggard::analysis

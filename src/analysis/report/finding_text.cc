@@ -147,7 +147,7 @@ class Writer {
                                        : "");
       case Kind::kLastingDifferences:
         return fmt::format("ranks differ by degrees{}. The heaviest{}, {}, {} {}.", place + most,
-                           is_beside_sets() ? " of the rest" : "", who, took(), when());
+                           finding_.beneath ? " of the rest" : "", who, took(), when());
       case Kind::kStalls:
         if (finding_.work_ns == 0) return stalls(who, place);
         break;
@@ -206,11 +206,6 @@ class Writer {
                          none ? little : percent_text(claim.peers_ns / claim.step_ns), others);
     return fmt::format("took {}{}{} against {} for {}", bound, duration_text(claim.ns), each_,
                        none ? little : duration_text(claim.peers_ns), others);
-  }
-
-  bool is_beside_sets() const {
-    return std::ranges::any_of(
-        report_.findings, [&](const Finding& of) { return &of != &finding_ && !of.ranks.empty(); });
   }
 
   std::string path() const {
