@@ -74,10 +74,6 @@ Readings read(const Replay& replay, const Claim& claim, std::span<const size_t> 
     Reading& of = readings[i];
     of.ns = mean(replay.sample.totals(of.plane, columns, claim.ranks));
     of.peers_ns = mean(replay.sample.totals(of.plane, columns, claim.peers));
-    // Decoding may miss a small region's level, but its longest time is exact.
-    if (replay.blurred_reach() == 0 && (columns.size() == 1 || !claim.column))
-      of.ns =
-          std::min(of.ns, replay.load(of.plane, columns.size() == 1 ? columns[0] : Where()).max_ns);
   });
   return readings;
 }

@@ -172,7 +172,7 @@ bool take_field(Replay& replay, const Band& band, const Regrids& regrids, Search
         search == Search::kAfterSets && (goes || regrids.column || is_smooth(pictures));
     if (!beats_sets && !is_left && !(is_plain && habit_of(replay, band.peers, band.where).moves))
       return false;
-    finding.kind = goes && !left.empty() ? Kind::kFront : Kind::kMovingLoad;
+    finding.kind = goes ? Kind::kFront : Kind::kMovingLoad;
     finding.stay_steps = stay_steps(replay, pictures);
   }
   replay.date({Shape::kAlways, removal.planes, regrids.period}, finding);

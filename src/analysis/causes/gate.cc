@@ -16,11 +16,8 @@ bool has_its_habit(const Replay& replay, Cause& cause) {
     return habit_of(replay, *cause.peers, finding.column).lasts;
   if (finding.kind != Kind::kFront && finding.kind != Kind::kMovingLoad) return true;
   finding.beneath = !habit_of(replay, *cause.peers, finding.column).moves;
-  // Ticks catch the ranks at different places in a region that runs only now and then.
   return finding.path_moves() &&
-         (!finding.beneath || finding.lost_ns >= kLargeLoss * replay.series.wall_ns) &&
-         (!replay.series.in_ticks() ||
-          2 * replay.planes_with(finding.column).size() > replay.planes());
+         (!finding.beneath || finding.lost_ns >= kLargeLoss * replay.series.wall_ns);
 }
 
 // Any start-up, and any other program on the host, makes brief losses. Beside a far larger cause,
@@ -79,8 +76,6 @@ void measure_path(const Replay& replay, const Peers& peers, Finding& finding) {
     return stop.excess_ns() <=
            std::max({kNearlyAll * most_ns, 1.5 * kLargeLoss * stop.peers_ns, kBorneOut * exact_ns});
   });
-  const double most_ns = quantile(mapped(finding.path, &Claim::excess_ns), 1.0);
-  std::erase_if(finding.path, [&](const Claim& of) { return 4 * of.excess_ns() < most_ns; });
   // Where other load or noise is as high, it decides for how long a rank is heavy.
   const auto is_faint = [](const Claim& of) {
     return of.excess_ns() < kNearlyAlways * of.peers_ns;

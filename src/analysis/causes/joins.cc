@@ -85,7 +85,7 @@ void join(Cause& first, Cause second) {
   const Finding& other = second.finding;
   std::ranges::set_union(std::exchange(kept.ranks, {}), other.ranks,
                          std::back_inserter(kept.ranks));
-  // A small part changes neither its dates nor its region.
+  // A small part does not change its dates.
   if (!kept.is_interference() && size(second) > (1 - kNearlyAlways) * size(first)) {
     if (!is_during(second, first) &&
         (kept.period == 0 || size(second) > kNearlyAlways * size(first))) {
@@ -97,8 +97,6 @@ void join(Cause& first, Cause second) {
           (kept.shape == Shape::kSpell && kept.touched_steps < kept.steps.count))
         kept.shape = Shape::kScattered;
     }
-    if (kept.column && kept.column != other.column && size(second) > kNearlyAlways * size(first))
-      kept.top_column = std::exchange(kept.column, std::nullopt);
   }
   if (other.column && other.column != kept.column &&
       std::ranges::count(kept.other_columns, *other.column) == 0)

@@ -44,64 +44,62 @@ bool is_tick(const query::Trace& trace, uint64_t step) {
   return trace.block(trace.blocks({step, 1}).first).cut() == query::Cut::kClock;
 }
 
-class Writer {
- public:
-  Writer(const Report& report, const Finding& finding)
-      : report_(report),
-        trace_(report.trace),
-        finding_(finding),
-        by_clock_(is_tick(trace_, finding.steps.end() - 1)),
-        each_(finding.touched_steps == 1 ? "" : " a step") {}
+struct Writer {
+  const Report& report;
+  const Finding& finding;
+  const query::Trace& trace = report.trace;
+  bool by_clock = is_tick(trace, finding.steps.end() - 1);
+  std::string_view each = finding.touched_steps == 1 ? "" : " a step";
 
   std::string when() const {
-    const StepRange steps = finding_.steps;
-    const std::vector<Moment>& moments = report_.series.moments;
+    const StepRange steps = finding.steps;
+    const std::vector<Moment>& moments = report.series.moments;
     const bool to_the_end = steps.end() >= moments.back().steps.end();
-    const std::string first = span_text(trace_, {steps.first, 1});
-    const std::string span = span_text(trace_, steps);
-    if (finding_.shape == Shape::kPeriodic && finding_.steps_a_period() > 1)
+    const std::string first = span_text(trace, {steps.first, 1});
+    const std::string span = span_text(trace, steps);
+    if (finding.shape == Shape::kPeriodic && finding.steps_a_period() > 1)
       return fmt::format("for {} in every {} from {}",
-                         length_text(trace_, steps.first, finding_.steps_a_period()), period(),
+                         length_text(trace, steps.first, finding.steps_a_period()), period(),
                          first);
-    if (finding_.shape == Shape::kPeriodic) return fmt::format("every {} from {}", period(), first);
-    if (const auto& claim = finding_.claim;
-        finding_.shape == Shape::kScattered && claim && !by_clock_ && !finding_.at_least &&
+    if (finding.shape == Shape::kPeriodic) return fmt::format("every {} from {}", period(), first);
+    if (const auto& claim = finding.claim;
+        finding.shape == Shape::kScattered && claim && !by_clock && !finding.at_least &&
         claim->excess_ns() > claim->peers_ns / 4 && claim->steps.size() > 1 &&
         claim->steps.size() <= kMostCauses)
       return fmt::format("in steps {}", list_text(claim->steps, ", "));
-    if (finding_.shape == Shape::kScattered && steps.count > finding_.touched_steps)
+    if (finding.shape == Shape::kScattered && steps.count > finding.touched_steps)
       return fmt::format("in {} {} {}",
-                         count_text(finding_.touched_steps, by_clock_ ? "tick" : "step"),
-                         by_clock_ ? "from" : "among", span);
+                         count_text(finding.touched_steps, by_clock ? "tick" : "step"),
+                         by_clock ? "from" : "among", span);
     const uint64_t all = moments.back().steps.end() - moments.front().steps.first;
     const bool whole =
-        steps.count >= all * (finding_.shape == Shape::kAlways ? 1 - kLeastExcess : 1);
-    const bool steady = finding_.steady || finding_.shape == Shape::kDrift;
+        steps.count >= all * (finding.shape == Shape::kAlways ? 1 - kLeastExcess : 1);
+    const bool steady = finding.steady || finding.shape == Shape::kDrift;
     if (whole) return steady ? "throughout" : "on average, though not at all times";
     if (steps.count == 1) return "at " + first;
-    return (to_the_end ? fmt::format("from {} on", first) : (by_clock_ ? "from " : "in ") + span) +
+    return (to_the_end ? fmt::format("from {} on", first) : (by_clock ? "from " : "in ") + span) +
            (steady ? "" : ", on average");
   }
 
   std::string what(const std::string& who) const {
-    const std::string over = percent_text(finding_.over_mean());
-    const std::string lost = duration_text(finding_.excess_ns * finding_.touched_steps);
-    const std::string_view was = finding_.ranks.size() == 1 ? "was" : "were";
-    const std::string place = in(finding_.column);
-    const std::string most = finding_.top_column ? ", most of all" + in(finding_.top_column) : "";
-    switch (finding_.kind) {
+    const std::string over = percent_text(finding.over_mean());
+    const std::string lost = duration_text(finding.excess_ns * finding.touched_steps);
+    const std::string_view was = finding.ranks.size() == 1 ? "was" : "were";
+    const std::string place = in(finding.column);
+    const std::string most = finding.top_column ? ", most of all" + in(finding.top_column) : "";
+    const std::string regrid = "when " + region_text(trace, finding.regrid_column) + " runs";
+    switch (finding.kind) {
       case Kind::kDrift:
         return fmt::format("{} got steadily slower{} {}, and at last {}.", who, place, when(),
                            boost::trim_right_copy_if(took(), boost::is_any_of(",")));
       case Kind::kSlowGroup:
         return fmt::format(
-            "{} ({}) {} {}{}.{}", printable(finding_.group), numbers_text(finding_.ranks),
-            took("the mean of " + printable(finding_.next_group)), when(),
-            finding_.column && region_text(trace_, finding_.column) != printable(finding_.group)
+            "{} ({}) {} {}{}.{}", printable(finding.group), numbers_text(finding.ranks),
+            took("the mean of " + printable(finding.next_group)), when(),
+            finding.column && region_text(trace, finding.column) != printable(finding.group)
                 ? ", most of all" + place
                 : "",
-            &finding_ == report_.findings.data() ? ""
-                                                 : " It sets the pace once the above is fixed.");
+            &finding == report.findings.data() ? "" : " It sets the pace once the above is fixed.");
       case Kind::kSlowCommunication:
         return fmt::format(
             "{} {}{} {}. Their messages are slow, or those of a rank that they wait for.", who,
@@ -121,35 +119,40 @@ class Writer {
         return fmt::format(
             "on {}, some threads were idle{} for {} while others still worked. Deal its work out "
             "evenly among the threads.",
-            finding_.ranks.size() == report_.rank_count ? "every process" : who, place, lost);
+            finding.ranks.size() == report.rank_count ? "every process" : who, place, lost);
       case Kind::kTurns:
-        if (!finding_.column)
+        if (!finding.column)
           return fmt::format(
               "the groups {} and {} work one after another, each while the other waits.",
-              printable(finding_.group), printable(finding_.next_group));
+              printable(finding.group), printable(finding.next_group));
         return fmt::format("processes run {} one after another, while the rest wait.",
-                           region_text(trace_, finding_.column));
+                           region_text(trace, finding.column));
       case Kind::kGrowsToRegrid:
         return fmt::format("imbalance{} climbs for about {}, then falls {}.{}", place, period(),
-                           finding_.regrid_column ? when_regridding() : "at once", path());
+                           finding.regrid_column ? regrid : "at once", path());
       case Kind::kFront:
       case Kind::kMovingLoad:
-        return motion(finding_.column ? place : most.empty() ? "" : most + ",");
+        return fmt::format(
+            "{}extra work{} {}{}.{}{}", finding.beneath ? "apart from what lasts, " : "",
+            finding.column || most.empty() ? place : most + ",",
+            finding.kind == Kind::kFront ? "travels through the ranks" : "moves from rank to rank",
+            finding.regrid_column ? fmt::format(" {}, about every {}", regrid, period()) : "",
+            path(), stay());
       case Kind::kLingering:
       case Kind::kNoise:
         return fmt::format("{}the work is uneven among the processes{}.{}",
-                           report_.findings.size() == 1 ? "" : "apart from the other findings, ",
-                           most.empty() && finding_.column ? ", most of all" + place : most,
-                           finding_.kind == Kind::kNoise
+                           report.findings.size() == 1 ? "" : "apart from the other findings, ",
+                           most.empty() && finding.column ? ", most of all" + place : most,
+                           finding.kind == Kind::kNoise
                                ? " The slowest is another from one step to the next, as with noise "
                                  "or work that varies at random."
-                           : by_clock_ ? " That is tick by tick, so they may only be out of step."
-                                       : "");
+                           : by_clock ? " That is tick by tick, so they may only be out of step."
+                                      : "");
       case Kind::kLastingDifferences:
         return fmt::format("ranks differ by degrees{}. The heaviest{}, {}, {} {}.", place + most,
-                           finding_.beneath ? " of the rest" : "", who, took(), when());
+                           finding.beneath ? " of the rest" : "", who, took(), when());
       case Kind::kStalls:
-        if (finding_.work_ns == 0) return stalls(who, place);
+        if (finding.work_ns == 0) return stalls(who, place);
         break;
       case Kind::kOverloaded:
       case Kind::kSlowHost:
@@ -157,92 +160,81 @@ class Writer {
         break;
     }
     const std::string start =
-        finding_.climbing_steps == 0
+        finding.climbing_steps == 0
             ? ""
             : fmt::format(" It began to grow around {}.",
-                          span_text(trace_, {finding_.steps.first - finding_.climbing_steps, 1}));
+                          span_text(trace, {finding.steps.first - finding.climbing_steps, 1}));
     return fmt::format("{} {}{} {}{}.{}{}", who, took(), place, when(), most, start, why());
   }
 
   std::string elsewhere() const {
-    const std::string late = finding_.staggered ? " Some of them began later." : "";
-    if (finding_.other_columns.empty() || !finding_.column) return late;
+    const std::string late = finding.staggered ? " Some of them began later." : "";
+    if (finding.other_columns.empty() || !finding.column) return late;
     return fmt::format("{} Some of the loss is in {}.", late,
-                       names_text(trace_, finding_.other_columns));
+                       names_text(trace, finding.other_columns));
   }
 
- private:
   // With its place in the source, if that is known.
   std::string in(std::optional<size_t> column) const {
     if (!column) return "";
-    const Region& region = trace_.regions()[*column];
+    const Region& region = trace.regions()[*column];
     const bool placed = !region.source.empty() && region.nature != Nature::kStripped;
     return fmt::format(" in {}{}", printable(region.name),
                        placed ? " (" + printable(region.source) + ")" : "");
   }
 
-  std::string period() const {
-    return length_text(trace_, finding_.steps.end() - 1, finding_.period);
-  }
-
-  std::string when_regridding() const {
-    return fmt::format("when {} runs", region_text(trace_, finding_.regrid_column));
-  }
+  std::string period() const { return length_text(trace, finding.steps.end() - 1, finding.period); }
 
   // Every figure here is the claim's.
   std::string took(std::string others = "the others") const {
-    if (finding_.beside_unnamed) others += " that are not slow";
-    const Claim& claim = finding_.claim.value();
-    const std::string_view bound = finding_.at_least ? "at least " : "";
+    if (finding.beside_unnamed) others += " that are not slow";
+    const Claim& claim = finding.claim.value();
+    const std::string_view bound = finding.at_least ? "at least " : "";
     if (claim.ns <= 2 * claim.peers_ns)
       return fmt::format("took {}{} longer than {}", bound,
                          percent_text(claim.excess_ns() / claim.peers_ns), others);
     // Values are decoded to a share of the largest.
     const bool none = claim.peers_ns < kLargeLoss / 2 * claim.ns;
     const std::string little = claim.peers_ns < 1 ? "none" : "little";
-    if (by_clock_)
+    if (by_clock)
       return fmt::format("spent {} of the time, against {} for {},",
                          percent_text(std::min(claim.ns / claim.step_ns, 1.0)),
                          none ? little : percent_text(claim.peers_ns / claim.step_ns), others);
-    return fmt::format("took {}{}{} against {} for {}", bound, duration_text(claim.ns), each_,
+    return fmt::format("took {}{}{} against {} for {}", bound, duration_text(claim.ns), each,
                        none ? little : duration_text(claim.peers_ns), others);
   }
 
   std::string path() const {
-    const std::vector<Claim>& path = finding_.path;
+    const std::vector<Claim>& path = finding.path;
     if (path.size() < 2) return "";
     const auto stops = mapped(std::set{size_t{0}, path.size() / 2, path.size() - 1}, [&](size_t i) {
-      const std::string place = report_.grid.describe(path[i].ranks);
+      const std::string place = report.grid.describe(path[i].ranks);
       return fmt::format("{} at {}", place.empty() ? ranks_text(path[i].ranks, 2) : place,
-                         span_text(trace_, {path[i].steps[0].first, 1}));
+                         span_text(trace, {path[i].steps[0].first, 1}));
     });
     return fmt::format(" The heavy ranks are {}.", fmt::join(stops, "; "));
   }
 
-  std::string motion(const std::string& place) const {
-    const std::string stay =
-        length_text(trace_, finding_.steps.first + finding_.steps.count / 2, finding_.stay_steps);
+  std::string stay() const {
+    if (finding.stay_steps == 0) return "";
+    const double stay_ns = finding.stay_steps * report.series.wall_ns / report.series.saved_steps;
     return fmt::format(
-        "{}extra work{} {}{}.{}{}", finding_.beneath ? "apart from what lasts, " : "", place,
-        finding_.kind == Kind::kFront ? "travels through the ranks" : "moves from rank to rank",
-        finding_.regrid_column ? fmt::format(" {}, about every {}", when_regridding(), period())
-                               : "",
-        path(),
-        finding_.stay_steps == 0 ? "" : fmt::format(" A rank stays heavy for about {}.", stay));
+        " A rank stays heavy for about {}.",
+        by_clock ? duration_text(stay_ns) : count_text(std::llround(finding.stay_steps), "step"));
   }
 
   std::string slowdown(const std::string& place) const {
-    const Claim& claim = finding_.claim.value();
+    const Claim& claim = finding.claim.value();
     const auto amount = [&](double ns) {
-      return by_clock_ ? percent_text(std::min(ns / claim.step_ns, 1.0)) : duration_text(ns);
+      return by_clock ? percent_text(std::min(ns / claim.step_ns, 1.0)) : duration_text(ns);
     };
-    const bool drift = finding_.shape == Shape::kDrift;
-    const bool is_widened = report_.series.moments.size() < report_.series.saved_steps;
+    const bool drift = finding.shape == Shape::kDrift;
+    const bool is_widened = report.series.moments.size() < report.series.saved_steps;
     return fmt::format("all processes {}{} {}: {}{} on average{}, against {} {}.",
-                       !drift            ? "took longer"
-                       : finding_.steady ? "got steadily slower"
-                                         : "got slower",
-                       place, when(), amount(claim.ns), by_clock_ ? " of the time" : each_,
+                       !drift           ? "took longer"
+                       : finding.steady ? "got steadily slower"
+                                        : "got slower",
+                       place, when(), amount(claim.ns), by_clock ? " of the time" : each,
                        drift ? " at last" : "",
                        claim.peers_ns < 1 ? "none" : amount(claim.peers_ns),
                        drift        ? "at first"
@@ -253,9 +245,9 @@ class Writer {
   std::string stalls(const std::string& who, const std::string& place) const {
     std::string text =
         fmt::format("{} lost {} {} at a time{}, {}.", who.empty() ? "one process or another" : who,
-                    by_clock_ || finding_.at_least ? "at least" : "about",
-                    duration_text(finding_.excess_ns), place, when());
-    if (finding_.period != 0 && finding_.shape != Shape::kPeriodic)
+                    by_clock || finding.at_least ? "at least" : "about",
+                    duration_text(finding.excess_ns), place, when());
+    if (finding.period != 0 && finding.shape != Shape::kPeriodic)
       text += fmt::format(" Each does so about every {}{}.", period(),
                           who.empty() ? ", so have them all do it in the same step" : "");
     return text;
@@ -263,26 +255,20 @@ class Writer {
 
   // The scheduler's counts can rule one reason out.
   std::string_view why() const {
-    const Range<size_t> blocks = trace_.blocks(finding_.steps);
+    const Range<size_t> blocks = trace.blocks(finding.steps);
     const auto hit_them = [&](const Interference& of) {
-      return of.steps.overlaps(finding_.steps) &&
+      return of.steps.overlaps(finding.steps) &&
              std::ranges::any_of(rank_list(of.ranks),
-                                 [&](uint32_t rank) { return finding_.names(rank); });
+                                 [&](uint32_t rank) { return finding.names(rank); });
     };
     for (const size_t index : indexes(blocks.first, blocks.end())) {
-      const query::Block& block = trace_.block(index);
-      if (!block.scheduler_read || !trace_.has_clock() || block.more_interference ||
+      const query::Block& block = trace.block(index);
+      if (!block.scheduler_read || !trace.has_clock() || block.more_interference ||
           std::ranges::any_of(block.interference, hit_them))
         return "";
     }
     return " No core was taken away.";
   }
-
-  const Report& report_;
-  const query::Trace& trace_;
-  const Finding& finding_;
-  bool by_clock_;
-  std::string_view each_;
 };
 
 }  // namespace
@@ -304,7 +290,7 @@ std::string length_text(const query::Trace& trace, uint64_t step, double steps) 
 }
 
 FindingText describe(const Report& report, const Finding& finding) {
-  const Writer writer(report, finding);
+  const Writer writer = {report, finding};
   FindingText text;
   std::tie(text.kind, text.title) = kNames[static_cast<size_t>(finding.kind)];
   // In one region alone, a slow machine looks like more work.
