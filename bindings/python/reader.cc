@@ -92,10 +92,12 @@ const Answer* answer(Ask ask) {
   return answer.release();
 }
 
-// The answer is the address of a new trace.
 template <typename Open>
-const Answer* opened(Open open) {
-  return answer([&] { return std::to_string(reinterpret_cast<uintptr_t>(new Trace(open()))); });
+const Answer* opened(Trace** place, Open open) {
+  return answer([&] {
+    *place = new Trace(open());
+    return "";
+  });
 }
 
 Selection selection_of(const Trace& trace, const Given& given) {
@@ -330,16 +332,16 @@ void laggard_reader_free(const Answer* answer) { delete answer; }
 void laggard_reader_close(const Trace* trace) { delete trace; }
 
 // `name` is a file's path or, if `cluster_file` is not null, the name of a run on those stores.
-const Answer* laggard_reader_open(const char* name, const char* cluster_file) {
-  return opened([&] {
+const Answer* laggard_reader_open(const char* name, const char* cluster_file, Trace** place) {
+  return opened(place, [&] {
     if (cluster_file == nullptr) return Trace::open_file(name);
     return Trace(store::open_live_log(net::read_cluster_file(cluster_file), name));
   });
 }
 
 // Opens a second trace with all that has been saved by now.
-const Answer* laggard_reader_reopen(const Trace* trace) {
-  return opened([&] {
+const Answer* laggard_reader_reopen(const Trace* trace, Trace** place) {
+  return opened(place, [&] {
     Trace copy = *trace;
     copy.refresh();
     return copy;
@@ -347,8 +349,8 @@ const Answer* laggard_reader_reopen(const Trace* trace) {
 }
 
 // Opens a second trace in which each selected step is a window, for its values alone.
-const Answer* laggard_reader_by_step(const Trace* trace, const Given* given) {
-  return opened([&] { return trace->by_step({given->first_step, given->steps}); });
+const Answer* laggard_reader_by_step(const Trace* trace, const Given* given, Trace** place) {
+  return opened(place, [&] { return trace->by_step({given->first_step, given->steps}); });
 }
 
 // Reads steps, ranks and a grid as the command line takes them, and answers in JSON.

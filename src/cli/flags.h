@@ -42,14 +42,14 @@ CLI::Option* add_number(CLI::App& app, const char* flag, uint64_t least, uint64_
 class Section {
  public:
   Section(CLI::App& app, const char* heading)
-      : defaults_(*app.option_defaults()), before_(defaults_.get_group()) {
+      : defaults_(*app.option_defaults()), before_(defaults_) {
     defaults_.group(heading);
   }
-  ~Section() { defaults_.group(before_); }
+  ~Section() { defaults_ = std::move(before_); }
 
  private:
   CLI::OptionDefaults& defaults_;
-  const std::string before_;
+  CLI::OptionDefaults before_;
 };
 
 }  // namespace laggard::cli

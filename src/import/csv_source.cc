@@ -1,4 +1,4 @@
-#include "import/csv_source.h"
+#include "import/formats.h"
 
 #include <algorithm>
 #include <map>

@@ -1,4 +1,4 @@
-#include "import/npy_source.h"
+#include "import/formats.h"
 
 #include <boost/endian/conversion.hpp>
 

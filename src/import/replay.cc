@@ -7,9 +7,8 @@
 #include <algorithm>
 #include <regex>
 
-#include "import/csv_source.h"
+#include "import/formats.h"
 #include "import/host_names.h"
-#include "import/npy_source.h"
 #include "model/error.h"
 #include "model/text.h"
 

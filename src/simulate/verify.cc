@@ -22,6 +22,8 @@ constexpr size_t kMostDecodedBytes = size_t{1} << 30;
 // Enough that workers need not wait while one of them opens a block.
 constexpr size_t kMostTilesInFlight = 128;
 
+using Line = std::span<const int64_t>;
+
 // What a tile adds to the checks that need the whole block.
 struct TileFindings {
   std::vector<uint64_t> sums;  // Modulo 2^64, for each tally in the order of checking.
@@ -35,7 +37,7 @@ struct LineFacts {
   int64_t error = 0;  // The largest.
 };
 
-LAGGARD_VECTORISED LineFacts facts_of(std::span<const int64_t> line, const int64_t* decoded) {
+LAGGARD_VECTORISED LineFacts facts_of(Line line, const int64_t* decoded) {
   uint64_t sum = 0;
   int64_t max = 0;
   int64_t error = 0;
@@ -49,13 +51,13 @@ LAGGARD_VECTORISED LineFacts facts_of(std::span<const int64_t> line, const int64
   return {sum, max, error};
 }
 
-LAGGARD_VECTORISED int64_t count_from(std::span<const int64_t> line, int64_t least) {
+LAGGARD_VECTORISED int64_t count_from(Line line, int64_t least) {
   int64_t count = 0;
   for (const int64_t ns : line) count += ns >= least ? 1 : 0;
   return count;
 }
 
-LAGGARD_VECTORISED void add_line(std::span<const int64_t> line, int64_t* __restrict into) {
+LAGGARD_VECTORISED void add_line(Line line, int64_t* __restrict into) {
   for (size_t i = 0; i < line.size(); ++i) into[i] += line[i];
 }
 
@@ -80,13 +82,9 @@ class TileCheck {
     reader_.decode_tile(tile_, decoded);
     for (size_t plane = 0; plane < shape_.windows.size(); ++plane) {
       const int64_t window_max = max_of(reader_.summary().windows, plane);
-      read_window(shape_.windows[plane], [&](size_t region, std::span<const int64_t> truth) {
-        const Tally& tally = reader_.summary().windows.at(plane, region);
-        const std::span<const int64_t> line =
-            region < regions_ ? decoded.line(plane, region) : truth;
-        const LineFacts facts = facts_of(truth, line.data());
-        check_tally(truth, facts, tally, region);
-        if (region < regions_) check_values(line, facts.error, tally, window_max, region);
+      read_window(shape_.windows[plane], [&](size_t region, Line truth) {
+        check_line(truth, region < regions_ ? decoded.line(plane, region) : Line(),
+                   reader_.summary().windows.at(plane, region), window_max, region);
       });
     }
     return std::move(findings_);
@@ -99,33 +97,27 @@ class TileCheck {
       if (shape_.regions[region].kind == RegionKind::kWork) work.columns.push_back(region);
     }
     work_steps_.reshape(shape_.saved_steps(), regions_, ranks_);
-    query::decode_steps(reader_, tile_, work,
-                        [&](size_t step, size_t region, std::span<const int64_t> ns) {
-                          std::ranges::copy(ns, work_steps_.line(step, region).begin());
-                        });
+    query::decode_steps(reader_, tile_, work, [&](size_t step, size_t region, Line ns) {
+      std::ranges::copy(ns, work_steps_.line(step, region).begin());
+    });
   }
 
   // These two give the true line of each region, and then that of total work as one more.
   void read_step(uint64_t step, const Source::TakeLine& take) {
     steps_ = {step, 1};
     const bool has_lists = shape_.widened() && shape_.step_lists;
-    const auto pass_on = [&](size_t region, std::span<const int64_t> truth) {
+    const auto pass_on = [&](size_t region, Line truth) {
       if (has_lists) {
         const Tallies& tallies = reader_.summary().steps;
         const bool stored = region < regions_ && reader_.block().has_steps_of(region);
-        const std::span<const int64_t> line =
-            stored ? work_steps_.line(step_plane_, region) : truth;
-        const LineFacts facts = facts_of(truth, line.data());
-        const Tally& tally = tallies.at(step_plane_, region);
-        check_tally(truth, facts, tally, region);
-        if (stored)
-          check_values(line, facts.error, tally, max_of(tallies, step_plane_), region,
-                       shape_.step_ppm);
+        check_line(truth, stored ? work_steps_.line(step_plane_, region) : Line(),
+                   tallies.at(step_plane_, region), stored ? max_of(tallies, step_plane_) : 0,
+                   region, shape_.step_ppm);
       }
       take(region, truth);
     };
     std::ranges::fill(total_work_, 0);
-    source_.read_lines(step, ranks_, [&](size_t region, std::span<const int64_t> truth) {
+    source_.read_lines(step, ranks_, [&](size_t region, Line truth) {
       if (shape_.regions[region].kind == RegionKind::kWork) add_line(truth, total_work_.data());
       pass_on(region, truth);
     });
@@ -137,20 +129,22 @@ class TileCheck {
     if (window.count == 1) return read_step(window.first, take);
     Grid sums(1, regions_ + 1, ranks_);
     for (uint64_t step = window.first; step < window.end(); ++step) {
-      read_step(step, [&](size_t region, std::span<const int64_t> truth) {
-        add_line(truth, sums.line(0, region).data());
-      });
+      read_step(step,
+                [&](size_t region, Line truth) { add_line(truth, sums.line(0, region).data()); });
     }
     steps_ = window;
     for (size_t region = 0; region <= regions_; ++region) take(region, sums.line(0, region));
   }
 
-  void check_tally(std::span<const int64_t> truth, LineFacts facts, const Tally& tally,
-                   size_t region) {
+  // `decoded` is empty unless that line's values are stored.
+  void check_line(Line truth, Line decoded, const Tally& tally, int64_t window_max, size_t region,
+                  uint32_t looser_ppm = 0) {
+    const LineFacts facts = facts_of(truth, decoded.empty() ? truth.data() : decoded.data());
     findings_.sums.push_back(facts.sum);
     findings_.tallies.push_back(&tally);
     if (tile_ == 0) check_order(tally, region);
     check_list(truth, facts.max, tally.slowest(), region);
+    if (!decoded.empty()) check_values(decoded, facts.error, tally, window_max, region, looser_ppm);
   }
 
   void check_order(const Tally& tally, size_t region) const {
@@ -164,8 +158,7 @@ class TileCheck {
   }
 
   // The list is right if its values are, and no rank outside it is slower than its last.
-  void check_list(std::span<const int64_t> truth, int64_t max, std::span<const RankValue> list,
-                  size_t region) const {
+  void check_list(Line truth, int64_t max, std::span<const RankValue> list, size_t region) const {
     for (const RankValue listed : list) {
       if (!ranks_.contains(listed.rank) || truth[listed.rank - ranks_.first] == listed.ns) continue;
       throw Error("{}: rank {} is listed with {} ns, but took {} ns", where(region), listed.rank,
@@ -191,8 +184,8 @@ class TileCheck {
     return window_max;
   }
 
-  void check_values(std::span<const int64_t> line, int64_t error, const Tally& tally,
-                    int64_t window_max, size_t region, uint32_t looser_ppm = 0) {
+  void check_values(Line line, int64_t error, const Tally& tally, int64_t window_max, size_t region,
+                    uint32_t looser_ppm) {
     const auto within = [error](int64_t max, uint32_t ppm) {
       return __int128{error} * 1'000'000 <= __int128{max} * ppm;
     };

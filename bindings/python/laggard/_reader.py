@@ -79,7 +79,8 @@ class _Handle(ctypes.c_void_p):
     """One of the reader's traces, which is closed when nothing refers to it any more."""
 
     def __init__(self, opener: str, *arguments: object) -> None:
-        super().__init__(int(_call(opener, *arguments).raw))
+        super().__init__()
+        _call(opener, *arguments, ctypes.byref(self))
         weakref.finalize(self, _library.laggard_reader_close, ctypes.c_void_p(self.value)).atexit = False
 
 

@@ -1,0 +1,22 @@
+// The kinds of files that can be a source. docs/csv-input.md and docs/simulating.md have the rules.
+// Each throws an Error that names the place of the first flaw. Callable from any thread.
+#pragma once
+
+#include <boost/interprocess/mapped_region.hpp>
+
+#include <memory>
+#include <string_view>
+
+#include "import/replay.h"
+
+namespace laggard::importer {
+
+// `text` is that of a file with step, rank, region and time columns.
+std::unique_ptr<Source> open_csv(std::string_view text, const ReplayOptions& options);
+
+bool is_npy(std::string_view file);
+// An array of shape (steps, ranks, regions), in any order of bytes or memory. It stays mapped.
+std::unique_ptr<Source> open_npy(boost::interprocess::mapped_region file,
+                                 const ReplayOptions& options);
+
+}  // namespace laggard::importer
