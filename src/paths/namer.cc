@@ -10,6 +10,7 @@
 #include <cmath>
 #include <functional>
 #include <list>
+#include <numbers>
 #include <utility>
 
 #include "paths/note.h"
@@ -121,14 +122,18 @@ class Watches {
         std::min({fillings, 1 + processes_.size() / kFewProcesses, kMostThinning});
     host_.thin_period_ns = kPeriodNs * std::bit_ceil(std::max(threads, kFewestThreads)) *
                            std::bit_floor<unsigned>(thinning);
-    for (WatchedProcess& process : processes_) {
+    // With one period, many processes in step would all be sampled in the same function.
+    const double stride = processes_.size() > kFewProcesses ? std::numbers::phi : 0;
+    for (double spread = 0.5; WatchedProcess & process : processes_) {
+      spread = std::fmod(spread + stride, 1);
+      const auto thin_ns = std::llround((0.5 + spread) * static_cast<double>(host_.thin_period_ns));
       const int64_t close_period_ns =
           std::max(kPeriodNs * (1 + (process.collector().working_threads() - 1) / kThreadsOfClose),
                    std::ranges::count(were_close, &process) > 0
                        ? 0
                        : std::min(kPeriodNs * kFirstPeriods, host_.thin_period_ns / 4));
       const bool is_close = std::ranges::find(close_, &process) != close_.end();
-      process.sample_every(is_close ? close_period_ns : host_.thin_period_ns);
+      process.sample_every(is_close ? close_period_ns : thin_ns);
     }
   }
 

@@ -14,6 +14,8 @@ constexpr double kLeastLikeness = 0.5;
 constexpr double kWeightOfDeparted = 0.25;
 // While a stretch is this new, each sample is welcome, however closely it was taken.
 constexpr int64_t kWelcomeNs = 5'000'000'000;
+// So is each of a usual visit, while the host has fewer than this.
+constexpr double kScantSamples = 50;
 // A process's past is what many of its spells were like. With this lead it gives way in a minute.
 constexpr double kLongestLeadNs = kWeightOfDeparted * 60e9;
 constexpr double kChangeBeyondChance = 3;
@@ -98,7 +100,8 @@ void Spell::remember(const Spell& ended, int64_t now_ns) {
 void Stretch::add(const Spell& spell, const Evidence& more, double weight, int64_t now_ns) {
   born_ns = std::min(born_ns, now_ns);
   const int pool = pool_of(spell.evidence, spell.is_one_visit, pools[0].visit_ns());
-  weight = spell.is_one_visit || now_ns - born_ns < kWelcomeNs
+  const bool fills_pool = pool == 0 && pools[0].expected < kScantSamples;
+  weight = spell.is_one_visit || fills_pool || now_ns - born_ns < kWelcomeNs
                ? 1
                : weight * (pool != 0 ? kWeightOfDeparted : 1);
   Evidence& all = pools[spell.is_one_visit ? pool : 0];
