@@ -80,7 +80,7 @@ differ by half. In the last, no cause is named in both.
 
 A field was kept as a copy of each region that it touched, 400 MB on twelve hours. It is now one line, and a share for each region. Trying a cause changes
 only the phases' sums, and a sample has a quarter fewer planes. The report on twelve hours still takes a fifth longer than the release's, in about as much memory.
-A loose coupling is played on one core, which takes 3.6 s in all for 4,096 ranks with 14 phases.
+A loose coupling was played on one core, which took 3.6 s in all for 4,096 ranks with 14 phases.
 
 ## Following the advice
 
@@ -94,7 +94,7 @@ shortest of two rounds for `eddy` and four for LAMMPS, whose rounds differ by up
 | LAMMPS | 6 | 1.08 s | 0.94 s | 90% | 0.26 s, said as at most 0.32 | 0.25 s |
 | LAMMPS | 4 | 1.52 s | 1.54 s | 96% | 0.81 s, said as at most 1.07 | 0.49 s |
 
-A trace cannot see where load lies inside a rank, so for load that moves the weights have only a bound. Rebalancing is advised if it saves a quarter of
+A trace cannot see where load lies inside a rank, so for load that moves the weights then had only a bound. Rebalancing is advised if it saves a quarter of
 what weights leave, or two thirds where no moving load was named. MITgcm's lingering noise gives it under a tenth.
 
 ## Corrections to the oracle
@@ -107,10 +107,75 @@ No limit was changed.
 - A slowdown was scaled by the median rank, though the sentence gives the mean.
 - Levelling named ranks also removed their lingering noise. They now get a peer's.
 
+## Ranges from what the trace cannot tell
+
+The false statements had stopped falling rule by rule, so all 39 false runs of 600 were sorted by cause. 14 had a slow transfer on a few ranks, 11 had
+findings that share ranks, 9 were in ticks, and 5 were various. A range is now built in one place, from three things.
+
+1. **Two couplings,** the fitted one and a looser one. In ticks the looser one is no coupling at all if the ranks finished apart.
+2. **Two readings of a set:** its words, which level its ranks to the median peer, and its fit. The words are what the second generator tests, and the
+   fit is what the first one tests. Where sets share ranks the figure and the order are the fit's, and the range holds both however far apart they are.
+3. **The waiting that nothing explains.** Under a barrier, one rank's slow transfer gives the very values of a transfer that all have, and no fix of
+   the work saves anything beneath it. The least saving is multiplied by the square of the share of waiting that the replay and a steady transfer
+   explain. Waiting that falls as a step's imbalance rises counts as unexplained, since only such a rank makes that.
+
+A range within 15% is one figure, and any other is widened to twofold. The rows are cumulative, on seeds 1 to 1,000.
+
+| After | Runs with a false statement | Findings' and remedies' figures missed |
+|---|---|---|
+| Before | 66 | 276 of 1,723 |
+| Sets priced by their words alone | 57 | 243 of 1,693 |
+| Both readings, three couplings and the unexplained waiting, all at full width | 52 | 285 of 1,711 |
+| Stalls take their part before lasting sets, also in the oracle | 50 | 266 of 1,710 |
+| A set is levelled to the median peer's total, not the heaviest's | 44 | 239 of 1,739 |
+| Slowdowns and turns have no doubt; less of it in windows and ticks; weights get two figures | 36 | 204 of 1,799 |
+| Waiting that falls as imbalance rises; no claim about single steps in ticks | 28 | 219 of 1,797 |
+
+Following the fit where sets share ranks then cost 11 of 1,267 figures. Without it the first generator lost 1 to 3 points, and two tests failed.
+Before, 97% of findings had one figure or a range within twofold; now 96% have, on seeds 1 to 700.
+
+On 1,000 runs from seed 7,300,001 that nobody had seen, **48 had a false statement**, 39 of them about a saving or the account, and **86.6% of 1,803
+savings were close**. Both aims are still missed. The first generator's priced shares are within two points of 3bb600d's under four noises. Under
+AMReX's they are 3.3 lower, and 1.7 of that is causes that are no longer named.
+
+| Tried | Result |
+|---|---|
+| The fit's figure and order for every set | 33 false runs against 28, and 25 more misses |
+| The fit and then levelling as the second reading | No better on the first generator, and three points worse under p4est's noise |
+| No coupling at all as a third case in ticks | It makes fixed weights two to nine times too high. It is right only where ranks finish apart |
+| The slope of recorded on played waiting, as the share that a fix saves | Spikes in a wait put it anywhere from -10 to 23 |
+| All waiting over the shortest transfer as hidden | MITgcm and AMReX would get only "at most" |
+| Ranges for every saving | 8 fewer misses in 966, and 783 good single figures lost |
+
+### Weights
+
+The exported weights do what the advice says, but the promise supposed that a rank's load is spread over its cells. On `eddy` it is a spot, which a cut
+moves to another rank almost whole. Moving load therefore gets a second figure, for which each rank gives up only of its work at rest. These are single
+trials of two rounds on 4 ranks of a busy machine.
+
+| Program | Weights promised | Saved | Interval promised | Saved | Of the best interval's |
+|---|---|---|---|---|---|
+| `eddy` | 2.36 s, down to 0.28 s for a spot | 1.11 s | 3.87 s | 3.54 s | 97% |
+| LAMMPS | 0.74 s | 0.73 s | 1.61 s | 1.69 s | 88% |
+
+The two figures hold `eddy`'s saving between them, but neither is within 20%. A trace does not show how large a spot is.
+
+### Speed
+
+Neighbours are now played with vectors, candidates for the coupling are thinned on a few planes first, fixes and intervals are tried side by side, and a
+replay is played once for each state. On 4,096 ranks with 14 phases, the report took 4.8 to 6.2 s against 11.0 to 12.4 s, in turns on 8 cores that
+other work shared. Each single replay still runs on one core.
+
+### Changes to the oracle
+
+- Levelling a lasting set also removed the stalls that fell on its ranks, though another finding told of them. A set that was 11% slower so had a
+  true saving of 23% of the run. Stalls on no particular ranks now take their part first.
+- "At most" for weights, which was tested on one side, is gone. Both new figures are tested as savings.
+
 ## What is left
+
+A transfer that is slow on one rank from the start, beneath noise with heavy tails, shows only in the first step. Nothing tells it from a skewed start.
+In ticks, delays inside a wait look like uneven work, and over a third of the figures miss.
 
 In ticks of a sampled program, a rank that is slower in every function is priced only in those that its finding names. On Gerris that gave 4.5 to 8.6 s
 for a true 12.
-
-A slow transfer on a few ranks looks like one that all have, so it hides from the replay, and the cost of imbalance is then too high. Where two findings
-share ranks, the oracle gives all to the briefer one and the report follows its fit.

@@ -142,8 +142,8 @@ bool needs_fit(std::span<const Cause> all) {
   });
 }
 
-// Widens each set's range by its other reading. The words also take a set's own noise, so a figure
-// that follows them leans towards the fit's.
+// Widens each set's range by its other reading. The words also take a set's own noise, so the
+// figure is the fit's, as far as a range of twofold can hold both.
 void hold_other_readings(Replay& replay, std::span<Cause> causes, std::span<Saving> savings) {
   if (std::ranges::all_of(causes, [](const Cause& of) { return of.other.empty(); })) return;
   for (const Cause& cause : causes) replay.put_back(cause, kSums);
