@@ -74,14 +74,28 @@ Its untraced runs differ by 2%. But the tracer runs in under 3% of its stretches
 in the same run. On 32 idle cores, three runs of 90 steps lost 0.12, 0.03 and 0.14%: together 0.10%, with a 95% interval of 0.05 to 0.15. The same sum over calm
 stretches gave -0.03%. For 3bb600d, three runs of 18 steps gave 1.96% (1.69 to 2.25), where whole runs had given 1.4 to 1.6%. The recording calls are not in these figures.
 
+## One host
+
+These are the least and the most of three runs of `one_host.sh`, of 136 s, on an idle machine, with a barrier every 200 ms. The target is 0.3%. Over budget, a block has about 40% of the bytes that it wants.
+
+| | As it is | With a viewer | Over budget | Both |
+|---|---|---|---|---|
+| Steps | 0.08 to 0.09% | 0.09% | 0.10% | 0.11 to 0.13% |
+| Ticks | 0.13 to 0.21% | 0.15 to 0.23% | 0.18 to 0.23% | 0.20 to 0.25% |
+
+Three runs of `packed.c` on the same machine, one of them over budget, lost 0.08% (0.03 to 0.15).
+
+The upper figures for ticks are all of one round, and led to a fault. A block that was saved before the root's next tick began a new rest without the heartbeat that the
+end of the last one had promised. The other aggregator then waited in vain until the long beat, and kept asking the stores. The root now sends it. We have not measured the table again.
+
 ## What an independent check found
 
 | Fault | Cause | Now |
 |---|---|---|
 | In a run of ticks, one pause in the first minute held up a block for 6.6 to 7.7 s | Each longer tick counted as a failover, and the timeout had doubled to 12 s | Only a new root or other absent aggregators count: 2.2 to 3.1 s |
-| `status` called all ranks silent, or the run rootless | Its own question started the failover, and a new root gave its empty progress as fresh | It waits for the new root's first wave |
+| `status` called all ranks silent, or the run rootless | Its own question started the failover, and a new root gave its empty progress as fresh | It waits for the new root's first wave, and for aggregators that have yet to answer. The ranks of a paused leaf may still count as silent until their long beat |
 | Stops of 1.5 to 2.5 s had no name, and those of 4 s half their length | One long wait raised what was usual, which faded with each reading. Rests made readings rare | It fades with time, and a silence longer than a step is never usual. 13 of 13 such stops were named, but 1 of 5 under a second |
-| In ticks, the viewer named a hang among polling peers after up to 18 s | No agent ended the rest while any rank made calls | One rank's new silence ends it |
+| In ticks, the viewer named a hang among polling peers after up to 18 s | No agent ended the rest while any rank made calls | One rank's new silence ends it, and the viewer asks every 2 s, not 4: 5.7 to 8.2 s |
 
 ## The time for a value
 

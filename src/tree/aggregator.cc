@@ -269,9 +269,13 @@ void Aggregator::learn(const wire::Plan& plan) {
   nodes_.follow_plan(change);
 }
 
-// The root answers with a heartbeat, whenever it had promised the next.
+// The root answers with a heartbeat, whenever it had promised the next, even if a new rest begins
+// first.
 void Aggregator::pass_on_rousing() {
-  if (root_) return;
+  if (root_) {
+    heartbeat_due_at_ = std::min(heartbeat_due_at_, heartbeat_sent_at_ + kHeartbeat);
+    return;
+  }
   for (const uint32_t index : nodes_.above()) to_aggregator(index, {});
   if (nodes_.above().empty()) to_aggregator(plan_.wire().root(), {});
   if (heartbeat_due_at_ <= io_.now() + kHeartbeat) return;

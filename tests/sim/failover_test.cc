@@ -132,6 +132,25 @@ TEST(Rest, HoldsUpNoBlock) {
   EXPECT_TRUE(run.world.run_until(129s, [&] { return run.plan.released() >= 128; }));
 }
 
+// Or those who heard of its end would stand for election until the long beat.
+TEST(Rest, EndsWithAHeartbeatHoweverSoonTheNextBegins) {
+  Scenario one_tile = eight_tiles(0);
+  one_tile.settings.tile_ranks = one_tile.ranks;
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    Watched run(seed, resting(one_tile));
+    run.world.run_until(63s);
+    ASSERT_TRUE(run.plan.rests());
+    int before = 0;
+    ASSERT_TRUE(run.world.run_until(70s, [&] {
+      if (!run.plan.rests() || run.plan.released() >= 64) return true;
+      before = run.heartbeats;
+      return false;
+    }));
+    run.world.run_until(run.world.now() + tree::kOverdue);
+    EXPECT_GT(run.heartbeats, before) << seed;
+  }
+}
+
 TEST(Rest, LetsNoFailureHoldUpABlockForFourSeconds) {
   Scenario one_tile = eight_tiles(0);
   one_tile.settings.tile_ranks = one_tile.ranks;
@@ -188,20 +207,26 @@ TEST(Rest, EndsForAFreshStatus) {
 }
 
 TEST(Rest, GivesNoStatusAsFreshUntilANewRootHasHeardTheRanks) {
-  for (uint64_t seed = 0; seed < 8; ++seed) {
+  for (uint64_t seed = 0; seed < 16; ++seed) {
     Watched run(seed, resting(many_tiles(8, 0)));
     run.world.run_until(20s + seed * 1s);
     run.deployment.root()->pause(1h);
+    for (uint64_t other = 3; seed >= 8 && other < 5; ++other)
+      run.deployment.aggregators[other]->pause(1h);
     int fresh = 0;
     run.on_message = [&](const tree::wire::Message& message) {
       if (!message.has_status() || message.status().is_stale()) return;
       ++fresh;
-      EXPECT_EQ(message.status().progress().silent(), 0) << seed;
+      // The agents of a paused leaf learn of the move only on their long beat.
+      EXPECT_LE(message.status().progress().silent(),
+                seed < 8 ? 0 : 2 * run.scenario.settings.tile_ranks)
+          << seed;
+      EXPECT_GE(message.status().progress().recorded(), 20 + seed) << seed;
     };
     tree::wire::Ask ask;
     ask.set_rouses(true);
     run.deployment.start_asking(ask);
-    run.world.run_until(run.world.now() + 5s);
+    run.world.run_until(run.world.now() + (seed < 8 ? 5s : 6s));
     EXPECT_GT(fresh, 0) << seed;
   }
 }

@@ -346,7 +346,8 @@ wire::Status Root::take_request(const wire::Ask& ask) {
   if (ask.end_run()) clock_.end_run(io_.now());
   wire::Status status;
   *status.mutable_progress() = clock_.progress();
-  const bool is_gathering = io_.now() - announced_at_ < kWaking && clock_.progress().silent() > 0;
+  const bool is_gathering =
+      clock_.progress().silent() > 0 && (io_.now() - announced_at_ < kWaking || !has_all_replies());
   status.set_is_stale(known_.awake_for(io_.now()) < kWaking || is_gathering);
   status.set_bytes(ledger_.bytes_before());
   status.set_settled_steps(ledger_.next_step());
