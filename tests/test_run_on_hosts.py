@@ -129,6 +129,21 @@ def test_launches_that_cannot_be_told_apart_get_no_trace_until_they_are_named(la
     assert ("LAGGARD_LAUNCH_NAME" in said) != named
 
 
+def test_a_host_that_lost_the_tracer_between_two_launches_gets_it_again(laggard, site, tmp_path, wait_until):
+    (tmp_path / "hosts").write_text(f'for host in n0 n1 n2; do {site.remote_shell} $host "$@" & done; wait')
+    launch = f"{mpirun(site, 'mpich', 'n0,n1', 2)} {stepper(laggard, 5)}"
+    (tmp_path / "script").write_text(f"{launch}; until [ -e go ]; do sleep 0.1; done; {launch}; "
+                                     "until [ -e done ]; do sleep 0.1; done")
+    command = site.start(f"{laggard} run --out t.lag --host-launcher 'sh hosts' -- sh script", tmp_path)
+    wait_until((tmp_path / "t.lag").exists)
+    lose(laggard, site, "n1")
+    (tmp_path / "go").touch()
+    wait_until((tmp_path / "t.launch2.lag").exists)
+    (tmp_path / "done").touch()
+    require_finished(laggard, command, 5)
+    require_steps(laggard, "t.launch2.lag", 2, 5)
+
+
 def test_the_hosts_write_the_trace_if_the_command_is_killed(laggard, site, tmp_path, wait_until):
     launch = mpirun(site, "openmpi", "n0,n1,n2", 3)
     site.run(f"{laggard} run --out t.lag -- {launch} {stepper(laggard, 300)} > said 2>&1 & echo $! > pid", tmp_path)

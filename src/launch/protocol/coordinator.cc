@@ -246,9 +246,14 @@ std::vector<std::string> Coordinator::hosts_with_unsaved_rows() const {
                   std::bind_front(&Coordinator::has_unsaved_rows, this));
 }
 
+// A host that was lost before a launch began could not tell of its rings.
 std::vector<std::string> Coordinator::missed_hosts() const {
+  const bool lacks_rings = std::ranges::any_of(launches_, [](const Launch& launch) {
+    return launch.supervisor && !launch.supervisor->launch().assignment().ended() &&
+           launch.set.rings() < launch.set.ranks();
+  });
   return filtered(boost::adaptors::keys(asked_at_), [&](const std::string& name) {
-    return silence_of(name) >= kMissed && has_unsaved_rows(name);
+    return silence_of(name) >= kMissed && (lacks_rings || has_unsaved_rows(name));
   });
 }
 
