@@ -74,6 +74,10 @@ Readings read(const Replay& replay, const Claim& claim, std::span<const size_t> 
     Reading& of = readings[i];
     of.ns = mean(replay.sample.totals(of.plane, columns, claim.ranks));
     of.peers_ns = mean(replay.sample.totals(of.plane, columns, claim.peers));
+    // Decoding may miss a small region's level, but its longest time is exact.
+    if (replay.blurred_reach() == 0 && (columns.size() == 1 || !claim.column))
+      of.ns =
+          std::min(of.ns, replay.load(of.plane, columns.size() == 1 ? columns[0] : Where()).max_ns);
   });
   return readings;
 }
@@ -269,12 +273,12 @@ bool is_borne_out(const Replay& replay, const Finding& finding, const Readings& 
 bool compare(const Replay& replay, Claim claim, Readings readings, Finding& finding) {
   if (finding.shape == Shape::kDrift && !claim.ranks.empty() && !climbs(readings)) {
     // It is a spell then, which begins where it shows.
-    const auto is_idle = [least_ns = kLeastExcess * excess_of(readings)](auto& of) {
-      return of.excess_ns() / of.unit < least_ns;
-    };
-    readings.erase(
-        readings.begin(),
-        std::find_if(readings.rend() - readings.size() / 2, readings.rend(), is_idle).base());
+    const double least_ns = kLargeLoss / 2 * excess_of(readings);
+    auto sums =
+        mapped(readings, [&](const Reading& of) { return of.excess_ns() / of.unit - least_ns; });
+    std::exclusive_scan(sums.begin(), sums.end(), sums.begin(), 0.0);
+    readings.erase(readings.begin(),
+                   readings.begin() + (std::ranges::min_element(sums) - sums.begin()));
     const uint64_t first = replay.steps()[readings[0].plane];
     finding.steps = {first, finding.steps.end() - first};
     std::tie(finding.shape, finding.touched_steps) =
@@ -286,8 +290,12 @@ bool compare(const Replay& replay, Claim claim, Readings readings, Finding& find
   finding.steady = finding.shape == Shape::kDrift ? climbs(readings)
                                                   : std::ranges::min(excess_by_quarter(readings)) >=
                                                         kBorneOut * excess_of(readings);
-  if (finding.shape == Shape::kDrift)
+  if (finding.shape == Shape::kDrift) {
+    // One that has stopped climbing by the middle was only a set-up.
+    const std::vector<double> quarters = excess_by_quarter(readings);
+    if (quarters.back() <= (1 + kLeastExcess) * quarters[quarters.size() / 3]) return false;
     readings.erase(readings.begin(), readings.end() - readings.size() / kPartsOfDrift);
+  }
   claim.ns = mean_of(readings, &Reading::ns);
   claim.peers_ns = mean_of(readings, &Reading::peers_ns);
   if (claim.excess_ns() <= kLeastExcess * claim.peers_ns) return false;

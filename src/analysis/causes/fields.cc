@@ -163,10 +163,12 @@ bool take_field(Replay& replay, const Band& band, const Regrids& regrids, Search
     const Pictures left = left_by_sets(pictures);
     const bool goes = travels(replay, pictures);
     // A few ranks show no shape, but noise does not keep one or another of them so far ahead.
-    const double mean_ns =
-        (band.where ? replay.series.regions[*band.where] : replay.series.work).mean_ns;
-    const bool is_plain = band.peers.ranks.size() <= kFewestPlanes && 2 * excess_ns > mean_ns &&
-                          pictures.size() > kNearlyAll * places.size();
+    const auto usual_ns = [&](auto& of) {
+      return replay.yardstick_ns(of.plane, band.where, band.peers);
+    };
+    const bool is_plain = band.peers.ranks.size() <= kFewestPlanes &&
+                          pictures.size() > kNearlyAll * places.size() &&
+                          lead_ns > 2 * mean(mapped(pictures, usual_ns));
     const bool beats_sets = !left.empty() && (goes || is_smooth(left));
     const bool is_left =
         search == Search::kAfterSets && (goes || regrids.column || is_smooth(pictures));
@@ -200,6 +202,7 @@ bool take_field(Replay& replay, const Band& band, const Regrids& regrids, Search
   });
   Cause& cause = causes.emplace_back(
       Cause{finding, {}, &band.peers, band.peers.ranks.size(), true, excess_ns});
+  cause.sure = search != Search::kAfterSets;
   cause.removals.push_back(std::move(removal));
   replay.take_again(cause);
   return true;

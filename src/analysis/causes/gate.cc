@@ -101,7 +101,6 @@ void confirm(const Replay& replay, std::vector<Cause>& causes) {
     // Ticks were averaged only after a path had been measured.
     if (!finding.path.empty() && replay.blurred_reach() == 0)
       measure_path(replay, *cause.peers, finding);
-    finding.beneath = std::ranges::count(named, true) > 0;
     if (finding.lost_ns < most_ns || replay.is_summed()) finding.stay_steps = 0;
     // Summing steps into windows lowers what comes and goes.
     finding.at_least = finding.shape != Shape::kAlways && finding.shape != Shape::kDrift &&

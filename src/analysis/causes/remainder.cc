@@ -114,17 +114,17 @@ void add_remainder(Replay& replay, std::vector<Cause>& causes) {
 
 // Only the exact series of a region that no other cause touches can tell. In ticks not even that.
 void place_remainder(const Replay& replay, std::span<const Cause> others, Finding& finding) {
-  const auto uneven_ns = mapped(indexes(replay.sample.columns()), [&](size_t column) {
-    const auto touches = [&](const Cause& of) {
-      return replay.series.in_ticks() ||
-             lies_within(replay.trace, column, of.finding.column.value_or(column)) ||
-             std::ranges::count(of.finding.other_columns, column) > 0;
-    };
-    return is_wait(replay.trace, column) || std::ranges::any_of(others, touches)
-               ? 0
-               : replay.series.regions[column].imbalance_ns();
-  });
-  if (others.empty() || std::ranges::max(uneven_ns) > finding.lost_ns / 2)
+  std::vector<double> uneven_ns(replay.sample.columns());
+  for (const size_t of : work_columns(replay.trace))
+    uneven_ns[of] = replay.series.regions[of].imbalance_ns();
+  const double most_ns = std::ranges::max(uneven_ns);
+  for (const Cause& cause : others) {
+    for (const size_t of :
+         columns_in(replay.trace, replay.series.in_ticks() ? Where() : cause.finding.column))
+      uneven_ns[of] = 0;
+    for (const size_t of : cause.finding.other_columns) uneven_ns[of] = 0;
+  }
+  if (std::ranges::max(uneven_ns) > kNearlyAlways * most_ns)
     name_region(replay.trace, uneven_ns, finding);
   finding.other_columns.clear();
 }

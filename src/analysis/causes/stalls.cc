@@ -77,7 +77,7 @@ uint64_t period_of(const Replay& replay, const Cause& cause) {
 // The few ranks that stall again and again, or the one that has it all.
 std::vector<uint32_t> usual_ranks(const Replay& replay, const Cause& cause) {
   const std::vector<double> by_rank = cause.by_rank(replay.sample.ranks());
-  const std::vector<uint32_t> ranks = ranks_over(by_rank, kLargeLoss);
+  std::vector<uint32_t> ranks = ranks_over(by_rank, kLargeLoss);
   const double stalls =
       sum(mapped(cause.removals, [](const Removal& of) { return of.ranks.size(); }));
   const bool few = 4 * ranks.size() <= cause.peers->ranks.size() && 2 * stalls >= 5 * ranks.size();

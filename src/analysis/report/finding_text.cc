@@ -150,7 +150,11 @@ struct Writer {
                                       : "");
       case Kind::kLastingDifferences:
         return fmt::format("ranks differ by degrees{}. The heaviest{}, {}, {} {}.", place + most,
-                           finding.beneath ? " of the rest" : "", who, took(), when());
+                           std::ranges::count(report.findings, false,
+                                              [](auto& of) { return of.ranks.empty(); }) > 1
+                               ? " of the rest"
+                               : "",
+                           who, took(), when());
       case Kind::kStalls:
         if (finding.work_ns == 0) return stalls(who, place);
         break;
@@ -168,7 +172,7 @@ struct Writer {
   }
 
   std::string elsewhere() const {
-    const std::string late = finding.staggered ? " Some of them began later." : "";
+    std::string late = finding.staggered ? " Some of them began later." : "";
     if (finding.other_columns.empty() || !finding.column) return late;
     return fmt::format("{} Some of the loss is in {}.", late,
                        names_text(trace, finding.other_columns));

@@ -21,8 +21,8 @@ namespace laggard::analysis {
 
 // The spell is that of the rank that was hit worst. Ranks stall side by side, so its excess is the
 // most by which the episode can have delayed the run.
-struct Episode
-    : Spell {  // NOLINT(bugprone-exception-escape): moving a small_vector does not throw.
+// NOLINTNEXTLINE(bugprone-exception-escape): moving a small_vector does not throw.
+struct Episode : Spell {
   boost::container::small_vector<uint32_t, 2> ranks;  // Rising.
   int64_t all_ranks_excess_ns = 0;
   uint64_t period = 0;  // The steps from one recurrence to the next, if it is periodic.
