@@ -231,6 +231,19 @@ TEST(Rest, GivesNoStatusAsFreshUntilANewRootHasHeardTheRanks) {
   }
 }
 
+TEST(Failover, MovesFewNodesThoughANewRootsLinksTakeTenSecondsToOpen) {
+  for (uint64_t seed = 0; seed < 6; ++seed) {
+    Watched run(seed, resting(many_tiles(125, 0)));
+    run.world.weather.slowest_opening = 1ms;  // So that the links in use count as open.
+    run.world.run_until(62s);
+    run.world.weather.slowest_opening = seed % 2 ? 6s : 10s;
+    run.deployment.root()->pause(1h);
+    run.failovers = 0;
+    EXPECT_TRUE(run.world.run_until(120s, [&] { return run.plan.released() >= 64; })) << seed;
+    EXPECT_LE(run.failovers, 8) << seed;
+  }
+}
+
 TEST(Failover, HoldsUpABlockOfALargeRunForLessThanThreeSeconds) {
   constexpr Time kLastRow = 32s;
   for (Time before = 0ms; before <= 3s; before += 600ms) {

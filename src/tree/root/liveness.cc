@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace laggard::tree {
 namespace {
@@ -12,12 +13,14 @@ constexpr int kMostReturns = 7;
 constexpr net::Time kForgetReturns = 10min;
 // Several that are late at once more likely share a load than a failure.
 constexpr net::Time kPatienceWithSeveral = 1s;
+// The more links a new root has yet to open, the longer it waits for the next first reply.
+constexpr net::Time kOpeningForEach = 100ms;
 
 }  // namespace
 
 Liveness::Liveness(uint32_t aggregators, uint32_t self, const wire::Plan& inherited, net::Time now,
                    bool is_rival)
-    : self_(self), changed_at_(now) {
+    : self_(self), changed_at_(now), began_at_(now), met_at_(now) {
   // Whatever took the old root may have taken others, and the failover has already cost time.
   const net::Time patience = inherited.epoch() == 0 ? kFirstContact : kFailure / 2;
   peers_.assign(
@@ -65,7 +68,7 @@ net::Time Liveness::heard_from(uint32_t aggregator, net::Time now) {
   if (delay > kHeartbeat + kLate) {
     peer.unsuspected_until = std::max(peer.unsuspected_until, now + kSuspicion);
   }
-  peer.has_replied = true;
+  if (!std::exchange(peer.has_replied, true)) met_at_ = now;
   peer.owes_reply = false;
   // A first word does not show a link both ways, so it keeps the patience that is left.
   peer.heard_at = std::max(peer.heard_at, now);
@@ -95,7 +98,9 @@ void Liveness::discount_pause(net::Time pause) {
 bool Liveness::hears(uint32_t aggregator, net::Time now) const {
   const Peer& peer = peers_[aggregator];
   const net::Time timeout = timeout_ + (overdue_ > 1 ? kPatienceWithSeveral : 0s);
-  return aggregator == self_ || (!peer.given_up && silence_of(peer, now) < timeout);
+  const bool may_yet_reply = is_opening_ && !peer.has_replied;
+  return aggregator == self_ ||
+         (!peer.given_up && (may_yet_reply || silence_of(peer, now) < timeout));
 }
 
 bool Liveness::is_overdue(uint32_t aggregator, net::Time now) const {
@@ -132,6 +137,11 @@ bool Liveness::can_spare(size_t aggregators, uint32_t tiles) const {
 
 std::vector<uint32_t> Liveness::review(std::vector<uint32_t> absent, uint32_t tiles,
                                        bool good_moment, net::Time now) {
+  const auto unmet = std::ranges::count(peers_, false, &Peer::has_replied);
+  const net::Time patience = std::min(unmet * kOpeningForEach, kReconnection);
+  // If a fair share replied at once and then none did, the rest were lost together.
+  const bool are_slow = met_at_ - began_at_ >= kLate || 8 * unmet > 7 * std::ssize(peers_);
+  is_opening_ = are_slow && patience > kFailure && now - met_at_ < patience;
   overdue_ = 0;
   for (uint32_t aggregator = 0; aggregator < peers_.size(); ++aggregator) {
     overdue_ += is_overdue(aggregator, now);

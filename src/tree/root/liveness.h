@@ -43,6 +43,9 @@ class Liveness {
                                net::Time now);
   // Whether the last review found a reply overdue, so that the next should come soon.
   bool awaits_reply() const { return overdue_ > 0; }
+  // Many have never replied, but first replies still come. To give up on the rest or to step down
+  // would only start that anew, with other links.
+  bool is_opening_links() const { return is_opening_; }
   bool hears_most(net::Time now) const;
 
  private:
@@ -69,6 +72,9 @@ class Liveness {
   std::vector<Peer> peers_;
   uint32_t overdue_ = 0;
   net::Time changed_at_;
+  net::Time began_at_;
+  net::Time met_at_;  // When the last first reply came.
+  bool is_opening_ = false;
 };
 
 }  // namespace laggard::tree

@@ -52,6 +52,21 @@ TEST(Liveness, WaitsLongerForAFirstReplyAndForSeveralAtOnce) {
   EXPECT_THAT(liveness.review({}, 8, true, 5500ms), ElementsAre(1, 2, 3));
 }
 
+TEST(Liveness, WaitsWhileFirstRepliesTrickleInButNotForManyThatWereLostTogether) {
+  wire::Plan inherited;
+  inherited.set_epoch(1);
+  for (const net::Time between : {1ms, 300ms}) {
+    Liveness liveness(128, 1, inherited, 0s);
+    for (uint32_t aggregator = 1; aggregator <= 32 && aggregator * between < 3s; ++aggregator)
+      liveness.heard_from(aggregator, aggregator * between);
+    liveness.review({0}, 128, true, 2900ms);
+    EXPECT_EQ(liveness.review({0}, 128, true, 3s).size(), between == 1ms ? 96 : 1);
+    EXPECT_EQ(liveness.is_opening_links(), between != 1ms);
+    liveness.review({0}, 128, true, 3s + kReconnection);
+    EXPECT_FALSE(liveness.is_opening_links());
+  }
+}
+
 TEST(Liveness, BenchesSuspectsOnceNodesHaveSettledButNeverEveryone) {
   Liveness liveness(3, 0, {}, 0s);
   std::vector<uint32_t> absent;

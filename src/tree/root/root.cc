@@ -366,6 +366,8 @@ void Root::discount_pause(net::Time pause) {
   clock_.restart_patience(io_.now());
 }
 
-bool Root::is_isolated() const { return !hears_most() && clock_.progress().silent() > 0; }
+bool Root::is_isolated() const {
+  return !hears_most() && !liveness_.is_opening_links() && clock_.progress().silent() > 0;
+}
 
 }  // namespace laggard::tree
