@@ -118,4 +118,4 @@ On 1,000 fresh runs, seeds 500,001 on, 2 had a false stall, and `diff` made no f
 The long ones that were missed were sawteeth and changes of load, which the earlier reader missed too.
 
 Both false runs had moving load in widened windows, which allowing gentle edges had let in. The swell was taken over three windows, and so missed a load that stays for two. Taking it over one mended the first. In the second the budget
-had made windows of unequal widths, and it remains. Of 3,000 more seeds, of which only those with a budget or widened windows were run, 4 had a false stall. Three were long spells whose edges lay among windows.
+had made windows of unequal widths, which [a later entry](quick-answers.md) mends. Of 3,000 more seeds, of which only those with a budget or widened windows were run, 4 had a false stall. Three were long spells whose edges lay among windows.

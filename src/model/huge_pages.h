@@ -10,20 +10,16 @@
 
 namespace laggard {
 
-// Before they are first touched. Only advice, which a kernel may ignore.
-inline void ask_for_huge_pages(void* begin, size_t bytes) {
-  constexpr size_t kHugePageBytes = size_t{2} << 20;
-  if (bytes < 2 * kHugePageBytes) return;
-  const size_t before = -reinterpret_cast<uintptr_t>(begin) % kHugePageBytes;
-  madvise(static_cast<char*>(begin) + before, (bytes - before) / kHugePageBytes * kHugePageBytes,
-          MADV_HUGEPAGE);
-}
-
+// Only advice, which a kernel may ignore.
 template <typename Element>
 void resize_on_huge_pages(std::vector<Element>& elements, size_t count) {
-  if (count > elements.capacity()) {
+  constexpr size_t kHugePageBytes = size_t{2} << 20;
+  const size_t bytes = count * sizeof(Element);
+  if (count > elements.capacity() && bytes >= 2 * kHugePageBytes) {
     elements.reserve(count);
-    ask_for_huge_pages(elements.data(), count * sizeof(Element));
+    char* const begin = reinterpret_cast<char*>(elements.data());
+    const size_t before = -reinterpret_cast<uintptr_t>(begin) % kHugePageBytes;
+    madvise(begin + before, (bytes - before) / kHugePageBytes * kHugePageBytes, MADV_HUGEPAGE);
   }
   elements.resize(count);
 }

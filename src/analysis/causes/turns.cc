@@ -19,14 +19,13 @@ Cause take_region(Replay& replay, Kind kind, size_t column, const std::optional<
 }
 
 // The time of the moments in which a region runs, less what their other work usually takes.
-double span_ns(const Series& series, std::span<const size_t> columns, size_t column) {
+double span_ns(const Series& series, std::span<const double> paced_ns, size_t column) {
   std::array<double, 2> walls_ns{};
   std::array<double, 2> others_ns{};
   for (size_t i = 0; i < series.moments.size(); ++i) {
-    const bool runs = series.load_of(i, column).max_ns > 0;
-    walls_ns[runs] += series.moments[i].recorded_ns;
-    for (const size_t other : columns)
-      others_ns[runs] += other == column ? 0 : series.load_of(i, other).max_ns;
+    const double own_ns = series.load_of(i, column).max_ns;
+    walls_ns[own_ns > 0] += series.moments[i].recorded_ns;
+    others_ns[own_ns > 0] += paced_ns[i] - own_ns;
   }
   return walls_ns[1] - others_ns[1] * (others_ns[0] > 0 ? walls_ns[0] / others_ns[0] : 1);
 }
@@ -69,11 +68,16 @@ bool all_take_part(const Replay& replay, size_t column, std::span<const uint32_t
 void take_turns(Replay& replay, std::vector<Cause>& causes) {
   const Series& series = replay.series;
   const uint32_t ranks = replay.sample.ranks();
-  for (const size_t column : replay.phases.pace_columns()) {
+  const std::vector<size_t> columns = replay.phases.pace_columns();
+  const auto paced_ns = mapped(indexes(series.moments.size()), [&](size_t i) {
+    return sum_of(columns, [&](size_t of) { return series.load_of(i, of).max_ns; });
+  });
+  for (const size_t column : columns) {
     const double own_ns = series.regions[column].mean_ns;
+    if ((1 - kLargeLoss) * own_ns * ranks > series.recorded_ns) continue;  // No span is so long.
     const std::vector<uint32_t> planes = replay.planes_with(column);
     if (ranks == 1 || planes.empty() || own_ns * ranks < kLeastExcess * series.recorded_ns ||
-        std::abs(span_ns(series, replay.phases.pace_columns(), column) - own_ns * ranks) >
+        std::abs(span_ns(series, paced_ns, column) - own_ns * ranks) >
             kLargeLoss * own_ns * (ranks - 1) ||
         (4 * planes.size() > 3 * replay.planes() &&
          (ranks < 2 * kMostCauses || !is_waited_for(replay, column))) ||

@@ -64,9 +64,10 @@ Section rest(const Report& report) {
 }
 
 Section stalls(const Report& report, size_t rows) {
-  auto apart = filtered(report.stragglers.episodes,
-                        [&](const Episode& of) { return !is_explained(of, report.findings); });
-  apart.resize(std::min(apart.size(), rows));
+  std::vector<Episode> apart;
+  for (const Episode& episode : report.stragglers.episodes) {
+    if (apart.size() < rows && !is_explained(episode, report.findings)) apart.push_back(episode);
+  }
   return {"Worst stalls", {}, episode_table(report.trace, apart, rows, report.grid), 3};
 }
 

@@ -4,7 +4,6 @@
 #include <array>
 
 #include "analysis/patterns/statistics.h"
-#include "model/huge_pages.h"
 #include "model/vectorised.h"
 #include "query/attempts.h"
 #include "query/block_reader.h"
@@ -55,7 +54,6 @@ Sample::Sample(const query::Trace& trace, Series& series, const Effort& effort)
     choice_ = choose_moments(trace, series, effort);
     values_.reset();
     values_ = std::make_unique_for_overwrite<float[]>(planes() * columns_ * ranks_);
-    ask_for_huge_pages(values_.get(), planes() * columns_ * ranks_ * sizeof(float));
     if (decode(trace, series)) break;
     series = read_series(
         trace, series.steps, [](size_t, const Summary&) {}, series.unreadable);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "model/huge_pages.h"
 #include "model/quantile.h"
 #include "model/sequences.h"
 #include "model/vectorised.h"
@@ -128,7 +127,7 @@ std::vector<DecodedLevels> decode_levels(const query::Trace& trace, std::span<co
   for (DecodedLevels& group : groups) {
     group.columns.resize(trace.regions().size());
     query::parallel_for(work.size(), [&](size_t i) {
-      resize_on_huge_pages(group.columns[work[i]], planes.size() * group.ranks.size());
+      group.columns[work[i]].resize(planes.size() * group.ranks.size());
     });
   }
   query::parallel_for(planes.size() * tiles.size(), [&](size_t task) {

@@ -88,15 +88,14 @@ std::span<const Spell*> typical_among(Members& spells) {
   Members by_ratio = spells;
   const auto middle = by_ratio.begin() + std::ssize(spells) / 2;
   std::ranges::nth_element(by_ratio, middle, {}, &Spell::ratio);
-  const auto like =
-      std::ranges::stable_partition(spells, [&](auto* of) { return !alike(*of, **middle); });
-  return std::span(spells.data(), spells.size()).last(like.size());
+  const auto like = std::stable_partition(spells.begin(), spells.end(),
+                                          [&](auto* of) { return !alike(*of, **middle); });
+  return std::span(spells.data(), spells.size()).last(spells.end() - like);
 }
 
 // Removes those of `like`, which are the last of the spells, that are wanted.
 Members take(Members& spells, std::span<const Spell*> like, auto wanted) {
-  const auto taken = std::ranges::stable_partition(like, std::not_fn(wanted));
-  Members members(taken.begin(), taken.end());
+  Members members(std::stable_partition(like.begin(), like.end(), std::not_fn(wanted)), like.end());
   spells.resize(spells.size() - members.size());
   return members;
 }
