@@ -111,3 +111,35 @@ had a gap. These are milliseconds of a core in each second, as the median and th
 | Modelled loss with a barrier every 1 s, 200 ms, 10 ms | 5.3%, 6.5%, 14% | 0.69%, 0.85%, 2.1% | 0.86%, 1.09%, 2.6% |
 
 The aggregators alone now cost 0.68% and 0.89% at 200 ms, and the agents alone 0.33% and 0.41%. So the next gain lies in the leaves.
+
+## Rests on 256 and 1,000 machines
+
+`on_hosts.sh` ran `laggard run` on machines of one core with no spare host, 128 ranks on each and a front that moves through them. Each size is one run.
+
+| | 32,768 ranks on 256 | 128,000 on 1,000 |
+|---|---|---|
+| Modelled loss with a barrier every 200 ms and 10 ms, with the first block | 0.60%, 1.60% | 0.57%, 1.25% |
+| The same | 0.15%, 0.59% between blocks | 0.39%, 0.92% after the first block |
+| The root and others killed at a block's last row | No gap | Saved after 3.1 s |
+| The root, its successor and a store paused then | Saved after 4.8 s | Saved after 7.0 s, which is over the promise |
+| Hosts cut off | No gap, and all 354 million values within their bounds | **No root held again, and the run ended unsaved** |
+
+On 256 machines, the calendars were not yet set, which spreads one moment over several barriers of 10 ms. Half of the 700 ms that were lost at 200 ms went to the first
+block, whose slowest leaf took 273 ms. Leaves that touched their memory for the first time took 150, and a rest that ended for no known reason 80. Later long beats took 5 to 10.
+
+**What failed at 1,000.** The root's host and three others were cut off for about 25 s. First packets to a peer are seconds late there, and a new root must reach all 126 aggregators.
+After 2 s it gave up on some 90 of them, and after 3.6 s it stepped down as isolated, though replies were still coming. Those that had never heard it then all stood at
+once. None won for 14 s, and the winner was fenced after 23 ms.
+
+A new root now waits while more than 15 have never replied and first replies trickle in: 0.1 s after the latest for each that is missing, and 8 s at most. If a fair share replied at once and
+then none did, the rest were lost together, and it does not wait. In the simulation, with 126 aggregators and links that open in up to 6 or 10 s:
+
+| | Last row to saved | New plans |
+|---|---|---|
+| Before, six seeds | 18 to 31 s | 12 to 18 |
+| Waiting only until half have replied | 9 to 56 s | 1 to 8 |
+| Waiting for each that is missing | 8 to 25 s | 1 to 5 |
+| Twelve fresh seeds, before | 16 to 48 s, median 27 | 11 to 26 |
+| The same, now. One of them got slower | 6 to 28 s, median 11 | 1 to 6 |
+
+That removes what set off the duel of candidates, but not the duel. It has not run on 1,000 machines, and with such links a failover still takes more than 5 s.
