@@ -97,6 +97,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [pricing](pricing.md): The coupling, fixes by their words, and when a saving is a range.
 - [second-generator](second-generator.md): Simulated programs, and an oracle for sentences.
 - [one-gate](one-gate.md): Measuring every claim before it is printed, and which rules buy nothing.
+- [plainer-claims](plainer-claims.md): Kinds of false sentence that were mended, and what is said where the data cannot decide.
 - [stalls-in-the-reader](stalls-in-the-reader.md): One finder of stalls serves writer and reader.
 - [stalls-above-the-field](stalls-above-the-field.md): A stall is what stands above the load that moves.
 - [sure-stalls](sure-stalls.md): A stall is listed only where the values surely show it, and the writer keeps the same ones on any budget.

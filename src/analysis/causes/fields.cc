@@ -81,7 +81,8 @@ bool travels(const Replay& replay, const Pictures& pictures) {
     return spread(std::vector<double>(of.heavy_ranks.begin(), of.heavy_ranks.end()));
   });
   // The middle of ranks that lie all over wanders by chance.
-  if (std::ranges::max(middles) - std::ranges::min(middles) < 2 * median(widths)) return false;
+  if (std::ranges::max(middles) - std::ranges::min(middles) < 2 * quantile(widths, kNearlyAll))
+    return false;
   // One jump is no travel, so each half must show it too.
   const double whole = correlation(times, middles);
   const auto goes_on = [&](size_t first, size_t count) {

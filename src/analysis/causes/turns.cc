@@ -37,7 +37,7 @@ bool is_waited_for(const Replay& replay, size_t column) {
   const std::vector<uint32_t> ranks = all_but({}, replay.sample.ranks());
   const auto is_a_queue = [&](size_t wait) {
     return std::abs(correlation(ranks, replay.sample.totals(0, {&wait, 1}, ranks, kFewPlanes))) >
-           kNearlyWhole;
+           1 - kLeastSaving;
   };
   const auto own = mapped(indexes(series.moments.size()),
                           [&](size_t i) { return series.load_of(i, column).mean_ns; });
@@ -45,7 +45,7 @@ bool is_waited_for(const Replay& replay, size_t column) {
       mapped(series.moments, [](const Moment& of) { return of.recorded_ns - of.work.max_ns; });
   return sum(own) >= kNearlyWhole * series.work.mean_ns ||
          std::ranges::any_of(replay.phases.slack, is_a_queue) ||
-         (!series.in_ticks() && correlation(own, waits) > 0.5);
+         (!series.in_ticks() && !replay.is_summed() && correlation(own, waits) > 0.5);
 }
 
 // Whether every rank has its part in the region's first run, and waits for those of the others. A
