@@ -101,7 +101,7 @@ def saved_by(read: Reading, load: Array, phases: Any = ()) -> float:
 
 
 @says(f"^Fixed weights in the partitioner would save (?:next to nothing|{SAVING})"
-      f"(, down to (?:next to nothing|{SAVING}) if what moves is a spot that no cut divides)?")
+      f"(, or (?:next to nothing|{SAVING}) if the load is too concentrated to split)?")
 def weights(read: Reading, *words: str) -> None:
     program, lingering = read.program, read.truth.lingering
     load = (program.load - program.delays) * lingering

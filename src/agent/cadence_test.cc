@@ -139,7 +139,7 @@ TEST_F(CadenceTest, LooksBeforeSuddenlyShortStepsCouldFillARing) {
 }
 
 TEST_F(CadenceTest, DoesNotOfferRowsThatTheLeafWouldRefuse) {
-  sight_ = {.ready = 200, .sent = 128, .credited = 128};
+  sight_ = {.ready = 200, .sent = 128, .credited = 128, .ring_rows = 4096};
   EXPECT_FALSE(look());
   sight_.credited = 192;
   EXPECT_TRUE(look());

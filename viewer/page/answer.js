@@ -9,7 +9,8 @@ import { showFinding, showRanks } from "./moves.js";
 
 const LEAST_PART = 0.0005; // Of the wall time. A smaller one is not worth its line.
 
-/** A range, where the trace cannot split two parts. @param {Part} part @param {number} wall_ns */
+/** A range, where the trace cannot fix the figure.
+ * @param {Omit<Part, "part" | "label">} figure @param {number} wall_ns */
 function shareText({ ns, least_ns, most_ns }, wall_ns) {
   const [least, most] = [least_ns, most_ns].map((end) => Math.round((100 * end) / wall_ns));
   return most - least > 1 ? `${least}–${most}%` : percent(ns / wall_ns);
@@ -43,12 +44,12 @@ function withoutTitle(text, title) {
 
 /** @param {Model} model @param {Report} report */
 function findings(model, { findings, wall_ns }) {
-  return findings.map(({ title, text, lost_ns }, index) => {
+  return findings.map(({ title, text, lost_ns, least_ns, most_ns }, index) => {
     const line = entry({
       key: String(index),
       name: title,
       detail: duration(lost_ns),
-      value: percent(lost_ns / wall_ns),
+      value: shareText({ ns: lost_ns, least_ns, most_ns }, wall_ns),
       below: withoutTitle(text, title),
       share: 0,
       title: "Show its ranks, region and time. The figures are what fixing it would save",
@@ -88,7 +89,7 @@ function rebalancing({ axis }, { remedies, wall_ns }) {
   });
   const advised = ways.find((way) => way.advised);
   const title = advised
-    ? `Rebalance ${advised.name} to save ${percent(advised.saved_ns / wall_ns)}`
+    ? `Rebalance ${advised.name} to save about ${percent(advised.saved_ns / wall_ns)}`
     : "What rebalancing would save";
   const card = document.createElement("details");
   card.append(element("summary", "", title), element("p", "", remedies.text), ...lines);

@@ -38,7 +38,7 @@
  * @typedef {{part: string, label: string, ns: number, least_ns: number, most_ns: number}} Part
  * @typedef {Steps & {ranks: string, ns: number, mean_ns: number}} Moment
  * @typedef {Steps & {kind: string, title: string, text: string, ranks: number[], region: ?string,
- *            lost_ns: number, path: Moment[]}} Finding
+ *            lost_ns: number, least_ns: number, most_ns: number, path: Moment[]}} Finding
  * @typedef {Steps & {weights_ns: number, intervals: {steps: number, saved_ns: number}[],
  *            interval_steps: ?number, text: string}} Remedies
  * @typedef {Steps & {saved_steps: number, wall_ns: number, headline: string, account: Part[], findings: Finding[],

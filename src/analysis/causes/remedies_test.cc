@@ -69,7 +69,7 @@ TEST(Remedies, WeightsArePromisedLittleOfASpotThatMoves) {
   const Remedies remedies = answer.report.remedies.value();
   EXPECT_GT(remedies.weights.ns, 0.5 * remedies.uneven_ns);
   EXPECT_LT(remedies.spot.value().ns, 0.15 * remedies.uneven_ns);
-  EXPECT_THAT(remedies_text(answer.report), HasSubstr("a spot that no cut divides"));
+  EXPECT_THAT(remedies_text(answer.report), HasSubstr("too concentrated to split"));
 }
 
 TEST(Remedies, EachTimeScaleHasItsOwn) {

@@ -173,7 +173,7 @@ std::string exactness_text(const Report& report) {
   return fmt::format(
       "{} estimates, from decoded values{}.",
       report.group ? "A group's figures are"
-      : moments < report.series.saved_steps ||
+      : moments < report.series.saved_steps || report.account.harmless_ns > 0 ||
               report.account.imbalance_ns < std::floor(report.series.work.imbalance_ns())
           ? "Work is exact. Findings, savings and the split of the waiting are"
           : "Work and imbalance are exact. Findings, savings and the split of other waiting are",

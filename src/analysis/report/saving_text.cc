@@ -64,8 +64,7 @@ std::string remedies_text(const Report& report) {
   std::string text = "Fixed weights in the partitioner would save " + weights_text(of.weights);
   // A trace does not show where load lies inside a rank.
   if (of.spot && of.spot->ns < kNotablyLess * of.weights.ns && !text.ends_with("nothing"))
-    text += fmt::format(", down to {} if what moves is a spot that no cut divides",
-                        weights_text(*of.spot));
+    text += fmt::format(", or {} if the load is too concentrated to split", weights_text(*of.spot));
   text += ".";
   const Regrids& own = of.rebalances;
   if (own.period != 0) {
