@@ -79,7 +79,7 @@ TEST(Fields, LoadThatFillsTheRanksOneByOneIsNotCutIntoSpells) {
   const auto spray = [](size_t step, uint32_t rank) { return 5 * rank < step ? 102 : 2; };
   const Answer answer(
       Program(64, 300).add({"spray"}, spray).add({"flow"}, all(60)).barrier().trace());
-  EXPECT_THAT(answer.page(), HasSubstr("The heavy ranks are 0-"));
+  EXPECT_TRUE(std::ranges::any_of(answer.report.findings, &Finding::path_moves)) << answer.page();
   EXPECT_THAT(answer.kinds(), ::testing::Not(::testing::Contains(Kind::kOverloaded)));
 }
 
