@@ -43,6 +43,8 @@ class CallPaths {
   // if no site has a new name since the last call.
   bool unwind_new_sites();
   void note_mapping(Mapping mapping);
+  // Whether a library has taken another's place since that call.
+  bool has_replaced_code() const { return code_was_replaced_; }
   const MemoryMap& map() const { return map_; }
   Program& program() { return code_.program; }
   bool has_seen_python() const { return code_.has_seen_python; }

@@ -15,6 +15,8 @@ namespace laggard::paths {
 
 inline constexpr int64_t kHalfLifeNs = 120'000'000'000;
 
+struct Stretch;
+
 // One process's time in a stretch, in which visits are about equally long. A visit that takes far
 // longer than the others is a spell by itself.
 struct Spell {
@@ -23,6 +25,7 @@ struct Spell {
   double visits = 0;
   Evidence evidence{};
   bool is_one_visit = false;
+  Stretch* replaced = nullptr;  // Its stretch, if another library has since taken its code's place.
 
   // How much longer than this spell's such visits took. All of it, if this has had none.
   double excess_ns(double more_ns, double more_visits) const;

@@ -110,8 +110,10 @@ void WatchedProcess::look() {
   lock.unlock();
   has_more_stacks_ = file_->stacks_copied - file_->stacks_unwound >= kStackCopies / 2;
   // Stacks that were copied before a library was replaced need the map as it was.
+  const bool is_replaced = paths_.has_replaced_code();
   has_new_paths |= paths_.unwind_new_sites();
   collector_.take();
+  if (is_replaced || paths_.has_replaced_code()) profile_.note_replaced_code();
   has_new_paths |= paths_.unwind_new_sites();
   period_ns_ = static_cast<double>(log_.now_ns() - std::exchange(looked_ns_, log_.now_ns()));
   const bool is_calm = profile_.read_meters(std::max(kLeastChange * period_ns_, kSmallestChangeNs));
@@ -229,7 +231,7 @@ SharedSplit WatchedProcess::split_of(ByName shares, Name& outer) {
 }
 
 SharedSplit WatchedProcess::name_spell(const Use& use, const Spell& spell, Doubt& doubt) {
-  Stretch& stretch = *use.stretch;
+  Stretch& stretch = *(spell.replaced != nullptr ? spell.replaced : use.stretch);
   if (!stretch.split)
     stretch.split =
         split_of(use.is_call() ? all_in(stretch.name) : stretch.usual.shares, *stretch.outer);

@@ -105,6 +105,15 @@ void WorkProfile::begin_spell(Use& use, int64_t at_ns) {
   unsettled_.push_back(std::exchange(use.present, {{use.present.span.meter, at_ns, at_ns}}));
 }
 
+void WorkProfile::note_replaced_code() {
+  for (Use& use : uses_) {
+    if (use.present.visits > 0 && !last_goes_on_) begin_spell(use, credited_ns_);
+  }
+  for (Spell& spell : unsettled_) {
+    if (!spell.replaced && !spell.is_one_visit) spell.replaced = uses_[spell.span.meter].stretch;
+  }
+}
+
 void WorkProfile::credit_usual_visits(uint16_t meter, std::span<const Span> logged) {
   Use& use = uses_[meter];
   Spell& spell = use.present;

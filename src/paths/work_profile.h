@@ -35,6 +35,9 @@ class WorkProfile {
   bool read_meters(double least_ns);
   void credit_samples(double weight);
 
+  // Ends all spells at the look before, and leaves them their stretches.
+  void note_replaced_code();
+
   std::vector<Use>& uses() { return uses_; }
   // Spells that have ended but not settled, and a long visit that goes on.
   const std::deque<Spell>& unsettled() const { return unsettled_; }
