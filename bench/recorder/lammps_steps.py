@@ -96,7 +96,9 @@ def missing_percent(run: Run, slices: Array) -> float:
     for begin, end in slices.astype(int):
         is_quiet[max(begin - MARGINS_MS[0], 0):end + MARGINS_MS[1]] = 0
     weights = np.exp(-abs(np.arange(-10, 10, 1 / NEARBY_MS)))
-    nearby = np.convolve(pace * is_quiet, weights, "same") / np.convolve(is_quiet, weights, "same")
+    # Where no moment nearby is quiet, all the quiet ones give the pace.
+    usual = np.average(pace, weights=is_quiet)
+    nearby = (np.convolve(pace * is_quiet, weights, "same") + usual) / (np.convolve(is_quiet, weights, "same") + 1)
     return float(100 * ((nearby - pace) * (1 - is_quiet)).sum() / pace.sum())
 
 
