@@ -68,5 +68,5 @@ Each of 35 rules was turned off in turn, on 600 or 1,000 runs, the unit tests an
 | The tests of periods, of lasting load, of faint paths and of other regions | 6, 3, 2 and 3 more runs with a false statement | Yes |
 | Joining flanks, shared work and equal times; folding sets into stalls; plain spells | Single causes are told as several, or real programs' are missed | Yes |
 
-The causes and the report lost about 220 lines, where the aim was 450: some 400 went, and the mended kinds took the rest back. A table of sentences with named
+The causes and the report lost 200 lines net of the mended kinds, where the aim was 450. A table of sentences with named
 fields was as long as the code that it would replace, and was not kept.
