@@ -2,6 +2,7 @@
 
 import json
 import shlex
+import shutil
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
 import pytest
@@ -233,18 +234,53 @@ def test_simulate_says_that_its_disk_is_full(laggard, site, tmp_path):
     assert "No space left on device" in said and laggard.json("info", "t.lag")[0]["state"] == "closed"
 
 
-def test_hosts_may_be_started_by_hand_and_share_no_folder(laggard, site, tmp_path, wait_until):
-    command = site.start(f"{laggard} run --out t.lag --work-dir /dev/shm/work --host-launcher echo "
-                         "--ports 7000-7099 -- "
-                         "sh -c 'echo $LAGGARD_RINGS > rings; until [ -e done ]; do sleep 0.1; done'", tmp_path)
+def start_by_hand(laggard, site, folder, wait_until, flags, ranks_command, hosts_program):
+    """Each host has a working folder of its own. The command ends once there is a file `done`."""
+    command = site.start(f"{laggard} run {flags} --work-dir /dev/shm/work --host-launcher echo -- "
+                         "sh -c 'echo $LAGGARD_RINGS > rings; until [ -e done ]; do sleep 0.1; done'", folder)
     host_command = wait_until(lambda: site.run("cat /dev/shm/work/logs/hosts.log 2>&-", status=None).strip())
     secret = site.run("cat /dev/shm/work/secret").strip()
     for host in site.hosts:
         site.on(host, f"umask 77; mkdir /dev/shm/work; echo {secret} > /dev/shm/work/secret; "
-                      f"{host_command} > /dev/null 2>&1 &")
+                      f"{hosts_program} {host_command.split(maxsplit=1)[1]} > /dev/null 2>&1 &")
     for rank in range(2):
-        site.on(f"n{rank}", f"cd {tmp_path}; LAGGARD_RINGS=$(cat rings) PMI_SIZE=2 PMI_RANK={rank} "
-                            f"{stepper(laggard, 100, 30)} > /dev/null 2>&1 &")
+        site.on(f"n{rank}", f"cd {folder}; LAGGARD_RINGS=$(cat rings) PMI_SIZE=2 PMI_RANK={rank} "
+                            f"{ranks_command} > /dev/null 2>&1 &")
+    return command
+
+
+@pytest.mark.parametrize("reachable", ["rows and stores", "stores", "rows"])
+def test_a_run_that_cannot_end_gets_what_stores_on_other_disks_saved(laggard, site, tmp_path, wait_until, reachable):
+    program = shutil.copy(laggard.path, tmp_path / "program")
+    out = "t.lag" if "rows" in reachable else "/dev/shm/t.lag"
+    command = start_by_hand(laggard, site, tmp_path, wait_until, f"--out {out} --block-steps 8",
+                            stepper(laggard, 400, 50), program)
+
+    def saved_steps(trace):
+        return site.run(f"{laggard} windows --json {trace}", tmp_path, status=None).count('"saved"')
+
+    wait_until(lambda: saved_steps("--cluster /dev/shm/work/cluster.json") >= 16)
+    saved = saved_steps("--cluster /dev/shm/work/cluster.json")
+    program.chmod(0o600)  # No role can start again.
+    site.signal(SIGKILL, program, role="aggregator")
+    if "stores" not in reachable:
+        site.signal(SIGKILL, program, role="store")
+    wait_until(lambda: steps_done(tmp_path, 2) == 400)
+    (tmp_path / "done").touch()
+    said = command.communicate()[0]
+    assert "cannot be saved in time" in said
+    if reachable == "rows and stores":
+        require_steps(laggard, "t.lag", 2, 400)
+        assert "lacks" not in said
+    elif reachable == "stores":
+        assert saved_steps(out) >= saved and "lacks its last steps" in said
+    else:
+        assert "neither they nor their folders could be reached" in said and "lacks its last steps" not in said
+
+
+def test_hosts_may_be_started_by_hand_and_share_no_folder(laggard, site, tmp_path, wait_until):
+    command = start_by_hand(laggard, site, tmp_path, wait_until, "--out t.lag --ports 7000-7099",
+                            stepper(laggard, 100, 30), laggard)
     wait_until(lambda: steps_done(tmp_path, 2) == 100)
     cluster = json.loads(wait_until(lambda: site.run("cat /dev/shm/work/cluster.json 2>&-", status=None)))
     assert all(7000 <= int(address.split(":")[1]) <= 7099 for address in cluster["stores"] + cluster["aggregators"])

@@ -132,7 +132,7 @@ size_t count_kept_rings(const std::vector<fs::path>& rows) {
   return rings;
 }
 
-void complete_run(const Completion& completion) {
+bool complete_run(const Completion& completion) {
   const std::vector<fs::path> hosts = hosts_in(completion.rows);
   for (const fs::path& host : hosts) {
     if (read_identity(host) == read_identity(hosts.front())) continue;
@@ -142,28 +142,36 @@ void complete_run(const Completion& completion) {
   std::erase_if(folders, [](const fs::path& folder) {
     return !format::has_appeared(folder / store::kRunsFolder);
   });
-  if (hosts.empty() && completion.cluster) {
+  const bool ends_on_cluster = completion.cluster && !completion.only_reads_cluster;
+  if (hosts.empty() && ends_on_cluster) {
     store::close_run(*completion.cluster, completion.run);
     if (!completion.out.empty())
       store::save_trace_file(*completion.cluster, completion.run, completion.out);
-    return;
-  }
-  if (hosts.empty()) {
-    store::close_from_folders(folders, completion.run, completion.out, store::InUse::kRead);
-    return;
+    return true;
   }
   RecordingOptions options;
   options.out = completion.out;
   options.run = completion.run;
-  options.run_identity = read_identity(hosts.front());
-  if (!completion.only_reads_cluster) options.cluster = completion.cluster;
-  if (options.cluster) options.cluster->aggregators.clear();
+  if (!hosts.empty()) options.run_identity = read_identity(hosts.front());
+  if (ends_on_cluster) options.cluster.emplace(*completion.cluster).aggregators.clear();
   Recording recording(options, Upkeep::kInBatchJob);
   const WorkFolder& scratch = recording.folder();
-  const std::vector<fs::path> copies = {scratch.store_folder(0), scratch.store_folder(1)};
-  if (!completion.cluster) store::copy_to_new_stores(folders, completion.run, copies);
-  if (completion.only_reads_cluster)
-    store::copy_to_new_stores(*completion.cluster, completion.run, copies);
+  // Any two stores hold all that was saved, but hosts that share no disk see fewer folders.
+  if (completion.cluster && !ends_on_cluster && folders.size() < 2) {
+    try {
+      store::copy_to_new_stores(*completion.cluster, completion.run, {scratch.path / "fetched"});
+      folders.push_back(scratch.path / "fetched");
+    } catch (const Error&) {
+      if (completion.folders.empty() || (folders.empty() && hosts.empty())) throw;
+    }
+  }
+  if (hosts.empty()) {
+    store::close_from_folders(folders, completion.run, completion.out, store::InUse::kRead);
+    return true;
+  }
+  if (!ends_on_cluster)
+    store::copy_to_new_stores(folders, completion.run,
+                              {scratch.store_folder(0), scratch.store_folder(1)});
   // Agents free the rows that are saved, so they get copies.
   for (const fs::path& host : hosts)
     copy_ring_folder(host, scratch.path / "rows" / host.filename());
@@ -181,6 +189,7 @@ void complete_run(const Completion& completion) {
   if (!wait_for_end(recording.cluster(), decide, [] { return true; }))
     throw Error("the stores did not take the kept rows");
   recording.save(true);
+  return completion.folders.empty() || !folders.empty();
 }
 
 }  // namespace laggard::launch

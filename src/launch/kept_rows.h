@@ -31,15 +31,16 @@ size_t count_kept_rings(const std::vector<std::filesystem::path>& rows);
 struct Completion {
   std::vector<std::filesystem::path> rows;
   std::string run;
-  // What was saved is in the folders of the run's own stores, or else on lasting stores.
+  // What was saved is in the folders of the run's own stores, or on live stores, or both.
   std::vector<std::filesystem::path> folders;
   std::optional<net::Cluster> cluster;
   std::filesystem::path out;
-  bool only_reads_cluster = false;  // Its stores cannot save, so the run goes on in a copy.
+  bool only_reads_cluster = false;  // The run goes on in a copy, and does not end on those.
 };
 
 // Saves the rows, ends the run and writes its trace. It changes neither `rows` nor `folders`, so it
 // can be done again when more hosts' rows have come. On lasting stores the end is final.
-void complete_run(const Completion& completion);
+// Returns false if it could read neither the given folders nor a store, and so had only the rows.
+bool complete_run(const Completion& completion);
 
 }  // namespace laggard::launch

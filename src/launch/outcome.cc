@@ -8,6 +8,7 @@
 #include "launch/protocol/assignment.h"
 #include "launch/recording.h"
 #include "model/error.h"
+#include "query/describe.h"
 #include "query/verify.h"
 #include "store/client.h"
 
@@ -69,7 +70,7 @@ class TraceWriter {
 
  private:
   // If the trace's own disk has failed, a copy among the temporary files is better than none.
-  void write_somewhere(wire::Outcome& outcome) const {
+  void write_somewhere(wire::Outcome& outcome) {
     try {
       outcome.set_trace(write_unless_written(launch_.out()));
     } catch (const std::exception& error) {
@@ -90,7 +91,7 @@ class TraceWriter {
   }
 
   // Another host may be quicker, at any moment.
-  fs::path write_unless_written(const fs::path& wanted) const {
+  fs::path write_unless_written(const fs::path& wanted) {
     if (is_own(wanted)) return wanted;
     fs::path out = first_free(wanted);
     try {
@@ -101,7 +102,7 @@ class TraceWriter {
     return out;
   }
 
-  void write_anew(const fs::path& out) const {
+  void write_anew(const fs::path& out) {
     if (launch_.assignment().ended()) {
       try {
         if (!out.empty()) store::save_trace_file(cluster_, launch_.run(), out);
@@ -110,12 +111,14 @@ class TraceWriter {
         if (launch_.lasting_stores()) throw;
       }
     }
-    complete_run({.rows = rows_folders_of(launch_),
-                  .run = launch_.run(),
-                  .folders = store_folders_of(launch_),
-                  .cluster = launch_.lasting_stores() ? std::optional(cluster_) : std::nullopt,
-                  .out = out,
-                  .only_reads_cluster = stores_are_out_});
+    const bool had_stores = !cluster_.stores.empty();  // A launch that was rescued had none.
+    has_read_stores_ =
+        complete_run({.rows = rows_folders_of(launch_),
+                      .run = launch_.run(),
+                      .folders = store_folders_of(launch_),
+                      .cluster = had_stores ? std::optional(cluster_) : std::nullopt,
+                      .out = out,
+                      .only_reads_cluster = stores_are_out_ || !launch_.lasting_stores()});
   }
 
   void check(const query::Trace& trace, size_t kept_rings) const {
@@ -125,6 +128,10 @@ class TraceWriter {
     if (!launch_.identity().empty() && trace.header().identity() != launch_.identity())
       throw Error("the trace is that of another run of the same name");
     if (!trace.ended()) throw Error("the trace was copied without its end");
+    if (!has_read_stores_ && query::count_steps(trace).gap > 0)
+      throw Error(
+          "the trace lacks what the stores saved, because neither they nor their folders could be "
+          "reached");
     if (launch_.assignment().ended() || launch_.lasting_stores()) return;
     // Those rows may yet come, from a host that was cut off.
     const bool lacks_rows =
@@ -139,6 +146,7 @@ class TraceWriter {
   const wire::Launch& launch_;
   net::Cluster cluster_;
   bool stores_are_out_ = false;
+  bool has_read_stores_ = true;
 };
 
 }  // namespace

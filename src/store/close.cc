@@ -125,6 +125,7 @@ void write_new_stores(const std::vector<fs::path>& folders, const std::string& r
                       const std::function<void(const TakeRecords&)>& read) {
   std::vector<std::unique_ptr<Disk>> disks;
   std::vector<RunFiles> copies;
+  copies.reserve(folders.size());
   for (const fs::path& folder : folders)
     copies.emplace_back(*disks.emplace_back(open_data_folder(folder)), run);
   RunState state;

@@ -148,7 +148,7 @@ std::string store_name(uint32_t index, uint64_t generation) {
 std::vector<Duty> duties_of(const wire::Launch& launch, const net::Address& self,
                             std::optional<uint32_t> ring_set, bool replacement_may_start) {
   const wire::Assignment& assignment = launch.assignment();
-  if (assignment.has_outcome() || (assignment.abandoned() && !assignment.ended())) return {};
+  if (assignment.has_outcome()) return {};
   std::vector<Duty> duties;
   const auto add = [&](Duty::Role role, uint32_t index, const wire::Place& place) {
     if (place.supervisor() == self)
@@ -160,6 +160,8 @@ std::vector<Duty> duties_of(const wire::Launch& launch, const net::Address& self
     const wire::Place* replacement = replacement_of(assignment, store);
     if (replacement && replacement_may_start) add(Duty::Role::kStore, store, *replacement);
   }
+  // The trace's writer may need the stores, since it may not see their folders.
+  if (assignment.abandoned() && !assignment.ended()) return duties;
   for (int index = 0; index < assignment.aggregators_size(); ++index)
     add(Duty::Role::kAggregator, index, assignment.aggregators(index));
   if (ring_set) duties.push_back({Duty::Role::kAgent, *ring_set, 0, {}});
