@@ -22,7 +22,7 @@ inline constexpr double kAlike = 0.05;
 inline constexpr double kFewestSamples = 3;
 
 // The samples of some visits to one stretch.
-struct Evidence {
+struct Evidence {       // NOLINT(bugprone-exception-escape): moving a flat_map cannot throw.
   double expected = 0;  // How many the main thread would have had if it never slept.
   double asleep = 0;    // How many the process slept through meanwhile, here or elsewhere.
   double visits = 0;    // In a unit that makes visit_ns() right.
@@ -46,7 +46,7 @@ struct Doubt {
 };
 
 // How a visit's time divides, as far as that is known.
-struct Profile {
+struct Profile {  // NOLINT(bugprone-exception-escape): moving a flat_map cannot throw.
   ByName shares = all_in(nullptr);  // They add up to 1.
   double samples = 0;
   double visit_ns = 0;

@@ -19,7 +19,7 @@ struct Stretch;
 
 // One process's time in a stretch, in which visits are about equally long. A visit that takes far
 // longer than the others is a spell by itself.
-struct Spell {
+struct Spell {  // NOLINT(bugprone-exception-escape): moving a flat_map cannot throw.
   Span span{};
   double ns = 0;
   double visits = 0;

@@ -249,7 +249,7 @@ SharedSplit WatchedProcess::name_spell(const Use& use, const Spell& spell, Doubt
     profile.shares[polls ? name_of(call, 0)
                          : names_.intern({{"MPI on other threads", RegionKind::kWait}})] += waited;
   }
-  const SharedSplit split = split_of(std::move(profile.shares), *stretch.outer);
+  SharedSplit split = split_of(std::move(profile.shares), *stretch.outer);
   const int64_t end_ns = &spell == &use.present ? looked_ns_ : spell.span.end_ns;
   const auto lasted_ns =
       static_cast<double>(end_ns - std::max(spell.span.begin_ns, file_->opened_ns) + 1);
