@@ -22,6 +22,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [inside-the-process](inside-the-process.md): All that runs in the user's process, and why each part is safe.
 - [naming-code](naming-code.md): The call paths above MPI calls name an unmodified program's regions.
 - [naming-whole-run](naming-whole-run.md): Hosts pool thin samples, and a rank gets a name only on its own evidence.
+- [naming-under-noise](naming-under-noise.md): What noise may borrow, sampling 128 ranks, and what LAMMPS pays.
 - [python-from-outside](python-from-outside.md): The agent reads Python's frames.
 
 ## Compressing

@@ -25,7 +25,7 @@ long visits. The log of visits places a change at its first visit, not at the lo
 rank's past, which starts from the host's pool. A function *departs* if its time in a visit differs by four standard errors, and
 the departed functions then get the measured excess. An excess that nothing has been shown to hold goes to the enclosing
 function, and makes the rank a candidate for close sampling: 100 a second, for at most four ranks, at a price that rises as it is
-used. Its rows wait up to 3.5 s. Ranks that depart together lend each other their departures.
+used. Its rows wait up to 3.5 s. Ranks that depart together [lend each other](naming-under-noise.md) their departures.
 
 The seeded test in `stretch_test.cc` found three faults that the first real runs had not shown.
 
@@ -97,7 +97,7 @@ We did not establish why; the last may again not have been called. Python's rank
 | LAMMPS on all 32 cores of an idle machine, from second 20 to 45 | 3.0, in 7.8 wake-ups |
 
 We did not time those two changes apart. The aim was 1. The wake-ups on LAMMPS suggest that noise keeps a rank or two under close sampling, so
-a steeper price is the first thing to try. It would cost names on noisy machines, and has not been measured.
+a steeper price is the first thing to try. [What came of that](naming-under-noise.md) has its own entry.
 
 ## What the tests found
 
