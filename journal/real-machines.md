@@ -143,3 +143,18 @@ then none did, the rest were lost together, and it does not wait. In the simulat
 | The same, now. One of them got slower | 6 to 28 s, median 11 | 1 to 6 |
 
 That removes what set off the duel of candidates, but not the duel. It has not run on 1,000 machines, and with such links a failover still takes more than 5 s.
+
+That run showed a second fault. Its hosts shared no disk, and `run` completed the trace from the stores' folders that it could see, which were none. So it wrote
+410 steps of gaps while two live stores held 384 saved ones, and no value of the run was checked. It now copies from the live stores first. Our rehearsals had missed
+this because their last fault ended in time, and the tests' hosts that end unsaved all shared a disk.
+
+**On 256 machines of two cores,** with their calendars set by `clocks.py` and one run of each kind. The budget for ticks was 240 MB, so that later blocks were over it.
+
+| Modelled loss with a barrier every 200 ms and 10 ms | Steps | Ticks |
+|---|---|---|
+| From second 10 on, with the first block | 0.39%, 0.70% | 0.61%, 1.07% |
+| The second block | 0.25%, 0.46% | 0.42%, 0.80% |
+| The third, with a viewer open | 0.32%, 0.56% | 0.52%, 0.95% |
+
+Neither had a gap, and all 262 million values of the steps were within their bounds. The first block tries both modes of the codec, as one block in 32 does later.
+What is left is mostly the slowest leaf, at 1.6 ms a second in steps and 2.9 in ticks. `report` did not name these ranks' lasting differences of 6%, which it names at 2,048 ranks.
