@@ -117,3 +117,4 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [fault-check-of-budget-and-launches](fault-check-of-budget-and-launches.md): One of tight budgets and of scripts.
 - [fault-check-of-resting-roles](fault-check-of-resting-roles.md): One of resting roles and of nameless launches.
 - [fault-check-of-identities-and-beats](fault-check-of-identities-and-beats.md): One of identities, beats and harm to the program.
+- [fault-check-of-rests](fault-check-of-rests.md): One of rests, moves and late launches.
