@@ -43,7 +43,17 @@ one was a function with over 10% of the time. The script had judged its size in 
 | Spans of 20 steps in which the tracer ran, against their neighbours | A span that is long by chance is more likely to meet the tracer. One run lost 1.43% to 0.74% of a core, and a control with fixed spans cannot show that |
 | The pace in the milliseconds around the tracer's work, against that nearby, and the ranks' own costs added (chosen) | The samples' part is a bound, and what the wrappers do to the program's caches is not seen |
 
-With `bench/recorder/lammps_steps.py` on 32 cores, three runs of 65 s lost 0.59 to 0.78%. Two more, on a machine whose own host was busy, lost 0.89 and 1.06%.
+`bench/recorder/lammps_steps.py` had all 32 cores, steps of 3 ms, and runs of 62 to 70 s.
+
+| Runs | Beside the ranks | Samples | Wrappers | Slowdown |
+|---|---|---|---|---|
+| Six, of the final code | 0.15 to 0.57% | 0.13% | 0.32% | **0.78% (0.61 to 0.99)** |
+| Three, before the last two fixes | 0.18 to 0.36% | 0.12% | 0.29% | 0.59 to 0.78% |
+| Two, on a virtual machine whose host was busy | 0.46 and 0.64% | 0.12% | 0.31% | 0.89 and 1.06% |
+
+So the limit of 1% holds by a hair on a quiet machine, and the aim of 0.3% is missed. The interval leaves out the error of the wrappers' share, which is
+measured once for all six. The busy series ended early, in a run in which the tracer did not rest for six seconds. We suspect that time stolen by the host passed for sleep,
+which the agent then looked for 43 times a second.
 
 Close sampling begins with a beat at 20 a second, which rules most noise out, and the kernel wakes the agent for 27 samples, not 16.
 With those two the samples' part fell from 0.22% to 0.12%. The wrappers take about 0.8 µs a call here, ten times what they take in a loop. We put that down to cold caches.
