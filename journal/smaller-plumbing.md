@@ -5,7 +5,7 @@ expected to find 1,200 lines that newer mechanisms had made needless. We found a
 
 | What went | Lines |
 |---|---|
-| The launcher: three sets of local roles, two second `mpirun`s, two ways to start a helper, two kinds of shared result, and notices that only a test read | 200 |
+| The launcher: three sets of local roles, two second `mpirun`s, two ways to start a helper, and two kinds of shared result. The notices of replaced stores went too, but came back, since a script read them | 190 |
 | Commands: each had its own way to declare a flag | 170 |
 | Python: twelve wrappers, a header that nobody included, and a second record of an episode | 140 |
 | Stores and the event loop: adapters, flags that repeated a result, and a second way to wait | 100 |

@@ -198,6 +198,8 @@ def test_a_store_can_restart_after_the_host_of_another_is_lost(laggard, site, tm
     require_finished(laggard, command, 100)
     assert plan_of(tmp_path)["stores"] == ["n0", "n3", "n1"]
     assert [log.name for log in tmp_path.glob("t.lag.work-*/logs/store?.*.log")] == ["store0.1.log"]
+    notices = tmp_path.glob("t.lag.work-*/board/stores/*.json")
+    assert {notice.stem: json.loads(notice.read_text()) for notice in notices} == {"0-1": "n0"}
 
 
 def test_a_run_may_end_while_a_store_is_being_replaced(laggard, site, tmp_path, wait_until):

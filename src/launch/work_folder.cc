@@ -62,14 +62,20 @@ void WorkFolder::write_cluster_file(net::Cluster cluster) const {
 }
 
 void WorkFolder::write_contact_files(const wire::Launch& launch) const {
+  const auto show = [&](const fs::path& name, const nlohmann::ordered_json& json) {
+    fs::create_directories(path / name.parent_path());
+    net::replace_file(path / name, json.dump() + '\n');
+  };
   nlohmann::ordered_json plan;
   for (uint32_t place = 0; place < place_count(launch.assignment()); ++place) {
-    plan[place < kStores ? "stores" : "aggregators"].push_back(
-        valid_utf8(holder_of(launch.assignment(), place).host()));
+    const wire::Place& holder = holder_of(launch.assignment(), place);
+    const std::string host = valid_utf8(holder.host());
+    plan[place < kStores ? "stores" : "aggregators"].push_back(host);
+    if (place < kStores && holder.generation() > 0)
+      show(fmt::format("board/stores/{}-{}.json", place, holder.generation()), host);
   }
   for (const std::string& flag : launch.settings()) plan["settings"].push_back(flag);
-  fs::create_directories(path / "board/orders");
-  net::replace_file(path / "board/orders/plan.json", plan.dump() + '\n');
+  show("board/orders/plan.json", plan);
 
   net::Cluster cluster = cluster_of(launch);
   cluster.secret_file = launch.secret_file();
