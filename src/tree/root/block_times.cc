@@ -1,6 +1,7 @@
 #include "tree/root/block_times.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <numeric>
