@@ -12,7 +12,7 @@ compile = cmake -S . -B $(1) -G Ninja --log-level=WARNING $(2) && \
           cmake --build $(1) -j $(JOBS) --target $(3)
 check = ctest --test-dir $(1) -j $(JOBS) --output-on-failure && \
         LAGGARD=$(1)/laggard $(PYTHON) -m pytest -q --durations 5 \
-            --dist loadgroup -n $(WORKERS) --ignore tests/portable tests
+            --dist loadgroup -n $(WORKERS) --ignore tests/portable --ignore tests/bugs tests
 
 # conda-forge's newest compilers and libraries, for glibc 2.28. A Fortran module suits only the
 # compiler that made it, so the tarball has its source instead.
@@ -20,7 +20,7 @@ CONDA := micromamba run --prefix $(CURDIR)/build-conda/tarball
 TARBALL := -DCMAKE_INSTALL_LIBDIR=lib -DLAGGARD_FORTRAN=OFF -DLAGGARD_BENCH=OFF
 SHIPPED := laggard laggard_static laggard_mpi laggard_kokkos laggard_python
 
-.PHONY: build demo tarball test faults golden portable sanitize lint style tidy clean
+.PHONY: build demo tarball test faults bugs golden portable sanitize lint style tidy clean
 
 build:
 	packages/install build
@@ -45,6 +45,11 @@ test:
 faults: build
 	packages/install test
 	$(PYTHON) tests/faults/run.py
+
+bugs: build
+	packages/install test
+	tests/releases.sh
+	$(PYTHON) tests/bugs/run.py
 
 golden:
 	packages/install build test lint

@@ -1,0 +1,45 @@
+#!/usr/bin/python3
+"""`--follow` exits with an error if it is started during a short outage of the stores, or with --steps as a time
+still to come.
+
+Trigger: one follower starts while two stores are paused for 7 s. Another asks for `--steps 12s-15s` at second 3;
+the same range in step numbers is waited for. CONTROL=1 starts the first before the outage, and gives the second
+numbers.
+"""
+import signal
+import subprocess
+
+from lib_core import CONTROL, main
+
+
+def test(lab):
+    lab.cluster(flags=["--block-steps", 8])
+    lab.services()
+    lab.agent("h0")
+    lab.launch([("h0", "s:200:90")] * 2)
+
+    def follow(*words):
+        return subprocess.Popen(
+            [lab.laggard, "windows", lab.run, "--follow", "--json", "--cluster", lab.file, *words],
+            stdout=subprocess.PIPE,
+            text=True,
+        )
+
+    lab.at(3)
+    later = follow("--steps", "60-74" if CONTROL else "12s-15s")
+    whole = follow() if CONTROL else None
+    lab.at(4)
+    for name in ("store0", "store1"):
+        lab.signal(name, signal.SIGSTOP)
+    whole = whole or follow()
+    lab.at(11)
+    for name in ("store0", "store1"):
+        lab.signal(name, signal.SIGCONT)
+    counts = [len(process.communicate(timeout=40)[0].splitlines()) for process in (whole, later)]
+    return (
+        counts[0] == 90 and counts[1] >= 15,
+        f"expected 90 steps from the one and 15 from the other; got {counts[0]} and {counts[1]}",
+    )
+
+
+main(test)

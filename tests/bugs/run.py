@@ -1,0 +1,96 @@
+#!/usr/bin/python3
+"""Runs the scripts in these folders side by side. Each shows one bug on the real programs, and exits 0 without it.
+
+    run.py                  all of them
+    run.py core NAME        a folder's, and one more
+    run.py --control        each without its trigger, so that all must pass
+
+Those in open.txt are expected to fail. It needs root; see README.md.
+"""
+
+import argparse
+import os
+import queue
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+SOURCE = HERE.parents[1]
+CORES = sorted(os.sched_getaffinity(0))
+LONGEST_SECONDS = 900
+SHOWS_ITS_BUG = 1
+
+
+def name_of(script):
+    return f"{script.parent.name}/{script.stem}"
+
+
+def all_scripts():
+    return [path for path in sorted(HERE.glob("*/*.py")) if not path.name.startswith("lib_")]
+
+
+def open_bugs():
+    return {line for line in (HERE / "open.txt").read_text().splitlines() if line and not line.startswith("#")}
+
+
+def verdict_of(status, output, is_open):
+    if status == 0:
+        return "passed"
+    showed_bug = status == SHOWS_ITS_BUG and "Traceback (most" not in output
+    return "open" if showed_bug and is_open else "FAILED"
+
+
+def play(script, args, free_cores):
+    log = args.logs / f"{script.parent.name}.{script.stem}.log"
+    releases = {f"LAGGARD_1_{minor}": str(SOURCE / f"build-releases/1.{minor}/build/laggard") for minor in range(3)}
+    variables = {**releases, **os.environ, "PYTHONDONTWRITEBYTECODE": "1", "CONTROL": str(int(args.control))}
+    cores, began = free_cores.get(), time.monotonic()
+    with log.open("w") as out, tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder:
+        command = ["timeout", "-k", "10", str(LONGEST_SECONDS), "taskset", "-c", cores, script, args.laggard]
+        status = subprocess.run(command, stdin=subprocess.DEVNULL, stdout=out, stderr=out, env=variables,
+                                cwd=folder).returncode
+    free_cores.put(cores)
+    output = log.read_text(errors="replace")
+    verdict = verdict_of(status, output, name_of(script) in open_bugs() and not args.control)
+    said = output.strip().splitlines()[-(15 if verdict == "FAILED" else 1):]
+    print(f"{verdict:7} {name_of(script)} ({time.monotonic() - began:.0f} s): "
+          + "\n        ".join(line[:240] for line in said), flush=True)
+    return verdict
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("only", nargs="*", metavar="FOLDER or NAME")
+    parser.add_argument("--laggard", type=os.path.abspath, default=os.environ.get("LAGGARD", f"{SOURCE}/build/laggard"))
+    parser.add_argument("--control", action="store_true", help="leave each trigger out")
+    parser.add_argument("--jobs", type=int, default=max(1, len(CORES) // 3),
+                        help="scripts at once; each gets cores of its own, since load spoils traces of real programs")
+    parser.add_argument("--logs", type=Path, help="a folder for each script's output")
+    args = parser.parse_intermixed_args()
+    if unknown := set(args.only) - {word for path in all_scripts() for word in (path.parent.name, path.stem)}:
+        parser.error(f"no such folder or script: {', '.join(unknown)}")
+    return args
+
+
+def main():
+    args = parse_arguments()
+    args.logs = args.logs or Path(tempfile.mkdtemp(prefix="laggard-bugs-"))
+    args.logs.mkdir(parents=True, exist_ok=True)
+    free_cores, share = queue.Queue(), max(1, len(CORES) // args.jobs)
+    for job in range(args.jobs):
+        free_cores.put(",".join(str(CORES[(job * share + i) % len(CORES)]) for i in range(share)))
+    scripts = [path for path in all_scripts() if not args.only or {path.parent.name, path.stem} & set(args.only)]
+    with ThreadPoolExecutor(args.jobs) as pool:
+        verdicts = Counter(pool.map(lambda script: play(script, args, free_cores), scripts))
+    print(f"{verdicts['open']} open bugs showed, as expected. Logs are in {args.logs}.")
+    print(f"bugs: {verdicts['passed']} passed, {verdicts['FAILED']} failed")
+    sys.exit(verdicts["FAILED"] > 0)
+
+
+if __name__ == "__main__":
+    main()

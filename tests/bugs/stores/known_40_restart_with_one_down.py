@@ -1,0 +1,44 @@
+#!/usr/bin/python3
+"""With one store down, restarting another stops saving and reading, though two sound stores run.
+
+Trigger: store 0 is down, and store 1 restarts on its own folder. With CONTROL=1 it does not restart.
+"""
+import time
+
+from lib_operator import CONTROL, Stores, main, wait_until
+
+
+def case(laggard):
+    stores = Stores(laggard)
+    laggard.start(
+        "simulate",
+        "--ranks",
+        16,
+        "--block-steps",
+        8,
+        "--steps",
+        100000,
+        "--steps-per-second",
+        20,
+        "--run",
+        "tide",
+        "--cluster",
+        stores.file,
+        log="job.txt",
+    )
+
+    def saved():
+        return len(laggard.saved_steps("tide", "--cluster", stores.file))
+
+    wait_until(saved, 20, "saved steps")
+    stores.stop(0)
+    before = saved()
+    if not CONTROL:
+        stores.stop(1)
+        stores.start(1)
+    time.sleep(10)
+    after = saved()
+    return after > before + 40, f"expected saving to go on from {before} steps; {after} can be read"
+
+
+main(case)
