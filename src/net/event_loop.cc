@@ -219,6 +219,11 @@ void EventLoop::send(const Address& to, Service service, Bytes message) {
     found->second->send(service, std::move(message));
 }
 
+Time EventLoop::receiving_at(const Address& peer) {
+  const auto found = impl_->links_.find(peer);
+  return found == impl_->links_.end() ? kAtOnce : found->second->receiving_at();
+}
+
 void EventLoop::offload_brief(std::function<void()> work, std::function<void()> done) {
   work();
   asio::post(impl_->context_, std::move(done));

@@ -172,7 +172,10 @@ void Link::take_frames() {
     const size_t bytes = incoming_header_.bytes;
     if (bytes > kMaxMessageBytes) return fail("it sent a message over the size limit");
     if (!incoming_) incoming_ = std::make_unique_for_overwrite<char[]>(bytes);
-    if (!fill(incoming_.get(), bytes)) return;
+    if (!fill(incoming_.get(), bytes)) {
+      receiving_at_ = std::chrono::steady_clock::now().time_since_epoch();
+      return;
+    }
     const auto message = std::move(incoming_);
     owner_.on_frame(peer_, incoming_header_.service, {message.get(), bytes});
   }

@@ -38,6 +38,8 @@ class Link : public std::enable_shared_from_this<Link> {
 
   // Drops the message if the queue is full.
   void send(Service service, Bytes message);
+  // As in Io, by the steady clock.
+  Time receiving_at() const { return receiving_at_; }
 
  private:
 #pragma pack(push, 1)
@@ -87,6 +89,7 @@ class Link : public std::enable_shared_from_this<Link> {
   FrameHeader incoming_header_{};
   std::unique_ptr<char[]> incoming_;  // Null until the header is whole.
   size_t filled_ = 0;                 // Of whichever of those two is arriving.
+  Time receiving_at_ = kAtOnce;
 
   std::deque<Outgoing> queue_;
   size_t queued_bytes_ = 0;

@@ -41,6 +41,9 @@ class Io {
   virtual uint64_t random() = 0;
   // Never blocks. The message may be lost, delayed, duplicated or overtaken, but not altered.
   virtual void send(const Address& to, Service service, Bytes message) = 0;
+  // When a part of a message last came from `peer`, ahead of the rest. Such a peer is not silent,
+  // however long its link takes to carry the whole.
+  virtual Time receiving_at(const Address& /*peer*/) { return kAtOnce; }
   // Runs `work` on another thread, then `done` on the node's own. Neither may throw.
   virtual void offload(std::function<void()> work, std::function<void()> done) = 0;
   // The same for work of a few milliseconds, which may be done at once rather than wake a thread.
