@@ -94,6 +94,22 @@ def test_waits_take_none_of_a_programs_regions(tmp_path):
     assert totals["phase255"][1] >= 500e6
 
 
+@pytest.mark.parametrize("where", ["home", "tune", "variable", "command"])
+def test_open_mpis_list_of_variables_is_kept_wherever_it_is_set(tmp_path, where):
+    tool = build(tmp_path, "mpicc.openmpi", PROGRAMS / "site_tool.c", "-shared", "-fPIC")
+    waits = build(tmp_path, "mpicc.openmpi", PROGRAMS / "waits.c")
+    passed = f"SEEN=a:b,LD_PRELOAD={tool}"
+    (tmp_path / ".openmpi").mkdir()
+    (tmp_path / ".openmpi/mca-params.conf").write_text(
+        "mca_base_env_list_delimiter = ,\n" + f"mca_base_env_list = {passed}\n" * (where == "home"))
+    (tmp_path / "tune").write_text(f"mca_base_env_list = {passed}\n")
+    words = {"tune": ["--tune", tmp_path / "tune"], "command": ["--mca", "mca_base_env_list", passed]}.get(where, [])
+    command = [*MPIRUN["openmpi"], "-n", 3, *words, "sh", "-c", f'[ "$SEEN" = a:b ] && exec {waits}']
+    variables = {"OMPI_MCA_mca_base_env_list": passed} if where == "variable" else {}
+    check_waits(Trace(tmp_path / "t.lag", command, HOME=str(tmp_path), **variables))
+    assert (tmp_path / "tool.log").read_text() == "5\n" * 3
+
+
 @pytest.mark.parametrize("mpi, words", [
     ("mpich", []),
     ("mpich", ["-genv", "LD_PRELOAD", "{}"]),

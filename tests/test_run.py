@@ -345,6 +345,27 @@ def test_two_jobs_with_one_out_each_get_their_own_trace(laggard, tmp_path, wait_
         assert len(laggard.json("windows", name)) == steps
 
 
+@pytest.mark.parametrize("flags", [[], ["--work-dir", "work"]])
+def test_twenty_jobs_that_start_and_end_together_in_one_folder_get_twenty_traces(laggard, tmp_path, wait_until, flags):
+    lengths = range(3, 23)
+    with open(tmp_path / "gate", "w") as gate:
+        fcntl.flock(gate, fcntl.LOCK_EX)
+        jobs = [laggard.start("run", *flags, "--host-launcher", "env LAGGARD_HOST_COUNT=1", "--", "sh", "-c",
+                              f"touch ready{steps}; flock -s gate true; {steppers(laggard, steps, 0)}",
+                              env=os.environ | {"PBS_NODEFILE": "/dev/null"}) for steps in lengths]
+        wait_until(lambda: len(list(tmp_path.glob("ready*"))) == len(jobs))
+    for job in jobs:
+        laggard.finish(job)
+    assert sorted(len(laggard.json("windows", path)) for path in tmp_path.glob("trace*.lag")) == list(lengths)
+
+
+@pytest.mark.parametrize("flags", [["--cluster", "absent.json"], ["--ports", "7000-7003"], ["--out", "absent/t.lag"]])
+def test_a_batch_job_runs_its_own_command_whatever_the_tracer_lacks(laggard, flags):
+    done = laggard("run", *flags, "--", "env", "LD_PRELOAD=libm.so.6", "printenv", "LD_PRELOAD",
+                   env=os.environ | {"PBS_NODEFILE": "/dev/null"})
+    assert done.stdout == "libm.so.6\n" and "running without a trace" in done.stderr
+
+
 def test_jobs_that_take_one_name_at_once_each_get_their_own_run(laggard, stores):
     lengths = [3, 4, 5, 6]
     jobs = [laggard.start("run", "--cluster", stores.file, "--run", "tide", "--out", f"{steps}.lag", "--",

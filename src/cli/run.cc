@@ -1,10 +1,9 @@
 // laggard run: traces an application.
-#include <regex>
-
 #include "cli/command.h"
 #include "cli/recording_flags.h"
 #include "launch/application.h"
 #include "launch/process/console.h"
+#include "launch/site/site.h"
 #include "model/error.h"
 #include "model/text.h"
 
@@ -51,9 +50,8 @@ void preload(launch::Arguments& command, launch::Variables& variables) {
   const std::string ours = own_library(kMpiLibrary) + ':' + own_library(kRecorderLibrary);
   const std::string others = launch::variable("LD_PRELOAD");
   variables["LD_PRELOAD"] = others.empty() ? ours : ours + ':' + others;
-  const std::regex assignment(R"(\bLD_PRELOAD=(?=\S))");
   for (size_t i = 1; i < command.size(); ++i) {
-    command[i] = std::regex_replace(command[i], assignment, "$&" + ours + ':');
+    command[i] = launch::also_preloading(command[i], ours);
     if (i > 1 && command[i - 1] == "LD_PRELOAD" &&
         (command[i - 2] == "-genv" || command[i - 2] == "-env")) {
       command[i].insert(0, ours + ':');
@@ -94,8 +92,7 @@ launch::Arguments words_after_dashes(const std::string& program) {
   return {dashes + 1, words.end()};
 }
 
-int perform(const Flags& flags) {
-  launch::Arguments command = words_after_dashes(flags.command->results().front());
+launch::ApplicationOptions traced(const Flags& flags, launch::Arguments command) {
   launch::TracerOptions tracer = flags.tracer;
   tracer.recording = flags.recording.options();
   tree::check_budget(tracer.recording.settings);
@@ -108,7 +105,12 @@ int perform(const Flags& flags) {
     tracer.host_launcher = {"sh", "-c", flags.host_launcher + R"( "$@")", "sh"};
   }
   const launch::Variables variables = variables_for(flags, command);
-  return launch::run_application({command, variables, tracer});
+  return {command, variables, tracer};
+}
+
+int perform(const Flags& flags) {
+  const launch::Arguments command = words_after_dashes(flags.command->results().front());
+  return launch::run_application(command, [&] { return traced(flags, command); });
 }
 
 void define(CLI::App& app, Flags& flags) {

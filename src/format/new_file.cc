@@ -11,14 +11,38 @@
 #include "model/text.h"
 
 namespace laggard::format {
+namespace {
+
+[[noreturn]] void fail(const std::filesystem::path& path, int error) {
+  const std::string name = printable(path.string());
+  if (error == EEXIST) throw Error("{} exists already; remove it or choose another name", name);
+  throw Error("cannot write {}: {}", name, std::strerror(error));
+}
+
+}  // namespace
+
+bool give_name(const std::filesystem::path& draft, const std::filesystem::path& path) {
+  // Unlike rename, link never replaces.
+  if (link(draft.c_str(), path.c_str()) == 0) return true;
+  if (errno == EEXIST) return false;
+  // Without hard links, an empty file claims the name for a moment.
+  const int claim = open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
+  if (claim < 0 && errno == EEXIST) return false;
+  if (claim < 0) fail(path, errno);
+  close(claim);
+  if (rename(draft.c_str(), path.c_str()) == 0) return true;
+  const int cause = errno;
+  unlink(path.c_str());
+  fail(path, cause);
+}
 
 NewFile::NewFile(std::filesystem::path path)
     : path_(std::move(path)), draft_path_(path_.parent_path() / "laggard-draft-XXXXXX") {
   struct stat facts {};
-  if (lstat(path_.c_str(), &facts) == 0) fail(EEXIST);
-  if (errno != ENOENT) fail(errno);
+  if (lstat(path_.c_str(), &facts) == 0) fail(path_, EEXIST);
+  if (errno != ENOENT) fail(path_, errno);
   const int descriptor = mkostemp(draft_path_.data(), O_CLOEXEC);
-  if (descriptor < 0) fail(errno);
+  if (descriptor < 0) fail(path_, errno);
   draft_.emplace(descriptor, path_);
 }
 
@@ -34,29 +58,13 @@ void NewFile::append(std::string_view bytes) {
 
 void NewFile::finish() {
   draft_->close();
-  // Unlike rename, link never replaces.
-  if (link(draft_path_.c_str(), path_.c_str()) == 0) return;
-  if (errno == EEXIST) fail(errno);
-  // Without hard links, an empty file claims the name for a moment.
-  const int claim = open(path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
-  if (claim < 0) fail(errno);
-  close(claim);
-  if (rename(draft_path_.c_str(), path_.c_str()) == 0) return;
-  const int cause = errno;
-  unlink(path_.c_str());
-  fail(cause);
+  if (!give_name(draft_path_, path_)) fail(path_, EEXIST);
 }
 
 void NewFile::finish_durably() {
   sync();
   finish();
   File(std::filesystem::absolute(path_).parent_path(), O_RDONLY).sync();
-}
-
-void NewFile::fail(int error) const {
-  const std::string name = printable(path_.string());
-  if (error == EEXIST) throw Error("{} exists already; remove it or choose another name", name);
-  throw Error("cannot write {}: {}", name, std::strerror(error));
 }
 
 }  // namespace laggard::format

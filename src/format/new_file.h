@@ -12,6 +12,10 @@
 
 namespace laggard::format {
 
+// Gives a finished file the name `path`, which it may then have beside its old one. Returns false
+// if that name is taken, and throws Error on any other failure.
+bool give_name(const std::filesystem::path& draft, const std::filesystem::path& path);
+
 // Every method throws an Error that names the file and the cause.
 class NewFile {
  public:
@@ -36,8 +40,6 @@ class NewFile {
   const std::string& draft_path() const { return draft_path_; }
 
  private:
-  [[noreturn]] void fail(int error) const;
-
   std::filesystem::path path_;
   std::string draft_path_;
   std::optional<File> draft_;

@@ -6,12 +6,13 @@
 #include <utility>
 
 #include "launch/coordinator_child.h"
+#include "launch/free_name.h"
 #include "launch/host/ring_folder.h"
 #include "launch/launch_notes.h"
 #include "launch/outcome.h"
 #include "launch/process/console.h"
 #include "launch/process/memory_file.h"
-#include "launch/process/signals.h"
+#include "launch/process/signal_relay.h"
 #include "launch/protocol/timing.h"
 #include "launch/site/interface.h"
 #include "launch/site/site.h"
@@ -27,12 +28,6 @@ constexpr const char* kUsualTrace = "trace.lag";
 // Someone who presses Ctrl-C twice at the application still wants the trace.
 constexpr auto kDeafToCtrlC = 1s;
 
-void step_aside(fs::path& path) {
-  const fs::path free = first_free(path);
-  if (free != path) say("{} exists; using {} instead", path.string(), free.string());
-  path = free;
-}
-
 void add_users_settings(Variables& variables) {
   for (const auto& [name, value] : environment()) {
     if (name.starts_with("LAGGARD_")) variables.emplace(name, value);
@@ -44,9 +39,10 @@ Prepared prepare(ApplicationOptions& options, std::optional<ReservedPort>& port)
   TracerOptions& tracer = options.tracer;
   RecordingOptions& recording = tracer.recording;
   // A job that is requeued or restarted from a checkpoint runs the same command again.
-  if (in_batch_job()) {
-    step_aside(recording.out);
-    step_aside(recording.work_folder);
+  recording.out_is_a_wish = recording.work_folder_is_a_wish = in_batch_job();
+  if (const fs::path free = first_free(recording.out); in_batch_job() && free != recording.out) {
+    say("{} exists; using {} instead", recording.out.string(), free.string());
+    recording.out = free;
   }
   const Launcher launcher = launcher_of(options.command);
   if (tracer.host_launcher.empty()) {
@@ -61,7 +57,10 @@ Prepared prepare(ApplicationOptions& options, std::optional<ReservedPort>& port)
   tracer.advice_on_unheard_ranks = advice_on_unheard_ranks(launcher, !alone);
   tracer.host.rings = RingFolder::fresh_path();
   claim_run(recording, /*must_record=*/true);
-  if (recording.out.empty() && recording.owns_stores()) recording.out = first_free(kUsualTrace);
+  if (recording.out.empty() && recording.owns_stores()) {
+    recording.out = first_free(kUsualTrace);
+    recording.out_is_a_wish = true;
+  }
   Prepared prepared = prepare_run(recording);
   tracer.host.secret_file = prepared.cluster.secret_file;
   tracer.host.logs = prepared.folder.logs();
@@ -80,17 +79,20 @@ bool is_written(const wire::Launch& launch) {
 
 class Application {
  public:
-  explicit Application(ApplicationOptions options) {
+  Application(const Arguments& command, const std::function<ApplicationOptions()>& traced) {
+    ApplicationOptions options;
     std::optional<Prepared> prepared;
     try {
+      options = traced();
       notes_.emplace(notes_file_.emplace().path());
       prepared = prepare(options, port_);
     } catch (const std::exception& error) {
       if (!in_batch_job()) throw;
       say("{}; running without a trace", error.what());
-      options.variables.clear();
+      options = {command, {}, {}};
     }
     process_.emplace(Process::start_application(options.command, options.variables));
+    signals_.attach(*process_, command);
     if (!prepared) return;
     folder_ = prepared->folder.path;
     coordinator_.emplace(std::bind_front(coordinate, options.tracer, *prepared),
@@ -100,23 +102,23 @@ class Application {
 
   int run() {
     while (!process_->poll()) {
-      coordinator_ ? coordinator_->listen() : void(sleep_until_news());
-      pass_on_signals();
+      coordinator_ ? coordinator_->listen(signals_.patience(), signals_.descriptors())
+                   : void(sleep_until_news(signals_.patience(), signals_.descriptors()));
+      tend_signals();
     }
+    signals_.detach();
     if (coordinator_) wait_for_trace();
+    tend_signals();
+    signals_.share_interruption(process_->wait());
     return process_->wait().shell_status();
   }
 
  private:
   // Returns whether the user asked to stop.
-  bool pass_on_signals() {
-    bool interrupted = false;
-    for (const SignalCatcher::Caught caught : signals_.take()) {
-      if (!caught.from_terminal) process_->signal(caught.number);
-      if (caught.number == SIGTERM && coordinator_) coordinator_->terminate();
-      interrupted |= caught.number == SIGINT;
-    }
-    return interrupted;
+  bool tend_signals() {
+    const std::vector<int> numbers = signals_.tend();
+    if (coordinator_ && std::ranges::count(numbers, SIGTERM) > 0) coordinator_->terminate();
+    return std::ranges::count(numbers, SIGINT) > 0;
   }
 
   void wait_for_trace() {
@@ -124,12 +126,12 @@ class Application {
     coordinator_->note_application_end();
     while (!coordinator_->done()) {
       if (coordinator_->is_lost() && std::ranges::all_of(launches(), is_written)) break;
-      const bool interrupted = pass_on_signals() && Clock::now() > ended + kDeafToCtrlC;
+      const bool interrupted = tend_signals() && Clock::now() > ended + kDeafToCtrlC;
       if (interrupted || Clock::now() > ended + kLatestReturn) {
         say("the tracer has not finished; it goes on in the background, with {}", folder_.string());
         break;
       }
-      coordinator_->listen(kProbe);
+      coordinator_->listen(kProbe, signals_.descriptors());
     }
     advise();
   }
@@ -156,7 +158,7 @@ class Application {
     return assigned;
   }
 
-  SignalCatcher signals_;
+  SignalRelay signals_;
   std::optional<MemoryFile> notes_file_;
   std::optional<LaunchNotes> notes_;
   std::optional<ReservedPort> port_;  // The coordinator's, which outlasts it.
@@ -167,11 +169,8 @@ class Application {
 
 }  // namespace
 
-int run_application(ApplicationOptions options) {
-  Application application(std::move(options));
-  const int status = application.run();
-  block_all_signals();  // One more Ctrl-C must not replace the application's status.
-  return status;
+int run_application(const Arguments& command, const std::function<ApplicationOptions()>& traced) {
+  return Application(command, traced).run();
 }
 
 }  // namespace laggard::launch

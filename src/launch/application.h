@@ -2,6 +2,8 @@
 // with the tracer can stop it, delay it or change its exit status. Main thread only.
 #pragma once
 
+#include <functional>
+
 #include "launch/coordinator_process.h"
 #include "launch/process/process.h"
 
@@ -13,8 +15,9 @@ struct ApplicationOptions {
   TracerOptions tracer;  // What the user has not given of `host` and its launcher is chosen here.
 };
 
-// Returns the command's exit status, as a shell would. Throws Error before starting it if the
-// options cannot work, except in a batch job, which may have waited for days: that runs untraced.
-int run_application(ApplicationOptions options);
+// Returns the exit status of `command`, as a shell would. `traced` gives what is run in its place.
+// Throws Error before starting it if that throws or its options cannot work, except in a batch job,
+// which may have waited for days: there `command` itself runs, untraced.
+int run_application(const Arguments& command, const std::function<ApplicationOptions()>& traced);
 
 }  // namespace laggard::launch

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <climits>
 #include <csignal>
@@ -40,11 +41,13 @@ CoordinatorChild::~CoordinatorChild() {
   if (process_) process_->let_go();
 }
 
-void CoordinatorChild::listen(std::optional<std::chrono::nanoseconds> patience) {
+void CoordinatorChild::listen(std::optional<std::chrono::nanoseconds> patience,
+                              std::vector<int> others) {
   keep_standby();
   if (start_at_ && Clock::now() >= *start_at_) start();
-  if (start_at_ || !standby_) patience = kProbe;
-  if (!sleep_until_news(patience, done_ ? -1 : messages_)) return;
+  if (start_at_ || !standby_) patience = std::min(patience.value_or(kProbe), kProbe);
+  others.insert(others.begin(), done_ ? -1 : messages_);
+  if (!sleep_until_news(patience, others)) return;
   std::string text(PIPE_BUF, '\0');
   text.resize(std::max<ssize_t>(read(messages_, text.data(), text.size()), 0));
   if (text.empty()) {

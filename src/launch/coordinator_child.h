@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <functional>
 #include <optional>
+#include <vector>
 
 #include "launch/coordinator_process.h"
 
@@ -23,9 +24,8 @@ class CoordinatorChild {
   // The coordinator goes on if it has not finished.
   ~CoordinatorChild();
 
-  // Passes on its next messages. Any signal cuts the wait short, such as that of the application's
-  // end.
-  void listen(std::optional<std::chrono::nanoseconds> patience = {});
+  // Passes on its next messages. Any of `others` that can be read cuts the wait short.
+  void listen(std::optional<std::chrono::nanoseconds> patience, std::vector<int> others = {});
   void terminate();
   void note_application_end();
 

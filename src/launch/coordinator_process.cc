@@ -89,8 +89,8 @@ class CoordinatorProcess {
     std::optional<net::Time> ended_at;
     bool is_hopeless = false;
     const auto chores = [&] {
-      for (const SignalCatcher::Caught caught : signals_.take()) {
-        if (caught.number == SIGTERM) coordinator_.on_stop_request();
+      for (const int number : signals_.take()) {
+        if (number == SIGTERM) coordinator_.on_stop_request();
       }
       if (!ended_at && job.application_has_ended()) {
         coordinator_.on_application_end();
@@ -277,6 +277,7 @@ bool JobSoFar::application_has_ended() const {
 // It ends without destructors, which would wait for any thread that is stuck in a disk.
 void coordinate(const TracerOptions& options, const Prepared& prepared, const JobSoFar& job) {
   spdlog::set_level(spdlog::level::off);
+  ignore_other_signals();
   LaunchNotes notes(kNotesOfChild);
   std::optional<CoordinatorProcess> process;
   try {

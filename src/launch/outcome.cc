@@ -4,6 +4,7 @@
 #include <functional>
 #include <utility>
 
+#include "launch/free_name.h"
 #include "launch/kept_rows.h"
 #include "launch/protocol/assignment.h"
 #include "launch/recording.h"
@@ -92,14 +93,12 @@ class TraceWriter {
 
   // Another host may be quicker, at any moment.
   fs::path write_unless_written(const fs::path& wanted) {
-    if (is_own(wanted)) return wanted;
-    fs::path out = first_free(wanted);
-    try {
-      write_anew(out);
-    } catch (const Error&) {
-      if (!is_own(out)) throw;
+    if (wanted.empty()) {
+      write_anew(wanted);
+      return wanted;
     }
-    return out;
+    return write_under_free_name(wanted, std::bind_front(&TraceWriter::is_own, this),
+                                 std::bind_front(&TraceWriter::write_anew, this));
   }
 
   void write_anew(const fs::path& out) {

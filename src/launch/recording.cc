@@ -8,10 +8,12 @@
 #include <cstring>
 #include <random>
 #include <regex>
+#include <set>
 #include <thread>
 
 #include "format/new_file.h"
 #include "launch/ending.h"
+#include "launch/free_name.h"
 #include "launch/process/console.h"
 #include "launch/site/interface.h"
 #include "model/error.h"
@@ -29,53 +31,80 @@ using namespace std::chrono_literals;
 using store::kStores;
 
 constexpr auto kRootIsForgotten = 2s;
-constexpr int kMostNames = 10'000;
+constexpr auto kReserving = 3s;
 
-// A job array, or a job that is requeued, runs the same command again.
+// A job array, or a job that is requeued, runs the same command again. The names that the stores
+// list cost no question. Those of jobs that start at this moment do, so a job that keeps losing
+// strides ahead, and not in step with the others.
 store::Reservation reserve_name(net::Cluster& cluster, bool may_rename) {
   static const std::regex of_a_later_launch(R"((.*)\.launch\d+)");  // Those come with the first's.
+  constexpr uint32_t kLossesInOrder = 8;
   const std::string wanted = cluster.run;
-  const std::vector<store::RunListing> runs = store::check_health(cluster).runs;
-  const auto is_later_launch = [&](const store::RunListing& run) {
+  const auto deadline = std::chrono::steady_clock::now() + kReserving;
+  std::set<std::string> listed;
+  for (const store::RunListing& run : store::check_health(cluster).runs) {
     std::smatch parts;  // Its first may have been removed.
-    return std::regex_match(run.name, parts, of_a_later_launch) && parts[1] == cluster.run;
-  };
-  for (int number = 2;; ++number) {
+    listed.insert(std::regex_match(run.name, parts, of_a_later_launch) ? parts.str(1) : run.name);
+  }
+  std::random_device random;
+  for (uint64_t number = 2, losses = 0;; ++number) {
     store::require_run_name(cluster.run);
-    const bool is_free = !std::regex_match(cluster.run, of_a_later_launch) &&
-                         std::ranges::none_of(runs, is_later_launch);
-    const store::Reservation reservation =
-        is_free ? store::reserve_run(cluster) : store::Reservation::kTaken;
-    if (reservation != store::Reservation::kTaken) return reservation;
+    if (!listed.contains(cluster.run) && !std::regex_match(cluster.run, of_a_later_launch)) {
+      const store::Reservation reservation = store::reserve_run(cluster);
+      if (reservation != store::Reservation::kTaken) return reservation;
+      if (may_rename && std::chrono::steady_clock::now() > deadline)
+        return store::Reservation::kUnanswered;
+      if (++losses > kLossesInOrder) number += random() % (losses * losses);
+    }
     if (!may_rename)
       throw Error("the stores have a run called {} already; give another --run", wanted);
     cluster.run = fmt::format("{}.{}", wanted, number);
   }
 }
 
-WorkFolder make_folder(const RecordingOptions& options) {
-  std::string path = fs::absolute(options.work_folder.empty() ? "." : options.work_folder);
-  bool made = false;
-  if (options.work_folder.empty()) {
-    const fs::path stem = options.out.empty() ? "laggard" : options.out;
-    path = fs::absolute(stem).string() + ".work-XXXXXX";
-    made = mkdtemp(path.data()) != nullptr;
-  } else {
-    made = mkdir(path.c_str(), S_IRWXU) == 0 ||
-           (errno == EEXIST && fs::is_directory(path) && fs::is_empty(path));
+// Refuses a bad path now rather than after the run.
+void check_out(const RecordingOptions& options) {
+  if (options.out.empty()) return;
+  try {
+    format::NewFile::check(options.out);
+  } catch (const Error&) {
+    if (!options.out_is_a_wish || first_free(options.out) == options.out) throw;
+    format::NewFile::check(private_name(options.out));
   }
-  // Of two jobs that found the folder empty, only one makes this.
-  WorkFolder folder{path};
-  if (!made || mkdir(folder.logs().c_str(), S_IRWXU) != 0) {
+}
+
+// Returns false if it is in use. Of two jobs that find it empty, only one makes the logs' folder.
+bool claim_folder(const fs::path& path) {
+  if (mkdir(path.c_str(), S_IRWXU) == 0 || errno == EEXIST) {
+    std::error_code unreadable;
+    if (!fs::is_directory(path, unreadable) || !fs::is_empty(path, unreadable)) return false;
+    if (mkdir(WorkFolder{path}.logs().c_str(), S_IRWXU) == 0) return true;
+    if (errno == EEXIST) return false;
+  }
+  throw Error("cannot make the working folder {}: {}", path.string(), std::strerror(errno));
+}
+
+WorkFolder make_folder(const RecordingOptions& options) {
+  if (options.work_folder.empty()) {
+    std::string path =
+        fs::absolute(options.out.empty() ? "laggard" : options.out).string() + ".work-XXXXXX";
+    if (mkdtemp(path.data()) != nullptr && claim_folder(path)) return {path};
     throw Error("cannot make the working folder {}: {}", path, std::strerror(errno));
   }
-  return folder;
+  const fs::path taken = take_name(options.work_folder, [&](const fs::path& path) {
+    if (claim_folder(path)) return true;
+    if (options.work_folder_is_a_wish) return false;
+    throw Error("cannot make the working folder {}: {}", path.string(), std::strerror(EEXIST));
+  });
+  if (taken != options.work_folder)
+    say("{} exists; using {} instead", options.work_folder.string(), taken.string());
+  return {fs::absolute(taken)};
 }
 
 }  // namespace
 
 void claim_run(RecordingOptions& options, bool must_record) {
-  if (!options.out.empty()) format::NewFile::check(options.out);  // Before a name is used up.
+  check_out(options);  // Before a name is used up.
   if (options.cluster) options.run = options.cluster->run;
   if (!options.owns_aggregators()) {
     options.run_identity = options.cluster->run_identity;
@@ -101,11 +130,9 @@ void claim_run(RecordingOptions& options, bool must_record) {
 }
 
 Prepared prepare_run(const RecordingOptions& options) {
-  if (!options.out.empty()) {
-    format::NewFile::check(options.out);  // Refuses a bad path now rather than after the run.
-  } else if (options.owns_stores()) {
+  check_out(options);
+  if (options.out.empty() && options.owns_stores())
     throw Error("give --out, the trace file to write");
-  }
   store::require_run_name(options.run);
   net::Cluster cluster = options.cluster.value_or(net::Cluster{});
   cluster.run = options.run;
@@ -121,16 +148,6 @@ Prepared prepare_run(const RecordingOptions& options) {
     net::create_secret_file(cluster.secret_file);
   }
   return {folder, cluster};
-}
-
-fs::path first_free(const fs::path& wanted) {
-  const fs::path name = wanted.has_filename() ? wanted : wanted.parent_path();
-  fs::path path = wanted;
-  for (int n = 2; n < kMostNames && fs::exists(fs::symlink_status(path)); ++n) {
-    path = name.parent_path() /
-           fmt::format("{}.{}{}", name.stem().string(), n, name.extension().string());
-  }
-  return path;
 }
 
 std::string describe_trace(const fs::path& path) {

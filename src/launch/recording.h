@@ -18,7 +18,10 @@ namespace laggard::launch {
 struct RecordingOptions {
   std::filesystem::path out;          // May be empty if the stores are someone else's.
   std::filesystem::path work_folder;  // If given, it is kept.
-  std::string run;                    // Its name. See claim_run().
+  // If another job has that name, or takes it meanwhile, the next is used.
+  bool out_is_a_wish = false;
+  bool work_folder_is_a_wish = false;
+  std::string run;  // Its name. See claim_run().
   std::string run_identity;
   tree::RunSettings settings;
   bool has_expected_length = false;  // The user has said how long the run is.
@@ -46,9 +49,6 @@ void claim_run(RecordingOptions& options, bool must_record);
 // Makes the working folder and the secret. Throws Error if that cannot be done, or the trace could
 // not be written.
 Prepared prepare_run(const RecordingOptions& options);
-
-// `wanted` if nothing has that name, or else the first free one of T.2.lag, T.3.lag and so on.
-std::filesystem::path first_free(const std::filesystem::path& wanted);
 
 // One line on what a trace file holds.
 std::string describe_trace(const std::filesystem::path& path);

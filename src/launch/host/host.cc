@@ -66,9 +66,9 @@ constexpr int kLauncherStops = SIGQUIT;
   prctl(PR_SET_PDEATHSIG, SIGCHLD);  // The guard's end then wakes it like a child's.
   const auto chores = [&] {
     // Others, such as a warning of the time limit, are meant for the application.
-    for (const SignalCatcher::Caught caught : signals.take()) {
-      if (caught.number == SIGTERM) node.on_stop_request();
-      if (caught.number == kLauncherStops) node.on_launcher_stop();
+    for (const int number : signals.take()) {
+      if (number == SIGTERM) node.on_stop_request();
+      if (number == kLauncherStops) node.on_launcher_stop();
     }
     if (getppid() == guard || (new_guard && !new_guard->poll())) return;
     HostOptions again = options;
@@ -101,6 +101,7 @@ std::vector<std::string> host_command(const HostOptions& options) {
 
 void serve_host(const HostOptions& options) {
   SignalCatcher signals;
+  ignore_other_signals();
   net::split_address(options.coordinator);
   PortRange::parse(options.ports);
   RingFolder::check(options.rings);
@@ -115,8 +116,8 @@ void serve_host(const HostOptions& options) {
       Process supervisor = Process::fork_detached([&] { supervise(options, secret, guard); });
       while (!supervisor.poll()) {
         sleep_until_news();
-        for (const SignalCatcher::Caught caught : signals.take()) {
-          if (caught.number == SIGTERM) supervisor.signal(kLauncherStops);
+        for (const int number : signals.take()) {
+          if (number == SIGTERM) supervisor.signal(kLauncherStops);
         }
       }
       if (supervisor.wait().clean()) return;

@@ -202,11 +202,11 @@ class Simulation {
   // Returns whether there is any point in waiting longer.
   bool tend() {
     if (recording_) recording_->roles().tend();
-    for (const SignalCatcher::Caught caught : signals_.take()) {
+    for (const int number : signals_.take()) {
       // A signal that is sent to the whole group and then passed on as well arrives twice.
       if (status_ != 0 && stall_.stalled_for() > 500ms) return false;
       if (status_ == 0) say("stopping; saving the steps so far");
-      stop(Ending{.signal = caught.number}.shell_status());
+      stop(Ending{.signal = number}.shell_status());
     }
     if (producers_->poll() == Producers::State::kFailed) stop(1);
     if (stall_.stalled_for() < kPatienceWithFailure) return true;

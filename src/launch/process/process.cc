@@ -12,9 +12,11 @@
 #include <csignal>
 #include <cstring>
 #include <fstream>
+#include <sstream>
 #include <utility>
 
 #include "launch/process/console.h"
+#include "launch/process/memory_file.h"
 #include "launch/process/signals.h"
 #include "model/error.h"
 #include "model/text.h"
@@ -28,9 +30,19 @@ constexpr int kNotFound = 127;
 
 constexpr const char* kNowhere = "/dev/null";
 
-pid_t fork_or_throw() {
+pid_t fork_as_is() {
   const pid_t id = fork();
   if (id < 0) throw Error("cannot start a process: {}", std::strerror(errno));
+  return id;
+}
+
+void die_with(pid_t parent) {
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (getppid() != parent) _exit(1);
+}
+
+pid_t fork_or_throw() {
+  const pid_t id = fork_as_is();
   if (id == 0) stop_catching_signals();
   return id;
 }
@@ -119,8 +131,15 @@ Process Process::fork_helper(const std::function<void()>& work, Priority priorit
   const pid_t parent = getpid();
   if (const pid_t id = fork_or_throw(); id != 0) return Process(id);
   priority == Priority::kGivesWay ? give_way() : void(setsid());
-  prctl(PR_SET_PDEATHSIG, SIGKILL);
-  if (getppid() != parent) _exit(1);
+  die_with(parent);
+  perform(work);
+}
+
+Process Process::fork_deaf(const std::function<void()>& work, int output) {
+  const pid_t parent = getpid();
+  if (const pid_t id = fork_as_is(); id != 0) return Process(id);
+  die_with(parent);
+  redirect(kNowhere, output, open_log(kNowhere));
   perform(work);
 }
 
@@ -179,13 +198,25 @@ void wait_for_death_of_parent(pid_t parent) {
 }
 
 std::string output_of(const Arguments& command) {
-  const std::string line =
-      fmt::format("timeout -s KILL 5 {} </dev/null 2>/dev/null", shell_line(command));
-  FILE* const pipe = popen(line.c_str(), "re");
-  if (pipe == nullptr) return {};
-  std::string text;
-  for (int byte = 0; (byte = std::getc(pipe)) != EOF;) text.push_back(static_cast<char>(byte));
-  return pclose(pipe) == 0 ? text : "";
+  try {
+    const MemoryFile output;
+    const Arguments limited = join({"timeout", "-s", "KILL", "5"}, command);
+    Process child = Process::fork_detached([&] { execute(limited); }, -1, output.path());
+    return child.wait().clean() ? output.read_from(0) : "";
+  } catch (const Error&) {
+    return {};
+  }
+}
+
+std::filesystem::path find_program(const std::string& name) {
+  std::error_code none;
+  if (name.find('/') != std::string::npos) return std::filesystem::canonical(name, none);
+  std::istringstream folders(variable("PATH"));
+  for (std::string folder; std::getline(folders, folder, ':');) {
+    const std::filesystem::path path = std::filesystem::path(folder) / name;
+    if (access(path.c_str(), X_OK) == 0) return std::filesystem::canonical(path, none);
+  }
+  return {};
 }
 
 std::string variable(const char* name) {

@@ -40,6 +40,9 @@ class Process {
   // or to nowhere if that is negative. Its standard output is added to `output`.
   static Process fork_detached(const std::function<void()>& work, int messages = -1,
                                const std::filesystem::path& output = "/dev/null");
+  // A helper that stays in this process's group, and keeps its mask of signals. Of its descriptors
+  // it has only `output`, as its standard output.
+  static Process fork_deaf(const std::function<void()>& work, int output);
   // The user's command outlives it too, and shares the terminal and all descriptors.
   static Process start_application(const Arguments& command, const Variables& variables);
 
@@ -76,6 +79,8 @@ void wait_for_death_of_parent(pid_t parent);
 
 // What a quick command prints. Empty if it fails or takes more than a few seconds.
 std::string output_of(const Arguments& command);
+// The file that a shell would run for `name`, without links. Empty if there is none.
+std::filesystem::path find_program(const std::string& name);
 
 // Empty if it is not set.
 std::string variable(const char* name);

@@ -11,11 +11,6 @@ namespace laggard::launch {
 // While one exists, the signals that would end this process are noted instead.
 class SignalCatcher {
  public:
-  struct Caught {
-    int number;
-    bool from_terminal;  // Then the whole foreground process group got it.
-  };
-
   // Follows each signal that is noted, and each child's end, for whatever sleeps in an event loop.
   // By default it is ignored.
   static constexpr int kEcho = SIGURG;
@@ -26,14 +21,24 @@ class SignalCatcher {
   ~SignalCatcher();
 
   // Those since the last call.
-  std::vector<Caught> take();
+  std::vector<int> take();
   // Whether there was any since then, or a child has ended.
   bool has_news() const;
 };
 
-// Sleeps until a SignalCatcher has news, `patience` is over, or `descriptor` can be read, which it
-// returns. A negative descriptor is none.
-bool sleep_until_news(std::optional<std::chrono::nanoseconds> patience = {}, int descriptor = -1);
+// Sleeps until a SignalCatcher has news, `patience` is over, or one of `descriptors` can be read.
+// Returns whether the first can. A negative descriptor is none.
+bool sleep_until_news(std::optional<std::chrono::nanoseconds> patience = {},
+                      const std::vector<int>& descriptors = {});
+
+// Makes every signal wait, and returns a signalfd(2) that has them.
+int queue_all_signals();
+// Lets one that waits have its default effect.
+void suffer_pending(int number);
+
+// Those that would end this process, and that a SignalCatcher does not note. They are meant for the
+// application, like a batch system's warning. This lasts across exec.
+void ignore_other_signals();
 
 // Lasts across exec, so it also silences a handler that the next program sets.
 void block_all_signals();

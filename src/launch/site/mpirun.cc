@@ -7,6 +7,7 @@
 #include <boost/range/adaptor/map.hpp>
 #include <cstdlib>
 #include <fstream>
+#include <regex>
 #include <set>
 #include <sstream>
 
@@ -114,16 +115,63 @@ int count_ranks(const Arguments& command, const std::vector<LauncherOption>& opt
   return programs == std::ranges::count(command, ":") + 1 ? ranks : 0;
 }
 
+constexpr const char* kList = "mca_base_env_list";
+
+// The variables that Open MPI is set to pass on, and what separates them.
+struct PassedOn {
+  std::string list;
+  std::string separator = ";";
+};
+
+// The setting may be in a file of the site's, the user's or the command's, so Open MPI is asked.
+PassedOn ask_open_mpi(const std::string& mpirun, const std::vector<LauncherOption>& options) {
+  // It takes a quarter of a second to load its components, and these settings are not theirs.
+  Arguments question = {"env", "OMPI_MCA_mca_base_component_disable_dlopen=1"};
+  for (const LauncherOption& option : options) {
+    if (is_one_of(option, {"gmca", "mca"}) && option.words.size() == 3) {
+      question.push_back(fmt::format("OMPI_MCA_{}={}", option.value, option.words.back()));
+    } else if (is_one_of(option, {"am", "tune"})) {
+      question.push_back(fmt::format("OMPI_MCA_mca_base_{}_file_prefix={}",
+                                     option.name == "am" ? "param" : "envar", option.value));
+    }
+  }
+  const std::filesystem::path beside = find_program(mpirun).replace_filename("ompi_info");
+  question = join(question, {find_program(beside).empty() ? "ompi_info" : beside.string(),
+                             "--parsable", "--level", "9", "--param", "mca", "base"});
+  PassedOn passed = {variable("OMPI_MCA_mca_base_env_list")};
+  std::istringstream answer(output_of(question));
+  // It quotes a value that has a colon.
+  static const std::regex form(R"re(.*:mca_base_env_list(_delimiter)?:value:(?:"(.*:.*)"|(.+)))re");
+  std::smatch parts;
+  for (std::string line; std::getline(answer, line);) {
+    if (std::regex_match(line, parts, form))
+      (parts[1].matched ? passed.separator : passed.list) = parts.str(2) + parts.str(3);
+  }
+  return passed;
+}
+
+// Of the libraries that the command's LD_PRELOAD will have, those that `run` has put in front.
+std::string without_users(const std::string& libraries) {
+  return boost::erase_last_copy(libraries,
+                                is_set("LD_PRELOAD") ? ':' + variable("LD_PRELOAD") : "");
+}
+
 // Open MPI passes on what -x or its list names, and refuses a command that uses both.
-void pass_through_open_mpi(Arguments& command, Variables& variables) {
-  constexpr const char* kList = "mca_base_env_list";
-  constexpr const char* kListVariable = "OMPI_MCA_mca_base_env_list";
+void pass_through_open_mpi(const std::vector<LauncherOption>& options, Arguments& command,
+                           Variables& variables) {
   const auto names = boost::adaptors::keys(variables);
-  const std::string more = fmt::format(";{}", fmt::join(names, ";"));
+  const PassedOn passed = ask_open_mpi(command.front(), options);
+  // Ours come first, since the last mention of a variable counts.
+  const std::string ours =
+      fmt::format("{}{}", fmt::join(names, passed.separator), passed.separator);
   if (const auto list = std::ranges::find(command, kList); command.end() - list > 1) {
-    list[1] += more;
-  } else if (is_set(kListVariable)) {
-    variables[kListVariable] = variable(kListVariable) + more;
+    list[1].insert(0, ours);
+  } else if (!passed.list.empty()) {
+    const auto preload = variables.find("LD_PRELOAD");
+    variables["OMPI_MCA_mca_base_env_list"] =
+        ours + (preload == variables.end()
+                    ? passed.list
+                    : also_preloading(passed.list, without_users(preload->second)));
   } else {
     Arguments changed;
     for (const std::string& word : command) {
@@ -180,7 +228,7 @@ void pass_through_mpirun(Launcher launcher, Arguments& command, Variables& varia
     if (ranks > 0) variables.emplace("LAGGARD_RANKS", std::to_string(ranks));
   }
   if (launcher == Launcher::kOpenMpi || launcher == Launcher::kPrte) {
-    return pass_through_open_mpi(command, variables);
+    return pass_through_open_mpi(options, command, variables);
   }
   // The others pass on everything, unless they are told not to.
   const auto restricts = [](const LauncherOption& option) {

@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdlib>
 #include <limits>
+#include <regex>
 
 #include "launch/process/console.h"
 #include "launch/site/mpirun.h"
@@ -90,6 +91,11 @@ Arguments once_on_each_host(Launcher launcher, const Arguments& command, const A
 uint32_t launched_count() {
   const auto name = std::ranges::find_if(kCountVariables, is_set);
   return name == kCountVariables.end() ? 0 : std::atoi(variable(*name).c_str());
+}
+
+std::string also_preloading(const std::string& word, const std::string& libraries) {
+  static const std::regex assignment(R"(\bLD_PRELOAD=(?=\S))");
+  return std::regex_replace(word, assignment, "$&" + libraries + ':');
 }
 
 void pass_to_ranks(Launcher launcher, Arguments& command, Variables& variables) {

@@ -44,6 +44,9 @@ inline Arguments with_host_count(size_t hosts) {
   return {"env", "LAGGARD_HOST_COUNT=" + std::to_string(hosts)};
 }
 
+// `word` with `libraries` in front of whatever it assigns to LD_PRELOAD.
+std::string also_preloading(const std::string& word, const std::string& libraries);
+
 // Changes either so that `variables` reach the ranks on other hosts.
 void pass_to_ranks(Launcher launcher, Arguments& command, Variables& variables);
 

@@ -1,0 +1,73 @@
+// Lets the user's command get each signal once, as if `laggard run` were not in front of it.
+//
+// The command stays in the process group that it would have had, so a pipeline, a terminal and
+// SIGKILL to the group all work as ever. But a signal does not say whether it was sent to this
+// process alone, or to the command too. So a third process of the group, the witness, tells which
+// signals it has had, and only the others are passed on. Main thread only.
+#pragma once
+
+#include <sys/signalfd.h>
+
+#include <chrono>
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "launch/process/process.h"
+#include "launch/process/signals.h"
+#include "recorder/library/descriptor.h"
+
+namespace laggard::launch {
+
+class SignalRelay {
+ public:
+  // From now on signals wait for tend(). Children start with what this process had before.
+  SignalRelay();
+
+  // `command` has just been started with `words`, and must outlive this.
+  void attach(Process& command, const Arguments& words);
+  // What to sleep on, and for how long at most, before the next tend().
+  std::vector<int> descriptors() const;
+  std::optional<std::chrono::nanoseconds> patience() const;
+  // Passes signals on, and stops while the command is stopped. Returns the signals that this
+  // process has had since the last call.
+  std::vector<int> tend();
+  // The command has ended.
+  void detach();
+  // If Ctrl-C has killed the command, this process dies of it too. Only then does a shell leave the
+  // loop or the script that it is in.
+  void share_interruption(const Ending& ending) const;
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  struct Signal {
+    signalfd_siginfo info;
+    Clock::time_point until;  // So long it waits for its twin.
+  };
+
+  void keep_witness();
+  bool hear_witness();  // Returns whether it has answered a question.
+  void question_witness();
+  bool was_witnessed(const signalfd_siginfo& signal);
+  void settle();
+  void pass_on(const signalfd_siginfo& signal, bool to_group);
+  bool command_has_left() const;
+  void lend_terminal() const;
+  void take_terminal_back() const;
+  void stop_with_command();
+
+  const Descriptor signals_;
+  const Descriptor terminal_;
+  Process* command_ = nullptr;
+  Arguments words_;
+  std::optional<Process> witness_;
+  std::optional<Descriptor> witness_line_;
+  std::deque<Signal> held_;       // Its own, until it is known whether the command had them.
+  std::deque<Signal> witnessed_;  // The witness's latest.
+  Clock::time_point attached_at_;
+  bool is_asked_to_stop_ = false;
+  bool is_interrupted_at_terminal_ = false;
+};
+
+}  // namespace laggard::launch
