@@ -217,4 +217,20 @@ CsvHeader find_csv_header(std::string_view text, const ReplayOptions& options) {
   return header;
 }
 
+bool is_other_header(const CsvHeader& header, std::span<const std::string_view> cells,
+                     const ReplayOptions& options) {
+  const std::vector<std::string> names(cells.begin(), cells.end());
+  const Choices choices = parse_choices(options.columns);
+  size_t found = 0, in_place = 0;
+  for (size_t role = 0; role < kRequiredRoles; ++role) {
+    const std::vector<size_t> places = find_role(names, Role(role), choices);
+    found += !places.empty();
+    in_place += std::ranges::count(places, header.places[role]);
+  }
+  // A remark may well name a column or two.
+  if (found + 1 < kRequiredRoles) return false;
+  const size_t time = *header.places[kTime];
+  return in_place < kRequiredRoles || unit_in_name(names[time]) != unit_in_name(header.cells[time]);
+}
+
 }  // namespace laggard::importer

@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -34,5 +35,9 @@ struct CsvHeader {
 // Titles and comments may come before it. Throws an Error that says which column is lacking, or
 // which ones leave a choice.
 CsvHeader find_csv_header(std::string_view text, const ReplayOptions& options);
+
+// Whether a later row names the columns too, but in other places or with another unit.
+bool is_other_header(const CsvHeader& header, std::span<const std::string_view> cells,
+                     const ReplayOptions& options);
 
 }  // namespace laggard::importer

@@ -7,9 +7,6 @@
 
 namespace laggard::importer {
 
-// Whole times that are all below this are no more likely to be nanoseconds than anything else.
-inline constexpr double kLeastPlainNs = 1000;
-
 struct CsvNumber {
   double value = 0;
   bool spelled_whole = false;  // It has no decimal mark and no exponent.

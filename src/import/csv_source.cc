@@ -28,7 +28,8 @@ class CsvSource final : public Source {
           fmt::format("reading the times as {}; --time-unit says otherwise", table.assumed_unit));
     }
     add_up_calls(table.several_threads, options);
-    take_hosts(table, number_ranks(options), options);
+    ranks_in_file = number_ranks(options);
+    take_hosts(table, options);
     lay_out_windows(table.windows, options);
     tell_of_absent_rows(options);
     tell_of_rising_times(options);
@@ -125,8 +126,7 @@ class CsvSource final : public Source {
     return in_file;
   }
 
-  void take_hosts(const CsvTable& table, std::span<const uint32_t> ranks_in_file,
-                  const ReplayOptions& options) {
+  void take_hosts(const CsvTable& table, const ReplayOptions& options) {
     if (table.hosts.names().empty() && table.doubt_on_hosts.empty()) return;
     std::string doubt = table.doubt_on_hosts;
     query::Hosts named = {table.hosts.names(), {}};

@@ -44,8 +44,9 @@ TEST(Csv, FilesAsPeopleSaveThemGiveTheSameValues) {
            "rank\ttimer\ttime_ms\n1000\t0\ta\t250\n1000\t1\ta\t1 234 500\n",
            ",time,host,region,rank,step,\n0,2.5D-01,x,a,0.0,1000.0,\n1,\"1,234.50\",x, a "
            ",1.0,1000.0,\n",
-           "step,rank,region,time\n1000,0,a,250000000\nstep,rank,region,time\n1000,1,a,"
+           "step,rank,region,ns\n1000,0,a,250000000\nstep,rank,region,ns\n1000,1,a,"
            "1234500000000\n",
+           "# step,rank,region,s\n1000,0,a,0.25\n#Step,Rank,Region,time_s\n1000,1,a,1234.5\n",
            "step|rank|region|time\n1000|0|a|250 ms\n# note\n1000|1|a|1234.5s\n",
            "step,rank,region,value,unit\n1000,0,a,250000,us\n1000,1,a,1234.5,s\n",
            "first_step,rank,region,ns,error_ns,gap\n1000,0,a,25e7,5,\n1000,1,a,12345e8,0,\n",
@@ -152,6 +153,11 @@ TEST(Csv, FlawsAndAmbiguitiesAreNamed) {
            {"first_step,steps,rank,region,ns\n0,4,0,a,1\n0,2,1,a,1\n", "another length"},
            {header + "0,0,a,12\n", "any unit"},
            {header + "0,0,a,1200.0\n", "any unit"},
+           {header + "0,0,a,1200\n", "any unit"},
+           {"# step,rank,region,s\n0,0,a,1\n# step,rank,region,ms\n", "line 3: this header"},
+           {"# step,rank,region,s\n0,0,a,1\n# rank,step,region,s\n", "line 3: this header"},
+           {"region,step,rank,s\na,0,0,1\n# a,0,1,1\n", "line 3: '# a' could be a region"},
+           {"host,step,rank,region,s\nn1,0,0,a,1\n#n1,0,1,a,1\n", "line 3: a row that begins"},
            {header + "0,0,a,12 ms\n0,1,a,0.5\n", "line 3 has none"},
            {header + "0,0,a,200000.5\n", "39 hours"},
            {header + "0,0,caf\xe9,0.5\n", "not UTF-8"},

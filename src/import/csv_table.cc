@@ -39,7 +39,7 @@ size_t count_lines(std::string_view text, const ReplayOptions& options) {
 class Reading {
  public:
   Reading(std::string_view text, const CsvHeader& header, char mark, const ReplayOptions& options)
-      : header_(header), mark_(mark) {
+      : header_(header), options_(options), mark_(mark) {
     table_.timings.reserve(count_lines(text, options));
     try {
       for_each_csv_row(
@@ -65,6 +65,7 @@ class Reading {
     if (failed()) throw Error("{}", failure_);
     if (table_.timings.empty())
       throw Error("there are no rows after the header on line {}", header_.line);
+    refuse_commented_regions();
     const double scale = bare_line_ == 0 ? 1 : assume_unit();
     for (CsvTiming& timing : table_.timings) {
       timing.ns = std::nearbyint(timing.ns * scale);
@@ -99,8 +100,41 @@ class Reading {
            !parse_csv_number(cell(cells, kRank), mark_);
   }
 
+  // Files that are joined end to end each have a header, and NumPy writes that as a comment.
+  void take_comment(Cells cells) const {
+    if (!is_other_header(header_, cells, options_)) return;
+    fail("this header has other columns or another unit than the one on line {}; make them alike",
+         header_.line);
+  }
+
+  // Where the first column is not a number's, a row that is commented out still reads as data.
+  void check_first_cell(std::string_view text) const {
+    if (!text.starts_with('#') || header_.exported()) return;
+    const bool is_spreadsheets = text.ends_with('!') || text.ends_with('?') || text == "#N/A";
+    const bool is_checked_later =
+        std::ranges::count(std::span(header_.places).first(kKind), 0U) > 0;
+    if (!is_spreadsheets && !is_checked_later)
+      fail("a row that begins with '{}' could be data or a comment; delete it, or its '#'",
+           printable(text.substr(0, 60)));
+  }
+
+  // A region's name may begin with '#', but hardly if the rest is another's.
+  void refuse_commented_regions() const {
+    if (header_.places[kRegion] != 0 || header_.exported()) return;
+    for (const CsvTiming& timing : table_.timings) {
+      const std::string& name = table_.regions[timing.region].name;
+      if (name.starts_with('#') &&
+          columns_.contains(boost::trim_left_copy_if(name, boost::is_any_of("# \t")))) {
+        throw Error("line {}: '{}' could be a region or a comment; delete the row, or its '#'",
+                    +timing.line, printable(name));
+      }
+    }
+  }
+
   void take(Cells cells) {
-    if (is_comment(cells) || std::ranges::equal(cells, header_.cells)) return;
+    if (std::ranges::equal(cells, header_.cells)) return;
+    if (is_comment(cells)) return take_comment(cells);
+    check_first_cell(cells[0]);
     const Cells extra = cells.subspan(std::min(cells.size(), header_.cells.size()));
     if (!std::ranges::all_of(extra, &std::string_view::empty)) {
       fail("the row has {} cells, but the header has {}; a cell with a '{}' in it needs quotes",
@@ -184,9 +218,7 @@ class Reading {
     if (unit_line_ != 0 && bare_line_ != 0) {
       fail("the time on line {} has a unit, but that on line {} has none", unit_line_, bare_line_);
     }
-    all_spelled_whole_ &= read.spelled_whole;
     any_fraction_ |= !read.spelled_whole && read.value != std::floor(read.value);
-    largest_ = std::max(largest_, read.value);
     return read.value * unit_ns.value_or(1);
   }
 
@@ -214,19 +246,20 @@ class Reading {
     return found->second;
   }
 
-  // As in a .npy file: integers are nanoseconds, and fractions are seconds.
+  // Fractions are seconds, as clocks give them. Whole numbers are common in every unit.
   double assume_unit() {
-    if (!any_fraction_ && !(all_spelled_whole_ && largest_ >= kLeastPlainNs)) {
+    if (!any_fraction_) {
       throw Error(
           "line {}: the times could be in any unit; name the column time_ns, time_us, time_ms or "
           "time_s, or give --time-unit",
           header_.line);
     }
-    table_.assumed_unit = any_fraction_ ? "seconds" : "nanoseconds";
-    return any_fraction_ ? 1e9 : 1;
+    table_.assumed_unit = "seconds";
+    return 1e9;
   }
 
   const CsvHeader& header_;
+  const ReplayOptions& options_;
   const char mark_;
   CsvTable table_;
   std::unordered_map<std::string, uint32_t> columns_;
@@ -241,9 +274,7 @@ class Reading {
   std::string first_ambiguity_;
   uint64_t unit_line_ = 0;  // The last line whose time has a unit,
   uint64_t bare_line_ = 0;  // and the last whose time has none.
-  bool all_spelled_whole_ = true;
   bool any_fraction_ = false;
-  double largest_ = 0;
 };
 
 }  // namespace

@@ -11,6 +11,7 @@
 #include "import/csv_rows.h"
 #include "model/error.h"
 #include "model/limits.h"
+#include "model/sequences.h"
 #include "model/text.h"
 
 namespace laggard::importer {
@@ -92,6 +93,32 @@ std::vector<uint32_t> place_ranks(std::vector<Mention> mentions, size_t hosts, u
   return of_rank;
 }
 
+// The timings may lack some of the job's ranks. Slots and numbers then still count the job's, and
+// so does a plain list, unless it has just one entry for each rank that has timings.
+std::vector<uint32_t> place_ranks_of(const Source& source, std::vector<Mention> mentions,
+                                     size_t hosts,
+                                     const std::function<void(const std::string&)>& tell) {
+  const std::vector<uint32_t>& in_file = source.ranks_in_file;
+  const uint32_t in_job = in_file.empty() ? source.ranks() : in_file.back() + 1;
+  if (in_job == source.ranks()) return place_ranks(std::move(mentions), hosts, in_job, tell);
+  const bool counted =
+      std::ranges::any_of(mentions, [](const Mention& of) { return of.slots.has_value(); });
+  const bool plain = !counted && std::ranges::none_of(mentions, [](const Mention& of) {
+    return of.rank.has_value();
+  });
+  if (plain && mentions.size() == source.ranks())
+    return place_ranks(std::move(mentions), hosts, source.ranks(), tell);
+  if (plain && mentions.size() < in_job) {
+    throw Error(
+        "the timings lack some ranks, so it must give each host's slots, as in 'n1 slots=8', or a "
+        "line for each of the job's ranks");
+  }
+  const auto listed = static_cast<uint32_t>(counted ? 0 : mentions.size());
+  const std::vector<uint32_t> of_job =
+      place_ranks(std::move(mentions), hosts, std::max(in_job, listed), tell);
+  return mapped(in_file, [&](uint32_t rank) { return of_job[rank]; });
+}
+
 }  // namespace
 
 uint32_t HostNames::place_of(std::string_view name) {
@@ -107,7 +134,7 @@ uint32_t HostNames::place_of(std::string_view name) {
   return found->second;
 }
 
-query::Hosts read_host_file(const std::filesystem::path& path, uint32_t ranks,
+query::Hosts read_host_file(const std::filesystem::path& path, const Source& source,
                             const std::function<void(const std::string&)>& tell) {
   try {
     const std::ifstream file(path);
@@ -138,7 +165,7 @@ query::Hosts read_host_file(const std::filesystem::path& path, uint32_t ranks,
       return true;
     });
     std::vector<uint32_t> of_rank =
-        place_ranks(std::move(mentions), names.names().size(), ranks, tell);
+        place_ranks_of(source, std::move(mentions), names.names().size(), tell);
     // Only the hosts that got a rank were part of the run.
     HostNames used;
     for (uint32_t& host : of_rank) host = used.place_of(names.names()[host]);

@@ -9,6 +9,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "import/source.h"
 #include "query/trace.h"
 
 namespace laggard::importer {
@@ -26,7 +27,7 @@ class HostNames {
 
 // Reads the forms that Slurm and MPI write and take; docs/csv-input.md lists them. Tells of what
 // it had to assume.
-query::Hosts read_host_file(const std::filesystem::path& path, uint32_t ranks,
+query::Hosts read_host_file(const std::filesystem::path& path, const Source& source,
                             const std::function<void(const std::string&)>& tell);
 
 }  // namespace laggard::importer

@@ -16,6 +16,9 @@
 namespace laggard::importer {
 namespace {
 
+// Whole floats that are all below this are not taken for nanoseconds.
+constexpr double kLeastPlainNs = 1000;
+
 namespace ipc = boost::interprocess;
 
 constexpr std::string_view kMagic = "\x93NUMPY";
@@ -216,8 +219,14 @@ std::vector<Region> regions_of(const Array& array, const std::vector<std::string
 
 bool is_npy(std::string_view file) { return file.starts_with(kMagic); }
 
-std::unique_ptr<Source> open_npy(ipc::mapped_region file, const ReplayOptions& options) {
+std::unique_ptr<Source> open_npy(ipc::mapped_region file, const ReplayOptions& given) {
   const Array array = parse({static_cast<const char*>(file.get_address()), file.get_size()});
+  // A timedelta64 has its own unit.
+  ReplayOptions options = given;
+  static const std::regex timedelta(R"(m8\[(ns|us|ms|s|m|h)\])");
+  std::smatch unit;
+  if (std::regex_match(array.type, unit, timedelta) && given.time_unit.empty())
+    options.time_unit = unit[1] == "m" ? "min" : unit.str(1);
   const auto open_as = [&](auto value) -> std::unique_ptr<Source> {
     return std::make_unique<NpySource<decltype(value)>>(
         std::move(file), array, with_chosen_waits(regions_of(array, options.region_names), options),
@@ -230,7 +239,7 @@ std::unique_ptr<Source> open_npy(ipc::mapped_region file, const ReplayOptions& o
   if (array.type == "i1") return open_as(int8_t{});
   if (array.type == "i2") return open_as(int16_t{});
   if (array.type == "i4") return open_as(int32_t{});
-  if (array.type == "i8" || array.type == "m8[ns]") return open_as(int64_t{});
+  if (array.type == "i8" || !unit.empty()) return open_as(int64_t{});
   if (array.type == "f4") return open_as(float{});
   if (array.type == "f8") return open_as(double{});
   throw Error("the values have type {}, not integers, float32 or float64", array.type);

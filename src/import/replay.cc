@@ -70,7 +70,7 @@ std::unique_ptr<Source> open_timings(const std::filesystem::path& path,
     throw Error("{}: {}", path.string(), error.what());
   }
   if (!options.host_file.empty())
-    source->hosts = read_host_file(options.host_file, source->ranks(), options.tell);
+    source->hosts = read_host_file(options.host_file, *source, options.tell);
   return source;
 }
 

@@ -34,6 +34,8 @@ class Source {
   using TakeLine = std::function<void(size_t region, std::span<const int64_t> line)>;
   virtual void read_lines(uint64_t step, RankRange ranks, const TakeLine& take) const;
 
+  // Each rank's number in the user's file. Empty if they are the same.
+  std::vector<uint32_t> ranks_in_file;
   query::Hosts hosts;  // Empty unless the user's files name them.
 
  protected:
