@@ -51,6 +51,8 @@ struct WindowRecord {
   int64_t begin_ns;
   int64_t wall_ns;
   int32_t region_error_ppm;
+  int32_t step_error_ppm;  // Zero unless it is widened and keeps its steps' work.
+  int32_t block;
   bool saved;
   bool step_lists;
   bool work_steps;
@@ -71,7 +73,8 @@ struct EntryRecord {
 struct TallyRecord {
   int64_t first_step;
   int64_t steps;
-  double sum_ns;  // NaN in a gap, as are the next two.
+  double sum_ns;  // NaN in a gap and where the region was folded, as are the next three.
+  double mean_ns;
   double max_ns;
   double slowest_rank;
   int64_t column;
@@ -153,6 +156,9 @@ WindowRecord window_record(const Trace& trace, const Window& window) {
   record.label = trace.times(window).front().label;
   record.end_unix_ms = trace.times(window).back().end_unix_ms;
   record.region_error_ppm = static_cast<int32_t>(block.shape.bounds.region_ppm.value_or(0));
+  record.block = static_cast<int32_t>(window.block);
+  if (window.steps.count > 1 && has_work_steps(trace, window))
+    record.step_error_ppm = static_cast<int32_t>(block.shape.step_bounds().window_ppm);
   record.saved = true;
   record.work_steps = has_work_steps(trace, window);
   record.step_lists = has_step_lists(trace, window);
@@ -188,6 +194,7 @@ std::string entries(const Trace& trace, const Selection& selection) {
   return gather(trace, selection, [&](std::span<const Window> windows, std::string& records) {
     if (!windows[0].saved()) return;
     const auto write = [&](const List& list) {
+      if (list.folded) return;
       int16_t place = 0;
       for (const RankValue& entry : list.tally.slowest()) {
         ++place;
@@ -205,28 +212,32 @@ std::string entries(const Trace& trace, const Selection& selection) {
   });
 }
 
-TallyRecord tally_record(StepRange steps, std::optional<size_t> column, const Tally* tally) {
+TallyRecord tally_record(StepRange steps, std::optional<size_t> column, const List* list) {
+  const Tally* tally = list != nullptr && !list->folded ? &list->tally : nullptr;
   constexpr double kNan = std::numeric_limits<double>::quiet_NaN();
   return {.first_step = static_cast<int64_t>(steps.first),
           .steps = static_cast<int64_t>(steps.count),
           .sum_ns = tally ? static_cast<double>(tally->sum_ns) : kNan,
+          .mean_ns = tally ? static_cast<double>(tally->sum_ns) / list->running_ranks : kNan,
           .max_ns = tally ? static_cast<double>(tally->max_ns()) : kNan,
           .slowest_rank = tally ? tally->entries[0].rank : kNan,
           .column = column_number(column)};
 }
 
-// For each block, a double for each column: its sum over the selected steps.
-std::string sums(const Trace& trace, const Selection& selection) {
+// For each block, a double for each column: its running ranks' means, summed over the selected
+// steps.
+std::string means(const Trace& trace, const Selection& selection) {
   return gather(trace, selection, [&](std::span<const Window> windows, std::string& records) {
     if (!windows[0].saved()) return;
-    std::vector<double> sums_ns(trace.regions().size());
+    std::vector<double> means_ns(trace.regions().size());
     const BlockLists lists(trace, windows[0].block, selection);
     for (const Window& window : windows) {
       lists.for_each(window, ListKind::kRegions, [&](const List& list) {
-        if (list.finest) sums_ns[*list.column] += static_cast<double>(list.tally.sum_ns);
+        if (list.finest)
+          means_ns[*list.column] += tally_record(list.steps, list.column, &list).mean_ns;
       });
     }
-    records = bytes_of(sums_ns);
+    records = bytes_of(means_ns);
   });
 }
 
@@ -244,7 +255,7 @@ std::string tallies(const Trace& trace, const Selection& selection) {
     for (const Window& window : windows) {
       lists.for_each(window, kind, [&](const List& list) {
         // Only the finest, so that adding them up counts no step twice.
-        if (list.finest) append(records, tally_record(list.steps, list.column, &list.tally));
+        if (list.finest) append(records, tally_record(list.steps, list.column, &list));
       });
     }
   });
@@ -297,6 +308,15 @@ std::string gaps(const Trace& trace, const Selection& selection) {
   return gaps.dump();
 }
 
+// One window of each block, for what all of its windows share.
+std::string blocks(const Trace& trace, const Selection& selection) {
+  auto blocks = nlohmann::ordered_json::object();
+  for (const std::span<const Window> some : split_by_block(trace.windows(selection.steps))) {
+    if (some[0].saved()) blocks[std::to_string(some[0].block)] = describe_window(trace, some[0]);
+  }
+  return blocks.dump();
+}
+
 std::string window_count(const Trace& trace, const Selection& selection) {
   return std::to_string(trace.windows(selection.steps).size());
 }
@@ -310,13 +330,14 @@ Question question_called(std::string_view name) {
       {"hosts", hosts},
       {"weights", weights},
       {"gaps", gaps},
+      {"blocks", blocks},
       {"interference", interference},
       {"window_count", window_count},
       {"report", report},
       // These answer with arrays of records.
       {"stragglers", stragglers},
       {"windows", windows},
-      {"sums", sums},
+      {"means", means},
       {"entries", entries<ListKind::kRegions>},
       {"total_entries", entries<ListKind::kTotalWork>},
       {"tallies", tallies<ListKind::kRegions>},

@@ -33,7 +33,7 @@ void write_json(const query::List& list, std::string_view region, const Entries&
 }
 
 void write_for_people(const query::List& list, std::string_view region, const Entries& entries,
-                      std::string_view when, uint32_t ranks, fmt::memory_buffer& text) {
+                      std::string_view when, fmt::memory_buffer& text) {
   std::string slowest;
   for (const RankValue& entry : entries) {
     slowest +=
@@ -41,7 +41,8 @@ void write_for_people(const query::List& list, std::string_view region, const En
   }
   if (list.error_ns != 0) slowest += fmt::format(" (each within {})", duration_text(list.error_ns));
   fmt::format_to(fmt::appender(text), kColumns, to_text(list.steps), when, region,
-                 duration_text(static_cast<double>(list.tally.sum_ns) / ranks), slowest);
+                 duration_text(static_cast<double>(list.tally.sum_ns) / list.running_ranks),
+                 slowest);
 }
 
 std::string when_as_json(const query::Trace& trace, StepRange steps, query::Cut cut) {
@@ -63,7 +64,6 @@ std::string lists_of(const Batch& batch, query::ListKind kind, bool json) {
   }
   const std::string total_name = json ? "null" : "(total work)";
 
-  const uint32_t peers = count_of(batch.selection.peers(batch.trace));
   const query::Cut cut = batch.trace.block(first.block).cut();
 
   fmt::memory_buffer text;
@@ -74,13 +74,13 @@ std::string lists_of(const Batch& batch, query::ListKind kind, bool json) {
     for (const RankValue& entry : list.tally.slowest()) {
       if (batch.selection.has_rank(entry.rank)) entries.push_back(entry);
     }
-    if (entries.empty()) return;
+    if (entries.empty() || list.folded) return;
     const std::string& name = list.column ? names[*list.column] : total_name;
     if (std::exchange(timed, list.steps) != list.steps) {
       when = json ? when_as_json(batch.trace, timed, cut) : begin_text(batch.trace, timed);
     }
     json ? write_json(list, name, entries, when, text)
-         : write_for_people(list, name, entries, when, peers, text);
+         : write_for_people(list, name, entries, when, text);
   };
   const query::BlockLists lists(batch.trace, first.block, batch.selection);
   for (const query::Window& window : batch.windows) lists.for_each(window, kind, write);

@@ -50,8 +50,10 @@ query::Trace TraceFlags::open(std::shared_ptr<format::LogSource> source) const {
   return trace;
 }
 
-query::Selection TraceFlags::selection(const query::Trace& trace) const {
-  return query::select(trace, selection_);
+query::Selection TraceFlags::selection(const query::Trace& trace, bool follows) const {
+  query::SelectionText text = selection_;
+  text.awaits_times = follows;
+  return query::select(trace, text);
 }
 
 }  // namespace laggard::cli

@@ -36,11 +36,10 @@ class TraceFlags {
   const ClusterFlags& cluster() const { return cluster_; }
 
   // Everything, unless flags narrow it. Throws Error if they name what the trace cannot have.
-  query::Selection selection(const query::Trace& trace) const;
-  bool selects_regions() const { return !selection_.regions.empty(); }
+  query::Selection selection(const query::Trace& trace, bool follows = false) const;
+  bool selects_by_name() const { return !selection_.regions.empty() || !selection_.group.empty(); }
   bool selects() const {
-    return selects_regions() || !selection_.steps.empty() || !selection_.ranks.empty() ||
-           !selection_.group.empty();
+    return selects_by_name() || !selection_.steps.empty() || !selection_.ranks.empty();
   }
 
  private:

@@ -4,6 +4,7 @@
 
 #include <chrono>
 #include <thread>
+#include <utility>
 
 #include "cli/output.h"
 #include "model/error.h"
@@ -26,7 +27,7 @@ void poll_until(const TraceFlags& flags, const std::function<bool()>& done) {
     try {
       if (done()) return;
       give_up_at.reset();
-    } catch (const Error& error) {
+    } catch (const format::Unanswered& error) {
       if (flags.cluster().file_is_gone()) {
         throw Error("the cluster has shut down; the rest of the run is in its .lag file");
       }
@@ -52,21 +53,28 @@ void WindowPrinter::add_to(CLI::App& app) {
 void WindowPrinter::print(std::string_view heading,
                           const std::function<std::string(const Batch&)>& to_text) {
   const bool follow = follow_ && flags_.live();
-  const std::shared_ptr<format::LogSource> source = flags_.source(flags_.name());
-  if (follow && source->heads(0).empty()) {
-    fmt::print(stderr, "laggard: waiting for the run to start\n");
-    poll_until(flags_, [&] { return !source->heads(0).empty(); });
+  std::optional<query::Trace> opened;
+  if (follow) {
+    bool told = false;
+    std::shared_ptr<format::LogSource> source;
+    poll_until(flags_, [&] {
+      if (!source) source = flags_.source(flags_.name());
+      if (!source->heads(0).empty()) opened = flags_.open(source);
+      if (!opened && !std::exchange(told, true))
+        fmt::print(stderr, "laggard: waiting for the run to start\n");
+      return opened.has_value();
+    });
   }
-  query::Trace trace = flags_.open(source);
+  query::Trace trace = opened ? *std::move(opened) : flags_.open(flags_.source(flags_.name()));
   const auto refresh = [&] {
     trace.refresh();
     return trace.ended();
   };
-  // --regions can be checked only once a block has named some.
-  if (follow && flags_.selects_regions())
+  // Regions and groups can be checked only once a block has named some.
+  if (follow && flags_.selects_by_name())
     poll_until(flags_, [&] { return refresh() || trace.block_count() > 0; });
 
-  const query::Selection selection = flags_.selection(trace);
+  query::Selection selection = flags_.selection(trace, follow);
   if (!json_ && query::count_steps(trace).ticks > 0) {
     write_stdout(fmt::format("Steps are {}.\n", query::cuts_text(trace)));
   }
@@ -74,7 +82,9 @@ void WindowPrinter::print(std::string_view heading,
   if (!follow) return print_new(trace, selection, to_text);
   poll_until(flags_, [&] {
     const bool ended = refresh();
-    print_new(trace, flags_.selects_regions() ? selection : flags_.selection(trace), to_text);
+    // Times turn into steps as those are saved, and later blocks may name more regions.
+    selection = flags_.selection(trace, follow);
+    print_new(trace, selection, to_text);
     return ended || printed_steps_ >= selection.steps.end();
   });
 }

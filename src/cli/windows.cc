@@ -38,6 +38,7 @@ std::string line_for_people(const query::Trace& trace, const query::Window& wind
             : "; single steps are estimates";
   }
   if (!query::has_step_lists(trace, window)) state += "; no lists for single steps";
+  if (trace.block(window.block).folds()) state += "; the smallest regions are summed";
   const auto times = trace.times(window);
   return fmt::format(kColumns, to_text(window.steps), begin, length,
                      query::cut_name(trace.block(window.block).cut()), times.front().label,

@@ -36,11 +36,9 @@ uint64_t paced_bytes(const Header& header, uint64_t steps, int64_t elapsed_ms) {
 
 BlockRoom room_for(const Header& header, const Ledger& ledger, bool is_last_block) {
   uint64_t paced = paced_bytes(header, ledger.next_step(), elapsed_ms(ledger));
-  if (is_last_block) {
-    const double share =
-        std::min(1.0, plan_elapsed(header, ledger.next_step(), elapsed_ms(ledger)));
-    paced = std::max(paced, left_of(share * header.budget_bytes(), kReservedBytes));
-  }
+  // The record that ends the run lies within the plan's share too.
+  if (is_last_block && paced <= kPlannedShare * header.budget_bytes())
+    paced = left_of(paced, kReservedBytes);
   BlockRoom room;
   room.cap_bytes = left_of(header.budget_bytes(), ledger.bytes_before() + kReservedBytes);
   room.paced_bytes = std::min(room.cap_bytes, left_of(paced, ledger.bytes_before()));

@@ -6,8 +6,15 @@
 #include <vector>
 
 #include "format/record.h"
+#include "model/error.h"
 
 namespace laggard::format {
+
+// The stores are out of reach. Unlike damage, that says nothing of the record, and may pass.
+class Unanswered : public Error {
+ public:
+  using Error::Error;
+};
 
 // Its methods may be called from several threads at once, and throw Error if they cannot answer.
 class LogSource {

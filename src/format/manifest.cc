@@ -57,13 +57,15 @@ Region to_message(const laggard::Region& region) {
   message.set_source(region.source);
   message.set_kind_disputed(region.kind_disputed);
   message.set_nature(static_cast<uint32_t>(region.nature));
+  message.set_at_top(region.at_top);
   return message;
 }
 
 laggard::Region from_message(const Region& message) {
   return {message.name(),          message.wait() ? RegionKind::kWait : RegionKind::kWork,
           message.parent(),        message.source(),
-          message.kind_disputed(), nature_numbered(message.nature())};
+          message.kind_disputed(), nature_numbered(message.nature()),
+          message.at_top()};
 }
 
 void write_regions(const std::vector<laggard::Region>& regions, Block& block) {

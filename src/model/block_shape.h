@@ -50,6 +50,8 @@ struct Region {
   std::string source{};        // Such as "solver.c:120". Empty if unknown.
   bool kind_disputed = false;  // Some ranks marked it as a wait and others did not. Most won.
   Nature nature = Nature::kPlain;
+  // It was begun outside every region, or inside several. Otherwise no parent means none yet.
+  bool at_top = false;
 
   bool operator==(const Region&) const = default;
 };

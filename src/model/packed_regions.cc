@@ -10,6 +10,7 @@ namespace {
 constexpr uint8_t kIsWait = 1;
 constexpr uint8_t kHasPlace = 2;
 constexpr int kNatureShift = 2;
+constexpr uint8_t kAtTop = 128;
 
 void put_text(std::string& bytes, std::string_view text) {
   text = text.substr(0, kMaxRegionNameBytes);
@@ -31,7 +32,7 @@ std::string pack_regions(std::span<const Region> regions) {
   for (const Region& region : regions) {
     const bool has_place = !region.parent.empty() || !region.source.empty();
     bytes += static_cast<char>((region.kind == RegionKind::kWait ? kIsWait : 0) |
-                               (has_place ? kHasPlace : 0) |
+                               (has_place ? kHasPlace : 0) | (region.at_top ? kAtTop : 0) |
                                static_cast<int>(region.nature) << kNatureShift);
     put_text(bytes, region.name);
     if (!has_place) continue;
@@ -48,7 +49,8 @@ std::vector<Region> unpack_regions(std::string_view bytes) {
     bytes.remove_prefix(1);
     Region region;
     region.kind = (flags & kIsWait) != 0 ? RegionKind::kWait : RegionKind::kWork;
-    region.nature = nature_numbered(flags >> kNatureShift);
+    region.nature = nature_numbered((flags & ~kAtTop) >> kNatureShift);
+    region.at_top = (flags & kAtTop) != 0;
     if (!take_text(bytes, region.name)) break;
     if ((flags & kHasPlace) != 0 &&
         !(take_text(bytes, region.parent) && take_text(bytes, region.source))) {

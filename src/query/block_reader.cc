@@ -20,17 +20,22 @@ constexpr size_t kTilesOfShifts = 32;
 // Runs `read`, and puts the steps and ranks that depend on the section before its complaint.
 template <typename Read>
 auto naming_the_place(const Block& block, size_t section, Read read) {
-  try {
-    return read();
-  } catch (const Error& error) {
+  const auto placed = [&](const Error& error) {
     const Tiling& tiling = block.shape.tiling;
     RankRange ranks = {0, tiling.ranks};
     for (const Layer layer : block.shape.layers()) {
       const size_t tile = section - format::section_of(tiling, {0, 0}, layer);
       if (tile < tiling.tiles()) ranks = tiling.ranks_of({0, static_cast<uint32_t>(tile)});
     }
-    throw Error("cannot read steps {} of ranks {}: {}", to_text(block.steps()), to_text(ranks),
-                error.what());
+    return fmt::format("cannot read steps {} of ranks {}: {}", to_text(block.steps()),
+                       to_text(ranks), error.what());
+  };
+  try {
+    return read();
+  } catch (const format::Unanswered& error) {
+    throw format::Unanswered("{}", placed(error));
+  } catch (const Error& error) {
+    throw Error("{}", placed(error));
   }
 }
 
@@ -71,23 +76,26 @@ const Tally& BlockReader::tally(const Tallies& tallies, size_t plane, size_t col
   return region ? tallies.at(plane, *region) : all_zero_;
 }
 
+int64_t BlockReader::most_folded_ns(const Tallies& tallies, size_t plane) const {
+  if (!block_.folds()) return 0;
+  const size_t last = tallies.regions() - 1;
+  return std::max(tallies.at(plane, last - 1).max_ns(), tallies.at(plane, last).max_ns());
+}
+
 int64_t BlockReader::tolerance_ns(size_t plane, size_t column) const {
   const std::optional<size_t> own = block_.region_of(column);
-  if (!own) return 0;
+  if (!own) return most_folded_ns(summary_.windows, plane);
   return block_.shape.bounds.tolerance(*own, window_maxima_ns_[plane],
                                        summary_.windows.at(plane, *own).max_ns());
 }
 
 std::optional<int64_t> BlockReader::step_tolerance_ns(size_t step_plane, size_t column) const {
   const std::optional<size_t> own = block_.region_of(column);
-  if (!own) return 0;
-  if (block_.has_steps_of(column)) {
-    return step_bounds_.tolerance(*own, step_maxima_ns_[step_plane],
-                                  summary_.steps.at(step_plane, *own).max_ns());
-  }
   const Window window = block_.window_of_step(step_plane);
-  if (window.steps.count > 1) return std::nullopt;
-  return tolerance_ns(window.plane, column);
+  if (!own || window.steps.count == 1) return tolerance_ns(window.plane, column);
+  if (!block_.has_steps_of(column)) return std::nullopt;
+  return step_bounds_.tolerance(*own, step_maxima_ns_[step_plane],
+                                summary_.steps.at(step_plane, *own).max_ns());
 }
 
 const codec::BlockDecoder& BlockReader::decoder(Layer layer) const {

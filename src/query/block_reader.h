@@ -41,7 +41,8 @@ class BlockReader {
   const Block& block() const { return block_; }
   // Its regions are the block's own.
   const Summary& summary() const { return summary_; }
-  // One of the trace's columns in a plane of summary().windows or summary().steps.
+  // One of the trace's columns in a plane of summary().windows or summary().steps. It is exact
+  // unless the block may have folded that column.
   const Tally& tally(const Tallies& tallies, size_t plane, size_t column) const;
   // The most by which a decoded value of that window and column can differ from the true one.
   int64_t tolerance_ns(size_t plane, size_t column) const;
@@ -75,6 +76,7 @@ class BlockReader {
  private:
   using Decode = std::function<void(const codec::BlockDecoder&, std::string_view stored)>;
 
+  int64_t most_folded_ns(const Tallies& tallies, size_t plane) const;
   const codec::BlockDecoder& decoder(Layer layer) const;
   void with_section(uint32_t tile, Layer layer, const Decode& decode) const;
 

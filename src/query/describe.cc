@@ -21,6 +21,7 @@ Json describe_regions(const Trace& trace) {
     Json facts = {{"name", valid_utf8(region.name)}, {"kind", kind_name(region.kind)}};
     if (trace.parent_of(column)) facts["parent"] = valid_utf8(region.parent);
     if (!region.source.empty()) facts["source"] = valid_utf8(region.source);
+    if (trace.may_have_folded(column, {0, trace.steps()})) facts["partly_folded"] = true;
     if (region.kind_disputed) facts["kind_disputed"] = true;
     regions.push_back(std::move(facts));
   }
@@ -182,6 +183,7 @@ Json describe_window(const Trace& trace, const Window& window) {
     line["region_error"] = share_or_null(bounds.region_ppm.value_or(0));
     if (!bounds.own_ppm.empty())
       line["region_errors"] = describe_bounds(trace.block(window.block).shape);
+    if (trace.block(window.block).folds()) line["folded"] = true;
     line["step_lists"] = has_step_lists(trace, window);
     line["work_steps"] = has_work_steps(trace, window);
     if (window.steps.count > 1 && has_work_steps(trace, window))

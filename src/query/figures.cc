@@ -113,10 +113,13 @@ const Tally& Figures::tally(const Tallies& tallies, size_t place,
 }
 
 int64_t Figures::tolerance_ns(size_t window, std::optional<size_t> column) const {
+  const Block& block = reader_.block();
+  if (column && block.may_have_folded(*column)) return reader_.tolerance_ns(window, *column);
   if (lists_hold_every_rank(trace_)) return 0;
   if (column) return reader_.tolerance_ns(window, *column);
-  return sum_of(trace_.columns_of_kind(RegionKind::kWork),
-                [&](size_t work) { return reader_.tolerance_ns(window, work); });
+  return sum_of(trace_.columns_of_kind(RegionKind::kWork), [&](size_t work) {
+    return block.region_of(work) ? reader_.tolerance_ns(window, work) : 0;
+  });
 }
 
 }  // namespace laggard::query

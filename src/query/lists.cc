@@ -3,7 +3,8 @@
 namespace laggard::query {
 
 BlockLists::BlockLists(const Trace& trace, size_t block, const Selection& selection)
-    : selection_(selection),
+    : trace_(trace),
+      selection_(selection),
       group_(trace.groups().size() > 1 ? selection.group : std::nullopt),
       figures_(trace, block, group_) {}
 
@@ -11,9 +12,12 @@ void BlockLists::for_each(const Window& window, ListKind kind,
                           const std::function<void(const List&)>& visit) const {
   const Summary& summary = figures_.summary();
   const auto visit_plane = [&](StepRange steps, const Tallies& tallies, size_t plane, bool finest) {
+    const uint32_t running = trace_.running_ranks(steps.first, group_);
     const auto visit_list = [&](std::optional<size_t> column) {
       const int64_t error_ns = group_ ? figures_.tolerance_ns(plane, column) : 0;
-      visit({steps, column, figures_.tally(tallies, plane, column), error_ns, finest});
+      const bool folded = column && figures_.reader().block().may_have_folded(*column);
+      visit({steps, column, figures_.tally(tallies, plane, column), running, folded, error_ns,
+             finest});
     };
     if (kind == ListKind::kTotalWork) return visit_list(std::nullopt);
     std::ranges::for_each(selection_.columns, visit_list);

@@ -16,6 +16,8 @@ struct List {
   StepRange steps;               // A window, or one step inside a widened window.
   std::optional<size_t> column;  // Empty for total work.
   const Tally& tally;            // Over the selection's peers, whichever of them are selected.
+  uint32_t running_ranks;        // The peers that had not left, over which means are taken.
+  bool folded = false;           // The block may have folded the column, so its zeros say nothing.
   int64_t error_ns = 0;          // The most by which any one rank's value can be off.
   bool finest = true;            // No lists of single steps follow it.
 };
@@ -31,6 +33,7 @@ class BlockLists {
                 const std::function<void(const List&)>& visit) const;
 
  private:
+  const Trace& trace_;
   const Selection& selection_;
   const std::optional<size_t> group_;  // Empty if the run has only one.
   const Figures figures_;

@@ -54,13 +54,19 @@ void ErrorWriter::write(const Window& window, std::span<const uint32_t> ranks, c
   }
   const Summary& summary = reader_.summary();
   for (size_t c = 0; c < columns; ++c) {
-    if (tolerances_ns[c].value_or(0) == 0) continue;
-    const Tally& tally = is_whole ? reader_.tally(summary.windows, window.plane, columns_[c])
-                                  : reader_.tally(summary.steps, window.step_plane, columns_[c]);
-    for (const RankValue& exact : tally.slowest()) {
-      const auto found = std::ranges::lower_bound(ranks, exact.rank);
-      if (found == ranks.end() || *found != exact.rank) continue;
-      error_ns[(found - ranks.begin()) * columns + c] = 0;
+    const std::optional<size_t> region = reader_.block().region_of(columns_[c]);
+    if (!region || tolerances_ns[c].value_or(0) == 0) continue;
+    const auto mark_exact = [&](uint32_t rank) {
+      const auto found = std::ranges::lower_bound(ranks, rank);
+      if (found != ranks.end() && *found == rank)
+        error_ns[(found - ranks.begin()) * columns + c] = 0;
+    };
+    const Tally& tally = is_whole ? summary.windows.at(window.plane, *region)
+                                  : summary.steps.at(window.step_plane, *region);
+    for (const RankValue& exact : tally.slowest()) mark_exact(exact.rank);
+    if (is_whole) continue;
+    for (const Stall& stall : summary.stalls) {
+      if (stall.step == window.steps.first && stall.region == region) mark_exact(stall.rank);
     }
   }
 }

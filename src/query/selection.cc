@@ -56,7 +56,7 @@ std::optional<double> parse_time(const std::string& text, std::string& unit) {
 }
 
 // The steps that ran at some moment in a range of times.
-StepRange steps_during(const std::string& text, const Trace& trace) {
+StepRange steps_during(const std::string& text, const Trace& trace, bool awaits) {
   const std::vector<std::string> ends = split_at('-', text);
   std::string unit;
   const std::optional<double> last_ns =
@@ -74,9 +74,11 @@ StepRange steps_during(const std::string& text, const Trace& trace) {
       return when && static_cast<double>(when->end()) <= ns;
     });
   };
-  if (*first_ns >= static_cast<double>(trace.elapsed_ns()))
+  if (*first_ns >= static_cast<double>(trace.elapsed_ns())) {
+    if (awaits && !trace.ended()) return {trace.steps(), kEveryStep.end() - trace.steps()};
     throw Error("there is no step at {}: the trace ends at {}", ends[0],
                 elapsed_text(trace.elapsed_ns()));
+  }
   const uint64_t first = steps_ended_by(*first_ns);
   if (*last_ns > static_cast<double>(trace.elapsed_ns())) return {first, kEveryStep.end() - first};
   return {first, std::max(steps_ended_by(*last_ns - 1), first) + 1 - first};
@@ -198,7 +200,8 @@ Selection select(const Trace& trace, const SelectionText& text) {
   if (!text.grid.empty()) selection.grid = RankGrid::parse(text.grid, trace.ranks());
   if (!text.steps.empty()) {
     const bool times = text.steps.find_first_not_of("0123456789-") != std::string::npos;
-    selection.steps = times ? steps_during(text.steps, trace) : parse_steps(text.steps);
+    selection.steps =
+        times ? steps_during(text.steps, trace, text.awaits_times) : parse_steps(text.steps);
   }
   if (!text.ranks.empty()) {
     const bool patch = text.ranks.find('x') != std::string::npos;

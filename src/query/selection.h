@@ -58,6 +58,8 @@ struct SelectionText {
   std::vector<std::string> regions;
   std::string group{};
   std::string grid{};
+  // Whether a time that a live run has not reached yet stands for the steps to come.
+  bool awaits_times = false;
 };
 
 // Whatever is left empty selects everything.

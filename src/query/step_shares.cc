@@ -7,6 +7,7 @@
 
 #include "model/check.h"
 #include "model/quantile.h"
+#include "model/sequences.h"
 
 namespace laggard::query {
 namespace {
@@ -22,6 +23,39 @@ int64_t least_running_ns(std::span<const int64_t> window_ns) {
   for (size_t i = 0; i < window_ns.size(); i += (window_ns.size() / kRanksForLevel) | 1)
     few.push_back(window_ns[i]);
   return static_cast<int64_t>(kLeastShareOfRunning * quantile(std::move(few), kUpperRanks));
+}
+
+// The layer of work steps, with the stalls' exact values laid over it.
+void decode_work_steps(const BlockReader& reader, uint32_t tile, const TileSelection& part,
+                       const codec::TakeLine& take) {
+  const Block& block = reader.block();
+  const RankRange ranks = part.ranks.within(block.shape.tiling.ranks_of({0, tile}));
+  const auto stalls =
+      filtered(reader.summary().stalls, [&](const Stall& of) { return ranks.contains(of.rank); });
+  std::vector<int64_t> mended_ns;
+  const auto mend = [&](size_t plane, size_t column, std::span<const int64_t> ns) {
+    mended_ns.clear();
+    for (const Stall& stall : stalls) {
+      if (stall.step != block.times[plane].step || block.columns[stall.region] != column) continue;
+      if (mended_ns.empty()) mended_ns.assign(ns.begin(), ns.end());
+      mended_ns[stall.rank - ranks.first] = stall.ns;
+    }
+    take(plane, column, mended_ns.empty() ? ns : mended_ns);
+  };
+  reader.decode_lines(tile, part, mend, Layer::kWorkSteps);
+}
+
+// Windows of one step. Their own bound may be tighter than that of the work steps.
+void decode_single_windows(const BlockReader& reader, uint32_t tile, TileSelection part,
+                           const codec::TakeLine& take) {
+  const Block& block = reader.block();
+  const auto steps = std::exchange(part.planes, {});
+  for (size_t step = 0; step < block.times.size(); ++step) {
+    if (steps[step]) part.planes.set(block.window_of_step(step).plane);
+  }
+  reader.decode_lines(tile, part, [&](size_t window, size_t column, std::span<const int64_t> ns) {
+    take(block.window(window).step_plane, column, ns);
+  });
 }
 
 }  // namespace
@@ -164,7 +198,15 @@ void decode_steps(const BlockReader& reader, uint32_t tile, const TileSelection&
   TileSelection summed = {{}, {}};  // Steps are shared out from whole lines.
   for (const size_t column : part.columns)
     (block.has_steps_of(column) ? stored : summed).columns.push_back(column);
-  if (!stored.columns.empty()) reader.decode_lines(tile, stored, take, Layer::kWorkSteps);
+  if (!stored.columns.empty()) {
+    TileSelection single = stored;
+    for (size_t step = 0; step < kBlockSteps; ++step) {
+      const bool alone = step < block.times.size() && block.window_of_step(step).steps.count == 1;
+      (alone ? stored : single).planes.reset(step);
+    }
+    decode_work_steps(reader, tile, stored, take);
+    if (single.planes.any()) decode_single_windows(reader, tile, single, take);
+  }
   if (summed.columns.empty()) return;
 
   std::array<std::vector<size_t>, kBlockSteps> wanted;  // Planes, by their window.

@@ -9,6 +9,7 @@
 #include "format/process_facts.h"
 #include "model/error.h"
 #include "model/limits.h"
+#include "model/nesting.h"
 #include "model/sequences.h"
 
 namespace laggard::query {
@@ -84,6 +85,14 @@ std::optional<size_t> Block::region_of(size_t column) const {
   const auto found = std::ranges::find(columns, column);
   if (found == columns.end()) return std::nullopt;
   return found - columns.begin();
+}
+
+// Format 2 has no mark for it.
+bool Block::folds() const {
+  const SharedRegions& regions = shape.regions;
+  return shape.folded ||
+         (regions.size() == kMaxRegions && regions[kMaxRegions - 2].name == kOtherWork &&
+          regions[kMaxRegions - 1].name == kOtherWaits);
 }
 
 Trace::Trace(std::shared_ptr<format::LogSource> source) : source_(std::move(source)) {
@@ -270,7 +279,6 @@ std::vector<uint32_t> Trace::add_columns(const SharedRegions& regions) {
       throw Error("the block at step {} names a region twice", steps());
     }
     if (column == regions_.size()) regions_.push_back(region);
-    if (regions_[column].parent.empty()) regions_[column].parent = region.parent;
     if (!region.source.empty()) regions_[column].source = region.source;
     regions_[column].nature = std::max(regions_[column].nature, region.nature);
     if (region.kind_disputed) {
@@ -278,6 +286,18 @@ std::vector<uint32_t> Trace::add_columns(const SharedRegions& regions) {
       regions_[column].kind_disputed = true;
     }
     columns.push_back(column);
+  }
+  // Only now are all parents among the columns.
+  const auto parent_named = [&](const std::string& name) {
+    const std::optional<size_t> column = column_of(name);
+    return column ? regions_[*column].parent : std::string();
+  };
+  for (size_t place = 0; place < columns.size(); ++place) {
+    Region& known = regions_[columns[place]];
+    const Nesting both = common_nesting(
+        {known.parent, known.at_top}, {regions[place].parent, regions[place].at_top}, parent_named);
+    known.parent = both.parent;
+    known.at_top = both.at_top;
   }
   return columns;
 }
@@ -300,6 +320,13 @@ std::optional<size_t> Trace::column_of(std::string_view name) const {
   const auto found = std::ranges::find(regions_, name, &Region::name);
   if (found == regions_.end()) return std::nullopt;
   return found - regions_.begin();
+}
+
+bool Trace::may_have_folded(size_t column, StepRange steps) const {
+  const Range<size_t> some = blocks(steps);
+  return regions_.size() >= kMaxRegions &&
+         std::ranges::any_of(std::span(blocks_).subspan(some.first, some.count),
+                             [&](const auto& block) { return block->may_have_folded(column); });
 }
 
 std::optional<size_t> Trace::parent_of(size_t column) const {
@@ -338,12 +365,19 @@ StepRange Trace::whole_windows(StepRange steps) const {
 }
 
 uint32_t Trace::running_ranks(uint64_t step, std::optional<size_t> group) const {
-  int64_t running = group ? count_of(groups()[*group].ranks) : ranks();
+  if (departures().empty() && !group) return ranks();
+  return std::max(
+      running_among(group ? groups()[*group].ranks : std::vector<RankRange>{{0, ranks()}}, step),
+      1U);
+}
+
+uint32_t Trace::running_among(const std::vector<RankRange>& ranks, uint64_t step) const {
+  int64_t running = count_of(ranks);
   for (const Departure& left : departures()) {
     if (left.step > step) break;
-    running -= group ? count_of(overlap(left.ranks, groups()[*group].ranks)) : count_of(left.ranks);
+    running -= count_of(overlap(left.ranks, ranks));
   }
-  return std::max<int64_t>(running, 1);
+  return std::max<int64_t>(running, 0);
 }
 
 std::span<const StepTime> Trace::times(const Window& window) const {

@@ -82,8 +82,12 @@ struct Block {
   bool has_steps_of(size_t column) const;
   // The stored window that `window` is, or in Trace::by_step() a part of.
   Window whole(const Window& window) const;
-  // The place in shape.regions of one of the trace's columns. Empty if that is all zero here.
+  // The place in shape.regions of one of the trace's columns. Empty if that reads as zero here.
   std::optional<size_t> region_of(size_t column) const;
+  // Whether its last two regions are sums of all that it does not name.
+  bool folds() const;
+  // Whether that column's time, if it has any, is part of those sums.
+  bool may_have_folded(size_t column) const { return folds() && !region_of(column); }
 };
 
 class Trace {
@@ -128,6 +132,8 @@ class Trace {
   const std::vector<Region>& regions() const { return regions_; }
   std::vector<size_t> columns_of_kind(RegionKind kind) const;
   std::optional<size_t> column_of(std::string_view name) const;
+  // Whether a block with some of these steps may have summed that column with others.
+  bool may_have_folded(size_t column, StepRange steps) const;
   const Hosts& hosts() const { return processes_.hosts(); }
   // The column of that region's parent. Following parents always ends.
   std::optional<size_t> parent_of(size_t column) const;
@@ -141,6 +147,8 @@ class Trace {
   const std::vector<Departure>& departures() const { return processes_.departures(); }
   // How many of a group's ranks, or of all, had not left before that step. At least one.
   uint32_t running_ranks(uint64_t step, std::optional<size_t> group = {}) const;
+  // The same for any ranks, which may all have left.
+  uint32_t running_among(const std::vector<RankRange>& ranks, uint64_t step) const;
   // Where the processes were at the end of a run that did not finish.
   const std::vector<Whereabouts>& whereabouts() const { return processes_.whereabouts(); }
   // Where they were when the last block was saved, if the run hung then.

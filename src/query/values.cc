@@ -222,8 +222,13 @@ void for_each_portion(const Trace& trace, const Selection& selection, bool with_
                                        fmt::format("laggard-export-{:x}", std::random_device{}());
     const format::File file(path, O_RDWR | O_CREAT | O_EXCL);
     std::filesystem::remove(path);
-    for (const std::span<const Window> block : split_by_block(windows)) {
-      visit_by_way_of_a_file(file, trace, selection, block, with_errors, visit, most_rows);
+    for (std::span<const Window> block : split_by_block(windows)) {
+      // Step by step, a wide block has thousands.
+      while (!block.empty()) {
+        const auto some = block.first(std::min<size_t>(block.size(), kBlockSteps));
+        visit_by_way_of_a_file(file, trace, selection, some, with_errors, visit, most_rows);
+        block = block.subspan(some.size());
+      }
     }
     return;
   }

@@ -60,6 +60,7 @@ void RingNames::refresh() {
       }
       const size_t parent = noted - size_t{RingState::kFirstParent};
       regions[region].parent = parent < regions.size() ? regions[parent].name : "";
+      regions[region].at_top = noted == RingState::kNoOneParent;
     }
   }
   regions_ = regions.size();

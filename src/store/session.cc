@@ -1,5 +1,6 @@
 #include "store/session.h"
 
+#include "format/log_source.h"
 #include "model/error.h"
 #include "model/text.h"
 
@@ -28,8 +29,8 @@ const Mark& Session::find_saved(Stores needed) {
     if (state.empty()) state = "silent or recovering";
     states.push_back(fmt::format("{}: {}", printable(address), state));
   }
-  throw Error("cannot read run {} without two stores that hold it ({})", run_,
-              fmt::join(states, "; "));
+  throw format::Unanswered("cannot read run {} without two stores that hold it ({})", run_,
+                           fmt::join(states, "; "));
 }
 
 void Session::read_records(const Mark& to, const TakeRecords& take) {
@@ -60,7 +61,7 @@ void Session::read(uint64_t index, const std::function<void(LogReader&)>& start)
       throw Error("record {} of run {} is damaged on every store that answers", index, run_);
     }
   }
-  throw Error("no store that answers has record {} of run {}", index, run_);
+  throw format::Unanswered("no store that answers has record {} of run {}", index, run_);
 }
 
 }  // namespace laggard::store

@@ -144,17 +144,17 @@ json describe_saved(const query::Trace& trace, const query::Window& window, uint
   const Tally& tally =
       figures.tally(figures.finest(), own_list ? window.step_plane + offset : window.plane, series);
   const uint32_t running = trace.running_ranks(steps.first, scope);
-  const query::StepTime& time = trace.times(window)[offset];
+  const query::StepTime& time = trace.time_of(steps.first);
   return {{"state", "saved"},
           {"first_step", steps.first},
           {"steps", steps.count},
           {"label", time.label},
-          {"end_unix_ms", time.end_unix_ms},
+          {"end_unix_ms", trace.time_of(steps.end() - 1).end_unix_ms},
           {"elapsed_ms", elapsed_ms(trace, time.begin_ns())},
           {"clock", reader.block().cut() == query::Cut::kClock},
           {"mean_ns", analysis::Load::of(tally, running).mean_ns},
           {"of_ranks", running},
-          {"exact", is_exact(trace, scope)},
+          {"exact", is_exact(trace, scope) && !(series && reader.block().may_have_folded(*series))},
           {"ranks", mapped(tally.slowest(), &RankValue::rank)},
           {"ns", mapped(tally.slowest(), &RankValue::ns)}};
 }

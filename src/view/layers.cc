@@ -17,6 +17,8 @@ std::optional<int64_t> step_tolerance_ns(const query::BlockReader& reader, size_
                                          std::span<const size_t> columns) {
   int64_t sum_ns = 0;
   for (const size_t column : columns) {
+    // In total work, what was folded is counted in its sum.
+    if (columns.size() > 1 && reader.block().may_have_folded(column)) continue;
     const std::optional<int64_t> ns = reader.step_tolerance_ns(step_plane, column);
     if (!ns) return std::nullopt;
     sum_ns += *ns;
@@ -104,9 +106,10 @@ Sketch make_sketch(const query::Trace& trace, size_t block, Series series, Scope
   const Summary& summary = figures.summary();
   const std::vector<size_t> waits = trace.columns_of_kind(RegionKind::kWait);
   const std::vector<size_t> columns = columns_of(trace, series);
+  const bool folded = series && reader.block().may_have_folded(*series);
   const auto list = [&](const Tallies& tallies, bool of_windows) {
     Listings listings(tallies.planes(), std::min(kSlowest, figures.ranks()),
-                      is_exact(trace, scope));
+                      is_exact(trace, scope) && !folded);
     for (size_t place = 0; place < tallies.planes(); ++place) {
       const Tally& tally = figures.tally(tallies, place, series);
       const StepRange steps = of_windows ? reader.block().shape.windows[place]
@@ -118,7 +121,7 @@ Sketch make_sketch(const query::Trace& trace, size_t block, Series series, Scope
       }
       if (&tallies == &figures.finest() && listing.steps.count == 1) {
         // Nobody outside the trace's list can exceed its last entry, and ranks inside it are exact.
-        const int64_t most_ns = scope ? INT64_MAX : tally.slowest().back().ns;
+        const int64_t most_ns = scope || folded ? INT64_MAX : tally.slowest().back().ns;
         const std::optional<int64_t> ns = of_windows ? figures.tolerance_ns(place, series)
                                                      : step_tolerance_ns(reader, place, columns);
         if (ns) listing.error_ns = static_cast<float>(std::min(*ns, most_ns));

@@ -10,11 +10,6 @@
 namespace laggard::view {
 namespace {
 
-// A sample of blocks costs about this much: half a second on eight cores.
-constexpr double kSampleCost = 8e8;
-constexpr size_t kLeastSampleBlocks = 8;
-constexpr size_t kMostSampleBlocks = 256;
-
 template <typename Key>
 Ordering sorted_by(const query::Trace& trace, Key key) {
   std::vector<uint32_t> ranks = query::rank_list({{0, trace.ranks()}});
@@ -34,15 +29,10 @@ std::vector<int64_t> sum_ranks(const query::Trace& trace, Library& library, Seri
   const auto tiles = mapped(indexes(tiling.tiles()), [&](uint32_t tile) {
     return tiling.ranks_of({0, tile});
   });
-  const double affordable =
-      kSampleCost / (1 + decoding_cost(trace, blocks.first, tiles.size(), Depth::kLevels));
-  const size_t sample = std::min(blocks.count, std::clamp(static_cast<size_t>(affordable),
-                                                          kLeastSampleBlocks, kMostSampleBlocks));
-
   Attempts attempts;  // The picture names what cannot be read.
   std::mutex mutex;
-  query::parallel_for(sample, [&](size_t i) {
-    const size_t block = blocks.first + (2 * i + 1) * blocks.count / (2 * sample);
+  query::parallel_for(blocks.count, [&](size_t i) {
+    const size_t block = blocks.first + i;
     const BlockShape& shape = trace.block(block).shape;
     const bool whole = trace.block(block).steps().within(steps) == trace.block(block).steps();
     const auto add = [&](size_t, const Plane* plane) {

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "analysis/diff/comparison.h"
+#include "model/sequences.h"
 #include "model/text.h"
 #include "query/describe.h"
 #include "view/page.h"
@@ -30,7 +31,9 @@ Response Pair::diff() {
     for (const analysis::RegionChange& change : comparison.regions) {
       regions.push_back({{"name", valid_utf8(change.region.name)},
                          {"kind", query::kind_name(change.region.kind)},
-                         {"total_ns", change.total_ns}});
+                         {"total_ns", change.total_ns},
+                         {"doubtful", change.doubtful},
+                         {"includes", mapped(change.included, valid_utf8)}});
     }
     return json_reply({{"verdict", comparison.verdict()},
                        {"text", describe_verdict(comparison)},

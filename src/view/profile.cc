@@ -47,7 +47,24 @@ double time_of(const query::Selection& who, RankRange ranks, std::span<const int
   return sum;
 }
 
-// From sum_listed(). Until Profiles::sum() divides them, a block's times are sums over the ranks.
+// Turns sums over ranks into the means of those that ran at `step`.
+Profile averaged(Profile sums, const query::Trace& trace, const Cast& cast, uint64_t step) {
+  const double all = trace.running_ranks(step);
+  const double own = trace.running_among(cast.own.ranks, step);
+  const double peers = trace.running_among(cast.peers.ranks, step);
+  for (RegionShare& share : sums.regions) {
+    share.peers_ns = cast.peers.ranks.empty()
+                         ? std::max(0.0, share.mean_ns - share.ns) / std::max(1.0, all - own)
+                         : share.peers_ns / std::max(1.0, peers);
+    if (cast.peers.ranks.empty() && all == own) share.peers_ns = 0;
+    share.ns /= std::max(1.0, own);
+    share.error_ns /= std::max(1.0, own);
+    share.mean_ns /= all;
+  }
+  return sums;
+}
+
+// From sum_listed(). Its times are sums over the ranks.
 Profile exact_share(const Cast& cast, const Grid& rank_sums, uint64_t saved_steps) {
   Profile part;
   part.saved_steps = saved_steps;
@@ -61,29 +78,33 @@ Profile exact_share(const Cast& cast, const Grid& rank_sums, uint64_t saved_step
 }
 
 // Likewise, from the block itself.
-Profile sum_block(const query::Trace& trace, size_t block, const Cast& cast, StepRange steps,
-                  Depth depth) {
-  const query::BlockReader reader(trace, block);
+Profile sum_windows(const query::Trace& trace, const query::BlockReader& reader, const Cast& cast,
+                    std::span<const query::Window> windows, Depth depth) {
   Profile part;
   part.regions.resize(trace.regions().size());
   std::bitset<kBlockSteps> planes;
-  for (const query::Window& window : trace.windows(steps)) {
+  for (const query::Window& window : windows) {
     if (!window.saved()) continue;
     part.saved_steps += window.steps.count;
     planes.set(window.plane);
-    for (size_t column = 0; RegionShare & share : part.regions) {
+    for (size_t column = 0; column < part.regions.size(); ++column) {
       const Tally& tally = reader.tally(reader.summary().windows, window.plane, column);
       const auto is_own = [&](const RankValue& of) { return cast.own.has_rank(of.rank); };
-      const size_t unlisted =
-          cast.everyone ? 0
-                        : cast.own.rank_count() - std::ranges::count_if(tally.slowest(), is_own);
-      share.error_ns += static_cast<double>(unlisted) * reader.tolerance_ns(window.plane, column++);
+      size_t inexact = cast.own.rank_count();
+      if (!reader.block().may_have_folded(column))
+        inexact -= cast.everyone ? inexact : std::ranges::count_if(tally.slowest(), is_own);
+      RegionShare& share = part.regions[column];
+      share.error_ns += static_cast<double>(inexact) * reader.tolerance_ns(window.plane, column);
       share.mean_ns += static_cast<double>(tally.sum_ns);
       if (cast.everyone) share.ns = share.mean_ns;
     }
   }
-  if (query::lists_hold_every_rank(trace))
-    return exact_share(cast, sum_listed(trace, reader, planes), part.saved_steps);
+  if (query::lists_hold_every_rank(trace)) {
+    Profile listed = exact_share(cast, sum_listed(trace, reader, planes), part.saved_steps);
+    for (size_t column = 0; column < part.regions.size(); ++column)
+      listed.regions[column].error_ns = part.regions[column].error_ns;
+    return listed;
+  }
   part.estimated = depth == Depth::kLevels && !cast.everyone;
   const std::vector<uint32_t>& columns = reader.block().columns;
   std::mutex mutex;
@@ -115,17 +136,22 @@ void add(Profile& sums, const Profile& part) {
   }
 }
 
-void divide_by_ranks(Profile& sums, const Cast& cast, uint32_t ranks) {
-  const auto own = static_cast<double>(cast.own.rank_count());
-  const auto peers = static_cast<double>(cast.peers.rank_count());
-  for (RegionShare& share : sums.regions) {
-    share.peers_ns = peers > 0
-                         ? share.peers_ns / peers
-                         : std::max(0.0, share.mean_ns - share.ns) / std::max(1.0, ranks - own);
-    share.ns /= own;
-    share.error_ns /= own;
-    share.mean_ns /= ranks;
+// Means are over the ranks that still run, so the windows between departures are summed apart.
+Profile share_of_block(const query::Trace& trace, size_t block, const Cast& cast, StepRange steps,
+                       Depth depth) {
+  const query::BlockReader reader(trace, block);
+  Profile sums;
+  sums.regions.resize(trace.regions().size());
+  for (std::span<const query::Window> windows = trace.windows(steps); !windows.empty();) {
+    const uint64_t first = windows[0].steps.first;
+    const auto end = std::ranges::partition_point(windows, [&](const query::Window& of) {
+      return trace.running_ranks(of.steps.first) == trace.running_ranks(first);
+    });
+    add(sums, averaged(sum_windows(trace, reader, cast, {windows.begin(), end}, depth), trace, cast,
+                       first));
+    windows = {end, windows.end()};
   }
+  return sums;
 }
 
 }  // namespace
@@ -187,12 +213,13 @@ class Profiles::Job {
     }
     library_.for_each_sketch(
         trace_, sketched, kTotalWork, kAllRanks, attempts, [&](size_t block, const Sketch& sketch) {
-          add_part(exact_share(cast_, sketch.rank_sums, trace_.block(block).times.size()));
+          const query::Block& own = trace_.block(block);
+          add_part(averaged(exact_share(cast_, sketch.rank_sums, own.times.size()), trace_, cast_,
+                            own.steps().first));
         });
     query::parallel_for(others.size(),
                         [&](size_t i) { attempts.run([&] { add_part(*share_of(others[i])); }); });
     sums.problem = attempts.problem();
-    divide_by_ranks(sums, cast_, trace_.ranks());
     return sums;
   }
 
@@ -202,9 +229,14 @@ class Profiles::Job {
                           : decoding_cost(trace_, block, cast_.tiles.size(), depth);
   }
   StepRange steps_in(size_t block) const { return trace_.block(block).steps().within(steps_); }
-  bool is_whole(size_t block) const { return steps_in(block) == trace_.block(block).steps(); }
+  // Whether sums over all of the block will do.
+  bool is_whole(size_t block) const {
+    const StepRange steps = trace_.block(block).steps();
+    return steps_in(block) == steps &&
+           trace_.running_ranks(steps.first) == trace_.running_ranks(steps.end() - 1);
+  }
   bool is_sketched(size_t block) const {
-    return query::lists_hold_every_rank(trace_) && is_whole(block);
+    return query::lists_hold_every_rank(trace_) && is_whole(block) && !trace_.block(block).folds();
   }
   Depth depth_in(size_t block) const {
     const bool estimate = is_whole(block) && !bounded_;
@@ -216,7 +248,7 @@ class Profiles::Job {
   std::shared_ptr<const Profile> share_of(size_t block) {
     if (auto found = shares_.find(key_of(block))) return found;
     return shares_.insert(key_of(block),
-                          sum_block(trace_, block, cast_, steps_in(block), depth_in(block)));
+                          share_of_block(trace_, block, cast_, steps_in(block), depth_in(block)));
   }
 
   const query::Trace& trace_;

@@ -44,7 +44,8 @@
  * @typedef {Steps & {saved_steps: number, wall_ns: number, headline: string, account: Part[], findings: Finding[],
  *            remedies: ?Remedies, regions: {name: string, working_ranks: number}[],
  *            notes: string[]}} Report
- * @typedef {{name: string, kind: string, total_ns: number[]}} RegionChange
+ * @typedef {{name: string, kind: string, total_ns: number[], doubtful: boolean,
+ *            includes: string[]}} RegionChange
  * @typedef {{verdict: string, text: string, total_ns: number[], same_steps: boolean,
  *            regions: RegionChange[]}} Diff
  * @typedef {Record<string, string | number | null>} Query

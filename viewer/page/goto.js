@@ -1,6 +1,7 @@
 // The box that goes to a rank, step, time, host, group or region as it is typed.
 
 import { byId, clock, element, range } from "./format.js";
+import { possible } from "./link.js";
 import { markRanks, showRanks, showSteps } from "./moves.js";
 import { parseSpans, spansText } from "./span.js";
 
@@ -10,6 +11,7 @@ import { parseSpans, spansText } from "./span.js";
 
 const MOST_NAMED = 5; // Of each kind.
 const NUMBERS = /\d(?:[\d,–-]|(?:,? and |(?<=,) )(?=\d))*/.source;
+const RANGE_IN_WORDS = /(?<=\d)\s*(?:[–—-]|\.\.\.?|to|through|until)\s*(?=\d)/g;
 const MS_OF_UNIT = { ms: 1, s: 1e3, m: 6e4, min: 6e4, h: 3.6e6 };
 
 /** "1:30:00", "2:05.250" or "90 s". Null for anything else. @param {string} text */
@@ -67,8 +69,9 @@ function toTime(model, ms) {
 }
 
 /** For "12", or for ranks, steps and a time as the page words them: "rank 1,500 on n4, step 300".
- * @param {Model} model @param {string} text @returns {Destination[]} */
-function numbered(model, text) {
+ * @param {Model} model @param {string} typed @returns {Destination[]} */
+function numbered(model, typed) {
+  const text = typed.replace(RANGE_IN_WORDS, "-");
   if (new RegExp(`^${NUMBERS}$`).test(text)) {
     return [...toRanks(model, text), ...toSteps(model, text)];
   }
@@ -93,7 +96,7 @@ function named(model, text) {
     ["host", places.hostNames, (host) => showRanks(model, places.hostOf.indexOf(host), "host")],
     [
       "group",
-      places.groupNames,
+      possible(run, "group") ? places.groupNames : [],
       (group) => showRanks(model, places.groupOf.indexOf(group), "group"),
     ],
     ["region", run.regions.map(({ name }) => name), (region) => model.change({ region })],

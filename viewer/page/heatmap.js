@@ -203,19 +203,27 @@ function drawRings(plot, model) {
 
 /** Frames the ranks that a moving load lay on at each of its moments. Where most of them lie
  * together, a line joins the moments. @param {Plot} plot @param {Model} model */
-function drawPath(plot, { marked, feeds }) {
+function drawPath(plot, { marked, feeds, laneCount }) {
   const lanes = feeds.lanes.value;
   if (!lanes || !marked?.path?.length) return;
   const drawing = new Path2D();
-  const line = new Path2D();
+  /** @type {number[][]} */
+  const centres = [];
   for (const moment of marked.path) {
     const bands = lanes.bandsOf(moment.ranks);
     const boxes = bands.slice(0, MOST_FRAMES).map((band) => plot.rectangle(spanOf(moment), band));
     for (const box of boxes) drawing.rect(...box);
     if (!(2 * bands[0]?.count > bands.reduce((sum, { count }) => sum + count, 0))) continue;
     const [left, top, width, height] = boxes[0];
-    line.lineTo(left + width / 2, top + height / 2);
+    centres.push([left + width / 2, top + height / 2, bands[0].first + bands[0].count / 2]);
   }
+  const line = new Path2D();
+  centres.forEach(([x, y, lane], i) => {
+    // The shorter way from the moment before may lead past the last rank, and in at the first.
+    const wraps = i > 0 && Math.abs(lane - centres[i - 1][2]) > laneCount / 2;
+    if (i === 0 || wraps) line.moveTo(x, y);
+    else line.lineTo(x, y);
+  });
   drawing.addPath(line);
   outline(plot, drawing, "select");
 }

@@ -128,7 +128,12 @@ function link() {
 function openAddress() {
   const fields = new URLSearchParams(location.hash.slice(1));
   const show = MEASURES.find((measure) => measure === fields.get("show")) ?? MEASURES[0];
-  choose({ region: fields.get("region"), show });
+  const region = fields.get("region");
+  // As on the page for one run, a number is a column. Here it is A's.
+  const numbered = sides.every(({ model }) => model.regionNamed(region) === null)
+    ? sides[0].model.run.regions.find((_, column) => String(column) === region)
+    : undefined;
+  choose({ region: numbered?.name ?? region, show });
   for (const side of sides) side.open();
   address.opened(link());
 }
@@ -148,12 +153,13 @@ function changes() {
   const regions = diff.value?.regions ?? [];
   const most = Math.max(...regions.map(({ total_ns: [a, b] }) => Math.abs(b - a)));
   const totalWork = { name: "Total work", value: "", share: 0, chosen: chosen.region === null };
-  const lines = regions.map(({ name, kind, total_ns: [a, b] }) => {
+  const lines = regions.map(({ name, kind, doubtful, includes, total_ns: [a, b] }) => {
+    const inside = includes.length > 0 ? `and ${includes.length} inside` : "";
     const line = entry({
       key: `region ${name}`,
       name,
-      detail: kind === "wait" ? "waited" : "",
-      value: signedDuration(b - a),
+      detail: [kind === "wait" ? "waited" : "", inside].filter(Boolean).join(", "),
+      value: signedDuration(b - a) + (doubtful ? " ?" : ""),
       below: `${duration(a)} → ${duration(b)}`,
       share: Math.abs(b - a) / most,
       chosen: name === chosen.region,
@@ -167,6 +173,9 @@ function changes() {
     note("The mean process's time in each region"),
     entry({ ...totalWork, key: "total", choose: () => choose({ region: null }) }),
     ...lines,
+    ...(regions.some(({ doubtful }) => doubtful)
+      ? [note("?: It may be the same time, which the other run calls otherwise.")]
+      : []),
   ];
 }
 

@@ -22,8 +22,10 @@ def _texts(words: list[str | None], places: NDArray[Any]) -> NDArray[np.object_]
     return np.array(words, dtype=object)[places.astype(np.int8)]
 
 
-def windows(records: NDArray[Any], gaps: list[dict[str, Any]], window_error: float) -> pd.DataFrame:
-    """`gaps` has the JSON object of each record that is not saved."""
+def windows(
+    records: NDArray[Any], gaps: list[dict[str, Any]], blocks: dict[str, dict[str, Any]], window_error: float
+) -> pd.DataFrame:
+    """`gaps` has the JSON object of each record that is not saved, and `blocks` that of one in each block."""
     saved, untimed = records["saved"], records["begin_ns"] < 0
 
     def of_gaps(name: str) -> NDArray[np.object_]:
@@ -31,6 +33,12 @@ def windows(records: NDArray[Any], gaps: list[dict[str, Any]], window_error: flo
         for place, gap in zip(np.flatnonzero(~saved), gaps):
             column[place] = gap[name]
         return column
+
+    def of_blocks(name: str) -> NDArray[np.object_]:
+        values = np.full(records["block"].max(initial=0) + 1, None)
+        for block, window in blocks.items():
+            values[int(block)] = window.get(name)
+        return np.where(saved, values[records["block"]], np.array(None))
 
     more_missing = np.zeros(len(records), bool)
     more_missing[~saved] = [gap["more_missing"] for gap in gaps]
@@ -49,6 +57,9 @@ def windows(records: NDArray[Any], gaps: list[dict[str, Any]], window_error: flo
         "cut": _texts([None, "steps", "clock"], saved.astype(np.int8) + records["by_clock"]),
         "begin_ns": pd.arrays.IntegerArray(records["begin_ns"], untimed),
         "wall_ns": pd.arrays.IntegerArray(records["wall_ns"], untimed.copy()),
+        "region_errors": of_blocks("region_errors"),
+        "step_error": np.where(records["step_ppm"] > 0, records["step_ppm"] / 1e6, np.nan),
+        "folded": pd.array(of_blocks("folded"), dtype="boolean"),
     }
     return pd.DataFrame(_where(records, None) | columns, copy=False)
 
@@ -75,8 +86,8 @@ def slowest(entries: NDArray[Any], regions: list[str] | None) -> pd.DataFrame:
     return pd.DataFrame(_where(entries, regions) | places, copy=False)
 
 
-def summary(tallies: NDArray[Any], regions: list[str] | None, waits: list[bool], ranks: int) -> pd.DataFrame:
-    mean_ns, max_ns = tallies["sum_ns"] / ranks, tallies["max_ns"]
+def summary(tallies: NDArray[Any], regions: list[str] | None, waits: list[bool]) -> pd.DataFrame:
+    mean_ns, max_ns = tallies["mean_ns"], tallies["max_ns"]
     figures = {
         "sum_ns": tallies["sum_ns"],
         "mean_ns": mean_ns,

@@ -19,15 +19,15 @@ EPISODE_FIGURES = "excess_ns worst_rank ns usual_ns elsewhere_ns all_ranks_exces
 STRAGGLER = np.dtype([(name, "i8") for name in ["episode", "rank", "first_step", "steps", "column", *EPISODE_FIGURES]])
 TALLY = np.dtype(
     {
-        "names": ["first_step", "steps", "sum_ns", "max_ns", "slowest_rank", "column"],
-        "formats": "i8 i8 f8 f8 f8 i8".split(),
+        "names": ["first_step", "steps", "sum_ns", "mean_ns", "max_ns", "slowest_rank", "column"],
+        "formats": "i8 i8 f8 f8 f8 f8 i8".split(),
     }
 )
 WINDOW = np.dtype(
     {
-        "names": "first_step steps label end_unix_ms begin_ns wall_ns region_ppm".split()
+        "names": "first_step steps label end_unix_ms begin_ns wall_ns region_ppm step_ppm block".split()
         + "saved step_lists work_steps by_clock".split(),
-        "formats": "i8 i8 i8 i8 i8 i8 i4 ? ? ? ?".split(),
+        "formats": "i8 i8 i8 i8 i8 i8 i4 i4 i4 ? ? ? ?".split(),
     },
     align=True,
 )
@@ -37,6 +37,10 @@ _library = ctypes.CDLL(str(Path(__file__).with_name("libreader.so")))
 
 class Error(Exception):
     """A trace cannot be read: it is missing or damaged, or its stores do not answer."""
+
+
+class _SelectionError(Error, IndexError):
+    """Text names steps or ranks that the trace lacks, or none at all."""
 
 
 class _Answer(ctypes.Structure):
@@ -103,7 +107,10 @@ class Snapshot:
     def select(self, steps: str = "", ranks: str = "") -> Any:
         """Reads them as the command line does."""
         texts = [text.replace("\0", "?").encode() for text in (steps, ranks, self.grid)]
-        return json.loads(_call("select", self._handle, *texts).raw)
+        try:
+            return json.loads(_call("select", self._handle, *texts).raw)
+        except Error as error:
+            raise _SelectionError(*error.args) from None
 
     def ask(self, question: str, selection: Selection | None) -> Any:
         return _call("ask", self._handle, question.encode(), selection and ctypes.byref(selection))

@@ -88,11 +88,6 @@ def _array(
     return result
 
 
-def _peers(snapshot: Snapshot, group: Group) -> int:
-    place = group_of(group, list(snapshot.groups))
-    return int(snapshot.info["ranks"] if place is None else snapshot.info["groups"][place]["count"])
-
-
 class Trace:
     """One run. Times are nanoseconds. Use laggard.open() to get one.
 
@@ -192,7 +187,8 @@ class Trace:
         snapshot = self._snapshot
         selection = _select(snapshot, steps)
         records = np.frombuffer(snapshot.ask("windows", selection), WINDOW)
-        return _frames.windows(records, snapshot.json("gaps", selection), snapshot.info["window_error"])
+        gaps, blocks = snapshot.json("gaps", selection), snapshot.json("blocks", selection)
+        return _frames.windows(records, gaps, blocks, snapshot.info["window_error"])
 
     def slowest(
         self,
@@ -220,17 +216,17 @@ class Trace:
         answer = snapshot.ask("total_tallies" if total else "tallies", _select(snapshot, steps, None, regions, group))
         tallies = np.frombuffer(answer, TALLY)
         waits = [region["kind"] == "wait" for region in snapshot.info["regions"]]
-        return _frames.summary(tallies, None if total else snapshot.regions, waits, _peers(snapshot, group))
+        return _frames.summary(tallies, None if total else snapshot.regions, waits)
 
     def region_tree(self, steps: Steps = None, *, group: Group = None) -> pd.DataFrame:
         """A row for each region: its parent, and a rank's mean time in it without and with those inside it."""
         from . import _frames
 
         snapshot = self._snapshot
-        sums_ns = np.frombuffer(snapshot.ask("sums", _select(snapshot, steps, group=group)), np.float64)
-        own_ns = sums_ns.reshape(-1, max(len(snapshot.regions), 1)).sum(axis=0)[:len(snapshot.regions)]
-        own_ns /= _peers(snapshot, group)
-        return _frames.region_tree(snapshot.info["regions"], own_ns, own_ns @ _nesting(snapshot))
+        means_ns = np.frombuffer(snapshot.ask("means", _select(snapshot, steps, group=group)), np.float64)
+        own_ns = means_ns.reshape(-1, max(len(snapshot.regions), 1)).sum(axis=0)[:len(snapshot.regions)]
+        inclusive_ns = np.where(_nesting(snapshot), own_ns[:, None], 0).sum(axis=0)
+        return _frames.region_tree(snapshot.info["regions"], own_ns, inclusive_ns)
 
     def interference(self, steps: Steps = None, ranks: Ranks = None, *, group: Group = None) -> pd.DataFrame:
         """A row for each interval in which ranks had no core or were stopped, with each one's mean loss."""

@@ -14,9 +14,6 @@
 namespace laggard::analysis {
 namespace {
 
-// More than this is no damage to work around, but a store that is out of reach.
-constexpr size_t kMostUnreadable = 16;
-
 void measure(const query::Trace& trace, const Tallies& tallies, Moment& moment,
              std::span<Load> loads) {
   const query::Block& block = trace.block(moment.block);
@@ -156,6 +153,8 @@ Series read_series(const query::Trace& trace, StepRange steps,
       const Summary summary = query::read_summary(trace, blocks.first + i);
       visit(blocks.first + i, summary);
       return piece_of(trace, blocks.first + i, summary, series.steps);
+    } catch (const format::Unanswered&) {
+      throw;  // That is no damage to work around.
     } catch (const Error& error) {
       return {.unreadable = {{own, error.what()}}};
     }
@@ -165,8 +164,6 @@ Series read_series(const query::Trace& trace, StepRange steps,
     append(series.loads, piece.loads);
     append(series.unreadable, piece.unreadable);
     for (size_t i = 0; i < piece.regions.size(); ++i) series.regions[i] += piece.regions[i];
-    if (series.unreadable.size() > left_out.size() + kMostUnreadable)
-      throw Error("{}", series.unreadable.back().complaint);
   });
   for (const size_t column : trace.columns_of_kind(RegionKind::kWait))
     series.has_waits |= series.regions[column].max_ns > 0;

@@ -6,6 +6,7 @@
 #include <unordered_map>
 
 #include "format/manifest.h"
+#include "model/nesting.h"
 
 namespace laggard::tree {
 namespace {
@@ -33,6 +34,7 @@ class RegionList {
       wire::Census::Region& listed = *found->second;
       listed.mutable_region()->set_nature(
           std::max(listed.region().nature(), more.region().nature()));
+      join_nesting(*listed.mutable_region(), more.region());
       listed.set_work_ranks(listed.work_ranks() + more.work_ranks());
       listed.set_wait_ranks(listed.wait_ranks() + more.wait_ranks());
       listed.set_most_ns(std::max(listed.most_ns(), more.most_ns()));
@@ -46,6 +48,17 @@ class RegionList {
   }
 
  private:
+  void join_nesting(format::Region& listed, const format::Region& more) const {
+    const auto parent_of = [&](const std::string& name) {
+      const auto found = by_name_.find(name);
+      return found == by_name_.end() ? std::string() : found->second->region().parent();
+    };
+    const Nesting both = common_nesting({listed.parent(), listed.at_top()},
+                                        {more.parent(), more.at_top()}, parent_of);
+    listed.set_parent(both.parent);
+    listed.set_at_top(both.at_top);
+  }
+
   wire::Census& census_;
   std::unordered_map<std::string_view, wire::Census::Region*> by_name_;
 };

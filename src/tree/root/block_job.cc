@@ -23,6 +23,17 @@ constexpr double kManifestBytesPerSection = 11;
 // A block that was too large is cut to this much of the limit, since its steps are not all alike.
 constexpr double kShareOfLargestBlock = 0.8;
 
+// Whether a rank's sum over the block may be more than a window can hold.
+bool may_pass_widest_value(const wire::Census& census) {
+  double largest_ns = 0, all_ns = 0;
+  for (const wire::Census::Region& region : census.regions()) {
+    largest_ns = std::max(largest_ns, region.most_ns());
+    all_ns += region.most_ns();
+  }
+  const bool folds = census.regions().size() > static_cast<int>(kMaxRegions);
+  return (folds ? all_ns : largest_ns) >= static_cast<double>(kMaxStepNs) * kBlockSteps;
+}
+
 }  // namespace
 
 uint64_t BlockJob::Record::bytes() const {
@@ -39,7 +50,9 @@ BlockJob::BlockJob(const format::Header& header, const format::Ledger& ledger,
 wire::Task BlockJob::start() {
   start_manifest();
   wire::Task census = task();
-  census.mutable_census()->set_with_placement(!ledger_before_.placement_saved());
+  census.mutable_census()->set_with_placement(!ledger_before_.placement_saved() ||
+                                              ledger_before_.placement_lacks_copy() ||
+                                              manifest_.has_header_copy());
   return census;
 }
 
@@ -106,6 +119,7 @@ BlockJob::Next BlockJob::take_census(wire::Census census, uint64_t launch) {
   const size_t saved_runs = describe_gaps(census_, Gap::UNKNOWN, block);
   if (saved_runs == 0) return Record{manifest_, {}};
   if (saved_runs > kBlockSteps) return start_shorter(kBlockSteps);
+  if (is_wide() && may_pass_widest_value(census_)) return start_shorter(order_.steps.count / 2);
   // Every saved window comes from the very processes that the first one came from.
   if (ledger.placement_saved() && launch != ledger.launch()) return Failure{};
   ledger.set_launch(launch);
@@ -115,7 +129,7 @@ BlockJob::Next BlockJob::take_census(wire::Census census, uint64_t launch) {
   if (header_.no_clock()) {
     for (format::StepTime& time : times_) time = {time.step, time.label};
   }
-  describe_processes(header_, census_, manifest_);
+  describe_processes(header_, census_, room_.paced_bytes, manifest_);
   block.set_codec_version(kCodecVersion);
   // A wide block is ordered only when nothing finer fits.
   return attempt(is_wide() ? least_detail(order_.steps.count) : full_detail(header_));

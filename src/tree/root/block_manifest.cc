@@ -16,6 +16,9 @@ using format::Gap;
 // Fifty years. No clock that is wrong by more can overflow a sum.
 constexpr int64_t kLongestNs = int64_t{50} * 365 * 24 * 3600 * 1'000'000'000;
 
+// A copy against damage takes no more than one part in so many of its block's room.
+constexpr uint64_t kRoomForACopy = 8;
+
 // Zero for the one nameless group of single threads that a reader assumes. Names that only tell
 // groups apart may change from block to block, and do not count.
 uint32_t digest_of(format::Profiles profiles) {
@@ -84,7 +87,7 @@ size_t describe_gaps(const wire::Census& census, Gap::Cause cause_of_whole_steps
 }
 
 void describe_processes(const format::Header& header, const wire::Census& census,
-                        format::Manifest& manifest) {
+                        uint64_t room_bytes, format::Manifest& manifest) {
   format::Block& block = *manifest.mutable_block();
   format::Ledger& ledger = *manifest.mutable_ledger();
   describe_regions(census, block);
@@ -92,17 +95,30 @@ void describe_processes(const format::Header& header, const wire::Census& census
   block.set_more_interference(census.more_interference());
   block.set_scheduler_read(!census.scheduler_unread());
 
+  // Later blocks depend on the groups and hosts, so each is stored again in the next block that can
+  // afford it, and wherever the header is.
+  const auto affords = [&](const std::string& copy) {
+    return copy.size() <= room_bytes / kRoomForACopy;
+  };
   // Ranks that have ended show nothing of their job, so the groups then stay as they were.
   if (!ledger.placement_saved() || !census.some_gone()) {
     const format::Profiles profiles = choose_groups(census, header.ranks());
     const uint32_t digest = digest_of(profiles);
-    if (digest != 0 && (digest != ledger.profiles() || manifest.has_header_copy())) {
-      block.set_profiles(format::compress_profiles(profiles));
+    const bool changed = digest != ledger.profiles();
+    if (digest != 0 && (changed || ledger.profiles_lack_copy() || manifest.has_header_copy())) {
+      std::string packed = format::compress_profiles(profiles);
+      if (changed || manifest.has_header_copy() || affords(packed))
+        block.set_profiles(std::move(packed));
     }
+    if (changed || !block.profiles().empty()) ledger.set_profiles_lack_copy(changed && digest != 0);
     ledger.set_profiles(digest);
   }
-  if (!ledger.placement_saved() && !header.no_hosts()) {
-    block.set_placement(format::compress_placement(census.placement()));
+  if (census.has_placement() && !header.no_hosts()) {
+    std::string packed = format::compress_placement(census.placement());
+    if (!ledger.placement_saved() || affords(packed)) {
+      block.set_placement(std::move(packed));
+      ledger.set_placement_lacks_copy(!ledger.placement_saved());
+    }
   }
   ledger.set_placement_saved(true);
 }

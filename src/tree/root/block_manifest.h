@@ -20,7 +20,7 @@ size_t describe_gaps(const wire::Census& census, format::Gap::Cause cause_of_who
 
 // The rest is for a block that saves steps. These are its regions, hosts, groups and interference.
 void describe_processes(const format::Header& header, const wire::Census& census,
-                        format::Manifest& manifest);
+                        uint64_t room_bytes, format::Manifest& manifest);
 
 // When each whole step ran. Moves the ledger's clock on past them.
 std::vector<format::StepTime> time_steps(const wire::Census& census, const format::Block& block,
