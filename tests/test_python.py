@@ -167,3 +167,9 @@ def test_each_step_has_a_plane_with_honest_errors(package, laggard, samples, kin
     saved = np.flatnonzero(saved)
     assert (np.abs(values[saved] - truth[saved]) <= errors[saved]).all()
     assert ((errors[:5] == 0).sum(axis=1) >= 10).any()
+
+
+@pytest.mark.parametrize("key", [np.s_["100000"], np.s_[:, "100000"]])
+def test_absent_steps_and_ranks_in_text_are_index_errors(package, samples, key):
+    with pytest.raises(IndexError):
+        package.open(samples / "levels.lag")[key]

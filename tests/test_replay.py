@@ -202,3 +202,10 @@ def test_nothing_is_overwritten(laggard, tmp_path):
     before = (tmp_path / "in.npy").read_bytes()
     assert "exists" in laggard("replay", "in.npy", "--out", "in.npy", status=1).stderr
     assert (tmp_path / "in.npy").read_bytes() == before
+
+
+@pytest.mark.parametrize("unit, ns", [("ns", 1), ("us", 10**3), ("ms", 10**6), ("s", 10**9), ("m", 60 * 10**9)])
+def test_timedeltas_bring_their_unit(laggard, unit, ns):
+    np.save(laggard.folder / "in.npy", np.full((2, 2, 1), 7, f"timedelta64[{unit}]"))
+    laggard("replay", "in.npy", "--out", "t.lag")
+    assert laggard.json("slowest", "t.lag")[0]["ns"] == [7 * ns] * 2
