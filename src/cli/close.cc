@@ -3,8 +3,10 @@
 #include "cli/cluster_flags.h"
 #include "cli/command.h"
 #include "format/new_file.h"
+#include "launch/completion.h"
 #include "launch/kept_rows.h"
 #include "launch/recording.h"
+#include "launch/wholeness.h"
 #include "model/error.h"
 #include "model/text.h"
 #include "store/client.h"
@@ -32,28 +34,48 @@ store::Closed close_on_stores(const Flags& flags) {
   return closed;
 }
 
+void warn(const std::string& text) { fmt::print(stderr, "laggard: warning: {}\n", text); }
+
 int complete(const Flags& flags) {
-  launch::Completion completion{.rows = flags.rows,
-                                .run = flags.run,
-                                .folders = flags.folders,
-                                .cluster = {},
-                                .out = flags.out};
-  if (flags.cluster.given()) completion.cluster = flags.cluster.cluster();
-  if (completion.run.empty()) throw Error("name the run whose rows these are");
-  const size_t rings = launch::count_kept_rings(flags.rows);
-  if (rings == 0 && !flags.if_any) {
+  using OnStores = launch::Completed::OnStores;
+  if (flags.run.empty()) throw Error("name the run whose rows these are");
+  launch::Completion completion;
+  completion.rows = flags.rows;
+  completion.run = flags.run;
+  completion.folders = flags.folders;
+  completion.out = flags.out;
+  if (flags.cluster.given()) {
+    completion.cluster = flags.cluster.cluster();
+    completion.cluster_lasts = true;
+    if (completion.cluster->run == flags.run)
+      completion.identity = completion.cluster->run_identity;
+  } else if (flags.out.empty()) {
+    throw Error("give --out, the trace file to write");
+  }
+  if (launch::count_kept_rings(flags.rows) == 0 && !flags.if_any) {
     throw Error("no rows are kept in {}; add --if-any for a trace of only what the stores hold",
                 printable(flags.rows.front().string()));
   }
-  launch::complete_run(completion);
-  fmt::print("Run {} is closed, with the kept rows of {}.\n", printable(completion.run),
-             count_text(rings, "rank"));
+  const launch::Completed completed = launch::complete_run(completion);
+  const std::string run = printable(flags.run), ranks = count_text(completed.rings, "rank");
+  if (completed.on_stores == OnStores::kEnded) {
+    fmt::print("Run {} is closed, with the kept rows of {}.\n", run, ranks);
+  } else if (completed.on_stores == OnStores::kHadEnded) {
+    fmt::print("Run {} had already ended, and takes no more rows.\n", run);
+  } else {
+    fmt::print("The trace of run {} has the kept rows of {}.\n", run, ranks);
+    warn(completed.on_stores == OnStores::kClosed
+             ? "the stores lack those, because the run was closed there without them"
+             : "the run stays open on the stores, without those rows: " + completed.hindrance);
+  }
   if (!flags.out.empty()) fmt::print("Wrote {}.\n", printable(launch::describe_trace(flags.out)));
+  for (const std::string& doubt : launch::doubts_about(completed.end)) warn(doubt);
   return 0;
 }
 
 int close(const Flags& flags) {
-  if (flags.folders.empty() != flags.cluster.given()) {
+  const int sources = int{!flags.folders.empty()} + int{flags.cluster.given()};
+  if (sources == 2 || (sources == 0 && flags.rows.empty())) {
     throw Error("give either --cluster for live stores, or --data for the folders that they left");
   }
   if (!flags.rows.empty()) return complete(flags);
@@ -65,9 +87,9 @@ int close(const Flags& flags) {
              count_text(closed.steps, "step"));
   if (!flags.out.empty()) fmt::print("Wrote {}.\n", printable(flags.out.string()));
   if (closed.may_lack_windows) {
-    fmt::print(stderr,
-               "laggard: warning: later windows may be missing, since only the whole folders of "
-               "two different stores are sure to hold them all\n");
+    warn(
+        "later windows may be missing, since only the whole and latest folders of two different "
+        "stores are sure to hold them all");
   }
   return 0;
 }

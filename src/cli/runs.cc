@@ -66,9 +66,9 @@ void print_tables(const store::Health& found) {
 }
 
 int list(const Flags& flags) {
-  const store::Health found = store::check_health(flags.cluster.cluster());
+  const store::Health found = store::check_health(flags.cluster.cluster(), store::Roots::kChecked);
   flags.json ? print_json(found) : print_tables(found);
-  if (!found.can_save()) {
+  if (!found.can_read()) {
     std::fflush(stdout);
     throw Error("fewer than two stores are serving, so this list may be incomplete");
   }

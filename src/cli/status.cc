@@ -27,6 +27,7 @@ struct Flags {
 struct Status {
   std::string text;
   Json json = Json::object();
+  bool can_read = true;
   bool can_save = true;
 
   template <typename... Args>
@@ -46,6 +47,7 @@ void add_stores(Status& status, const store::Health& found) {
         health.records_behind ? fmt::format(", {} records behind", health.records_behind) : "",
         health.problem.empty() ? "" : ": " + printable(health.problem));
   }
+  status.can_read = found.can_read();
   status.can_save = found.can_save();
 }
 
@@ -118,7 +120,7 @@ void add_run(Status& status, const net::Cluster& cluster, const store::RunListin
   const char* state = ended ? "ended" : root || unasked_root ? "recording" : "without a root";
   status.json["run"] = cluster.run;
   status.json["state"] = state;
-  if (listed.records == 0 && !root && status.can_save) {
+  if (listed.records == 0 && !root && status.can_read) {
     status.say("run", "the stores have no run {}, or it has not started yet",
                printable(cluster.run));
   } else {
@@ -135,7 +137,7 @@ void add_run(Status& status, const net::Cluster& cluster, const store::RunListin
   if (unasked_root && !ended) {
     status.say("progress", "for lag and rings, give the cluster.json in the run's working folder");
   }
-  if (listed.records > 0 && status.can_save) {
+  if (listed.records > 0 && status.can_read) {
     status.json["bytes_on_all_stores"] = listed.bytes_on_all_stores;
     status.say("stored", "{} on all stores together", size_text(listed.bytes_on_all_stores));
     const std::string given_up =
@@ -143,7 +145,7 @@ void add_run(Status& status, const net::Cluster& cluster, const store::RunListin
     status.json["given_up"] = given_up;
     status.say("detail", "{}", given_up.empty() ? "nothing was given up for the budget" : given_up);
   }
-  status.can_save &= ended || root || unasked_root;
+  status.can_save = ended ? status.can_read : status.can_save && (root || unasked_root);
 }
 
 void add_open_runs(Status& status, const store::Health& found) {
@@ -160,7 +162,7 @@ int show(const Flags& flags) {
     if (cluster.aggregators.empty() || cluster.run.empty()) return std::nullopt;
     return tree::RootContact(cluster).ask(tree::RootContact::News::kFresh);
   });
-  const store::Health found = store::check_health(cluster);
+  const store::Health found = store::check_health(cluster, store::Roots::kChecked);
 
   Status status;
   add_stores(status, found);

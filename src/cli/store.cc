@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <csignal>
+#include <utility>
 
 #include "cli/cluster_flags.h"
 #include "cli/command.h"
@@ -50,7 +51,7 @@ int serve(const Flags& flags) {
   options.scrub_pause = std::chrono::seconds(flags.scrub_pause_seconds);
   if (!flags.replace_at.empty()) {
     net::split_address(flags.replace_at);
-    options.stores[options.index] = flags.replace_at;
+    options.predecessor = std::exchange(options.stores[options.index], flags.replace_at);
     options.replace = true;
   }
   std::signal(SIGXFSZ, SIG_IGN);  // A file size limit is then a full disk like any other.

@@ -1,22 +1,17 @@
 #include "launch/kept_rows.h"
 
 #include <fmt/ranges.h>
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <fstream>
+#include <set>
 
 #include "format/file.h"
-#include "launch/ending.h"
-#include "launch/protocol/layout.h"
-#include "launch/recording.h"
-#include "launch/ring_copy.h"
 #include "model/error.h"
-#include "recorder/ring.h"
-#include "store/client.h"
-#include "store/close.h"
-#include "store/protocol.h"
-#include "tree/run_settings.h"
+#include "net/cluster.h"
+#include "recorder/library/layout.h"
 
 namespace laggard::launch {
 namespace {
@@ -25,8 +20,6 @@ namespace fs = std::filesystem;
 
 constexpr const char* kSettingsName = "settings";  // The aggregators' flags, one a line.
 constexpr const char* kIdentityName = "identity";  // The run's. Release 1.0 wrote none.
-// Longer than the root waits for the rows of a host that is gone.
-constexpr std::chrono::seconds kPatience(25);
 
 // Those that are still being written have a dot in front.
 std::vector<fs::path> hosts_in(const std::vector<fs::path>& folders) {
@@ -52,7 +45,10 @@ void keep_in(const fs::path& rows, const wire::Launch& launch, const std::string
     net::replace_file(draft / kSettingsName,
                       fmt::format("{}\n", fmt::join(launch.settings(), "\n")));
     net::replace_file(draft / kIdentityName, launch.identity());
+    for (const fs::path& part : {draft / kSettingsName, draft / kIdentityName, draft})
+      format::File(part, O_RDONLY).sync();
     fs::rename(draft, rows / host);
+    format::File(rows, O_RDONLY).sync();
   } catch (const std::exception&) {
     fs::remove_all(draft);
     throw;
@@ -73,10 +69,19 @@ std::string read_identity(const fs::path& host) {
   return identity;
 }
 
-uint32_t aggregators_for_rings(const fs::path& host) {
-  const auto rings = watch_ring_folder(host)->find_new();
-  const uint32_t ranks = rings.empty() ? 0 : rings.front()->status().ranks;
-  return aggregators_for(Tiling{ranks + 1}.tiles());
+std::vector<fs::path> rings_in(const fs::path& host) {
+  std::vector<fs::path> rings;
+  std::error_code discarded;
+  for (const fs::directory_entry& entry : fs::directory_iterator(host, discarded)) {
+    if (entry.path().extension() == ".ring") rings.push_back(entry);
+  }
+  return rings;
+}
+
+uint32_t ranks_of_launch(const fs::path& host) {
+  IndexEntry first{};
+  std::ifstream(host / kIndexName).read(reinterpret_cast<char*>(&first), sizeof first);
+  return first.ranks;
 }
 
 }  // namespace
@@ -121,75 +126,33 @@ void discard_kept_rows(const wire::Launch& launch, const std::string& host) {
   fs::remove(launch.spare_folder(), ignored);
 }
 
+// A rank counts once, though its rows may be given twice.
 size_t count_kept_rings(const std::vector<fs::path>& rows) {
-  size_t rings = 0;
+  std::set<fs::path> names;
   for (const fs::path& host : hosts_in(rows)) {
-    std::error_code discarded;
-    for (const fs::directory_entry& entry : fs::directory_iterator(host, discarded)) {
-      rings += entry.path().extension() == ".ring";
-    }
+    for (const fs::path& ring : rings_in(host)) names.insert(ring.filename());
   }
-  return rings;
+  return names.size();
 }
 
-bool complete_run(const Completion& completion) {
-  const std::vector<fs::path> hosts = hosts_in(completion.rows);
-  for (const fs::path& host : hosts) {
-    if (read_identity(host) == read_identity(hosts.front())) continue;
-    throw Error("{} and {} hold the rows of different runs", hosts.front().string(), host.string());
-  }
-  std::vector<fs::path> folders = completion.folders;
-  std::erase_if(folders, [](const fs::path& folder) {
-    return !format::has_appeared(folder / store::kRunsFolder);
-  });
-  const bool ends_on_cluster = completion.cluster && !completion.only_reads_cluster;
-  if (hosts.empty() && ends_on_cluster) {
-    store::close_run(*completion.cluster, completion.run);
-    if (!completion.out.empty())
-      store::save_trace_file(*completion.cluster, completion.run, completion.out);
-    return true;
-  }
-  RecordingOptions options;
-  options.out = completion.out;
-  options.run = completion.run;
-  if (!hosts.empty()) options.run_identity = read_identity(hosts.front());
-  if (ends_on_cluster) options.cluster.emplace(*completion.cluster).aggregators.clear();
-  Recording recording(options, Upkeep::kInBatchJob);
-  const WorkFolder& scratch = recording.folder();
-  // Any two stores hold all that was saved, but hosts that share no disk see fewer folders.
-  if (completion.cluster && !ends_on_cluster && folders.size() < 2) {
-    try {
-      store::copy_to_new_stores(*completion.cluster, completion.run, {scratch.path / "fetched"});
-      folders.push_back(scratch.path / "fetched");
-    } catch (const Error&) {
-      if (completion.folders.empty() || (folders.empty() && hosts.empty())) throw;
+KeptRows::KeptRows(const std::vector<fs::path>& rows) {
+  std::set<fs::path> names;
+  for (const fs::path& host : hosts_in(rows)) {
+    if (hosts.empty()) {
+      identity = read_identity(host);
+      settings = read_settings(host);
+    } else if (read_identity(host) != identity) {
+      throw Error("{} and {} hold the rows of different runs", hosts[0].string(), host.string());
     }
+    ranks = std::max(ranks, ranks_of_launch(host));
+    for (const fs::path& ring : rings_in(host)) {
+      names.insert(ring.filename());
+      const Released freed = released_from(ring);
+      released = {released.anything || freed.anything, std::max(released.steps, freed.steps)};
+    }
+    if (hosts.empty() || names.size() > rings) hosts.push_back(host);
+    rings = names.size();
   }
-  if (hosts.empty()) {
-    store::close_from_folders(folders, completion.run, completion.out, store::InUse::kRead);
-    return true;
-  }
-  if (!ends_on_cluster)
-    store::copy_to_new_stores(folders, completion.run,
-                              {scratch.store_folder(0), scratch.store_folder(1)});
-  // Agents free the rows that are saved, so they get copies.
-  for (const fs::path& host : hosts)
-    copy_ring_folder(host, scratch.path / "rows" / host.filename());
-  recording.start_here(aggregators_for_rings(hosts.front()), read_settings(hosts.front()));
-  for (const fs::path& host : hosts) {
-    recording.start_agent(host.filename(), scratch.path / "rows" / host.filename());
-  }
-  StallClock stall;
-  const auto decide = [&](const tree::RunProgress& progress) {
-    stall.note(progress);
-    recording.roles().tend();
-    const bool is_stuck = recording.roles().failing() || stall.stalled_for() >= kPatience;
-    return is_stuck ? tree::NextMove::kLeave : tree::NextMove::kEndRun;
-  };
-  if (!wait_for_end(recording.cluster(), decide, [] { return true; }))
-    throw Error("the stores did not take the kept rows");
-  recording.save(true);
-  return completion.folders.empty() || !folders.empty();
 }
 
 }  // namespace laggard::launch

@@ -4,12 +4,12 @@
 #pragma once
 
 #include <filesystem>
-#include <optional>
 #include <string>
 #include <vector>
 
 #include "launch/launch.pb.h"
-#include "net/cluster.h"
+#include "launch/process/shell_words.h"
+#include "launch/ring_copy.h"
 
 namespace laggard::launch {
 
@@ -27,20 +27,19 @@ void discard_kept_rows(const wire::Launch& launch, const std::string& host);
 // How many ranks have rows in those folders.
 size_t count_kept_rings(const std::vector<std::filesystem::path>& rows);
 
-// Any of the folders may be absent.
-struct Completion {
-  std::vector<std::filesystem::path> rows;
-  std::string run;
-  // What was saved is in the folders of the run's own stores, or on live stores, or both.
-  std::vector<std::filesystem::path> folders;
-  std::optional<net::Cluster> cluster;
-  std::filesystem::path out;
-  bool only_reads_cluster = false;  // The run goes on in a copy, and does not end on those.
-};
+// What those folders hold. Any of them may be absent.
+struct KeptRows {
+  // Throws Error if they are of different runs.
+  explicit KeptRows(const std::vector<std::filesystem::path>& rows);
 
-// Saves the rows, ends the run and writes its trace. It changes neither `rows` nor `folders`, so it
-// can be done again when more hosts' rows have come. On lasting stores the end is final.
-// Returns false if it could read neither the given folders nor a store, and so had only the rows.
-bool complete_run(const Completion& completion);
+  bool are_of_all_ranks() const { return rings > 0 && rings >= ranks; }
+
+  std::vector<std::filesystem::path> hosts;
+  std::string identity;  // The run's. Release 1.0 wrote none.
+  Arguments settings;    // The aggregators' flags.
+  uint32_t ranks = 0;    // Of the launch.
+  size_t rings = 0;      // How many of those have rows here.
+  Released released;     // The most of any ring.
+};
 
 }  // namespace laggard::launch

@@ -1,15 +1,15 @@
 #include "launch/outcome.h"
 
-#include <algorithm>
 #include <functional>
 #include <utility>
 
+#include "launch/completion.h"
 #include "launch/free_name.h"
 #include "launch/kept_rows.h"
 #include "launch/protocol/assignment.h"
 #include "launch/recording.h"
+#include "launch/wholeness.h"
 #include "model/error.h"
-#include "query/describe.h"
 #include "query/verify.h"
 #include "store/client.h"
 
@@ -32,17 +32,6 @@ std::vector<fs::path> store_folders_of(const wire::Launch& launch) {
   return folders;
 }
 
-// Another host may have written it, before the last rows came. The very last step may have another
-// cause, such as a rank's death.
-bool ends_in_missing_rows(const query::Trace& trace) {
-  const auto& windows = trace.windows();
-  const auto last_saved =
-      std::find_if(windows.rbegin(), windows.rend(), std::mem_fn(&query::Window::saved));
-  return std::any_of(windows.rbegin(), last_saved, [](const query::Window& window) {
-    return window.gap->cause == format::Gap::MISSING;
-  });
-}
-
 class TraceWriter {
  public:
   TraceWriter(const wire::Launch& launch, const fs::path& secret_file)
@@ -53,18 +42,16 @@ class TraceWriter {
   wire::Outcome write() {
     wire::Outcome outcome;
     try {
-      stores_are_out_ = launch_.lasting_stores() && !launch_.assignment().ended() &&
-                        !launch_.out().empty() && !store::check_health(cluster_).can_save();
-      const size_t kept_rings =
-          launch_.assignment().ended() ? 0 : count_kept_rings(rows_folders_of(launch_));
       write_somewhere(outcome);
-      if (!outcome.trace().empty()) check(query::Trace::open_file(outcome.trace()), kept_rings);
-      if (stores_are_out_) throw Error("the stores lack the run's last steps, which the trace has");
+      check(outcome.trace());
+      if (!stores_have_it()) {
+        outcome.set_problem(what_the_stores_lack());
+        return outcome;
+      }
       outcome.set_verified(true);
       discard_kept_rows(launch_, "");
     } catch (const std::exception& error) {
-      outcome.set_problem(
-          fmt::format("{}. {}", error.what(), how_to_complete(launch_, first_free(launch_.out()))));
+      outcome.set_problem(with_advice(error.what()));
     }
     return outcome;
   }
@@ -76,7 +63,8 @@ class TraceWriter {
       outcome.set_trace(write_unless_written(launch_.out()));
     } catch (const std::exception& error) {
       const std::string failure = fmt::format("could not write the trace: {}", error.what());
-      if (launch_.lasting_stores()) throw Error("{}", failure);
+      if (launch_.out().empty()) throw;
+      if (launch_.lasting_stores() && launch_.assignment().ended()) throw Error("{}", failure);
       try {
         const fs::path name = fs::path(launch_.out()).filename();
         outcome.set_trace(write_unless_written(make_spare_folder(launch_) / name));
@@ -106,46 +94,61 @@ class TraceWriter {
       try {
         if (!out.empty()) store::save_trace_file(cluster_, launch_.run(), out);
         return;
-      } catch (const Error&) {
-        if (launch_.lasting_stores()) throw;
+      } catch (const Error&) {  // Folders may have it, or one store.
       }
     }
     const bool had_stores = !cluster_.stores.empty();  // A launch that was rescued had none.
-    has_read_stores_ =
-        complete_run({.rows = rows_folders_of(launch_),
-                      .run = launch_.run(),
-                      .folders = store_folders_of(launch_),
-                      .cluster = had_stores ? std::optional(cluster_) : std::nullopt,
-                      .out = out,
-                      .only_reads_cluster = stores_are_out_ || !launch_.lasting_stores()});
+    completed_ = complete_run({.rows = rows_folders_of(launch_),
+                               .run = launch_.run(),
+                               .identity = launch_.identity(),
+                               .folders = store_folders_of(launch_),
+                               .cluster = had_stores ? std::optional(cluster_) : std::nullopt,
+                               .cluster_lasts = had_stores && launch_.lasting_stores(),
+                               .out = out,
+                               .makes_do = true});
   }
 
-  void check(const query::Trace& trace, size_t kept_rings) const {
+  // What was written is read back.
+  void check(const fs::path& file) const {
+    if (file.empty()) {
+      return require_whole(query::Trace(store::open_live_log(cluster_, launch_.run())),
+                           launch_.identity());
+    }
+    const query::Trace trace = query::Trace::open_file(file);
     const std::vector<std::string> damage =
         query::find_damage(trace, query::Thoroughness::kChecksums);
     if (!damage.empty()) throw Error("the trace was damaged as it was written: {}", damage.front());
-    if (!launch_.identity().empty() && trace.header().identity() != launch_.identity())
-      throw Error("the trace is that of another run of the same name");
-    if (!trace.ended()) throw Error("the trace was copied without its end");
-    if (!has_read_stores_ && query::count_steps(trace).gap > 0)
-      throw Error(
-          "the trace lacks what the stores saved, because neither they nor their folders could be "
-          "reached");
-    if (launch_.assignment().ended() || launch_.lasting_stores()) return;
-    // Those rows may yet come, from a host that was cut off.
-    const bool lacks_rows =
-        (trace.state() != "finished" && kept_rings < trace.ranks()) || ends_in_missing_rows(trace);
-    if (lacks_rows || trace.state() == "closed") {
-      throw Error(
-          "the trace lacks its last steps, because some hosts' rows have not come. They keep them "
-          "on disk when they can");
+    require_whole(trace, launch_.identity());
+  }
+
+  // If another host has written the trace, only the stores can tell how the run stands there.
+  bool stores_have_it() const {
+    if (!launch_.lasting_stores() || launch_.assignment().ended() || cluster_.stores.empty())
+      return true;
+    try {
+      check({});
+      return true;
+    } catch (const Error&) {
+      return false;
     }
+  }
+
+  std::string what_the_stores_lack() const {
+    const std::string lack = "the stores lack the run's last steps, which the trace has";
+    if (completed_.on_stores == Completed::OnStores::kClosed)
+      return lack + ", because the run was closed there while its job went on";
+    return with_advice(completed_.hindrance.empty() ? lack : lack + ": " + completed_.hindrance);
+  }
+
+  std::string with_advice(const std::string& problem) const {
+    fs::path out = launch_.out();
+    if (out.empty() && launch_.assignment().lost_its_log()) out = launch_.folder() + ".lag";
+    return fmt::format("{}. {}", problem, how_to_complete(launch_, first_free(out)));
   }
 
   const wire::Launch& launch_;
   net::Cluster cluster_;
-  bool stores_are_out_ = false;
-  bool has_read_stores_ = true;
+  Completed completed_;
 };
 
 }  // namespace

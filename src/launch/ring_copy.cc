@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
 #include <cstddef>
 #include <cstring>
 
@@ -61,9 +62,26 @@ void write_with_holes(const fs::path& path, std::string_view bytes) {
   file.close();
 }
 
-}  // namespace
+// The number stays, and the start is one that no process has.
+void end_process_at(std::string& file, size_t offset) {
+  auto process = field_at<ProcessId>(file, offset);
+  process.pid_namespace = this_process().pid_namespace;
+  process.start_ticks |= uint64_t{1} << 63;
+  process.pid = std::max<int64_t>(process.pid, 1);
+  std::memcpy(&file[offset], &process, sizeof process);
+}
 
-void copy_ring_folder(const fs::path& from, const fs::path& to) {
+void end_process(std::string& file, const fs::path& name) {
+  using paths::PathFile;
+  if (name.extension() == ".ring" && file.size() >= sizeof(RingHeader)) {
+    end_process_at(file, offsetof(RingShape, process));
+  } else if (file.size() >= sizeof(PathFile) &&
+             field_at<uint64_t>(file, 0) == paths::kPathFileMagic) {
+    end_process_at(file, offsetof(PathFile, process));
+  }
+}
+
+void copy_files(const fs::path& from, const fs::path& to, bool as_ended) {
   fs::create_directories(to);
   for (const fs::directory_entry& entry : fs::directory_iterator(from)) {
     const fs::path copy = to / entry.path().filename();
@@ -74,9 +92,25 @@ void copy_ring_folder(const fs::path& from, const fs::path& to) {
       std::string bytes = file.read(0, file.size());
       erase_saved_pieces(bytes);
       erase_stacks(bytes);
+      if (as_ended) end_process(bytes, copy);
       write_with_holes(copy, bytes);
     }
   }
+}
+
+}  // namespace
+
+void copy_ring_folder(const fs::path& from, const fs::path& to) { copy_files(from, to, false); }
+
+void copy_ring_folder_as_ended(const fs::path& from, const fs::path& to) {
+  copy_files(from, to, true);
+}
+
+Released released_from(const fs::path& ring) {
+  const std::string header = format::File(ring, O_RDONLY).read(0, sizeof(RingHeader));
+  if (header.size() < sizeof(RingHeader)) return {};
+  const auto steps = field_at<uint64_t>(header, offsetof(RingHeader, released));
+  return {steps > 0 || field_at<uint64_t>(header, offsetof(RingHeader, tail)) > 0, steps};
 }
 
 }  // namespace laggard::launch

@@ -1,13 +1,25 @@
-// Copies a ring folder to disk, with holes in the place of the rows that are already saved, and
-// of all that was copied from a program's stack. The processes may still be recording. It blocks,
-// and throws if it fails. Any thread.
+// Copies of ring folders on disk. These calls block, and throw if they fail. Any thread.
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 
 namespace laggard::launch {
 
-// Only its files, since the folders in it are those of other launches. They are synced.
+// Copies a ring folder, with holes in the place of the rows that are already saved, and of all that
+// was copied from a program's stack. The processes may still be recording. Only its files, since
+// the folders in it are those of other launches. They are synced.
 void copy_ring_folder(const std::filesystem::path& from, const std::filesystem::path& to);
+
+// The same for an agent on this host to read. No process writes to a copy, so each ring's is one
+// that has ended, wherever and in whichever namespace it ran.
+void copy_ring_folder_as_ended(const std::filesystem::path& from, const std::filesystem::path& to);
+
+// What a ring's agent has freed, which only the stores can have.
+struct Released {
+  bool anything = false;
+  uint64_t steps = 0;  // Of the program's own.
+};
+Released released_from(const std::filesystem::path& ring);
 
 }  // namespace laggard::launch

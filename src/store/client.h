@@ -40,6 +40,7 @@ struct StoreHealth {
   net::Address address;
   State state = State::kUnreachable;
   std::string problem;  // Why it is not serving, or what is wrong with its disk. Often empty.
+  bool cannot_write = false;
   uint64_t bytes = 0;   // Of all runs.
   uint64_t records_behind = 0;    // Saved records that it has yet to copy.
   uint64_t damaged_records = 0;   // Found damaged and not yet repaired.
@@ -67,10 +68,15 @@ struct Health {
 
   // One without records if they do not know it.
   RunListing run(const std::string& name) const;
-  bool can_save() const;  // Two stores are serving.
+  bool can_read() const;  // Two stores are serving,
+  bool can_save() const;  // and their disks take writes.
 };
 
-// Waits up to a second for each store, and does not throw for those that stay silent.
-Health check_health(const net::Cluster& cluster);
+// An idle root says nothing, so it takes a moment to find out that one has gone silent.
+enum class Roots { kAsKnown, kChecked };
+
+// Waits up to a second for each store to begin its answer, and does not throw for those that stay
+// silent.
+Health check_health(const net::Cluster& cluster, Roots roots = Roots::kAsKnown);
 
 }  // namespace laggard::store

@@ -10,6 +10,7 @@
 
 #include "format/trace.pb.h"
 #include "model/error.h"
+#include "store/remains.h"
 #include "support/local_stores.h"
 
 namespace laggard::store {
@@ -156,7 +157,11 @@ TEST_F(Stores, NewStoresGoOnFromWhatOneRecoveringStoreHolds) {
   stop_all();
   stores_.start(1);
   const fs::path copy = stores_.folder() / "copy";
-  copy_to_new_stores(stores_.cluster(), "tide", {copy});
+  Remains remains({}, InUse::kRead);
+  remains.look_in_folders("tide", "");
+  EXPECT_EQ(remains.look_on_stores(stores_.cluster()), "");
+  EXPECT_FALSE(remains.is_vouched_for());
+  copy_to_new_stores(remains, {copy}, [](const format::Manifest&) {});
   EXPECT_EQ(contents(copy / "runs/tide.log"), log_);
 }
 

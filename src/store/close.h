@@ -4,13 +4,16 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <vector>
 
+#include "format/trace.pb.h"
 #include "net/cluster.h"
-#include "store/disk.h"
 
 namespace laggard::store {
+
+class Remains;
 
 struct Closed {
   std::string run;
@@ -19,20 +22,24 @@ struct Closed {
   bool may_lack_windows = false;
 };
 
-// Ends `run` after its last saved window, unless it has ended. Refuses while it has a live root.
+// Ends `run` after its last saved window, unless it has ended. Refuses while it has a live root,
+// or if the cluster file is that of another run of this name.
 Closed close_run(const net::Cluster& cluster, const std::string& run);
 
 // Writes a new trace file with all of `run` that one to three data folders hold, and an end.
 // `run` may be empty if they hold only one. The folders are not changed.
 Closed close_from_folders(const std::vector<std::filesystem::path>& folders, std::string run,
-                          const std::filesystem::path& out, InUse in_use = InUse::kRefuse);
+                          const std::filesystem::path& out);
 
-// Makes the folders `copies`, each with all of `run` that `folders` hold, so that new stores can go
-// on from there. `folders` are not changed, and may be in use or hold nothing.
-void copy_to_new_stores(const std::vector<std::filesystem::path>& folders, const std::string& run,
-                        const std::vector<std::filesystem::path>& copies);
-// The same from live stores. If two cannot be had, it copies the most that any one holds.
-void copy_to_new_stores(const net::Cluster& cluster, const std::string& run,
-                        const std::vector<std::filesystem::path>& copies);
+// Makes the folders `copies`, each with all of `remains`, so that new stores can go on from there.
+// An end that `close` made is left out, since rows may have come after it. `note` gets the
+// manifest of each record that is copied.
+void copy_to_new_stores(Remains& remains, const std::vector<std::filesystem::path>& copies,
+                        const std::function<void(const format::Manifest&)>& note);
+
+// Writes a new trace file with all of `remains`, and an end. `amend` may change each manifest, but
+// only the end's in size.
+Closed write_trace_file(Remains& remains, const std::filesystem::path& out,
+                        const std::function<void(format::Manifest&)>& amend = {});
 
 }  // namespace laggard::store

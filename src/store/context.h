@@ -18,6 +18,8 @@ struct StoreOptions {
   uint64_t cluster = 0;  // A folder remembers this identity, and serves no other cluster.
   // Takes the place of the store that had this index, unless this folder has done so already.
   bool replace = false;
+  // The address that the cluster file has for that one. It may be the last there that works.
+  net::Address predecessor = {};
   // As a replacement, it waits rather than fill itself from another that is still being filled:
   // what only the two old stores held would be lost. Turn it off once both of those are gone for
   // good, to get the cluster going again. See journal/store-identity.md.

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <cerrno>
+#include <cstdio>
 #include <optional>
 #include <system_error>
 
@@ -62,6 +63,11 @@ class Folder : public Disk {
     File file(root_ / path, O_WRONLY | O_NOFOLLOW);
     file.truncate(bytes);
     file.close();
+  }
+
+  void rename(const std::string& from, const std::string& to) override {
+    if (::rename((root_ / from).c_str(), (root_ / to).c_str()) != 0)
+      format::fail_to("rename", root_ / from);
   }
 
   void sync(const std::string& path) override {

@@ -26,6 +26,7 @@ class Disk {
   // Creates the file if it is missing.
   virtual void write(const std::string& path, uint64_t offset, std::string_view bytes) = 0;
   virtual void truncate(const std::string& path, uint64_t bytes) = 0;
+  virtual void rename(const std::string& from, const std::string& to) = 0;
   // Only what has been synced outlasts a power loss: a file's bytes, or a folder's names.
   virtual void sync(const std::string& path) = 0;
 };

@@ -1,8 +1,10 @@
 // Reads part of a log from whichever store has it intact, one read at a time. It stays with a store
 // that answers, and turns to the next when one is silent, lacks the bytes or sends damaged ones.
+// A store whose bytes are arriving is not silent, nor one that says it waits for its disk.
 // One thread at a time.
 #pragma once
 
+#include <array>
 #include <functional>
 #include <optional>
 #include <string>
@@ -21,11 +23,14 @@ class Fetcher {
   // A store passes its own index as `except`.
   Fetcher(net::Io& io, const Directory& directory, std::optional<uint32_t> except = std::nullopt);
 
-  // Ends with bytes accepted, or without after a few seconds or two refusals from each store.
+  // Ends with bytes accepted, or without after a few seconds of silence or two refusals from each
+  // store. If the same is then asked for again, a late answer still counts.
   void fetch(Read read, Accept accept);
   // The head of the committed record at `offset`.
   void fetch_head(const std::string& run, uint64_t offset,
                   std::function<void(format::RecordHead)> take);
+  // From now on it reads only from the log that `mark` is of.
+  void keep_to(const Mark& mark) { origin_ = mark.origin(); }
   void cancel() { accept_ = nullptr; }
   void prefer(uint32_t store);
   uint32_t source() const { return source_; }
@@ -37,6 +42,8 @@ class Fetcher {
   void on_tick();
 
  private:
+  void renew_id();
+  net::Time deadline() const;
   void request();
   void try_next_store();
 
@@ -50,7 +57,10 @@ class Fetcher {
   std::string bytes_;
   uint64_t total_ = 0;
   uint32_t attempts_ = 0;
-  net::Time deadline_{};
+  uint64_t origin_ = 0;
+  std::array<std::optional<net::Time>, kStores> asked_at_;  // First, under the present id.
+  net::Time patience_;  // It follows how long the last answer took.
+  net::Time silent_at_{};
   Result result_ = Result::kMissing;
 };
 

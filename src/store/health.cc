@@ -10,11 +10,15 @@ namespace laggard::store {
 namespace {
 
 constexpr net::Time kPatience = std::chrono::seconds(1);
+// A report of many runs takes a while over a slow link.
+constexpr net::Time kLongestCheck = std::chrono::minutes(1);
 constexpr net::Time kAskInterval = std::chrono::milliseconds(200);
+constexpr net::Time kAskAfterDoubt = std::chrono::milliseconds(40);
 
 class HealthCheck : public net::Node {
  public:
-  HealthCheck(net::Io& io, const std::vector<net::Address>& stores) : io_(io), directory_(stores) {}
+  HealthCheck(net::Io& io, const std::vector<net::Address>& stores, Roots roots)
+      : io_(io), directory_(stores), roots_(roots), began_at_(io.now()) {}
 
   void on_message(const net::Address&, net::Service, std::string_view bytes) override {
     const std::optional<Message> message = parse(bytes);
@@ -23,6 +27,7 @@ class HealthCheck : public net::Node {
     if (!is_well_formed(holdings.index(), holdings.members())) return;
     directory_.learn(holdings.members());
     reports_[holdings.index()] = message->report();
+    if (awaits_root(holdings.index())) ask_at_ = std::min(ask_at_, io_.now() + kAskAfterDoubt);
   }
 
   void on_tick() override {
@@ -31,11 +36,23 @@ class HealthCheck : public net::Node {
     Message message;
     message.mutable_report_request();
     for (uint32_t store = 0; store < kStores; ++store) {
-      if (!report(store)) send(io_, directory_.address(store), message);
+      const net::Address& address = directory_.address(store);
+      if ((!report(store) || awaits_root(store)) &&
+          io_.receiving_at(address) < io_.now() - kPatience) {
+        send(io_, address, message);
+      }
     }
   }
 
-  bool done() const override { return report(0) && report(1) && report(2); }
+  bool done() const override {
+    for (uint32_t store = 0; store < kStores; ++store) {
+      if (report(store) && !awaits_root(store)) continue;
+      const net::Time since = std::max(began_at_ + (report(store) ? kDoubtTime : net::Time()),
+                                       io_.receiving_at(directory_.address(store)));
+      if (io_.now() < since + kPatience) return false;
+    }
+    return true;
+  }
 
   // Null if the store has not answered, or only one that has been replaced since.
   const Report* report(uint32_t store) const {
@@ -48,8 +65,16 @@ class HealthCheck : public net::Node {
   const Directory& directory() const { return directory_; }
 
  private:
+  bool awaits_root(uint32_t store) const {
+    return roots_ == Roots::kChecked && report(store) &&
+           io_.now() < began_at_ + kDoubtTime + kPatience &&
+           std::ranges::any_of(report(store)->holdings().runs(), &RunEntry::doubted);
+  }
+
   net::Io& io_;
   Directory directory_;
+  const Roots roots_;
+  const net::Time began_at_;
   net::Time ask_at_{};
   std::array<std::optional<Report>, kStores> reports_;
 };
@@ -58,12 +83,16 @@ class HealthCheck : public net::Node {
 uint64_t tally(const Report& report, StoreHealth& health, std::map<std::string, RunListing>& runs) {
   health.state = report.serving() ? StoreHealth::State::kServing : StoreHealth::State::kRecovering;
   health.problem = printable(report.problem());
+  health.cannot_write = report.cannot_write();
   health.damaged_records = report.damaged_records();
   health.repaired_records = report.repaired_records();
   uint64_t records = 0;
   for (const RunEntry& entry : report.holdings().runs()) {
     const Mark& mark = entry.state().committed();
-    if (!is_run_name(entry.name()) || mark.records() == 0) continue;
+    if (!is_run_name(entry.name()) || mark.records() == 0 ||
+        entry.standing() == RunEntry::DISPUTED) {
+      continue;
+    }
     RunListing& run = runs[entry.name()];
     run.name = entry.name();
     run.records = std::max(run.records, mark.records());
@@ -85,14 +114,20 @@ RunListing Health::run(const std::string& name) const {
   return found == runs.end() ? RunListing{} : *found;
 }
 
-bool Health::can_save() const {
+bool Health::can_read() const {
   return std::ranges::count(stores, StoreHealth::State::kServing, &StoreHealth::state) >= 2;
 }
 
-Health check_health(const net::Cluster& cluster) {
+bool Health::can_save() const {
+  return std::ranges::count_if(stores, [](const StoreHealth& health) {
+           return health.state == StoreHealth::State::kServing && !health.cannot_write;
+         }) >= 2;
+}
+
+Health check_health(const net::Cluster& cluster, Roots roots) {
   net::EventLoop loop(client_options(cluster));
-  HealthCheck check(loop, cluster.stores);
-  loop.run_until(check, std::bind_front(&HealthCheck::done, &check), kPatience);
+  HealthCheck check(loop, cluster.stores, roots);
+  loop.run_until(check, std::bind_front(&HealthCheck::done, &check), kLongestCheck);
 
   Health survey;
   std::map<std::string, RunListing> runs;

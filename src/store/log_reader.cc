@@ -10,9 +10,9 @@ constexpr net::Time kAskInterval = std::chrono::milliseconds(50);
 // client's patience.
 constexpr net::Time kPatienceForTwo = std::chrono::seconds(4);
 
-// Only a store with the folder of another cluster can send a chain that leads elsewhere.
 bool leads_to(const Mark& mark, const Mark& to) {
-  return mark == to || (mark.records() < to.records() && mark.bytes() < to.bytes());
+  return !are_of_different_logs(mark, to) &&
+         (mark == to || (mark.records() < to.records() && mark.bytes() < to.bytes()));
 }
 
 }  // namespace
@@ -36,7 +36,10 @@ void LogReader::on_tick() {
   if (!finding_) return;
   const std::optional<Status>& furthest = quorum_.furthest();
   const bool has_end = furthest && furthest->state().committed().ended();
-  if (has_end) candidate_ = furthest->state().committed();
+  if (has_end) {
+    candidate_ = furthest->state().committed();
+    candidate_is_merged_ = furthest->ready();
+  }
   if (has_end && io_.now() >= one_will_do_at_) {
     make_do();
   } else if (io_.now() >= ask_at_) {
@@ -48,6 +51,7 @@ void LogReader::find_saved() {
   finding_ = true;
   one_will_do_at_ = io_.now() + kPatienceForTwo;
   candidate_.reset();
+  heard_two_ = false;
   quorum_.forget();
   ask_all();
 }
@@ -60,21 +64,31 @@ bool LogReader::make_do() {
 
 void LogReader::ask_all() {
   ask_at_ = io_.now() + kAskInterval;
-  Ask ask;
-  if (candidate_) *ask.mutable_chosen() = *candidate_;
-  for (uint32_t store = 0; store < kStores; ++store) quorum_.ask(store, ask);
+  for (uint32_t store = 0; store < kStores; ++store) {
+    // A copy that is not merged may be that of a removed run, which no store must take on.
+    const std::optional<Status>& status = quorum_.status(store);
+    const bool has_begun = status && status->state().committed().records() > 0;
+    Ask ask;
+    if (candidate_ && (candidate_is_merged_ || has_begun)) *ask.mutable_chosen() = *candidate_;
+    quorum_.ask(store, ask);
+  }
 }
 
 void LogReader::weigh_answers() {
+  const std::optional<Status>& furthest = quorum_.furthest();
+  if (candidate_ && are_of_different_logs(*candidate_, furthest->state().committed()))
+    candidate_.reset();
   const bool first_look = !candidate_;
   if (first_look) {
     const auto answers = quorum_.two([](const Status&) { return true; });
     if (!answers) return;
     candidate_ = furthest_commit(*answers);
+    candidate_is_merged_ = true;
   }
   const auto holders = quorum_.two(
       [this](const Status& status) { return leads_to(*candidate_, status.state().committed()); });
   if (holders) {
+    heard_two_ = true;
     found(*candidate_, (*holders)[io_.random() % 2]->index());
   } else if (first_look) {
     ask_all();
@@ -85,6 +99,7 @@ void LogReader::found(const Mark& saved, uint32_t holder) {
   finding_ = false;
   saved_ = saved;
   led_ = quorum_.two(&Status::led).has_value();
+  fetcher_.keep_to(saved);
   fetcher_.prefer(holder);
 }
 

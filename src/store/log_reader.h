@@ -42,6 +42,7 @@ class LogReader : public net::Node {
   bool busy() const { return finding_ || fetcher_.busy(); }
   const Mark& saved() const { return saved_; }
   bool led() const { return led_; }  // Whether the run had a root when saved() was found.
+  bool heard_two() const { return heard_two_; }  // Or else it made do.
   Fetcher& fetcher() { return fetcher_; }
   // What find_saved() has heard from a store, in words. Empty if nothing that counts.
   std::string_view answer_of(uint32_t store) const;
@@ -62,8 +63,10 @@ class LogReader : public net::Node {
   net::Time ask_at_{};
   net::Time one_will_do_at_{};
   std::optional<Mark> candidate_;
+  bool candidate_is_merged_ = false;
   Mark saved_;
   bool led_ = false;
+  bool heard_two_ = false;
 };
 
 }  // namespace laggard::store

@@ -5,6 +5,7 @@
 
 #include "model/error.h"
 #include "model/text.h"
+#include "store/run_files.h"
 
 namespace laggard::store {
 namespace {
@@ -45,6 +46,7 @@ Membership::Membership(Context& context, std::function<void(Gossip&)> add_runs,
       add_runs_(std::move(add_runs)),
       on_joined_(std::move(on_joined)),
       file_(roster_file(context.disk)) {
+  const bool had_roster = context_.disk.size(file_.path()) > 0;
   if (const std::optional<Roster> roster = load(file_)) {
     if (roster->cluster() != 0 && roster->cluster() != context_.options.cluster) {
       throw Error(
@@ -57,15 +59,25 @@ Membership::Membership(Context& context, std::function<void(Gossip&)> add_runs,
     context_.disk.sync(file_.path());
     context_.disk.sync(".");
     synced_ = *roster;
+    // A folder at a new address may be a copy, which must leave the stores of its roster alone.
+    const Member& last = synced_.members(self_);
+    const bool has_moved = !last.address().empty() && last.address() != own_address() &&
+                           synced_.replaced_at() != own_address();
+    if (has_moved && (last.generation() == 0 || context_.options.replace)) synced_.clear_members();
     context_.directory.learn(synced_.members());
   }
   while (synced_.members_size() < int{kStores}) synced_.add_members();
   synced_.set_index(self_);
   synced_.set_cluster(context_.options.cluster);
   replacing_ = context_.options.replace && synced_.replaced_at() != own_address();
-  if (replacing_) synced_.set_filling(true);
-  // A replacement first has to learn which generation it follows.
-  if (!replacing_) claim();
+  // A replacement first has to learn which generation it follows. But its roster is there before
+  // any run, so one with runs and none has had that removed, for a new secret.
+  if (!replacing_ || (!had_roster && !list_runs(context_.disk).empty())) {
+    claim();
+    return;
+  }
+  synced_.set_filling(true);
+  if (!had_roster) file_.save(synced_);
 }
 
 const net::Address& Membership::own_address() const {
@@ -75,7 +87,7 @@ const net::Address& Membership::own_address() const {
 void Membership::claim() {
   const Member& latest = context_.directory.member(self_);
   const bool elsewhere = latest.address() != own_address();
-  if (elsewhere && !replacing_ && (latest.generation() > 0 || joined_)) {
+  if (elsewhere && !replacing_ && latest.generation() > 0) {
     retirement_ = fmt::format("store {} has been replaced by the one at {}", self_,
                               in_quotes(latest.address()));
     joined_ = false;
@@ -123,6 +135,11 @@ Membership::Holdings Membership::on_gossip(const net::Address& from, const Gossi
   return Holdings::kConfirming;
 }
 
+void Membership::on_word_of_predecessor(const Gossip& gossip) {
+  if (!claim_ && is_well_formed(gossip.index(), gossip.members()))
+    context_.directory.learn(gossip.members());
+}
+
 Roster Membership::wanted() const {
   Roster roster = synced_;
   for (uint32_t index = 0; index < kStores; ++index) {
@@ -162,7 +179,10 @@ void Membership::save(const Roster& roster) {
 void Membership::tell_replaced(const Roster& before) {
   for (const uint32_t peer : others_) {
     const net::Address& address = before.members(peer).address();
-    if (!address.empty() && address != synced_.members(peer).address()) send_gossip(address, false);
+    if (!address.empty() && address != synced_.members(peer).address() &&
+        before.members(peer).generation() < synced_.members(peer).generation()) {
+      send_gossip(address, false);
+    }
   }
 }
 
@@ -215,6 +235,12 @@ void Membership::announce() {
   announce_at_ = context_.io.now() + (!joined_     ? kJoiningInterval
                                       : recovered_ ? kGossipInterval
                                                    : kRecoveringInterval);
+  const net::Address& predecessor = context_.options.predecessor;
+  if (!claim_ && !predecessor.empty() && predecessor != own_address()) {
+    Message message;
+    message.mutable_report_request();
+    send(context_.io, predecessor, message);
+  }
   const Directory& directory = context_.directory;
   for (const uint32_t peer : others_) {
     if (!needs_gossip(peer)) continue;

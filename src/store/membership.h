@@ -34,6 +34,8 @@ class Membership {
              std::function<void()> on_joined);
 
   Holdings on_gossip(const net::Address& from, const Gossip& gossip);
+  // The store that it is to replace knows where the other two are.
+  void on_word_of_predecessor(const Gossip& gossip);
   // Call once the holdings have been taken, and on every tick.
   void advance();
   void on_tick();

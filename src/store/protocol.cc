@@ -41,6 +41,10 @@ bool operator==(const RunState& a, const RunState& b) {
   return a.promised() == b.promised() && a.committed() == b.committed() && a.vote() == b.vote();
 }
 
+bool are_of_different_logs(const Mark& a, const Mark& b) {
+  return a.origin() != 0 && b.origin() != 0 && a.origin() != b.origin();
+}
+
 bool follows(const Mark& mark, const format::RecordHeader& header) {
   return !mark.ended() && header.index == mark.records() && header.previous == mark.chain() &&
          header.record_bytes() <= kMaxRecordBytes;
@@ -53,6 +57,7 @@ Mark mark_after(const Mark& mark, const format::RecordHeader& header) {
   after.set_chain(header.self);
   after.set_last_bytes(header.record_bytes());
   after.set_ended(header.last != 0);
+  after.set_origin(mark.records() == 0 ? header.self : mark.origin());
   return after;
 }
 

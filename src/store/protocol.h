@@ -34,6 +34,8 @@ uint64_t number_after(uint64_t highest, uint64_t random);
 bool operator==(const Mark& a, const Mark& b);
 bool operator==(const Vote& a, const Vote& b);
 bool operator==(const RunState& a, const RunState& b);
+// Two logs can have one name if a run was removed, and an old folder still has it.
+bool are_of_different_logs(const Mark& a, const Mark& b);
 
 // Whether `header` is that of the record that comes next after `mark`.
 bool follows(const Mark& mark, const format::RecordHeader& header);

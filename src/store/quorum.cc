@@ -8,7 +8,15 @@ const Member& sender(const Status& status) { return status.members(status.index(
 uint64_t records(const Status& status) { return status.state().committed().records(); }
 
 bool agree(const Status& a, const Status& b) {
-  return is_same(sender(a), b.members(a.index())) && is_same(sender(b), a.members(b.index()));
+  return is_same(sender(a), b.members(a.index())) && is_same(sender(b), a.members(b.index())) &&
+         !are_of_different_logs(a.state().committed(), b.state().committed());
+}
+
+// Of two logs of one name, the one that a store has merged with its peers' counts.
+bool is_further(const Status& a, const Status& b) {
+  if (!are_of_different_logs(a.state().committed(), b.state().committed()))
+    return records(a) > records(b) || (records(a) == records(b) && a.ready());
+  return a.ready();
 }
 
 bool is_newer(const Status& a, const Status& b) {
@@ -45,8 +53,14 @@ uint64_t Quorum::ask(uint32_t store, Ask ask) {
 bool Quorum::on_status(const Status& status) {
   if (status.serial() < first_serial_ || status.serial() >= next_serial_) return false;
   if (!is_well_formed(status.index(), status.members())) return false;
-  if (!furthest_ || records(status) > records(*furthest_)) furthest_ = status;
-  if (!status.ready()) return false;
+  if (!furthest_ || is_further(status, *furthest_)) furthest_ = status;
+  if (!status.ready()) {
+    // An old copy must not win for having answered last.
+    for (const std::optional<Status>& other : statuses_) {
+      if (other && is_further(*other, *furthest_)) furthest_ = other;
+    }
+    return false;
+  }
   directory_.learn(status.members());
   std::optional<Status>& latest = statuses_[status.index()];
   if (latest && !is_newer(status, *latest)) return false;

@@ -1,5 +1,7 @@
 #include "store/replica.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -18,7 +20,8 @@ std::pair<uint64_t, uint64_t> progress(const RunState& state) {
 }
 
 bool covers(const RunState& ours, const RunState& theirs) {
-  return ours.promised() >= theirs.promised() && progress(ours) >= progress(theirs);
+  return !are_of_different_logs(ours.committed(), theirs.committed()) &&
+ ours.promised() >= theirs.promised() && progress(ours) >= progress(theirs);
 }
 
 }  // namespace
@@ -41,7 +44,7 @@ void Replica::load() {
 
 void Replica::on_ask(const net::Address& from, Ask& ask) {
   if (ask.intent() == Ask::CANVASS) return doubt_leader();
-  if (ask.epoch() < promise_) return;
+  if (ask.epoch() < promise_ || is_other_log(ask.chosen())) return;
   if (ask.intent() == Ask::PREPARE && !led()) promise_ = ask.epoch();
   if (ask.intent() == Ask::RESERVE && promise_ == 0) promise_ = ask.epoch();
   if (ask.intent() == Ask::RESIGN && ask.epoch() == promise_) leader_.clear();
@@ -93,29 +96,82 @@ void Replica::receive(uint64_t epoch, Piece& piece) {
 }
 
 void Replica::learn_chosen(const Mark& mark) {
-  if (mark.records() > chosen_.records()) chosen_ = mark;
+  if (is_other_log(mark)) return;
+  if (mark.records() > chosen_.records() || are_of_different_logs(mark, chosen_)) chosen_ = mark;
 }
 
-void Replica::owe(uint32_t peer, const RunState& state) {
-  promise_ = std::max(promise_, state.promised());
-  must_match_.at(peer) = state;
+void Replica::owe(uint32_t peer, const RunEntry& entry) {
+  peers_promise_ = std::max(peers_promise_, entry.state().promised());
+  if (!is_other_log(entry.state().committed()))
+    promise_ = std::max(promise_, entry.state().promised());
+  must_match_.at(peer) = entry;
 }
 
-void Replica::renegotiate(uint32_t peer, const RunState& state) {
-  const std::optional<RunState>& peer_state = must_match_.at(peer);
-  if (peer_state && state.committed().records() <= peer_state->committed().records())
-    owe(peer, state);
+void Replica::renegotiate(uint32_t peer, const RunEntry& entry) {
+  if (!must_match_.at(peer)) return;
+  const Mark &owed = must_match_[peer]->state().committed(), &now = entry.state().committed();
+  if (now.records() <= owed.records() || is_other_log(owed)) owe(peer, entry);
 }
 
 bool Replica::recovered() const {
-  return std::ranges::none_of(must_match_, &std::optional<RunState>::has_value);
+  return std::ranges::none_of(must_match_, &std::optional<RunEntry>::has_value);
+}
+
+bool Replica::is_disputed() const {
+  return std::ranges::any_of(must_match_, [this](const std::optional<RunEntry>& owed) {
+    return owed && is_other_log(owed->state().committed());
+  });
+}
+
+// To a peer that has merged its log with the cluster's, or to both peers if they agree.
+bool Replica::must_yield() const {
+  const Mark* rival = nullptr;
+  for (const std::optional<RunEntry>& owed : must_match_) {
+    if (!owed || !is_other_log(owed->state().committed())) continue;
+    const Mark& mark = owed->state().committed();
+    if (owed->standing() == RunEntry::MERGED || (rival && rival->origin() == mark.origin()))
+      return true;
+    rival = &mark;
+  }
+  return false;
+}
+
+// It then recovers as if its disk had been empty.
+void Replica::set_aside() {
+  fetcher_.cancel();
+  incoming_.reset();
+  RunState next;
+  next.set_promised(peers_promise_);
+  const auto path = std::make_shared<std::string>();
+  writing_ = true;
+  context_.write(
+      [this, next, path, mark = state_.committed()] {
+        *path = files_.set_aside(mark);
+        files_.save(next, 0, "");
+      },
+      [this, next, path](bool saved) {
+        writing_ = false;
+        if (!saved) {
+          write_after_ = context_.io.now() + kDiskRetry;
+          return;
+        }
+        spdlog::warn("store {}: its peers have another run called {}, so its own is now in {}",
+                     context_.options.index, run_, *path);
+        state_ = next;
+        promise_ = peers_promise_;
+        vote_record_ = std::make_shared<std::string>();
+        chosen_.Clear();
+        copied_.reset();
+        advance();
+        on_change_();
+      });
 }
 
 const Vote* Replica::vote_owed() const {
-  for (const std::optional<RunState>& peer_state : must_match_) {
-    if (peer_state && peer_state->committed() == state_.committed() &&
-        peer_state->vote().epoch() > state_.vote().epoch()) {
-      return &peer_state->vote();
+  for (const std::optional<RunEntry>& owed : must_match_) {
+    if (owed && owed->state().committed() == state_.committed() &&
+        owed->state().vote().epoch() > state_.vote().epoch()) {
+      return &owed->state().vote();
     }
   }
   return nullptr;
@@ -132,13 +188,14 @@ bool Replica::wants_copy() const {
 
 void Replica::start_copy() {
   copy_after_ = context_.io.now() + kCopyRetry;
+  fetcher_.keep_to(chosen_);
   const Mark& from = state_.committed();
   if (chosen_.records() > from.records()) {
     Read read = read_request(run_, Read::RECORDS, from.bytes(), chosen_.bytes());
     *read.mutable_chosen() = chosen_;
     fetcher_.fetch(std::move(read), [this, from](std::string& records) {
       const Mark to = extend(from, records);
-      if (to == from) return false;
+      if (to == from || are_of_different_logs(to, chosen_)) return false;
       records.resize(to.bytes() - from.bytes());
       copied_ = {from, to, std::make_shared<std::string>(std::move(records))};
       copy_after_ = {};
@@ -165,8 +222,8 @@ void Replica::on_tick() {
 }
 
 void Replica::drop_what_is_overtaken() {
-  for (std::optional<RunState>& peer_state : must_match_) {
-    if (peer_state && covers(state_, *peer_state)) peer_state.reset();
+  for (std::optional<RunEntry>& owed : must_match_) {
+    if (owed && covers(state_, owed->state())) owed.reset();
   }
   if (copied_ && copied_->from != state_.committed()) copied_.reset();
   if (!incoming_) return;
@@ -185,6 +242,7 @@ void Replica::advance() {
   if (writing_) return;
   drop_what_is_overtaken();
   if (context_.io.now() < write_after_) return;
+  if (must_yield()) return set_aside();
   const bool commit = state_.has_vote() && state_.vote().mark() == chosen_;
   if (!commit && !copied_ && !can_vote() && promise_ == state_.promised() && !rewrite_) return;
 
@@ -192,14 +250,14 @@ void Replica::advance() {
   next.set_promised(promise_);
   net::Bytes records;
   if (commit || copied_) {
-    *next.mutable_committed() = commit ? chosen_ : copied_->to;
+    *next.mutable_committed() = commit ? state_.vote().mark() : copied_->to;
     next.clear_vote();
     if (!commit) records = copied_->records;
   } else if (can_vote()) {
-    if (extend(state_.committed(), *incoming_->record) != incoming_->vote.mark()) {
-      return incoming_.reset();
-    }
-    *next.mutable_vote() = incoming_->vote;
+    const Mark mark = extend(state_.committed(), *incoming_->record);
+    if (mark != incoming_->vote.mark()) return incoming_.reset();
+    next.mutable_vote()->set_epoch(incoming_->vote.epoch());
+    *next.mutable_vote()->mutable_mark() = mark;
     records = incoming_->record;
   }
   write(next, records);

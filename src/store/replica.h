@@ -35,11 +35,16 @@ class Replica {
   void advance();
 
   // Recovery: the run must get at least as far as each peer was when it confirmed this incarnation.
-  void owe(uint32_t peer, const RunState& state);
+  void owe(uint32_t peer, const RunEntry& entry);
   // What a peer says later is as good as what it said first, and may be easier to reach.
-  void renegotiate(uint32_t peer, const RunState& state);
+  void renegotiate(uint32_t peer, const RunEntry& entry);
   void stop_awaiting(uint32_t peer) { must_match_.at(peer).reset(); }
   bool recovered() const;
+  // A peer has another log of this name. One of the two is set aside before either is served.
+  bool is_disputed() const;
+  bool is_other_log(const Mark& mark) const {
+    return are_of_different_logs(mark, state_.committed());
+  }
 
   // Copying from peers. The store decides when, so that only a few runs copy at once.
   bool is_behind() const;
@@ -51,6 +56,7 @@ class Replica {
   void describe(Status& status) const;
   bool writing() const { return writing_; }
   bool led() const { return !leader_.empty() && context_.io.now() < led_until_; }
+  bool doubted() const { return led() && led_until_ != net::kNoDeadline; }
   const RunState& state() const { return state_; }
   const std::string& vote_record() const { return *vote_record_; }
   const RunFiles& files() const { return files_; }
@@ -71,6 +77,8 @@ class Replica {
   };
 
   void receive(uint64_t epoch, Piece& piece);
+  bool must_yield() const;
+  void set_aside();
   void drop_what_is_overtaken();
   bool can_vote() const;
   const Vote* vote_owed() const;
@@ -93,7 +101,8 @@ class Replica {
   std::optional<Incoming> incoming_;
   std::optional<Copied> copied_;
   bool rewrite_ = false;
-  std::array<std::optional<RunState>, kStores> must_match_;
+  std::array<std::optional<RunEntry>, kStores> must_match_;
+  uint64_t peers_promise_ = 0;
 
   net::Address leader_;
   net::Time leader_heard_at_{};

@@ -3,15 +3,49 @@
 #include <algorithm>
 #include <utility>
 
+#include "format/file.h"
 #include "model/error.h"
 
 namespace laggard::store {
 namespace {
 
-// Bounds the time that one read holds a worker when records are tiny.
-constexpr int kMostRecordsPerRead = 4096;
 // A store that catches up syncs once for each read, so a read spans several pieces.
 constexpr uint64_t kPiecesPerRead = 8;
+
+std::optional<format::RecordHeader> header_in(std::string_view bytes) {
+  const auto header = format::read_header(bytes);
+  return header && header->record_bytes() <= kMaxRecordBytes ? header : std::nullopt;
+}
+
+// Reads heads along a log. Each call of the disk may take milliseconds, as on a network file
+// system, so it reads ahead, and is spent after a number that bounds the time of one answer.
+class HeadWalk {
+ public:
+  HeadWalk(Disk& disk, const std::string& log) : disk_(disk), log_(log) {}
+
+  std::string_view read(uint64_t offset, uint64_t bytes) {
+    if (offset < start_ || offset + bytes > start_ + ahead_.size()) {
+      ++calls_;
+      start_ = offset;
+      ahead_ = disk_.read(log_, offset, std::max(bytes, kAheadBytes));
+    }
+    return std::string_view(ahead_).substr(offset - start_, bytes);
+  }
+  std::optional<format::RecordHeader> header_at(uint64_t offset) {
+    return header_in(read(offset, sizeof(format::RecordHeader)));
+  }
+  bool is_spent() const { return calls_ >= kMostCalls; }
+
+ private:
+  static constexpr uint64_t kAheadBytes = 16 << 10;
+  static constexpr int kMostCalls = 64;
+
+  Disk& disk_;
+  const std::string& log_;
+  uint64_t start_ = 0;
+  std::string ahead_;
+  int calls_ = 0;
+};
 
 }  // namespace
 
@@ -34,33 +68,74 @@ LoadedRun RunFiles::load() {
   RunState& state = run.state;
   const bool has_state = state_.load(state);
   const uint64_t log_bytes = disk_.size(log_);
-  if (!has_state || log_bytes < state.committed().bytes()) {
-    *state.mutable_committed() = salvage(log_bytes, has_state);
-    state.clear_vote();
-    run.salvaged = has_state || log_bytes > 0;
+  Mark& committed = *state.mutable_committed();
+  const bool fits = has_state && log_bytes >= committed.bytes();
+  if (!fits || !ends_at(committed)) {
+    const Salvage found = salvage(log_bytes);
+    // Damage is the scrubber's to mend, but not sound records that the mark is not of.
+    if (!fits || found.intact.bytes() > committed.bytes() - committed.last_bytes()) {
+      committed = found.final;
+      state.clear_vote();
+      run.salvaged = has_state || log_bytes > 0;
+    }
+  }
+  if (committed.records() > 0 && committed.origin() == 0) {
+    const auto first = header_if_readable(0);
+    if (first && first->index == 0) committed.set_origin(first->self);
   }
   const Mark& voted = state.vote().mark();
   if (state.has_vote() && voted.bytes() <= log_bytes && voted.last_bytes() <= kMaxRecordBytes) {
-    run.vote_record = disk_.read(log_, state.committed().bytes(), voted.last_bytes());
+    run.vote_record = disk_.read(log_, committed.bytes(), voted.last_bytes());
   }
-  if (extend(state.committed(), run.vote_record) != voted) {
+  const Mark with_vote = extend(committed, run.vote_record);
+  if (with_vote != voted) {
     state.clear_vote();
     run.vote_record.clear();
+  } else if (state.has_vote()) {
+    *state.mutable_vote()->mutable_mark() = with_vote;
   }
   return run;
 }
 
-// A store writes a record only once it knows the one before to be final.
-Mark RunFiles::salvage(uint64_t log_bytes, bool last_is_committed) const {
-  Mark before_last;
-  Mark last;
-  if (log_bytes > 0) evict(0, log_bytes);
-  while (last.bytes() < log_bytes) {
-    const Mark next = extend(last, read_records(last.bytes(), log_bytes, 0));
-    if (next == last) break;
-    before_last = std::exchange(last, next);
+// A backup may have the two files as they were at different times, with a lost vote in the log.
+bool RunFiles::ends_at(const Mark& mark) const {
+  if (mark.records() == 0) return true;
+  try {
+    const auto last = header_at(mark.bytes() - mark.last_bytes());
+    return last && last->self == mark.chain();
+  } catch (const format::DiskFault&) {
+    return true;
   }
-  return last_is_committed ? last : before_last;
+}
+
+std::optional<format::RecordHeader> RunFiles::header_if_readable(uint64_t offset) const {
+  try {
+    return header_at(offset);
+  } catch (const format::DiskFault&) {
+    return std::nullopt;
+  }
+}
+
+// A store begins to write a record only once it knows the one before to be final.
+RunFiles::Salvage RunFiles::salvage(uint64_t log_bytes) const {
+  Salvage found;
+  if (log_bytes > 0) evict(0, log_bytes);
+  while (found.intact.bytes() < log_bytes) {
+    const auto header = header_at(found.intact.bytes());
+    if (!header || !follows(found.intact, *header)) break;
+    found.final = found.intact;
+    found.intact = extend(found.final, disk_.read(log_, found.final.bytes(), header->record_bytes()));
+    if (found.intact == found.final) break;
+  }
+  return found;
+}
+
+std::string RunFiles::set_aside(const Mark& mark) const {
+  std::string path = std::filesystem::path(log_).replace_extension(
+      fmt::format("{:016x}-{}.aside", mark.origin(), mark.records()));
+  if (disk_.size(log_) > 0) disk_.rename(log_, path);
+  disk_.sync(kRunsFolder);
+  return path;
 }
 
 void RunFiles::sync() {
@@ -98,14 +173,13 @@ bool RunFiles::holds(uint64_t offset, std::string_view record) const {
 }
 
 std::optional<format::RecordHeader> RunFiles::header_at(uint64_t offset) const {
-  const auto header = format::read_header(disk_.read(log_, offset, sizeof(format::RecordHeader)));
-  return header && header->record_bytes() <= kMaxRecordBytes ? header : std::nullopt;
+  return header_in(disk_.read(log_, offset, sizeof(format::RecordHeader)));
 }
 
 uint64_t RunFiles::span_of_records(uint64_t offset, uint64_t end, uint64_t most_bytes) const {
   uint64_t span = 0;
-  for (int count = 0; count < kMostRecordsPerRead && offset + span < end; ++count) {
-    const auto header = header_at(offset + span);
+  for (HeadWalk walk(disk_, log_); !walk.is_spent() && offset + span < end;) {
+    const auto header = walk.header_at(offset + span);
     if (!header || (span > 0 && span + header->record_bytes() > most_bytes)) break;
     span += header->record_bytes();
   }
@@ -118,12 +192,12 @@ std::string RunFiles::read_records(uint64_t offset, uint64_t end, uint64_t most_
 
 std::string RunFiles::read_heads(uint64_t offset, uint64_t end, uint64_t most_bytes) const {
   std::string heads;
-  for (int count = 0; count < kMostRecordsPerRead && offset < end; ++count) {
-    const auto header = header_at(offset);
+  for (HeadWalk walk(disk_, log_); !walk.is_spent() && offset < end;) {
+    const auto header = walk.header_at(offset);
     if (!header) break;
     const uint64_t head_bytes = sizeof *header + header->manifest_bytes;
-    if (count > 0 && heads.size() + head_bytes > most_bytes) break;
-    heads += disk_.read(log_, offset, head_bytes);
+    if (!heads.empty() && heads.size() + head_bytes > most_bytes) break;
+    heads += walk.read(offset, head_bytes);
     offset += header->record_bytes();
   }
   return heads;

@@ -26,13 +26,15 @@ class RunFiles {
   RunFiles(Disk& disk, const std::string& run);
 
   // Claims no more than the files hold: a torn vote is dropped, and if the state is lost or the log
-  // cut short, the commit mark is worked out from the log.
+  // is not the one that it describes, the commit mark is worked out from the log.
   LoadedRun load();
   // A process that was killed may have left writes that are not yet synced.
   void sync();
   // Syncs `records` at `offset`, if there are any, and then `state`.
   void save(const RunState& state, uint64_t offset, std::string_view records);
   void repair(uint64_t offset, std::string_view record) const;
+  // Gives the log, which ends at `mark`, a name that no store looks at. Returns that.
+  std::string set_aside(const Mark& mark) const;
 
   // Up to about `most_bytes` of what `read` asks for, unchecked. It must lie in the committed part.
   Data read(const Read& read, uint64_t most_bytes) const;
@@ -43,8 +45,15 @@ class RunFiles {
   bool state_is_whole() const { return state_.is_whole(); }
 
  private:
+  struct Salvage {
+    Mark intact;
+    Mark final;  // The last intact record may be a vote.
+  };
+
+  bool ends_at(const Mark& mark) const;
+  std::optional<format::RecordHeader> header_if_readable(uint64_t offset) const;
   bool holds(uint64_t offset, std::string_view record) const;
-  Mark salvage(uint64_t log_bytes, bool last_is_committed) const;
+  Salvage salvage(uint64_t log_bytes) const;
   uint64_t span_of_records(uint64_t offset, uint64_t end, uint64_t most_bytes) const;
   std::string read_heads(uint64_t offset, uint64_t end, uint64_t most_bytes) const;
 

@@ -41,6 +41,10 @@ bool Scrubber::on_data(const net::Address& from, Data& data) {
 void Scrubber::advance() {
   if (step_ == Step::kFetching && !fetcher_.busy()) skip_damage();
   if (step_ != Step::kWaiting || context_.io.now() < resume_at_) return;
+  if (!run_.empty() && replicas_.at(run_).state().committed().origin() != origin_) {  // Set aside.
+    std::erase_if(damaged_, [this](const auto& damage) { return damage.first == run_; });
+    end_ = 0;
+  }
   if (cursor_.bytes() >= end_) next_run();
   if (cursor_.bytes() < end_) check(replicas_.at(run_));
 }
@@ -51,6 +55,8 @@ void Scrubber::next_run() {
   run_ = pass_is_over ? "" : next->first;
   cursor_.Clear();
   end_ = pass_is_over ? 0 : next->second.state().committed().bytes();
+  origin_ = pass_is_over ? 0 : next->second.state().committed().origin();
+  if (!pass_is_over) fetcher_.keep_to(next->second.state().committed());
   if (pass_is_over) resume_at_ = context_.io.now() + context_.options.scrub_pause;
 }
 

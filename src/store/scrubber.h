@@ -42,6 +42,7 @@ class Scrubber {
   Step step_ = Step::kWaiting;
   net::Time resume_at_{};
   std::string run_;  // Empty between passes.
+  uint64_t origin_ = 0;  // Of its log.
   Mark cursor_;
   uint64_t end_ = 0;  // Of this pass over the run, which may be growing faster than it is read.
   std::set<std::pair<std::string, uint64_t>> damaged_;  // Runs and records' offsets.

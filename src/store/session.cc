@@ -18,9 +18,22 @@ bool Session::wait(net::Time timeout) {
       reader_, [this] { return !reader_.busy(); }, timeout);
 }
 
+bool Session::is_receiving(net::Time since) {
+  for (uint32_t store = 0; store < kStores; ++store) {
+    if (loop_.receiving_at(reader_.directory().address(store)) >= since) return true;
+  }
+  return false;
+}
+
 const Mark& Session::find_saved(Stores needed) {
   reader_.find_saved();
-  if (wait(kQuorumTimeout) || (needed == Stores::kAny && reader_.make_do())) return reader_.saved();
+  bool is_found = wait(kQuorumTimeout);
+  // Answers may be queued behind a piece that it no longer needs.
+  for (net::Time since = loop_.now() - kQuorumTimeout; !is_found && is_receiving(since);) {
+    since = loop_.now();
+    is_found = wait(kQuorumTimeout);
+  }
+  if (is_found || (needed == Stores::kAny && reader_.make_do())) return reader_.saved();
   std::vector<std::string> states;
   for (uint32_t store = 0; store < kStores; ++store) {
     const net::Address& address = reader_.directory().address(store);

@@ -37,6 +37,7 @@ class Session {
 
  private:
   bool wait(net::Time timeout);
+  bool is_receiving(net::Time since);
 
   std::string run_;
   net::EventLoop loop_;

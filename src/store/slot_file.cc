@@ -1,9 +1,12 @@
 #include "store/slot_file.h"
 
+#include <array>
 #include <cstring>
+#include <exception>
 #include <optional>
 #include <utility>
 
+#include "format/file.h"
 #include "format/record.h"
 #include "model/error.h"
 
@@ -12,6 +15,7 @@ namespace {
 
 constexpr std::string_view kMagic = "LAGSTORE";
 constexpr size_t kSlotBytes = 4096;
+constexpr int kTriesToRead = 3;
 
 struct SlotHeader {
   char magic[8];
@@ -52,14 +56,32 @@ std::optional<Slot> read_slot(Disk& disk, const std::string& path, size_t place)
   return Slot{header, bytes.substr(sizeof header, header.message_bytes)};
 }
 
+// A sector that cannot be read is mended by writing it, like any other damage. But a read may also
+// fail only once, and to take the other slot then would forget the last change.
+std::array<std::optional<Slot>, 2> read_slots(Disk& disk, const std::string& path) {
+  std::array<std::optional<Slot>, 2> slots;
+  std::exception_ptr fault;
+  for (const size_t place : {0, 1}) {
+    for (int tries = 0; tries < kTriesToRead; ++tries) {
+      try {
+        slots[place] = read_slot(disk, path, place);
+        break;
+      } catch (const format::DiskFault&) {
+        fault = std::current_exception();
+      }
+    }
+  }
+  if (fault && !slots[0] && !slots[1]) std::rethrow_exception(fault);
+  return slots;
+}
+
 }  // namespace
 
 SlotFile::SlotFile(Disk& disk, std::string folder, const std::string& name)
     : disk_(disk), folder_(std::move(folder)), path_(folder_ + "/" + name) {}
 
 bool SlotFile::load(google::protobuf::MessageLite& message) {
-  for (const size_t place : {0, 1}) {
-    const std::optional<Slot> slot = read_slot(disk_, path_, place);
+  for (const std::optional<Slot>& slot : read_slots(disk_, path_)) {
     if (!slot) continue;
     if (slot->header.version != kLayoutVersion) {
       throw Error("{} has layout version {}, and this program knows only version {}", path_,
@@ -84,6 +106,12 @@ void SlotFile::save(const google::protobuf::MessageLite& message) {
   ++sequence_;
 }
 
-bool SlotFile::is_whole() const { return read_slot(disk_, path_, 0) && read_slot(disk_, path_, 1); }
+bool SlotFile::is_whole() const {
+  try {
+    return read_slot(disk_, path_, 0) && read_slot(disk_, path_, 1);
+  } catch (const format::DiskFault&) {
+    return false;
+  }
+}
 
 }  // namespace laggard::store

@@ -20,7 +20,7 @@ class SlotFile {
   SlotFile(Disk& disk, std::string folder, const std::string& name);
 
   // Reads the latest intact message, and returns whether there is one. Throws Error if the file was
-  // written in another version of the layout.
+  // written in another version of the layout, or if its disk fails and neither slot is intact.
   bool load(google::protobuf::MessageLite& message);
   // Returns once the message is synced.
   void save(const google::protobuf::MessageLite& message);

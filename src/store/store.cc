@@ -59,6 +59,7 @@ void Store::on_message(const net::Address& from, net::Service service, std::stri
   if (message->has_read()) on_read(from, message->read());
   if (message->has_data()) on_data(from, *message->mutable_data());
   if (message->has_gossip()) on_gossip(from, message->gossip());
+  if (message->has_report()) membership_.on_word_of_predecessor(message->report().holdings());
   if (message->has_report_request()) on_report_request(from);
 }
 
@@ -154,7 +155,17 @@ void Store::on_joined() {
 // too.
 void Store::on_read(const net::Address& from, Read read) {
   Replica* replica = find(read.run());
-  if (!replica || read.offset() >= read.end()) return send_data(from, read.id(), {});
+  Mark wanted;
+  wanted.set_origin(read.origin());
+  if (!replica || read.offset() >= read.end() || replica->is_other_log(wanted) ||
+      replica->is_disputed()) {
+    return send_data(from, read.id(), {});
+  }
+  if (unanswered_reads_.contains({from, read.id()})) {
+    Data word;
+    word.set_working(true);
+    return read.wants_word() ? send_data(from, read.id(), word) : void();
+  }
   replica->learn_chosen(read.chosen());
   replica->advance();
   some_behind_ |= replica->is_behind();
@@ -163,6 +174,7 @@ void Store::on_read(const net::Address& from, Read read) {
   const uint64_t committed_bytes = state.committed().bytes();
   if (read.offset() < committed_bytes && reads_.size() < kMostQueuedReads) {
     read.set_end(std::min(read.end(), committed_bytes));
+    unanswered_reads_.emplace(from, read.id());
     reads_.push_back({from, std::move(read)});
     return start_reads();
   }
@@ -187,6 +199,7 @@ void Store::start_reads() {
          most_bytes = context_.options.piece_bytes] { *data = files.read(read, most_bytes); },
         [this, from = from, id = read.id(), data](bool) {
           --running_reads_;
+          unanswered_reads_.erase({from, id});
           send_data(from, id, std::move(*data));
           start_reads();
         });
@@ -236,9 +249,13 @@ void Store::on_gossip(const net::Address& from, const Gossip& gossip) {
   for (const RunEntry& entry : gossip.runs()) {
     if (holdings == Holdings::kStale || !is_run_name(entry.name())) continue;
     Replica& replica = *find_or_add(entry.name());
-    replica.learn_chosen(entry.state().committed());
-    if (holdings == Holdings::kConfirming) replica.owe(gossip.index(), entry.state());
-    if (holdings == Holdings::kLater) replica.renegotiate(gossip.index(), entry.state());
+    // A copy that is not merged may be that of a removed run, whose name a later one has taken.
+    const bool is_merging =
+        entry.standing() == RunEntry::MERGING || entry.standing() == RunEntry::DISPUTED;
+    if (!is_merging || replica.state().committed().records() > 0)
+      replica.learn_chosen(entry.state().committed());
+    if (holdings == Holdings::kConfirming) replica.owe(gossip.index(), entry);
+    if (holdings == Holdings::kLater) replica.renegotiate(gossip.index(), entry);
     replica.advance();
   }
   if (holdings != Holdings::kStale) membership_.note_level(gossip.index(), is_level_with(gossip));
@@ -261,18 +278,28 @@ void Store::add_runs(Gossip& gossip) const {
     entry.set_name(run);
     *entry.mutable_state() = replica.state();
     entry.set_led(replica.led());
+    entry.set_doubted(replica.doubted());
+    entry.set_standing(ready(&replica)         ? RunEntry::MERGED
+                       : replica.is_disputed() ? RunEntry::DISPUTED
+                                               : RunEntry::MERGING);
   }
 }
 
 void Store::on_report_request(const net::Address& from) {
   Message message;
   Report& report = *message.mutable_report();
-  for (auto& [run, replica] : replicas_) replica.doubt_leader();  // For the next report.
+  for (auto& [run, replica] : replicas_) replica.doubt_leader();
   *report.mutable_holdings() = membership_.gossip();
   report.set_serving(serving());
   report.set_problem(std::string(context_.disk_problem()));
+  report.set_cannot_write(!report.problem().empty());
   if (report.problem().empty() && !membership_.awaited().empty()) {
     report.set_problem(kAwaitsPeers + membership_.awaited());
+  }
+  for (const auto& [run, replica] : replicas_) {
+    if (!report.problem().empty() || !replica.is_disputed()) continue;
+    report.set_problem(fmt::format(
+        "a peer has another run called {}; if that lasts, move the older one's files away", run));
   }
   if (report.problem().empty() && replicas_.size() >= kMaxRuns) {
     report.set_problem(fmt::format("it holds {} runs and takes no more", replicas_.size()));

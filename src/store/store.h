@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 
@@ -79,6 +80,7 @@ class Store : public net::Node {
   std::map<std::pair<std::string, net::Address>, Watch> watches_;  // By run and client.
   uint64_t status_sequence_ = 0;
   std::deque<QueuedRead> reads_;
+  std::set<std::pair<net::Address, uint64_t>> unanswered_reads_;  // By client and id.
   uint32_t running_reads_ = 0;
   std::map<std::string, Replica*> copying_;
   std::string last_to_copy_;

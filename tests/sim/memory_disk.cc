@@ -73,6 +73,12 @@ void MemoryDisk::truncate(const std::string& path, uint64_t bytes) {
   apply(file.pending.emplace_back(Write{bytes, ""}), file.cached);
 }
 
+void MemoryDisk::rename(const std::string& from, const std::string& to) {
+  begin_call(true);
+  files_[to] = std::move(existing(from));
+  files_.erase(from);
+}
+
 void MemoryDisk::sync(const std::string& path) {
   begin_call(true);
   if (ignores_syncs) return;

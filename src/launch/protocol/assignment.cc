@@ -36,6 +36,16 @@ uint64_t last_settled(const wire::Assignment& assignment, uint32_t store) {
                   assignment.replacements(store).withdrawn());
 }
 
+// Where a role listens, in a generation that rises with every change of that.
+wire::Place whereabouts_of(const wire::Assignment& assignment, uint32_t number) {
+  wire::Place place = holder_of(assignment, number);
+  if (number >= kStores || assignment.moved_stores().empty()) return place;
+  const wire::Place& moved = assignment.moved_stores(number);
+  if (moved.generation() > 0) place.set_address(moved.address());
+  place.set_generation(place.generation() + moved.generation());
+  return place;
+}
+
 // Several hosts may have tried to write the trace.
 auto merit(const wire::Outcome& outcome) {
   return std::tuple(!outcome.trace().empty(), outcome.problem().empty(),
@@ -45,7 +55,8 @@ auto merit(const wire::Outcome& outcome) {
 }  // namespace
 
 bool is_well_formed(const wire::Assignment& assignment) {
-  return assignment.stores_size() == kStores && assignment.replacements_size() == kStores;
+  return assignment.stores_size() == kStores && assignment.replacements_size() == kStores &&
+         (assignment.moved_stores().empty() || assignment.moved_stores_size() == kStores);
 }
 
 bool fits(const wire::Assignment& assignment, const wire::Assignment& other) {
@@ -58,6 +69,9 @@ void merge(wire::Assignment& assignment, const wire::Assignment& other) {
   merge_places(*assignment.mutable_stores(), other.stores());
   merge_places(*assignment.mutable_replacements(), other.replacements());
   merge_places(*assignment.mutable_aggregators(), other.aggregators());
+  merge_places(*assignment.mutable_moved_stores(), other.moved_stores());
+  assignment.set_lacks_ranks(assignment.lacks_ranks() || other.lacks_ranks());
+  assignment.set_lost_its_log(assignment.lost_its_log() || other.lost_its_log());
   assignment.set_ending(assignment.ending() || other.ending());
   assignment.set_hurried(assignment.hurried() || other.hurried());
   assignment.set_ended(assignment.ended() || other.ended());
@@ -120,8 +134,11 @@ wire::Launch later_launch(wire::Launch launch, uint32_t number) {
 }
 
 net::Cluster cluster_of(const wire::Launch& launch) {
+  std::vector<net::Address> stores;
+  for (int store = 0; store < launch.assignment().stores_size(); ++store)
+    stores.push_back(whereabouts_of(launch.assignment(), store).address());
   return {.secret_file = {},
-          .stores = mapped(launch.assignment().stores(), &wire::Place::address),
+          .stores = stores,
           .aggregators = mapped(launch.assignment().aggregators(), &wire::Place::address),
           .run = launch.run(),
           .run_identity = launch.identity()};
@@ -130,7 +147,7 @@ net::Cluster cluster_of(const wire::Launch& launch) {
 tree::wire::Plan plan_of(const wire::Assignment& assignment) {
   tree::wire::Plan plan;
   for (uint32_t place = 0; place < place_count(assignment); ++place) {
-    const wire::Place& holder = holder_of(assignment, place);
+    const wire::Place holder = whereabouts_of(assignment, place);
     if (holder.generation() == 0) continue;
     tree::wire::Move& move = *plan.add_moves();
     move.set_place(place);
@@ -161,7 +178,7 @@ std::vector<Duty> duties_of(const wire::Launch& launch, const net::Address& self
     if (replacement && replacement_may_start) add(Duty::Role::kStore, store, *replacement);
   }
   // The trace's writer may need the stores, since it may not see their folders.
-  if (assignment.abandoned() && !assignment.ended()) return duties;
+  if ((assignment.abandoned() || assignment.lost_its_log()) && !assignment.ended()) return duties;
   for (int index = 0; index < assignment.aggregators_size(); ++index)
     add(Duty::Role::kAggregator, index, assignment.aggregators(index));
   if (ring_set) duties.push_back({Duty::Role::kAgent, *ring_set, 0, {}});

@@ -26,6 +26,10 @@ bool fits(const wire::Assignment& assignment, const wire::Assignment& other);
 // Takes from `other`, which must fit, whatever is later.
 void merge(wire::Assignment& assignment, const wire::Assignment& other);
 uint64_t digest_of(const wire::Assignment& assignment);
+// Whether the rings hold nothing that is needed. If not, they may go only once they are kept.
+inline bool rows_are_safe(const wire::Assignment& assignment) {
+  return assignment.ended() || assignment.outcome().verified();
+}
 
 // Places are numbered with the stores first.
 uint32_t place_count(const wire::Assignment& assignment);

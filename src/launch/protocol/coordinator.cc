@@ -173,8 +173,11 @@ void Coordinator::tend(uint32_t number) {
 
   Supervisor& supervisor = *launch.supervisor;
   supervisor.on_tick({.ring_set = {}, .processes = wire::NONE, .terminated_at = terminated_at_});
-  if (application_ended_at_)
-    supervisor.end(terminated_at_ || (lacks_rings && all_rings_are_known(true)));
+  if (application_ended_at_) {
+    if (lacks_rings && all_rings_are_known(true))
+      supervisor.announce([](wire::Assignment& news) { news.set_lacks_ranks(true); });
+    supervisor.end(terminated_at_ || supervisor.assignment().lacks_ranks());
+  }
   for (const std::string& warning : launch.warnings.review(
            supervisor, lacks_rings ? options_.advice_on_unheard_ranks : "", io_.now())) {
     platform_.say(number == 1 ? warning : fmt::format("launch {}: {}", number, warning));

@@ -16,6 +16,7 @@ Prober::Prober(net::Io& io, const wire::Launch& launch)
       serial_(io.random()),
       stores_(cluster_of(launch).stores),
       plan_(launch.assignment().aggregators_size()),
+      end_(io, launch, serial_),
       committed_at_(io.now()) {}
 
 void Prober::probe(bool end_run) {
@@ -24,10 +25,17 @@ void Prober::probe(bool end_run) {
   const uint32_t first = root_silent_since_ ? searched_ % std::max(count, 1U) : 0;
   searched_ = root_ && !root_silent_since_ ? 0 : std::min(first + kSearchedAtOnce, count);
   if (!root_silent_since_) root_silent_since_ = io_.now();
+  if (end_run && !told_at_) told_at_ = io_.now();
   awaited_.clear();
   for (uint32_t store = 0; store < kStores; ++store) {
     await(latest_in(assignment, store).supervisor());
     if (launch_.lasting_stores()) {
+      if (!assignment.moved_stores().empty()) {  // Another watcher may have heard more.
+        store::Member moved;
+        moved.set_generation(assignment.moved_stores(store).generation());
+        moved.set_address(assignment.moved_stores(store).address());
+        stores_.learn(store, moved);
+      }
       probe_store(stores_.address(store));
       continue;
     }
@@ -84,9 +92,15 @@ void Prober::on_message(const net::Address& from, net::Service service, std::str
     root_ = message->status();
     const bool is_new = std::exchange(root_epoch_, plan_.wire().epoch()) != plan_.wire().epoch();
     if (is_new || root_->is_stale() || root_->progress().silent() > 0) heard_all_since_ = io_.now();
+    if (root_->progress().silent() == 0) {
+      missing_since_.reset();
+    } else if (!missing_since_) {
+      missing_since_ = io_.now();
+    }
     root_silent_since_.reset();
   } else if (const auto answer = store::parse(bytes); answer && service == net::Service::kStore) {
     if (answer->has_status()) take_status(from, answer->status());
+    if (answer->has_data()) end_.take(answer->data());
     if (!answer->report().problem().empty()) store_problem_ = answer->report().problem();
   }
 }
@@ -101,7 +115,11 @@ void Prober::take_status(const net::Address& from, const store::Status& status) 
   const store::Mark& committed = status.state().committed();
   roles_[from] = {std::nullopt, status.ready(), committed.ended()};
   awaited_.erase(from);
-  if (committed.ended()) stores_with_end_.set(status.index());
+  if (committed.ended()) {
+    stores_with_end_.set(status.index());
+    // A store that has not recovered may hold an older run of this name.
+    if (status.ready() || stores_with_end_.count() >= 2) end_.ask(from, committed);
+  }
   if (committed.records() <= committed_records_) return;
   committed_records_ = committed.records();
   committed_at_ = io_.now();

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "launch/protocol/assignment.h"
+#include "launch/protocol/end_check.h"
 #include "store/directory.h"
 #include "tree/wire/plan.h"
 
@@ -39,7 +40,9 @@ class Prober {
   net::Time silence_of(const net::Address& address) const;
   Role role_at(const net::Address& address) const;
   // Only once two stores hold the end, since until then a reader may miss it.
-  bool run_has_ended() const { return stores_with_end_.count() >= 2; }
+  bool run_has_ended() const { return stores_with_end_.count() >= 2 && end_.is_own(); }
+  bool run_was_ended_by_another() const { return stores_with_end_.count() >= 2 && end_.is_foreign(); }
+  const store::Directory& stores() const { return stores_; }
 
   // The root's status. Null if it has left several questions unanswered.
   const tree::wire::Status* root() const;
@@ -47,6 +50,11 @@ class Prober {
   net::Time heard_all_for() const {
     return root() ? io_.now() - heard_all_since_ : net::Time::zero();
   }
+  // How long it has missed some.
+  net::Time missed_ranks_for() const {
+    return root() && missing_since_ ? io_.now() - *missing_since_ : net::Time::zero();
+  }
+  net::Time told_to_end_for() const { return io_.now() - told_at_.value_or(io_.now()); }
   // How long no store has committed a record.
   net::Time standstill() const { return io_.now() - committed_at_; }
   // What a store last said is wrong with it. Asked for only while saving is slow.
@@ -62,6 +70,7 @@ class Prober {
   const uint64_t serial_;    // Tells the stores' answers about this run from those about another.
   store::Directory stores_;  // As they themselves tell it.
   tree::Plan plan_;
+  EndCheck end_;
   std::map<net::Address, Role> roles_;
 
   std::optional<tree::wire::Status> root_;
@@ -69,6 +78,8 @@ class Prober {
   uint32_t searched_ = 0;  // Aggregators asked in turn, since the root last answered.
   uint64_t root_epoch_ = 0;
   net::Time heard_all_since_{};
+  std::optional<net::Time> missing_since_;
+  std::optional<net::Time> told_at_;
   std::set<net::Address> awaited_;  // Of those last asked.
   uint64_t committed_records_ = 0;
   net::Time committed_at_;

@@ -36,8 +36,27 @@ void Supervisor::on_role_message(const net::Address& from, net::Service service,
   if (message && message->has_status()) hear_clock(message->run_clock_ns());
   prober_->on_message(from, service, bytes);
   follow_replacement();
-  if (!prober_ || !prober_->run_has_ended() || assignment().ended()) return;
-  announce([](wire::Assignment& news) { news.set_ended(true); });
+  if (prober_) follow_stores();
+}
+
+void Supervisor::follow_stores() {
+  wire::Assignment found;
+  found.set_ended(prober_->run_has_ended() && !assignment().ended());
+  found.set_lost_its_log(prober_->run_was_ended_by_another() && !assignment().lost_its_log());
+  bool some_moved = false;
+  for (uint32_t store = 0; store < kStores && launch_.lasting_stores(); ++store) {
+    const store::Member& member = prober_->stores().member(store);
+    const auto& known = assignment().moved_stores();
+    some_moved |= member.generation() > (known.empty() ? 0 : known[store].generation());
+    wire::Place& place = *found.add_moved_stores();
+    place.set_generation(member.generation());
+    if (member.generation() > 0) place.set_address(member.address());
+  }
+  if (!found.ended() && !found.lost_its_log() && !some_moved) return;
+  if (!some_moved) found.clear_moved_stores();
+  *found.mutable_stores() = assignment().stores();
+  *found.mutable_replacements() = assignment().replacements();
+  learn(found);
 }
 
 // Only its first reading is worth a message.
@@ -257,7 +276,7 @@ void Supervisor::watch() {
   prober_->probe(root_should_end());
   prober_->heard_from(self_.address);
   if (closed_at_ || assignment().ended() || assignment().abandoned()) return;
-  if (store_place()) {
+  if (store_place() && !assignment().lost_its_log()) {
     withdraw_rivals();
     replacer_.invite();
   }

@@ -89,6 +89,7 @@ class Supervisor {
   bool watches() const { return self_.coordinates() || store_place() || replacement_place(); }
   net::Time alone_for() const;
   void watch();
+  void follow_stores();
   void follow_replacement();
   void withdraw_rivals();
   bool replacement_may_start() const;

@@ -38,7 +38,8 @@ void Supervisor::end(bool is_hurried) {
 // only be cut off, so it is better to abandon the run, which keeps it open for their rows.
 bool Supervisor::root_should_end() const {
   if (!assignment().ending()) return false;
-  if (assignment().hurried()) return true;
+  if (assignment().lacks_ranks()) return true;
+  if (assignment().hurried()) return prober_->missed_ranks_for() == net::Time::zero() && prober_->root();
   return ending_at_ &&
          std::min(io_.now() - *ending_at_, prober_->heard_all_for()) >= kEndIfAllAreHeard;
 }
@@ -46,13 +47,17 @@ bool Supervisor::root_should_end() const {
 bool Supervisor::should_abandon() const {
   if (!ending_at_) return false;
   const net::Time waited = io_.now() - *ending_at_;
-  return waited >= kAbandonRegardless ||
+  // A root that was told to end all the same is stopped before it gives up on them.
+  const bool would_lose_rows = !assignment().lacks_ranks() &&
+                               prober_->told_to_end_for() >= kBeforeRootGivesUp &&
+                               prober_->missed_ranks_for() >= kBeforeRootGivesUp - tree::kSilence;
+  return waited >= kAbandonRegardless || would_lose_rows || assignment().lost_its_log() ||
          (waited >= (assignment().hurried() ? kAbandonInAHurry : kAbandon) &&
           prober_->standstill() >= kStandstill);
 }
 
 bool Supervisor::should_keep_rows() const {
-  if (rows_ != Work::kNotBegun || !circumstances_.ring_set || assignment().ended()) return false;
+  if (rows_ != Work::kNotBegun || !circumstances_.ring_set || rows_are_safe(assignment())) return false;
   if (assignment().abandoned()) return true;
   const net::Time since = std::min(circumstances_.welcomed_at, ending_at_.value_or(io_.now()));
   return circumstances_.processes == wire::ENDED && io_.now() - since >= kKeepRows;

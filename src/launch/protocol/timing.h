@@ -69,6 +69,8 @@ inline constexpr net::Time kEndsWithoutCoordinator = 30s;
 
 // From when a run is ending. By this one, the root knows which ranks are silent.
 inline constexpr net::Time kEndIfAllAreHeard = tree::kSilence + 1s;
+// From when the root was told to end, or last had rows from ranks that it now misses.
+inline constexpr net::Time kBeforeRootGivesUp = tree::kStall - 5 * kProbe;
 // The run is abandoned then if nothing has been saved for kStandstill, and in any case at the last.
 inline constexpr net::Time kAbandonInAHurry = 12s;
 inline constexpr net::Time kAbandon = 30s;

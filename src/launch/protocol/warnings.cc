@@ -48,6 +48,10 @@ std::map<std::string, Warnings::Trouble> Warnings::troubles(const Supervisor& su
         Trouble{fmt::format("{} on {} does not answer", place_name(place), where), ""});
   }
   const tree::wire::Status* root = prober.root();
+  if (assignment.lost_its_log()) {
+    return {{"saving",
+             {"saving has stopped: the run has been closed on the stores; rows wait in the rings", ""}}};
+  }
   if (!root || root->saving_ms() * 1ms > 2 * kProbe) {
     std::string why = root ? "the stores take no record" : "no aggregator has two stores";
     if (!prober.store_problem().empty()) why += " (" + printable(prober.store_problem()) + ")";

@@ -1,0 +1,49 @@
+// Ending a run that could not be saved in time, from what its stores hold and its hosts have kept.
+// It blocks, and throws if it fails. Any thread.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "format/trace.pb.h"
+#include "net/cluster.h"
+
+namespace laggard::launch {
+
+// Any of the folders may be absent.
+struct Completion {
+  std::vector<std::filesystem::path> rows;
+  std::string run;
+  std::string identity;  // If empty, it is that of the rows.
+  // What was saved is in the folders of the run's own stores, or on live stores, or both.
+  std::vector<std::filesystem::path> folders;
+  std::optional<net::Cluster> cluster;
+  bool cluster_lasts = false;  // Then the run should end there, and needs no `out`.
+  std::filesystem::path out;
+  // If nothing of this run is where it should be, a job takes the rows alone. A person has more
+  // likely made a slip, and is told so.
+  bool makes_do = false;
+};
+
+struct Completed {
+  enum class OnStores {
+    kEnded,     // With the rows, or there are no lasting stores.
+    kHadEnded,  // By its root, so the rows were of no use.
+    kOpen,      // It still takes them.
+    kClosed,    // By `close`, so only a file can have them.
+  };
+
+  size_t rings = 0;  // So many ranks had rows.
+  format::End end;   // The trace's, which says what it may lack.
+  OnStores on_stores = OnStores::kEnded;
+  std::string hindrance;  // Why the run is open.
+};
+
+// Saves the rows and writes the trace. It changes neither `rows` nor `folders`, so it can be done
+// again when more has come. An end on lasting stores is final, so it saves one there only with the
+// rows of all ranks, after all that those stores hold.
+Completed complete_run(const Completion& completion);
+
+}  // namespace laggard::launch

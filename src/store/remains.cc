@@ -1,0 +1,174 @@
+#include "store/remains.h"
+
+#include <set>
+#include <utility>
+
+#include "model/error.h"
+#include "store/membership.h"
+
+namespace laggard::store {
+namespace {
+
+constexpr uint64_t kCopyBytes = uint64_t{4} << 20;
+
+// Empty if the first record cannot tell.
+std::optional<std::string> identity_in(const RunFiles& files) {
+  try {
+    const std::string record = files.read_records(0, 1, 0);
+    std::string_view rest = record;
+    format::Manifest first;
+    const auto head = take_head(rest);
+    if (head && first.ParseFromString(head->manifest)) return first.header().identity();
+  } catch (const Error&) {  // Another copy may do.
+  }
+  return std::nullopt;
+}
+
+// A folder is an old one if another knows of a later start or a replacement of its store.
+size_t count_current(const std::vector<Roster>& witnesses, const std::vector<Roster>& all) {
+  std::set<uint32_t> current;
+  for (const Roster& witness : witnesses) {
+    const uint32_t index = witness.index();
+    const auto knows_later = [&](const Roster& other) {
+      return is_later(other.members(index), witness.members(index));
+    };
+    if (std::ranges::none_of(all, knows_later)) current.insert(index);
+  }
+  return current.size();
+}
+
+}  // namespace
+
+format::Manifest manifest_of(const format::RecordHead& head, const std::string& run) {
+  format::Manifest manifest;
+  if (!manifest.ParseFromString(head.manifest)) {
+    throw Error("the manifest of record {} of run {} is invalid", head.header.index, run);
+  }
+  return manifest;
+}
+
+Remains::Remains(const std::vector<std::filesystem::path>& folders, InUse in_use) {
+  std::set<uint64_t> clusters;
+  for (const std::filesystem::path& folder : folders) {
+    disks_.push_back(open_data_folder_to_read(folder, in_use));
+    const uint64_t cluster = read_roster(*disks_.back()).value_or(Roster()).cluster();
+    if (cluster != 0) clusters.insert(cluster);
+  }
+  if (clusters.size() > 1) throw Error("these folders belong to different clusters");
+}
+
+std::string Remains::choose_run(const std::string& wanted) const {
+  std::set<std::string> runs;
+  for (const auto& disk : disks_) runs.merge(list_runs(*disk));
+  if (runs.contains(wanted)) return wanted;
+  if (runs.empty()) throw Error("these folders hold no run");
+  if (wanted.empty() && runs.size() == 1) return *runs.begin();
+  throw Error("name one of the runs in these folders: {}", fmt::join(runs, ", "));
+}
+
+bool Remains::is_wanted(const std::string& identity) {
+  const bool is_other = !identity_.empty() && identity != identity_;
+  met_namesake_ |= is_other;
+  return !is_other;
+}
+
+void Remains::look_in_folders(const std::string& run, const std::string& identity) {
+  require_run_name(run);
+  run_ = run;
+  identity_ = identity;
+  std::vector<Roster> rosters, witnesses;
+  std::set<std::string> identities;
+  for (const auto& disk : disks_) {
+    RunFiles files(*disk, run);
+    const LoadedRun loaded = files.load();
+    const Mark& committed = loaded.state.committed();
+    const std::optional<Roster> roster = read_roster(*disk);
+    if (roster) rosters.push_back(*roster);
+    if (const auto found = committed.records() > 0 ? identity_in(files) : std::nullopt) {
+      if (!is_wanted(*found)) continue;
+      identities.insert(*found);
+    }
+    if (roster && roster->recovered() && !loaded.salvaged) witnesses.push_back(*roster);
+    if (committed.records() > furthest_.records()) furthest_ = committed;
+    copies_.push_back({files, committed});
+  }
+  if (identities.size() > 1)
+    throw Error("these folders hold different runs that are both named {}", run);
+  has_two_witnesses_ = count_current(witnesses, rosters) >= 2;
+}
+
+std::string Remains::look_on_stores(const net::Cluster& cluster) {
+  try {
+    auto session = std::make_unique<Session>(cluster, run_);
+    const Mark saved = session->find_saved(Session::Stores::kAny);
+    if (saved.records() > 0 && !is_wanted(identity_on_stores(*session, run_))) return {};
+    has_two_witnesses_ |= session->reader().heard_two();
+    if (saved.records() > furthest_.records()) furthest_ = saved;
+    on_stores_ = saved;
+    session_ = std::move(session);
+    return {};
+  } catch (const Error& error) {
+    return error.what();
+  }
+}
+
+void Remains::read(const TakeRecord& take) {
+  Mark from;
+  while (from.records() < furthest_.records()) {
+    const std::string records = next_records(from);
+    for (std::string_view rest = records; !rest.empty();) {
+      std::string_view bytes = rest;
+      const format::RecordHead head = take_head(bytes).value();
+      format::Manifest manifest = manifest_of(head, run_);
+      take(rest.substr(0, head.header.record_bytes()), head, manifest);
+      rest.remove_prefix(head.header.record_bytes());
+    }
+  }
+  if (from != furthest_)
+    throw Error("these folders hold different runs that are both named {}", run_);
+}
+
+// Records after `from` out of the first copy that has any intact. `from` moves past them.
+std::string Remains::next_records(Mark& from) {
+  std::string failure, records;
+  bool is_in_folders = false;
+  for (const auto& [files, committed] : copies_) {
+    if (committed.records() <= from.records()) continue;
+    is_in_folders = true;
+    try {
+      records = files.read_records(from.bytes(), committed.bytes(), kCopyBytes);
+      const Mark to = extend(from, records);
+      records.resize(to.bytes() - std::exchange(from, to).bytes());
+      if (!records.empty()) return records;
+    } catch (const Error& error) {
+      failure = fmt::format(" ({})", error.what());
+    }
+  }
+  if (on_stores_.records() <= from.records()) {
+    throw Error("record {} of run {} is damaged in every folder given{}; add another of its stores",
+                from.records(), run_, failure);
+  }
+  const auto take = [&](std::string_view bytes, const Mark& after) {
+    records = bytes;
+    from = after;
+  };
+  try {
+    session_->read(from.records(),
+                   [&](LogReader& reader) { reader.read_records(from, on_stores_, take); });
+  } catch (const Error&) {
+    if (is_in_folders) throw;
+    furthest_ = from;
+    has_two_witnesses_ = false;
+  }
+  return records;
+}
+
+std::string identity_on_stores(Session& session, const std::string& run) {
+  format::RecordHead first;
+  session.read(0, [&](LogReader& reader) {
+    reader.fetcher().fetch_head(run, 0, [&](auto head) { first = std::move(head); });
+  });
+  return manifest_of(first, run).header().identity();
+}
+
+}  // namespace laggard::store
