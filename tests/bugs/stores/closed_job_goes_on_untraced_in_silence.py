@@ -5,6 +5,7 @@ gaps.
 Trigger: the batch system suspends a job. `runs` lists it as `unfinished`, like a killed one, so the operator closes
 it. The job is resumed. With CONTROL=1 nobody closes it.
 """
+import contextlib
 import os
 import re
 import signal
@@ -26,7 +27,8 @@ def case(laggard):
     if not CONTROL:
         print(stores("close", "tide").stdout)
     for pid in pids:
-        os.kill(pid, signal.SIGCONT)
+        with contextlib.suppress(ProcessLookupError):  # A supervisor that is awake may have ended it.
+            os.kill(pid, signal.SIGCONT)
     job.wait(70)
     said = open("a/run.txt").read()
     print(said)
