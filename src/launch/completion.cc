@@ -69,11 +69,12 @@ class Completer {
     if (remains_->met_namesake())
       throw Error("the run {} {} is another one of the same name", job_.run, where);
     if (rows_.rings > 0 && !rows_.released.anything) return;
-    throw Error("{}{}",
-                silence_.empty() ? fmt::format("nothing of run {} is {}", job_.run, where) : silence_,
-                rows_.rings == 0 ? ""
-                                 : "; its earlier steps were saved, and are not among the rows. "
-                                   "For a trace without them, give only --rows and --out");
+    throw Error(
+        "{}{}",
+        silence_.empty() ? fmt::format("nothing of run {} is {}", job_.run, where) : silence_,
+        rows_.rings == 0 ? ""
+                         : "; its earlier steps were saved, and are not among the rows. "
+                           "For a trace without them, give only --rows and --out");
   }
 
   // Returns whether that is done, and the trace copied from there.
@@ -82,7 +83,8 @@ class Completer {
       const auto end = query::Trace(store::open_live_log(*job_.cluster, job_.run)).end();
       const bool was_closed = end && end->how() == format::End::CLOSED;
       result_.on_stores = was_closed && rows_.rings > 0 ? OnStores::kClosed : OnStores::kHadEnded;
-      result_.hindrance = "it was closed there without them; only a file, with --out, can have them";
+      result_.hindrance =
+          "it was closed there without them; only a file, with --out, can have them";
       return false;
     }
     result_.on_stores = OnStores::kOpen;

@@ -1,7 +1,7 @@
 #include "launch/kept_rows.h"
 
-#include <fmt/ranges.h>
 #include <fcntl.h>
+#include <fmt/ranges.h>
 #include <sys/stat.h>
 #include <unistd.h>
 

@@ -20,8 +20,8 @@ void Marker::note_saved(const format::Manifest& manifest) {
 // The rings are a witness too: they have freed only what the stores held, and have all the rest.
 void Marker::note_word_of_stores(bool vouches) {
   const bool rings_know_more = counts_own_steps_ && rows_.released.steps > known_steps_;
-  may_lack_windows_ = !has_end_ && rows_.released.anything &&
-                      (!vouches || known_steps_ == 0 || rings_know_more);
+  may_lack_windows_ =
+      !has_end_ && rows_.released.anything && (!vouches || known_steps_ == 0 || rings_know_more);
 }
 
 void Marker::mark(format::Manifest& manifest) {
@@ -42,7 +42,8 @@ void Marker::mark_end(format::Manifest& manifest) const {
   end.set_may_lack_rows(end.how() != format::End::FINISHED && !rows_.are_of_all_ranks());
   const auto fits = [&] {
     return manifest.ledger().bytes_before() + sizeof(format::RecordHeader) +
-               manifest.ByteSizeLong() <= budget_bytes_;
+               manifest.ByteSizeLong() <=
+           budget_bytes_;
   };
   if (!fits()) manifest.clear_header_copy();
   if (!fits()) end.clear_whereabouts();

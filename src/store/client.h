@@ -41,7 +41,7 @@ struct StoreHealth {
   State state = State::kUnreachable;
   std::string problem;  // Why it is not serving, or what is wrong with its disk. Often empty.
   bool cannot_write = false;
-  uint64_t bytes = 0;   // Of all runs.
+  uint64_t bytes = 0;             // Of all runs.
   uint64_t records_behind = 0;    // Saved records that it has yet to copy.
   uint64_t damaged_records = 0;   // Found damaged and not yet repaired.
   uint64_t repaired_records = 0;  // Since it started.

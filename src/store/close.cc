@@ -74,7 +74,7 @@ Closed close_from_folders(const std::vector<fs::path>& folders, std::string run,
 }
 
 void copy_to_new_stores(Remains& remains, const std::vector<fs::path>& copies,
- const std::function<void(const format::Manifest&)>& note) {
+                        const std::function<void(const format::Manifest&)>& note) {
   std::vector<std::unique_ptr<Disk>> disks;
   std::vector<RunFiles> logs;
   logs.reserve(copies.size());

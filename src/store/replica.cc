@@ -21,7 +21,7 @@ std::pair<uint64_t, uint64_t> progress(const RunState& state) {
 
 bool covers(const RunState& ours, const RunState& theirs) {
   return !are_of_different_logs(ours.committed(), theirs.committed()) &&
- ours.promised() >= theirs.promised() && progress(ours) >= progress(theirs);
+         ours.promised() >= theirs.promised() && progress(ours) >= progress(theirs);
 }
 
 }  // namespace

@@ -124,7 +124,8 @@ RunFiles::Salvage RunFiles::salvage(uint64_t log_bytes) const {
     const auto header = header_at(found.intact.bytes());
     if (!header || !follows(found.intact, *header)) break;
     found.final = found.intact;
-    found.intact = extend(found.final, disk_.read(log_, found.final.bytes(), header->record_bytes()));
+    found.intact =
+        extend(found.final, disk_.read(log_, found.final.bytes(), header->record_bytes()));
     if (found.intact == found.final) break;
   }
   return found;

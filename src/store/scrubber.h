@@ -41,7 +41,7 @@ class Scrubber {
 
   Step step_ = Step::kWaiting;
   net::Time resume_at_{};
-  std::string run_;  // Empty between passes.
+  std::string run_;      // Empty between passes.
   uint64_t origin_ = 0;  // Of its log.
   Mark cursor_;
   uint64_t end_ = 0;  // Of this pass over the run, which may be growing faster than it is read.

@@ -41,7 +41,9 @@ class Prober {
   Role role_at(const net::Address& address) const;
   // Only once two stores hold the end, since until then a reader may miss it.
   bool run_has_ended() const { return stores_with_end_.count() >= 2 && end_.is_own(); }
-  bool run_was_ended_by_another() const { return stores_with_end_.count() >= 2 && end_.is_foreign(); }
+  bool run_was_ended_by_another() const {
+    return stores_with_end_.count() >= 2 && end_.is_foreign();
+  }
   const store::Directory& stores() const { return stores_; }
 
   // The root's status. Null if it has left several questions unanswered.

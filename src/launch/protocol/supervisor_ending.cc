@@ -39,7 +39,8 @@ void Supervisor::end(bool is_hurried) {
 bool Supervisor::root_should_end() const {
   if (!assignment().ending()) return false;
   if (assignment().lacks_ranks()) return true;
-  if (assignment().hurried()) return prober_->missed_ranks_for() == net::Time::zero() && prober_->root();
+  if (assignment().hurried())
+    return prober_->missed_ranks_for() == net::Time::zero() && prober_->root();
   return ending_at_ &&
          std::min(io_.now() - *ending_at_, prober_->heard_all_for()) >= kEndIfAllAreHeard;
 }
@@ -57,7 +58,8 @@ bool Supervisor::should_abandon() const {
 }
 
 bool Supervisor::should_keep_rows() const {
-  if (rows_ != Work::kNotBegun || !circumstances_.ring_set || rows_are_safe(assignment())) return false;
+  if (rows_ != Work::kNotBegun || !circumstances_.ring_set || rows_are_safe(assignment()))
+    return false;
   if (assignment().abandoned()) return true;
   const net::Time since = std::min(circumstances_.welcomed_at, ending_at_.value_or(io_.now()));
   return circumstances_.processes == wire::ENDED && io_.now() - since >= kKeepRows;
