@@ -92,6 +92,11 @@ class CoordinatorProcess {
       for (const int number : signals_.take()) {
         if (number == SIGTERM) coordinator_.on_stop_request();
       }
+      // A batch system may signal the tasks of a job's steps alone, and this process is none.
+      if (loop_.now() >= asks_again_at_ && coordinator_.take_warning()) {
+        if (job_is_ending()) coordinator_.on_stop_request();
+        asks_again_at_ = loop_.now() + kSignalReachesAll;
+      }
       if (!ended_at && job.application_has_ended()) {
         coordinator_.on_application_end();
         ended_at = loop_.now();
@@ -149,6 +154,11 @@ class CoordinatorProcess {
     return printable(fmt::format("{}", fmt::join(names, ", ")));
   }
 
+  std::string hosts_complaint() const {
+    const std::string complaint = complaint_in(launcher_log_);
+    return complaint.empty() ? "" : fmt::format(" ({})", complaint);
+  }
+
   bool hosts_may_come() {
     const bool is_late = loop_.now() - started_at_ >= kCountedHostsJoin;
     if (coordinator_.host_count() > 0) {
@@ -165,9 +175,9 @@ class CoordinatorProcess {
       return false;
     }
     if (is_late && !std::exchange(told_of_delay_, true)) {
-      say("no host has reported yet. They must reach this one at {}, which --interface can change; "
-          "see {}",
-          loop_.listening_address(), log);
+      say("no host has reported yet{}. They must reach this one at {}, which --interface can "
+          "change; see {}",
+          hosts_complaint(), loop_.listening_address(), log);
     }
     return true;
   }
@@ -196,7 +206,8 @@ class CoordinatorProcess {
 
   void report(const std::vector<wire::Launch>& launches) const {
     if (coordinator_.host_count() == 0) {
-      return say("the agents did not start, so there is no trace; see {}", folder_.logs().string());
+      return say("the agents did not start{}, so there is no trace; see {}", hosts_complaint(),
+                 folder_.logs().string());
     }
     if (launches.empty()) {
       say("no process recorded anything, so there is no trace; if the program ran, it must call "
@@ -263,6 +274,7 @@ class CoordinatorProcess {
   Launchers launchers_;
   Coordinator coordinator_;
   const net::Time started_at_ = loop_.now();
+  net::Time asks_again_at_{};
   bool told_of_delay_ = false;
 };
 

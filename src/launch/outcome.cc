@@ -22,6 +22,7 @@ std::vector<fs::path> store_folders_of(const wire::Launch& launch) {
   const WorkFolder folder{launch.folder()};
   const wire::Assignment& assignment = launch.assignment();
   std::vector<fs::path> folders;
+  if (lacks_roles(assignment)) return folders;
   for (uint32_t store = 0;
        std::cmp_less(store, assignment.stores_size()) && !launch.lasting_stores(); ++store) {
     folders.push_back(folder.store_folder(store, assignment.stores(store).generation()));

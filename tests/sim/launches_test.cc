@@ -67,10 +67,12 @@ struct BareHost final : launch::Platform {
   void run_roles(const wire::Launch&, const std::vector<launch::Duty>&) override {}
   void remember(const wire::Memory& latest) override { memory = latest; }
   void publish(const wire::Launch&) override {}
-  void keep_rows(const wire::Launch&, uint32_t, std::function<void()> done) override {
-    machine->offload([] {}, std::move(done));
+  void keep_rows(const wire::Launch& launch, uint32_t, std::function<void()> done) override {
+    machine->offload([this, number = launch.number()] { kept.insert(number); }, std::move(done));
   }
-  void write_trace(const wire::Launch&, std::function<void(wire::Outcome)>) override {}
+  void write_trace(const wire::Launch&, std::function<void(wire::Outcome)> done) override {
+    machine->offload([] {}, [done = std::move(done)] { done({}); });
+  }
   void rescue(const wire::Launch& launch, uint32_t, std::function<void()> done) override {
     machine->offload([this, launch] { rescued.push_back(launch.identity()); }, std::move(done));
   }
@@ -84,6 +86,7 @@ struct BareHost final : launch::Platform {
   uint32_t most_ports = UINT32_MAX;
   std::vector<Folder> folders;
   std::vector<std::string> rescued;
+  std::set<uint32_t> kept;
   wire::Memory memory;
 };
 
@@ -261,7 +264,7 @@ TEST(HostNode, RescuesEachLaunchThatComesAfterTheCoordinator) {
   EXPECT_EQ(script.hosts_alive(), 0U);
 }
 
-TEST(Coordinator, EndsThoughALaunchNeverGotItsRoles) {
+TEST(Coordinator, HasTheRowsKeptOfALaunchThatNeverGotItsRoles) {
   spdlog::set_level(spdlog::level::off);
   Script script(0);
   for (BareHost& host : script.hosts) host.most_ports = 1;
@@ -269,6 +272,7 @@ TEST(Coordinator, EndsThoughALaunchNeverGotItsRoles) {
   script.wait(5s);
   static_cast<launch::Coordinator*>(script.coordinator->node())->on_application_end();
   script.wait(launch::kLatestReturn);
+  for (const uint32_t host : {0, 1}) EXPECT_EQ(script.hosts[host].kept, std::set<uint32_t>{1});
   EXPECT_EQ(script.hosts_alive(), 0U);
 }
 

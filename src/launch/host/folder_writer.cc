@@ -38,7 +38,22 @@ struct Round {
 }  // namespace
 
 fs::path FolderWriter::log_for(const fs::path& destination) {
-  return logs_[destination].file.path();
+  Log& log = logs_[destination];
+  if (!log.file) log.file.emplace();
+  return log.file->path();
+}
+
+void FolderWriter::Log::take_news() {
+  const std::string news = file ? file->read_from(read) : "";
+  read += news.size();
+  unwritten += news;
+}
+
+void FolderWriter::close_log(const fs::path& destination) {
+  Log& log = logs_[destination];
+  log.take_news();
+  log.file.reset();
+  log.read = 0;
 }
 
 void FolderWriter::publish(const wire::Launch& launch) {
@@ -55,10 +70,13 @@ void FolderWriter::write() {
   next_round_ = io_.now() + kBetweenRounds;
   const auto round = std::make_shared<Round>();
   round->unpublished = std::exchange(unpublished_, {});
-  for (const auto& [destination, log] : logs_) {
-    std::string news = log.file.read_from(log.copied);
-    if (!news.empty()) round->logs[destination] = std::move(news);
+  for (auto& [destination, log] : logs_) {
+    log.take_news();
+    if (!log.unwritten.empty()) round->logs[destination] = log.unwritten;
   }
+  std::erase_if(logs_, [](const auto& entry) {
+    return !entry.second.file && entry.second.unwritten.empty();
+  });
   if (round->unpublished.empty() && round->logs.empty()) return;
   busy_ = true;
   io_.offload([round] { round->perform(); },
@@ -66,7 +84,8 @@ void FolderWriter::write() {
                 busy_ = false;
                 if (!unpublished_.empty()) next_round_ = {};
                 unpublished_.merge(round->unpublished);
-                for (const auto& [path, news] : round->logs) logs_.at(path).copied += news.size();
+                for (const auto& [path, news] : round->logs)
+                  logs_.at(path).unwritten.erase(0, news.size());
               });
 }
 

@@ -4,6 +4,8 @@
 
 #include <filesystem>
 #include <map>
+#include <optional>
+#include <string>
 
 #include "launch/launch.pb.h"
 #include "launch/process/memory_file.h"
@@ -17,6 +19,8 @@ class FolderWriter {
 
   // A file in memory, whose contents will be appended to `destination`.
   std::filesystem::path log_for(const std::filesystem::path& destination);
+  // That file goes. What it holds is still written.
+  void close_log(const std::filesystem::path& destination);
   void publish(const wire::Launch& launch);
 
   // Starts a round of writing now and then.
@@ -28,8 +32,11 @@ class FolderWriter {
 
  private:
   struct Log {
-    MemoryFile file;
-    size_t copied = 0;
+    std::optional<MemoryFile> file;
+    size_t read = 0;
+    std::string unwritten;
+
+    void take_news();
   };
 
   net::Io& io_;

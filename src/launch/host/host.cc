@@ -7,8 +7,10 @@
 #include <boost/asio/ip/host_name.hpp>
 #include <csignal>
 #include <thread>
+#include <utility>
 
 #include "launch/host/host_platform.h"
+#include "launch/process/console.h"
 #include "launch/process/signals.h"
 #include "launch/protocol/host_node.h"
 #include "launch/site/interface.h"
@@ -36,18 +38,20 @@ std::string read_secret(const std::filesystem::path& path) {
   }
 }
 
-// A batch system sends SIGTERM to every process of the job, the supervisor too. A launcher that
-// gives up sends it only to the process that it started, which passes it on as this.
+// A launcher that gives up sends SIGTERM to the process that it started, which passes it on as
+// this. In a batch job it passes it on as it is: whether the supervisor gets the job's own SIGTERM
+// depends on how the batch system tracks processes.
 constexpr int kLauncherStops = SIGQUIT;
 
 // Its process ends without destructors, which would wait for any role that is stuck in a disk.
-[[noreturn]] void supervise(const HostOptions& options, const std::string& secret, pid_t guard) {
+[[noreturn]] void supervise(const HostOptions& options, const std::string& secret, pid_t guard,
+                            const std::string& last_failure) {
   SignalCatcher signals;
-  std::optional<RingFolder> rings(std::in_place, options.rings);
-  if (rings->is_gone()) _exit(0);
+  RingFolder rings(options.rings);
+  if (rings.is_gone()) _exit(0);
 
   const std::string name = boost::asio::ip::host_name();
-  const wire::Memory memory = HostPlatform::recall(*rings);
+  const wire::Memory memory = HostPlatform::recall(rings);
   const Listening own = net::split_address(options.coordinator).host == kLoopback
                             ? Listening{kLoopback, ""}
                             : listening_on(options.interface);
@@ -55,8 +59,9 @@ constexpr int kLauncherStops = SIGQUIT;
   const ReservedPort port(own.ip_address, ports);
   net::EventLoop loop(HostPlatform::loop_options(
       secret, memory.supervisor().empty() ? port.address() : memory.supervisor()));
-  HostPlatform platform(loop, name, secret, &*rings, ports);
-  platform.complain(own.complaint);
+  HostPlatform platform(loop, name, secret, &rings, ports);
+  platform.complain(last_failure.empty() ? own.complaint
+                                         : "the tracer could not start at first: " + last_failure);
   const auto log = platform.writer().log_for(options.logs / fmt::format("host-{}.log", name));
   dup2(open(log.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC), STDERR_FILENO);
   HostNode node(loop, platform, {name, loop.listening_address(), options.coordinator},
@@ -82,9 +87,9 @@ constexpr int kLauncherStops = SIGQUIT;
   platform.drive(node, signals, chores, [&, job_will_end = in_batch_job()] {
     return node.done() && !(job_will_end && node.may_be_needed());
   });
-  if (node.may_be_needed()) rings->leave_behind();  // So a later launch can tell that it has left.
+  if (node.may_be_needed()) rings.leave_behind();  // So a later launch can tell that it has left.
   platform.flush(node);
-  rings.reset();
+  rings.finish();
   _exit(0);
 }
 
@@ -108,19 +113,25 @@ void serve_host(const HostOptions& options) {
   if (options.revive && !RingFolder::is_unheld(options.rings)) return;
   const std::string secret = read_secret(options.secret_file);
   const pid_t guard = getpid();
+  std::string failure;
   using Clock = std::chrono::steady_clock;
   for (auto well_at = Clock::now(); Clock::now() - well_at < kLeaveAlone;
        std::this_thread::sleep_for(kHostTick)) {
     try {
       const auto started_at = Clock::now();
-      Process supervisor = Process::fork_detached([&] { supervise(options, secret, guard); });
+      const MemoryFile messages;
+      Process supervisor = Process::fork_detached(
+          [&] { supervise(options, secret, guard, failure); }, messages.number());
       while (!supervisor.poll()) {
         sleep_until_news();
         for (const int number : signals.take()) {
-          if (number == SIGTERM) supervisor.signal(kLauncherStops);
+          if (number == SIGTERM) supervisor.signal(in_batch_job() ? SIGTERM : kLauncherStops);
         }
       }
       if (supervisor.wait().clean()) return;
+      const std::string last_failure = std::exchange(failure, complaint_in(messages.path()));
+      if (!failure.empty() && failure != last_failure)
+        say("{}: {}", boost::asio::ip::host_name(), failure);
       if (Clock::now() - started_at >= kVacancy) well_at = Clock::now();
     } catch (const Error&) {  // The host is out of processes, perhaps only for now.
       continue;

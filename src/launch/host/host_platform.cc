@@ -30,6 +30,16 @@ Arguments cluster_flags(const wire::Launch& launch) {
           fmt::format("--aggregators={}", fmt::join(cluster.aggregators, ","))};
 }
 
+std::vector<net::Address> addresses_of(const wire::Launch& launch) {
+  const wire::Assignment& assignment = launch.assignment();
+  std::vector<net::Address> addresses;
+  for (const auto* places :
+       {&assignment.stores(), &assignment.replacements(), &assignment.aggregators()}) {
+    append(addresses, mapped(*places, &wire::Place::address));
+  }
+  return addresses;
+}
+
 // A ring's name stays, so that no later launch takes the folder for its own. It is replaced and not
 // cut short, which would kill any process that has it mapped after all.
 void free_ring_folder(const fs::path& folder, bool is_first) {
@@ -56,7 +66,7 @@ HostPlatform::HostPlatform(net::EventLoop& loop, std::string host, const std::st
       secret_(secret),
       rings_(rings),
       writer_(loop),
-      port_range_(ports) {}
+      ports_(ports) {}
 
 net::LoopOptions HostPlatform::loop_options(const std::string& secret,
                                             const net::Address& address) {
@@ -76,11 +86,9 @@ wire::Memory HostPlatform::recall(const RingFolder& rings) {
 // If the rings have left no room for it, a restarted supervisor joins as a new host.
 void HostPlatform::remember(const wire::Memory& memory) {
   for (const wire::Launch& launch : memory.launches()) {
-    const wire::Assignment& assignment = launch.assignment();
-    for (const auto* places :
-         {&assignment.stores(), &assignment.replacements(), &assignment.aggregators()}) {
-      for (const wire::Place& place : *places) assigned_.insert(place.address());
-    }
+    if (released_.contains(launch.number())) continue;
+    for (const net::Address& address : addresses_of(launch))
+      ports_.note_use(address, launch.number());
   }
   try {
     net::replace_file(rings_->path() / kSupervisorName, memory.SerializeAsString());
@@ -91,6 +99,9 @@ void HostPlatform::remember(const wire::Memory& memory) {
 
 void HostPlatform::tend() {
   for (auto& [launch, roles] : roles_) roles.tend();
+  std::erase_if(roles_, [&](const auto& entry) {
+    return released_.contains(entry.first) && entry.second.all_are_gone();
+  });
   writer_.tend();
 }
 
@@ -127,9 +138,7 @@ void HostPlatform::flush(net::Node& node) {
 
 net::Address HostPlatform::reserve_address() {
   try {
-    const std::string ip_address = net::split_address(loop_.listening_address()).host;
-    while (assigned_.contains(ports_.emplace_back(ip_address, port_range_).address())) continue;
-    return ports_.back().address();
+    return ports_.reserve(net::split_address(loop_.listening_address()).host);
   } catch (const std::exception& error) {
     complain(error.what());
     return {};
@@ -161,6 +170,7 @@ std::vector<wire::RingSet> HostPlatform::look_at_rings() {
       if (status.state == ProcessState::kRunning) break;
     }
     set.seen.set_running(!set.running.empty());
+    if (set.is_closed && set.running.empty()) set.finder.reset();  // It holds descriptors.
   }
   return mapped(ring_sets_, &RingSet::seen);
 }
@@ -204,6 +214,7 @@ Role HostPlatform::role_for(const wire::Launch& launch, const Duty& duty) {
     role = folder.agent(flags, host_, ring_sets_.at(duty.index).folder);
     role.log = folder.logs() / fmt::format("agent-{}.log", host_);  // NFS cannot share appends.
   }
+  logs_[launch.number()].insert(role.log);
   role.log = writer_.log_for(role.log);
   role.input = secret_.path();
   role.key = duty.address;
@@ -213,6 +224,16 @@ Role HostPlatform::role_for(const wire::Launch& launch, const Duty& duty) {
 void HostPlatform::run_roles(const wire::Launch& launch, const std::vector<Duty>& duties) {
   Roles& roles = roles_.try_emplace(launch.number(), Upkeep::kInBatchJob).first->second;
   roles.keep_only(mapped(duties, [&](const Duty& duty) { return role_for(launch, duty); }));
+}
+
+void HostPlatform::release(const wire::Launch& launch, std::optional<uint32_t> ring_set) {
+  released_.insert(launch.number());
+  for (const net::Address& address : addresses_of(launch))
+    ports_.note_use(address, launch.number());
+  ports_.release(launch.number());
+  for (const fs::path& log : logs_[launch.number()]) writer_.close_log(log);
+  logs_.erase(launch.number());
+  if (ring_set) ring_sets_.at(*ring_set).finder.reset();
 }
 
 void HostPlatform::in_background(std::function<void()> work,

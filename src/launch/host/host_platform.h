@@ -10,8 +10,8 @@
 #include <vector>
 
 #include "launch/host/folder_writer.h"
+#include "launch/host/port_pool.h"
 #include "launch/host/ring_folder.h"
-#include "launch/process/reserved_port.h"
 #include "launch/process/roles.h"
 #include "launch/process/signals.h"
 #include "launch/protocol/platform.h"
@@ -48,6 +48,7 @@ class HostPlatform final : public Platform, private net::Node {
   std::vector<wire::RingSet> look_at_rings() override;
   void close_ring_set(uint32_t ring_set) override;
   void run_roles(const wire::Launch& launch, const std::vector<Duty>& duties) override;
+  void release(const wire::Launch& launch, std::optional<uint32_t> ring_set) override;
   void remember(const wire::Memory& memory) override;
   void publish(const wire::Launch& launch) override { writer_.publish(launch); }
   void keep_rows(const wire::Launch& launch, uint32_t ring_set,
@@ -66,7 +67,7 @@ class HostPlatform final : public Platform, private net::Node {
 
   struct RingSet {
     std::filesystem::path folder;
-    std::unique_ptr<RingFinder> finder;  // Null once its launch is over.
+    std::unique_ptr<RingFinder> finder;  // Null once no further ring matters.
     std::vector<Running> running;
     wire::RingSet seen;
     bool is_closed = false;
@@ -91,10 +92,9 @@ class HostPlatform final : public Platform, private net::Node {
   const MemoryFile secret_;
   RingFolder* const rings_;
   FolderWriter writer_;
-  const PortRange port_range_;
-  std::vector<ReservedPort> ports_;
-  // Perhaps before this process took over, and so not in `ports_`.
-  std::set<net::Address> assigned_;
+  PortPool ports_;
+  std::map<uint32_t, std::set<std::filesystem::path>> logs_;  // Of each launch's roles.
+  std::set<uint32_t> released_;
   std::vector<RingSet> ring_sets_;
   std::map<uint32_t, Roles> roles_;  // By launch.
   std::string complaint_;

@@ -11,6 +11,7 @@
 
 #include "model/error.h"
 #include "recorder/library/descriptor.h"
+#include "recorder/ring.h"
 
 namespace laggard::launch {
 namespace {
@@ -30,6 +31,24 @@ int open_folder(const fs::path& path) {
   return open(path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC);
 }
 
+// The calendar may have jumped, so the rings are asked too, whose clock does not.
+bool has_recent_rings(const fs::path& first) {
+  try {
+    for (uint32_t launch = 1; fs::is_directory(launch_folder(first, launch)); ++launch) {
+      for (const auto& ring : watch_ring_folder(launch_folder(first, launch))->find_new()) {
+        const RingStatus status = ring->status();
+        if (status.unreadable == Lack::kNone &&
+            status.age_ns - status.lived_ns < kAbandonedSeconds * std::nano::den) {
+          return true;
+        }
+      }
+    }
+    return false;
+  } catch (const std::exception&) {
+    return true;
+  }
+}
+
 // A batch system's SIGKILL leaves nobody to sweep. A folder in use is locked.
 void sweep_abandoned() {
   std::error_code error, ignored;
@@ -39,7 +58,7 @@ void sweep_abandoned() {
     struct stat status = {};
     if (lstat(entry->path().c_str(), &status) == 0 && status.st_uid == geteuid() &&
         std::time(nullptr) - status.st_mtime > kAbandonedSeconds &&
-        RingFolder::is_unheld(entry->path())) {
+        RingFolder::is_unheld(entry->path()) && !has_recent_rings(entry->path())) {
       fs::remove_all(entry->path(), ignored);
     }
   }
@@ -55,10 +74,11 @@ RingFolder::RingFolder(fs::path path) : path_(std::move(path)) {
   sweep_abandoned();
 }
 
-RingFolder::~RingFolder() {
+RingFolder::~RingFolder() { close(lock_); }
+
+void RingFolder::finish() const {
   std::error_code ignored;
   if (!left_behind_) fs::remove_all(path_, ignored);
-  close(lock_);
 }
 
 fs::path RingFolder::fresh_path() {

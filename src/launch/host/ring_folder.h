@@ -7,7 +7,7 @@ namespace laggard::launch {
 
 inline constexpr const char* kSharedMemory = "/dev/shm";
 
-// One process at a time holds it, and removes it when it is done. If that one is killed and no
+// One process at a time holds it, and removes it when the job is over. If that one fails and no
 // other takes over, the same user's next run on the host removes it once it is an hour old.
 class RingFolder {
  public:
@@ -30,6 +30,8 @@ class RingFolder {
   const std::filesystem::path& path() const { return path_; }
   // Whether the process that held it before has removed it.
   bool is_gone() const;
+  // The job is over, so it goes, unless it was left behind. Nothing else removes it.
+  void finish() const;
   // It is still of use, so it stays.
   void leave_behind() { left_behind_ = true; }
 

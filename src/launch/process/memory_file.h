@@ -18,6 +18,7 @@ class MemoryFile : public format::File {
 
   // By which this process opens it, and a child that has not yet run another program.
   std::filesystem::path path() const { return fmt::format("/proc/self/fd/{}", number_); }
+  int number() const { return number_; }
   std::string read_from(size_t offset) const { return read(offset, size() - offset); }
 
  private:

@@ -14,7 +14,7 @@ namespace laggard::launch {
 
 using boost::asio::ip::tcp;
 
-// A host offers 19 at a time, and keeps those that its roles have had.
+// A host offers 19 at a time, and a port that was used is not free for another minute.
 constexpr int kFewestPorts = 64;
 
 PortRange PortRange::parse(const std::string& text) {
@@ -31,22 +31,25 @@ PortRange PortRange::parse(const std::string& text) {
               kFewestPorts);
 }
 
-ReservedPort::ReservedPort(const std::string& ip_address, PortRange range) {
-  tcp::endpoint place(boost::asio::ip::make_address(ip_address), range.first);
+ReservedPort::ReservedPort(const std::string& ip_address, PortRange range, uint16_t start) {
+  if (start == 0) start = range.first;
+  tcp::endpoint place(boost::asio::ip::make_address(ip_address), start);
   socket_ = std::make_unique<Descriptor>(
       socket(place.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC, 0));
   const int bound = socket_->get();
+  if (bound < 0) throw Error("cannot make a socket: {}", std::strerror(errno));
   while (bind(bound, place.data(), place.size()) != 0) {
-    if (place.port() == range.last) {
+    place.port(range.after(place.port()));
+    if (place.port() == start) {
       throw Error("no port is free at {}: {}", ip_address, std::strerror(errno));
     }
-    place.port(place.port() + 1);
   }
   // Only now, or it could have taken a port that another job has reserved.
   const int on = 1;
   setsockopt(bound, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
   auto size = static_cast<socklen_t>(place.size());
   getsockname(bound, place.data(), &size);
+  number_ = place.port();
   address_ = boost::lexical_cast<std::string>(place);
 }
 

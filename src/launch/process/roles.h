@@ -46,6 +46,7 @@ class Roles {
 
   bool awaits_restart() const { return any_waiting_; }
   bool all_finished() const;
+  bool all_are_gone() const { return members_.empty() && killed_.empty(); }
   // Which role dies again and again as soon as it starts, and why. Empty if none does.
   std::string failure() const;
   bool failing() const { return !failure().empty(); }

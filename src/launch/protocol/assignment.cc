@@ -134,14 +134,14 @@ wire::Launch later_launch(wire::Launch launch, uint32_t number) {
 }
 
 net::Cluster cluster_of(const wire::Launch& launch) {
-  std::vector<net::Address> stores;
+  net::Cluster cluster;
+  cluster.run = launch.run();
+  cluster.run_identity = launch.identity();
+  if (lacks_roles(launch.assignment())) return cluster;
   for (int store = 0; store < launch.assignment().stores_size(); ++store)
-    stores.push_back(whereabouts_of(launch.assignment(), store).address());
-  return {.secret_file = {},
-          .stores = stores,
-          .aggregators = mapped(launch.assignment().aggregators(), &wire::Place::address),
-          .run = launch.run(),
-          .run_identity = launch.identity()};
+    cluster.stores.push_back(whereabouts_of(launch.assignment(), store).address());
+  cluster.aggregators = mapped(launch.assignment().aggregators(), &wire::Place::address);
+  return cluster;
 }
 
 tree::wire::Plan plan_of(const wire::Assignment& assignment) {
@@ -165,7 +165,7 @@ std::string store_name(uint32_t index, uint64_t generation) {
 std::vector<Duty> duties_of(const wire::Launch& launch, const net::Address& self,
                             std::optional<uint32_t> ring_set, bool replacement_may_start) {
   const wire::Assignment& assignment = launch.assignment();
-  if (assignment.has_outcome()) return {};
+  if (assignment.has_outcome() || lacks_roles(assignment)) return {};
   std::vector<Duty> duties;
   const auto add = [&](Duty::Role role, uint32_t index, const wire::Place& place) {
     if (place.supervisor() == self)

@@ -21,6 +21,10 @@ bool is_well_formed(const wire::Assignment& assignment);
 inline bool is_outline(const wire::Assignment& assignment) {
   return assignment.aggregators().empty();
 }
+// It never had roles. Its stores' places only say which hosts watch it.
+inline bool lacks_roles(const wire::Assignment& assignment) {
+  return !assignment.stores().empty() && assignment.stores(0).address().empty();
+}
 // Whether `other` is an assignment of the same launch, as far as its shape tells.
 bool fits(const wire::Assignment& assignment, const wire::Assignment& other);
 // Takes from `other`, which must fit, whatever is later.

@@ -7,7 +7,6 @@
 #include <boost/range/adaptor/reversed.hpp>
 #include <utility>
 
-#include "launch/protocol/layout.h"
 #include "model/text.h"
 
 namespace laggard::launch {
@@ -63,6 +62,7 @@ void Coordinator::take_hello(const net::Address& from, wire::Hello hello) {
   host.reply_to = from;
   asked_at_.erase(name);
   has_news_ = true;
+  has_warning_ |= hello.terminated_ns() != 0 && hello.terminated_ns() != host.hello.terminated_ns();
   host.hello = std::move(hello);
   host.owners.resize(std::max<size_t>(host.owners.size(), host.hello.ring_sets_size()));
   for (int index = 0; index < host.hello.ring_sets_size(); ++index) {
@@ -158,17 +158,40 @@ void Coordinator::on_tick() {
     has_news_ = !place_strays();
     find_mixed_launches();
   }
+  assign_those_due();
   for (uint32_t number = 1; number <= launches_.size(); ++number) tend(number);
   remember();
   advance();
 }
 
+// Those that still run come first, since their rings are filling.
+void Coordinator::assign_those_due() {
+  if (!hosts_have_joined()) return;
+  const net::Time patience = application_ended_at_ ? kRingsAppear : kLateRingsAppear;
+  std::vector<uint32_t> due;
+  for (uint32_t number = 1; number <= launches_.size(); ++number) {
+    const Launch& launch = launches_[number - 1];
+    if (!launch.supervisor && is_traceable(number) &&
+        (launch.set.rings() >= launch.set.ranks() || io_.now() - launch.grew_at >= patience)) {
+      due.push_back(number);
+    }
+  }
+  std::ranges::stable_partition(due, [&](uint32_t number) { return runs(launches_[number - 1]); });
+  bool has_news = false;
+  for (const uint32_t number : due) {
+    std::optional<wire::Assignment> assignment = assignment_for(number);
+    if (!assignment) continue;
+    if (!std::exchange(has_news, true)) call_roll_through_launches();
+    start(number, std::move(*assignment));
+  }
+  if (!has_news) return;
+  remember();
+  call_roll();
+}
+
 void Coordinator::tend(uint32_t number) {
   Launch& launch = launches_[number - 1];
   const bool lacks_rings = launch.set.rings() < launch.set.ranks();
-  const net::Time patience = application_ended_at_ ? kRingsAppear : kLateRingsAppear;
-  const bool is_due = !lacks_rings || io_.now() - launch.grew_at >= patience;
-  if (!launch.supervisor && is_traceable(number) && is_due && hosts_have_joined()) assign(number);
   if (!launch.supervisor) return;
 
   Supervisor& supervisor = *launch.supervisor;
@@ -197,7 +220,8 @@ net::Time Coordinator::idle_until() const {
     if (!launch.supervisor->finished()) until = std::min(until, launch.supervisor->idle_until());
   }
   if (until == net::kNoDeadline) until = ticked_at_ + kHostBeat;  // For its process's own chores.
-  return has_news_ || application_ended_at_ || terminated_at_ ? net::kAtOnce : until;
+  return has_news_ || has_warning_ || application_ended_at_ || terminated_at_ ? net::kAtOnce
+                                                                              : until;
 }
 
 // Each host has looked at its rings since the application ended, or is not waited for.
@@ -211,17 +235,9 @@ bool Coordinator::all_rings_are_known(bool even_of_silent_hosts) const {
 
 void Coordinator::advance() {
   if (over_ || !application_ended_at_ || !all_rings_are_known(false)) return;
-  std::vector<uint32_t> unassigned;
   for (uint32_t number = 1; number <= launches_.size(); ++number) {
     const std::optional<Supervisor>& supervisor = launches_[number - 1].supervisor;
-    if (supervisor && !supervisor->finished()) return;
-    if (!supervisor && is_traceable(number)) unassigned.push_back(number);
-  }
-  if (!unassigned.empty() && io_.now() - *application_ended_at_ < kAbandonRegardless) return;
-  for (const uint32_t number : unassigned) {
-    platform_.say(fmt::format(
-        "launch {} has no trace, because no host that answers has enough free ports for its roles",
-        number));
+    if (supervisor ? !supervisor->finished() : is_traceable(number)) return;
   }
   over_ = true;
   call_roll();
@@ -258,79 +274,6 @@ std::vector<std::string> Coordinator::missed_hosts() const {
   return filtered(boost::adaptors::keys(asked_at_), [&](const std::string& name) {
     return silence_of(name) >= kMissed && (lacks_rings || has_unsaved_rows(name));
   });
-}
-
-void Coordinator::assign(uint32_t number) {
-  Launch& launch = launches_[number - 1];
-  Allocation allocation;
-  for (const auto& [name, host] : hosts_) {
-    if (silence_of(name) >= kRollCall) continue;
-    // A host offers enough for one launch, and offers more once it has heard of that one.
-    const auto is_free = [&](const net::Address& offer) { return !taken_.contains(offer); };
-    if (std::ranges::count_if(host.hello.offers(), is_free) < kStores + kMaxAggregatorsOnHost) {
-      if (io_.now() - launch.grew_at < kRingsAppear) return;
-      continue;
-    }
-    (launch.members.contains(name) ? allocation.busy : allocation.spare).push_back(name);
-  }
-  if (allocation.busy.empty() && allocation.spare.empty()) return;
-
-  wire::Launch assigned = later_launch(options_.first, number);
-  assigned.set_hosts(std::max<size_t>(hosts_.size(), launched_));
-  assigned.set_has_long_beat(launch.set.ranks() >= options_.least_resting_ranks);
-  assigned.set_lasting_stores(!options_.stores.empty());
-  wire::Assignment& assignment = *assigned.mutable_assignment();
-  const std::vector<std::string> store_hosts = place_stores(allocation);
-  for (uint32_t store = 0; store < kStores; ++store) {
-    const std::string& host = store_hosts[store];
-    *assignment.add_stores() =
-        place_on(host, assigned.lasting_stores() ? options_.stores[store] : take_offer(host));
-    assignment.add_replacements();
-  }
-  for (const net::Address& address : options_.aggregators) {
-    assignment.add_aggregators()->set_address(address);
-  }
-  if (options_.aggregators.empty()) {
-    const uint32_t tiles =
-        choose_tiling(launch.set.ranks(), options_.tile_ranks, 0).weighted_tiles();
-    for (const std::string& host :
-         place_aggregators(allocation, tiles, options_.aggregator_count)) {
-      *assignment.add_aggregators() = place_on(host, take_offer(host));
-    }
-  }
-  if (number == 1 && hosts_.size() < launched_) {
-    platform_.say(fmt::format("only {} of {} hosts have reported", hosts_.size(), launched_));
-  }
-  // With only one host, there is nowhere else for them.
-  if (number == 1 && !assigned.lasting_stores() && hosts_.size() == kStores - 1) {
-    platform_.say(fmt::format(
-        "two of the three stores share the host {}, so saving stops if it is lost; a third host in "
-        "the job avoids that",
-        printable(store_hosts.back())));
-  }
-  call_roll_through_launches();
-  launch.supervisor.emplace(io_, platform_, Identity{"", options_.address, options_.address},
-                            std::move(assigned));
-  if (launch.may_be_mixed) refuse(number);
-  remember();
-  call_roll();
-}
-
-// The host replaces an offer only once it finds it in an assignment, so each one taken must be
-// used.
-net::Address Coordinator::take_offer(const std::string& name) {
-  for (const net::Address& offer : hosts_.at(name).hello.offers()) {
-    if (taken_.insert(offer).second) return offer;
-  }
-  return {};
-}
-
-wire::Place Coordinator::place_on(const std::string& name, const net::Address& address) const {
-  wire::Place place;
-  place.set_supervisor(hosts_.at(name).hello.supervisor());
-  place.set_host(name);
-  place.set_address(address);
-  return place;
 }
 
 std::vector<wire::Launch> Coordinator::launches() const {

@@ -9,8 +9,10 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
+#include "launch/protocol/layout.h"
 #include "launch/protocol/supervisor.h"
 #include "launch/protocol/warnings.h"
 #include "tree/run_settings.h"
@@ -47,6 +49,8 @@ class Coordinator final : public net::Node {
   // The job got SIGTERM: its application has kGraceAfterSigterm left.
   void on_stop_request() override;
   void on_application_end();
+  // Whether some host has had SIGTERM since the last call. That may or may not be the job's end.
+  bool take_warning() { return std::exchange(has_warning_, false); }
 
   // There will be no further launch, and each has its outcome. The hosts leave when they hear it.
   bool over() const { return over_; }
@@ -81,6 +85,7 @@ class Coordinator final : public net::Node {
     wire::RingSet set;  // Its `rings` are those of all hosts.
     std::map<std::string, wire::LaunchNote::Member> members;
     net::Time grew_at{};
+    net::Time assigned_at{};
     std::optional<Supervisor> supervisor;
     wire::Launch outline;  // Its supervisor's launch as of the last note, without the aggregators.
     Warnings warnings;
@@ -95,6 +100,12 @@ class Coordinator final : public net::Node {
     net::Time alive_at = net::Time::min();
   };
 
+  // The host of each role.
+  struct Placement {
+    std::vector<std::string> stores;
+    std::vector<std::string> aggregators;
+  };
+
   void take_hello(const net::Address& from, wire::Hello hello);
   void welcome(const std::string& name, bool wants_hello = false);
   net::Address parent_of(const std::string& name);
@@ -106,10 +117,19 @@ class Coordinator final : public net::Node {
   bool hosts_have_joined() const;
   bool all_rings_are_known(bool even_of_silent_hosts) const;
   bool is_traceable(uint32_t number) const;
-  void assign(uint32_t number);
-  net::Address take_offer(const std::string& name);
-  wire::Place place_on(const std::string& name, const net::Address& address) const;
+  void assign_those_due();
   void advance();
+
+  // In coordinator_places.cc.
+  std::vector<net::Address> free_offers(const std::string& name) const;
+  bool has_turn(const Launch& launch) const;
+  Allocation hosts_in_touch(const Launch& launch) const;
+  std::optional<Placement> place_roles(const Launch& launch) const;
+  std::optional<wire::Assignment> assignment_for(uint32_t number);  // It must then be started.
+  wire::Assignment without_roles(const Launch& launch) const;
+  void start(uint32_t number, wire::Assignment assignment);
+  net::Address take_offer(const std::string& name, uint32_t number);
+  wire::Place place_on(const std::string& name, const net::Address& address) const;
 
   // In coordinator_launches.cc.
   void count_rings(const std::string& name, uint32_t index);
@@ -118,7 +138,7 @@ class Coordinator final : public net::Node {
   uint32_t owner_for(const Stray& stray);
   bool is_named(const wire::RingSet& set) const;
   void find_mixed_launches();
-  bool is_running(const std::string& name, uint32_t ring_set) const;
+  bool runs(const Launch& launch) const;
   Span span_of(const Launch& launch) const;
   void refuse(uint32_t number);
   void recall(const wire::LaunchNote& note);
@@ -131,7 +151,7 @@ class Coordinator final : public net::Node {
   std::vector<std::string> names_;     // Of those hosts, the last first. Made when it is needed.
   std::map<std::string, net::Time> asked_at_;  // Those that owe a hello, and since when.
   std::deque<Launch> launches_;                // Launch 1 comes first.
-  std::set<net::Address> taken_;               // Of the hosts' offers.
+  std::map<net::Address, uint32_t> taken_;     // Of the hosts' offers, with the latest taker.
   std::set<std::string> complaints_;
   uint32_t launched_ = options_.launched;
   net::Time joined_at_;  // When the last host did, or else when this began.
@@ -140,6 +160,7 @@ class Coordinator final : public net::Node {
   std::optional<net::Time> terminated_at_;
   std::optional<net::Time> application_ended_at_;
   bool has_news_ = true;  // Of the hosts' rings, some of which it has yet to act on.
+  bool has_warning_ = false;
   bool over_ = false;
 };
 

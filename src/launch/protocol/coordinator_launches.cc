@@ -75,10 +75,7 @@ uint32_t Coordinator::owner_for(const Stray& stray) {
         launch.set.rings() >= set.ranks() || launch.members.contains(stray.host)) {
       continue;
     }
-    const auto runs = [&](const auto& entry) {
-      return is_running(entry.first, entry.second.ring_set());
-    };
-    if (is_named(set) || std::ranges::any_of(launch.members, runs)) return index + 1;
+    if (is_named(set) || runs(launch)) return index + 1;
     const Span span = span_of(launch);
     if (stray.began_at <= std::max(span.alive_at, span.grew_at + kRingsAppear)) return index + 1;
   }
@@ -92,9 +89,12 @@ uint32_t Coordinator::owner_for(const Stray& stray) {
 }
 
 // A host that is only recalled may have any process still running.
-bool Coordinator::is_running(const std::string& name, uint32_t ring_set) const {
-  const auto& sets = hosts_.at(name).hello.ring_sets();
-  return std::cmp_greater_equal(ring_set, sets.size()) || sets[ring_set].running();
+bool Coordinator::runs(const Launch& launch) const {
+  return std::ranges::any_of(launch.members, [&](const auto& entry) {
+    const auto& sets = hosts_.at(entry.first).hello.ring_sets();
+    const uint32_t index = entry.second.ring_set();
+    return std::cmp_greater_equal(index, sets.size()) || sets[index].running();
+  });
 }
 
 Coordinator::Span Coordinator::span_of(const Launch& launch) const {
@@ -169,7 +169,7 @@ void Coordinator::recall(const wire::LaunchNote& note) {
   launched_ = std::max(launched_, note.assigned().hosts());
   const wire::Assignment& assignment = note.assigned().assignment();
   for (uint32_t place = 0; place < place_count(assignment); ++place) {
-    taken_.insert(latest_in(assignment, place).address());
+    taken_[latest_in(assignment, place).address()] = launches_.size();
   }
   launch.supervisor.emplace(io_, platform_, Identity{"", options_.address, options_.address},
                             note.assigned());

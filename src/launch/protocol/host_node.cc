@@ -150,6 +150,7 @@ void HostNode::say_hello(const std::vector<wire::RingSet>& rings, bool is_calm) 
     if (supervisor.finished()) hello.add_finished(number);
     if (supervisor.has_kept_rows()) hello.add_kept(number);
   }
+  if (terminated_at_) hello.set_terminated_ns(terminated_at_->count());
   hello.set_is_final(application_ended_);
   hello.set_complaint(platform_.complaint());
   std::string bytes = message.SerializeAsString();
@@ -173,7 +174,8 @@ void HostNode::say_hello(const std::vector<wire::RingSet>& rings, bool is_calm) 
 void HostNode::remember() {
   std::vector<uint64_t> state(owners_.begin(), owners_.end());
   state.push_back(first_.run().size());
-  for (const auto& [number, supervisor] : supervisors_) state.push_back(supervisor.digest());
+  for (const auto& [number, supervisor] : supervisors_)
+    state.push_back(supervisor.digest() + supervisor.finished());
   if (std::exchange(remembered_, state) == state) return;
   wire::Memory memory;
   memory.set_supervisor(self_.address);
@@ -181,6 +183,8 @@ void HostNode::remember() {
   memory.mutable_owners()->Assign(owners_.begin(), owners_.end());
   for (const auto& [number, supervisor] : supervisors_) {
     *memory.add_launches() = supervisor.launch();
+    if (given_back_.contains(number)) continue;
+    if (supervisor.finished()) given_back_.insert(number);
     for (uint32_t place = 0; place < place_count(supervisor.assignment()); ++place)
       std::erase(offers_, latest_in(supervisor.assignment(), place).address());
   }

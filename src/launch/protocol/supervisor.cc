@@ -257,7 +257,8 @@ void Supervisor::choose_contacts() {
 
 void Supervisor::report() {
   if (!watches()) prober_.reset();
-  const bool is_watching = watches() && !is_outline(assignment()) && !assignment().has_outcome();
+  const bool is_watching = watches() && !is_outline(assignment()) && !assignment().has_outcome() &&
+                           !lacks_roles(assignment());
   reported_at_ = io_.now();
   reported_signs_ = signs();
   choose_contacts();

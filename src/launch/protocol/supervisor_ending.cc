@@ -117,6 +117,7 @@ void Supervisor::finish() {
   finished_ = true;
   platform_.run_roles(launch_, {});
   platform_.tidy(launch_, circumstances_.ring_set);
+  platform_.release(launch_, circumstances_.ring_set);
 }
 
 }  // namespace laggard::launch

@@ -76,6 +76,8 @@ inline constexpr net::Time kAbandonInAHurry = 12s;
 inline constexpr net::Time kAbandon = 30s;
 inline constexpr net::Time kAbandonRegardless = 42s;
 inline constexpr net::Time kStandstill = 5s;
+// A launch that has no roles by then gets none, and its trace is made from its kept rows.
+inline constexpr net::Time kLastRoles = 30s;
 // Between one store's host offering to write the trace and the next, if the coordinator is silent,
 // and before any does if it is not.
 inline constexpr net::Time kBetweenWriters = 3s;

@@ -121,6 +121,8 @@ std::string advice_on_unheard_ranks(Launcher launcher, bool hosts_were_launched)
                      kHostLauncher);
 }
 
+bool job_is_ending() { return in_slurm_job() && slurm_job_is_ending(); }
+
 std::optional<std::chrono::seconds> job_time_left() {
   if (in_flux_instance()) {
     const int64_t left = std::atoll(output_of({"flux", "job", "timeleft"}).c_str());

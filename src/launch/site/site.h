@@ -54,6 +54,9 @@ void pass_to_ranks(Launcher launcher, Arguments& command, Variables& variables);
 // hosts.
 std::string advice_on_unheard_ranks(Launcher launcher, bool hosts_were_launched);
 
+// Whether the batch system has begun to end the job. Only Slurm is asked.
+bool job_is_ending();
+
 // Empty outside a job of Slurm or flux, and in one without a limit.
 std::optional<std::chrono::seconds> job_time_left();
 

@@ -94,6 +94,15 @@ std::string also_exporting(const std::string& exported, const std::string& names
   return exported == "NONE" || exported == "NIL" ? names : exported + "," + names;
 }
 
+// `field` is one of squeue's formats.
+std::string ask_about_job(const std::string& field) {
+  // One job of an array has the number of the whole array.
+  const std::string task = variable("SLURM_ARRAY_TASK_ID");
+  const std::string job = task.empty() ? variable("SLURM_JOB_ID")
+                                       : fmt::format("{}_{}", variable("SLURM_ARRAY_JOB_ID"), task);
+  return output_of({"squeue", "--noheader", "--format=" + field, "--jobs", job});
+}
+
 }  // namespace
 
 Arguments slurm_side_step() {
@@ -123,12 +132,11 @@ void pass_through_srun(bool command_is_srun, Arguments& command, Variables& vari
   }
 }
 
+// A time limit, scancel and preemption all make it that before they send SIGTERM.
+bool slurm_job_is_ending() { return ask_about_job("%T").starts_with("COMPLETING"); }
+
 std::optional<std::chrono::seconds> slurm_time_left() {
-  // One job of an array has the number of the whole array.
-  const std::string task = variable("SLURM_ARRAY_TASK_ID");
-  const std::string job = task.empty() ? variable("SLURM_JOB_ID")
-                                       : fmt::format("{}_{}", variable("SLURM_ARRAY_JOB_ID"), task);
-  return parse_slurm_time(output_of({"squeue", "--noheader", "--format=%L", "--jobs", job}));
+  return parse_slurm_time(ask_about_job("%L"));
 }
 
 std::optional<std::chrono::seconds> parse_slurm_time(const std::string& text) {
