@@ -5,6 +5,9 @@ import os
 import resource
 import shutil
 import signal
+import subprocess
+
+import pytest
 
 
 def test_runs_are_listed_and_each_log_is_the_trace(stores):
@@ -160,3 +163,82 @@ def test_mistakes_get_a_reason(stores, laggard):
                               status=1).stderr
     stores.processes[0].terminate()
     laggard.finish(stores.processes[0])
+
+
+def test_backups_of_running_stores_are_read_tried_and_restored(stores, laggard, wait_until):
+    """The steps of docs/stores.md, beside a job that goes on saving."""
+    trace = stores.record("tide")
+    stores.start_endless_run("open")
+    stores.await_three_copies()
+    seen = laggard.json("windows", "open", "--cluster", "cluster.json")
+    for index in range(3):
+        subprocess.run(["cp", "-a", f"store{index}", f"backup{index}"], cwd=laggard.folder, check=True)
+    laggard("close", "tide", "--data", "backup0", "--data", "backup1", "--out", "back.lag")
+    assert (laggard.folder / "back.lag").read_bytes() == trace
+
+    laggard("new-cluster", "trial.json", "--stores", ",".join(stores.free_address() for _ in range(3)))
+    for index in range(3):
+        shutil.copytree(laggard.folder / f"backup{index}", laggard.folder / f"trial{index}")
+        (laggard.folder / f"trial{index}" / "roster").unlink()
+        laggard.start("store", "--cluster", "trial.json", "--index", index, "--data", f"trial{index}")
+    wait_until(lambda: laggard("runs", "--cluster", "trial.json", status=None).returncode == 0)
+    assert laggard.json("windows", "open", "--cluster", "trial.json")[:len(seen)] == seen
+
+    stores.kill(0)
+    stores.start(0, data="backup0")
+    stores.await_three_copies()
+    stores.kill(1)
+    wait_until(lambda: len(laggard.json("windows", "open", "--cluster", "cluster.json")) > len(seen) + 16)
+    for index in range(3):
+        stores.kill(index)
+    for index in range(3):
+        stores.start(index, data=f"backup{index}")
+    stores.await_three_copies()
+    assert laggard.json("windows", "open", "--cluster", "cluster.json")[:len(seen)] == seen
+
+
+@pytest.mark.parametrize("together", [False, True])
+def test_a_removed_run_in_a_backup_is_set_aside_for_the_one_that_has_its_name(stores, laggard, together):
+    old = stores.record("tide", steps=200)
+    stores.await_three_copies()
+    for index in range(3):
+        stores.kill(index)
+    shutil.copytree(laggard.folder / "store0", laggard.folder / "backup")
+    (laggard.folder / "tide.lag").unlink()
+    for index in range(3):
+        for file in (laggard.folder / f"store{index}" / "runs").iterdir():
+            file.unlink()
+        stores.start(index)
+    new = stores.record("tide")
+    stores.await_three_copies()
+    restarted = range(3 if together else 1)
+    for index in restarted:
+        stores.kill(index)
+    for index in restarted:
+        stores.start(index, data="backup" if index == 0 else None)
+    stores.await_three_copies()
+    runs = laggard.folder / "backup" / "runs"
+    assert (runs / "tide.log").read_bytes() == new
+    [aside] = runs.glob("tide.*.aside")
+    assert aside.read_bytes() == old
+    laggard("verify", aside)
+
+
+def test_the_loss_of_two_disks_is_told_and_marks_the_runs_that_were_open(stores, laggard):
+    os.killpg(stores.start_endless_run("open").pid, signal.SIGKILL)
+    stores.await_three_copies()
+    for index in (0, 1):  # One at a time loses nothing.
+        stores.kill(index)
+        stores.start(index, data=f"first{index}")
+        stores.await_three_copies()
+        stores.record(f"after{index}")
+    assert not stores.listing("store")[2]["problem"]
+    for index in (0, 1):
+        stores.kill(index)
+    for index in (0, 1):
+        stores.start(index, data=f"second{index}")
+    stores.await_three_copies()
+    assert "lost their folders" in stores.listing("store")[2]["problem"]
+    stores.kill(2)
+    assert "may be missing" in stores("close", "open", "--out", "open.lag").stderr
+    assert laggard.json("info", "open.lag")[0]["may_lack_windows"]

@@ -87,9 +87,11 @@ int close(const Flags& flags) {
              count_text(closed.steps, "step"));
   if (!flags.out.empty()) fmt::print("Wrote {}.\n", printable(flags.out.string()));
   if (closed.may_lack_windows) {
-    warn(
-        "later windows may be missing, since only the whole and latest folders of two different "
-        "stores are sure to hold them all");
+    warn(flags.folders.empty() ? "later windows may be missing, since two stores lost their disks "
+                                 "while the run was open"
+                               : "later windows may be missing, since only the whole and latest "
+                                 "folders of two different "
+                                 "stores are sure to hold them all");
   }
   return 0;
 }

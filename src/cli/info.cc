@@ -17,7 +17,12 @@ std::string state_text(const query::Trace& trace, bool live) {
     return live ? "unfinished: still running, or killed and in need of `laggard close`"
                 : "unfinished: later windows may be missing";
   }
-  if (trace.end()->may_lack_windows()) return "closed from one store: later windows may be missing";
+  if (trace.end()->may_lack_windows()) {
+    return fmt::format("{}, but not on the word of two stores: saved windows may be missing",
+                       trace.state());
+  }
+  if (trace.end()->may_lack_rows())
+    return fmt::format("{}, without some hosts' last rows", trace.state());
   return std::string(trace.state());
 }
 

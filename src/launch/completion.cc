@@ -105,7 +105,7 @@ class Completer {
 
   std::string hindrance_on_stores() const {
     if (remains_->met_namesake()) return "they hold another run of its name";
-    if (!remains_->is_vouched_for()) return "two of them do not answer";
+    if (!remains_->is_vouched_for()) return "two of them do not answer, or lost their disks";
     if (remains_->furthest().records() == 0 && rows_.released.anything)
       return "they no longer hold its earlier steps";
     if (!rows_.are_of_all_ranks() && (rows_.rings > 0 || job_.makes_do))

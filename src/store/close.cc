@@ -55,7 +55,10 @@ Closed close_run(const net::Cluster& cluster, const std::string& run) {
   const format::RecordHead last = proposer.last_saved().value();
   Closed closed = describe(last, run);
   if (closed.had_ended) return closed;
-  proposer.append(end_after(last, run).SerializeAsString(), "", true);
+  format::Manifest end = end_after(last, run);
+  closed.may_lack_windows = session.reader().may_lack_records();
+  end.mutable_end()->set_may_lack_windows(closed.may_lack_windows);
+  proposer.append(end.SerializeAsString(), "", true);
   const auto settled = [&] { return !proposer.appending(); };
   if (!loop.run_until(proposer, settled, kCloseTimeout) || !leads()) {
     throw Error("two stores did not confirm the end of run {}; try again", run);

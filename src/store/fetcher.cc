@@ -31,6 +31,7 @@ void Fetcher::prefer(uint32_t store) { source_ = store == except_ ? (store + 1) 
 
 void Fetcher::fetch(Read read, Accept accept) {
   read.set_origin(origin_);
+  if (read.vote_chain() == 0) read.set_vote_chain(end_chain_);
   read.set_wants_word(true);
   if (result_ != Result::kMissing || total_ != 0 || !asks_the_same(read, read_)) {
     read_ = std::move(read);

@@ -29,8 +29,12 @@ class Fetcher {
   // The head of the committed record at `offset`.
   void fetch_head(const std::string& run, uint64_t offset,
                   std::function<void(format::RecordHead)> take);
-  // From now on it reads only from the log that `mark` is of.
-  void keep_to(const Mark& mark) { origin_ = mark.origin(); }
+  // From now on it reads only from the log that `chosen` is of. If that is an end, a vote for it
+  // will do.
+  void keep_to(const Mark& chosen) {
+    origin_ = chosen.origin();
+    end_chain_ = chosen.ended() ? chosen.chain() : 0;
+  }
   void cancel() { accept_ = nullptr; }
   void prefer(uint32_t store);
   uint32_t source() const { return source_; }
@@ -58,6 +62,7 @@ class Fetcher {
   uint64_t total_ = 0;
   uint32_t attempts_ = 0;
   uint64_t origin_ = 0;
+  uint64_t end_chain_ = 0;
   std::array<std::optional<net::Time>, kStores> asked_at_;  // First, under the present id.
   net::Time patience_;  // It follows how long the last answer took.
   net::Time silent_at_{};

@@ -40,8 +40,8 @@ void LogReader::on_tick() {
     candidate_ = furthest->state().committed();
     candidate_is_merged_ = furthest->ready();
   }
-  if (has_end && io_.now() >= one_will_do_at_) {
-    make_do();
+  if (candidate_ && candidate_->ended() && io_.now() >= one_will_do_at_) {
+    found(*candidate_, furthest->index());
   } else if (io_.now() >= ask_at_) {
     ask_all();
   }
@@ -51,7 +51,7 @@ void LogReader::find_saved() {
   finding_ = true;
   one_will_do_at_ = io_.now() + kPatienceForTwo;
   candidate_.reset();
-  heard_two_ = false;
+  heard_two_ = end_is_in_doubt_ = false;
   quorum_.forget();
   ask_all();
 }
@@ -87,6 +87,7 @@ void LogReader::weigh_answers() {
   }
   const auto holders = quorum_.two(
       [this](const Status& status) { return leads_to(*candidate_, status.state().committed()); });
+  if (holders && !candidate_->ended() && weigh_votes_for_the_end()) return;
   if (holders) {
     heard_two_ = true;
     found(*candidate_, (*holders)[io_.random() % 2]->index());
@@ -95,10 +96,34 @@ void LogReader::weigh_answers() {
   }
 }
 
+// Returns whether an end may have been chosen after the candidate.
+bool LogReader::weigh_votes_for_the_end() {
+  std::vector<const Status*> heard, voters;
+  for (uint32_t store = 0; store < kStores; ++store) {
+    const std::optional<Status>& status = quorum_.status(store);
+    if (!status) continue;
+    heard.push_back(&*status);
+    const Mark& voted = status->state().vote().mark();
+    if (voted.ended() && voted.records() == candidate_->records() + 1) voters.push_back(&*status);
+  }
+  end_is_in_doubt_ = voters.size() > (heard.size() == kStores ? 1 : 0);
+  for (const Status* voter : voters) {
+    const Vote& vote = voter->state().vote();
+    if (!quorum_.two([&](const Status& status) { return status.state().vote() == vote; })) continue;
+    candidate_ = vote.mark();
+    end_is_in_doubt_ = false;
+    ask_all();
+    return true;
+  }
+  return end_is_in_doubt_;
+}
+
 void LogReader::found(const Mark& saved, uint32_t holder) {
   finding_ = false;
   saved_ = saved;
   led_ = quorum_.two(&Status::led).has_value();
+  may_lack_records_ =
+      quorum_.any([](const Status& status) { return status.state().may_lack_records(); });
   fetcher_.keep_to(saved);
   fetcher_.prefer(holder);
 }
@@ -107,6 +132,7 @@ std::string_view LogReader::answer_of(uint32_t store) const {
   const std::optional<Status>& status = quorum_.status(store);
   if (!status) return "";
   const bool behind = candidate_ && !leads_to(*candidate_, status->state().committed());
+  if (end_is_in_doubt_) return "answered, but cannot tell alone whether the run has ended";
   return behind ? "behind, and has not caught up" : "answered";
 }
 

@@ -6,7 +6,8 @@
 // could miss it. So the reader passes it on, and uses it only once it is on two.
 //
 // A committed end is passed on too, but in the end needs no second store: nothing can follow it,
-// and every window before it was on two stores before the end was proposed.
+// and every window before it was on two stores before the end was proposed. The next reader
+// may then find only votes for it. Two equal ones prove it, and fewer leave it in doubt.
 #pragma once
 
 #include <functional>
@@ -42,7 +43,10 @@ class LogReader : public net::Node {
   bool busy() const { return finding_ || fetcher_.busy(); }
   const Mark& saved() const { return saved_; }
   bool led() const { return led_; }  // Whether the run had a root when saved() was found.
-  bool heard_two() const { return heard_two_; }  // Or else it made do.
+  bool heard_two() const { return heard_two_; }                // Or else it made do.
+  bool may_lack_records() const { return may_lack_records_; }  // As in RunState.
+  // Finding goes on until a root or the third store settles that.
+  bool end_is_in_doubt() const { return finding_ && end_is_in_doubt_; }
   Fetcher& fetcher() { return fetcher_; }
   // What find_saved() has heard from a store, in words. Empty if nothing that counts.
   std::string_view answer_of(uint32_t store) const;
@@ -51,6 +55,7 @@ class LogReader : public net::Node {
  private:
   void ask_all();
   void weigh_answers();
+  bool weigh_votes_for_the_end();
   void found(const Mark& saved, uint32_t holder);
 
   net::Io& io_;
@@ -67,6 +72,8 @@ class LogReader : public net::Node {
   Mark saved_;
   bool led_ = false;
   bool heard_two_ = false;
+  bool may_lack_records_ = false;
+  bool end_is_in_doubt_ = false;
 };
 
 }  // namespace laggard::store

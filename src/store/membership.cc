@@ -1,5 +1,7 @@
 #include "store/membership.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -69,10 +71,12 @@ Membership::Membership(Context& context, std::function<void(Gossip&)> add_runs,
   while (synced_.members_size() < int{kStores}) synced_.add_members();
   synced_.set_index(self_);
   synced_.set_cluster(context_.options.cluster);
+  const bool has_runs = !list_runs(context_.disk).empty();
+  if (!had_roster && !has_runs) synced_.set_blank(true);
   replacing_ = context_.options.replace && synced_.replaced_at() != own_address();
   // A replacement first has to learn which generation it follows. But its roster is there before
   // any run, so one with runs and none has had that removed, for a new secret.
-  if (!replacing_ || (!had_roster && !list_runs(context_.disk).empty())) {
+  if (!replacing_ || (!had_roster && has_runs)) {
     claim();
     return;
   }
@@ -127,12 +131,22 @@ Membership::Holdings Membership::on_gossip(const net::Address& from, const Gossi
     peer.reply_to = from;
     peer.reply_may_ask = current;
   }
+  if (current) note_lost_disk(peer, gossip);
   if (!current || !claim_ || !is_same(gossip.members(self_), *claim_)) return Holdings::kStale;
   peer.is_shunned = context_.options.replace_alone && synced_.filling() && gossip.filling();
   if (peer.is_shunned) return Holdings::kStale;
   if (confirmed(sender)) return Holdings::kLater;
   peer.confirmed_by = gossip.members(sender);
   return Holdings::kConfirming;
+}
+
+// In a new cluster all are blank at first, but are then the very ones that it has joined.
+void Membership::note_lost_disk(Peer& peer, const Gossip& gossip) {
+  const bool is_new =
+      !peer.confirmed_by || !is_same(*peer.confirmed_by, gossip.members(gossip.index()));
+  peer.has_lost_disk = gossip.blank() && (peer.has_lost_disk || (is_new && synced_.recovered()));
+  if (!peers_[others_[0]].has_lost_disk || !peers_[others_[1]].has_lost_disk) return;
+  if (!std::exchange(has_lost_both_peers_, true)) spdlog::error("store {}: {}", self_, kLostPeers);
 }
 
 void Membership::on_word_of_predecessor(const Gossip& gossip) {
@@ -147,7 +161,10 @@ Roster Membership::wanted() const {
   }
   if (replacing_ && claim_) roster.set_replaced_at(own_address());
   if (joined_) roster.set_recovered(recovered_);
-  if (recovered_) roster.clear_filling();
+  if (recovered_) {
+    roster.clear_filling();
+    roster.clear_blank();
+  }
   return roster;
 }
 
@@ -155,7 +172,7 @@ bool Membership::is_synced() const {
   for (uint32_t index = 0; index < kStores; ++index) {
     if (!is_same(synced_.members(index), context_.directory.member(index))) return false;
   }
-  if (recovered_ && synced_.filling()) return false;
+  if (recovered_ && (synced_.filling() || synced_.blank())) return false;
   return !joined_ || synced_.recovered() == recovered_;
 }
 
@@ -170,8 +187,10 @@ void Membership::save(const Roster& roster) {
                      return;
                    }
                    const bool claimed = !is_same(roster.members(self_), synced_.members(self_));
+                   const bool was_filled = synced_.blank() && !roster.blank();
                    tell_replaced(std::exchange(synced_, roster));
-                   if (claimed) announce();
+                   if (was_filled) note_change(false);
+                   if (claimed || was_filled) announce();
                    advance();
                  });
 }
@@ -257,6 +276,7 @@ Gossip Membership::gossip() const {
   gossip.set_index(self_);
   *gossip.mutable_members() = synced_.members();
   gossip.set_filling(synced_.filling());
+  gossip.set_blank(synced_.blank());
   add_runs_(gossip);
   return gossip;
 }

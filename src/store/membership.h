@@ -52,6 +52,8 @@ class Membership {
   // Both peers have synced this incarnation and sent their holdings.
   bool joined() const { return joined_; }
   bool filling() const { return synced_.filling(); }
+  // Both peers have come back with empty folders, so what only they held is lost.
+  bool has_lost_both_peers() const { return has_lost_both_peers_; }
   // Set once another store has taken this one's place.
   const std::optional<std::string>& retirement() const { return retirement_; }
   // Which peers it has yet to hear from, in words.
@@ -66,6 +68,7 @@ class Membership {
     std::optional<net::Address> reply_to;
     bool reply_may_ask = false;
     bool is_level = false;
+    bool has_lost_disk = false;
     bool is_shunned = false;  // Both it and this store are replacements that are being filled.
     Members members;          // In its latest gossip, if it has sent any.
   };
@@ -74,6 +77,7 @@ class Membership {
   bool confirmed(uint32_t peer) const;
   bool needs_gossip(uint32_t peer) const;
   void claim();
+  void note_lost_disk(Peer& peer, const Gossip& gossip);
   Roster wanted() const;
   bool is_synced() const;
   void save(const Roster& roster);
@@ -98,6 +102,7 @@ class Membership {
   std::array<Peer, kStores> peers_;
   bool joined_ = false;
   bool recovered_ = false;
+  bool has_lost_both_peers_ = false;
   std::optional<std::string> retirement_;
 };
 

@@ -22,6 +22,9 @@ inline constexpr net::Time kDoubtTime = kLease / 2;
 
 // How a store's problem begins if it is only that its peers have not answered.
 inline constexpr const char* kAwaitsPeers = "waiting for ";
+inline constexpr const char* kLostPeers =
+    "both other stores lost their folders together, so runs and windows that only they held are "
+    "lost";
 
 // Names become file names: letters, digits, '.', '_' and '-', and not '.' or '-' at the front.
 bool is_run_name(std::string_view name);

@@ -77,6 +77,11 @@ std::optional<Quorum::Pair> Quorum::two(const std::function<bool(const Status&)>
   return std::nullopt;
 }
 
+bool Quorum::any(const std::function<bool(const Status&)>& holds) const {
+  return std::ranges::any_of(statuses_,
+                             [&](const auto& status) { return status && holds(*status); });
+}
+
 const Mark& furthest_commit(const Quorum::Pair& pair) {
   const Mark& a = pair[0]->state().committed();
   const Mark& b = pair[1]->state().committed();

@@ -32,6 +32,7 @@ class Quorum {
   // Two statuses for which `holds` does, and which agree on each other's incarnation. Without that
   // agreement, one may come from a disk that was lost before the other was written.
   std::optional<Pair> two(const std::function<bool(const Status&)>& holds) const;
+  bool any(const std::function<bool(const Status&)>& holds) const;
 
  private:
   net::Io& io_;

@@ -90,6 +90,7 @@ void Remains::look_in_folders(const std::string& run, const std::string& identit
     }
     if (roster && roster->recovered() && !loaded.salvaged) witnesses.push_back(*roster);
     if (committed.records() > furthest_.records()) furthest_ = committed;
+    lost_disks_ |= loaded.state.may_lack_records();
     copies_.push_back({files, committed});
   }
   if (identities.size() > 1)
@@ -104,6 +105,7 @@ std::string Remains::look_on_stores(const net::Cluster& cluster) {
     if (saved.records() > 0 && !is_wanted(identity_on_stores(*session, run_))) return {};
     has_two_witnesses_ |= session->reader().heard_two();
     if (saved.records() > furthest_.records()) furthest_ = saved;
+    lost_disks_ |= session->reader().may_lack_records();
     on_stores_ = saved;
     session_ = std::move(session);
     return {};

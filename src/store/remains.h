@@ -43,7 +43,7 @@ class Remains {
   const Mark& furthest() const { return furthest_; }
   // Nothing after furthest() can have been saved: it is an end, or two stores say so that were
   // current when they last wrote.
-  bool is_vouched_for() const { return furthest_.ended() || has_two_witnesses_; }
+  bool is_vouched_for() const { return furthest_.ended() || (has_two_witnesses_ && !lost_disks_); }
   bool met_namesake() const { return met_namesake_; }
 
  private:
@@ -63,6 +63,7 @@ class Remains {
   Mark on_stores_;
   Mark furthest_;
   bool has_two_witnesses_ = false;
+  bool lost_disks_ = false;
   bool met_namesake_ = false;
 };
 

@@ -40,6 +40,7 @@ void Replica::load() {
   vote_record_ = std::make_shared<std::string>(std::move(loaded.vote_record));
   promise_ = state_.promised();
   chosen_ = state_.committed();
+  may_lack_records_ = state_.may_lack_records();
 }
 
 void Replica::on_ask(const net::Address& from, Ask& ask) {
@@ -161,6 +162,7 @@ void Replica::set_aside() {
         promise_ = peers_promise_;
         vote_record_ = std::make_shared<std::string>();
         chosen_.Clear();
+        may_lack_records_ = false;
         copied_.reset();
         advance();
         on_change_();
@@ -243,11 +245,13 @@ void Replica::advance() {
   drop_what_is_overtaken();
   if (context_.io.now() < write_after_) return;
   if (must_yield()) return set_aside();
+  rewrite_ |= may_lack_records_ != state_.may_lack_records();
   const bool commit = state_.has_vote() && state_.vote().mark() == chosen_;
   if (!commit && !copied_ && !can_vote() && promise_ == state_.promised() && !rewrite_) return;
 
   RunState next = state_;
   next.set_promised(promise_);
+  next.set_may_lack_records(may_lack_records_);
   net::Bytes records;
   if (commit || copied_) {
     *next.mutable_committed() = commit ? state_.vote().mark() : copied_->to;

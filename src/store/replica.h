@@ -52,6 +52,10 @@ class Replica {
   void start_copy();
   bool copying() const { return fetcher_.busy() || copied_.has_value(); }
 
+  // As in RunState.
+  void note_lost_records() { may_lack_records_ |= !state_.committed().ended(); }
+  bool may_lack_records() const { return may_lack_records_; }
+
   void rewrite_state() { rewrite_ = true; }
   void describe(Status& status) const;
   bool writing() const { return writing_; }
@@ -101,6 +105,7 @@ class Replica {
   std::optional<Incoming> incoming_;
   std::optional<Copied> copied_;
   bool rewrite_ = false;
+  bool may_lack_records_ = false;
   std::array<std::optional<RunEntry>, kStores> must_match_;
   uint64_t peers_promise_ = 0;
 

@@ -3,6 +3,7 @@
 #include "format/log_source.h"
 #include "model/error.h"
 #include "model/text.h"
+#include "store/proposer.h"
 
 namespace laggard::store {
 namespace {
@@ -18,6 +19,19 @@ bool Session::wait(net::Time timeout) {
       reader_, [this] { return !reader_.busy(); }, timeout);
 }
 
+// As the next root would. Stores whose root lives turn it down.
+void Session::settle_last_vote() {
+  std::vector<net::Address> stores;
+  for (uint32_t store = 0; store < kStores; ++store)
+    stores.push_back(reader_.directory().address(store));
+  Proposer proposer(loop_, stores, run_);
+  proposer.campaign();
+  loop_.run_until(
+      proposer, [&] { return proposer.role() == Proposer::Role::kLeading; }, 2 * kLease);
+  proposer.resign();
+  reader_.find_saved();
+}
+
 bool Session::is_receiving(net::Time since) {
   for (uint32_t store = 0; store < kStores; ++store) {
     if (loop_.receiving_at(reader_.directory().address(store)) >= since) return true;
@@ -27,7 +41,9 @@ bool Session::is_receiving(net::Time since) {
 
 const Mark& Session::find_saved(Stores needed) {
   reader_.find_saved();
-  bool is_found = wait(kQuorumTimeout);
+  bool is_found = wait(kLease);
+  if (!is_found && reader_.end_is_in_doubt() && needed == Stores::kTwo) settle_last_vote();
+  is_found = is_found || wait(kQuorumTimeout - kLease);
   // Answers may be queued behind a piece that it no longer needs.
   for (net::Time since = loop_.now() - kQuorumTimeout; !is_found && is_receiving(since);) {
     since = loop_.now();

@@ -37,6 +37,7 @@ class Session {
 
  private:
   bool wait(net::Time timeout);
+  void settle_last_vote();
   bool is_receiving(net::Time since);
 
   std::string run_;

@@ -180,9 +180,10 @@ void Store::on_read(const net::Address& from, Read read) {
   }
   Data data;
   const Mark& voted = state.vote().mark();
-  if (state.has_vote() && read.vote_chain() == voted.chain() && read.end() == voted.bytes() &&
-      read.offset() >= committed_bytes) {
-    data.set_total(read.end() - read.offset());
+  if (state.has_vote() && read.vote_chain() == voted.chain() && read.offset() >= committed_bytes &&
+      read.offset() < voted.bytes() &&
+      (read.end() == voted.bytes() || read.kind() == Read::HEADS)) {
+    data.set_total(voted.bytes() - read.offset());
     data.set_data(replica->vote_record().substr(read.offset() - committed_bytes,
                                                 context_.options.piece_bytes));
   }
@@ -242,7 +243,11 @@ void Store::start_copies() {
 
 void Store::on_gossip(const net::Address& from, const Gossip& gossip) {
   using Holdings = Membership::Holdings;
+  const bool had_lost_peers = membership_.has_lost_both_peers();
   const Holdings holdings = membership_.on_gossip(from, gossip);
+  if (membership_.has_lost_both_peers() && !had_lost_peers) {
+    for (auto& [run, replica] : replicas_) replica.note_lost_records();
+  }
   if (holdings == Holdings::kConfirming) {
     for (auto& [run, replica] : replicas_) replica.stop_awaiting(gossip.index());
   }
@@ -254,6 +259,8 @@ void Store::on_gossip(const net::Address& from, const Gossip& gossip) {
         entry.standing() == RunEntry::MERGING || entry.standing() == RunEntry::DISPUTED;
     if (!is_merging || replica.state().committed().records() > 0)
       replica.learn_chosen(entry.state().committed());
+    if (entry.state().may_lack_records() && !replica.is_other_log(entry.state().committed()))
+      replica.note_lost_records();
     if (holdings == Holdings::kConfirming) replica.owe(gossip.index(), entry);
     if (holdings == Holdings::kLater) replica.renegotiate(gossip.index(), entry);
     replica.advance();
@@ -277,6 +284,7 @@ void Store::add_runs(Gossip& gossip) const {
     RunEntry& entry = *gossip.add_runs();
     entry.set_name(run);
     *entry.mutable_state() = replica.state();
+    entry.mutable_state()->set_may_lack_records(replica.may_lack_records());
     entry.set_led(replica.led());
     entry.set_doubted(replica.doubted());
     entry.set_standing(ready(&replica)         ? RunEntry::MERGED
@@ -301,6 +309,7 @@ void Store::on_report_request(const net::Address& from) {
     report.set_problem(fmt::format(
         "a peer has another run called {}; if that lasts, move the older one's files away", run));
   }
+  if (report.problem().empty() && membership_.has_lost_both_peers()) report.set_problem(kLostPeers);
   if (report.problem().empty() && replicas_.size() >= kMaxRuns) {
     report.set_problem(fmt::format("it holds {} runs and takes no more", replicas_.size()));
   }

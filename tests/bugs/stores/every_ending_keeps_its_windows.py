@@ -3,8 +3,8 @@
 
 Promises: a saved window stays readable, a gap has a true cause, and nothing is deleted before the trace is whole.
 Trigger: a table. The ways to end are crossed with the states of the stores and of the kept rows, once with stores whose
-    folders the trace's writer sees, and once with long-lived ones that it can only ask. CONTROL=1 has only sound stores.
-    CELL=word keeps the cells that have that word.
+    folders the trace's writer sees, and once with long-lived ones that it can only ask.
+    CONTROL=1 has only sound stores. CELL=word keeps the cells that have that word.
 """
 
 import ctypes
@@ -17,13 +17,24 @@ import signal
 import sys
 from concurrent.futures import ProcessPoolExecutor
 
-from lib_operator import CONTROL, Laggard, Stores, descendants, fill_disk, kill_descendants, main, roles, wait_until, words_of
+from lib_operator import (
+    CONTROL,
+    Laggard,
+    Stores,
+    descendants,
+    fill_disk,
+    kill_descendants,
+    main,
+    roles,
+    wait_until,
+    words_of,
+)
 
 RANKS, HOLD, STEPS = 4, 160, 180
 ENDINGS = "finished", "killed", "terminated"
 STATES = "sound", "behind", "full", "gone", "replaced", "another"
 ROWS = "kept", "late", "absent"
-AT_ONCE = 16
+AT_ONCE = 24
 
 
 def send(pids, number):
@@ -84,6 +95,7 @@ class LastingStores:
         self.starts[0] = flags, "spare"
         self.stores.start(0, *flags, data="spare")
         wait_until(lambda: old.poll() is not None and self.stores.states() == ["serving"] * 3, 60, "the replacement")
+        wait_until(lambda: flags[1] in open("a/WORK/cluster.json").read(), 60, "the job to follow")
         self.put_out(1, 2)
 
     def note_early_state(self):
