@@ -1,10 +1,14 @@
 """A store's folder as each release wrote it. Every later version must open them: never make them again.
 
-Version 1 was written by 14c0fe1, and version 2 by 3bb600d. Each is that of store 1. It holds two runs of
-`laggard simulate` with the flags below, in blocks of 8 steps. One ended, and the other was killed.
+Version 1 was written by 14c0fe1, version 2 by 3bb600d and version 3 by 1908e41. Each is that of store 1. It holds
+two runs of `laggard simulate` with the flags below, in blocks of 8 steps. One ended, and the other was killed.
+
+The kept rows are 1908e41's too, with the folders of two stores that had saved 64 of a job's 100 steps. In step s,
+rank r of 4 worked for 5 ms + r us + s ns.
 """
 
 import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -12,9 +16,10 @@ import pytest
 PLAYED = ("--pattern", "tidewater", "--ranks", 12, "--seed", 1)
 ENDED_STEPS = 20
 KILLED_STEPS = 16
+SECRET = "the golden folder's secret\n"  # Since version 3, a folder refuses any other.
 
 
-@pytest.fixture(params=["store-v1", "store-v2"])
+@pytest.fixture(params=["store-v1", "store-v2", "store-v3"])
 def golden(request):
     return Path(__file__).with_name("golden") / request.param
 
@@ -35,6 +40,7 @@ def test_a_store_serves_it_and_fills_two_empty_peers(stores, laggard, golden):
     for index in range(3):
         stores.kill(index)
         shutil.rmtree(laggard.folder / f"store{index}", ignore_errors=True)
+    (laggard.folder / "cluster.json.secret").write_text(SECRET)
     shutil.copytree(golden, laggard.folder / "store1")
     assert "belongs to store 1" in stores("store", "--index", 0, "--data", "store1", status=1).stderr
     for index in range(3):
@@ -47,3 +53,26 @@ def test_a_store_serves_it_and_fills_two_empty_peers(stores, laggard, golden):
     assert saved_steps(laggard, "killed", "--cluster", "cluster.json") == list(range(KILLED_STEPS))
     stores("close", "ended", "--out", "ended.lag")
     assert (laggard.folder / "ended.lag").read_bytes() == (golden / "runs" / "ended.log").read_bytes()
+
+
+@pytest.fixture
+def kept_rows(laggard):
+    archive = Path(__file__).with_name("golden") / "kept-rows-v3.tar.gz"
+    subprocess.run(["tar", "-xzf", archive, "--no-same-owner"], cwd=laggard.folder, check=True)
+    return "close", "tide", "--rows", "rows", "--out", "t.lag"
+
+
+def test_kept_rows_complete_their_run(laggard, kept_rows):
+    assert not laggard(*kept_rows, "--data", "store0", "--data", "store1").stderr
+    assert [line["ns"] for line in laggard.json("slowest", "t.lag", "--regions", "work")] == [
+        [5_000_000 + 1000 * rank + step for rank in (3, 2, 1, 0)] for step in range(100)]
+
+
+def test_kept_rows_alone_say_where_the_rest_is(laggard, kept_rows):
+    assert "give only --rows and --out" in laggard(*kept_rows, "--data", "absent", status=1).stderr
+    assert "may be missing" in laggard(*kept_rows).stderr
+    gap, *rest = laggard.json("windows", "t.lag")
+    assert (gap["steps"], gap["reason"]) == (64, "out_of_reach")
+    assert [window["state"] for window in rest] == ["saved"] * 36
+    assert laggard.json("info", "t.lag")[0]["may_lack_windows"]
+    laggard("verify", "t.lag", "--decode")

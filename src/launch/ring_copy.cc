@@ -2,13 +2,13 @@
 
 #include <fcntl.h>
 
-#include <algorithm>
 #include <cstddef>
 #include <cstring>
 
 #include "format/file.h"
 #include "paths/layout.h"
 #include "recorder/library/layout.h"
+#include "recorder/process_numbers.h"
 
 namespace laggard::launch {
 namespace {
@@ -62,12 +62,8 @@ void write_with_holes(const fs::path& path, std::string_view bytes) {
   file.close();
 }
 
-// The number stays, and the start is one that no process has.
 void end_process_at(std::string& file, size_t offset) {
-  auto process = field_at<ProcessId>(file, offset);
-  process.pid_namespace = this_process().pid_namespace;
-  process.start_ticks |= uint64_t{1} << 63;
-  process.pid = std::max<int64_t>(process.pid, 1);
+  const ProcessId process = as_ended(field_at<ProcessId>(file, offset));
   std::memcpy(&file[offset], &process, sizeof process);
 }
 

@@ -50,6 +50,26 @@ TEST(RingCopy, HasEveryUnsavedRowAndLittleElse) {
   fs::remove_all(top);
 }
 
+TEST(RingCopy, IsOfAnEndedProcessWhereverThatRan) {
+  std::string top = testing::TempDir() + "ring-copy-XXXXXX";
+  ASSERT_NE(mkdtemp(top.data()), nullptr);
+  const fs::path rings = fs::path(top) / "rings", copy = fs::path(top) / "copy";
+  laggard_options options = {};
+  options.folder = rings.c_str();
+  options.size = 1;
+  laggard_recorder* recorder = nullptr;
+  ASSERT_EQ(laggard_recorder_open(&options, &recorder), LAGGARD_OK);
+  const auto state_in = [](const fs::path& folder) {
+    return watch_ring_folder(folder)->find_new().at(0)->status().state;
+  };
+
+  copy_ring_folder_as_ended(rings, copy);
+  EXPECT_EQ(state_in(rings), ProcessState::kRunning);
+  EXPECT_EQ(state_in(copy), ProcessState::kDied);
+  laggard_recorder_close(recorder);
+  fs::remove_all(top);
+}
+
 TEST(RingCopy, HoldsNothingOfAProgramsStack) {
   std::string top = testing::TempDir() + "ring-copy-XXXXXX";
   ASSERT_NE(mkdtemp(top.data()), nullptr);
