@@ -62,9 +62,39 @@ def test_a_library_that_asks_gets_the_truth_whenever_it_is_loaded(tmp_path, hash
     assert call(sys.executable, "-c", load, mpi, library, LD_PRELOAD=PRELOAD).stdout == "1 1 0 0\n"
 
 
-def test_a_serial_program_that_finds_mpi_by_dlsym_goes_on():
-    script = "import ctypes; mpi = ctypes.CDLL(None); print(mpi.MPI_Init(0, 0) != 0, mpi.MPI_Finalize() != 0)"
-    assert call(sys.executable, "-c", script, LD_PRELOAD=PRELOAD).stdout == "True True\n"
+@pytest.mark.parametrize("libraries", [[], ["libmpi.so.40"], ["libmpich.so.12"], ["libmpichfort.so.12"]], ids=str)
+@pytest.mark.parametrize("is_late", [False, True])
+def test_dlsym_finds_just_the_calls_that_it_finds_without_us(libraries, is_late):
+    names = call("nm", "--dynamic", "--defined-only", "--just-symbols", BUILD / "liblaggard_mpi.so").stdout.split()
+    script = (f"import ctypes; [ctypes.CDLL(it, ctypes.RTLD_GLOBAL) for it in {libraries}]; own = ctypes.CDLL(None);"
+              f"print([it for it in {names} if it[0] != '_' and hasattr(own, it)])")
+    early = libraries * (not is_late)
+    alone = call(sys.executable, "-c", script, LD_PRELOAD=":".join(early)).stdout
+    assert call(sys.executable, "-c", script, LD_PRELOAD=":".join([PRELOAD, *early])).stdout == alone
+
+
+def test_a_library_that_asks_does_not_find_another_modules_mpi(tmp_path):
+    library = build(tmp_path, "cc", PROGRAMS / "optional_calls.c", "-shared", "-fPIC")
+    script = f"import ctypes; ctypes.CDLL('libmpich.so.12'); ctypes.CDLL('{library}')"
+    assert call(sys.executable, "-c", script, LD_PRELOAD=PRELOAD).stdout == "0 0 0 0\n"
+
+
+@pytest.mark.parametrize("used, unused", [("mpich", "openmpi"), ("openmpi", "mpich")])
+@pytest.mark.parametrize("order", ["idle, busy", "busy, idle"])
+@pytest.mark.parametrize("binding", ["RTLD_NOW", "RTLD_LAZY"])
+def test_modules_keep_their_own_mpis_and_the_one_that_runs_is_traced(tmp_path, used, unused, order, binding):
+    (tmp_path / "idle.c").write_text("#include <mpi.h>\nint solve(void) { return MPI_Barrier(MPI_COMM_WORLD); }")
+    idle = build(tmp_path, f"mpicc.{unused}", tmp_path / "idle.c", "-shared", "-fPIC")
+    busy = build(tmp_path, f"mpicc.{used}", PROGRAMS / "waits.c", "-shared", "-fPIC")
+    script = (f"from ctypes import *; import os; load = CDLL(None).dlopen; load.restype = c_void_p;"
+              f"idle, busy = b'{idle}', b'{busy}'; {order} = [load(it, os.{binding}) for it in [{order}]];"
+              "CDLL('', handle=busy).main(0, None)")
+    check_waits(Trace(tmp_path / "t.lag", [*MPIRUN[used], "-n", 3, sys.executable, "-c", script]))
+
+
+def test_a_sanitized_program_starts_whatever_its_options(tmp_path):
+    program = build(tmp_path, "cc", PROGRAMS / "optional_calls.c", "-fsanitize=address")
+    call(program, LD_PRELOAD=PRELOAD, ASAN_OPTIONS="detect_leaks=0")
 
 
 @pytest.mark.parametrize("order", ["serial, parallel", "parallel, serial"])

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 
 namespace laggard::mpi {
@@ -23,16 +24,7 @@ uint32_t gnu_hash_of(const char* name) {
   return hash;
 }
 
-void* first_definition(const char* name, bool is_searching) {
-  void* address = nullptr;
-  void* stand_ins = nullptr;
-  for_each_object([&](const LoadedObject& object) {
-    void* found = is_searching && address == nullptr ? object.definition(name) : nullptr;
-    if (found != nullptr) (object.is_late_stand_in() ? stand_ins : address) = found;
-    is_searching = is_searching || object.is_this_library();
-  });
-  return address != nullptr ? address : stand_ins;
-}
+uintptr_t page_of(uintptr_t byte) { return byte / getpagesize() * getpagesize(); }
 
 }  // namespace
 
@@ -48,7 +40,7 @@ const Entry* LoadedObject::table(ElfW(Sxword) tag) const {
   return pointer_at<const Entry>(value != 0 && value < base_ ? base_ + value : value);
 }
 
-LoadedObject::LoadedObject(const dl_phdr_info& info, int number)
+LoadedObject::LoadedObject(const dl_phdr_info& info, size_t number)
     : number_(number),
       path_(info.dlpi_name),
       base_(info.dlpi_addr),
@@ -79,13 +71,16 @@ void LoadedObject::take_later_ones_as_late() {
   for_each_object([](const LoadedObject& object) { first_late_ = object.number_ + 1; });
 }
 
+bool LoadedObject::can_start_mpi() const {
+  return std::ranges::any_of(std::array{"MPI_Init", "PMPI_Init", "mpi_init_", "mpi_init_f08_"},
+                             [&](const char* name) { return exported(name) != nullptr; });
+}
+
 bool LoadedObject::is_late_stand_in() const {
   const auto mentions = [&](const char* text) {
     return memmem(names_, entry(DT_STRSZ), text, std::strlen(text)) != nullptr;
   };
-  return number_ >= first_late_ &&
-         (definition("MPI_Init") != nullptr || definition("mpi_init_") != nullptr) &&
-         !mentions("PMPI_") && !mentions("pmpi_");
+  return is_late() && can_start_mpi() && !mentions("PMPI_") && !mentions("pmpi_");
 }
 
 bool LoadedObject::holds(uintptr_t address) const {
@@ -102,6 +97,16 @@ bool LoadedObject::needs(const char* library) const {
   return std::ranges::any_of(entries_, [&](const ElfW(Dyn) & entry) {
     return entry.d_tag == DT_NEEDED &&
            std::strncmp(names_ + entry.d_un.d_val, library, std::strlen(library)) == 0;
+  });
+}
+
+bool LoadedObject::needs(const LoadedObject& library) const {
+  const char* const slash = std::strrchr(library.path_, '/');
+  return std::ranges::any_of(entries_, [&](const ElfW(Dyn) & entry) {
+    if (entry.d_tag != DT_NEEDED) return false;
+    const char* const needed = names_ + entry.d_un.d_val;
+    return std::strcmp(needed, library.name()) == 0 ||
+           (slash != nullptr && std::strcmp(needed, slash + 1) == 0);
   });
 }
 
@@ -123,15 +128,18 @@ bool LoadedObject::exports(uint32_t symbol, const char* name) const {
 }
 
 void* LoadedObject::definition(const char* name) const {
-  const auto address_of = [&](uint32_t symbol) {
-    const uintptr_t address = base_ + symbols_[symbol].st_value;
-    const bool is_chosen_late = ELF64_ST_TYPE(symbols_[symbol].st_info) == STT_GNU_IFUNC;
-    return is_chosen_late ? pointer_at<void*(uint64_t)>(address)(0) : pointer_at<void>(address);
-  };
+  const ElfW(Sym)* symbol = exported(name);
+  if (symbol == nullptr) return nullptr;
+  const uintptr_t address = base_ + symbol->st_value;
+  const bool is_chosen_late = ELF64_ST_TYPE(symbol->st_info) == STT_GNU_IFUNC;
+  return is_chosen_late ? pointer_at<void*(uint64_t)>(address)(0) : pointer_at<void>(address);
+}
+
+const ElfW(Sym) * LoadedObject::exported(const char* name) const {
   if (gnu_hash_ == nullptr) {
     const auto* old_hash = table<uint32_t>(DT_HASH);  // Its second word counts the symbols.
     for (uint32_t symbol = 0; old_hash != nullptr && symbol < old_hash[1]; ++symbol) {
-      if (exports(symbol, name)) return address_of(symbol);
+      if (exports(symbol, name)) return &symbols_[symbol];
     }
     return nullptr;
   }
@@ -140,7 +148,7 @@ void* LoadedObject::definition(const char* name) const {
   const auto* buckets = reinterpret_cast<const uint32_t*>(filter + header.filter_words);
   const uint32_t* hashes = buckets + header.buckets;
   for (uint32_t symbol = buckets[gnu_hash_of(name) % header.buckets]; symbol != 0; ++symbol) {
-    if (exports(symbol, name)) return address_of(symbol);
+    if (exports(symbol, name)) return &symbols_[symbol];
     const bool ends_bucket = (hashes[symbol - header.first_symbol] & 1) != 0;
     if (ends_bucket) break;
   }
@@ -149,7 +157,6 @@ void* LoadedObject::definition(const char* name) const {
 
 // The loader has made some places read-only after filling them in. Those in code stay as they are.
 void LoadedObject::rebind(uintptr_t place, void* address) const {
-  const auto page_of = [](uintptr_t byte) { return byte / getpagesize() * getpagesize(); };
   bool is_data = false;
   bool is_protected = false;
   for (const ElfW(Phdr) & segment : segments_) {
@@ -159,9 +166,31 @@ void LoadedObject::rebind(uintptr_t place, void* address) const {
     is_protected |= segment.p_type == PT_GNU_RELRO && place < page_of(start + segment.p_memsz);
   }
   auto* page = pointer_at<void>(page_of(place));
-  if (!is_data || (is_protected && mprotect(page, 1, PROT_READ | PROT_WRITE) != 0)) return;
+  if (!is_data || *pointer_at<void*>(place) == address ||
+      (is_protected && mprotect(page, 1, PROT_READ | PROT_WRITE) != 0))
+    return;
   *pointer_at<void*>(place) = address;
   if (is_protected) mprotect(page, 1, PROT_READ);
+}
+
+// Their segment may hold the code that is running.
+bool LoadedObject::protect_symbols(bool is_protected) const {
+  const auto symbols = reinterpret_cast<uintptr_t>(symbols_);
+  for (const ElfW(Phdr) & segment : segments_) {
+    const uintptr_t start = base_ + segment.p_vaddr;
+    if (segment.p_type != PT_LOAD || symbols - start >= segment.p_memsz) continue;
+    if ((segment.p_flags & PF_W) != 0) return true;
+    const int rights = PROT_READ | ((segment.p_flags & PF_X) != 0 ? PROT_EXEC : 0) |
+                       (is_protected ? 0 : PROT_WRITE);
+    return mprotect(pointer_at<void>(page_of(start)), start + segment.p_memsz - page_of(start),
+                    rights) == 0;
+  }
+  return false;
+}
+
+void LoadedObject::show(const char* name, bool is_shown) const {
+  if (auto* symbol = const_cast<ElfW(Sym)*>(exported(name)))
+    symbol->st_info = ELF64_ST_INFO(is_shown ? STB_GLOBAL : STB_LOCAL, STT_FUNC);
 }
 
 void LoadedObject::map_in_code() const {
@@ -172,8 +201,15 @@ void LoadedObject::map_in_code() const {
   }
 }
 
-void* find_symbol(const char* name) { return first_definition(name, /*is_searching=*/true); }
-
-void* find_next_symbol(const char* name) { return first_definition(name, /*is_searching=*/false); }
+ObjectCount count_objects() {
+  ObjectCount count;
+  const auto take = [](dl_phdr_info* info, size_t /*size*/, void* data) {
+    auto& so_far = *static_cast<ObjectCount*>(data);
+    so_far = {so_far.present + 1, info->dlpi_adds};
+    return 0;
+  };
+  dl_iterate_phdr(take, &count);
+  return count;
+}
 
 }  // namespace laggard::mpi

@@ -5,7 +5,7 @@
 
 #include <link.h>
 
-#include <climits>
+#include <cstdint>
 #include <span>
 
 #include "address.h"
@@ -15,20 +15,25 @@ namespace laggard::mpi {
 class LoadedObject {
  public:
   // `number` counts from the program, in the order of loading.
-  LoadedObject(const dl_phdr_info& info, int number);
-  bool operator==(const LoadedObject& other) const { return number_ == other.number_; }
+  LoadedObject(const dl_phdr_info& info, size_t number);
 
+  size_t number() const { return number_; }
   // By which others need it, or else its path.
   const char* name() const;
   bool holds(uintptr_t address) const;
   bool is_this_library() const;
   // Whether it was linked with a library whose name starts so.
   bool needs(const char* library) const;
+  bool needs(const LoadedObject& library) const;
   bool has_note(const char* name) const;
   // The function or variable that it exports under this name, or null.
   void* definition(const char* name) const;
 
-  // Whether it came by dlopen, and has MPI's names without being an MPI or a tool in front of one.
+  // Whether it has one of MPI_Init's names.
+  bool can_start_mpi() const;
+  // Whether it came by dlopen.
+  bool is_late() const { return number_ >= first_late_; }
+  // Whether it did, and has MPI's names without being an MPI or a tool in front of one.
   bool is_late_stand_in() const;
   static void take_later_ones_as_late();
 
@@ -48,16 +53,28 @@ class LoadedObject {
   void rebind(uintptr_t place, void* address) const;
   void map_in_code() const;
 
+  // Calls `change`, which may call show(), unless the system refuses.
+  template <typename Change>
+  void change_symbols(Change change) const {
+    if (!protect_symbols(false)) return;
+    change();
+    protect_symbols(true);
+  }
+  // The loader and dlsym pass over a definition that is not shown. definition() still finds it.
+  void show(const char* name, bool is_shown) const;
+
  private:
   ElfW(Xword) entry(ElfW(Sxword) tag) const;
   template <typename Entry>
   const Entry* table(ElfW(Sxword) tag) const;
   std::span<const ElfW(Rela)> relocations(bool of_calls) const;
   bool exports(uint32_t symbol, const char* name) const;
+  const ElfW(Sym) * exported(const char* name) const;
+  bool protect_symbols(bool is_protected) const;
 
-  static inline int first_late_ = INT_MAX;
+  static inline size_t first_late_ = SIZE_MAX;
 
-  int number_;
+  size_t number_;
   const char* path_;
   uintptr_t base_;
   std::span<const ElfW(Phdr)> segments_;
@@ -70,7 +87,7 @@ class LoadedObject {
 // Calls `visit` for each in the order of loading, which is also the order of searching.
 template <typename Visit>
 void for_each_object(Visit visit) {
-  auto next = [&, number = 0](const dl_phdr_info& info) mutable {
+  auto next = [&, number = size_t{0}](const dl_phdr_info& info) mutable {
     visit(LoadedObject(info, number++));
   };
   const auto take = [](dl_phdr_info* info, size_t /*size*/, void* data) {
@@ -80,10 +97,10 @@ void for_each_object(Visit visit) {
   dl_iterate_phdr(take, &next);
 }
 
-// The first definition of `name`, and the first after this library's. Both look into libraries that
-// were loaded privately too, as Python's are, and take a late stand-in's last. Null if there is
-// none.
-void* find_symbol(const char* name);
-void* find_next_symbol(const char* name);
+struct ObjectCount {
+  size_t present = 0;
+  uint64_t ever_loaded = 0;
+};
+ObjectCount count_objects();
 
 }  // namespace laggard::mpi

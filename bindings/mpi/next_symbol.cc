@@ -3,23 +3,26 @@
 #include <cstdio>
 #include <cstdlib>
 
-#include "loaded_object.h"
+#include "choice.h"
 
 namespace laggard::mpi {
 
 extern NextSymbol first_symbol[] __asm__("__start_laggard_symbols");
 extern NextSymbol end_of_symbols[] __asm__("__stop_laggard_symbols");
 
+std::span<NextSymbol> NextSymbol::all() { return {first_symbol, end_of_symbols}; }
+
 void NextSymbol::find_all() {
-  for (NextSymbol& symbol : std::span(first_symbol, end_of_symbols)) {
+  make_choice_final();
+  for (NextSymbol& symbol : all()) {
     symbol.address_ = find_next_symbol(symbol.name_);
   }
 }
 
 void* NextSymbol::find() const {
   if (void* address = find_next_symbol(name_)) return address;
-  // Only dlsym can have found this call in a program without MPI. It fails, and the program goes
-  // on.
+  // The system may have refused to hide it, or MPI may have been unloaded. The call fails, and the
+  // program goes on.
   constexpr int kErrOther = 16;
   if (find_next_symbol("MPI_Init") == nullptr)
     return reinterpret_cast<void*>(+[] { return kErrOther; });

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <span>
 
 namespace laggard::mpi {
 
@@ -27,6 +28,12 @@ class NextSymbol {
   // Finding a symbol takes the loader's lock. This does it ahead of time for each one that is
   // declared with LAGGARD_NEXT_SYMBOL.
   static void find_all();
+  static std::span<NextSymbol> all();
+  // A quick test that every wrapper's name passes.
+  static bool may_be_called(const char* name) {
+    return *name == 'M' || *name == 'P' || *name == 'm';
+  }
+  const char* name() const { return name_; }
 
  private:
   void* find() const;
@@ -35,7 +42,7 @@ class NextSymbol {
   std::atomic<void*> address_ = nullptr;
 };
 
-// The linker lays these side by side, so a process that never calls MPI runs no code for them.
+// The linker lays these side by side.
 #define LAGGARD_NEXT_SYMBOL(variable, name) \
   [[gnu::section("laggard_symbols"), gnu::used]] static constinit NextSymbol variable(name)
 

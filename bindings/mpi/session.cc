@@ -7,8 +7,8 @@
 #include <new>
 #include <utility>
 
+#include "choice.h"
 #include "laggard/tool.h"
-#include "loaded_object.h"
 #include "next_symbol.h"
 #include "path_file.h"
 #include "recorder/library/c_library.h"
