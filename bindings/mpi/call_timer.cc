@@ -17,13 +17,6 @@ namespace {
 constexpr auto kRelaxed = std::memory_order_relaxed;
 constexpr int16_t kNoMeter = MeterTable::kNoMeter;
 
-// Polls that follow each other this closely have no work between them worth the name. Nor have
-// one-sided calls, with which a program polls another's memory.
-constexpr int64_t kSpinGapNs = 1000;
-// A spin's first call is timed, then every second, every fourth and so on, up to this.
-constexpr uint32_t kLongestSkip = 63;
-// A spin that handles a message and is back this soon goes on where it was.
-constexpr int64_t kSpinPauseNs = 50'000;
 // A block has room for 256 regions, and most of that is for those that a program names itself.
 constexpr uint32_t kMetersBesideOwnRegions = 64;
 constexpr uint32_t kMetersAlone = 240;
@@ -33,14 +26,12 @@ constexpr uint32_t kMetersAlone = 240;
 CallTimer::CallTimer(const OwnPathFile& file, bool times_work)
     : file_(file.contents()),
       times_work_(times_work),
-      rate_(file.rate()),
-      spin_gap_ticks_(rate_.to_ticks(kSpinGapNs)),
-      spin_pause_ticks_(rate_.to_ticks(kSpinPauseNs)),
-      logged_visit_ticks_(rate_.to_ticks(paths::kShortestLoggedVisitNs)),
+      logged_visit_ticks_(file.rate().to_ticks(paths::kShortestLoggedVisitNs)),
+      loop_(file.rate()),
       sites_(file_, stack_),
       meters_(file, times_work_ ? kMetersAlone : kMetersBesideOwnRegions) {
-  for (auto& meters : meter_after_) std::ranges::fill(meters, kNoMeter);
-  if (times_work_) switch_to({}, meters_.shared_meter(Activity::kWork), laggard_now().ticks);
+  std::ranges::fill(meter_after_, kNoMeter);
+  if (times_work_) open_work(laggard_now().ticks);
 }
 
 [[gnu::flatten]] void CallTimer::enter(const Call& call) {
@@ -48,113 +39,131 @@ CallTimer::CallTimer(const OwnPathFile& file, bool times_work)
   if (now == 0) return;
   if (is_in_call_) [[unlikely]]
     innermost = forget_call(now, innermost);
-  const auto within = static_cast<int16_t>(std::max<int>(innermost, kNoRegion));
-  if (within != within_) polled_in_vain_ = false;
-  within_ = within;
-  if (within == kNoRegion ? !times_work_ : laggard_region_kind(within) == LAGGARD_WAIT) {
-    changed_at_ = now;
-    site_ = kNoSite;
-    polls_to_skip_ = skips_given_ = 0;
-    return;
-  }
+  const int16_t was_within = within_;
+  if (!is_timed_in(innermost, now)) return;
   is_in_call_ = true;
-  if (ends_spin(call, now)) begin_call(call, now);
-  // The agent gives the time of a long call to the open region, before the call has ended.
-  if (within != kNoRegion) {
-    begun_region_ = meters_.region(meters_.meter_for(*call_bid_));
-    laggard_begin_lasting(begun_region_);
+
+  const bool is_repeated = loop_.is_repeated_by(call) && within_ == was_within;
+  const uint16_t before = site_;
+  const int64_t idle_ticks = loop_.begin_call(call, now);
+  if (!is_repeated || idle_ticks < now - changed_at_)
+    site_ = within_ == kNoRegion ? sites_.find(call.caller, before) : kNoSite;
+  book_gap(before, &call.caller, idle_ticks, now);
+  open_call({Activity::kCall, call.number, within_, kNoSite, sites_.first_alike(site_)}, now);
+}
+
+[[gnu::flatten]] void CallTimer::leave(bool polled_in_vain) {
+  if (!is_in_call_) return;
+  const int64_t now = laggard_now().ticks;
+  loop_.end_call(polled_in_vain, now);
+  meters_.count_visit(*call_bid_, now - changed_at_, now);
+  close_call(now);
+}
+
+// A nap that is known to be part of a wait is booked as it goes, like the poll before it.
+bool CallTimer::begin_nap(uint64_t pc) {
+  if (is_in_call_ || !loop_.may_nap()) return false;
+  const auto [now, innermost] = laggard_now();
+  if (now == 0 || !is_timed_in(innermost, now)) return false;
+  if (const std::optional<int64_t> idle_ticks = loop_.begin_nap(pc, now)) {
+    is_in_call_ = true;
+    book_gap(site_, nullptr, *idle_ticks, now);
+    const uint16_t site = within_ == kNoRegion ? sites_.first_alike(site_) : kNoSite;
+    open_call({Activity::kCall, call_bid_->purpose.call, within_, kNoSite, site}, now);
   }
+  return true;
+}
+
+void CallTimer::end_nap() {
+  const int64_t now = laggard_now().ticks;
+  loop_.end_nap(now);
+  if (!is_in_call_) return;
+  meters_.add_time(*call_bid_, now - changed_at_, now);
+  close_call(now);
+}
+
+// The recorder gives the step its time for good, so the meter must be the work's own by then.
+void CallTimer::before_step(const paths::Registers& caller) {
+  if (is_in_call_) return;
+  loop_.end();
+  if (end_stretch(caller, logged_visit_ticks_)) open_work(changed_at_);
+}
+
+void CallTimer::finish(const paths::Registers& caller) {
+  end_stretch(caller, 0);
+  file_.ran_until_ns = clock_ns(CLOCK_THREAD_CPUTIME_ID);
+}
+
+bool CallTimer::is_timed_in(int innermost, int64_t now) {
+  within_ = static_cast<int16_t>(std::max<int>(innermost, kNoRegion));
+  if (within_ == kNoRegion ? times_work_ : laggard_region_kind(within_) != LAGGARD_WAIT)
+    return true;
+  changed_at_ = now;
+  site_ = kNoSite;
+  loop_.end();
+  return false;
 }
 
 // Returns the innermost region that is left.
 int CallTimer::forget_call(int64_t now, int innermost) {
-  is_in_call_ = polled_in_vain_ = false;
+  is_in_call_ = false;
+  loop_.end();
   if (within_ == kNoRegion || innermost != begun_region_) return innermost;
   laggard_switch(within_, -1, now);
-  laggard_end(begun_region_);
+  laggard_leave(begun_region_);
   return within_;
 }
 
-void CallTimer::begin_call(const Call& call, int64_t now) {
-  const uint16_t before = site_;
-  site_ = within_ == kNoRegion ? sites_.find(call.caller, before) : kNoSite;
-  // Programs also put syncs around their work. Only one that is repeated is a poll.
-  const uint64_t sync_pc = call.kind == CallKind::kSync ? call.caller.pc : 0;
-  const bool polls_again = std::exchange(sync_pc_, sync_pc) == sync_pc && call.is_poll();
-  const bool is_one_sided = call.kind == CallKind::kOneSided;
-  if (std::exchange(was_one_sided_, is_one_sided) && is_one_sided &&
-      now - changed_at_ <= spin_gap_ticks_) {
-    past_region_ = meters_.region(meters_.meter_for(*call_bid_));
-  } else if (polled_in_vain_ && polls_again) {
-    book_work({Activity::kBetweenPolls, call.number, within_, before, site_}, call.caller, now);
-  } else if (within_ == kNoRegion) {
-    book_work({.before = before, .after = site_}, call.caller, now);
-  } else {
-    past_region_ = -1;
+void CallTimer::book_gap(uint16_t before, const paths::Registers* caller, int64_t idle_ticks,
+                         int64_t now) {
+  const int64_t worked_until = std::max(now - idle_ticks, changed_at_);
+  past_region_ = -1;
+  if (within_ == kNoRegion && (worked_until > changed_at_ || idle_ticks == 0)) {
+    const int64_t ticks = worked_until - changed_at_;
+    MeterTable::Bid& bid = meters_.bid_of({.before = before, .after = site_});
+    const int16_t meter = meters_.count_visit(bid, ticks, now);
+    past_region_ = meters_.region(meter);
+    if (caller != nullptr) sites_.copy_stack(site_, *caller, /*matters=*/bid.meter != kNoMeter);
+    if (before != kNoSite) meter_after_[before] = meter;
+    if (ticks >= logged_visit_ticks_) log_visit(meter, ticks, worked_until);
   }
+  if (idle_ticks == 0) return;
+  if (worked_until > changed_at_) laggard_switch(past_region_, -1, worked_until);
+  past_region_ = meters_.region(meters_.add_time(*call_bid_, now - worked_until, now));
+}
 
-  const Purpose purpose{Activity::kCall, call.number, within_, kNoSite, sites_.first_alike(site_)};
+void CallTimer::open_call(Purpose purpose, int64_t now) {
   call_bid_ = &meters_.bid_of(purpose);
-  switch_to(purpose, meters_.meter_for(*call_bid_), now);
+  const int16_t meter = meters_.meter_for(*call_bid_);
+  switch_to(purpose, meter, now);
+  // The agent gives the time of a long call to the open region, before the call has ended.
+  if (within_ != kNoRegion) laggard_enter(begun_region_ = meters_.region(meter));
 }
 
-// If the program is still spinning, the call before this one just goes on.
-bool CallTimer::ends_spin(const Call& call, int64_t now) {
-  const uint32_t skipped = std::exchange(skips_given_, 0) - std::exchange(polls_to_skip_, 0);
-  if (!polled_in_vain_) return true;
-
-  const int64_t ticks = now - changed_at_;
-  const int64_t polling_ticks = skipped * poll_ticks_;
-  const bool spins = call.is_poll() && ticks <= polling_ticks + (skipped + 1) * spin_gap_ticks_;
-  if (call.is_poll()) skip_length_ = spins ? std::min(2 * skip_length_ + 1, kLongestSkip) : 0;
-  if (!spins && skipped == 0) return true;
-
-  const int64_t spun_ticks = spins ? ticks : std::min(ticks, polling_ticks);
-  const int16_t meter = meters_.book(*call_bid_, spun_ticks, now);
-  past_region_ = meters_.region(meter);
-  switch_to(call_bid_->purpose, meter, changed_at_ + spun_ticks);
-  spun_until_ = changed_at_;
-  if (!spins && call.is_poll()) {
-    file_.broken_spin_ticks.store(file_.broken_spin_ticks.load(kRelaxed) + ticks - spun_ticks,
-                                  kRelaxed);
+void CallTimer::close_call(int64_t now) {
+  past_region_ = meters_.region(meters_.meter_for(*call_bid_));
+  open_work(now);
+  if (within_ != kNoRegion) {
+    laggard_leave(begun_region_);
+    laggard_hold(loop_.longest_idle_gap());
   }
-  return !spins;
+  is_in_call_ = false;
 }
 
-[[gnu::flatten]] void CallTimer::leave(bool polled_in_vain) {
-  if (!std::exchange(is_in_call_, false)) return;
-  const int64_t now = laggard_now().ticks;
-  poll_ticks_ = now - changed_at_;
-  past_region_ = meters_.region(meters_.book(*call_bid_, poll_ticks_, now));
-  polled_in_vain_ = polled_in_vain;
-  if (now - spun_until_ > spin_pause_ticks_) skip_length_ = 0;
-  const bool may_spin = polled_in_vain && poll_ticks_ <= 2 * spin_gap_ticks_;
-  polls_to_skip_ = skips_given_ = may_spin ? skip_length_ : 0;
-
-  int16_t next = kNoMeter;
-  if (times_work_) {
-    if (site_ != kNoSite) next = meter_after_[polled_in_vain][site_];
-    if (next == kNoMeter) next = meters_.shared_meter(Activity::kWork);
-  }
-  switch_to({.before = site_}, next, now);
-  if (within_ != kNoRegion) laggard_end(begun_region_);
+void CallTimer::open_work(int64_t now) {
+  int16_t meter = times_work_ && site_ != kNoSite ? meter_after_[site_] : kNoMeter;
+  if (times_work_ && meter == kNoMeter) meter = meters_.shared_meter(Activity::kWork);
+  switch_to({.before = site_}, meter, now);
 }
 
-void CallTimer::finish(const paths::Registers& caller) {
+bool CallTimer::end_stretch(const paths::Registers& caller, int64_t least_ticks) {
   const auto [now, innermost] = laggard_now();
-  if (now == 0 || !times_work_ || innermost >= 0) return;
-  book_work({.before = site_, .after = sites_.find(caller, site_)}, caller, now);
+  if (now == 0 || !times_work_ || innermost >= 0 || now - changed_at_ < least_ticks) return false;
+  within_ = kNoRegion;
+  const uint16_t before = std::exchange(site_, sites_.find(caller, site_));
+  book_gap(before, &caller, 0, now);
   switch_to({}, kNoMeter, now);
-}
-
-void CallTimer::book_work(Purpose purpose, const paths::Registers& caller, int64_t now) {
-  const int64_t ticks = now - changed_at_;
-  MeterTable::Bid& bid = meters_.bid_of(purpose);
-  const int16_t meter = meters_.book(bid, ticks, now);
-  past_region_ = meters_.region(meter);
-  sites_.copy_stack(purpose.after, caller, /*matters=*/bid.meter != kNoMeter);
-  if (purpose.before != kNoSite) meter_after_[polled_in_vain_][purpose.before] = meter;
-  if (ticks >= logged_visit_ticks_) log_visit(meter, ticks, now);
+  return true;
 }
 
 void CallTimer::log_visit(int16_t meter, int64_t ticks, int64_t now) {

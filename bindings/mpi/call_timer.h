@@ -3,20 +3,13 @@
 #pragma once
 
 #include "meter_table.h"
+#include "paths/polling_loop.h"
 #include "site_table.h"
 
 namespace laggard::mpi {
 
-// kSync is a poll that does not say whether it found anything.
-enum class CallKind : uint8_t { kPoll, kSync, kOneSided, kOther };
-
-struct Call {
-  uint8_t number;  // Its place in kCallNames.
-  CallKind kind;
-  paths::Registers caller;
-
-  bool is_poll() const { return kind == CallKind::kPoll || kind == CallKind::kSync; }
-};
+using paths::Call;
+using paths::CallKind;
 
 class CallTimer {
  public:
@@ -29,30 +22,29 @@ class CallTimer {
   void enter(const Call& call);
   void leave(bool polled_in_vain);
 
-  // A loop that only polls makes millions of calls a second, and reading the clock would double its
-  // time. So most of its calls go untimed. If one finds something, time it late, and as empty.
-  bool skip_poll() {
-    if (polls_to_skip_ == 0) return false;
-    --polls_to_skip_;
-    return true;
-  }
+  // Around a sleep that the program begins at `pc`. The second is due if the first returns true.
+  bool begin_nap(uint64_t pc);
+  void end_nap();
 
-  // Books the work since the last call, which no later call will name.
+  // Both book the work since the last call, which ends here.
+  void before_step(const paths::Registers& caller);
   void finish(const paths::Registers& caller);
 
  private:
+  // False if calls are not timed in that region.
+  bool is_timed_in(int innermost, int64_t now);
   int forget_call(int64_t now, int innermost);
-  bool ends_spin(const Call& call, int64_t now);
-  void begin_call(const Call& call, int64_t now);
-  void book_work(paths::Purpose purpose, const paths::Registers& caller, int64_t now);
+  // Books the time since the last call, of which the last `idle_ticks` were part of its wait.
+  void book_gap(uint16_t before, const paths::Registers* caller, int64_t idle_ticks, int64_t now);
+  void open_call(paths::Purpose purpose, int64_t now);
+  void close_call(int64_t now);
+  void open_work(int64_t now);
+  bool end_stretch(const paths::Registers& caller, int64_t least_ticks);
   void log_visit(int16_t meter, int64_t ticks, int64_t now);
   void switch_to(paths::Purpose purpose, int16_t meter, int64_t now);
 
   paths::PathFile& file_;
   const bool times_work_;
-  const TickRate rate_;
-  const int64_t spin_gap_ticks_;
-  const int64_t spin_pause_ticks_;
   const int64_t logged_visit_ticks_;
 
   int64_t changed_at_ = 0;
@@ -62,22 +54,14 @@ class CallTimer {
   int16_t within_ = paths::kNoRegion;
   MeterTable::Bid* call_bid_ = nullptr;
   bool is_in_call_ = false;
-  bool was_one_sided_ = false;
-  uint64_t sync_pc_ = 0;  // Of the last call, if that was a kSync.
-
-  bool polled_in_vain_ = false;
-  int64_t poll_ticks_ = 0;  // How long the last timed call took.
-  int64_t spun_until_ = 0;
-  uint32_t skip_length_ = 0;  // Of the latest spin.
-  uint32_t skips_given_ = 0;  // After the last timed call.
-  uint32_t polls_to_skip_ = 0;
+  paths::PollingLoop loop_;
 
   OwnStack stack_;
   SiteTable sites_;
   MeterTable meters_;
-  // The meter of the work that last followed each site, by whether it had polled in vain: a guess
-  // at the work that is under way.
-  int16_t meter_after_[2][paths::kMaxSites];
+  // The meter of the work that last followed each site. Until work has ended, that stands in for
+  // its own in the ring, and the agent names it by its time and samples.
+  int16_t meter_after_[paths::kMaxSites];
 };
 
 }  // namespace laggard::mpi

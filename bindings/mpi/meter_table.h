@@ -37,9 +37,8 @@ class MeterTable {
   }
   int16_t shared_meter(paths::Activity activity);
 
-  // Counts a visit that ended `now`, and returns the meter that its time belongs in.
-  int16_t book(Bid& bid, int64_t ticks, int64_t now) {
-    constexpr auto kRelaxed = std::memory_order_relaxed;
+  // Both count time that ended `now`, and return the meter that it belongs in.
+  int16_t add_time(Bid& bid, int64_t ticks, int64_t now) {
     if (bid.meter == kNoMeter && earns_meter(bid, ticks, now)) [[unlikely]] {
       bid.meter = add_meter(bid.purpose);
     }
@@ -47,6 +46,12 @@ class MeterTable {
     if (number == kNoMeter) return number;
     paths::Meter& meter = file_.meters[number];
     meter.ticks.store(meter.ticks.load(kRelaxed) + ticks, kRelaxed);
+    return number;
+  }
+  int16_t count_visit(Bid& bid, int64_t ticks, int64_t now) {
+    const int16_t number = add_time(bid, ticks, now);
+    if (number == kNoMeter) return number;
+    paths::Meter& meter = file_.meters[number];
     meter.visits.store(meter.visits.load(kRelaxed) + 1, kRelaxed);
     meter.shortest_ticks.store(std::min(meter.shortest_ticks.load(kRelaxed), ticks), kRelaxed);
     return number;
@@ -56,6 +61,7 @@ class MeterTable {
   int region(int16_t meter) const { return meter == kNoMeter ? -1 : regions_[meter]; }
 
  private:
+  static constexpr auto kRelaxed = std::memory_order_relaxed;
   static constexpr int kBidBits = 13;
 
   static uint32_t hash_of(paths::Purpose purpose) {

@@ -8,28 +8,40 @@ namespace laggard::mpi {
 
 [[gnu::tls_model("initial-exec")]] constinit thread_local OutermostCall outermost;
 
-// Other threads are not timed. The agent looks whether they wait while the recording one sleeps.
 void begin_call(const Call& call) {
   if (timer != nullptr) return timer->enter(call);
-  paths::PathFile* file = path_file;
-  if (file != nullptr && !std::exchange(outermost.is_counted, true)) ++file->other_threads_in_calls;
+  if (const OwnPathFile* file = path_file) outermost.other_thread.enter(*file, call);
 }
 
 void end_call(bool polled_in_vain) {
   if (timer != nullptr) return timer->leave(polled_in_vain);
-  paths::PathFile* file = path_file;
-  if (file != nullptr && std::exchange(outermost.is_counted, false)) {
-    --file->other_threads_in_calls;
-    file->other_thread_polls.store(polled_in_vain, std::memory_order_relaxed);
-  }
+  if (const OwnPathFile* file = path_file) outermost.other_thread.leave(*file, polled_in_vain);
+}
+
+void give_up_call() {
+  outermost.frame = nullptr;
+  end_call(/*polled_in_vain=*/false);
+}
+
+void before_step() {
+  if (timer != nullptr) timer->before_step({CALLER_WORDS()});
+}
+
+bool begin_nap(uint64_t pc) {
+  if (outermost.frame != nullptr) return false;
+  if (timer != nullptr) return timer->begin_nap(pc);
+  const OwnPathFile* file = path_file;
+  return file != nullptr && outermost.other_thread.begin_nap(*file, pc);
+}
+
+void end_nap() {
+  if (timer != nullptr) return timer->end_nap();
+  if (const OwnPathFile* file = path_file) outermost.other_thread.end_nap(*file);
 }
 
 extern "C" [[gnu::used]] _Unwind_Reason_Code laggard_on_unwind(int /*version*/,
                                                                _Unwind_Action actions) {
-  if ((actions & _UA_CLEANUP_PHASE) != 0) {
-    outermost.frame = nullptr;
-    end_call(/*polled_in_vain=*/false);
-  }
+  if ((actions & _UA_CLEANUP_PHASE) != 0) give_up_call();
   return _URC_CONTINUE_UNWIND;
 }
 

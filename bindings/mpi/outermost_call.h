@@ -2,18 +2,26 @@
 // call counts, and that may never return: an error handler can throw, or jump away. Any thread.
 #pragma once
 
+#include "other_thread.h"
 #include "session.h"
+
+// The caller's registers. On x86-64 and AArch64 a frame pointer points to the caller's.
+#define CALLER_SP() reinterpret_cast<uint64_t>(__builtin_dwarf_cfa())
+#define CALLER_WORDS()                                                  \
+  reinterpret_cast<uint64_t>(__builtin_return_address(0)), CALLER_SP(), \
+      *static_cast<const uint64_t*>(__builtin_frame_address(0))
 
 namespace laggard::mpi {
 
 struct OutermostCall {
   const uint64_t* frame = nullptr;  // The wrapper's record: a frame pointer and a return address.
   uint64_t return_address = 0;
-  bool is_counted = false;  // Among the calls of other threads than the recording one.
+  OtherThread other_thread;  // Unless this is the recording one.
 };
 [[gnu::tls_model("initial-exec")]] extern constinit thread_local OutermostCall outermost;
 
-// Nothing tells of a longjmp. But the program's next calls write over the frame that it has left.
+// Nothing tells of a jump that is not the C library's. But the program's next calls write over the
+// frame that it has left.
 inline bool is_nested(uint64_t callers_sp) {
   const auto frame = reinterpret_cast<uint64_t>(outermost.frame);
   if (callers_sp > frame) [[likely]]
@@ -37,5 +45,12 @@ template <typename Forward>
 // Either may come without the other.
 void begin_call(const Call& call);
 void end_call(bool polled_in_vain);
+// Ends the call that this thread is in, if any, which will never return.
+void give_up_call();
+
+// See CallTimer.
+void before_step();
+bool begin_nap(uint64_t pc);
+void end_nap();
 
 }  // namespace laggard::mpi

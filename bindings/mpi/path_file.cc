@@ -11,7 +11,7 @@
 #include <cstdlib>
 #include <cstring>
 
-#include "recorder/library/clock.h"
+#include "laggard/tool.h"
 #include "recorder/library/descriptor.h"
 #include "recorder/library/process.h"
 
@@ -43,12 +43,6 @@ void* map_new_file(char* path) {
   return memory == MAP_FAILED ? nullptr : memory;
 }
 
-ClockSource recorders_clock_source() {
-  const char* wish = std::getenv("LAGGARD_CLOCK");
-  const bool avoids_counter = wish != nullptr && std::strcmp(wish, "monotonic") == 0;
-  return avoids_counter ? ClockSource::kMonotonic : host_clock_source();
-}
-
 }  // namespace
 
 void* map_unnamed(size_t bytes) {
@@ -58,7 +52,9 @@ void* map_unnamed(size_t bytes) {
 }
 
 bool OwnPathFile::create(const char* folder) {
-  const Clock clock(recorders_clock_source());
+  const ClockSource source =
+      laggard_counts_cycles() != 0 ? ClockSource::kCycleCounter : ClockSource::kMonotonic;
+  const Clock& clock = clock_.emplace(source);
   std::snprintf(path_, sizeof path_, "%s/%s", folder, paths::kPathFileTemplate);
   void* memory = has_room(folder) ? map_new_file(path_) : nullptr;
   // Without the file nothing gets a name, but work is still told from waiting.
@@ -71,7 +67,8 @@ bool OwnPathFile::create(const char* folder) {
   contents_->process = this_process();
   contents_->thread = static_cast<int32_t>(syscall(SYS_gettid));
   contents_->opened_ns = clock_ns(CLOCK_MONOTONIC);
-  contents_->clock = recorders_clock_source();
+  contents_->ran_before_ns = clock_ns(CLOCK_THREAD_CPUTIME_ID);
+  contents_->clock = source;
   rate_ = clock.usual_rate(clock.read_both());
   contents_->ns_per_tick = rate_.ns_a_tick();
   contents_->magic = paths::kPathFileMagic;

@@ -3,9 +3,10 @@
 
 #include <climits>
 #include <cstddef>
+#include <optional>
 
 #include "paths/layout.h"
-#include "recorder/library/tick_rate.h"
+#include "recorder/library/clock.h"
 
 namespace laggard::mpi {
 
@@ -19,6 +20,7 @@ class OwnPathFile {
 
   paths::PathFile& contents() const { return *contents_; }
   TickRate rate() const { return rate_; }
+  int64_t ticks() const { return clock_->ticks(); }  // NOLINT(bugprone-unchecked-optional-access)
   const char* name() const;
 
   // Notes where the program's libraries lie now.
@@ -26,6 +28,7 @@ class OwnPathFile {
 
  private:
   paths::PathFile* contents_ = nullptr;
+  std::optional<Clock> clock_;
   TickRate rate_;
   bool is_shared_ = false;
   char path_[PATH_MAX] = {};

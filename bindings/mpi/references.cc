@@ -10,6 +10,7 @@
 #include <optional>
 #include <utility>
 
+#include "c_library_calls.h"
 #include "choice.h"
 #include "next_symbol.h"
 
@@ -149,8 +150,11 @@ void mend_new_objects() {
   });
   if (has_mpi) review_choice();
   if (has_mpi || is_first) show_calls_that_mpi_has(has_mpi);
+  // MPI may come late, as under Python.
+  const bool begins_watching = has_mpi && find_c_library();
   for_each_object([&](const LoadedObject& object) {
     if (is_first || is_new(object)) mend(object);
+    if (begins_watching || is_new(object)) watch_c_library(object);
   });
   errno = programs_errno;
 }

@@ -10,13 +10,14 @@
 #include "choice.h"
 #include "laggard/tool.h"
 #include "next_symbol.h"
+#include "outermost_call.h"
 #include "path_file.h"
 #include "recorder/library/c_library.h"
 
 namespace laggard::mpi {
 
 [[gnu::tls_model("initial-exec")]] constinit thread_local CallTimer* timer = nullptr;
-constinit std::atomic<paths::PathFile*> path_file = nullptr;
+constinit std::atomic<const OwnPathFile*> path_file = nullptr;
 constinit uint8_t step_call = paths::kNoCall;
 
 namespace {
@@ -118,7 +119,8 @@ void start_timing(const char* folder) {
   if (memory == nullptr || !own_file.create(folder)) return;
 
   timer = new (memory) CallTimer(own_file, /*times_work=*/owns_recorder);
-  path_file = &own_file.contents();
+  path_file = &own_file;
+  laggard_before_steps(before_step);
   in_forked_children(stop_timing);
 }
 

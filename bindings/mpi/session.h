@@ -19,7 +19,7 @@ enum class Model : uint8_t { kWorld, kSessions };
 // Set on the recording thread alone, between start() and finish().
 [[gnu::tls_model("initial-exec")]] extern constinit thread_local CallTimer* timer;
 // Set for all threads, for as long.
-extern constinit std::atomic<paths::PathFile*> path_file;
+extern constinit std::atomic<const OwnPathFile*> path_file;
 // The number of the collective that ends steps, or kNoCall.
 extern constinit uint8_t step_call;
 

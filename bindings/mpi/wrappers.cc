@@ -3,7 +3,6 @@
 // the name by which another tool that comes before this library passes the call on.
 #include <boost/preprocessor/arithmetic/add.hpp>
 #include <boost/preprocessor/cat.hpp>
-#include <boost/preprocessor/facilities/intercept.hpp>
 #include <boost/preprocessor/repetition/enum_params.hpp>
 
 #include "address.h"
@@ -49,20 +48,12 @@ int as_collective(CallNumber number, Word communicator, Language language, const
 // `found` points to a flag or a count. In both languages zero means that nothing had come.
 bool is_in_vain(Word found) { return found != 0 && *pointer_at<const int>(found) == 0; }
 
-template <typename... Words>
-[[gnu::noinline]] int as_timed_poll(Words... arguments, CallNumber number, NextSymbol& next,
-                                    Word found, uint64_t pc, uint64_t sp, uint64_t fp) {
-  if (is_nested(sp)) return next(arguments...);
-  begin_call({number, number == kWin_sync ? CallKind::kSync : CallKind::kPoll, {pc, sp, fp}});
-  const int result = as_outermost([&] { return next(arguments...); });
+template <typename Forward>
+int as_poll(CallNumber number, Word found, const Registers& caller, Forward forward) {
+  if (is_nested(caller.sp)) return forward();
+  begin_call({number, number == kWin_sync ? CallKind::kSync : CallKind::kPoll, caller});
+  const int result = as_outermost(forward);
   end_call(is_in_vain(found));
-  return result;
-}
-
-[[gnu::noinline]] int time_late(int result, CallNumber number, uint64_t pc, uint64_t sp,
-                                uint64_t fp) {
-  begin_call({number, CallKind::kPoll, {pc, sp, fp}});
-  end_call(/*polled_in_vain=*/false);
   return result;
 }
 
@@ -90,12 +81,6 @@ int as_pcontrol(int level, const Registers& caller, Forward forward) {
 }
 
 }  // namespace
-
-// The caller's registers. On x86-64 and AArch64 a frame pointer points to the caller's.
-#define CALLER_SP() reinterpret_cast<uint64_t>(__builtin_dwarf_cfa())
-#define CALLER_WORDS()                                                  \
-  reinterpret_cast<uint64_t>(__builtin_return_address(0)), CALLER_SP(), \
-      *static_cast<const uint64_t*>(__builtin_frame_address(0))
 
 // Defines `symbol` with `count` arguments a0, a1, ... The rest is what it does, given `caller`
 // and `forward`.
@@ -135,29 +120,13 @@ int as_pcontrol(int level, const Registers& caller, Forward forward) {
           name, BOOST_PP_INC(arguments),                                                 \
           as_collective(k##Name, LAST(arguments), Language::kFortran, caller, forward))
 
-// A program may poll between accesses that miss the cache, and each store here then keeps the
-// processor from overlapping them. So a poll that is skipped saves nothing that it can read again.
-// Only Fortran's polls call other entry points.
-#define WRAP_POLL(symbol, count, number, found, language)                                          \
-  LAGGARD_NEXT_SYMBOL(next_##symbol, #symbol);                                                     \
-  extern "C" [[gnu::visibility("default")]] int symbol(BOOST_PP_ENUM_PARAMS(count, Word a)) {      \
-    if (!next_##symbol.is_found() || outermost.frame != nullptr || timer == nullptr ||             \
-        !timer->skip_poll()) [[unlikely]] {                                                        \
-      return as_timed_poll<BOOST_PP_ENUM_PARAMS(count, Word BOOST_PP_INTERCEPT)>(                  \
-          BOOST_PP_ENUM_PARAMS(count, a), number, next_##symbol, found, CALLER_WORDS());           \
-    }                                                                                              \
-    const auto forward = [&] { return next_##symbol.call_found(BOOST_PP_ENUM_PARAMS(count, a)); }; \
-    const int result = (language) == Language::kFortran ? as_outermost(forward) : forward();       \
-    return is_in_vain(found) ? result : time_late(result, number, CALLER_WORDS());                 \
-  }
-
 // What a poll with no flag has found, only the program's next call shows.
 constexpr int kNothing = 0;
 #define aNONE reinterpret_cast<Word>(&kNothing)  // NOLINT(readability-identifier-naming)
 
-#define POLL(Name, name, arguments, found)                             \
-  C_NAMES(WRAP_POLL, Name, arguments, k##Name, a##found, Language::kC) \
-  FORTRAN_NAMES(WRAP_POLL, name, BOOST_PP_INC(arguments), k##Name, a##found, Language::kFortran)
+#define POLL(Name, name, arguments, found)                                 \
+  WRAP_C_ONE(Name, arguments, as_poll(k##Name, a##found, caller, forward)) \
+  WRAP_FORTRAN(name, BOOST_PP_INC(arguments), as_poll(k##Name, a##found, caller, forward))
 
 #define WAIT(Name, name, arguments, strings, forms)                                        \
   WRAP_C_##forms(Name, arguments, as_wait(k##Name, caller, forward)) WRAP_FORTRAN_##forms( \

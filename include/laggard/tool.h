@@ -12,15 +12,31 @@ extern "C" {
 
 typedef struct laggard_moment {
   int64_t ticks; /* A reading of the recorder's clock, or 0 if this thread does not record. */
-  int innermost; /* The innermost region that is begun and not ended, or LAGGARD_OFF. */
+  int innermost; /* The innermost region that is begun and not ended, or else
+                    that of laggard_outside, or LAGGARD_OFF. */
 } laggard_moment;
 
 LAGGARD_API laggard_moment laggard_now(void);
 
 /* For time that is named only when it ends. Gives `past` the time from the last call that changed
  * regions up to the reading `ticks`, and makes `next` the region outside all others. A negative
- * `past` stands for the innermost open region, and a negative `next` changes nothing. */
+ * `past` stands for the innermost open region, and a negative `next` changes nothing. Nor does any
+ * once the program has called laggard_outside. */
 LAGGARD_API void laggard_switch(int past, int next, int64_t ticks);
+
+/* Like laggard_begin_lasting and laggard_end, but as of the last laggard_switch. */
+LAGGARD_API void laggard_enter(int region);
+LAGGARD_API void laggard_leave(int region);
+
+/* Regions that begin or end within `ticks` of the last laggard_switch, up to 65,535, leave that
+ * time to whichever call comes next. */
+LAGGARD_API void laggard_hold(int64_t ticks);
+
+/* Has the recording thread call `hook` whenever it is about to end a step. */
+LAGGARD_API void laggard_before_steps(void (*hook)(void));
+
+/* Whether the ticks are, or will be, the processor's cycles and not CLOCK_MONOTONIC. */
+LAGGARD_API int laggard_counts_cycles(void);
 
 /* Has the clock cut whatever is not saved yet, unless the program insists on steps. */
 LAGGARD_API void laggard_turn_to_clock(void);

@@ -16,15 +16,20 @@ constexpr double kFaintNats = 2;
 constexpr double kChanceErrors = 3;
 // With so many samples, sleep that nobody has seen is not looked for any longer.
 constexpr double kSamplesOfSearch = 800;
-// A shared cache or a busy neighbour adds up to this share to a visit, and seldom for long.
-constexpr double kLargestNoise = 0.5;
-constexpr double kLongestNoiseNs = 0.5e9;
+// A story of where an excess lies is ruled out if the best has this lead over it.
+constexpr double kLeadNats = 3;
+// An excess is not worth placing if it is under this share of a visit, or this long in all.
+constexpr double kSlightExcess = 0.02;
+constexpr double kSlightExcessNs = 60e6;
+// Nor is the rest of an excess, once so much of it is placed.
+constexpr double kNearlyAll = 0.85;
 // If all stretches grow alike, the core has mostly slowed down. But one function may lie in all.
 constexpr double kDoubtOfPaced = 0.25;
 // Equal work takes equal time to within about this share.
 constexpr double kPaceError = 0.015;
-// A smaller function would go unnoticed if its excess were spread over all.
-constexpr double kSmallFunction = 0.25;
+// Kuiper's statistic of even samples has this mean, and passes the second once in a hundred times.
+constexpr double kUsualUnevenness = 1.25;
+constexpr double kMostUnevenness = 2;
 
 double sum_of(const ByName& values) {
   double sum = 0;
@@ -60,8 +65,12 @@ double nats_for(double story, double rival, double share, const Profile& usual,
   const double least = 0.5 / (usual.samples + 2);
   story = std::clamp(story, least, 1 - least);
   rival = std::clamp(rival, least, 1 - least);
+  // Chance moves both alike in the samples that they share, which may be some of `seen` or all.
+  const double apart = 1 - seen.in_usual;
+  const double variance = std::max((2 * apart - 1) / seen.samples + 1 / usual.samples,
+                                   apart * apart / seen.samples + apart / usual.samples);
   return (share * std::log(story / rival) + (1 - share) * std::log((1 - story) / (1 - rival))) /
-         (1 / usual.samples + 1 / seen.samples);
+         variance;
 }
 
 // Empty unless some share is surely not the usual one. A function that has most of a visit would
@@ -84,6 +93,48 @@ ByName find_changes(const Profile& usual, const Profile& seen, double excess) {
   return is_sure ? changes : ByName{};
 }
 
+// For each name, how much likelier the samples are if it alone holds the excess than if all have
+// grown alike. Null stands for a function that no sample has met.
+ByName nats_of_holders(const Profile& usual, const Profile& seen, double excess) {
+  ByName holders = all_in(nullptr, 0);
+  add_to(holders, usual.shares, 0);
+  add_to(holders, seen.shares, 0);
+  for (auto& [name, nats] : holders) {
+    const double was = value_of(usual.shares, name);
+    const double story = was * (1 - excess) + excess;
+    nats = story < excess / 2 && excess < 0
+               ? -INFINITY
+               : nats_for(story, was, value_of(seen.shares, name), usual, seen);
+  }
+  return holders;
+}
+
+// Each name gets the part of the excess that all stories which are left give it.
+ByName sure_parts(const ByName& holders, const Profile& usual, double nats_of_alike,
+                  double least_nats) {
+  const bool may_be_alike = nats_of_alike >= least_nats;
+  const auto is_left = [&](const auto& holder) { return holder.second >= least_nats; };
+  const auto left = std::ranges::count_if(holders, is_left);
+  if (left == 0) return usual.shares;
+  Name* const holder = std::ranges::find_if(holders, is_left)->first;
+  const double part = left > 1 ? 0 : may_be_alike ? value_of(usual.shares, holder) : 1;
+  if (part >= kNearlyAll) return may_be_alike ? usual.shares : all_in(holder);
+  ByName parts = all_in(nullptr, 1 - part);
+  if (part > 0) parts[holder] += part;
+  return parts;
+}
+
+// Time that is lacking cannot be left with a caller, so each story counts by its likelihood.
+ByName likely_parts(const ByName& holders, const Profile& usual, double nats_of_alike,
+                    double best_nats) {
+  ByName parts;
+  add_to(parts, usual.shares, std::exp(nats_of_alike - best_nats));
+  for (const auto& [name, nats] : holders) {
+    if (nats > best_nats - kLeadNats) parts[name] += std::exp(nats - best_nats);
+  }
+  return normalised(std::move(parts));
+}
+
 }  // namespace
 
 void Evidence::add(const Evidence& other, double weight) {
@@ -91,17 +142,35 @@ void Evidence::add(const Evidence& other, double weight) {
   add_to(beside, other.beside, weight);
   add_to(blocked, other.blocked, weight);
   threads = std::max(threads, other.threads);
-  for (const auto sum :
-       {&Evidence::expected, &Evidence::asleep, &Evidence::visits, &Evidence::paced})
+  for (const auto sum : {&Evidence::expected, &Evidence::asleep, &Evidence::visits,
+                         &Evidence::paced, &Evidence::pooled})
     this->*sum += weight * other.*sum;
+}
+
+void Evidence::scale(double weight) {
+  Evidence scaled{.faded_ns = faded_ns};
+  scaled.add(*this, weight);
+  *this = std::move(scaled);
 }
 
 void Evidence::fade(int64_t now_ns, int64_t half_life_ns) {
   if (now_ns - faded_ns < half_life_ns) return;
-  Evidence faded{.faded_ns = now_ns};
-  const double lives = static_cast<double>(now_ns - faded_ns) / static_cast<double>(half_life_ns);
-  faded.add(*this, std::exp2(-lives));
-  *this = std::move(faded);
+  scale(std::exp2(-static_cast<double>(now_ns - faded_ns) / static_cast<double>(half_life_ns)));
+  faded_ns = now_ns;
+}
+
+// The statistic is the most by which any one part of the visits has too many samples or too few.
+double worth_of_phases(std::vector<double> phases, double share_asleep) {
+  std::ranges::sort(phases);
+  const auto count = static_cast<double>(phases.size());
+  double ahead = 0;
+  double behind = 0;
+  for (double before = 0; const double phase : phases) {
+    behind = std::max(behind, phase - before / count);
+    ahead = std::max(ahead, ++before / count - phase);
+  }
+  const double unevenness = (ahead + behind - share_asleep) * std::sqrt(count);
+  return unevenness > kMostUnevenness ? std::pow(kUsualUnevenness / unevenness, 2) : 1;
 }
 
 Profile Profile::of(const Evidence& evidence, const Profile* usual) {
@@ -144,8 +213,8 @@ Profile Profile::alone(const Evidence& evidence) {
   return profile;
 }
 
-// An excess that no name is shown to hold is more of the same if it looks like noise, or if samples
-// rule out each small function. Else it stays unexplained.
+// An excess is more of the same only if samples rule out each single name, or the process's other
+// stretches have grown alike. What the evidence leaves open stays unexplained.
 Verdict judge(const Profile& usual, const Profile& seen, double lasted_ns) {
   if (usual.visit_ns == 0 || seen.visit_ns == 0) return {};
   const double excess = 1 - usual.visit_ns / seen.visit_ns;
@@ -154,20 +223,24 @@ Verdict judge(const Profile& usual, const Profile& seen, double lasted_ns) {
   const double weight = is_paced ? kDoubtOfPaced : 1;
   verdict.doubt.error = weight * std::min(std::abs(excess), 0.5 / std::sqrt(seen.samples));
   if (value_of(verdict.changes, nullptr) > 0) verdict.doubt.unnamed = seen.doubt.unnamed;
-  if (excess < kAlike || !verdict.changes.empty()) return verdict;
+  if (std::abs(excess) < kSlightExcess || !verdict.changes.empty()) return verdict;
 
-  const bool is_noise =
-      is_paced || (excess < kLargestNoise && excess * lasted_ns < kLongestNoiseNs);
-  const auto try_as_holder = [&](double was, double share) {
-    if (was >= std::min(excess, kSmallFunction)) return;
-    const double nats = nats_for(was * (1 - excess) + excess, was, share, usual, seen);
-    if (nats > -kLikelyNats)
-      verdict.doubt.unnamed = std::max(verdict.doubt.unnamed, (nats > 1 ? 1 : weight) * excess);
-    if (nats > (is_noise ? kLikelyNats : -kFaintNats)) verdict.changes = all_in(nullptr, excess);
-  };
-  try_as_holder(0, 0);
-  for (const auto& [name, was] : usual.shares) try_as_holder(was, value_of(seen.shares, name));
-  for (const auto& [name, share] : seen.shares) try_as_holder(value_of(usual.shares, name), share);
+  const bool is_slight = std::abs(excess) * lasted_ns < kSlightExcessNs;
+  const double nats_of_alike = is_paced || is_slight ? kLikelyNats + kLeadNats : 0;
+  const ByName holders = nats_of_holders(usual, seen, excess);
+  double best_nats = nats_of_alike;
+  for (const auto& [name, nats] : holders) best_nats = std::max(best_nats, nats);
+  const ByName parts = excess > 0 ? sure_parts(holders, usual, nats_of_alike, best_nats - kLeadNats)
+                                  : likely_parts(holders, usual, nats_of_alike, best_nats);
+  if (parts != usual.shares) add_to(verdict.changes, parts, excess);
+
+  double best_of_holders = 0;
+  for (const auto& [name, nats] : holders) best_of_holders = std::max(best_of_holders, nats);
+  for (const auto& [name, nats] : holders) {
+    if (nats < best_of_holders - kLikelyNats) continue;
+    const double at_stake = std::abs(excess) * (1 - (name != nullptr ? value_of(parts, name) : 0));
+    verdict.doubt.unnamed = std::max(verdict.doubt.unnamed, (nats > 1 ? 1 : weight) * at_stake);
+  }
   return verdict;
 }
 
@@ -192,8 +265,11 @@ Profile changed(const Profile& usual, const Profile& seen, const ByName& changes
   for (auto& [name, variance] : variances)
     variance = std::max(profile.shares[name] * (1 - profile.shares[name]), 0.0) / seen.samples;
   const double of_rest = kPaceError * kPaceError + scale * scale * 0.25 / usual.samples;
-  if (std::abs(left) < kChanceErrors * std::sqrt(sum_of(variances) + of_rest))
+  if (std::abs(left) < kChanceErrors * std::sqrt(sum_of(variances) + of_rest)) {
     add_to(profile.shares, variances, left / (sum_of(variances) + of_rest));
+  } else if (left > 0 && !changes.empty()) {
+    profile.shares[nullptr] += left;
+  }
   for (auto& [name, share] : profile.shares) share = std::max(share, 0.0);
   profile.shares = normalised(std::move(profile.shares));
   return profile;

@@ -27,6 +27,7 @@ struct Evidence {       // NOLINT(bugprone-exception-escape): moving a flat_map 
   double asleep = 0;    // How many the process slept through meanwhile, here or elsewhere.
   double visits = 0;    // In a unit that makes visit_ns() right.
   double paced = 0;     // The same, each counted by how slow the process's other stretches were.
+  double pooled = 0;    // What `expected` counts for in the host's pool.
   double threads = 1;
   int64_t faded_ns = 0;
   ByName running{};  // The main thread's, while it had a processor.
@@ -35,9 +36,14 @@ struct Evidence {       // NOLINT(bugprone-exception-escape): moving a flat_map 
 
   double visit_ns() const { return expected / visits; }
   void add(const Evidence& other, double weight = 1);
+  void scale(double weight);
   // Forgets half in each half-life.
   void fade(int64_t now_ns, int64_t half_life_ns);
 };
+
+// Samples that keep step with a program see only some of each visit. From where in their visits
+// they came, from 0 to 1, this says what each is worth. None can come in the `share_asleep`.
+double worth_of_phases(std::vector<double> phases, double share_asleep);
 
 // The shares of some time that more samples would help with.
 struct Doubt {
@@ -52,6 +58,7 @@ struct Profile {  // NOLINT(bugprone-exception-escape): moving a flat_map cannot
   double visit_ns = 0;
   double paced_ns = 0;
   double asleep_ns = 0;  // For each visit.
+  double in_usual = 0;   // The share of the usual profile's samples that are these same ones.
   Doubt doubt{};
 
   // Sleep that has not been seen yet lies where `usual` has it, unless it is far more.

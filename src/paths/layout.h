@@ -10,6 +10,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <utility>
 
 #include "model/limits.h"
 #include "recorder/library/clock.h"
@@ -24,8 +25,9 @@ inline constexpr char kMeterMark = '\x01';
 inline constexpr char kPathFileTemplate[] = "paths-XXXXXX";
 inline constexpr uint32_t kPathFileNameBytes = sizeof kPathFileTemplate - 1;
 // Beside the path file are the process's copies of /proc/PID/maps, for when it has gone, and what
-// an agent leaves for the next: the regions that it has sent.
+// an agent leaves for the next: the regions that it has sent, and how it named the process's time.
 inline constexpr char kMapsSuffix[] = ".maps";
+inline constexpr char kHistorySuffix[] = ".history";
 inline constexpr char kRegionsSuffix[] = ".regions";
 
 inline constexpr const char* kCallNames[] = {
@@ -78,7 +80,7 @@ struct StackCopy {
 
 enum class Activity : uint8_t {
   kWork,
-  kBetweenPolls,  // After a poll that found nothing, and before the next: work or a nap.
+  kBetweenPolls,  // Work between two polls, in files from before release 1.3.
   kCall,
 };
 
@@ -119,6 +121,39 @@ struct Present {
   std::atomic<uint32_t> meter;  // The one that the recorder takes to be open.
 };
 
+// Adds up the ticks in which any of several threads is between a begin and an end.
+class SharedStopwatch {
+ public:
+  void begin(int64_t ticks) {
+    change([&](uint64_t word) { return word + 1 - (threads_of(word) == 0 ? sum_of(ticks) : 0); });
+  }
+  void end(int64_t ticks) {
+    change([&](uint64_t word) { return word - 1 + (threads_of(word) == 1 ? sum_of(ticks) : 0); });
+  }
+
+  bool is_running() const { return threads_of(word_) > 0; }
+  // The sum goes round. So `reading` is 0 or that of the last call, and this returns what is new.
+  int64_t ticks_since(uint64_t& reading, int64_t now_ticks) const {
+    const uint64_t word = word_;
+    const uint64_t sum = word - threads_of(word) + (threads_of(word) > 0 ? sum_of(now_ticks) : 0);
+    return static_cast<int64_t>(sum - std::exchange(reading, sum)) >> kThreadBits;
+  }
+
+ private:
+  static constexpr int kThreadBits = 14;
+
+  static uint64_t threads_of(uint64_t word) { return word % (1 << kThreadBits); }
+  static uint64_t sum_of(int64_t ticks) { return static_cast<uint64_t>(ticks) << kThreadBits; }
+  template <typename Change>
+  void change(Change changed) {
+    uint64_t word = word_.load(std::memory_order_relaxed);
+    while (!word_.compare_exchange_weak(word, changed(word), std::memory_order_relaxed)) {
+    }
+  }
+
+  std::atomic<uint64_t> word_;
+};
+
 struct PathFile {
   uint64_t magic;
   ProcessId process;
@@ -129,14 +164,16 @@ struct PathFile {
 
   // The process writes these.
   alignas(64) Present now;
-  std::atomic<int64_t> broken_spin_ticks;  // The part of kBetweenPolls that lay amid fast polls.
+  int64_t unused;
   std::atomic<uint64_t> visits_logged;
   std::atomic<uint32_t> meters_used;
   std::atomic<uint32_t> stacks_copied;
+  // The thread's time on a processor when this was opened, and when the process finished.
+  int64_t ran_before_ns;
+  std::atomic<int64_t> ran_until_ns;
 
-  // Its other threads write these.
-  alignas(64) std::atomic<uint32_t> other_threads_in_calls;
-  std::atomic<uint32_t> other_thread_polls;  // The last call of any was a poll that found nothing.
+  // Its other threads write this.
+  alignas(64) SharedStopwatch other_threads;  // It runs while any of them waits in MPI.
 
   // The agent writes these.
   alignas(64) std::atomic<uint32_t> stacks_unwound;

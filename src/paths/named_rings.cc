@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <map>
 #include <utility>
 
 #include "model/packed_regions.h"
@@ -60,6 +61,7 @@ class NamedRing final : public Ring {
   void follow(const Schedule& schedule, int64_t run_clock_ns) override {
     if (named_ && std::exchange(named_->schedule, schedule) != schedule) {
       named_->held.clear();
+      named_->ends_ns.clear();
       named_->ready_steps = 0;
     }
     ring_->follow(schedule, run_clock_ns);
@@ -71,13 +73,19 @@ class NamedRing final : public Ring {
     if (!named_) return ring_->read(first, end, rows);
     std::string unnamed;
     ring_->read(first, end, unnamed);
-    named_->translator.translate(unnamed, named_->unix_ahead_ns, rows);
+    named_->ends_ns[end] = named_->translator.translate(unnamed, named_->unix_ahead_ns, rows);
   }
 
   void expect_status() override { ring_->expect_status(); }
   void expect_read(uint64_t rows) override { ring_->expect_read(rows); }
 
-  void release(uint64_t step) override { ring_->release(step); }
+  void release(uint64_t step) override {
+    ring_->release(step);
+    if (!named_) return;
+    std::map<uint64_t, int64_t>& ends_ns = named_->ends_ns;
+    for (; !ends_ns.empty() && ends_ns.begin()->first <= step; ends_ns.erase(ends_ns.begin()))
+      named_->released_ns = std::max(named_->released_ns, ends_ns.begin()->second);
+  }
 
   std::vector<RegionCalls> calls() override {
     return named_ ? named_->translator.calls() : std::vector<RegionCalls>{};
@@ -99,6 +107,8 @@ class NamedRing final : public Ring {
     std::deque<Sighting> held{};
     uint64_t ready_steps = 0;
     Schedule schedule{};
+    std::map<uint64_t, int64_t> ends_ns{};  // Of the rows before these steps, which have been read.
+    int64_t released_ns = 0;
   };
 
   void look_for_meters(const RingStatus& status) {
@@ -123,6 +133,7 @@ class NamedRing final : public Ring {
       namer_->hurry();
     }
     named.good_through_ns = exchange.good_through_ns;
+    exchange.released_ns = named.released_ns;
     const size_t sent = named.translator.regions().size();
     bool has_changed =
         exchange.naming && named.translator.learn(std::exchange(exchange.naming, {}));
@@ -152,7 +163,14 @@ class NamedRing final : public Ring {
     for (; !named.held.empty() && named.held.front().at_ns <= ready_ns; named.held.pop_front()) {
       named.ready_steps = named.held.front().steps;
     }
-    const uint64_t most_held = std::min(status.steps, status.capacity_rows / kShareOfRing);
+    // A new agent has no names at all before its first look. A process that has ended fills no
+    // ring.
+    const uint64_t room = status.capacity_rows / kShareOfRing;
+    const uint64_t most_held =
+        status.state != ProcessState::kRunning
+            ? status.steps
+            : std::min(status.steps,
+                       named.translator.has_naming() ? room : status.capacity_rows - room);
     status.ready_steps = std::max(named.ready_steps, status.steps - most_held);
   }
 

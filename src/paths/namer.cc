@@ -13,6 +13,7 @@
 #include <numbers>
 #include <utility>
 
+#include "model/packed_regions.h"
 #include "paths/note.h"
 #include "paths/watched_process.h"
 
@@ -25,8 +26,8 @@ constexpr int64_t kLongestBeatNs = 3'000'000'000;
 
 // A sample costs its thread some 20 microseconds, and a balanced program waits for each. So all
 // threads of a host together take about one in this period, and none takes over a quarter of those.
-// It is not round, so as not to keep step with the program.
-constexpr int64_t kPeriodNs = 10'123'457;
+// It is far from simple ratios with round times, so as not to keep step with the program.
+constexpr int64_t kPeriodNs = 9'566'371;
 constexpr unsigned kFewestThreads = 4;
 // Where there are many, each one's own samples say little. So theirs get up to four times rarer
 // once the host's pool has filled.
@@ -52,6 +53,8 @@ constexpr int64_t kPeekNs = 23'000'000;
 // The next agent lacks the samples of a third of the run, or of this long.
 constexpr int64_t kLongestSavingNs = 60'000'000'000;
 constexpr char kStretchesNote[] = "paths-stretches";
+// Each process's history knows regions by their places in this.
+constexpr char kRegionsNote[] = "paths-regions";
 
 int64_t now_ns() { return clock_ns(CLOCK_MONOTONIC); }
 
@@ -60,8 +63,10 @@ class Watches {
  public:
   Watches(const std::filesystem::path& folder, int epoll)
       : note_(folder / kStretchesNote),
+        regions_note_(folder / kRegionsNote),
         host_{.epoll = epoll, .thin_period_ns = kPeriodNs * kFewestThreads} {
     host_.stretches = load_stretches(read_note(note_), host_.names);
+    host_.names.inherit(unpack_regions(read_note(regions_note_)));
   }
 
   // A process that cannot be watched goes without names.
@@ -81,6 +86,10 @@ class Watches {
     for (WatchedProcess& process : processes_) process.name_meters();
     int64_t wait_ns = kLongestBeatNs;
     for (WatchedProcess& process : processes_) wait_ns = std::min(wait_ns, process.hand_over());
+    if (const SharedList& regions = host_.names.regions();
+        std::exchange(noted_regions_, regions) != regions && !processes_.empty())
+      write_note(regions_note_, pack_regions(*regions));
+    for (WatchedProcess& process : processes_) process.save_history();
     processes_.remove_if([](const WatchedProcess& process) { return process.has_ended(); });
     choose_periods();
     if (now_ns() >= save_at_ns_) {
@@ -90,8 +99,14 @@ class Watches {
     return wait_ns;
   }
 
-  bool has_sleepers() const { return std::ranges::any_of(close_, &WatchedProcess::sleeps); }
+  bool needs_peeks() const {
+    return std::ranges::any_of(close_, &WatchedProcess::sleeps) ||
+           std::ranges::any_of(processes_, &WatchedProcess::needs_peeks_at_threads);
+  }
   void peek() {
+    for (WatchedProcess& process : processes_) {
+      if (process.needs_peeks_at_threads()) process.peek_at_threads();
+    }
     for (WatchedProcess* process : close_) {
       if (process->sleeps()) process->collector().peek();
     }
@@ -138,6 +153,8 @@ class Watches {
   }
 
   const std::filesystem::path note_;
+  const std::filesystem::path regions_note_;
+  SharedList noted_regions_;
   Host host_;
   std::list<WatchedProcess> processes_;
   std::vector<WatchedProcess*> close_;
@@ -176,7 +193,7 @@ void Namer::run(const std::stop_token& stop) {
   epoll_ctl(epoll.get(), EPOLL_CTL_ADD, alarm_.get(), &alarm);
   Watches watches(folder_, epoll.get());
   for (int64_t look_ns = 0, peek_ns = 0; !stop.stop_requested();) {
-    const int64_t wake_ns = watches.has_sleepers() ? std::min(look_ns, peek_ns) : look_ns;
+    const int64_t wake_ns = watches.needs_peeks() ? std::min(look_ns, peek_ns) : look_ns;
     const auto wait = std::chrono::ceil<std::chrono::milliseconds>(
         std::chrono::nanoseconds(std::max<int64_t>(wake_ns - now_ns(), 0)));
     std::array<epoll_event, 16> events;

@@ -19,6 +19,7 @@ Name* Names::intern(Name name) {
   name.region.name.resize(std::min<size_t>(name.region.name.size(), kMaxRegionNameBytes));
   const std::pair key(name.region.name, name.region.kind);
   Name& known = names_.try_emplace(key, name).first->second;
+  if (known.whole == nullptr) known.whole = name.whole;
   if (name.seen_ns > known.seen_ns) {
     known.callers = std::move(name.callers);
     known.seen_ns = name.seen_ns;
@@ -70,6 +71,20 @@ void Names::admit(Name& name) {
   admitted_.push_back(&name);
   may_have_changed_ = true;
   if (name.made_by != nullptr) admit(*name.made_by);
+}
+
+void Names::inherit(const std::vector<Region>& regions) {
+  for (const Region& region : regions) {
+    Name& name = *intern({region});
+    name.region = region;
+    name.number = admitted_.size();
+    admitted_.push_back(&name);
+  }
+  for (Name* name : admitted_) {
+    const std::string parent = std::exchange(name->region.parent, {});
+    if (!parent.empty() && name->made_by == nullptr) name->made_by = intern({{parent}});
+  }
+  may_have_changed_ = true;
 }
 
 uint32_t Names::id_of(Name& name) {

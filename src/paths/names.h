@@ -51,6 +51,13 @@ class Names {
   uint32_t id_of(Name& name);
   Name& with_id(uint32_t id) { return *by_id_[id]; }
 
+  // Makes regions of those of an earlier agent, under the same numbers. Call it before any other
+  // is.
+  void inherit(const std::vector<Region>& regions);
+  // Throws std::out_of_range if there is none.
+  Name& region_numbered(size_t number) { return *admitted_.at(number); }
+  const SharedList& regions() const { return regions_; }
+
   // Gives `naming` the regions, and says which of them takes each name's time: its own, a caller's,
   // or that of all the rest. These are the same objects until something in them changes.
   void describe(Naming& naming);
@@ -66,7 +73,7 @@ class Names {
   std::shared_ptr<const std::vector<uint16_t>> region_of_name_;
   std::vector<Name*> by_id_;
   bool may_have_changed_ = true;
-  std::vector<const Name*> admitted_;
+  std::vector<Name*> admitted_;
 };
 
 }  // namespace laggard::paths

@@ -18,6 +18,9 @@ using SharedList = std::shared_ptr<const std::vector<Region>>;
 // An estimate gains from later samples for this long. Rows wait for no longer.
 inline constexpr int64_t kSettlingNs = 3'500'000'000;
 
+// That of a visit which has not ended.
+inline constexpr uint16_t kUnknownMeter = UINT16_MAX;
+
 // For all that has no name of its own.
 inline Region other_region(RegionKind kind) {
   return {std::string(kind == RegionKind::kWork ? kOtherWork : kOtherWaits), kind};
@@ -38,10 +41,17 @@ struct Naming {
   };
   // Times are on CLOCK_MONOTONIC.
   struct Earlier {
+    // These numbers are in notes.
+    enum class Kind : uint8_t {
+      kSpell,
+      kVisit,   // All that time was the meter's, and it may lie in a spell.
+      kBehind,  // The split's one part of all work in that time was a wait. It has no meter.
+    };
+
     uint16_t meter;
     int64_t begin_ns;
     int64_t end_ns;
-    bool is_one_visit;  // Then all that time was the meter's, and it may lie in another Earlier.
+    Kind kind;
     SharedSplit split;
   };
 
@@ -64,6 +74,7 @@ struct Exchange {
   std::shared_ptr<const Naming> naming{};  // Null unless it is new to the ring.
   // Rows that were there by then, on CLOCK_MONOTONIC, will get no better names.
   int64_t good_through_ns = 0;
+  int64_t released_ns = 0;  // No row before this will be read again.
 };
 
 }  // namespace laggard::paths

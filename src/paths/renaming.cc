@@ -18,21 +18,31 @@ constexpr std::string_view kOffsetMark = "+0x";
 // By such words as "pw.x+0x24b2c0".
 using Renamings = std::map<std::string, Function, std::less<>>;
 
-std::string_view first_word(std::string_view text) { return text.substr(0, text.find(' ')); }
+// "pw.x+0x24b2c0", if the text begins so, and else all of it. A file's name may have spaces.
+std::string_view first_function(std::string_view text) {
+  for (size_t mark = text.find(kOffsetMark); mark != text.npos;
+       mark = text.find(kOffsetMark, mark + 1)) {
+    const size_t end = text.find_first_not_of("0123456789abcdef", mark + kOffsetMark.size());
+    if (end == text.npos || text[end] == ' ') return text.substr(0, end);
+  }
+  return text;
+}
 
+// A function's name begins the text or follows a space.
 std::string renamed(std::string_view text, const Renamings& renamings) {
-  const std::string_view word = first_word(text);
-  const auto found = renamings.find(word);
-  const std::string first(found != renamings.end() ? found->second.name : word);
-  return word == text ? first : first + " " + renamed(text.substr(word.size() + 1), renamings);
+  if (const auto found = renamings.find(first_function(text)); found != renamings.end())
+    return found->second.name + renamed(text.substr(found->first.size()), renamings);
+  const size_t space = text.find(' ');
+  if (space == text.npos) return std::string(text);
+  return std::string(text.substr(0, space + 1)) + renamed(text.substr(space + 1), renamings);
 }
 
 Renamings find_names(std::span<const format::Manifest> manifests,
                      std::span<const std::filesystem::path> files) {
-  std::map<std::string, std::string> sources;  // By each name's first word.
+  std::map<std::string, std::string> sources;  // By each name's first function.
   for (const format::Manifest& manifest : manifests) {
     for (const Region& region : format::read_regions(manifest.block()))
-      sources.emplace(first_word(region.name), region.source);
+      sources.emplace(first_function(region.name), region.source);
   }
   Renamings renamings;
   std::set<std::string> taken;
@@ -62,7 +72,7 @@ void rename(format::Block& block, const Renamings& renamings) {
   if (old.empty()) return;
   std::vector<Region> regions(old.begin(), old.end());
   for (Region& region : regions) {
-    if (const auto found = renamings.find(first_word(region.name)); found != renamings.end()) {
+    if (const auto found = renamings.find(first_function(region.name)); found != renamings.end()) {
       region.source = found->second.source;
       if (region.nature == Nature::kStripped) region.nature = Nature::kPlain;
     }

@@ -8,6 +8,8 @@
 #include <array>
 #include <boost/range/adaptor/reversed.hpp>
 #include <cinttypes>
+#include <cmath>
+#include <numbers>
 #include <utility>
 
 namespace laggard::paths {
@@ -18,6 +20,7 @@ constexpr int64_t kFreshSampleNs = 5'000'000;
 // A thread counts as working for this many periods after a sample showed it so.
 constexpr int64_t kWorkingPeriods = 30;
 constexpr int64_t kShortestWorkingNs = 10'000'000'000;
+constexpr double kWidestSkew = 0.2;
 
 }  // namespace
 
@@ -51,6 +54,7 @@ void SampleCollector::list_threads() {
 }
 
 void SampleCollector::set_period(int64_t period_ns) {
+  period_ns += std::llround((skew_ - 0.5) * kWidestSkew * static_cast<double>(period_ns));
   const bool starts =
       std::exchange(started_with_python_, paths_.has_seen_python()) != paths_.has_seen_python();
   if (!starts && (period_ns == this->period_ns() || threads_.empty())) return;
@@ -92,7 +96,10 @@ void SampleCollector::take() {
   for (const Thread& thread : threads_) working_threads_ += thread.worked_ns > since_ns ? 1 : 0;
   for (Sample& sample : samples_) {
     if (sample.meter) continue;
-    if (const std::optional<Span> visit = log_.visit_at(sample.at_ns)) sample.meter = visit->meter;
+    if (const std::optional<Span> visit = log_.visit_at(sample.at_ns)) {
+      sample.meter = visit->meter;
+      sample.phase = static_cast<double>(sample.at_ns - visit->begin_ns) / (visit->ns() + 1);
+    }
   }
 }
 
@@ -161,15 +168,21 @@ void SampleCollector::peek() {
   samples_.push_back({at_ns, &Evidence::blocked, name});
 }
 
-void SampleCollector::move_samples(const Span& span, Evidence& evidence) {
+void SampleCollector::move_samples(const Span& span, bool is_repeated, Evidence& evidence) {
   evidence.threads = working_threads_;
+  std::vector<double> phases;
   std::erase_if(samples_, [&](const Sample& sample) {
     const bool is_in_meter =
         sample.meter ? sample.meter == span.meter : span.begin_ns >= log_.present().begin_ns;
     if (!is_in_meter || sample.at_ns < span.begin_ns || sample.at_ns > span.end_ns) return false;
     ++(evidence.*sample.kind)[sample.name];
+    if (sample.kind == &Evidence::running && is_repeated) phases.push_back(sample.phase);
     return true;
   });
+  const double worth = worth_of_phases(std::move(phases), evidence.asleep / evidence.expected);
+  if (worth == 1) return;
+  evidence.scale(worth);
+  skew_ = std::fmod(skew_ + std::numbers::phi, 1);
 }
 
 void SampleCollector::forget_before(int64_t at_ns) {

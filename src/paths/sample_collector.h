@@ -26,7 +26,8 @@ class SampleCollector {
   void peek();
 
   // Adds the samples in those visits of a meter that lie within the span, and forgets them.
-  void move_samples(const Span& span, Evidence& evidence);
+  // If a visit `is_repeated` and they have kept step with it, all of `evidence` counts for less.
+  void move_samples(const Span& span, bool is_repeated, Evidence& evidence);
   void forget_before(int64_t at_ns);
   // The samples that a thread which ran through that time would have had.
   double samples_due(int64_t begin_ns, int64_t end_ns) const;
@@ -48,6 +49,7 @@ class SampleCollector {
     ByName Evidence::*kind;
     Name* name;
     std::optional<uint16_t> meter{};  // None while its visit lasts.
+    double phase = 0;                 // How far into that it came.
   };
 
   void on_sample(Thread& thread, int64_t at_ns, const Snapshot& snapshot);
@@ -70,6 +72,7 @@ class SampleCollector {
   bool is_memory_refused_ = false;
   // From each of these times on, samples came after so much processor time. Zero if none came.
   std::map<int64_t, int64_t> periods_ns_{{0, 0}};
+  double skew_ = 0.5;  // Moves the period off one that has kept step.
   std::vector<Sample> samples_;
 };
 

@@ -21,12 +21,26 @@ constexpr double kLongestLeadNs = kWeightOfDeparted * 60e9;
 constexpr double kChangeBeyondChance = 3;
 // Fewer samples than this cannot show that visits of the usual length hold other work.
 constexpr double kTellingSamples = 12;
+// But they can show that it is not that of others, who have a name so many times more seldom.
+constexpr double kLeastRatio = 10;
+// Past this share of a pool, what is new to it counts for more than chance in the rest.
+constexpr double kMostOfPool = 0.75;
 
 // Where a spell finds its like among the pools.
-int pool_of(const Evidence& evidence, bool is_one_visit, double usual_ns) {
-  if (is_one_visit) return std::max(2, std::ilogb(evidence.visit_ns()));
+int pool_of(const Evidence& evidence, const Spell* visit, double usual_ns) {
+  if (visit != nullptr && visit->is_one_visit)
+    return visit->is_unfinished ? 2 : std::max(2, std::ilogb(evidence.visit_ns()));
   const double excess = evidence.visit_ns() / usual_ns - 1;
   return std::abs(excess) > kAlike && usual_ns > 0 ? (excess > 0 ? 1 : -1) : 0;
+}
+
+// Whether a few samples can be of the same work as the many of others.
+bool may_be_like(const Profile& few, const Profile& many) {
+  return std::ranges::all_of(few.shares, [&](const auto& own) {
+    const auto theirs = many.shares.find(own.first);
+    return own.first == nullptr || own.second * few.samples < 0.5 ||
+           (theirs != many.shares.end() && theirs->second > own.second / kLeastRatio);
+  });
 }
 
 Json saved(const Name* name) {
@@ -97,18 +111,19 @@ void Spell::remember(const Spell& ended, int64_t now_ns) {
   ns = std::min(std::abs(ns), kLongestLeadNs);
 }
 
-void Stretch::add(const Spell& spell, const Evidence& more, double weight, int64_t now_ns) {
+void Stretch::add(Spell& spell, const Evidence& more, double weight, int64_t now_ns) {
   born_ns = std::min(born_ns, now_ns);
-  const int pool = pool_of(spell.evidence, spell.is_one_visit, pools[0].visit_ns());
+  const int pool = pool_of(spell.evidence, &spell, pools[0].visit_ns());
   const bool fills_pool = pool == 0 && pools[0].expected < kScantSamples;
   weight = spell.is_one_visit || fills_pool || now_ns - born_ns < kWelcomeNs
                ? 1
                : weight * (pool != 0 ? kWeightOfDeparted : 1);
   Evidence& all = pools[spell.is_one_visit ? pool : 0];
-  all.fade(now_ns, kHalfLifeNs);
+  all.fade(now_ns, spell.is_unfinished ? kSettlingNs : kHalfLifeNs);
   all.add(more, weight);
   if (spell.is_one_visit) return;
   news += weight * more.expected;
+  spell.evidence.pooled += weight * more.expected;
   if (Evidence& witness = pools[pool]; pool != 0 && (spell.evidence.expected > witness.expected ||
                                                      now_ns - witness.faded_ns > kSettlingNs)) {
     witness = spell.evidence;
@@ -133,12 +148,16 @@ Profile Stretch::estimate(const Evidence& past, const Spell& spell, Names& names
   for (const Evidence* own : {&past, &spell.evidence}) {
     const bool is_one_visit = own != &past && spell.is_one_visit;
     if (own->expected == 0 || own->expected < spell.evidence.expected / 4) continue;
-    const Profile seen = Profile::of(*own, &profile);
-    const auto like = pools.find(pool_of(*own, is_one_visit, usual.visit_ns));
+    Profile seen = Profile::of(*own, &profile);
+    if (usual.samples > 0)
+      seen.in_usual = std::clamp((own->pooled - news) / usual.samples, 0.0, kMostOfPool);
+    const auto like = pools.find(pool_of(*own, is_one_visit ? &spell : nullptr, usual.visit_ns));
     const bool has_peers =
         like != pools.end() && like->first != 0 && like->second.expected > 2 * own->expected;
     if (profile.visit_ns == 0 || (is_one_visit && seen.samples > 2 * profile.samples)) {
-      team = has_peers && seen.samples < kTellingSamples ? &like->second : own;
+      const bool borrows = has_peers && seen.samples < kTellingSamples &&
+                           may_be_like(seen, Profile::of(like->second));
+      team = borrows ? &like->second : own;
       profile = Profile::alone(*team);
       doubt = profile.doubt;
       continue;
@@ -206,7 +225,8 @@ Stretches load_stretches(const std::string& bytes, Names& names) try {
   for (const Json& entry : Json::from_cbor(bytes)) {
     Stretch& stretch = stretches[entry.at(0)];
     Evidence& evidence = stretch.pools[entry.at(1)];
-    evidence = {entry.at(2), entry.at(3), entry.at(4), entry.at(4), 1, clock_ns(CLOCK_MONOTONIC)};
+    evidence = {entry.at(2), entry.at(3), entry.at(4), entry.at(4)};
+    evidence.faded_ns = clock_ns(CLOCK_MONOTONIC);
     for (const Json& count : entry.at(5))
       (count.at(0) ? evidence.running : evidence.blocked)[loaded(count.at(1), names)] = count.at(2);
     stretch.news += evidence.expected;

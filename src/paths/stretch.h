@@ -25,7 +25,10 @@ struct Spell {  // NOLINT(bugprone-exception-escape): moving a flat_map cannot t
   double visits = 0;
   Evidence evidence{};
   bool is_one_visit = false;
-  Stretch* replaced = nullptr;  // Its stretch, if another library has since taken its code's place.
+  bool is_unfinished = false;  // Part of a visit whose end, and so whose stretch, had yet to come.
+  // Its stretch, if that is not its meter's: it is unfinished, or its code has been replaced.
+  Stretch* stretch = nullptr;
+  SharedSplit split{};  // As it was last named.
 
   // How much longer than this spell's such visits took. All of it, if this has had none.
   double excess_ns(double more_ns, double more_visits) const;
@@ -49,13 +52,14 @@ struct Stretch {
   SharedSplit split{};  // Of `usual`. Null until a process has made it.
   Profile usual{};
   // Under 0 are all usual visits, and from 2 on the long ones, by their length. 1 and -1 have the
-  // best sampled of the spells that are slower or faster than usual just now.
+  // best sampled of the spells that are slower or faster than usual just now. 2 also has
+  // unfinished visits, in the stretches that lead from a path to nowhere yet.
   std::map<int, Evidence> pools{};
   int64_t born_ns = INT64_MAX;
   double news = 0;  // Samples that `usual` lacks.
 
   // `spell` has just grown by `more`. `weight` makes up for close sampling.
-  void add(const Spell& spell, const Evidence& more, double weight, int64_t now_ns);
+  void add(Spell& spell, const Evidence& more, double weight, int64_t now_ns);
   // Renews `usual` if it lacks that share of the samples.
   void renew(double least_news);
   // `past` holds the process's spells before. The doubt is its own, without that of `usual`.

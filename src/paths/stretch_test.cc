@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
 #include <random>
 
 namespace laggard::paths {
@@ -15,14 +16,17 @@ class StretchTest : public testing::TestWithParam<int> {
   void run_second(size_t rank, const ByName& visit_ms, double samples, Name* sleeper = nullptr) {
     double ms = 0;
     std::vector<double> weights;
-    for (const auto& [name, part] : visit_ms) ms += weights.emplace_back(part);
+    // The order of addresses would make a seed's samples depend on the allocator.
+    std::vector<std::pair<Name*, double>> parts(visit_ms.begin(), visit_ms.end());
+    std::ranges::sort(parts, {}, [](const auto& part) { return part.first->region.name; });
+    for (const auto& [name, part] : parts) ms += weights.emplace_back(part);
     const double visits = 1000 / ms;
     Evidence more{.expected = samples, .visits = visits * samples / 1e9};
     more.paced = more.visits;
     if (sleeper != nullptr) more.asleep = samples * visit_ms.at(sleeper) / ms;
     std::discrete_distribution<int> draw(weights.begin(), weights.end());
     for (int sample = 0; sample < samples; ++sample) {
-      Name* name = std::next(visit_ms.begin(), draw(random_))->first;
+      Name* name = parts[draw(random_)].first;
       if (name != sleeper) ++more.running[name];
     }
     auto& [past, spell] = own_[rank];
@@ -65,11 +69,21 @@ TEST_P(StretchTest, EqualProcessesGetEqualShares) {
   EXPECT_LT(estimate(0).doubt.unnamed, 0.03);
 }
 
-TEST_P(StretchTest, ABurstOfNoiseChangesNoShare) {
+TEST_P(StretchTest, ABurstThatSamplesCannotPlaceChangesNoFunction) {
   run_evenly(120);
-  run_second(2, {{dynamics_, 24}, {mixing_, 4.5}, {ice_, 1.5}}, kThin);
-  EXPECT_EQ(estimate(2).shares[nullptr], 0);
-  EXPECT_NEAR(estimate(2).shares[dynamics_], estimate(0).shares[dynamics_], 1e-9);
+  run_second(2, {{dynamics_, 24}, {mixing_, 4.5}, {ice_, 1.5}}, 1);
+  EXPECT_NEAR(30 * estimate(2).shares[nullptr], 10, 0.1);
+  EXPECT_NEAR(30 * estimate(2).shares[dynamics_], 20 * estimate(0).shares[dynamics_], 0.1);
+}
+
+TEST_P(StretchTest, AnExcessInOneLargeFunctionIsNeverSpreadOverTheLargest) {
+  for (int second = 0; second < 12; ++second, now_ns_ += kSecond) {
+    run_second(0, {{dynamics_, 10}, {mixing_, 6}, {ice_, 1}}, 100);
+    run_second(1, {{dynamics_, 10}, {mixing_, 3}, {ice_, 1}}, 100);
+    if (second < 3) continue;  // Rows wait that long.
+    EXPECT_NEAR(17 * estimate(0).shares[dynamics_], 14 * estimate(1).shares[dynamics_], 1.2);
+  }
+  EXPECT_NEAR(17 * estimate(0).shares[mixing_] - 14 * estimate(1).shares[mixing_], 3, 0.9);
 }
 
 TEST_P(StretchTest, ALastingExcessIsNobodysUntilSamplesShowWhose) {
@@ -190,6 +204,18 @@ TEST_P(StretchTest, AnotherAgentGoesOnFromWhatWasSaved) {
   stretch_.renew(0);
   EXPECT_DOUBLE_EQ(loaded.at(7).usual.shares[ice], stretch_.usual.shares[ice_]);
   EXPECT_TRUE(load_stretches("damaged", names).empty());
+}
+
+TEST(Evidence, SamplesThatKeepStepWithTheVisitsAreWorthLittle) {
+  std::vector<double> even;
+  std::vector<double> in_step;
+  for (int sample = 0; sample < 40; ++sample) {
+    even.push_back(std::fmod(sample * 0.38, 1));
+    in_step.push_back(std::fmod(0.9 + sample * 0.005, 1));
+  }
+  EXPECT_EQ(worth_of_phases(even, 0), 1);
+  EXPECT_LT(40 * worth_of_phases(in_step, 0), 3);
+  EXPECT_EQ(worth_of_phases(in_step, /*share_asleep=*/0.8), 1);
 }
 
 TEST(Evidence, IdleThreadsAreCountedInTheFunctionThatIsUneven) {

@@ -45,6 +45,7 @@ void Translator::learn(std::span<const Region> ring_regions) {
     const std::optional<MeterName> name = meter_named(region);
     RingRegion& known = ring_regions_.emplace_back();
     if (name) known.meter = name->meter;
+    known.is_meter_of_work = name && region.kind == RegionKind::kWork;
     if (split_of(ring_regions_.size() - 1) == nullptr)
       known.unnamed_place = place(name ? other_region(region.kind) : region);
   }
@@ -87,24 +88,66 @@ void Translator::share_out(int64_t ns, const Split& split, std::span<int64_t> na
   named[place_of(split.front().name)] += left_ns;
 }
 
+// Until a visit has ended, the ring has it in some meter of work. It is far longer than most.
+size_t Translator::ring_region_of(uint16_t meter, std::span<const int64_t> ns) const {
+  if (meter != kUnknownMeter)
+    return std::ranges::find(ring_regions_, meter, &RingRegion::meter) - ring_regions_.begin();
+  size_t longest = ns.size();
+  for (size_t region = 0; region < ns.size(); ++region) {
+    if (ring_regions_[region].is_meter_of_work &&
+        (longest == ns.size() || ns[region] > ns[longest]))
+      longest = region;
+  }
+  return longest;
+}
+
+// It is taken from the time off the processor as far as that goes.
+void Translator::take_wait_from_work(const Share& wait, std::span<int64_t> named) const {
+  const auto sum_if = [&](auto is_source) {
+    double ns = 0;
+    for (size_t place = 0; place < named.size(); ++place)
+      ns += is_source(regions_[place]) ? static_cast<double>(named[place]) : 0;
+    return ns;
+  };
+  using Choice = bool (*)(const Region&);
+  const Choice is_work = [](const Region& region) { return region.kind == RegionKind::kWork; };
+  const Choice is_idle = [](const Region& region) {
+    return region.nature == Nature::kOffProcessor || region.nature == Nature::kIdleThreads;
+  };
+  double left_ns = std::min<double>(wait.part, 1) * sum_if(is_work);
+  for (const Choice is_source : {is_idle, is_work}) {
+    const double share = std::clamp(left_ns / (sum_if(is_source) + 1), 0.0, 1.0);
+    for (size_t place = 0; place < named.size(); ++place) {
+      if (!is_source(regions_[place])) continue;
+      const auto taken_ns = static_cast<int64_t>(share * static_cast<double>(named[place]));
+      named[place] -= taken_ns;
+      named[place_of(wait.name)] += taken_ns;
+      left_ns -= static_cast<double>(taken_ns);
+    }
+  }
+}
+
 void Translator::translate_values(std::span<int64_t> ns, int64_t begin_ns, int64_t end_ns,
                                   std::span<int64_t> named) const {
+  using Kind = Naming::Earlier::Kind;
   const auto& all = *naming_->earlier;
   const std::span later(std::ranges::upper_bound(all, begin_ns, {}, &Naming::Earlier::end_ns),
                         all.end());
+  const auto overlap_ns = [&](const Naming::Earlier& spell) {
+    return std::min(end_ns, spell.end_ns) - std::max(begin_ns, spell.begin_ns);
+  };
   const int64_t middle_ns = std::midpoint(begin_ns, end_ns);
   // Single visits take their own time. The rest goes by the spell that holds the row's middle.
-  for (const bool single : {true, false}) {
+  for (const Kind kind : {Kind::kVisit, Kind::kSpell}) {
+    const bool single = kind == Kind::kVisit;
     for (const Naming::Earlier& spell : later) {
-      if (spell.is_one_visit != single || spell.begin_ns >= (single ? end_ns : middle_ns) ||
+      if (spell.kind != kind || spell.begin_ns >= (single ? end_ns : middle_ns) ||
           (!single && spell.end_ns < middle_ns))
         continue;
-      const size_t region =
-          std::ranges::find(ring_regions_, spell.meter, &RingRegion::meter) - ring_regions_.begin();
+      const size_t region = ring_region_of(spell.meter, ns);
       if (region >= ns.size()) continue;
-      const int64_t overlap_ns =
-          std::min(end_ns, spell.end_ns) - std::max(begin_ns, spell.begin_ns);
-      const int64_t taken_ns = single ? std::clamp<int64_t>(overlap_ns, 0, ns[region]) : ns[region];
+      const int64_t taken_ns =
+          single ? std::clamp<int64_t>(overlap_ns(spell), 0, ns[region]) : ns[region];
       share_out(taken_ns, *spell.split, named);
       ns[region] -= taken_ns;
     }
@@ -117,12 +160,21 @@ void Translator::translate_values(std::span<int64_t> ns, int64_t begin_ns, int64
       named[ring_regions_[region].unnamed_place] += ns[region];
     }
   }
+  Share wait{};
+  for (const Naming::Earlier& spell : later) {
+    if (spell.kind != Kind::kBehind || spell.begin_ns >= end_ns) continue;
+    wait.name = spell.split->front().name;
+    wait.part += spell.split->front().part * static_cast<float>(overlap_ns(spell)) /
+                 static_cast<float>(end_ns - begin_ns + 1);
+  }
+  if (wait.part > 0) take_wait_from_work(wait, named);
 }
 
-void Translator::translate(std::string_view rows, int64_t unix_ahead_ns,
-                           std::string& translated) const {
+int64_t Translator::translate(std::string_view rows, int64_t unix_ahead_ns,
+                              std::string& translated) const {
   std::vector<int64_t> ns;
   std::vector<int64_t> named;
+  int64_t end_ns = 0;
   for (RowHeader row{}; !rows.empty();) {
     std::memcpy(&row, rows.data(), sizeof row);
     const char* values = rows.data() + sizeof row;
@@ -135,7 +187,7 @@ void Translator::translate(std::string_view rows, int64_t unix_ahead_ns,
         ns[i] &= kMaxStepNs;
       }
       named.assign(regions_.size(), 0);
-      const int64_t end_ns = row.end_unix_ns - unix_ahead_ns;
+      end_ns = row.end_unix_ns - unix_ahead_ns;
       translate_values(ns, end_ns - row.wall_ns, end_ns, named);
       row.regions = static_cast<uint16_t>(named.size());
       row.value_bytes =
@@ -149,6 +201,7 @@ void Translator::translate(std::string_view rows, int64_t unix_ahead_ns,
                   row.value_bytes);
     }
   }
+  return end_ns;
 }
 
 }  // namespace laggard::paths

@@ -28,6 +28,8 @@ class Translator {
   void learn(std::span<const Region> ring_regions);
   bool learn(const std::shared_ptr<const Naming>& naming);
 
+  bool has_naming() const { return naming_->regions != nullptr; }
+
   // Only ever grows.
   const std::vector<Region>& regions() const { return regions_; }
   // The region that takes most of one of the ring's, which is open.
@@ -35,13 +37,15 @@ class Translator {
   // For each region, since the start.
   std::vector<RegionCalls> calls() const;
 
-  // `unix_ahead_ns` is the rows' time less that of the Naming.
-  void translate(std::string_view rows, int64_t unix_ahead_ns, std::string& translated) const;
+  // `unix_ahead_ns` is the rows' time less that of the Naming. Returns the end of the last row with
+  // values, on the Naming's clock, or zero.
+  int64_t translate(std::string_view rows, int64_t unix_ahead_ns, std::string& translated) const;
 
  private:
   struct RingRegion {
     uint32_t meter = UINT32_MAX;
     uint16_t unnamed_place = 0;
+    bool is_meter_of_work = false;
   };
 
   uint16_t place(const Region& region);
@@ -49,6 +53,9 @@ class Translator {
   // Null if it is no meter, or has no name yet.
   const Split* split_of(size_t ring_region) const;
   void share_out(int64_t ns, const Split& split, std::span<int64_t> named) const;
+  // Past the end of `ns` if it has none.
+  size_t ring_region_of(uint16_t meter, std::span<const int64_t> ns) const;
+  void take_wait_from_work(const Share& wait, std::span<int64_t> named) const;
   void translate_values(std::span<int64_t> ns, int64_t begin_ns, int64_t end_ns,
                         std::span<int64_t> named) const;
 

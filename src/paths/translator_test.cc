@@ -29,7 +29,9 @@ Naming naming_of(std::vector<Region> regions, const std::vector<Split>& meters) 
 void set_earlier(Naming& naming, int64_t begin_ns, int64_t end_ns, bool is_one_visit) {
   const auto split = std::make_shared<Split>(1, Share{1, 1});
   naming.earlier = std::make_shared<std::vector<Naming::Earlier>>(
-      1, Naming::Earlier{0, begin_ns, end_ns, is_one_visit, split});
+      1, Naming::Earlier{
+             0, begin_ns, end_ns,
+             is_one_visit ? Naming::Earlier::Kind::kVisit : Naming::Earlier::Kind::kSpell, split});
 }
 
 void learn(Translator& translator, const std::vector<Region>& ring_regions, const Naming& naming) {
@@ -88,6 +90,34 @@ TEST(Translator, ALongVisitHoldsOnlyInItsTime) {
   EXPECT_THAT(translated(translator, {100}, 1000), ElementsAre(100, 0));
   EXPECT_THAT(translated(translator, {100}, 1100), ElementsAre(50, 50));
   EXPECT_THAT(translated(translator, {100}, 1200), ElementsAre(0, 100));
+}
+
+TEST(Translator, AVisitThatGoesOnIsFoundInWhicheverMeterHoldsIt) {
+  Naming naming = naming_of({{"main"}, {"checkpoint"}, {"wait", RegionKind::kWait}},
+                            {{{0, 1}}, {{0, 1}}, {{2, 1}}});
+  naming.earlier = std::make_shared<std::vector<Naming::Earlier>>(
+      1, Naming::Earlier{kUnknownMeter, 1050, 1500, Naming::Earlier::Kind::kVisit,
+                         std::make_shared<Split>(1, Share{1, 1})});
+  Translator translator({});
+  learn(translator, {meter(0), meter(1), meter(2, RegionKind::kWait)}, naming);
+  EXPECT_THAT(translated(translator, {100, 0, 0}, 1200), ElementsAre(0, 100, 0));
+  EXPECT_THAT(translated(translator, {0, 100, 0}, 1200), ElementsAre(0, 100, 0));
+  EXPECT_THAT(translated(translator, {5, 30, 65}, 1080), ElementsAre(5, 30, 65));
+}
+
+TEST(Translator, WaitingBehindOtherThreadsComesOutOfSleepFirst) {
+  Naming naming = naming_of(
+      {{"solve"}, {.name = "off", .nature = Nature::kOffProcessor}, {"wait", RegionKind::kWait}},
+      {{{0, 0.75}, {1, 0.25}}});
+  naming.earlier = std::make_shared<std::vector<Naming::Earlier>>(
+      1, Naming::Earlier{0, 0, 1'000'000, Naming::Earlier::Kind::kBehind,
+                         std::make_shared<Split>(1, Share{2, 0.5})});
+  Translator translator({});
+  learn(translator, {meter(0)}, naming);
+  const std::vector<int64_t> ns = translated(translator, {100'000}, 500'000);
+  EXPECT_NEAR(ns[0], 50'000, 5);
+  EXPECT_NEAR(ns[1], 0, 5);
+  EXPECT_EQ(ns[0] + ns[1] + ns[2], 100'000);
 }
 
 TEST(Translator, ARowIsSplitAsItsOwnTimeWas) {

@@ -27,6 +27,7 @@ class VisitLog {
   // Notes the time and how far the log has got. All else answers for that moment.
   void refresh();
   int64_t now_ns() const { return now_.ns; }
+  int64_t now_ticks() const { return now_.ticks; }
   uint64_t count() const { return count_; }
 
   // The work or call that is under way. For work, the meter is the process's guess.

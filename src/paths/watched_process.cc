@@ -12,6 +12,7 @@
 
 #include "model/error.h"
 #include "paths/note.h"
+#include "paths/release_1_1.h"
 
 namespace laggard::paths {
 namespace {
@@ -26,15 +27,14 @@ constexpr int64_t kHurriedLookNs = 25'000'000;
 constexpr int64_t kLongestReviewNs = 30'000'000'000;
 // An estimate is renewed when its samples have grown by this share.
 constexpr double kLeastNews = 0.25;
+constexpr double kLeastWaitOfOthersNs = 1e6;
 // A change matters from this share of a beat, and from so much on.
 constexpr double kLeastChange = 0.02;
 constexpr double kSmallestChangeNs = 10e6;
-// Rows wait for the end of a visit that has lasted this long. It may prove longer than usual.
+// A call that has lasted this long has its name before its end.
 constexpr int64_t kLastingNs = 250'000'000;
 // The agent's own thread sees its rows at about the time of a look.
 constexpr int64_t kSameBeatNs = 50'000'000;
-// Rows are read within minutes, unless they cannot be saved. Those of an outage get later names.
-constexpr size_t kEarlierKept = 512;
 
 // A name that is small in the whole run still matters if it takes this much in one spell.
 constexpr double kBurstNs = 60e6;
@@ -74,6 +74,7 @@ const Region* own_region(const Purpose& purpose, const std::vector<Region>& own_
 }
 
 std::shared_ptr<PathFile> map_file(const fs::path& path) {
+  if (std::shared_ptr<PathFile> old = read_path_file_of_1_1(path)) return old;
   const Descriptor file(open(path.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW));
   void* memory =
       lseek(file.get(), 0, SEEK_END) == sizeof(PathFile)
@@ -99,7 +100,9 @@ WatchedProcess::WatchedProcess(std::shared_ptr<Exchange> exchange, Host& host)
       log_(*file_),
       paths_(*file_, with_suffix(exchange_->path_file, kMapsSuffix), pid_, host.programs, names_),
       collector_(*file_, thread_, log_, paths_, names_, host.epoll),
-      profile_(*file_, log_, collector_, idleness_),
+      history_(with_suffix(exchange_->path_file, kHistorySuffix), names_),
+      profile_(*file_, log_, collector_, idleness_, history_.inherited()),
+      shares_of_1_1_(read_shares_of_1_1(exchange_->path_file, names_)),
       looked_ns_(file_->opened_ns) {}
 
 void WatchedProcess::look() {
@@ -107,6 +110,7 @@ void WatchedProcess::look() {
   bool has_new_paths =
       std::exchange(own_regions_, exchange_->own_regions) != exchange_->own_regions;
   ended_ = all_are_due_ = exchange_->ended;
+  history_.forget_before(exchange_->released_ns);
   lock.unlock();
   has_more_stacks_ = file_->stacks_copied - file_->stacks_unwound >= kStackCopies / 2;
   // Stacks that were copied before a library was replaced need the map as it was.
@@ -125,19 +129,35 @@ void WatchedProcess::look() {
   if (has_new_paths || is_reviewed || named_.size() != profile_.uses().size()) find_stretches();
 
   // Reading the scheduler's counts would be half of a look.
-  const auto polls = [&](const Use& use) {
-    return use.purpose.activity == Activity::kBetweenPolls && use.recent_ns > kSmallestChangeNs;
-  };
-  if (!is_calm || is_reviewed || doubt_ >= kLeastDoubt ||
-      idleness_.asleep_ns() + idleness_.queued_ns() > kSmallestChangeNs ||
-      file_->other_threads_in_calls + file_->other_thread_polls > 0 ||
-      idleness_.share_behind_other_threads() > 0 || std::ranges::any_of(profile_.uses(), polls))
-    note_idleness();
-  profile_.credit_samples(static_cast<double>(collector_.period_ns()) /
-                          static_cast<double>(host_.thin_period_ns));
+  const double others_waited_ns =
+      static_cast<double>(file_->other_threads.ticks_since(others_reading_, log_.now_ticks())) *
+      file_->ns_per_tick;
+  others_wait_ = others_waited_ns > kLeastWaitOfOthersNs && own_regions_->empty();
+  if (!is_calm || is_reviewed || doubt_ >= kLeastDoubt || others_wait_ ||
+      idleness_.asleep_ns() + idleness_.queued_ns() > kSmallestChangeNs)
+    note_idleness(others_waited_ns);
+  const Purpose open{.before = log_.purpose().before};
+  profile_.credit_samples(
+      static_cast<double>(collector_.period_ns()) / static_cast<double>(host_.thin_period_ns),
+      stretch_of(open, 0));
 }
 
 // Making a name takes far longer than finding it, so one process does that for all.
+Stretch& WatchedProcess::stretch_of(Purpose purpose, double ns) {
+  const Region* own = own_region(purpose, *own_regions_);
+  Stretch& stretch = host_.stretches[boost::hash_value(
+      std::tuple(purpose.activity, purpose.call, own != nullptr ? own->name : "",
+                 paths_.key_of(purpose.before), paths_.key_of(purpose.after)))];
+  if (stretch.name == nullptr || ns > 2 * stretch.named_ns) {
+    // Work that has not ended may go anywhere, as work that leads back may.
+    if (purpose.after == kNoSite) purpose.after = purpose.before;
+    stretch.name = name_of(purpose, ns);
+    stretch.outer = name_of(purpose, ns, /*may_leave=*/purpose.activity == Activity::kWork);
+    stretch.named_ns = ns;
+  }
+  return stretch;
+}
+
 void WatchedProcess::find_stretches() {
   std::vector<Use>& uses = profile_.uses();
   named_.resize(uses.size());
@@ -156,15 +176,7 @@ void WatchedProcess::find_stretches() {
     double ns = use.ns;
     if (use.is_call() && purpose.after < kMaxSites && (ns = main_path(purpose.after).first) > 0)
       purpose.after = main_path(purpose.after).second;
-    const Region* own = own_region(purpose, *own_regions_);
-    Stretch& stretch = host_.stretches[boost::hash_value(
-        std::tuple(purpose.activity, purpose.call, own != nullptr ? own->name : "",
-                   paths_.key_of(purpose.before), paths_.key_of(purpose.after)))];
-    if (stretch.name == nullptr || ns > 2 * stretch.named_ns) {
-      stretch.name = name_of(purpose, ns);
-      stretch.outer = name_of(purpose, ns, /*may_leave=*/purpose.activity == Activity::kWork);
-      stretch.named_ns = ns;
-    }
+    Stretch& stretch = stretch_of(purpose, ns);
     if (std::exchange(use.stretch, &stretch) == &stretch) continue;
     named_[meter] = {};
     use.past = {};
@@ -172,22 +184,44 @@ void WatchedProcess::find_stretches() {
   }
 }
 
-void WatchedProcess::note_idleness() {
-  const std::optional<ThreadTimes> counts = thread_times_.read();
-  if (!counts) return;
-  Idleness::Reading reading{static_cast<double>(looked_ns_ - file_->opened_ns), *counts};
-  for (const Use& use : profile_.uses()) {
-    if (use.is_call()) reading.in_calls_ns += use.ns;
-    if (use.purpose.activity == Activity::kBetweenPolls) reading.between_polls_ns += use.ns;
+void WatchedProcess::note_idleness(double others_waited_ns) {
+  std::optional<ThreadTimes> counts = thread_times_.read();
+  int64_t until_ns = looked_ns_;
+  if (const int64_t ran_ns = file_->ran_until_ns; ran_ns != 0) {
+    counts = {ran_ns, counts.value_or(counts_).runnable_ns};
+    until_ns = log_.present().begin_ns;
   }
-  reading.broken_spin_ns = static_cast<double>(file_->broken_spin_ticks) * file_->ns_per_tick;
-  reading.other_thread_waits = file_->other_threads_in_calls + file_->other_thread_polls > 0;
-  const auto shares = [&] {
-    return std::pair(idleness_.share_of_naps(), idleness_.share_behind_other_threads());
-  };
-  const auto before = shares();
-  idleness_.note(reading);
-  all_are_due_ |= shares() != before;
+  if (!counts || until_ns <= counted_ns_) return;
+  counts->running_ns -= file_->ran_before_ns;
+  double in_calls_ns = log_.purpose().activity == Activity::kCall ? log_.present().ns() : 0;
+  for (const Use& use : profile_.uses()) in_calls_ns += use.is_call() ? use.ns : 0;
+  idleness_.note({static_cast<double>(until_ns - file_->opened_ns), *counts, in_calls_ns});
+
+  const int64_t from_ns = std::exchange(counted_ns_, until_ns);
+  const ThreadTimes before = std::exchange(counts_, *counts);
+  const auto wall_ns = static_cast<double>(until_ns - from_ns);
+  const auto awake_ns = static_cast<double>(counts->running_ns - before.running_ns +
+                                            counts->runnable_ns - before.runnable_ns);
+  const double share = other_threads_.share_behind(
+      {wall_ns, wall_ns - (in_calls_ns - std::exchange(in_calls_ns_, in_calls_ns)),
+       wall_ns - awake_ns, others_wait_ ? others_waited_ns : 0});
+  if (share * wall_ns < kLeastWaitOfOthersNs) return;
+  Name& wait = *names_.intern({{"MPI on other threads", RegionKind::kWait}});
+  names_.offer(wait, 1);
+  history_.settle(
+      {0, from_ns, until_ns, Naming::Earlier::Kind::kBehind,
+       std::make_shared<Split>(1, Share{names_.id_of(wait), static_cast<float>(share)})});
+  has_new_history_ = true;
+}
+
+// See proc_pid_stat(5). The state follows the name, which may hold anything.
+void WatchedProcess::peek_at_threads() {
+  if (!file_->other_threads.is_running()) return;
+  const bool is_in_call = file_->now.purpose.load().activity == Activity::kCall;
+  const std::string stat = read_note(fmt::format("/proc/{}/task/{}/stat", pid_, thread_));
+  const size_t state = stat.rfind(')') + 2;
+  if (state < stat.size() && file_->other_threads.is_running())
+    other_threads_.note_peek(!is_in_call && (stat[state] == 'S' || stat[state] == 'D'));
 }
 
 bool WatchedProcess::sleeps() const {
@@ -230,27 +264,18 @@ SharedSplit WatchedProcess::split_of(ByName shares, Name& outer) {
   return std::make_shared<Split>(std::move(split));
 }
 
-SharedSplit WatchedProcess::name_spell(const Use& use, const Spell& spell, Doubt& doubt) {
-  Stretch& stretch = *(spell.replaced != nullptr ? spell.replaced : use.stretch);
+SharedSplit WatchedProcess::name_spell(const Spell& spell, const Use* use, Doubt& doubt) {
+  Stretch& stretch = *(spell.stretch != nullptr ? spell.stretch : use->stretch);
+  const bool is_call = use != nullptr && use->is_call();
   if (!stretch.split)
-    stretch.split =
-        split_of(use.is_call() ? all_in(stretch.name) : stretch.usual.shares, *stretch.outer);
-  const bool polls = use.purpose.activity == Activity::kBetweenPolls;
-  const double waited = polls ? idleness_.share_of_naps() : idleness_.share_behind_other_threads();
-  const bool is_small = spell.ns < kSmallestChangeNs;
-  if (use.is_call() || (is_small && waited == 0)) return stretch.split;
+    stretch.split = split_of(is_call ? all_in(stretch.name) : stretch.usual.shares, *stretch.outer);
+  if (is_call || spell.ns < kSmallestChangeNs) return stretch.split;
 
-  Profile profile = stretch.estimate(use.past.evidence, spell, names_);
-  if (waited == 0) doubt = profile.doubt;
-  if (waited > 0) {
-    Purpose call = use.purpose;
-    call.activity = Activity::kCall;
-    for (auto& [name, share] : profile.shares) share *= 1 - waited;
-    profile.shares[polls ? name_of(call, 0)
-                         : names_.intern({{"MPI on other threads", RegionKind::kWait}})] += waited;
-  }
+  Profile profile =
+      stretch.estimate(use != nullptr ? use->past.evidence : Evidence{}, spell, names_);
+  doubt = profile.doubt;
   SharedSplit split = split_of(std::move(profile.shares), *stretch.outer);
-  const int64_t end_ns = &spell == &use.present ? looked_ns_ : spell.span.end_ns;
+  const int64_t end_ns = use != nullptr && &spell == &use->present ? looked_ns_ : spell.span.end_ns;
   const auto lasted_ns =
       static_cast<double>(end_ns - std::max(spell.span.begin_ns, file_->opened_ns) + 1);
   for (const auto& [id, part] : *split) {
@@ -261,39 +286,70 @@ SharedSplit WatchedProcess::name_spell(const Use& use, const Spell& spell, Doubt
 }
 
 void WatchedProcess::name_earlier() {
-  const Span& present = log_.present();
-  const bool is_stuck = log_.purpose().activity == Activity::kCall &&
-                        present.ns() >= std::min<double>(period_ns_, kLastingNs);
-  has_news_ |= std::exchange(naming_.stuck_in, std::nullopt).has_value();
-  if (profile_.unsettled().empty() && !is_stuck) return;
-
-  std::vector<Naming::Earlier> all = *naming_.earlier;
-  const auto add = [&](const Span& span, bool is_one_visit, SharedSplit split) {
-    // It takes the place of what was said of it before, give or take the clock's rate.
-    std::erase_if(all, [&](const Naming::Earlier& old) {
-      return old.is_one_visit == is_one_visit && (is_one_visit || old.meter == span.meter) &&
-             std::abs(old.begin_ns - span.begin_ns) < kHurriedLookNs / (is_one_visit ? 1 : 100);
-    });
-    all.insert(std::ranges::upper_bound(all, span.end_ns, {}, &Naming::Earlier::end_ns),
-               {span.meter, span.begin_ns, span.end_ns, is_one_visit, std::move(split)});
-    if (all.size() > kEarlierKept) all.erase(all.begin());
+  using Kind = Naming::Earlier::Kind;
+  const auto earlier_of = [](const Spell& spell) {
+    return Naming::Earlier{spell.span.meter, spell.span.begin_ns, spell.span.end_ns,
+                           spell.is_one_visit ? Kind::kVisit : Kind::kSpell, spell.split};
   };
-  for (const Spell& spell : profile_.unsettled()) {
+  if (const std::optional<uint16_t> meter = profile_.meter_of_ended_visit())
+    history_.learn_meter(*meter);
+  for (Spell& spell : profile_.unsettled()) {
     Doubt doubt;
-    add(spell.span, spell.is_one_visit,
-        name_spell(profile_.uses()[spell.span.meter], spell, doubt));
-    if (spell.is_one_visit)
+    spell.split = name_spell(
+        spell, spell.is_unfinished ? nullptr : &profile_.uses()[spell.span.meter], doubt);
+    if (spell.is_one_visit && spell.span.end_ns > looked_ns_ - kSettlingNs)
       doubt_ += std::max(doubt.unnamed, doubt.error) * spell.ns /
                 std::min<double>(kSettlingNs, 2 * period_ns_);
+    has_new_history_ = true;
   }
-  if (is_stuck) {
+  for (const Spell& spell : profile_.take_settled()) history_.settle(earlier_of(spell));
+  std::vector<Naming::Earlier> unsettled;
+  for (const Spell& spell : profile_.unsettled()) unsettled.push_back(earlier_of(spell));
+
+  const Span& present = log_.present();
+  has_news_ |= std::exchange(naming_.stuck_in, std::nullopt).has_value();
+  if (log_.purpose().activity == Activity::kCall &&
+      present.ns() >= std::min<double>(period_ns_, kLastingNs)) {
     Name* call = name_of(log_.purpose(), 0);
     names_.offer(*call, 1);
     naming_.stuck_in = names_.id_of(*call);
-    add(present, /*is_one_visit=*/true, split_of(all_in(call), *call));
+    const auto since_ns = std::max(present.begin_ns, looked_ns_ - static_cast<int64_t>(period_ns_));
+    const SharedSplit split = split_of(all_in(call), *call);
+    history_.settle({present.meter, since_ns, looked_ns_, Kind::kVisit, split});
+    has_new_history_ = true;
   }
-  naming_.earlier = std::make_shared<std::vector<Naming::Earlier>>(std::move(all));
+  if (!has_new_history_) return;
+  has_new_history_ = !unsettled.empty();  // They may have been taken back by the next look.
+  naming_.earlier = history_.with(unsettled);
   has_news_ = true;
+}
+
+// Visits that nobody sampled are divided as before, and what they took beyond that is unexplained.
+void WatchedProcess::bridge_absence() {
+  const History::Progress& inherited = history_.inherited();
+  const size_t meters = std::min(inherited.meters.size(), profile_.uses().size());
+  for (size_t meter = 0; meter < meters && inherited.looked_ns != INT64_MAX; ++meter) {
+    const Use& use = profile_.uses()[meter];
+    const double usual_ns = inherited.meters[meter].visit_ns * use.recent_visits;
+    const double known =
+        use.is_call() || use.recent_ns <= (1 + kAlike) * usual_ns ? 1 : usual_ns / use.recent_ns;
+    ByName shares = all_in(nullptr, 1 - known);
+    for (const auto& [id, part] : *inherited.meters[meter].split)
+      shares[&names_.with_id(id)] += known * part;
+    history_.bridge(meter, split_of(std::move(shares), *use.stretch->outer),
+                    ended_ ? INT64_MAX : looked_ns_);
+  }
+}
+
+void WatchedProcess::save_history() {
+  if (!has_news_) return;
+  History::Progress progress{looked_ns_, profile_.credited_ns(), log_.count()};
+  for (size_t meter = 0; meter < naming_.meters.size(); ++meter) {
+    const Use& use = profile_.uses()[meter];
+    const double visit_ns = use.present.visits > 0 ? use.present.ns / use.present.visits : 0;
+    progress.meters.push_back({use.ns, use.visits, visit_ns, naming_.meters[meter].split});
+  }
+  history_.save(naming_, progress, ended_);
 }
 
 void WatchedProcess::offer_names() {
@@ -330,6 +386,7 @@ void WatchedProcess::offer_names() {
 }
 
 void WatchedProcess::name_meters() {
+  if (!naming_.regions) bridge_absence();
   doubt_ = 0;
   double error = 0;
   for (size_t meter = 0; meter < named_.size(); ++meter) {
@@ -343,7 +400,10 @@ void WatchedProcess::name_meters() {
          (named.begin_ns != spell.span.begin_ns ||
           std::abs(spell.evidence.expected - named.samples) > 1 + kLeastNews * named.samples))) {
       named = {use.stretch->version, spell.span.begin_ns, spell.evidence.expected};
-      naming_.meters[meter].split = name_spell(use, spell, named.doubt);
+      naming_.meters[meter].split = name_spell(spell, &use, named.doubt);
+      if (const auto old = shares_of_1_1_.find(meter);
+          old != shares_of_1_1_.end() && !use.is_call())
+        naming_.meters[meter].split = split_of(old->second, *use.stretch->outer);
       has_news_ = true;
     }
     if (use.is_call() && use.visits > 0) {
@@ -367,13 +427,14 @@ void WatchedProcess::name_meters() {
 int64_t WatchedProcess::hand_over() {
   const SharedList regions = naming_.regions;
   names_.describe(naming_);
-  const bool lasts =
-      log_.purpose().activity != Activity::kCall && log_.present().ns() >= kLastingNs;
+  // Work has its meter only when it has ended.
+  const bool works = log_.purpose().activity != Activity::kCall && own_regions_->empty();
   const std::lock_guard lock(exchange_->mutex);
   if (has_news_ || naming_.regions != regions)
     exchange_->naming = std::make_shared<Naming>(naming_);
   if (doubt_ < kLeastDoubt)
-    exchange_->good_through_ns = (lasts ? log_.present().begin_ns : looked_ns_) + kSameBeatNs;
+    exchange_->good_through_ns =
+        (works ? log_.present().begin_ns : looked_ns_) + (others_wait_ ? 0 : kSameBeatNs);
   if (ended_) exchange_->good_through_ns = INT64_MAX;
   const int64_t age_ns = looked_ns_ - file_->opened_ns;
   if (has_more_stacks_) return kHurriedLookNs;

@@ -1,6 +1,7 @@
 // Follows one process through its path file, and names its meters. One thread at a time.
 #pragma once
 
+#include "paths/other_threads.h"
 #include "paths/work_profile.h"
 
 namespace laggard::paths {
@@ -24,15 +25,18 @@ class WatchedProcess {
   WatchedProcess(std::shared_ptr<Exchange> exchange, Host& host);
 
   // Call these in turn, each for all processes before the next, so that each gains from the others'
-  // samples and has their regions. The last returns how long the next look can wait.
+  // samples and has their regions. The third returns how long the next look can wait.
   void look();
   void name_meters();
   int64_t hand_over();
+  void save_history();
   bool has_ended() const { return ended_; }
 
   // The share of its time that its own samples would help to name.
   double doubt() const { return doubt_; }
   bool sleeps() const;
+  bool needs_peeks_at_threads() const { return others_wait_ && other_threads_.needs_peeks(); }
+  void peek_at_threads();
   void sample_every(int64_t period_ns);
   SampleCollector& collector() { return collector_; }
 
@@ -47,12 +51,15 @@ class WatchedProcess {
     Doubt doubt{};
   };
 
+  Stretch& stretch_of(Purpose purpose, double ns);
   void find_stretches();
-  void note_idleness();
+  void note_idleness(double others_waited_ns);
   Name* name_of(const Purpose& purpose, double ns, bool may_leave = false);
   // Gives unexplained time to the function that enclosed it.
   SharedSplit split_of(ByName shares, Name& outer);
-  SharedSplit name_spell(const Use& use, const Spell& spell, Doubt& doubt);
+  // An unfinished visit has no `use`.
+  SharedSplit name_spell(const Spell& spell, const Use* use, Doubt& doubt);
+  void bridge_absence();
   void name_earlier();
   void offer_names();
 
@@ -67,14 +74,24 @@ class WatchedProcess {
   CallPaths paths_;
   SampleCollector collector_;
   Idleness idleness_;
+  OtherThreads other_threads_;
+  History history_;
   WorkProfile profile_;
+  const std::map<uint16_t, ByName> shares_of_1_1_;
 
   SharedList own_regions_ = std::make_shared<std::vector<Region>>();
   bool ended_ = false;
   bool all_are_due_ = false;
   bool has_more_stacks_ = false;
   bool has_news_ = false;
+  bool has_new_history_ = true;
+  bool others_wait_ = false;  // Other threads have, since the look before.
   int64_t looked_ns_;
+  // As of the last reading of the scheduler's counts.
+  ThreadTimes counts_;
+  int64_t counted_ns_ = file_->opened_ns;
+  double in_calls_ns_ = 0;
+  uint64_t others_reading_ = 0;
   double period_ns_ = 0;  // Since the look before.
   int64_t reviewed_ns_ = 0;
   double doubt_ = 0;

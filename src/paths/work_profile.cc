@@ -11,6 +11,10 @@ namespace {
 constexpr double kLongVisitFactor = 4;
 constexpr double kShortestLongVisitNs = 50e6;
 constexpr double kLongFirstVisitNs = 1e9;
+// A visit that goes on for the first of these may outlast its rows' wait, and after the second it
+// has. From then on it is named by itself, however usual it turns out to be.
+constexpr double kUnfinishedNs = 0.3e9;
+constexpr double kAlwaysLongNs = kSettlingNs - 0.1e9;
 // A visit that goes on is cut into parts with so many samples, since its work may change.
 constexpr double kSamplesOfPart = 200;
 // The log can place a change if it has this share of the visits.
@@ -21,6 +25,20 @@ constexpr double kLeastWitness = 0.05;
 constexpr double kLeastRate = 1e-15;
 
 }  // namespace
+
+WorkProfile::WorkProfile(const PathFile& file, const VisitLog& log, SampleCollector& collector,
+                         const Idleness& idleness, const History::Progress& inherited)
+    : file_(file),
+      log_(log),
+      collector_(collector),
+      idleness_(idleness),
+      next_visit_(inherited.visits_logged),
+      credited_ns_(std::max(file.opened_ns, inherited.credited_ns)) {
+  for (const History::Progress::Meter& meter : inherited.meters) {
+    if (uses_.size() < kMaxRegions)
+      uses_.push_back({file.meters[uses_.size()].purpose, meter.ns, meter.visits});
+  }
+}
 
 bool WorkProfile::read_meters(double least_ns) {
   const size_t used = std::min(file_.meters_used.load(std::memory_order_acquire), kMaxRegions);
@@ -38,55 +56,84 @@ bool WorkProfile::read_meters(double least_ns) {
   return changed_.none() && log_.present().ns() < kShortestLongVisitNs;
 }
 
-bool WorkProfile::is_long(const Span& visit) const {
-  if (visit.ns() < kShortestLongVisitNs || visit.meter >= uses_.size() ||
-      uses_[visit.meter].is_call())
-    return false;
-  if (last_goes_on_ && visit.begin_ns < unsettled_.back().span.end_ns) return true;
+bool WorkProfile::stands_out(const Span& visit) const {
+  if (visit.ns() < kShortestLongVisitNs || visit.meter >= uses_.size()) return false;
   const Use& use = uses_[visit.meter];
-  const double ended = visit.end_ns < log_.now_ns() ? 1 : 0;
-  const double others = use.visits - ended;
-  return visit.ns() >= (others > 0 ? kLongVisitFactor * (use.ns - ended * visit.ns()) / others
-                                   : kLongFirstVisitNs);
+  const double others = use.visits - 1;
+  return visit.ns() >=
+         std::min(kAlwaysLongNs, others > 0 ? kLongVisitFactor * (use.ns - visit.ns()) / others
+                                            : kLongFirstVisitNs);
+}
+
+// The clock's rate moves a moment by some microseconds from look to look.
+bool WorkProfile::goes_on_in(const Span& visit) const {
+  if (!last_goes_on_) return false;
+  const int64_t seen_ns = unsettled_.back().span.end_ns;
+  return visit.begin_ns < seen_ns - static_cast<int64_t>(kUnfinishedNs / 2) &&
+         visit.end_ns > seen_ns - static_cast<int64_t>(kUnfinishedNs / 2);
+}
+
+void WorkProfile::take_as_usual(const Span& visit) {
+  Evidence& early = uses_[visit.meter].early;
+  for (; !unsettled_.empty() && unsettled_.back().span.meter == kUnknownMeter;
+       unsettled_.pop_back())
+    early.add(unsettled_.back().evidence);
+  early.expected = early.visits = early.paced = 0;
+  last_goes_on_ = false;
 }
 
 // Visits that took longer while the process queued for a core were the ones that queued.
-Evidence WorkProfile::gather(const Span& span, double ns, double visits) {
+Evidence WorkProfile::gather(const Span& span, double ns, double visits, const Stretch& stretch) {
   const int64_t logged_ns =
       std::clamp(log_.whole_since_ns(next_visit_), span.begin_ns, span.end_ns);
   const double rate =
       std::max(collector_.samples_due(logged_ns, span.end_ns) / (span.ns() + 1), kLeastRate);
-  const double usual_ns = visits * uses_[span.meter].stretch->usual.visit_ns;
+  const double usual_ns = visits * stretch.usual.visit_ns;
   const double excess_ns = usual_ns > 0 ? std::min(ns - usual_ns, idleness_.queued_ns()) : 0;
   Evidence evidence{.expected = rate * std::min(ns * idleness_.share_unqueued(), ns - excess_ns),
-                    .asleep = rate * idleness_.asleep_ns(),
+                    .asleep = rate * (idleness_.is_known() ? idleness_.asleep_ns() : ns),
                     .visits = rate * visits,
                     .paced = rate * visits};
-  collector_.move_samples(span, evidence);
+  collector_.move_samples(span, /*is_repeated=*/visits > 1, evidence);
   return evidence;
 }
 
-void WorkProfile::add_long_visit(Span visit) {
-  bool joins = false;
-  if (std::exchange(last_goes_on_, false) && visit.begin_ns < unsettled_.back().span.end_ns) {
-    // The meter of its earlier parts was a guess.
-    for (Spell& part : unsettled_) {
-      if (part.is_one_visit && part.span.end_ns > visit.begin_ns) part.span.meter = visit.meter;
-    }
-    visit.begin_ns = std::min(unsettled_.back().span.end_ns, visit.end_ns);
-    joins = unsettled_.back().evidence.expected < kSamplesOfPart || visit.ns() < kLongFirstVisitNs;
+void WorkProfile::add_long_visit(Span visit, Stretch& stretch, bool goes_on) {
+  const bool went_on = goes_on_in(visit);
+  if (went_on) visit.begin_ns = std::min(unsettled_.back().span.end_ns, visit.end_ns);
+  const Evidence more = gather(visit, visit.ns(), 1, stretch);
+  const bool joins =
+      went_on && !unsettled_.back().is_other_work(more) &&
+      (unsettled_.back().evidence.expected < kSamplesOfPart || more.expected < kSamplesOfPart / 4);
+  if (!joins) {
+    // Only a whole visit can be set against its stretch's others.
+    Stretch* const open = goes_on ? &stretch : went_on ? unsettled_.back().stretch : nullptr;
+    unsettled_.push_back(
+        {.span = {goes_on || went_on ? kUnknownMeter : visit.meter, visit.begin_ns, 0},
+         .is_one_visit = true,
+         .is_unfinished = open != nullptr,
+         .stretch = open});
+    parts_ = went_on ? parts_ + 1 : 1;
   }
-  if (!joins) unsettled_.push_back({.span = visit, .is_one_visit = true});
   Spell& part = unsettled_.back();
   part.span.end_ns = visit.end_ns;
   part.ns = part.span.ns();
   const double unqueued_ns = joins ? part.evidence.visit_ns() : 0;
-  const Evidence more = gather(visit, visit.ns(), 1);
   part.evidence.add(more);
   part.evidence.paced = part.evidence.visits =
-      part.evidence.expected / (unqueued_ns + more.visit_ns());
-  if (visit.end_ns < log_.now_ns())
-    uses_[visit.meter].stretch->add(part, part.evidence, 1, log_.now_ns());
+      part.evidence.expected / (unqueued_ns + more.visit_ns() + 1);
+  if (part.is_unfinished) part.stretch->add(part, more, 1, log_.now_ns());
+  last_goes_on_ = goes_on;
+  if (goes_on) return;
+
+  if (went_on) meter_of_ended_ = visit.meter;
+  for (Spell& earlier : unsettled_) {
+    if (earlier.span.meter == kUnknownMeter) earlier.span.meter = visit.meter;
+  }
+  if (parts_ > 1 || part.ns >= kAlwaysLongNs) return;
+  part.is_unfinished = false;
+  part.stretch = nullptr;
+  stretch.add(part, part.evidence, 1, log_.now_ns());
 }
 
 // A slow core, or more cells, make all of a process's stretches longer. As far as its others show
@@ -110,7 +157,7 @@ void WorkProfile::note_replaced_code() {
     if (use.present.visits > 0 && !last_goes_on_) begin_spell(use, credited_ns_);
   }
   for (Spell& spell : unsettled_) {
-    if (!spell.replaced && !spell.is_one_visit) spell.replaced = uses_[spell.span.meter].stretch;
+    if (!spell.stretch && !spell.is_one_visit) spell.stretch = uses_[spell.span.meter].stretch;
   }
 }
 
@@ -120,7 +167,8 @@ void WorkProfile::credit_usual_visits(uint16_t meter, std::span<const Span> logg
   spell.span.meter = meter;
   const auto credit = [&](int64_t begin_ns, int64_t end_ns, double ns, double visits) {
     if (ns <= 0 || visits <= 0) return;
-    Evidence more = gather({meter, begin_ns, end_ns}, ns, visits);
+    Evidence more = gather({meter, begin_ns, end_ns}, ns, visits, *use.stretch);
+    more.add(std::exchange(use.early, {}));
     more.paced *= pace_of(use);
     if (spell.is_other_work(more)) begin_spell(use, begin_ns);
     spell.ns += ns;
@@ -146,16 +194,25 @@ void WorkProfile::credit_usual_visits(uint16_t meter, std::span<const Span> logg
          use.recent_visits - before.visits);
 }
 
-void WorkProfile::credit_samples(double weight) {
-  weight_ = weight;
-  while (unsettled_.size() > (last_goes_on_ ? 1 : 0) &&
-         unsettled_.front().span.end_ns < log_.now_ns() - kSettlingNs)
-    unsettled_.pop_front();
+std::vector<Spell> WorkProfile::take_settled() {
+  std::vector<Spell> settled;
+  for (; unsettled_.size() > (last_goes_on_ ? 1 : 0) &&
+         unsettled_.front().span.end_ns < log_.now_ns() - kSettlingNs;
+       unsettled_.pop_front())
+    settled.push_back(std::move(unsettled_.front()));
+  return settled;
+}
 
+void WorkProfile::credit_samples(double weight, Stretch& open) {
+  weight_ = weight;
+  meter_of_ended_.reset();
   std::vector<Span> usual = log_.visits_from(next_visit_, changed_);
   std::erase_if(usual, [&](const Span& visit) {
-    if (!is_long(visit)) return false;
-    add_long_visit(visit);
+    if (!stands_out(visit)) {
+      if (visit.meter < uses_.size() && goes_on_in(visit)) take_as_usual(visit);
+      return false;
+    }
+    add_long_visit(visit, *uses_[visit.meter].stretch, /*goes_on=*/false);
     uses_[visit.meter].recent_ns -= visit.ns();
     uses_[visit.meter].recent_visits -= 1;
     return true;
@@ -165,14 +222,15 @@ void WorkProfile::credit_samples(double weight) {
     worked_ns_ += use.stretch->usual.visit_ns > 0 ? use.recent_ns : 0;
     usual_ns_ += use.recent_visits * use.stretch->usual.visit_ns;
   }
-  const bool lasts = log_.purpose().activity != Activity::kCall && is_long(log_.present());
-  last_goes_on_ = last_goes_on_ && lasts && log_.present().begin_ns < unsettled_.back().span.end_ns;
+  const bool lasts = log_.purpose().activity != Activity::kCall &&
+                     log_.present().ns() >= kUnfinishedNs && log_.present().meter < uses_.size() &&
+                     file_.ran_until_ns == 0;
+  last_goes_on_ = lasts && goes_on_in(log_.present());
   for (size_t meter = 0; meter < uses_.size() && !last_goes_on_; ++meter) {
     if (!uses_[meter].is_call() && uses_[meter].recent_visits > 0)
       credit_usual_visits(meter, usual);
   }
-  if (lasts) add_long_visit(log_.present());
-  last_goes_on_ = lasts;
+  if (lasts) add_long_visit(log_.present(), open, /*goes_on=*/true);
   next_visit_ = log_.count();
   credited_ns_ = log_.present().begin_ns;
   collector_.forget_before(credited_ns_);

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "paths/history.h"
 #include "paths/idleness.h"
 #include "paths/sample_collector.h"
 #include "paths/stretch.h"
@@ -21,32 +22,41 @@ class WorkProfile {
     Stretch* stretch = nullptr;
     Spell present{};
     Spell past{};
+    Evidence early{};  // The samples of a usual visit that were taken while it went on.
 
     bool is_call() const { return purpose.activity == Activity::kCall; }
   };
 
+  // It goes on from where an earlier agent had got.
   WorkProfile(const PathFile& file, const VisitLog& log, SampleCollector& collector,
-              const Idleness& idleness)
-      : file_(file), log_(log), collector_(collector), idleness_(idleness) {}
+              const Idleness& idleness, const History::Progress& inherited);
 
   // Call both at each look, and give each use its stretch between them. The first says whether all
   // is as it was, give or take `least_ns`. `weight` is the period of the samples over that of thin
   // sampling.
   bool read_meters(double least_ns);
-  void credit_samples(double weight);
+  // `open` is the stretch of the work that is under way, as far as that is known before its end.
+  void credit_samples(double weight, Stretch& open);
 
   // Ends all spells at the look before, and leaves them their stretches.
   void note_replaced_code();
 
   std::vector<Use>& uses() { return uses_; }
   // Spells that have ended but not settled, and a long visit that goes on.
-  const std::deque<Spell>& unsettled() const { return unsettled_; }
+  std::deque<Spell>& unsettled() { return unsettled_; }
+  // Removes those that no more samples will change, and returns them.
+  std::vector<Spell> take_settled();
+  // Of a long visit that went on at the look before, and has ended.
+  std::optional<uint16_t> meter_of_ended_visit() const { return meter_of_ended_; }
+  int64_t credited_ns() const { return credited_ns_; }
 
  private:
-  bool is_long(const Span& visit) const;
+  bool stands_out(const Span& visit) const;
+  bool goes_on_in(const Span& visit) const;
+  void take_as_usual(const Span& visit);
   double pace_of(const Use& use) const;
-  Evidence gather(const Span& span, double ns, double visits);
-  void add_long_visit(Span visit);
+  Evidence gather(const Span& span, double ns, double visits, const Stretch& stretch);
+  void add_long_visit(Span visit, Stretch& stretch, bool goes_on);
   void begin_spell(Use& use, int64_t at_ns);
   void credit_usual_visits(uint16_t meter, std::span<const Span> logged);
 
@@ -58,11 +68,13 @@ class WorkProfile {
   std::vector<Use> uses_;
   std::deque<Spell> unsettled_;
   bool last_goes_on_ = false;
+  int parts_ = 0;  // Of the latest long visit.
   // The first visit that has not been credited, and a time before its beginning.
-  uint64_t next_visit_ = 0;
-  int64_t credited_ns_ = file_.opened_ns;
+  uint64_t next_visit_;
+  int64_t credited_ns_;
   // These are of the present look.
   std::bitset<kMaxRegions> changed_;  // The meters whose visits are worth reading.
+  std::optional<uint16_t> meter_of_ended_;
   double least_ns_ = 0;
   double weight_ = 1;
   double worked_ns_ = 0;

@@ -47,6 +47,8 @@ class Clock {
     return read_ns_(CLOCK_MONOTONIC);
   }
 
+  ClockSource source() const { return source_; }
+
   // The calendar is read only once, so setting it changes no duration.
   int64_t unix_ns() const { return read_ns_(CLOCK_MONOTONIC) + unix_ahead_ns_; }
   Reading read_both() const;

@@ -20,7 +20,8 @@ int laggard_recorder_open(const laggard_options* options, laggard_recorder** han
   if (handle == nullptr) return LAGGARD_INVALID;
   Recorder* recorder = nullptr;
   const int result = laggard::open_recorder(options != nullptr ? *options : laggard_options{},
-                                            /*is_handle=*/true, /*tools_regions=*/0, &recorder);
+                                            /*is_handle=*/true, /*tools_regions=*/0,
+                                            /*early_name_bytes=*/0, &recorder);
   *handle = reinterpret_cast<laggard_recorder*>(recorder);
   return result;
 }

@@ -165,6 +165,12 @@ int choose_setting(const char* name, const char* value) {
   return valid ? LAGGARD_OK : LAGGARD_INVALID;
 }
 
+bool avoids_cycle_counter() {
+  Options options;
+  read_settings(options);
+  return options.avoids_cycle_counter;
+}
+
 int complete_options(const laggard_options& given, Options& options) {
   options.folder = given.folder != nullptr ? given.folder : variable("LAGGARD_RINGS");
   if (options.folder == nullptr) return LAGGARD_OFF;

@@ -15,6 +15,7 @@ struct Options {
   int32_t size = 1;
   uint64_t ring_bytes = 0;  // Zero for as much as suits the host, like `name_bytes`.
   uint32_t name_bytes = 0;
+  uint32_t early_name_bytes = 0;  // Of the regions that were named before set-up.
   // Sums save bytes, but hide imbalance that moves from step to step. Raise it where each time step
   // is marked several times. See journal/recorder-rules.md.
   uint32_t sum_steps = 1;
@@ -40,5 +41,7 @@ bool copy_name(std::string_view name, char (&place)[RingState::kNameBytes]);
 // Both return a result from laggard.h.
 int choose_setting(const char* name, const char* value);
 int complete_options(const laggard_options& given, Options& options);
+// By laggard_set and the environment, as they are now.
+bool avoids_cycle_counter();
 
 }  // namespace laggard

@@ -18,6 +18,7 @@ class PieceWriter {
               const int64_t& label);
 
   const RingWriter& ring() const { return ring_; }
+  ClockSource clock_source() const { return clock_.source(); }
   int64_t ticks() const { return clock_.ticks(); }
 
   // Gives `region` the time since the last charge.

@@ -38,6 +38,8 @@ std::atomic<RegionTable*> regions = &early_regions;  // Null in the child of a r
 uint32_t room_for_tool = 0;
 uint32_t most_regions = kMaxRegions;  // As many as the program may name, and the tool's so far.
 
+void (*before_step)() = nullptr;  // The tool's, for the recording thread.
+
 enum class Stage : uint8_t { kBefore, kRecording, kOver };
 std::atomic<Stage> stage = Stage::kBefore;
 
@@ -77,7 +79,8 @@ void report_failure(int result) {
 
 int start(const laggard_options& options) {
   Recorder* recorder = nullptr;
-  const int result = open_recorder(options, /*is_handle=*/false, room_for_tool, &recorder);
+  const int result =
+      open_recorder(options, /*is_handle=*/false, room_for_tool, early_used_bytes, &recorder);
   if (result != LAGGARD_OK) {
     if (result != LAGGARD_OFF) report_failure(result);
     stage = Stage::kOver;
@@ -97,6 +100,7 @@ Recorder* recording_for_step() {
   if (recording == nullptr && stage == Stage::kRecording) {
     complain("ignored an end of step on another thread than the one that called laggard_init");
   }
+  if (recording != nullptr && before_step != nullptr) before_step();
   return recording;
 }
 
@@ -201,6 +205,28 @@ LAGGARD_PUBLISHES laggard_moment laggard_now(void) {
 
 LAGGARD_PUBLISHES void laggard_switch(int past, int next, int64_t ticks) {
   if (recording != nullptr) recording->switch_outside(past, next, ticks);
+}
+
+LAGGARD_PUBLISHES void laggard_enter(int region) {
+  if (recording != nullptr && recording->regions().has(region))
+    recording->enter(region, /*lasting=*/true);
+}
+
+LAGGARD_PUBLISHES void laggard_leave(int region) {
+  if (recording != nullptr) recording->leave(region);
+}
+
+LAGGARD_PUBLISHES void laggard_hold(int64_t ticks) {
+  if (recording != nullptr) recording->hold(ticks);
+}
+
+void laggard_before_steps(void (*hook)(void)) { laggard::before_step = hook; }
+
+int laggard_counts_cycles(void) {
+  using namespace laggard;
+  if (recording != nullptr) return recording->clock_source() == ClockSource::kCycleCounter;
+  const ChangeLock lock;
+  return !avoids_cycle_counter() && host_clock_source() == ClockSource::kCycleCounter;
 }
 
 void laggard_turn_to_clock(void) {

@@ -33,9 +33,11 @@ uint32_t step_bytes_of(const RingShape& shape, const Options& options) {
 }  // namespace
 
 RingShape shape_for(const Options& options, uint64_t room_bytes) {
-  const uint64_t name_bytes = std::min(
-      options.name_bytes != 0 ? options.name_bytes : std::max(room_bytes / 8, kLeastNameBytes),
-      uint64_t{options.max_regions} * kMaxRegionNameBytes);
+  uint64_t name_bytes =
+      options.name_bytes != 0 ? options.name_bytes : std::max(room_bytes / 8, kLeastNameBytes);
+  // The program holds these names' numbers already, so none can be refused.
+  if (options.early_name_bytes > name_bytes) name_bytes += options.early_name_bytes;
+  name_bytes = std::min(name_bytes, uint64_t{options.max_regions} * kMaxRegionNameBytes);
   const size_t table = RingOffsets(options.max_regions).recorder + sizeof(Recorder);
   const size_t pieces =
       round_up(table + options.max_regions * sizeof(RegionHeader) + name_bytes, 64);
@@ -124,8 +126,8 @@ void Recorder::note_parent(int region, int parent) {
 
 void Recorder::end_other_than_innermost(int region) {
   if (!regions_.has(region)) return;
-  if (too_deep_ > 0) {
-    --too_deep_;
+  if (too_deep_ > 0 && begun_too_deep_[region]) {
+    if (--too_deep_ == 0) forget_too_deep();
     return;
   }
   uint32_t level = open_.depth;
@@ -134,6 +136,13 @@ void Recorder::end_other_than_innermost(int region) {
   pieces_.charge(current(), ticks());
   pieces_.count_unbalanced(open_.depth - level);
   open_.depth = level - 1;
+  forget_too_deep();
+}
+
+void Recorder::forget_too_deep() {
+  pieces_.count_unbalanced(too_deep_);
+  too_deep_ = 0;
+  begun_too_deep_.reset();
 }
 
 // The added time belongs to the tick in which it is added. However long the process is stopped
@@ -162,9 +171,9 @@ void Recorder::close_forgotten_regions() {
   pieces_.charge(current(), ticks());
   const auto kept =
       static_cast<uint32_t>(std::remove_if(first, first + open_.depth, is_forgotten) - first);
-  pieces_.count_unbalanced(open_.depth - kept + too_deep_);
+  pieces_.count_unbalanced(open_.depth - kept);
   open_.depth = kept;
-  too_deep_ = 0;
+  forget_too_deep();
 }
 
 void Recorder::begin_step() {

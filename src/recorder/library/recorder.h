@@ -5,6 +5,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bitset>
 #include <cstdint>
 #include <span>
 
@@ -41,40 +42,61 @@ class Recorder {
   void begin(int region, bool lasting) {
     if (!regions_.has(region)) [[unlikely]]
       return;
-    const uint32_t depth = open_.depth;
-    if (depth == OpenPiece::kMaxDepth) [[unlikely]] {
-      ++too_deep_;
-      return;
-    }
-    const uint16_t around = open_.stack[depth].region;
-    pieces_.charge(around, ticks());
-    const int parent = depth == 0 ? RingState::kNoOneParent : RingState::kFirstParent + around;
-    if (parents_[region] != parent) [[unlikely]]
-      note_parent(region, parent);
-    open_.stack[depth + 1] = {static_cast<uint16_t>(region), lasting};
-    open_.depth = depth + 1;
-    fresh_ = true;
+    charge_until_now();
+    enter(region, lasting);
   }
 
   void end(int region) {
     if (current() != region || open_.depth == 0 || too_deep_ != 0) [[unlikely]] {
       return end_other_than_innermost(region);
     }
-    pieces_.charge(static_cast<uint16_t>(region), ticks());
+    charge_until_now();
     --open_.depth;
   }
 
+  // The same two, as of the last charge.
+  void enter(int region, bool lasting) {
+    const uint32_t depth = open_.depth;
+    if (depth == OpenPiece::kMaxDepth) [[unlikely]] {
+      ++too_deep_;
+      begun_too_deep_[region] = true;
+      return;
+    }
+    const int parent = depth == 0 ? RingState::kNoOneParent : RingState::kFirstParent + current();
+    if (parents_[region] != parent) [[unlikely]]
+      note_parent(region, parent);
+    open_.stack[depth + 1] = {static_cast<uint16_t>(region), lasting};
+    open_.depth = depth + 1;
+    fresh_ = true;
+  }
+  void leave(int region) {
+    if (current() != region || open_.depth == 0 || too_deep_ != 0) [[unlikely]] {
+      return end_other_than_innermost(region);
+    }
+    --open_.depth;
+  }
+
+  ClockSource clock_source() const { return pieces_.clock_source(); }
   int64_t ticks() const { return pieces_.ticks(); }
-  int innermost() const { return open_.depth > 0 ? int{current()} : int{LAGGARD_OFF}; }
+  int innermost() const {
+    return open_.depth > 0 || has_own_outside_ ? int{current()} : int{LAGGARD_OFF};
+  }
   void set_outside(int region) {
-    if (regions_.has(region)) switch_outside(LAGGARD_OFF, region, ticks());
+    if (!regions_.has(region)) return;
+    has_own_outside_ = false;
+    switch_outside(LAGGARD_OFF, region, ticks());
+    has_own_outside_ = true;
   }
   void switch_outside(int past, int next, int64_t now_ticks) {
     pieces_.charge(regions_.has(past) ? static_cast<uint16_t>(past) : current(),
                    std::max(now_ticks, open_.last_ticks));
-    if (!regions_.has(next)) return;
+    held_ticks_ = 0;
+    if (!regions_.has(next) || has_own_outside_) return;
     open_.stack[0].region = static_cast<uint16_t>(next);
     fresh_ = true;
+  }
+  void hold(int64_t ticks) {
+    held_ticks_ = static_cast<uint16_t>(std::clamp<int64_t>(ticks, 0, UINT16_MAX));
   }
 
   int add(int region, int64_t ns);
@@ -104,6 +126,15 @@ class Recorder {
   Recorder(RingHeader* ring, const Options& options, const Clock& clock);
 
   uint16_t current() const { return open_.stack[open_.depth].region; }
+  void charge_until_now() {
+    const int64_t now_ticks = ticks();
+    if (held_ticks_ != 0) [[unlikely]] {
+      if (now_ticks - open_.last_ticks < held_ticks_) return;
+      held_ticks_ = 0;
+    }
+    pieces_.charge(current(), now_ticks);
+  }
+  void forget_too_deep();
   void note_parent(int region, int parent);
   void end_other_than_innermost(int region);
   void close_forgotten_regions();
@@ -119,11 +150,14 @@ class Recorder {
   uint32_t too_deep_ = 0;  // Open regions past kMaxDepth. They count as their parent.
   bool fresh_ = false;     // A region was begun or a time added since the last row.
   bool carried_ = false;   // A region was already running at the last row.
+  bool has_own_outside_ = false;
+  uint16_t held_ticks_ = 0;
   uint32_t sum_steps_;
   uint32_t summed_steps_ = 0;
   int64_t label_ = 0;
   int64_t row_label_ = 0;  // That of the first of the summed steps.
   PieceWriter pieces_;
+  std::bitset<kMaxProcessRegions> begun_too_deep_;
 };
 
 }  // namespace laggard

@@ -178,12 +178,13 @@ int create_in(const char* folder_path, const Options& options, Recorder** record
 }  // namespace
 
 int open_recorder(const laggard_options& given, bool is_handle, uint32_t tools_regions,
-                  Recorder** recorder) {
+                  uint32_t early_name_bytes, Recorder** recorder) {
   if (!has_glibc()) return LAGGARD_OFF;
   Options options;
   if (const int result = complete_options(given, options); result != LAGGARD_OK) return result;
   options.is_handle = is_handle;
   options.max_regions += tools_regions;
+  options.early_name_bytes = early_name_bytes;
   // The processes that one program plays have no time of their own.
   if (is_handle) options.windows = Windows::kSteps;
   copy_name(std::string_view(program_invocation_short_name,

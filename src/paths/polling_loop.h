@@ -1,0 +1,155 @@
+// Says how much of the time between one thread's calls is waiting. That is the time between two
+// polls of which the first found nothing, as far as it is too short for work or the thread napped.
+// All times are in ticks. Plain arithmetic for one thread, which the MPI library includes.
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+#include "paths/layout.h"
+#include "recorder/library/tick_rate.h"
+
+namespace laggard::paths {
+
+// kSync is a poll that does not say whether it found anything.
+enum class CallKind : uint8_t { kPoll, kSync, kOneSided, kOther };
+
+struct Call {
+  uint8_t number;  // Its place in kCallNames.
+  CallKind kind;
+  Registers caller;
+
+  bool is_poll() const { return kind == CallKind::kPoll || kind == CallKind::kSync; }
+};
+
+class PollingLoop {
+ public:
+  // Calls that follow each other this closely have no work between them worth the name.
+  static constexpr int64_t kSpinGapNs = 1000;
+
+  PollingLoop() = default;
+  explicit PollingLoop(TickRate rate) : spin_gap_(rate.to_ticks(kSpinGapNs)) {}
+
+  // Whether the last call was this very one, and polled in vain.
+  bool is_repeated_by(const Call& call) const {
+    return is_in_vain_ && call.caller.pc == pc_ && call.caller.sp == sp_;
+  }
+
+  // Returns how much of the time since the last call or nap was waiting.
+  int64_t begin_call(const Call& call, int64_t now) {
+    const int64_t gap = now - std::exchange(changed_at_, now);
+    int64_t idle = 0;
+    if (is_in_vain_ && call.is_poll()) {
+      // Programs also put syncs around their work. Only one that is repeated is a poll.
+      const bool has_sync = call.kind == CallKind::kSync || kind_ == CallKind::kSync;
+      if (has_sync && call.caller.pc != pc_) napped_ = 0;
+      if (napped_ > 0) known_nap_ = latest_nap_;
+      idle = idle_part_of(gap);
+    } else {
+      // With one-sided calls, a program polls another's memory.
+      if (call.kind == CallKind::kOneSided && kind_ == call.kind && gap <= spin_gap_) idle = gap;
+      end();
+    }
+    kind_ = call.kind;
+    pc_ = call.caller.pc;
+    sp_ = call.caller.sp;
+    napped_ = 0;
+    return idle;
+  }
+
+  void end_call(bool polled_in_vain, int64_t now) {
+    const int64_t ticks = now - std::exchange(changed_at_, now);
+    is_in_vain_ = polled_in_vain;
+    if (!polled_in_vain) return;
+    if (ticks < kPauseGaps * spin_gap_) {
+      spun_in_polls_ += ticks;
+    } else if (is_spinning()) {
+      longest_pause_ = std::max(ticks, longest_pause_ - longest_pause_ / kPausesKept);
+      owed_ = std::min(
+          owed_ + kOwedTimes * ticks / (spun_in_polls_ / kScale + 1) * (spun_in_gaps_ / kScale),
+          kPausesKept * longest_pause_);
+    }
+  }
+
+  bool may_nap() const { return is_in_vain_ && nap_began_at_ == 0; }
+
+  // A loop's first nap proves to be one when the next poll comes. Later ones from the same place
+  // are waiting from their start, and then this returns what begin_call would.
+  std::optional<int64_t> begin_nap(uint64_t pc, int64_t now) {
+    nap_began_at_ = now;
+    latest_nap_ = pc;
+    if (pc != known_nap_) return {};
+    const int64_t idle = idle_part_of(now - changed_at_);
+    napped_ = 0;
+    return idle;
+  }
+
+  void end_nap(int64_t now) {
+    const int64_t began_at = std::exchange(nap_began_at_, 0);
+    if (latest_nap_ == known_nap_) {
+      changed_at_ = now;
+    } else if (began_at != 0) {
+      napped_ += now - began_at;
+    }
+  }
+
+  // The longest time from now on that may yet prove to be waiting, without a nap.
+  int64_t longest_idle_gap() const { return is_in_vain_ ? spin_gap_ : 0; }
+
+  void end() {
+    is_in_vain_ = false;
+    kind_ = CallKind::kOther;
+    known_nap_ = 0;
+    nap_began_at_ = spun_in_polls_ = spun_in_gaps_ = 0;
+  }
+
+ private:
+  // In lengths of kSpinGapNs: the shortest loss of a core, and the shortest spin that is no mere
+  // round of several requests.
+  static constexpr int64_t kPauseGaps = 50;
+  static constexpr int64_t kSpinGaps = 50;
+  static constexpr int64_t kOwedTimes = 2;
+  static constexpr int64_t kPausesKept = 8;
+  static constexpr int64_t kScale = 64;
+
+  bool is_spinning() const { return spun_in_polls_ + spun_in_gaps_ >= kSpinGaps * spin_gap_; }
+
+  // A spin loses its core inside its polls and between them, as their lengths are. So a gap amid a
+  // spin is such a loss if it is like those inside the polls, and only up to their due share.
+  int64_t idle_part_of(int64_t gap) {
+    if (gap - napped_ <= spin_gap_) {
+      if (napped_ == 0) spun_in_gaps_ += gap;
+      return gap;
+    }
+    if (napped_ == 0 && is_spinning()) {
+      if (gap < kPauseGaps * spin_gap_) return 0;  // An interrupt, or a little work.
+      if (owed_ > 0 && gap <= kOwedTimes * longest_pause_) {
+        owed_ -= gap;
+        return gap;
+      }
+    }
+    spun_in_polls_ = spun_in_gaps_ = 0;
+    return napped_;
+  }
+
+  int64_t spin_gap_ = 0;
+  int64_t changed_at_ = 0;
+  // Of the last call.
+  uint64_t pc_ = 0;
+  uint64_t sp_ = 0;
+  CallKind kind_ = CallKind::kOther;
+  bool is_in_vain_ = false;
+
+  uint64_t known_nap_ = 0;  // An instruction from which this loop has napped between two polls.
+  uint64_t latest_nap_ = 0;
+  int64_t nap_began_at_ = 0;
+  int64_t napped_ = 0;  // Since the last call, in naps that are not known.
+
+  int64_t spun_in_polls_ = 0;
+  int64_t spun_in_gaps_ = 0;
+  int64_t longest_pause_ = 0;
+  int64_t owed_ = 0;
+};
+
+}  // namespace laggard::paths

@@ -1,0 +1,99 @@
+#include "paths/polling_loop.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace laggard::paths {
+namespace {
+
+constexpr int64_t kMs = 1'000'000;
+
+// A tick is a nanosecond. It adds up what lies between calls.
+class PollingLoopTest : public testing::Test {
+ protected:
+  void call(CallKind kind, bool in_vain, int64_t ns = 80, uint64_t pc = 1) {
+    idle_ns_ += loop_.begin_call({0, kind, {pc, 0, 0}}, now_);
+    loop_.end_call(in_vain, now_ += ns);
+  }
+  void poll(int64_t ns = 80) { call(CallKind::kPoll, /*in_vain=*/true, ns); }
+  void spin(int polls) {
+    for (; polls > 0; --polls, now_ += 20) poll();
+  }
+  void nap(int64_t ns, uint64_t pc = 7) {
+    if (!loop_.may_nap()) return void(now_ += ns);
+    if (const std::optional<int64_t> idle = loop_.begin_nap(pc, now_)) idle_ns_ += *idle + ns;
+    loop_.end_nap(now_ += ns);
+  }
+
+  PollingLoop loop_{TickRate()};
+  int64_t now_ = 1;
+  int64_t idle_ns_ = 0;
+};
+
+TEST_F(PollingLoopTest, WorkBetweenPollsIsNeverWaiting) {
+  for (int piece = 0; piece < 100; ++piece, now_ += kMs) poll();
+  EXPECT_EQ(idle_ns_, 0);
+}
+
+TEST_F(PollingLoopTest, OfWorkAndANapOnlyTheNapIsWaiting) {
+  for (int piece = 0; piece < 100; ++piece) {
+    poll();
+    now_ += 3 * kMs;
+    nap(kMs);
+  }
+  EXPECT_EQ(idle_ns_, 100 * kMs);
+}
+
+TEST_F(PollingLoopTest, SleepThatNoPollFollowsIsWork) {
+  poll();
+  nap(kMs);
+  poll();
+  nap(40 * kMs, /*pc=*/8);
+  call(CallKind::kOther, false);
+  nap(40 * kMs);
+  poll();
+  EXPECT_EQ(idle_ns_, kMs);
+}
+
+TEST_F(PollingLoopTest, SleepBetweenTwoDifferentSyncsIsWork) {
+  for (uint64_t sync = 0; sync < 10; ++sync) {
+    call(CallKind::kSync, true, 80, 1 + sync % 2);
+    nap(kMs);
+  }
+  EXPECT_EQ(idle_ns_, 0);
+}
+
+TEST_F(PollingLoopTest, WorkAmidASpinThatKeepsItsCoreIsWork) {
+  for (int task = 0; task < 100; ++task, now_ += 2 * kMs) spin(1000);
+  EXPECT_LT(idle_ns_, 100 * 1000 * 21);
+}
+
+TEST_F(PollingLoopTest, WorkAfterARoundOfRequestsIsWorkOnASharedCoreToo) {
+  for (int piece = 0; piece < 100; ++piece, now_ += 3 * kMs) {
+    spin(4);
+    poll(3 * kMs);
+  }
+  EXPECT_LT(idle_ns_, kMs);
+}
+
+TEST_F(PollingLoopTest, ASpinThatLosesItsCoreStillWaits) {
+  std::mt19937 random(1);
+  int64_t lost_between_ns = 0;
+  for (int slice = 0; slice < 1000; ++slice) {
+    spin(1000);
+    const bool is_in_poll = random() % 100 < 80;
+    poll(is_in_poll ? 3 * kMs : 80);
+    now_ += is_in_poll ? 20 : 3 * kMs;
+    lost_between_ns += is_in_poll ? 0 : 3 * kMs;
+  }
+  EXPECT_GT(idle_ns_, 0.95 * lost_between_ns);
+  spin(1000);
+  idle_ns_ = 0;
+  now_ += 40 * kMs;
+  poll();
+  EXPECT_EQ(idle_ns_, 0);
+}
+
+}  // namespace
+}  // namespace laggard::paths
