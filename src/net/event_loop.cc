@@ -108,7 +108,7 @@ class EventLoop::Impl final : public Link::Owner {
   void dial(const Address& to) {
     const auto link = std::make_shared<Link>(*this, to, tcp::socket(context_), tls_, keep_alive_);
     links_.emplace(to, link);
-    link->dial(failures_.contains(to) ? kRedialDelay : Time::zero());
+    link->dial(names_, failures_.contains(to) ? kRedialDelay : Time::zero());
   }
 
   // Dialling again tells a process that has died from a connection that has.
@@ -154,6 +154,7 @@ class EventLoop::Impl final : public Link::Owner {
   Tls tls_;
   asio::io_context context_{1};
   asio::executor_work_guard<asio::io_context::executor_type> never_idle_{context_.get_executor()};
+  Names names_{context_};
   tcp::acceptor acceptor_{context_};
   asio::steady_timer accept_pause_{context_};
   asio::steady_timer alarm_{context_};

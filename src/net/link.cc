@@ -3,7 +3,6 @@
 #include <netinet/tcp.h>
 
 #include <algorithm>
-#include <array>
 #include <boost/asio/connect.hpp>
 #include <boost/asio/write.hpp>
 
@@ -71,11 +70,11 @@ Link::Link(Owner& owner, Address peer, asio::ip::tcp::socket socket, Tls& tls,
       peer_(std::move(peer)),
       socket_(std::move(socket)),
       session_(tls),
-      resolver_(socket_.get_executor()),
       timer_(socket_.get_executor()),
       keep_alive_(keep_alive) {}
 
-void Link::dial(Time delay) {
+void Link::dial(Names& names, Time delay) {
+  names_ = &names;
   if (delay > Time::zero() && quick_redials_ == 0) quick_redials_ = kQuickRedials;
   timer_.expires_after(delay);
   timer_.async_wait(then([this] { connect(); }));
@@ -97,25 +96,19 @@ void Link::connect() {
   const auto connected = [this, self = shared_from_this()](const error_code& error, const auto&) {
     if (broken_) return;
     if (error == asio::error::connection_refused && quick_redials_ < kQuickRedials) {
-      return dial(kFirstRedialDelay * (1 << quick_redials_++));
+      return dial(*names_, kFirstRedialDelay * (1 << quick_redials_++));
     }
     refused_ = error == asio::error::connection_refused;
     if (error) return fail(error.message());
     start(TlsSession::Side::kDialling);
   };
-  // The resolver would start a thread even for an address that is a number.
-  error_code is_a_name;
-  const asio::ip::address number = asio::ip::make_address(place.host, is_a_name);
-  if (!is_a_name) {
-    return asio::async_connect(socket_, std::array{asio::ip::tcp::endpoint(number, place.port)},
-                               connected);
-  }
-  resolver_.async_resolve(place.host, std::to_string(place.port),
-                          asio::ip::resolver_base::numeric_service,
-                          [this, connected](const error_code& error, const auto& endpoints) {
-                            if (error || broken_) return fail(error.message());
-                            asio::async_connect(socket_, endpoints, connected);
-                          });
+  names_->find(place.host, [this, connected, port = place.port](const Names::Answer& answer) {
+    if (answer.addresses.empty() || broken_) return fail(answer.failure);
+    std::vector<asio::ip::tcp::endpoint> endpoints;
+    endpoints.reserve(answer.addresses.size());
+    for (const asio::ip::address& address : answer.addresses) endpoints.emplace_back(address, port);
+    asio::async_connect(socket_, endpoints, connected);
+  });
 }
 
 void Link::limit_opening_time() {

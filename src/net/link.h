@@ -10,6 +10,7 @@
 #include <memory>
 #include <string>
 
+#include "net/names.h"
 #include "net/node.h"
 #include "net/tls.h"
 
@@ -33,7 +34,7 @@ class Link : public std::enable_shared_from_this<Link> {
        std::chrono::seconds keep_alive);
 
   // Exactly one of these starts the link.
-  void dial(Time delay);
+  void dial(Names& names, Time delay);
   void accept();
 
   // Drops the message if the queue is full.
@@ -76,7 +77,7 @@ class Link : public std::enable_shared_from_this<Link> {
   const Address peer_;
   boost::asio::ip::tcp::socket socket_;
   TlsSession session_;
-  boost::asio::ip::tcp::resolver resolver_;
+  Names* names_ = nullptr;  // If this end dials.
   boost::asio::steady_timer timer_;
   const std::chrono::seconds keep_alive_;
   int quick_redials_ = 0;
