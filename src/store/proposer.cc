@@ -26,7 +26,14 @@ constexpr net::Time kSlowRetry = milliseconds(600);
 constexpr net::Time kHeadStart = kRetry;
 // Stores that are only just starting are asked on every tick for this long.
 constexpr net::Time kEagerness = milliseconds(500);
-constexpr uint64_t kLongestBackoffMs = 200;
+// A candidate leaves a rival this long to win, and up to as long again. That doubles with each
+// round that nobody has won, so that it comes to outlast a round on any disks and links.
+constexpr net::Time kFirstBackoff = milliseconds(100);
+constexpr int kMostDoublings = 5;
+// To start again would only make a slow disk sync another promise.
+constexpr net::Time kLongestSync = std::chrono::seconds(30);
+// A store answers each part of a piece, so on a thin link both ends still hear from each other.
+constexpr uint64_t kPartBytes = 64 << 10;
 
 // In the order in which a term passes through them.
 enum class Phase {
@@ -50,6 +57,7 @@ struct Proposal {
 struct Link {
   net::Time asked_at{};
   net::Time heard_at{};
+  net::Time contested_at = net::kAtOnce;  // When it was last seen to be making a promise.
   // Until these Asks or later ones are answered, no other piece goes out, and the store may not
   // know who leads.
   uint64_t piece_serial = 0;
@@ -99,14 +107,19 @@ struct Proposer::State {
     }
   }
 
-  void renew_lease(uint32_t store) {
+  void await_word(uint32_t store, Ask::Intent intent) {
     excuse_silence();
-    links[store].lease_serial = ask(store, Ask::LEAD);
+    links[store].lease_serial = ask(store, intent);
   }
 
-  Ask::Intent intent() const {
+  // A leader that hears nothing from a store must not keep its lease there by asking again.
+  Ask::Intent intent(uint32_t store) const {
     if (phase == Phase::kPolling) return Ask::CANVASS;
-    return phase == Phase::kPreparing ? Ask::PREPARE : Ask::LEAD;
+    if (phase == Phase::kPreparing) return Ask::PREPARE;
+    const std::optional<Status>& status = quorum.status(store);
+    const bool only_listens = phase == Phase::kLeading && !appending && status &&
+                              status->serial() < links[store].lease_serial;
+    return only_listens ? Ask::LOOK : Ask::LEAD;
   }
 
   void ask_all(Ask::Intent intent) {
@@ -132,8 +145,48 @@ struct Proposer::State {
     const bool was_leading = phase == Phase::kLeading;
     stop();
     if (was_leading) return;
-    prepare_after = io.now() + milliseconds(io.random() % kLongestBackoffMs);
+    count_round();
+    for (Link& link : links) link.contested_at = io.now();
     poll();
+  }
+
+  void count_round() {
+    const net::Time least = kFirstBackoff * (1 << failed_rounds);
+    backoff = least + net::Time(io.random() % least.count());
+    failed_rounds = std::min(failed_rounds + 1, kMostDoublings);
+  }
+
+  // To outbid a rival that is still collecting its promises would only start its wait anew.
+  void note_status(const Status& status, std::optional<uint64_t> promised_before) {
+    Link& link = links[status.index()];
+    link.heard_at = io.now();
+    const uint64_t promised = status.state().promised();
+    const bool has_risen = promised > promised_before.value_or(promised);
+    if (phase != Phase::kPolling || !(has_risen || status.promising())) return;
+    link.contested_at = io.now();
+    if (has_risen && promised >= number_after(rivals_epoch, 0)) {
+      rivals_epoch = promised;
+      count_round();
+    }
+  }
+
+  void take_status(const Status& status) {
+    std::optional<uint64_t> promised_before;
+    if (status.index() < kStores && quorum.status(status.index()))
+      promised_before = quorum.status(status.index())->state().promised();
+    if (quorum.on_status(status)) note_status(status, promised_before);
+  }
+
+  bool is_vacant(const Status& status) const {
+    const Link& link = links[status.index()];
+    return !status.led() && !status.promising() && io.now() - link.heard_at < 2 * kRetry &&
+           link.contested_at <= io.now() - backoff;
+  }
+
+  // A campaign bears more silence with each round that has failed.
+  net::Time patience_now() const {
+    return phase == Phase::kLeading ? patience
+                                    : std::max(patience, kLease * (1 << failed_rounds) / 4);
   }
 
   void prepare() {
@@ -188,11 +241,15 @@ struct Proposer::State {
     const bool is_third = offset > 0 && std::ranges::count_if(proposal->sent_bytes, is_ahead) == 2;
     if (is_third && io.now() < proposal->third_copy_at) return;
     proposal->sent_bytes[store] += status->piece_bytes();
-    Piece piece;
-    *piece.mutable_mark() = proposal->mark;
-    piece.set_offset(offset);
-    piece.set_data(proposal->record.substr(offset, status->piece_bytes()));
-    ask(store, Ask::LEAD, std::move(piece));
+    const std::string_view data =
+        std::string_view(proposal->record).substr(offset, status->piece_bytes());
+    for (uint64_t sent = 0; sent < data.size(); sent += kPartBytes) {
+      Piece part;
+      *part.mutable_mark() = proposal->mark;
+      part.set_offset(offset + sent);
+      part.set_data(std::string(data.substr(sent, kPartBytes)));
+      ask(store, Ask::LEAD, std::move(part));
+    }
   }
 
   bool has_voted(const Status& status) const {
@@ -228,15 +285,24 @@ struct Proposer::State {
     return quorum.two(holds).has_value();
   }
 
+  bool is_fenced_at(const Status& status) const { return status.state().promised() > epoch; }
+
+  // A candidate gives way to any higher one. The winner does not to a loser whose request reached
+  // the third store before its own.
   bool fenced() const {
-    return any_status([this](const Status& status) { return status.state().promised() > epoch; });
+    const auto is_fenced = std::bind_front(&State::is_fenced_at, this);
+    if (!any_status(is_fenced)) return false;
+    const auto follows = [&](const Status& status) {
+      return status.state().promised() == epoch && (status.led() || phase < Phase::kLeading);
+    };
+    return phase == Phase::kPreparing || !quorum.two(follows);
   }
 
   bool out_of_touch() const {
     const auto heard = [this](const Status& status) {
-      return io.now() - links[status.index()].heard_at < patience;
+      return io.now() - links[status.index()].heard_at < patience_now() && !is_fenced_at(status);
     };
-    return io.now() - phase_since >= patience && !quorum.two(heard);
+    return io.now() - phase_since >= patience_now() && !quorum.two(heard);
   }
 
   void read_ends() {
@@ -244,24 +310,37 @@ struct Proposer::State {
     if (chosen.records() > 0 && !first) return fetch_head(0, first);
     if (chosen.records() > 0 && !last)
       return fetch_head(chosen.bytes() - chosen.last_bytes(), last);
+    // Until two stores know who leads, a rival's request that is on its way could still fence it.
+    const auto knows = [this](const Status& status) {
+      return status.led() && status.state().promised() == epoch;
+    };
+    if (!quorum.two(knows)) return;
     enter(Phase::kLeading);
+    forget_rounds();
+  }
+
+  void forget_rounds() {
+    failed_rounds = 0;
+    backoff = kFirstBackoff;
+    for (Link& link : links) link.contested_at = net::kAtOnce;
   }
 
   void step() {
     switch (phase) {
       case Phase::kIdle:
         return;
-      case Phase::kPolling: {
-        const auto vacant = [this](const Status& status) {
-          return !status.led() && io.now() - links[status.index()].heard_at < 2 * kRetry;
-        };
-        if (io.now() >= prepare_after && quorum.two(vacant)) prepare();
+      case Phase::kPolling:
+        if (quorum.two(std::bind_front(&State::is_vacant, this))) prepare();
         return;
-      }
       case Phase::kPreparing: {
-        const auto promised = [this](const Status& s) { return s.state().promised() == epoch; };
+        const auto promised = [this](const Status& status) {
+          return status.state().promised() == epoch && !status.promising();
+        };
         if (const auto promises = quorum.two(promised)) return take_over(*promises);
-        if (quorum.two(&Status::led) || io.now() - phase_since >= 4 * kLease) lose();
+        const net::Time longest = any_status(&Status::promising) ? kLongestSync : 4 * kLease;
+        if (quorum.two(&Status::led) ||
+            io.now() - phase_since >= std::max(longest, 4 * patience_now()))
+          lose();
         return;
       }
       case Phase::kFetchingVote:
@@ -301,7 +380,9 @@ struct Proposer::State {
   net::Time patience = kLease;
   Phase phase = Phase::kIdle;
   net::Time phase_since{};
-  net::Time prepare_after{};
+  int failed_rounds = 0;  // Its own and its rivals', in this campaign.
+  net::Time backoff = kFirstBackoff;
+  uint64_t rivals_epoch = 0;  // Of the last of theirs.
   uint64_t epoch = 0;
   Mark chosen;
   std::optional<Proposal> proposal;
@@ -322,18 +403,16 @@ void Proposer::on_message(const net::Address& from, net::Service, std::string_vi
   if (!parsed || state.phase == Phase::kIdle) return;
   state.excuse_silence();
   if (parsed->has_data()) state.fetcher.on_data(from, *parsed->mutable_data());
-  if (parsed->has_status() && state.quorum.on_status(parsed->status())) {
-    state.links[parsed->status().index()].heard_at = state.io.now();
-  }
+  if (parsed->has_status()) state.take_status(parsed->status());
   if (parsed->has_doubt() && state.phase > Phase::kPreparing) {
-    if (const auto store = state.directory.store_at(from)) state.renew_lease(*store);
+    if (const auto store = state.directory.store_at(from)) state.await_word(*store, Ask::LEAD);
   }
   state.advance();
 }
 
 void Proposer::on_link_lost(const net::Address& peer) {
   const std::optional<uint32_t> store = state_->directory.store_at(peer);
-  if (store && state_->is_content(*store)) state_->renew_lease(*store);
+  if (store && state_->is_content(*store)) state_->await_word(*store, Ask::LEAD);
 }
 
 void Proposer::on_tick() {
@@ -348,7 +427,7 @@ void Proposer::on_tick() {
   for (uint32_t store = 0; store < kStores; ++store) {
     if (state.is_content(store)) continue;
     if (now - state.links[store].asked_at >= kRetry || (eager && !state.quorum.status(store))) {
-      state.ask(store, state.intent());
+      state.ask(store, state.intent(store));
     }
   }
 }
@@ -400,11 +479,14 @@ void Proposer::canvass() {
 
 void Proposer::check_stores() {
   for (uint32_t store = 0; store < kStores; ++store) {
-    if (state_->is_content(store)) state_->renew_lease(store);
+    if (state_->is_content(store)) state_->await_word(store, Ask::LOOK);
   }
 }
 
-void Proposer::resign() { state_->stop(); }
+void Proposer::resign() {
+  state_->stop();
+  state_->forget_rounds();
+}
 
 Proposer::Role Proposer::role() const {
   if (state_->phase == Phase::kIdle) return Role::kIdle;

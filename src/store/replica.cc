@@ -309,6 +309,7 @@ void Replica::write(const RunState& next, const net::Bytes& records) {
 void Replica::describe(Status& status) const {
   *status.mutable_state() = state_;
   status.set_led(led());
+  status.set_promising(promise_ > state_.promised());
   if (!incoming_) return;
   *status.mutable_incoming() = incoming_->vote;
   status.set_received(incoming_->record->size());

@@ -14,8 +14,8 @@ constexpr size_t kPieceBytes = 30'000;
 
 // Always wants to lead, and appends a record on every tick while it does.
 struct Writer : net::Node {
-  Writer(Machine& machine, const std::vector<net::Address>& stores)
-      : proposer(machine, stores, "run") {
+  Writer(Machine& machine, const std::vector<net::Address>& stores, const std::string& run)
+      : proposer(machine, stores, run) {
     proposer.campaign();
   }
 
@@ -31,20 +31,21 @@ struct Writer : net::Node {
     proposer.campaign();
     proposer.on_tick();
     if (has_records && leads() && !proposer.appending())
-      proposer.append("", std::string(kRecordBytes, 'x'), false);
+      proposer.append("", std::string(record_bytes, 'x'), false);
   }
 
   store::Proposer proposer;
   bool has_records = true;
+  size_t record_bytes = kRecordBytes;
 };
 
 class Log : public testing::Test {
  protected:
-  Log() {
+  explicit Log(uint64_t seed = 1, uint64_t piece_bytes = kPieceBytes) : world_(seed, false) {
     spdlog::set_level(spdlog::level::off);
     for (uint32_t index = 0; index < store::kStores; ++index) {
       const store::StoreOptions options{
-          .index = index, .stores = addresses_, .piece_bytes = kPieceBytes};
+          .index = index, .stores = addresses_, .piece_bytes = piece_bytes};
       Machine& machine = world_.add(addresses_[index], 1s, [options](Machine& self) {
         return std::make_unique<store::Store>(self, *self.disk, options);
       });
@@ -54,9 +55,9 @@ class Log : public testing::Test {
   }
 
   Machine& add_writer() {
-    Machine& machine =
-        world_.add(fmt::format("writer{}", world_.machines().size()), 100ms,
-                   [this](Machine& self) { return std::make_unique<Writer>(self, addresses_); });
+    Machine& machine = world_.add(
+        fmt::format("writer{}", world_.machines().size()), 100ms,
+        [this](Machine& self) { return std::make_unique<Writer>(self, addresses_, run_); });
     machine.start();
     return machine;
   }
@@ -73,7 +74,8 @@ class Log : public testing::Test {
   }
 
   const std::vector<net::Address> addresses_ = {"a", "b", "c"};
-  World world_{1, false};
+  std::string run_ = "run";  // Of the next writer.
+  World world_;
 };
 
 TEST_F(Log, AColdStartWaitsForNoTick) {
@@ -181,6 +183,104 @@ TEST_F(Log, ScrubbingIsNotHeldToOneReadATick) {
   disk.flip_bit("runs/run.log", log.size() - 2 * kRecordBytes);
   wait(store::StoreOptions{}.scrub_pause + 20s);
   EXPECT_TRUE(disk.durable("runs/run.log") == log);
+}
+
+// Each seed has its own disks, links and number of candidates, and has lost one store.
+class UnevenLog : public Log, public testing::WithParamInterface<uint64_t> {
+ protected:
+  UnevenLog() : Log(GetParam(), store::StoreOptions{}.piece_bytes) {}
+};
+
+TEST_P(UnevenLog, AnElectionEndsAndItsWinnerHolds) {
+  wait(1s);
+  Random& random = world_.random;
+  store(0).crash(1h);
+  store(1).work_takes = random.pick<Time>({0ms, 150ms, 300ms, 600ms, 2s, 8s});
+  store(2).link_delay = random.pick<Time>({0ms, 0ms, 50ms, 200ms});
+  world_.weather.slowest_opening = random.pick<Time>({0s, 0s, 3s, 10s});
+  std::vector<Machine*> writers;
+  for (int count = random.pick({2, 3, 6, 40}); count > 0; --count) {
+    writers.push_back(&add_writer());
+    writers.back()->link_delay = random.pick<Time>({0ms, 0ms, 20ms, 150ms});
+    writer(*writers.back()).record_bytes = 100;
+  }
+  const auto leads = [](const Machine* machine) { return writer(*machine).leads(); };
+  const Time allowed = 5s + world_.weather.slowest_opening + 4 * store(1).work_takes;
+  ASSERT_TRUE(
+      world_.run_until(world_.now() + allowed, [&] { return std::ranges::any_of(writers, leads); }))
+      << writers.size() << " candidates, syncs of " << store(1).work_takes / 1ms
+      << " ms, links that open in " << world_.weather.slowest_opening / 1s << " s";
+  const Writer& winner = writer(**std::ranges::find_if(writers, leads));
+  const uint64_t epoch = winner.proposer.epoch();
+  wait(60s);
+  EXPECT_TRUE(winner.leads() && winner.proposer.epoch() == epoch);
+  EXPECT_GE(winner.records(), 3);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, UnevenLog, testing::Range<uint64_t>(0, 40));
+
+class ThinLinkLog : public Log {
+ protected:
+  ThinLinkLog() : Log(1, store::StoreOptions{}.piece_bytes) {}
+};
+
+TEST_F(ThinLinkLog, ARecordThatTakesLongerThanTheLeaseIsSavedInOneTerm) {
+  Machine& leader = add_writer();
+  leader.link_bytes_a_second = 400'000;
+  writer(leader).record_bytes = 2'000'000;
+  wait(200ms);
+  const uint64_t epoch = writer(leader).proposer.epoch();
+  wait(20s);
+  EXPECT_EQ(writer(leader).proposer.epoch(), epoch);
+  EXPECT_GE(writer(leader).records(), 2);
+}
+
+TEST_F(Log, ALoserThatReachedTheThirdStoreFirstDoesNotEndTheWinnersTerm) {
+  wait(1s);
+  const Machine& leader = add_writer();
+  world_.cut(leader, store(2), 3s, /*holds=*/true);
+  wait(1s);
+  const uint64_t epoch = writer(leader).proposer.epoch();
+  store::Message late;
+  late.mutable_ask()->set_run("run");
+  late.mutable_ask()->set_intent(store::Ask::PREPARE);
+  late.mutable_ask()->set_epoch(epoch + 1);
+  world_.deliver({world_.now(), 2, "#loser", net::Service::kStore, net::serialize(late)});
+  wait(5s);
+  EXPECT_EQ(writer(leader).proposer.epoch(), epoch);
+  EXPECT_TRUE(saves_undisturbed(leader));
+  store(0).crash(1h);
+  wait(store::kLease + 1s);
+  EXPECT_TRUE(saves_undisturbed(leader));
+}
+
+// Store 0 has a vote that was never chosen, and store 1 a later one that was. Either may answer
+// first.
+TEST_F(Log, ANewLeaderFinishesTheHigherOfTwoVotes) {
+  wait(1s);
+  const auto vote = [&](size_t index, uint64_t epoch, const std::string& manifest) {
+    const std::string record = format::make_record_head({}, manifest, "", false);
+    store::Message message;
+    store::Ask& ask = *message.mutable_ask();
+    ask.set_run(run_);
+    ask.set_intent(store::Ask::LEAD);
+    ask.set_epoch(epoch);
+    *ask.mutable_piece()->mutable_mark() = store::extend({}, record);
+    ask.mutable_piece()->set_data(record);
+    world_.deliver({world_.now(), index, "#gone", net::Service::kStore, net::serialize(message)});
+  };
+  store(2).pause(1h);
+  for (const size_t lower : {0, 1}) {
+    run_ = fmt::format("run{}", lower);
+    vote(lower, 1, "never chosen");
+    vote(1 - lower, 2, "chosen");
+    wait(1s);
+    const Machine& next = add_writer();
+    writer(next).has_records = false;
+    wait(5s);
+    ASSERT_TRUE(writer(next).leads());
+    EXPECT_EQ(writer(next).proposer.first_saved().value().manifest, "chosen");
+  }
 }
 
 }  // namespace

@@ -43,15 +43,15 @@ void Machine::send(const net::Address& to, net::Service service, net::Bytes mess
 
 void Machine::offload(std::function<void()> work, std::function<void()> done) {
   ++offloads;
-  const auto later = [this](std::function<void()> event) {
+  const auto later = [this](Time least, std::function<void()> event) {
     const Weather& weather = world_.weather;
     world_.after(
-        random_.spread(100us, random_.percent(weather.late_percent) ? weather.latest : 5ms),
+        least + random_.spread(100us, random_.percent(weather.late_percent) ? weather.latest : 5ms),
         [this, life = life_, event = std::move(event)] { run(life, event); });
   };
-  later([this, later, work = std::move(work), done = std::move(done)] {
+  later(work_takes, [this, later, work = std::move(work), done = std::move(done)] {
     timed(work);
-    later(done);
+    later({}, done);
   });
 }
 
@@ -198,6 +198,12 @@ void World::send(Machine& from, const net::Address& to, net::Service service, ne
     if (now_ - through > 30s) through = now_ + random.between(0s, weather.slowest_opening);
     through = std::max(through, now_);
     held = std::max(held, through - now_);
+  }
+  held += from.link_delay;
+  if (from.link_bytes_a_second != 0) {
+    Time& free_at = from.link_free_at[receiver->id()];
+    free_at = std::max(free_at, now_) + Time(1s) * std::ssize(*message) / from.link_bytes_a_second;
+    held += free_at - now_;
   }
   // A request may even reach a later life of its receiver, which is worse than sockets can do.
   const bool is_reply = to.starts_with('#');

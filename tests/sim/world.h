@@ -53,6 +53,11 @@ class Machine final : public net::Io {
   bool loses_power_on_halt = false;
   bool restarts_after_exit = true;
   std::function<void()> after_event;
+  Time work_takes{};  // Each job of a worker thread, such as a write to a busy disk.
+  // Of each connection on which it sends. Without a rate, messages do not queue.
+  Time link_delay{};
+  uint64_t link_bytes_a_second = 0;
+  std::map<size_t, Time> link_free_at;  // By receiver.
   uint64_t offloads = 0;
   Time time_taken{};  // Of a real core, if the world times events. A node's idle ticks take none.
 
