@@ -23,9 +23,9 @@ EXIT_STATUS = 7
 class Site:
     """The scenario has a process namespace of its own, so every process that this finds is the scenario's."""
 
-    def __init__(self, trial):
+    def __init__(self, trial, hosts=(*BUSY, *SPARE)):
         self.trial, self.disk, self._holders = trial, Disk(trial.folder / "shared"), {}
-        for host in ["head", *BUSY, *SPARE]:
+        for host in ["head", *hosts]:
             trial.network.add_host(host)
             self._holders[host] = subprocess.Popen(
                 [*Network.on(host), "unshare", "--uts", "--mount", "sh", "-ec",

@@ -13,6 +13,8 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 ROUTER = "192.0.2.254"
+NETS = ["192.0.2", "198.51.100"]  # Both are reserved for examples.
+HOSTS_IN_A_NET = 253
 DISK_BYTES = 256 << 20
 # FS_IOC_SHUTDOWN with the flag that flushes neither data nor journal: the way xfstests cuts the power.
 SHUTDOWN_IOCTL = 0x8004587D
@@ -37,7 +39,8 @@ class Network:
 
     def add_host(self, host):
         number = len(self.addresses) + 1
-        address = self.addresses[host] = f"192.0.2.{number}"
+        net, place = divmod(number - 1, HOSTS_IN_A_NET)
+        address = self.addresses[host] = f"{NETS[net]}.{place + 1}"
         system("ip", "-batch", "-", stdin=f"""netns add {host}
             link add name host{number} type veth peer name eth0 netns {host}
             address add {ROUTER} peer {address} dev host{number}
@@ -45,7 +48,8 @@ class Network:
         system("ip", "-netns", host, "-batch", "-", stdin=f"""link set lo up
             address add {address} peer {ROUTER} dev eth0
             link set eth0 up
-            route add 192.0.2.0/24 via {ROUTER}\n""")
+            route add {NETS[0]}.0/24 via {ROUTER}
+            route add {NETS[1]}.0/24 via {ROUTER}\n""")
         return address
 
     def throttle(self, host, mbit_per_second):
@@ -73,9 +77,23 @@ class Network:
             self._rules.remove(rule)
         self._apply()
 
+    @staticmethod
+    def open_slowly(milliseconds):
+        """Drops all from one host to another for one of those times after its first packet, as a cloud may."""
+        pair = "ip saddr . ip daddr"
+        kind = "type ipv4_addr . ipv4_addr; size 300000; flags dynamic, timeout;"
+        share = 256 // len(milliseconds)
+        system("nft", "-f", "-", stdin="\n".join([
+            "table ip openings {", f"set known {{ {kind} }}", f"set opening {{ {kind} }}",
+            "chain first {", "type filter hook forward priority 1;",
+            *(f"{pair} != @known ip checksum & 0xff < {(turn + 1) * share} add @known {{ {pair} }} "
+              f"add @opening {{ {pair} timeout {ms}ms }}" for turn, ms in enumerate(milliseconds)),
+            f"{pair} @opening drop", "}", "}", ""]))
+
     def _apply(self):
         system("nft", "-f", "-", stdin="\n".join([
-            "flush ruleset", "table ip faults {", "chain cuts {", "type filter hook forward priority 0;",
+            "table ip faults", "delete table ip faults", "table ip faults {",
+            "chain cuts {", "type filter hook forward priority 0;",
             *self._rules, "}", "}", ""]))
 
 

@@ -4,6 +4,7 @@
     run.py                       every scenario, with a fresh seed
     run.py --seed 7 root_down    the same schedule again
     run.py --full-size           32,768 ranks at one step a second, with time and memory limits
+    run.py many_hosts            one job on 250 hosts with 126 aggregators
 
 It needs root, for network namespaces and loop devices. docs/spec/promises.md says what is checked.
 """
@@ -23,11 +24,12 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import full_size
+import many_hosts
 import scenarios  # noqa: F401 (fills SCENARIOS)
 from cluster import HERE, Breach
 from trial import SCENARIOS, Trial
 
-ALL = {**SCENARIOS, **full_size.SCENARIOS}
+ALL = {**SCENARIOS, **full_size.SCENARIOS, "many_hosts": many_hosts.many_hosts}
 TOOLS = {"ip": "iproute2", "nft": "nftables", "mkfs.ext4": "e2fsprogs", "unshare": "util-linux", "cc": "gcc"}
 # When the scenario's process ends, the kernel takes its processes, hosts and mounts with it.
 ISOLATED = ["setpriv", "--pdeathsig=KILL", "unshare", "--net", "--mount", "--pid", "--fork", "--kill-child",
